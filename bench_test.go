@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/codec"
-	"github.com/latelydb/lately/internal/dev"
-	"github.com/latelydb/lately/internal/dev/devtest"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // pipeline runs b.N calls, a window at a time. The fake nodes share the

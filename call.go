@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // call is what a lane keeps of one Record, Check or other call, in order to end

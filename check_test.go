@@ -11,7 +11,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 )
 

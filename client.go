@@ -19,9 +19,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.

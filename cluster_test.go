@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/dev"
-	"github.com/latelydb/lately/internal/dev/devtest"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 // On real nodes, no call fails and no count is off while each node in turn is

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Erase removes all that is kept about one entity, as durably as any write. The

@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/codec"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (

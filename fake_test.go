@@ -19,13 +19,13 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/catalog"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // fakeCluster is a set of scriptable nodes that speak the real protocol. They

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 // attempt is a payment that updates only its card, plus whatever more adds.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Import loads one chunk of history, with no limit on lateness. A chunk that is

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // A lane carries either all of a client's reads or all of its writes, so that

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Record saves events, in order, and returns a result for each. It retries with

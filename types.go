@@ -1,6 +1,6 @@
 package lately
 
-import "github.com/latelydb/lately/internal/api"
+import "github.com/latelydb/lately/internal/wire/api"
 
 type (
 	// Event is something that happened: an ID, a Time and Fields. Sending it

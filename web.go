@@ -11,8 +11,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/dev"
-	"github.com/latelydb/lately/internal/dev/devtest"
-	"github.com/latelydb/lately/internal/security"
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 func must[T any](value T, err error) T {

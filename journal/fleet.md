@@ -85,7 +85,7 @@ that had room, and count the node's own packets:
 - **Deadlines.** A call is as slow as the slowest of its updates, and one of 8 events has 18. So its wait is near the *sum of the limits*
   on the way, not of the averages. A fixed 6 ms linger after the commit became a deadline of 27 ms from the write's arrival, and
   riding batches are flushed every 3 ms, so that more of their time goes to waiting for a read.
-- **Raw calls** (`internal/socket`). An ordinary system call wakes Go's monitor thread, which then sleeps 20 µs at a time. It was a
+- **Raw calls** (`internal/wire/socket`). An ordinary system call wakes Go's monitor thread, which then sleeps 20 µs at a time. It was a
   quarter of a load process's profile, through its timer's calls. For the sockets we have no run that shows the gain alone.
 - **Crowded links.** The hottest merchant is in one check of 15. A link with more than four reads in flight now flushes three times in a round
   trip. At 84 nodes that saved the busiest client 7% of its packets, and nothing that showed in the p99.

@@ -57,7 +57,7 @@ imports 320 random selections of rows, some cut off, and finds no row counted tw
 ## What it costs
 
 On two cores of a shared AMD EPYC virtual machine; other work made runs differ by up to a factor of two.
-`go test -run '^$' -bench . ./internal/importer` times both passes without a cluster.
+`go test -run '^$' -bench . ./internal/tools/importer` times both passes without a cluster.
 
 | | |
 | --- | --- |

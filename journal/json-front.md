@@ -8,7 +8,7 @@ much.
 
 ## Decoding
 
-`go test ./internal/apijson -bench .`, one run:
+`go test ./internal/wire/apijson -bench .`, one run:
 
 | 20 events | time | allocations |
 | --- | --- | --- |

@@ -47,7 +47,7 @@ or more; together they leave no trace.
 So `checkpoint.Remove` keeps the file, and the next `Create` overwrites it. Shards take turns and are alike in size, so
 one spare is enough. `O_DIRECT` would save about 5% of a core more at this rate, but not every file system takes it.
 
-With the real packages (`go test ./internal/wal -bench 'Beside|Commit/16'`), and checkpoints written flat out:
+With the real packages (`go test ./internal/store/wal -bench 'Beside|Commit/16'`), and checkpoints written flat out:
 
 | | commit p99 µs | maximum µs | checkpoints MB/s |
 | --- | --- | --- | --- |
@@ -72,4 +72,4 @@ and then crashed before noting it, the next start would see a healthy, short log
 the first sync after it is complete. `TestDamageIsReportedUntilTheAnswerIsDurable` holds that.
 
 Opening verifies 2.6 GB/s of 100-byte records and 4.8 GB/s of 4,000-byte ones from the page cache, on one core
-(`go test ./internal/wal -bench Open`). That is about a second for 3 GB, so it isn't parallel.
+(`go test ./internal/store/wal -bench Open`). That is about a second for 3 GB, so it isn't parallel.

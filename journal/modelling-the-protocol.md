@@ -22,7 +22,7 @@ our first large bound ran out at 29 GB. So scenarios combine two or three kinds 
 
 ## What it found
 
-Each was in the code at the time, and each needs at most one lost disk. The stories are in `model/testdata`.
+Each was in the code at the time, and each needs at most one lost disk. The stories are in `internal/proof/model/testdata`.
 
 | story | found by | what went wrong |
 | --- | --- | --- |

@@ -85,7 +85,7 @@ Afterwards we took each fix out again (crowded, a kill at 10,000 a second, two r
 Only the third shows. By then nodes had spare threads for reads, and the endless trade was gone, so the first pause never
 came and the loop never started. Pacing and the bound stay, because they remove the trigger and the feedback, and nodes
 with no core to spare did collapse; but their worth on today's code is reasoned, not measured. Each of the three has a
-story in `internal/sim/return_test.go` that fails without it.
+story in `internal/proof/sim/return_test.go` that fails without it.
 
 ## Where it stood
 

@@ -15,8 +15,8 @@ a simulator would still find anything. It found ten bugs, and one of them lost a
 
 ## The bugs
 
-Rates are from the runs that first showed them. Each bug has a scripted test in `internal/sim`, and an
-entry in `internal/sim/guards` that shows the test failing without the cure.
+Rates are from the runs that first showed them. Each bug has a scripted test in `internal/proof/sim`, and an
+entry in `internal/proof/sim/guards` that shows the test failing without the cure.
 
 | what happened | seen in | cure |
 | --- | --- | --- |

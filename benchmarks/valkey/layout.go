@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/latelydb/lately/internal/bench/model"
-	"github.com/latelydb/lately/internal/bench/workload"
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
 )
 
 // Each object of each entity is one sorted set, scored by time. An entity's sets

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/latelydb/lately/internal/bench"
+	"github.com/latelydb/lately/internal/proof/bench"
 )
 
 func main() {

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/latelydb/lately/internal/bench"
-	"github.com/latelydb/lately/internal/bench/probe"
+	"github.com/latelydb/lately/internal/proof/bench"
+	"github.com/latelydb/lately/internal/proof/bench/probe"
 )
 
 type settings struct {

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/bench"
-	"github.com/latelydb/lately/internal/bench/load"
-	"github.com/latelydb/lately/internal/bench/workload"
+	"github.com/latelydb/lately/internal/proof/bench"
+	"github.com/latelydb/lately/internal/proof/bench/load"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
 )
 
 const (

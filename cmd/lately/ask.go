@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/apijson"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
 const timeLayout = "2006-01-02T15:04:05.000Z07:00"

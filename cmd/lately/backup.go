@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/backup"
+	"github.com/latelydb/lately/internal/tools/backup"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/bench"
+	"github.com/latelydb/lately/internal/proof/bench"
 )
 
 func newBenchCommand() *cobra.Command {

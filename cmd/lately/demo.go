@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/demo"
+	"github.com/latelydb/lately/internal/tools/demo"
 )
 
 func newDemoCommand() *cobra.Command {

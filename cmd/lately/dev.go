@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/dev"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 func newDevCommand() *cobra.Command {

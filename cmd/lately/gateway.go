@@ -18,10 +18,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/headroom"
-	"github.com/latelydb/lately/internal/httpapi"
-	"github.com/latelydb/lately/internal/socket"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/node/headroom"
+	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
 type gatewayFlags struct {

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/importer"
+	"github.com/latelydb/lately/internal/tools/importer"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // shownBadRows keeps a file in the wrong form from flooding a terminal.

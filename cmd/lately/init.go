@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/health"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 func newInitCommand() *cobra.Command {

@@ -11,10 +11,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/headroom"
-	"github.com/latelydb/lately/internal/mark"
 	"github.com/latelydb/lately/internal/node"
+	"github.com/latelydb/lately/internal/node/headroom"
 	"github.com/latelydb/lately/internal/server"
+	"github.com/latelydb/lately/internal/store/mark"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/apijson"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
 func newRecordCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/health"
+	"github.com/latelydb/lately/internal/cluster/health"
 )
 
 func newRemoveCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/security"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/server/security"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/latelydb/lately/internal/admin"
+	"github.com/latelydb/lately/internal/cluster/admin"
 )
 
 func newTopCommand() *cobra.Command {

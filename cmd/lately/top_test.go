@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 func TestTopKeepsWhatMattersAndQuotesKeys(t *testing.T) {

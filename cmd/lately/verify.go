@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/verify"
-	"github.com/latelydb/lately/internal/verify/faults"
-	"github.com/latelydb/lately/internal/verify/history"
-	"github.com/latelydb/lately/internal/verify/judge"
+	"github.com/latelydb/lately/internal/proof/verify"
+	"github.com/latelydb/lately/internal/proof/verify/faults"
+	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/verify/judge"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/latelydb/lately/internal/dev"
-	"github.com/latelydb/lately/internal/dev/devtest"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 //go:embed schema.yaml

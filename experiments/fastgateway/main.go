@@ -17,8 +17,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/httpapi"
-	"github.com/latelydb/lately/internal/socket"
+	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
 // adaptor is a reused request and its ResponseWriter.

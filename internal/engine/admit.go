@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // batchState decides what becomes of the updates of the batch that is being applied.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // These are small cases in which counters are known to have given wrong answers.

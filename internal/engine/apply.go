@@ -3,10 +3,10 @@ package engine
 import (
 	"slices"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Job is one committed log entry.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/bench/workload"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func BenchmarkWorkload(b *testing.B) {

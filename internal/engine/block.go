@@ -3,7 +3,7 @@ package engine
 import (
 	"encoding/binary"
 
-	"github.com/latelydb/lately/internal/arena"
+	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // heap is a view of the pool that counts what it holds.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // counters returns a schema with a counter for each "name keep".

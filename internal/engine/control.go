@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // loss makes windows that start before a time incomplete, for all objects.

@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // digest is a running hash of a sequence of values. It finds accidents, and is not made to resist forgery.

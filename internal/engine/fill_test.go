@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // A counter is dropped, added, resized and filled at random, amid live and imported events. It must never count more

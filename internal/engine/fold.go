@@ -3,7 +3,7 @@ package engine
 import (
 	"math"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // total is a counter's value over some buckets. Its meaning depends on the fold.

@@ -3,7 +3,7 @@ package engine
 import (
 	"math"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // history is what a shard must know of an object's past to say when it is complete, and to let an import fill it.

@@ -3,7 +3,7 @@ package engine
 import (
 	"math/bits"
 
-	"github.com/latelydb/lately/internal/arena"
+	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // idIndex is a hash table of positions in an ID log.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/latelydb/lately/internal/arena"
+	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // eventID identifies one event at one entity in 80 bits, and carries a fingerprint of the event's fields.

@@ -3,7 +3,7 @@ package engine
 import (
 	"math/bits"
 
-	"github.com/latelydb/lately/internal/arena"
+	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // index finds a record by its key. It is an extendible hash table: the hash's top bits choose a segment of up to 4 KiB,

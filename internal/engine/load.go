@@ -8,8 +8,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // loader reads a snapshot's pages into a store. Between items the store is sound enough to be written out or freed.

@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // LookaheadQueries is how many queries a Lookahead takes at once.

@@ -3,7 +3,7 @@ package engine
 import (
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // idMemory is the table of the IDs that a shard has saved lately, and knows when each may go.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // model is the plain twin of a shard: for each entity's object, a list of the events that it took.

@@ -3,7 +3,7 @@ package engine
 import (
 	"encoding/binary"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Notes are numbers that a shard must remember for ever. They are kept as records of entity type 0, each with one

@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // entity is an entity type. It and its objects are immutable, and shared by a node's shards so that they stay cached.

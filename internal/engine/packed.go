@@ -3,8 +3,8 @@ package engine
 import (
 	"math/bits"
 
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Nearly every write to a table changes or adds one row that fits its columns. This file does just that, with little

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const itemsSchema = "{fields: {k: string, n: int, s: string}, entities: {e: {key: k, objects: " +

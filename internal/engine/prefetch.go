@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/latelydb/lately/internal/arena"
+import "github.com/latelydb/lately/internal/engine/arena"
 
 // This file asks for memory before it is needed. Nothing here changes a shard, or can change a result.
 

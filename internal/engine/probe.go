@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // probe is a descent into a tree that stops at each miss, so that the misses of several can overlap.

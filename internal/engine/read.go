@@ -3,9 +3,9 @@ package engine
 import (
 	"math"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Read appends the answer to a query, taken from one moment of the entity's state. index is that of the last entry

@@ -3,9 +3,9 @@ package engine
 import (
 	"encoding/binary"
 
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A record is the block of one entity. Its body is the key, then a section for each object that holds anything:

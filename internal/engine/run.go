@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // run is a sequence's items from oldest to newest, with the strings that they repeat stored once, as names:

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // bot returns a batch of payments on one card, each to a new merchant.

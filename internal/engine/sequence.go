@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A sequence is one run, or a tree of them. Every leaf is within holdsItems.leafBytes, or has a single item.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A set is a table with a row for each member. Its times are in the object's unit: buckets, or milliseconds if it

@@ -1,6 +1,6 @@
 package engine
 
-import "github.com/latelydb/lately/internal/arena"
+import "github.com/latelydb/lately/internal/engine/arena"
 
 // slot packs a record's ref, whether it has trees, its size, and the low bits of its hash. Zero is empty.
 type slot uint64

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"math"
 
-	"github.com/latelydb/lately/internal/arena"
+	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // MaxPageBytes is the most that Snapshot.Next appends.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // This file writes and reads the two items that begin a snapshot: everything that isn't in a block or an ID log.

@@ -3,7 +3,7 @@ package engine
 import (
 	"math"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // sweepCursor is how far a pass has come. It goes through the ID tables, the records and the trees, in that order.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"sort"
 
-	"github.com/latelydb/lately/internal/arena"
+	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // A tree is a B+tree whose leaves are blocks with the same bytes as an inline section. Leaves and nodes are allocated

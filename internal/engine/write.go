@@ -5,9 +5,9 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/arena"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // input is what an update gives one object.

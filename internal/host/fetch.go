@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/store"
 )
 

@@ -1,9 +1,9 @@
 package host
 
 import (
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/varint"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // Frame is all that one step has to say to one node: a heartbeat, or messages of any groups.

@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 )
 
 func encode(f *Frame) []byte {

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
 )

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/store"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 )
 
 const beatInterval = 100 * time.Millisecond

@@ -3,8 +3,8 @@ package host
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 )
 
 // Known is the highest incarnation that a frame's sender knows of some node.

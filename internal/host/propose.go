@@ -3,10 +3,10 @@ package host
 import (
 	"time"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Refusal is why a write was not logged.

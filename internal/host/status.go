@@ -3,8 +3,8 @@ package host
 import (
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 )
 
 // Counters count what a host has done since it started.

@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 )
 

@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/latelydb/lately/internal/codec"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Bounds on the bytes that are admitted and not yet answered.

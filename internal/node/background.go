@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/store"
 )
 

@@ -5,10 +5,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (

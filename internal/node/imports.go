@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (

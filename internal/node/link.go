@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/disk"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/socket"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 func linkBetween(self, to shardmap.NodeID) *link {

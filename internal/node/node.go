@@ -27,12 +27,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/latelydb/lately/internal/disk"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/host"
-	"github.com/latelydb/lately/internal/mark"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/store/mark"
 	"github.com/latelydb/lately/internal/wire"
 )
 

@@ -8,13 +8,13 @@ import (
 	"net"
 	"time"
 
-	"github.com/latelydb/lately/internal/disk"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/store"
-	"github.com/latelydb/lately/internal/varint"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"net"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/socket"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
 const (

@@ -3,11 +3,11 @@ package node
 import (
 	"time"
 
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // proposal is one entry, and the writes that wait for it.

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 )
 

@@ -3,11 +3,11 @@ package node
 import (
 	"slices"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Placement is a group's committed voters, and the position of the entry that named them.

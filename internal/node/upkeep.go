@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/disk"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
-	"github.com/latelydb/lately/internal/wal"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/store/wal"
 )
 
 const (

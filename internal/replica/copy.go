@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/latelydb/lately/internal/shardmap"
+import "github.com/latelydb/lately/internal/cluster/shardmap"
 
 // Saved is a copy's state as its disk has it.
 type Saved struct {

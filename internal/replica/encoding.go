@@ -3,8 +3,8 @@ package replica
 import (
 	"math"
 
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/varint"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // ReadNodeID reads a node's ID.

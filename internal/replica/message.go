@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/latelydb/lately/internal/shardmap"
+import "github.com/latelydb/lately/internal/cluster/shardmap"
 
 // Kind says what a message asks or answers, and so which fields it uses.
 type Kind uint8

@@ -20,7 +20,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 // NodeID names the node that holds a copy.

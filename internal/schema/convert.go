@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/latelydb/lately/internal/api"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Convert returns v as a value of type t, if that loses nothing. An absent value stays absent. Equal values come out

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/latelydb/lately/internal/api"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // YAML returns the schema as a file. Applying that file to the same cluster changes nothing.

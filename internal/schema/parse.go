@@ -11,7 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/latelydb/lately/internal/api"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // MaxFileBytes is the size limit of a schema file.

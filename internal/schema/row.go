@@ -1,6 +1,6 @@
 package schema
 
-import "github.com/latelydb/lately/internal/api"
+import "github.com/latelydb/lately/internal/wire/api"
 
 // Row holds one event's declared fields, converted to their types and indexed by FieldID. Row[EventID] is its ID.
 type Row []api.Value

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/api"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestConvert(t *testing.T) {

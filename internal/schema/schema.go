@@ -7,7 +7,7 @@ package schema
 import (
 	"time"
 
-	"github.com/latelydb/lately/internal/api"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Numeric IDs start at 1, stay the same from version to version, and are never reused. Object IDs are unique across

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/latelydb/lately/internal/api"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Where is a list of conditions that must all hold. An empty one matches every event.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/httpapi"
+	"github.com/latelydb/lately/internal/server/httpapi"
 )
 
 // dataCalls is the JSON interface, on a client of the node's own cluster. It is

@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/disk"
-	"github.com/latelydb/lately/internal/placement"
+	"github.com/latelydb/lately/internal/cluster/placement"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/store/disk"
 )
 
 func sampleMapFile(t testing.TB) []byte {

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/dev"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestInitHappensOnce(t *testing.T) {

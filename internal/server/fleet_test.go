@@ -10,9 +10,9 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/dev"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Heartbeats carry the map's version, and a node that sees a newer one fetches

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/dev"
-	"github.com/latelydb/lately/internal/dev/devtest"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/latelydb/lately/internal/catalog"
-	"github.com/latelydb/lately/internal/health"
-	"github.com/latelydb/lately/internal/placement"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/placement"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 const (

@@ -6,13 +6,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/catalog"
-	"github.com/latelydb/lately/internal/health"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/security"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // schemaPatience outlasts a failover.

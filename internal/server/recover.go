@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/catalog"
-	"github.com/latelydb/lately/internal/health"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // recoveryPatience bounds the recovery of one group, whose copy may have a log to replay.

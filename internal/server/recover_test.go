@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/dev"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 // checkRecovered asserts that the shards with a loss say so, and that no other does.

@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/latelydb/lately/internal/catalog"
-	"github.com/latelydb/lately/internal/placement"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/placement"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 // A node speaks to the catalog only when it has news, so a quiet fleet of any size sends it nothing.

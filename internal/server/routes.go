@@ -9,10 +9,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/httpapi"
-	"github.com/latelydb/lately/internal/statuspage"
+	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/server/statuspage"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/dev"
-	"github.com/latelydb/lately/internal/security"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // startSecure gives a cluster with TLS, its credentials directory, and its first tokens by name.

@@ -27,11 +27,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sys/unix"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/disk"
-	"github.com/latelydb/lately/internal/httpapi"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/socket"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/admin"
-	"github.com/latelydb/lately/internal/health"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 // statusLife is how long a status is reused, so that many watchers cost no more than one.

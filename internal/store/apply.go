@@ -1,10 +1,10 @@
 package store
 
 import (
-	"github.com/latelydb/lately/internal/codec"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Task is a run of committed entries for one machine. A machine has at most one

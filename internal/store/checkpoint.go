@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/latelydb/lately/internal/checkpoint"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/store/checkpoint"
 )
 
 // Checkpoint names a checkpoint file. Serial 0 is the empty state, which needs none.

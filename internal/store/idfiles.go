@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/latelydb/lately/internal/checkpoint"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/store/checkpoint"
 )
 
 // A busy shard's remembered IDs outweigh its records, and outlive several

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/examples"
-	"github.com/latelydb/lately/internal/api"
-	"github.com/latelydb/lately/internal/checkpoint"
-	"github.com/latelydb/lately/internal/codec"
-	"github.com/latelydb/lately/internal/disk"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/store/checkpoint"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // busyShard takes a thousand events and a checkpoint in each round of two minutes.

@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/latelydb/lately/internal/checkpoint"
-	"github.com/latelydb/lately/internal/disk"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/wal"
+	"github.com/latelydb/lately/internal/store/checkpoint"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/store/wal"
 )
 
 // State is what Open found.

@@ -6,11 +6,11 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/latelydb/lately/internal/checkpoint"
-	"github.com/latelydb/lately/internal/disk"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/varint"
+	"github.com/latelydb/lately/internal/store/checkpoint"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // source is a checkpoint's file or stream, and the files of IDs that go with it.

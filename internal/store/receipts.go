@@ -5,8 +5,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A generation of receipts ends at whichever comes first. The one before it is kept too.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/latelydb/lately/internal/codec"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {

@@ -3,10 +3,10 @@ package store
 import (
 	"fmt"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/varint"
-	"github.com/latelydb/lately/internal/wal"
+	"github.com/latelydb/lately/internal/store/wal"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // A record is its kind, then varints. docs/file-formats.md lists them.

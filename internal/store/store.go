@@ -15,12 +15,12 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/latelydb/lately/internal/disk"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/mark"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/wal"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/store/mark"
+	"github.com/latelydb/lately/internal/store/wal"
 )
 
 // Config describes a node's store.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/latelydb/lately/internal/disk"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/mark"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/wal"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/store/mark"
+	"github.com/latelydb/lately/internal/store/wal"
 )
 
 // Most of this package is tested through package sim.

@@ -16,8 +16,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/latelydb/lately/internal/shardmap"
-	"github.com/latelydb/lately/internal/socket"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/latelydb/lately/internal/shardmap"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
 // ErrMalformed reports a message that can't be decoded.

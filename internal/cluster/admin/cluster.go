@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Map gives the whole map as the node knows it, without tokens.
+func (c *Client) Map(ctx context.Context) (*shardmap.Map, error) { return c.Refresh(ctx, nil) }
+
+// Refresh gives the node's map if it is newer than m, which may be nil, else m.
+func (c *Client) Refresh(ctx context.Context, m *shardmap.Map) (*shardmap.Map, error) {
+	var since uint64
+	if m != nil {
+		since = m.Version
+	}
+	delta, err := call[shardmap.Delta](ctx, c, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil)
+	if err != nil {
+		return nil, err
+	}
+	return m.Merge(&delta)
+}
+
+// Schema gives the present schema.
+func (c *Client) Schema(ctx context.Context) (*schema.Schema, error) {
+	return call[*schema.Schema](ctx, c, http.MethodGet, "/v1/schema", nil)
+}
+
+// SchemaRequest asks for a new version of the schema.
+type SchemaRequest struct {
+	YAML      string `json:"yaml"`
+	AllowDrop bool   `json:"allow_drop,omitempty"`
+	// DryRun only reports the difference.
+	DryRun bool `json:"dry_run,omitempty"`
+	// IfVersion, unless 0, refuses the change if the schema has another version.
+	IfVersion uint32 `json:"if_version,omitempty"`
+}
+
+// SchemaResult gives the difference, and the schema's version after the call.
+type SchemaResult struct {
+	Version uint32          `json:"version"`
+	Changes []schema.Change `json:"changes"`
+}
+
+// ApplySchema changes the schema of a running cluster.
+func (c *Client) ApplySchema(ctx context.Context, r SchemaRequest) (SchemaResult, error) {
+	return call[SchemaResult](ctx, c, http.MethodPost, "/v1/admin/schema", r)
+}
+
+// Job is the catalog's record of an import.
+type Job = catalog.Job
+
+// Job records an import job unless its name is known, and gives the stored record.
+func (c *Client) Job(ctx context.Context, job Job) (Job, error) {
+	return call[Job](ctx, c, http.MethodPost, "/v1/jobs", job)
+}
+
+// JobList holds the import jobs, oldest first.
+type JobList struct {
+	Jobs []Job `json:"jobs"`
+}
+
+// Jobs lists the import jobs, oldest first.
+func (c *Client) Jobs(ctx context.Context) ([]Job, error) {
+	list, err := call[JobList](ctx, c, http.MethodGet, "/v1/jobs", nil)
+	return list.Jobs, err
+}
+
+// Backup streams a fresh checkpoint of a shard. Only its primary gives one, so
+// call it on At(the addresses of the shard's holders).
+func (c *Client) Backup(ctx context.Context, shard shardmap.ShardID) (io.ReadCloser, error) {
+	return c.open(ctx, http.MethodGet, fmt.Sprintf("/v1/admin/backup?shard=%d", shard), nil)
+}
+
+// Holders gives a client for the nodes that hold a group, preferred primary first.
+func (c *Client) Holders(m *shardmap.Map, group shardmap.ShardID) *Client {
+	var addrs []string
+	for _, id := range m.Group(group).Holders() {
+		if n, ok := m.Node(id); ok {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return c.At(addrs...)
+}
+
+// FinishRestore opens a restored cluster to its users.
+func (c *Client) FinishRestore(ctx context.Context) error {
+	return c.Call(ctx, http.MethodPost, "/v1/admin/finish-restore", nil, nil)
+}
+
+// Drain has a node's copies moved to others. It returns before they have moved.
+func (c *Client) Drain(ctx context.Context, node string) error {
+	return c.Call(ctx, http.MethodPost, nodePath(node)+"/drain", nil, nil)
+}
+
+// Undrain lets a node hold copies again.
+func (c *Client) Undrain(ctx context.Context, node string) error {
+	return c.Call(ctx, http.MethodDelete, nodePath(node)+"/drain", nil, nil)
+}
+
+// Remove takes a drained node out of the cluster for good.
+func (c *Client) Remove(ctx context.Context, node string) error {
+	return c.Call(ctx, http.MethodDelete, nodePath(node), nil, nil)
+}
+
+func nodePath(name string) string { return "/v1/admin/nodes/" + url.PathEscape(name) }
+
+// TokenList holds a cluster's tokens, without their hashes.
+type TokenList struct {
+	Tokens []shardmap.Token `json:"tokens"`
+}
+
+// Tokens lists the names and rights of the cluster's tokens.
+func (c *Client) Tokens(ctx context.Context) ([]shardmap.Token, error) {
+	list, err := call[TokenList](ctx, c, http.MethodGet, "/v1/admin/tokens", nil)
+	return list.Tokens, err
+}
+
+// AddToken makes a token valid. The cluster sees only its hash.
+func (c *Client) AddToken(ctx context.Context, token shardmap.Token) error {
+	return c.Call(ctx, http.MethodPost, "/v1/admin/tokens", token, nil)
+}
+
+// RevokeToken ends a token's rights, on open connections too.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	if err := shardmap.ValidateName("token", name); err != nil {
+		return api.Errorf(api.CodeInvalid, "%v", err)
+	}
+	return c.Call(ctx, http.MethodDelete, "/v1/admin/tokens/"+name, nil, nil)
+}

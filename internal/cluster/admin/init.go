@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/cluster/placement"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+const (
+	// MaxShards bounds the number of a cluster's shards.
+	MaxShards = 1 << 16
+	// fanOut is how many nodes are called at once.
+	fanOut = 64
+)
+
+// ErrInitialised means that a node already belongs to a cluster.
+var ErrInitialised = errors.New("it already belongs to a cluster")
+
+// Identity is what a node says of itself. Its ID and Cluster are zero until it is a member.
+type Identity struct {
+	Node    shardmap.Node `json:"node"`
+	Cluster [16]byte      `json:"cluster"`
+	// Process tells two processes apart that claim to be one node.
+	Process string `json:"process"`
+	// Nonce is drawn by a process that found its directory empty, and is good for one Reservation.
+	Nonce string `json:"nonce,omitempty"`
+	// FirstTokens are those that came with the node's certificate.
+	FirstTokens []shardmap.Token `json:"first_tokens,omitempty"`
+}
+
+// Reservation makes a process a founder of a cluster whose ID was drawn after
+// the process gave its nonce. So it can't have voted there before, and its empty
+// disk may be trusted; sent again to a node that was wiped, it is refused.
+type Reservation struct {
+	Nonce   string   `json:"nonce"`
+	Cluster [16]byte `json:"cluster"`
+}
+
+// InitRequest describes a new cluster.
+type InitRequest struct {
+	// Addrs are the first nodes, all running on empty directories. By default they are the client's.
+	Addrs  []string
+	Schema *schema.Schema
+	// Shards is the number of shards, for good; 0 picks it from the number of nodes.
+	Shards int
+	// Secret is drawn at random if it is zero. A restored cluster needs its backup's.
+	Secret [16]byte
+	// Restoring keeps the cluster closed to users until FinishRestore.
+	Restoring bool
+}
+
+// Identity asks a node who it is.
+func (c *Client) Identity(ctx context.Context) (Identity, error) {
+	return call[Identity](ctx, c, http.MethodGet, "/v1/admin/identity", nil)
+}
+
+// Init creates a cluster and gives its first map. It waits, until the context
+// ends, for nodes that aren't listening yet. It reserves every node before it
+// starts any, so a failure before that changes nothing, and after it a node
+// that was missed is started by the first peer that calls it.
+func (c *Client) Init(ctx context.Context, r InitRequest) (*shardmap.Map, error) {
+	if r.Addrs == nil {
+		r.Addrs = c.addrs
+	}
+	if r.Schema == nil || len(r.Addrs) == 0 {
+		return nil, errors.New("a cluster needs a schema and at least one node")
+	}
+	if r.Shards < 0 || r.Shards > MaxShards {
+		return nil, fmt.Errorf("shards: %d is not between 1 and %d", r.Shards, MaxShards)
+	}
+	founders := make([]Identity, len(r.Addrs))
+	err := c.each(ctx, r.Addrs, func(ctx context.Context, i int, node *Client) (err error) {
+		if founders[i], err = node.awaitIdentity(ctx); err == nil && founders[i].Nonce == "" {
+			return ErrInitialised
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	m, err := firstMap(r, founders)
+	if err != nil {
+		return nil, err
+	}
+	err = c.each(ctx, r.Addrs, func(ctx context.Context, i int, node *Client) error {
+		return node.Call(ctx, http.MethodPost, "/v1/admin/reserve", Reservation{founders[i].Nonce, m.Cluster}, nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	body, err := json.Marshal(m)
+	if err != nil {
+		return nil, fmt.Errorf("encode the map: %w", err)
+	}
+	err = c.each(ctx, r.Addrs, func(ctx context.Context, _ int, node *Client) error {
+		reply, err := node.open(ctx, http.MethodPost, "/v1/admin/init", body)
+		if err != nil {
+			return err
+		}
+		return reply.Close()
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the cluster may exist already (see \"lately status\"), but not every node confirmed it: %w", err)
+	}
+	return m, nil
+}
+
+func (c *Client) awaitIdentity(ctx context.Context) (Identity, error) {
+	for {
+		identity, err := c.Identity(ctx)
+		if !IsUnreachable(err) {
+			return identity, err
+		}
+		select {
+		case <-ctx.Done():
+			return identity, err
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+// IsUnreachable reports whether a call failed because no connection could be made.
+func IsUnreachable(err error) bool {
+	opErr, ok := errors.AsType[*net.OpError](err)
+	return ok && opErr.Op == "dial"
+}
+
+// each calls every address, and stops at the first failure.
+func (c *Client) each(ctx context.Context, addrs []string, visit func(context.Context, int, *Client) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fanOut)
+	for i, addr := range addrs {
+		group.Go(func() error {
+			if err := visit(ctx, i, c.At(addr)); err != nil {
+				return fmt.Errorf("node at %s: %w", addr, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func firstMap(r InitRequest, founders []Identity) (*shardmap.Map, error) {
+	m := &shardmap.Map{
+		Secret: r.Secret, Version: 1, Restoring: r.Restoring, Schema: r.Schema, SchemaChanged: 1,
+		Tokens: founders[0].FirstTokens, TokensChanged: 1,
+	}
+	_, _ = rand.Read(m.Cluster[:]) // never fails
+	if m.Secret == [16]byte{} {
+		_, _ = rand.Read(m.Secret[:])
+	}
+	for i, founder := range founders {
+		n := founder.Node
+		if twin := slices.IndexFunc(m.Nodes, func(o shardmap.Node) bool { return o.Name == n.Name || o.Addr == n.Addr }); twin >= 0 {
+			return nil, api.Errorf(api.CodeInvalid, "the nodes at %s and %s have the same name or advertised address (%s at %s)",
+				r.Addrs[twin], r.Addrs[i], n.Name, n.Addr)
+		}
+		n.ID, n.State, n.Changed = shardmap.NodeID(i+1), shardmap.Active, 1
+		m.Nodes = append(m.Nodes, n)
+	}
+	placement.First(m, cmp.Or(r.Shards, placement.DefaultShards(len(m.Nodes))))
+	return m, nil
+}

@@ -1,0 +1,76 @@
+package admin
+
+import "github.com/latelydb/lately/internal/cluster/shardmap"
+
+// Report is what one node's data plane says of itself.
+type Report struct {
+	Vitals
+	Copies []CopyReport `json:"copies"`
+	Peers  []PeerReport `json:"peers"`
+}
+
+// Vitals are a node's figures as a whole. Rates and waits are of the last few seconds.
+type Vitals struct {
+	ReadsPerSecond   float64 `json:"reads_per_s"`
+	UpdatesPerSecond float64 `json:"updates_per_s"`
+	ReadP99Ms        float64 `json:"read_p99_ms"`
+	WriteP99Ms       float64 `json:"write_p99_ms"`
+
+	MemoryUsed   int64 `json:"memory_used"`
+	MemoryBudget int64 `json:"memory_budget"`
+	LogTail      int64 `json:"log_tail"`
+
+	MemoryFull   bool `json:"memory_full,omitempty"`
+	DiskFull     bool `json:"disk_full,omitempty"`
+	DiskStalled  bool `json:"disk_stalled,omitempty"`
+	ClockInDoubt bool `json:"clock_in_doubt,omitempty"`
+	// Leaving is set while the node hands its primaries over to stop.
+	Leaving bool `json:"leaving,omitempty"`
+
+	Hottest []HotEntity `json:"hottest,omitempty"`
+}
+
+// HotEntity is one of the entities that get the most updates.
+type HotEntity struct {
+	Entity           string           `json:"entity"`
+	Key              []string         `json:"key"`
+	Shard            shardmap.ShardID `json:"shard"`
+	UpdatesPerSecond float64          `json:"updates_per_s"`
+	PushedBack       bool             `json:"pushed_back,omitempty"`
+}
+
+// CopyReport describes one copy of a shard or of the catalog.
+type CopyReport struct {
+	Shard shardmap.ShardID `json:"shard"`
+	Epoch uint64           `json:"epoch"`
+	// Leads is set on a primary, and Serving once it has replayed and holds its lease.
+	Leads   bool              `json:"leads,omitempty"`
+	Serving bool              `json:"serving,omitempty"`
+	Trusted bool              `json:"trusted,omitempty"`
+	Voters  []shardmap.NodeID `json:"voters"`
+
+	// EndEpoch and EndIndex are the position of the log's last entry.
+	EndEpoch uint64 `json:"end_epoch"`
+	EndIndex uint64 `json:"end_index"`
+	Applied  uint64 `json:"applied"`
+	// Schema is the version that the copy has applied.
+	Schema uint32 `json:"schema"`
+	// Stamp is the time of the last entry, in Unix milliseconds.
+	Stamp      int64 `json:"stamp"`
+	StampAhead bool  `json:"stamp_ahead,omitempty"`
+
+	// Wait is a replica.Wait: why the copy doesn't do its part, or empty if it does.
+	Wait     string            `json:"wait,omitempty"`
+	WaitsFor []shardmap.NodeID `json:"waits_for,omitempty"`
+
+	Bytes            int64   `json:"bytes"`
+	ReadsPerSecond   float64 `json:"reads_per_s,omitempty"`
+	UpdatesPerSecond float64 `json:"updates_per_s,omitempty"`
+}
+
+// PeerReport describes a node with which the reporter shares a group.
+type PeerReport struct {
+	ID           shardmap.NodeID `json:"id"`
+	SilentMs     int64           `json:"silent_ms"`
+	ClockAheadMs int64           `json:"clock_ahead_ms"`
+}

@@ -1,0 +1,145 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// Condition sums up a shard, or a cluster by its worst shard.
+type Condition string
+
+// Conditions, from the best to the worst.
+const (
+	Healthy Condition = "healthy"
+	// Moving is healthy, while copies go to other nodes.
+	Moving Condition = "moving"
+	// Degraded serves, with fewer copies than it should have.
+	Degraded Condition = "degraded"
+	// Waiting refuses writes, and perhaps reads too.
+	Waiting Condition = "waiting"
+)
+
+// Status describes a cluster, as one node found it by asking all the others.
+type Status struct {
+	Time          time.Time `json:"time"`
+	Cluster       string    `json:"cluster"`
+	SeenFrom      string    `json:"seen_from"`
+	MapVersion    uint64    `json:"map_version"`
+	SchemaVersion uint32    `json:"schema_version"`
+
+	Condition Condition `json:"condition"`
+	// Summary is one sentence, and Notes are what an operator should know, the most urgent first.
+	Summary string   `json:"summary"`
+	Notes   []string `json:"notes"`
+	// Balanced says that the planner has a plan for the present nodes, and that all of it is done.
+	Balanced bool `json:"balanced"`
+	// CopiesToMake is what remains of that plan.
+	CopiesToMake int `json:"copies_to_make"`
+
+	Nodes   []NodeStatus  `json:"nodes"`
+	Shards  []ShardStatus `json:"shards"`
+	Catalog ShardStatus   `json:"catalog"`
+}
+
+// NodeStatus describes a member. Its Vitals are zero unless it is Up.
+type NodeStatus struct {
+	shardmap.Node
+	Up bool `json:"up"`
+	// Starting is set on a process that is not Up yet, as it is reading its disk.
+	Starting bool `json:"starting,omitempty"`
+	Ready    bool `json:"ready"`
+	// Version is that of its program.
+	Version   string `json:"version,omitempty"`
+	Copies    int    `json:"copies"`
+	Primaries int    `json:"primaries"`
+	Peers     int    `json:"peers"`
+	// SafeToStop says that every group would keep a majority without this node. If not, Why says why.
+	SafeToStop bool   `json:"safe_to_stop"`
+	Why        string `json:"why,omitempty"`
+	Vitals
+}
+
+// ShardStatus describes a shard or the catalog.
+type ShardStatus struct {
+	ID        shardmap.ShardID `json:"id"`
+	Condition Condition        `json:"condition"`
+	// Why explains, in plain words, any condition but Healthy.
+	Why string `json:"why,omitempty"`
+	// Primary is empty if none serves. Nodes are the holders, preferred primary first.
+	Primary  string   `json:"primary,omitempty"`
+	Nodes    []string `json:"nodes"`
+	Epoch    uint64   `json:"epoch"`
+	Position uint64   `json:"position"`
+
+	Bytes            int64   `json:"bytes"`
+	ReadsPerSecond   float64 `json:"reads_per_s"`
+	UpdatesPerSecond float64 `json:"updates_per_s"`
+}
+
+// FreshStatus is a Status for which every node was asked after the call began.
+func (c *Client) FreshStatus(ctx context.Context) (*Status, error) {
+	return call[*Status](ctx, c, http.MethodGet, "/v1/admin/status?fresh", nil)
+}
+
+// Status describes the whole cluster. Watchers share one, which in a large fleet may be some seconds old.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	return call[*Status](ctx, c, http.MethodGet, "/v1/admin/status", nil)
+}
+
+// Remedy is what a Recovery does.
+type Remedy string
+
+// The remedies.
+const (
+	// Promote makes the best surviving copy the whole group. What it lacks is lost.
+	Promote Remedy = "promote"
+	// Restart begins the group anew, as no copy survives.
+	Restart Remedy = "restart"
+	// Rewind sets a stamp that was left in the future back to the clock.
+	Rewind Remedy = "rewind"
+)
+
+// Recovery is an operator's way out for one group that can't help itself.
+type Recovery struct {
+	Shard  shardmap.ShardID `json:"shard"`
+	Remedy Remedy           `json:"remedy"`
+	// Node is where it is carried out.
+	Node string `json:"node"`
+	// GivenUp names the voters that don't answer, and whose copies will never count again.
+	GivenUp []string `json:"given_up,omitempty"`
+	// Stamp is the time of the last entry that is kept.
+	Stamp time.Time `json:"stamp,omitzero"`
+	// Loss says, in plain words, what may be lost.
+	Loss string `json:"loss"`
+}
+
+// RecoveryPlan lists recoveries, the catalog's first.
+type RecoveryPlan struct {
+	Recoveries []Recovery `json:"recoveries"`
+}
+
+// PlanRecovery lists what Recover would do for each group that needs it, and changes nothing.
+func (c *Client) PlanRecovery(ctx context.Context) (RecoveryPlan, error) {
+	return call[RecoveryPlan](ctx, c, http.MethodGet, "/v1/admin/recovery", nil)
+}
+
+// Recover carries out those recoveries of a plan that are still needed and would
+// still be done the same way, and gives them.
+func (c *Client) Recover(ctx context.Context, plan RecoveryPlan) (RecoveryPlan, error) {
+	return call[RecoveryPlan](ctx, c, http.MethodPost, "/v1/admin/recovery", plan)
+}
+
+// Digest is a hash of one copy's live contents. Copies at one index have the same.
+type Digest struct {
+	Index  uint64 `json:"index"`
+	Digest uint64 `json:"digest,string"`
+}
+
+// Digest asks a node for the digest of its own copy of a shard.
+func (c *Client) Digest(ctx context.Context, shard shardmap.ShardID) (Digest, error) {
+	return call[Digest](ctx, c, http.MethodGet, fmt.Sprintf("/v1/admin/digest?shard=%d", shard), nil)
+}

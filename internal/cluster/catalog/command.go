@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Command is one change to the catalog; at most one of its operations is set.
+// Each may be repeated safely, since a proposal that timed out may have succeeded.
+type Command struct {
+	// Seen is the version of the newest map that the proposer knows. A catalog
+	// that is behind it is new, or has lost changes, and takes only Adopt.
+	Seen uint64 `json:"seen"`
+
+	// Adopt replaces the catalog's map: the first one, or the newest that
+	// survived the loss of the catalog's majority.
+	Adopt *shardmap.Map `json:"adopt,omitempty"`
+	// Join adds a node, or updates the address and place of the member with its name.
+	Join     *shardmap.Node `json:"join,omitempty"`
+	SetState *StateChange   `json:"set_state,omitempty"`
+	// Remove takes out a draining node that holds no copies.
+	Remove shardmap.NodeID `json:"remove,omitempty"`
+	Place  []Placement     `json:"place,omitempty"`
+	Settle []Membership    `json:"settle,omitempty"`
+	// Schema must be the successor of the present schema.
+	Schema        *schema.Schema  `json:"schema,omitempty"`
+	Job           *Job            `json:"job,omitempty"`
+	ListJobs      bool            `json:"list_jobs,omitempty"`
+	AddToken      *shardmap.Token `json:"add_token,omitempty"`
+	RevokeToken   string          `json:"revoke_token,omitempty"`
+	FinishRestore bool            `json:"finish_restore,omitempty"`
+}
+
+// StateChange moves a node from one state to another. If From is set and the
+// node is in another state nothing happens, so the planner never overrides an operator.
+type StateChange struct {
+	Node shardmap.NodeID    `json:"node"`
+	From shardmap.NodeState `json:"from,omitempty"`
+	To   shardmap.NodeState `json:"to"`
+}
+
+// Placement says where a group should be. It is skipped if the group's record
+// has changed since the version that it was planned on.
+type Placement struct {
+	Shard     shardmap.ShardID  `json:"shard"`
+	Want      []shardmap.NodeID `json:"want"`
+	Heat      int               `json:"heat,omitempty"`
+	PlannedOn uint64            `json:"planned_on"`
+}
+
+// Membership reports a group's committed voters, and the log position that made them so.
+type Membership struct {
+	Shard  shardmap.ShardID  `json:"shard"`
+	Voters []shardmap.NodeID `json:"voters"`
+	Epoch  uint64            `json:"epoch"`
+	Index  uint64            `json:"index"`
+}
+
+// Job records an import. Its cut-off and note are written once, and Done only rises.
+type Job struct {
+	Name string `json:"job"`
+	// Before is the cut-off. If it is zero, the time of the first request is recorded.
+	Before time.Time `json:"before,omitzero"`
+	// Recorded is the catalog's time when it first heard of the job.
+	Recorded time.Time `json:"recorded,omitzero"`
+	// Note is the importer's own record of which rows the job took.
+	Note []byte `json:"note,omitempty"`
+	Done bool   `json:"done,omitempty"`
+}
+
+// Reply is the result of a Command.
+type Reply struct {
+	// Version is that of the map after the command.
+	Version uint64 `json:"version"`
+	// Behind says that the command was refused because the catalog needs Adopt.
+	Behind bool       `json:"behind,omitempty"`
+	Job    *Job       `json:"job,omitempty"`
+	Jobs   []Job      `json:"jobs,omitempty"`
+	Err    *api.Error `json:"error,omitempty"`
+}
+
+// Encode gives the command's bytes for the catalog's log.
+func (c Command) Encode() []byte { return encode(c) }
+
+// ParseReply decodes what State.Apply returned.
+func ParseReply(data []byte) (Reply, error) {
+	var r Reply
+	if err := json.Unmarshal(data, &r); err != nil {
+		return r, fmt.Errorf("decode the catalog's reply: %w", err)
+	}
+	return r, nil
+}
+
+// encode marshals one of this package's own types, which always can be.
+func encode(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(fmt.Sprintf("catalog: encode %T: %v", v, err))
+	}
+	return data
+}

@@ -1,0 +1,157 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/schema"
+)
+
+type ids = []shardmap.NodeID
+
+// scene is shard 0 on n1, n2 and n3, led by n1, and the catalog alone on n4.
+type scene struct {
+	m       *shardmap.Map
+	answers []*Answer
+}
+
+func newScene() scene {
+	s := scene{m: &shardmap.Map{
+		Version: 1, Schema: &schema.Schema{}, Shards: []shardmap.Shard{{Want: ids{1, 2, 3}, Have: ids{1, 2, 3}}},
+		Catalog: shardmap.Shard{Want: ids{4}, Have: ids{4}},
+	}}
+	for _, id := range (ids{1, 2, 3, 4}) {
+		s.m.Nodes = append(s.m.Nodes, shardmap.Node{ID: id, Name: fmt.Sprint("n", id), State: shardmap.Active})
+		c := admin.CopyReport{Epoch: 2, Serving: id == 1, Trusted: true, Voters: ids{1, 2, 3}, EndEpoch: 2, EndIndex: 50}
+		if id == 4 {
+			c.Shard, c.Serving, c.Voters = shardmap.Catalog, true, ids{4}
+		}
+		s.answers = append(s.answers, &Answer{Node: id, Report: admin.Report{Copies: []admin.CopyReport{c}}})
+	}
+	return s
+}
+
+func (s scene) copyOn(node int) *admin.CopyReport { return &s.answers[node-1].Copies[0] }
+
+func (s scene) silence(nodes ...int) {
+	for _, node := range nodes {
+		s.answers[node-1] = nil
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		change    func(scene)
+		condition admin.Condition
+		why       string
+		unsafe    string // the running nodes, besides the catalog's, that must not stop
+		recovery  string
+	}{
+		{"all well", func(scene) {}, admin.Healthy, "", "", ""},
+		{"a copy on its way", func(s scene) { s.m.Shards[0].Want = ids{1, 2, 4} }, admin.Moving, "moving", "", ""},
+		{"a secondary is down", func(s scene) { s.silence(3) }, admin.Degraded, "n3 doesn't answer", "n1 n2", ""},
+		{
+			"another cluster has its address", func(s scene) { s.answers[2].Cluster[0] = 9 },
+			admin.Degraded, "n3 doesn't answer", "n1 n2", "",
+		},
+		{
+			"a secondary catches up", func(s scene) { s.copyOn(2).Wait = string(replica.WaitForPages) },
+			admin.Degraded, "n2 is catching up", "n1 n3", "",
+		},
+		{"an ordinary failover", func(s scene) { s.silence(1) }, admin.Waiting, "no primary serves yet", "n2 n3", ""},
+		{"two are down", func(s scene) { s.silence(1, 3) }, admin.Waiting, "n1 and n3 don't answer", "n2", "promote n2 [n1 n3]"},
+		{
+			"one is down and one is starting", func(s scene) { s.silence(1); s.answers[2] = &Answer{Node: 3, Starting: true} },
+			admin.Waiting, "n3 is reading its disk", "n2", "",
+		},
+		{
+			"one is down and one has rebooted", func(s scene) { s.silence(1); s.copyOn(3).Trusted, s.copyOn(3).EndIndex = false, 51 },
+			admin.Waiting, "Bring n1 back", "n2 n3", "promote n3 [n1]",
+		},
+		{
+			"a longer log of an older epoch",
+			func(s scene) {
+				s.silence(1)
+				s.copyOn(3).Trusted, s.copyOn(3).EndEpoch, s.copyOn(3).EndIndex = false, 1, 99
+			},
+			admin.Waiting, "n3 has rebooted", "n2 n3", "promote n2 [n1]",
+		},
+		{
+			"a power cut on all",
+			func(s scene) {
+				for node := 1; node <= 3; node++ {
+					s.copyOn(node).Trusted, s.copyOn(node).Serving = false, false
+				}
+			},
+			admin.Waiting, "have rebooted", "n1 n2 n3", "",
+		},
+		{"all are down", func(s scene) { s.silence(1, 2, 3) }, admin.Waiting, "don't answer", "", "restart n4 [n1 n2 n3]"},
+		{"clocks were ahead", func(s scene) { s.copyOn(1).StampAhead = true }, admin.Waiting, "in the future", "", "rewind n1 []"},
+		{"memory is full", func(s scene) { s.answers[1].MemoryFull = true }, admin.Waiting, "n2 is at its memory budget", "", ""},
+	} {
+		s := newScene()
+		c.change(s)
+		survey := NewSurvey(s.m, s.answers, time.Unix(0, 0))
+		status := survey.Status()
+		if shard := status.Shards[0]; shard.Condition != c.condition || status.Condition != c.condition || !strings.Contains(shard.Why, c.why) {
+			t.Errorf("%s: the shard is %s, as %q", c.name, shard.Condition, shard.Why)
+		}
+		var unsafe, recoveries []string
+		for _, n := range status.Nodes[:3] {
+			if n.Up && !n.SafeToStop {
+				unsafe = append(unsafe, n.Name)
+			}
+		}
+		for _, r := range survey.Recoveries() {
+			recoveries = append(recoveries, fmt.Sprintf("%s %s %v", r.Remedy, r.Node, r.GivenUp))
+		}
+		if got := strings.Join(unsafe, " "); got != c.unsafe {
+			t.Errorf("%s: not safe to stop are %q", c.name, got)
+		}
+		if got := strings.Join(recoveries, " "); got != c.recovery {
+			t.Errorf("%s: the recovery is %q", c.name, got)
+		}
+	}
+}
+
+func TestHandoverIsNoOutage(t *testing.T) {
+	during, after := newScene(), newScene()
+	during.copyOn(1).Serving = false
+	survey := NewSurvey(during.m, during.answers, time.Unix(0, 0))
+	if got := len(survey.Electing()); got != 3 {
+		t.Errorf("%d nodes are to be asked again", got)
+	}
+	if survey.Amend(NewSurvey(after.m, after.answers, time.Unix(0, 0))); survey.Status().Condition != admin.Healthy {
+		t.Error(survey.Status().Notes)
+	}
+}
+
+func TestShardsWithOneCauseShareANote(t *testing.T) {
+	var groups []admin.ShardStatus
+	for id := range shardmap.ShardID(20) {
+		groups = append(groups, admin.ShardStatus{ID: id, Condition: admin.Waiting, Why: "n1 is away"})
+	}
+	groups[19].ID = shardmap.Catalog
+	want := []string{"19 shards (0, 1, 2, 3, 4, 5 and 13 more) and the catalog wait: n1 is away."}
+	if got := groupNotes(groups, admin.Waiting, "waits", "wait"); !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestSharedZoneIsWarnedOf(t *testing.T) {
+	m := newScene().m
+	if got := PlacementWarnings(m); got != nil {
+		t.Errorf("without zones: %q", got)
+	}
+	m.Nodes[0].Zone, m.Nodes[2].Zone = "a", "a"
+	if got := PlacementWarnings(m); len(got) != 1 || !strings.Contains(got[0], "one zone") {
+		t.Errorf("with a shared zone: %q", got)
+	}
+}

@@ -1,0 +1,134 @@
+package health
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+func (g *group) status() admin.ShardStatus {
+	status := admin.ShardStatus{ID: g.id, Nodes: g.names(g.Holders())}
+	status.Condition, status.Why = g.judge()
+	if g.primary != nil {
+		status.Primary, status.Epoch, status.Position = g.m.Name(g.primary.node), g.primary.Epoch, g.primary.Applied
+	}
+	for _, c := range g.held {
+		status.Bytes = max(status.Bytes, c.Bytes)
+		status.ReadsPerSecond += c.ReadsPerSecond
+		status.UpdatesPerSecond = max(status.UpdatesPerSecond, c.UpdatesPerSecond)
+	}
+	return status
+}
+
+func (g *group) judge() (admin.Condition, string) {
+	switch {
+	case g.primary == nil:
+		return admin.Waiting, g.whyNoPrimary()
+	case g.primary.StampAhead:
+		return admin.Waiting, `the log's time is in the future, since all clocks were wrong together. Once they are right, run "lately recover"`
+	}
+	if g.id != shardmap.Catalog {
+		if causes := g.whyNoWrites(); causes != nil {
+			return admin.Waiting, "reads are served, but writes are refused: " + strings.Join(causes, "; ")
+		}
+	}
+	if len(g.working()) < len(g.Want) {
+		causes := g.troubles()
+		if causes == nil {
+			causes = []string{"a missing copy is being made"}
+		}
+		return admin.Degraded, strings.Join(causes, "; ")
+	}
+	if g.Moving() {
+		return admin.Moving, "a copy is moving to another node"
+	}
+	return admin.Healthy, ""
+}
+
+func (g *group) whyNoWrites() []string {
+	if 2*len(g.voters) <= len(g.Want) {
+		return []string{"one copy is too few to save on; if no node can take another, start one with --join"}
+	}
+	full := func(test func(admin.Vitals) bool) []shardmap.NodeID {
+		return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && test(g.answers[id].Vitals) })
+	}
+	return slices.Concat(
+		g.clause(full(func(v admin.Vitals) bool { return v.MemoryFull }), "is at its memory budget", "are at their memory budgets"),
+		g.clause(full(func(v admin.Vitals) bool { return v.DiskFull }), "has a full disk", "have full disks"))
+}
+
+func (g *group) whyNoPrimary() string {
+	if wentBack := g.wentBack(); wentBack != nil {
+		return g.clause(wentBack, "has an old or empty disk", "have old or empty disks")[0] +
+			`, so no copy is sure to have every saved write. ` +
+			`If the right disks exist, stop the nodes, put the disks back and reboot before starting them. If not, accept the loss with "lately recover"`
+	}
+	causes := strings.Join(g.troubles(), "; ")
+	absent := g.absent()
+	switch {
+	case g.needsOperator() && len(absent) == 1:
+		return causes + `. Bring ` + g.m.Name(absent[0]) + ` back; if it is lost for good, run "lately recover"`
+	case g.needsOperator():
+		return causes + `. Bring them back; if they are lost for good, run "lately recover"`
+	case causes == "":
+		return "the copies are choosing a primary; if this lasts, check that their nodes reach each other"
+	}
+	return causes + "; no primary serves yet"
+}
+
+// troubles says what keeps each voter from doing its part.
+func (g *group) troubles() []string {
+	var starting, unproven, stalled, doubted, leaving, cutOff, behind []shardmap.NodeID
+	for _, id := range g.voters {
+		a, c := g.answers[id], g.copyOn(id)
+		switch {
+		case a == nil:
+		case a.Starting:
+			starting = append(starting, id)
+		case a.DiskStalled:
+			stalled = append(stalled, id)
+		case a.Leaving:
+			leaving = append(leaving, id)
+		case c == nil || !c.Trusted:
+			unproven = append(unproven, id)
+		case a.ClockInDoubt && g.primary == nil:
+			doubted = append(doubted, id)
+		case c.Wait == string(replica.WaitForPrimary) && g.primary != nil:
+			cutOff = append(cutOff, id)
+		case c.Wait == string(replica.WaitForPages) || c.Wait == string(replica.WaitForCatchUp):
+			behind = append(behind, id)
+		}
+	}
+	return slices.Concat(
+		g.clause(g.absent(), "doesn't answer", "don't answer"),
+		g.clause(starting, "is reading its disk", "are reading their disks"),
+		g.clause(stalled, "has a stalled disk", "have stalled disks"),
+		g.clause(leaving, "is stopping", "are stopping"),
+		g.clause(unproven, "has rebooted or lost data, and can't vote until the other copies show what it missed",
+			"have rebooted or lost data, and can't vote until the other copies show what they missed"),
+		g.clause(doubted, "doubts its clock", "doubt their clocks"),
+		g.clause(cutOff, "doesn't hear the primary", "don't hear the primary"),
+		g.clause(behind, "is catching up", "are catching up"))
+}
+
+// wentBack gives the voters that are known to have lost state, if they are too many to be repaired.
+func (g *group) wentBack() []shardmap.NodeID {
+	for _, c := range g.held {
+		if c.Wait == string(replica.WaitForOperator) && len(c.WaitsFor) > 0 {
+			return c.WaitsFor
+		}
+	}
+	return nil
+}
+
+// needsOperator reports whether the nodes that answer can never choose a primary by themselves.
+func (g *group) needsOperator() bool {
+	if g.primary != nil || slices.ContainsFunc(g.voters, func(id shardmap.NodeID) bool { return g.answers[id] != nil && !g.Up(id) }) {
+		return false
+	}
+	trusted := g.votersThat(func(_ shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && c.Trusted })
+	return !g.isMajority(len(trusted)) && (len(g.absent()) > 0 || g.wentBack() != nil)
+}

@@ -1,0 +1,160 @@
+// Package health judges a cluster from its nodes' reports: which shards serve,
+// why the others wait and for whom, which nodes are safe to stop, and what an
+// operator's recovery would cost. It is pure, and speaks in plain sentences.
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/placement"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// Answer is a node's reply to a survey.
+type Answer struct {
+	Cluster [16]byte        `json:"cluster"`
+	Node    shardmap.NodeID `json:"node"`
+	Version string          `json:"version"`
+	// Starting is set by a process that is reading its disk, and has nothing else to say.
+	Starting bool `json:"starting,omitempty"`
+	Ready    bool `json:"ready"`
+	// Remaining comes from the catalog's primary, once it has a plan.
+	Remaining *placement.Work `json:"remaining,omitempty"`
+	admin.Report
+}
+
+// Survey is a map with the answers of the nodes that gave one.
+type Survey struct {
+	m       *shardmap.Map
+	now     time.Time
+	answers map[shardmap.NodeID]*Answer
+	copies  map[shardmap.ShardID][]copyAt
+}
+
+// copyAt is a copy and its node.
+type copyAt struct {
+	node shardmap.NodeID
+	*admin.CopyReport
+}
+
+// NewSurvey indexes the answers, which are in the order of the map's nodes and nil where there was none.
+func NewSurvey(m *shardmap.Map, answers []*Answer, now time.Time) *Survey {
+	s := &Survey{m: m, now: now, answers: map[shardmap.NodeID]*Answer{}, copies: map[shardmap.ShardID][]copyAt{}}
+	for i, a := range answers {
+		if a == nil || a.Cluster != m.Cluster || a.Node != m.Nodes[i].ID {
+			continue
+		}
+		s.answers[a.Node] = a
+		for c := range a.Copies {
+			s.copies[a.Copies[c].Shard] = append(s.copies[a.Copies[c].Shard], copyAt{a.Node, &a.Copies[c]})
+		}
+	}
+	return s
+}
+
+// Up reports whether a node answered with its copies.
+func (s *Survey) Up(id shardmap.NodeID) bool { return s.answers[id] != nil && !s.answers[id].Starting }
+
+// Electing lists the running nodes of the groups that lack a primary but could choose one.
+// Nodes answer at different moments, so a handover can look like that.
+func (s *Survey) Electing() map[shardmap.NodeID]bool {
+	nodes := map[shardmap.NodeID]bool{}
+	for id := range s.m.Groups() {
+		if g := s.group(id); g.primary == nil && !g.needsOperator() {
+			for _, c := range g.held {
+				nodes[c.node] = true
+			}
+		}
+	}
+	return nodes
+}
+
+// Amend takes a later survey's copies for each group that has a primary only there.
+func (s *Survey) Amend(later *Survey) {
+	for id := range s.m.Groups() {
+		if s.group(id).primary == nil && later.group(id).primary != nil {
+			s.copies[id] = later.copies[id]
+		}
+	}
+}
+
+// LackingSchema gives the shards whose primary hasn't applied a version of the schema, or that have none.
+func (s *Survey) LackingSchema(version uint32) []shardmap.ShardID {
+	var lacking []shardmap.ShardID
+	for id := range shardmap.ShardID(len(s.m.Shards)) {
+		if primary := s.group(id).primary; primary == nil || primary.Schema < version {
+			lacking = append(lacking, id)
+		}
+	}
+	return lacking
+}
+
+// group is what the survey shows of one shard or of the catalog.
+type group struct {
+	*Survey
+	shardmap.Shard
+	id      shardmap.ShardID
+	held    []copyAt
+	primary *copyAt // nil unless one serves
+	voters  []shardmap.NodeID
+}
+
+func (s *Survey) group(id shardmap.ShardID) *group {
+	g := &group{Survey: s, Shard: s.m.Group(id), id: id, held: s.copies[id]}
+	g.voters = g.Have
+	for i, c := range g.held {
+		if c.Serving && (g.primary == nil || c.Epoch > g.primary.Epoch) {
+			g.primary, g.voters = &g.held[i], c.Voters
+		}
+	}
+	// The map misses changes made while the catalog was down.
+	if best, ok := g.furthest(); ok && g.primary == nil && len(best.Voters) > 0 &&
+		(best.EndEpoch > g.HaveEpoch || best.EndEpoch == g.HaveEpoch && best.EndIndex >= g.HaveIndex) {
+		g.voters = best.Voters
+	}
+	return g
+}
+
+// furthest gives the copy whose log ends last, and of equals a trusted one.
+func (g *group) furthest() (copyAt, bool) {
+	if len(g.held) == 0 {
+		return copyAt{}, false
+	}
+	rank := func(c copyAt) []uint64 {
+		if c.Trusted {
+			return []uint64{c.EndEpoch, c.EndIndex, 1}
+		}
+		return []uint64{c.EndEpoch, c.EndIndex, 0}
+	}
+	return slices.MaxFunc(g.held, func(a, b copyAt) int { return slices.Compare(rank(a), rank(b)) }), true
+}
+
+func (g *group) copyOn(node shardmap.NodeID) *admin.CopyReport {
+	for _, c := range g.held {
+		if c.node == node {
+			return c.CopyReport
+		}
+	}
+	return nil
+}
+
+// votersThat gives the voters whose copy, which is nil if none was reported, passes the test.
+func (g *group) votersThat(test func(shardmap.NodeID, *admin.CopyReport) bool) []shardmap.NodeID {
+	return slices.DeleteFunc(slices.Clone(g.voters), func(id shardmap.NodeID) bool { return !test(id, g.copyOn(id)) })
+}
+
+// working gives the voters that do their part.
+func (g *group) working() []shardmap.NodeID {
+	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
+		return c != nil && c.Trusted && c.Wait == "" && !g.answers[id].DiskStalled && !g.answers[id].Leaving
+	})
+}
+
+// absent gives the voters whose nodes gave no answer at all.
+func (g *group) absent() []shardmap.NodeID {
+	return g.votersThat(func(id shardmap.NodeID, _ *admin.CopyReport) bool { return g.answers[id] == nil })
+}
+
+func (g *group) isMajority(n int) bool { return 2*n > len(g.voters) }

@@ -1,0 +1,182 @@
+// Package placement decides where copies and primaries should be, and how fast
+// they get there. It is pure: a map and what is known of the nodes go in, and
+// placements for the catalog come out.
+//
+// Four wishes pull against each other: no two copies in one zone or on one
+// machine, equal load, about eight peers a node, and little copying. They are
+// terms of one cost, counted in copies moved, which a seeded search lowers.
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+const (
+	// Copies is how many copies a shard has, given enough nodes.
+	Copies = 3
+	// targetPeers is how many nodes each node should share shards with.
+	targetPeers = 8
+)
+
+// The weights of the cost. Moving one copy costs 1.
+const (
+	// No gain in balance or peers outweighs a shared zone, and none of those a shared machine.
+	sharedZoneCost    = 1e6
+	sharedMachineCost = 1e7
+	// With balanceWeight w, a copy moves between nodes whose loads differ by 1/2w of the mean.
+	balanceWeight = 12.0
+	// peerWeight prices the square of a node's excess peers, as a share of its load.
+	peerWeight = 0.03
+	// thinLink is the part of a peer that a single shared shard already counts for.
+	thinLink = 0.6
+)
+
+// conflict prices two copies of one group on these nodes.
+func conflict(a, b *shardmap.Node) float64 {
+	cost := 0.0
+	if a.Zone != "" && a.Zone == b.Zone {
+		cost += sharedZoneCost
+	}
+	if a.Machine != "" && a.Machine == b.Machine {
+		cost += sharedMachineCost
+	}
+	return cost
+}
+
+// link counts the shards that a node shares with one peer.
+type link struct{ peer, shards int }
+
+// site is one node's part of a layout.
+type site struct {
+	shardmap.Node
+	shards []int
+	links  []link
+	// peers is len(links), but counts a link that few shards use as less than
+	// one, so that the search gains from each step toward emptying it.
+	peers float64
+}
+
+// layout is a placement under search, with its cost kept current. Nodes are
+// indexes into sites, and shards are indexes into sets.
+type layout struct {
+	sites  []site
+	active []int   // the sites that may be given copies
+	sets   [][]int // each shard's nodes
+	origin [][]int // where its copies are now; nil when nothing needs copying
+	cost   float64
+
+	meanLoad   float64
+	linkWeight []float64 // by number of shards, up to that of a full link
+}
+
+func newLayout(nodes []shardmap.Node, shards int) *layout {
+	l := &layout{sites: make([]site, len(nodes)), sets: make([][]int, shards)}
+	for i, n := range nodes {
+		l.sites[i].Node = n
+		if n.State == shardmap.Active {
+			l.active = append(l.active, i)
+		}
+	}
+	l.meanLoad = float64(shards*Copies) / float64(max(len(l.active), Copies))
+	full := math.Ceil(l.meanLoad * (Copies - 1) / targetPeers)
+	l.linkWeight = make([]float64, int(full)+1)
+	for shared := 1; shared < len(l.linkWeight); shared++ {
+		l.linkWeight[shared] = thinLink + (1-thinLink)*math.Sqrt(float64(shared)/full)
+	}
+	return l
+}
+
+func (l *layout) add(shard, node int) {
+	l.account(shard, node, +1)
+	l.sets[shard] = append(l.sets[shard], node)
+	l.sites[node].shards = append(l.sites[node].shards, shard)
+}
+
+func (l *layout) remove(shard, node int) {
+	l.sets[shard] = without(l.sets[shard], node)
+	l.account(shard, node, -1)
+	l.sites[node].shards = without(l.sites[node].shards, shard)
+}
+
+func (l *layout) move(shard, from, to int) {
+	l.remove(shard, from)
+	l.add(shard, to)
+}
+
+// account updates the cost for a copy that joins (+1) or leaves (-1) the shard's other copies.
+func (l *layout) account(shard, node, sign int) {
+	s := &l.sites[node]
+	l.cost += balanceWeight * float64(2*len(s.shards)*sign+1) / l.meanLoad
+	if l.origin != nil && !slices.Contains(l.origin[shard], node) {
+		l.cost += float64(sign)
+	}
+	for _, other := range l.sets[shard] {
+		l.cost += float64(sign) * conflict(&s.Node, &l.sites[other].Node)
+		l.share(s, other, sign)
+		l.share(&l.sites[other], node, sign)
+	}
+}
+
+// share changes the number of shards that a site shares with a peer.
+func (l *layout) share(s *site, peer, change int) {
+	i := 0
+	for i < len(s.links) && s.links[i].peer != peer {
+		i++
+	}
+	if i == len(s.links) {
+		s.links = append(s.links, link{peer: peer})
+	}
+	before, full := s.links[i].shards, len(l.linkWeight)-1
+	l.cost -= l.peerCost(s)
+	s.peers += l.linkWeight[min(before+change, full)] - l.linkWeight[min(before, full)]
+	l.cost += l.peerCost(s)
+	if s.links[i].shards += change; s.links[i].shards == 0 {
+		s.links[i] = s.links[len(s.links)-1]
+		s.links = s.links[:len(s.links)-1]
+	}
+}
+
+func (l *layout) peerCost(s *site) float64 {
+	excess := max(0, s.peers-targetPeers)
+	return peerWeight * l.meanLoad * excess * excess
+}
+
+// conflicts prices a copy on the node beside those on the others.
+func (l *layout) conflicts(node int, others []int) float64 {
+	cost := 0.0
+	for _, other := range others {
+		if other != node {
+			cost += conflict(&l.sites[node].Node, &l.sites[other].Node)
+		}
+	}
+	return cost
+}
+
+func (l *layout) linked(a, b int) bool {
+	return slices.ContainsFunc(l.sites[a].links, func(k link) bool { return k.peer == b })
+}
+
+func (l *layout) canTake(shard, node int) bool {
+	return l.sites[node].State == shardmap.Active && !slices.Contains(l.sets[shard], node)
+}
+
+// ids gives each shard's nodes by their IDs.
+func (l *layout) ids() [][]shardmap.NodeID {
+	sets := make([][]shardmap.NodeID, len(l.sets))
+	for shard, set := range l.sets {
+		for _, node := range set {
+			sets[shard] = append(sets[shard], l.sites[node].ID)
+		}
+	}
+	return sets
+}
+
+// without removes a value, which must be present, and doesn't keep the order.
+func without(values []int, value int) []int {
+	last := len(values) - 1
+	values[slices.Index(values, value)] = values[last]
+	return values[:last]
+}

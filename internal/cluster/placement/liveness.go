@@ -1,0 +1,69 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+const (
+	// ReportEvery is how often a node repeats a report of silent peers.
+	ReportEvery = 2 * time.Second
+	// reportLife is how long a report counts.
+	reportLife = 3 * ReportEvery
+)
+
+// Silence says for how long a node has heard nothing from a peer.
+type Silence struct {
+	Node shardmap.NodeID `json:"node"`
+	For  time.Duration   `json:"for"`
+}
+
+// MassOutage reports whether so many nodes are silent that they share a cause,
+// such as a lost zone. They will probably return, and the rest can't afford their copies.
+func MassOutage(silent, nodes int) bool { return silent > max(1, nodes/5) }
+
+type silenceReport struct {
+	at     time.Time
+	silent []Silence
+}
+
+// witnesses holds each node's latest report. Healthy nodes send none.
+type witnesses map[shardmap.NodeID]silenceReport
+
+// silent gives the nodes that most of their living peers can't hear, and for
+// how long that has been so. One broken link condemns neither of its ends.
+func (w witnesses) silent(m *shardmap.Map, now time.Time) map[shardmap.NodeID]time.Duration {
+	accusers := map[shardmap.NodeID]map[shardmap.NodeID]time.Duration{}
+	for from, report := range w {
+		if now.Sub(report.at) > reportLife {
+			delete(w, from)
+			continue
+		}
+		for _, s := range report.silent {
+			if accusers[s.Node] == nil {
+				accusers[s.Node] = map[shardmap.NodeID]time.Duration{}
+			}
+			accusers[s.Node][from] = s.For
+		}
+	}
+	silent := map[shardmap.NodeID]time.Duration{}
+	for node, by := range accusers {
+		var durations []time.Duration
+		living := 0
+		for _, peer := range m.Peers(node) {
+			if d, accuses := by[peer]; accuses {
+				durations = append(durations, d)
+				living++
+			} else if accusers[peer] == nil {
+				living++
+			}
+		}
+		if majority := living/2 + 1; len(durations) >= majority {
+			slices.Sort(durations)
+			silent[node] = durations[len(durations)-majority]
+		}
+	}
+	return silent
+}

@@ -1,0 +1,168 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+const (
+	// maxTransfers is how many copies a node may be receiving at once, and how many sending.
+	maxTransfers = 4
+	// maxHandovers is how many primaries a node gives up in one step.
+	maxHandovers = 2
+)
+
+// pacer picks one step's placements. A group changes by one copy at a time, so
+// a client with the last map still knows most of its holders.
+type pacer struct {
+	*Planner
+	m      *shardmap.Map
+	silent map[shardmap.NodeID]time.Duration
+
+	receiving, sending, handing map[shardmap.NodeID]int
+}
+
+func newPacer(planner *Planner, m *shardmap.Map, silent map[shardmap.NodeID]time.Duration) *pacer {
+	p := &pacer{planner, m, silent, map[shardmap.NodeID]int{}, map[shardmap.NodeID]int{}, map[shardmap.NodeID]int{}}
+	for _, s := range m.Groups() {
+		for _, to := range missing(s.Want, s.Have) {
+			// A move that can't go on holds up no other.
+			if p.hasMajority(s) && p.heard(to) {
+				p.receiving[to]++
+				p.sending[p.source(s)]++
+			}
+		}
+	}
+	return p
+}
+
+// release serves the groups with the fewest copies first, and rebalances only with what capacity is left.
+func (p *pacer) release() []catalog.Placement {
+	var byUrgency [Copies + 1][]shardmap.ShardID
+	for id, s := range p.m.Groups() {
+		urgency := Copies
+		if slices.ContainsFunc(s.Want, p.lost) {
+			urgency = min(p.votersHeard(s), Copies-1)
+		}
+		byUrgency[urgency] = append(byUrgency[urgency], id)
+	}
+	var placements []catalog.Placement
+	for _, id := range slices.Concat(byUrgency[:]...) {
+		s := p.m.Group(id)
+		next := catalog.Placement{Shard: id, Want: p.next(id, s), PlannedOn: p.m.Version}
+		if id != shardmap.Catalog {
+			next.Heat = p.heats[id]
+		}
+		if !slices.Equal(next.Want, s.Want) || next.Heat != s.Heat {
+			placements = append(placements, next)
+		}
+	}
+	return placements
+}
+
+// next gives a group's wanted nodes after this step.
+func (p *pacer) next(id shardmap.ShardID, s shardmap.Shard) []shardmap.NodeID {
+	target := p.target.group(id)
+	leaving, arriving := missing(s.Want, target), missing(target, s.Want)
+	if s.Moving() {
+		// A move is abandoned only if its destination is lost: a living one may be a voter already.
+		leaving = slices.DeleteFunc(missing(leaving, s.Have), func(n shardmap.NodeID) bool { return !p.lost(n) })
+		if len(leaving) == 0 {
+			return s.Want
+		}
+	}
+	if lost := slices.IndexFunc(leaving, p.lost); lost >= 0 {
+		leaving = leaving[lost : lost+1]
+	} else if !p.allHeard(s.Want) {
+		return s.Want // a group that is a copy short can't spare the effort
+	}
+	switch {
+	case !p.hasMajority(s):
+		return s.Want
+	case len(arriving) > 0:
+		return p.move(id, s, leaving, arriving)
+	case len(leaving) > 0:
+		return p.ordered(id, missing(s.Want, leaving[:1]))
+	case id != shardmap.Catalog && p.primaries[id] != s.Want[0] && p.handing[s.Want[0]] < maxHandovers:
+		p.handing[s.Want[0]]++
+		return p.ordered(id, s.Want)
+	}
+	return s.Want
+}
+
+// move brings in one arriving node, in place of the leaving node that it has most in common with.
+func (p *pacer) move(id shardmap.ShardID, s shardmap.Shard, leaving, arriving []shardmap.NodeID) []shardmap.NodeID {
+	options := [][]shardmap.NodeID{s.Want}
+	if len(leaving) > 0 {
+		options = nil
+		for _, out := range leaving {
+			options = append(options, missing(s.Want, []shardmap.NodeID{out}))
+		}
+	}
+	from := p.source(s)
+	for _, to := range arriving {
+		staying := slices.MinFunc(options, func(a, b []shardmap.NodeID) int {
+			return cmp.Compare(Conflicts(p.m, append(slices.Clip(a), to)), Conflicts(p.m, append(slices.Clip(b), to)))
+		})
+		want := append(slices.Clip(staying), to)
+		if len(arriving) > 1 && len(leaving) > 1 && Conflicts(p.m, want) > max(Conflicts(p.m, s.Want), Conflicts(p.m, p.target.group(id))) {
+			continue
+		}
+		if p.heard(to) && p.receiving[to] < maxTransfers && p.sending[from] < maxTransfers && p.loads.reserve(to, id) {
+			p.receiving[to]++
+			p.sending[from]++
+			return p.ordered(id, want)
+		}
+	}
+	return s.Want
+}
+
+// ordered puts the shard's planned primary first, once it is among the nodes.
+func (p *pacer) ordered(id shardmap.ShardID, nodes []shardmap.NodeID) []shardmap.NodeID {
+	if id != shardmap.Catalog && slices.Contains(nodes, p.primaries[id]) {
+		return withFirst(nodes, p.primaries[id])
+	}
+	return nodes
+}
+
+// source guesses the group's primary, which sends the pages.
+func (p *pacer) source(s shardmap.Shard) shardmap.NodeID {
+	for _, id := range s.Holders() {
+		if p.heard(id) && slices.Contains(s.Have, id) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (p *pacer) heard(id shardmap.NodeID) bool {
+	_, silent := p.silent[id]
+	n, _ := p.m.Node(id)
+	return !silent && n.State != shardmap.Dead
+}
+
+func (p *pacer) allHeard(nodes []shardmap.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(id shardmap.NodeID) bool { return !p.heard(id) })
+}
+
+// lost reports whether a node is both silent and given up, by the planner or by an operator.
+func (p *pacer) lost(id shardmap.NodeID) bool {
+	n, _ := p.m.Node(id)
+	return n.State != shardmap.Active && !p.heard(id)
+}
+
+func (p *pacer) hasMajority(s shardmap.Shard) bool { return 2*p.votersHeard(s) > len(s.Have) }
+
+func (p *pacer) votersHeard(s shardmap.Shard) int {
+	heard := 0
+	for _, id := range s.Have {
+		if p.heard(id) {
+			heard++
+		}
+	}
+	return heard
+}

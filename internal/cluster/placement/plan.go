@@ -1,0 +1,175 @@
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// catalogCopies is the size of the catalog's group in a cluster of that many nodes or more.
+const catalogCopies = 5
+
+// DefaultShards leaves a 3-node cluster room to grow to 96, and a larger one four shards a node.
+func DefaultShards(nodes int) int { return max(192, 4*nodes) }
+
+// Target says which nodes each group should end up on, in no order.
+type Target struct {
+	Shards  [][]shardmap.NodeID
+	Catalog []shardmap.NodeID
+}
+
+func (t *Target) group(id shardmap.ShardID) []shardmap.NodeID {
+	if id == shardmap.Catalog {
+		return t.Catalog
+	}
+	return t.Shards[id]
+}
+
+// Conflicts is 0 if no two of the nodes share a zone or a machine, and grows with each pair that does.
+func Conflicts(m *shardmap.Map, nodes []shardmap.NodeID) float64 {
+	cost := 0.0
+	for i := range nodes {
+		a, _ := m.Node(nodes[i])
+		for _, other := range nodes[:i] {
+			b, _ := m.Node(other)
+			cost += conflict(&a, &b)
+		}
+	}
+	return cost
+}
+
+// First places the shards and the catalog of a new cluster, whose map so far has only its nodes.
+func First(m *shardmap.Map, shards int) {
+	s := &search{layout: newLayout(m.Nodes, shards), rng: rand.New(rand.NewPCG(1, uint64(shards))), pause: func() {}}
+	s.seed()
+	s.anneal(endTemperature) // with nothing to copy, warmth would only scramble the copysets
+	s.connect()
+	m.Shards = make([]shardmap.Shard, shards)
+	for i, set := range s.ids() {
+		m.Shards[i] = shardmap.Shard{Want: set, Changed: m.Version}
+	}
+	for i, primary := range Primaries(m) {
+		m.Shards[i].Want = withFirst(m.Shards[i].Want, primary)
+		m.Shards[i].Have = slices.Clone(m.Shards[i].Want)
+	}
+	voters := s.placeCatalog(nil)
+	m.Catalog = shardmap.Shard{Want: voters, Have: slices.Clone(voters), Changed: m.Version}
+}
+
+// Plan finds where the groups should be, starting from where they are wanted now.
+// It calls pause about twice a millisecond.
+func Plan(m *shardmap.Map, pause func()) Target {
+	s := &search{layout: newLayout(m.Nodes, len(m.Shards)), rng: rand.New(rand.NewPCG(m.Version, 0)), pause: pause}
+	index := make(map[shardmap.NodeID]int, len(m.Nodes))
+	for i, n := range m.Nodes {
+		index[n.ID] = i
+	}
+	indexes := func(ids []shardmap.NodeID) []int {
+		set := make([]int, len(ids))
+		for i, id := range ids {
+			set[i] = index[id]
+		}
+		return set
+	}
+	for _, shard := range m.Shards {
+		s.origin = append(s.origin, indexes(shard.Want))
+	}
+	for shard, set := range s.origin {
+		for _, node := range set {
+			s.add(shard, node)
+		}
+	}
+	if len(s.active) == 0 {
+		return Target{Shards: s.ids(), Catalog: m.Catalog.Want}
+	}
+	s.fill()
+	s.anneal(startTemperature)
+	s.connect()
+	return Target{Shards: s.ids(), Catalog: s.placeCatalog(indexes(m.Catalog.Want))}
+}
+
+// seed makes a first layout out of copysets: trios of nodes that share several
+// shards. A node in four of them has eight peers.
+func (s *search) seed() {
+	size := min(Copies, len(s.active))
+	copysets := min(len(s.sets), (len(s.active)*targetPeers/(Copies-1)+Copies-1)/Copies)
+	for shard := range copysets {
+		for range size {
+			s.add(shard, s.leastUsed(shard))
+		}
+	}
+	for shard := copysets; shard < len(s.sets); shard++ {
+		for _, node := range s.sets[shard%copysets] {
+			s.add(shard, node)
+		}
+	}
+}
+
+// leastUsed picks a copyset's next node: one without conflicts, in few copysets, and a new peer.
+func (s *search) leastUsed(shard int) int {
+	set := s.sets[shard]
+	best, bestCost := -1, 0.0
+	for _, node := range s.active {
+		if !s.canTake(shard, node) {
+			continue
+		}
+		cost := s.conflicts(node, set) + 4*float64(len(s.sites[node].shards)) + s.rng.Float64()
+		if slices.ContainsFunc(set, func(other int) bool { return s.linked(node, other) }) {
+			cost += 2
+		}
+		if best < 0 || cost < bestCost {
+			best, bestCost = node, cost
+		}
+	}
+	return best
+}
+
+// placeCatalog spreads the catalog's copies over zones and machines, keeping those it can.
+func (l *layout) placeCatalog(present []int) []shardmap.NodeID {
+	var candidates []int
+	for node, s := range l.sites {
+		if s.State == shardmap.Active || s.State == shardmap.Dead && slices.Contains(present, node) {
+			candidates = append(candidates, node)
+		}
+	}
+	size := catalogCopies
+	if len(l.active) < size {
+		size = min(Copies, len(candidates))
+	}
+	var chosen []int
+	rank := func(node int) []float64 {
+		strangers := 0.0
+		for _, other := range chosen {
+			strangers += unless(l.linked(node, other))
+		}
+		return []float64{
+			unless(l.sites[node].State == shardmap.Active), l.conflicts(node, chosen),
+			unless(slices.Contains(present, node)), strangers,
+		}
+	}
+	ids := make([]shardmap.NodeID, size)
+	for i := range ids {
+		best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Or(slices.Compare(rank(a), rank(b)), a-b) })
+		candidates = without(candidates, best)
+		chosen, ids[i] = append(chosen, best), l.sites[best].ID
+	}
+	return ids
+}
+
+// unless is a penalty of 1 unless the condition holds.
+func unless(condition bool) float64 {
+	if condition {
+		return 0
+	}
+	return 1
+}
+
+// withFirst gives the nodes with one of them moved to the front.
+func withFirst(nodes []shardmap.NodeID, first shardmap.NodeID) []shardmap.NodeID {
+	ordered := slices.Clone(nodes)
+	i := slices.Index(ordered, first)
+	ordered[0], ordered[i] = ordered[i], ordered[0]
+	return ordered
+}

@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// gatherJoins is how long the members must stay the same before a plan is made
+// for them, so that nodes started together are planned for together.
+const gatherJoins = time.Second
+
+// Planner runs beside the catalog's primary and steers the map toward a Target,
+// a few copies at a time. All that it remembers can be learnt again, so a new
+// primary starts a new Planner. Calls to it must not overlap.
+type Planner struct {
+	replaceAfter time.Duration
+	pause        func()
+
+	// patientUntil holds off replacements while the reports may be incomplete.
+	patientUntil time.Time
+	witnesses    witnesses
+	loads        loads
+
+	members      []shardmap.Node // those of the target, or of the one to be made
+	membersSince time.Time
+	target       *Target
+	heats        []int
+	primaries    []shardmap.NodeID
+}
+
+// NewPlanner gives a Planner that replaces a node after it has been silent for
+// replaceAfter. A search calls pause about twice a millisecond, to leave the processor to others.
+func NewPlanner(replaceAfter time.Duration, now time.Time, pause func()) *Planner {
+	return &Planner{
+		replaceAfter: replaceAfter, pause: pause, patientUntil: now.Add(reportLife), witnesses: witnesses{},
+		loads: loads{
+			room: map[shardmap.NodeID]int64{}, shards: map[shardmap.ShardID]ShardLoad{}, weights: map[shardmap.ShardID][2]float64{},
+		},
+	}
+}
+
+// ObserveSilence notes which of its peers a node can't hear, in place of its last report.
+func (p *Planner) ObserveSilence(from shardmap.NodeID, silent []Silence, now time.Time) {
+	p.witnesses[from] = silenceReport{now, silent}
+}
+
+// ObserveLoad notes a node's memory and the load of the shards that it leads.
+func (p *Planner) ObserveLoad(node shardmap.NodeID, load Load) { p.loads.observe(node, load) }
+
+// Step gives the commands that take the map one step further, often none.
+func (p *Planner) Step(m *shardmap.Map, now time.Time) []catalog.Command {
+	silent := p.witnesses.silent(m, now)
+	if deaths := p.deaths(m, silent, now); deaths != nil {
+		return deaths
+	}
+	if !p.aim(m, now) {
+		return nil
+	}
+	if placements := newPacer(p, m, silent).release(); placements != nil {
+		return []catalog.Command{{Place: placements}}
+	}
+	return nil
+}
+
+// Work is what remains of a plan.
+type Work struct {
+	Copies    int `json:"copies"`
+	Handovers int `json:"handovers"`
+}
+
+// Remaining gives the work that is left; known is false until there is a plan.
+func (p *Planner) Remaining(m *shardmap.Map) (work Work, known bool) {
+	if p.target == nil || !slices.Equal(p.members, m.Nodes) {
+		return work, false
+	}
+	for id, s := range m.Groups() {
+		work.Copies += len(missing(p.target.group(id), s.Have))
+		if id != shardmap.Catalog && s.Want[0] != p.primaries[id] {
+			work.Handovers++
+		}
+	}
+	return work, true
+}
+
+func (p *Planner) deaths(m *shardmap.Map, silent map[shardmap.NodeID]time.Duration, now time.Time) []catalog.Command {
+	if MassOutage(len(silent), len(m.Nodes)) {
+		// As the outage ends, the last nodes to return get the whole grace period too.
+		p.patientUntil = now.Add(p.replaceAfter)
+	}
+	if now.Before(p.patientUntil) {
+		return nil
+	}
+	var commands []catalog.Command
+	for _, n := range m.Nodes {
+		if d, ok := silent[n.ID]; ok && d >= p.replaceAfter && n.State == shardmap.Active {
+			commands = append(commands, catalog.Command{
+				SetState: &catalog.StateChange{Node: n.ID, From: shardmap.Active, To: shardmap.Dead},
+			})
+		}
+	}
+	return commands
+}
+
+// aim brings the target and its primaries up to date, and reports whether there is one.
+func (p *Planner) aim(m *shardmap.Map, now time.Time) bool {
+	if !slices.Equal(p.members, m.Nodes) {
+		p.members, p.membersSince, p.target, p.heats = m.Nodes, now, nil, nil
+	}
+	if p.target == nil {
+		if now.Sub(p.membersSince) < gatherJoins {
+			return false
+		}
+		p.target = new(Plan(m, p.pause))
+	}
+	if heats := p.loads.heats(m); !slices.Equal(heats, p.heats) {
+		goal := m.Clone()
+		for i, set := range p.target.Shards {
+			if present := m.Shards[i].Want[0]; slices.Contains(set, present) {
+				set = withFirst(set, present)
+			}
+			goal.Shards[i] = shardmap.Shard{Want: set, Heat: heats[i]}
+		}
+		p.heats, p.primaries = heats, Primaries(goal)
+	}
+	return true
+}
+
+// missing gives the nodes of a that are not in b.
+func missing(a, b []shardmap.NodeID) []shardmap.NodeID {
+	var rest []shardmap.NodeID
+	for _, id := range a {
+		if !slices.Contains(b, id) {
+			rest = append(rest, id)
+		}
+	}
+	return rest
+}

@@ -1,0 +1,286 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+func TestGrowAndShrink(t *testing.T) {
+	f := newFleet(t, 3, DefaultShards(3), inZones(3))
+	f.checkGood()
+	copies := DefaultShards(3) * Copies
+	nodes := 3
+	for _, next := range []int{6, 24, 96, 48, 12, 3} {
+		if next > nodes {
+			f.growTo(next)
+			f.settle()
+		} else {
+			f.shrinkTo(next)
+		}
+		f.checkGood()
+		least := copies * (max(nodes, next) - min(nodes, next)) / max(nodes, next)
+		if float64(f.copied) > 1.1*float64(least) {
+			t.Errorf("from %d nodes to %d: %d copies made, and the least is %d", nodes, next, f.copied, least)
+		}
+		nodes = next
+	}
+}
+
+func TestThousandNodes(t *testing.T) {
+	f := newFleet(t, 1000, DefaultShards(1000), inZones(3))
+	f.checkGood()
+	lost := 0
+	for id := shardmap.NodeID(7); id < 1000; id += 100 {
+		// A shard that loses two copies needs an operator, and has its own test.
+		for slices.ContainsFunc(f.state.Map().Peers(id), f.isDown) {
+			id++
+		}
+		f.kill(id)
+		lost += f.state.Map().Held(id)
+	}
+	f.run(grace)
+	if copied := f.settle(); copied > lost*3/2 {
+		t.Errorf("%d copies made for %d lost", copied, lost)
+	}
+	f.checkGood()
+}
+
+func TestOneNodeGrowsToThreeCopies(t *testing.T) {
+	f := newFleet(t, 1, 12, inZones(3))
+	for nodes := 2; nodes <= 5; nodes++ {
+		f.growTo(nodes)
+		f.settle()
+		for id, s := range f.state.Map().Shards {
+			if len(s.Have) != min(nodes, Copies) {
+				t.Fatalf("with %d nodes, shard %d is on %v", nodes, id, s.Have)
+			}
+		}
+	}
+}
+
+func TestNodesThatShareMachines(t *testing.T) {
+	f := newFleet(t, 12, 96, func(i int) (string, string) { return "", fmt.Sprint("m", i%4) })
+	f.checkGood()
+	f.growTo(24)
+	f.settle()
+	f.checkGood()
+}
+
+func TestThirdZoneTakesACopyOfEverything(t *testing.T) {
+	f := newFleet(t, 4, 48, func(i int) (string, string) { return []string{"a", "a", "b", "b", "c", "c"}[i], "" })
+	if got := f.spread().conflicts; got != 48 {
+		t.Fatalf("in two zones, %d of 48 shards share one", got)
+	}
+	f.growTo(6)
+	f.settle()
+	f.checkGood()
+}
+
+func TestNewPlannerLeavesASettledFleetAlone(t *testing.T) {
+	f := newFleet(t, 12, 192, inZones(3))
+	f.growTo(30)
+	f.settle()
+	version := f.state.Map().Version
+	f.newPlanner()
+	if f.settle(); f.state.Map().Version != version {
+		t.Errorf("the map went from version %d to %d", version, f.state.Map().Version)
+	}
+}
+
+func TestPlannerIsReplacedInTheMiddle(t *testing.T) {
+	f := newFleet(t, 3, 192, inZones(3))
+	f.growTo(12)
+	for range 3 {
+		f.run(4 * tick)
+		f.newPlanner()
+	}
+	f.settle()
+	f.checkGood()
+}
+
+func TestDeadNodeIsReplacedAfterTheGracePeriod(t *testing.T) {
+	f := newFleet(t, 24, 192, inZones(3))
+	victim := f.state.Map().Catalog.Want[0]
+	f.kill(victim)
+	if f.run(grace - 2*tick); f.state.Map().Version != 1 {
+		t.Fatal("the map changed within the grace period")
+	}
+	before := f.state.Map()
+	f.settle()
+	f.checkGood()
+	helpers := map[shardmap.NodeID]bool{}
+	for id, s := range f.state.Map().Groups() {
+		for _, to := range missing(s.Have, before.Group(id).Have) {
+			helpers[to] = true
+		}
+	}
+	if len(helpers) < 5 {
+		t.Errorf("only %d nodes took the copies", len(helpers))
+	}
+
+	delete(f.down, victim)
+	f.setState(victim, shardmap.Active)
+	f.settle()
+	f.checkGood()
+}
+
+func TestDestinationDiesDuringAMove(t *testing.T) {
+	f := newFleet(t, 6, 96, inZones(3))
+	f.growTo(7)
+	f.run(3 * tick)
+	f.kill(7)
+	f.run(grace)
+	f.settle()
+	f.checkGood()
+}
+
+func TestThreeNodesKeepADeadNodesPlace(t *testing.T) {
+	f := newFleet(t, 3, 24, inZones(3))
+	f.kill(3)
+	f.run(2 * grace)
+	if held := f.state.Map().Held(3); held != 25 {
+		t.Errorf("the dead node is wanted in %d of 25 groups", held)
+	}
+	f.growTo(4)
+	f.settle()
+	if held := f.state.Map().Held(3); held != 0 {
+		t.Errorf("with a spare node, the dead one still holds %d copies", held)
+	}
+}
+
+func TestShardWithoutMajorityIsLeftAlone(t *testing.T) {
+	f := newFleet(t, 24, 96, inZones(3))
+	before := f.state.Map().Shards[0]
+	f.kill(before.Have[:2]...)
+	f.run(grace)
+	if f.settle() == 0 {
+		t.Error("the other shards were not repaired")
+	}
+	if after := f.state.Map().Shards[0]; !slices.Equal(after.Want, before.Want) {
+		t.Errorf("the shard went from %v to %v", before.Want, after.Want)
+	}
+}
+
+func TestLostZoneStartsNoCopying(t *testing.T) {
+	f := newFleet(t, 24, 96, inZones(3))
+	zone := []shardmap.NodeID{1, 4, 7, 10, 13, 16, 19, 22}
+	f.kill(zone...)
+	f.run(3 * grace)
+	f.newPlanner()
+	f.run(grace)
+	for _, id := range zone[1:] {
+		delete(f.down, id)
+	}
+	if f.run(grace - 10*tick); f.state.Map().Version != 1 {
+		t.Fatal("the map changed during the outage, or right after it")
+	}
+	f.run(20 * tick)
+	f.settle()
+	if n, _ := f.state.Map().Node(zone[0]); n.State != shardmap.Dead {
+		t.Errorf("the node that stayed away is %s", n.State)
+	}
+	f.checkGood()
+}
+
+func TestOneBrokenLinkCondemnsNobody(t *testing.T) {
+	f := newFleet(t, 4, 24, inZones(4))
+	for range 2 * grace / tick {
+		f.planner.ObserveSilence(1, []Silence{{2, time.Hour}}, f.now)
+		f.planner.ObserveSilence(2, []Silence{{1, time.Hour}}, f.now)
+		if f.step() {
+			t.Fatal("the map changed")
+		}
+	}
+}
+
+func TestHotShardsNeighboursMoveAway(t *testing.T) {
+	f := newFleet(t, 12, 96, inZones(3))
+	report := func(hotRate float64) {
+		var load Load
+		for id := range shardmap.ShardID(96) {
+			load.Primaries = append(load.Primaries, ShardLoad{Shard: id, Rate: 900 + float64(id*37%200)})
+		}
+		load.Primaries[5].Rate = hotRate
+		f.planner.ObserveLoad(1, load)
+		f.planner.ObserveLoad(1, load)
+		f.settle()
+	}
+	if report(1500); f.state.Map().Version != 1 {
+		t.Fatal("noise moved a primary")
+	}
+	host := f.state.Map().Shards[5].Want[0]
+	report(20_000)
+	for id, s := range f.state.Map().Shards {
+		if (s.Want[0] == host) != (id == 5) {
+			t.Errorf("shard %d is led by node %d, and the hot shard was on %d", id, s.Want[0], host)
+		}
+	}
+	if f.copied > 0 {
+		t.Errorf("%d copies moved", f.copied)
+	}
+	report(1000)
+	f.checkGood()
+}
+
+// Nodes are asked in turn, so when traffic starts or stops, some are seen before it and some after.
+func TestTrafficThatStartsAndStopsMakesNoShardHot(t *testing.T) {
+	f := newFleet(t, 12, 96, inZones(3))
+	for _, rate := range []float64{0, 0, 5000, 5000, 5000, 0, 0} {
+		m := f.state.Map()
+		for _, n := range m.Nodes {
+			var load Load
+			for id, s := range m.Shards {
+				if s.Want[0] == n.ID {
+					load.Primaries = append(load.Primaries, ShardLoad{Shard: shardmap.ShardID(id), Rate: rate})
+				}
+			}
+			if f.planner.ObserveLoad(n.ID, load); f.step() {
+				t.Fatalf("the map changed when %s reported %v a second", n.Name, rate)
+			}
+		}
+	}
+}
+
+func TestFullNodeIsGivenNoCopies(t *testing.T) {
+	f := newFleet(t, 3, 24, inZones(3))
+	load := Load{MemoryUsed: 500, MemoryBudget: 1000}
+	for id := range shardmap.ShardID(24) {
+		load.Primaries = append(load.Primaries, ShardLoad{Shard: id, Bytes: 100})
+	}
+	f.growTo(4)
+	f.planner.ObserveLoad(4, load)
+	if copied := f.settle(); copied != 3 {
+		t.Errorf("a node with room for 3 copies got %d", copied)
+	}
+}
+
+func TestRecoveredCatalogLeavesItsLostNodes(t *testing.T) {
+	f := newFleet(t, 3, 3, inZones(5))
+	f.kill(1, 3)
+	for id := range f.state.Map().Groups() {
+		f.apply(catalog.Command{Settle: []catalog.Membership{{Shard: id, Voters: []shardmap.NodeID{2}, Epoch: 1}}})
+	}
+	f.setState(1, shardmap.Dead)
+	f.setState(3, shardmap.Dead)
+	f.growTo(5)
+	f.settle()
+	f.checkGood()
+}
+
+func TestCatalogSurvivesAnyZone(t *testing.T) {
+	f := newFleet(t, 3, 24, inZones(3))
+	f.growTo(12)
+	f.settle()
+	m := f.state.Map()
+	for _, zone := range []string{"z0", "z1", "z2"} {
+		rest := slices.DeleteFunc(slices.Clone(m.Catalog.Have), func(id shardmap.NodeID) bool { return m.Nodes[id-1].Zone == zone })
+		if len(rest) < 3 {
+			t.Errorf("without %s, the catalog has %d of 5 copies", zone, len(rest))
+		}
+	}
+}

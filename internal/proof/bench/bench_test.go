@@ -1,0 +1,128 @@
+package bench_test
+
+import (
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+)
+
+var tiny = strings.Fields("--accounts 600 --history 10 --checks-per-s 200 --warmup 0s --duration 2s")
+
+func bench(t *testing.T, args ...string) (string, error) {
+	t.Helper()
+	out, err := exec.CommandContext(t.Context(), devtest.Binary(t), append([]string{"bench"}, args...)...).CombinedOutput()
+	return string(out), err
+}
+
+// judged runs a command that ends with a JSON summary, and wants every answer in it right.
+func judged(t *testing.T, args ...string) (string, *report.Summary) {
+	t.Helper()
+	out, err := bench(t, append(args, "--json")...)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	var s report.Summary
+	if err := json.Unmarshal([]byte(out[strings.LastIndex(out, "\n{"):]), &s); err != nil {
+		t.Fatal(err)
+	}
+	if s.Judged < 100 || s.Wrong > 0 || s.BytesPerAccount == 0 || s.LogBytesPerEvent == 0 {
+		t.Errorf("too little was judged or measured:\n%s", out)
+	}
+	return out, &s
+}
+
+func TestOwnCluster(t *testing.T) {
+	for _, args := range []string{"--workload api --tls", "--workload game --target http", "--scenario hot-card --bot-rate 1000 --bot-after 1s"} {
+		out, _ := judged(t, append(strings.Fields(args+" --shards 12"), tiny...)...)
+		saved := filepath.Join(t.TempDir(), "output")
+		if err := os.WriteFile(saved, []byte(out), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		svg, err := bench(t, "plot", "--title", "<a & b>", saved)
+		var chart struct {
+			Title string     `xml:"title"`
+			Lines []struct{} `xml:"polyline"`
+		}
+		if err != nil || xml.Unmarshal([]byte(svg), &chart) != nil || chart.Title != "<a & b>" || len(chart.Lines) < 2 {
+			t.Errorf("plot: %v\n%s", err, svg)
+		}
+	}
+}
+
+func TestSeparateProcesses(t *testing.T) {
+	cluster, dir := devtest.Start(t, dev.Options{Shards: 12}), t.TempDir()
+	ledger := filepath.Join(dir, "ledger")
+	onBoth := func(command string, ahead time.Duration) (results []string, err error) {
+		start := time.Now().Add(ahead).Format(time.RFC3339Nano)
+		results = []string{filepath.Join(dir, "0"), filepath.Join(dir, "1")}
+		var failures [2]error
+		var wg sync.WaitGroup
+		for i := range results {
+			args := append([]string{command, "--addr", cluster.Addrs()[i], "--worker", fmt.Sprint(i, "/2"), "--seed", "5", "--start-at", start, "--ledger", ledger}, tiny...)
+			if command == "drive" {
+				args = append(args, "--out", results[i])
+			}
+			wg.Go(func() {
+				if out, err := bench(t, args...); err != nil {
+					failures[i] = fmt.Errorf("%w: %s", err, out)
+				}
+			})
+		}
+		wg.Wait()
+		if failures[1] != nil {
+			t.Fatal(failures[1])
+		}
+		return results, failures[0]
+	}
+	if _, err := onBoth("load", 0); err != nil {
+		t.Fatal(err)
+	}
+	outdated, err := os.ReadFile(ledger)
+	if err != nil {
+		t.Fatal(err)
+	}
+	results, err := onBoth("drive", 5*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	judged(t, append([]string{"merge"}, results...)...)
+	judged(t, append([]string{"--addr", cluster.Addrs()[0], "--ledger", ledger}, tiny...)...)
+
+	// To a model that has missed those runs, the cluster holds events that nobody sent.
+	if err := os.WriteFile(ledger, outdated, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := bench(t, append([]string{"--addr", cluster.Addrs()[0], "--ledger", ledger}, tiny...)...); err == nil || !strings.Contains(out, "answers were wrong") {
+		t.Errorf("wrong answers gave %v:\n%s", err, out)
+	}
+}
+
+func TestBadOptionsAreRefusedBeforeAnythingStarts(t *testing.T) {
+	for args, want := range map[string]string{
+		"--size huge":                            "--size",
+		"--scenario calm":                        "--scenario",
+		"--duration 1500ms":                      "--duration",
+		"--checks-per-s 0":                       "--checks-per-s",
+		"--server-cpus 5-1":                      "not a CPU number",
+		"--server-cpus 0 --client-cpus 0":        "overlap",
+		"--scenario hot-card --workload game":    "needs --workload tallowmere",
+		"--scenario failover --addr 127.0.0.1:0": "doesn't go with --addr",
+		"load --addr 127.0.0.1:0 --worker 1/2":   "--seed and --start-at",
+		"merge bench_test.go":                    "not a load process's result",
+	} {
+		if out, err := bench(t, strings.Fields(args)...); err == nil || !strings.Contains(out, want) {
+			t.Errorf("%s: got %v, want %q:\n%s", args, err, want, out)
+		}
+	}
+}

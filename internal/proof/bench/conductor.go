@@ -1,0 +1,279 @@
+package bench
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/proof/bench/report"
+)
+
+// conductor carries out one scenario on one cluster, with load processes on this machine.
+type conductor struct {
+	options
+	scenario scenario
+	out      io.Writer
+	self     []string // the command line of "lately bench"
+	dir      string
+	target   Target
+	cluster  Cluster
+	floors   probe.Floors
+
+	botLedger string
+	verdict   model.Verdict // of every phase so far
+	figures   map[string]float64
+}
+
+// chooseCPUs keeps the load, and this process, off the servers' CPUs.
+func (o *options) chooseCPUs() error {
+	if len(o.ClientCPUs) == 0 && len(o.ServerCPUs) > 0 {
+		o.ClientCPUs = probe.AllowedCPUs().Without(o.ServerCPUs)
+	} else if len(o.ServerCPUs) == 0 && len(o.ClientCPUs) > 0 {
+		o.ServerCPUs = probe.AllowedCPUs().Without(o.ClientCPUs)
+	}
+	if len(o.ClientCPUs.Without(o.ServerCPUs)) < len(o.ClientCPUs) {
+		return errors.New("--server-cpus and --client-cpus overlap")
+	}
+	if len(o.GatewayCPUs) > 0 && (o.Target != "http" || len(o.GatewayCPUs.Without(o.ServerCPUs)) > 0 || len(o.GatewayCPUs) == len(o.ServerCPUs)) {
+		return errors.New("--gateway-cpus goes with --target http, and must be some of --server-cpus, but not all")
+	}
+	return o.ClientCPUs.PinSelf()
+}
+
+func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err error) {
+	ctx := cmd.Context()
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if o.Binary == "" {
+		o.Binary = self
+	}
+	c := &conductor{
+		options: o, out: cmd.OutOrStdout(), target: p.targets[o.Target], figures: map[string]float64{},
+		self: append([]string{self}, strings.Fields(cmd.CommandPath())[1:]...),
+	}
+	c.scenario, _ = findScenario(o.Scenario)
+	_, isLately := c.target.(latelyTarget)
+	remote := cmd.Flags().Changed("addr")
+	switch {
+	case !isLately && (remote || !c.scenario.anyTarget):
+		return nil, fmt.Errorf("--target %s runs only steady, capacity and the bots, on a cluster of its own", o.Target)
+	case remote && c.scenario.faults:
+		return nil, fmt.Errorf("--scenario %s stops nodes, so it doesn't go with --addr", o.Scenario)
+	case !remote && o.Ledger != "":
+		return nil, errors.New("--ledger goes with --addr")
+	case o.Keep != "" && (remote || !isLately || o.TLS):
+		return nil, errors.New("--keep is for a Lately cluster of its own, without --tls")
+	}
+	if c.dir, err = os.MkdirTemp(o.Dir, "lately-bench-"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(c.dir)) }()
+	fmt.Fprintf(c.out, "%s, %s: %s with %d accounts, seed %d\n", o.Target, o.Scenario, o.Workload, o.Accounts, o.Seed)
+
+	if remote {
+		if o.Ledger == "" && !cmd.Flags().Changed("keyspace") {
+			c.Keyspace = uint64(time.Now().UnixNano()) // nothing is known of what the cluster holds
+		}
+		err = c.join(ctx, p.endpoint)
+	} else {
+		err = c.start(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, c.cluster.Stop()) }()
+	if err := c.loadHistory(ctx); err != nil {
+		return nil, err
+	}
+	summary, err := c.scenario.run(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	summary.Scenario, summary.Seed, summary.Verdict = o.Scenario, o.Seed, c.verdict
+	summary.Held = summary.Held && summary.Wrong == 0
+	maps.Copy(summary.Figures, c.figures)
+	return summary, nil
+}
+
+func (c *conductor) join(ctx context.Context, endpoint func() (Endpoint, error)) error {
+	at, err := endpoint()
+	if err != nil {
+		return err
+	}
+	at.Gateway = c.Gateway
+	cluster, err := joinCluster(ctx, at)
+	if err != nil {
+		return err
+	}
+	c.cluster, c.floors, c.Nodes = cluster, cluster.floors, max(cluster.size, latelyCopies)
+	return nil
+}
+
+func (c *conductor) start(ctx context.Context) (err error) {
+	if err := errors.Join(c.floors.TimeLoopback(), c.floors.TimeFsync(c.dir)); err != nil {
+		return err
+	}
+	c.cluster, err = c.target.Start(ctx, Setup{
+		Dir: c.dir, Nodes: c.Nodes, CPUs: c.ServerCPUs, Workload: c.workload(),
+		Binary: c.Binary, GatewayCPUs: c.GatewayCPUs, Keep: c.Keep, Shards: c.Shards, NodeArgs: c.NodeArgs, TLS: c.TLS, Proxied: c.scenario.proxied,
+	})
+	if err == nil {
+		c.Gateway, c.ClockSlack = c.cluster.Endpoint().Gateway, min(c.ClockSlack, 20*time.Millisecond) // one machine, one clock
+	}
+	return err
+}
+
+func (c *conductor) loadHistory(ctx context.Context) error {
+	c.Ledger = cmp.Or(c.Ledger, filepath.Join(cmp.Or(c.Keep, c.dir), "ledger"))
+	if _, err := os.Stat(c.Ledger); err == nil {
+		fmt.Fprintf(c.out, "the history is loaded, says %s\n", c.Ledger)
+		return nil
+	}
+	if local, ok := c.cluster.(*localCluster); ok && local.Resumed() {
+		return fmt.Errorf("%s holds a cluster whose history wasn't fully loaded by a benchmark: choose another --keep", c.Keep)
+	}
+	// The ledger takes its name only once all that it holds is in the cluster.
+	draft := c.Ledger + ".loading"
+	rate, err := loadHistory(ctx, c.out, c.target, c.cluster.Endpoint(), c.workload(), c.history(time.Now()), 0, 1, draft)
+	if err != nil {
+		return err
+	}
+	c.figures["history_events_per_s"] = rate
+	debug.FreeOSMemory()
+	if settler, ok := c.cluster.(interface{ Settle(context.Context) error }); ok {
+		if err := settler.Settle(ctx); err != nil {
+			return err
+		}
+	}
+	return os.Rename(draft, c.Ledger)
+}
+
+// phase is a stretch of load, seen from the scenario that acts during it.
+type phase struct {
+	from  time.Time // the end of the warm-up
+	marks []report.Mark
+}
+
+// at waits until the given time into the phase, and then does something.
+func (p *phase) at(ctx context.Context, offset time.Duration, what string, do func() error) error {
+	if probe.SleepUntil(ctx, p.from.Add(offset)); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	p.mark(what)
+	return do()
+}
+
+func (p *phase) mark(what string) {
+	p.marks = append(p.marks, report.Mark{At: report.Ratio(time.Since(p.from).Seconds(), 1), What: what})
+}
+
+// measure runs the load that the options describe now, and act beside it.
+func (c *conductor) measure(ctx context.Context, act func(context.Context, *phase) error) (*report.Run, *report.Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	var workers, results []string
+	for i := range c.clients() {
+		workers = append(workers, fmt.Sprintf("%d/%d", i, c.clients()))
+	}
+	if c.scenario.bot != nil {
+		workers = append(workers, botWorker)
+	}
+	var children []*child
+	for i, worker := range workers {
+		results = append(results, filepath.Join(c.dir, fmt.Sprint("result-", i)))
+		child, err := c.spawn(ctx, group, worker, len(workers), results[i])
+		if err != nil {
+			return nil, nil, err
+		}
+		children = append(children, child)
+	}
+	for _, child := range children {
+		if line, _ := child.out.ReadString('\n'); line != readyLine {
+			return nil, nil, errors.Join(group.Wait(), errors.New("a load process didn't start"))
+		}
+	}
+	start := time.Now().Add(300 * time.Millisecond)
+	for _, child := range children {
+		fmt.Fprintln(child.in, start.Format(time.RFC3339Nano))
+	}
+
+	p := &phase{from: start.Add(c.Warmup)}
+	var usage probe.Usage
+	group.Go(func() error {
+		// A reading costs the nodes and this process in proportion to their number.
+		usage = watchServers(ctx, c.cluster, p.from, p.from.Add(c.Duration), time.Duration(1+c.Nodes/25*9)*time.Second)
+		return nil
+	})
+	if act != nil {
+		group.Go(func() error { return act(ctx, p) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+
+	run, err := report.MergeFiles(results)
+	if err != nil {
+		return nil, nil, err
+	}
+	usage.Nodes, usage.Cores = c.Nodes, len(c.ServerCPUs)
+	run.Main.Servers, run.Main.Floors = &usage, &c.floors
+	summary := run.Summary()
+	summary.Marks = append(summary.Marks, p.marks...)
+	c.verdict.Add(summary.Verdict)
+	return run, summary, nil
+}
+
+// child is a load process that waits for its start time.
+type child struct {
+	in  io.Writer
+	out *bufio.Reader
+}
+
+func (c *conductor) spawn(ctx context.Context, group *errgroup.Group, worker string, processes int, result string) (*child, error) {
+	t := c.traffic
+	if worker == botWorker {
+		t.Ledger = c.botLedger
+	}
+	args := append(c.self[1:len(c.self):len(c.self)], "drive", "--worker", worker, "--start-at", "-", "--watch=false", "--out", result)
+	cmd := c.cluster.Endpoint().command(ctx, c.self[0], append(args, t.args()...)...)
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", min(max(2, runtime.GOMAXPROCS(0)/processes), 4)))
+	var log strings.Builder
+	cmd.Stderr = &log
+	in, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	ended, err := c.ClientCPUs.Start(cmd)
+	if err != nil {
+		return nil, err
+	}
+	group.Go(func() error {
+		if err := <-ended; err != nil {
+			return fmt.Errorf("load process %s: %w\n%s", worker, err, log.String())
+		}
+		return nil
+	})
+	return &child{in, bufio.NewReader(out)}, nil
+}

@@ -1,0 +1,266 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+const (
+	// tick is the shortest sleep between sends. Waits count from when a request
+	// was due, so they include up to one tick.
+	tick = 100 * time.Microsecond
+	// Events go to a goroutine of their own, so that no check queues behind their
+	// encoding. They are handed over this often, in calls of up to batchEvents.
+	handOverEvery = time.Millisecond
+	batchEvents   = 8
+	resendAfter   = 200 * time.Millisecond
+	// maxInFlight bounds memory when the store falls behind. What is due beyond it fails unsent.
+	maxInFlight = 1 << 18
+	unsent      = "too many requests in flight"
+)
+
+// Config describes one process's run.
+type Config struct {
+	Workload   *workload.Workload
+	Plan       workload.Plan
+	Worker     int
+	Model      *model.Model // worker 0's; it is brought up to date
+	ClockSlack time.Duration
+	SaveFirst  bool // each check saves its own event
+	Neighbours bool // keep a series of the checks that the store marks as Neighbour
+}
+
+type run struct {
+	Config
+	store Store
+	part  *report.Part
+	judge *model.Judge
+	start time.Time // Plan.Start, on the monotonic clock
+
+	checks, batches sync.Pool
+	pending         sync.WaitGroup
+	checksInFlight  atomic.Int64
+	batchesInFlight atomic.Int64
+	failuresMu      sync.Mutex
+
+	gathered []*Batch
+	resends  []workload.Arrival
+}
+
+// Run sends the worker's share of the plan, waits for every reply, and returns
+// what it measured.
+func Run(ctx context.Context, store Store, config Config) (*report.Part, error) {
+	sleeper, err := newSleeper()
+	if err != nil {
+		return nil, err
+	}
+	defer sleeper.Close()
+	stream := config.Workload.Stream(config.Plan, config.Worker)
+	r := &run{Config: config, store: store, part: report.NewPart(config.Workload, config.Plan, config.Worker)}
+	r.checks.New = func() any { return new(Check) }
+	r.batches.New = func() any { return new(Batch) }
+	if config.Neighbours {
+		r.part.Neighbours = report.NewSeries(config.Plan.Length)
+	}
+
+	now := time.Now()
+	r.start = now.Add(config.Plan.Start.Sub(now))
+	if late := now.Sub(r.start); late > time.Second {
+		return nil, fmt.Errorf("ready only %v after the start: choose a later --start-at", late.Round(time.Millisecond))
+	}
+	if config.Model != nil {
+		r.judge = model.NewJudge(config.Model, config.ClockSlack)
+	}
+	toRecord := make(chan *Batch, maxInFlight)
+	go func() {
+		for b := range toRecord {
+			store.Record(b)
+		}
+	}()
+
+	err = r.pace(ctx, stream, sleeper, toRecord)
+	r.handOver(toRecord)
+	close(toRecord)
+	r.pending.Wait()
+	if r.judge != nil {
+		r.part.Verdict = r.judge.Finish()
+	}
+	return r.part, err
+}
+
+// pace wakes for each check and each hand-over. The events in between need no
+// wake-up of their own, as they would only wait for the hand-over.
+func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleeper, toRecord chan<- *Batch) error {
+	var ahead []workload.Arrival // drawn, and not yet sent
+	var next workload.Arrival
+	var handOverAt time.Duration
+	for more := stream.Next(&next); (more || len(ahead) > 0) && ctx.Err() == nil; {
+		now := time.Since(r.start)
+		due := 0
+		for ; due < len(ahead) && ahead[due].Due <= now; due++ {
+			r.send(&ahead[due], now)
+		}
+		ahead = slices.Delete(ahead, 0, due)
+		for ; more && next.Due <= now; more = stream.Next(&next) {
+			r.send(&next, now)
+		}
+		for ; len(r.resends) > 0 && r.resends[0].Due <= now; r.resends = r.resends[1:] {
+			r.gather(&r.resends[0], true)
+		}
+		if now >= handOverAt {
+			r.handOver(toRecord)
+			handOverAt = max(now, 0) + handOverEvery
+		}
+
+		for ; more && !next.Event.Checked && next.Due < handOverAt; more = stream.Next(&next) {
+			ahead = append(ahead, next)
+		}
+		wake := handOverAt
+		if more {
+			wake = min(wake, next.Due)
+		}
+		if wait := max(wake, now+tick) - time.Since(r.start); wait > 0 {
+			if err := sleeper.Sleep(min(wait, 100*time.Millisecond)); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *run) send(a *workload.Arrival, now time.Duration) {
+	if a.Event.Checked {
+		r.part.SendLag.Record(now - a.Due)
+	}
+	if r.Workload.OnlyAsks {
+		r.ask(a)
+		return
+	}
+	if r.follows(&a.Event) {
+		r.judge.Sent(&a.Event)
+	}
+	if a.Event.Checked {
+		r.ask(a)
+	}
+	if !a.Event.Checked || !r.SaveFirst {
+		r.gather(a, false)
+	}
+	if a.Resent && a.Due+resendAfter < r.Plan.Length {
+		r.resends = append(r.resends, workload.Arrival{Event: a.Event, Due: a.Due + resendAfter})
+	}
+}
+
+func (r *run) follows(e *workload.Event) bool { return e.Followed != 0 && r.judge != nil }
+
+func (r *run) ask(a *workload.Arrival) {
+	c := r.checks.Get().(*Check)
+	*c = Check{Event: a.Event, SaveFirst: r.SaveFirst, Scratch: c.Scratch, due: a.Due, run: r}
+	if r.follows(&c.Event) {
+		c.Answers = make([]model.Answer, len(r.Workload.Questions))
+		c.judged = r.judge.Asked(&c.Event, c.SaveFirst)
+	}
+	r.pending.Add(1)
+	if r.checksInFlight.Add(1) > maxInFlight {
+		c.Failure = unsent
+		c.Done()
+		return
+	}
+	r.store.Check(c)
+}
+
+// Done ends the check. The store may not touch it afterwards.
+func (c *Check) Done() {
+	r := c.run
+	wait := time.Since(r.start) - c.due
+	if c.judged != nil {
+		if c.Failure != "" {
+			c.Answers = nil
+		}
+		r.judge.Answered(c.judged, c.Answers)
+		if c.SaveFirst && c.Failure == "" {
+			r.judge.Acked(&c.Event)
+		}
+	}
+	if c.SaveFirst {
+		r.count(r.part.Acks.At(c.due), wait, "event", c.Failure)
+	}
+	if c.Incomplete && c.Failure == "" && !r.Workload.Attack {
+		c.Failure = "incomplete"
+	}
+	r.count(r.part.Checks.At(c.due), wait, "check", c.Failure)
+	if r.Neighbours && c.Failure != "" {
+		r.part.Neighbours.At(c.due).Fail()
+	} else if r.Neighbours && c.Neighbour {
+		r.part.Neighbours.At(c.due).Record(wait)
+	}
+	r.checks.Put(c)
+	r.checksInFlight.Add(-1)
+	r.pending.Done()
+}
+
+func (r *run) gather(a *workload.Arrival, resent bool) {
+	var b *Batch
+	if n := len(r.gathered); n > 0 {
+		b = r.gathered[n-1]
+	}
+	if b == nil || len(b.Events) == batchEvents || b.resent != resent {
+		b = r.batches.Get().(*Batch)
+		*b = Batch{Events: b.Events[:0], Failures: b.Failures[:0], Scratch: b.Scratch, due: b.due[:0], resent: resent, run: r}
+		r.gathered = append(r.gathered, b)
+	}
+	b.Events, b.Failures, b.due = append(b.Events, a.Event), append(b.Failures, ""), append(b.due, a.Due)
+}
+
+func (r *run) handOver(toRecord chan<- *Batch) {
+	for _, b := range r.gathered {
+		r.pending.Add(1)
+		if r.batchesInFlight.Add(1) > maxInFlight {
+			b.Fail(unsent)
+		} else {
+			toRecord <- b
+		}
+	}
+	r.gathered = r.gathered[:0]
+}
+
+// Fail ends the batch with one cause for all its events.
+func (b *Batch) Fail(cause string) {
+	for i := range b.Failures {
+		b.Failures[i] = cause
+	}
+	b.Done()
+}
+
+// Done ends the batch. The store may not touch it afterwards.
+func (b *Batch) Done() {
+	r := b.run
+	now := time.Since(r.start)
+	for i := range b.Events {
+		if b.Failures[i] == "" && !b.resent && r.follows(&b.Events[i]) {
+			r.judge.Acked(&b.Events[i])
+		}
+		r.count(r.part.Acks.At(b.due[i]), now-b.due[i], "event", b.Failures[i])
+	}
+	r.batches.Put(b)
+	r.batchesInFlight.Add(-1)
+	r.pending.Done()
+}
+
+func (r *run) count(h *report.Histogram, wait time.Duration, request, failure string) {
+	if failure == "" {
+		h.Record(wait)
+		return
+	}
+	h.Fail()
+	r.failuresMu.Lock()
+	r.part.Failures[request+": "+failure]++
+	r.failuresMu.Unlock()
+}

@@ -1,0 +1,244 @@
+package load
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+// listStore answers from a plain list of each entity's events.
+type listStore struct {
+	workload *workload.Workload
+	// copies says how often a new live event is counted. The default is once.
+	copies func(*workload.Event) int
+	// stall is called before each check is answered.
+	stall func()
+
+	mu     sync.Mutex
+	ids    map[[2]uint64]bool
+	events map[[2]uint64][]workload.Event // by key field and key
+}
+
+func newListStore(w *workload.Workload) *listStore {
+	return &listStore{workload: w, ids: map[[2]uint64]bool{}, events: map[[2]uint64][]workload.Event{}}
+}
+
+func (s *listStore) save(e *workload.Event, live bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ids[e.ID] {
+		return
+	}
+	s.ids[e.ID] = true
+	copies := 1
+	if live && s.copies != nil {
+		copies = s.copies(e)
+	}
+	for field, key := range e.Values {
+		for i := 0; i < copies && e.Followed.Has(field); i++ {
+			id := [2]uint64{uint64(field), key}
+			s.events[id] = append(s.events[id], *e)
+		}
+	}
+}
+
+func (s *listStore) Record(b *Batch) {
+	for i := range b.Events {
+		s.save(&b.Events[i], true)
+	}
+	b.Done()
+}
+
+func (s *listStore) Import(_ context.Context, _ workload.History, _ uint64, events []workload.Event) error {
+	for i := range events {
+		s.save(&events[i], false)
+	}
+	return nil
+}
+
+func (s *listStore) Check(c *Check) {
+	go func() {
+		if s.stall != nil {
+			s.stall()
+		}
+		if c.SaveFirst {
+			s.save(&c.Event, true)
+		}
+		for i := range c.Answers {
+			c.Answers[i] = s.answer(s.workload.Questions[i], &c.Event)
+		}
+		c.Done()
+	}()
+}
+
+func (s *listStore) answer(q workload.Question, about *workload.Event) model.Answer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.workload.Objects[q.Object]
+	a := model.Answer{From: time.Now().Add(-o.Keep).UnixMilli()}
+	if o.Kind != workload.Sequence {
+		a.From = time.Now().Add(-q.Window).UnixMilli() / o.Bucket.Milliseconds() * o.Bucket.Milliseconds()
+	}
+	members := map[uint64]bool{}
+	for _, e := range s.events[[2]uint64{uint64(o.Key), about.Values[o.Key]}] {
+		switch {
+		case !o.Takes(&e) || e.Time < a.From:
+		case o.Kind == workload.Count:
+			a.Value++
+		case o.Kind == workload.Sum:
+			a.Value += int64(e.Values[o.Input])
+		case o.Kind == workload.Sequence:
+			a.Items = append(a.Items, model.Item{Time: e.Time, Digest: e.Digest(o.Items)})
+		case !q.Member || e.Values[o.Input] == about.Values[o.Input]:
+			members[e.Values[o.Input]] = true
+			a.Value = int64(len(members))
+		}
+	}
+	slices.Reverse(a.Items)
+	sort.SliceStable(a.Items, func(i, j int) bool { return a.Items[i].Time > a.Items[j].Time })
+	a.Items = a.Items[:min(len(a.Items), o.Limit)]
+	return a
+}
+
+func (s *listStore) Close() error { return nil }
+
+// loaded returns a store and a model that both hold some history, imported by two workers.
+func loaded(t *testing.T, w *workload.Workload) (*listStore, *model.Model) {
+	t.Helper()
+	store, m := newListStore(w), model.New(w)
+	h := workload.History{Seed: 1, Events: 2*workload.ChunkEvents + 17, End: time.Now(), Span: w.HistorySpan}
+	var imported atomic.Uint64
+	for worker := range 2 {
+		if err := Import(t.Context(), store, w, h, worker, 2, 3, &imported); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if imported.Load() != h.Events || len(store.ids) != int(h.Events) {
+		t.Fatalf("imported %d events with %d IDs, want %d", imported.Load(), len(store.ids), h.Events)
+	}
+	if err := Learn(t.Context(), m, w, h); err != nil {
+		t.Fatal(err)
+	}
+	w.FollowedShare()
+	return store, m
+}
+
+func testPlan() workload.Plan {
+	return workload.Plan{Seed: 7, Start: time.Now().Add(100 * time.Millisecond), Length: time.Second, ChecksPerSec: 600, Workers: 2}
+}
+
+// drive runs every worker of a plan, and merges their parts.
+func drive(t *testing.T, store *listStore, config Config) *report.Summary {
+	t.Helper()
+	config.Workload, config.ClockSlack = store.workload, 5*time.Millisecond
+	if config.Plan.Workers == 0 {
+		config.Plan = testPlan()
+	}
+	parts := make([]*report.Part, config.Plan.Workers)
+	var wg sync.WaitGroup
+	for worker := range parts {
+		wg.Go(func() {
+			config := config
+			if config.Worker = worker; worker > 0 {
+				config.Model = nil
+			}
+			var err error
+			if parts[worker], err = Run(t.Context(), store, config); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if wg.Wait(); t.Failed() {
+		t.FailNow()
+	}
+	run, err := report.Merge(parts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run.Summary()
+}
+
+func TestRightAnswersPass(t *testing.T) {
+	for _, w := range []*workload.Workload{workload.Tallowmere(300, 1), workload.APIGateway(300, 1), workload.Game(300, 1), workload.CardFlood(1000, 1)} {
+		for _, saveFirst := range []bool{false, true} {
+			store, m := loaded(t, w)
+			if w.Attack {
+				store, m = newListStore(w), model.New(w)
+			}
+			s := drive(t, store, Config{Model: m, SaveFirst: saveFirst})
+			if s.Judged < 200 || s.Wrong > 0 || s.Failed > 0 {
+				t.Errorf("%s, saving first %t: %d judged, %d failed, %d wrong: %q", w.Name, saveFirst, s.Judged, s.Failed, s.Wrong, s.Examples)
+			}
+		}
+	}
+}
+
+func TestOneBadEventIsCaught(t *testing.T) {
+	for name, copies := range map[string]int{"dropped": 0, "doubled": 2} {
+		t.Run(name, func(t *testing.T) {
+			// With 30 accounts, every followed entity is checked again soon.
+			store, m := loaded(t, workload.Tallowmere(30, 1))
+			spoiled := false
+			store.copies = func(e *workload.Event) int {
+				// A payment with a followed card: at a merchant alone it may only reach a set, where doubling changes nothing.
+				if spoiled || !e.Checked || !e.Followed.Has(store.workload.Objects[0].Key) {
+					return 1
+				}
+				spoiled = true
+				return copies
+			}
+			// Payments are saved with their checks, so that no other is in flight to hide the fault.
+			if s := drive(t, store, Config{Model: m, SaveFirst: true}); s.Wrong == 0 || s.Held {
+				t.Errorf("all %d judged answers passed", s.Judged)
+			}
+		})
+	}
+}
+
+func TestWaitsCountFromTheSchedule(t *testing.T) {
+	store, m := loaded(t, workload.Tallowmere(300, 1))
+	plan := testPlan()
+	store.stall = func() { time.Sleep(time.Until(plan.Start.Add(plan.Length))) }
+	s := drive(t, store, Config{Model: m, Plan: plan})
+	if s.ChecksPerSec < 500 || s.CheckP50 < 400 || s.Wrong > 0 {
+		t.Errorf("a store that stalls for the whole second got %v checks, with a median wait of %v and %d wrong", s.ChecksPerSec, s.CheckP50, s.Wrong)
+	}
+}
+
+func TestLedgerCarriesTheModelAcrossRuns(t *testing.T) {
+	w, path := workload.Tallowmere(300, 1), filepath.Join(t.TempDir(), "ledger")
+	store, m := loaded(t, w)
+	if err := m.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	for run, finishes := range []bool{true, false, true} {
+		m, err := model.Open(path, w)
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan := testPlan()
+		if err := model.Announce(path, plan); err != nil {
+			t.Fatal(err)
+		}
+		if s := drive(t, store, Config{Model: m, Plan: plan}); s.Judged == 0 || s.Wrong > 0 {
+			t.Fatalf("run %d: %d judged, %d wrong: %q", run, s.Judged, s.Wrong, s.Examples)
+		}
+		if finishes {
+			if err := m.Save(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if _, err := model.Open(path, workload.Tallowmere(300, 2)); err == nil {
+		t.Error("the ledger opened for another keyspace")
+	}
+}

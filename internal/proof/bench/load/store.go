@@ -1,0 +1,57 @@
+// Package load sends one process's share of a workload to a store, on schedule
+// whatever the store does, and records waits and answers.
+package load
+
+import (
+	"context"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+// A Store gives up on a request after these times. A write outlasts the longest
+// refusal that a failover may cause.
+const (
+	CheckTimeout  = 2 * time.Second
+	RecordTimeout = 15 * time.Second
+)
+
+// Store is a system under test. Record and Check are each called from one
+// goroutine, must not block, and end every call with its Done, from any goroutine.
+type Store interface {
+	Record(*Batch)
+	Check(*Check)
+	// Import saves one chunk of history. It is called from many goroutines.
+	Import(ctx context.Context, h workload.History, chunk uint64, events []workload.Event) error
+	Close() error
+}
+
+// Batch is a few events to save.
+type Batch struct {
+	Events   []workload.Event
+	Failures []string // for each event, why it isn't known to be saved; left empty if it is
+	Scratch  any      // the store's own; kept when the Batch is reused
+
+	due    []time.Duration
+	resent bool
+	run    *run
+}
+
+// Check is the workload's questions about one event's entities.
+type Check struct {
+	Event     workload.Event
+	SaveFirst bool // save Event in the same request
+
+	// Answers has a place for each question, if the event has followed entities.
+	// The store fills in at least the answers about those.
+	Answers    []model.Answer
+	Failure    string // why there are no answers
+	Incomplete bool   // some answer is flagged as a lower bound
+	Neighbour  bool   // the check touched the shard that is being watched
+	Scratch    any    // the store's own; kept when the Check is reused
+
+	due    time.Duration
+	judged *model.Check
+	run    *run
+}

@@ -1,0 +1,193 @@
+// Package bench is "lately bench": it starts or joins a cluster, loads history,
+// runs load processes against it through a scenario, and reports what callers
+// saw, what the servers spent, and whether every judged answer was right.
+package bench
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+// Endpoint says how to reach a cluster.
+type Endpoint struct {
+	Addrs   []string
+	Token   string
+	CAFile  string
+	TLS     *tls.Config
+	Gateway string // an HTTP gateway's address, for the target "http"
+}
+
+// traffic holds the options that all processes of a run share.
+type traffic struct {
+	Target   string
+	Workload string
+	Size     string
+	Accounts uint64
+	Nodes    int
+	Keyspace uint64
+	Seed     uint64
+	Ledger   string
+	History  float64
+
+	Scenario     string
+	ChecksPerSec float64
+	Duration     time.Duration
+	Warmup       time.Duration
+	ClockSlack   time.Duration
+	BotRate      float64
+	BotAfter     time.Duration
+	Gateway      string
+}
+
+func defaultTraffic() traffic {
+	return traffic{
+		Target: "lately", Workload: "tallowmere", Size: "small", Nodes: 3, History: 100,
+		Scenario: "steady", ChecksPerSec: 5000, Duration: 30 * time.Second, Warmup: 3 * time.Second,
+		ClockSlack: time.Second, BotRate: 20_000, BotAfter: 30 * time.Second,
+	}
+}
+
+// addFlags takes t's present values as the defaults.
+func (t *traffic) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&t.Target, "target", t.Target, `"lately" for the Go client or "http" for a gateway; several, with commas, run in turn`)
+	flags.StringVar(&t.Workload, "workload", t.Workload, "tallowmere, api or game")
+	flags.StringVar(&t.Size, "size", t.Size, "the population: small (200,000 accounts), node-share (625,000 for each node) or full (60 million)")
+	flags.Uint64Var(&t.Accounts, "accounts", t.Accounts, "the population, instead of --size")
+	flags.IntVar(&t.Nodes, "nodes", t.Nodes, "data nodes")
+	flags.Uint64Var(&t.Keyspace, "keyspace", t.Keyspace, "populations with different numbers here share no keys")
+	flags.Uint64Var(&t.Seed, "seed", t.Seed, "0 draws a new one")
+	flags.StringVar(&t.Ledger, "ledger", t.Ledger, "`FILE` that carries the model from loading to each later run on the same cluster")
+	flags.Float64Var(&t.History, "history", t.History, "events to load first, for each account")
+	flags.StringVar(&t.Scenario, "scenario", t.Scenario, "what happens during the run; see above")
+	flags.Float64Var(&t.ChecksPerSec, "checks-per-s", t.ChecksPerSec, "of all load processes together; 20 events go with every 3 checks")
+	flags.DurationVar(&t.Duration, "duration", t.Duration, "measured time, in whole seconds")
+	flags.DurationVar(&t.Warmup, "warmup", t.Warmup, "load before the measured time; its answers are judged, and its failures count")
+	flags.DurationVar(&t.ClockSlack, "clock-slack", t.ClockSlack, "how far the nodes' clocks may be from this one, when judging where a window starts")
+	flags.Float64Var(&t.BotRate, "bot-rate", t.BotRate, "the bot's events a second")
+	flags.DurationVar(&t.BotAfter, "bot-after", t.BotAfter, "measured time before the bot starts")
+	flags.StringVar(&t.Gateway, "gateway", t.Gateway, "with --addr and --target http, the gateway's `HOST:PORT`")
+}
+
+// args returns the flags that give another process the same options.
+func (t traffic) args() (args []string) {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	t.addFlags(flags)
+	flags.VisitAll(func(f *pflag.Flag) { args = append(args, "--"+f.Name+"="+f.Value.String()) })
+	return args
+}
+
+var workloads = map[string]func(accounts, keyspace uint64) *workload.Workload{
+	"tallowmere": workload.Tallowmere,
+	"api":        workload.APIGateway,
+	"game":       workload.Game,
+}
+
+// settle checks the options, and fills in the population and the seed.
+func (t *traffic) settle() error {
+	if t.Nodes < 3 {
+		return errors.New("--nodes must be at least 3")
+	}
+	if t.Accounts == 0 {
+		t.Accounts = map[string]uint64{
+			"small":      workload.FullAccounts / 300,
+			"node-share": workload.FullAccounts / 96 * uint64(t.Nodes),
+			"full":       workload.FullAccounts,
+		}[t.Size]
+	}
+	for t.Seed == 0 {
+		t.Seed = uint64(rand.Uint32())
+	}
+	scenario, known := findScenario(t.Scenario)
+	switch {
+	case !known:
+		return fmt.Errorf("there is no --scenario %q; --help lists them", t.Scenario)
+	case workloads[t.Workload] == nil:
+		return fmt.Errorf("--workload is %q, not tallowmere, api or game", t.Workload)
+	case t.Accounts == 0:
+		return fmt.Errorf("--size is %q, not small, node-share or full", t.Size)
+	case t.Accounts > 100*workload.FullAccounts:
+		return errors.New("--accounts may be at most 6 billion")
+	case !(t.ChecksPerSec > 0 && t.ChecksPerSec <= 1e8):
+		return errors.New("--checks-per-s must be above 0, and at most 100 million")
+	case !(t.History >= 0 && t.History <= 1e6):
+		return errors.New("--history must be from 0 to a million")
+	case t.Duration < time.Second || t.Duration > 24*time.Hour || t.Duration%time.Second != 0:
+		return errors.New("--duration must be whole seconds, from 1s to 24h")
+	case t.Warmup < 0 || t.Warmup > time.Hour || t.Warmup%time.Second != 0:
+		return errors.New("--warmup must be whole seconds, up to 1h")
+	case scenario.bot != nil && t.Workload != "tallowmere":
+		return fmt.Errorf("--scenario %s needs --workload tallowmere", t.Scenario)
+	case scenario.bot != nil && !(t.BotRate >= workload.BotChecksPerSec && t.BotRate <= 1e8):
+		return fmt.Errorf("--bot-rate must be from %d to 100 million", workload.BotChecksPerSec)
+	case scenario.bot != nil && (t.BotAfter < 0 || t.BotAfter >= t.Duration || t.BotAfter%time.Second != 0):
+		return errors.New("--bot-after must be whole seconds, and less than --duration")
+	}
+	return nil
+}
+
+func (t *traffic) workload() *workload.Workload { return workloads[t.Workload](t.Accounts, t.Keyspace) }
+
+func (t *traffic) history(end time.Time) workload.History {
+	return workload.History{Seed: t.Seed, Events: uint64(t.History * float64(t.Accounts)), End: end, Span: t.workload().HistorySpan}
+}
+
+// options are those of the process that conducts a run.
+type options struct {
+	traffic
+	Binary       string
+	Dir          string
+	Keep         string
+	Shards       int
+	NodeArgs     []string
+	TLS          bool
+	ServerCPUs   probe.CPUs
+	GatewayCPUs  probe.CPUs
+	ClientCPUs   probe.CPUs
+	Clients      int
+	Rounds       int
+	Rates        []float64
+	TailMB       float64
+	FillRate     float64
+	EdgeItems    uint64
+	EdgeAfter    time.Duration
+	ImportEvents uint64
+	ImportCSV    bool
+	ImportArgs   []string
+}
+
+func (o *options) addFlags(flags *pflag.FlagSet) {
+	flags.Var(&o.ServerCPUs, "server-cpus", "the nodes' CPUs, such as 0-5; each gets its own if they divide evenly")
+	flags.Var(&o.GatewayCPUs, "gateway-cpus", "with --target http, those of --server-cpus that only the gateway uses (default: it shares them all)")
+	flags.Var(&o.ClientCPUs, "client-cpus", "the load's CPUs (default all others)")
+	flags.IntVar(&o.Clients, "clients", 0, "load processes (default one for every 20,000 checks/s or 4 nodes, and at least 2)")
+	flags.IntVar(&o.Rounds, "rounds", 1, "times to repeat the whole run, each on a new cluster with a new seed")
+	flags.StringVar(&o.Binary, "binary", "", "the lately `PROGRAM` that runs the nodes (default this one)")
+	flags.StringVar(&o.Dir, "dir", "", "the `DIR` under which the nodes' data lives until the run ends (default the temporary one)")
+	flags.StringVar(&o.Keep, "keep", "", "keep the loaded cluster in `DIR`, and resume it if it is there, to load a large history only once")
+	flags.IntVar(&o.Shards, "shards", 0, `shards (default that of "lately init")`)
+	flags.StringArrayVar(&o.NodeArgs, "node-arg", nil, "one more `ARG` for each node; may be repeated")
+	flags.BoolVar(&o.TLS, "tls", false, "give the cluster certificates and tokens")
+	flags.Float64SliceVar(&o.Rates, "rates", nil, "capacity: try just these checks/s, in turn, instead of searching")
+	flags.Float64Var(&o.TailMB, "tail-mb", 3000, "long-tail: megabytes of log since the last checkpoint")
+	flags.Float64Var(&o.FillRate, "fill-checks-per-s", 40_000, "long-tail: the load that writes that log")
+	flags.Uint64Var(&o.EdgeItems, "edge-items", 20_000_000, "window-edge: buckets and set members that expire together")
+	flags.DurationVar(&o.EdgeAfter, "edge-after", 10*time.Minute, "window-edge: least time from loading them to the edge; at 10m their IDs expire about then too")
+	flags.Uint64Var(&o.ImportEvents, "import-events", 10_000_000, "import: events in the file")
+	flags.BoolVar(&o.ImportCSV, "import-csv", false, "import: the file is CSV, not JSON Lines")
+	flags.StringArrayVar(&o.ImportArgs, "import-arg", nil, "import: one more `ARG` for the command; may be repeated")
+}
+
+func (o *options) clients() int {
+	if o.Clients > 0 {
+		return o.Clients
+	}
+	return max(2, (o.Nodes+3)/4, int(o.ChecksPerSec-1)/20_000+1)
+}

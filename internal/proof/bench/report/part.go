@@ -1,0 +1,168 @@
+package report
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+// partFormat changes whenever older files can no longer be merged.
+const partFormat = 1
+
+// Part is what one load process measured, or the sum of several. Seconds are
+// counted from the plan's start on each process's own clock, so a difference
+// between machines' clocks only blurs their edges.
+type Part struct {
+	Format   int
+	Target   string
+	Scenario string
+	Workload string
+	Attack   bool
+	Accounts uint64
+	Plan     workload.Plan
+	Worker   int
+	Warmup   time.Duration // left out of the waits; failures and wrong answers in it count
+
+	Checks, Acks Series
+	Neighbours   Series     `json:",omitempty"` // the checks that touched an attacked shard
+	SendLag      *Histogram // how late the generator woke up
+	Failures     map[string]uint64
+	Verdict      model.Verdict
+
+	ClientCPU time.Duration // after the warm-up
+	Servers   *probe.Usage  `json:",omitempty"`
+	Floors    *probe.Floors `json:",omitempty"`
+}
+
+// NewPart returns an empty part.
+func NewPart(w *workload.Workload, plan workload.Plan, worker int) *Part {
+	return &Part{
+		Format: partFormat, Workload: w.Name, Attack: w.Attack, Accounts: w.Accounts, Plan: plan, Worker: worker,
+		Checks: NewSeries(plan.Length), Acks: NewSeries(plan.Length),
+		SendLag: new(Histogram), Failures: map[string]uint64{},
+	}
+}
+
+// Write saves the part as compressed JSON, which takes about 300 bytes for each second.
+func (p *Part) Write(path string) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	packed := gzip.NewWriter(f)
+	return errors.Join(json.NewEncoder(packed).Encode(p), packed.Close(), f.Close())
+}
+
+// ReadPart reads a file that Write saved.
+func ReadPart(path string) (*Part, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var p Part
+	packed, err := gzip.NewReader(f)
+	if err == nil {
+		err = json.NewDecoder(packed).Decode(&p)
+	}
+	if err == nil && (p.Format != partFormat || p.SendLag == nil || p.Failures == nil) {
+		err = fmt.Errorf("its format is %d, not %d", p.Format, partFormat)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a load process's result: %w", path, err)
+	}
+	return &p, nil
+}
+
+// Run is the merged parts of one run.
+type Run struct {
+	Main   *Part
+	Attack *Part // or nil
+}
+
+// MergeFiles reads and merges the files of one run.
+func MergeFiles(paths []string) (*Run, error) {
+	parts := make([]*Part, len(paths))
+	for i, path := range paths {
+		var err error
+		if parts[i], err = ReadPart(path); err != nil {
+			return nil, err
+		}
+	}
+	return Merge(parts)
+}
+
+// Merge adds up the parts of one run, and may change them. It refuses a set with
+// a part missing, since the lost process may be the one that saw the trouble.
+func Merge(parts []*Part) (*Run, error) {
+	var main, attack []*Part
+	for _, p := range parts {
+		if p.Attack {
+			attack = append(attack, p)
+		} else {
+			main = append(main, p)
+		}
+	}
+	if len(main) == 0 {
+		main, attack = attack, nil
+	}
+	var run Run
+	var err error
+	if run.Main, err = sum(main); err == nil && len(attack) > 0 {
+		run.Attack, err = sum(attack)
+	}
+	return &run, err
+}
+
+func sum(parts []*Part) (*Part, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("there are no results to merge")
+	}
+	slices.SortFunc(parts, func(a, b *Part) int { return a.Worker - b.Worker })
+	total := parts[0]
+	for i, p := range parts {
+		a, b := total.Plan, p.Plan
+		a.Start, b.Start = a.Start.UTC(), b.Start.UTC()
+		switch {
+		case a != b || p.Workload != total.Workload || p.Accounts != total.Accounts || p.Warmup != total.Warmup:
+			return nil, fmt.Errorf("workers %d and %d ran with different options", total.Worker, p.Worker)
+		case p.Worker < i:
+			return nil, fmt.Errorf("the result of worker %d is given twice", p.Worker)
+		case p.Worker > i:
+			return nil, fmt.Errorf("the result of worker %d of %d is missing", i, a.Workers)
+		case i > 0:
+			total.add(p)
+		}
+	}
+	if len(parts) < total.Plan.Workers {
+		return nil, fmt.Errorf("the result of worker %d of %d is missing", len(parts), total.Plan.Workers)
+	}
+	return total, nil
+}
+
+func (p *Part) add(other *Part) {
+	p.Checks, p.Acks, p.Neighbours = p.Checks.add(other.Checks), p.Acks.add(other.Acks), p.Neighbours.add(other.Neighbours)
+	p.SendLag.Add(other.SendLag)
+	for cause, n := range other.Failures {
+		p.Failures[cause] += n
+	}
+	p.Verdict.Add(other.Verdict)
+	p.ClientCPU += other.ClientCPU
+	if other.Servers != nil {
+		p.Servers = other.Servers
+	}
+	if other.Floors != nil {
+		p.Floors = other.Floors
+	}
+}
+
+// Measured returns s without the warm-up.
+func (p *Part) Measured(s Series) Series { return s.Slice(int(p.Warmup/time.Second), len(s)) }

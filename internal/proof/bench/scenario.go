@@ -1,0 +1,77 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+// scenario is something that happens to a loaded cluster under steady traffic.
+type scenario struct {
+	name, about string
+	defaults    func(o *options, given func(flag string) bool)
+	run         func(context.Context, *conductor) (*report.Summary, error)
+
+	bot        func(eventsPerSec float64, keyspace uint64) *workload.Workload // one more load process
+	neighbours bool                                                           // time the checks that share the bot's shards
+	saveFirst  bool
+	faults     bool // it stops nodes
+	proxied    bool
+	anyTarget  bool
+}
+
+func scenarios() []scenario {
+	edge := func(_ float64, keyspace uint64) *workload.Workload { return workload.Edge(keyspace) }
+	return []scenario{
+		{name: "steady", about: "nothing else", run: steady, anyTarget: true},
+		{name: "save-first", about: "each check saves its own payment first", run: steady, saveFirst: true},
+		{name: "capacity", about: "searches from --checks-per-s for the highest load that is held", run: capacity, anyTarget: true},
+		{name: "hot-card", about: "a bot pays with one card at ever new merchants, at --bot-rate", run: steady,
+			defaults: botDefaults, bot: workload.HotCard, neighbours: true, anyTarget: true},
+		{name: "card-flood", about: "a bot tries ever new cards at one merchant, from one device", run: steady,
+			defaults: botDefaults, bot: workload.CardFlood, neighbours: true, anyTarget: true},
+		{name: "long-tail", about: "a node is killed with --tail-mb of log since its last checkpoint", run: longTail, defaults: tailDefaults, faults: true},
+		{name: "long-tail-lagging", about: "the same, while another node is that far behind", run: longTailLagging, defaults: tailDefaults, faults: true},
+		{name: "long-tail-restart", about: "that node restarts and replays its log", run: longTailRestart, defaults: tailDefaults, faults: true},
+		{name: "window-edge", about: "--edge-items expire in the same second", run: windowEdge, defaults: edgeDefaults, bot: edge},
+		{name: "window-edge-restart", about: "all nodes start after all their data has expired", run: restartAfterEdge, defaults: expiredDefaults, bot: edge, faults: true},
+		{name: "failover", about: "a node is killed, and returns", run: failover(kill), faults: true},
+		{name: "failover-freeze", about: "a node is frozen, and returns", run: failover(freeze), faults: true},
+		{name: "failover-cut", about: "a node is cut off, and returns; all traffic crosses proxies", run: failover(cut), faults: true, proxied: true},
+		{name: "failover-planned", about: "every node in turn is stopped with SIGTERM and restarted", run: plannedRestarts, faults: true},
+		{name: "import", about: `"lately import" loads a file of --import-events`, run: importBeside},
+	}
+}
+
+func findScenario(name string) (scenario, bool) {
+	all := scenarios()
+	if i := slices.IndexFunc(all, func(s scenario) bool { return s.name == name }); i >= 0 {
+		return all[i], true
+	}
+	return scenario{}, false
+}
+
+func describeScenarios() string {
+	var lines []string
+	for _, s := range scenarios() {
+		lines = append(lines, fmt.Sprintf("  %-20s %s", s.name, s.about))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func steady(ctx context.Context, c *conductor) (*report.Summary, error) {
+	_, summary, err := c.measure(ctx, nil)
+	return summary, err
+}
+
+// botDefaults leaves a quiet stretch to compare with.
+func botDefaults(o *options, given func(string) bool) {
+	if !given("bot-after") {
+		o.BotAfter = min(o.Duration/3, time.Minute).Truncate(time.Second)
+	}
+}

@@ -1,0 +1,190 @@
+// Package target connects the load generator to Lately: through the Go client,
+// or through HTTP and JSON.
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/bench/load"
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// Client is a load.Store on the Go client.
+type Client struct {
+	client   *lately.Client
+	workload *workload.Workload
+	watched  []int // shards
+
+	checkBy, recordBy deadlines
+	importers         sync.Pool
+}
+
+// Dial connects to a cluster.
+func Dial(ctx context.Context, config lately.Config, w *workload.Workload) (*Client, error) {
+	client, err := lately.Dial(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{client: client, workload: w}
+	c.checkBy.after, c.recordBy.after = load.CheckTimeout, load.RecordTimeout
+	c.importers.New = func() any { return new(renderer) }
+	return c, nil
+}
+
+// Watch marks as Neighbour the checks that touch a shard which holds an entity that attack asks about.
+func (c *Client) Watch(ctx context.Context, attack *workload.Workload) error {
+	e := attack.AppendChunk(nil, workload.History{Events: 1}, 0)[0]
+	for _, q := range attack.Questions {
+		o := &attack.Objects[q.Object]
+		location, err := c.client.Locate(ctx, o.Entity, string(attack.Fields[o.Key].AppendText(nil, e.Values[o.Key])))
+		if err != nil {
+			return err
+		}
+		c.watched = append(c.watched, location.Shard)
+	}
+	return nil
+}
+
+// Close closes the connections.
+func (c *Client) Close() error { return c.client.Close() }
+
+// deadlines shares one context among the calls of a tenth of a second, since a
+// context for each would cost more than the call.
+type deadlines struct {
+	after   time.Duration
+	ctx     context.Context
+	renewAt time.Time
+}
+
+func (d *deadlines) next() context.Context {
+	const shared = 100 * time.Millisecond
+	if time.Until(d.renewAt) <= 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), d.after+shared)
+		context.AfterFunc(ctx, cancel)
+		d.ctx, d.renewAt = ctx, time.Now().Add(shared)
+	}
+	return d.ctx
+}
+
+// recordCall is reused with its batch.
+type recordCall struct {
+	renderer
+	done func([]lately.Result, error)
+}
+
+// Record implements load.Store.
+func (c *Client) Record(b *load.Batch) {
+	call, reused := b.Scratch.(*recordCall)
+	if !reused {
+		call = &recordCall{done: func(results []lately.Result, err error) {
+			if results == nil {
+				b.Fail(cause(err))
+				return
+			}
+			for i := range results {
+				if !results[i].Status.OK() {
+					b.Failures[i] = string(results[i].Err.Code)
+				}
+			}
+			b.Done()
+		}}
+		b.Scratch = call
+	}
+	c.client.RecordAsync(c.recordBy.next(), call.render(c.workload, b.Events...), call.done)
+}
+
+// checkCall is reused with its check.
+type checkCall struct {
+	renderer
+	questions []lately.Question
+	answers   []lately.Answer
+	done      func(lately.CheckResult, error)
+}
+
+// Check implements load.Store.
+func (c *Client) Check(check *load.Check) {
+	w := c.workload
+	call, reused := check.Scratch.(*checkCall)
+	if !reused {
+		call = &checkCall{done: func(result lately.CheckResult, err error) {
+			if err != nil {
+				check.Failure = cause(err)
+			} else {
+				c.readAnswers(check, result.Answers)
+			}
+			check.Done()
+		}}
+		for _, q := range w.Questions {
+			o := &w.Objects[q.Object]
+			call.questions = append(call.questions, lately.Question{Entity: o.Entity, Object: o.Name, Window: q.Window})
+		}
+		call.answers = make([]lately.Answer, len(call.questions))
+		check.Scratch = call
+	}
+
+	event := &call.render(w, check.Event)[0]
+	for i, q := range w.Questions {
+		o := &w.Objects[q.Object]
+		call.questions[i].Key = valueOf(event, check.Event.Carries, o.Key).String()
+		if q.Member {
+			call.questions[i].Member = valueOf(event, check.Event.Carries, o.Input)
+		}
+	}
+	request := lately.Check{Questions: call.questions, Into: call.answers}
+	if check.SaveFirst {
+		request.Event = event
+	}
+	c.client.CheckAsync(c.checkBy.next(), request, call.done)
+}
+
+func (c *Client) readAnswers(check *load.Check, answers []lately.Answer) {
+	w := c.workload
+	for i := range answers {
+		a, o := &answers[i], &w.Objects[w.Questions[i].Object]
+		check.Incomplete = check.Incomplete || !a.Complete
+		check.Neighbour = check.Neighbour || slices.Contains(c.watched, a.Served.Shard)
+		if check.Answers == nil || !check.Event.Followed.Has(o.Key) {
+			continue
+		}
+		items := make([]model.Item, 0, a.Items.Len())
+		a.Items.Scan(func(item lately.Item) bool {
+			var e workload.Event
+			for _, f := range item.Fields {
+				w.SetText(&e, f.Name, f.Value.String())
+			}
+			items = append(items, model.Item{Time: item.Time.UnixMilli(), Digest: e.Digest(workload.AllFields)})
+			return true
+		})
+		check.Answers[i] = model.Answer{Value: a.Value, Items: items, From: a.From.UnixMilli(), LowerBound: !a.Complete}
+	}
+}
+
+// Import implements load.Store.
+func (c *Client) Import(ctx context.Context, h workload.History, chunk uint64, events []workload.Event) error {
+	r := c.importers.Get().(*renderer)
+	defer c.importers.Put(r)
+	request := lately.Import{
+		Job: fmt.Sprintf("bench-%x-%d", h.Seed, h.End.UnixMilli()), Chunk: chunk, Before: h.End,
+		UniqueIDs: !h.RememberIDs, Events: r.render(c.workload, events...),
+	}
+	return retry.Within(ctx, 2*time.Minute, func(ctx context.Context) error { // nodes push large chunks back
+		_, err := c.client.Import(ctx, request)
+		return err
+	})
+}
+
+// cause names an error in a way that many failures share.
+func cause(err error) string {
+	if refusal, ok := errors.AsType[*lately.Error](err); ok {
+		return string(refusal.Code)
+	}
+	return err.Error()
+}

@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/tools/backup"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+func TestBackupUnderLoadAndRestoreIntoMoreNodes(t *testing.T) {
+	t.Parallel()
+	old := start(t, dev.Options{})
+	history := writeFile(t, "history.csv", historyOf(50_000, 5000))
+	old.lately("import", "--unique-ids", history)
+	old.lately("schema", "apply", withNewObject(t))
+	kept := payment("kept", "c1", 1, time.Now())
+	old.record(kept)
+	old.lately("erase", "card", "c2")
+
+	l := startLoad(old)
+	l.advance(t)
+	must(t, old.Kill(0)) // its shards are taken from their new primaries
+	dir := filepath.Join(t.TempDir(), "backup")
+	before := l.counts()
+	old.lately("backup", dir)
+	l.finish(old)
+	old.refused("already holds a backup", "backup", dir)
+	old.refused("new nodes", "restore", "--addr", old.Addrs()[1], dir)
+	must(t, old.Destroy())
+
+	restored := start(t, dev.Options{Nodes: 5, NoInit: true})
+	shard := filepath.Join(dir, "shard-00003.checkpoint")
+	whole, err := os.ReadFile(shard)
+	must(t, err)
+	must(t, os.WriteFile(shard, whole[:len(whole)-1], 0o600))
+	restored.refused("shard-00003", "restore", dir)
+	must(t, os.WriteFile(shard, whole, 0o600))
+	restored.lately("restore", dir)
+	restored.client = dial(t, restored.Addrs())
+	restored.restart(0, 1, 2, 3, 4)
+
+	for card, after := range l.counts() {
+		key := fmt.Sprint("load", card)
+		n := ask(t, restored.client, lately.Question{Entity: "card", Key: key, Object: "attempts", Window: time.Hour}).Value
+		if n < before[card] || n > after {
+			t.Fatalf("%s has %d attempts, want %d to %d", key, n, before[card], after)
+		}
+		restored.want(key, "spend", n*(n+1)/2, false)
+	}
+	// It remembers IDs, imports, erasures and the schema.
+	restored.record(kept)
+	if out := restored.lately("import", "--unique-ids", history); !strings.Contains(out, "50,000 already saved") {
+		t.Errorf("importing the old file printed %q", out)
+	}
+	restored.want("c1", "attempts", 11, false)
+	restored.want("c1", "large", 1, false)
+	restored.want("c2", "attempts", 0, false)
+
+	// A missed event may be stamped up to a minute ahead. A window that begins after that is complete.
+	for ahead, want := range map[time.Duration]bool{time.Second: false, time.Minute + 2*time.Second: true} {
+		q := lately.Question{Entity: "card", Key: "c1", Object: "attempts", Since: time.Now().Add(ahead)}
+		if got := ask(t, restored.client, q).Complete; got != want {
+			t.Errorf("a window that begins in %v: complete is %v", ahead, got)
+		}
+	}
+}
+
+// If the schema changes during a backup, the shards that were copied first have the older one.
+func TestARestoredShardTakesTheBackupsNewestSchema(t *testing.T) {
+	t.Parallel()
+	old := start(t, dev.Options{Shards: 1})
+	old.record(payment("before", "c1", 1, time.Now()))
+	early, dir := filepath.Join(t.TempDir(), "early"), filepath.Join(t.TempDir(), "backup")
+	old.lately("backup", early)
+	old.lately("schema", "apply", withNewObject(t))
+	old.lately("backup", dir)
+	must(t, old.Destroy())
+	const shard = "shard-00000.checkpoint"
+	must(t, os.Rename(filepath.Join(early, shard), filepath.Join(dir, shard)))
+
+	// The restore goes on where one was interrupted, so the shard has served for a while before its pages come.
+	restored := start(t, dev.Options{NoInit: true})
+	m, err := backup.Check(t.Context(), dir, new(backup.Progress))
+	must(t, err)
+	_, err = restored.Admin().Init(t.Context(), admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true})
+	must(t, err)
+	time.Sleep(time.Second)
+	restored.lately("restore", dir)
+	restored.client = dial(t, restored.Addrs())
+	restored.record(payment("after", "c1", 1, time.Now()))
+	restored.want("c1", "attempts", 2, false)
+	restored.want("c1", "large", 1, false)
+}
+
+func TestAnInterruptedRestoreServesNothingAndCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	old := start(t, dev.Options{Nodes: 1})
+	old.lately("import", writeFile(t, "history.csv", historyOf(1000, 100)))
+	dir := filepath.Join(t.TempDir(), "backup")
+	old.lately("backup", dir)
+
+	// A file that vanishes after the check stops the restore with the other shards loaded, or half loaded.
+	restored := start(t, dev.Options{NoInit: true})
+	manifest, err := backup.Check(t.Context(), dir, new(backup.Progress))
+	must(t, err)
+	shard := filepath.Join(dir, "shard-00011.checkpoint")
+	must(t, os.Rename(shard, shard+".away"))
+	if err := backup.Restore(t.Context(), lately.Config{Addrs: restored.Addrs()}, dir, manifest, new(backup.Progress)); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("got error %v, want that of the missing file", err)
+	}
+	restored.client = dial(t, restored.Addrs())
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	check := lately.Check{Partial: true}
+	for card := range 100 {
+		check.Questions = append(check.Questions, lately.Question{Entity: "card", Key: fmt.Sprint("c", card), Object: "attempts", Window: time.Hour})
+	}
+	result, _ := restored.client.Check(ctx, check)
+	for _, answer := range result.Answers {
+		if answer.Err == nil {
+			t.Fatalf("a half-restored cluster answered %+v", answer)
+		}
+	}
+
+	must(t, os.Rename(shard+".away", shard))
+	restored.lately("restore", dir)
+	for _, q := range check.Questions {
+		restored.want(q.Key, "attempts", 10, false)
+	}
+}

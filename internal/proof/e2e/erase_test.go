@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+// holds reports whether any file of the cluster, its logs included, contains text.
+func (c *cluster) holds(text string) (found bool) {
+	// Files come and go meanwhile, so errors are expected.
+	_ = filepath.WalkDir(c.Dir(), func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		found = found || bytes.Contains(data, []byte(text))
+		return nil
+	})
+	return found
+}
+
+func TestEraseHoldsThroughFailoverRestartAndImport(t *testing.T) {
+	t.Parallel()
+	const card, neighbour = "card-of-a-customer-who-left", "card-of-one-who-stays"
+	const within = 6 * time.Second
+	c := start(t, dev.Options{NodeArgs: func(int) []string { return []string{"--erase-within", within.String()} }})
+	first := payment("e1", card, 1, time.Now())
+	c.record(first, payment("e2", neighbour, 1, time.Now()))
+	if !c.holds(card) {
+		t.Fatal("the key isn't on disk to begin with, so this test can't see it leave")
+	}
+
+	// One copy is down during the erasure, and then the primary dies.
+	primary := c.primaryOf(card)
+	away := (primary + 1) % 3
+	must(t, c.Kill(away))
+	c.lately("erase", "card", card)
+	must(t, c.Kill(primary))
+	must(t, c.Restart(away))
+	c.want(card, "attempts", 0, true)
+	c.restart(0, 1, 2)
+
+	eventually(t, "the key to leave every file", within, func() bool {
+		time.Sleep(200 * time.Millisecond)
+		return !c.holds(card)
+	})
+	c.restart(0, 1, 2)
+
+	c.record(first)
+	c.lately("import", writeFile(t, "history.csv",
+		fmt.Sprintf("id,time,type,card_id\nh1,%d,payment,%s\n", time.Now().Add(-20*time.Minute).UnixMilli(), card)))
+	c.want(card, "attempts", 0, true)
+	c.want(neighbour, "attempts", 1, true)
+	// A retry or an import puts the key in the log again, and must not leave it there.
+	eventually(t, "the key to leave again", within, func() bool {
+		time.Sleep(200 * time.Millisecond)
+		return !c.holds(card)
+	})
+
+	c.record(payment("e3", card, 1, time.Now().Add(time.Second)))
+	c.want(card, "attempts", 1, true)
+}

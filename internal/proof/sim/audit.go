@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+const (
+	// digestEvery spaces the digests that are compared along the way, as each reads a whole shard.
+	digestEvery = 8
+	// maxFramesPerSecond is many times what the clients' load explains.
+	maxFramesPerSecond = 20_000
+)
+
+// audit watches the nodes from inside, so that a broken invariant fails the run
+// at once, whether or not a client would have noticed.
+type audit struct {
+	c           *cluster
+	primaries   map[term]nodeID
+	newestEpoch map[shardID]replica.Epoch
+	entries     map[place]entrySummary
+	digests     map[place]uint64
+	// incarnations is the highest that each node has used.
+	incarnations map[nodeID]uint64
+	// frames were sent during this second.
+	second time.Duration
+	frames int
+}
+
+type term struct {
+	group shardID
+	epoch replica.Epoch
+}
+
+type place struct {
+	group   shardID
+	lineage uint64
+	index   replica.Index
+}
+
+type entrySummary struct {
+	epoch    replica.Epoch
+	stamp    int64
+	checksum uint32
+}
+
+func (a *audit) init(c *cluster) {
+	a.c, a.primaries, a.newestEpoch = c, map[term]nodeID{}, map[shardID]replica.Epoch{}
+	a.entries, a.digests, a.incarnations = map[place]entrySummary{}, map[place]uint64{}, map[nodeID]uint64{}
+}
+
+// view checks that an epoch has one primary.
+func (a *audit) view(p *process, id shardID) {
+	v := p.view(id)
+	if v == nil || !v.Trusted {
+		delete(p.promised, id)
+		return
+	}
+	if !v.Leads {
+		return
+	}
+	switch first := a.primaries[term{id, v.Epoch}]; first {
+	case 0:
+		a.c.logf("%v leads %v in epoch %d", p, id, v.Epoch)
+		a.c.stats["elections"]++
+		a.primaries[term{id, v.Epoch}], a.newestEpoch[id] = p.id, max(a.newestEpoch[id], v.Epoch)
+	case p.id:
+	default:
+		a.c.fail("fenced", "n%d and %v both lead %v in epoch %d", first, p, id, v.Epoch)
+	}
+}
+
+// sent notes what a node promises, and checks that messages don't breed.
+func (a *audit) sent(from *machine, f *host.Frame) {
+	if second := a.c.now / time.Second; second != a.second {
+		a.second, a.frames = second, 0
+	}
+	if a.frames++; a.frames > maxFramesPerSecond {
+		a.c.fail("flood", "more than %d frames in one second", maxFramesPerSecond)
+	}
+	for i := range f.Messages {
+		if m := &f.Messages[i]; m.Trust == replica.Trusted && (m.Kind == replica.VoteReply || m.Kind == replica.Ack && !m.Refused) {
+			if promise := (replica.Position{Epoch: m.Epoch, Index: m.End.Index}); from.promised[m.Group].Before(promise) {
+				from.promised[m.Group] = promise
+			}
+		}
+	}
+	if f.Heartbeat != nil {
+		a.incarnations[from.id] = max(a.incarnations[from.id], f.Incarnation)
+	}
+}
+
+// started checks that a copy which trusts its disk has every vote and acknowledgement that it gave.
+func (a *audit) started(p *process) {
+	for id := range p.shards.Groups() {
+		s, ok := p.status(id)
+		if !ok || !s.Trusted {
+			delete(p.promised, id)
+		} else if has := (replica.Position{Epoch: s.Epoch, Index: s.End.Index}); has.Before(p.promised[id]) {
+			a.c.fail("durable", "%v promised %v in %v, and trusts a disk that has only %v", p, p.promised[id], id, has)
+		}
+	}
+}
+
+// applied checks that all copies apply the same entry at an index, with the same result.
+func (a *audit) applied(p *process, t *store.Task, lineage uint64) {
+	if t.Err != nil {
+		if !errors.Is(t.Err, store.ErrRetired) {
+			a.expectDamage(p, t.Err)
+		}
+		return
+	}
+	compare := t.Cut != nil
+	for _, e := range t.Entries {
+		at, got := place{t.Group, lineage, e.Index}, entrySummary{e.Epoch, e.Stamp, disk.Checksum(0, e.Data)}
+		if first, ok := a.entries[at]; ok && first != got {
+			a.c.fail("durable", "%v applied %+v at %+v, where another copy applied %+v", p, got, at, first)
+		}
+		a.entries[at], compare = got, compare || e.Index%digestEvery == 0
+	}
+	if compare {
+		a.digest(p.machine, t.Group, lineage, t.Machine)
+	}
+}
+
+func (a *audit) digest(m *machine, id shardID, lineage uint64, state *store.Machine) {
+	index, digest, err := state.Digest()
+	if err != nil {
+		return
+	}
+	at := place{id, lineage, index}
+	first, ok := a.digests[at]
+	if ok && first != digest {
+		a.c.fail("digest", "%v has the digest %x at %+v, where another copy had %x", m, digest, at, first)
+	}
+	if a.digests[at] = digest; ok {
+		a.c.stats["digests compared"]++
+	}
+}
+
+// expectDamage fails the run unless a fault explains why the node can't read its own disk.
+func (a *audit) expectDamage(p *process, err error) {
+	a.c.logf("%v can't read its disk: %v", p, err)
+	if a.c.stats["damage met while running"]++; !p.disk.Crashed() && p.loss.kind == nothingLost {
+		a.c.fail("crash", "%v can't read its undamaged disk: %v", p, err)
+	}
+}

@@ -1,0 +1,284 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/store/wal"
+)
+
+const (
+	applyTime = 200 * time.Microsecond
+	// choreTime is the pace of the shell's own work: spare segments, sweeps and room.
+	choreTime = 250 * time.Millisecond
+)
+
+// process is one life of a node. It does what package node does, with an event
+// for each thing that a goroutine would do later.
+type process struct {
+	*machine
+	host    *host.Host
+	store   *store.Store
+	applier store.Applier
+
+	dead    bool
+	paused  bool
+	backlog []func() // what fell due during a pause
+	// applyStalled holds up the applier, as a long replay would.
+	applyStalled bool
+
+	tickAt      time.Duration // on its own clock; zero if no tick is scheduled
+	syncing     bool
+	synced      replica.Address
+	held        []*read
+	incarnation uint64
+}
+
+func newProcess(m *machine, s *store.Store, state store.State) *process {
+	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
+	p.applier = store.Applier{Store: s, Done: p.answerWrite}
+	p.host = host.New(host.Config{
+		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,
+	}, m.time())
+	p.later(m.c.between(0, choreTime), p.chores)
+	return p
+}
+
+func (p *process) end() { p.dead = true }
+
+func (p *process) later(wait time.Duration, run func()) { p.c.push(wait, p, run) }
+
+// unless runs something after the wait, or as soon after that as the stall is over.
+func (p *process) unless(stalled *bool, wait time.Duration, run func()) {
+	p.later(wait, func() {
+		if *stalled {
+			p.unless(stalled, 30*time.Millisecond, run)
+		} else {
+			run()
+		}
+	})
+}
+
+// onDisk runs something once the disk has had time for it.
+func (p *process) onDisk(run func()) { p.unless(&p.diskStalled, p.c.about(p.c.syncTime), run) }
+
+func (p *process) perform(run func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.backlog = append(p.backlog, run)
+	default:
+		if run(); !p.dead && p.disk.Crashed() {
+			p.crashed()
+		}
+	}
+}
+
+func (p *process) pause() {
+	p.c.logf("%v is paused", p)
+	p.paused = true
+}
+
+// resume wakes the process's goroutines in any order.
+func (p *process) resume() {
+	p.c.logf("%v resumes", p)
+	p.paused = false
+	for _, run := range p.backlog {
+		p.later(p.c.between(0, time.Millisecond), run)
+	}
+	p.backlog = nil
+}
+
+// step gives the host some input, and does what it asks.
+func (p *process) step(input func()) {
+	if p.dead || p.disk.Crashed() {
+		return
+	}
+	p.host.Advance(p.time())
+	input()
+	out := p.host.Flush()
+
+	for _, id := range out.Changed {
+		p.c.audit.view(p, id)
+	}
+	for _, f := range out.Frames {
+		p.send(f)
+	}
+	if out.Sync {
+		p.sync()
+	}
+	if len(out.Tasks) > 0 {
+		p.apply(slices.Clone(out.Tasks))
+	}
+	for _, token := range out.Abandoned {
+		token.(*attempt).abandon()
+	}
+	for _, f := range out.Fetches {
+		p.fetch(f)
+	}
+	for _, m := range out.Retired {
+		p.later(p.c.about(applyTime), m.Close)
+	}
+	for _, c := range out.Obsolete {
+		p.onDisk(func() { p.check("removing a checkpoint", p.store.Remove(c)) })
+	}
+	if trim := out.Trim; trim != 0 {
+		p.onDisk(func() {
+			p.c.stats["trims"]++
+			p.check("trimming", p.store.Log().Trim(wal.LSN(trim)))
+		})
+	}
+	if len(out.Changed) > 0 && len(p.held) > 0 {
+		p.later(0, p.retryReads)
+	}
+	p.scheduleTick(out.TickAt)
+}
+
+func (p *process) check(doing string, err error) {
+	if err != nil && !errors.Is(err, disk.ErrFull) {
+		p.diskError(doing, err)
+	}
+}
+
+func (p *process) scheduleTick(at time.Duration) {
+	if p.tickAt != 0 && p.tickAt <= at {
+		return
+	}
+	p.tickAt = at
+	p.later(time.Duration(float64(at-p.Mono())/p.rate)+50*time.Microsecond, func() {
+		if p.tickAt == at {
+			p.tickAt = 0
+			p.step(p.host.Tick)
+		}
+	})
+}
+
+func (p *process) send(f *host.Frame) {
+	p.incarnation = f.Incarnation
+	for i := range f.Messages {
+		m := &f.Messages[i]
+		if _, err := p.store.Fill(m.Group, m.Entries, nil); err != nil {
+			p.unreadable(m.Group, err)
+			return
+		}
+	}
+	p.c.network.send(p.machine, f)
+}
+
+func (p *process) unreadable(id shardID, err error) {
+	if errors.Is(err, wal.ErrTrimmed) {
+		return
+	}
+	p.c.audit.expectDamage(p, err)
+	p.later(0, func() { p.step(func() { p.host.Unreadable(id) }) })
+}
+
+// sync takes what was appended until the write begins, and reports later, so
+// that a crash can fall before it, inside it, or before anyone knows of it.
+func (p *process) sync() {
+	if p.syncing {
+		return
+	}
+	p.syncing = true
+	p.onDisk(func() {
+		synced, err := p.store.Sync()
+		p.check("syncing", err)
+		wait := p.c.about(p.c.syncTime / 4)
+		if err != nil {
+			p.c.stats["syncs on a full disk"]++
+			wait = 100 * time.Millisecond
+		}
+		p.later(wait, func() {
+			p.syncing, p.synced = false, synced
+			p.step(func() { p.host.Synced(synced) })
+		})
+	})
+}
+
+func (p *process) apply(tasks []*store.Task) {
+	lineages := make([]uint64, len(tasks))
+	for i, t := range tasks {
+		if v := p.view(t.Group); v != nil {
+			lineages[i] = v.Epoch.Lineage()
+		}
+	}
+	p.unless(&p.applyStalled, p.c.about(applyTime), func() {
+		p.applier.Run(tasks)
+		for i, t := range tasks {
+			p.c.audit.applied(p, t, lineages[i])
+			if t.Cut != nil {
+				p.writeCut(t.Cut)
+			}
+		}
+		p.later(p.c.about(applyTime/4), func() {
+			p.step(func() {
+				for _, t := range tasks {
+					p.host.Applied(t)
+				}
+			})
+		})
+	})
+}
+
+func (p *process) writeCut(cut *store.Cut) {
+	p.later(p.c.about(5*time.Millisecond), func() {
+		p.onDisk(func() {
+			done, err := cut.Step()
+			if !done {
+				p.writeCut(cut)
+				return
+			}
+			if p.c.stats["checkpoints"]++; p.c.trace != nil {
+				p.c.logf("%v checkpoint of %v at %v: %v", p, cut.Group, cut.Base.Position, err)
+			}
+			p.step(func() { p.host.Checkpointed(cut, err) })
+		})
+	})
+}
+
+// fetch copies a peer's checkpoint. The stream may break off anywhere.
+func (p *process) fetch(f host.Fetch) {
+	c := p.c
+	var stream bytes.Buffer
+	if from := c.network.reach(p.machine, f.From); from != nil {
+		from.later(c.about(c.latency), func() {
+			if checkpoint, ok := from.host.Checkpoint(f.Group); ok {
+				if err := from.store.Send(checkpoint, &stream); err != nil {
+					from.unreadable(f.Group, err)
+				}
+			}
+		})
+	}
+	p.later(10*c.latency+c.about(30*time.Millisecond), func() {
+		if c.chance(c.network.loss) {
+			stream.Truncate(stream.Len() / 2)
+		}
+		p.onDisk(func() {
+			checkpoint, machine, err := p.store.Receive(f.Group, &stream)
+			c.logf("%v fetched %v at %v from n%d: %v", p, f.Group, checkpoint.Base.Position, f.From, err)
+			if err == nil {
+				c.stats["checkpoints fetched"]++
+			}
+			p.step(func() { p.host.Fetched(f, checkpoint, machine) })
+		})
+	})
+}
+
+func (p *process) chores() {
+	p.later(choreTime, p.chores)
+	if v := p.view(shardID(p.c.rand.IntN(p.c.shards))); v != nil {
+		v.Machine.Sweep()
+	}
+	if !p.diskStalled && p.c.checkpointAge != 0 && p.c.chance(0.2) {
+		p.check("scrubbing", p.store.Scrub())
+	} else if !p.diskStalled {
+		p.check("preparing a segment", p.store.Log().Prepare())
+	}
+	p.step(func() { p.host.SetRoom(host.Room{DiskFull: p.full, MemoryFull: p.memoryFull}) })
+}

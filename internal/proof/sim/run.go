@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+const (
+	catalogID = shardmap.Catalog
+	// patience is how long writes and reads may be refused.
+	patience = 10 * time.Second
+)
+
+// Run simulates one seed: a storm of faults under load, recovery, and then one
+// fault that lasts, or the loss of a majority. It writes every step to trace, unless that is nil. The error
+// is a *Violation.
+func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
+	source := newSource(seed)
+	c := newCluster(source, randomShape(rand.New(source)), trace)
+	return c.stats, c.catch(func() {
+		c.endureStorm()
+		if c.chance(0.1) {
+			c.endureLostMajority()
+		} else {
+			c.endureLastingFault()
+		}
+		c.stats["simulated seconds"] = int(c.now.Seconds())
+	})
+}
+
+func randomShape(r *rand.Rand) shape {
+	s := shape{
+		nodes: pick(r, 3, 3, 3, 4, 4, 5, 6, 7), shards: pick(r, 1, 1, 2, 3), copies: 3, catalog: r.IntN(8) == 0,
+		logTail: pick[uint64](r, 1<<10, 4<<10, 1<<20), segmentBytes: pick[int64](r, 1<<10, 8<<10),
+		latency:       pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond),
+		syncTime:      pick(r, 300*time.Microsecond, 3*time.Millisecond, 30*time.Millisecond),
+		checkpointAge: pick(r, 0, 0, time.Second),
+		drift:         pick(r, 0, 0.001, 0.04),
+	}
+	if s.nodes >= 5 && r.IntN(3) == 0 {
+		s.copies = 5
+	}
+	return s
+}
+
+// catch turns a violation, or a panic in the code under test, into an error.
+func (c *cluster) catch(run func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case *Violation:
+			err = cause
+		default:
+			err = &Violation{"crash", c.now, fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+		}
+	}()
+	run()
+	return nil
+}
+
+func (c *cluster) endureStorm() {
+	s := newStorm(c)
+	if c.chance(0.3) {
+		s.climate = weather{0.01, 0.03, 0.02, c.between(0, 2*time.Second)}
+	}
+	c.network.weather = s.climate
+	c.clients.bulky, c.clients.stumbles = pick(c.rand, 0, 0, 0, 0, 0, 0, 0, 0.15), pick(c.rand, 0, 0, 0.01)
+	c.clients.start(pick(c.rand, 10*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond))
+	c.after(c.between(0, time.Second), s.rage)
+	c.run(c.between(3*time.Second, 10*time.Second))
+
+	s.climate, c.network.weather, c.clients.bulky, c.clients.stumbles = weather{}, weather{}, 0, 0
+	s.end()
+	if s.reckless {
+		c.playOperator()
+	}
+	c.expectService()
+	c.expectRest()
+}
+
+// endureLastingFault checks that one failure, of any kind, refuses no write for long.
+func (c *cluster) endureLastingFault() {
+	s := &storm{cluster: c, over: true}
+	m := c.node(c.planner.latest.Shards[0].Want[pick(c.rand, 0, 0, 1)])
+	c.clients.start(100 * time.Millisecond)
+	c.logf("a lasting fault strikes %v", m)
+	pick(c.rand, s.kill, s.powerCut, s.pause, s.isolate, s.cutLink, s.stallStream, s.stallDisk, s.fillDisk, s.jumpClock, s.leave)(m)
+	c.run(c.between(0, time.Second))
+	c.expectService()
+}
+
+// expectService waits for every shard to take a write and to answer for all its keys.
+func (c *cluster) expectService() {
+	deadline := c.now + patience
+	for shard := range shardID(c.shards) {
+		// Whatever any copy has shown is committed, and so comes before the next write.
+		keys, seen := c.ledger.keys[shard], []uint64{}
+		for _, k := range keys {
+			seen = append(seen, k.seenEvents())
+		}
+		w := c.clients.newWrite(shard, 1, 0)
+		w.keepTrying(int(patience / writeTimeout))
+		if !c.runUntil(deadline-c.now, func() bool { return w.outcomes != nil }) {
+			c.fail("progress", "%v took no write for %v", shard, patience)
+		}
+		for i, k := range keys {
+			r := c.readUntil(deadline, k, wire.Primary, nil)
+			if lost := seen[i] &^ r.shown; lost != 0 && !c.ledger.forfeited[shard] {
+				c.fail("durable", "the events %b of %s were once counted, and are gone", lost, k.name)
+			}
+		}
+	}
+}
+
+// primary returns the machine that leads the newest epoch, or else any.
+func (c *cluster) primary(id shardID) *machine {
+	for _, m := range c.machines {
+		if v := m.view(id); v != nil && v.Leads && v.Epoch == c.audit.newestEpoch[id] {
+			return m
+		}
+	}
+	return c.machines[0]
+}
+
+// readOnce waits for one read's reply, as long as a client would.
+func (c *cluster) readOnce(m *machine, k *key, mode wire.Mode) *read {
+	r := &read{key: k, mode: mode}
+	r.send(c, m)
+	c.runUntil(2*readPatience, func() bool { return r.done })
+	return r
+}
+
+// readUntil repeats a read until it is answered, at the machine or else at any primary.
+func (c *cluster) readUntil(deadline time.Duration, k *key, mode wire.Mode, m *machine) *read {
+	for ; c.now < deadline; c.run(20 * time.Millisecond) {
+		at := m
+		if at == nil {
+			at = c.primary(k.shard)
+		}
+		if r := c.readOnce(at, k, mode); r.answered() {
+			return r
+		}
+	}
+	c.fail("progress", "%v answered no read of mode %v for %v", k.shard, mode, patience)
+	return nil
+}
+
+// expectRest stops the clients, and waits until every copy is where it is wanted,
+// trusted, level with its primary, equal to it and answering.
+func (c *cluster) expectRest() {
+	c.clients.gap = 0
+	if !c.await(2*patience, c.atRest) {
+		c.fail("progress", "the cluster did not come to rest in %v", 2*patience)
+	}
+	c.expectRepairs()
+	for id, place := range c.planner.latest.Groups() {
+		for _, node := range place.Want {
+			m := c.node(node)
+			v := m.view(id)
+			c.audit.digest(m, id, v.Epoch.Lineage(), v.Machine)
+			if id != catalogID && !v.Leads {
+				c.readUntil(c.now+patience, c.ledger.anyKey(id), wire.Secondary, m)
+			}
+		}
+	}
+}
+
+func (c *cluster) atRest() bool {
+	for id, place := range c.planner.latest.Groups() {
+		if len(place.Want) == 0 {
+			continue
+		}
+		primary, ok := c.node(place.Want[0]).status(id)
+		if !ok || primary.LeaseUntil == 0 || !sameSet(primary.Voters, place.Want) || place.Moving() {
+			return false
+		}
+		for _, m := range c.machines {
+			s, ok := m.status(id)
+			wanted := !m.clone && slices.Contains(place.Want, m.id)
+			if ok != wanted || ok && (!s.Trusted || s.Epoch != primary.Epoch || s.Applied != primary.End.Index) {
+				return false
+			}
+		}
+	}
+	return true
+}

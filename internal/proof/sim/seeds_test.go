@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds TestSeeds runs")
+	firstSeed = flag.Uint64("first", 1, "the first of those seeds")
+	replay    = flag.Uint64("seed", 0, "a seed for TestReplay to trace")
+	failures  = flag.Int("failures", 5, "how many failed seeds TestSeeds reports before it stops")
+	traceFlag = flag.Bool("steps", false, "print every step of the scripted tests")
+)
+
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the heap is tiny and all garbage
+	var (
+		next, failed atomic.Uint64
+		workers      sync.WaitGroup
+		mu           sync.Mutex
+		total        = Stats{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1) - 1; n < *seeds && failed.Load() < uint64(*failures); n = next.Add(1) - 1 {
+				stats, err := Run(*firstSeed+n, nil)
+				if err != nil {
+					failed.Add(1)
+					t.Errorf("%v\n\tgo test ./internal/proof/sim -run Replay -seed %d -v", err, *firstSeed+n)
+				}
+				mu.Lock()
+				total["seeds"]++
+				for name, count := range stats {
+					total[name] += count
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	var report strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		fmt.Fprintf(&report, "\n%12d %s", total[name], name)
+	}
+	t.Log(report.String())
+}
+
+func TestReplay(t *testing.T) {
+	if *replay == 0 {
+		t.Skip("give a seed with -seed")
+	}
+	if _, err := Run(*replay, os.Stdout); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSeedReplaysAlike(t *testing.T) {
+	for seed := uint64(1); seed <= 2*storySeeds; seed++ {
+		first, second := sha256.New(), sha256.New()
+		_, firstErr := Run(seed, first)
+		traced, secondErr := Run(seed, second)
+		silent, silentErr := Run(seed, nil)
+		if !slices.Equal(first.Sum(nil), second.Sum(nil)) || !maps.Equal(traced, silent) {
+			t.Errorf("seed %d ran in two ways (%v)", seed, errors.Join(firstErr, secondErr, silentErr))
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+// faultCodes are the errors that a valid request may get from a cluster in trouble.
+var faultCodes = []string{"transport", "unavailable", "not_primary", "too_stale", "overloaded"}
+
+// judgeCalls checks what each reply says about itself, and enters its answers
+// in their entities' ledgers.
+func (j *judge) judgeCalls() {
+	for c := range j.Calls {
+		call := &j.Calls[c]
+		j.expect(WellFormed, call.Malformed == "", func() string { return call.Malformed + " (" + j.when(call) + ")" })
+		if call.Failure != "" {
+			j.Seen["calls failed as "+call.Failure]++
+			j.expect(WellFormed, slices.Contains(faultCodes, call.Failure), func() string {
+				return fmt.Sprintf("a valid request failed as %s (%s)", call.Failure, j.when(call))
+			})
+		}
+		for i := range call.Reads {
+			r := reading{&call.Reads[i], call}
+			o, known := objects[objectKey{r.Entity, r.Object}]
+			j.expect(WellFormed, known, func() string { return j.describe(r) + " names an object that the judge doesn't know" })
+			if !known {
+				continue
+			}
+			j.Seen["answers as "+r.Role]++
+			j.judgeLabels(r, o)
+			l := j.ledger(r.Entity, r.Key)
+			l.readings = append(l.readings, r)
+		}
+	}
+}
+
+// judgeLabels checks everything about an answer but its value.
+func (j *judge) judgeLabels(r reading, o object) {
+	if r.call.Secondary {
+		staleness := time.Duration(r.StalenessMs) * time.Millisecond
+		j.MostStale = max(j.MostStale, staleness)
+		j.expect(Fresh, staleness <= staleLimit, func() string {
+			return fmt.Sprintf("%s is %s behind", j.describe(r), seconds(staleness))
+		})
+		j.expect(WellFormed, r.Role == history.RoleSecondary, func() string { return j.describe(r) + " should be from a secondary" })
+	} else {
+		j.expect(Fresh, r.Role == history.RolePrimary || r.Role == history.RoleQuorum, func() string {
+			return j.describe(r) + " should be from a primary or a quorum"
+		})
+	}
+	j.expect(WellFormed, r.call.Only == "" || r.call.Only == r.Node, func() string { return j.describe(r) + " was forwarded" })
+	j.expect(WellFormed, !r.Incomplete, func() string { return j.describe(r) + " is marked incomplete" })
+
+	// A window that starts late gives a short answer that agrees with its own `from`.
+	earliest := j.WallMs(r.call.Start - r.Window - o.bucket - clockTolerance)
+	latest := j.WallMs(r.call.End - r.Window + clockTolerance)
+	right := earliest <= r.FromMs && r.FromMs <= latest && r.FromMs%o.bucket.Milliseconds() == 0
+	j.expect(Durable, right, func() string {
+		return fmt.Sprintf("%s starts its window of %s at %d, not on a bucket between %d and %d",
+			j.describe(r), r.Window, r.FromMs, earliest, latest)
+	})
+}

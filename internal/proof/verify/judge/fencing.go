@@ -1,0 +1,97 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+// reign is the span in which answers prove that one node led a shard in one epoch.
+type reign struct {
+	first reading // the answer that came back first
+	last  reading // the answer whose question left last
+}
+
+// covers reports whether the reign began before a call left and outlasted it.
+func (r reign) covers(c *history.Call) bool {
+	return r.first.call.End < c.Start && c.End < r.last.call.Start
+}
+
+// judgeFencing checks that a shard has one primary at a time, and that one
+// which has been replaced neither answers nor accepts a write.
+func (j *judge) judgeFencing() {
+	answers := map[int][]reading{}
+	for _, l := range j.ledgers {
+		for _, r := range l.readings {
+			if r.Role == history.RolePrimary {
+				answers[r.Shard] = append(answers[r.Shard], r)
+			}
+		}
+	}
+	reigns := map[int][]reign{}
+	for _, shard := range slices.Sorted(maps.Keys(answers)) {
+		reigns[shard] = j.judgeSuccession(answers[shard])
+		j.Seen["changes of primary seen"] += len(reigns[shard]) - 1
+	}
+	for c := range j.Calls {
+		if call := &j.Calls[c]; call.Only != "" {
+			for w := range call.Writes {
+				j.judgeAimedWrite(try{&call.Writes[w], call}, reigns)
+			}
+		}
+	}
+}
+
+// judgeSuccession checks one shard's primary answers, and returns its reigns.
+func (j *judge) judgeSuccession(answers []reading) []reign {
+	slices.SortFunc(answers, func(a, b reading) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.call.End, b.call.End))
+	})
+	var reigns []reign
+	for _, r := range answers {
+		if len(reigns) == 0 || reigns[len(reigns)-1].first.Epoch != r.Epoch {
+			reigns = append(reigns, reign{first: r, last: r})
+		}
+		current := &reigns[len(reigns)-1]
+		j.expect(Fenced, r.Node == current.first.Node, func() string {
+			return fmt.Sprintf("two primaries in one epoch: %s and %s", j.describe(current.first), j.describe(r))
+		})
+		if r.call.Start > current.last.call.Start {
+			current.last = r
+		}
+	}
+	for i, old := range reigns {
+		for _, successor := range reigns[i+1:] {
+			j.expect(Fenced, old.last.call.Start <= successor.first.call.End, func() string {
+				return fmt.Sprintf("%s was asked after its successor answered %s", j.describe(old.last), j.describe(successor.first))
+			})
+		}
+	}
+	return reigns
+}
+
+// judgeAimedWrite checks a write that one node had to take or refuse by itself.
+// If another node led the shard from before the write until after it, this one
+// must have refused.
+func (j *judge) judgeAimedWrite(t try, reigns map[int][]reign) {
+	l := j.byKey[entityKey{history.Card, j.Events[t.Event].Card}]
+	if l == nil || len(l.readings) == 0 {
+		return
+	}
+	led := false
+	for _, r := range reigns[l.readings[0].Shard] {
+		if r.first.Node == t.call.Only {
+			led = true
+		} else if r.covers(t.call) {
+			if led {
+				j.Seen["writes aimed at a former primary"]++
+			}
+			j.expect(Fenced, !t.Acknowledged(), func() string {
+				return fmt.Sprintf("%s, while %s led shard %d in epoch %d", j.describeTry(t), r.first.Node, r.first.Shard, r.first.Epoch)
+			})
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+type entityKey struct{ entity, key string }
+
+// ledger holds all that clients know about one entity.
+type ledger struct {
+	entityKey
+	updates  []*update
+	readings []reading
+}
+
+// update is one event's effect on one entity, over all its tries.
+type update struct {
+	*history.Event
+	index int
+	sent  history.Instant // when the first try left; never, if it was refused for good
+	acked history.Instant // when the first acknowledgement arrived, or never
+}
+
+// reading is an answered question with the call that asked it.
+type reading struct {
+	*history.Read
+	call *history.Call
+}
+
+// owed returns the instant before which every acknowledged write must show.
+func (r reading) owed() history.Instant {
+	if r.call.Secondary {
+		return r.call.Start - time.Duration(r.StalenessMs)*time.Millisecond
+	}
+	return r.call.Start
+}
+
+// saves reports whether the reading's own call saved the update, which the
+// answer must then include.
+func (r reading) saves(u *update) bool {
+	return len(r.call.Writes) == 1 && r.call.Writes[0].Event == u.index && r.call.Writes[0].Acknowledged()
+}
+
+// shortfall is the promise that a reading breaks if it lacks a write.
+func (r reading) shortfall() Promise {
+	if r.call.Purpose == history.Audit {
+		return Durable
+	}
+	return Fresh
+}
+
+func (j *judge) ledger(entity, key string) *ledger {
+	id := entityKey{entity, key}
+	l := j.byKey[id]
+	if l == nil {
+		l = &ledger{entityKey: id}
+		j.byKey[id] = l
+		j.ledgers = append(j.ledgers, l)
+	}
+	return l
+}
+
+// object is the judge's own statement of an object in the example schema.
+type object struct {
+	bucket time.Duration
+	// weight is what an event adds; 0 if the object ignores it.
+	weight func(*history.Event) int64
+	// member is set for distinct sets.
+	member   func(*history.Event) string
+	sequence bool
+}
+
+type objectKey struct{ entity, name string }
+
+func everyEvent(*history.Event) int64 { return 1 }
+
+func declined(e *history.Event) int64 {
+	if e.Declined {
+		return 1
+	}
+	return 0
+}
+
+func spent(e *history.Event) int64 { return (1 - declined(e)) * e.Amount }
+
+func distinct(entity string) object {
+	member := func(e *history.Event) string { return e.Key(entity) }
+	return object{bucket: time.Minute, member: member, weight: func(e *history.Event) int64 {
+		return int64(min(len(member(e)), 1))
+	}}
+}
+
+var objects = map[objectKey]object{
+	{history.Card, "attempts"}:     {bucket: time.Second, weight: everyEvent},
+	{history.Card, "spend"}:        {bucket: time.Minute, weight: spent},
+	{history.Card, "declines"}:     {bucket: time.Minute, weight: declined},
+	{history.Card, "merchants"}:    distinct(history.Merchant),
+	{history.Device, "activity"}:   {bucket: time.Second, weight: everyEvent},
+	{history.Device, "cards"}:      distinct(history.Card),
+	{history.Account, "actions"}:   {bucket: time.Millisecond, weight: everyEvent, sequence: true},
+	{history.Merchant, "declines"}: {bucket: time.Second, weight: declined},
+	{history.Merchant, "cards"}:    distinct(history.Card),
+}

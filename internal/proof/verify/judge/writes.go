@@ -1,0 +1,165 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+// try is one write with the call that carried it.
+type try struct {
+	*history.Write
+	call *history.Call
+}
+
+// holds reports whether the try's reply says that an entity has the event.
+func (t try) holds(entity string) bool {
+	return t.Acknowledged() || t.Status == history.Rejected && slices.Contains(t.SavedFor, entity)
+}
+
+// judgeWrites checks each event's outcomes against each other and against the
+// clock, and enters the event in its entities' ledgers.
+func (j *judge) judgeWrites() {
+	tries := make([][]try, len(j.Events))
+	for c := range j.Calls {
+		call := &j.Calls[c]
+		for w := range call.Writes {
+			write := &call.Writes[w]
+			tries[write.Event] = append(tries[write.Event], try{write, call})
+			j.Seen["writes "+string(write.Status)]++
+		}
+	}
+	for index, all := range tries {
+		acked := never
+		for _, t := range all {
+			if t.Variant == history.Unaltered && t.Acknowledged() {
+				acked = min(acked, t.call.End)
+			}
+		}
+		for _, t := range all {
+			if t.call.Start > acked {
+				j.judgeRetry(t)
+			}
+		}
+		j.judgeCredit(all)
+		j.judgeSoleCredit(&j.Events[index], all)
+		unaltered := slices.DeleteFunc(all, func(t try) bool { return t.Variant != history.Unaltered })
+		if len(unaltered) > 0 {
+			j.judgeLateness(&j.Events[index], unaltered)
+			j.enter(index, unaltered)
+		}
+	}
+}
+
+func (j *judge) describeTry(t try) string {
+	return fmt.Sprintf("event %d got %s %s (%s)", t.Event, t.Status, t.Code, j.when(t.call))
+}
+
+// judgeRetry checks a try that left after its event had been acknowledged.
+func (j *judge) judgeRetry(t try) {
+	switch {
+	case t.Status == history.Unknown:
+	case t.Variant == history.OtherAmount:
+		j.expect(Once, t.Status == history.Rejected && t.Code == "id_conflict", func() string {
+			return j.describeTry(t) + ", though its ID was already saved with another amount"
+		})
+	default:
+		j.expect(Once, t.Status == history.Duplicate, func() string {
+			return j.describeTry(t) + ", though it had been acknowledged before this retry left"
+		})
+	}
+}
+
+// judgeCredit checks that some try answers for having saved a duplicate. One
+// that says unknown, or rejected for some of its entities, may be that try.
+func (j *judge) judgeCredit(tries []try) {
+	for _, t := range tries {
+		if t.Status != history.Duplicate {
+			continue
+		}
+		credited := slices.ContainsFunc(tries, func(other try) bool {
+			return other.call.Start <= t.call.End && (other.Status == history.Saved || other.Status == history.Unknown || len(other.SavedFor) > 0)
+		})
+		j.expect(Once, credited, func() string { return j.describeTry(t) + ", though no try before it was saved or unknown" })
+	}
+}
+
+// judgeSoleCredit checks that at most one try claims to have saved an event of one
+// entity. Where it has several, racing tries may each have saved it for another.
+func (j *judge) judgeSoleCredit(e *history.Event, tries []try) {
+	if len(tries) < 2 || e.Device != "" || e.Account != "" || e.Merchant != "" {
+		return
+	}
+	saved := slices.DeleteFunc(slices.Clone(tries), func(t try) bool { return t.Status != history.Saved })
+	j.expect(Once, len(saved) < 2, func() string {
+		return j.describeTry(saved[0]) + ", and so did another try: " + j.describeTry(saved[1])
+	})
+}
+
+// judgeLateness checks that an event was refused if, and only if, it was out of time.
+func (j *judge) judgeLateness(e *history.Event, tries []try) {
+	age := func(at history.Instant) time.Duration {
+		return time.Duration(j.WallMs(at)-e.TimeMs) * time.Millisecond
+	}
+	first := never
+	for _, t := range tries {
+		first = min(first, t.call.Start)
+	}
+	for _, t := range tries {
+		// Some try between the first and this one was the one that got stamped.
+		youngest, oldest := age(first)-clockTolerance, age(t.call.End)+clockTolerance
+		var allowed bool
+		switch {
+		case t.Status == history.Unknown:
+			continue
+		case t.Acknowledged():
+			allowed = youngest <= lateLimit && oldest >= -earlyLimit
+		case t.Code == "too_late":
+			allowed = oldest > lateLimit
+		case t.Code == "too_early":
+			allowed = youngest < -earlyLimit
+		default:
+			j.expect(WellFormed, false, func() string { return j.describeTry(t) + ", though it is valid" })
+			continue
+		}
+		// Events well inside the limits say nothing about them.
+		if !allowed || t.Status == history.Rejected {
+			j.expect(Late, allowed, func() string {
+				return fmt.Sprintf("%s, at an age of %s", j.describeTry(t), seconds(age(t.call.Start)))
+			})
+		}
+	}
+}
+
+// enter adds an event to the ledger of each entity that it names.
+func (j *judge) enter(index int, tries []try) {
+	e := &j.Events[index]
+	for _, entity := range history.EntityTypes {
+		key := e.Key(entity)
+		if key == "" {
+			continue
+		}
+		u := &update{Event: e, index: index, sent: never, acked: never}
+		var refusal *try
+		for i, t := range tries {
+			u.sent = min(u.sent, t.call.Start)
+			if t.holds(entity) {
+				u.acked = min(u.acked, t.call.End)
+			} else if t.Status == history.Rejected {
+				refusal = &tries[i]
+			}
+		}
+		if refusal != nil {
+			j.expect(Late, u.acked == never, func() string {
+				return fmt.Sprintf("%s, yet its %s acknowledged it at %s", j.describeTry(*refusal), entity, seconds(u.acked))
+			})
+			if u.acked == never {
+				u.sent = never
+			}
+		}
+		l := j.ledger(entity, key)
+		l.updates = append(l.updates, u)
+	}
+}

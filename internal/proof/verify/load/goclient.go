@@ -1,0 +1,103 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+// sendGo makes a call through the Go client, and fills in what came back.
+func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
+	if r.only {
+		ctx = lately.WithOnlyNode(ctx, r.node.Name)
+	}
+	events := make([]lately.Event, len(r.events))
+	for i, e := range r.events {
+		events[i] = lately.Event{ID: e.id, Time: time.UnixMilli(e.TimeMs), Fields: []lately.Field{lately.Int("amount", e.Amount)}}
+		for _, field := range e.textFields() {
+			events[i].Fields = append(events[i].Fields, lately.String(field[0], field[1]))
+		}
+	}
+
+	var results []lately.Result
+	var answers []lately.Answer
+	var err error
+	if len(r.questions) == 0 {
+		results, err = l.client.Record(ctx, events...)
+	} else {
+		check := lately.Check{Questions: goQuestions(r.questions)}
+		if len(events) > 0 {
+			check.Event = &events[0]
+		}
+		if r.secondary {
+			check.Read = lately.ReadSecondary
+		}
+		var reply lately.CheckResult
+		reply, err = l.client.Check(ctx, check)
+		if answers = reply.Answers; reply.Result != nil {
+			results = append(results, *reply.Result)
+		}
+	}
+
+	if len(results) != len(events) || err == nil && len(answers) != len(r.questions) {
+		call.Malformed = fmt.Sprintf("%d results for %d events, %d answers for %d questions, error %v",
+			len(results), len(events), len(answers), len(r.questions), err)
+		return
+	}
+	for i, result := range results {
+		w := &call.Writes[i]
+		if result.ID != events[i].ID {
+			call.Malformed = "results are out of order"
+		}
+		w.Status, w.SavedFor = history.Status(result.Status.String()), result.SavedFor
+		if result.Err != nil {
+			w.Code = string(result.Err.Code)
+		}
+	}
+	var failure *lately.Error
+	switch {
+	case !allAcknowledged(call.Writes):
+		if err == nil {
+			call.Malformed = "no error, though an event is not saved"
+		}
+	case errors.As(err, &failure):
+		call.Failure = string(failure.Code)
+	case err != nil:
+		call.Malformed = fmt.Sprintf("the error %q has no code", err)
+	default:
+		for i := range answers {
+			call.Reads = append(call.Reads, goRead(r.questions[i], &answers[i]))
+		}
+	}
+}
+
+func allAcknowledged(writes []history.Write) bool {
+	return !slices.ContainsFunc(writes, func(w history.Write) bool { return !w.Acknowledged() })
+}
+
+func goQuestions(questions []history.Question) []lately.Question {
+	converted := make([]lately.Question, len(questions))
+	for i, q := range questions {
+		converted[i] = lately.Question{
+			Entity: q.Entity, Key: q.Key, Object: q.Object, Window: q.Window, Last: q.Last, Member: lately.StringValue(q.Member),
+		}
+	}
+	return converted
+}
+
+func goRead(q history.Question, a *lately.Answer) history.Read {
+	read := history.Read{
+		Question: q, Value: a.Value, FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
+		Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
+		Position: a.Served.Position, StalenessMs: a.Served.Staleness.Milliseconds(),
+	}
+	for item := range a.Items.All() {
+		read.Items = append(read.Items, history.Item{TimeMs: item.Time.UnixMilli(), Amount: item.Get("amount").Int()})
+	}
+	return read
+}

@@ -1,0 +1,184 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+// The JSON of the HTTP API, written out here as an outside program would.
+type (
+	httpRequest struct {
+		Events    []map[string]any `json:"events,omitempty"`
+		Event     map[string]any   `json:"event,omitempty"`
+		Questions []httpQuestion   `json:"questions,omitempty"`
+		Read      string           `json:"read,omitempty"`
+		TimeoutMs int64            `json:"timeout_ms"`
+	}
+	httpQuestion struct {
+		Entity string `json:"entity"`
+		Key    string `json:"key"`
+		Object string `json:"object"`
+		Window string `json:"window"`
+		Member string `json:"member,omitempty"`
+		Last   int    `json:"last,omitempty"`
+	}
+	httpReply struct {
+		Results []httpResult
+		Result  *httpResult
+		Answers []httpAnswer
+		Error   httpError
+	}
+	httpError  struct{ Code string }
+	httpResult struct {
+		ID       string
+		Status   history.Status
+		Error    httpError
+		SavedFor []string `json:"saved_for"`
+	}
+	httpAnswer struct {
+		Value int64
+		Items []struct {
+			Time   time.Time
+			Amount int64
+		}
+		From     time.Time
+		Complete bool
+		Served   struct {
+			Role, Node      string
+			Shard           int
+			Epoch, Position uint64
+			StalenessMs     int64 `json:"staleness_ms"`
+		}
+	}
+)
+
+// sendHTTP makes a call through a node's HTTP API, and fills in what came back.
+func (l *Load) sendHTTP(ctx context.Context, r *request, call *history.Call) {
+	status, body, err := l.post(ctx, r)
+	if err != nil {
+		call.Failure = "transport"
+		return
+	}
+	if err := readReply(r, status, body, call); err != nil {
+		call.Malformed = fmt.Sprintf("HTTP %d: %v: %.300q", status, err, body)
+	}
+}
+
+func (l *Load) post(ctx context.Context, r *request) (status int, reply []byte, err error) {
+	path, body := encodeRequest(r)
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return 0, nil, err
+	}
+	scheme := "http://"
+	if l.options.TLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+r.node.Addr+path, bytes.NewReader(encoded))
+	if err != nil {
+		return 0, nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if r.only {
+		request.Header.Set("Lately-Forward", "no")
+	}
+	if l.options.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+l.options.Token)
+	}
+	response, err := l.web.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	reply, err = io.ReadAll(response.Body)
+	return response.StatusCode, reply, err
+}
+
+func encodeRequest(r *request) (path string, body httpRequest) {
+	body.TimeoutMs = r.timeout.Milliseconds()
+	for _, e := range r.events {
+		fields := map[string]any{"id": e.id, "time": e.TimeMs, "amount": e.Amount}
+		for _, field := range e.textFields() {
+			fields[field[0]] = field[1]
+		}
+		body.Events = append(body.Events, fields)
+	}
+	if len(r.questions) == 0 {
+		return "/v1/events", body
+	}
+	if len(body.Events) > 0 {
+		body.Event, body.Events = body.Events[0], nil
+	}
+	if r.secondary {
+		body.Read = "secondary"
+	}
+	for _, q := range r.questions {
+		window := fmt.Sprintf("%ds", q.Window/time.Second)
+		body.Questions = append(body.Questions, httpQuestion{q.Entity, q.Key, q.Object, window, q.Member, q.Last})
+	}
+	return "/v1/check", body
+}
+
+// readReply returns an error if the reply breaks the API's rules.
+func readReply(r *request, status int, body []byte, call *history.Call) error {
+	var reply httpReply
+	if err := json.Unmarshal(body, &reply); err != nil {
+		return err
+	}
+	if reply.Result != nil {
+		reply.Results = append(reply.Results, *reply.Result)
+	}
+	if len(reply.Results) == 0 && status != http.StatusOK {
+		if call.Failure = reply.Error.Code; call.Failure == "" {
+			return errors.New("a failure without a code")
+		}
+		return nil
+	}
+	if len(reply.Results) != len(r.events) {
+		return fmt.Errorf("%d results for %d events", len(reply.Results), len(r.events))
+	}
+	want := http.StatusOK
+	for i, result := range reply.Results {
+		if result.ID != r.events[i].id {
+			return errors.New("results are out of order")
+		}
+		w := &call.Writes[i]
+		w.Status, w.Code, w.SavedFor = result.Status, result.Error.Code, result.SavedFor
+		if w.Status == history.Unknown {
+			want = http.StatusServiceUnavailable
+		} else if !w.Acknowledged() && want == http.StatusOK {
+			want = http.StatusUnprocessableEntity
+		}
+	}
+	switch {
+	case want == http.StatusOK && status != want && len(r.questions) > 0 && reply.Error.Code != "":
+		call.Failure = reply.Error.Code // the event is saved, but the questions failed
+		return nil
+	case status != want:
+		return fmt.Errorf("the results call for status %d", want)
+	case status != http.StatusOK && len(reply.Answers) > 0:
+		return errors.New("answers in a failed check")
+	case status == http.StatusOK && len(reply.Answers) != len(r.questions):
+		return fmt.Errorf("%d answers for %d questions", len(reply.Answers), len(r.questions))
+	}
+	for i, a := range reply.Answers {
+		read := history.Read{
+			Question: r.questions[i], Value: a.Value, FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
+			Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
+			Position: a.Served.Position, StalenessMs: a.Served.StalenessMs,
+		}
+		for _, item := range a.Items {
+			read.Items = append(read.Items, history.Item{TimeMs: item.Time.UnixMilli(), Amount: item.Amount})
+		}
+		call.Reads = append(call.Reads, read)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+// request is a call to be made: events alone, questions alone, or one event
+// and then questions.
+type request struct {
+	purpose   history.Purpose
+	node      Node // takes an HTTP request; ignored by the Go client unless only is set
+	http      bool
+	only      bool // the node must not forward
+	secondary bool
+	timeout   time.Duration
+	writes    []history.Write
+	events    []event // what writes stand for
+	questions []history.Question
+}
+
+// event is an event as it is sent.
+type event struct {
+	id string
+	history.Event
+}
+
+// textFields returns the event's string fields, of which "" is an absent one.
+func (e *event) textFields() [6][2]string {
+	outcome := "ok"
+	if e.Declined {
+		outcome = "declined"
+	}
+	return [...][2]string{
+		{"type", "payment"}, {"outcome", outcome},
+		{"card_id", e.Card}, {"device_id", e.Device}, {"account_id", e.Account}, {"merchant_id", e.Merchant},
+	}
+}
+
+func (r *request) via() string {
+	if r.http {
+		return "http"
+	}
+	return "go"
+}
+
+func (r *request) lane() string { return r.via() + r.node.Name }
+
+// attachEvents spells out the request's writes. It needs l.mu.
+func (l *Load) attachEvents(r *request) {
+	for _, w := range r.writes {
+		e := event{l.prefix + strconv.Itoa(w.Event), l.events[w.Event]}
+		switch w.Variant {
+		case history.OtherTime:
+			e.TimeMs -= time.Hour.Milliseconds()
+		case history.OtherAmount:
+			e.Amount++
+		}
+		r.events = append(r.events, e)
+	}
+}
+
+// send makes the call and records it.
+func (l *Load) send(r *request) history.Call {
+	call := history.Call{Purpose: r.purpose, Via: r.via(), Secondary: r.secondary, Writes: slices.Clone(r.writes)}
+	if r.only {
+		call.Only = r.node.Name
+	}
+	for i := range call.Writes {
+		call.Writes[i].Status = history.Unknown
+	}
+	call.Start = l.Now()
+	if r.http {
+		// The node has the request's own timeout to answer in; this one is for a frozen node.
+		ctx, cancel := context.WithTimeout(context.Background(), r.timeout+time.Second)
+		l.sendHTTP(ctx, r, &call)
+		cancel()
+	} else {
+		ctx, cancel := context.WithTimeout(context.Background(), r.timeout)
+		l.sendGo(ctx, r, &call)
+		cancel()
+	}
+	call.End = l.Now()
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls = append(l.calls, call)
+	return call
+}

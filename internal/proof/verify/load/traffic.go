@@ -1,0 +1,168 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/verify/history"
+)
+
+const (
+	tick = 5 * time.Millisecond
+	// maxInFlight bounds the calls waiting on one route to one node, so that a
+	// frozen node doesn't use up the load.
+	maxInFlight = 200
+	// maxRetryDelay lets a retry straddle a failover, a restart or a move.
+	maxRetryDelay = 20 * time.Second
+)
+
+// retry is a write to be sent again.
+type retry struct {
+	due history.Instant
+	history.Write
+}
+
+// pace starts calls on a schedule, without waiting for earlier ones.
+func (l *Load) pace(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for owed := 0.0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		nodes := l.options.Nodes()
+		l.mu.Lock()
+		for owed += float64(l.options.Rate) * tick.Seconds(); owed >= 1; owed-- {
+			l.draw(nodes)
+		}
+		l.sendRetries(nodes)
+		l.mu.Unlock()
+	}
+}
+
+// draw starts one random call. Like the other methods that draw, it needs l.mu.
+func (l *Load) draw(nodes []Node) {
+	r := l.route(nodes)
+	if l.inFlight[r.lane()] >= maxInFlight {
+		return
+	}
+	traced := l.rand.IntN(2) == 0
+	subject := l.population.payment()
+	if traced {
+		subject = l.population.tracedSubject()
+	}
+	// One node rarely leads all of an event's shards, so aim at a card alone.
+	if l.rand.IntN(4) == 0 {
+		r.only = true
+		subject = history.Event{Card: subject.Card, Traced: traced}
+	}
+	switch n := l.rand.IntN(100); {
+	case n < 30:
+		count := 1
+		if !r.only {
+			count += l.rand.IntN(6)
+		}
+		for range count {
+			r.writes = append(r.writes, l.newWrite(traced && len(r.writes) == 0, r.only))
+		}
+		if n == 0 { // the same events race each other on a second route
+			twin := l.route(nodes)
+			twin.writes = slices.Clone(r.writes)
+			l.launch(twin)
+		}
+	case n < 42:
+		r.writes = []history.Write{l.newWrite(traced, r.only)}
+		r.questions = l.population.questions(l.events[r.writes[0].Event])
+	default:
+		r.secondary = n >= 80
+		r.questions = l.population.questions(subject)
+	}
+	l.launch(r)
+}
+
+// route draws how a call travels, and how long its caller waits.
+func (l *Load) route(nodes []Node) *request {
+	return &request{
+		node:    nodes[l.rand.IntN(len(nodes))],
+		http:    l.rand.IntN(3) == 0,
+		timeout: []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second}[l.rand.IntN(3)],
+	}
+}
+
+// newWrite draws an event and returns its first try.
+func (l *Load) newWrite(traced, cardOnly bool) history.Write {
+	e := l.population.payment()
+	if traced {
+		e = l.population.tracedPayment()
+	}
+	if cardOnly {
+		e.Device, e.Account, e.Merchant = "", "", ""
+	}
+	return l.addEvent(e, l.population.age())
+}
+
+func (l *Load) addEvent(e history.Event, age time.Duration) history.Write {
+	e.TimeMs = l.start.Add(l.Now() - age).UnixMilli()
+	if !e.Traced {
+		e.Amount = int64(len(l.events) + 1)
+	}
+	l.events = append(l.events, e)
+	return history.Write{Event: len(l.events) - 1}
+}
+
+// launch sends a request in the background, and plans retries from its outcome.
+func (l *Load) launch(r *request) {
+	l.attachEvents(r)
+	l.inFlight[r.lane()]++
+	l.running.Go(func() {
+		call := l.send(r)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.inFlight[r.lane()]--
+		for _, w := range call.Writes {
+			l.planRetry(w)
+		}
+	})
+}
+
+// planRetry sends most unknown writes again, and abandons the rest, which may
+// then count or not. Some acknowledged ones are sent again too, a few altered.
+func (l *Load) planRetry(w history.Write) {
+	n := l.rand.IntN(100)
+	next := retry{due: l.Now(), Write: history.Write{Event: w.Event}}
+	switch {
+	case w.Variant != history.Unaltered:
+		return
+	case w.Status == history.Unknown && n < 80:
+		next.due += time.Duration(l.rand.Int64N(int64(time.Second)))
+	case w.Status != history.Unknown && n < 10:
+		next.due += time.Duration(l.rand.Int64N(int64(maxRetryDelay)))
+		if w.Acknowledged() && n < 4 {
+			next.Variant = []history.Variant{history.OtherTime, history.OtherAmount}[n%2]
+		}
+	default:
+		return
+	}
+	l.retries = append(l.retries, next)
+}
+
+func (l *Load) sendRetries(nodes []Node) {
+	r := l.route(nodes)
+	if l.inFlight[r.lane()] >= maxInFlight {
+		return
+	}
+	now := l.Now()
+	l.retries = slices.DeleteFunc(l.retries, func(next retry) bool {
+		due := next.due <= now && len(r.writes) < 100
+		if due {
+			r.writes = append(r.writes, next.Write)
+		}
+		return due
+	})
+	if len(r.writes) > 0 {
+		l.launch(r)
+	}
+}

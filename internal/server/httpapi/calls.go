@@ -1,0 +1,174 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
+)
+
+func (x *exchange) events() *api.Error {
+	request, err := x.room.DecodeEvents(x.body)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := x.within(request.Timeout)
+	defer cancel()
+	results, failure := x.client.Record(ctx, request.Events...)
+	return x.replyResults(&request.Batch, results, failure)
+}
+
+func (x *exchange) importChunk() *api.Error {
+	request, err := x.room.DecodeImport(x.body)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := x.within(request.Timeout)
+	defer cancel()
+	results, failure := x.client.Import(ctx, request.Import)
+	return x.replyResults(&request.Batch, results, failure)
+}
+
+// replyResults replies 200 if every event is saved, else 503 if any is unknown, else 422.
+func (x *exchange) replyResults(batch *apijson.Batch, results []api.Result, failure error) *api.Error {
+	if failure != nil && len(results) == 0 {
+		return asError(failure) // refused as a whole
+	}
+	results = batch.Results(results)
+	x.h.metrics.events(results...)
+
+	var worst *api.Error
+	for i := range results {
+		result := &results[i]
+		if result.Status == api.Unknown && denied(result.Err) {
+			return result.Err // a gateway learns of missing rights only from the nodes
+		}
+		if status := statusOf(result); status > x.status {
+			x.status, worst = status, result.Err
+		}
+	}
+	x.out.Results(results, worst)
+	x.finish()
+	return nil
+}
+
+func denied(err *api.Error) bool {
+	return err != nil && (err.Code == api.CodeForbidden || err.Code == api.CodeUnauthenticated)
+}
+
+func statusOf(result *api.Result) int {
+	switch {
+	case result.Status.OK():
+		return http.StatusOK
+	case result.Status == api.Rejected:
+		return http.StatusUnprocessableEntity
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+func (x *exchange) check() *api.Error {
+	request, err := x.room.DecodeCheck(x.body)
+	if err != nil {
+		return err
+	}
+	if request.Check.Event != nil {
+		if err := x.authorize(wire.RightWrite); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := x.within(request.Timeout)
+	defer cancel()
+
+	var checked api.CheckResult
+	if err = request.EventErr; err != nil {
+		checked.Result = &api.Result{ID: request.Check.Event.ID, Status: api.Rejected, Err: err}
+	} else {
+		var failure error
+		request.Check.Into = x.answers
+		checked, failure = x.client.Check(ctx, request.Check)
+		x.answers = checked.Answers
+		err = asError(failure)
+	}
+	if denied(err) && (checked.Result == nil || !checked.Result.Status.OK()) {
+		return err
+	}
+	if checked.Result != nil {
+		x.h.metrics.events(*checked.Result)
+	}
+	if err != nil {
+		x.status = checkStatus(err, checked.Result)
+		x.out.Failure(err, checked.Result)
+	} else {
+		x.out.Answers(request.Check.Questions, checked)
+	}
+	x.finish()
+	return nil
+}
+
+// checkStatus is the status of a failed check: that of its event if the event is at fault, else that of the error.
+// The client also calls an event rejected when a question is invalid, and then its message names the question.
+func checkStatus(err *api.Error, result *api.Result) int {
+	if result == nil || result.Status.OK() || strings.HasPrefix(err.Message, "questions[") {
+		return err.Code.HTTPStatus()
+	}
+	return statusOf(result)
+}
+
+func (x *exchange) locate() *api.Error {
+	query, malformed := url.ParseQuery(x.r.URL.RawQuery)
+	if malformed != nil {
+		return api.Errorf(api.CodeInvalid, "the query string: %v", malformed)
+	}
+	for name := range query {
+		if name != "entity" && name != "key" {
+			return api.Errorf(api.CodeInvalid, "%s is not an option; the choices are entity, key", api.Quote(name))
+		}
+	}
+	if len(query["entity"]) != 1 {
+		return api.Errorf(api.CodeInvalid, "entity: must be given once")
+	}
+	if query.Get("key") == "" {
+		return api.Errorf(api.CodeInvalid, "key: is missing")
+	}
+	ctx, cancel := x.within(api.DefaultTimeout)
+	defer cancel()
+	location, failure := x.client.Locate(ctx, query.Get("entity"), query["key"]...)
+	if location.Secondaries == nil {
+		location.Secondaries = []string{}
+	}
+	return x.replyValue(location, failure)
+}
+
+func (x *exchange) erase() *api.Error {
+	request, err := apijson.DecodeErase(x.body)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := x.within(request.Timeout)
+	defer cancel()
+	return x.replyValue(map[string]string{"status": "erased"}, x.client.Erase(ctx, request.Entity, request.Key...))
+}
+
+func (x *exchange) filled() *api.Error {
+	request, err := apijson.DecodeFilled(x.body)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := x.within(request.Timeout)
+	defer cancel()
+	return x.replyValue(map[string]string{"status": "filled"}, x.client.MarkFilled(ctx, request.Objects, request.Since))
+}
+
+// replyValue sends the small reply of a rare call, unless the call failed.
+func (x *exchange) replyValue(value any, failure error) *api.Error {
+	if failure != nil {
+		return asError(failure)
+	}
+	_ = json.NewEncoder(x).Encode(value) // fails only if the caller has gone
+	return nil
+}

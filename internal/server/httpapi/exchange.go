@@ -1,0 +1,185 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
+)
+
+const (
+	// transferPatience is how long a caller may take to send a body, and again to take a reply.
+	transferPatience = 30 * time.Second
+	firstReadBytes   = 4096
+	// smallBytes is the largest check that may use the budget's reserve.
+	smallBytes = 256 << 10
+	// pooledBytes is the largest body whose buffers are kept for another request.
+	pooledBytes = 512 << 10
+	// requestOverhead stands for a waiting request's goroutine, buffers and answers.
+	requestOverhead = 32 << 10
+)
+
+// exchange is one request and its reply. Its buffers are reused.
+type exchange struct {
+	pool    *sync.Pool
+	h       *Handler
+	w       http.ResponseWriter
+	r       *http.Request
+	client  *lately.Client
+	ctx     context.Context // for the client's call
+	start   time.Time
+	held    int64 // bytes of the budget
+	status  int
+	started bool // the reply's header is sent
+	read    bool // the body is read to its end
+
+	body    []byte
+	room    apijson.Room
+	answers []api.Answer
+	out     apijson.Encoder
+}
+
+// Small requests are many and large ones few. In one pool, every exchange would come to hold a large one's buffers.
+var smallExchanges, largeExchanges sync.Pool
+
+func newExchange(h *Handler, w http.ResponseWriter, r *http.Request) *exchange {
+	pool := &largeExchanges
+	if r.ContentLength >= 0 && r.ContentLength < firstReadBytes {
+		pool = &smallExchanges
+	}
+	x, reused := pool.Get().(*exchange)
+	if !reused {
+		x = new(exchange)
+	}
+	x.pool, x.h, x.w, x.r, x.start, x.status = pool, h, w, r, time.Now(), http.StatusOK
+	x.out.Reset(x)
+	return x
+}
+
+func (x *exchange) release() {
+	x.h.budget.give(x.held)
+	if len(x.body) > pooledBytes {
+		x.body, x.room = nil, apijson.Room{}
+	}
+	x.room.Clear()
+	clear(x.answers) // their items may be large
+	*x = exchange{pool: x.pool, body: x.body[:0], room: x.room, answers: x.answers, out: x.out}
+	x.pool.Put(x)
+}
+
+// readBody reads the body within the budget. It pays for bytes as they arrive, so a caller that announces a large
+// body and then stalls holds little.
+func (x *exchange) readBody(urgent bool) *api.Error {
+	// Deadlines fail only on a writer that has no connection to wait for.
+	connection := http.NewResponseController(x.w)
+	_ = connection.SetReadDeadline(x.start.Add(x.h.patience))
+	if encoding := x.r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return api.Errorf(api.CodeInvalid, "Content-Encoding: %s is not supported; send plain JSON", api.Quote(encoding))
+	}
+	paid := 0
+	defer func() { x.h.arriving.give(int64(paid)) }()
+	for {
+		if max(int64(len(x.body)), x.r.ContentLength) > api.MaxRequestBytes {
+			return api.Errorf(api.CodeTooLarge, "the body is over the limit of %d MiB", api.MaxRequestBytes>>20)
+		}
+		if len(x.body) == paid {
+			more := min(max(len(x.body), firstReadBytes), api.MaxRequestBytes+1-len(x.body))
+			if err := x.hold(more, urgent && len(x.body) < smallBytes); err != nil {
+				return err
+			}
+			if !x.h.arriving.take(int64(more), urgent && len(x.body) < smallBytes) {
+				return errOverloaded
+			}
+			x.body, paid = slices.Grow(x.body, more), paid+more
+		}
+		n, err := x.r.Body.Read(x.body[len(x.body):paid])
+		x.body = x.body[:len(x.body)+n]
+		switch {
+		case err == nil || len(x.body) > api.MaxRequestBytes:
+		case errors.Is(err, io.EOF):
+			x.read = true
+			_ = connection.SetReadDeadline(time.Time{}) // or its passing would cancel a long call
+			return x.hold(requestOverhead+apijson.DecodedSize(x.body), urgent && len(x.body) < smallBytes)
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return api.Errorf(api.CodeUnavailable, "the body did not arrive within %v", x.h.patience)
+		default:
+			return api.Errorf(api.CodeInvalid, "the body could not be read: %v", err)
+		}
+	}
+}
+
+// discardBody reads away a body that was refused, after the reply. Many HTTP clients read no reply until they have
+// sent everything, and would otherwise see a reset connection in place of the refusal.
+func (x *exchange) discardBody() {
+	const mostDiscarded = 4 * api.MaxRequestBytes
+	x.h.budget.give(x.held)
+	x.held, x.body, x.room = 0, nil, apijson.Room{}
+	connection := http.NewResponseController(x.w)
+	_ = connection.SetReadDeadline(x.start.Add(x.h.patience))
+	if connection.Flush() == nil {
+		_, _ = io.CopyN(io.Discard, x.r.Body, mostDiscarded)
+	}
+}
+
+func (x *exchange) hold(bytes int, urgent bool) *api.Error {
+	if !x.h.budget.take(int64(bytes), urgent) {
+		return errOverloaded
+	}
+	x.held += int64(bytes)
+	return nil
+}
+
+func (x *exchange) fail(err *api.Error) {
+	x.status = err.Code.HTTPStatus()
+	x.out.Failure(err, nil)
+	x.finish()
+}
+
+// finish sends what is left of the reply.
+func (x *exchange) finish() {
+	rest := x.out.Bytes()
+	if !x.started {
+		x.w.Header()["Content-Length"] = []string{strconv.Itoa(len(rest))}
+	}
+	unread := !x.read && x.r.ContentLength != 0
+	if unread {
+		_ = http.NewResponseController(x.w).EnableFullDuplex()
+		x.w.Header().Set("Connection", "close")
+	}
+	if _, err := x.Write(rest); err == nil && unread {
+		x.discardBody()
+	}
+}
+
+var (
+	contentTypeJSON = []string{"application/json"}
+	oneSecond       = []string{"1"}
+	bearer          = []string{"Bearer"}
+)
+
+// Write sends a part of the reply, after the header if it is the first.
+func (x *exchange) Write(part []byte) (int, error) {
+	if !x.started {
+		x.started = true
+		header := x.w.Header()
+		header["Content-Type"] = contentTypeJSON
+		switch x.status {
+		case http.StatusTooManyRequests:
+			header["Retry-After"] = oneSecond
+		case http.StatusUnauthorized:
+			header["Www-Authenticate"] = bearer
+		}
+		_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(x.h.patience))
+		x.w.WriteHeader(x.status)
+	}
+	return x.w.Write(part)
+}

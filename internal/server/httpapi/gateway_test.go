@@ -1,0 +1,133 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+)
+
+func startGateway(t *testing.T, args ...string) caller {
+	cmd := exec.Command(devtest.Binary(t), append([]string{"gateway", "--listen", "127.0.0.1:0"}, args...)...)
+	cmd.Stderr = t.Output()
+	stdout, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		http.DefaultClient.CloseIdleConnections()
+		_ = cmd.Process.Signal(os.Interrupt) // Wait tells if it has gone
+		if err := cmd.Wait(); err != nil {
+			t.Errorf("the gateway: %v", err)
+		}
+	})
+	line, err := bufio.NewReader(stdout).ReadString('\n')
+	if err != nil {
+		t.Fatal(err)
+	}
+	return callerAt(t, strings.TrimSpace(strings.TrimPrefix(line, "listening on ")))
+}
+
+func TestGateway(t *testing.T) {
+	cluster, node := start(t, string(examples.Tallowmere))
+	c, card := startGateway(t, "--addr", cluster.Addrs()[1]), fresh()
+	c.get("/readyz").is(200)
+	c.record(payment(card)).is(200)
+	node.ask(attempts(card)).values("1")
+	c.with("Lately-Forward", "no").ask(attempts(card)).is(503, "error.code", "not_primary")
+	c.get("/v1/nothing").is(404, "error.code", "not_found")
+
+	// More tokens than it keeps clients for, which a cluster without credentials ignores.
+	for range 70 {
+		c.with("Authorization", "Bearer "+fresh()).ask(attempts(card)).values("1")
+	}
+	c.ask(attempts(card)).values("1")
+
+	// It outlives the node that it was told of.
+	if err := cluster.Kill(1); err != nil {
+		t.Fatal(err)
+	}
+	c.post("/v1/check", object{"event": payment(card), "questions": []object{attempts(card)}, "timeout_ms": 10_000}).values("2")
+	c.with("Authorization", "Bearer "+fresh()).ask(attempts(card)).values("2")
+}
+
+func TestGatewayStaysOnLoopback(t *testing.T) {
+	out, err := exec.CommandContext(t.Context(), devtest.Binary(t), "gateway", "--listen", ":0").CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "--insecure") {
+		t.Errorf("got %v: %s", err, out)
+	}
+}
+
+func TestTokens(t *testing.T) {
+	certs := t.TempDir()
+	if _, err := security.Issue(certs, nil, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	token := func(name string) string {
+		text, err := os.ReadFile(filepath.Join(certs, name+".token"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.TrimSpace(string(text))
+	}
+	ca := filepath.Join(certs, security.CAFile)
+	clientTLS, err := security.ClientTLS(ca)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := devtest.Start(t, dev.Options{
+		Shards: 12, Token: token("admin"), TLS: clientTLS, NodeArgs: func(int) []string { return []string{"--certs", certs} },
+	})
+	node := caller{t: t, url: "https://" + cluster.Addrs()[0], client: &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}}
+	pem := filepath.Join(certs, "node", "node.pem") // any certificate with its key will do
+	t.Setenv("LATELY_TOKEN", token("admin"))        // the gateway must not lend this to its callers
+	gateway := startGateway(t, "--addr", cluster.Addrs()[0], "--ca", ca, "--tls-cert", pem, "--tls-key", pem)
+	gateway.url, gateway.client = strings.Replace(gateway.url, "http:", "https:", 1), node.client
+
+	for name, c := range map[string]caller{"node": node, "gateway": gateway} {
+		c.run(name, func(c caller) {
+			as := func(name string) caller { return c.with("Authorization", "Bearer "+token(name)) }
+			card := fresh()
+			erase, old := object{"entity": "card", "key": card}, history(payment(card, "time", ago(10*time.Minute)))
+			as("write").record(payment(card)).is(200)
+
+			for _, stranger := range []caller{c, c.with("Authorization", "Bearer lately_wrong")} {
+				stranger.ask(attempts(card)).is(401, "error.code", "unauthenticated", "error.retryable", "false")
+				stranger.record(payment(card)).is(401)
+				stranger.get("/v1/locate?entity=card&key=c1").is(401)
+			}
+			as("read").record(payment(card)).is(403, "error.code", "forbidden")
+			as("read").post("/v1/check", object{"event": payment(card), "questions": []object{attempts(card)}}).is(403, "answers", "-")
+			as("write").post("/v1/erase", erase).is(403)
+			as("write").post("/v1/import", old).is(403)
+			as("write").post("/v1/filled", object{"objects": []string{"card.spend"}}).is(403)
+			as("read").ask(attempts(card)).values("1")
+
+			as("admin").post("/v1/import", old).is(200)
+			as("read").ask(attempts(card)).values("2")
+			as("admin").post("/v1/erase", erase).is(200)
+			as("read").ask(attempts(card)).values("0")
+			c.get("/healthz").is(200)
+		})
+	}
+
+	if err := cluster.Admin().RevokeToken(t.Context(), "read"); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []caller{node, gateway} {
+		revoked := c.with("Authorization", "Bearer "+token("read"))
+		c.eventually(func() reply { return revoked.ask(attempts("c1")) }, "error.code", "unauthenticated").is(401)
+	}
+}

@@ -1,0 +1,182 @@
+// Package httpapi serves Lately's data calls as JSON over HTTP, in front of the Go client. Every node mounts it, and
+// a gateway runs it alone.
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Options configures a Handler.
+type Options struct {
+	// Self is the node that the handler runs in, whose copies answer under "Lately-Forward: no". A gateway has none.
+	Self string
+	// Authorize refuses a request that lacks the rights. Nil allows all.
+	Authorize func(*http.Request, wire.Rights) *api.Error
+	// Metrics, if set, gets the handler's metrics.
+	Metrics prometheus.Registerer
+}
+
+// Handler serves Paths.
+type Handler struct {
+	options     Options
+	clients     clientSource
+	budget      budget
+	arriving    budget
+	patience    time.Duration
+	metrics     *metrics
+	crossOrigin http.CrossOriginProtection
+}
+
+// clientSource lends the client that acts for a request's sender.
+type clientSource interface {
+	borrow(*http.Request) (client *lately.Client, giveBack func(), err *api.Error)
+	undeclaredFields() uint64
+}
+
+type oneClient struct{ client *lately.Client }
+
+func (c oneClient) borrow(*http.Request) (*lately.Client, func(), *api.Error) {
+	return c.client, func() {}, nil
+}
+
+func (c oneClient) undeclaredFields() uint64 { return c.client.Stats().UndeclaredFields }
+
+// New returns a handler that makes every call through client.
+func New(client *lately.Client, options Options) *Handler {
+	return newHandler(oneClient{client}, options)
+}
+
+func newHandler(clients clientSource, options Options) *Handler {
+	return &Handler{
+		options:  options,
+		clients:  clients,
+		budget:   budget{limit: budgetBytes},
+		arriving: budget{limit: arrivingBytes},
+		patience: transferPatience,
+		metrics:  newMetrics(options.Metrics, clients.undeclaredFields),
+	}
+}
+
+type endpoint struct {
+	method string
+	rights wire.Rights
+	serve  func(*exchange) *api.Error
+	urgent bool // a caller's own request waits for it, so it may use the budget's reserve
+}
+
+var endpoints = map[string]endpoint{
+	"/v1/check":  {http.MethodPost, wire.RightRead, (*exchange).check, true},
+	"/v1/locate": {http.MethodGet, wire.RightRead, (*exchange).locate, true},
+	"/v1/events": {http.MethodPost, wire.RightWrite, (*exchange).events, false},
+	"/v1/import": {http.MethodPost, wire.RightAdmin, (*exchange).importChunk, false},
+	"/v1/filled": {http.MethodPost, wire.RightAdmin, (*exchange).filled, false},
+	"/v1/erase":  {http.MethodPost, wire.RightAdmin, (*exchange).erase, false},
+}
+
+// Paths lists what a Handler serves.
+var Paths = slices.Sorted(maps.Keys(endpoints))
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !takeOver(h, w, r) {
+		h.serve(w, r)
+	}
+}
+
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request) {
+	x := newExchange(h, w, r)
+	defer x.release()
+
+	e, found := endpoints[r.URL.Path]
+	if !found {
+		x.fail(api.Errorf(api.CodeNotFound, "no such path; the data calls are %s", strings.Join(Paths, ", ")))
+		return
+	}
+	if r.Method != e.method {
+		w.Header().Set("Allow", e.method)
+		x.status = http.StatusMethodNotAllowed
+		x.out.Failure(api.Errorf(api.CodeInvalid, "%s takes %s", r.URL.Path, e.method), nil)
+		x.finish()
+	} else if err := x.serve(e); err != nil {
+		x.fail(err)
+	}
+	h.metrics.request(r.URL.Path, x.status, time.Since(x.start))
+}
+
+// serve admits the request and runs it. It returns an error only if it has sent no reply.
+func (x *exchange) serve(e endpoint) *api.Error {
+	// A local cluster has no credentials, so without this any web page could write to it.
+	if x.h.crossOrigin.Check(x.r) != nil {
+		return api.Errorf(api.CodeForbidden, "a web page of another origin can't call this interface")
+	}
+	if err := x.authorize(e.rights); err != nil {
+		return err
+	}
+	if err := x.readBody(e.urgent); err != nil {
+		return err
+	}
+	client, giveBack, err := x.h.clients.borrow(x.r)
+	if err != nil {
+		return err
+	}
+	defer giveBack()
+	x.client = client
+	if x.ctx, err = x.forwarding(); err != nil {
+		return err
+	}
+	if err = e.serve(x); err != nil && err.Code == api.CodeForbidden && x.h.options.Authorize == nil {
+		return x.explainForbidden(err)
+	}
+	return err
+}
+
+// explainForbidden tells a revoked token from one that lacks a right. On a connection that is already open, a node
+// refuses both alike.
+func (x *exchange) explainForbidden(forbidden *api.Error) *api.Error {
+	if err := asError(x.client.Refresh(x.r.Context())); err != nil && err.Code == api.CodeUnauthenticated {
+		return err
+	}
+	return forbidden
+}
+
+func (x *exchange) authorize(rights wire.Rights) *api.Error {
+	if x.h.options.Authorize == nil {
+		return nil
+	}
+	return x.h.options.Authorize(x.r, rights)
+}
+
+// forwarding returns the context for the client's call, which honours the Lately-Forward header.
+func (x *exchange) forwarding() (context.Context, *api.Error) {
+	switch forward := x.r.Header.Get("Lately-Forward"); {
+	case forward == "" || strings.EqualFold(forward, "yes"):
+		return x.r.Context(), nil
+	case !strings.EqualFold(forward, "no"):
+		return nil, api.Errorf(api.CodeInvalid, "Lately-Forward: %s is neither yes nor no", api.Quote(forward))
+	case x.h.options.Self == "":
+		return nil, api.Errorf(api.CodeNotPrimary, "Lately-Forward: a gateway has no copies of its own")
+	}
+	return lately.WithOnlyNode(x.r.Context(), x.h.options.Self), nil
+}
+
+// asError returns a failure of the client as the caller should see it.
+func asError(err error) *api.Error {
+	if err == nil {
+		return nil
+	}
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		return known
+	}
+	return api.Errorf(api.CodeUnavailable, "%v", err)
+}

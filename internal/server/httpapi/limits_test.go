@@ -1,0 +1,164 @@
+package httpapi
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
+)
+
+const checkBody = `{"questions":[{"entity":"account","key":"a1","object":"actions"}]}`
+
+func TestLimits(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{Shards: 4})
+	client, err := lately.Dial(t.Context(), lately.Config{Addrs: cluster.Addrs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	t.Run("under net/http", func(t *testing.T) { testLimits(t, client, false) })
+	t.Run("taken over", func(t *testing.T) { testLimits(t, client, true) })
+}
+
+func testLimits(t *testing.T, client *lately.Client, express bool) {
+	serve := func(t *testing.T, limit int64, patience time.Duration) (*Handler, string) {
+		h := New(client, Options{})
+		h.budget.limit, h.patience = limit, patience
+		if express {
+			return h, serveExpress(t, h, nil).addr
+		}
+		server := httptest.NewServer(h)
+		t.Cleanup(server.Close)
+		return h, server.Listener.Addr().String()
+	}
+
+	t.Run("callers that stall hold only what they sent, and can't keep checks out", func(t *testing.T) {
+		h, addr := serve(t, 5<<20, time.Minute)
+		var stalled []net.Conn
+		for range 20 {
+			stalled = append(stalled, send(t, addr, "/v1/events", api.MaxRequestBytes, "{"))
+		}
+		if status := statusFrom(t, send(t, addr, "/v1/events", 13, `{"events":[]}`)); status != http.StatusOK {
+			t.Errorf("beside 320 MiB that were only announced, a write got %d", status)
+		}
+		for _, size := range []int{2 << 20, 1 << 20, 512 << 10, 256 << 10, 128 << 10, 32 << 10} {
+			before := h.budget.used.Load()
+			stalled = append(stalled, send(t, addr, "/v1/events", api.MaxRequestBytes, strings.Repeat(" ", size*3/4)))
+			await(t, func() bool { return h.budget.used.Load() >= before+int64(size*3/4) })
+		}
+		for h.budget.take(4096, false) {
+			defer h.budget.give(4096)
+		}
+		if status := statusFrom(t, send(t, addr, "/v1/events", 13, `{"events":[]}`)); status != http.StatusTooManyRequests {
+			t.Errorf("with the budget spent, a write got %d", status)
+		}
+		if status := statusFrom(t, send(t, addr, "/v1/check", len(checkBody), checkBody)); status != http.StatusOK {
+			t.Errorf("with the budget spent, a check got %d", status)
+		}
+		for _, conn := range stalled {
+			_ = conn.Close() // the caller vanishes
+		}
+		await(t, func() bool { return h.budget.used.Load() < 1<<20 })
+	})
+
+	t.Run("a body that never arrives is given up", func(t *testing.T) {
+		h, addr := serve(t, budgetBytes, 200*time.Millisecond)
+		if status := statusFrom(t, send(t, addr, "/v1/events", 1<<20, strings.Repeat(" ", 1<<19))); status != http.StatusServiceUnavailable {
+			t.Errorf("got %d", status)
+		}
+		await(t, func() bool { return h.budget.used.Load() == 0 })
+	})
+
+	t.Run("a reply that is never read is given up", func(t *testing.T) {
+		var events []lately.Event
+		for i := range 50 {
+			events = append(events, lately.Event{ID: fmt.Sprint(i), Time: time.Now(), Fields: []lately.Field{
+				lately.String("account_id", "wordy"), lately.String("type", strings.Repeat("<", 1000)),
+			}})
+		}
+		if _, err := client.Record(t.Context(), events...); err != nil {
+			t.Fatal(err)
+		}
+		h, addr := serve(t, budgetBytes, 500*time.Millisecond)
+		body := `{"questions":[` + strings.Repeat(`,{"entity":"account","key":"wordy","object":"actions"}`, 200)[1:] + `]}`
+		if status := statusFrom(t, send(t, addr, "/v1/check", len(body), body)); status != http.StatusOK { // of 60 MB
+			t.Errorf("got %d", status)
+		}
+		await(t, func() bool { return h.budget.used.Load() == 0 })
+
+		// One that is read arrives whole, in parts, and leaves the connection fit for the next.
+		_, addr = serve(t, budgetBytes, time.Minute)
+		body = `{"questions":[{"entity":"account","key":"wordy","object":"actions"}]}`
+		conn := send(t, addr, "/v1/check", len(body), body)
+		line{t, conn, bufio.NewReader(conn)}.want(200, "}}]}\n").say(call("", "next")).want(400, "next")
+	})
+
+	t.Run("a caller that sends everything before it reads gets its refusal", func(t *testing.T) {
+		_, addr := serve(t, budgetBytes, time.Minute)
+		const size = api.MaxRequestBytes + 1<<20
+		if status := statusFrom(t, send(t, addr, "/v1/events", size, strings.Repeat(" ", size))); status != http.StatusRequestEntityTooLarge {
+			t.Errorf("got %d", status)
+		}
+		unsized := io.MultiReader(strings.NewReader(strings.Repeat(" ", size)))
+		response, err := http.Post("http://"+addr+"/v1/events", "application/json", unsized)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusRequestEntityTooLarge {
+			t.Errorf("without a length, got %d", response.StatusCode)
+		}
+	})
+}
+
+func TestTheCostliestRequestFitsTheBudget(t *testing.T) {
+	body := []byte(strings.Repeat(`"":0,`, api.MaxRequestBytes/5))
+	b := budget{limit: budgetBytes}
+	if cost := len(body) + requestOverhead + apijson.DecodedSize(body); !b.take(int64(cost), false) {
+		t.Errorf("a legal request that costs %d bytes would always be refused", cost)
+	}
+}
+
+// send opens a connection and sends a header that announces so many bytes, and then the body.
+func send(t *testing.T, addr, path string, announced int, body string) net.Conn {
+	t.Helper()
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+	if _, err := fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: lately\r\nContent-Length: %d\r\n\r\n%s", path, announced, body); err != nil {
+		t.Fatal(err)
+	}
+	return conn
+}
+
+// statusFrom reads a reply's first line, and no more.
+func statusFrom(t *testing.T, conn net.Conn) (status int) {
+	t.Helper()
+	if _, err := fmt.Fscanf(bufio.NewReader(conn), "HTTP/1.1 %d", &status); err != nil {
+		t.Fatal(err)
+	}
+	return status
+}
+
+func await(t *testing.T, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(10 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the budget never reached the expected level")
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+type metrics struct {
+	requests *prometheus.CounterVec
+	seconds  *prometheus.HistogramVec
+	results  *prometheus.CounterVec
+	saved    prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, undeclaredFields func() uint64) *metrics {
+	factory := promauto.With(registerer)
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lately_undeclared_fields_total",
+		Help: "Fields of events sent over HTTP that the schema does not declare, and so ignores.",
+	}, func() float64 { return float64(undeclaredFields()) })
+
+	m := &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "lately_http_requests_total",
+			Help: "Data requests over HTTP, by path and status.",
+		}, []string{"path", "status"}),
+		seconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "lately_http_request_duration_seconds",
+			Help:    "Time from a data request's header to the end of its reply.",
+			Buckets: []float64{.0005, .001, .002, .004, .008, .016, .025, .05, .1, .25, .5, 1, 2, 10},
+		}, []string{"path"}),
+		results: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "lately_http_events_total",
+			Help: "Events sent over HTTP, by status and, if they were not saved, by cause.",
+		}, []string{"status", "code"}),
+	}
+	// A series that starts at zero lets a rate show its first increase.
+	for path := range endpoints {
+		m.requests.WithLabelValues(path, "200")
+		m.seconds.WithLabelValues(path)
+	}
+	m.saved = m.results.WithLabelValues(api.Saved.String(), "")
+	return m
+}
+
+func (m *metrics) request(path string, status int, took time.Duration) {
+	label := "200"
+	if status != http.StatusOK {
+		label = strconv.Itoa(status)
+	}
+	m.requests.WithLabelValues(path, label).Inc()
+	m.seconds.WithLabelValues(path).Observe(took.Seconds())
+}
+
+func (m *metrics) events(results ...api.Result) {
+	saved := 0
+	for i := range results {
+		switch result := &results[i]; {
+		case result.Status == api.Saved:
+			saved++
+		case result.Err == nil:
+			m.results.WithLabelValues(result.Status.String(), "").Inc()
+		default:
+			m.results.WithLabelValues(result.Status.String(), string(result.Err.Code)).Inc()
+		}
+	}
+	m.saved.Add(float64(saved))
+}

@@ -1,0 +1,175 @@
+package security
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// The files of a credentials directory. Nodes get only its NodeDir.
+const (
+	// CAFile holds the authorities to trust. It is public, and is in NodeDir too.
+	CAFile = "ca.crt"
+	// authorityFile holds the signing authority's certificate and key.
+	authorityFile = "ca.key"
+	// NodeDir is the subdirectory that nodes are given.
+	NodeDir = "node"
+	// nodeFile holds a certificate together with its key, so that one rename renews both.
+	nodeFile        = "node.pem"
+	firstTokensFile = "first-tokens.json"
+)
+
+const (
+	// NodeName is in every node's certificate. Checking it, and not a host name,
+	// lets machines come and go without new certificates.
+	NodeName = "node.lately.internal"
+
+	authorityLife = 10 * 365 * 24 * time.Hour
+	// backdate allows for a clock that is behind the issuer's.
+	backdate = 24 * time.Hour
+)
+
+// firstTokens are made with a new authority; each is saved as NAME.token.
+var firstTokens = []shardmap.Token{
+	{Name: "admin", Rights: []string{"admin"}},
+	{Name: "write", Rights: []string{"read", "write"}},
+	{Name: "read", Rights: []string{"read"}},
+}
+
+// Issued says what Issue did.
+type Issued struct {
+	// Created is false if the authority and the tokens existed, and were kept.
+	Created bool
+	Expires time.Time
+}
+
+// Issue writes a new node certificate under dir, for NodeName and the given
+// hosts; with none it keeps those of the certificate that it replaces. The first
+// time, it also makes the authority and the first tokens.
+func Issue(dir string, hosts []string, life time.Duration) (Issued, error) {
+	if life <= 0 {
+		return Issued{}, errors.New("a certificate's life must be positive")
+	}
+	authorityPath := filepath.Join(dir, authorityFile)
+	_, err := os.Stat(authorityPath)
+	issued := Issued{Created: errors.Is(err, fs.ErrNotExist)}
+	if issued.Created {
+		if err := createAuthority(dir); err != nil {
+			return issued, err
+		}
+	}
+	authority, err := tls.LoadX509KeyPair(authorityPath, authorityPath)
+	if err != nil {
+		return issued, fmt.Errorf("read the authority in %s: %w", authorityPath, err)
+	}
+
+	nodePath := filepath.Join(dir, NodeDir, nodeFile)
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Lately node"},
+		NotAfter:    time.Now().Add(life),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		DNSNames:    []string{NodeName, "localhost"},
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+	}
+	if old, err := tls.LoadX509KeyPair(nodePath, nodePath); err == nil && len(hosts) == 0 {
+		template.DNSNames, template.IPAddresses = old.Leaf.DNSNames, old.Leaf.IPAddresses
+	}
+	for _, host := range hosts {
+		if bare, _, err := net.SplitHostPort(host); err == nil {
+			host = bare
+		}
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	if template.NotAfter.After(authority.Leaf.NotAfter) {
+		template.NotAfter = authority.Leaf.NotAfter
+	}
+	certificate, key, err := sign(template, &authority)
+	if err != nil {
+		return issued, err
+	}
+	issued.Expires = template.NotAfter
+	return issued, renameio.WriteFile(nodePath, append(certificate, key...), 0o600)
+}
+
+// createAuthority writes the authority's key last, as its presence means that all else is there.
+func createAuthority(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, NodeDir, nodeFile)); err == nil {
+		return fmt.Errorf("%s holds a cluster's certificates but not %s; put it back to renew them, or name a new directory", dir, authorityFile)
+	}
+	if err := os.MkdirAll(filepath.Join(dir, NodeDir), 0o700); err != nil {
+		return err
+	}
+	certificate, key, err := sign(&x509.Certificate{
+		Subject:  pkix.Name{CommonName: "Lately authority " + rand.Text()[:8]},
+		NotAfter: time.Now().Add(authorityLife),
+		KeyUsage: x509.KeyUsageCertSign,
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, nil)
+	if err != nil {
+		return err
+	}
+	var records []shardmap.Token
+	for _, first := range firstTokens {
+		secret, record, err := NewToken(first.Name, first.Rights...)
+		if err == nil {
+			err = renameio.WriteFile(filepath.Join(dir, first.Name+".token"), []byte(secret+"\n"), 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		records = append(records, record)
+	}
+	hashes, err := json.MarshalIndent(records, "", "  ")
+	if err == nil {
+		err = errors.Join(
+			renameio.WriteFile(filepath.Join(dir, NodeDir, firstTokensFile), hashes, 0o600),
+			renameio.WriteFile(filepath.Join(dir, NodeDir, CAFile), certificate, 0o644),
+			renameio.WriteFile(filepath.Join(dir, CAFile), certificate, 0o644))
+	}
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(dir, authorityFile), append(certificate, key...), 0o600)
+}
+
+// sign gives a certificate and its new key as PEM. With no authority it signs itself.
+func sign(template *x509.Certificate, authority *tls.Certificate) (certificate, key []byte, err error) {
+	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: private}
+	}
+	template.NotBefore = time.Now().Add(-backdate)
+	certificate, err = x509.CreateCertificate(rand.Reader, template, authority.Leaf, private.Public(), authority.PrivateKey)
+	if err != nil {
+		return nil, nil, fmt.Errorf("sign the certificate: %w", err)
+	}
+	if key, err = x509.MarshalPKCS8PrivateKey(private); err != nil {
+		return nil, nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), nil
+}

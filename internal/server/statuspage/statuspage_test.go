@@ -1,0 +1,124 @@
+package statuspage_test
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+)
+
+const markup = `<img src=x onerror="document.title='run'">`
+
+func payment(card, account string, amount int64) lately.Event {
+	return lately.Event{ID: rand.Text(), Time: time.Now(), Fields: []lately.Field{
+		lately.String("type", "payment"), lately.String("outcome", "ok"), lately.String("card_id", card),
+		lately.String("account_id", account), lately.String("merchant_id", markup), lately.Int("amount", amount),
+	}}
+}
+
+// TestPage uses the page in Chromium, on a cluster with TLS and tokens. With -artifacts it keeps screenshots.
+func TestPage(t *testing.T) {
+	b := openBrowser(t)
+	keep := func(name string) { must(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name), b.screenshot(), 0o644)) }
+	certs := t.TempDir()
+	_, err := security.Issue(certs, nil, 365*24*time.Hour)
+	must(t, err)
+	token := func(name string) string {
+		text, err := os.ReadFile(filepath.Join(certs, name+".token"))
+		must(t, err)
+		return strings.TrimSpace(string(text))
+	}
+	clientTLS, err := security.ClientTLS(filepath.Join(certs, security.CAFile))
+	must(t, err)
+	cluster := devtest.Start(t, dev.Options{Shards: 24, Token: token("admin"), TLS: clientTLS, NodeArgs: func(i int) []string {
+		return []string{"--certs", certs, "--zone", "zone-" + string(rune('a'+i))}
+	}})
+	client, err := lately.Dial(t.Context(), lately.Config{Addrs: cluster.Addrs(), Token: token("admin"), TLS: clientTLS})
+	must(t, err)
+	defer client.Close()
+	_, err = client.Record(t.Context(), payment("rich", "a1", math.MaxInt64))
+	must(t, err)
+	traffic, stopTraffic := context.WithCancel(t.Context())
+	defer stopTraffic()
+	go flood(traffic, client)
+
+	b.call("Page.navigate", params{"url": "https://" + cluster.Addrs()[0]}, nil)
+	b.await("#verdict", "needs a token")
+	writeOnly, record, err := security.NewToken("producer", "write")
+	must(t, err)
+	must(t, cluster.Admin().AddToken(t.Context(), record))
+	b.fill("#token", writeOnly)
+	b.click("#sign-in button")
+	b.await("#verdict", "lacks the read right")
+	if shown := b.text("#cluster"); shown != "" {
+		t.Errorf("without the read right, the page shows %q", shown)
+	}
+	b.fill("#token", " "+token("read")+" ")
+	b.click("#sign-in button")
+	b.await("#legend", "24 healthy")
+	b.await("#nodes", "zone-c\tn3")
+
+	b.await("#hottest", markup)
+	b.eval(`[...document.querySelectorAll('#hottest tr')].find(row => row.cells[0].innerText === 'card').querySelector('button').click()`)
+	b.await("#answer", "as primary of shard")
+	if key, value := b.eval(`$('#keys input').value`), b.text("#answer .value"); key != markup || value == "0" {
+		t.Errorf("a click on the hot card asked about %q, and got %s", key, value)
+	}
+	if updates := b.text(".figure:nth-child(2) strong"); updates == "0" {
+		t.Error("the page shows no updates under load")
+	}
+
+	ask := func(entity, key, object, window string) {
+		b.fill("#entity", entity)
+		b.fill("#keys input", key)
+		b.fill("#object", object)
+		b.fill("#window", window)
+		b.click("#ask button")
+	}
+	ask("card", "rich", "spend", "1h")
+	b.await("#answer .value", "9223372036854775807")
+	ask("card", "rich", "spend", "2d")
+	b.await("#answer .bad", "longer than the object's keep")
+	ask("account", "a1", "actions", "")
+	b.await("#answer table", markup)
+	if got := b.eval(`document.images.length + ' ' + document.title`); got != "0 Lately" {
+		t.Errorf("a key became markup: %s", got)
+	}
+	if outside := b.eval(`performance.getEntriesByType('resource').map(r => r.name).filter(url => !url.startsWith(origin)).join()`); outside != "" {
+		t.Errorf("the page loaded %s", outside)
+	}
+	keep("healthy.png")
+	stopTraffic()
+
+	must(t, cluster.Kill(2))
+	b.await("#legend", "24 degraded")
+	keep("degraded.png")
+	must(t, cluster.Kill(1))
+	b.await("#legend", "24 waiting")
+	b.await("#notes", "n2 and n3")
+	keep("waiting.png")
+	must(t, cluster.Kill(0))
+	b.await("#verdict", "does not answer")
+}
+
+// flood sends one card a few thousand events a second.
+func flood(ctx context.Context, client *lately.Client) {
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		events := make([]lately.Event, 50)
+		for i := range events {
+			events[i] = payment(markup, rand.Text(), 100)
+		}
+		// The page shows whether these arrive.
+		_, _ = client.Record(ctx, events...)
+		_, _ = client.Check(ctx, lately.Check{Questions: []lately.Question{{Entity: "card", Key: markup, Object: "attempts", Window: time.Minute}}})
+	}
+}

@@ -1,0 +1,165 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+const (
+	nameFormat  = "%08x-%016x.pages"
+	draftSuffix = ".draft"
+
+	// spareName is the last checkpoint removed, kept for the next one to
+	// overwrite. Freeing its blocks would stall the log's syncs for milliseconds
+	// where the file system tells the device about free space.
+	spareName = "spare"
+)
+
+func (r Ref) name() string { return fmt.Sprintf(nameFormat, r.Group, r.Serial) }
+
+func parseName(name string) (ref Ref, ok bool) {
+	_, err := fmt.Sscanf(name, nameFormat, &ref.Group, &ref.Serial)
+	return ref, err == nil && ref.name() == name
+}
+
+// draft is a file that gets its final name once it is whole and durable.
+type draft struct {
+	fs   disk.FS
+	path string // the final one
+	file disk.BulkFile
+}
+
+func (d *draft) publish() error {
+	err := d.file.Finish()
+	if err == nil {
+		err = d.fs.Rename(d.path+draftSuffix, d.path)
+	}
+	if err != nil {
+		d.remove()
+		return err
+	}
+	return d.fs.SyncDir(filepath.Dir(d.path))
+}
+
+func (d *draft) discard() {
+	d.file.Abandon()
+	d.remove()
+}
+
+// remove may fail: RemoveDrafts takes what is left at the next start.
+func (d *draft) remove() { _ = d.fs.Remove(d.path + draftSuffix) }
+
+// Create starts a checkpoint file. The caller must Commit or Abort it.
+func Create(files disk.FS, dir string, cluster [16]byte, group uint32, serial uint64, meta []byte) (*Writer, error) {
+	if err := files.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, Ref{group, serial}.name())
+	// The old name must be gone for good before the bytes change.
+	if files.Rename(filepath.Join(dir, spareName), path+draftSuffix) == nil {
+		if err := files.SyncDir(dir); err != nil {
+			return nil, err
+		}
+	}
+	file, err := files.Create(path + draftSuffix)
+	if err != nil {
+		return nil, err
+	}
+	d := &draft{files, path, file}
+	w, err := NewStreamWriter(file, cluster, group, serial, meta)
+	if err != nil {
+		d.discard()
+		return nil, err
+	}
+	w.file = d
+	return w, nil
+}
+
+// Open opens a committed checkpoint. If there is none, the error matches fs.ErrNotExist.
+func Open(files disk.FS, dir string, cluster [16]byte, group uint32, serial uint64) (*Reader, error) {
+	ref := Ref{group, serial}
+	path := filepath.Join(dir, ref.name())
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	r, err := newReader(io.NewSectionReader(file, 0, math.MaxInt64), cluster, path)
+	if err == nil && r.ref != ref {
+		err = fmt.Errorf("%s: %w: it holds %s", path, disk.ErrDamaged, r.ref.name())
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	r.file = file
+	return r, nil
+}
+
+// List returns the committed checkpoints, ordered by group and serial number.
+func List(files disk.FS, dir string) ([]Ref, error) {
+	names, err := files.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var refs []Ref
+	for _, name := range names {
+		if ref, ok := parseName(name); ok {
+			refs = append(refs, ref)
+		}
+	}
+	return refs, err
+}
+
+// Remove takes a checkpoint away, if it exists. A power cut before the next
+// Create may bring it back. Its file is kept for reuse until Scrub, so a Reader
+// that is still open may then report damage.
+func Remove(files disk.FS, dir string, group uint32, serial uint64) error {
+	path := filepath.Join(dir, Ref{group, serial}.name())
+	err := files.Rename(path, filepath.Join(dir, spareName))
+	if errors.Is(err, disk.ErrFull) {
+		err = files.Remove(path)
+	}
+	return unlessMissing(err)
+}
+
+// Scrub durably deletes the bytes of removed checkpoints.
+func Scrub(files disk.FS, dir string) error {
+	if err := unlessMissing(files.Remove(filepath.Join(dir, spareName))); err != nil {
+		return err
+	}
+	return unlessMissing(files.SyncDir(dir))
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// RemoveDrafts deletes the unfinished and removed files of an earlier process, and
+// makes the names of its finished ones durable. Call it at start-up, before Create.
+func RemoveDrafts(files disk.FS, dir string) error {
+	if err := files.MkdirAll(dir); err != nil {
+		return err
+	}
+	names, err := files.List(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		final, isDraft := strings.CutSuffix(name, draftSuffix)
+		if _, ours := parseName(final); isDraft && ours {
+			if err := files.Remove(filepath.Join(dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return Scrub(files, dir)
+}

@@ -1,0 +1,229 @@
+// Package checkpoint stores one group's state as a checksummed run of opaque
+// pages. The same bytes serve as a file, as a transfer between nodes and as a
+// backup.
+//
+//	| preamble 32 | frame: group 4, serial 8, meta | frame: page | ... | end frame |
+//	frame: | length 4 | checksum 4 | bytes |
+//
+// Each checksum continues the one before it, so pages that are missing, out of
+// order or from another checkpoint are caught where they occur, and only a
+// whole checkpoint has a valid end frame.
+package checkpoint
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+const (
+	// MaxPageBytes is the size of the largest page, and of the largest meta.
+	MaxPageBytes = 64 << 20
+
+	frameHeaderBytes = 8
+	refBytes         = 12
+	endLength        = math.MaxUint32
+
+	// readStepBytes keeps a false length from claiming memory before its bytes arrive.
+	readStepBytes = 256 << 10
+)
+
+var format = disk.Format{Magic: "LATELYCP", Version: 1}
+
+var errFinished = errors.New("the checkpoint is already committed or aborted")
+
+// Ref names a checkpoint.
+type Ref struct {
+	Group  uint32
+	Serial uint64
+}
+
+// Writer writes a checkpoint. After an error, every later call returns it.
+type Writer struct {
+	out      io.Writer
+	file     *draft // nil for a stream
+	header   [frameHeaderBytes]byte
+	checksum uint32
+	size     int64
+	err      error
+}
+
+// NewStreamWriter starts a checkpoint on out. It makes two writes for each page.
+func NewStreamWriter(out io.Writer, cluster [16]byte, group uint32, serial uint64, meta []byte) (*Writer, error) {
+	w := &Writer{out: out}
+	w.write(format.AppendPreamble(nil, cluster))
+	head := binary.LittleEndian.AppendUint32(nil, group)
+	head = binary.LittleEndian.AppendUint64(head, serial)
+	if err := w.Page(append(head, meta...)); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// Page adds a page. It keeps no reference to it.
+func (w *Writer) Page(page []byte) error {
+	if len(page) > MaxPageBytes && w.err == nil {
+		w.err = fmt.Errorf("a checkpoint page of %d bytes is over the limit of %d", len(page), MaxPageBytes)
+	}
+	w.frame(uint32(len(page)), page)
+	return w.err
+}
+
+func (w *Writer) frame(length uint32, data []byte) {
+	binary.LittleEndian.PutUint32(w.header[:], length)
+	w.checksum = disk.Checksum(disk.Checksum(w.checksum, w.header[:4]), data)
+	binary.LittleEndian.PutUint32(w.header[4:], w.checksum)
+	w.write(w.header[:])
+	w.write(data)
+}
+
+func (w *Writer) write(data []byte) {
+	if w.err == nil && len(data) > 0 {
+		_, w.err = w.out.Write(data)
+		w.size += int64(len(data))
+	}
+}
+
+// Size returns the number of bytes written so far.
+func (w *Writer) Size() int64 { return w.size }
+
+// Commit ends the checkpoint. A file is then durable under its final name. If
+// Commit fails, the file is either absent or whole.
+func (w *Writer) Commit() error {
+	w.frame(endLength, nil)
+	err := w.err
+	if err == nil && w.file != nil {
+		err = w.file.publish()
+		w.file = nil
+	}
+	w.Abort()
+	return err
+}
+
+// Abort discards a file that has not been committed. After Commit it does nothing.
+func (w *Writer) Abort() {
+	if w.file != nil {
+		w.file.discard()
+	}
+	w.file, w.err = nil, errFinished
+}
+
+// Reader reads a checkpoint. Errors about its contents match disk.ErrDamaged,
+// disk.ErrOtherCluster or disk.ErrNewerFormat.
+type Reader struct {
+	in       io.Reader
+	file     disk.File // nil for a stream
+	name     string
+	ref      Ref
+	meta     []byte
+	page     []byte
+	header   [frameHeaderBytes]byte
+	checksum uint32
+	offset   int64
+	err      error
+}
+
+// NewStreamReader reads the start of a checkpoint. It never reads past the checkpoint's end.
+func NewStreamReader(in io.Reader, cluster [16]byte) (*Reader, error) {
+	return newReader(in, cluster, "checkpoint stream")
+}
+
+func newReader(in io.Reader, cluster [16]byte, name string) (*Reader, error) {
+	r := &Reader{in: in, name: name}
+	if err := r.readHead(cluster); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return r, nil
+}
+
+func (r *Reader) readHead(cluster [16]byte) error {
+	preamble := make([]byte, disk.PreambleBytes)
+	if err := r.fill(preamble); err != nil {
+		return err
+	}
+	if err := format.CheckPreamble(preamble, cluster); err != nil {
+		return err
+	}
+	end, err := r.readFrame()
+	if err != nil {
+		return err
+	}
+	if end || len(r.page) < refBytes {
+		return fmt.Errorf("%w: it has no name", disk.ErrDamaged)
+	}
+	r.ref = Ref{binary.LittleEndian.Uint32(r.page), binary.LittleEndian.Uint64(r.page[4:])}
+	r.meta = slices.Clone(r.page[refBytes:])
+	return nil
+}
+
+// Ref returns the group and serial number under which the checkpoint was written.
+func (r *Reader) Ref() Ref { return r.ref }
+
+// Meta returns the bytes with which the checkpoint was created.
+func (r *Reader) Meta() []byte { return r.meta }
+
+// Next returns the next page, verified, which is valid until the next call.
+// It returns io.EOF only after a whole checkpoint.
+func (r *Reader) Next() ([]byte, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	offset := r.offset
+	switch end, err := r.readFrame(); {
+	case err != nil:
+		r.err = fmt.Errorf("%s at offset %d: %w", r.name, offset, err)
+	case end:
+		r.err = io.EOF
+	default:
+		return r.page, nil
+	}
+	return nil, r.err
+}
+
+func (r *Reader) readFrame() (end bool, err error) {
+	if err := r.fill(r.header[:]); err != nil {
+		return false, err
+	}
+	length := binary.LittleEndian.Uint32(r.header[:])
+	if length == endLength {
+		end, length = true, 0
+	}
+	if length > MaxPageBytes {
+		return false, fmt.Errorf("%w: impossible page length", disk.ErrDamaged)
+	}
+	for r.page = r.page[:0]; len(r.page) < int(length); {
+		have := len(r.page)
+		step := min(int(length)-have, readStepBytes)
+		r.page = slices.Grow(r.page, step)[:have+step]
+		if err := r.fill(r.page[have:]); err != nil {
+			return false, err
+		}
+	}
+	r.checksum = disk.Checksum(disk.Checksum(r.checksum, r.header[:4]), r.page)
+	if r.checksum != binary.LittleEndian.Uint32(r.header[4:]) {
+		return false, fmt.Errorf("%w: wrong checksum", disk.ErrDamaged)
+	}
+	return end, nil
+}
+
+func (r *Reader) fill(dst []byte) error {
+	n, err := io.ReadFull(r.in, dst)
+	r.offset += int64(n)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: it ends early", disk.ErrDamaged)
+	}
+	return err
+}
+
+// Close closes a file and drops it from the page cache. It leaves a stream open.
+func (r *Reader) Close() error {
+	if r.file == nil {
+		return nil
+	}
+	return errors.Join(r.file.Evict(), r.file.Close())
+}

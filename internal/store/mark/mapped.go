@@ -1,0 +1,139 @@
+package mark
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+// A mark file has two slots, written in turn, so that a process killed in the
+// middle of Set leaves the previous value whole.
+//
+//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot |
+//	slot: | sequence 8 | log ID 16 | synced 8 | checksum 4 |
+const (
+	headerBytes = disk.PreambleBytes + sha256.Size
+	slotBytes   = 36
+	fileBytes   = headerBytes + 2*slotBytes
+)
+
+const lockPatience = 3 * time.Second
+
+var format = disk.Format{Magic: "LATELYMK", Version: 1}
+
+// ErrInUse means that another process on this machine is running as the same node.
+var ErrInUse = errors.New("another process is running as this node")
+
+type mapped struct {
+	file     *os.File
+	memory   []byte
+	sequence uint64 // of the newest valid slot; 0 if there is none
+}
+
+// Path returns the file that holds a node's mark.
+func Path(dir string, cluster [16]byte, node string) string {
+	return filepath.Join(dir, fmt.Sprintf("lately-%x-%s.mark", cluster, url.PathEscape(node)))
+}
+
+// Open maps a node's mark in dir, creating it if need be, and locks it until
+// Close. A mark from an earlier boot, or one that is damaged, counts as none.
+func Open(dir string, cluster [16]byte, node string) (Mark, error) {
+	boot, err := bootID()
+	if err != nil {
+		return nil, fmt.Errorf("reading the boot ID: %w", err)
+	}
+	return open(dir, cluster, node, boot)
+}
+
+func open(dir string, cluster [16]byte, node, boot string) (Mark, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// The directory may be shared with other users, so links are not followed.
+	file, err := os.OpenFile(Path(dir, cluster, node), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	m := &mapped{file: file}
+	if err := m.attach(cluster, boot); err != nil {
+		return nil, errors.Join(fmt.Errorf("the mark %s: %w", file.Name(), err), file.Close())
+	}
+	return m, nil
+}
+
+func (m *mapped) attach(cluster [16]byte, boot string) error {
+	fd := int(m.file.Fd())
+	if err := lock(fd); err != nil {
+		return err
+	}
+	contents, err := os.ReadFile(m.file.Name())
+	if err != nil {
+		return err
+	}
+	if err := format.CheckPreamble(contents, cluster); errors.Is(err, disk.ErrNewerFormat) {
+		return err
+	}
+	bootHash := sha256.Sum256([]byte(boot))
+	header := append(format.AppendPreamble(nil, cluster), bootHash[:]...)
+	if len(contents) < fileBytes || !bytes.HasPrefix(contents, header) {
+		// A write reports a full file system, where a store to the mapping would raise SIGBUS.
+		if _, err := m.file.WriteAt(append(header, make([]byte, 2*slotBytes)...), 0); err != nil {
+			return err
+		}
+	}
+	if m.memory, err = unix.Mmap(fd, 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		return err
+	}
+	for parity := range uint64(2) {
+		slot := m.slot(parity)
+		sequence := binary.LittleEndian.Uint64(slot)
+		if sequence%2 == parity && binary.LittleEndian.Uint32(slot[32:]) == disk.Checksum(0, slot[:32]) {
+			m.sequence = max(m.sequence, sequence)
+		}
+	}
+	return nil
+}
+
+// lock waits a little, since a killed process keeps its lock until the kernel
+// has torn down its memory, which can be after its parent has seen it exit.
+func lock(fd int) error {
+	for deadline := time.Now().Add(lockPatience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+	}
+	return ErrInUse
+}
+
+func (m *mapped) slot(sequence uint64) []byte {
+	return m.memory[headerBytes+sequence%2*slotBytes:][:slotBytes]
+}
+
+func (m *mapped) Get() (id [16]byte, synced uint64, ok bool) {
+	if m.sequence == 0 {
+		return id, 0, false
+	}
+	slot := m.slot(m.sequence)
+	return [16]byte(slot[8:]), binary.LittleEndian.Uint64(slot[24:]), true
+}
+
+func (m *mapped) Set(id [16]byte, synced uint64) {
+	m.sequence++
+	slot := m.slot(m.sequence)
+	binary.LittleEndian.PutUint64(slot, m.sequence)
+	copy(slot[8:], id[:])
+	binary.LittleEndian.PutUint64(slot[24:], synced)
+	binary.LittleEndian.PutUint32(slot[32:], disk.Checksum(0, slot[:32]))
+}
+
+func (m *mapped) Close() error { return errors.Join(unix.Munmap(m.memory), m.file.Close()) }

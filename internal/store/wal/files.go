@@ -1,0 +1,281 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"sync"
+
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+// A file is free (its contents mean nothing), then a spare (a segment with a
+// header but no opening), then part of the log, and then free again.
+const (
+	segmentSuffix = ".log"
+	freeSuffix    = ".free"
+
+	// maxFreeFiles bounds the disk space that is kept for reuse.
+	maxFreeFiles = 16
+)
+
+// segment is an open segment file.
+type segment struct {
+	number uint64
+	salt   salt
+	file   disk.File
+	opening
+	end LSN // of its synced records; guarded by Log.mu
+}
+
+func (s *segment) offset(at LSN) int64 { return bodyOffset + int64(at-s.start) }
+
+// files manages the log's directory: the files that are not, or no longer, part of the log.
+type files struct {
+	fs           disk.FS
+	dir          string
+	cluster      [16]byte
+	segmentBytes int64
+
+	upkeep sync.Mutex // lets one of Prepare, Trim and Scrub run at a time
+
+	// naming keeps spares in the order of their numbers. Sync waits for it only when there is no spare.
+	naming sync.Mutex
+
+	mu       sync.Mutex // never held across disk access
+	rand     io.Reader
+	last     uint64 // the highest number that any file has had
+	spare    *segment
+	free     []uint64
+	reserves []uint64
+	begun    int      // segments, by this process
+	void     []uint64 // segments past damage, which stay until an opening voids them
+	closed   bool
+}
+
+func (f *files) path(number uint64, suffix string) string {
+	return filepath.Join(f.dir, fmt.Sprintf("%016x%s", number, suffix))
+}
+
+func (f *files) random(dst []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, err := io.ReadFull(f.rand, dst)
+	return err
+}
+
+func (f *files) nextNumber() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.last++
+	return f.last
+}
+
+func (f *files) swapSpare(next *segment) *segment {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	previous := f.spare
+	f.spare = next
+	return previous
+}
+
+func (f *files) needsSpare() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.spare == nil && !f.closed
+}
+
+func (f *files) pushFree(number uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.free = append(f.free, number)
+}
+
+func (f *files) popFree() (number uint64, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.free) == 0 {
+		return 0, false
+	}
+	number, f.free = f.free[0], f.free[1:]
+	return number, true
+}
+
+// prepare makes a spare whose blocks have all been written.
+func (f *files) prepare() error {
+	if !f.needsSpare() {
+		return nil
+	}
+	free, err := f.freeFile(bodyOffset + f.segmentBytes)
+	if err != nil {
+		return err
+	}
+	f.naming.Lock()
+	defer f.naming.Unlock()
+	spare, err := f.name(free)
+	f.swapSpare(spare)
+	return err
+}
+
+// takeSpare returns the next segment. If none was prepared it does not make a
+// commit wait for one to be filled: a file that grows is slower, but works.
+func (f *files) takeSpare() (*segment, error) {
+	if spare := f.swapSpare(nil); spare != nil {
+		return spare, nil
+	}
+	f.naming.Lock()
+	defer f.naming.Unlock()
+	if spare := f.swapSpare(nil); spare != nil {
+		return spare, nil
+	}
+	if err := f.drawOnReserve(); err != nil {
+		return nil, err
+	}
+	free, err := f.freeFile(0)
+	if err != nil {
+		return nil, err
+	}
+	return f.name(free)
+}
+
+// freeFile takes a free file, or else makes one of so many zeros.
+func (f *files) freeFile(size int64) (uint64, error) {
+	if number, ok := f.popFree(); ok {
+		return number, nil
+	}
+	return f.create(size)
+}
+
+// create makes a free file of so many zeros.
+func (f *files) create(size int64) (uint64, error) {
+	number := f.nextNumber()
+	path := f.path(number, freeSuffix)
+	file, err := f.fs.Create(path)
+	if err != nil {
+		return 0, err
+	}
+	for ; size > 0; size -= int64(len(zeros)) {
+		if _, err := file.Write(zeros[:min(size, int64(len(zeros)))]); err != nil {
+			file.Abandon()
+			return 0, errors.Join(err, f.fs.Remove(path))
+		}
+	}
+	if err := file.Finish(); err != nil {
+		return 0, errors.Join(err, f.fs.Remove(path))
+	}
+	return number, nil
+}
+
+// name turns a free file into a spare. The header is durable before the name
+// is, so a segment without a valid header is always damage.
+func (f *files) name(free uint64) (*segment, error) {
+	var random [8]byte
+	if err := f.random(random[:]); err != nil {
+		return nil, err
+	}
+	file, err := f.fs.Open(f.path(free, freeSuffix))
+	if err != nil {
+		return nil, err
+	}
+	// The low bit keeps the salt from being zero, which would make zeros look like frames.
+	s := &segment{number: f.nextNumber(), salt: salt(binary.LittleEndian.Uint64(random[:]) | 1), file: file}
+	if err := f.writeHeader(s, free); err != nil {
+		if errors.Is(err, ErrFull) {
+			f.pushFree(free)
+		}
+		return nil, errors.Join(err, file.Close())
+	}
+	return s, nil
+}
+
+func (f *files) writeHeader(s *segment, free uint64) error {
+	block := make([]byte, bodyOffset)
+	copy(block, encodeHeader(f.cluster, s.number, s.salt))
+	if _, err := s.file.WriteAt(block, 0); err != nil {
+		return err
+	}
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(f.path(free, freeSuffix), f.path(s.number, segmentSuffix)); err != nil {
+		return err
+	}
+	return f.fs.SyncDir(f.dir)
+}
+
+// retire durably takes a segment out of the log, and keeps its file for reuse
+// if that is of full size. The directory is synced for each one, or a power
+// cut could bring back a segment without its successor.
+func (f *files) retire(s *segment) error {
+	size, err := s.file.Size()
+	if err = errors.Join(err, s.file.Evict(), s.file.Close()); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	reuse := f.fits(size) && len(f.free) < maxFreeFiles
+	f.mu.Unlock()
+	path := f.path(s.number, segmentSuffix)
+	if reuse {
+		err = f.fs.Rename(path, f.path(s.number, freeSuffix))
+	}
+	if !reuse || errors.Is(err, ErrFull) {
+		reuse, err = false, f.fs.Remove(path)
+	}
+	if err == nil {
+		err = f.fs.SyncDir(f.dir)
+	}
+	if err == nil && reuse {
+		f.pushFree(s.number)
+	}
+	return err
+}
+
+func (f *files) fits(size int64) bool {
+	return size >= bodyOffset+f.segmentBytes && size <= 2*(bodyOffset+f.segmentBytes)
+}
+
+func (f *files) removeVoid() error {
+	f.mu.Lock()
+	void := f.void
+	f.void = nil
+	f.mu.Unlock()
+	return f.remove(void, segmentSuffix)
+}
+
+// removeUnused removes the free files and the spare.
+func (f *files) removeUnused() error {
+	if spare := f.swapSpare(nil); spare != nil {
+		if err := f.retire(spare); err != nil {
+			return err
+		}
+	}
+	f.mu.Lock()
+	free := f.free
+	f.free = nil
+	f.mu.Unlock()
+	return f.remove(free, freeSuffix)
+}
+
+func (f *files) remove(numbers []uint64, suffix string) error {
+	for _, number := range numbers {
+		if err := f.fs.Remove(f.path(number, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return f.fs.SyncDir(f.dir)
+}
+
+func (f *files) close() error {
+	f.naming.Lock()
+	defer f.naming.Unlock()
+	f.mu.Lock()
+	f.closed = true
+	f.mu.Unlock()
+	if spare := f.swapSpare(nil); spare != nil {
+		return spare.file.Close()
+	}
+	return nil
+}

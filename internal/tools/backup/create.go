@@ -1,0 +1,197 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+const (
+	// shardsAtOnce keeps a backup's share of a small cluster's cores small.
+	shardsAtOnce = 4
+	// silenceLimit is how long a node may send nothing before the shard is asked for afresh.
+	silenceLimit = 10 * time.Second
+)
+
+// Create backs a running cluster up into dir, which must be new, empty, or left by a backup that didn't finish.
+func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Progress) (*Manifest, error) {
+	m := &Manifest{Format: formatVersion, Started: time.Now().UTC()}
+	layout, err := cluster.Map(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if layout.Restoring {
+		return nil, errors.New("the cluster is still being restored")
+	}
+	m.Cluster, m.Secret, m.Shards = layout.Cluster, layout.Secret, len(layout.Shards)
+	if m.Jobs, err = listJobs(ctx, cluster); err != nil {
+		return nil, err
+	}
+	if err := prepareDir(dir); err != nil {
+		return nil, err
+	}
+
+	c := &copier{cluster: cluster, layout: layout, dir: dir, progress: progress}
+	if err := eachShard(ctx, m.Shards, shardsAtOnce, progress, c.saveShard); err != nil {
+		return nil, err
+	}
+
+	// A job that ended meanwhile may be missing from the shards that were copied first, so it is noted as unfinished.
+	jobs, err := listJobs(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	for _, job := range jobs[min(len(m.Jobs), len(jobs)):] {
+		job.Done = false
+		m.Jobs = append(m.Jobs, job)
+	}
+	m.Schema = newestMap(ctx, cluster, layout).Schema
+	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
+	return m, writeManifest(dir, m)
+}
+
+func listJobs(ctx context.Context, cluster *admin.Client) (jobs []admin.Job, err error) {
+	err = retry.Within(ctx, patience, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+		defer cancel()
+		jobs, err = cluster.Jobs(ctx)
+		return err
+	})
+	return jobs, err
+}
+
+// newestMap asks every node, so that no shard's schema is newer than the one that it gives.
+func newestMap(ctx context.Context, cluster *admin.Client, known *shardmap.Map) *shardmap.Map {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit/4)
+	defer cancel()
+	maps := make([]*shardmap.Map, len(known.Nodes))
+	var asking sync.WaitGroup
+	for i, node := range known.Nodes {
+		asking.Go(func() { maps[i], _ = cluster.At(node.Addr).Refresh(ctx, known) })
+	}
+	asking.Wait()
+	for _, m := range maps {
+		if m != nil && m.Version > known.Version {
+			known = m
+		}
+	}
+	return known
+}
+
+func prepareDir(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(dir, 0o700)
+	} else if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == manifestFile }) {
+		return fmt.Errorf("%s already holds a backup: name a new directory", dir)
+	}
+	for _, entry := range entries {
+		if ours, _ := filepath.Match("shard-*.checkpoint", entry.Name()); !ours && entry.Name() != "lost+found" {
+			return fmt.Errorf("%s is not empty: name a new directory", dir)
+		}
+	}
+	return nil
+}
+
+type copier struct {
+	cluster  *admin.Client
+	layout   *shardmap.Map
+	dir      string
+	progress *Progress
+	silent   sync.Map // the IDs of nodes that have failed to answer
+}
+
+// holders lists a shard's nodes with the silent ones last, so that a frozen node costs one wait and not one a shard.
+func (c *copier) holders(shard shardmap.Shard) []shardmap.NodeID {
+	var first, last []shardmap.NodeID
+	for _, id := range shard.Holders() {
+		if _, silent := c.silent.Load(id); silent {
+			last = append(last, id)
+		} else {
+			first = append(first, id)
+		}
+	}
+	return append(first, last...)
+}
+
+// saveShard starts again, from whichever node is primary by then, if a copy breaks off.
+func (c *copier) saveShard(ctx context.Context, shard int) error {
+	file, err := os.OpenFile(shardFile(c.dir, shard), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	layout := c.layout
+	var diskErr error
+	// The limit only ends the retries: a copy that is making progress may take as long as it needs.
+	err = retry.Within(ctx, patience, func(context.Context) (err error) {
+		for _, id := range c.holders(layout.Shards[shard]) {
+			node, _ := layout.Node(id)
+			out := &fileWriter{file: file, total: &c.progress.Bytes}
+			err = download(ctx, c.cluster.At(node.Addr), layout.Cluster, shard, out)
+			if diskErr = out.err; err == nil || diskErr != nil {
+				diskErr = errors.Join(diskErr, file.Truncate(out.size))
+				return nil
+			}
+			c.progress.Bytes.Add(-out.size)
+			if _, answered := errors.AsType[*api.Error](err); !answered {
+				c.silent.Store(id, nil)
+			}
+		}
+		layout = newestMap(ctx, c.cluster, layout)
+		return err
+	})
+	if err = errors.Join(err, diskErr); err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// download verifies a checkpoint as it copies it.
+func download(ctx context.Context, node *admin.Client, cluster [16]byte, shard int, out io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(silenceLimit, cancel)
+	defer silence.Stop()
+	stream, err := node.Backup(ctx, shardmap.ShardID(shard))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return readPages(bufio.NewReaderSize(io.TeeReader(stream, out), bufferBytes), cluster, shard, func([]byte) error {
+		silence.Reset(silenceLimit)
+		return nil
+	})
+}
+
+// fileWriter writes from the start of a file, and remembers a failure, which asking another node wouldn't cure.
+type fileWriter struct {
+	file  *os.File
+	size  int64
+	total *atomic.Int64
+	err   error
+}
+
+func (w *fileWriter) Write(p []byte) (n int, _ error) {
+	n, w.err = w.file.WriteAt(p, w.size)
+	w.size += int64(n)
+	w.total.Add(int64(n))
+	return n, w.err
+}

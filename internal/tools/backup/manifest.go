@@ -1,0 +1,182 @@
+// Package backup copies a running cluster into a directory, and loads such a directory into a new cluster.
+//
+// A backup is one checkpoint for each shard, exactly as a node would write it, and a manifest that is written last.
+// Each checkpoint is an exact cut of its shard, and holds every write acknowledged before the backup began.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/store/checkpoint"
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+const (
+	manifestFile  = "manifest.json"
+	formatVersion = 1
+	bufferBytes   = 1 << 20
+	// patience is how long a step may fail before the command gives up: several failovers' worth.
+	patience = 30 * time.Second
+)
+
+// Manifest describes a whole backup.
+type Manifest struct {
+	Format   int       `json:"format"`
+	Started  time.Time `json:"started"`
+	Finished time.Time `json:"finished"`
+	Bytes    int64     `json:"bytes"`
+
+	Cluster [16]byte       `json:"cluster"`
+	Secret  [16]byte       `json:"secret"` // the pages hold hashes that were made with it
+	Shards  int            `json:"shards"`
+	Schema  *schema.Schema `json:"schema"`
+	Jobs    []admin.Job    `json:"jobs,omitempty"`
+}
+
+// Progress counts a backup's, a check's or a restore's work. It may be read while that runs.
+type Progress struct {
+	Shards, Done, Bytes atomic.Int64
+}
+
+func shardFile(dir string, shard int) string {
+	return filepath.Join(dir, fmt.Sprintf("shard-%05d.checkpoint", shard))
+}
+
+func readManifest(dir string) (*Manifest, error) {
+	path := filepath.Join(dir, manifestFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: it is not a backup, or the backup never finished", dir, manifestFile)
+	} else if err != nil {
+		return nil, err
+	}
+	var sealed envelope
+	var m Manifest
+	if err := json.Unmarshal(text, &sealed); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if sealed.SHA256 != digest(sealed.Manifest) {
+		return nil, fmt.Errorf("%s is damaged or has been edited: its checksum is wrong", path)
+	}
+	switch err := json.Unmarshal(sealed.Manifest, &m); {
+	case m.Format > formatVersion:
+		return nil, fmt.Errorf("%s has format %d, which needs a newer version of Lately", path, m.Format)
+	case err != nil || m.Schema == nil || m.Shards < 1 || m.Shards > admin.MaxShards:
+		return nil, fmt.Errorf("%s describes no cluster", path)
+	}
+	return &m, nil
+}
+
+func writeManifest(dir string, m *Manifest) error {
+	text, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	if text, err = json.MarshalIndent(envelope{digest(text), text}, "", "  "); err != nil {
+		return err
+	}
+	// The shards' names must be durable before the manifest's is.
+	if err := disk.OS.SyncDir(dir); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	return disk.OS.SyncDir(dir)
+}
+
+// envelope guards the manifest, since one wrong digit of the secret would make every key look new.
+type envelope struct {
+	SHA256   string          `json:"sha256"`
+	Manifest json.RawMessage `json:"manifest"`
+}
+
+// digest ignores the white space between JSON's tokens.
+func digest(text json.RawMessage) string {
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, text) // text that isn't JSON matches no checksum
+	return fmt.Sprintf("%x", sha256.Sum256(compact.Bytes()))
+}
+
+// Check reads a whole backup, and verifies every checksum.
+func Check(ctx context.Context, dir string, progress *Progress) (*Manifest, error) {
+	m, err := readManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	return m, eachShard(ctx, m.Shards, runtime.GOMAXPROCS(0), progress, func(ctx context.Context, shard int) error {
+		return readShard(dir, m, shard, func(page []byte) error {
+			progress.Bytes.Add(int64(len(page)))
+			return ctx.Err()
+		})
+	})
+}
+
+func eachShard(ctx context.Context, shards, atOnce int, progress *Progress, work func(context.Context, int) error) error {
+	progress.Shards.Store(int64(shards))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for shard := 0; shard < shards && groupCtx.Err() == nil; shard++ {
+		group.Go(func() error {
+			if err := work(groupCtx, shard); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			progress.Done.Add(1)
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func readShard(dir string, m *Manifest, shard int, visit func(page []byte) error) error {
+	file, err := os.Open(shardFile(dir, shard))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := readPages(bufio.NewReaderSize(file, bufferBytes), m.Cluster, shard, visit); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return nil
+}
+
+// readPages succeeds only if in holds a whole checkpoint of the shard.
+func readPages(in io.Reader, cluster [16]byte, shard int, visit func(page []byte) error) error {
+	pages, err := checkpoint.NewStreamReader(in, cluster)
+	if err != nil {
+		return err
+	}
+	if got := pages.Ref().Group; got != uint32(shard) {
+		return fmt.Errorf("it holds shard %d", got)
+	}
+	for {
+		page, err := pages.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+}

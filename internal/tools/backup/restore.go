@@ -1,0 +1,86 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// loadsAtOnce is how many shards are loaded at a time. Each waits for three disks after every page.
+const loadsAtOnce = 32
+
+// Restore creates a cluster out of the empty nodes at config.Addrs, and loads a backup that has passed Check. The
+// cluster serves nobody until all of it is loaded. After a failure, Restore can be run again on the same nodes.
+func Restore(ctx context.Context, config lately.Config, dir string, m *Manifest, progress *Progress) error {
+	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
+	defer cluster.Close()
+	if err := found(ctx, cluster, m); err != nil {
+		return err
+	}
+	config.Timeout = patience
+	client, err := lately.Dial(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	if err := eachShard(ctx, m.Shards, loadsAtOnce, progress, func(ctx context.Context, shard int) error {
+		return loadShard(ctx, client, dir, m, shard, progress)
+	}); err != nil {
+		return err
+	}
+	for _, job := range m.Jobs {
+		if err := retry.Within(ctx, patience, func(ctx context.Context) error {
+			_, err := cluster.Job(ctx, job)
+			return err
+		}); err != nil {
+			return fmt.Errorf("restoring the record of the import %s: %w", job.Name, err)
+		}
+	}
+	return retry.Within(ctx, patience, cluster.FinishRestore)
+}
+
+// found creates the cluster, or accepts one that an interrupted restore of the same cluster's backup created.
+func found(ctx context.Context, cluster *admin.Client, m *Manifest) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := cluster.Init(ctx, admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true})
+	if !errors.Is(err, admin.ErrInitialised) {
+		return err
+	}
+	existing, mapErr := cluster.Map(ctx)
+	if mapErr != nil || !existing.Restoring || existing.Secret != m.Secret || len(existing.Shards) != m.Shards ||
+		!bytes.Equal(codec.SetSchema(existing.Schema), codec.SetSchema(m.Schema)) {
+		return fmt.Errorf("%w; a backup is restored into new nodes, with empty directories and no lately init", err)
+	}
+	return nil
+}
+
+func loadShard(ctx context.Context, client *lately.Client, dir string, m *Manifest, shard int, progress *Progress) error {
+	submit := func(command []byte) error {
+		outcomes, err := client.Submit(ctx, shard, command)
+		if err == nil && !outcomes[0].OK() {
+			return outcomes[0].Err()
+		}
+		return err
+	}
+	if err := submit(codec.RestoreBegin()); err != nil {
+		return err
+	}
+	var number uint64
+	if err := readShard(dir, m, shard, func(page []byte) error {
+		err := submit(codec.RestorePage(number, page))
+		number++
+		progress.Bytes.Add(int64(len(page)))
+		return err
+	}); err != nil {
+		return err
+	}
+	return submit(codec.RestoreEnd())
+}

@@ -1,0 +1,101 @@
+// Package devtest gives tests the lately binary, and clusters of real processes that clean up after themselves.
+package devtest
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+// Binary returns the path of a lately program built from the present source.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// build puts the program in bin/test, where the tests of all packages share it and none has to delete it.
+var build = sync.OnceValues(func() (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	if err := dependOnSource(root); err != nil {
+		return "", err
+	}
+	dir := filepath.Join(root, "bin", "test")
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, "lately")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/lately")
+	cmd.Dir = root
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building lately: %w\n%s", err, out)
+	}
+	return path, nil
+})
+
+// dependOnSource lists the program's directories. "go test" notes that, and so won't reuse a result after a change
+// to code that only the program imports.
+func dependOnSource(root string) error {
+	for _, dir := range []string{"cmd", "internal"} {
+		if err := filepath.WalkDir(filepath.Join(root, dir), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			return err
+		}
+	}
+	_, err := os.ReadDir(root)
+	return err
+}
+
+// Start starts a cluster that is destroyed when the test ends. If the test fails, it shows the nodes' logs.
+func Start(t testing.TB, options dev.Options) *dev.Cluster {
+	t.Helper()
+	if options.Binary == "" {
+		options.Binary = Binary(t)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster, err := dev.Start(ctx, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, p := range cluster.Processes() {
+				t.Logf("the log of %s ends:\n%s", p.Name, p.LogTail())
+			}
+		}
+		if err := cluster.Destroy(); err != nil {
+			t.Error(err)
+		}
+	})
+	if !options.NoInit {
+		if err := cluster.WaitAtRest(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return cluster
+}

@@ -1,0 +1,254 @@
+package apijson
+
+import (
+	"io"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// spillBytes is how much of a reply gathers before it is sent on. A large reply never sits in memory whole.
+const spillBytes = 64 << 10
+
+// Encoder writes a reply.
+type Encoder struct {
+	w     jx.Writer
+	spill io.Writer
+	err   error
+
+	day      int64  // of the last time written, in days since the Unix epoch
+	dateText []byte // that day, as `"2027-01-05T`
+
+	served     api.Served // of the last answer, which the next often shares
+	servedText []byte
+}
+
+// Reset starts a new reply. If it grows large, its first parts go to spill; with a nil spill, all of it is kept.
+func (e *Encoder) Reset(spill io.Writer) {
+	e.w.Buf, e.spill, e.err = e.w.Buf[:0], spill, nil
+}
+
+// Bytes returns the part of the reply that has not been spilled.
+func (e *Encoder) Bytes() []byte { return e.w.Buf }
+
+// element starts a list's element, and reports whether anyone is still reading.
+func (e *Encoder) element(index int) bool {
+	if len(e.w.Buf) >= spillBytes && e.spill != nil && e.err == nil {
+		_, e.err = e.spill.Write(e.w.Buf)
+		e.w.Buf = e.w.Buf[:0]
+	}
+	if index > 0 {
+		e.raw(",")
+	}
+	return e.err == nil
+}
+
+func (e *Encoder) raw(text string) { e.w.Buf = append(e.w.Buf, text...) }
+
+func (e *Encoder) text(prefix, text string) {
+	e.raw(prefix)
+	e.quoted(text)
+}
+
+// verbatim marks the bytes that the library would write as they are.
+var verbatim = func() (table [256]bool) {
+	for c := ' '; c < utf8.RuneSelf; c++ {
+		table[c] = !strings.ContainsRune(`"\<>&`, c)
+	}
+	return table
+}()
+
+func (e *Encoder) quoted(text string) {
+	for i := range len(text) {
+		if !verbatim[text[i]] {
+			e.w.StrEscape(text)
+			return
+		}
+	}
+	e.w.Buf = append(append(append(e.w.Buf, '"'), text...), '"')
+}
+
+func (e *Encoder) number(prefix string, n uint64) {
+	e.raw(prefix)
+	e.w.UInt64(n)
+}
+
+// Failure writes the reply to a failed request. result is that of a check's event, or nil.
+func (e *Encoder) Failure(err *api.Error, result *api.Result) {
+	e.error(`{"error":`, err)
+	if result != nil {
+		e.result(`,"result":`, result)
+	}
+	e.raw("}\n")
+}
+
+// Results writes the reply to a batch of events. err is nil if all of them are saved.
+func (e *Encoder) Results(results []api.Result, err *api.Error) {
+	e.raw(`{"results":[`)
+	for i := 0; i < len(results) && e.element(i); i++ {
+		e.result("", &results[i])
+	}
+	e.raw("]")
+	if err != nil {
+		e.error(`,"error":`, err)
+	}
+	e.raw("}\n")
+}
+
+// Answers writes the reply to a check.
+func (e *Encoder) Answers(questions []api.Question, checked api.CheckResult) {
+	e.raw(`{"answers":[`)
+	for i := 0; i < len(checked.Answers) && e.element(i); i++ {
+		e.answer(&questions[i], &checked.Answers[i])
+	}
+	e.raw("]")
+	if checked.Result != nil {
+		e.result(`,"result":`, checked.Result)
+	}
+	e.raw("}\n")
+}
+
+func (e *Encoder) error(prefix string, err *api.Error) {
+	e.raw(prefix)
+	e.text(`{"code":`, string(err.Code))
+	e.text(`,"message":`, err.Message)
+	e.raw(`,"retryable":`)
+	e.w.Bool(err.Retryable)
+	e.raw("}")
+}
+
+func (e *Encoder) result(prefix string, result *api.Result) {
+	e.raw(prefix)
+	e.text(`{"id":`, result.ID)
+	e.text(`,"status":`, result.Status.String())
+	if result.Err != nil {
+		e.error(`,"error":`, result.Err)
+	}
+	if len(result.SavedFor) > 0 {
+		separator := `,"saved_for":[`
+		for _, entity := range result.SavedFor {
+			e.text(separator, entity)
+			separator = ","
+		}
+		e.raw("]")
+	}
+	e.raw("}")
+}
+
+func (e *Encoder) answer(question *api.Question, answer *api.Answer) {
+	if answer.Err != nil {
+		e.error(`{"error":`, answer.Err)
+		e.raw("}")
+		return
+	}
+	switch answer.Kind {
+	case api.AnswerInt:
+		e.raw(`{"value":`)
+		e.w.Int64(answer.Value)
+	case api.AnswerFloat:
+		e.raw(`{"value":`)
+		e.w.Float64(answer.Float)
+	case api.AnswerItems:
+		e.items(answer.Items)
+	case api.AnswerTime:
+		e.time(`{"time":`, answer.Time)
+	case api.AnswerNone:
+		if question.Seen != "" {
+			e.raw(`{"time":null`)
+		} else {
+			e.raw(`{"value":null`)
+		}
+	}
+	if !answer.From.IsZero() {
+		e.time(`,"from":`, answer.From)
+	}
+	if answer.Complete {
+		e.raw(`,"complete":true`)
+	} else {
+		e.text(`,"complete":false,"reason":`, answer.Reason)
+	}
+	e.server(&answer.Served)
+}
+
+// server ends an answer.
+func (e *Encoder) server(served *api.Served) {
+	if *served == e.served && e.servedText != nil {
+		e.w.Buf = append(e.w.Buf, e.servedText...)
+		return
+	}
+	start := len(e.w.Buf)
+	e.text(`,"served":{"role":`, served.Role)
+	e.text(`,"node":`, served.Node)
+	e.number(`,"shard":`, uint64(served.Shard))
+	e.number(`,"epoch":`, served.Epoch)
+	e.number(`,"position":`, served.Position)
+	// Rounded up, since the answer is promised to have every write that is older.
+	e.number(`,"staleness_ms":`, uint64((served.Staleness+time.Millisecond-1)/time.Millisecond))
+	e.raw("}}")
+	e.served, e.servedText = *served, append(e.servedText[:0], e.w.Buf[start:]...)
+}
+
+func (e *Encoder) items(items api.Items) {
+	e.raw(`{"items":[`)
+	index := 0
+	items.Scan(func(item api.Item) bool {
+		if !e.element(index) {
+			return false
+		}
+		index++
+		e.time(`{"time":`, item.Time)
+		for i := range item.Fields {
+			e.field(&item.Fields[i])
+		}
+		e.raw("}")
+		return true
+	})
+	e.raw("]")
+}
+
+func (e *Encoder) field(field *api.Field) {
+	// A declared field's name has no character that needs escaping.
+	e.w.Buf = append(append(append(e.w.Buf, `,"`...), field.Name...), `":`...)
+	switch v := field.Value; v.Kind() {
+	case api.KindInt:
+		e.w.Int64(v.Int())
+	case api.KindFloat:
+		e.w.Float64(v.Float())
+	case api.KindBool:
+		e.w.Bool(v.Bool())
+	default:
+		e.quoted(v.Text())
+	}
+}
+
+// time writes RFC 3339 in UTC, with three decimals unless they are zero. The times of a reply mostly share their
+// date, so that is formatted once.
+func (e *Encoder) time(prefix string, t time.Time) {
+	const dayMillis = 86_400_000
+	day, ms := t.UnixMilli()/dayMillis, t.UnixMilli()%dayMillis
+	if ms < 0 {
+		day, ms = day-1, ms+dayMillis
+	}
+	if day != e.day || e.dateText == nil {
+		e.day, e.dateText = day, append(t.UTC().AppendFormat(append(e.dateText[:0], '"'), time.DateOnly), 'T')
+	}
+	seconds, fraction := uint32(ms)/1000, uint32(ms)%1000
+	hour, minute, second, tens := twoDigits[seconds/3600], twoDigits[seconds/60%60], twoDigits[seconds%60], twoDigits[fraction/10]
+	out := append(append(append(e.w.Buf, prefix...), e.dateText...), hour[0], hour[1], ':', minute[0], minute[1], ':', second[0], second[1],
+		'.', tens[0], tens[1], '0'+byte(fraction%10), 'Z', '"')
+	if fraction == 0 {
+		out = append(out[:len(out)-len(`.000Z"`)], 'Z', '"')
+	}
+	e.w.Buf = out
+}
+
+var twoDigits = func() (table [100][2]byte) {
+	for n := range table {
+		table[n] = [2]byte{'0' + byte(n/10), '0' + byte(n%10)}
+	}
+	return table
+}()

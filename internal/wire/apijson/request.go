@@ -1,0 +1,253 @@
+package apijson
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// DecodedSize bounds the memory that decoding body and answering for its events takes.
+func DecodedSize(body []byte) int {
+	const perField, perEvent = 48, 512
+	return 2*len(body) + mostFields(body)*perField + min(len(body)/2, api.MaxEvents, 1+bytes.Count(body, []byte(",")))*perEvent
+}
+
+// Room holds the lists of a decoded request, which is valid until the Room is used again.
+type Room struct {
+	questions []api.Question
+	events    []api.Event
+	fields    []api.Field
+}
+
+// Clear lets go of the last request's text.
+func (room *Room) Clear() {
+	clear(room.questions)
+	clear(room.events)
+	clear(room.fields)
+	*room = Room{room.questions[:0], room.events[:0], room.fields[:0]}
+}
+
+// reserve returns an empty list, never nil, that can hold n entries.
+func reserve[T any](list *[]T, n int) []T {
+	if *list == nil || cap(*list) < n {
+		*list = make([]T, 0, max(n, min(2*cap(*list), n+n/4))) // a caller's batches vary a little
+	}
+	*list = (*list)[:n] // for Clear
+	return (*list)[:0:n]
+}
+
+// EventsRequest is the body of POST /v1/events.
+type EventsRequest struct {
+	Batch
+	Timeout time.Duration
+}
+
+// DecodeEvents reads the body of POST /v1/events. Like the other decoders, it keeps no reference to body.
+func (room *Room) DecodeEvents(body []byte) (EventsRequest, *api.Error) {
+	var d decoder
+	d.reset(body)
+	request := EventsRequest{Timeout: api.DefaultTimeout}
+	for o := range d.request("events", "timeout_ms").each {
+		if o.name == "events" {
+			request.Batch = d.batch(room)
+		} else {
+			request.Timeout = o.timeout()
+		}
+	}
+	d.need("events", request.Events != nil)
+	return request, d.finish()
+}
+
+func (d *decoder) need(name string, given bool) { option{d: d, question: -1}.need(name, given) }
+
+// ImportTimeout is the default timeout_ms of work that yields to live traffic.
+const ImportTimeout = 30 * time.Second
+
+// ImportRequest is the body of POST /v1/import.
+type ImportRequest struct {
+	Batch
+	Import  api.Import // its Events are the Batch's
+	Timeout time.Duration
+}
+
+// DecodeImport reads the body of POST /v1/import.
+func (room *Room) DecodeImport(body []byte) (ImportRequest, *api.Error) {
+	var d decoder
+	d.reset(body)
+	request, numbered := ImportRequest{Timeout: ImportTimeout}, false
+	for o := range d.request("events", "job", "chunk", "before", "only", "unique_ids", "timeout_ms").each {
+		switch o.name {
+		case "events":
+			request.Batch = d.batch(room)
+			request.Import.Events = request.Events
+		case "job":
+			request.Import.Job = o.text()
+		case "chunk":
+			var err error
+			if request.Import.Chunk, err = strconv.ParseUint(o.text(), 10, 64); err != nil {
+				o.failf("must be a whole number, 0 or more")
+			}
+			numbered = true
+		case "before":
+			request.Import.Before = o.time()
+		case "only":
+			request.Import.Only = o.texts(schema.MaxEntities * schema.MaxObjects)
+		case "unique_ids":
+			request.Import.UniqueIDs = o.flag()
+		case "timeout_ms":
+			request.Timeout = o.timeout()
+		}
+	}
+	d.need("job", request.Import.Job != "")
+	d.need("chunk", numbered)
+	d.need("events", request.Events != nil)
+	return request, d.finish()
+}
+
+// FilledRequest is the body of POST /v1/filled.
+type FilledRequest struct {
+	Objects []string
+	Since   time.Time // zero means for all time
+	Timeout time.Duration
+}
+
+// DecodeFilled reads the body of POST /v1/filled.
+func DecodeFilled(body []byte) (FilledRequest, *api.Error) {
+	var d decoder
+	d.reset(body)
+	request := FilledRequest{Timeout: ImportTimeout}
+	for o := range d.request("objects", "since", "timeout_ms").each {
+		switch o.name {
+		case "objects":
+			request.Objects = o.texts(schema.MaxEntities * schema.MaxObjects)
+		case "since":
+			request.Since = o.time()
+		case "timeout_ms":
+			request.Timeout = o.timeout()
+		}
+	}
+	d.need("objects", request.Objects != nil)
+	return request, d.finish()
+}
+
+// EraseRequest is the body of POST /v1/erase.
+type EraseRequest struct {
+	Entity  string
+	Key     []string
+	Timeout time.Duration
+}
+
+// DecodeErase reads the body of POST /v1/erase.
+func DecodeErase(body []byte) (EraseRequest, *api.Error) {
+	var d decoder
+	d.reset(body)
+	request := EraseRequest{Timeout: api.DefaultTimeout}
+	for o := range d.request("entity", "key", "timeout_ms").each {
+		switch o.name {
+		case "entity":
+			request.Entity = o.text()
+		case "key":
+			var key string
+			if key, request.Key = o.key(); request.Key == nil {
+				request.Key = []string{key}
+			}
+		case "timeout_ms":
+			request.Timeout = o.timeout()
+		}
+	}
+	d.need("entity", request.Entity != "")
+	d.need("key", request.Key != nil)
+	return request, d.finish()
+}
+
+// CheckRequest is the body of POST /v1/check.
+type CheckRequest struct {
+	Check    api.Check
+	EventErr *api.Error // Check.Event could not be read, and has only its ID
+	Timeout  time.Duration
+}
+
+// DecodeCheck reads the body of POST /v1/check.
+func (room *Room) DecodeCheck(body []byte) (CheckRequest, *api.Error) {
+	var d decoder
+	d.reset(body)
+	request := CheckRequest{Timeout: api.DefaultTimeout}
+	check := &request.Check
+	for o := range d.request(checkOptions...).each {
+		switch o.name {
+		case "questions":
+			check.Questions = d.questions(room)
+		case "event":
+			d.fields = reserve(&room.fields, 16)
+			check.Event = new(api.Event)
+			*check.Event, request.EventErr = d.event()
+		case "read":
+			if o.choice("primary", "secondary") == "secondary" {
+				check.Read = api.ReadSecondary
+			}
+		case "partial":
+			check.Partial = o.flag()
+		case "timeout_ms":
+			request.Timeout = o.timeout()
+		}
+	}
+	d.need("questions", check.Questions != nil)
+	if check.Event != nil && check.Read == api.ReadSecondary {
+		d.failf(`read: "secondary" can't go with event, which the answers must include`)
+	}
+	return request, d.finish()
+}
+
+func (d *decoder) questions(room *Room) []api.Question {
+	if d.peek() != '[' {
+		d.failf("questions: must be a list")
+		return nil
+	}
+	questions := reserve(&room.questions, min(bytes.Count(d.body, []byte("{")), api.MaxQuestions))
+	for i := range d.elements {
+		if i == api.MaxQuestions {
+			d.fail(api.Errorf(api.CodeTooLarge, "questions: a check holds at most %d", api.MaxQuestions))
+			break
+		}
+		questions = append(questions, api.Question{})
+		readQuestion(option{d: d, question: i}, &questions[i])
+	}
+	return questions
+}
+
+var (
+	checkOptions    = []string{"questions", "event", "read", "partial", "timeout_ms"}
+	questionOptions = []string{"entity", "key", "object", "window", "last", "member", "since", "seen"}
+)
+
+func readQuestion(at option, q *api.Question) {
+	for o := range (options{at, questionOptions}).each {
+		switch o.name {
+		case "entity":
+			q.Entity = o.text()
+		case "key":
+			q.Key, q.KeyParts = o.key()
+		case "object":
+			q.Object = o.text()
+		case "window":
+			q.Window = o.duration()
+		case "last":
+			q.Last = int(min(o.positive(), math.MaxInt32))
+		case "member":
+			if q.Member = o.d.value(); q.Member.IsAbsent() {
+				o.failf("is empty; leave it out to count the members")
+			}
+		case "since":
+			q.Since = o.time()
+		case "seen":
+			q.Seen = api.Seen(o.choice(string(api.SeenFirst), string(api.SeenLast)))
+		}
+	}
+	at.need("entity", q.Entity != "")
+	at.need("key", q.Key != "" || q.KeyParts != nil)
+	at.need("object", q.Object != "" || q.Seen != "")
+}

@@ -1,0 +1,117 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Form says what an answer holds. It is the low half of the answer's first byte.
+type Form byte
+
+// The forms of answer.
+const (
+	FormInt Form = iota
+	FormFloat
+	FormItems
+	FormTime
+	FormNone
+	FormOverflow // the sum doesn't fit
+	FormPastKeep // since reaches further back than the object's keep
+)
+
+// Gap says why an answer is incomplete. It is the high half of the answer's first byte.
+type Gap byte
+
+// The reasons for a gap.
+const (
+	GapNone Gap = iota
+	GapAdded
+	GapKeepRaised
+	GapMaxMembers
+	GapLoss
+	GapRewind
+	GapRestore
+	Gaps
+)
+
+var gapReasons = [Gaps]string{
+	GapAdded:      "the object was added after the window began",
+	GapKeepRaised: "the object's keep was raised, and the window reaches events that had expired by then",
+	GapMaxMembers: "the set passed its max_members inside the window",
+	GapLoss:       "an operator accepted a loss of writes inside the window",
+	GapRewind:     "a clock that ran ahead expired events inside the window",
+	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
+}
+
+// AppendAnswer appends an answer. The value is an int, a time, or a float's bits; for FormItems use BeginItems.
+func AppendAnswer(dst []byte, form Form, gap Gap, from, value int64) []byte {
+	return binary.AppendVarint(AppendTime(append(dst, byte(form)|byte(gap)<<4), from), value)
+}
+
+// itemsHeaderBytes holds the number of items in two bytes, and the size of their blocks in four.
+const itemsHeaderBytes = 6
+
+// BeginItems starts a sequence's answer. Append its blocks, then call EndItems with the length that dst had now.
+func BeginItems(dst []byte, gap Gap, from int64) []byte {
+	return append(AppendAnswer(dst, FormItems, gap, from, 0), make([]byte, itemsHeaderBytes)...)
+}
+
+// EndItems completes an answer of count items whose blocks are dst[start:].
+func EndItems(dst []byte, start, count int) {
+	binary.LittleEndian.PutUint16(dst[start-itemsHeaderBytes:], uint16(count))
+	binary.LittleEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))
+}
+
+// Decode sets answers[i], for each i in q.Questions, from the bytes that a shard gave for q. It leaves Served zero,
+// and keeps no reference to data. A question that failed by itself gets its Err.
+func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
+	r := NewReader(data)
+	for n, i := range q.Questions {
+		head, from, value := r.Byte(), r.Time(), r.Varint()
+		gap := Gap(head >> 4)
+		if gap >= Gaps {
+			r.Fail()
+			break
+		}
+		answer := &answers[i]
+		*answer = api.Answer{From: time.UnixMilli(from).UTC(), Complete: gap == GapNone, Reason: gapReasons[gap]}
+		switch Form(head & 15) {
+		case FormInt:
+			answer.Kind, answer.Value = api.AnswerInt, value
+		case FormFloat:
+			answer.Kind, answer.Float = api.AnswerFloat, math.Float64frombits(uint64(value))
+		case FormTime:
+			answer.Kind, answer.Time = api.AnswerTime, time.UnixMilli(value).UTC()
+		case FormNone:
+			answer.Kind = api.AnswerNone
+		case FormItems:
+			if header := r.Take(itemsHeaderBytes); header != nil {
+				blocks := bytes.Clone(r.Take(uint64(binary.LittleEndian.Uint32(header[2:]))))
+				answer.Kind, answer.Items = api.AnswerItems, api.NewItems(q.slots[n], blocks, int(binary.LittleEndian.Uint16(header)))
+			}
+		case FormOverflow:
+			*answer = api.Answer{Err: overflow(q.slots[n])}
+		case FormPastKeep:
+			*answer = api.Answer{Err: api.Errorf(api.CodeInvalid, "since: is further back than the object's keep, %s", q.slots[n].keepText())}
+		default:
+			r.Fail()
+		}
+	}
+	if !r.Done() {
+		return api.Errorf(api.CodeUnavailable, "a node sent a malformed answer")
+	}
+	return nil
+}
+
+func overflow(slot *Slot) *api.Error {
+	kind := "int"
+	if slot.InputType == schema.Float {
+		kind = "float"
+	}
+	return api.Errorf(api.CodeOverflow, "object: the sum of %s in this window doesn't fit a 64-bit %s", slot.Name, kind)
+}

@@ -1,0 +1,180 @@
+package codec
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"iter"
+	"math"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Kind is a command's first byte.
+type Kind byte
+
+// The kinds of command. Logs hold these numbers.
+const (
+	KindInvalid Kind = iota
+	KindLive
+	KindImport
+	KindErase
+	KindSetSchema
+	KindMarkFilled
+	KindAcceptLoss
+	KindRewind
+	KindRestoreBegin
+	KindRestorePage
+	KindRestoreEnd
+	kinds
+)
+
+const maxVersion = math.MaxInt32
+
+// ErrMalformed is the error for bytes that no encoder of this package made.
+var ErrMalformed = errors.New("malformed command")
+
+// KindOf returns a command's kind.
+func KindOf(command []byte) Kind {
+	if len(command) == 0 || Kind(command[0]) >= kinds {
+		return KindInvalid
+	}
+	return Kind(command[0])
+}
+
+// Count returns how many outcomes a command yields, whether or not it is valid.
+func Count(command []byte) int {
+	var b Batch
+	if b.Open(command) {
+		return b.Count
+	}
+	return 1
+}
+
+// Validate checks a command's framing, which needs no schema.
+func Validate(command []byte) error {
+	var b Batch
+	if !b.Open(command) {
+		_, err := ParseControl(command)
+		return err
+	}
+	for range b.Count {
+		b.Next()
+	}
+	if !b.updates.Done() {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// AppendCommand appends a command to a log entry's data.
+func AppendCommand(entry, command []byte) []byte { return AppendBytes(entry, command) }
+
+// Commands yields the commands of a log entry. A malformed rest comes as one empty command.
+func Commands(entry []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for r := NewReader(entry); r.More(); {
+			if !yield(r.Bytes()) {
+				return
+			}
+		}
+	}
+}
+
+// SetSchema returns the command that gives a shard its schema. A version that isn't newer is a Duplicate.
+func SetSchema(s *schema.Schema) []byte {
+	text, err := json.Marshal(s)
+	if err != nil {
+		panic(err) // a schema is plain data, and its floats are finite
+	}
+	return append([]byte{byte(KindSetSchema)}, text...)
+}
+
+// AcceptLoss returns the command that makes incomplete every window that an event saved before its entry could be in.
+func AcceptLoss() []byte { return []byte{byte(KindAcceptLoss)} }
+
+// Rewind returns the command that sets a shard's stamp back to that of its entry. Windows that reach data which the
+// old stamp had expired become incomplete.
+func Rewind() []byte { return []byte{byte(KindRewind)} }
+
+// RestoreBegin returns the command that empties a shard, which then answers nothing until RestoreEnd. The backup must
+// come from the shard of the same number in a cluster with the same secret and number of shards.
+func RestoreBegin() []byte { return []byte{byte(KindRestoreBegin)} }
+
+// RestorePage returns the command that loads a backup's page. Pages are numbered from 0: one that was loaded already
+// is a Duplicate, and one that comes early is Invalid.
+func RestorePage(number uint64, page []byte) []byte {
+	return append(binary.AppendUvarint([]byte{byte(KindRestorePage)}, number), page...)
+}
+
+// RestoreEnd returns the command that ends a restore. As after AcceptLoss, earlier windows are incomplete, since they
+// span the time after the backup.
+func RestoreEnd() []byte { return []byte{byte(KindRestoreEnd)} }
+
+// Erase returns the command that erases an entity, and the shard to send it to.
+func (c *Codec) Erase(entity string, keyParts ...string) (shard int, command []byte, err *api.Error) {
+	key, err := c.key(entity, keyParts)
+	if err != nil {
+		return 0, nil, err
+	}
+	return c.ShardOfKey(key), append([]byte{byte(KindErase)}, key...), nil
+}
+
+// MarkFilled returns the command, for every shard, that declares objects such as "card.merchants" complete from since
+// on. The zero time means from the start.
+func (c *Codec) MarkFilled(objects []string, since time.Time) ([]byte, *api.Error) {
+	command := binary.AppendUvarint([]byte{byte(KindMarkFilled)}, uint64(c.schema.Version))
+	command = AppendTime(command, min(max(since.UnixMilli(), 0), api.MaxTimeMillis))
+	for _, name := range objects {
+		entity, slot, err := c.findObject(name)
+		if err != nil {
+			return nil, err
+		}
+		command = binary.AppendUvarint(command, uint64(c.layout.Entities[entity].ID))
+		command = binary.AppendUvarint(command, uint64(c.layout.Entities[entity].Slots[slot].ID))
+	}
+	return command, nil
+}
+
+// Control is a parsed command other than a batch.
+type Control struct {
+	Kind    Kind
+	Data    []byte // the key to erase, the schema as JSON, or the page
+	Number  uint64 // of the page
+	Version uint32 // the rest is of KindMarkFilled
+	Since   int64
+	Objects []ObjectRef
+}
+
+// ObjectRef names an object by its IDs.
+type ObjectRef struct {
+	Entity schema.EntityID
+	Object schema.ObjectID
+}
+
+// ParseControl parses a command other than a batch.
+func ParseControl(command []byte) (Control, error) {
+	r := NewReader(command)
+	c := Control{Kind: Kind(r.Byte())}
+	switch c.Kind {
+	case KindRestorePage:
+		c.Number = r.Uvarint()
+		fallthrough
+	case KindErase, KindSetSchema:
+		c.Data = r.Take(uint64(len(r.Rest())))
+	case KindMarkFilled:
+		c.Version, c.Since = uint32(r.Int(maxVersion)), r.Time()
+		for r.More() {
+			c.Objects = append(c.Objects, ObjectRef{schema.EntityID(r.Int(math.MaxUint16)), schema.ObjectID(r.Int(math.MaxUint16))})
+		}
+	case KindAcceptLoss, KindRewind, KindRestoreBegin, KindRestoreEnd:
+	default:
+		r.Fail()
+	}
+	if !r.Done() {
+		return Control{}, ErrMalformed
+	}
+	return c, nil
+}

@@ -1,0 +1,125 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// An update's body starts with a hash of the event's ID, and a fingerprint of its declared fields.
+const (
+	IDHashBytes      = 9
+	FingerprintBytes = 3
+	IDBytes          = IDHashBytes + FingerprintBytes
+)
+
+// Update is what one event means for one entity.
+type Update struct {
+	Shard  int
+	Entity schema.EntityID
+	Data   []byte // for Builder.Add; self-contained, but good for one schema version only
+}
+
+// Data is the event's time, the key's length in two bytes, the key and the body.
+const updateKeyAt = TimeBytes + 2
+
+// Encoder turns events into updates. It holds scratch space, so it serves one goroutine at a time.
+type Encoder struct {
+	codec   *Codec
+	chunk   *Chunk // nil for live events
+	row     schema.Row
+	scratch []byte
+}
+
+// NewEncoder returns an encoder of live events.
+func (c *Codec) NewEncoder() *Encoder {
+	return &Encoder{codec: c, row: make(schema.Row, c.schema.RowLen())}
+}
+
+// Codec returns the codec that made e.
+func (e *Encoder) Codec() *Codec { return e.codec }
+
+// Append validates an event and appends its updates, at least one, to updates, and their bytes to buf. It also counts
+// the event's undeclared fields. On an error both slices come back as they were.
+func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Update, _ []byte, undeclared int, err *api.Error) {
+	undeclared, err = e.codec.schema.Bind(e.row, event)
+	if err != nil {
+		return updates, buf, undeclared, err
+	}
+	id, time := e.identify(event.ID), event.Time.UnixMilli()
+	skipped := e.chunk.needless(e.row, time)
+	for i := range e.codec.layout.Entities {
+		entity := &e.codec.layout.Entities[i]
+		if !entity.HasKey(e.row) || skipped&(1<<i) != 0 {
+			continue
+		}
+		var from []int64
+		if e.chunk != nil {
+			from = e.chunk.from[i]
+		}
+		start := len(buf)
+		buf = append(AppendTime(buf, time), 0, 0)
+		buf = binary.AppendUvarint(buf, uint64(entity.ID))
+		for n, field := range entity.Key {
+			buf = appendKeyPart(buf, e.row[field], n == len(entity.Key)-1)
+		}
+		key := buf[start+updateKeyAt:]
+		binary.LittleEndian.PutUint16(buf[start+TimeBytes:], uint16(len(key)))
+		shard := e.codec.ShardOfKey(key)
+		buf = e.appendInputs(append(buf, id[:]...), entity, from, time)
+		updates = append(updates, Update{Shard: shard, Entity: entity.ID, Data: buf[start:len(buf):len(buf)]})
+	}
+	return updates, buf, undeclared, nil
+}
+
+// identify hashes the event's ID and its fields. The time is left out, since a retry may carry another.
+func (e *Encoder) identify(eventID string) (id [IDBytes]byte) {
+	e.scratch = append(e.scratch[:0], eventID...)
+	low, high := e.codec.hasher.Sum128(e.scratch)
+	e.scratch = e.scratch[:0]
+	for field := 1; field < len(e.row); field++ {
+		if value := e.row[field]; !value.IsAbsent() {
+			e.scratch = appendCell(binary.AppendUvarint(e.scratch, uint64(field)), value)
+		}
+	}
+	// The ID's spare bits are mixed in, so that two contents that share a fingerprint do so under one ID only.
+	e.scratch = binary.LittleEndian.AppendUint32(e.scratch, uint32(high>>32))
+	fingerprint := e.codec.hasher.Sum64(e.scratch)
+	binary.LittleEndian.PutUint64(id[:], low)
+	binary.LittleEndian.PutUint32(id[8:], uint32(high&0xff|fingerprint<<8))
+	return id
+}
+
+// appendInputs appends the mask of the objects that take the event, then what each needs of it. from is nil,
+// or the entity's part of Chunk.from.
+func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, time int64) []byte {
+	mask := len(dst)
+	for range entity.MaskBytes() {
+		dst = append(dst, 0)
+	}
+	for i := range entity.Slots {
+		slot := &entity.Slots[i]
+		if (from != nil && time < from[i]) || !slot.Takes(e.row) {
+			continue
+		}
+		dst[mask+i/8] |= 1 << (i % 8)
+		switch input := e.row[slot.Input]; {
+		case slot.Kind == schema.Count || slot.ID == SeenObject:
+		case slot.Kind == schema.Distinct:
+			e.scratch = appendCell(e.scratch[:0], input)
+			dst = binary.LittleEndian.AppendUint64(dst, e.codec.hasher.Sum64(e.scratch))
+		case slot.Kind == schema.Sequence && i == len(entity.Objects)-1:
+			dst = slot.appendCells(dst, e.row) // nothing follows, so it needs no size
+		case slot.Kind == schema.Sequence:
+			e.scratch = slot.appendCells(e.scratch[:0], e.row)
+			dst = AppendBytes(dst, e.scratch)
+		case slot.InputType == schema.Float:
+			dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(input.Float()))
+		default:
+			dst = binary.AppendVarint(dst, input.Int())
+		}
+	}
+	return dst
+}

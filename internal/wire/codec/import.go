@@ -1,0 +1,148 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Chunk is one chunk of an import, ready to be encoded. All its updates for one shard must go in one command, since
+// a shard takes a chunk once.
+type Chunk struct {
+	codec   *Codec
+	header  ChunkHeader
+	from    [][]int64 // by entity and slot, the time of the oldest event that the object is given
+	scratch []byte
+}
+
+// ChunkHeader is how an import command names its chunk.
+type ChunkHeader struct {
+	Job    uint64 // a hash of the job's name and of the objects that it fills
+	Number uint64
+	Digest uint32 // of the IDs of the chunk's events, in any order
+	Only   bool   // the updates are for chosen objects
+	Unique bool   // the IDs needn't be remembered
+}
+
+const (
+	flagOnly = 1 << iota
+	flagUnique
+)
+
+// NewChunk prepares an import's chunk. The job's cut-off is the caller's to enforce.
+func (c *Codec) NewChunk(imported *api.Import) (*Chunk, *api.Error) {
+	chunk := &Chunk{codec: c, header: ChunkHeader{Number: imported.Chunk, Only: len(imported.Only) > 0, Unique: imported.UniqueIDs}}
+	var from int64
+	if chunk.header.Only {
+		from = math.MaxInt64
+	}
+	for _, entity := range c.layout.Entities {
+		chunk.from = append(chunk.from, slices.Repeat([]int64{from}, len(entity.Slots)))
+	}
+	text := AppendBytes(nil, []byte(imported.Job))
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(imported.Only))) {
+		entity, slot, err := c.findObject(name)
+		if err != nil {
+			return nil, err
+		}
+		chunk.from[entity][slot] = 0
+		text = binary.AppendUvarint(text, uint64(c.layout.Entities[entity].ID))
+		text = binary.AppendUvarint(text, uint64(c.layout.Entities[entity].Slots[slot].ID))
+	}
+	chunk.header.Job = c.hasher.Sum64(text)
+	for i := range imported.Events {
+		chunk.header.Digest += chunk.digest(&imported.Events[i])
+	}
+	return chunk, nil
+}
+
+// SkipExpired leaves out what objects would drop as too old, given a time that the cluster's clocks have passed.
+func (k *Chunk) SkipExpired(passed time.Time) {
+	now := passed.Add(-api.MaxEarliness).UnixMilli() // far more than the nodes' clocks may differ
+	for i, entity := range k.codec.layout.Entities {
+		for n := range entity.Slots {
+			k.from[i][n] = max(k.from[i][n], now-entity.Slots[n].Keep-entity.Slots[n].Bucket)
+		}
+	}
+}
+
+// needless returns a bit for each entity type that needs no update: it has no use for the event, and won't remember
+// its ID. One update always goes out, so that the event gets an outcome. A live event has a nil chunk.
+func (k *Chunk) needless(row schema.Row, time int64) (skipped uint64) {
+	if k == nil || (!k.header.Only && !k.header.Unique) {
+		return 0
+	}
+	var keyed uint64
+	for i := range k.codec.layout.Entities {
+		entity := &k.codec.layout.Entities[i]
+		if !entity.HasKey(row) {
+			continue
+		}
+		keyed, skipped = keyed|1<<i, skipped|1<<i
+		for n := range entity.Slots {
+			if time >= k.from[i][n] && entity.Slots[n].Takes(row) {
+				skipped &^= 1 << i
+				break
+			}
+		}
+	}
+	if skipped == keyed {
+		skipped &= skipped - 1
+	}
+	return skipped
+}
+
+func (k *Chunk) digest(event *api.Event) uint32 {
+	k.scratch = append(k.scratch[:0], event.ID...)
+	return uint32(k.codec.hasher.Sum64(k.scratch))
+}
+
+// LeaveOut takes an event that won't be sent out of the digest of the encoder's chunk, if it has one. Should the chunk
+// come again with that event corrected, shards then see a conflict, and don't call it a duplicate. It must come before
+// Builder.Reset.
+func (e *Encoder) LeaveOut(event *api.Event) {
+	if e.chunk != nil {
+		e.chunk.header.Digest -= e.chunk.digest(event)
+	}
+}
+
+// NewEncoder returns an encoder of the chunk's events.
+func (k *Chunk) NewEncoder() *Encoder {
+	encoder := k.codec.NewEncoder()
+	encoder.chunk = k
+	return encoder
+}
+
+// findObject resolves "card.merchants", or "card" for the entity's own first and last times.
+func (c *Codec) findObject(name string) (entity, slot int, err *api.Error) {
+	entityName, objectName, _ := strings.Cut(name, ".")
+	for i := range c.layout.Entities {
+		if e := &c.layout.Entities[i]; e.Name == entityName && e.slot(objectName) >= 0 {
+			return i, e.slot(objectName), nil
+		}
+	}
+	return 0, 0, api.Errorf(api.CodeInvalid, "only: the schema has no object %s; write it as ENTITY.OBJECT", api.Quote(name))
+}
+
+func (h *ChunkHeader) appendTo(dst []byte) []byte {
+	var flags uint64
+	if h.Only {
+		flags |= flagOnly
+	}
+	if h.Unique {
+		flags |= flagUnique
+	}
+	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
+	return binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
+}
+
+func (h *ChunkHeader) read(r *Reader) {
+	flags := r.Int(flagOnly | flagUnique)
+	h.Only, h.Unique = flags&flagOnly != 0, flags&flagUnique != 0
+	h.Job, h.Number, h.Digest = r.Uint64(), r.Uvarint(), uint32(r.Uvarint())
+}

@@ -1,0 +1,69 @@
+package codec
+
+import (
+	"fmt"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Outcome is what became of one update, or of a command that holds none.
+type Outcome byte
+
+// The zero Outcome claims nothing.
+const (
+	Unavailable Outcome = iota // not applied: the shard has no schema yet, or is being restored; retry
+	Saved
+	Duplicate
+	TooLate
+	TooEarly
+	IDConflict
+	Invalid
+	WrongSchema // not applied: encode it again with the shard's schema, and retry
+	Overloaded  // not applied: retry later
+	Filled      // not applied: an import for chosen objects met one that is complete, and might double its counts
+	Repeated    // a duplicate of what this very batch saved when it first came
+)
+
+var outcomeNames = [...]string{
+	"unavailable", "saved", "duplicate", "too_late", "too_early", "id_conflict", "invalid", "wrong_schema",
+	"overloaded", "filled", "repeated",
+}
+
+func (o Outcome) String() string {
+	if int(o) < len(outcomeNames) {
+		return outcomeNames[o]
+	}
+	return fmt.Sprintf("outcome %d", byte(o))
+}
+
+// OK reports whether the shard holds the update.
+func (o Outcome) OK() bool { return o == Saved || o == Duplicate || o == Repeated }
+
+// Retryable reports whether the update was left undecided.
+func (o Outcome) Retryable() bool { return o == Unavailable || o == WrongSchema || o == Overloaded }
+
+// Err returns the error to give the caller, or nil if the outcome is OK.
+func (o Outcome) Err() *api.Error {
+	switch o {
+	case Saved, Duplicate, Repeated:
+		return nil
+	case TooLate:
+		return api.Errorf(api.CodeTooLate, "time: is more than %s behind the cluster's clock; load history with an import",
+			api.FormatDuration(api.MaxLateness))
+	case TooEarly:
+		return api.Errorf(api.CodeTooEarly, "time: is more than %s ahead of the cluster's clock; check the sender's clock and time zone",
+			api.FormatDuration(api.MaxEarliness))
+	case IDConflict:
+		return api.Errorf(api.CodeIDConflict, "id: was saved before with other values, or this import chunk with other events")
+	case Invalid:
+		return api.Errorf(api.CodeInvalid, "the shard found the command malformed")
+	case Filled:
+		return api.Errorf(api.CodeInvalid, "only: names an object that is already complete, and may hold this event")
+	case Overloaded:
+		return api.Errorf(api.CodeOverloaded, "the shard can't take this entity's events now")
+	case WrongSchema:
+		return api.Errorf(api.CodeUnavailable, "the schema is changing")
+	default:
+		return api.Errorf(api.CodeUnavailable, "the shard is starting or being restored")
+	}
+}
