@@ -39,6 +39,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return s.endRestore()
 	case s.restore != nil:
 		return codec.Unavailable
+	case c.Kind == codec.KindSetRules:
+		return st.setRules(c.Rules)
 	case c.Kind == codec.KindSetSchema:
 		return st.setSchema(c.Data)
 	case c.Kind == codec.KindAcceptLoss:

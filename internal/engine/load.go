@@ -26,6 +26,7 @@ type loader struct {
 	failed   bool
 
 	// From the head:
+	format  codec.Rules
 	index   uint64
 	stamp   int64
 	restore *restore
@@ -132,7 +133,7 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 		// Only an empty store may be given another schema.
 		if ok = st.parsedSchema == nil; ok {
 			records := r.Uvarint()
-			st.readState(&r)
+			st.readState(&r, l.format)
 			if ok = r.Done(); ok && st.parsedSchema != nil {
 				st.reserve(records)
 			}

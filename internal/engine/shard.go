@@ -80,6 +80,7 @@ type store struct {
 	reshapes  uint32 // counts the moves of segments while entries are applied, which leave pointers to slots stale
 	era       uint16 // counts the changes that blocks must catch up with
 	overflows bool   // some set has, or once had, a section of formOverflow
+	rules     codec.Rules
 	*parsedSchema
 	trees forest
 
@@ -91,16 +92,17 @@ type store struct {
 	ids      idMemory
 
 	placement
-	idHeap    heap
-	histories []history  // by ordinal
-	notes     int64      // records that are no entity
-	erasures  bool       // some note is of an erasure
-	losses    []loss     // at most one for each reason
-	retired   []*idTable // for the sweep to free
-	sweep     sweepCursor
-	completed uint64 // serial of the latest snapshot that ran to its end
-	abandoned bool   // the snapshot under way is the last user
-	shared    *Pool
+	upgradedAt int64 // the stamp at which contents from RulesV1 came under later rules, or 0
+	idHeap     heap
+	histories  []history  // by ordinal
+	notes      int64      // records that are no entity
+	erasures   bool       // some note is of an erasure
+	losses     []loss     // at most one for each reason
+	retired    []*idTable // for the sweep to free
+	sweep      sweepCursor
+	completed  uint64 // serial of the latest snapshot that ran to its end
+	abandoned  bool   // the snapshot under way is the last user
+	shared     *Pool
 }
 
 type scratch struct {
@@ -117,7 +119,7 @@ func NewShard(pool *Pool, secret [16]byte, shard, shards int) *Shard {
 }
 
 func (st *store) init(pool *Pool, p placement) *store {
-	*st = store{keyHasher: newKeyHasher(p.hasher), placement: p, heap: heap{pool: pool.arena}, idHeap: heap{pool: pool.arena}, shared: pool}
+	*st = store{rules: codec.RulesV1, keyHasher: newKeyHasher(p.hasher), placement: p, heap: heap{pool: pool.arena}, idHeap: heap{pool: pool.arena}, shared: pool}
 	st.ids.idTable = newIDTable(&st.idHeap, 0)
 	return st
 }
@@ -137,6 +139,7 @@ func (s *Shard) replaceStore() *store {
 	old := s.store
 	s.stores++
 	s.store = new(store).init(s.pool, old.placement)
+	s.store.rules = old.rules
 	s.store.stamp, s.store.scratch, old.cache = old.stamp, old.scratch, nil
 	return old
 }

@@ -8,9 +8,8 @@ import (
 )
 
 // This file writes and reads the two items that begin a snapshot: everything that isn't in a block or an ID log.
-
-// formatVersion changes when older code could misread a snapshot.
-const formatVersion = 1
+// A snapshot's format version is that of its shard's rules, so that every release which can follow the shard's log can
+// also read its snapshots.
 
 func oneIf(b bool) uint64 {
 	if b {
@@ -24,11 +23,14 @@ func (st *store) secretCheck() uint64 { return st.hasher.Sum64([]byte("secret ch
 
 func (s *Shard) appendHead(dst []byte) []byte {
 	st, r := s.store, s.restore
-	dst = appendUvarints(dst, formatVersion, uint64(st.shard), uint64(st.shards), st.secretCheck(), s.index, uint64(st.stamp), oneIf(r != nil))
+	dst = appendUvarints(dst, uint64(st.rules), uint64(st.shard), uint64(st.shards), st.secretCheck(), s.index, uint64(st.stamp), oneIf(r != nil))
 	if r == nil {
 		return dst
 	}
 	dst = appendUvarints(dst, r.pages, uint64(r.schemaVersion), r.items, uint64(r.checksum), uint64(r.stamp), oneIf(r.ended), oneIf(r.failed))
+	if st.rules >= codec.RulesV2 {
+		dst = append(dst, byte(r.format))
+	}
 	return codec.AppendBytes(dst, r.carry)
 }
 
@@ -37,9 +39,16 @@ func readTime(r *codec.Reader) int64 { return int64(r.Int(1 << (8 * codec.TimeBy
 func readPosition(r *codec.Reader) uint64 { return uint64(r.Int(1 << 60)) }
 
 func (l *loader) readHead(st *store, r *codec.Reader) error {
-	if version := r.Uvarint(); version != formatVersion {
-		return fmt.Errorf("%w: it has format %d, and this version reads format %d", ErrCorrupt, version, formatVersion)
+	// A checkpoint brings its rules along. A backup is loaded under those of the log that carries it.
+	version, newest := r.Uvarint(), codec.NewestRules
+	if l.thorough {
+		newest = st.rules
 	}
+	if version == 0 || version > uint64(newest) {
+		return fmt.Errorf("%w: it has format %d, and the newest that can be read is %d", ErrCorrupt, version, newest)
+	}
+	l.format = codec.Rules(version)
+	st.rules = max(st.rules, l.format)
 	if shard, shards := r.Uvarint(), r.Uvarint(); shard != uint64(st.shard) || shards != uint64(st.shards) {
 		return fmt.Errorf("%w: it is of shard %d of %d, not %d of %d", ErrCorrupt, shard, shards, st.shard, st.shards)
 	}
@@ -50,6 +59,10 @@ func (l *loader) readHead(st *store, r *codec.Reader) error {
 		inner := &restore{pages: r.Uvarint(), schemaVersion: uint32(r.Int(math.MaxUint32))}
 		inner.thorough, inner.items, inner.checksum = true, r.Uvarint(), uint32(r.Uvarint())
 		inner.stamp, inner.ended, inner.failed = readTime(r), r.Int(1) == 1, r.Int(1) == 1
+		inner.format = codec.RulesV1
+		if l.format >= codec.RulesV2 {
+			inner.format = codec.Rules(r.Int(int(l.format)))
+		}
 		inner.carry = append(inner.carry, r.Bytes()...)
 		l.restore = inner
 	}
@@ -70,6 +83,9 @@ func (st *store) appendState(dst []byte) []byte {
 		return dst
 	}
 	dst = codec.AppendBytes(dst, st.text)
+	if st.rules >= codec.RulesV2 {
+		dst = appendUvarints(dst, uint64(st.upgradedAt))
+	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
 		for _, c := range h.cuts {
@@ -80,7 +96,7 @@ func (st *store) appendState(dst []byte) []byte {
 }
 
 // readState changes nothing unless the whole item is sound.
-func (st *store) readState(r *codec.Reader) {
+func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	newest, era := readTime(r), uint16(r.Int(math.MaxUint16))
 	losses := make([]loss, r.Int(int(codec.Gaps)))
 	for i := range losses {
@@ -92,8 +108,9 @@ func (st *store) readState(r *codec.Reader) {
 		ids.periods[i] = idPeriod{readPosition(r), readTime(r), readTime(r), readTime(r)}
 	}
 	var (
-		parsed    *parsedSchema
-		histories []history
+		parsed     *parsedSchema
+		histories  []history
+		upgradedAt int64
 	)
 	if r.More() {
 		if parsed = st.shared.parseSchema(r.Bytes()); parsed == nil {
@@ -101,6 +118,9 @@ func (st *store) readState(r *codec.Reader) {
 			return
 		}
 		histories = make([]history, len(parsed.objects))
+		if format >= codec.RulesV2 {
+			upgradedAt = readTime(r)
+		}
 	}
 	for i := range histories {
 		st.readHistory(&histories[i], r)
@@ -110,6 +130,10 @@ func (st *store) readState(r *codec.Reader) {
 	}
 	st.newest, st.era, st.losses, st.ids = newest, era, losses, ids
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
+	st.upgradedAt = upgradedAt
+	if format < st.rules {
+		st.upgrade()
+	}
 	for _, h := range histories {
 		st.wholeFrom = max(st.wholeFrom, h.completeFrom, h.fedFrom)
 	}

@@ -28,6 +28,7 @@ const (
 	KindRestoreBegin
 	KindRestorePage
 	KindRestoreEnd
+	KindSetRules
 	kinds
 )
 
@@ -143,6 +144,7 @@ type Control struct {
 	Kind    Kind
 	Data    []byte // the key to erase, the schema as JSON, or the page
 	Number  uint64 // of the page
+	Rules   Rules  // of KindSetRules
 	Version uint32 // the rest is of KindMarkFilled
 	Since   int64
 	Objects []ObjectRef
@@ -164,6 +166,8 @@ func ParseControl(command []byte) (Control, error) {
 		fallthrough
 	case KindErase, KindSetSchema:
 		c.Data = r.Take(uint64(len(r.Rest())))
+	case KindSetRules:
+		c.Rules = Rules(r.Int(math.MaxUint8))
 	case KindMarkFilled:
 		c.Version, c.Since = uint32(r.Int(maxVersion)), r.Time()
 		for r.More() {

@@ -1,0 +1,18 @@
+package codec
+
+// Rules is a version of the way in which a shard applies its log.
+//
+// Two copies must never apply one entry differently, whichever release each runs. So a release keeps every earlier
+// version of the rules, and a shard moves to a later one at an entry of its own log, once every node knows it.
+type Rules uint8
+
+// The versions of the rules. A shard starts with RulesV1.
+const (
+	RulesV1 Rules = 1 + iota
+	RulesV2
+
+	NewestRules = RulesV2
+)
+
+// SetRules returns the command that moves a shard to later rules. Rules that it has already are a Duplicate.
+func SetRules(rules Rules) []byte { return []byte{byte(KindSetRules), byte(rules)} }
