@@ -1,0 +1,104 @@
+package ingest
+
+import (
+	"errors"
+	"strings"
+)
+
+// dialect splits CSV rows into cells. It differs from encoding/csv in that a stray quote spoils only its own line,
+// where encoding/csv takes every line up to the next quote with it; and in that cells alias the text.
+type dialect struct {
+	separator byte
+	newline   string
+	width     int // cells in a row; 0 while looking for the header
+}
+
+type cell struct {
+	text   string
+	quoted bool
+}
+
+// maxQuotedBytes is how far past its first line a row may run, through line breaks inside quotes.
+const maxQuotedBytes = 64 << 10
+
+var (
+	errOpenQuote  = errors.New("has a quote that is never closed")
+	errAfterQuote = errors.New(`has a stray quote: a quoted cell ends at its closing quote, and a quote inside it is written ""`)
+)
+
+// split appends the cells of text's first row, and returns that row's size. A bad row's size is that of one line.
+func (d dialect) split(text string, cells []cell) (row []cell, size int, err error) {
+	line, rest, _ := strings.Cut(text, d.newline)
+	lineSize := len(text) - len(rest)
+	if strings.IndexByte(line, '"') < 0 {
+		for {
+			end := strings.IndexByte(line, d.separator)
+			if end < 0 {
+				return append(cells, cell{text: trimPadding(line)}), lineSize, nil
+			}
+			cells, line = append(cells, cell{text: trimPadding(line[:end])}), line[end+1:]
+		}
+	}
+
+	text = text[:min(len(text), lineSize+maxQuotedBytes)]
+	for at := 0; ; at++ {
+		var c cell
+		if c, at, err = d.cell(text, at); err != nil {
+			return cells, lineSize, err
+		}
+		cells = append(cells, c)
+		if at < len(text) && text[at] == d.separator {
+			continue
+		}
+		size = min(at+1, len(text))
+		if size > lineSize && (len(cells) != d.width || at == lineSize+maxQuotedBytes) {
+			// The quote that seemed to close it belongs to another row.
+			return cells, lineSize, errors.New("has a quote that is not closed on this line")
+		}
+		return cells, size, nil
+	}
+}
+
+// cell reads the cell at text[at:], and returns where the separator or line break after it is.
+func (d dialect) cell(text string, at int) (c cell, end int, err error) {
+	for at < len(text) && text[at] == ' ' {
+		at++
+	}
+	if at == len(text) || text[at] != '"' {
+		end = d.cellEnd(text, at)
+		return cell{text: trimPadding(text[at:end])}, end, nil
+	}
+	closing, escapes := at+1, false
+	for {
+		i := strings.IndexByte(text[closing:], '"')
+		if i < 0 {
+			return c, 0, errOpenQuote
+		}
+		if closing += i; !strings.HasPrefix(text[closing:], `""`) {
+			break
+		}
+		closing, escapes = closing+2, true
+	}
+	if end = d.cellEnd(text, closing+1); trimPadding(text[closing+1:end]) != "" {
+		return c, 0, errAfterQuote
+	}
+	c = cell{text: text[at+1 : closing], quoted: true}
+	if escapes {
+		c.text = strings.ReplaceAll(c.text, `""`, `"`)
+	}
+	return c, end, nil
+}
+
+func (d dialect) cellEnd(text string, at int) int {
+	for at < len(text) && text[at] != d.separator && text[at] != d.newline[0] {
+		at++
+	}
+	return at
+}
+
+func trimPadding(text string) string {
+	if text == "" || (text[0] > ' ' && text[len(text)-1] > ' ') {
+		return text
+	}
+	return strings.Trim(text, " \t\r")
+}
