@@ -26,18 +26,23 @@ type systemClock struct{}
 func (systemClock) WallMs() int64       { return time.Now().UnixMilli() }
 func (systemClock) Mono() time.Duration { return now().Mono }
 
-func now() host.Time {
-	for {
-		t := time.Now()
-		if a := clockAnchor.Load(); a != nil {
-			elapsed := t.Sub(a.at)
-			if step := time.Duration(t.UnixNano()) - a.wall - elapsed; step.Abs() < anchorSlack {
-				return host.Time{Mono: a.boot + elapsed, WallMs: t.UnixMilli()}
-			}
-		}
-		// An anchor is only good if nothing came between its two readings.
-		if boot := sinceBoot(); time.Since(t) < anchorSlack/10 {
-			clockAnchor.Store(&anchor{t, time.Duration(t.UnixNano()), boot})
+func now() host.Time { return anchoredTime(&clockAnchor, sinceBoot) }
+
+func anchoredTime(current *atomic.Pointer[anchor], readBoot func() time.Duration) host.Time {
+	t := time.Now()
+	if a := current.Load(); a != nil {
+		elapsed := t.Sub(a.at)
+		step := time.Duration(t.UnixNano()) - a.wall - elapsed
+		if step.Abs() < anchorSlack {
+			return host.Time{Mono: a.boot + elapsed, WallMs: t.UnixMilli()}
 		}
 	}
+	// An anchor is only good if nothing came between its two readings. The kernel's own reading is right however long
+	// it took, so where the system call is always slow, every caller pays for one.
+	boot := readBoot()
+	after := time.Now()
+	if after.Sub(t) < anchorSlack/10 {
+		current.Store(&anchor{t, time.Duration(t.UnixNano()), boot})
+	}
+	return host.Time{Mono: boot, WallMs: after.UnixMilli()}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -22,5 +23,21 @@ func TestASuspendMovesTheLeaseClock(t *testing.T) {
 	clockAnchor.Store(&stale)
 	if before, got := sinceBoot(), now().Mono; got < before-anchorSlack {
 		t.Fatalf("the clock is %v behind, so a lease would outlive the suspend", before-got)
+	}
+}
+
+func TestASlowKernelClockIsReadOnceAndNotAnchored(t *testing.T) {
+	var current atomic.Pointer[anchor]
+	readings := 0
+	got := anchoredTime(&current, func() time.Duration {
+		readings++
+		if readings > 1 {
+			t.Fatal("the slow clock was read again")
+		}
+		time.Sleep(anchorSlack)
+		return time.Hour
+	})
+	if got.Mono != time.Hour || current.Load() != nil {
+		t.Errorf("read %v, and anchored at %+v", got.Mono, current.Load())
 	}
 }
