@@ -10,7 +10,7 @@ import (
 func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
 
 func (f osFile) evictRange(offset, length int64) error {
-	return f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
+	return asHint(f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) }))
 }
 
 // writeBack starts writing a window, then waits for the previous one and evicts it.
@@ -27,8 +27,21 @@ func (f osFile) writeBack(offset, length int64) error {
 }
 
 func (f osFile) syncRange(offset, length int64, flags int) error {
-	return f.call("sync_file_range", func(fd int) error { return unix.SyncFileRange(fd, offset, length, flags) })
+	return asHint(f.call("sync_file_range", func(fd int) error { return unix.SyncFileRange(fd, offset, length, flags) }))
 }
+
+// asHint forgives a kernel, sandbox or file system that lacks or forbids a call which only affects speed. Any other
+// error stands: a failed write is reported once, and the fsync that follows might not repeat it.
+func asHint(err error) error {
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM) {
+		return nil
+	}
+	return err
+}
+
+// freeBytes counts blocks in the fragment size. Bsize is the best size for a transfer, which is far larger on some
+// network and FUSE file systems.
+func freeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
 
 // call runs a system call on the descriptor, which stays open meanwhile.
 func (f osFile) call(name string, systemCall func(fd int) error) error {

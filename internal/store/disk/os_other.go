@@ -2,9 +2,13 @@
 
 package disk
 
+import "golang.org/x/sys/unix"
+
 // Other systems are for development. They keep os.File's Sync, and have no
 // calls with which to pace writeback or evict pages.
 
 func (osFile) evictRange(_, _ int64) error { return nil }
 
 func (osFile) writeBack(_, _ int64) error { return nil }
+
+func freeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Bsize)) }
