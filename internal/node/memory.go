@@ -3,15 +3,15 @@ package node
 import (
 	"fmt"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/latelydb/lately/internal/node/memlimit"
 )
 
 // DefaultMemoryBudget leaves a quarter of the container's or machine's memory to
 // the Go heap, sockets and the page cache.
 func DefaultMemoryBudget() (int64, error) {
-	limit, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	limit, err := memlimit.Find()
 	if err != nil {
-		return 0, fmt.Errorf("finding the memory's size; set a budget instead: %w", err)
+		return 0, fmt.Errorf("finding the memory's size; give --memory instead: %w", err)
 	}
 	return int64(limit / 4 * 3), nil
 }
