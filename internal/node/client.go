@@ -26,6 +26,7 @@ type session struct {
 	node   *Node
 	out    *outbox
 	rights wire.Rights
+	audit  func(command []byte)
 	answer []byte
 	// queued are parsed and yet to be served, so that their reads can share their waits for memory.
 	queued    []wire.Request
@@ -41,10 +42,11 @@ type session struct {
 
 // ServeClient serves a client's connection until it ends, and closes it. It asks
 // for the rights anew with each batch of requests, so a revoked token stops working.
-func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights) {
+// It calls audit with each administrative command that it takes, which audit must not keep.
+func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights, audit func(command []byte)) {
 	defer n.closeWithNode(conn)()
 	in := wire.NewReader(conn, wire.MaxMessageBytes)
-	s := &session{node: n, out: newOutbox(conn)}
+	s := &session{node: n, out: newOutbox(conn), audit: audit}
 	defer s.handOn()
 	in.Large = s.reserve
 	defer func() { n.largeRequests.Release(s.reserved) }()
@@ -219,6 +221,9 @@ func (s *session) write(r wire.Request) {
 	if reply, taken := s.node.gatherer.admit(s.out, r, kind); !taken {
 		s.reply(reply)
 		return
+	}
+	if kind != codec.KindLive {
+		s.audit(r.Body)
 	}
 	s.wrote, s.urgent = true, s.urgent || r.Urgent
 }

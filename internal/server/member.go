@@ -127,7 +127,7 @@ func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(api.CodeOverloaded, "%s has %d clients already", m.self.Name, m.limits.each)
 	}
 	if conn, err := wire.Accept(w); err == nil {
-		m.node.ServeClient(conn, m.gate.rights(r))
+		m.node.ServeClient(conn, m.gate.rights(r), func([]byte) {})
 	}
 	return nil
 }
