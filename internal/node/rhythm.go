@@ -4,46 +4,27 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/host"
-	"github.com/latelydb/lately/internal/replica"
 )
 
-const (
-	// roundSlack is how late a round may be before the node stops waiting for it.
-	roundSlack = 3 * time.Millisecond
-	// maxSyncWait is how long a round's frames wait for its fsync, so that a slow disk holds up no peer.
-	maxSyncWait = 2 * time.Millisecond
-)
-
-// rhythm makes a node with steady, small rounds do all its replication once a
-// round. Otherwise each peer's round costs it an fsync and a packet for a few
-// entries, and in a fleet those cost far more than the entries do.
-//
-// Such a round's frames are marked patient. A receiver that is in rhythm too
-// leaves their entries unsynced until its own next round. That round's frames
-// wait for its fsync, and so share their packets with the acknowledgements.
-// Anything that isn't patient gets its fsync at once, as ever.
-//
-// The node's lock guards it.
+// rhythm gives a host.Rhythm its timers and links. The node's lock guards it.
 type rhythm struct {
-	node *Node
-	// steady says that another round is about to come. overdue ends that.
-	steady  bool
-	overdue *time.Timer
-	// starting is set for the step that proposes a patient round.
-	starting bool
-	// held are the links whose frames wait until the log is synced to heldUntil.
-	held      []*link
-	heldUntil replica.Address
-	impatient *time.Timer
+	node   *Node
+	policy host.Rhythm
+	// held are the links whose frames wait for the round's fsync.
+	held               []*link
+	overdue, impatient *time.Timer
 }
 
 func (r *rhythm) init(n *Node) {
 	r.node = n
 	r.overdue = time.AfterFunc(time.Hour, func() {
-		n.step(func(*host.Host) { r.steady = false })
+		n.step(func(*host.Host) { r.policy.Overdue() })
 	})
 	r.impatient = time.AfterFunc(time.Hour, func() {
-		n.step(func(*host.Host) { r.release() })
+		n.step(func(*host.Host) {
+			r.policy.Release()
+			r.release()
+		})
 	})
 }
 
@@ -54,29 +35,29 @@ func (r *rhythm) stop() {
 
 // beginRound is called within the step that proposes a patient round.
 func (r *rhythm) beginRound(pause time.Duration) {
-	r.steady, r.starting = true, true
-	r.overdue.Reset(pause + roundSlack)
+	r.policy.BeginRound()
+	r.overdue.Reset(pause + host.RoundSlack)
 }
 
 // pass hands a step's fsync and frames on, or keeps them for their moment.
 func (r *rhythm) pass(out *host.Output) {
-	n, hold := r.node, r.starting && out.Sync
-	if out.Sync && (out.Hurry || !r.steady || r.starting) {
+	n := r.node
+	pace := r.policy.Pass(out, n.store.End())
+	if pace.Sync {
 		n.syncDue.raise()
 	}
-	if hold && len(r.held) == 0 {
-		r.heldUntil = n.store.End()
-		r.impatient.Reset(maxSyncWait)
+	if pace.StartWait {
+		r.impatient.Reset(host.MaxSyncWait)
 	}
 	for _, f := range out.Frames {
-		f.Patient = r.starting
-		if l := n.enqueue(f); hold && f.Heartbeat == nil {
+		l := n.enqueue(f)
+		if pace.Hold && f.Heartbeat == nil {
 			r.held = append(r.held, l)
 		} else {
 			l.due.raise()
 		}
 	}
-	if r.starting = false; len(r.held) > 0 && out.Synced >= r.heldUntil {
+	if pace.Release {
 		r.release()
 	}
 }

@@ -84,7 +84,8 @@ func (a *audit) sent(from *machine, f *host.Frame) {
 		a.c.fail("flood", "more than %d frames in one second", maxFramesPerSecond)
 	}
 	for i := range f.Messages {
-		if m := &f.Messages[i]; m.Trust == replica.Trusted && (m.Kind == replica.VoteReply || m.Kind == replica.Ack && !m.Refused) {
+		m := &f.Messages[i]
+		if m.Trust == replica.Trusted && (m.Kind == replica.VoteReply || m.Kind == replica.Ack && !m.Refused) {
 			if promise := (replica.Position{Epoch: m.Epoch, Index: m.End.Index}); from.promised[m.Group].Before(promise) {
 				from.promised[m.Group] = promise
 			}

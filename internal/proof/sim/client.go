@@ -70,6 +70,7 @@ func (l *clients) request() {
 	if n := c.rand.IntN(10); n < 4 {
 		age := pick(c.rand, 0, 0, 0, 0, 0, time.Minute, lateness-time.Second, lateness+10*time.Second)
 		w := l.newWrite(shard, 1+c.rand.IntN(2), age)
+		w.awaited = c.round > 0 && c.chance(0.1)
 		w.keepTrying(1 + c.rand.IntN(12))
 		if c.chance(0.05) {
 			c.after(c.between(0, 4*time.Second), func() { w.keepTrying(3) })
@@ -103,6 +104,8 @@ type write struct {
 	key    *key
 	events []*event
 	entry  []byte
+	// awaited says that a check waits for the write, so it isn't gathered into a round.
+	awaited bool
 	// outcomes are those of the last reply that decided the events.
 	outcomes []codec.Outcome
 }
@@ -172,16 +175,14 @@ func (w *write) send(to *machine) {
 	})
 }
 
-func (p *process) serveWrite(w *write) {
+func (p *process) propose(w *write) {
 	if v := p.view(w.key.shard); v == nil || v.Writes.OnlyEvents() {
 		return
 	}
-	p.step(func() {
-		a := &attempt{write: w, newestEpoch: p.c.audit.newestEpoch[w.key.shard]}
-		if p.host.Propose(w.key.shard, w.entry, a) == host.Accepted {
-			p.c.ledger.logged(w)
-		}
-	})
+	a := &attempt{write: w, newestEpoch: p.c.audit.newestEpoch[w.key.shard]}
+	if p.host.Propose(w.key.shard, w.entry, a) == host.Accepted {
+		p.c.ledger.logged(w)
+	}
 }
 
 func (p *process) answerWrite(token any, at replica.Position, result []byte) {

@@ -39,6 +39,8 @@ type shape struct {
 	segmentBytes  int64
 	// latency is the usual time of a message, and syncTime of an fsync.
 	latency, syncTime time.Duration
+	// round, if not zero, is how often a busy node proposes the writes that it has gathered, and fsyncs.
+	round time.Duration
 	// drift is how far a clock's rate may be from true.
 	drift float64
 }

@@ -26,6 +26,7 @@ type process struct {
 	host    *host.Host
 	store   *store.Store
 	applier store.Applier
+	rounds
 
 	dead    bool
 	paused  bool
@@ -33,11 +34,12 @@ type process struct {
 	// applyStalled holds up the applier, as a long replay would.
 	applyStalled bool
 
-	tickAt      time.Duration // on its own clock; zero if no tick is scheduled
-	syncing     bool
-	synced      replica.Address
-	held        []*read
-	incarnation uint64
+	tickAt time.Duration // on its own clock; zero if no tick is scheduled
+	// syncDue says that another fsync was asked for while one was under way.
+	syncing, syncDue bool
+	synced           replica.Address
+	held             []*read
+	incarnation      uint64
 }
 
 func newProcess(m *machine, s *store.Store, state store.State) *process {
@@ -107,12 +109,7 @@ func (p *process) step(input func()) {
 	for _, id := range out.Changed {
 		p.c.audit.view(p, id)
 	}
-	for _, f := range out.Frames {
-		p.send(f)
-	}
-	if out.Sync {
-		p.sync()
-	}
+	p.pace(out)
 	if len(out.Tasks) > 0 {
 		p.apply(slices.Clone(out.Tasks))
 	}
@@ -183,10 +180,12 @@ func (p *process) unreadable(id shardID, err error) {
 // that a crash can fall before it, inside it, or before anyone knows of it.
 func (p *process) sync() {
 	if p.syncing {
+		p.syncDue = true
 		return
 	}
 	p.syncing = true
 	p.onDisk(func() {
+		p.syncDue = false
 		synced, err := p.store.Sync()
 		p.check("syncing", err)
 		wait := p.c.about(p.c.syncTime / 4)
@@ -197,6 +196,9 @@ func (p *process) sync() {
 		p.later(wait, func() {
 			p.syncing, p.synced = false, synced
 			p.step(func() { p.host.Synced(synced) })
+			if p.syncDue && !p.syncing && p.store.End() > synced {
+				p.sync()
+			}
 		})
 	})
 }

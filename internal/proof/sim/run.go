@@ -43,6 +43,8 @@ func randomShape(r *rand.Rand) shape {
 		syncTime:      pick(r, 300*time.Microsecond, 3*time.Millisecond, 30*time.Millisecond),
 		checkpointAge: pick(r, 0, 0, time.Second),
 		drift:         pick(r, 0, 0.001, 0.04),
+		// Real rounds are shorter, but with so few clients only long ones overlap.
+		round: pick(r, 0, 0, 12*time.Millisecond, 100*time.Millisecond),
 	}
 	if s.nodes >= 5 && r.IntN(3) == 0 {
 		s.copies = 5

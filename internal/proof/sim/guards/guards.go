@@ -14,6 +14,8 @@ var guards = []guard{
 	// Commit and fence.
 	{"a secondary fsyncs before it acknowledges", simulator, "replica/follow.go",
 		"c.learnCommit(m.Commit)\n\tc.sendDurable(", "c.learnCommit(m.Commit)\n\tc.send("},
+	{"a secondary fsyncs patient entries before it acknowledges them", simulator, "host/env.go",
+		"\td := &e.host.disk\n", "\td := &e.host.disk\n\tif d.patient {\n\t\te.host.send(m)\n\t\treturn\n\t}\n"},
 	{"the primary counts its own log once fsynced", simulator, "replica/lead.go",
 		"majorityValue(c, c.stored,", "majorityValue(c, c.log.last(),"},
 	{"the log calls fdatasync", simulator, "store/wal/sync.go",
@@ -106,6 +108,12 @@ var guards = []guard{
 		"h.onceDurable(func() { h.out.Obsolete = append(h.out.Obsolete, c) })", "h.out.Obsolete = append(h.out.Obsolete, c)"},
 
 	// Progress. Most of these were bugs once.
+	{"patient entries wait for the round", simulator, "host/rhythm.go",
+		" && (out.Hurry || !r.steady || r.starting)", ""},
+	{"only patient entries wait for the round", simulator, "host/rhythm.go",
+		"out.Hurry || ", ""},
+	{"a round that doesn't come isn't waited for", simulator, "host/rhythm.go",
+		"{ r.steady = false }", "{}"},
 	{"a refused tail is sent again only once", simulator, "replica/quorum.go",
 		"!q.gapSent && ", ""},
 	{"a recovered shard takes a checkpoint", simulator, "host/upkeep.go",
