@@ -44,7 +44,7 @@ type replies struct {
 	err error
 }
 
-const maxReplyBytes = 1 << 20
+const maxReplyBytes = 64 << 10
 
 // header reads one line: an integer, or the length of a string or an array.
 func (r *replies) header() (kind byte, n int64) {
@@ -118,7 +118,7 @@ func dial(ctx context.Context, addr string) (*conn, error) {
 		return nil, err
 	}
 	c := &conn{socket: socket, wake: make(chan struct{}, 1)}
-	sent := make(chan []func(*replies), 1<<16)
+	sent := make(chan []func(*replies), 1<<10) // when it is full, requests gather into larger writes
 	go c.write(sent)
 	go func() {
 		r := newReplies(socket)

@@ -27,6 +27,7 @@ const (
 // Reads have connections of their own, since WAITAOF blocks the one that it is on.
 type store struct {
 	layout     layout // a template, copied by each goroutine that uses one
+	calls      load.Calls
 	durable    bool
 	localSyncs int64 // 1 if a primary's own fsync counts
 
@@ -40,8 +41,8 @@ type store struct {
 	gathered []*load.Batch
 }
 
-func (v *valkey) Dial(ctx context.Context, at bench.Endpoint, w *workload.Workload) (load.Store, error) {
-	s := &store{layout: layout{workload: w}, durable: v.copies > 1, questions: make([]commands, len(at.Addrs))}
+func (v *valkey) Dial(ctx context.Context, at bench.Endpoint, w *workload.Workload, calls load.Calls) (load.Store, error) {
+	s := &store{layout: layout{workload: w}, calls: calls, durable: v.copies > 1, questions: make([]commands, len(at.Addrs))}
 	for _, addr := range at.Addrs {
 		if err := s.connect(ctx, addr); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -82,6 +83,10 @@ func (s *store) Close() error {
 }
 
 func (s *store) Record(b *load.Batch) {
+	if s.calls.Blocking {
+		go s.record([]*load.Batch{b})
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gathered = append(s.gathered, b); len(s.gathered) == 1 {
@@ -94,7 +99,10 @@ func (s *store) recordGathered() {
 	batches := s.gathered
 	s.gathered = nil
 	s.mu.Unlock()
+	s.record(batches)
+}
 
+func (s *store) record(batches []*load.Batch) {
 	l, pipelines, now := s.layout, make([]commands, len(s.reads)), time.Now()
 	for _, b := range batches {
 		for i := range b.Events {
@@ -136,7 +144,7 @@ func (s *store) commit(pipelines []commands, durably bool) error {
 
 // write never pipelines behind a blocking command: Valkey 9.1 sometimes leaves such a command unread.
 func (s *store) write(c *conn, writes *commands, durably bool) error {
-	replicas, patience := syncedCopies-s.localSyncs, load.RecordTimeout.Milliseconds()
+	replicas, patience := syncedCopies-s.localSyncs, s.calls.RecordTimeout.Milliseconds()
 	if durably {
 		// A replica answers a request for its offsets before it fsyncs what came with
 		// it, and by itself reports only once a second. So WAIT asks a first time.
@@ -194,7 +202,7 @@ func (s *store) Check(c *load.Check) {
 			}
 			if err := failure.Load(); err != nil {
 				c.Failure = (*err).Error()
-			} else if time.Since(now) > load.CheckTimeout {
+			} else if time.Since(now) > s.calls.CheckTimeout {
 				c.Failure = "timed out"
 			}
 			c.Done()

@@ -43,7 +43,7 @@ func judged(t *testing.T, args ...string) (string, *report.Summary) {
 }
 
 func TestOwnCluster(t *testing.T) {
-	for _, args := range []string{"--workload api --tls", "--workload game --target http", "--scenario hot-card --bot-rate 1000 --bot-after 1s"} {
+	for _, args := range []string{"--workload api --tls", "--callers pods --clients 20 --processes 2", "--workload game --target http", "--scenario hot-card --bot-rate 1000 --bot-after 1s"} {
 		out, _ := judged(t, append(strings.Fields(args+" --shards 12"), tiny...)...)
 		saved := filepath.Join(t.TempDir(), "output")
 		if err := os.WriteFile(saved, []byte(out), 0o600); err != nil {
@@ -112,6 +112,8 @@ func TestBadOptionsAreRefusedBeforeAnythingStarts(t *testing.T) {
 	for args, want := range map[string]string{
 		"--size huge":                            "--size",
 		"--scenario calm":                        "--scenario",
+		"--callers few":                          "--callers",
+		"--clients 2 --processes 3":              "at most --clients",
 		"--duration 1500ms":                      "--duration",
 		"--checks-per-s 0":                       "--checks-per-s",
 		"--server-cpus 5-1":                      "not a CPU number",

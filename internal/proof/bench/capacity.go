@@ -35,8 +35,8 @@ func capacity(ctx context.Context, c *conductor) (*report.Summary, error) {
 			ChecksPerSec: c.ChecksPerSec, CheckP50: last.CheckP50, CheckP99: last.CheckP99, AckP99: last.AckP99,
 			ServerCPUPerCheck: last.ServerCPUPerCheck, Held: last.Held,
 		})
-		fmt.Fprintf(c.out, "%7.0f checks/s: p50 %v, p99 %v, acknowledgement p99 %v, %d failed; %.2f cores; held: %t\n",
-			c.ChecksPerSec, last.CheckP50, last.CheckP99, last.AckP99, last.Failed, last.ServerCoresUsed, last.Held)
+		fmt.Fprintf(c.out, "%7.0f checks/s, %s: p50 %v, p99 %v, acknowledgement p99 %v, %d failed; %.2f cores; sent late p99 %v; held: %t\n",
+			c.ChecksPerSec, c.Callers, last.CheckP50, last.CheckP99, last.AckP99, last.Failed, last.ServerCoresUsed, last.SendLagP99, last.Held)
 		if !last.Held {
 			probe.SleepUntil(ctx, time.Now().Add(2*time.Second)) // for the backlog
 		} else if best == nil || last.OfferedPerSec > best.OfferedPerSec {

@@ -26,7 +26,7 @@ import (
 // Target is a system that can be benchmarked.
 type Target interface {
 	Start(context.Context, Setup) (Cluster, error)
-	Dial(context.Context, Endpoint, *workload.Workload) (load.Store, error)
+	Dial(context.Context, Endpoint, *workload.Workload, load.Calls) (load.Store, error)
 }
 
 // Setup describes the cluster that a Target is to start on this machine.
@@ -62,13 +62,13 @@ const (
 
 type latelyTarget struct{ overHTTP bool }
 
-func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workload) (load.Store, error) {
+func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workload, calls load.Calls) (load.Store, error) {
 	if t.overHTTP && at.Gateway == "" {
 		return nil, errors.New("--target http needs --gateway")
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	client, err := target.Dial(ctx, lately.Config{Addrs: at.Addrs, Token: at.Token, TLS: at.TLS}, w)
+	client, err := target.Dial(ctx, lately.Config{Addrs: at.Addrs, Token: at.Token, TLS: at.TLS}, w, calls)
 	if err != nil {
 		return nil, err
 	}

@@ -39,10 +39,13 @@ Answers are judged against a model, and one wrong answer fails the command.
 It starts a cluster of its own unless it is given --addr. There it saves made-up
 entities, which stay until they expire.
 
+Callers:
+` + describeShapes() + `
+
 Scenarios:
 ` + describeScenarios(),
 		Example: `  lately bench --nodes 3 --size small --checks-per-s 5000 --duration 30s --server-cpus 0-5
-  lately bench --scenario capacity --checks-per-s 30000 --server-cpus 0-5`,
+  lately bench --scenario capacity --callers pods --checks-per-s 10000 --server-cpus 0-5`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return p.runRounds(cmd, o) },
 	}
@@ -61,6 +64,9 @@ func (p *program) runRounds(cmd *cobra.Command, o options) error {
 		if _, err := p.target(name); err != nil {
 			return err
 		}
+	}
+	if o.Processes < 0 || o.Clients > 0 && o.Processes > o.Clients {
+		return errors.New("--processes must be at least 1, and at most --clients")
 	}
 	if o.Rounds < 1 {
 		return errors.New("--rounds must be at least 1")

@@ -76,6 +76,8 @@ func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err
 		return nil, fmt.Errorf("--target %s runs only steady, capacity and the bots, on a cluster of its own", o.Target)
 	case remote && c.scenario.faults:
 		return nil, fmt.Errorf("--scenario %s stops nodes, so it doesn't go with --addr", o.Scenario)
+	case !isLately && o.shape().SaveFirst:
+		return nil, fmt.Errorf("--target %s doesn't go with --callers %s", o.Target, o.Callers)
 	case !remote && o.Ledger != "":
 		return nil, errors.New("--ledger goes with --addr")
 	case o.Keep != "" && (remote || !isLately || o.TLS):
@@ -85,7 +87,7 @@ func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(c.dir)) }()
-	fmt.Fprintf(c.out, "%s, %s: %s with %d accounts, seed %d\n", o.Target, o.Scenario, o.Workload, o.Accounts, o.Seed)
+	fmt.Fprintf(c.out, "%s, %s, %s: %s with %d accounts, seed %d\n", o.Target, o.Callers, o.Scenario, o.Workload, o.Accounts, o.Seed)
 
 	if remote {
 		if o.Ledger == "" && !cmd.Flags().Changed("keyspace") {
@@ -190,8 +192,8 @@ func (c *conductor) measure(ctx context.Context, act func(context.Context, *phas
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	var workers, results []string
-	for i := range c.clients() {
-		workers = append(workers, fmt.Sprintf("%d/%d", i, c.clients()))
+	for i := range c.processes() {
+		workers = append(workers, fmt.Sprintf("%d/%d", i, c.processes()))
 	}
 	if c.scenario.bot != nil {
 		workers = append(workers, botWorker)

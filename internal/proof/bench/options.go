@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/latelydb/lately/internal/proof/bench/load"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/workload"
 )
@@ -37,6 +38,10 @@ type traffic struct {
 	Ledger   string
 	History  float64
 
+	Callers      string
+	Clients      int
+	EventTimeout time.Duration
+
 	Scenario     string
 	ChecksPerSec float64
 	Duration     time.Duration
@@ -50,6 +55,7 @@ type traffic struct {
 func defaultTraffic() traffic {
 	return traffic{
 		Target: "lately", Workload: "tallowmere", Size: "small", Nodes: 3, History: 100,
+		Callers: load.Shapes[0].Name, EventTimeout: load.DefaultCalls.RecordTimeout,
 		Scenario: "steady", ChecksPerSec: 5000, Duration: 30 * time.Second, Warmup: 3 * time.Second,
 		ClockSlack: time.Second, BotRate: 20_000, BotAfter: 30 * time.Second,
 	}
@@ -66,6 +72,9 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&t.Seed, "seed", t.Seed, "0 draws a new one")
 	flags.StringVar(&t.Ledger, "ledger", t.Ledger, "`FILE` that carries the model from loading to each later run on the same cluster")
 	flags.Float64Var(&t.History, "history", t.History, "events to load first, for each account")
+	flags.StringVar(&t.Callers, "callers", t.Callers, "who sends the traffic; see above")
+	flags.IntVar(&t.Clients, "clients", t.Clients, "separate clients in all (default: for pods, 10 for each node and at least 200; otherwise one for each load process)")
+	flags.DurationVar(&t.EventTimeout, "event-timeout", t.EventTimeout, "how long a caller waits for an acknowledgement")
 	flags.StringVar(&t.Scenario, "scenario", t.Scenario, "what happens during the run; see above")
 	flags.Float64Var(&t.ChecksPerSec, "checks-per-s", t.ChecksPerSec, "of all load processes together; 20 events go with every 3 checks")
 	flags.DurationVar(&t.Duration, "duration", t.Duration, "measured time, in whole seconds")
@@ -106,7 +115,14 @@ func (t *traffic) settle() error {
 		t.Seed = uint64(rand.Uint32())
 	}
 	scenario, known := findScenario(t.Scenario)
+	_, knownShape := findShape(t.Callers)
 	switch {
+	case !knownShape:
+		return fmt.Errorf("there is no --callers %q; --help lists them", t.Callers)
+	case t.Clients < 0 || t.Clients > maxClients:
+		return fmt.Errorf("--clients must be from 1 to %d", maxClients)
+	case t.EventTimeout <= 0 || t.EventTimeout > time.Minute:
+		return errors.New("--event-timeout must be above 0, and at most 1m")
 	case !known:
 		return fmt.Errorf("there is no --scenario %q; --help lists them", t.Scenario)
 	case workloads[t.Workload] == nil:
@@ -151,7 +167,7 @@ type options struct {
 	ServerCPUs   probe.CPUs
 	GatewayCPUs  probe.CPUs
 	ClientCPUs   probe.CPUs
-	Clients      int
+	Processes    int
 	Rounds       int
 	Rates        []float64
 	TailMB       float64
@@ -167,7 +183,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.Var(&o.ServerCPUs, "server-cpus", "the nodes' CPUs, such as 0-5; each gets its own if they divide evenly")
 	flags.Var(&o.GatewayCPUs, "gateway-cpus", "with --target http, those of --server-cpus that only the gateway uses (default: it shares them all)")
 	flags.Var(&o.ClientCPUs, "client-cpus", "the load's CPUs (default all others)")
-	flags.IntVar(&o.Clients, "clients", 0, "load processes (default one for every 20,000 checks/s or 4 nodes, and at least 2)")
+	flags.IntVar(&o.Processes, "processes", 0, "load processes (default one for every 20,000 checks/s or 4 nodes, and at least 2; for pods, one for every two CPUs)")
 	flags.IntVar(&o.Rounds, "rounds", 1, "times to repeat the whole run, each on a new cluster with a new seed")
 	flags.StringVar(&o.Binary, "binary", "", "the lately `PROGRAM` that runs the nodes (default this one)")
 	flags.StringVar(&o.Dir, "dir", "", "the `DIR` under which the nodes' data lives until the run ends (default the temporary one)")
@@ -183,11 +199,4 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.ImportEvents, "import-events", 10_000_000, "import: events in the file")
 	flags.BoolVar(&o.ImportCSV, "import-csv", false, "import: the file is CSV, not JSON Lines")
 	flags.StringArrayVar(&o.ImportArgs, "import-arg", nil, "import: one more `ARG` for the command; may be repeated")
-}
-
-func (o *options) clients() int {
-	if o.Clients > 0 {
-		return o.Clients
-	}
-	return max(2, (o.Nodes+3)/4, int(o.ChecksPerSec-1)/20_000+1)
 }

@@ -75,7 +75,13 @@ func (p *process) settle() error {
 	if p.workerFlag != "0/1" && (p.Seed == 0 || p.startFlag == "") {
 		return errors.New("every worker needs the same --seed and --start-at")
 	}
-	return p.traffic.settle()
+	if err := p.traffic.settle(); err != nil {
+		return err
+	}
+	if p.clients(p.workers) < p.workers {
+		return errors.New("there are more workers than --clients")
+	}
+	return nil
 }
 
 // startTime reads --start-at. For "-" it tells the conductor that it is ready, and reads the answer.
@@ -123,7 +129,7 @@ then counts twice. The cluster must hold nothing of this --keyspace yet.`,
 // loadHistory imports one worker's share of h, and returns its events a second.
 // Worker 0 also writes the ledger of all of h.
 func loadHistory(ctx context.Context, out io.Writer, target Target, at Endpoint, w *workload.Workload, h workload.History, worker, workers int, ledger string) (float64, error) {
-	store, err := target.Dial(ctx, at, w)
+	store, err := target.Dial(ctx, at, w, load.DefaultCalls)
 	if err != nil {
 		return 0, err
 	}
@@ -205,15 +211,16 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	ctx := cmd.Context()
 	scenario, _ := findScenario(p.Scenario)
 	config := load.Config{
-		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, SaveFirst: scenario.saveFirst,
+		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(),
 		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers},
 	}
 	warmup, delay := p.Warmup, time.Duration(0)
+	clientCount := shareOf(p.clients(p.workers), p.worker, p.workers)
 	if p.workerFlag == botWorker {
 		if scenario.bot == nil {
 			return nil, fmt.Errorf("--scenario %s has no bot", p.Scenario)
 		}
-		config.Workload = scenario.bot(p.BotRate, p.Seed)
+		config.Workload, config.Shape, clientCount = scenario.bot(p.BotRate, p.Seed), load.Shapes[0], 1
 		config.Plan.Length, config.Plan.ChecksPerSec = p.Duration-p.BotAfter, workload.BotChecksPerSec
 		config.Model = model.New(config.Workload)
 		warmup, delay = 0, p.Warmup+p.BotAfter
@@ -229,16 +236,19 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 		}
 	}
 
-	store, err := p.target.Dial(ctx, p.endpoint, config.Workload)
+	calls := load.Calls{Blocking: config.Shape.Pods, CheckTimeout: load.DefaultCalls.CheckTimeout, RecordTimeout: p.EventTimeout}
+	clients, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, clientCount)
 	if err != nil {
 		return nil, err
 	}
-	defer store.Close()
-	if watcher, ok := store.(shardWatcher); ok && scenario.neighbours && p.workerFlag != botWorker {
-		if err := watcher.Watch(ctx, scenario.bot(p.BotRate, p.Seed)); err != nil {
-			return nil, err
+	defer clients.Close()
+	for _, client := range clients {
+		if watcher, ok := client.(shardWatcher); ok && scenario.neighbours && p.workerFlag != botWorker {
+			if err := watcher.Watch(ctx, scenario.bot(p.BotRate, p.Seed)); err != nil {
+				return nil, err
+			}
+			config.Neighbours = true
 		}
-		config.Neighbours = true
 	}
 	var servers *remoteCluster
 	if watch {
@@ -272,12 +282,13 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	if watch {
 		watchers.Go(func() { usage = watchServers(ctx, servers, from, to, to.Sub(from)) })
 	}
-	part, err := load.Run(ctx, store, config)
+	part, err := load.Run(ctx, clients, config)
 	if err != nil {
 		return nil, err
 	}
 	watchers.Wait()
 	part.Target, part.Scenario, part.Warmup, part.ClientCPU = p.Target, p.Scenario, warmup, cpu
+	part.Callers, part.Clients = config.Shape.Name, clientCount
 	if watch {
 		part.Servers, part.Floors = &usage, &servers.floors
 	}

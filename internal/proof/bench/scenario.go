@@ -19,8 +19,7 @@ type scenario struct {
 
 	bot        func(eventsPerSec float64, keyspace uint64) *workload.Workload // one more load process
 	neighbours bool                                                           // time the checks that share the bot's shards
-	saveFirst  bool
-	faults     bool // it stops nodes
+	faults     bool                                                           // it stops nodes
 	proxied    bool
 	anyTarget  bool
 }
@@ -29,7 +28,6 @@ func scenarios() []scenario {
 	edge := func(_ float64, keyspace uint64) *workload.Workload { return workload.Edge(keyspace) }
 	return []scenario{
 		{name: "steady", about: "nothing else", run: steady, anyTarget: true},
-		{name: "save-first", about: "each check saves its own payment first", run: steady, saveFirst: true},
 		{name: "capacity", about: "searches from --checks-per-s for the highest load that is held", run: capacity, anyTarget: true},
 		{name: "hot-card", about: "a bot pays with one card at ever new merchants, at --bot-rate", run: steady,
 			defaults: botDefaults, bot: workload.HotCard, neighbours: true, anyTarget: true},

@@ -34,7 +34,7 @@ type Config struct {
 	Worker     int
 	Model      *model.Model // worker 0's; it is brought up to date
 	ClockSlack time.Duration
-	SaveFirst  bool // each check saves its own event
+	Shape      Shape
 	Neighbours bool // keep a series of the checks that the store marks as Neighbour
 }
 
@@ -97,7 +97,8 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 }
 
 // pace wakes for each check and each hand-over. The events in between need no
-// wake-up of their own, as they would only wait for the hand-over.
+// wake-up of their own, as they would only wait for the hand-over. Pods don't
+// hand over: each of their events leaves when it is due.
 func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleeper, toRecord chan<- *Batch) error {
 	var ahead []workload.Arrival // drawn, and not yet sent
 	var next workload.Arrival
@@ -120,7 +121,7 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 			handOverAt = max(now, 0) + handOverEvery
 		}
 
-		for ; more && !next.Event.Checked && next.Due < handOverAt; more = stream.Next(&next) {
+		for ; more && !r.Shape.Pods && !next.Event.Checked && next.Due < handOverAt; more = stream.Next(&next) {
 			ahead = append(ahead, next)
 		}
 		wake := handOverAt
@@ -150,7 +151,7 @@ func (r *run) send(a *workload.Arrival, now time.Duration) {
 	if a.Event.Checked {
 		r.ask(a)
 	}
-	if !a.Event.Checked || !r.SaveFirst {
+	if !a.Event.Checked || !r.Shape.SaveFirst {
 		r.gather(a, false)
 	}
 	if a.Resent && a.Due+resendAfter < r.Plan.Length {
@@ -162,7 +163,7 @@ func (r *run) follows(e *workload.Event) bool { return e.Followed != 0 && r.judg
 
 func (r *run) ask(a *workload.Arrival) {
 	c := r.checks.Get().(*Check)
-	*c = Check{Event: a.Event, SaveFirst: r.SaveFirst, Scratch: c.Scratch, due: a.Due, run: r}
+	*c = Check{Event: a.Event, SaveFirst: r.Shape.SaveFirst, Scratch: c.Scratch, due: a.Due, run: r}
 	if r.follows(&c.Event) {
 		c.Answers = make([]model.Answer, len(r.Workload.Questions))
 		c.judged = r.judge.Asked(&c.Event, c.SaveFirst)
@@ -217,14 +218,27 @@ func (r *run) gather(a *workload.Arrival, resent bool) {
 		r.gathered = append(r.gathered, b)
 	}
 	b.Events, b.Failures, b.due = append(b.Events, a.Event), append(b.Failures, ""), append(b.due, a.Due)
+	if r.Shape.Pods {
+		r.gathered = r.gathered[:0]
+		if r.admit(b) {
+			r.store.Record(b)
+		}
+	}
+}
+
+// admit counts a batch as in flight, or fails it if too many are.
+func (r *run) admit(b *Batch) bool {
+	r.pending.Add(1)
+	if r.batchesInFlight.Add(1) > maxInFlight {
+		b.Fail(unsent)
+		return false
+	}
+	return true
 }
 
 func (r *run) handOver(toRecord chan<- *Batch) {
 	for _, b := range r.gathered {
-		r.pending.Add(1)
-		if r.batchesInFlight.Add(1) > maxInFlight {
-			b.Fail(unsent)
-		} else {
+		if r.admit(b) {
 			toRecord <- b
 		}
 	}

@@ -169,14 +169,14 @@ func drive(t *testing.T, store *listStore, config Config) *report.Summary {
 
 func TestRightAnswersPass(t *testing.T) {
 	for _, w := range []*workload.Workload{workload.Tallowmere(300, 1), workload.APIGateway(300, 1), workload.Game(300, 1), workload.CardFlood(1000, 1)} {
-		for _, saveFirst := range []bool{false, true} {
+		for _, shape := range Shapes {
 			store, m := loaded(t, w)
 			if w.Attack {
 				store, m = newListStore(w), model.New(w)
 			}
-			s := drive(t, store, Config{Model: m, SaveFirst: saveFirst})
+			s := drive(t, store, Config{Model: m, Shape: shape})
 			if s.Judged < 200 || s.Wrong > 0 || s.Failed > 0 {
-				t.Errorf("%s, saving first %t: %d judged, %d failed, %d wrong: %q", w.Name, saveFirst, s.Judged, s.Failed, s.Wrong, s.Examples)
+				t.Errorf("%s from %s: %d judged, %d failed, %d wrong: %q", w.Name, shape.Name, s.Judged, s.Failed, s.Wrong, s.Examples)
 			}
 		}
 	}
@@ -197,7 +197,7 @@ func TestOneBadEventIsCaught(t *testing.T) {
 				return copies
 			}
 			// Payments are saved with their checks, so that no other is in flight to hide the fault.
-			if s := drive(t, store, Config{Model: m, SaveFirst: true}); s.Wrong == 0 || s.Held {
+			if s := drive(t, store, Config{Model: m, Shape: Shape{SaveFirst: true}}); s.Wrong == 0 || s.Held {
 				t.Errorf("all %d judged answers passed", s.Judged)
 			}
 		})

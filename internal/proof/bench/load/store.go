@@ -10,14 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench/workload"
 )
 
-// A Store gives up on a request after these times. A write outlasts the longest
-// refusal that a failover may cause.
-const (
-	CheckTimeout  = 2 * time.Second
-	RecordTimeout = 15 * time.Second
-)
-
-// Store is a system under test. Record and Check are each called from one
+// Store is one client of a system under test. Record and Check are each called from one
 // goroutine, must not block, and end every call with its Done, from any goroutine.
 type Store interface {
 	Record(*Batch)

@@ -15,7 +15,7 @@ import (
 )
 
 // partFormat changes whenever older files can no longer be merged.
-const partFormat = 1
+const partFormat = 2
 
 // Part is what one load process measured, or the sum of several. Seconds are
 // counted from the plan's start on each process's own clock, so a difference
@@ -24,6 +24,8 @@ type Part struct {
 	Format   int
 	Target   string
 	Scenario string
+	Callers  string
+	Clients  int
 	Workload string
 	Attack   bool
 	Accounts uint64
@@ -132,7 +134,7 @@ func sum(parts []*Part) (*Part, error) {
 		a, b := total.Plan, p.Plan
 		a.Start, b.Start = a.Start.UTC(), b.Start.UTC()
 		switch {
-		case a != b || p.Workload != total.Workload || p.Accounts != total.Accounts || p.Warmup != total.Warmup:
+		case a != b || p.Callers != total.Callers || p.Workload != total.Workload || p.Accounts != total.Accounts || p.Warmup != total.Warmup:
 			return nil, fmt.Errorf("workers %d and %d ran with different options", total.Worker, p.Worker)
 		case p.Worker < i:
 			return nil, fmt.Errorf("the result of worker %d is given twice", p.Worker)
@@ -155,6 +157,7 @@ func (p *Part) add(other *Part) {
 		p.Failures[cause] += n
 	}
 	p.Verdict.Add(other.Verdict)
+	p.Clients += other.Clients
 	p.ClientCPU += other.ClientCPU
 	if other.Servers != nil {
 		p.Servers = other.Servers

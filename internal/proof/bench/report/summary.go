@@ -21,7 +21,6 @@ type Summary struct {
 	Workload string `json:"workload"`
 	Seed     uint64 `json:"seed"`
 	Accounts uint64 `json:"accounts"`
-	Clients  int    `json:"clients"`
 	Traffic
 	Held bool `json:"held"` // within both limits, with nothing failed or wrong
 	Cost
@@ -36,6 +35,9 @@ type Summary struct {
 
 // Traffic is what callers saw.
 type Traffic struct {
+	Callers          string            `json:"callers"`
+	Clients          int               `json:"clients"`
+	Processes        int               `json:"load_processes"`
 	Seconds          int               `json:"seconds"`
 	OfferedPerSec    float64           `json:"offered_checks_per_s"`
 	ChecksPerSec     float64           `json:"checks_per_s"`
@@ -108,7 +110,7 @@ const idMemory = 10 * time.Minute
 func (r *Run) Summary() *Summary {
 	p := r.Main
 	s := &Summary{
-		Target: p.Target, Scenario: p.Scenario, Workload: p.Workload, Seed: p.Plan.Seed, Accounts: p.Accounts, Clients: p.Plan.Workers,
+		Target: p.Target, Scenario: p.Scenario, Workload: p.Workload, Seed: p.Plan.Seed, Accounts: p.Accounts,
 		Traffic: p.traffic(), Floors: p.Floors, Figures: map[string]float64{},
 		Series: Timeline{
 			CheckP99:     p.Measured(p.Checks).Quantiles(0.99),
@@ -154,6 +156,9 @@ func (p *Part) traffic() Traffic {
 	measured := p.Measured(p.Checks)
 	checks, acks, seconds := measured.Total(), p.Measured(p.Acks).Total(), (p.Plan.Length - p.Warmup).Seconds()
 	t := Traffic{
+		Callers:          p.Callers,
+		Clients:          p.Clients,
+		Processes:        p.Plan.Workers,
 		Seconds:          len(measured),
 		OfferedPerSec:    p.Plan.ChecksPerSec,
 		ChecksPerSec:     Ratio(float64(checks.Succeeded()), seconds),

@@ -25,7 +25,6 @@ func (s *Summary) WriteText(out io.Writer) error {
 		fmt.Fprintf(w, "disk\t%.1f B of log and %.1f B of checkpoints an event; %.0f checkpoints, %.0f elections\n",
 			s.LogBytesPerEvent, s.CheckpointBytesPerEvent, s.Checkpoints, s.Elections)
 	}
-	fmt.Fprintf(w, "clients\t%d processes, %.1f µs a check; p99 of sending late %v\n", s.Clients, s.ClientCPUPerCall, s.SendLagP99)
 	if f := s.Floors; f != nil {
 		fmt.Fprintf(w, "floors\tround trip p50 %.2f ms, p99 %.2f ms; fsync p50 %.2f ms, p99 %.2f ms\n", f.RoundTripP50, f.RoundTripP99, f.FsyncP50, f.FsyncP99)
 	}
@@ -47,6 +46,8 @@ func (s *Summary) WriteText(out io.Writer) error {
 }
 
 func (t *Traffic) writeText(w io.Writer, whose string) {
+	fmt.Fprintf(w, "%scallers\t%s: %d clients in %d processes, %.1f µs a check; p99 of sending late %v\n",
+		whose, t.Callers, t.Clients, t.Processes, t.ClientCPUPerCall, t.SendLagP99)
 	fmt.Fprintf(w, "%schecks\t%.0f/s for %d s: p50 %v, p99 %v, p99.9 %v, max %v; worst second's p99 %v\n",
 		whose, t.ChecksPerSec, t.Seconds, t.CheckP50, t.CheckP99, t.CheckP999, t.CheckMax, t.WorstSecondP99)
 	fmt.Fprintf(w, "%sevents\t%.0f/s acknowledged: p50 %v, p99 %v, max %v\n", whose, t.EventsPerSec, t.AckP50, t.AckP99, t.AckMax)
@@ -60,7 +61,8 @@ func (t *Traffic) writeText(w io.Writer, whose string) {
 func WriteComparison(out io.Writer, runs []*Summary) error {
 	byTarget := map[string][]*Summary{}
 	for _, run := range runs {
-		byTarget[run.Target] = append(byTarget[run.Target], run)
+		name := run.Target + ", " + run.Callers
+		byTarget[name] = append(byTarget[name], run)
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "\nmedian (worst)\truns held\tchecks/s\tcheck p99, ms\tack p99, ms\tserver µs a check\tB an account")

@@ -21,6 +21,7 @@ import (
 type Client struct {
 	client   *lately.Client
 	workload *workload.Workload
+	calls    load.Calls
 	watched  []int // shards
 
 	checkBy, recordBy deadlines
@@ -28,13 +29,13 @@ type Client struct {
 }
 
 // Dial connects to a cluster.
-func Dial(ctx context.Context, config lately.Config, w *workload.Workload) (*Client, error) {
+func Dial(ctx context.Context, config lately.Config, w *workload.Workload, calls load.Calls) (*Client, error) {
 	client, err := lately.Dial(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{client: client, workload: w}
-	c.checkBy.after, c.recordBy.after = load.CheckTimeout, load.RecordTimeout
+	c := &Client{client: client, workload: w, calls: calls}
+	c.checkBy.after, c.recordBy.after = calls.CheckTimeout, calls.RecordTimeout
 	c.importers.New = func() any { return new(renderer) }
 	return c, nil
 }
@@ -98,7 +99,15 @@ func (c *Client) Record(b *load.Batch) {
 		}}
 		b.Scratch = call
 	}
-	c.client.RecordAsync(c.recordBy.next(), call.render(c.workload, b.Events...), call.done)
+	if !c.calls.Blocking {
+		c.client.RecordAsync(c.recordBy.next(), call.render(c.workload, b.Events...), call.done)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), c.calls.RecordTimeout)
+		defer cancel()
+		call.done(c.client.Record(ctx, call.render(c.workload, b.Events...)...))
+	}()
 }
 
 // checkCall is reused with its check.
@@ -142,7 +151,15 @@ func (c *Client) Check(check *load.Check) {
 	if check.SaveFirst {
 		request.Event = event
 	}
-	c.client.CheckAsync(c.checkBy.next(), request, call.done)
+	if !c.calls.Blocking {
+		c.client.CheckAsync(c.checkBy.next(), request, call.done)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), c.calls.CheckTimeout)
+		defer cancel()
+		call.done(c.client.Check(ctx, request))
+	}()
 }
 
 func (c *Client) readAnswers(check *load.Check, answers []lately.Answer) {

@@ -52,6 +52,10 @@ func (h *HTTP) Close() error {
 
 // Record implements load.Store.
 func (h *HTTP) Record(b *load.Batch) {
+	if h.calls.Blocking {
+		h.record([]*load.Batch{b})
+		return
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.gathered = append(h.gathered, b); len(h.gathered) == 1 {
@@ -66,7 +70,10 @@ func (h *HTTP) recordGathered() {
 	batches := h.gathered
 	h.gathered = nil
 	h.mu.Unlock()
+	h.record(batches)
+}
 
+func (h *HTTP) record(batches []*load.Batch) {
 	kept := eventBodies.Get().(*[]byte)
 	defer eventBodies.Put(kept)
 	body := append((*kept)[:0], `{"events":[`...)
@@ -76,7 +83,7 @@ func (h *HTTP) recordGathered() {
 		}
 	}
 	*kept = append(body[:len(body)-1], "]}"...)
-	h.pool.post("/v1/events", *kept, load.RecordTimeout, func(status int, text []byte) { settle(batches, status, text) })
+	h.pool.post("/v1/events", *kept, h.calls.RecordTimeout, func(status int, text []byte) { settle(batches, status, text) })
 }
 
 func settle(batches []*load.Batch, status int, text []byte) {
@@ -108,7 +115,7 @@ func settle(batches []*load.Batch, status int, text []byte) {
 // Check implements load.Store.
 func (h *HTTP) Check(c *load.Check) {
 	h.body = h.appendCheck(h.body[:0], c)
-	h.pool.post("/v1/check", h.body, load.CheckTimeout, func(status int, text []byte) {
+	h.pool.post("/v1/check", h.body, h.calls.CheckTimeout, func(status int, text []byte) {
 		defer c.Done()
 		switch {
 		case status == 0:

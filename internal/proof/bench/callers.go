@@ -1,0 +1,89 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/proof/bench/load"
+	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+const (
+	// Many clients means podsPerNode for each node, and at least leastPods.
+	leastPods   = 200
+	podsPerNode = 10
+	maxClients  = 100_000
+)
+
+func findShape(name string) (load.Shape, bool) {
+	i := slices.IndexFunc(load.Shapes, func(s load.Shape) bool { return s.Name == name })
+	if i < 0 {
+		return load.Shape{}, false
+	}
+	return load.Shapes[i], true
+}
+
+func describeShapes() string {
+	var lines []string
+	for _, s := range load.Shapes {
+		lines = append(lines, fmt.Sprintf("  %-20s %s", s.Name, s.About))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// shape may be called once the options are settled.
+func (t *traffic) shape() load.Shape {
+	shape, _ := findShape(t.Callers)
+	return shape
+}
+
+// clients returns the number of separate clients in all of the given load processes.
+func (t *traffic) clients(processes int) int {
+	switch {
+	case t.Clients > 0:
+		return t.Clients
+	case t.shape().Pods:
+		return max(leastPods, podsPerNode*t.Nodes)
+	default:
+		return processes
+	}
+}
+
+// processes returns the number of load processes to start on this machine.
+func (o *options) processes() int {
+	least := max(2, (o.Nodes+3)/4)
+	switch {
+	case o.Processes > 0:
+		return o.Processes
+	case o.shape().Pods:
+		// A blocking call costs far more than its share of a batch, so use every CPU, two to a process.
+		const enough = 8
+		wanted := max(least, min(len(probe.AllowedCPUs())/2, enough))
+		return min(wanted, o.clients(wanted))
+	case o.Clients > 0:
+		return o.Clients
+	default:
+		return max(least, int(o.ChecksPerSec-1)/20_000+1)
+	}
+}
+
+// shareOf returns one worker's part of total.
+func shareOf(total, worker, workers int) int {
+	return total*(worker+1)/workers - total*worker/workers
+}
+
+func dialClients(ctx context.Context, target Target, at Endpoint, w *workload.Workload, calls load.Calls, count int) (load.Clients, error) {
+	var clients load.Clients
+	for range count {
+		client, err := target.Dial(ctx, at, w, calls)
+		if err != nil {
+			return nil, errors.Join(err, clients.Close())
+		}
+		clients = append(clients, client)
+	}
+	return clients, nil
+}

@@ -1,0 +1,63 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+// Shape says who sends the traffic. The same requests cost a store several
+// times as much from many small callers as from a few large ones.
+type Shape struct {
+	Name, About string
+	// Pods means many clients, which make one blocking call for each request.
+	// Otherwise there are a few, which use callbacks and send events in batches.
+	Pods bool
+	// SaveFirst means that a check brings its event, and waits until that is durable.
+	SaveFirst bool
+}
+
+// Shapes lists every shape, the default first.
+var Shapes = []Shape{
+	{Name: "bulk", About: "a few clients, with callbacks; events go in batches"},
+	{Name: "pods", About: "many clients, with one blocking call for each check and each event", Pods: true},
+	{Name: "save-first", About: "as bulk, but each check waits until its own event is durable", SaveFirst: true},
+}
+
+// Calls says how one client is to make its calls.
+type Calls struct {
+	// Blocking gives each call a goroutine and a deadline of its own, as a request's
+	// handler has. Nothing is gathered on the caller's side.
+	Blocking                    bool
+	CheckTimeout, RecordTimeout time.Duration
+}
+
+// DefaultCalls lets a write outlast the longest refusal that a failover may cause.
+var DefaultCalls = Calls{CheckTimeout: 2 * time.Second, RecordTimeout: 15 * time.Second}
+
+// Clients is a Store made of separate clients. An event's ID picks one at random,
+// so the event, its check and its second sending all leave from the same client.
+type Clients []Store
+
+func (c Clients) of(e *workload.Event) Store { return c[e.ID[1]%uint64(len(c))] }
+
+// Record implements Store.
+func (c Clients) Record(b *Batch) { c.of(&b.Events[0]).Record(b) }
+
+// Check implements Store.
+func (c Clients) Check(check *Check) { c.of(&check.Event).Check(check) }
+
+// Import implements Store.
+func (c Clients) Import(ctx context.Context, h workload.History, chunk uint64, events []workload.Event) error {
+	return c[0].Import(ctx, h, chunk, events)
+}
+
+// Close closes every client.
+func (c Clients) Close() (err error) {
+	for _, client := range c {
+		err = errors.Join(err, client.Close())
+	}
+	return err
+}
