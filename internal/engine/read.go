@@ -66,7 +66,7 @@ const maxAnswerBytes = api.MaxRequestBytes
 
 func (o *object) answers(ask *codec.Ask) bool {
 	switch {
-	case !ask.Since && ask.Span > o.Keep:
+	case !ask.Since && ask.Span > o.Keep, ask.FromV1 && o.NeedsV2():
 		return false
 	case ask.Op == codec.OpItems:
 		return o.content == holdsItems
@@ -99,7 +99,7 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		s, v.from = v.record.find(o.ID), max(from, st.cutFor(o, v.record))
 	}
 	v.data, v.isTree = v.record[s.start:s.end], s.form() == formTree
-	gap := st.gap(v, from)
+	gap := st.gap(v, from).For(ask)
 	var (
 		form  codec.Form
 		value int64

@@ -18,6 +18,12 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 	if v.IsAbsent() || (v.Kind() == api.KindString && t == String) {
 		return v, nil
 	}
+	if t.IsDecimal() {
+		return t.toDecimal(v)
+	}
+	if v.Kind() == api.KindDecimal {
+		v = api.NumberValue(v.String())
+	}
 	var converted api.Value
 	switch t {
 	case String:

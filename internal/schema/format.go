@@ -101,11 +101,11 @@ func (s *Schema) formatWhere(where Where) string {
 	for len(where) > 0 {
 		first, test := where[0], ""
 		if first.Op == In {
-			test, where = formatOperands(first), where[1:]
+			test, where = s.formatOperands(first), where[1:]
 		} else {
 			var tests []string
 			for ; len(where) > 0 && where[0].Field == first.Field; where = where[1:] {
-				tests = append(tests, formatTest(where[0]))
+				tests = append(tests, s.formatTest(where[0]))
 			}
 			test = "{" + strings.Join(tests, ", ") + "}"
 		}
@@ -115,20 +115,20 @@ func (s *Schema) formatWhere(where Where) string {
 	return ", where: {" + strings.Join(entries, ", ") + "}"
 }
 
-func formatTest(c Condition) string {
+func (s *Schema) formatTest(c Condition) string {
 	if c.Op == Exists || c.Op == Absent {
 		return "exists: " + strconv.FormatBool(c.Op == Exists)
 	}
-	return string(c.Op) + ": " + formatOperands(c)
+	return string(c.Op) + ": " + s.formatOperands(c)
 }
 
-func formatOperands(c Condition) string {
+func (s *Schema) formatOperands(c Condition) string {
 	var texts []string
 	for _, v := range c.Strings {
 		texts = append(texts, formatString(v))
 	}
 	for _, v := range c.Ints {
-		texts = append(texts, strconv.FormatInt(v, 10))
+		texts = append(texts, api.DecimalValue(v, s.FieldByID(c.Field).Type.Places()).String())
 	}
 	for _, v := range c.Floats {
 		texts = append(texts, strconv.FormatFloat(v, 'g', -1, 64))

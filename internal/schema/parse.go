@@ -109,9 +109,9 @@ func (s *Schema) parseField(entry setting) {
 	if entry.name == "id" || entry.name == "time" {
 		entry.failf("every event has an id and a time, so neither is declared")
 	}
-	t := Type(entry.text())
-	if !slices.Contains([]Type{String, Int, Float, Bool}, t) {
-		entry.failf("%s is not a type; the choices are string, int, float, bool", api.Quote(string(t)))
+	t, err := parseType(entry.text())
+	if err != nil {
+		entry.failf("%v", err)
 	}
 	s.LastField++
 	s.Fields = append(s.Fields, Field{ID: s.LastField, Name: entry.name, Type: t, AddedIn: 1})
@@ -203,8 +203,8 @@ func (s *Schema) parseCounter(object *Object, counter setting) {
 		return
 	}
 	field := s.declared(input, input.text())
-	if field.Type != Int && field.Type != Float {
-		input.failf("needs an int or float field, and %s is %s", field.Name, field.Type.described())
+	if !field.Type.IsNumber() {
+		input.failf("needs an int, decimal or float field, and %s is %s", field.Name, field.Type.described())
 	}
 	object.Kind, object.Input = Kind(input.name), field.ID
 }
@@ -285,7 +285,7 @@ func parseCondition(field *Field, op Op, operand setting) Condition {
 	case In, Not:
 		operands = operand.list()
 	default:
-		if field.Type != Int && field.Type != Float {
+		if !field.Type.IsNumber() {
 			operand.failf("compares numbers, and %s is %s", field.Name, field.Type.described())
 		}
 	}
@@ -298,12 +298,12 @@ func parseCondition(field *Field, op Op, operand setting) Condition {
 		switch v := element.value(field.Type); field.Type {
 		case String:
 			c.Strings = append(c.Strings, v.Text())
-		case Int:
-			c.Ints = append(c.Ints, v.Int())
 		case Float:
 			c.Floats = append(c.Floats, v.Float())
 		case Bool:
 			c.Bools = append(c.Bools, v.Bool())
+		default:
+			c.Ints = append(c.Ints, v.Int())
 		}
 	}
 	return c

@@ -103,7 +103,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{"keep: 1h, bucket: 1s", "keep: 365d, bucket: 1s", "into 31536000 buckets"},
 		{"keep: 1h, bucket: 1s", "keep: 1h, buckets: 1s", "buckets: is not a setting here; the choices are counter,"},
 		{"keep: 1h, bucket: 1s}", "keep: 1h, bucket: 1s", "starts on line 15"},
-		{"{sum: amount}", "{sum: type}", "line 16: entities.card.objects.spend.counter.sum: needs an int or float field"},
+		{"{sum: amount}", "{sum: type}", "line 16: entities.card.objects.spend.counter.sum: needs an int, decimal or float field"},
 		{"{sum: amount}", "{sum: amount, max: amount}", "max: can't go with sum"},
 		{"counter: {}, where", "where", "line 15: entities.card.objects.attempts: needs one of counter, distinct, sequence"},
 		{"{type: payment}", "{type: “payment”}", "has a curly quote"},

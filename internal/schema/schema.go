@@ -60,7 +60,7 @@ type Schema struct {
 // Type is a field's type.
 type Type string
 
-// The field types.
+// The field types, besides those that Decimal returns.
 const (
 	String Type = "string"
 	Int    Type = "int"
@@ -122,7 +122,7 @@ type Object struct {
 	Bucket  Millis   `json:"bucket_ms,omitempty"` // zero for a sequence
 	AddedIn uint32   `json:"added_in"`            // an object of version 1 is complete from the start
 
-	Input      FieldID   `json:"input,omitempty"`       // Sum, Min, Max (an int or float field) and Distinct (any)
+	Input      FieldID   `json:"input,omitempty"`       // Sum, Min, Max (a number) and Distinct (any)
 	MaxMembers int       `json:"max_members,omitempty"` // Distinct
 	FirstSeen  bool      `json:"first_seen,omitempty"`  // Distinct: also keep when each member was first seen
 	Fields     []FieldID `json:"fields,omitempty"`      // Sequence; may hold EventID
@@ -131,6 +131,16 @@ type Object struct {
 }
 
 var eventIDField = Field{ID: EventID, Name: "id", Type: String, AddedIn: 1}
+
+// NewFeature names something in the schema that the first release can't apply, or returns "" if there is nothing.
+func (s *Schema) NewFeature() string {
+	for _, field := range s.Fields {
+		if field.Type.IsDecimal() {
+			return "the decimal field " + field.Name
+		}
+	}
+	return ""
+}
 
 // Field returns the declared field with this name, or nil.
 func (s *Schema) Field(name string) *Field {

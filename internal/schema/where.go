@@ -26,6 +26,7 @@ const (
 )
 
 // Condition tests one field. Its operands are in the list of the field's type; an order test has exactly one.
+// Those of a decimal field are its units, in Ints.
 type Condition struct {
 	Field   FieldID   `json:"field"`
 	Op      Op        `json:"op"`
@@ -64,7 +65,7 @@ func (c *Condition) lists(v api.Value) bool {
 	switch v.Kind() {
 	case api.KindString:
 		return slices.Contains(c.Strings, v.Text())
-	case api.KindInt:
+	case api.KindInt, api.KindDecimal:
 		return slices.Contains(c.Ints, v.Int())
 	case api.KindFloat:
 		return slices.Contains(c.Floats, v.Float())
@@ -77,7 +78,7 @@ func (c *Condition) lists(v api.Value) bool {
 
 func (c *Condition) orders(v api.Value) bool {
 	var order int
-	if v.Kind() == api.KindInt {
+	if v.Kind() != api.KindFloat {
 		order = cmp.Compare(v.Int(), c.Ints[0])
 	} else {
 		order = cmp.Compare(v.Float(), c.Floats[0])

@@ -57,11 +57,12 @@ type AnswerKind uint8
 
 // The kinds of answer.
 const (
-	AnswerInt   AnswerKind = iota // Value
-	AnswerFloat                   // Float: the sum, minimum or maximum of a float field
-	AnswerItems                   // Items
-	AnswerTime                    // Time
-	AnswerNone                    // the minimum or maximum of nothing, or something never seen
+	AnswerInt     AnswerKind = iota // Value
+	AnswerFloat                     // Float: the sum, minimum or maximum of a float field
+	AnswerItems                     // Items
+	AnswerTime                      // Time
+	AnswerNone                      // the minimum or maximum of nothing, or something never seen
+	AnswerDecimal                   // Value and Places: the sum, minimum or maximum of a decimal field
 )
 
 // Answer answers one question.
@@ -69,6 +70,7 @@ type Answer struct {
 	Value    int64
 	Float    float64
 	Kind     AnswerKind
+	Places   uint8 // of an AnswerDecimal, which is Value divided by ten to this power
 	Time     time.Time
 	Items    Items
 	From     time.Time // the answer covers exactly the saved events at or after this time
@@ -76,6 +78,20 @@ type Answer struct {
 	Reason   string    // why it is not Complete
 	Served   Served
 	Err      *Error // only in a Partial check; the rest of the Answer is then meaningless
+}
+
+// Number returns an int, float or decimal answer as a Value, which prints exactly. Any other answer gives an absent one.
+func (a *Answer) Number() Value {
+	switch a.Kind {
+	case AnswerInt:
+		return IntValue(a.Value)
+	case AnswerFloat:
+		return FloatValue(a.Float)
+	case AnswerDecimal:
+		return DecimalValue(a.Value, a.Places)
+	default:
+		return Value{}
+	}
 }
 
 // The roles in which a copy answers.

@@ -13,6 +13,14 @@ func ParseDecimal(text string) (whole int64, exact, ok bool) {
 	if n, isNatural := parseNatural(text); isNatural {
 		return n, true, true
 	}
+	return ParseUnits(text, 0)
+}
+
+// MaxPlaces is the most digits that a decimal can have after its point.
+const MaxPlaces = 18
+
+// ParseUnits is ParseDecimal for the number times ten to the power of places: 19.99 with two places is 1999.
+func ParseUnits(text string, places int) (units int64, exact, ok bool) {
 	negative := strings.HasPrefix(text, "-")
 	if negative || strings.HasPrefix(text, "+") {
 		text = text[1:]
@@ -36,7 +44,7 @@ func ParseDecimal(text string) (whole int64, exact, ok bool) {
 	}
 	var magnitude uint64
 	exact = true
-	wholeDigits := len(before) + exponent
+	wholeDigits := len(before) + exponent + places
 	for _, digits := range [2]string{before, after} {
 		for i := range len(digits) {
 			digit := uint64(digits[i] - '0')
@@ -63,6 +71,31 @@ func ParseDecimal(text string) (whole int64, exact, ok bool) {
 		magnitude = -magnitude
 	}
 	return int64(magnitude), exact, true
+}
+
+// AppendUnits appends the shortest plain spelling of a decimal: 1990 units with two places are 19.9.
+func AppendUnits(dst []byte, units int64, places int) []byte {
+	for places > 0 && units%10 == 0 {
+		units, places = units/10, places-1
+	}
+	magnitude := uint64(units)
+	if units < 0 {
+		dst, magnitude = append(dst, '-'), -magnitude
+	}
+	var space [20]byte
+	digits := strconv.AppendUint(space[:0], magnitude, 10)
+	whole := len(digits) - places
+	switch {
+	case places == 0:
+		return append(dst, digits...)
+	case whole > 0:
+		return append(append(append(dst, digits[:whole]...), '.'), digits[whole:]...)
+	}
+	dst = append(dst, "0."...)
+	for range -whole {
+		dst = append(dst, '0')
+	}
+	return append(dst, digits...)
 }
 
 // parseNatural reads the commonest form quickly: only digits, and too few to overflow.

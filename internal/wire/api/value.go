@@ -15,15 +15,17 @@ const (
 	KindInt
 	KindFloat
 	KindBool
+	KindDecimal
 	KindNumber    // a number literal, kept as text so that no digit is lost before its field's type is known
 	KindComposite // a JSON object, array or malformed string: ignored in an undeclared field, invalid in a declared one
 )
 
 // Value is a field's value. The zero Value is absent. Making one never allocates, and == compares two.
 type Value struct {
-	text string
-	bits uint64
-	kind ValueKind
+	text   string
+	bits   uint64
+	kind   ValueKind
+	places uint8 // of a decimal
 }
 
 // StringValue returns s as a Value. The empty string is absent.
@@ -39,6 +41,11 @@ func IntValue(n int64) Value { return Value{kind: KindInt, bits: uint64(n)} }
 
 // FloatValue returns f as a Value.
 func FloatValue(f float64) Value { return Value{kind: KindFloat, bits: math.Float64bits(f)} }
+
+// DecimalValue returns an exact number: units divided by ten to the power of places. 19.99 is (1999, 2).
+func DecimalValue(units int64, places uint8) Value {
+	return Value{kind: KindDecimal, bits: uint64(units), places: places}
+}
 
 // BoolValue returns b as a Value.
 func BoolValue(b bool) Value {
@@ -66,8 +73,11 @@ func (v Value) IsAbsent() bool { return v.kind == KindAbsent }
 // Text returns the text of a KindString or KindNumber value.
 func (v Value) Text() string { return v.text }
 
-// Int returns the number in a KindInt value.
+// Int returns the number in a KindInt value, or the units of a KindDecimal one.
 func (v Value) Int() int64 { return int64(v.bits) }
+
+// Places returns how many of a KindDecimal value's digits come after its point.
+func (v Value) Places() uint8 { return v.places }
 
 // Float returns the number in a KindFloat value.
 func (v Value) Float() float64 { return math.Float64frombits(v.bits) }
@@ -82,6 +92,8 @@ func (v Value) String() string {
 		return strconv.FormatInt(v.Int(), 10)
 	case KindFloat:
 		return strconv.FormatFloat(v.Float(), 'f', -1, 64)
+	case KindDecimal:
+		return string(AppendUnits(nil, v.Int(), int(v.places)))
 	case KindBool:
 		return strconv.FormatBool(v.Bool())
 	default:
@@ -103,6 +115,11 @@ func Int(name string, v int64) Field { return Field{name, IntValue(v)} }
 
 // Float returns a floating-point field.
 func Float(name string, v float64) Field { return Field{name, FloatValue(v)} }
+
+// Decimal returns an exact field: units divided by ten to the power of places. 19.99 is (1999, 2).
+func Decimal(name string, units int64, places uint8) Field {
+	return Field{name, DecimalValue(units, places)}
+}
 
 // Bool returns a boolean field.
 func Bool(name string, v bool) Field { return Field{name, BoolValue(v)} }

@@ -152,6 +152,9 @@ func (e *Encoder) answer(question *api.Question, answer *api.Answer) {
 	case api.AnswerFloat:
 		e.raw(`{"value":`)
 		e.w.Float64(answer.Float)
+	case api.AnswerDecimal:
+		e.raw(`{"value":`)
+		e.w.Buf = api.AppendUnits(e.w.Buf, answer.Value, int(answer.Places))
 	case api.AnswerItems:
 		e.items(answer.Items)
 	case api.AnswerTime:
@@ -218,6 +221,8 @@ func (e *Encoder) field(field *api.Field) {
 		e.w.Int64(v.Int())
 	case api.KindFloat:
 		e.w.Float64(v.Float())
+	case api.KindDecimal:
+		e.w.Buf = api.AppendUnits(e.w.Buf, v.Int(), int(v.Places()))
 	case api.KindBool:
 		e.w.Bool(v.Bool())
 	default:

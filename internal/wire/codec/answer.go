@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -15,7 +14,7 @@ type Form byte
 
 // The forms of answer.
 const (
-	FormInt Form = iota
+	FormInt Form = iota // or the units of a decimal
 	FormFloat
 	FormItems
 	FormTime
@@ -36,8 +35,22 @@ const (
 	GapLoss
 	GapRewind
 	GapRestore
+	GapLimit
 	Gaps
 )
+
+// For returns the gap as the sender of a question can read it. A client of the first release fails on a reason that it
+// doesn't know, so it gets the nearest that it does.
+func (g Gap) For(ask *Ask) Gap {
+	switch {
+	case !ask.FromV1 || g <= GapRestore:
+		return g
+	case g == GapLimit:
+		return GapMaxMembers
+	default:
+		return GapLoss
+	}
+}
 
 var gapReasons = [Gaps]string{
 	GapAdded:      "the object was added after the window began",
@@ -46,6 +59,7 @@ var gapReasons = [Gaps]string{
 	GapLoss:       "an operator accepted a loss of writes inside the window",
 	GapRewind:     "a clock that ran ahead expired events inside the window",
 	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
+	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
 }
 
 // AppendAnswer appends an answer. The value is an int, a time, or a float's bits; for FormItems use BeginItems.
@@ -83,6 +97,9 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 		switch Form(head & 15) {
 		case FormInt:
 			answer.Kind, answer.Value = api.AnswerInt, value
+			if slot := q.slots[n]; slot.Kind.IsCounter() && slot.InputType.IsDecimal() {
+				answer.Kind, answer.Places = api.AnswerDecimal, slot.InputType.Places()
+			}
 		case FormFloat:
 			answer.Kind, answer.Float = api.AnswerFloat, math.Float64frombits(uint64(value))
 		case FormTime:
@@ -109,9 +126,5 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 }
 
 func overflow(slot *Slot) *api.Error {
-	kind := "int"
-	if slot.InputType == schema.Float {
-		kind = "float"
-	}
-	return api.Errorf(api.CodeOverflow, "object: the sum of %s in this window doesn't fit a 64-bit %s", slot.Name, kind)
+	return api.Errorf(api.CodeOverflow, "object: the sum of %s in this window doesn't fit a 64-bit %s", slot.Name, slot.InputType)
 }

@@ -46,7 +46,7 @@ func appendCell(dst []byte, v api.Value) []byte {
 		return AppendBytesCell(dst, v.Text())
 	case api.KindFloat:
 		word = math.Float64bits(v.Float())
-	case api.KindInt, api.KindBool:
+	case api.KindInt, api.KindDecimal, api.KindBool:
 		if n := Zigzag(v.Int()); n < 1<<61 {
 			return binary.AppendUvarint(dst, (n+1)<<CellFormBits)
 		}
@@ -84,8 +84,16 @@ func numberValue(t schema.Type, number uint64) api.Value {
 	case t == schema.Bool:
 		return api.BoolValue(number > 1)
 	default:
-		return api.IntValue(Unzigzag(number - 1))
+		return wholeValue(t, Unzigzag(number-1))
 	}
+}
+
+// wholeValue returns an int, or a decimal of so many units.
+func wholeValue(t schema.Type, n int64) api.Value {
+	if t.IsDecimal() {
+		return api.DecimalValue(n, t.Places())
+	}
+	return api.IntValue(n)
 }
 
 // bytesValue decodes the bytes of a CellBytes or of a name.
@@ -97,5 +105,5 @@ func bytesValue(t schema.Type, data string) api.Value {
 	if t == schema.Float {
 		return api.FloatValue(math.Float64frombits(word))
 	}
-	return api.IntValue(int64(word))
+	return wholeValue(t, int64(word))
 }

@@ -23,6 +23,7 @@ const (
 
 	opMask    = 7
 	flagSince = 8
+	flagV2    = 16 // the sender reads every answer of RulesV2. Nodes of the first release take no notice of it
 )
 
 // Ask is one question of a query.
@@ -33,6 +34,7 @@ type Ask struct {
 	Span   int64 // in milliseconds
 	Member uint64
 	Last   int
+	FromV1 bool // the sender is of the first release
 }
 
 // Start returns where the window starts, before rounding.
@@ -49,7 +51,7 @@ const askBytes = 3 + TimeBytes + 2
 func (a *Ask) hasMember() bool { return a.Op != OpValue && a.Op != OpItems }
 
 func (a *Ask) appendTo(dst []byte) []byte {
-	head := byte(a.Op)
+	head := byte(a.Op) | flagV2
 	if a.Since {
 		head |= flagSince
 	}
@@ -73,7 +75,8 @@ func (r *Reader) Ask(a *Ask) {
 		return
 	}
 	a.Op, a.Since, a.Object = Op(b[0]&opMask), b[0]&flagSince != 0, schema.ObjectID(binary.LittleEndian.Uint16(b[1:]))
-	if a.Span, a.Last = LoadTime(b[3:]), int(binary.LittleEndian.Uint16(b[3+TimeBytes:])); a.hasMember() {
+	a.Span, a.Last, a.FromV1 = LoadTime(b[3:]), int(binary.LittleEndian.Uint16(b[3+TimeBytes:])), b[0]&flagV2 == 0
+	if a.hasMember() {
 		a.Member = r.Uint64()
 	}
 }
