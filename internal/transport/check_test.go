@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"fmt"
@@ -9,10 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestAnswersComeInOrderWithOneQueryAnEntity(t *testing.T) {
@@ -52,7 +53,7 @@ func TestRacingChecksEachSeeTheirOwnEvent(t *testing.T) {
 			check, event := attemptsOf("c1"), attempt(fmt.Sprint("e", i), "c1")
 			check.Event = &event
 			result, err := client.Check(t.Context(), check)
-			if err != nil || result.Result.Status != lately.Saved {
+			if err != nil || result.Result.Status != api.Saved {
 				t.Errorf("got %+v, %v", result, err)
 				return
 			}
@@ -108,7 +109,7 @@ func TestAnswersComeWithTheSaveOnlyIfTheyIncludeIt(t *testing.T) {
 func TestAnInvalidQuestionSavesNothing(t *testing.T) {
 	t.Parallel()
 	_, client := startThree(t)
-	for _, bad := range []lately.Question{
+	for _, bad := range []api.Question{
 		{Entity: "card", Key: "c1", Object: "atempts", Window: time.Hour},
 		{Entity: "card", Key: "c1", Object: "attempts"},
 		{Entity: "card", Key: "c1", Object: "attempts", Since: time.Now().Add(-2 * time.Hour)},
@@ -117,7 +118,7 @@ func TestAnInvalidQuestionSavesNothing(t *testing.T) {
 			check, event := attemptsOf("c1"), attempt("e1", "c1")
 			check.Event, check.Partial, check.Questions = &event, partial, append(check.Questions, bad)
 			result, err := client.Check(t.Context(), check)
-			wantCode(t, err, lately.CodeInvalid)
+			wantCode(t, err, api.CodeInvalid)
 			if !strings.Contains(err.Error(), "questions[1]") || result.Answers != nil || result.Result.Status.OK() {
 				t.Errorf("got %+v, %v", result, err)
 			}
@@ -138,7 +139,7 @@ func TestAnEventThatIsNotSavedGetsNoAnswers(t *testing.T) {
 			f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
 		}
 		result, err := client.Check(ctx, check)
-		wantResults(t, []lately.Result{*result.Result}, want)
+		wantResults(t, []api.Result{*result.Result}, want)
 		if err == nil || result.Answers != nil {
 			t.Errorf("got %+v, %v", result, err)
 		}
@@ -150,23 +151,23 @@ func TestAQuestionThatFailsNeverGetsZero(t *testing.T) {
 	f, client := startThree(t)
 	stuck, _ := f.cardShard("c1")
 	rich := f.cardWhere(func(s shardmap.ShardID) bool { return s != stuck })
-	save(t, client, attempt("e1", rich, lately.Int("amount", math.MaxInt64)), attempt("e2", rich, lately.Int("amount", 1)))
+	save(t, client, attempt("e1", rich, api.Int("amount", math.MaxInt64)), attempt("e2", rich, api.Int("amount", 1)))
 	f.setScript(func(x *exchange) bool { return x.Shard == stuck && x.refuse(wire.NotPrimary) })
 
 	check := attemptsOf(rich, "c1")
 	result, err := client.Check(briefly(t), check)
-	if wantCode(t, err, lately.CodeUnavailable); result.Answers != nil {
+	if wantCode(t, err, api.CodeUnavailable); result.Answers != nil {
 		t.Errorf("a failed check has answers: %+v", result)
 	}
-	overflowing := lately.Question{Entity: "card", Key: rich, Object: "spend", Window: time.Hour}
-	_, err = client.Check(t.Context(), lately.Check{Questions: []lately.Question{overflowing}})
-	wantCode(t, err, lately.CodeOverflow)
+	overflowing := api.Question{Entity: "card", Key: rich, Object: "spend", Window: time.Hour}
+	_, err = client.Check(t.Context(), api.Check{Questions: []api.Question{overflowing}})
+	wantCode(t, err, api.CodeOverflow)
 
-	check.Partial, check.Questions = true, append(check.Questions, overflowing, lately.Question{Entity: "card"})
+	check.Partial, check.Questions = true, append(check.Questions, overflowing, api.Question{Entity: "card"})
 	if result, err = client.Check(briefly(t), check); err != nil || result.Answers[0].Value != 2 || result.Answers[0].Err != nil {
 		t.Fatalf("got %+v, %v", result, err)
 	}
-	for i, code := range []lately.Code{lately.CodeUnavailable, lately.CodeOverflow, lately.CodeInvalid} {
+	for i, code := range []api.Code{api.CodeUnavailable, api.CodeOverflow, api.CodeInvalid} {
 		wantCode(t, result.Answers[i+1].Err, code)
 	}
 }
@@ -175,25 +176,25 @@ func TestSecondaryReads(t *testing.T) {
 	t.Parallel()
 	f, client := startThree(t)
 	check := attemptsOf("c1")
-	check.Read = lately.ReadSecondary
+	check.Read = api.ReadSecondary
 	result, err := client.Check(t.Context(), check)
-	if err != nil || result.Answers[0].Served.Role != lately.RoleSecondary || result.Answers[0].Served.Staleness != 7*time.Millisecond {
+	if err != nil || result.Answers[0].Served.Role != api.RoleSecondary || result.Answers[0].Served.Staleness != 7*time.Millisecond {
 		t.Errorf("got %+v, %v", result, err)
 	}
 	_, primary := f.cardShard("c1")
 	f.setScript(func(x *exchange) bool { return x.node != primary && x.refuse(wire.TooStale) })
 	_, err = client.Check(t.Context(), check)
-	wantCode(t, err, lately.CodeTooStale)
+	wantCode(t, err, api.CodeTooStale)
 	f.setScript(func(x *exchange) bool {
 		x.hangUp = x.node == primary // which is asked last
 		return x.hangUp || x.refuse(wire.TooStale)
 	})
 	_, err = client.Check(t.Context(), check)
-	wantCode(t, err, lately.CodeTooStale)
+	wantCode(t, err, api.CodeTooStale)
 
-	check.Event = &lately.Event{}
+	check.Event = &api.Event{}
 	_, err = client.Check(t.Context(), check)
-	wantCode(t, err, lately.CodeInvalid)
+	wantCode(t, err, api.CodeInvalid)
 }
 
 func TestOnlyNodeAsksNoOther(t *testing.T) {
@@ -201,12 +202,12 @@ func TestOnlyNodeAsksNoOther(t *testing.T) {
 	f, client := startThree(t)
 	_, primary := f.cardShard("c1")
 	for _, n := range f.nodes {
-		ctx := lately.WithOnlyNode(t.Context(), n.name())
+		ctx := transport.WithOnlyNode(t.Context(), n.name())
 		results, recordErr := client.Record(ctx, attempt(n.name(), "c1"))
 		_, checkErr := client.Check(ctx, attemptsOf("c1"))
 		if n != primary {
 			wantResults(t, results, "unknown not_primary")
-			wantCode(t, checkErr, lately.CodeNotPrimary)
+			wantCode(t, checkErr, api.CodeNotPrimary)
 		} else if recordErr != nil || checkErr != nil {
 			t.Errorf("at the primary: %v, %v", recordErr, checkErr)
 		}
@@ -219,7 +220,7 @@ func TestAnOverloadedReadIsNotRepeated(t *testing.T) {
 	f, client := startThree(t)
 	f.setScript(func(x *exchange) bool { return x.refuse(wire.Overloaded) })
 	_, err := client.Check(t.Context(), attemptsOf("c1"))
-	wantCode(t, err, lately.CodeOverloaded)
+	wantCode(t, err, api.CodeOverloaded)
 }
 
 var withIPs = strings.Replace(string(examples.Tallowmere), "fields:\n", "fields:\n  ip: string\n", 1) + `
@@ -232,17 +233,17 @@ var withIPs = strings.Replace(string(examples.Tallowmere), "fields:\n", "fields:
 func TestAClientWithAnOldSchemaLosesNothing(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 12})
-	var clients [5]*lately.Client
+	var clients [5]*transport.Client
 	for i := range clients {
-		clients[i] = f.dial(t, lately.Config{})
+		clients[i] = f.dial(t, transport.Config{})
 	}
 	f.evolve(t, withIPs)()
 
-	ip := lately.String("ip", "192.0.2.1")
+	ip := api.String("ip", "192.0.2.1")
 	save(t, clients[0], attempt("e1", "c1", ip))
-	save(t, clients[1], lately.Event{ID: "e2", Time: time.Now(), Fields: []lately.Field{ip}})
+	save(t, clients[1], api.Event{ID: "e2", Time: time.Now(), Fields: []api.Field{ip}})
 	wantAttempts(t, clients[2], "c1", 1)
-	check := lately.Check{Questions: []lately.Question{{Entity: "ip", Key: "192.0.2.1", Object: "events", Window: time.Hour}}}
+	check := api.Check{Questions: []api.Question{{Entity: "ip", Key: "192.0.2.1", Object: "events", Window: time.Hour}}}
 	if result, err := clients[3].Check(t.Context(), check); err != nil || result.Answers[0].Value != 2 || result.Answers[0].Complete {
 		t.Fatalf("got %+v, %v", result, err)
 	}
@@ -261,7 +262,7 @@ func TestAClientAheadOfAShardWaitsForIt(t *testing.T) {
 	if err := client.Refresh(t.Context()); err != nil || client.Schema().Version != 2 {
 		t.Fatalf("version %d, %v", client.Schema().Version, err)
 	}
-	ip := lately.String("ip", "192.0.2.1")
+	ip := api.String("ip", "192.0.2.1")
 	undecided := attempt("e0", "c0", ip)
 	results, _ := client.Record(briefly(t), undecided)
 	wantResults(t, results, "unknown unavailable")

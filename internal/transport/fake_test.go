@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"bytes"
@@ -17,13 +17,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -116,9 +116,9 @@ func startFake(t testing.TB, o fakeOptions) *fakeCluster {
 }
 
 // startThree starts three nodes and a client.
-func startThree(t testing.TB) (*fakeCluster, *lately.Client) {
+func startThree(t testing.TB) (*fakeCluster, *transport.Client) {
 	f := startFake(t, fakeOptions{nodes: 3, shards: 12})
-	return f, f.dial(t, lately.Config{})
+	return f, f.dial(t, transport.Config{})
 }
 
 func (f *fakeCluster) stop() {
@@ -132,13 +132,13 @@ func (f *fakeCluster) stop() {
 	})
 }
 
-func (f *fakeCluster) dial(t testing.TB, config lately.Config) *lately.Client {
+func (f *fakeCluster) dial(t testing.TB, config transport.Config) *transport.Client {
 	t.Helper()
 	config.Addrs = append(config.Addrs, f.nodes[0].addr())
 	if config.Timeout == 0 {
 		config.Timeout = 20 * time.Second // a hung test says where
 	}
-	client, err := lately.Dial(context.Background(), config)
+	client, err := transport.Dial(context.Background(), config)
 	if err != nil {
 		t.Fatal(err)
 	}

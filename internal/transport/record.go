@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"cmp"
@@ -19,16 +19,16 @@ import (
 // The error is nil only if every event is Saved or Duplicate. Otherwise it is
 // that of the first Unknown event, or else of the first Rejected one. One bad
 // event doesn't stop the others. The results are nil only if the call is too large.
-func (c *Client) Record(ctx context.Context, events ...Event) ([]Result, error) {
-	return wait(func(done func([]Result, error)) { c.RecordAsync(ctx, events, done) })
+func (c *Client) Record(ctx context.Context, events ...api.Event) ([]api.Result, error) {
+	return wait(func(done func([]api.Result, error)) { c.RecordAsync(ctx, events, done) })
 }
 
 // RecordAsync is Record with a callback, and never blocks. It calls done exactly
 // once, perhaps before it returns. Until then the events must not be changed.
 // done must not block, since it holds up other calls' replies.
-func (c *Client) RecordAsync(ctx context.Context, events []Event, done func([]Result, error)) {
+func (c *Client) RecordAsync(ctx context.Context, events []api.Event, done func([]api.Result, error)) {
 	w := &writeCall{writer: c.writes, events: events, done: done}
-	var err *Error
+	var err *api.Error
 	w.call, err = c.newCall(ctx, w)
 	w.start(err)
 }
@@ -38,21 +38,21 @@ func (c *Client) RecordAsync(ctx context.Context, events []Event, done func([]Re
 type writeCall struct {
 	call
 	writer   *writer
-	events   []Event // nil for a call that brings its own commands
+	events   []api.Event // nil for a call that brings its own commands
 	imported *importCall
 	check    *checkCall // that waits for it, if any
-	done     func([]Result, error)
+	done     func([]api.Result, error)
 
 	codec     *codec.Codec // that the updates were encoded with
 	started   instant
-	results   []Result
+	results   []api.Result
 	updates   []update // in the order of the events
 	unsettled int
 	// stale means that something was refused which a newer schema may accept.
 	stale bool
 
 	// Room for a call of one event, which then needs no other allocation.
-	resultRoom [1]Result
+	resultRoom [1]api.Result
 	updateRoom [4]update
 }
 
@@ -63,7 +63,7 @@ type update struct {
 	outcome codec.Outcome // Unavailable while it isn't known
 	inDoubt bool          // an earlier try may have been saved, or may yet be
 	batch   *batch        // that carries it, while it is unsettled
-	err     *Error        // why its outcome isn't known
+	err     *api.Error    // why its outcome isn't known
 }
 
 // encoding is scratch space for turning a call's events into updates.
@@ -79,17 +79,17 @@ type encoding struct {
 const maxCallBytes = wire.MaxMessageBytes - 1<<20
 
 // start sends the events, unless the call has failed already.
-func (c *writeCall) start(failure *Error) {
-	if len(c.events) > MaxEvents {
-		c.done(nil, api.Errorf(CodeTooLarge, "events: there are %d, and the limit is %d", len(c.events), MaxEvents))
+func (c *writeCall) start(failure *api.Error) {
+	if len(c.events) > api.MaxEvents {
+		c.done(nil, api.Errorf(api.CodeTooLarge, "events: there are %d, and the limit is %d", len(c.events), api.MaxEvents))
 		return
 	}
 	c.started, c.results = now(), c.resultRoom[:]
 	if len(c.events) != 1 {
-		c.results = make([]Result, len(c.events))
+		c.results = make([]api.Result, len(c.events))
 	}
 	for i := range c.events {
-		c.results[i] = Result{ID: c.events[i].ID, Err: failure}
+		c.results[i] = api.Result{ID: c.events[i].ID, Err: failure}
 	}
 	if failure != nil || len(c.events) == 0 {
 		c.finish()
@@ -115,7 +115,7 @@ func (c *writeCall) encodeAgain() {
 		failure = c.encode(e, encoder, firstRound)
 	}
 	switch {
-	case failure != nil && firstRound && failure.Code == CodeTooLarge:
+	case failure != nil && firstRound && failure.Code == api.CodeTooLarge:
 		c.done(nil, failure)
 	case failure != nil:
 		c.updates = earlier
@@ -130,7 +130,7 @@ func (c *writeCall) encodeAgain() {
 	}
 }
 
-func (c *writeCall) encoder(e *encoding) (*codec.Encoder, *Error) {
+func (c *writeCall) encoder(e *encoding) (*codec.Encoder, *api.Error) {
 	if c.imported != nil {
 		return c.imported.encoder(c.codec)
 	}
@@ -140,7 +140,7 @@ func (c *writeCall) encoder(e *encoding) (*codec.Encoder, *Error) {
 	return e.live, nil
 }
 
-func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool) *Error {
+func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool) *api.Error {
 	earlier := c.updates
 	if c.updates = c.updateRoom[:0]; !firstRound || len(c.events) > 1 {
 		c.updates = make([]update, 0, len(c.events)*min(len(c.codec.Schema().Entities), 3))
@@ -149,7 +149,7 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 	undeclaredInAll := 0
 	for i := range c.events {
 		var undeclared int
-		var invalid *Error
+		var invalid *api.Error
 		first := len(e.updates)
 		if invalid = c.pastCutOff(&c.events[i]); invalid == nil {
 			e.updates, e.bytes, undeclared, invalid = encoder.Append(e.updates, e.bytes, &c.events[i])
@@ -157,12 +157,12 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 			c.stale = c.stale || invalid != nil && firstRound
 		}
 		if len(e.bytes) > maxCallBytes {
-			return api.Errorf(CodeTooLarge, "events: they take more than %d MiB; send fewer at a time", maxCallBytes>>20)
+			return api.Errorf(api.CodeTooLarge, "events: they take more than %d MiB; send fewer at a time", maxCallBytes>>20)
 		}
 		undeclaredInAll += undeclared
-		c.results[i].Status, c.results[i].Err = Unknown, invalid
+		c.results[i].Status, c.results[i].Err = api.Unknown, invalid
 		if invalid != nil {
-			c.results[i].Status = Rejected
+			c.results[i].Status = api.Rejected
 			encoder.LeaveOut(&c.events[i])
 		}
 
@@ -223,7 +223,7 @@ func (c *writeCall) ownBatches(e *encoding, encoder *codec.Encoder) []*batch {
 	return batches
 }
 
-func (c *writeCall) abort(reason *Error) {
+func (c *writeCall) abort(reason *api.Error) {
 	var last *batch
 	explained := reason
 	for i := range c.updates {
@@ -238,7 +238,7 @@ func (c *writeCall) abort(reason *Error) {
 }
 
 func (c *writeCall) finish() {
-	var unknown, rejected *Error
+	var unknown, rejected *api.Error
 	updates := c.updates
 	for i := range c.results {
 		n := 0
@@ -249,9 +249,9 @@ func (c *writeCall) finish() {
 		c.judge(r, updates[:n])
 		updates = updates[n:]
 		switch r.Status {
-		case Unknown:
+		case api.Unknown:
 			unknown = cmp.Or(unknown, r.Err)
-		case Rejected:
+		case api.Rejected:
 			rejected = cmp.Or(rejected, r.Err)
 		}
 	}
@@ -266,8 +266,8 @@ func (c *writeCall) finish() {
 
 // judge sums up an event's updates. On entry r is Rejected if the event is
 // invalid, and has an Err if it could not be sent.
-func (c *writeCall) judge(r *Result, updates []update) {
-	if r.Status == Unknown && r.Err != nil {
+func (c *writeCall) judge(r *api.Result, updates []update) {
+	if r.Status == api.Unknown && r.Err != nil {
 		return
 	}
 	fresh := false
@@ -276,27 +276,27 @@ func (c *writeCall) judge(r *Result, updates []update) {
 		case u.outcome.OK():
 			fresh = fresh || u.outcome == codec.Saved || u.outcome == codec.Repeated
 		case u.outcome.Retryable():
-			r.Status, r.Err = Unknown, u.failure()
+			r.Status, r.Err = api.Unknown, u.failure()
 			return
 		case u.inDoubt && !c.certainDespiteDoubt(u.outcome):
-			r.Status = Unknown
-			r.Err = api.Errorf(CodeUnavailable, "one try got no reply and may count, and the next was refused: %v", u.outcome.Err())
+			r.Status = api.Unknown
+			r.Err = api.Errorf(api.CodeUnavailable, "one try got no reply and may count, and the next was refused: %v", u.outcome.Err())
 			return
-		case r.Status != Rejected:
-			r.Status, r.Err = Rejected, u.outcome.Err()
+		case r.Status != api.Rejected:
+			r.Status, r.Err = api.Rejected, u.outcome.Err()
 		}
 	}
 	switch {
-	case r.Status == Rejected:
+	case r.Status == api.Rejected:
 		for _, u := range updates {
 			if entity := c.codec.Schema().EntityByID(u.entity); entity != nil && u.outcome.OK() {
 				r.SavedFor = append(r.SavedFor, entity.Name)
 			}
 		}
 	case fresh:
-		r.Status = Saved
+		r.Status = api.Saved
 	default:
-		r.Status = Duplicate
+		r.Status = api.Duplicate
 	}
 }
 
@@ -308,7 +308,7 @@ func (c *writeCall) certainDespiteDoubt(refusal codec.Outcome) bool {
 	return refusal == codec.TooLate && now()-c.started < api.MinRememberIDs-time.Minute
 }
 
-func (u *update) failure() *Error {
+func (u *update) failure() *api.Error {
 	if u.err != nil {
 		return u.err
 	}

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"context"
@@ -33,7 +33,7 @@ const (
 
 type callOwner interface {
 	// abort gives up on whatever is unfinished. It runs under the lane's lock.
-	abort(reason *Error)
+	abort(reason *api.Error)
 	// finish runs the callback, outside the lock.
 	finish()
 	// encodeAgain starts over with a fresh map, outside the lock.
@@ -41,13 +41,13 @@ type callOwner interface {
 }
 
 var (
-	errTimedOut     = &Error{Code: CodeUnavailable, Message: "the client's timeout passed", Retryable: true, Cause: context.DeadlineExceeded}
-	errPastDeadline = &Error{Code: CodeUnavailable, Message: "the context's deadline passed", Retryable: true, Cause: context.DeadlineExceeded}
-	errCanceled     = &Error{Code: CodeUnavailable, Message: "the context was canceled", Retryable: true, Cause: context.Canceled}
+	errTimedOut     = &api.Error{Code: api.CodeUnavailable, Message: "the client's timeout passed", Retryable: true, Cause: context.DeadlineExceeded}
+	errPastDeadline = &api.Error{Code: api.CodeUnavailable, Message: "the context's deadline passed", Retryable: true, Cause: context.DeadlineExceeded}
+	errCanceled     = &api.Error{Code: api.CodeUnavailable, Message: "the context was canceled", Retryable: true, Cause: context.Canceled}
 )
 
 // contextError returns nil unless ctx has ended.
-func contextError(ctx context.Context) *Error {
+func contextError(ctx context.Context) *api.Error {
 	switch err := ctx.Err(); {
 	case err == nil:
 		return nil
@@ -59,7 +59,7 @@ func contextError(ctx context.Context) *Error {
 }
 
 // newCall takes from ctx all that a call needs of it.
-func (c *Client) newCall(ctx context.Context, owner callOwner) (call, *Error) {
+func (c *Client) newCall(ctx context.Context, owner callOwner) (call, *api.Error) {
 	started := call{owner: owner, ctx: ctx, done: ctx.Done()}
 	if err := contextError(ctx); err != nil {
 		return started, err
@@ -71,7 +71,7 @@ func (c *Client) newCall(ctx context.Context, owner callOwner) (call, *Error) {
 		node, known := c.directory.view().NodeNamed(name)
 		if !known {
 			c.directory.suggestRefresh()
-			return started, api.Errorf(CodeNotPrimary, "the cluster has no node named %s", api.Quote(name))
+			return started, api.Errorf(api.CodeNotPrimary, "the cluster has no node named %s", api.Quote(name))
 		}
 		started.only = node.ID
 	}
@@ -164,12 +164,12 @@ func (l *lane) expireCalls(t instant) {
 		}
 	}
 	if anyEnded {
-		l.abortCalls(func(c *call) *Error { return contextError(c.ctx) })
+		l.abortCalls(func(c *call) *api.Error { return contextError(c.ctx) })
 	}
 }
 
 // abortCalls ends each call for which reason gives one.
-func (l *lane) abortCalls(reason func(*call) *Error) {
+func (l *lane) abortCalls(reason func(*call) *api.Error) {
 	for c := l.calls.head; c != nil; {
 		next := c.next
 		if err := reason(c); err != nil {
@@ -179,7 +179,7 @@ func (l *lane) abortCalls(reason func(*call) *Error) {
 	}
 }
 
-func (l *lane) abortCall(c *call, reason *Error) {
+func (l *lane) abortCall(c *call, reason *api.Error) {
 	if c.state == callWaiting {
 		c.owner.abort(reason)
 		l.end(c)

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"math/rand/v2"
@@ -76,13 +76,13 @@ func (b *batch) takesLate(reply *wire.Reply) bool {
 	return b.pause == 0 && !slices.ContainsFunc(outcomes, mustResend) && !slices.Contains(outcomes, byte(codec.Duplicate))
 }
 
-func (b *batch) failed(reason *Error) {
+func (b *batch) failed(reason *api.Error) {
 	for _, m := range b.members {
 		b.settle(m, codec.Unavailable, reason)
 	}
 }
 
-func (b *batch) settle(m member, outcome codec.Outcome, reason *Error) {
+func (b *batch) settle(m member, outcome codec.Outcome, reason *api.Error) {
 	if !m.waiting() {
 		return
 	}
@@ -108,7 +108,7 @@ func (b *batch) answered(reply *wire.Reply, from *peer) {
 		w.fail(b, from.refusal(reply))
 	case len(reply.Body) < len(b.members), len(reply.Body) > len(b.members) && b.asker == nil:
 		b.inDoubt = true
-		w.fail(b, api.Errorf(CodeUnavailable, "%s sent a malformed reply", from.name))
+		w.fail(b, api.Errorf(api.CodeUnavailable, "%s sent a malformed reply", from.name))
 	default:
 		b.takeAnswer(reply, from)
 		b.applied(reply.Body[:len(b.members)])
@@ -171,7 +171,7 @@ func (b *batch) applied(outcomes []byte) {
 }
 
 // pushedBack sends the batch again after a growing pause, if there is room to wait.
-func (b *batch) pushedBack(reason *Error) {
+func (b *batch) pushedBack(reason *api.Error) {
 	w := b.writer
 	w.client.counters.pushedBack.Add(uint64(len(b.members)))
 	b.refusal, b.mayRide = reason, false

@@ -1,22 +1,23 @@
-package lately_test
+package transport_test
 
 import (
 	"fmt"
 	"sync"
 	"testing"
 
-	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // streamBesideChecks records events without waiting for them, with a check after each,
 // until stop says so. It returns how many there were, once all are saved.
-func streamBesideChecks(t *testing.T, client *lately.Client, stop func() bool) (events int64) {
+func streamBesideChecks(t *testing.T, client *transport.Client, stop func() bool) (events int64) {
 	t.Helper()
 	var pending sync.WaitGroup
 	eventually(t, "the stream has done its part", func() bool {
 		pending.Add(1)
-		client.RecordAsync(t.Context(), []lately.Event{attempt(fmt.Sprint(events), "card")}, func(results []lately.Result, err error) {
+		client.RecordAsync(t.Context(), []api.Event{attempt(fmt.Sprint(events), "card")}, func(results []api.Result, err error) {
 			defer pending.Done()
 			if err != nil || !results[0].Status.OK() {
 				t.Errorf("an event: %+v, %v", results, err)
@@ -31,7 +32,7 @@ func streamBesideChecks(t *testing.T, client *lately.Client, stop func() bool) (
 }
 
 // keepStreaming leaves the first write unanswered, so that the client never counts as idle.
-func keepStreaming(t *testing.T, f *fakeCluster, client *lately.Client, then func(*exchange) bool) {
+func keepStreaming(t *testing.T, f *fakeCluster, client *transport.Client, then func(*exchange) bool) {
 	held := false
 	f.setScript(func(x *exchange) bool {
 		if x.Kind != wire.KindWrite {
@@ -41,7 +42,7 @@ func keepStreaming(t *testing.T, f *fakeCluster, client *lately.Client, then fun
 		held = true
 		return first || then(x)
 	})
-	client.RecordAsync(t.Context(), []lately.Event{attempt("held", "other")}, func([]lately.Result, error) {})
+	client.RecordAsync(t.Context(), []api.Event{attempt("held", "other")}, func([]api.Result, error) {})
 	eventually(t, "the first write is held", func() (ok bool) { f.locked(func() { ok = held }); return ok })
 }
 
@@ -85,7 +86,7 @@ func TestALargeBatchNeverGoesAheadOfReads(t *testing.T) {
 		return false
 	})
 	for round := range 5 {
-		events := make([]lately.Event, 1000)
+		events := make([]api.Event, 1000)
 		for i := range events {
 			events[i] = attempt(fmt.Sprint(round, "-", i), "card")
 		}

@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"context"
@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // exampleCluster starts an empty cluster with the schema in examples/tallowmere.yaml.
@@ -17,9 +18,9 @@ func exampleCluster() (addr string, stop func()) {
 	return f.nodes[0].addr(), f.stop
 }
 
-func exampleClient() (client *lately.Client, stop func()) {
+func exampleClient() (client *transport.Client, stop func()) {
 	addr, stopCluster := exampleCluster()
-	client, err := lately.Dial(context.Background(), lately.Config{Addrs: []string{addr}, Timeout: 10 * time.Second})
+	client, err := transport.Dial(context.Background(), transport.Config{Addrs: []string{addr}, Timeout: 10 * time.Second})
 	if err != nil {
 		log.Panic(err)
 	}
@@ -34,21 +35,21 @@ func Example() {
 	defer stop()
 	ctx := context.Background()
 
-	client, err := lately.Dial(ctx, lately.Config{Addrs: []string{addr}, Timeout: 10 * time.Second})
+	client, err := transport.Dial(ctx, transport.Config{Addrs: []string{addr}, Timeout: 10 * time.Second})
 	if err != nil {
 		log.Panic(err)
 	}
 	defer client.Close()
 
-	_, err = client.Record(ctx, lately.Event{ID: "e1", Time: time.Now(), Fields: []lately.Field{
-		lately.String("type", "payment"), lately.String("outcome", "ok"), lately.Int("amount", 1299),
-		lately.String("card_id", "c1"), lately.String("merchant_id", "m1"),
+	_, err = client.Record(ctx, api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{
+		api.String("type", "payment"), api.String("outcome", "ok"), api.Int("amount", 1299),
+		api.String("card_id", "c1"), api.String("merchant_id", "m1"),
 	}})
 	if err != nil {
 		log.Panic(err)
 	}
 
-	result, err := client.Check(ctx, lately.Check{Questions: []lately.Question{
+	result, err := client.Check(ctx, api.Check{Questions: []api.Question{
 		{Entity: "card", Key: "c1", Object: "spend", Window: 6 * time.Hour},
 		{Entity: "card", Key: "c1", Object: "merchants", Window: 24 * time.Hour},
 	}})
@@ -65,11 +66,11 @@ func ExampleClient_Check() {
 	defer stop()
 
 	for i := range 4 {
-		result, err := client.Check(context.Background(), lately.Check{
-			Event: &lately.Event{ID: fmt.Sprint("attempt-", i), Time: time.Now(), Fields: []lately.Field{
-				lately.String("type", "payment"), lately.String("card_id", "c1"),
+		result, err := client.Check(context.Background(), api.Check{
+			Event: &api.Event{ID: fmt.Sprint("attempt-", i), Time: time.Now(), Fields: []api.Field{
+				api.String("type", "payment"), api.String("card_id", "c1"),
 			}},
-			Questions: []lately.Question{{Entity: "card", Key: "c1", Object: "attempts", Window: time.Minute}},
+			Questions: []api.Question{{Entity: "card", Key: "c1", Object: "attempts", Window: time.Minute}},
 		})
 		if err != nil {
 			log.Panic(err)
@@ -89,14 +90,14 @@ func ExampleClient_Check_sequence() {
 	ctx := context.Background()
 
 	for _, action := range []string{"login", "profile", "card_added"} {
-		event := lately.Event{ID: action, Time: time.Now(), Fields: []lately.Field{
-			lately.String("type", action), lately.String("account_id", "a1"),
+		event := api.Event{ID: action, Time: time.Now(), Fields: []api.Field{
+			api.String("type", action), api.String("account_id", "a1"),
 		}}
 		if _, err := client.Record(ctx, event); err != nil {
 			log.Panic(err)
 		}
 	}
-	result, err := client.Check(ctx, lately.Check{Questions: []lately.Question{
+	result, err := client.Check(ctx, api.Check{Questions: []api.Question{
 		{Entity: "account", Key: "a1", Object: "actions", Last: 2},
 	}})
 	if err != nil {
@@ -114,16 +115,16 @@ func ExampleClient_Record() {
 	client, stop := exampleClient()
 	defer stop()
 
-	card := []lately.Field{lately.String("type", "payment"), lately.String("card_id", "c1")}
+	card := []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}
 	results, err := client.Record(context.Background(),
-		lately.Event{ID: "e1", Time: time.Now(), Fields: card},
-		lately.Event{ID: "e1", Time: time.Now(), Fields: card},
-		lately.Event{ID: "e2", Time: time.Now().Add(-time.Hour), Fields: card},
+		api.Event{ID: "e1", Time: time.Now(), Fields: card},
+		api.Event{ID: "e1", Time: time.Now(), Fields: card},
+		api.Event{ID: "e2", Time: time.Now().Add(-time.Hour), Fields: card},
 	)
 	for _, r := range results {
 		fmt.Println(r.ID, r.Status)
 	}
-	if failure, ok := errors.AsType[*lately.Error](err); ok {
+	if failure, ok := errors.AsType[*api.Error](err); ok {
 		fmt.Println(failure.Code, "retryable:", failure.Retryable)
 	}
 	// Output:
@@ -141,11 +142,11 @@ func ExampleClient_RecordAsync() {
 
 	var unfinished sync.WaitGroup
 	for i := range 1000 {
-		event := lately.Event{ID: fmt.Sprint("view-", i), Time: time.Now(), Fields: []lately.Field{
-			lately.String("type", "view"), lately.String("device_id", "d1"),
+		event := api.Event{ID: fmt.Sprint("view-", i), Time: time.Now(), Fields: []api.Field{
+			api.String("type", "view"), api.String("device_id", "d1"),
 		}}
 		unfinished.Add(1)
-		client.RecordAsync(ctx, []lately.Event{event}, func(results []lately.Result, err error) {
+		client.RecordAsync(ctx, []api.Event{event}, func(results []api.Result, err error) {
 			if err != nil {
 				log.Print(results[0].ID, ": ", err)
 			}
@@ -154,7 +155,7 @@ func ExampleClient_RecordAsync() {
 	}
 	unfinished.Wait()
 
-	result, err := client.Check(ctx, lately.Check{Questions: []lately.Question{
+	result, err := client.Check(ctx, api.Check{Questions: []api.Question{
 		{Entity: "device", Key: "d1", Object: "activity", Window: time.Minute},
 	}})
 	if err != nil {

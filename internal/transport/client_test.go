@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"context"
@@ -11,58 +11,59 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestTLSAndTokens(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 12, token: "secret", tls: true})
-	client := f.dial(t, lately.Config{Token: "secret", TLS: f.trust()})
+	client := f.dial(t, transport.Config{Token: "secret", TLS: f.trust()})
 	save(t, client, attempt("e1", "c1"))
 
 	addrs := []string{f.nodes[0].addr()}
-	for want, config := range map[string]lately.Config{ // none of these waits for its context
+	for want, config := range map[string]transport.Config{ // none of these waits for its context
 		"the token is unknown":     {Addrs: addrs, Token: "guess", TLS: f.trust()},
 		"certificate":              {Addrs: addrs, Token: "secret", TLS: &tls.Config{RootCAs: x509.NewCertPool()}},
 		"request to an HTTPS serv": {Addrs: addrs, Token: "secret"},
 		"is not host:port":         {Addrs: []string{"localhost"}},
 		"Addrs is empty":           {},
 	} {
-		if _, err := lately.Dial(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := transport.Dial(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
 
 	f.setScript(func(x *exchange) bool { return x.refuse(wire.Forbidden) })
 	_, err := client.Record(t.Context(), attempt("e2", "c1"))
-	wantCode(t, err, lately.CodeForbidden)
+	wantCode(t, err, api.CodeForbidden)
 	f.locked(func() { f.token = "rotated" })
 	_, err = client.Check(t.Context(), attemptsOf("c1"))
-	wantCode(t, err, lately.CodeUnauthenticated)
+	wantCode(t, err, api.CodeUnauthenticated)
 }
 
 func TestDialNeedsOnlyOneLiveAddress(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 3})
 	f.nodes[1].freeze()
-	f.dial(t, lately.Config{Addrs: []string{f.nodes[1].addr()}})
+	f.dial(t, transport.Config{Addrs: []string{f.nodes[1].addr()}})
 
-	_, err := lately.Dial(briefly(t), lately.Config{Addrs: []string{f.nodes[1].addr()}})
-	wantCode(t, err, lately.CodeUnavailable)
+	_, err := transport.Dial(briefly(t), transport.Config{Addrs: []string{f.nodes[1].addr()}})
+	wantCode(t, err, api.CodeUnavailable)
 }
 
 func TestConnectionsAreMadeOnDemandAndClosedWhenIdle(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 1000, shards: 1000})
-	client := f.dial(t, lately.Config{IdleTimeout: 200 * time.Millisecond})
+	client := f.dial(t, transport.Config{IdleTimeout: 200 * time.Millisecond})
 	save(t, client, attempt("e1", "c1"))
 	if open := client.Stats().Connections; open > 3 {
 		t.Errorf("one write opened %d connections", open)
 	}
-	var events []lately.Event
+	var events []api.Event
 	var cards []string
-	for i := range lately.MaxQuestions {
+	for i := range api.MaxQuestions {
 		cards = append(cards, fmt.Sprint("card", i))
 		events = append(events, attempt("e2", cards[i]))
 	}
@@ -89,10 +90,10 @@ func TestConnectionsAreMadeOnDemandAndClosedWhenIdle(t *testing.T) {
 func TestCallsEndWithTheirContextOrTheTimeout(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 3})
-	patient, hasty := f.dial(t, lately.Config{}), f.dial(t, lately.Config{Timeout: time.Second})
+	patient, hasty := f.dial(t, transport.Config{}), f.dial(t, transport.Config{Timeout: time.Second})
 	f.setScript(func(*exchange) bool { return true })
 	_, err := hasty.Check(t.Context(), attemptsOf("c1"))
-	if wantCode(t, err, lately.CodeUnavailable); !errors.Is(err, context.DeadlineExceeded) {
+	if wantCode(t, err, api.CodeUnavailable); !errors.Is(err, context.DeadlineExceeded) {
 		t.Error(err)
 	}
 
@@ -111,9 +112,9 @@ func TestCloseEndsCallsAndGoroutines(t *testing.T) {
 	f.setScript(func(*exchange) bool { return true })
 	check, event := attemptsOf("c1"), attempt("e1", "c1")
 	ended := make(chan error, 2)
-	client.CheckAsync(t.Context(), check, func(_ lately.CheckResult, err error) { ended <- err })
+	client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
 	check.Event = &event
-	client.CheckAsync(t.Context(), check, func(_ lately.CheckResult, err error) { ended <- err })
+	client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
 	wait := recordLater(t, client, event)
 	eventually(t, "both lanes are connected", func() bool { return client.Stats().Connections >= 2 })
 
@@ -121,8 +122,8 @@ func TestCloseEndsCallsAndGoroutines(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantResults(t, wait(), "unknown unavailable")
-	wantCode(t, <-ended, lately.CodeUnavailable)
-	wantCode(t, <-ended, lately.CodeUnavailable)
+	wantCode(t, <-ended, api.CodeUnavailable)
+	wantCode(t, <-ended, api.CodeUnavailable)
 	wantResults(t, recordLater(t, client, event)(), "unknown unavailable")
 	eventually(t, "the client's goroutines are gone", func() bool {
 		stacks := make([]byte, 1<<20)

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"sync/atomic"

@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"context"
@@ -8,25 +8,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // attempt is a payment that updates only its card, plus whatever more adds.
-func attempt(id, card string, more ...lately.Field) lately.Event {
-	fields := []lately.Field{lately.String("type", "payment"), lately.String("outcome", "ok"), lately.String("card_id", card)}
-	return lately.Event{ID: id, Time: time.Now(), Fields: append(fields, more...)}
+func attempt(id, card string, more ...api.Field) api.Event {
+	fields := []api.Field{api.String("type", "payment"), api.String("outcome", "ok"), api.String("card_id", card)}
+	return api.Event{ID: id, Time: time.Now(), Fields: append(fields, more...)}
 }
 
-func attemptsOf(cards ...string) lately.Check {
-	var check lately.Check
+func attemptsOf(cards ...string) api.Check {
+	var check api.Check
 	for _, card := range cards {
-		check.Questions = append(check.Questions, lately.Question{Entity: "card", Key: card, Object: "attempts", Window: time.Hour})
+		check.Questions = append(check.Questions, api.Question{Entity: "card", Key: card, Object: "attempts", Window: time.Hour})
 	}
 	return check
 }
 
-func ask(t *testing.T, client *lately.Client, card string) lately.Answer {
+func ask(t *testing.T, client *transport.Client, card string) api.Answer {
 	t.Helper()
 	result, err := client.Check(t.Context(), attemptsOf(card))
 	if err != nil {
@@ -35,28 +36,28 @@ func ask(t *testing.T, client *lately.Client, card string) lately.Answer {
 	return result.Answers[0]
 }
 
-func wantAttempts(t *testing.T, client *lately.Client, card string, want int64) {
+func wantAttempts(t *testing.T, client *transport.Client, card string, want int64) {
 	t.Helper()
 	if got := ask(t, client, card).Value; got != want {
 		t.Errorf("%s has %d attempts, want %d", card, got, want)
 	}
 }
 
-func save(t *testing.T, client *lately.Client, events ...lately.Event) {
+func save(t *testing.T, client *transport.Client, events ...api.Event) {
 	t.Helper()
 	results, err := client.Record(t.Context(), events...)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, r := range results {
-		if r.Status != lately.Saved {
+		if r.Status != api.Saved {
 			t.Fatalf("%s is %v", r.ID, r.Status)
 		}
 	}
 }
 
 // wantResults compares results with texts such as "saved" and "rejected too_late [card]".
-func wantResults(t *testing.T, results []lately.Result, want ...string) {
+func wantResults(t *testing.T, results []api.Result, want ...string) {
 	t.Helper()
 	var got []string
 	for _, r := range results {
@@ -74,9 +75,9 @@ func wantResults(t *testing.T, results []lately.Result, want ...string) {
 	}
 }
 
-func wantCode(t *testing.T, err error, want lately.Code) {
+func wantCode(t *testing.T, err error, want api.Code) {
 	t.Helper()
-	if !errors.Is(err, &lately.Error{Code: want}) {
+	if !errors.Is(err, &api.Error{Code: want}) {
 		t.Errorf("error = %v, want %s", err, want)
 	}
 }
@@ -108,8 +109,8 @@ func (f *fakeCluster) cardWhere(suits func(shardmap.ShardID) bool) string {
 }
 
 // recordLater starts a Record, and returns a way to wait for its results.
-func recordLater(t *testing.T, client *lately.Client, events ...lately.Event) func() []lately.Result {
-	done := make(chan []lately.Result, 1)
-	client.RecordAsync(t.Context(), events, func(results []lately.Result, _ error) { done <- results })
-	return func() []lately.Result { return <-done }
+func recordLater(t *testing.T, client *transport.Client, events ...api.Event) func() []api.Result {
+	done := make(chan []api.Result, 1)
+	client.RecordAsync(t.Context(), events, func(results []api.Result, _ error) { done <- results })
+	return func() []api.Result { return <-done }
 }

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"context"
@@ -14,14 +14,14 @@ import (
 //
 // A job's first chunk fixes its cut-off: chunk.Before, or else the present.
 // Events from the cut-off on are rejected as too_early, since live traffic has them.
-func (c *Client) Import(ctx context.Context, chunk Import) ([]Result, error) {
-	if chunk.Job == "" || len(chunk.Job) > MaxStringBytes {
-		return nil, api.Errorf(CodeInvalid, "job: must be a name of 1 to %d bytes", MaxStringBytes)
+func (c *Client) Import(ctx context.Context, chunk api.Import) ([]api.Result, error) {
+	if chunk.Job == "" || len(chunk.Job) > api.MaxStringBytes {
+		return nil, api.Errorf(api.CodeInvalid, "job: must be a name of 1 to %d bytes", api.MaxStringBytes)
 	}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	err := c.withFreshSchema(ctx, func(current *codec.Codec) *Error {
-		_, err := current.NewChunk(&Import{Only: chunk.Only})
+	err := c.withFreshSchema(ctx, func(current *codec.Codec) *api.Error {
+		_, err := current.NewChunk(&api.Import{Only: chunk.Only})
 		return err
 	})
 	var job importJob
@@ -32,7 +32,7 @@ func (c *Client) Import(ctx context.Context, chunk Import) ([]Result, error) {
 	if err != nil && !err.Retryable {
 		return nil, err
 	}
-	return wait(func(done func([]Result, error)) {
+	return wait(func(done func([]api.Result, error)) {
 		w := &writeCall{writer: c.writes, events: chunk.Events, imported: &importCall{chunk, job.Recorded}, done: done}
 		if err == nil {
 			w.call, err = c.newCall(ctx, w)
@@ -43,11 +43,11 @@ func (c *Client) Import(ctx context.Context, chunk Import) ([]Result, error) {
 
 // importCall is what a writeCall knows of its chunk.
 type importCall struct {
-	Import
+	api.Import
 	recorded time.Time // its job's
 }
 
-func (c *importCall) encoder(current *codec.Codec) (*codec.Encoder, *Error) {
+func (c *importCall) encoder(current *codec.Codec) (*codec.Encoder, *api.Error) {
 	chunk, err := current.NewChunk(&c.Import)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ type importJob struct {
 }
 
 // job returns a job's record, making it with the given cut-off if the job is new.
-func (c *Client) job(ctx context.Context, name string, before time.Time) (importJob, *Error) {
+func (c *Client) job(ctx context.Context, name string, before time.Time) (importJob, *api.Error) {
 	job := c.lastJob.Load()
 	if job == nil || job.Name != name {
 		job = new(importJob)
@@ -77,23 +77,23 @@ func (c *Client) job(ctx context.Context, name string, before time.Time) (import
 		c.lastJob.Store(job)
 	}
 	if !before.IsZero() && before.UnixMilli() != job.Before.UnixMilli() {
-		return importJob{}, api.Errorf(CodeInvalid, "before: job %s has the cut-off %s, which can't change",
+		return importJob{}, api.Errorf(api.CodeInvalid, "before: job %s has the cut-off %s, which can't change",
 			api.Quote(name), job.Before.UTC().Format(time.RFC3339Nano))
 	}
 	return *job, nil
 }
 
-func (c *writeCall) pastCutOff(event *Event) *Error {
+func (c *writeCall) pastCutOff(event *api.Event) *api.Error {
 	if c.imported == nil || event.Time.UnixMilli() < c.imported.Before.UnixMilli() || api.CheckTime(event.Time) != nil {
 		return nil
 	}
-	return api.Errorf(CodeTooEarly, "time: is not before the job's cut-off, %s", c.imported.Before.UTC().Format(time.RFC3339Nano))
+	return api.Errorf(api.CodeTooEarly, "time: is not before the job's cut-off, %s", c.imported.Before.UTC().Format(time.RFC3339Nano))
 }
 
 // MarkFilled declares that an import has filled objects such as "card.merchants"
 // from since on, so that their answers are complete. The zero time means for all time.
 func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Time) error {
-	return c.command(ctx, func(current *codec.Codec) ([]int, []byte, *Error) {
+	return c.command(ctx, func(current *codec.Codec) ([]int, []byte, *api.Error) {
 		shards := make([]int, current.Shards())
 		for i := range shards {
 			shards[i] = i

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 // PendingBytes returns what unfinished requests are charged, for leak checks.
 func (c *Client) PendingBytes() (bytes int) {

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const (
@@ -237,8 +238,8 @@ func (l *lane) dial(k *link) net.Conn {
 	return nil
 }
 
-func isAboutTheToken(err *Error) bool {
-	return err.Code == CodeUnauthenticated || err.Code == CodeForbidden
+func isAboutTheToken(err *api.Error) bool {
+	return err.Code == api.CodeUnauthenticated || err.Code == api.CodeForbidden
 }
 
 // listener notes that bytes arrived, also in the middle of a long message.
@@ -372,7 +373,7 @@ func (l *lane) broken(k *link, err error) {
 }
 
 // drop closes a link's connection and sends its requests elsewhere.
-func (l *lane) drop(k *link, reason *Error) {
+func (l *lane) drop(k *link, reason *api.Error) {
 	if k.dropped {
 		return
 	}

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"math/rand/v2"
@@ -22,7 +22,7 @@ type request interface {
 	// takesLate reports whether an OK from a node that was given up on still settles it.
 	takesLate(reply *wire.Reply) bool
 	// failed takes the reason for giving it up.
-	failed(reason *Error)
+	failed(reason *api.Error)
 }
 
 // trip is the state of a request's search for a copy that will serve it.
@@ -40,7 +40,7 @@ type trip struct {
 	bytes     int // charged to the shard
 	wireBytes int
 	restUntil instant
-	refusal   *Error // the latest, for a request that can't wait at the gate
+	refusal   *api.Error // the latest, for a request that can't wait at the gate
 }
 
 func (t *trip) travels() *trip { return t }
@@ -59,7 +59,7 @@ type gate struct {
 	listed    bool    // it is in lane.stalled
 	since     instant // when it stopped being served; 0 while it is
 	nextScout instant
-	refusal   *Error // the latest
+	refusal   *api.Error // the latest
 	// shunned is a primary that answers others but holds this shard's reads, as
 	// one does that is cut off from its peers.
 	shunned      shardmap.NodeID
@@ -103,7 +103,7 @@ func (l *lane) dispatch(r request) {
 	g.waiting = append(g.waiting, r)
 }
 
-var errNoCopy = api.Errorf(CodeUnavailable, "no copy could serve it")
+var errNoCopy = api.Errorf(api.CodeUnavailable, "no copy could serve it")
 
 func (l *lane) choose(t *trip) *peer {
 	v := l.client.directory.view()
@@ -182,7 +182,7 @@ func (l *lane) handle(r request, reply *wire.Reply, from *peer) {
 }
 
 // retry moves a request on to the next copy.
-func (l *lane) retry(r request, refusal *Error) {
+func (l *lane) retry(r request, refusal *api.Error) {
 	t := r.travels()
 	if !r.wanted() {
 		l.retire(t)
@@ -191,22 +191,22 @@ func (l *lane) retry(r request, refusal *Error) {
 	l.client.counters.retries.Add(1)
 	t.detoured = true
 	// "Not the primary" is the least that a copy can say about what is wrong.
-	if t.refusal == nil || refusal.Code != CodeNotPrimary {
+	if t.refusal == nil || refusal.Code != api.CodeNotPrimary {
 		t.refusal = refusal
 	}
-	if g := &l.gates[t.shard]; t.waits() && (g.refusal == nil || refusal.Code != CodeNotPrimary) {
+	if g := &l.gates[t.shard]; t.waits() && (g.refusal == nil || refusal.Code != api.CodeNotPrimary) {
 		g.refusal = refusal
 	}
 	l.dispatch(r)
 }
 
-func (l *lane) fail(r request, reason *Error) {
+func (l *lane) fail(r request, reason *api.Error) {
 	l.retire(r.travels())
 	r.failed(reason)
 }
 
 // explain adds what is known of a request's troubles to the reason that it ends.
-func (l *lane) explain(t *trip, reason *Error) *Error {
+func (l *lane) explain(t *trip, reason *api.Error) *api.Error {
 	refusal := t.refusal
 	if g := &l.gates[t.shard]; refusal == nil && g.since != 0 {
 		refusal = g.refusal
@@ -216,11 +216,11 @@ func (l *lane) explain(t *trip, reason *Error) *Error {
 	}
 	code, why := refusal.Code, reason.Message
 	switch {
-	case t.secondary && (code == CodeNotPrimary || code == CodeUnavailable && t.only == 0):
+	case t.secondary && (code == api.CodeNotPrimary || code == api.CodeUnavailable && t.only == 0):
 		// The code must not depend on whether a stale copy or a silent one was asked last.
-		code, why = CodeTooStale, "no secondary could answer"
-	case t.only == 0 && code == CodeNotPrimary:
-		code, why = CodeUnavailable, why+", and it has no primary"
+		code, why = api.CodeTooStale, "no secondary could answer"
+	case t.only == 0 && code == api.CodeNotPrimary:
+		code, why = api.CodeUnavailable, why+", and it has no primary"
 	}
 	explained := api.Errorf(code, "%v: %s; %s", t.shard, why, refusal.Message)
 	explained.Cause = reason.Cause

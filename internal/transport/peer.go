@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"slices"
@@ -30,7 +30,7 @@ type peer struct {
 	link  *link // nil until needed
 	rider *link // the writer's share of the connection for reads, if it has one
 	// down says why the node is being avoided, until it is heard from again.
-	down      *Error
+	down      *api.Error
 	redialAt  instant
 	redialGap time.Duration
 	roundTrip time.Duration // smoothed
@@ -41,7 +41,7 @@ type peer struct {
 	lastRefusal struct {
 		status wire.Status
 		body   string
-		err    *Error
+		err    *api.Error
 	}
 }
 
@@ -60,19 +60,19 @@ func (l *lane) peer(v *view, id shardmap.NodeID) *peer {
 	return p
 }
 
-var refusalCodes = map[wire.Status]Code{
-	wire.NotPrimary:  CodeNotPrimary,
-	wire.Unavailable: CodeUnavailable,
-	wire.Unknown:     CodeUnavailable,
-	wire.TooStale:    CodeTooStale,
-	wire.Overloaded:  CodeOverloaded,
-	wire.WrongSchema: CodeUnavailable,
-	wire.Invalid:     CodeInvalid,
-	wire.Forbidden:   CodeForbidden,
+var refusalCodes = map[wire.Status]api.Code{
+	wire.NotPrimary:  api.CodeNotPrimary,
+	wire.Unavailable: api.CodeUnavailable,
+	wire.Unknown:     api.CodeUnavailable,
+	wire.TooStale:    api.CodeTooStale,
+	wire.Overloaded:  api.CodeOverloaded,
+	wire.WrongSchema: api.CodeUnavailable,
+	wire.Invalid:     api.CodeInvalid,
+	wire.Forbidden:   api.CodeForbidden,
 }
 
 // refusal turns a reply into an error. Refusals come in runs, so it keeps the last.
-func (p *peer) refusal(reply *wire.Reply) *Error {
+func (p *peer) refusal(reply *wire.Reply) *api.Error {
 	last := &p.lastRefusal
 	if last.err == nil || last.status != reply.Status || last.body != string(reply.Body) {
 		last.status, last.body = reply.Status, string(reply.Body)
@@ -131,7 +131,7 @@ func (l *lane) listen(elapsed time.Duration) {
 		k.silence += elapsed
 		switch patience := l.patienceWith(k); {
 		case k.silence > patience+hangUpAfter && k.connected:
-			l.drop(k, api.Errorf(CodeUnavailable, "%s is silent", k.peer.name))
+			l.drop(k, api.Errorf(api.CodeUnavailable, "%s is silent", k.peer.name))
 		case k.silence > patience && k.pinged && k.peer.down == nil:
 			l.abandon(k)
 		case k.silence > patience/2 && !k.pinged:
@@ -143,7 +143,7 @@ func (l *lane) listen(elapsed time.Duration) {
 // abandon sends a silent node's requests elsewhere, and new ones after them.
 func (l *lane) abandon(k *link) {
 	p := k.peer
-	p.down = api.Errorf(CodeUnavailable, "%s is silent", p.name)
+	p.down = api.Errorf(api.CodeUnavailable, "%s is silent", p.name)
 	p.strikes++
 	l.client.counters.silences.Add(1)
 	for _, tag := range k.liveTags() {
@@ -179,9 +179,9 @@ func (l *lane) abandonHeld(k *link) {
 	}
 }
 
-var errHeld = api.Errorf(CodeUnavailable, "its copies hold their reads, for want of a lease or a majority")
+var errHeld = api.Errorf(api.CodeUnavailable, "its copies hold their reads, for want of a lease or a majority")
 
-func (l *lane) abandonSlot(k *link, tag uint32, reason *Error) {
+func (l *lane) abandonSlot(k *link, tag uint32, reason *api.Error) {
 	s := &k.slots[tag]
 	s.abandoned = true
 	k.live--
@@ -204,7 +204,7 @@ func (l *lane) tidy(t instant) {
 		}
 		stuck := slices.ContainsFunc(k.slots, func(s slot) bool { return s.request != nil && l.clock-s.sentAt > maxReplyWait })
 		if stuck || !k.rides && t-k.lastUsed >= l.client.config.IdleTimeout {
-			l.drop(k, api.Errorf(CodeUnavailable, "%s did not reply", k.peer.name))
+			l.drop(k, api.Errorf(api.CodeUnavailable, "%s did not reply", k.peer.name))
 		}
 	}
 	v := l.client.directory.view()

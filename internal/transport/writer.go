@@ -1,9 +1,10 @@
-package lately
+package transport
 
 import (
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -102,7 +103,7 @@ func (w *writer) gather(c *writeCall, e *encoding) {
 
 // batchFor returns the shard's open batch, or a new one if that is full or of
 // another schema version.
-func (w *writer) batchFor(shard int, version *codec.Codec) (*batch, *Error) {
+func (w *writer) batchFor(shard int, version *codec.Codec) (*batch, *api.Error) {
 	if err := w.admit(shard); err != nil {
 		return nil, err
 	}

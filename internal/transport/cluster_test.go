@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"fmt"
@@ -8,16 +8,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // On real nodes, no call fails and no count is off while each node in turn is
 // killed, frozen or stopped, and comes back.
 func TestNoCallFailsThroughFailovers(t *testing.T) {
 	cluster := devtest.Start(t, dev.Options{Shards: 12})
-	client, err := lately.Dial(t.Context(), lately.Config{Addrs: cluster.Addrs(), Timeout: 20 * time.Second})
+	client, err := transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Timeout: 20 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +33,7 @@ func TestNoCallFailsThroughFailovers(t *testing.T) {
 		card := fmt.Sprint("c", i)
 		callers.Go(func() {
 			for n := int64(1); !stop.Load(); n++ {
-				if results, err := client.Record(t.Context(), attempt(fmt.Sprint("e", n), card)); err != nil || results[0].Status != lately.Saved {
+				if results, err := client.Record(t.Context(), attempt(fmt.Sprint("e", n), card)); err != nil || results[0].Status != api.Saved {
 					t.Errorf("a new event got %+v, %v", results, err)
 					return
 				}

@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"fmt"
@@ -8,9 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestChecksGoOnWhileThePrimaryIsDown(t *testing.T) {
@@ -34,7 +35,7 @@ func TestChecksGoOnWhileThePrimaryIsDown(t *testing.T) {
 			fail(primary)
 			wait := recordLater(t, client, attempt("e2", "c1"))
 			for range 20 {
-				if answer := ask(t, client, "c1"); answer.Value != 1 || answer.Served.Role != lately.RoleQuorum {
+				if answer := ask(t, client, "c1"); answer.Value != 1 || answer.Served.Role != api.RoleQuorum {
 					t.Fatalf("got %+v", answer)
 				}
 			}
@@ -45,7 +46,7 @@ func TestChecksGoOnWhileThePrimaryIsDown(t *testing.T) {
 			_, successor := f.cardShard("c1")
 			eventually(t, "the new primary answers", func() bool {
 				served := ask(t, client, "c1").Served
-				return served.Role == lately.RolePrimary && served.Node == successor.name() && served.Epoch == 2
+				return served.Role == api.RolePrimary && served.Node == successor.name() && served.Epoch == 2
 			})
 			if location, err := client.Locate(t.Context(), "card", "c1"); err != nil || location.Primary != successor.name() || len(location.Secondaries) != 2 {
 				t.Errorf("located at %+v, %v", location, err)
@@ -58,7 +59,7 @@ func TestASilentPrimaryGetsNoReadsUntilItSpeaks(t *testing.T) {
 	t.Parallel()
 	f, client := startThree(t)
 	_, primary := f.cardShard("c1")
-	eventually(t, "the primary answers", func() bool { return ask(t, client, "c1").Served.Role == lately.RolePrimary })
+	eventually(t, "the primary answers", func() bool { return ask(t, client, "c1").Served.Role == api.RolePrimary })
 	reads := 0
 	f.setScript(func(x *exchange) bool {
 		if x.node == primary {
@@ -71,7 +72,7 @@ func TestASilentPrimaryGetsNoReadsUntilItSpeaks(t *testing.T) {
 		ask(t, client, "c1")
 	}
 	primary.resume()
-	eventually(t, "the primary answers again", func() bool { return ask(t, client, "c1").Served.Role == lately.RolePrimary })
+	eventually(t, "the primary answers again", func() bool { return ask(t, client, "c1").Served.Role == api.RolePrimary })
 	f.locked(func() {
 		if reads > 10 {
 			t.Errorf("the frozen primary was sent %d reads", reads)
@@ -89,7 +90,7 @@ func TestAReadThatWaitsForAQuorumGoesBackToItsPrimary(t *testing.T) {
 	primary.freeze()
 	answered := make(chan error, 2)
 	for n := range int64(2) { // the second never goes to the silent primary
-		client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ lately.CheckResult, err error) { answered <- err })
+		client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ api.CheckResult, err error) { answered <- err })
 		eventually(t, "a secondary holds the read", func() bool { return held.Load() > n })
 	}
 	primary.resume()
@@ -112,7 +113,7 @@ func TestAnOutageCostsTheSameAtAnyLoad(t *testing.T) {
 	var waiting sync.WaitGroup
 	for range checks {
 		waiting.Add(1)
-		client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ lately.CheckResult, err error) {
+		client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ api.CheckResult, err error) {
 			if err != nil {
 				t.Error(err)
 			}
@@ -130,7 +131,7 @@ func TestAnOutageCostsTheSameAtAnyLoad(t *testing.T) {
 func TestAShardThatMovedIsFound(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 6, shards: 1})
-	client := f.dial(t, lately.Config{})
+	client := f.dial(t, transport.Config{})
 	save(t, client, attempt("e1", "c1"))
 	f.locked(func() {
 		m := f.shardMap.Clone()
@@ -190,7 +191,7 @@ func TestRandomFaultsCostOnlyTime(t *testing.T) {
 			for i := range 40 {
 				n := (caller + i) % len(sent)
 				card := fmt.Sprint("c", n)
-				check, event := attemptsOf(card), attempt(fmt.Sprint(caller, "-", i), card, lately.String("device_id", fmt.Sprint("d", i)))
+				check, event := attemptsOf(card), attempt(fmt.Sprint(caller, "-", i), card, api.String("device_id", fmt.Sprint("d", i)))
 				sent[n].Add(1)
 				least := saved[n].Load() + 1
 				if i%2 == 0 {

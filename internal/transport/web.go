@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"bytes"
@@ -41,16 +41,16 @@ func newWebClient(config Config) *webClient {
 	return w
 }
 
-func (w *webClient) call(ctx context.Context, addr, method, path string, body, reply any) *Error {
+func (w *webClient) call(ctx context.Context, addr, method, path string, body, reply any) *api.Error {
 	var encoded bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
-			return api.Errorf(CodeInvalid, "%v", err)
+			return api.Errorf(api.CodeInvalid, "%v", err)
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, w.scheme+"://"+addr+path, &encoded)
 	if err != nil {
-		return api.Errorf(CodeInvalid, "address %s: %v", api.Quote(addr), err)
+		return api.Errorf(api.CodeInvalid, "address %s: %v", api.Quote(addr), err)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	if w.token != "" {
@@ -65,17 +65,17 @@ func (w *webClient) call(ctx context.Context, addr, method, path string, body, r
 		return connectionError(addr, wire.Refusal(response))
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxWebReplyBytes)).Decode(reply); err != nil {
-		return api.Errorf(CodeUnavailable, "the reply from %s: %v", addr, err)
+		return api.Errorf(api.CodeUnavailable, "the reply from %s: %v", addr, err)
 	}
 	return nil
 }
 
 // askAny asks the nodes in turn until one answers, without waiting long for a silent one.
-func askAny(ctx context.Context, addrs []string, ask func(ctx context.Context, addr string) *Error) *Error {
+func askAny(ctx context.Context, addrs []string, ask func(ctx context.Context, addr string) *api.Error) *api.Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan *Error, len(addrs))
-	var failure *Error
+	results := make(chan *api.Error, len(addrs))
+	var failure *api.Error
 	for started, failed := 0, 0; failed < len(addrs); {
 		var impatience <-chan time.Time
 		if started < len(addrs) {
@@ -98,8 +98,8 @@ func askAny(ctx context.Context, addrs []string, ask func(ctx context.Context, a
 }
 
 // persist tries until it succeeds, it fails for good, or ctx ends.
-func persist(ctx context.Context, try func() *Error) *Error {
-	var failure *Error
+func persist(ctx context.Context, try func() *api.Error) *api.Error {
+	var failure *api.Error
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
 		err := try()
 		if err == nil {
@@ -116,18 +116,18 @@ func persist(ctx context.Context, try func() *Error) *Error {
 
 // connectionError explains a failure to reach a node. It is retryable unless
 // the caller's configuration is at fault.
-func connectionError(node string, err error) *Error {
+func connectionError(node string, err error) *api.Error {
 	if refused, ok := errors.AsType[*wire.RefusedError](err); ok {
 		switch refused.StatusCode {
 		case http.StatusUnauthorized:
-			return api.Errorf(CodeUnauthenticated, "%s: %s", node, refused.Message)
+			return api.Errorf(api.CodeUnauthenticated, "%s: %s", node, refused.Message)
 		case http.StatusForbidden:
-			return api.Errorf(CodeForbidden, "%s: %s", node, refused.Message)
+			return api.Errorf(api.CodeForbidden, "%s: %s", node, refused.Message)
 		case http.StatusBadRequest:
-			return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("%s: %v", node, err)}
+			return &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprintf("%s: %v", node, err)}
 		}
 	}
-	failure := api.Errorf(CodeUnavailable, "%s: %v", node, err)
+	failure := api.Errorf(api.CodeUnavailable, "%s: %v", node, err)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, plain := errors.AsType[tls.RecordHeaderError](err)
 	failure.Retryable = !untrusted && !plain && !errors.Is(err, http.ErrSchemeMismatch)

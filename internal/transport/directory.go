@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"context"
@@ -50,9 +50,9 @@ type directory struct {
 	waiters   []func() (after func())
 }
 
-func openDirectory(ctx context.Context, config Config) (*directory, *Error) {
+func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) {
 	d := &directory{seeds: slices.Clone(config.Addrs), web: newWebClient(config), wake: make(chan struct{}, 1)}
-	if err := persist(ctx, func() *Error { return d.refresh(ctx, false) }); err != nil {
+	if err := persist(ctx, func() *api.Error { return d.refresh(ctx, false) }); err != nil {
 		d.web.CloseIdleConnections()
 		return nil, err
 	}
@@ -137,18 +137,18 @@ func (d *directory) run(ctx context.Context) {
 }
 
 // refresh fetches and merges the changes since the present view.
-func (d *directory) refresh(ctx context.Context, newest bool) *Error {
+func (d *directory) refresh(ctx context.Context, newest bool) *api.Error {
 	var since uint64
 	if v := d.view(); v != nil {
 		since = v.Version
 	}
-	return askAny(ctx, d.sources(newest), func(ctx context.Context, addr string) *Error {
+	return askAny(ctx, d.sources(newest), func(ctx context.Context, addr string) *api.Error {
 		var delta shardmap.Delta
 		if err := d.web.call(ctx, addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, &delta); err != nil {
 			return err
 		}
 		if err := d.merge(&delta); err != nil {
-			return api.Errorf(CodeUnavailable, "the map from %s: %v", addr, err)
+			return api.Errorf(api.CodeUnavailable, "the map from %s: %v", addr, err)
 		}
 		return nil
 	})
@@ -178,10 +178,10 @@ func (d *directory) sources(newest bool) []string {
 }
 
 // post makes an idempotent request of any node, trying until ctx ends.
-func (d *directory) post(ctx context.Context, path string, request, reply any) *Error {
+func (d *directory) post(ctx context.Context, path string, request, reply any) *api.Error {
 	var answer atomic.Pointer[json.RawMessage]
-	err := persist(ctx, func() *Error {
-		return askAny(ctx, d.sources(true), func(ctx context.Context, addr string) *Error {
+	err := persist(ctx, func() *api.Error {
+		return askAny(ctx, d.sources(true), func(ctx context.Context, addr string) *api.Error {
 			body := new(json.RawMessage)
 			err := d.web.call(ctx, addr, http.MethodPost, path, request, body)
 			if err == nil {
@@ -194,7 +194,7 @@ func (d *directory) post(ctx context.Context, path string, request, reply any) *
 		return err
 	}
 	if err := json.Unmarshal(*answer.Load(), reply); err != nil {
-		return api.Errorf(CodeUnavailable, "the reply to %s: %v", path, err)
+		return api.Errorf(api.CodeUnavailable, "the reply to %s: %v", path, err)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"context"
@@ -21,30 +21,30 @@ import (
 //
 // A question that can't be answered fails the check, and never gets 0. With
 // check.Partial it gets its own Answer.Err instead.
-func (c *Client) Check(ctx context.Context, check Check) (CheckResult, error) {
-	return wait(func(done func(CheckResult, error)) { c.CheckAsync(ctx, check, done) })
+func (c *Client) Check(ctx context.Context, check api.Check) (api.CheckResult, error) {
+	return wait(func(done func(api.CheckResult, error)) { c.CheckAsync(ctx, check, done) })
 }
 
 // CheckAsync is Check with a callback, and never blocks. It calls done exactly
 // once, perhaps before it returns. Until then the questions and the event must
 // not be changed. done must not block, since it holds up other calls' replies.
-func (c *Client) CheckAsync(ctx context.Context, check Check, done func(CheckResult, error)) {
+func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.CheckResult, error)) {
 	k := &checkCall{lane: c.reads, check: check, done: done}
 	k.call, k.err = c.newCall(ctx, k)
 	switch {
-	case len(check.Questions) > MaxQuestions:
-		k.err = api.Errorf(CodeTooLarge, "questions: there are %d, and the limit is %d", len(check.Questions), MaxQuestions)
-	case check.Read > ReadSecondary:
-		k.err = api.Errorf(CodeInvalid, "read: must be primary or secondary")
-	case check.Read == ReadSecondary && check.Event != nil:
-		k.err = api.Errorf(CodeInvalid, "read: secondary can't go with event, since the answers might lack it")
+	case len(check.Questions) > api.MaxQuestions:
+		k.err = api.Errorf(api.CodeTooLarge, "questions: there are %d, and the limit is %d", len(check.Questions), api.MaxQuestions)
+	case check.Read > api.ReadSecondary:
+		k.err = api.Errorf(api.CodeInvalid, "read: must be primary or secondary")
+	case check.Read == api.ReadSecondary && check.Event != nil:
+		k.err = api.Errorf(api.CodeInvalid, "read: secondary can't go with event, since the answers might lack it")
 	}
 	if k.err != nil {
 		k.finish()
 		return
 	}
 	k.plan = plans.Get().(*codec.Plan)
-	k.result.Answers = append(check.Into[:0:len(check.Into)], make([]Answer, len(check.Questions))...)
+	k.result.Answers = append(check.Into[:0:len(check.Into)], make([]api.Answer, len(check.Questions))...)
 	k.encodeAgain()
 }
 
@@ -54,10 +54,10 @@ var plans = sync.Pool{New: func() any { return new(codec.Plan) }}
 type checkCall struct {
 	call
 	lane   *lane
-	check  Check
-	done   func(CheckResult, error)
-	result CheckResult
-	err    *Error
+	check  api.Check
+	done   func(api.CheckResult, error)
+	result api.CheckResult
+	err    *api.Error
 
 	plan       *codec.Plan
 	queries    []query
@@ -105,7 +105,7 @@ func (k *checkCall) encodeAgain() {
 		return
 	}
 	// This call stays out of reach of its lane's timeouts: the write has the same ones.
-	w := &writeCall{writer: l.client.writes, events: []Event{*k.check.Event}, check: k, done: k.saved}
+	w := &writeCall{writer: l.client.writes, events: []api.Event{*k.check.Event}, check: k, done: k.saved}
 	w.call = call{owner: w, ctx: k.ctx, done: k.call.done, deadline: k.deadline, only: k.only}
 	w.start(nil)
 }
@@ -121,7 +121,7 @@ func (k *checkCall) refuseSincePastKeep(v *view) {
 		if entity := v.Schema.Entity(q.Entity); entity != nil {
 			o := entity.Object(q.Object)
 			if o != nil && (time.Since(q.Since)-api.MaxEarliness).Milliseconds() > o.Keep+o.Bucket {
-				err := api.Errorf(CodeInvalid, "since: is further back than the object's keep, %s",
+				err := api.Errorf(api.CodeInvalid, "since: is further back than the object's keep, %s",
 					api.FormatDuration(time.Duration(o.Keep)*time.Millisecond))
 				k.plan.Refused = append(k.plan.Refused, codec.Refusal{Question: i, Err: err, Stale: true})
 			}
@@ -130,21 +130,21 @@ func (k *checkCall) refuseSincePastKeep(v *view) {
 }
 
 // refuse fails one question, and with it the check unless that is partial.
-func (k *checkCall) refuse(question int, err *Error, evenIfPartial bool) {
+func (k *checkCall) refuse(question int, err *api.Error, evenIfPartial bool) {
 	switch {
 	case k.check.Partial && !evenIfPartial:
-		k.result.Answers[question] = Answer{Err: err}
+		k.result.Answers[question] = api.Answer{Err: err}
 	case k.err != nil:
-	case err.Code == CodeInvalid || err.Code == CodeOverflow:
+	case err.Code == api.CodeInvalid || err.Code == api.CodeOverflow:
 		k.err = api.Errorf(err.Code, "questions[%d]: %s", question, err.Message)
 	default:
 		k.err = err
 	}
 }
 
-func (k *checkCall) saved(results []Result, err error) {
+func (k *checkCall) saved(results []api.Result, err error) {
 	if err != nil {
-		k.err = err.(*Error) //nolint:errorlint // it comes straight from writeCall.finish
+		k.err = err.(*api.Error) //nolint:errorlint // it comes straight from writeCall.finish
 	}
 	if results != nil {
 		k.result.Result = &results[0]
@@ -169,7 +169,7 @@ func (k *checkCall) ask() {
 			k.queries = k.queries[:len(k.queries)+1]
 			q := &k.queries[len(k.queries)-1]
 			q.call, q.planned = k, planned
-			q.shard, q.only, q.secondary = shardmap.ShardID(planned.Shard), k.only, k.check.Read == ReadSecondary
+			q.shard, q.only, q.secondary = shardmap.ShardID(planned.Shard), k.only, k.check.Read == api.ReadSecondary
 		}
 	}
 
@@ -203,7 +203,7 @@ func (k *checkCall) settleOne() {
 	}
 }
 
-func (k *checkCall) abort(reason *Error) {
+func (k *checkCall) abort(reason *api.Error) {
 	for i := range k.queries {
 		if q := &k.queries[i]; !q.retired {
 			q.refuseAll(k.lane.explain(&q.trip, reason))
@@ -231,12 +231,12 @@ func (k *checkCall) finish() {
 	}
 	result := k.result.Result
 	if k.check.Event != nil && result == nil { // it was never sent
-		result = &Result{ID: k.check.Event.ID, Status: Unknown, Err: k.err}
-		if k.err.Code == CodeInvalid {
-			result.Status = Rejected
+		result = &api.Result{ID: k.check.Event.ID, Status: api.Unknown, Err: k.err}
+		if k.err.Code == api.CodeInvalid {
+			result.Status = api.Rejected
 		}
 	}
-	k.done(CheckResult{Result: result}, k.err)
+	k.done(api.CheckResult{Result: result}, k.err)
 }
 
 func (q *query) wanted() bool { return q.call.state == callWaiting }
@@ -253,15 +253,15 @@ func (q *query) appendFrame(dst []byte, tag uint64) []byte {
 	return wire.AppendRead(dst, wire.Read{Tag: tag, Shard: q.shard, Mode: mode, Query: q.planned.Data})
 }
 
-func (q *query) refuseAll(reason *Error) { q.call.refuseAll(q.planned, reason) }
+func (q *query) refuseAll(reason *api.Error) { q.call.refuseAll(q.planned, reason) }
 
-func (k *checkCall) refuseAll(planned *codec.Query, reason *Error) {
+func (k *checkCall) refuseAll(planned *codec.Query, reason *api.Error) {
 	for _, i := range planned.Questions {
 		k.refuse(i, reason, false)
 	}
 }
 
-func (q *query) failed(reason *Error) {
+func (q *query) failed(reason *api.Error) {
 	if q.wanted() {
 		q.refuseAll(reason)
 		q.call.settleOne()
@@ -296,7 +296,7 @@ func (k *checkCall) decode(planned *codec.Query, answers []byte, reply *wire.Rep
 	if reply.Role == wire.RoleQuorum {
 		k.lane.client.counters.quorumReads.Add(1)
 	}
-	served := Served{
+	served := api.Served{
 		Role: reply.Role.String(), Node: from.name, Shard: planned.Shard, Epoch: reply.Epoch, Position: reply.Position,
 		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond,
 	}

@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"bytes"
@@ -8,16 +8,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // pipeline runs b.N calls, a window at a time. The fake nodes share the
 // process, so read a profile for the client's own part.
-func pipeline(b *testing.B, client *lately.Client, window int, call func(i int, done func(error))) {
+func pipeline(b *testing.B, client *transport.Client, window int, call func(i int, done func(error))) {
 	var unfinished sync.WaitGroup
 	done := func(err error) {
 		if err != nil {
@@ -40,24 +41,24 @@ func pipeline(b *testing.B, client *lately.Client, window int, call func(i int, 
 
 func BenchmarkRecordAsync(b *testing.B) {
 	f := startFake(b, fakeOptions{nodes: 3, shards: 96})
-	client := f.dial(b, lately.Config{Gather: time.Millisecond})
+	client := f.dial(b, transport.Config{Gather: time.Millisecond})
 	saved := bytes.Repeat([]byte{byte(codec.Saved)}, 1<<16)
 	f.setScript(func(x *exchange) bool {
 		x.refuse(wire.OK)
 		x.reply.Body = saved[:codec.Count(x.Body)]
 		return true
 	})
-	events := make([]lately.Event, 1<<14)
+	events := make([]api.Event, 1<<14)
 	for i := range events {
-		events[i] = lately.Event{ID: fmt.Sprintf("%036d", i), Time: time.Now(), Fields: []lately.Field{
-			lately.String("type", "view"), lately.String("outcome", "ok"),
-			lately.String("device_id", fmt.Sprintf("d%015d", i)), lately.String("account_id", fmt.Sprintf("a%015d", i)),
+		events[i] = api.Event{ID: fmt.Sprintf("%036d", i), Time: time.Now(), Fields: []api.Field{
+			api.String("type", "view"), api.String("outcome", "ok"),
+			api.String("device_id", fmt.Sprintf("d%015d", i)), api.String("account_id", fmt.Sprintf("a%015d", i)),
 		}}
 	}
-	var callback func([]lately.Result, error)
+	var callback func([]api.Result, error)
 	pipeline(b, client, 8192, func(i int, done func(error)) {
 		if callback == nil {
-			callback = func(_ []lately.Result, err error) { done(err) }
+			callback = func(_ []api.Result, err error) { done(err) }
 		}
 		client.RecordAsync(b.Context(), events[i%len(events):][:1], callback)
 	})
@@ -65,12 +66,12 @@ func BenchmarkRecordAsync(b *testing.B) {
 
 func BenchmarkCheckAsync(b *testing.B) {
 	f := startFake(b, fakeOptions{nodes: 3, shards: 96})
-	client := f.dial(b, lately.Config{})
-	checks := make([]lately.Check, 1024)
+	client := f.dial(b, transport.Config{})
+	checks := make([]api.Check, 1024)
 	for i := range checks {
 		ask := func(entity, object string, window time.Duration) {
 			checks[i].Questions = append(checks[i].Questions,
-				lately.Question{Entity: entity, Key: fmt.Sprintf("%016d", i), Object: object, Window: window})
+				api.Question{Entity: entity, Key: fmt.Sprintf("%016d", i), Object: object, Window: window})
 		}
 		for _, object := range []string{"attempts", "attempts", "spend", "declines", "merchants"} {
 			ask("card", object, time.Hour)
@@ -82,10 +83,10 @@ func BenchmarkCheckAsync(b *testing.B) {
 		ask("merchant", "declines", 10*time.Minute)
 		ask("merchant", "cards", 15*time.Minute)
 	}
-	var callback func(lately.CheckResult, error)
+	var callback func(api.CheckResult, error)
 	pipeline(b, client, 256, func(i int, done func(error)) {
 		if callback == nil {
-			callback = func(_ lately.CheckResult, err error) { done(err) }
+			callback = func(_ api.CheckResult, err error) { done(err) }
 		}
 		client.CheckAsync(b.Context(), checks[i%len(checks)], callback)
 	})
@@ -95,7 +96,7 @@ func BenchmarkCheckAsync(b *testing.B) {
 // send again, on three real nodes. Any gathering comes straight out of their rate.
 func BenchmarkWaitingCallers(b *testing.B) {
 	cluster := devtest.Start(b, dev.Options{})
-	client, err := lately.Dial(b.Context(), lately.Config{Addrs: cluster.Addrs()})
+	client, err := transport.Dial(b.Context(), transport.Config{Addrs: cluster.Addrs()})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -22,7 +23,7 @@ func (c *Client) Locate(ctx context.Context, entity string, key ...string) (Loca
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	var shard int
-	err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *Error) {
+	err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *api.Error) {
 		shard, err = current.ShardOf(entity, key...)
 		return err
 	})
@@ -55,7 +56,7 @@ type probe struct {
 	trip
 	lane     *lane
 	location Location
-	err      *Error
+	err      *api.Error
 	finished chan struct{}
 }
 
@@ -96,6 +97,6 @@ func (p *probe) answered(reply *wire.Reply, from *peer) {
 
 func (p *probe) takesLate(*wire.Reply) bool { return true }
 func (p *probe) wanted() bool               { return p.state == callWaiting }
-func (p *probe) failed(reason *Error)       { p.lane.abortCall(&p.call, reason) }
-func (p *probe) abort(reason *Error)        { p.err = p.lane.explain(&p.trip, reason) }
+func (p *probe) failed(reason *api.Error)   { p.lane.abortCall(&p.call, reason) }
+func (p *probe) abort(reason *api.Error)    { p.err = p.lane.explain(&p.trip, reason) }
 func (p *probe) finish()                    { close(p.finished) }

@@ -1,4 +1,4 @@
-package lately_test
+package transport_test
 
 import (
 	"context"
@@ -9,14 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func at(event lately.Event, offset time.Duration) lately.Event {
+func at(event api.Event, offset time.Duration) api.Event {
 	event.Time = event.Time.Add(offset)
 	return event
 }
@@ -26,25 +27,25 @@ func TestEachEventGetsItsOwnResult(t *testing.T) {
 	_, client := startThree(t)
 	save(t, client, attempt("old", "c1"), attempt("changed", "c1"))
 	results, err := client.Record(t.Context(),
-		attempt("new", "c1", lately.String("colour", "red")),
+		attempt("new", "c1", api.String("colour", "red")),
 		attempt("old", "c1"),
 		at(attempt("late", "c1"), -6*time.Minute),
 		at(attempt("early", "c1"), time.Hour),
-		attempt("changed", "c1", lately.String("device_id", "d1")),
-		attempt("bad", "c1", lately.String("amount", "a lot")),
-		lately.Event{ID: "keyless", Time: time.Now()},
+		attempt("changed", "c1", api.String("device_id", "d1")),
+		attempt("bad", "c1", api.String("amount", "a lot")),
+		api.Event{ID: "keyless", Time: time.Now()},
 		attempt("new", "c1"),
 	)
 	wantResults(t, results, "saved", "duplicate", "rejected too_late", "rejected too_early",
 		"rejected id_conflict [device]", "rejected invalid", "rejected invalid", "duplicate")
-	wantCode(t, err, lately.CodeTooLate)
+	wantCode(t, err, api.CodeTooLate)
 	wantAttempts(t, client, "c1", 3)
 	if got := client.Stats().UndeclaredFields; got != 1 {
 		t.Errorf("%d undeclared fields, want 1", got)
 	}
 
-	results, err = client.Record(t.Context(), make([]lately.Event, lately.MaxEvents+1)...)
-	wantCode(t, err, lately.CodeTooLarge)
+	results, err = client.Record(t.Context(), make([]api.Event, api.MaxEvents+1)...)
+	wantCode(t, err, api.CodeTooLarge)
 	wantResults(t, results)
 	if results, err := client.Record(t.Context()); err != nil || len(results) != 0 {
 		t.Errorf("no events gave %v, %v", results, err)
@@ -121,11 +122,11 @@ func TestOneUndecidedEntityMakesAnEventUnknown(t *testing.T) {
 	device, _ := client.Locate(t.Context(), "device", "d1")
 	card := f.cardWhere(func(s shardmap.ShardID) bool { return int(s) != device.Shard })
 	f.setScript(func(x *exchange) bool { return int(x.Shard) == device.Shard && x.refuse(wire.Unavailable) })
-	withDevice := lately.String("device_id", "d1")
+	withDevice := api.String("device_id", "d1")
 	results, err := client.Record(briefly(t),
 		at(attempt("late", card), -time.Hour), attempt("e1", card, withDevice), at(attempt("e2", card, withDevice), -time.Hour), attempt("e3", card))
 	wantResults(t, results, "rejected too_late", "unknown unavailable", "unknown unavailable", "saved")
-	wantCode(t, err, lately.CodeUnavailable)
+	wantCode(t, err, api.CodeUnavailable)
 }
 
 func TestABatchKeepsItsOrderThroughRetries(t *testing.T) {
@@ -148,19 +149,19 @@ func TestABatchKeepsItsOrderThroughRetries(t *testing.T) {
 		return false
 	})
 	const accounts, each = 60, 50 // together, more than fills a batch
-	var events []lately.Event
+	var events []api.Event
 	moment := time.Now()
 	for i := range accounts * each {
-		events = append(events, lately.Event{ID: fmt.Sprint("e", i), Time: moment, Fields: []lately.Field{
-			lately.String("account_id", fmt.Sprint("a", i%accounts)), lately.Int("amount", int64(i/accounts)),
-			lately.String("type", fmt.Sprintf("%500d", i)),
+		events = append(events, api.Event{ID: fmt.Sprint("e", i), Time: moment, Fields: []api.Field{
+			api.String("account_id", fmt.Sprint("a", i%accounts)), api.Int("amount", int64(i/accounts)),
+			api.String("type", fmt.Sprintf("%500d", i)),
 		}})
 	}
 	if _, err := client.Record(t.Context(), events...); err != nil {
 		t.Fatal(err)
 	}
 	for account := range accounts {
-		result, err := client.Check(t.Context(), lately.Check{Questions: []lately.Question{
+		result, err := client.Check(t.Context(), api.Check{Questions: []api.Question{
 			{Entity: "account", Key: fmt.Sprint("a", account), Object: "actions"},
 		}})
 		if err != nil {
@@ -181,7 +182,7 @@ func TestABatchKeepsItsOrderThroughRetries(t *testing.T) {
 func TestABusyClientGathersAndAnIdleOneDoesNot(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 12})
-	client := f.dial(t, lately.Config{Gather: time.Hour})
+	client := f.dial(t, transport.Config{Gather: time.Hour})
 	for i := range 20 {
 		save(t, client, attempt(fmt.Sprint("alone", i), "c1"))
 	}
@@ -189,7 +190,7 @@ func TestABusyClientGathersAndAnIdleOneDoesNot(t *testing.T) {
 	_, primary := f.cardShard("c1")
 	primary.freeze()
 	before := client.Stats().Requests
-	var waits []func() []lately.Result
+	var waits []func() []api.Result
 	for i := range 500 {
 		waits = append(waits, recordLater(t, client, attempt(fmt.Sprint("e", i), "c1")))
 	}
@@ -206,7 +207,7 @@ func TestABusyClientGathersAndAnIdleOneDoesNot(t *testing.T) {
 func TestACheckDoesNotWaitForABatch(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 12})
-	client := f.dial(t, lately.Config{Gather: time.Hour})
+	client := f.dial(t, transport.Config{Gather: time.Hour})
 	f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite && !x.Urgent }) // never answered
 	recordLater(t, client, attempt("in flight", "c2"))
 	check, event := attemptsOf("c1"), attempt("e1", "c1")
@@ -219,18 +220,18 @@ func TestACheckDoesNotWaitForABatch(t *testing.T) {
 func TestOnlyTheHotEntityIsPushedBack(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 1})
-	client := f.dial(t, lately.Config{MaxPendingBytes: 4 << 20})
+	client := f.dial(t, transport.Config{MaxPendingBytes: 4 << 20})
 	f.setScript(func(x *exchange) bool { return x.pushBack("hot") })
 	ctx, cancel := context.WithCancel(t.Context())
 	var calls sync.WaitGroup
 	var refusedAtOnce atomic.Int64
 	for round := range 40 { // in all, more than the client may hold
-		events := []lately.Event{attempt(fmt.Sprint("n", round), "neighbour")}
+		events := []api.Event{attempt(fmt.Sprint("n", round), "neighbour")}
 		for i := range 500 {
 			events = append(events, attempt(fmt.Sprint("h", round, "-", i), "hot"))
 		}
 		calls.Add(1)
-		client.RecordAsync(ctx, events, func(results []lately.Result, _ error) {
+		client.RecordAsync(ctx, events, func(results []api.Result, _ error) {
 			defer calls.Done()
 			wantResults(t, results[:2], "saved", "unknown overloaded")
 			if ctx.Err() == nil {
@@ -250,10 +251,10 @@ func TestOnlyTheHotEntityIsPushedBack(t *testing.T) {
 func TestAnUnavailableShardIsBoundedAndBlocksNoOther(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 12})
-	client := f.dial(t, lately.Config{MaxPendingBytes: 1 << 20})
+	client := f.dial(t, transport.Config{MaxPendingBytes: 1 << 20})
 	stuck, _ := f.cardShard("c1")
 	f.setScript(func(x *exchange) bool { return x.Shard == stuck && x.refuse(wire.Unavailable) })
-	var waits []func() []lately.Result
+	var waits []func() []api.Result
 	for i := range 5000 {
 		waits = append(waits, recordLater(t, client, attempt(fmt.Sprint("e", i), "c1")))
 	}
@@ -262,7 +263,7 @@ func TestAnUnavailableShardIsBoundedAndBlocksNoOther(t *testing.T) {
 	f.setScript(nil)
 	saved := int64(0)
 	for _, wait := range waits {
-		if results := wait(); results[0].Status == lately.Saved {
+		if results := wait(); results[0].Status == api.Saved {
 			saved++
 		} else {
 			wantResults(t, results, "unknown overloaded")
@@ -277,7 +278,7 @@ func TestAnUnavailableShardIsBoundedAndBlocksNoOther(t *testing.T) {
 func TestImportCountsAChunkOnceAndKeepsToItsCutOff(t *testing.T) {
 	t.Parallel()
 	f, client := startThree(t)
-	chunk := lately.Import{Job: "history", Chunk: 1, Before: time.Now().Add(-10 * time.Minute), Events: []lately.Event{
+	chunk := api.Import{Job: "history", Chunk: 1, Before: time.Now().Add(-10 * time.Minute), Events: []api.Event{
 		at(attempt("e1", "c1"), -20*time.Minute), attempt("e2", "c1"),
 	}}
 	f.setScript(func(x *exchange) bool {
@@ -289,13 +290,13 @@ func TestImportCountsAChunkOnceAndKeepsToItsCutOff(t *testing.T) {
 
 	f.locked(func() { f.skew = 20 * time.Minute })
 	chunk.Before = time.Time{}
-	results, _ = f.dial(t, lately.Config{}).Import(t.Context(), chunk)
+	results, _ = f.dial(t, transport.Config{}).Import(t.Context(), chunk)
 	wantResults(t, results, "duplicate", "rejected too_early")
 	wantAttempts(t, client, "c1", 1)
 
 	chunk.Before = time.Now()
 	_, err := client.Import(t.Context(), chunk)
-	wantCode(t, err, lately.CodeInvalid)
+	wantCode(t, err, api.CodeInvalid)
 }
 
 func TestImportDoesNotExpireEventsByACatalogClockThatRanAhead(t *testing.T) {
@@ -304,7 +305,7 @@ func TestImportDoesNotExpireEventsByACatalogClockThatRanAhead(t *testing.T) {
 	f.locked(func() {
 		f.jobs["history"] = catalog.Job{Name: "history", Before: time.Now(), Recorded: time.Now().Add(48 * time.Hour)}
 	})
-	results, _ := client.Import(t.Context(), lately.Import{Job: "history", Events: []lately.Event{at(attempt("e1", "c1"), -time.Minute)}})
+	results, _ := client.Import(t.Context(), api.Import{Job: "history", Events: []api.Event{at(attempt("e1", "c1"), -time.Minute)}})
 	wantResults(t, results, "saved")
 	wantAttempts(t, client, "c1", 1)
 }
@@ -315,14 +316,14 @@ func TestAnEventCorrectedInAResentChunkIsNotCalledDuplicate(t *testing.T) {
 	_, client := startThree(t)
 	good, corrected := at(attempt("e1", "c1"), -time.Minute), at(attempt("e2", "c1"), -time.Minute)
 	bad := corrected
-	bad.Fields = append([]lately.Field{lately.String("amount", "a lot")}, bad.Fields...)
+	bad.Fields = append([]api.Field{api.String("amount", "a lot")}, bad.Fields...)
 	for _, want := range []string{"saved", "duplicate"} {
-		results, _ := client.Import(t.Context(), lately.Import{Job: "history", Events: []lately.Event{good, bad}})
+		results, _ := client.Import(t.Context(), api.Import{Job: "history", Events: []api.Event{good, bad}})
 		wantResults(t, results, want, "rejected invalid")
 	}
-	results, _ := client.Import(t.Context(), lately.Import{Job: "history", Events: []lately.Event{good, corrected}})
+	results, _ := client.Import(t.Context(), api.Import{Job: "history", Events: []api.Event{good, corrected}})
 	wantResults(t, results, "rejected id_conflict", "rejected id_conflict")
-	results, _ = client.Import(t.Context(), lately.Import{Job: "history", Chunk: 1, Events: []lately.Event{corrected}})
+	results, _ = client.Import(t.Context(), api.Import{Job: "history", Chunk: 1, Events: []api.Event{corrected}})
 	wantResults(t, results, "saved")
 	wantAttempts(t, client, "c1", 2)
 }
@@ -335,7 +336,7 @@ func TestEraseAndSubmit(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantAttempts(t, client, "c1", 0)
-	wantCode(t, client.Erase(t.Context(), "cart", "c1"), lately.CodeInvalid)
+	wantCode(t, client.Erase(t.Context(), "cart", "c1"), api.CodeInvalid)
 
 	shard, _ := f.cardShard("c2")
 	if outcomes, err := client.Submit(t.Context(), int(shard), codec.AcceptLoss()); err != nil || len(outcomes) != 1 || !outcomes[0].OK() {

@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"sync"
@@ -135,7 +135,7 @@ func (l *lane) close() {
 	l.mu.Lock()
 	defer l.unlock()
 	l.closed = true
-	l.abortCalls(func(*call) *Error { return errClosed })
+	l.abortCalls(func(*call) *api.Error { return errClosed })
 	for len(l.links) > 0 {
 		l.drop(l.links[0], errClosed)
 	}
@@ -144,14 +144,14 @@ func (l *lane) close() {
 // admit reports why a shard can take no more, if so. A shard may hold as much
 // as is still free, so stuck shards always leave room for the others: n of them
 // take n/(n+1) of the whole.
-func (l *lane) admit(shard int) *Error {
+func (l *lane) admit(shard int) *api.Error {
 	if l.gates[shard].pending < l.client.config.MaxPendingBytes-l.pending {
 		return nil
 	}
 	return errQueueFull
 }
 
-var errQueueFull = api.Errorf(CodeOverloaded, "the client has too many unfinished requests for this shard")
+var errQueueFull = api.Errorf(api.CodeOverloaded, "the client has too many unfinished requests for this shard")
 
 // charge counts more bytes against a request's shard, until it is retired.
 func (l *lane) charge(t *trip, bytes int) {

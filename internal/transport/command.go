@@ -1,4 +1,4 @@
-package lately
+package transport
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 // key has one part for each of the entity's key fields. Other entities keep what
 // they hold of it, such as a card among a device's distinct cards.
 func (c *Client) Erase(ctx context.Context, entity string, key ...string) error {
-	return c.command(ctx, func(current *codec.Codec) ([]int, []byte, *Error) {
+	return c.command(ctx, func(current *codec.Codec) ([]int, []byte, *api.Error) {
 		shard, command, err := current.Erase(entity, key...)
 		return []int{shard}, command, err
 	})
@@ -22,10 +22,10 @@ func (c *Client) Erase(ctx context.Context, entity string, key ...string) error 
 // Lately's own tools, such as restore. A retry may log the command twice.
 func (c *Client) Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	if shard < 0 || shard >= c.Shards() {
-		return nil, api.Errorf(CodeInvalid, "shard: must be from 0 to %d", c.Shards()-1)
+		return nil, api.Errorf(api.CodeInvalid, "shard: must be from 0 to %d", c.Shards()-1)
 	}
 	if len(command) > maxCallBytes {
-		return nil, api.Errorf(CodeTooLarge, "the command takes more than %d MiB", maxCallBytes>>20)
+		return nil, api.Errorf(api.CodeTooLarge, "the command takes more than %d MiB", maxCallBytes>>20)
 	}
 	outcomes, err := c.submit(ctx, []int{shard}, command)
 	if err != nil {
@@ -35,13 +35,13 @@ func (c *Client) Submit(ctx context.Context, shard int, command []byte) ([]codec
 }
 
 // command has shards apply what encode gives, encoding it again if their schema differs.
-func (c *Client) command(ctx context.Context, encode func(*codec.Codec) (shards []int, command []byte, err *Error)) error {
+func (c *Client) command(ctx context.Context, encode func(*codec.Codec) (shards []int, command []byte, err *api.Error)) error {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	for {
 		var shards []int
 		var command []byte
-		err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *Error) {
+		err := c.withFreshSchema(ctx, func(current *codec.Codec) (err *api.Error) {
 			shards, command, err = encode(current)
 			return err
 		})
@@ -64,10 +64,10 @@ func (c *Client) command(ctx context.Context, encode func(*codec.Codec) (shards 
 }
 
 // submit sends one command to each of the shards.
-func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]codec.Outcome, *Error) {
+func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]codec.Outcome, *api.Error) {
 	finished := make(chan struct{})
-	w := &writeCall{writer: c.writes, done: func([]Result, error) { close(finished) }}
-	var err *Error
+	w := &writeCall{writer: c.writes, done: func([]api.Result, error) { close(finished) }}
+	var err *api.Error
 	if w.call, err = c.newCall(ctx, w); err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]co
 }
 
 // withFreshSchema calls f, and again after refreshing the map if f refuses.
-func (c *Client) withFreshSchema(ctx context.Context, f func(*codec.Codec) *Error) *Error {
+func (c *Client) withFreshSchema(ctx context.Context, f func(*codec.Codec) *api.Error) *api.Error {
 	if f(c.directory.view().codec) == nil {
 		return nil
 	}
