@@ -16,7 +16,7 @@ linters:
     depguard:
       rules:
         client:
-          files: ["${base-path}/*.go", "!$test"]
+          files: ["${base-path}/*.go", "${base-path}/internal/transport/*.go", "!$test"]
           deny:
             - {pkg: github.com/latelydb/lately/internal/engine, desc: the client must not pull in the server}
             - {pkg: github.com/latelydb/lately/internal/node, desc: the client must not pull in the server}

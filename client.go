@@ -1,18 +1,114 @@
-// Package lately is the Go client of Lately.
+// Package lately is the Go client of Lately, a store for windowed questions
+// about one entity: what has this card done lately?
+//
+// A [Client] learns where each shard lives and talks straight to its primary.
+// It batches by itself, keeps answering checks while a primary is down, and
+// retries an event with the same ID until the call's context ends. Make one for
+// the process and share it.
+//
+// [Client.Record] saves events and [Client.Check] asks questions. Their Async
+// forms take a callback, and need no goroutine or timer for each call.
 package lately
 
-import "github.com/latelydb/lately/internal/transport"
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"time"
 
-// The client's types.
-type (
-	Client   = transport.Client
-	Config   = transport.Config
-	Location = transport.Location
-	Stats    = transport.Stats
+	"github.com/latelydb/lately/internal/transport"
 )
 
-// The client's functions.
-var (
-	Dial         = transport.Dial
-	WithOnlyNode = transport.WithOnlyNode
-)
+// Config says how to reach a cluster. Only Addrs is required.
+type Config struct {
+	// Addrs holds the host:port of any nodes. One that answers is enough.
+	Addrs []string
+	// Token is the client's credential, if the cluster asks for one.
+	Token string
+	// TLS turns TLS on. Its RootCAs should hold the cluster's authority.
+	TLS *tls.Config
+
+	// Timeout ends each call, and Dial, as a context's deadline would, but at no
+	// cost for each call. By default only the context ends a call.
+	Timeout time.Duration
+	// Gather is the longest that a busy client holds an event back to fill a
+	// batch. The default is 10 ms, and a negative value turns gathering off. A
+	// very small batch may wait about as long again, to share a packet with a
+	// check, and 2.5 times that while checks are slow. An idle client sends at once, and a check never waits.
+	Gather time.Duration
+	// MaxPendingBytes bounds the memory of unfinished writes, and separately of
+	// unfinished checks. Past it, calls fail as overloaded. The default is 256 MiB.
+	MaxPendingBytes int
+	// IdleTimeout closes a connection that has been unused for this long. The
+	// default is 2 minutes.
+	IdleTimeout time.Duration
+	// DialContext replaces net.Dialer's, if set.
+	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	transport *transport.Client
+	schema    atomic.Pointer[Schema] // the last that Schema returned
+}
+
+// Dial fetches the cluster's map from one of config.Addrs, trying until ctx
+// ends. A refused token or certificate fails at once. Other nodes are dialed
+// when a call needs them.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	connected, err := transport.Dial(ctx, transport.Config(config))
+	if err != nil {
+		return nil, publicError(err)
+	}
+	return &Client{transport: connected}, nil
+}
+
+// Close ends all unfinished calls, whose events become Unknown, and closes the
+// connections. Wait for the callbacks of RecordAsync first.
+func (c *Client) Close() error { return publicError(c.transport.Close()) }
+
+// Refresh fetches changes to the cluster's nodes and schema now. The client
+// does so by itself whenever a reply or a question shows that it should.
+func (c *Client) Refresh(ctx context.Context) error { return publicError(c.transport.Refresh(ctx)) }
+
+// Shards returns the number of shards.
+func (c *Client) Shards() int { return c.transport.Shards() }
+
+// Addrs returns the address of each node that the client knows of.
+func (c *Client) Addrs() []string { return c.transport.Addrs() }
+
+// Location says which nodes hold an entity.
+type Location struct {
+	Shard       int      `json:"shard"`
+	Epoch       uint64   `json:"epoch"`
+	Primary     string   `json:"primary"`
+	Secondaries []string `json:"secondaries"`
+}
+
+// Locate asks an entity's shard who its primary is now, waiting for one if need be.
+func (c *Client) Locate(ctx context.Context, entity string, key ...string) (Location, error) {
+	location, err := c.transport.Locate(ctx, entity, key...)
+	return Location(location), publicError(err)
+}
+
+// WithOnlyNode makes calls with the returned context use only the named node's
+// copies, and fail as not_primary or too_stale where those can't serve them.
+func WithOnlyNode(ctx context.Context, name string) context.Context {
+	return transport.WithOnlyNode(ctx, name)
+}
+
+// Stats holds counts since Dial.
+type Stats struct {
+	UndeclaredFields uint64 // fields of events that the schema doesn't declare, and that were ignored
+	Retries          uint64 // requests sent again, to the same node or another
+	QuorumReads      uint64 // entities answered by a majority of copies in place of their primary
+	Silences         uint64 // times that a node went quiet and its requests were sent elsewhere
+	PushedBack       uint64 // requests and updates that a node refused as overloaded
+	Requests         uint64 // reads and batches of writes sent
+	Flushes          uint64 // socket writes that carried them
+	Connections      int    // open now
+}
+
+// Stats returns the client's counts, for metrics.
+func (c *Client) Stats() Stats { return Stats(c.transport.Stats()) }

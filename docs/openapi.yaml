@@ -279,6 +279,7 @@ components:
         status: {type: string, enum: [saved, duplicate, rejected, unknown]}
         error: {$ref: "#/components/schemas/Error"}
         saved_for: {type: array, items: {type: string}, description: The entity types that do hold a rejected event.}
+        may_count: {type: boolean, description: An earlier try of a rejected event may have been saved and forgotten. Left out when false.}
     Results:
       type: object
       additionalProperties: false
@@ -344,7 +345,7 @@ components:
         code:
           type: string
           enum: [invalid, unauthenticated, forbidden, not_found, too_large, overflow, too_late, too_early, id_conflict,
-                 overloaded, unavailable, not_primary, too_stale]
+                 erased, overloaded, unavailable, not_primary, too_stale]
         message: {type: string, minLength: 1}
         retryable: {type: boolean}
     Failure:

@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
@@ -100,12 +99,12 @@ func splitKey(s *schema.Schema, args []string) (entity *schema.Entity, key, rest
 }
 
 // check builds the questions; single is false if they cover the whole entity.
-func (c *askCommand) check(s *schema.Schema, args []string) (check lately.Check, single bool, err error) {
+func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, single bool, err error) {
 	entity, key, rest, err := splitKey(s, args)
 	if err != nil {
 		return check, false, err
 	}
-	q := lately.Question{Entity: entity.Name, KeyParts: key, Last: c.last, Member: lately.StringValue(c.member), Seen: lately.Seen(c.seen)}
+	q := api.Question{Entity: entity.Name, KeyParts: key, Last: c.last, Member: api.StringValue(c.member), Seen: api.Seen(c.seen)}
 	switch {
 	case len(rest) > 2 || (len(rest) == 2 && c.window != ""):
 		return check, false, fmt.Errorf("the argument %s is one too many", api.Quote(rest[len(rest)-1]))
@@ -121,7 +120,7 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check lately.Check,
 		return check, false, err
 	}
 	if c.secondary {
-		check.Read = lately.ReadSecondary
+		check.Read = api.ReadSecondary
 	}
 
 	if len(rest) > 0 || c.seen != "" {
@@ -131,7 +130,7 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check lately.Check,
 		if object := entity.Object(q.Object); object != nil && q.Window == 0 && q.Since.IsZero() && c.seen == "" {
 			q.Window = keepOf(object)
 		}
-		check.Questions = []lately.Question{q}
+		check.Questions = []api.Question{q}
 		return check, true, nil
 	}
 	if c.member != "" || c.last != 0 || c.since != "" {
@@ -146,8 +145,8 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check lately.Check,
 		check.Questions = append(check.Questions, each)
 	}
 	if entity.SeenKeep > 0 {
-		for _, seen := range []lately.Seen{lately.SeenFirst, lately.SeenLast} {
-			check.Questions = append(check.Questions, lately.Question{Entity: entity.Name, KeyParts: key, Seen: seen})
+		for _, seen := range []api.Seen{api.SeenFirst, api.SeenLast} {
+			check.Questions = append(check.Questions, api.Question{Entity: entity.Name, KeyParts: key, Seen: seen})
 		}
 	}
 	return check, false, nil
@@ -158,18 +157,18 @@ func keepOf(object *schema.Object) time.Duration {
 }
 
 // printAnswer prints a bare value or a line for each item, for scripts to use.
-func printAnswer(out, notes io.Writer, answer lately.Answer) error {
+func printAnswer(out, notes io.Writer, answer api.Answer) error {
 	if !answer.Complete {
 		fmt.Fprintln(notes, "incomplete:", answer.Reason)
 	}
-	if answer.Kind != lately.AnswerItems {
+	if answer.Kind != api.AnswerItems {
 		_, err := fmt.Fprintln(out, answerText(answer))
 		return err
 	}
 	return printItems(out, "", answer.Items)
 }
 
-func printAnswers(out io.Writer, questions []lately.Question, answers []lately.Answer) error {
+func printAnswers(out io.Writer, questions []api.Question, answers []api.Answer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	for i, answer := range answers {
 		if q := questions[i]; q.Seen != "" {
@@ -188,22 +187,22 @@ func printAnswers(out io.Writer, questions []lately.Question, answers []lately.A
 	return table.Flush()
 }
 
-func answerText(answer lately.Answer) string {
+func answerText(answer api.Answer) string {
 	switch answer.Kind {
-	case lately.AnswerFloat:
-		return lately.FloatValue(answer.Float).String()
-	case lately.AnswerItems:
+	case api.AnswerFloat:
+		return api.FloatValue(answer.Float).String()
+	case api.AnswerItems:
 		return countOf(answer.Items.Len(), "event")
-	case lately.AnswerTime:
+	case api.AnswerTime:
 		return answer.Time.UTC().Format(timeLayout)
-	case lately.AnswerNone:
+	case api.AnswerNone:
 		return "none"
 	default:
 		return strconv.FormatInt(answer.Value, 10)
 	}
 }
 
-func printItems(out io.Writer, indent string, items lately.Items) error {
+func printItems(out io.Writer, indent string, items api.Items) error {
 	for item := range items.All() {
 		line := indent + item.Time.UTC().Format(timeLayout)
 		for _, field := range item.Fields {

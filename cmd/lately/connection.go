@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 // defaultAddr is the first node of "lately dev".
@@ -128,13 +128,13 @@ func (c *connection) adminOfAll(ctx context.Context) (all *admin.Client, err err
 	return all, err
 }
 
-func (c *connection) clientConfig() (lately.Config, error) {
+func (c *connection) clientConfig() (transport.Config, error) {
 	config, err := c.tlsConfig()
-	return lately.Config{Addrs: c.addrs(), Token: c.token(), TLS: config}, err
+	return transport.Config{Addrs: c.addrs(), Token: c.token(), TLS: config}, err
 }
 
-// dial returns a data client. Unlike lately.Dial, it doesn't wait for an address where nothing listens.
-func (c *connection) dial(ctx context.Context) (client *lately.Client, err error) {
+// dial returns a data client. Unlike transport.Dial, it doesn't wait for an address where nothing listens.
+func (c *connection) dial(ctx context.Context) (client *transport.Client, err error) {
 	config, err := c.clientConfig()
 	if err != nil {
 		return nil, err
@@ -143,7 +143,7 @@ func (c *connection) dial(ctx context.Context) (client *lately.Client, err error
 		if err := cluster.Call(ctx, http.MethodGet, "/healthz", nil, nil); admin.IsUnreachable(err) {
 			return fmt.Errorf("%w (start a cluster with \"lately dev\", or name one with --addr)", err)
 		}
-		client, err = lately.Dial(ctx, config)
+		client, err = transport.Dial(ctx, config)
 		return err
 	})
 	return client, err

@@ -17,10 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/node/headroom"
 	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -106,7 +106,7 @@ func (f gatewayFlags) open(clusterIsSecure bool) (net.Listener, error) {
 func serveGateway(ctx context.Context, listener net.Listener, addrs []string, clusterTLS *tls.Config) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	gateway := httpapi.NewGateway(lately.Config{Addrs: addrs, TLS: clusterTLS}, registry)
+	gateway := httpapi.NewGateway(transport.Config{Addrs: addrs, TLS: clusterTLS}, registry)
 	defer gateway.Close()
 	nodes := admin.NewClient(addrs, "", clusterTLS)
 	defer nodes.Close()

@@ -15,8 +15,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/importer"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -147,7 +147,7 @@ func optionalTime(flag, text string) (time.Time, error) {
 	return t, nil
 }
 
-func (c *importCommand) importFile(cmd *cobra.Command, client *lately.Client, path string) (summary importer.Summary, err error) {
+func (c *importCommand) importFile(cmd *cobra.Command, client *transport.Client, path string) (summary importer.Summary, err error) {
 	file := os.Stdin
 	if path == "-" {
 		path = "stdin"

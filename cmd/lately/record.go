@@ -16,7 +16,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -38,7 +38,7 @@ minutes old, use "lately import".`,
 		if len(args) == 0 && isTerminal(cmd.InOrStdin()) {
 			return errors.New("give an event, as in: lately record type=payment card_id=c1")
 		}
-		var events []lately.Event
+		var events []api.Event
 		if !fromStdin {
 			var err error
 			if events, err = parseEvents(args); err != nil {
@@ -64,12 +64,12 @@ minutes old, use "lately import".`,
 	return cmd
 }
 
-func parseEvents(args []string) ([]lately.Event, error) {
+func parseEvents(args []string) ([]api.Event, error) {
 	if !strings.HasPrefix(strings.TrimSpace(args[0]), "{") {
 		event, err := parseAssignments(args)
-		return []lately.Event{event}, err
+		return []api.Event{event}, err
 	}
-	var events []lately.Event
+	var events []api.Event
 	for _, arg := range args {
 		event, invalid := apijson.DecodeEvent([]byte(arg))
 		if invalid != nil {
@@ -80,8 +80,8 @@ func parseEvents(args []string) ([]lately.Event, error) {
 	return events, nil
 }
 
-func parseAssignments(args []string) (event lately.Event, err error) {
-	event = lately.Event{ID: rand.Text(), Time: time.Now()}
+func parseAssignments(args []string) (event api.Event, err error) {
+	event = api.Event{ID: rand.Text(), Time: time.Now()}
 	for _, arg := range args {
 		switch name, value, ok := strings.Cut(arg, "="); {
 		case !ok || name == "":
@@ -93,7 +93,7 @@ func parseAssignments(args []string) (event lately.Event, err error) {
 				return event, fmt.Errorf("time: %w", err)
 			}
 		default:
-			event.Fields = append(event.Fields, lately.String(name, value))
+			event.Fields = append(event.Fields, api.String(name, value))
 		}
 	}
 	return event, nil
@@ -101,13 +101,13 @@ func parseAssignments(args []string) (event lately.Event, err error) {
 
 // recorder saves events, and prints a line for each.
 type recorder struct {
-	client     *lately.Client
+	client     *transport.Client
 	out, notes io.Writer
 	undeclared map[string]bool // the names that have been pointed out
 	failed     int
 }
 
-func (r *recorder) record(ctx context.Context, events []lately.Event) error {
+func (r *recorder) record(ctx context.Context, events []api.Event) error {
 	const mostNotes = 20
 	for _, event := range events {
 		for _, field := range event.Fields {
@@ -150,7 +150,7 @@ func (r *recorder) recordLines(ctx context.Context, in io.Reader) error {
 			lines <- bytes.Clone(bytes.TrimSpace(scanner.Bytes()))
 		}
 	}()
-	var batch []lately.Event
+	var batch []api.Event
 	for number := 1; ; number++ {
 		select {
 		case <-ctx.Done():

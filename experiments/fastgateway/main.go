@@ -16,8 +16,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -42,7 +42,7 @@ func main() {
 	addr, listen, plain := flag.String("addr", "", "a node"), flag.String("listen", "", "where to serve"), flag.Bool("plain", false, "use net/http")
 	flag.Parse()
 	debug.SetGCPercent(4000) // about as rare as the gateway's collections
-	gateway := httpapi.NewGateway(lately.Config{Addrs: []string{*addr}}, nil)
+	gateway := httpapi.NewGateway(transport.Config{Addrs: []string{*addr}}, nil)
 	tcp, err := net.Listen("tcp", *listen)
 	if err != nil {
 		log.Fatal(err)

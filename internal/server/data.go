@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 // dataCalls is the JSON interface, on a client of the node's own cluster. It is
@@ -17,7 +17,7 @@ type dataCalls struct {
 	handler atomic.Pointer[httpapi.Handler]
 
 	mu     sync.Mutex
-	client *lately.Client
+	client *transport.Client
 	closed bool
 }
 
@@ -43,7 +43,7 @@ func (m *member) openData(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	client, err := lately.Dial(ctx, lately.Config{
+	client, err := transport.Dial(ctx, transport.Config{
 		Addrs: []string{m.self.Addr}, TLS: m.peerTLS,
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			if addr == m.self.Addr {

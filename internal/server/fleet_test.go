@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
@@ -111,8 +111,8 @@ func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
 		if now.Shards[located[i].Served.Shard].Condition == admin.Waiting {
 			continue
 		}
-		question := lately.Question{Entity: "card", Key: card, Object: "attempts", Window: time.Hour}
-		result, err := newcomer.Check(c.ctx(), lately.Check{Event: &event, Questions: []lately.Question{question}})
+		question := api.Question{Entity: "card", Key: card, Object: "attempts", Window: time.Hour}
+		result, err := newcomer.Check(c.ctx(), api.Check{Event: &event, Questions: []api.Question{question}})
 		if c.must(err); result.Answers[0].Value != c.rounds {
 			t.Errorf("without the catalog, %s has %d of %d events", card, result.Answers[0].Value, c.rounds)
 		}
@@ -146,8 +146,8 @@ func TestSchemaIsInForceWhenApplyReturns(t *testing.T) {
 	c.must(err)
 	c.save(old)
 	for i := range cards {
-		question := lately.Question{Entity: "card", Key: fmt.Sprint("c", i), Object: "added", Window: time.Hour}
-		result, err := old.Check(c.ctx(), lately.Check{Questions: []lately.Question{question}})
+		question := api.Question{Entity: "card", Key: fmt.Sprint("c", i), Object: "added", Window: time.Hour}
+		result, err := old.Check(c.ctx(), api.Check{Questions: []api.Question{question}})
 		if c.must(err); result.Answers[0].Value != 1 {
 			t.Errorf("the new object of card %d missed an event", i)
 		}

@@ -14,11 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const (
@@ -177,42 +178,42 @@ func (c *cluster) wipe(name string) {
 	c.must(os.RemoveAll(c.Processes()[c.Index(name)].Data))
 }
 
-func (c *cluster) dial(token string) *lately.Client {
+func (c *cluster) dial(token string) *transport.Client {
 	c.t.Helper()
-	client, err := lately.Dial(c.ctx(), lately.Config{Addrs: c.Addrs(), Token: token, TLS: c.options.TLS})
+	client, err := transport.Dial(c.ctx(), transport.Config{Addrs: c.Addrs(), Token: token, TLS: c.options.TLS})
 	c.must(err)
 	c.t.Cleanup(func() { _ = client.Close() })
 	return client
 }
 
-func (c *cluster) nextRound() []lately.Event {
+func (c *cluster) nextRound() []api.Event {
 	c.rounds++
-	events := make([]lately.Event, cards)
+	events := make([]api.Event, cards)
 	for i := range events {
-		events[i] = lately.Event{ID: fmt.Sprint(c.rounds, "-", i), Time: time.Now(), Fields: []lately.Field{
-			lately.String("type", "payment"), lately.String("card_id", fmt.Sprint("c", i)),
+		events[i] = api.Event{ID: fmt.Sprint(c.rounds, "-", i), Time: time.Now(), Fields: []api.Field{
+			api.String("type", "payment"), api.String("card_id", fmt.Sprint("c", i)),
 		}}
 	}
 	return events
 }
 
 // save gives every card one more event.
-func (c *cluster) save(client *lately.Client) {
+func (c *cluster) save(client *transport.Client) {
 	c.t.Helper()
 	_, err := client.Record(c.ctx(), c.nextRound()...)
 	c.must(err)
 }
 
-func askAll(ctx context.Context, client *lately.Client) ([]lately.Answer, error) {
-	questions := make([]lately.Question, cards)
+func askAll(ctx context.Context, client *transport.Client) ([]api.Answer, error) {
+	questions := make([]api.Question, cards)
 	for i := range questions {
-		questions[i] = lately.Question{Entity: "card", Key: fmt.Sprint("c", i), Object: "attempts", Window: time.Hour}
+		questions[i] = api.Question{Entity: "card", Key: fmt.Sprint("c", i), Object: "attempts", Window: time.Hour}
 	}
-	result, err := client.Check(ctx, lately.Check{Questions: questions})
+	result, err := client.Check(ctx, api.Check{Questions: questions})
 	return result.Answers, err
 }
 
-func (c *cluster) countsAreExact(ctx context.Context, client *lately.Client) error {
+func (c *cluster) countsAreExact(ctx context.Context, client *transport.Client) error {
 	answers, err := askAll(ctx, client)
 	for i, a := range answers {
 		if err == nil && (a.Value != c.rounds || !a.Complete) {
@@ -222,7 +223,7 @@ func (c *cluster) countsAreExact(ctx context.Context, client *lately.Client) err
 	return err
 }
 
-func (c *cluster) verify(client *lately.Client) {
+func (c *cluster) verify(client *transport.Client) {
 	c.t.Helper()
 	c.must(c.countsAreExact(c.ctx(), client))
 }

@@ -29,6 +29,11 @@ func (c *Client) Check(ctx context.Context, check api.Check) (api.CheckResult, e
 // once, perhaps before it returns. Until then the questions and the event must
 // not be changed. done must not block, since it holds up other calls' replies.
 func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.CheckResult, error)) {
+	c.StartCheck(ctx, check, callback[api.CheckResult](done))
+}
+
+// StartCheck is CheckAsync with a Receiver.
+func (c *Client) StartCheck(ctx context.Context, check api.Check, done Receiver[api.CheckResult]) {
 	k := &checkCall{lane: c.reads, check: check, done: done}
 	k.call, k.err = c.newCall(ctx, k)
 	switch {
@@ -55,7 +60,7 @@ type checkCall struct {
 	call
 	lane   *lane
 	check  api.Check
-	done   func(api.CheckResult, error)
+	done   Receiver[api.CheckResult]
 	result api.CheckResult
 	err    *api.Error
 
@@ -105,7 +110,7 @@ func (k *checkCall) encodeAgain() {
 		return
 	}
 	// This call stays out of reach of its lane's timeouts: the write has the same ones.
-	w := &writeCall{writer: l.client.writes, events: []api.Event{*k.check.Event}, check: k, done: k.saved}
+	w := &writeCall{writer: l.client.writes, events: []api.Event{*k.check.Event}, check: k, done: k}
 	w.call = call{owner: w, ctx: k.ctx, done: k.call.done, deadline: k.deadline, only: k.only}
 	w.start(nil)
 }
@@ -142,10 +147,9 @@ func (k *checkCall) refuse(question int, err *api.Error, evenIfPartial bool) {
 	}
 }
 
-func (k *checkCall) saved(results []api.Result, err error) {
-	if err != nil {
-		k.err = err.(*api.Error) //nolint:errorlint // it comes straight from writeCall.finish
-	}
+// Receive takes the result of the check's event.
+func (k *checkCall) Receive(results []api.Result, err *api.Error) {
+	k.err = err
 	if results != nil {
 		k.result.Result = &results[0]
 	}
@@ -226,7 +230,7 @@ func (k *checkCall) finish() {
 		plans.Put(k.plan)
 	}
 	if k.err == nil {
-		k.done(k.result, nil)
+		k.done.Receive(k.result, nil)
 		return
 	}
 	result := k.result.Result
@@ -236,7 +240,7 @@ func (k *checkCall) finish() {
 			result.Status = api.Rejected
 		}
 	}
-	k.done(api.CheckResult{Result: result}, k.err)
+	k.done.Receive(api.CheckResult{Result: result}, k.err)
 }
 
 func (q *query) wanted() bool { return q.call.state == callWaiting }

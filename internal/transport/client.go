@@ -1,13 +1,8 @@
-// Package lately is the Go client of Lately, a store for windowed questions
-// about one entity: what has this card done lately?
+// Package transport is the working part of the Go client: its connections, routing, batching and failover.
 //
-// A [Client] learns where each shard lives and talks straight to its primary.
-// It batches by itself, keeps answering checks while a primary is down, and
-// retries an event with the same ID until the call's context ends. Make one for
-// the process and share it.
-//
-// [Client.Record] saves events and [Client.Check] asks questions. Their Async
-// forms take a callback, and need no goroutine or timer for each call.
+// A [Client] learns where each shard lives and talks straight to its primary. It batches by itself, keeps answering
+// checks while a primary is down, and retries an event with the same ID until the call's context ends. The module's
+// root package is its public face. Lately's own server and tools use it directly.
 package transport
 
 import (
@@ -19,9 +14,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.
@@ -117,6 +114,12 @@ func (c *Client) Close() error {
 // Schema returns the newest schema that the client knows. It must not be changed.
 func (c *Client) Schema() *schema.Schema { return c.directory.view().Schema }
 
+// Codec returns the codec of the newest schema that the client knows.
+func (c *Client) Codec() *codec.Codec { return c.directory.view().codec }
+
+// Map returns the newest map that the client knows. It must not be changed.
+func (c *Client) Map() *shardmap.Map { return c.directory.view().Map }
+
 // Shards returns the number of shards.
 func (c *Client) Shards() int { return len(c.directory.view().Shards) }
 
@@ -184,18 +187,6 @@ type instant = time.Duration
 var clockOrigin = time.Now()
 
 func now() instant { return time.Since(clockOrigin) }
-
-// wait turns a call with a callback into a blocking one.
-func wait[T any](start func(done func(T, error))) (T, error) {
-	type outcome struct {
-		value T
-		err   error
-	}
-	finished := make(chan outcome, 1)
-	start(func(value T, err error) { finished <- outcome{value, err} })
-	o := <-finished
-	return o.value, o.err
-}
 
 // signal wakes the goroutine that receives from a channel of capacity 1.
 func signal(wake chan<- struct{}) {

@@ -21,8 +21,8 @@ func (c *Client) Erase(ctx context.Context, entity string, key ...string) error 
 // Submit logs an encoded command in a shard and returns its outcomes. It serves
 // Lately's own tools, such as restore. A retry may log the command twice.
 func (c *Client) Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error) {
-	if shard < 0 || shard >= c.Shards() {
-		return nil, api.Errorf(api.CodeInvalid, "shard: must be from 0 to %d", c.Shards()-1)
+	if err := c.checkShard(shard); err != nil {
+		return nil, err
 	}
 	if len(command) > maxCallBytes {
 		return nil, api.Errorf(api.CodeTooLarge, "the command takes more than %d MiB", maxCallBytes>>20)
@@ -32,6 +32,13 @@ func (c *Client) Submit(ctx context.Context, shard int, command []byte) ([]codec
 		return nil, err
 	}
 	return outcomes, nil
+}
+
+func (c *Client) checkShard(shard int) *api.Error {
+	if shard < 0 || shard >= c.Shards() {
+		return api.Errorf(api.CodeInvalid, "shard: must be from 0 to %d", c.Shards()-1)
+	}
+	return nil
 }
 
 // command has shards apply what encode gives, encoding it again if their schema differs.
@@ -66,7 +73,7 @@ func (c *Client) command(ctx context.Context, encode func(*codec.Codec) (shards 
 // submit sends one command to each of the shards.
 func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]codec.Outcome, *api.Error) {
 	finished := make(chan struct{})
-	w := &writeCall{writer: c.writes, done: func([]api.Result, error) { close(finished) }}
+	w := &writeCall{writer: c.writes, done: callback[[]api.Result](func([]api.Result, error) { close(finished) })}
 	var err *api.Error
 	if w.call, err = c.newCall(ctx, w); err != nil {
 		return nil, err

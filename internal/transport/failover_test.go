@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func TestChecksGoOnWhileThePrimaryIsDown(t *testing.T) {
@@ -218,4 +219,33 @@ func TestRandomFaultsCostOnlyTime(t *testing.T) {
 		wantAttempts(t, client, fmt.Sprint("c", n), sent[n].Load())
 	}
 	eventually(t, "the client holds nothing", func() bool { return client.PendingBytes() == 0 })
+}
+
+func TestQueryFollowsAFailover(t *testing.T) {
+	f := startFake(t, fakeOptions{nodes: 3, shards: 12})
+	client := f.dial(t, transport.Config{})
+	save(t, client, attempt("e1", "c1"))
+	var plan codec.Plan
+	client.Codec().Plan(&plan, attemptsOf("c1").Questions)
+	query := &plan.Queries[0]
+
+	_, primary := f.cardShard("c1")
+	primary.kill()
+	time.AfterFunc(50*time.Millisecond, func() { f.depose(primary) })
+	answer, err := client.Query(t.Context(), query.Shard, query.Data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	answers := make([]api.Answer, 1)
+	if err := query.Decode(answer, answers); err != nil || answers[0].Value != 1 {
+		t.Errorf("the answer is %+v, %v", answers[0], err)
+	}
+
+	query.Data[0]++                                                                                    // another version of the schema,
+	query.Data[len(query.Data)-codec.TimeBytes-3] = 0x7f                                               // and an object that this one lacks
+	if _, err := client.Query(t.Context(), query.Shard, query.Data); err != transport.ErrWrongSchema { //nolint:errorlint // Is would match any unavailable
+		t.Errorf("a query of another schema got %v", err)
+	}
+	_, err = client.Query(t.Context(), 12, query.Data)
+	wantCode(t, err, api.CodeInvalid)
 }

@@ -33,7 +33,7 @@ func (c *Client) Import(ctx context.Context, chunk api.Import) ([]api.Result, er
 		return nil, err
 	}
 	return wait(func(done func([]api.Result, error)) {
-		w := &writeCall{writer: c.writes, events: chunk.Events, imported: &importCall{chunk, job.Recorded}, done: done}
+		w := &writeCall{writer: c.writes, events: chunk.Events, imported: &importCall{chunk, job.Recorded}, done: callback[[]api.Result](done)}
 		if err == nil {
 			w.call, err = c.newCall(ctx, w)
 		}

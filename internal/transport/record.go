@@ -27,6 +27,11 @@ func (c *Client) Record(ctx context.Context, events ...api.Event) ([]api.Result,
 // once, perhaps before it returns. Until then the events must not be changed.
 // done must not block, since it holds up other calls' replies.
 func (c *Client) RecordAsync(ctx context.Context, events []api.Event, done func([]api.Result, error)) {
+	c.StartRecord(ctx, events, callback[[]api.Result](done))
+}
+
+// StartRecord is RecordAsync with a Receiver.
+func (c *Client) StartRecord(ctx context.Context, events []api.Event, done Receiver[[]api.Result]) {
 	w := &writeCall{writer: c.writes, events: events, done: done}
 	var err *api.Error
 	w.call, err = c.newCall(ctx, w)
@@ -41,7 +46,7 @@ type writeCall struct {
 	events   []api.Event // nil for a call that brings its own commands
 	imported *importCall
 	check    *checkCall // that waits for it, if any
-	done     func([]api.Result, error)
+	done     Receiver[[]api.Result]
 
 	codec     *codec.Codec // that the updates were encoded with
 	started   instant
@@ -81,7 +86,7 @@ const maxCallBytes = wire.MaxMessageBytes - 1<<20
 // start sends the events, unless the call has failed already.
 func (c *writeCall) start(failure *api.Error) {
 	if len(c.events) > api.MaxEvents {
-		c.done(nil, api.Errorf(api.CodeTooLarge, "events: there are %d, and the limit is %d", len(c.events), api.MaxEvents))
+		c.done.Receive(nil, api.Errorf(api.CodeTooLarge, "events: there are %d, and the limit is %d", len(c.events), api.MaxEvents))
 		return
 	}
 	c.started, c.results = now(), c.resultRoom[:]
@@ -116,7 +121,7 @@ func (c *writeCall) encodeAgain() {
 	}
 	switch {
 	case failure != nil && firstRound && failure.Code == api.CodeTooLarge:
-		c.done(nil, failure)
+		c.done.Receive(nil, failure)
 	case failure != nil:
 		c.updates = earlier
 		for i := range c.results {
@@ -257,11 +262,7 @@ func (c *writeCall) finish() {
 	}
 	done := c.done
 	c.events, c.done = nil, nil // the results may outlive them, and hold c
-	if err := cmp.Or(unknown, rejected); err != nil {
-		done(c.results, err)
-	} else {
-		done(c.results, nil)
-	}
+	done.Receive(c.results, cmp.Or(unknown, rejected))
 }
 
 // judge sums up an event's updates. On entry r is Rejected if the event is

@@ -15,6 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 func TestBackupUnderLoadAndRestoreIntoMoreNodes(t *testing.T) {
@@ -115,7 +116,7 @@ func TestAnInterruptedRestoreServesNothingAndCanBeRunAgain(t *testing.T) {
 	must(t, err)
 	shard := filepath.Join(dir, "shard-00011.checkpoint")
 	must(t, os.Rename(shard, shard+".away"))
-	if err := backup.Restore(t.Context(), lately.Config{Addrs: restored.Addrs()}, dir, manifest, new(backup.Progress)); !errors.Is(err, fs.ErrNotExist) {
+	if err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, dir, manifest, new(backup.Progress)); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("got error %v, want that of the missing file", err)
 	}
 	restored.client = dial(t, restored.Addrs())

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -34,7 +34,7 @@ type exchange struct {
 	h       *Handler
 	w       http.ResponseWriter
 	r       *http.Request
-	client  *lately.Client
+	client  *transport.Client
 	ctx     context.Context // for the client's call
 	start   time.Time
 	held    int64 // bytes of the budget

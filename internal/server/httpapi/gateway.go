@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -24,7 +24,7 @@ const (
 // callers present, so the nodes judge every call by its caller's rights, and a revoked token stops working here too.
 type Gateway struct {
 	*Handler
-	config lately.Config
+	config transport.Config
 
 	mu                sync.Mutex
 	byToken           map[string]*tokenClient
@@ -34,7 +34,7 @@ type Gateway struct {
 
 type tokenClient struct {
 	dialled chan struct{} // closed once client or err is set
-	client  *lately.Client
+	client  *transport.Client
 	err     *api.Error
 
 	users    int
@@ -43,7 +43,7 @@ type tokenClient struct {
 
 // NewGateway returns a gateway that connects when it gets its first request, with config and the caller's token.
 // metrics may be nil.
-func NewGateway(config lately.Config, metrics prometheus.Registerer) *Gateway {
+func NewGateway(config transport.Config, metrics prometheus.Registerer) *Gateway {
 	g := &Gateway{config: config, byToken: map[string]*tokenClient{}}
 	g.Handler = newHandler(g, Options{Metrics: metrics})
 	return g
@@ -58,7 +58,7 @@ func (g *Gateway) Close() {
 	}
 }
 
-func (g *Gateway) borrow(r *http.Request) (*lately.Client, func(), *api.Error) {
+func (g *Gateway) borrow(r *http.Request) (*transport.Client, func(), *api.Error) {
 	token := ""
 	if scheme, credentials, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		token = strings.TrimSpace(credentials)
@@ -98,7 +98,7 @@ func (g *Gateway) connect(token string, c *tokenClient) {
 	defer cancel()
 	config := g.config
 	config.Token, config.Addrs = token, g.knownAddrs()
-	client, err := lately.Dial(ctx, config)
+	client, err := transport.Dial(ctx, config)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

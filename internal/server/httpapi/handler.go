@@ -13,7 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -41,20 +41,20 @@ type Handler struct {
 
 // clientSource lends the client that acts for a request's sender.
 type clientSource interface {
-	borrow(*http.Request) (client *lately.Client, giveBack func(), err *api.Error)
+	borrow(*http.Request) (client *transport.Client, giveBack func(), err *api.Error)
 	undeclaredFields() uint64
 }
 
-type oneClient struct{ client *lately.Client }
+type oneClient struct{ client *transport.Client }
 
-func (c oneClient) borrow(*http.Request) (*lately.Client, func(), *api.Error) {
+func (c oneClient) borrow(*http.Request) (*transport.Client, func(), *api.Error) {
 	return c.client, func() {}, nil
 }
 
 func (c oneClient) undeclaredFields() uint64 { return c.client.Stats().UndeclaredFields }
 
 // New returns a handler that makes every call through client.
-func New(client *lately.Client, options Options) *Handler {
+func New(client *transport.Client, options Options) *Handler {
 	return newHandler(oneClient{client}, options)
 }
 
@@ -167,7 +167,7 @@ func (x *exchange) forwarding() (context.Context, *api.Error) {
 	case x.h.options.Self == "":
 		return nil, api.Errorf(api.CodeNotPrimary, "Lately-Forward: a gateway has no copies of its own")
 	}
-	return lately.WithOnlyNode(x.r.Context(), x.h.options.Self), nil
+	return transport.WithOnlyNode(x.r.Context(), x.h.options.Self), nil
 }
 
 // asError returns a failure of the client as the caller should see it.

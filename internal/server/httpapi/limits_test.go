@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -22,7 +22,7 @@ const checkBody = `{"questions":[{"entity":"account","key":"a1","object":"action
 
 func TestLimits(t *testing.T) {
 	cluster := devtest.Start(t, dev.Options{Shards: 4})
-	client, err := lately.Dial(t.Context(), lately.Config{Addrs: cluster.Addrs()})
+	client, err := transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func TestLimits(t *testing.T) {
 	t.Run("taken over", func(t *testing.T) { testLimits(t, client, true) })
 }
 
-func testLimits(t *testing.T, client *lately.Client, express bool) {
+func testLimits(t *testing.T, client *transport.Client, express bool) {
 	serve := func(t *testing.T, limit int64, patience time.Duration) (*Handler, string) {
 		h := New(client, Options{})
 		h.budget.limit, h.patience = limit, patience
@@ -81,10 +81,10 @@ func testLimits(t *testing.T, client *lately.Client, express bool) {
 	})
 
 	t.Run("a reply that is never read is given up", func(t *testing.T) {
-		var events []lately.Event
+		var events []api.Event
 		for i := range 50 {
-			events = append(events, lately.Event{ID: fmt.Sprint(i), Time: time.Now(), Fields: []lately.Field{
-				lately.String("account_id", "wordy"), lately.String("type", strings.Repeat("<", 1000)),
+			events = append(events, api.Event{ID: fmt.Sprint(i), Time: time.Now(), Fields: []api.Field{
+				api.String("account_id", "wordy"), api.String("type", strings.Repeat("<", 1000)),
 			}})
 		}
 		if _, err := client.Record(t.Context(), events...); err != nil {

@@ -10,18 +10,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const markup = `<img src=x onerror="document.title='run'">`
 
-func payment(card, account string, amount int64) lately.Event {
-	return lately.Event{ID: rand.Text(), Time: time.Now(), Fields: []lately.Field{
-		lately.String("type", "payment"), lately.String("outcome", "ok"), lately.String("card_id", card),
-		lately.String("account_id", account), lately.String("merchant_id", markup), lately.Int("amount", amount),
+func payment(card, account string, amount int64) api.Event {
+	return api.Event{ID: rand.Text(), Time: time.Now(), Fields: []api.Field{
+		api.String("type", "payment"), api.String("outcome", "ok"), api.String("card_id", card),
+		api.String("account_id", account), api.String("merchant_id", markup), api.Int("amount", amount),
 	}}
 }
 
@@ -42,7 +43,7 @@ func TestPage(t *testing.T) {
 	cluster := devtest.Start(t, dev.Options{Shards: 24, Token: token("admin"), TLS: clientTLS, NodeArgs: func(i int) []string {
 		return []string{"--certs", certs, "--zone", "zone-" + string(rune('a'+i))}
 	}})
-	client, err := lately.Dial(t.Context(), lately.Config{Addrs: cluster.Addrs(), Token: token("admin"), TLS: clientTLS})
+	client, err := transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Token: token("admin"), TLS: clientTLS})
 	must(t, err)
 	defer client.Close()
 	_, err = client.Record(t.Context(), payment("rich", "a1", math.MaxInt64))
@@ -111,14 +112,14 @@ func TestPage(t *testing.T) {
 }
 
 // flood sends one card a few thousand events a second.
-func flood(ctx context.Context, client *lately.Client) {
+func flood(ctx context.Context, client *transport.Client) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		events := make([]lately.Event, 50)
+		events := make([]api.Event, 50)
 		for i := range events {
 			events[i] = payment(markup, rand.Text(), 100)
 		}
 		// The page shows whether these arrive.
 		_, _ = client.Record(ctx, events...)
-		_, _ = client.Check(ctx, lately.Check{Questions: []lately.Question{{Entity: "card", Key: markup, Object: "attempts", Window: time.Minute}}})
+		_, _ = client.Check(ctx, api.Check{Questions: []api.Question{{Entity: "card", Key: markup, Object: "attempts", Window: time.Minute}}})
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -17,14 +17,14 @@ const loadsAtOnce = 32
 
 // Restore creates a cluster out of the empty nodes at config.Addrs, and loads a backup that has passed Check. The
 // cluster serves nobody until all of it is loaded. After a failure, Restore can be run again on the same nodes.
-func Restore(ctx context.Context, config lately.Config, dir string, m *Manifest, progress *Progress) error {
+func Restore(ctx context.Context, config transport.Config, dir string, m *Manifest, progress *Progress) error {
 	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
 	defer cluster.Close()
 	if err := found(ctx, cluster, m); err != nil {
 		return err
 	}
 	config.Timeout = patience
-	client, err := lately.Dial(ctx, config)
+	client, err := transport.Dial(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func found(ctx context.Context, cluster *admin.Client, m *Manifest) error {
 	return nil
 }
 
-func loadShard(ctx context.Context, client *lately.Client, dir string, m *Manifest, shard int, progress *Progress) error {
+func loadShard(ctx context.Context, client *transport.Client, dir string, m *Manifest, shard int, progress *Progress) error {
 	submit := func(command []byte) error {
 		outcomes, err := client.Submit(ctx, shard, command)
 		if err == nil && !outcomes[0].OK() {

@@ -20,6 +20,7 @@ const (
 	CodeTooLate         Code = "too_late"
 	CodeTooEarly        Code = "too_early"
 	CodeIDConflict      Code = "id_conflict"
+	CodeErased          Code = "erased"
 	CodeOverloaded      Code = "overloaded"
 	CodeUnavailable     Code = "unavailable"
 	CodeNotPrimary      Code = "not_primary"
@@ -44,7 +45,7 @@ func (c Code) HTTPStatus() int {
 		return http.StatusNotFound
 	case CodeTooLarge:
 		return http.StatusRequestEntityTooLarge
-	case CodeOverflow, CodeTooLate, CodeTooEarly, CodeIDConflict:
+	case CodeOverflow, CodeTooLate, CodeTooEarly, CodeIDConflict, CodeErased:
 		return http.StatusUnprocessableEntity
 	case CodeOverloaded:
 		return http.StatusTooManyRequests

@@ -1,5 +1,6 @@
 // Package api defines what callers exchange with Lately: events, questions, answers and errors, with their limits
-// and the text forms of times and durations. The client package re-exports it.
+// and the text forms of times and durations. The root package declares the same types for users.
+// A field that is added here is added there too, and a test compares the two.
 package api
 
 import "time"
@@ -62,6 +63,7 @@ type Result struct {
 	Status   Status
 	Err      *Error   // why it is Rejected or Unknown
 	SavedFor []string // of a Rejected event: the entity types that do hold it
+	MayCount bool     // of a Rejected event: an earlier try may have been saved and forgotten
 }
 
 // Import is one chunk of history. A chunk that is sent again, however much later, counts once.

@@ -136,6 +136,9 @@ func (e *Encoder) result(prefix string, result *api.Result) {
 		}
 		e.raw("]")
 	}
+	if result.MayCount {
+		e.raw(`,"may_count":true`)
+	}
 	e.raw("}")
 }
 

@@ -70,6 +70,14 @@ func dependOnSource(root string) error {
 	return err
 }
 
+// Launch starts a cluster for a TestMain, which must destroy it.
+func Launch(ctx context.Context, options dev.Options) (cluster *dev.Cluster, err error) {
+	if options.Binary, err = build(); err != nil {
+		return nil, err
+	}
+	return dev.Start(ctx, options)
+}
+
 // Start starts a cluster that is destroyed when the test ends. If the test fails, it shows the nodes' logs.
 func Start(t testing.TB, options dev.Options) *dev.Cluster {
 	t.Helper()

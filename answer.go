@@ -1,0 +1,74 @@
+package lately
+
+import (
+	"iter"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Answer answers one question. Its Kind says which of Value, Float, Time and Items to read.
+type Answer struct {
+	Value    int64
+	Float    float64
+	Kind     AnswerKind
+	Time     time.Time
+	Items    Items
+	From     time.Time // the answer covers exactly the saved events at or after this time
+	Complete bool      // false when the value may be inexact
+	Reason   string    // why it is not Complete
+	Served   Served
+	Err      *Error // only in a Partial check; the rest of the Answer is then meaningless
+}
+
+// AnswerKind says which field of an Answer holds it.
+type AnswerKind uint8
+
+// The kinds of answer.
+const (
+	AnswerInt   AnswerKind = iota // Value
+	AnswerFloat                   // Float: the sum, minimum or maximum of a float field
+	AnswerItems                   // Items
+	AnswerTime                    // Time
+	AnswerNone                    // the minimum or maximum of nothing, or something never seen
+)
+
+// Served says which copy answered, and from where in the shard's log.
+type Served struct {
+	Role      string // RolePrimary, RoleSecondary or RoleQuorum
+	Node      string
+	Shard     int
+	Epoch     uint64        // rises with each new primary
+	Position  uint64        // in the shard's log; it rises across epochs
+	Staleness time.Duration // the answer has every write acknowledged longer ago than this
+}
+
+// The roles in which a copy answers.
+const (
+	RolePrimary   = "primary"
+	RoleSecondary = "secondary"
+	RoleQuorum    = "quorum" // a majority of copies, while the primary is silent
+)
+
+// Items are the events of a sequence, newest first. They are decoded when read, so unread ones cost nothing.
+type Items struct{ items api.Items }
+
+// Len returns the number of items.
+func (s Items) Len() int { return s.items.Len() }
+
+// All yields the items, newest first. Each has a Fields slice of its own.
+func (s Items) All() iter.Seq[Item] {
+	return func(yield func(Item) bool) { s.items.All()(as[func(api.Item) bool](yield)) }
+}
+
+// Scan is All without the copying: an Item's Fields slice is valid only until yield returns.
+func (s Items) Scan(yield func(Item) bool) { s.items.Scan(as[func(api.Item) bool](yield)) }
+
+// Item is one event of a sequence. It leaves out absent fields.
+type Item struct {
+	Time   time.Time
+	Fields []Field
+}
+
+// Get returns the value of the named field, or an absent one.
+func (it Item) Get(name string) Value { return Value{as[api.Item](it).Get(name)} }

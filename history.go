@@ -1,0 +1,42 @@
+package lately
+
+import (
+	"context"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Import is one chunk of history. A chunk that is sent again, however much later, counts once.
+type Import struct {
+	Job       string    // names the whole load
+	Chunk     uint64    // numbers this part of it
+	Before    time.Time // the job takes only earlier events; zero means the job's start
+	Only      []string  // objects to fill, as "card.merchants"; empty means all
+	UniqueIDs bool      // the caller vouches that no ID repeats, so the IDs aren't remembered
+	Events    []Event
+}
+
+// Import loads one chunk of history, with no limit on lateness. A chunk that is
+// sent again with the same job and number, however much later, counts once.
+// Results and error are as for Record.
+//
+// A job's first chunk fixes its cut-off: chunk.Before, or else the present.
+// Events from the cut-off on are rejected as too_early, since live traffic has them.
+func (c *Client) Import(ctx context.Context, chunk Import) ([]Result, error) {
+	results, err := c.transport.Import(ctx, as[api.Import](chunk))
+	return as[[]Result](results), publicError(err)
+}
+
+// MarkFilled declares that an import has filled objects such as "card.merchants"
+// from since on, so that their answers are complete. The zero time means for all time.
+func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Time) error {
+	return publicError(c.transport.MarkFilled(ctx, objects, since))
+}
+
+// Erase removes all that is kept about one entity, as durably as any write. The
+// key has one part for each of the entity's key fields. Other entities keep what
+// they hold of it, such as a card among a device's distinct cards.
+func (c *Client) Erase(ctx context.Context, entity string, key ...string) error {
+	return publicError(c.transport.Erase(ctx, entity, key...))
+}

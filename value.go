@@ -1,0 +1,69 @@
+package lately
+
+import "github.com/latelydb/lately/internal/wire/api"
+
+// Field is a named value of an event or a sequence's item.
+type Field struct {
+	Name  string
+	Value Value
+}
+
+// String returns a string field. An empty string means that the field is absent.
+func String(name, v string) Field { return Field{name, StringValue(v)} }
+
+// Int returns an integer field.
+func Int(name string, v int64) Field { return Field{name, IntValue(v)} }
+
+// Float returns a floating-point field.
+func Float(name string, v float64) Field { return Field{name, FloatValue(v)} }
+
+// Bool returns a boolean field.
+func Bool(name string, v bool) Field { return Field{name, BoolValue(v)} }
+
+// Value is a field's value. The zero Value is absent. Making one never allocates, and == compares two.
+type Value struct{ value api.Value }
+
+// ValueKind says what a Value holds.
+type ValueKind uint8
+
+// The kinds of Value.
+const (
+	KindAbsent ValueKind = iota
+	KindString
+	KindInt
+	KindFloat
+	KindBool
+)
+
+// StringValue returns a string as a Value. The empty string is absent.
+func StringValue(v string) Value { return Value{api.StringValue(v)} }
+
+// IntValue returns an integer as a Value.
+func IntValue(v int64) Value { return Value{api.IntValue(v)} }
+
+// FloatValue returns a floating-point number as a Value.
+func FloatValue(v float64) Value { return Value{api.FloatValue(v)} }
+
+// BoolValue returns a boolean as a Value.
+func BoolValue(v bool) Value { return Value{api.BoolValue(v)} }
+
+// Kind says what v holds.
+func (v Value) Kind() ValueKind { return ValueKind(v.value.Kind()) }
+
+// IsAbsent reports whether v holds nothing.
+func (v Value) IsAbsent() bool { return v.value.IsAbsent() }
+
+// Text returns the text of a KindString value.
+func (v Value) Text() string { return v.value.Text() }
+
+// Int returns the number in a KindInt value.
+func (v Value) Int() int64 { return v.value.Int() }
+
+// Float returns the number in a KindFloat value.
+func (v Value) Float() float64 { return v.value.Float() }
+
+// Bool returns the truth of a KindBool value.
+func (v Value) Bool() bool { return v.value.Bool() }
+
+// String formats a value of any kind. An absent one gives "".
+func (v Value) String() string { return v.value.String() }
