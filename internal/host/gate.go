@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // View is a copy as readers and writers find it. It never changes once published.
@@ -22,6 +23,8 @@ type View struct {
 	Successor shardmap.NodeID
 	// StampAhead says that the stamp of the log, or of the state, is in the future.
 	StampAhead bool
+	// Rules are those that the shard has applied, as far as the map has called for them.
+	Rules codec.Rules
 }
 
 // Gate decides whether a copy may answer. It is safe for concurrent use, and takes no lock.
@@ -54,7 +57,7 @@ func (g *Gate) View(id shardmap.ShardID) *View {
 }
 
 func (h *Host) publish(g *group) {
-	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor()}
+	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
 	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {

@@ -40,6 +40,7 @@ type group struct {
 	// schemaEpoch and schemaVersion say which schema this primary has logged.
 	schemaEpoch   replica.Epoch
 	schemaVersion uint64
+	rules         shardRules
 
 	checkpoint store.Checkpoint
 	// cutWanted asks for a checkpoint out of turn; unreadable, for the log before it to be forgotten.
@@ -97,6 +98,7 @@ func (g *group) setMachine(m *store.Machine) {
 		g.host.out.Retired = append(g.host.out.Retired, g.machine)
 	}
 	g.machine, g.task, g.applying = m, &store.Task{Group: g.id, Machine: m}, false
+	g.rules = shardRules{}
 	if u := &g.host.upkeep; u.next == g {
 		u.next = nil
 	}

@@ -20,6 +20,7 @@ const (
 	ClockInDoubt
 	StampAhead
 	DiskBehind
+	OldRules
 	TooFewCopies
 	Restoring
 	MemoryFull
@@ -36,6 +37,7 @@ var refusals = [...]struct {
 	ClockInDoubt: {wire.Unavailable, "clock", "this node's clock is more than a second from its peers', or has not been compared with them yet"},
 	StampAhead:   {wire.Unavailable, "stamp_ahead", "the shard's time is in the future, since all clocks were wrong together; see `lately recover`"},
 	DiskBehind:   {wire.Overloaded, "disk_behind", "the primary's disk is not keeping up"},
+	OldRules:     {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
 	TooFewCopies: {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:    {wire.Unavailable, "restoring", "a backup is being restored"},
 	MemoryFull:   {wire.Overloaded, "memory_full", "a node that holds this shard has reached its memory budget"},
@@ -122,6 +124,7 @@ func (h *Host) Propose(id shardmap.ShardID, data []byte, token any) Refusal {
 	if r := g.view.Writes; r != Accepted && !r.OnlyEvents() {
 		return r
 	}
+	h.logRules(g)
 	return h.propose(g, data, token, false)
 }
 
@@ -183,11 +186,12 @@ func (h *Host) reachablePeers() (n int) {
 // idleTick is how often an idle shard logs the time, so that its data can expire.
 const idleTick = 10 * time.Second
 
-// logDuties logs what a primary owes its shard without being asked: the schema, and the time.
+// logDuties logs what a primary owes its shard without being asked: the rules, the schema, and the time.
 func (h *Host) logDuties() {
 	period := idleTick.Milliseconds()
 	for _, g := range h.groups {
 		if g.id != shardmap.Catalog && g.view != nil && g.view.LeaseUntil != 0 && h.gate.clockAgrees(h.now) {
+			h.logRules(g)
 			h.logSchema(g)
 			// All shards tick in the same step, and so share one fsync.
 			if g.copy.LastStamp()/period < h.now.WallMs/period-1 {

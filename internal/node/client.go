@@ -207,7 +207,7 @@ func (s *session) write(r wire.Request) {
 	}
 	refusal := host.NotPrimary
 	if v := s.node.gate.View(r.Shard); v != nil {
-		refusal = v.Writes
+		refusal = v.RefusalOf(r.Body)
 	}
 	if refusal != host.Accepted && (!refusal.OnlyEvents() || kind == codec.KindLive || kind == codec.KindImport) {
 		reply := s.node.refusalReply(r.Shard, refusal)

@@ -8,23 +8,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // The map file is replaced whole, by a rename:
 //
 //	| preamble 32 | identity, as JSON | CRC-32C of the JSON 4 |
+//
+// Its version is that of the rules which the node requires, so a release that doesn't know them refuses the directory.
 const (
+	mapMagic  = "LATELYMP"
 	mapFile   = "map"
 	copiesDir = "copies"
-)
-
-var (
-	mapFormat = disk.Format{Magic: "LATELYMP", Version: 1}
 )
 
 // identity is what makes a directory a node's.
@@ -37,6 +38,11 @@ type identity struct {
 type dataDir struct {
 	path string
 	lock *os.File
+
+	mu sync.Mutex
+	// saved and rules are what the map file holds.
+	saved identity
+	rules codec.Rules
 }
 
 func openDataDir(path string) (*dataDir, error) {
@@ -57,7 +63,7 @@ func openDataDir(path string) (*dataDir, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
-	return &dataDir{path, lock}, nil
+	return &dataDir{path: path, lock: lock, rules: codec.RulesV1}, nil
 }
 
 func (d *dataDir) Close() error { return d.lock.Close() }
@@ -84,11 +90,28 @@ func (d *dataDir) load() (*identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	d.saved, d.rules = *saved, codec.Rules(binary.LittleEndian.Uint32(data[len(mapMagic):]))
 	return saved, nil
 }
 
 func (d *dataDir) save(saved identity) error {
-	data, err := encodeIdentity(saved)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.write(saved, max(d.rules, saved.Map.Rules))
+}
+
+// require closes the directory, for good, to releases that don't know the rules.
+func (d *dataDir) require(rules codec.Rules) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if rules <= d.rules {
+		return nil
+	}
+	return d.write(d.saved, rules)
+}
+
+func (d *dataDir) write(saved identity, rules codec.Rules) error {
+	data, err := encodeIdentity(saved, rules)
 	if err != nil {
 		return err
 	}
@@ -107,15 +130,23 @@ func (d *dataDir) save(saved identity) error {
 	if err := disk.OS.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return disk.OS.SyncDir(d.path)
+	if err := disk.OS.SyncDir(d.path); err != nil {
+		return err
+	}
+	d.saved, d.rules = saved, rules
+	return nil
 }
 
-func encodeIdentity(saved identity) ([]byte, error) {
+func mapFormat(rules codec.Rules) disk.Format {
+	return disk.Format{Magic: mapMagic, Version: uint32(rules)}
+}
+
+func encodeIdentity(saved identity, rules codec.Rules) ([]byte, error) {
 	body, err := json.Marshal(saved)
 	if err != nil {
 		return nil, err
 	}
-	data := append(mapFormat.AppendPreamble(nil, saved.Map.Cluster), body...)
+	data := append(mapFormat(rules).AppendPreamble(nil, saved.Map.Cluster), body...)
 	return binary.LittleEndian.AppendUint32(data, disk.Checksum(0, body)), nil
 }
 
@@ -125,7 +156,7 @@ func decodeIdentity(data []byte) (*identity, error) {
 	if len(data) < disk.PreambleBytes+sumBytes {
 		return nil, disk.ErrDamaged
 	}
-	if err := mapFormat.CheckPreamble(data, [16]byte(data[clusterAt:])); errors.Is(err, disk.ErrNewerFormat) {
+	if err := mapFormat(codec.NewestRules).CheckPreamble(data, [16]byte(data[clusterAt:])); errors.Is(err, disk.ErrNewerFormat) {
 		return nil, err
 	} else if err != nil {
 		return nil, disk.ErrDamaged

@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func sampleMapFile(t testing.TB) []byte {
@@ -18,7 +19,7 @@ func sampleMapFile(t testing.TB) []byte {
 	}
 	m := &shardmap.Map{Cluster: [16]byte{7}, Version: 1, Schema: s, Nodes: []shardmap.Node{{ID: 1, State: shardmap.Active}}}
 	placement.First(m, 2)
-	data, err := encodeIdentity(identity{1, m})
+	data, err := encodeIdentity(identity{1, m}, codec.NewestRules)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +44,7 @@ func TestMapFileShowsAnyDamage(t *testing.T) {
 
 func TestNewerMapFileIsLeftAlone(t *testing.T) {
 	data := sampleMapFile(t)
-	newer := disk.Format{Magic: mapFormat.Magic, Version: mapFormat.Version + 1}
+	newer := mapFormat(codec.NewestRules + 1)
 	newer.AppendPreamble(data[:0], [16]byte{7})
 	if _, err := decodeIdentity(data); !errors.Is(err, disk.ErrNewerFormat) {
 		t.Errorf("got %v", err)

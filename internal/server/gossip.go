@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -146,7 +147,7 @@ func (m *member) saveMaps(ctx context.Context) {
 		}
 		next := m.latest.Load()
 		if concerns(m.id, saved, next) {
-			if err := m.dir.save(identity{m.id, next}); err != nil {
+			if err := errors.Join(m.fence.raise(next.Rules), m.dir.save(identity{m.id, next})); err != nil {
 				m.log.Error("saving the map failed; carrying on with the old one", "error", err)
 				sleep(ctx, time.Second)
 				offer(m.unsaved, struct{}{})
@@ -169,7 +170,7 @@ func (m *member) saveMaps(ctx context.Context) {
 func concerns(id shardmap.NodeID, old, next *shardmap.Map) bool {
 	d := next.Since(old.Version)
 	return d.From == 0 || d.Schema != nil || d.Nodes != nil || d.Removed != nil ||
-		d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring ||
+		d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring || d.Rules != old.Rules ||
 		slices.ContainsFunc(d.Groups, func(g shardmap.GroupChange) bool {
 			return g.ID == shardmap.Catalog || g.Holds(id) || old.Group(g.ID).Holds(id)
 		})

@@ -63,6 +63,9 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	}
 	next, changes, err := schema.Evolve(current.Schema, wanted, request.AllowDrop)
 	result = admin.SchemaResult{Version: current.Schema.Version, Changes: changes}
+	if refusal := checkRules(current, catalog.Command{Schema: wanted}); refusal != nil {
+		return result, refusal
+	}
 	switch {
 	case err != nil:
 		return result, api.Errorf(api.CodeInvalid, "%v", err)

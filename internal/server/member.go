@@ -34,6 +34,7 @@ type member struct {
 	newMap    chan struct{} // the data plane has been given one
 	newerAt   chan string   // the address of a node with a newer map
 	addresses addressBook
+	fence     *rulesFence
 
 	catalogPrimary atomic.Uint32 // the node that last took a proposal
 	leader         leader
@@ -47,7 +48,7 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 	m := &member{
 		server: s, id: saved.Self, cluster: saved.Map.Cluster, opened: saved.Map,
 		removed: make(chan struct{}), unsaved: make(chan struct{}, 1), newMap: make(chan struct{}, 1),
-		newerAt: make(chan string, 1),
+		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map.Version)
@@ -59,7 +60,7 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 		Dir: s.dir.copies(), MarkDir: s.config.MarkDir, MemoryBudget: s.config.MemoryBudget, LogTail: s.config.LogTail,
 		EraseWithin: s.config.EraseWithin, Logger: s.log, Metrics: s.metrics,
 		Dial: func(ctx context.Context, to shardmap.Node, purpose wire.Purpose) (net.Conn, error) {
-			return dialer.Dial(ctx, m.addresses.of(to), to.ID, purpose)
+			return m.fence.dial(ctx, dialer, m.addresses.of(to), to.ID, purpose)
 		},
 		OnNewerMap: func(from shardmap.NodeID) {
 			if peer, ok := m.latest.Load().Node(from); ok {
@@ -81,7 +82,7 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 
 // start runs the member's background work until the context ends.
 func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
-	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.lead} {
+	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.lead, m.raiseRules} {
 		background.Go(func() { loop(ctx) })
 	}
 }
@@ -118,7 +119,7 @@ func (s *server) upgrade(w http.ResponseWriter, r *http.Request) error {
 	case hello.Purpose == wire.Client:
 		return m.serveClient(w, r)
 	}
-	return m.servePeer(w, hello)
+	return m.servePeer(w, r, hello)
 }
 
 func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
@@ -132,7 +133,10 @@ func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (m *member) servePeer(w http.ResponseWriter, hello wire.Hello) error {
+func (m *member) servePeer(w http.ResponseWriter, r *http.Request, hello wire.Hello) error {
+	if err := m.checkRelease(r); err != nil {
+		return err
+	}
 	current := m.latest.Load()
 	peer, known := current.Node(hello.From)
 	if !known {
@@ -143,10 +147,7 @@ func (m *member) servePeer(w http.ResponseWriter, hello wire.Hello) error {
 		return api.Errorf(api.CodeUnavailable, "%s hasn't heard of node %d yet", m.self.Name, hello.From)
 	}
 	m.addresses.note(peer, hello.FromAddr)
-	if conn, err := wire.Accept(w); err == nil {
-		m.node.ServePeer(conn, hello.From, hello.Purpose)
-	}
-	return nil
+	return m.fence.accept(w, hello, func(conn net.Conn) { m.node.ServePeer(conn, hello.From, hello.Purpose) })
 }
 
 // addressBook holds where nodes say that they are, while the map says otherwise.

@@ -109,6 +109,12 @@ func (m *member) proposeHere(ctx context.Context, command catalog.Command) (cata
 		return catalog.ParseReply(data)
 	}
 	current := m.latest.Load()
+	if refusal := checkRules(current, command); refusal != nil {
+		return catalog.Reply{Version: current.Version, Err: refusal}, nil
+	}
+	if err := m.fence.raise(max(current.Rules, command.Rules)); err != nil {
+		return catalog.Reply{}, err
+	}
 	command.Seen = current.Version
 	reply, err := apply(command)
 	if err == nil && reply.Behind {

@@ -45,7 +45,9 @@ func (s *server) routes() http.Handler {
 			}
 		})
 	}
-	peerRoute := func(pattern string, serve handler) { route(pattern, nodesOnly, s.traffic.served(serve)) }
+	peerRoute := func(pattern string, serve handler) {
+		route(pattern, nodesOnly, s.traffic.served(s.refuseOldReleases(serve)))
+	}
 
 	route("GET /healthz", everyone, get(func(*http.Request) (string, error) { return "alive", nil }))
 	route("GET /readyz", everyone, memberGet(s, (*member).ready))

@@ -31,6 +31,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/server/httpapi"
 	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -238,7 +239,7 @@ func (s *server) recall(listening net.Addr) (*identity, error) {
 }
 
 func (s *server) identity(*http.Request) (admin.Identity, error) {
-	identity := admin.Identity{Node: s.self, Process: s.process}
+	identity := admin.Identity{Node: s.self, Process: s.process, NewestRules: codec.NewestRules}
 	if m := s.member.Load(); m != nil {
 		identity.Node.ID, identity.Cluster = m.id, m.cluster
 	} else {

@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // statusLife is how long a status is reused, so that many watchers cost no more than one.
@@ -84,7 +85,7 @@ func (s *server) report(*http.Request) (*health.Answer, error) {
 
 func (m *member) answer() *health.Answer {
 	return &health.Answer{
-		Cluster: m.cluster, Node: m.id, Version: m.config.Version, Ready: m.node.Ready(),
+		Cluster: m.cluster, Node: m.id, Version: m.config.Version, NewestRules: codec.NewestRules, Ready: m.node.Ready(),
 		Remaining: m.leader.remaining(m.latest.Load()), Report: m.node.Status(),
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -31,6 +32,10 @@ const (
 	headerFromAddr = "Lately-From-Addr"
 	headerTo       = "Lately-To"
 	headerPurpose  = "Lately-Purpose"
+	headerRules    = "Lately-Rules"
+
+	// HeaderNewestRules, in a node's request, names the newest rules that its release knows.
+	HeaderNewestRules = "Lately-Newest-Rules"
 
 	maxResponseBytes = 8 << 10
 )
@@ -55,6 +60,8 @@ type Hello struct {
 	FromAddr string          // where From listens
 	To       shardmap.NodeID
 	Purpose  Purpose
+	// Rules are those that From requires of its peers.
+	Rules codec.Rules
 }
 
 // RefusedError reports a node that answered the upgrade with an HTTP error.
@@ -81,17 +88,25 @@ type Dialer struct {
 // Dial connects to node to at addr and upgrades the connection. It returns the
 // bare TCP or TLS connection, which outlives ctx.
 func (d *Dialer) Dial(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose) (net.Conn, error) {
+	conn, _, err := d.DialRequiring(ctx, addr, to, purpose, codec.RulesV1)
+	return conn, err
+}
+
+// DialRequiring is Dial for a node that requires these rules of its peers. It also returns those that the peer requires.
+func (d *Dialer) DialRequiring(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose, ours codec.Rules) (net.Conn, codec.Rules, error) {
 	request, err := d.request(ctx, addr, to, purpose)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	request.Header.Set(headerRules, strconv.Itoa(int(ours)))
+	request.Header.Set(HeaderNewestRules, strconv.Itoa(int(codec.NewestRules)))
 	dial := d.DialContext
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
 	raw, err := dial(ctx, "tcp", addr)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	conn := socket.Direct(raw)
 	if d.TLS != nil {
@@ -103,15 +118,15 @@ func (d *Dialer) Dial(ctx context.Context, addr string, to shardmap.NodeID, purp
 		conn = tls.Client(conn, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	err = upgrade(conn, request)
+	theirs, err := upgrade(conn, request)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		_ = raw.Close()
-		return nil, fmt.Errorf("connect to %s: %w", addr, err)
+		return nil, 0, fmt.Errorf("connect to %s: %w", addr, err)
 	}
-	return conn, nil
+	return conn, theirs, nil
 }
 
 func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose) (*http.Request, error) {
@@ -135,33 +150,39 @@ func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, p
 	return request, nil
 }
 
-func upgrade(conn net.Conn, request *http.Request) error {
+func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
 	if err := request.Write(conn); err != nil {
-		return err
+		return 0, err
 	}
 	// A byte at a time, so that no buffer swallows the start of the stream.
 	var head []byte
 	for b := make([]byte, 1); !bytes.HasSuffix(head, []byte("\r\n\r\n")); head = append(head, b[0]) {
 		if len(head) == maxResponseBytes {
-			return errors.New("the reply is not HTTP")
+			return 0, errors.New("the reply is not HTTP")
 		}
 		if _, err := io.ReadFull(conn, b); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	rest := io.LimitReader(conn, maxResponseBytes)
 	response, err := http.ReadResponse(bufio.NewReader(io.MultiReader(bytes.NewReader(head), rest)), request)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		return Refusal(response)
+		return 0, Refusal(response)
 	}
 	if got := response.Header.Get("Upgrade"); got != Protocol {
-		return fmt.Errorf("the node speaks %q, not %q", got, Protocol)
+		return 0, fmt.Errorf("the node speaks %q, not %q", got, Protocol)
 	}
-	return nil
+	return RulesIn(response.Header, headerRules), nil
+}
+
+// RulesIn reads a header that names rules. The first release sends none.
+func RulesIn(header http.Header, name string) codec.Rules {
+	rules, _ := strconv.ParseUint(header.Get(name), 10, 8) // zero if it is missing
+	return codec.Rules(rules).OrFirst()
 }
 
 // Refusal reads the message of a failed HTTP request.
@@ -180,6 +201,7 @@ func ParseHello(r *http.Request) (Hello, error) {
 		return Hello{}, fmt.Errorf("the Upgrade header is %q, and this node speaks %q", got, Protocol)
 	}
 	hello := Hello{FromAddr: r.Header.Get(headerFromAddr), Purpose: Purpose(r.Header.Get(headerPurpose))}
+	hello.Rules = RulesIn(r.Header, headerRules)
 	switch hello.Purpose {
 	case Client, Log, Heartbeat, Pages:
 	default:
@@ -209,7 +231,10 @@ func nodeHeader(r *http.Request, name string) (shardmap.NodeID, error) {
 
 // Accept completes the upgrade and returns the bare TCP or TLS connection,
 // with no deadline. The caller closes it.
-func Accept(w http.ResponseWriter) (net.Conn, error) {
+func Accept(w http.ResponseWriter) (net.Conn, error) { return AcceptRequiring(w, codec.RulesV1) }
+
+// AcceptRequiring is Accept for a node that requires these rules of its peers.
+func AcceptRequiring(w http.ResponseWriter, ours codec.Rules) (net.Conn, error) {
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil, err
@@ -217,8 +242,8 @@ func Accept(w http.ResponseWriter) (net.Conn, error) {
 	if buffered.Reader.Buffered() > 0 {
 		err = errors.New("the peer sent data before the upgrade was accepted")
 	} else if err = conn.SetDeadline(time.Time{}); err == nil {
-		_, err = io.WriteString(conn,
-			"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+Protocol+"\r\n\r\n")
+		_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
+			Protocol, headerRules, ours)
 	}
 	if err != nil {
 		_ = conn.Close()

@@ -15,9 +15,12 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
@@ -151,6 +154,7 @@ func (c *Client) openAt(ctx context.Context, addr, method, path string, body []b
 	}
 	if c.from != "" {
 		req.Header.Set("Lately-From-Addr", c.from)
+		req.Header.Set(wire.HeaderNewestRules, strconv.Itoa(int(codec.NewestRules)))
 	}
 	resp, err := c.http.Do(req)
 	if urlErr, ok := errors.AsType[*url.Error](err); ok {

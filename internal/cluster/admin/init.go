@@ -18,6 +18,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
@@ -40,6 +41,8 @@ type Identity struct {
 	Nonce string `json:"nonce,omitempty"`
 	// FirstTokens are those that came with the node's certificate.
 	FirstTokens []shardmap.Token `json:"first_tokens,omitempty"`
+	// NewestRules are the newest that the node's release knows.
+	NewestRules codec.Rules `json:"newest_rules,omitempty"`
 }
 
 // Reservation makes a process a founder of a cluster whose ID was drawn after
@@ -61,6 +64,8 @@ type InitRequest struct {
 	Secret [16]byte
 	// Restoring keeps the cluster closed to users until FinishRestore.
 	Restoring bool
+	// Needs are the rules that the backup to be restored was made under.
+	Needs codec.Rules
 }
 
 // Identity asks a node who it is.
@@ -156,14 +161,22 @@ func (c *Client) each(ctx context.Context, addrs []string, visit func(context.Co
 
 func firstMap(r InitRequest, founders []Identity) (*shardmap.Map, error) {
 	m := &shardmap.Map{
-		Secret: r.Secret, Version: 1, Restoring: r.Restoring, Schema: r.Schema, SchemaChanged: 1,
+		Secret: r.Secret, Version: 1, Restoring: r.Restoring, Schema: r.Schema, SchemaChanged: 1, Rules: codec.NewestRules,
 		Tokens: founders[0].FirstTokens, TokensChanged: 1,
 	}
 	_, _ = rand.Read(m.Cluster[:]) // never fails
 	if m.Secret == [16]byte{} {
 		_, _ = rand.Read(m.Secret[:])
 	}
+	needs, feature := codec.RulesOfSchema(r.Schema)
+	if r.Needs > needs {
+		needs, feature = r.Needs, "this backup"
+	}
 	for i, founder := range founders {
+		if founder.NewestRules.OrFirst() < needs {
+			return nil, api.Errorf(api.CodeInvalid, "the node at %s runs a release of Lately that is too old for %s; upgrade it", r.Addrs[i], feature)
+		}
+		m.Rules = min(m.Rules, founder.NewestRules)
 		n := founder.Node
 		if twin := slices.IndexFunc(m.Nodes, func(o shardmap.Node) bool { return o.Name == n.Name || o.Addr == n.Addr }); twin >= 0 {
 			return nil, api.Errorf(api.CodeInvalid, "the nodes at %s and %s have the same name or advertised address (%s at %s)",

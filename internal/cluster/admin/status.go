@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Condition sums up a shard, or a cluster by its worst shard.
@@ -30,6 +31,9 @@ type Status struct {
 	SeenFrom      string    `json:"seen_from"`
 	MapVersion    uint64    `json:"map_version"`
 	SchemaVersion uint32    `json:"schema_version"`
+	// Rules are the cluster's. UpgradeWaitsFor names the nodes that keep it from later ones.
+	Rules           codec.Rules `json:"rules"`
+	UpgradeWaitsFor []string    `json:"upgrade_waits_for,omitempty"`
 
 	Condition Condition `json:"condition"`
 	// Summary is one sentence, and Notes are what an operator should know, the most urgent first.

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Command is one change to the catalog; at most one of its operations is set.
@@ -34,6 +35,17 @@ type Command struct {
 	AddToken      *shardmap.Token `json:"add_token,omitempty"`
 	RevokeToken   string          `json:"revoke_token,omitempty"`
 	FinishRestore bool            `json:"finish_restore,omitempty"`
+	// Rules raises the map's. Only a node that requires them of its peers may propose it.
+	Rules codec.Rules `json:"rules,omitempty"`
+}
+
+// Needs gives the rules that the map must have before the command is proposed, since an older release would apply it
+// differently, and names what needs them.
+func (c Command) Needs() (rules codec.Rules, feature string) {
+	if c.Schema != nil {
+		return codec.RulesOfSchema(c.Schema)
+	}
+	return codec.RulesV1, ""
 }
 
 // StateChange moves a node from one state to another. If From is set and the

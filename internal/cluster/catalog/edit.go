@@ -42,6 +42,8 @@ func (e *edit) apply(c Command) *api.Error {
 		return e.revokeToken(c.RevokeToken)
 	case c.FinishRestore:
 		e.changed, e.Restoring = e.Restoring, false
+	case c.Rules > e.Rules.OrFirst():
+		e.changed, e.Rules = true, c.Rules
 	}
 	return nil
 }

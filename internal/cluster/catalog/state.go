@@ -11,11 +11,10 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
-	formatVersion = 1
-
 	// MaxNoteBytes bounds the note of an import job.
 	MaxNoteBytes = 32 << 10
 	// maxJobBytes bounds all job records together, as they are never forgotten.
@@ -79,6 +78,9 @@ func (s *State) adopt(m *shardmap.Map) *api.Error {
 		m.Version += recoveryLeap
 		m.Base = m.Version
 	}
+	if s.current != nil {
+		m.Rules = max(m.Rules, s.current.Rules)
+	}
 	s.current = m
 	return nil
 }
@@ -119,15 +121,21 @@ func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
 	return &job, nil
 }
 
-// snapshot is the catalog's checkpoint.
+// snapshot is the catalog's checkpoint. Its format is the version of its map's rules.
 type snapshot struct {
-	Format int           `json:"format"`
+	Format codec.Rules   `json:"format"`
 	Map    *shardmap.Map `json:"map"`
 	Jobs   []Job         `json:"jobs,omitempty"`
 }
 
 // Marshal gives the whole state. Equal states give equal bytes.
-func (s *State) Marshal() []byte { return encode(snapshot{formatVersion, s.current, s.jobs}) }
+func (s *State) Marshal() []byte {
+	format := codec.RulesV1
+	if s.current != nil {
+		format = s.current.Rules.OrFirst()
+	}
+	return encode(snapshot{format, s.current, s.jobs})
+}
 
 // Unmarshal reverses Marshal.
 func Unmarshal(data []byte) (*State, error) {
@@ -135,8 +143,8 @@ func Unmarshal(data []byte) (*State, error) {
 	if err := json.Unmarshal(data, &snap); err != nil {
 		return nil, fmt.Errorf("decode the catalog: %w", err)
 	}
-	if snap.Format != formatVersion {
-		return nil, fmt.Errorf("the catalog has format %d, and this version reads %d", snap.Format, formatVersion)
+	if snap.Format == 0 || snap.Format > codec.NewestRules {
+		return nil, fmt.Errorf("the catalog has format %d, and this version reads up to %d", snap.Format, codec.NewestRules)
 	}
 	if snap.Map != nil {
 		if err := snap.Map.Validate(); err != nil {

@@ -55,6 +55,7 @@ func (s *Survey) Status() *admin.Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	s.sumUp(status)
+	s.noteUpgrade(status)
 	return status
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Answer is a node's reply to a survey.
@@ -17,6 +18,8 @@ type Answer struct {
 	Cluster [16]byte        `json:"cluster"`
 	Node    shardmap.NodeID `json:"node"`
 	Version string          `json:"version"`
+	// NewestRules are the newest that its release knows.
+	NewestRules codec.Rules `json:"newest_rules,omitempty"`
 	// Starting is set by a process that is reading its disk, and has nothing else to say.
 	Starting bool `json:"starting,omitempty"`
 	Ready    bool `json:"ready"`

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // ErrOtherCluster means that a delta belongs to a different cluster than the map.
@@ -13,13 +14,14 @@ var ErrOtherCluster = errors.New("the map is of another cluster")
 
 // Delta brings any map from version From on up to Version. If From is 0 it is a whole map.
 type Delta struct {
-	Cluster    [16]byte `json:"cluster"`
-	Secret     [16]byte `json:"secret"`
-	From       uint64   `json:"from"`
-	Version    uint64   `json:"version"`
-	Base       uint64   `json:"base,omitempty"`
-	Restoring  bool     `json:"restoring,omitempty"`
-	ShardCount int      `json:"shard_count"`
+	Cluster    [16]byte    `json:"cluster"`
+	Secret     [16]byte    `json:"secret"`
+	From       uint64      `json:"from"`
+	Version    uint64      `json:"version"`
+	Base       uint64      `json:"base,omitempty"`
+	Restoring  bool        `json:"restoring,omitempty"`
+	Rules      codec.Rules `json:"rules,omitempty"`
+	ShardCount int         `json:"shard_count"`
 
 	Schema        *schema.Schema `json:"schema,omitempty"`
 	SchemaChanged uint64         `json:"schema_changed"`
@@ -44,7 +46,7 @@ func (m *Map) Since(version uint64) *Delta {
 	}
 	d := &Delta{
 		Cluster: m.Cluster, Secret: m.Secret, From: version, Version: m.Version, Base: m.Base,
-		Restoring: m.Restoring, ShardCount: len(m.Shards),
+		Restoring: m.Restoring, Rules: m.Rules, ShardCount: len(m.Shards),
 		SchemaChanged: m.SchemaChanged, TokensChanged: m.TokensChanged,
 	}
 	isNew := func(changed uint64) bool { return version == 0 || changed > version }
@@ -90,7 +92,7 @@ func (m *Map) Merge(d *Delta) (*Map, error) {
 	}
 
 	next := m.Clone()
-	next.Version, next.Base, next.Restoring = d.Version, d.Base, d.Restoring
+	next.Version, next.Base, next.Restoring, next.Rules = d.Version, d.Base, d.Restoring, d.Rules
 	// An unchanged schema keeps its pointer, so that what was compiled from it stays valid.
 	if d.Schema != nil && (next.Schema == nil || d.SchemaChanged != m.SchemaChanged) {
 		next.Schema, next.SchemaChanged = d.Schema, d.SchemaChanged

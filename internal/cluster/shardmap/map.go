@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Map is one version of a cluster's description. It is immutable once
@@ -20,6 +21,9 @@ type Map struct {
 	Base uint64 `json:"base,omitempty"`
 	// Restoring is set while a backup is being loaded into a new cluster.
 	Restoring bool `json:"restoring,omitempty"`
+	// Rules are those that every shard has, or is about to take. They rise once every node knows later ones, and
+	// are zero in a cluster that began with RulesV1 and still has them.
+	Rules codec.Rules `json:"rules,omitempty"`
 
 	Schema        *schema.Schema `json:"schema"`
 	SchemaChanged uint64         `json:"schema_changed"`

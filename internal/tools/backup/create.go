@@ -29,7 +29,7 @@ const (
 
 // Create backs a running cluster up into dir, which must be new, empty, or left by a backup that didn't finish.
 func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Progress) (*Manifest, error) {
-	m := &Manifest{Format: formatVersion, Started: time.Now().UTC()}
+	m := &Manifest{Started: time.Now().UTC()}
 	layout, err := cluster.Map(ctx)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,8 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 		job.Done = false
 		m.Jobs = append(m.Jobs, job)
 	}
-	m.Schema = newestMap(ctx, cluster, layout).Schema
+	newest := newestMap(ctx, cluster, layout)
+	m.Schema, m.Format = newest.Schema, newest.Rules.OrFirst()
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
 	return m, writeManifest(dir, m)
 }
@@ -74,7 +75,7 @@ func listJobs(ctx context.Context, cluster *admin.Client) (jobs []admin.Job, err
 	return jobs, err
 }
 
-// newestMap asks every node, so that no shard's schema is newer than the one that it gives.
+// newestMap asks every node, so that no shard's schema or rules are newer than those that it gives.
 func newestMap(ctx context.Context, cluster *admin.Client, known *shardmap.Map) *shardmap.Map {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit/4)
 	defer cancel()

@@ -28,22 +28,23 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
-	manifestFile  = "manifest.json"
-	formatVersion = 1
-	bufferBytes   = 1 << 20
+	manifestFile = "manifest.json"
+	bufferBytes  = 1 << 20
 	// patience is how long a step may fail before the command gives up: several failovers' worth.
 	patience = 30 * time.Second
 )
 
 // Manifest describes a whole backup.
 type Manifest struct {
-	Format   int       `json:"format"`
-	Started  time.Time `json:"started"`
-	Finished time.Time `json:"finished"`
-	Bytes    int64     `json:"bytes"`
+	// Format is the version of the rules that the cluster had.
+	Format   codec.Rules `json:"format"`
+	Started  time.Time   `json:"started"`
+	Finished time.Time   `json:"finished"`
+	Bytes    int64       `json:"bytes"`
 
 	Cluster [16]byte       `json:"cluster"`
 	Secret  [16]byte       `json:"secret"` // the pages hold hashes that were made with it
@@ -78,7 +79,7 @@ func readManifest(dir string) (*Manifest, error) {
 		return nil, fmt.Errorf("%s is damaged or has been edited: its checksum is wrong", path)
 	}
 	switch err := json.Unmarshal(sealed.Manifest, &m); {
-	case m.Format > formatVersion:
+	case m.Format > codec.NewestRules:
 		return nil, fmt.Errorf("%s has format %d, which needs a newer version of Lately", path, m.Format)
 	case err != nil || m.Schema == nil || m.Shards < 1 || m.Shards > admin.MaxShards:
 		return nil, fmt.Errorf("%s describes no cluster", path)

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store/checkpoint"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func must(t *testing.T, err error) {
@@ -19,7 +20,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func writeSample(t *testing.T, format int) string {
+func writeSample(t *testing.T, format codec.Rules) string {
 	s, err := schema.Parse(examples.Tallowmere)
 	must(t, err)
 	dir, m := t.TempDir(), &Manifest{Format: format, Cluster: [16]byte{1}, Secret: [16]byte{123}, Shards: 2, Schema: s}
@@ -52,13 +53,13 @@ func TestCheckNamesWhatIsWrong(t *testing.T) {
 			must(t, os.Link(shardFile(dir, 0), shardFile(dir, 1)))
 		},
 	} {
-		dir := writeSample(t, formatVersion)
+		dir := writeSample(t, codec.NewestRules)
 		harm(dir)
 		if _, err := Check(t.Context(), dir, new(Progress)); (err == nil) != (cause == "") || err != nil && !strings.Contains(err.Error(), cause) {
 			t.Errorf("got error %v, want %q", err, cause)
 		}
 	}
-	if _, err := Check(t.Context(), writeSample(t, formatVersion+1), new(Progress)); err == nil || !strings.Contains(err.Error(), "newer version") {
+	if _, err := Check(t.Context(), writeSample(t, codec.NewestRules+1), new(Progress)); err == nil || !strings.Contains(err.Error(), "newer version") {
 		t.Errorf("a later format gave %v", err)
 	}
 }

@@ -50,7 +50,7 @@ func Restore(ctx context.Context, config transport.Config, dir string, m *Manife
 func found(ctx context.Context, cluster *admin.Client, m *Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := cluster.Init(ctx, admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true})
+	_, err := cluster.Init(ctx, admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, Needs: m.Format})
 	if !errors.Is(err, admin.ErrInitialised) {
 		return err
 	}

@@ -1,5 +1,7 @@
 package codec
 
+import "github.com/latelydb/lately/internal/schema"
+
 // Rules is a version of the way in which a shard applies its log.
 //
 // Two copies must never apply one entry differently, whichever release each runs. So a release keeps every earlier
@@ -16,3 +18,31 @@ const (
 
 // SetRules returns the command that moves a shard to later rules. Rules that it has already are a Duplicate.
 func SetRules(rules Rules) []byte { return []byte{byte(KindSetRules), byte(rules)} }
+
+// OrFirst reads a field that the first release leaves out: zero means RulesV1.
+func (r Rules) OrFirst() Rules { return max(r, RulesV1) }
+
+// RulesOfCommand returns the rules that a shard must have before the command enters its log.
+func RulesOfCommand(command []byte) Rules {
+	if KindOf(command) > KindSetRules {
+		return RulesV2
+	}
+	return RulesV1
+}
+
+// schemaFeatures lists, latest rules first, whatever a schema can hold that the first release doesn't know.
+var schemaFeatures = []struct {
+	name   string // as in "decimal fields"
+	rules  Rules
+	usedBy func(*schema.Schema) bool
+}{}
+
+// RulesOfSchema returns the rules that a cluster must have to take the schema, and names a feature that needs them.
+func RulesOfSchema(s *schema.Schema) (rules Rules, feature string) {
+	for _, f := range schemaFeatures {
+		if f.usedBy(s) {
+			return f.rules, f.name
+		}
+	}
+	return RulesV1, ""
+}

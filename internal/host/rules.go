@@ -1,0 +1,46 @@
+package host
+
+import (
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// shardRules follows a shard's move to the rules of the map.
+type shardRules struct {
+	// applied spares the shard's lock once it has reached the map's rules.
+	applied codec.Rules
+	// proposed is where this copy last logged them.
+	proposed replica.Position
+}
+
+func (h *Host) appliedRules(g *group) codec.Rules {
+	if g.id != shardmap.Catalog && g.rules.applied < h.shards.Rules {
+		g.rules.applied = g.machine.Shard.Rules()
+	}
+	return g.rules.applied.OrFirst()
+}
+
+// logRules puts the map's rules into a primary's log, unless they are there. It runs before any other proposal, so a
+// new shard takes them while it is empty, and a schema never comes before the rules that it needs.
+func (h *Host) logRules(g *group) {
+	if g.id == shardmap.Catalog || h.appliedRules(g) >= h.shards.Rules {
+		return
+	}
+	_, applied, _, _ := g.copy.Indexes()
+	if g.rules.proposed.Epoch == g.view.Epoch && applied < g.rules.proposed.Index {
+		return
+	}
+	if at, ok := g.copy.Propose(codec.AppendCommand(nil, codec.SetRules(h.shards.Rules)), false); ok {
+		g.rules.proposed = at
+		h.touch(g)
+	}
+}
+
+// RefusalOf is Writes for one command, which may need rules that the shard lacks.
+func (v *View) RefusalOf(command []byte) Refusal {
+	if v.Writes != NotPrimary && codec.RulesOfCommand(command) > v.Rules {
+		return OldRules
+	}
+	return v.Writes
+}

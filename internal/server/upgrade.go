@@ -1,0 +1,94 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const upgradeCheck = time.Second
+
+// raiseRules ends an upgrade. Whenever this node leads the catalog, it switches the cluster to this release's rules
+// as soon as every node knows them. Nodes are asked directly, as an older catalog couldn't record their answers.
+func (m *member) raiseRules(ctx context.Context) {
+	var holdout shardmap.NodeID
+	for m.latest.Load().Rules < codec.NewestRules && sleep(ctx, upgradeCheck) {
+		// A shard takes no rules in the midst of a restore.
+		if !m.node.Leads(shardmap.Catalog) || m.latest.Load().Restoring {
+			continue
+		}
+		// A raised fence shows that a switch has begun, perhaps under an earlier primary.
+		if m.fence.required() < codec.NewestRules {
+			if holdout = m.findHoldout(ctx, holdout); holdout != 0 {
+				continue
+			}
+		}
+		if m.carryOut(ctx, catalog.Command{Rules: codec.NewestRules}) {
+			m.log.Info("the upgrade is complete", "rules", codec.NewestRules)
+		}
+	}
+}
+
+// findHoldout gives a node that isn't ready for this release's rules, or zero. While the last one still isn't, the
+// others aren't asked.
+func (m *member) findHoldout(ctx context.Context, last shardmap.NodeID) shardmap.NodeID {
+	asked := m.latest.Load()
+	if n, ok := asked.Node(last); ok && !health.ReadyForNewestRules(m.ask(ctx, n)) {
+		return last
+	}
+	ready := make([]shardmap.NodeID, len(asked.Nodes))
+	eachNode(asked.Nodes, func(i int, n shardmap.Node) {
+		if health.ReadyForNewestRules(m.ask(ctx, n)) {
+			ready[i] = n.ID
+		}
+	})
+	current, err := m.confirmedMap(ctx) // a node may have joined meanwhile
+	if err != nil {
+		return m.id
+	}
+	for _, n := range current.Nodes {
+		if !slices.Contains(ready, n.ID) {
+			return n.ID
+		}
+	}
+	return 0
+}
+
+// checkRules refuses a change that must wait for the end of an upgrade.
+func checkRules(current *shardmap.Map, command catalog.Command) *api.Error {
+	if rules, feature := command.Needs(); rules > current.Rules.OrFirst() {
+		return api.Errorf(api.CodeInvalid,
+			"the cluster can't take %s until every node has been upgraded; \"lately status\" names those that it waits for", feature)
+	}
+	return nil
+}
+
+// checkRelease refuses a node whose release doesn't know the cluster's rules.
+func (m *member) checkRelease(r *http.Request) error {
+	required, known := max(m.fence.required(), m.latest.Load().Rules), wire.RulesIn(r.Header, wire.HeaderNewestRules)
+	if known < required {
+		return api.Errorf(api.CodeForbidden,
+			"the cluster has switched to rules %d, and the calling node's release of Lately knows those up to %d; upgrade it", required, known)
+	}
+	return nil
+}
+
+// refuseOldReleases guards a call between nodes.
+func (s *server) refuseOldReleases(serve handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if m := s.member.Load(); m != nil {
+			if err := m.checkRelease(r); err != nil {
+				return err
+			}
+		}
+		return serve(w, r)
+	}
+}
