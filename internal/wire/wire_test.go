@@ -127,7 +127,7 @@ func FuzzMessages(f *testing.F) {
 }
 
 func TestHandshake(t *testing.T) {
-	want := Hello{Cluster: [16]byte{1, 2}, From: 3, FromAddr: "n3:7400", To: 4, Purpose: Log}
+	want := Hello{Cluster: [16]byte{1, 2}, From: 3, FromAddr: "n3:7400", To: 4, Purpose: Log, Rules: 1}
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "Bearer good" {
 			http.Error(w, `{"error": {"message": "no such token"}}`, http.StatusUnauthorized)
