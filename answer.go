@@ -12,6 +12,7 @@ type Answer struct {
 	Value    int64
 	Float    float64
 	Kind     AnswerKind
+	Places   uint8 // of an AnswerDecimal, which is Value divided by ten to this power
 	Time     time.Time
 	Items    Items
 	From     time.Time // the answer covers exactly the saved events at or after this time
@@ -21,16 +22,20 @@ type Answer struct {
 	Err      *Error // only in a Partial check; the rest of the Answer is then meaningless
 }
 
+// Number returns an int, float or decimal answer as a Value, which prints exactly. Any other answer gives an absent one.
+func (a *Answer) Number() Value { return Value{as[*api.Answer](a).Number()} }
+
 // AnswerKind says which field of an Answer holds it.
 type AnswerKind uint8
 
 // The kinds of answer.
 const (
-	AnswerInt   AnswerKind = iota // Value
-	AnswerFloat                   // Float: the sum, minimum or maximum of a float field
-	AnswerItems                   // Items
-	AnswerTime                    // Time
-	AnswerNone                    // the minimum or maximum of nothing, or something never seen
+	AnswerInt     AnswerKind = iota // Value
+	AnswerFloat                     // Float: the sum, minimum or maximum of a float field
+	AnswerItems                     // Items
+	AnswerTime                      // Time
+	AnswerNone                      // the minimum or maximum of nothing, or something never seen
+	AnswerDecimal                   // Value and Places: the sum, minimum or maximum of a decimal field
 )
 
 // Served says which copy answered, and from where in the shard's log.

@@ -17,6 +17,11 @@ func Int(name string, v int64) Field { return Field{name, IntValue(v)} }
 // Float returns a floating-point field.
 func Float(name string, v float64) Field { return Field{name, FloatValue(v)} }
 
+// Decimal returns an exact field: units divided by ten to the power of places. 19.99 is (1999, 2).
+func Decimal(name string, units int64, places uint8) Field {
+	return Field{name, DecimalValue(units, places)}
+}
+
 // Bool returns a boolean field.
 func Bool(name string, v bool) Field { return Field{name, BoolValue(v)} }
 
@@ -33,6 +38,7 @@ const (
 	KindInt
 	KindFloat
 	KindBool
+	KindDecimal
 )
 
 // StringValue returns a string as a Value. The empty string is absent.
@@ -43,6 +49,9 @@ func IntValue(v int64) Value { return Value{api.IntValue(v)} }
 
 // FloatValue returns a floating-point number as a Value.
 func FloatValue(v float64) Value { return Value{api.FloatValue(v)} }
+
+// DecimalValue returns an exact number as a Value: units divided by ten to the power of places.
+func DecimalValue(units int64, places uint8) Value { return Value{api.DecimalValue(units, places)} }
 
 // BoolValue returns a boolean as a Value.
 func BoolValue(v bool) Value { return Value{api.BoolValue(v)} }
@@ -56,8 +65,11 @@ func (v Value) IsAbsent() bool { return v.value.IsAbsent() }
 // Text returns the text of a KindString value.
 func (v Value) Text() string { return v.value.Text() }
 
-// Int returns the number in a KindInt value.
+// Int returns the number in a KindInt value, or the units of a KindDecimal one.
 func (v Value) Int() int64 { return v.value.Int() }
+
+// Places returns how many of a KindDecimal value's digits come after its point.
+func (v Value) Places() uint8 { return v.value.Places() }
 
 // Float returns the number in a KindFloat value.
 func (v Value) Float() float64 { return v.value.Float() }

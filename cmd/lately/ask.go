@@ -189,8 +189,6 @@ func printAnswers(out io.Writer, questions []api.Question, answers []api.Answer)
 
 func answerText(answer api.Answer) string {
 	switch answer.Kind {
-	case api.AnswerFloat:
-		return api.FloatValue(answer.Float).String()
 	case api.AnswerItems:
 		return countOf(answer.Items.Len(), "event")
 	case api.AnswerTime:
@@ -198,7 +196,7 @@ func answerText(answer api.Answer) string {
 	case api.AnswerNone:
 		return "none"
 	default:
-		return strconv.FormatInt(answer.Value, 10)
+		return answer.Number().String()
 	}
 }
 
