@@ -27,6 +27,8 @@ type audit struct {
 	digests     map[place]uint64
 	// incarnations is the highest that each node has used.
 	incarnations map[nodeID]uint64
+	// ruled holds the shards in which some copy has applied the newest rules.
+	ruled map[shardID]bool
 	// frames were sent during this second.
 	second time.Duration
 	frames int
@@ -50,6 +52,7 @@ type entrySummary struct {
 }
 
 func (a *audit) init(c *cluster) {
+	a.ruled = map[shardID]bool{}
 	a.c, a.primaries, a.newestEpoch = c, map[term]nodeID{}, map[shardID]replica.Epoch{}
 	a.entries, a.digests, a.incarnations = map[place]entrySummary{}, map[place]uint64{}, map[nodeID]uint64{}
 }
@@ -116,6 +119,7 @@ func (a *audit) applied(p *process, t *store.Task, lineage uint64) {
 		}
 		return
 	}
+	a.rules(p, t)
 	compare := t.Cut != nil
 	for _, e := range t.Entries {
 		at, got := place{t.Group, lineage, e.Index}, entrySummary{e.Epoch, e.Stamp, disk.Checksum(0, e.Data)}

@@ -43,6 +43,9 @@ type shape struct {
 	round time.Duration
 	// drift is how far a clock's rate may be from true.
 	drift float64
+	// firstRules starts the cluster as the first release did. If upgradeAt isn't zero, it takes the newest rules then.
+	firstRules bool
+	upgradeAt  time.Duration
 }
 
 // cluster is one simulated world.

@@ -38,6 +38,7 @@ func (p *planner) init(c *cluster) {
 		m.Catalog = ring(0, min(c.nodes, 5))
 	}
 	p.c, p.latest = c, m
+	p.planRules()
 	c.after(plannerTime, p.round)
 }
 

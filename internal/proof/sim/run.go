@@ -23,7 +23,7 @@ const (
 // is a *Violation.
 func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 	source := newSource(seed)
-	c := newCluster(source, randomShape(rand.New(source)), trace)
+	c := newCluster(source, randomShape(rand.New(source)).withRulesOf(seed), trace)
 	return c.stats, c.catch(func() {
 		c.endureStorm()
 		if c.chance(0.1) {
@@ -186,7 +186,7 @@ func (c *cluster) atRest() bool {
 		for _, m := range c.machines {
 			s, ok := m.status(id)
 			wanted := !m.clone && slices.Contains(place.Want, m.id)
-			if ok != wanted || ok && (!s.Trusted || s.Epoch != primary.Epoch || s.Applied != primary.End.Index) {
+			if ok != wanted || ok && (!s.Trusted || s.Epoch != primary.Epoch || s.Applied != primary.End.Index || c.lacksRules(s.Machine)) {
 				return false
 			}
 		}

@@ -30,19 +30,10 @@ func RulesOfCommand(command []byte) Rules {
 	return RulesV1
 }
 
-// schemaFeatures lists, latest rules first, whatever a schema can hold that the first release doesn't know.
-var schemaFeatures = []struct {
-	name   string // as in "decimal fields"
-	rules  Rules
-	usedBy func(*schema.Schema) bool
-}{}
-
 // RulesOfSchema returns the rules that a cluster must have to take the schema, and names a feature that needs them.
 func RulesOfSchema(s *schema.Schema) (rules Rules, feature string) {
-	for _, f := range schemaFeatures {
-		if f.usedBy(s) {
-			return f.rules, f.name
-		}
+	if feature = s.NewFeature(); feature != "" {
+		return RulesV2, feature
 	}
 	return RulesV1, ""
 }

@@ -37,6 +37,14 @@ var guards = []guard{
 	{"only committed entries are applied", simulator, "replica/progress.go",
 		"appendEntries(dst, c.applied, c.commit, limit)", "appendEntries(dst, c.applied, c.log.last(), limit)"},
 
+	// The switch of rules.
+	{"a primary logs the rules before a client's command", simulator, "host/propose.go",
+		"\th.logRules(g)\n\treturn h.propose(", "\treturn h.propose("},
+	{"a primary logs the rules before the schema", simulator, "host/propose.go",
+		"h.logRules(g)\n\t\t\th.logSchema(g)", "h.logSchema(g)\n\t\t\th.logRules(g)"},
+	{"a new primary logs the rules again", simulator, "host/rules.go",
+		"g.rules.proposed.Epoch == g.view.Epoch && applied < g.rules.proposed.Index", "g.rules.proposed.Index != 0 && applied != 0"},
+
 	// Reads.
 	{"replay before serving", simulator, "replica/lease.go",
 		" && c.applied >= c.lead.servesAt", ""},

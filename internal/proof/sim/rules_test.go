@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+var beforeUpgrade = threeNodes.with(func(s *shape) { s.firstRules = true })
+
+func (s *story) rulesAt(m *machine) codec.Rules { return m.view(0).Machine.Shard.Rules() }
+
+func TestTheRulesComeBeforeTheNextWrite(t *testing.T) {
+	tell(t, beforeUpgrade, func(s *story) {
+		s.expect(s.rulesAt(s.n1) == codec.RulesV1, "the shard began with rules %d", s.rulesAt(s.n1))
+		s.planner.raiseRules()
+		s.tellOnly(s.n1)
+		s.save()
+		s.expect(s.rulesAt(s.n1) == codec.NewestRules, "a write was saved under rules %d", s.rulesAt(s.n1))
+	})
+}
+
+func TestRulesThatWereLostWithAnEpochAreLoggedAgain(t *testing.T) {
+	tell(t, beforeUpgrade, func(s *story) {
+		s.planner.down = true
+		mend := s.isolate(s.n1)
+		s.planner.raiseRules()
+		s.tellOnly(s.n1)
+		s.until("an entry that can't commit", func() bool { return s.state(s.n1).End.Index > s.state(s.n1).Commit })
+		s.untilLeads(s.n2)
+		s.save()
+		s.expect(s.rulesAt(s.n2) == codec.RulesV1, "n2 has rules that only n1 was told of")
+
+		// Only n1 knows of the switch when it gets the shard back.
+		mend()
+		s.run(time.Second)
+		s.untilLeads(s.n1)
+		s.save()
+		s.until("the switch", func() bool { return s.rulesAt(s.n3) == codec.NewestRules })
+	})
+}
