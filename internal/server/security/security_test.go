@@ -60,7 +60,7 @@ func TestWhoIsAccepted(t *testing.T) {
 		}
 	}
 	foreign := tls.ConnectionState{}
-	foreign.PeerCertificates = append(foreign.PeerCertificates, theirs.current.Load().certificate.Leaf)
+	foreign.PeerCertificates = append(foreign.PeerCertificates, theirs.current().certificate.Leaf)
 	if ours.PeerTLS().VerifyConnection(foreign) == nil {
 		t.Error("a node accepts another cluster's listener")
 	}
@@ -74,13 +74,13 @@ func TestRenewalKeepsTokensAndHosts(t *testing.T) {
 	if issued.Created || !must(running.Reload()) || time.Until(running.Expires()) < 47*time.Hour {
 		t.Fatalf("after a renewal the certificate expires at %v", running.Expires())
 	}
-	if leaf := running.current.Load().certificate.Leaf; leaf.VerifyHostname("db.example.com") != nil || leaf.VerifyHostname("10.0.0.7") != nil {
+	if leaf := running.current().certificate.Leaf; leaf.VerifyHostname("db.example.com") != nil || leaf.VerifyHostname("10.0.0.7") != nil {
 		t.Errorf("the renewed certificate is for %v and %v", leaf.DNSNames, leaf.IPAddresses)
 	}
 	if _, isNode := handshake(running, stale.PeerTLS()); !isNode {
 		t.Error("a renewed node refuses one that is not yet renewed")
 	}
-	if rights := NewGrants(must(running.FirstTokens()))[HashToken(strings.TrimSpace(token))]; rights != wire.RightRead|wire.RightWrite {
+	if rights := NewGrants(must(running.FirstTokens()))[HashToken(strings.TrimSpace(token))].Rights; rights != wire.RightRead|wire.RightWrite {
 		t.Errorf("the write token has rights %b", rights)
 	}
 }

@@ -1,7 +1,6 @@
 package security
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -10,23 +9,70 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
-// ClientTLS gives the configuration for a client of the cluster whose authority is in caFile.
+// ClientTLS gives the configuration for a client of the cluster whose authorities are in caFile. Each new connection
+// is checked against the file as it then is, so a long-running client survives the replacement of an authority.
 func ClientTLS(caFile string) (*tls.Config, error) {
-	text, err := os.ReadFile(caFile)
+	roots, err := loadFiles(func(texts ...[]byte) (*x509.CertPool, error) { return parseRoots(texts[0], caFile) }, caFile)
 	if err != nil {
 		return nil, err
 	}
-	roots, err := parseRoots(text, caFile)
+	return dialingNodes(roots.latest), nil
+}
+
+// dialingNodes gives a configuration that accepts only a node, under the authorities of the moment.
+func dialingNodes(roots func() *x509.CertPool) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ServerName: NodeName,
+		// RootCAs can't change in a running client, so VerifyConnection makes the usual check in its place.
+		InsecureSkipVerify: true, //nolint:gosec // see above
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if _, err := verifyNode(state.PeerCertificates, roots(), x509.ExtKeyUsageServerAuth); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		},
+	}
+}
+
+// verifyNode checks a certificate, followed by any intermediate authorities, and gives its chains to the roots.
+func verifyNode(presented []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range presented[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := presented[0].Verify(options)
+	if err == nil && !namesNode(presented[0]) {
+		return nil, fmt.Errorf("the certificate doesn't list the name %s, and a wildcard doesn't count", NodeName)
+	}
+	return chains, err
+}
+
+// namesNode takes no wildcard, since an authority that serves others may have given one to any of them.
+func namesNode(leaf *x509.Certificate) bool {
+	return slices.ContainsFunc(leaf.DNSNames, func(name string) bool { return strings.EqualFold(name, NodeName) })
+}
+
+// GatewayTLS is for a gateway's listener. Each new connection gets the certificate that the files then hold.
+func GatewayTLS(certFile, keyFile string) (*tls.Config, error) {
+	certificate, err := loadFiles(func(texts ...[]byte) (*tls.Certificate, error) {
+		pair, err := tls.X509KeyPair(texts[0], texts[1])
+		return &pair, err
+	}, certFile, keyFile)
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: NodeName}, nil
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.latest(), nil },
+	}, nil
 }
 
 func parseRoots(text []byte, path string) (*x509.CertPool, error) {
@@ -40,14 +86,14 @@ func parseRoots(text []byte, path string) (*x509.CertPool, error) {
 // Credentials are a node's certificate and the authorities that it trusts. The
 // TLS configurations that it gives follow every Reload.
 type Credentials struct {
-	dir     string
-	current atomic.Pointer[loaded]
+	dir   string
+	files *reloadable[loaded]
 }
 
 type loaded struct {
-	source      []byte // both files, to notice a change
 	certificate tls.Certificate
 	roots       *x509.CertPool
+	expires     time.Time
 	server      *tls.Config
 }
 
@@ -56,85 +102,94 @@ func Load(dir string) (*Credentials, error) {
 	if _, err := os.Stat(filepath.Join(dir, NodeDir, nodeFile)); err == nil {
 		dir = filepath.Join(dir, NodeDir)
 	}
-	c := &Credentials{dir: dir}
-	if _, err := c.Reload(); err != nil {
+	caPath, nodePath := filepath.Join(dir, CAFile), filepath.Join(dir, nodeFile)
+	files, err := loadFiles(func(texts ...[]byte) (*loaded, error) {
+		roots, err := parseRoots(texts[0], caPath)
+		if err != nil {
+			return nil, err
+		}
+		credentials, err := parseNode(texts[1], roots)
+		if err != nil {
+			return nil, fmt.Errorf("%s is not valid under %s: %w", nodePath, caPath, err)
+		}
+		return credentials, nil
+	}, caPath, nodePath)
+	if err != nil {
 		return nil, err
 	}
-	return c, nil
+	return &Credentials{dir: dir, files: files}, nil
 }
 
-// Reload takes up the files if they have changed. If they are unusable, the old ones stay in force.
-func (c *Credentials) Reload() (changed bool, err error) {
-	caPath, nodePath := filepath.Join(c.dir, CAFile), filepath.Join(c.dir, nodeFile)
-	caText, caErr := os.ReadFile(caPath)
-	nodeText, nodeErr := os.ReadFile(nodePath)
-	if err := errors.Join(caErr, nodeErr); err != nil {
-		return false, err
+// parseNode makes every check that a peer will make, since a certificate that fails one would cut the node off.
+func parseNode(text []byte, roots *x509.CertPool) (*loaded, error) {
+	certificate, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return nil, err
 	}
-	next := &loaded{source: append(caText, nodeText...)}
-	if old := c.current.Load(); old != nil && bytes.Equal(old.source, next.source) {
-		return false, nil
+	presented, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err != nil {
+		return nil, err
 	}
-	if next.roots, err = parseRoots(caText, caPath); err != nil {
-		return false, err
+	var chains [][]*x509.Certificate
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		chains, err = verifyNode(presented, roots, usage)
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.IncompatibleUsage {
+			return nil, errors.New("nodes call each other, so the extended key usage must allow both serverAuth and clientAuth")
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	if next.certificate, err = tls.X509KeyPair(nodeText, nodeText); err != nil {
-		return false, fmt.Errorf("%s: %w", nodePath, err)
-	}
-	if err := next.verify(next.certificate.Leaf); err != nil {
-		return false, fmt.Errorf("%s is not valid under %s: %w", nodePath, caPath, err)
-	}
-	next.server = &tls.Config{
+	return &loaded{certificate: certificate, roots: roots, expires: expiry(chains), server: &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{next.certificate},
+		Certificates: []tls.Certificate{certificate},
 		ClientAuth:   tls.VerifyClientCertIfGiven,
-		ClientCAs:    next.roots,
+		ClientCAs:    roots,
 		// A resumed session would skip the check against authorities dropped since.
 		SessionTicketsDisabled: true,
 		// Small first records help a browser, and cost a batch extra system calls.
 		DynamicRecordSizingDisabled: true,
+	}}, nil
+}
+
+// expiry gives the moment at which the last of the chains breaks.
+func expiry(chains [][]*x509.Certificate) time.Time {
+	var ends []time.Time
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		ends = append(ends, first.NotAfter)
 	}
-	c.current.Store(next)
-	return true, nil
+	return slices.MaxFunc(ends, time.Time.Compare)
 }
 
-func (l *loaded) verify(leaf *x509.Certificate) error {
-	_, err := leaf.Verify(x509.VerifyOptions{Roots: l.roots, DNSName: NodeName})
-	return err
-}
+// Reload takes up the files if they have changed. If they are unusable, the old ones stay in force.
+func (c *Credentials) Reload() (changed bool, err error) { return c.files.reload() }
 
-// Expires gives the end of the present certificate's life.
-func (c *Credentials) Expires() time.Time { return c.current.Load().certificate.Leaf.NotAfter }
+func (c *Credentials) current() *loaded { return c.files.value.Load() }
+
+// Expires gives the end of the present certificate's life, or of an authority's above it if that comes first.
+func (c *Credentials) Expires() time.Time { return c.current().expires }
 
 // ServerTLS is for the node's listener. Clients show tokens, and other nodes certificates.
 func (c *Credentials) ServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.current.Load().server, nil },
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.current().server, nil },
 	}
 }
 
 // PeerTLS is for connections to other nodes.
 func (c *Credentials) PeerTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		ServerName:                  NodeName,
-		DynamicRecordSizingDisabled: true,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &c.current.Load().certificate, nil
-		},
-		// RootCAs can't change in a running client, so VerifyConnection makes the
-		// usual check in its place, against the authorities of the moment.
-		InsecureSkipVerify: true, //nolint:gosec // see above
-		VerifyConnection: func(state tls.ConnectionState) error {
-			return c.current.Load().verify(state.PeerCertificates[0])
-		},
+	config := dialingNodes(func() *x509.CertPool { return c.current().roots })
+	config.DynamicRecordSizingDisabled = true
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &c.current().certificate, nil
 	}
+	return config
 }
 
 // IsNode reports whether the other end of an accepted connection proved that it is a node.
 func IsNode(state *tls.ConnectionState) bool {
-	return state != nil && len(state.VerifiedChains) > 0 && state.VerifiedChains[0][0].VerifyHostname(NodeName) == nil
+	return state != nil && len(state.VerifiedChains) > 0 && namesNode(state.VerifiedChains[0][0])
 }
 
 // FirstTokens gives the tokens that are valid before the cluster exists, and that it starts with.

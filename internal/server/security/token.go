@@ -9,6 +9,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
@@ -50,16 +52,34 @@ func ValidateToken(t shardmap.Token) error {
 	return shardmap.ValidateName("name", t.Name)
 }
 
-// Grants gives the rights of each valid token, by its hash.
-type Grants map[string]wire.Rights
+// Grant is what a valid token stands for.
+type Grant struct {
+	Name   string
+	Rights wire.Rights
+}
 
-// NewGrants indexes the records of tokens.
+// Grants holds the valid tokens, by the hash that HashToken gives.
+type Grants map[string]Grant
+
+// NewGrants indexes the records of tokens, whose hashes may be in either case.
 func NewGrants(tokens []shardmap.Token) Grants {
 	grants := make(Grants, len(tokens))
 	for _, t := range tokens {
+		hash := strings.ToLower(t.Hash)
+		grant := Grant{Name: t.Name, Rights: grants[hash].Rights}
 		for _, right := range t.Rights {
-			grants[t.Hash] |= rightsByName[right]
+			grant.Rights |= rightsByName[right]
 		}
+		grants[hash] = grant
 	}
 	return grants
+}
+
+// BearerToken gives the token that a request carries, or nothing.
+func BearerToken(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
 }
