@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +70,7 @@ A key of several fields takes an argument for each.`,
 		case c.asJSON:
 			var encoder apijson.Encoder
 			encoder.Answers(check.Questions, result)
-			_, err = fmt.Fprintln(out, strings.TrimSpace(string(encoder.Bytes())))
+			err = printEncodedJSON(out, encoder.Bytes())
 		case single:
 			err = printAnswer(out, cmd.ErrOrStderr(), result.Answers[0])
 		default:
@@ -211,14 +209,4 @@ func printItems(out io.Writer, indent string, items api.Items) error {
 		}
 	}
 	return nil
-}
-
-// printable quotes text that would break a line up, or talk to the terminal.
-func printable(text string) string {
-	if strings.ContainsFunc(text, func(r rune) bool {
-		return r == ' ' || r == '"' || r == unicode.ReplacementChar || !unicode.IsPrint(r)
-	}) {
-		return strconv.Quote(text)
-	}
-	return text
 }

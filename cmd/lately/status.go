@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +43,7 @@ wait for, and which nodes are safe to stop. It exits with 1 if a shard waits.`,
 			case stopping != "":
 				return printSafeToStop(out, status, stopping)
 			case asJSON:
-				err = json.NewEncoder(out).Encode(status)
+				err = printJSON(out, status)
 			default:
 				err = printStatus(out, status, shards)
 			}
