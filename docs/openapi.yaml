@@ -173,6 +173,43 @@ paths:
                   secondaries: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/token:
+    get:
+      operationId: describeToken
+      summary: The name and rights of the caller's token
+      description: Needs any right. A gateway doesn't serve it.
+      responses:
+        "200":
+          description: Without TLS, the name is "(none)" and the caller has every right.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, rights]
+                properties:
+                  name: {type: string}
+                  rights: {type: array, items: {type: string, enum: [admin, read, write]}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/schema:
+    get:
+      operationId: schema
+      summary: The cluster's schema, as JSON
+      description: Needs any right. A gateway doesn't serve it.
+      responses:
+        "200":
+          description: Entities and objects refer to fields by their IDs, and durations are in milliseconds.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, fields, entities]
+                properties:
+                  version: {type: integer, description: Rises with each change.}
+                  fields: {type: array, items: {type: object}}
+                  entities: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Failure"}
+
   /healthz:
     get:
       operationId: health

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,9 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/node/headroom"
 	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
@@ -28,6 +27,7 @@ type gatewayFlags struct {
 	listen, certFile, keyFile string
 	insecure                  bool
 	cores                     int
+	allowedHosts              []string
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -48,6 +48,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 	cmd.Flags().StringVar(&flags.certFile, "tls-cert", "", "serve HTTPS with this certificate `FILE`")
 	cmd.Flags().StringVar(&flags.keyFile, "tls-key", "", "the certificate's key `FILE`")
 	cmd.Flags().BoolVar(&flags.insecure, "insecure", false, "listen beyond loopback without TLS or tokens")
+	addAllowHostFlag(cmd, &flags.allowedHosts)
 	// With more, each request would find an idle thread to wake, which costs more than its work.
 	cmd.Flags().IntVar(&flags.cores, "cores", 4, "use at most `N` cores; each serves about 6,000 checks a second with their events")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -68,10 +69,16 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 		if err != nil {
 			return err
 		}
+		browsers := new(security.BrowserGuard)
+		if clusterTLS == nil && flags.certFile == "" {
+			if browsers, err = security.NewBrowserGuard(listener.Addr(), append(flags.allowedHosts, flags.listen)...); err != nil {
+				return err
+			}
+		}
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
 		go headroom.Keep(cmd.Context(), 8*time.Second, 768<<20)
 		fmt.Fprintf(cmd.OutOrStdout(), "listening on %s\n", listener.Addr())
-		return serveGateway(cmd.Context(), listener, conn.addrs(), clusterTLS)
+		return serveGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers)
 	}
 	return cmd
 }
@@ -85,9 +92,9 @@ func (f gatewayFlags) open(clusterIsSecure bool) (net.Listener, error) {
 	if !addr.IP.IsLoopback() && !f.insecure && (f.certFile == "" || !clusterIsSecure) {
 		return nil, fmt.Errorf("--listen %s is beyond loopback, which needs --tls-cert, --tls-key and --ca, or else --insecure", f.listen)
 	}
-	var certificate tls.Certificate
+	var config *tls.Config
 	if f.certFile != "" {
-		if certificate, err = tls.LoadX509KeyPair(f.certFile, f.keyFile); err != nil {
+		if config, err = security.GatewayTLS(f.certFile, f.keyFile); err != nil {
 			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}
@@ -99,29 +106,39 @@ func (f gatewayFlags) open(clusterIsSecure bool) (net.Listener, error) {
 	if f.certFile == "" {
 		return listener, nil
 	}
-	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}), nil
+	return tls.NewListener(listener, config), nil
 }
 
 // serveGateway serves until ctx ends, and then finishes the requests in progress.
-func serveGateway(ctx context.Context, listener net.Listener, addrs []string, clusterTLS *tls.Config) error {
+func serveGateway(ctx context.Context, listener net.Listener, cluster transport.Config, browsers *security.BrowserGuard) error {
+	limit, err := httpapi.MaxConnections()
+	if err != nil {
+		return err
+	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	gateway := httpapi.NewGateway(transport.Config{Addrs: addrs, TLS: clusterTLS}, registry)
+	connections := httpapi.NewConnections(limit, slog.Default(), registry)
+	gateway := httpapi.NewGateway(cluster, httpapi.Options{Browsers: browsers, Metrics: registry}, connections, slog.Default())
 	defer gateway.Close()
-	nodes := admin.NewClient(addrs, "", clusterTLS)
-	defer nodes.Close()
 
 	mux := http.NewServeMux()
 	mux.Handle("/", gateway)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", gateway.ForReaders(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.Handle("GET /readyz", readyOnceReached(nodes))
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := gateway.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
 	server := httpapi.NewExpress(&http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
+		ConnState:         connections.Track,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	})
 
@@ -134,20 +151,5 @@ func serveGateway(ctx context.Context, listener net.Listener, addrs []string, cl
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 		defer cancel()
 		return server.Shutdown(grace)
-	}
-}
-
-// readyOnceReached stays ready from then on: the clients know every node, and outlive those named by --addr.
-func readyOnceReached(nodes *admin.Client) http.HandlerFunc {
-	var reached atomic.Bool
-	return func(w http.ResponseWriter, r *http.Request) {
-		if !reached.Load() {
-			if err := nodes.Call(r.Context(), http.MethodGet, "/healthz", nil, nil); err != nil {
-				http.Error(w, err.Error(), http.StatusServiceUnavailable)
-				return
-			}
-			reached.Store(true)
-		}
-		fmt.Fprintln(w, "ok")
 	}
 }

@@ -61,6 +61,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 	flags.StringVar(&config.Machine, "machine", "", "the node's `MACHINE`; a shard's copies go to different ones (default: the host name)")
 	flags.StringVar(&config.CertsDir, "certs", "", "the node `DIR` that \"lately certs\" made; turns on TLS and tokens")
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without TLS or tokens")
+	addAllowHostFlag(cmd, &config.AllowedHosts)
 	flags.Var((*byteSize)(&config.MemoryBudget), "memory", "the budget for entities and IDs, such as 6GiB (default: from the machine's memory)")
 	flags.Var((*byteSize)(&config.LogTail), "log-tail", "how much log may gather before checkpoints trim it, such as 512MiB")
 	flags.StringVar(&config.MarkDir, "mark-dir", mark.DefaultDir, "a `DIR` that outlives the process but not the machine's boot")
@@ -68,6 +69,10 @@ node with a new disk. It logs JSON lines to standard error.`,
 	flags.DurationVar(&config.EraseWithin, "erase-within", node.DefaultEraseWithin, "how long erased data may stay in the node's files")
 	flags.StringVar(&levelName, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	return cmd
+}
+
+func addAllowHostFlag(cmd *cobra.Command, hosts *[]string) {
+	cmd.Flags().StringSliceVar(hosts, "allow-host", nil, "without TLS, other public `NAMES` by which callers reach it, such as a load balancer's")
 }
 
 // spellDurations logs 1.5s, and not 1500000000.

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"io"
 	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -42,7 +43,8 @@ func main() {
 	addr, listen, plain := flag.String("addr", "", "a node"), flag.String("listen", "", "where to serve"), flag.Bool("plain", false, "use net/http")
 	flag.Parse()
 	debug.SetGCPercent(4000) // about as rare as the gateway's collections
-	gateway := httpapi.NewGateway(transport.Config{Addrs: []string{*addr}}, nil)
+	unused := httpapi.NewConnections(1, slog.Default(), nil)
+	gateway := httpapi.NewGateway(transport.Config{Addrs: []string{*addr}}, httpapi.Options{}, unused, slog.Default())
 	tcp, err := net.Listen("tcp", *listen)
 	if err != nil {
 		log.Fatal(err)

@@ -56,7 +56,9 @@ func (m *member) openData(ctx context.Context) error {
 		return err
 	}
 	d.client = client
-	d.handler.Store(httpapi.New(client, httpapi.Options{Self: m.self.Name, Authorize: m.gate.authorize, Metrics: m.metrics}))
+	d.handler.Store(httpapi.New(client, httpapi.Options{
+		Self: m.self.Name, Authorize: m.gate.authorize, Browsers: m.gate.browsers, Metrics: m.metrics,
+	}))
 	return nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/server/httpapi"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -28,7 +28,11 @@ const (
 type access int
 
 const (
-	everyone access = iota
+	// probes may name any host, since a load balancer's checks often do, and learn nothing of worth.
+	probes access = iota
+	// visitors may come by a link on another site.
+	visitors
+	everyone
 	anyRight
 	readers
 	admins
@@ -43,10 +47,13 @@ type gate struct {
 	// lookUp, if set, takes up tokens that the node has missed, and reports whether it knows them all.
 	lookUp   atomic.Pointer[func(known func() bool) bool]
 	refusals *prometheus.CounterVec
+	// connections learns which callers have credentials, and browsers keeps web pages out.
+	connections *httpapi.Connections
+	browsers    *security.BrowserGuard
 }
 
 func newGate(certsDir string, metrics prometheus.Registerer) (*gate, error) {
-	g := &gate{}
+	g := &gate{browsers: new(security.BrowserGuard)}
 	if certsDir == "" {
 		return g, nil
 	}
@@ -71,19 +78,38 @@ func (g *gate) setTokens(tokens []shardmap.Token) { g.grants.Store(new(security.
 
 func (g *gate) trusts(r *http.Request) bool { return g.credentials == nil || security.IsNode(r.TLS) }
 
-// rights gives a function for the caller's rights at each moment, so that a revocation reaches open streams.
-func (g *gate) rights(r *http.Request) func() wire.Rights {
-	if g.trusts(r) {
-		return func() wire.Rights { return wire.AllRights }
+// grant gives a function for what the caller's credentials stand for at each moment, so that a revocation reaches
+// open streams. A name in parentheses can't be a token's.
+func (g *gate) grant(r *http.Request) func() security.Grant {
+	switch {
+	case g.credentials == nil:
+		return func() security.Grant { return security.Grant{Name: "(none)", Rights: wire.AllRights} }
+	case security.IsNode(r.TLS):
+		return func() security.Grant { return security.Grant{Name: "(node)", Rights: wire.AllRights} }
 	}
 	var hash string
-	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		hash = security.HashToken(strings.TrimSpace(token))
+	if token := security.BearerToken(r); token != "" {
+		hash = security.HashToken(token)
 	}
-	return func() wire.Rights { return (*g.grants.Load())[hash] }
+	return func() security.Grant { return (*g.grants.Load())[hash] }
+}
+
+func (g *gate) rights(r *http.Request) func() wire.Rights {
+	grant := g.grant(r)
+	return func() wire.Rights { return grant().Rights }
+}
+
+// callerName is empty unless the caller's credentials are valid.
+func (g *gate) callerName(r *http.Request) string { return g.grant(r)().Name }
+
+func (g *gate) describeToken(r *http.Request) (shardmap.Token, error) {
+	return g.grant(r)().Record(), nil
 }
 
 func (g *gate) admit(r *http.Request, need access) error {
+	if err := g.admitBrowser(r, need); err != nil {
+		return err
+	}
 	var refusal *api.Error
 	switch need {
 	case anyRight:
@@ -95,12 +121,26 @@ func (g *gate) admit(r *http.Request, need access) error {
 	case nodesOnly:
 		if !g.trusts(r) {
 			refusal = g.refuse(api.CodeForbidden, "this call is for nodes, and needs a node's certificate")
+		} else {
+			g.connections.Authenticated(r)
 		}
 	}
 	if refusal != nil {
 		return refusal
 	}
 	return nil
+}
+
+func (g *gate) admitBrowser(r *http.Request, need access) *api.Error {
+	switch need {
+	case probes:
+		return nil
+	case visitors:
+		return g.browsers.CheckHost(r)
+	case admins, nodesOnly:
+		return g.browsers.CheckAdmin(r)
+	}
+	return g.browsers.Check(r)
 }
 
 // authorize refuses a request whose token is not valid, or lacks the rights.
@@ -119,14 +159,12 @@ func (g *gate) authorize(r *http.Request, need wire.Rights) *api.Error {
 			return g.refuse(api.CodeUnavailable, "this node has restarted, doesn't know the token, and can't reach the catalog to ask about it")
 		}
 		return g.refuse(api.CodeUnauthenticated, "the token is not one of this cluster's, or has been revoked")
-	case have.Has(need):
-		return nil
-	case need.Has(wire.RightAdmin):
-		return g.refuse(api.CodeForbidden, "the token lacks the admin right")
-	case need.Has(wire.RightWrite) && !have.Has(wire.RightWrite):
-		return g.refuse(api.CodeForbidden, "the token lacks the write right")
 	}
-	return g.refuse(api.CodeForbidden, "the token lacks the read right")
+	g.connections.Authenticated(r)
+	if refusal := security.Require(rights(), need); refusal != nil {
+		return g.refuse(refusal.Code, refusal.Message)
+	}
+	return nil
 }
 
 func (g *gate) refuse(code api.Code, message string) *api.Error {

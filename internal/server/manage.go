@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -79,7 +81,7 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	if _, err := m.propose(r.Context(), catalog.Command{Schema: next}); err != nil {
 		return result, err
 	}
-	m.log.Info("schema changed", "version", next.Version, "changes", len(changes))
+	auditTarget(r, fmt.Sprint("version ", next.Version))
 	result.Version = next.Version
 	return result, m.awaitSchema(r.Context(), next.Version)
 }
@@ -102,6 +104,9 @@ func (m *member) awaitSchema(ctx context.Context, version uint32) error {
 
 func (m *member) recordJob(r *http.Request, job admin.Job) (*admin.Job, error) {
 	reply, err := m.propose(r.Context(), catalog.Command{Job: &job})
+	if err == nil {
+		auditTarget(r, job.Name)
+	}
 	return reply.Job, err
 }
 
@@ -121,6 +126,7 @@ func (m *member) nodeInPath(r *http.Request) (shardmap.Node, error) {
 	if err == nil && !ok {
 		err = api.Errorf(api.CodeNotFound, "the cluster has no node named %s", api.Quote(r.PathValue("name")))
 	}
+	auditTarget(r, n.Name)
 	return n, err
 }
 
@@ -129,7 +135,6 @@ func (m *member) setState(r *http.Request, from, to shardmap.NodeState) (changed
 	if err != nil {
 		return changed{}, err
 	}
-	m.log.Info("an operator sets a node's state", "target", n.Name, "state", to)
 	return m.change(r, catalog.Command{SetState: &catalog.StateChange{Node: n.ID, From: from, To: to}})
 }
 
@@ -144,7 +149,6 @@ func (m *member) remove(r *http.Request) (changed, error) {
 	if err != nil {
 		return changed{}, err
 	}
-	m.log.Info("an operator removes a node", "target", n.Name)
 	return m.change(r, catalog.Command{Remove: n.ID})
 }
 
@@ -160,7 +164,8 @@ func (m *member) addToken(r *http.Request, token shardmap.Token) (changed, error
 	if err := security.ValidateToken(token); err != nil {
 		return changed{}, api.Errorf(api.CodeInvalid, "%v", err)
 	}
-	m.log.Info("an operator adds a token", "name", token.Name, "rights", token.Rights)
+	token.Hash = strings.ToLower(token.Hash)
+	auditTarget(r, fmt.Sprintf("%s (%s)", token.Name, strings.Join(token.Rights, ", ")))
 	return m.change(r, catalog.Command{AddToken: &token})
 }
 
@@ -168,7 +173,7 @@ func (m *member) revokeToken(r *http.Request) (changed, error) {
 	reply, err := m.change(r, catalog.Command{RevokeToken: r.PathValue("name")})
 	if err == nil {
 		// Only now is it known to be a name, and not a token pasted in its place.
-		m.log.Info("an operator revoked a token", "name", r.PathValue("name"))
+		auditTarget(r, r.PathValue("name"))
 	}
 	return reply, err
 }

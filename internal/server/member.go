@@ -77,6 +77,9 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 	promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lately_map_version", Help: "The version of the map that the data plane runs on.",
 	}, func() float64 { return float64(m.installed.Load()) })
+	promauto.With(s.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "lately_shards", Help: "The number of the cluster's shards.",
+	}).Set(float64(len(saved.Map.Shards)))
 	return m, nil
 }
 
@@ -123,12 +126,12 @@ func (s *server) upgrade(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
-	defer m.limits.streams.Add(-1)
-	if m.limits.streams.Add(1) > m.limits.each {
-		return api.Errorf(api.CodeOverloaded, "%s has %d clients already", m.self.Name, m.limits.each)
+	defer m.streams.Add(-1)
+	if m.streams.Add(1) > int64(m.maxConnections) {
+		return api.Errorf(api.CodeOverloaded, "%s has %d clients already", m.self.Name, m.maxConnections)
 	}
 	if conn, err := wire.Accept(w); err == nil {
-		m.node.ServeClient(conn, m.gate.rights(r), func([]byte) {})
+		m.node.ServeClient(conn, m.gate.rights(r), m.commandAuditor(r))
 	}
 	return nil
 }

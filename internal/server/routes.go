@@ -29,30 +29,32 @@ type handler func(http.ResponseWriter, *http.Request) error
 
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
-	// A cluster on loopback has no credentials, so without this any web page could manage it.
-	var crossOrigin http.CrossOriginProtection
-	route := func(pattern string, need access, serve handler) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	guarded := func(need access, serve handler) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
 			err := s.admit(r, need)
-			if err == nil && crossOrigin.Check(r) != nil {
-				err = api.Errorf(api.CodeForbidden, "a web page of another origin can't call this interface")
-			}
 			if err == nil {
 				err = serve(w, r)
 			}
 			if err != nil {
 				writeError(w, err)
 			}
-		})
+		}
+	}
+	route := func(pattern string, need access, serve handler) {
+		if need == admins || httpapi.NeedsAdmin(pattern) {
+			mux.Handle(pattern, s.audited(guarded(need, serve)))
+		} else {
+			mux.Handle(pattern, guarded(need, serve))
+		}
 	}
 	peerRoute := func(pattern string, serve handler) {
 		route(pattern, nodesOnly, s.traffic.served(s.refuseOldReleases(serve)))
 	}
 
-	route("GET /healthz", everyone, get(func(*http.Request) (string, error) { return "alive", nil }))
-	route("GET /readyz", everyone, memberGet(s, (*member).ready))
+	route("GET /healthz", probes, get(func(*http.Request) (string, error) { return "alive", nil }))
+	route("GET /readyz", probes, memberGet(s, (*member).ready))
 	route("GET /metrics", readers, plain(promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 8})))
-	route("/", everyone, plain(statuspage.Handler()))
+	route("/", visitors, plain(statuspage.Handler()))
 	route("/v1/", everyone, func(_ http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(api.CodeNotFound, "there is no call %s %s", r.Method, api.Quote(r.URL.Path))
 	})
@@ -65,6 +67,7 @@ func (s *server) routes() http.Handler {
 
 	route("GET /v1/map", anyRight, memberGet(s, (*member).clientMap))
 	route("GET /v1/schema", anyRight, memberGet(s, (*member).schema))
+	route("GET /v1/token", anyRight, get(s.gate.describeToken))
 	route("GET /v1/jobs", admins, memberGet(s, (*member).listJobs))
 	route("POST /v1/jobs", admins, memberPost(s, (*member).recordJob))
 

@@ -50,7 +50,8 @@ func TestEachCallNeedsItsRight(t *testing.T) {
 	tokens["none"], tokens["wrong"] = "", "lately_WRONG"
 	for call, allowed := range map[string]string{
 		"GET /healthz": "none wrong read write admin", "GET /readyz": "none wrong read write admin",
-		"GET /v1/map": "read write admin", "GET /v1/schema": "read write admin", "GET /metrics": "read write admin",
+		"GET /v1/token": "read write admin",
+		"GET /v1/map":   "read write admin", "GET /v1/schema": "read write admin", "GET /metrics": "read write admin",
 		"GET /v1/admin/status": "read write admin", "POST /v1/check": "read write admin", "POST /v1/events": "write admin",
 		"POST /v1/import": "admin", "POST /v1/erase": "admin", "POST /v1/jobs": "admin", "GET /debug/pprof/heap": "admin",
 		"GET /v1/admin/identity": "admin", "POST /v1/admin/reserve": "admin", "POST /v1/admin/init": "admin",

@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,9 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/server/audit"
 	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/socket"
@@ -57,6 +60,8 @@ type Config struct {
 	// CertsDir turns on TLS and tokens. Without it, listening beyond loopback needs Insecure.
 	CertsDir string
 	Insecure bool
+	// AllowedHosts are more names by which a node without TLS may be called.
+	AllowedHosts []string
 	// ReplaceAfter is how long a node may be silent before its copies are rebuilt,
 	// whenever this node leads the catalog.
 	ReplaceAfter time.Duration
@@ -86,7 +91,11 @@ type server struct {
 	peers   *admin.Client
 	metrics *prometheus.Registry
 	traffic *catalogTraffic
-	limits  *connectionLimits
+	audit   *audit.Log
+
+	// streams counts the clients of the binary protocol.
+	streams        atomic.Int64
+	maxConnections int
 
 	enrolment *enrolment
 	member    atomic.Pointer[member]
@@ -96,7 +105,7 @@ type server struct {
 // Run serves until the context ends, then hands its primaries over and stops.
 // It returns nil after a planned stop, and after the node's removal from its cluster.
 func Run(ctx context.Context, config Config) error {
-	s := &server{config: config, process: rand.Text(), metrics: prometheus.NewRegistry(), limits: newConnectionLimits()}
+	s := &server{config: config, process: rand.Text(), metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	s.traffic = newCatalogTraffic(s.metrics)
 	var err error
@@ -116,6 +125,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if err := s.guard(listener.Addr()); err != nil {
+		return err
+	}
+	defer s.audit.Flush()
 	s.peers = admin.NewClient(nil, "", s.peerTLS).From(s.self.Addr).Counting(s.traffic.made)
 	defer s.peers.Close()
 	s.enrolment = newEnrolment(s, saved)
@@ -130,13 +143,14 @@ func Run(ctx context.Context, config Config) error {
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    32 << 10,
-		ConnState:         s.limits.track,
+		ConnState:         s.gate.connections.Track,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 	})
 	defer web.Close()
 	served := make(chan error, 1)
 	background.Go(func() { served <- web.Serve(listener) })
 	background.Go(func() { s.gate.watchCertificates(life, s.log) })
+	background.Go(func() { every(life, audit.FlushEvery, s.audit.Flush) })
 	s.log.Info("listening", "addr", listener.Addr().String(), "advertised", s.self.Addr, "tls", s.peerTLS != nil)
 
 	m, err := s.enrolment.await(ctx)
@@ -196,6 +210,21 @@ func (s *server) listen() (net.Listener, error) {
 	}
 	s.peerTLS = credentials.PeerTLS()
 	return tls.NewListener(listener, credentials.ServerTLS()), nil
+}
+
+// guard sets up the defences that need the node's names.
+func (s *server) guard(listening net.Addr) (err error) {
+	s.audit = audit.New(s.log)
+	if s.maxConnections, err = httpapi.MaxConnections(); err != nil {
+		return err
+	}
+	s.gate.connections = httpapi.NewConnections(s.maxConnections, s.log, s.metrics)
+	if s.gate.credentials == nil {
+		// One of the --join names may stand for all the nodes.
+		names := slices.Concat([]string{s.self.Addr, s.config.Listen}, s.config.Join, s.config.AllowedHosts)
+		s.gate.browsers, err = security.NewBrowserGuard(listening, names...)
+	}
+	return err
 }
 
 // recall reads the directory, and settles what the node calls itself.

@@ -120,6 +120,9 @@ func (c *Client) Codec() *codec.Codec { return c.directory.view().codec }
 // Map returns the newest map that the client knows. It must not be changed.
 func (c *Client) Map() *shardmap.Map { return c.directory.view().Map }
 
+// Cluster returns the ID of the cluster that the client belongs to.
+func (c *Client) Cluster() [16]byte { return c.dialer.Cluster }
+
 // Shards returns the number of shards.
 func (c *Client) Shards() int { return len(c.directory.view().Shards) }
 

@@ -65,6 +65,13 @@ func (c *Client) At(addrs ...string) *Client {
 	return &other
 }
 
+// As gives a client with another token, and the same addresses and connections.
+func (c *Client) As(token string) *Client {
+	other := *c
+	other.token = token
+	return &other
+}
+
 // Then gives a client that also tries these addresses, after its own.
 func (c *Client) Then(addrs ...string) *Client { return c.At(slices.Concat(c.addrs, addrs)...) }
 

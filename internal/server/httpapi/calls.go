@@ -135,6 +135,9 @@ func (x *exchange) locate() *api.Error {
 	if query.Get("key") == "" {
 		return api.Errorf(api.CodeInvalid, "key: is missing")
 	}
+	if err := x.h.clients.confirmRights(x.r, wire.RightRead); err != nil {
+		return err
+	}
 	ctx, cancel := x.within(api.DefaultTimeout)
 	defer cancel()
 	location, failure := x.client.Locate(ctx, query.Get("entity"), query["key"]...)

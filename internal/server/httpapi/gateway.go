@@ -2,14 +2,16 @@ package httpapi
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -24,46 +26,99 @@ const (
 // callers present, so the nodes judge every call by its caller's rights, and a revoked token stops working here too.
 type Gateway struct {
 	*Handler
-	config transport.Config
+	config      transport.Config
+	nodes       *admin.Client
+	connections *Connections
+	log         *slog.Logger
 
 	mu                sync.Mutex
 	byToken           map[string]*tokenClient
 	dials             int
+	lastAddrs         []string // of the last client to be retired
 	retiredUndeclared uint64
+
+	// scrapers holds the tokens that had the read right when a node was last asked.
+	scrapers sync.Map
+
+	probing  sync.Mutex
+	probedAt time.Time
+	probeErr error
 }
 
 type tokenClient struct {
+	token   string
 	dialled chan struct{} // closed once client or err is set
 	client  *transport.Client
 	err     *api.Error
 
 	users    int
 	lastUsed time.Time
+	retired  bool // its last user closes it
 }
 
-// NewGateway returns a gateway that connects when it gets its first request, with config and the caller's token.
-// metrics may be nil.
-func NewGateway(config transport.Config, metrics prometheus.Registerer) *Gateway {
-	g := &Gateway{config: config, byToken: map[string]*tokenClient{}}
-	g.Handler = newHandler(g, Options{Metrics: metrics})
+// NewGateway returns a gateway that connects when it gets its first request, with config and the caller's token. It
+// tells connections which requests had a valid one.
+func NewGateway(config transport.Config, options Options, connections *Connections, log *slog.Logger) *Gateway {
+	g := &Gateway{
+		config: config, nodes: admin.NewClient(config.Addrs, "", config.TLS), connections: connections, log: log,
+		byToken: map[string]*tokenClient{},
+	}
+	g.Handler = newHandler(g, options)
 	return g
 }
 
 // Close closes the clients. Call it once the HTTP server has stopped.
 func (g *Gateway) Close() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for token := range g.byToken {
-		g.retire(token)
+	g.retireIf(func(*tokenClient) bool { return true })
+	g.nodes.Close()
+}
+
+// ForReaders serves only callers with the read right. While no node answers, it goes by a node's last word on a
+// token, since an outage is when the gateway's metrics are wanted most.
+func (g *Gateway) ForReaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := g.options.Browsers.Check(r); err != nil {
+			g.Refuse(w, r, err)
+			return
+		}
+		token := security.BearerToken(r)
+		err := g.confirmRights(r, wire.RightRead)
+		switch {
+		case g.config.TLS == nil:
+		case err == nil:
+			g.scrapers.Store(token, true)
+		case denied(err):
+			g.scrapers.Delete(token)
+		default:
+			if _, known := g.scrapers.Load(token); known {
+				err = nil
+			}
+		}
+		if err != nil {
+			g.Refuse(w, r, err)
+			return
+		}
+		g.connections.Authenticated(r)
+		next.ServeHTTP(w, r)
+	})
+}
+
+// confirmRights asks a node about a token, for a call that the gateway answers by itself.
+func (g *Gateway) confirmRights(r *http.Request, need wire.Rights) *api.Error {
+	if g.config.TLS == nil {
+		return nil // such a cluster has no tokens
 	}
+	token, err := askNodes[shardmap.Token](g, security.BearerToken(r), "/v1/token")
+	if refusal := asError(err); refusal != nil && refusal.Code == api.CodeNotFound {
+		return api.Errorf(api.CodeUnavailable, "the nodes are too old to judge this call for a gateway; upgrade them")
+	} else if refusal != nil {
+		return refusal
+	}
+	return security.Require(security.RightsOf(token), need)
 }
 
 func (g *Gateway) borrow(r *http.Request) (*transport.Client, func(), *api.Error) {
-	token := ""
-	if scheme, credentials, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		token = strings.TrimSpace(credentials)
-	}
-
+	token := security.BearerToken(r)
 	g.mu.Lock()
 	c, known := g.byToken[token]
 	if !known {
@@ -72,38 +127,66 @@ func (g *Gateway) borrow(r *http.Request) (*transport.Client, func(), *api.Error
 			return nil, nil, api.Errorf(api.CodeOverloaded, "this gateway is trying %d other tokens", maxDials)
 		}
 		g.dials++
-		c = &tokenClient{dialled: make(chan struct{})}
+		c = &tokenClient{token: token, dialled: make(chan struct{})}
 		g.byToken[token] = c
 	}
 	c.users++
+	c.lastUsed = time.Now()
 	g.mu.Unlock()
 
 	if !known {
-		g.connect(token, c)
+		g.connect(c)
 	}
-	if <-c.dialled; c.err != nil {
+	<-c.dialled
+	if c.err != nil {
 		return nil, nil, c.err
 	}
-	return c.client, func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		c.users--
-		c.lastUsed = time.Now()
-	}, nil
+	g.connections.Authenticated(r)
+	return c.client, func() { g.giveBack(c) }, nil
 }
 
-func (g *Gateway) connect(token string, c *tokenClient) {
+// latestClient borrows the client that was used last, if there is one.
+func (g *Gateway) latestClient() *tokenClient {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var latest *tokenClient
+	for _, c := range g.byToken {
+		if c.client != nil && (latest == nil || c.lastUsed.After(latest.lastUsed)) {
+			latest = c
+		}
+	}
+	if latest != nil {
+		latest.users++
+	}
+	return latest
+}
+
+func (g *Gateway) giveBack(c *tokenClient) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c.users--
+	c.closeIfDone()
+}
+
+func (c *tokenClient) closeIfDone() {
+	if c.retired && c.users == 0 {
+		_ = c.client.Close() // nothing is in flight
+	}
+}
+
+func (g *Gateway) connect(c *tokenClient) {
 	// Others may be waiting for this dial, so it doesn't end with the request that began it.
 	ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
 	defer cancel()
 	config := g.config
-	config.Token, config.Addrs = token, g.knownAddrs()
+	config.Token, config.Addrs = c.token, g.someAddrs()
 	client, err := transport.Dial(ctx, config)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if c.client, c.err = client, asError(err); err != nil {
-		delete(g.byToken, token)
+	c.client, c.err = client, asError(err)
+	if err != nil {
+		delete(g.byToken, c.token)
 	} else if len(g.byToken) > maxIdleClients {
 		g.retireIdlest()
 	}
@@ -111,37 +194,34 @@ func (g *Gateway) connect(token string, c *tokenClient) {
 	close(c.dialled)
 }
 
-// knownAddrs adds the cluster's present nodes to the configured ones, which may be long gone.
-func (g *Gateway) knownAddrs() []string {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, c := range g.byToken {
-		if c.client != nil {
-			return append(c.client.Addrs(), g.config.Addrs...)
-		}
-	}
-	return g.config.Addrs
-}
-
 func (g *Gateway) retireIdlest() {
 	var oldest *tokenClient
-	var oldestToken string
-	for token, c := range g.byToken {
+	for _, c := range g.byToken {
 		if c.users == 0 && (oldest == nil || c.lastUsed.Before(oldest.lastUsed)) {
-			oldest, oldestToken = c, token
+			oldest = c
 		}
 	}
 	if oldest != nil {
-		g.retire(oldestToken)
+		g.retire(oldest)
 	}
 }
 
-func (g *Gateway) retire(token string) {
-	if client := g.byToken[token].client; client != nil {
-		g.retiredUndeclared += client.Stats().UndeclaredFields
-		_ = client.Close() // nothing is in flight
+func (g *Gateway) retireIf(chosen func(*tokenClient) bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, c := range g.byToken {
+		if c.client != nil && chosen(c) {
+			g.retire(c)
+		}
 	}
-	delete(g.byToken, token)
+}
+
+func (g *Gateway) retire(c *tokenClient) {
+	delete(g.byToken, c.token)
+	g.retiredUndeclared += c.client.Stats().UndeclaredFields
+	g.lastAddrs = c.client.Addrs()
+	c.retired = true
+	c.closeIfDone()
 }
 
 func (g *Gateway) undeclaredFields() uint64 {

@@ -96,6 +96,15 @@ func TestTokens(t *testing.T) {
 	gateway := startGateway(t, "--addr", cluster.Addrs()[0], "--ca", ca, "--tls-cert", pem, "--tls-key", pem)
 	gateway.url, gateway.client = strings.Replace(gateway.url, "http:", "https:", 1), node.client
 
+	writeOnly, record, err := security.NewToken("producer", "write")
+	if err == nil {
+		err = cluster.Admin().AddToken(t.Context(), record)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	readOnlyPaths := []string{"/v1/locate?entity=card&key=c1", "/metrics"}
+
 	for name, c := range map[string]caller{"node": node, "gateway": gateway} {
 		c.run(name, func(c caller) {
 			as := func(name string) caller { return c.with("Authorization", "Bearer "+token(name)) }
@@ -107,6 +116,13 @@ func TestTokens(t *testing.T) {
 				stranger.ask(attempts(card)).is(401, "error.code", "unauthenticated", "error.retryable", "false")
 				stranger.record(payment(card)).is(401)
 				stranger.get("/v1/locate?entity=card&key=c1").is(401)
+				stranger.get("/metrics").is(401)
+			}
+			producer := c.with("Authorization", "Bearer "+writeOnly)
+			producer.record(payment(fresh())).is(200)
+			for _, path := range readOnlyPaths {
+				producer.get(path).is(403, "error.code", "forbidden")
+				as("read").get(path).is(200)
 			}
 			as("read").record(payment(card)).is(403, "error.code", "forbidden")
 			as("read").post("/v1/check", object{"event": payment(card), "questions": []object{attempts(card)}}).is(403, "answers", "-")
@@ -129,5 +145,59 @@ func TestTokens(t *testing.T) {
 	for _, c := range []caller{node, gateway} {
 		revoked := c.with("Authorization", "Bearer "+token("read"))
 		c.eventually(func() reply { return revoked.ask(attempts("c1")) }, "error.code", "unauthenticated").is(401)
+		for _, path := range readOnlyPaths {
+			c.eventually(func() reply { return revoked.get(path) }, "error.code", "unauthenticated")
+		}
 	}
+
+	// In an outage, the gateway's metrics are for those whom it knew as readers.
+	scraper := gateway.with("Authorization", "Bearer "+token("write"))
+	scraper.get("/metrics").is(200)
+	if err := cluster.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	scraper.get("/metrics").is(200)
+	gateway.with("Authorization", "Bearer "+writeOnly).get("/metrics").is(503)
+}
+
+func TestAGatewayFollowsAClusterThatIsRestoredAtItsAddresses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for calls to time out")
+	}
+	cluster, _ := start(t, string(examples.Tallowmere))
+	addrs := strings.Join(cluster.Addrs(), ",")
+	run := func(args ...string) {
+		if out, err := exec.CommandContext(t.Context(), devtest.Binary(t), append(args, "--addr", addrs)...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", args, err, out)
+		}
+	}
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	// One gateway is watched by a load balancer, and the other finds out from its calls.
+	watched, unwatched, card := startGateway(t, "--addr", addrs), startGateway(t, "--addr", addrs), fresh()
+	watched.record(payment(card)).is(200)
+	unwatched.record(payment(card)).is(200)
+	backup := filepath.Join(t.TempDir(), "backup")
+	run("backup", backup)
+
+	for i, p := range cluster.Processes() {
+		check(cluster.Kill(i))
+		check(os.RemoveAll(p.Data))
+	}
+	for i := range cluster.Processes() {
+		check(cluster.Restart(i))
+	}
+	watched.get("/readyz").is(503)
+	run("restore", backup)
+
+	for deadline := time.Now().Add(time.Minute); watched.get("/readyz").status != 200; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the gateway never became ready")
+		}
+	}
+	watched.ask(attempts(card)).values("2")
+	unwatched.eventually(func() reply { return unwatched.ask(attempts(card)) }, "answers.0.value", "2")
 }

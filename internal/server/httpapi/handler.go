@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -24,32 +26,42 @@ type Options struct {
 	Self string
 	// Authorize refuses a request that lacks the rights. Nil allows all.
 	Authorize func(*http.Request, wire.Rights) *api.Error
+	// Browsers keeps web pages out. Nil refuses other origins, and takes any Host.
+	Browsers *security.BrowserGuard
 	// Metrics, if set, gets the handler's metrics.
 	Metrics prometheus.Registerer
 }
 
 // Handler serves Paths.
 type Handler struct {
-	options     Options
-	clients     clientSource
-	budget      budget
-	arriving    budget
-	patience    time.Duration
-	metrics     *metrics
-	crossOrigin http.CrossOriginProtection
+	options  Options
+	clients  clientSource
+	budget   budget
+	arriving budget
+	patience time.Duration
+	metrics  *metrics
 }
 
 // clientSource lends the client that acts for a request's sender.
 type clientSource interface {
 	borrow(*http.Request) (client *transport.Client, giveBack func(), err *api.Error)
+	// confirmRights judges a call that is answered without a node's judgement of its sender.
+	confirmRights(*http.Request, wire.Rights) *api.Error
+	// noteUnavailable is told of a call that the cluster didn't answer.
+	noteUnavailable()
 	undeclaredFields() uint64
 }
 
+// oneClient is a node's own. It has every right, so Options.Authorize judges the senders.
 type oneClient struct{ client *transport.Client }
 
 func (c oneClient) borrow(*http.Request) (*transport.Client, func(), *api.Error) {
 	return c.client, func() {}, nil
 }
+
+func (oneClient) confirmRights(*http.Request, wire.Rights) *api.Error { return nil }
+
+func (oneClient) noteUnavailable() {}
 
 func (c oneClient) undeclaredFields() uint64 { return c.client.Stats().UndeclaredFields }
 
@@ -59,6 +71,7 @@ func New(client *transport.Client, options Options) *Handler {
 }
 
 func newHandler(clients clientSource, options Options) *Handler {
+	options.Browsers = cmp.Or(options.Browsers, new(security.BrowserGuard))
 	return &Handler{
 		options:  options,
 		clients:  clients,
@@ -88,6 +101,16 @@ var endpoints = map[string]endpoint{
 // Paths lists what a Handler serves.
 var Paths = slices.Sorted(maps.Keys(endpoints))
 
+// NeedsAdmin reports whether one of Paths takes the admin right.
+func NeedsAdmin(path string) bool { return endpoints[path].rights.Has(wire.RightAdmin) }
+
+// Refuse answers any request with an error, in the form of a data call's.
+func (h *Handler) Refuse(w http.ResponseWriter, r *http.Request, err *api.Error) {
+	x := newExchange(h, w, r)
+	defer x.release()
+	x.fail(err)
+}
+
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !takeOver(h, w, r) {
 		h.serve(w, r)
@@ -111,14 +134,16 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) {
 	} else if err := x.serve(e); err != nil {
 		x.fail(err)
 	}
+	if x.status == http.StatusServiceUnavailable {
+		h.clients.noteUnavailable()
+	}
 	h.metrics.request(r.URL.Path, x.status, time.Since(x.start))
 }
 
 // serve admits the request and runs it. It returns an error only if it has sent no reply.
 func (x *exchange) serve(e endpoint) *api.Error {
-	// A local cluster has no credentials, so without this any web page could write to it.
-	if x.h.crossOrigin.Check(x.r) != nil {
-		return api.Errorf(api.CodeForbidden, "a web page of another origin can't call this interface")
+	if err := x.h.options.Browsers.Check(x.r); err != nil {
+		return err
 	}
 	if err := x.authorize(e.rights); err != nil {
 		return err

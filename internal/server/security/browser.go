@@ -1,9 +1,11 @@
 package security
 
 import (
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 
 	"github.com/latelydb/lately/internal/wire/api"
@@ -23,14 +25,19 @@ type BrowserGuard struct {
 	privateNames bool
 }
 
-// NewBrowserGuard gives a guard for a listener without TLS, which is reached by an IP address, as localhost, or by one
-// of the hosts, which may have a port. A listener beyond loopback trusts its network, and so that network's own names.
-func NewBrowserGuard(beyondLoopback bool, hosts ...string) *BrowserGuard {
-	g := &BrowserGuard{hosts: map[string]bool{"localhost": true}, privateNames: beyondLoopback}
+// NewBrowserGuard gives a guard for a listener without TLS. It may be reached by an IP address, as localhost, by the
+// machine's name or by one of the hosts, which may have a port. A listener beyond loopback trusts its network, and so
+// that network's own names too.
+func NewBrowserGuard(listener net.Addr, hosts ...string) (*BrowserGuard, error) {
+	machine, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	g := &BrowserGuard{hosts: map[string]bool{hostName(machine): true}, privateNames: !listener.(*net.TCPAddr).IP.IsLoopback()}
 	for _, host := range hosts {
 		g.hosts[hostName(host)] = true
 	}
-	return g
+	return g, nil
 }
 
 func hostName(hostPort string) string {

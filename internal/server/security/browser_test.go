@@ -1,6 +1,7 @@
 package security
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,7 +9,7 @@ import (
 
 func TestWhichHostsAreAllowed(t *testing.T) {
 	own := []string{"n1.example.com:7400", "Lately.Example.com"}
-	onLoopback, onNetwork := NewBrowserGuard(false, own...), NewBrowserGuard(true, own...)
+	onLoopback, onNetwork := must(NewBrowserGuard(&net.TCPAddr{IP: net.IPv6loopback}, own...)), must(NewBrowserGuard(&net.TCPAddr{}, own...))
 	for host, want := range map[string][2]bool{
 		"127.0.0.1:7400": {true, true}, "[::1]:7400": {true, true}, "10.0.0.7": {true, true}, "": {true, true},
 		"localhost:7400": {true, true}, "LOCALHOST.:1": {true, true}, "n1.localhost": {true, true},
@@ -28,7 +29,7 @@ func TestWhichHostsAreAllowed(t *testing.T) {
 }
 
 func TestWhichPagesMayCall(t *testing.T) {
-	guard := NewBrowserGuard(true)
+	guard := must(NewBrowserGuard(&net.TCPAddr{}))
 	for _, c := range []struct {
 		header, value string
 		read, admin   bool

@@ -9,11 +9,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // tokenPrefix lets secret scanners recognise a leaked token.
@@ -66,13 +69,41 @@ func NewGrants(tokens []shardmap.Token) Grants {
 	grants := make(Grants, len(tokens))
 	for _, t := range tokens {
 		hash := strings.ToLower(t.Hash)
-		grant := Grant{Name: t.Name, Rights: grants[hash].Rights}
-		for _, right := range t.Rights {
-			grant.Rights |= rightsByName[right]
-		}
-		grants[hash] = grant
+		grants[hash] = Grant{Name: t.Name, Rights: grants[hash].Rights | RightsOf(t)}
 	}
 	return grants
+}
+
+// RightsOf gives the rights that a record names.
+func RightsOf(t shardmap.Token) (rights wire.Rights) {
+	for _, right := range t.Rights {
+		rights |= rightsByName[right]
+	}
+	return rights
+}
+
+// Record gives the grant as a token's record, without the hash.
+func (g Grant) Record() shardmap.Token {
+	record := shardmap.Token{Name: g.Name}
+	for _, name := range slices.Sorted(maps.Keys(rightsByName)) {
+		if g.Rights.Has(rightsByName[name]) {
+			record.Rights = append(record.Rights, name)
+		}
+	}
+	return record
+}
+
+// Require refuses a valid token that lacks some of the rights.
+func Require(have, need wire.Rights) *api.Error {
+	switch missing := need &^ have; {
+	case missing == 0:
+		return nil
+	case missing.Has(wire.RightAdmin):
+		return api.Errorf(api.CodeForbidden, "the token lacks the admin right")
+	case missing.Has(wire.RightWrite):
+		return api.Errorf(api.CodeForbidden, "the token lacks the write right")
+	}
+	return api.Errorf(api.CodeForbidden, "the token lacks the read right")
 }
 
 // BearerToken gives the token that a request carries, or nothing.

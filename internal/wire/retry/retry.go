@@ -18,7 +18,7 @@ func Within(ctx context.Context, limit time.Duration, try func(context.Context) 
 	var last error
 	for {
 		err := try(ctx)
-		if refusal, ok := errors.AsType[*api.Error](err); err == nil || (ok && !refusal.Retryable) {
+		if err == nil || isFinal(err) {
 			return err
 		}
 		if last == nil || ctx.Err() == nil {
@@ -30,4 +30,10 @@ func Within(ctx context.Context, limit time.Duration, try func(context.Context) 
 		case <-time.After(pause):
 		}
 	}
+}
+
+// isFinal reports whether err is a refusal that another try would meet too.
+func isFinal(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && !refusal.Retryable
 }

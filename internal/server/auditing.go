@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strconv"
+
+	"github.com/latelydb/lately/internal/server/audit"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Whatever needs the admin right is logged by one of the two functions here, so a new call or command needs no code
+// of its own to be audited.
+
+// commandAuditor gives the function that logs the commands of a client's stream. The node has taken each for its log,
+// and doesn't know yet whether it will commit.
+func (s *server) commandAuditor(r *http.Request) func(command []byte) {
+	act := s.actBy(r)
+	act.Outcome = "taken"
+	return func(command []byte) {
+		act.What = codec.KindOf(command).String()
+		s.audit.Record(act)
+	}
+}
+
+// audited logs each call that carries valid credentials, with its HTTP status. Others are only counted, or anyone
+// could fill the log.
+func (s *server) audited(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		act := s.actBy(r) // before the call, which may revoke its own token
+		reply := &statusReply{ResponseWriter: w, status: http.StatusOK}
+		act.What, act.Outcome = r.Pattern, "broke off"
+		defer func() {
+			if act.Token == "" { // the call itself may have made the node look a new token up
+				act.Token = s.gate.callerName(r)
+			}
+			if act.Token != "" {
+				s.audit.Record(act)
+			}
+		}()
+		serve(reply, r.WithContext(context.WithValue(r.Context(), auditKey{}, &act)))
+		act.Outcome = strconv.Itoa(reply.status)
+	}
+}
+
+func (s *server) actBy(r *http.Request) audit.Act {
+	from, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return audit.Act{Token: s.gate.callerName(r), From: from}
+}
+
+type auditKey struct{}
+
+// auditTarget adds to a call's audit line the name of what it acts on.
+func auditTarget(r *http.Request, name string) {
+	if act, ok := r.Context().Value(auditKey{}).(*audit.Act); ok {
+		act.Target = name
+	}
+}
+
+type statusReply struct {
+	http.ResponseWriter
+	status int
+}
+
+func (s *statusReply) WriteHeader(status int) {
+	s.status = status
+	s.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap lets an http.ResponseController set deadlines.
+func (s *statusReply) Unwrap() http.ResponseWriter { return s.ResponseWriter }

@@ -1,0 +1,26 @@
+package codec
+
+import "fmt"
+
+// kindNames are how the audit log names commands.
+var kindNames = [kinds]string{
+	KindInvalid:      "invalid",
+	KindLive:         "save",
+	KindImport:       "import",
+	KindErase:        "erase",
+	KindSetSchema:    "set schema",
+	KindMarkFilled:   "mark filled",
+	KindAcceptLoss:   "accept loss",
+	KindRewind:       "rewind",
+	KindRestoreBegin: "begin restore",
+	KindRestorePage:  "restore page",
+	KindRestoreEnd:   "end restore",
+	KindSetRules:     "set rules",
+}
+
+func (k Kind) String() string {
+	if k >= kinds || kindNames[k] == "" {
+		return fmt.Sprint("command ", byte(k))
+	}
+	return kindNames[k]
+}
