@@ -3,6 +3,20 @@
 groups:
   - name: lately-availability
     rules:
+      # A gateway or a node that waits for "lately init" is up too, but only a member has a map.
+      - alert: LatelyClusterDown
+        expr: absent(lately_map_version{job="lately"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node of the cluster answers Prometheus. Run lately status."
+      # The catalog has a primary too, so a whole cluster has one more than it has shards.
+      - alert: LatelyShardsWithoutPrimary
+        expr: max by (job) (lately_shards) + 1 - sum by (job) (lately_primaries) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards, counting the catalog, have no primary among the nodes that answer. Run lately status."
       - alert: LatelyNodeDown
         expr: up{job="lately"} == 0
         for: 2m
@@ -37,6 +51,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Peers keep seeing a later start of {{ $labels.instance }}. A clone of its disk may be running."
+      - alert: LatelyConnectionsEvicted
+        expr: increase(lately_evicted_connections_total[5m]) > 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} keeps closing HTTP connections to make room. Its log names one of the callers."
       - alert: LatelyCertificateExpires
         expr: lately_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warn}

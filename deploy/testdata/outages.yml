@@ -1,0 +1,32 @@
+# For "promtool test rules". A node's series go stale at the first scrape that fails.
+rule_files: [../alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: every node stops after 2 minutes, and a gateway stays up
+    interval: 15s
+    input_series:
+      - {series: 'up{job="lately", instance="gateway"}', values: 1x40}
+      - {series: 'up{job="lately", instance="n1"}', values: 1x8 0x31}
+      - {series: 'lately_map_version{job="lately", instance="n1"}', values: 7x8 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{severity="page"}', eval_time: 2m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{severity="page", alertstate="firing"})'
+        eval_time: 3m30s
+        exp_samples: [{labels: '{alertname="LatelyClusterDown"}', value: 1}]
+
+  - name: a failover pages nobody, and the loss of all of a shard's nodes does, though no copy is left to wait
+    interval: 15s
+    input_series:
+      - {series: 'lately_map_version{job="lately", instance="n1"}', values: 7x40}
+      - {series: 'lately_shards{job="lately", instance="n1"}', values: 12x40}
+      - {series: 'lately_primaries{job="lately", instance="n1"}', values: 5x4 5 9x34}
+      - {series: 'lately_primaries{job="lately", instance="n2"}', values: 4x4 stale}
+      - {series: 'lately_primaries{job="lately", instance="n3"}', values: 4x20 stale}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{severity="page", alertstate="firing"}[5m])', eval_time: 5m, exp_samples: []}
+    alert_rule_test:
+      - alertname: LatelyShardsWithoutPrimary
+        eval_time: 6m30s
+        exp_alerts:
+          - exp_labels: {job: lately, severity: page}
+            exp_annotations: {summary: "4 shards, counting the catalog, have no primary among the nodes that answer. Run lately status."}
