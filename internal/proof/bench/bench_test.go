@@ -25,8 +25,8 @@ func bench(t *testing.T, args ...string) (string, error) {
 	return string(out), err
 }
 
-// judged runs a command that ends with a JSON summary, and wants every answer in it right.
-func judged(t *testing.T, args ...string) (string, *report.Summary) {
+// summarized runs a command that ends with a JSON summary.
+func summarized(t *testing.T, args ...string) (string, *report.Summary) {
 	t.Helper()
 	out, err := bench(t, append(args, "--json")...)
 	if err != nil {
@@ -36,10 +36,17 @@ func judged(t *testing.T, args ...string) (string, *report.Summary) {
 	if err := json.Unmarshal([]byte(out[strings.LastIndex(out, "\n{"):]), &s); err != nil {
 		t.Fatal(err)
 	}
+	return out, &s
+}
+
+// judged also wants answers in the summary, and all of them right.
+func judged(t *testing.T, args ...string) (string, *report.Summary) {
+	t.Helper()
+	out, s := summarized(t, args...)
 	if s.Judged < 100 || s.Wrong > 0 || s.BytesPerAccount == 0 || s.LogBytesPerEvent == 0 {
 		t.Errorf("too little was judged or measured:\n%s", out)
 	}
-	return out, &s
+	return out, s
 }
 
 func TestOwnCluster(t *testing.T) {
@@ -56,6 +63,19 @@ func TestOwnCluster(t *testing.T) {
 		}
 		if err != nil || xml.Unmarshal([]byte(svg), &chart) != nil || chart.Title != "<a & b>" || len(chart.Lines) < 2 {
 			t.Errorf("plot: %v\n%s", err, svg)
+		}
+	}
+}
+
+func TestScenariosGiveTheirFigures(t *testing.T) {
+	for args, figure := range map[string]string{
+		"--scenario peak --peak-after 0s --peak-for 1s":                        "peak_check_p99_ms",
+		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s": "saved_share_of_capacity",
+		"--scenario blocking": "record_events_per_s",
+	} {
+		out, s := summarized(t, append(strings.Fields(args+" --shards 12"), tiny...)...)
+		if s.Figures[figure] <= 0 {
+			t.Errorf("%s gave no %s:\n%s", args, figure, out)
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -69,6 +71,41 @@ func (o *options) processes() int {
 	default:
 		return max(least, int(o.ChecksPerSec-1)/20_000+1)
 	}
+}
+
+// worker is one load process to start.
+type worker struct {
+	name    string // for --worker
+	isBot   bool
+	cpus    probe.CPUs
+	threads int
+}
+
+func (c *conductor) planWorkers() []worker {
+	switch {
+	case c.scenario.bot == nil:
+		return workersOn(c.ClientCPUs, c.processes(), 0)
+	case !c.scenario.floods:
+		return workersOn(c.ClientCPUs, c.processes(), 1)
+	}
+	// A flood takes every CPU that it is given, so the ordinary traffic, whose waits are the point, has its own.
+	const ordinaryCPUs = 2
+	if len(c.ClientCPUs) <= ordinaryCPUs {
+		return workersOn(c.ClientCPUs, 1, c.processes())
+	}
+	return append(workersOn(c.ClientCPUs[:ordinaryCPUs], 1, 0), workersOn(c.ClientCPUs[ordinaryCPUs:], 0, c.processes())...)
+}
+
+// workersOn returns ordinary workers and bots that share some CPUs, or with none given, all.
+func workersOn(cpus probe.CPUs, ordinary, bots int) (workers []worker) {
+	threads := min(max(2, cmp.Or(len(cpus), runtime.GOMAXPROCS(0))/(ordinary+bots)), 4)
+	for i := range ordinary {
+		workers = append(workers, worker{name: fmt.Sprintf("%d/%d", i, ordinary), cpus: cpus, threads: threads})
+	}
+	for i := range bots {
+		workers = append(workers, worker{name: fmt.Sprintf("%s:%d/%d", botWorker, i, bots), isBot: true, cpus: cpus, threads: threads})
+	}
+	return workers
 }
 
 // shareOf returns one worker's part of total.

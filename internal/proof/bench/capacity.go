@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -14,19 +15,53 @@ const (
 	searchFactor    = 1.3
 	searchPrecision = 1.05
 	maxSearchSteps  = 20
+	// drainBacklog is the pause after a step that wasn't held.
+	drainBacklog = 2 * time.Second
 )
 
+// errWrongAnswer ends a search early. The run's report has the details.
+var errWrongAnswer = errors.New("an answer was wrong")
+
+// search returns the highest rate that was held, or 0. It rises by searchFactor
+// until one isn't, and then halves the gap.
+func search(rate float64, try func(rate float64) (held bool, err error)) (float64, error) {
+	highestHeld, lowestMissed := 0.0, math.Inf(1)
+	for step := 0; step < maxSearchSteps && lowestMissed > highestHeld*searchPrecision; step++ {
+		held, err := try(rate)
+		if err != nil {
+			return highestHeld, err
+		}
+		if held {
+			highestHeld = rate
+		} else {
+			lowestMissed = rate
+		}
+		switch {
+		case highestHeld == 0:
+			rate /= searchFactor
+		case math.IsInf(lowestMissed, 1):
+			rate *= searchFactor
+		default:
+			rate = math.Sqrt(highestHeld * lowestMissed)
+		}
+	}
+	return highestHeld, nil
+}
+
 // capacity tries loads on one cluster, each for --duration, and reports the
-// highest that was held. It rises by searchFactor until one isn't, and then
-// halves the gap.
+// highest that was held.
 func capacity(ctx context.Context, c *conductor) (*report.Summary, error) {
 	var best, last *report.Summary
 	var steps []report.Step
 	var beforeSearch report.Cost
-	try := func(rate float64) (err error) {
+	try := func(rate float64) (held bool, err error) {
+		if len(c.Rates) == 0 && c.verdict.Wrong > 0 {
+			return false, errWrongAnswer
+		}
 		c.ChecksPerSec = math.Ceil(rate)
-		if _, last, err = c.measure(ctx, nil); err != nil {
-			return err
+		_, last, err = c.measure(ctx, nil)
+		if err != nil {
+			return false, err
 		}
 		if len(steps) == 0 {
 			beforeSearch = last.Cost
@@ -38,35 +73,21 @@ func capacity(ctx context.Context, c *conductor) (*report.Summary, error) {
 		fmt.Fprintf(c.out, "%7.0f checks/s, %s: p50 %v, p99 %v, acknowledgement p99 %v, %d failed; %.2f cores; sent late p99 %v; held: %t\n",
 			c.ChecksPerSec, c.Callers, last.CheckP50, last.CheckP99, last.AckP99, last.Failed, last.ServerCoresUsed, last.SendLagP99, last.Held)
 		if !last.Held {
-			probe.SleepUntil(ctx, time.Now().Add(2*time.Second)) // for the backlog
+			probe.SleepUntil(ctx, time.Now().Add(drainBacklog))
 		} else if best == nil || last.OfferedPerSec > best.OfferedPerSec {
 			best = last
 		}
-		return nil
+		return last.Held, nil
 	}
 
 	for _, rate := range c.Rates {
-		if err := try(rate); err != nil {
+		if _, err := try(rate); err != nil {
 			return nil, err
 		}
 	}
-	held, missed := 0.0, math.Inf(1)
-	for rate := c.ChecksPerSec; len(c.Rates) == 0 && missed > held*searchPrecision && len(steps) < maxSearchSteps && c.verdict.Wrong == 0; {
-		if err := try(rate); err != nil {
+	if len(c.Rates) == 0 {
+		if _, err := search(c.ChecksPerSec, try); err != nil && !errors.Is(err, errWrongAnswer) {
 			return nil, err
-		}
-		if last.Held {
-			held = rate
-		} else {
-			missed = rate
-		}
-		switch {
-		case held == 0:
-			rate /= searchFactor
-		case math.IsInf(missed, 1):
-			rate *= searchFactor
-		default:
-			rate = math.Sqrt(held * missed)
 		}
 	}
 

@@ -68,6 +68,12 @@ func (p *program) runRounds(cmd *cobra.Command, o options) error {
 	if o.Processes < 0 || o.Clients > 0 && o.Processes > o.Clients {
 		return errors.New("--processes must be at least 1, and at most --clients")
 	}
+	if o.LoopCallers < 1 || o.LoopCallers > maxClients {
+		return fmt.Errorf("--loop-callers must be from 1 to %d", maxClients)
+	}
+	if !(o.WriteCapacity >= 0 && o.OverloadFactor > 0) {
+		return errors.New("--write-capacity and --overload-factor must be above 0")
+	}
 	if o.Rounds < 1 {
 		return errors.New("--rounds must be at least 1")
 	}

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -73,7 +72,7 @@ func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err
 	remote := cmd.Flags().Changed("addr")
 	switch {
 	case !isLately && (remote || !c.scenario.anyTarget):
-		return nil, fmt.Errorf("--target %s runs only steady, capacity and the bots, on a cluster of its own", o.Target)
+		return nil, fmt.Errorf("--target %s runs only steady, capacity, idle, peak and the bots, on a cluster of its own", o.Target)
 	case remote && c.scenario.faults:
 		return nil, fmt.Errorf("--scenario %s stops nodes, so it doesn't go with --addr", o.Scenario)
 	case !isLately && o.shape().SaveFirst:
@@ -191,17 +190,11 @@ func (c *conductor) measure(ctx context.Context, act func(context.Context, *phas
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	var workers, results []string
-	for i := range c.processes() {
-		workers = append(workers, fmt.Sprintf("%d/%d", i, c.processes()))
-	}
-	if c.scenario.bot != nil {
-		workers = append(workers, botWorker)
-	}
 	var children []*child
-	for i, worker := range workers {
+	var results []string
+	for i, worker := range c.planWorkers() {
 		results = append(results, filepath.Join(c.dir, fmt.Sprint("result-", i)))
-		child, err := c.spawn(ctx, group, worker, len(workers), results[i])
+		child, err := c.spawn(ctx, group, worker, results[i])
 		if err != nil {
 			return nil, nil, err
 		}
@@ -249,14 +242,14 @@ type child struct {
 	out *bufio.Reader
 }
 
-func (c *conductor) spawn(ctx context.Context, group *errgroup.Group, worker string, processes int, result string) (*child, error) {
+func (c *conductor) spawn(ctx context.Context, group *errgroup.Group, worker worker, result string) (*child, error) {
 	t := c.traffic
-	if worker == botWorker {
+	if worker.isBot {
 		t.Ledger = c.botLedger
 	}
-	args := append(c.self[1:len(c.self):len(c.self)], "drive", "--worker", worker, "--start-at", "-", "--watch=false", "--out", result)
+	args := append(c.self[1:len(c.self):len(c.self)], "drive", "--worker", worker.name, "--start-at", "-", "--watch=false", "--out", result)
 	cmd := c.cluster.Endpoint().command(ctx, c.self[0], append(args, t.args()...)...)
-	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", min(max(2, runtime.GOMAXPROCS(0)/processes), 4)))
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", worker.threads))
 	var log strings.Builder
 	cmd.Stderr = &log
 	in, err := cmd.StdinPipe()
@@ -267,13 +260,13 @@ func (c *conductor) spawn(ctx context.Context, group *errgroup.Group, worker str
 	if err != nil {
 		return nil, err
 	}
-	ended, err := c.ClientCPUs.Start(cmd)
+	ended, err := worker.cpus.Start(cmd)
 	if err != nil {
 		return nil, err
 	}
 	group.Go(func() error {
 		if err := <-ended; err != nil {
-			return fmt.Errorf("load process %s: %w\n%s", worker, err, log.String())
+			return fmt.Errorf("load process %s: %w\n%s", worker.name, err, log.String())
 		}
 		return nil
 	})

@@ -4,6 +4,7 @@
 package bench
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -49,6 +50,10 @@ type traffic struct {
 	ClockSlack   time.Duration
 	BotRate      float64
 	BotAfter     time.Duration
+	BotFor       time.Duration
+	PeakFactor   float64
+	PeakAfter    time.Duration
+	PeakFor      time.Duration
 	Gateway      string
 }
 
@@ -58,6 +63,7 @@ func defaultTraffic() traffic {
 		Callers: load.Shapes[0].Name, EventTimeout: load.DefaultCalls.RecordTimeout,
 		Scenario: "steady", ChecksPerSec: 5000, Duration: 30 * time.Second, Warmup: 3 * time.Second,
 		ClockSlack: time.Second, BotRate: 20_000, BotAfter: 30 * time.Second,
+		PeakFactor: 1, PeakAfter: 5 * time.Second, PeakFor: 5 * time.Second,
 	}
 }
 
@@ -82,6 +88,10 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&t.ClockSlack, "clock-slack", t.ClockSlack, "how far the nodes' clocks may be from this one, when judging where a window starts")
 	flags.Float64Var(&t.BotRate, "bot-rate", t.BotRate, "the bot's events a second")
 	flags.DurationVar(&t.BotAfter, "bot-after", t.BotAfter, "measured time before the bot starts")
+	flags.DurationVar(&t.BotFor, "bot-for", t.BotFor, "how long the bot runs (default to the end)")
+	flags.Float64Var(&t.PeakFactor, "peak-factor", t.PeakFactor, "what all traffic is multiplied by in the peak; 4 with --scenario peak")
+	flags.DurationVar(&t.PeakAfter, "peak-after", t.PeakAfter, "measured time before the peak")
+	flags.DurationVar(&t.PeakFor, "peak-for", t.PeakFor, "how long the peak lasts")
 	flags.StringVar(&t.Gateway, "gateway", t.Gateway, "with --addr and --target http, the gateway's `HOST:PORT`")
 }
 
@@ -145,8 +155,20 @@ func (t *traffic) settle() error {
 		return fmt.Errorf("--bot-rate must be from %d to 100 million", workload.BotChecksPerSec)
 	case scenario.bot != nil && (t.BotAfter < 0 || t.BotAfter >= t.Duration || t.BotAfter%time.Second != 0):
 		return errors.New("--bot-after must be whole seconds, and less than --duration")
+	case scenario.bot != nil && (t.BotFor < 0 || t.BotAfter+t.BotFor > t.Duration || t.BotFor%time.Second != 0):
+		return errors.New("--bot-for must be whole seconds, and end within --duration")
+	case !(t.PeakFactor >= 1 && t.PeakFactor <= 1000):
+		return errors.New("--peak-factor must be from 1 to 1000")
+	case t.PeakFactor > 1 && (t.PeakAfter < 0 || t.PeakFor <= 0 || t.PeakAfter+t.PeakFor > t.Duration || (t.PeakAfter%time.Second+t.PeakFor%time.Second) != 0):
+		return errors.New("--peak-after and --peak-for must be whole seconds, and end within --duration")
 	}
 	return nil
+}
+
+func (t *traffic) botLength() time.Duration { return cmp.Or(t.BotFor, t.Duration-t.BotAfter) }
+
+func (t *traffic) peak() workload.Peak {
+	return workload.Peak{From: t.Warmup + t.PeakAfter, To: t.Warmup + t.PeakAfter + t.PeakFor, Factor: t.PeakFactor}
 }
 
 func (t *traffic) workload() *workload.Workload { return workloads[t.Workload](t.Accounts, t.Keyspace) }
@@ -158,25 +180,28 @@ func (t *traffic) history(end time.Time) workload.History {
 // options are those of the process that conducts a run.
 type options struct {
 	traffic
-	Binary       string
-	Dir          string
-	Keep         string
-	Shards       int
-	NodeArgs     []string
-	TLS          bool
-	ServerCPUs   probe.CPUs
-	GatewayCPUs  probe.CPUs
-	ClientCPUs   probe.CPUs
-	Processes    int
-	Rounds       int
-	Rates        []float64
-	TailMB       float64
-	FillRate     float64
-	EdgeItems    uint64
-	EdgeAfter    time.Duration
-	ImportEvents uint64
-	ImportCSV    bool
-	ImportArgs   []string
+	Binary         string
+	Dir            string
+	Keep           string
+	Shards         int
+	NodeArgs       []string
+	TLS            bool
+	ServerCPUs     probe.CPUs
+	GatewayCPUs    probe.CPUs
+	ClientCPUs     probe.CPUs
+	Processes      int
+	Rounds         int
+	Rates          []float64
+	LoopCallers    int
+	WriteCapacity  float64
+	OverloadFactor float64
+	TailMB         float64
+	FillRate       float64
+	EdgeItems      uint64
+	EdgeAfter      time.Duration
+	ImportEvents   uint64
+	ImportCSV      bool
+	ImportArgs     []string
 }
 
 func (o *options) addFlags(flags *pflag.FlagSet) {
@@ -192,6 +217,9 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&o.NodeArgs, "node-arg", nil, "one more `ARG` for each node; may be repeated")
 	flags.BoolVar(&o.TLS, "tls", false, "give the cluster certificates and tokens")
 	flags.Float64SliceVar(&o.Rates, "rates", nil, "capacity: try just these checks/s, in turn, instead of searching")
+	flags.IntVar(&o.LoopCallers, "loop-callers", 16, "blocking: goroutines that share one client")
+	flags.Float64Var(&o.WriteCapacity, "write-capacity", 0, "overload: the capacity in events/s (default: search for it, from --bot-rate)")
+	flags.Float64Var(&o.OverloadFactor, "overload-factor", 10, "overload: the multiple of that capacity to send")
 	flags.Float64Var(&o.TailMB, "tail-mb", 3000, "long-tail: megabytes of log since the last checkpoint")
 	flags.Float64Var(&o.FillRate, "fill-checks-per-s", 40_000, "long-tail: the load that writes that log")
 	flags.Uint64Var(&o.EdgeItems, "edge-items", 20_000_000, "window-edge: buckets and set members that expire together")

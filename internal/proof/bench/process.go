@@ -8,6 +8,7 @@ import (
 	"io"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ type process struct {
 	workerFlag, startFlag string
 
 	worker, workers int
+	isBot           bool
 	target          Target
 	endpoint        Endpoint
 }
@@ -65,11 +67,16 @@ func (p *program) processCommand(cmd *cobra.Command, run func(*process, *cobra.C
 }
 
 func (p *process) settle() error {
-	if p.workerFlag == botWorker {
-		p.workers = 1
-	} else if _, err := fmt.Sscanf(p.workerFlag+"\n", "%d/%d\n", &p.worker, &p.workers); err != nil || p.worker < 0 || p.worker >= p.workers {
+	share := p.workerFlag
+	if share == botWorker {
+		share += ":0/1"
+	}
+	share, p.isBot = strings.CutPrefix(share, botWorker+":")
+	_, err := fmt.Sscanf(share+"\n", "%d/%d\n", &p.worker, &p.workers)
+	if err != nil || p.worker < 0 || p.worker >= p.workers {
 		return fmt.Errorf("--worker is %q, not I/N with I from 0 to N-1", p.workerFlag)
-	} else if p.worker == 0 && p.Ledger == "" {
+	}
+	if p.worker == 0 && !p.isBot && p.Ledger == "" {
 		return errors.New("worker 0 needs --ledger")
 	}
 	if p.workerFlag != "0/1" && (p.Seed == 0 || p.startFlag == "") {
@@ -181,9 +188,10 @@ func (p *program) driveCommand() *cobra.Command {
 Give every process the same flags, but for --worker and --out, and then give the
 files to "bench merge". Worker 0 needs the ledger that worker 0 of "bench load"
 wrote, and brings it up to date. For --scenario hot-card or card-flood, run one
-more process with --worker bot. It causes no faults itself.`,
+more process with --worker bot; for overload, several with --worker bot:I/N.
+It causes no faults itself.`,
 	}, func(p *process, cmd *cobra.Command) error {
-		part, err := p.drive(cmd, watch && p.worker == p.workers-1 && p.workerFlag != botWorker)
+		part, err := p.drive(cmd, watch && p.worker == p.workers-1 && !p.isBot)
 		if err != nil {
 			return err
 		}
@@ -212,16 +220,19 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	scenario, _ := findScenario(p.Scenario)
 	config := load.Config{
 		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(),
-		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers},
+		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers, Peak: p.peak()},
 	}
 	warmup, delay := p.Warmup, time.Duration(0)
 	clientCount := shareOf(p.clients(p.workers), p.worker, p.workers)
-	if p.workerFlag == botWorker {
+	if p.isBot {
 		if scenario.bot == nil {
 			return nil, fmt.Errorf("--scenario %s has no bot", p.Scenario)
 		}
-		config.Workload, config.Shape, clientCount = scenario.bot(p.BotRate, p.Seed), load.Shapes[0], 1
-		config.Plan.Length, config.Plan.ChecksPerSec = p.Duration-p.BotAfter, workload.BotChecksPerSec
+		config.Workload = scenario.bot(&p.traffic)
+		if !scenario.floods {
+			config.Shape, clientCount = load.Shapes[0], 1
+		}
+		config.Plan.Length, config.Plan.ChecksPerSec, config.Plan.Peak = p.botLength(), workload.BotChecksPerSec, workload.Peak{}
 		config.Model = model.New(config.Workload)
 		warmup, delay = 0, p.Warmup+p.BotAfter
 		if !config.Workload.OnlyAsks {
@@ -243,8 +254,8 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 	defer clients.Close()
 	for _, client := range clients {
-		if watcher, ok := client.(shardWatcher); ok && scenario.neighbours && p.workerFlag != botWorker {
-			if err := watcher.Watch(ctx, scenario.bot(p.BotRate, p.Seed)); err != nil {
+		if watcher, ok := client.(shardWatcher); ok && scenario.neighbours && !p.isBot {
+			if err := watcher.Watch(ctx, scenario.bot(&p.traffic)); err != nil {
 				return nil, err
 			}
 			config.Neighbours = true

@@ -17,22 +17,32 @@ type scenario struct {
 	defaults    func(o *options, given func(flag string) bool)
 	run         func(context.Context, *conductor) (*report.Summary, error)
 
-	bot        func(eventsPerSec float64, keyspace uint64) *workload.Workload // one more load process
-	neighbours bool                                                           // time the checks that share the bot's shards
-	faults     bool                                                           // it stops nodes
+	bot        func(*traffic) *workload.Workload // one more load process
+	neighbours bool                              // time the checks that share the bot's shards
+	floods     bool                              // the bot has as many processes and clients as the ordinary traffic would
+	faults     bool                              // it stops nodes
 	proxied    bool
 	anyTarget  bool
 }
 
 func scenarios() []scenario {
-	edge := func(_ float64, keyspace uint64) *workload.Workload { return workload.Edge(keyspace) }
+	// A bot's entities are new with each seed.
+	hotCard := func(t *traffic) *workload.Workload { return workload.HotCard(t.BotRate, t.Seed) }
+	cardFlood := func(t *traffic) *workload.Workload { return workload.CardFlood(t.BotRate, t.Seed) }
+	writeFlood := func(t *traffic) *workload.Workload { return workload.WriteFlood(t.BotRate, t.Accounts, t.Seed) }
+	edge := func(t *traffic) *workload.Workload { return workload.Edge(t.Seed) }
 	return []scenario{
 		{name: "steady", about: "nothing else", run: steady, anyTarget: true},
 		{name: "capacity", about: "searches from --checks-per-s for the highest load that is held", run: capacity, anyTarget: true},
+		{name: "idle", about: "no load at all, and then 200 checks a second", run: idle, defaults: idleDefaults, anyTarget: true},
+		{name: "blocking", about: "one caller, and then --loop-callers, wait for each event before they send the next", run: blocking},
+		{name: "peak", about: "all traffic is multiplied by --peak-factor for --peak-for", run: peak, defaults: peakDefaults, anyTarget: true},
+		{name: "overload", about: "other callers send --overload-factor times the capacity in writes", run: overload,
+			defaults: overloadDefaults, bot: writeFlood, floods: true},
 		{name: "hot-card", about: "a bot pays with one card at ever new merchants, at --bot-rate", run: steady,
-			defaults: botDefaults, bot: workload.HotCard, neighbours: true, anyTarget: true},
+			defaults: botDefaults, bot: hotCard, neighbours: true, anyTarget: true},
 		{name: "card-flood", about: "a bot tries ever new cards at one merchant, from one device", run: steady,
-			defaults: botDefaults, bot: workload.CardFlood, neighbours: true, anyTarget: true},
+			defaults: botDefaults, bot: cardFlood, neighbours: true, anyTarget: true},
 		{name: "long-tail", about: "a node is killed with --tail-mb of log since its last checkpoint", run: longTail, defaults: tailDefaults, faults: true},
 		{name: "long-tail-lagging", about: "the same, while another node is that far behind", run: longTailLagging, defaults: tailDefaults, faults: true},
 		{name: "long-tail-restart", about: "that node restarts and replays its log", run: longTailRestart, defaults: tailDefaults, faults: true},

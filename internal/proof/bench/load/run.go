@@ -25,6 +25,9 @@ const (
 	// maxInFlight bounds memory when the store falls behind. What is due beyond it fails unsent.
 	maxInFlight = 1 << 18
 	unsent      = "too many requests in flight"
+	// floodLag is how far a flood may fall behind its schedule. Later events are skipped,
+	// so that it ends on time even if this process can't send it all.
+	floodLag = 100 * time.Millisecond
 )
 
 // Config describes one process's run.
@@ -49,6 +52,7 @@ type run struct {
 	pending         sync.WaitGroup
 	checksInFlight  atomic.Int64
 	batchesInFlight atomic.Int64
+	skipped         atomic.Uint64
 	failuresMu      sync.Mutex
 
 	gathered []*Batch
@@ -65,10 +69,13 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 	defer sleeper.Close()
 	stream := config.Workload.Stream(config.Plan, config.Worker)
 	r := &run{Config: config, store: store, part: report.NewPart(config.Workload, config.Plan, config.Worker)}
-	r.checks.New = func() any { return new(Check) }
-	r.batches.New = func() any { return new(Batch) }
+	r.checks.New = func() any { return &Check{ended: r.endCheck} }
+	r.batches.New = func() any { return &Batch{ended: r.endBatch} }
 	if config.Neighbours {
 		r.part.Neighbours = report.NewSeries(config.Plan.Length)
+	}
+	if config.Workload.Flood {
+		r.part.AcksByEnd = report.NewSeries(config.Plan.Length + time.Second) // the last takes all that end later
 	}
 
 	now := time.Now()
@@ -82,7 +89,12 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 	toRecord := make(chan *Batch, maxInFlight)
 	go func() {
 		for b := range toRecord {
-			store.Record(b)
+			if config.Workload.Flood && time.Since(r.start)-b.due[0] > floodLag {
+				r.skipped.Add(uint64(len(b.Events)))
+				r.release(b)
+			} else {
+				store.Record(b)
+			}
 		}
 	}()
 
@@ -90,6 +102,7 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 	r.handOver(toRecord)
 	close(toRecord)
 	r.pending.Wait()
+	r.part.Skipped = r.skipped.Load()
 	if r.judge != nil {
 		r.part.Verdict = r.judge.Finish()
 	}
@@ -138,7 +151,11 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 }
 
 func (r *run) send(a *workload.Arrival, now time.Duration) {
-	if a.Event.Checked {
+	if r.Workload.Flood && now-a.Due > floodLag {
+		r.skipped.Add(1)
+		return
+	}
+	if a.Event.Checked || r.Workload.Flood {
 		r.part.SendLag.Record(now - a.Due)
 	}
 	if r.Workload.OnlyAsks {
@@ -163,7 +180,7 @@ func (r *run) follows(e *workload.Event) bool { return e.Followed != 0 && r.judg
 
 func (r *run) ask(a *workload.Arrival) {
 	c := r.checks.Get().(*Check)
-	*c = Check{Event: a.Event, SaveFirst: r.Shape.SaveFirst, Scratch: c.Scratch, due: a.Due, run: r}
+	*c = Check{Event: a.Event, SaveFirst: r.Shape.SaveFirst, Scratch: c.Scratch, due: a.Due, ended: c.ended}
 	if r.follows(&c.Event) {
 		c.Answers = make([]model.Answer, len(r.Workload.Questions))
 		c.judged = r.judge.Asked(&c.Event, c.SaveFirst)
@@ -177,9 +194,7 @@ func (r *run) ask(a *workload.Arrival) {
 	r.store.Check(c)
 }
 
-// Done ends the check. The store may not touch it afterwards.
-func (c *Check) Done() {
-	r := c.run
+func (r *run) endCheck(c *Check) {
 	wait := time.Since(r.start) - c.due
 	if c.judged != nil {
 		if c.Failure != "" {
@@ -214,7 +229,7 @@ func (r *run) gather(a *workload.Arrival, resent bool) {
 	}
 	if b == nil || len(b.Events) == batchEvents || b.resent != resent {
 		b = r.batches.Get().(*Batch)
-		*b = Batch{Events: b.Events[:0], Failures: b.Failures[:0], Scratch: b.Scratch, due: b.due[:0], resent: resent, run: r}
+		*b = Batch{Events: b.Events[:0], Failures: b.Failures[:0], Scratch: b.Scratch, due: b.due[:0], resent: resent, ended: b.ended}
 		r.gathered = append(r.gathered, b)
 	}
 	b.Events, b.Failures, b.due = append(b.Events, a.Event), append(b.Failures, ""), append(b.due, a.Due)
@@ -245,24 +260,21 @@ func (r *run) handOver(toRecord chan<- *Batch) {
 	r.gathered = r.gathered[:0]
 }
 
-// Fail ends the batch with one cause for all its events.
-func (b *Batch) Fail(cause string) {
-	for i := range b.Failures {
-		b.Failures[i] = cause
-	}
-	b.Done()
-}
-
-// Done ends the batch. The store may not touch it afterwards.
-func (b *Batch) Done() {
-	r := b.run
+func (r *run) endBatch(b *Batch) {
 	now := time.Since(r.start)
 	for i := range b.Events {
 		if b.Failures[i] == "" && !b.resent && r.follows(&b.Events[i]) {
 			r.judge.Acked(&b.Events[i])
 		}
 		r.count(r.part.Acks.At(b.due[i]), now-b.due[i], "event", b.Failures[i])
+		if r.Workload.Flood && b.Failures[i] == "" {
+			r.part.AcksByEnd.At(now).Record(now - b.due[i])
+		}
 	}
+	r.release(b)
+}
+
+func (r *run) release(b *Batch) {
 	r.batches.Put(b)
 	r.batchesInFlight.Add(-1)
 	r.pending.Done()

@@ -28,7 +28,7 @@ type Batch struct {
 
 	due    []time.Duration
 	resent bool
-	run    *run
+	ended  func(*Batch)
 }
 
 // Check is the workload's questions about one event's entities.
@@ -46,5 +46,31 @@ type Check struct {
 
 	due    time.Duration
 	judged *model.Check
-	run    *run
+	ended  func(*Check)
+}
+
+// Done ends the batch. The store may not touch it afterwards.
+func (b *Batch) Done() { b.ended(b) }
+
+// Fail ends the batch with one cause for all its events.
+func (b *Batch) Fail(cause string) {
+	for i := range b.Failures {
+		b.Failures[i] = cause
+	}
+	b.Done()
+}
+
+// Done ends the check. The store may not touch it afterwards.
+func (c *Check) Done() { c.ended(c) }
+
+// SaveOne saves an event, alone or with its check, and reports whether that succeeded.
+// Unlike the store's own methods it waits. The store must have been dialed for blocking calls.
+func SaveOne(store Store, e workload.Event, withCheck bool) bool {
+	failure := make(chan string, 1)
+	if withCheck {
+		store.Check(&Check{Event: e, SaveFirst: true, ended: func(c *Check) { failure <- c.Failure }})
+	} else {
+		store.Record(&Batch{Events: []workload.Event{e}, Failures: []string{""}, ended: func(b *Batch) { failure <- b.Failures[0] }})
+	}
+	return <-failure == ""
 }

@@ -69,10 +69,11 @@ func (r *Reading) parse(text io.Reader) error {
 		"lately_log_written_bytes_total":        &r.LogBytes,
 		"lately_checkpoint_written_bytes_total": &r.CheckpointBytes,
 		"lately_checkpoints_total":              &r.Checkpoints,
+		"lately_log_sync_seconds":               &r.Fsyncs,
 		"lately_elections_total":                &r.Elections,
 	} {
 		for _, m := range families[name].GetMetric() {
-			*sum += m.GetGauge().GetValue() + m.GetCounter().GetValue()
+			*sum += m.GetGauge().GetValue() + m.GetCounter().GetValue() + float64(m.GetHistogram().GetSampleCount())
 		}
 	}
 	return err

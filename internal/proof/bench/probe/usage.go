@@ -15,7 +15,7 @@ type Levels struct {
 
 // Counters only rise while a process lives.
 type Counters struct {
-	CPUSeconds, LogBytes, CheckpointBytes, Checkpoints, Elections float64
+	CPUSeconds, LogBytes, CheckpointBytes, Checkpoints, Elections, Fsyncs float64
 
 	GatewayCPUSeconds float64 // part of CPUSeconds
 }
@@ -87,6 +87,7 @@ func (c *Counters) addRise(from, to Counters) {
 	c.LogBytes += to.LogBytes - from.LogBytes
 	c.CheckpointBytes += to.CheckpointBytes - from.CheckpointBytes
 	c.Checkpoints += to.Checkpoints - from.Checkpoints
+	c.Fsyncs += to.Fsyncs - from.Fsyncs
 	c.Elections += to.Elections - from.Elections
 }
 

@@ -35,6 +35,8 @@ type Part struct {
 
 	Checks, Acks Series
 	Neighbours   Series     `json:",omitempty"` // the checks that touched an attacked shard
+	AcksByEnd    Series     `json:",omitempty"` // of a flood, by when they came instead of when they were due
+	Skipped      uint64     // events of a flood that couldn't be sent on time
 	SendLag      *Histogram // how late the generator woke up
 	Failures     map[string]uint64
 	Verdict      model.Verdict
@@ -152,6 +154,8 @@ func sum(parts []*Part) (*Part, error) {
 
 func (p *Part) add(other *Part) {
 	p.Checks, p.Acks, p.Neighbours = p.Checks.add(other.Checks), p.Acks.add(other.Acks), p.Neighbours.add(other.Neighbours)
+	p.AcksByEnd = p.AcksByEnd.add(other.AcksByEnd)
+	p.Skipped += other.Skipped
 	p.SendLag.Add(other.SendLag)
 	for cause, n := range other.Failures {
 		p.Failures[cause] += n

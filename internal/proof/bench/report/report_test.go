@@ -12,6 +12,25 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench/workload"
 )
 
+func TestRecoveryIsThreeGoodSecondsInARow(t *testing.T) {
+	for seconds, want := range map[string]float64{"...": 0, "cf.a...c": 4, "..f..": float64(Never)} {
+		checks, acks := make(Series, len(seconds)), make(Series, len(seconds))
+		for i, trouble := range seconds {
+			switch trouble {
+			case 'c':
+				checks[i].Record(9 * time.Millisecond)
+			case 'a':
+				acks[i].Record(51 * time.Millisecond)
+			case 'f':
+				acks[i].Fail()
+			}
+		}
+		if got := SecondsToRecover(checks, acks); got != want {
+			t.Errorf("%s: recovered after %v s, want %v", seconds, got, want)
+		}
+	}
+}
+
 func TestQuantilesAreNeverLowAndBarelyHigh(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	var h Histogram

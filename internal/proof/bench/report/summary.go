@@ -75,6 +75,7 @@ type Cost struct {
 	LogBytesPerEvent        float64 `json:"log_bytes_per_event"`
 	CheckpointBytesPerEvent float64 `json:"checkpoint_bytes_per_event"`
 	Checkpoints             float64 `json:"checkpoints"`
+	FsyncsPerSec            float64 `json:"fsyncs_per_s"` // of all nodes
 	Elections               float64 `json:"elections"`
 }
 
@@ -99,6 +100,7 @@ type Timeline struct {
 	CheckP99     []Millis  `json:"check_p99_ms,omitempty"`
 	AckP99       []Millis  `json:"ack_p99_ms,omitempty"`
 	NeighbourP99 []Millis  `json:"neighbour_p99_ms,omitempty"`
+	BotSaved     []uint64  `json:"bot_saved,omitempty"` // from the start of a flood
 	ServerCores  []float64 `json:"server_cores_used,omitempty"`
 	ResidentMiB  []float64 `json:"resident_mib,omitempty"`
 }
@@ -143,9 +145,10 @@ func (r *Run) compareWithQuiet(s *Summary) {
 		return
 	}
 	s.Marks = append(s.Marks, Mark{At: float64(begins), What: "the bot starts"})
+	ends := begins + int(r.Attack.Plan.Length/time.Second)
 	for name, series := range map[string]Series{"check": p.Measured(p.Checks), "neighbour": p.Measured(p.Neighbours)} {
 		if len(series) > 0 {
-			quiet, attacked := series.Slice(0, begins).Total().Quantile(0.99), series.Slice(begins, len(series)).Total().Quantile(0.99)
+			quiet, attacked := series.Slice(0, begins).Total().Quantile(0.99), series.Slice(begins, ends).Total().Quantile(0.99)
 			s.Figures[name+"_p99_quiet_ms"], s.Figures[name+"_p99_attacked_ms"] = float64(quiet), float64(attacked)
 			s.Figures[name+"_p99_ratio"] = Ratio(float64(attacked), float64(quiet))
 		}
@@ -205,6 +208,7 @@ func (r *Run) cost(checksPerSec float64) Cost {
 		LogBytesPerEvent:        Ratio(u.During.LogBytes, copies*events),
 		CheckpointBytesPerEvent: Ratio(u.During.CheckpointBytes, copies*events),
 		Checkpoints:             u.During.Checkpoints,
+		FsyncsPerSec:            Ratio(u.During.Fsyncs, (p.Plan.Length - p.Warmup).Seconds()),
 		Elections:               u.During.Elections,
 	}
 	// IDs left by an earlier run would be charged to this one's events.
@@ -212,6 +216,23 @@ func (r *Run) cost(checksPerSec float64) Cost {
 		c.BytesPerRememberedEvent = Ratio(u.After.IDBytes, copies*remembered)
 	}
 	return c
+}
+
+// SecondsToRecover returns the first of three seconds in a row in which the load
+// is held, or Never. One such second may be luck.
+func SecondsToRecover(checks, acks Series) float64 {
+	const enough = 3
+	inARow := 0
+	for i := range checks {
+		inARow++
+		if checks[i].Quantile(0.99) > CheckLimit || acks[i].Quantile(0.99) > AckLimit || checks[i].Failed()+acks[i].Failed() > 0 {
+			inARow = 0
+		}
+		if inARow == enough {
+			return float64(i + 1 - enough)
+		}
+	}
+	return float64(Never)
 }
 
 // Ratio returns a/b to three decimals, or 0 if b is 0.

@@ -11,7 +11,10 @@ import (
 // WriteText writes the summary for a person.
 func (s *Summary) WriteText(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	s.writeText(w, "")
+	scheduled := s.Seconds > 0 // a closed loop has only its figures
+	if scheduled {
+		s.writeText(w, "")
+	}
 	if s.Attack != nil {
 		s.Attack.writeText(w, "bot's ")
 	}
@@ -22,8 +25,8 @@ func (s *Summary) WriteText(out io.Writer) error {
 		}
 		fmt.Fprintf(w, "\nmemory\t%.0f B an account before the run, %.0f B after; %.1f B a remembered event; %.0f MiB in all\n",
 			s.BytesPerAccount, s.BytesPerAccountAfter, s.BytesPerRememberedEvent, s.ResidentBytes/(1<<20))
-		fmt.Fprintf(w, "disk\t%.1f B of log and %.1f B of checkpoints an event; %.0f checkpoints, %.0f elections\n",
-			s.LogBytesPerEvent, s.CheckpointBytesPerEvent, s.Checkpoints, s.Elections)
+		fmt.Fprintf(w, "disk\t%.1f B of log and %.1f B of checkpoints an event; %.0f fsyncs/s, %.0f checkpoints, %.0f elections\n",
+			s.LogBytesPerEvent, s.CheckpointBytesPerEvent, s.FsyncsPerSec, s.Checkpoints, s.Elections)
 	}
 	if f := s.Floors; f != nil {
 		fmt.Fprintf(w, "floors\tround trip p50 %.2f ms, p99 %.2f ms; fsync p50 %.2f ms, p99 %.2f ms\n", f.RoundTripP50, f.RoundTripP99, f.FsyncP50, f.FsyncP99)
@@ -41,7 +44,9 @@ func (s *Summary) WriteText(out io.Writer) error {
 	if !s.Held {
 		verdict = "not held"
 	}
-	fmt.Fprintf(w, "%s\t(check p99 within %v, acknowledgement p99 within %v, none failed, none wrong)\n", verdict, CheckLimit, AckLimit)
+	if scheduled {
+		fmt.Fprintf(w, "%s\t(check p99 within %v, acknowledgement p99 within %v, none failed, none wrong)\n", verdict, CheckLimit, AckLimit)
+	}
 	return w.Flush()
 }
 

@@ -34,6 +34,19 @@ func CardFlood(eventsPerSec float64, space uint64) *Workload {
 	})
 }
 
+// WriteFlood returns Tallowmere's own events, for another population and without checks.
+func WriteFlood(eventsPerSec float64, accounts, space uint64) *Workload {
+	w := Tallowmere(accounts, space)
+	w.Name, w.Attack, w.Flood, w.ResentShare = "write-flood", true, true, 0
+	w.EventsPerCheck = eventsPerSec / BotChecksPerSec
+	draw := w.Draw
+	w.Draw = func(r *rand.Rand, e *Event) {
+		draw(r, e)
+		e.Checked, e.Followed = false, 0
+	}
+	return w
+}
+
 // ItemsPerEdgeEvent is what each event of Edge's history leaves to expire after
 // a day: a bucket and a member of a new card, and a member of a new device.
 const ItemsPerEdgeEvent = 3

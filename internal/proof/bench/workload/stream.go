@@ -15,6 +15,13 @@ type Plan struct {
 	Length       time.Duration
 	ChecksPerSec float64 // of all workers together
 	Workers      int
+	Peak         Peak
+}
+
+// Peak is a stretch of a plan in which all traffic is multiplied. The zero value is none.
+type Peak struct {
+	From, To time.Duration
+	Factor   float64
 }
 
 // Stream is one worker's part of the traffic, as a Poisson process.
@@ -29,6 +36,7 @@ type Stream struct {
 	startMs    int64
 	at, end    float64 // nanoseconds from the start
 	meanGap    float64
+	peak       Peak
 	judges     bool
 	otherShare float64 // worker 0's share of the events that aren't followed
 }
@@ -48,11 +56,14 @@ func (w *Workload) Stream(plan Plan, worker int) *Stream {
 		rand:       rand.New(rand.NewPCG(Mix(plan.Seed), Mix(Mix(uint64(plan.Start.UnixMilli()))+uint64(worker)))),
 		startMs:    plan.Start.UnixMilli(),
 		end:        float64(plan.Length),
+		peak:       plan.Peak,
 		judges:     worker == 0,
 		otherShare: 1,
 	}
 	rate := plan.ChecksPerSec * w.EventsPerCheck
-	if plan.Workers > 1 {
+	if w.Flood { // nothing is followed
+		rate /= float64(plan.Workers)
+	} else if plan.Workers > 1 {
 		// Worker 0 also judges, so it is given a little less than an even share.
 		followed := w.FollowedShare()
 		s.otherShare = max(0, (0.8/float64(plan.Workers)-followed)/(1-followed))
@@ -91,7 +102,12 @@ func (w *Workload) estimateFollowedShare() float64 {
 // Next fills in the next arrival, and reports false at the end of the plan.
 func (s *Stream) Next(a *Arrival) bool {
 	for {
-		if s.at += s.rand.ExpFloat64() * s.meanGap; !(s.at < s.end) {
+		gap := s.rand.ExpFloat64() * s.meanGap
+		if s.at >= float64(s.peak.From) && s.at < float64(s.peak.To) {
+			gap /= s.peak.Factor
+		}
+		s.at += gap
+		if !(s.at < s.end) {
 			return false
 		}
 		a.Event = Event{}

@@ -125,6 +125,8 @@ type Workload struct {
 	// Attack marks a bot's traffic, which is reported apart. Its sets may pass
 	// max_members, so an answer that is flagged for that reason isn't a failure.
 	Attack bool
+	// Flood marks an attack that may be more than its senders can send.
+	Flood bool
 	// OnlyAsks is set if live events aren't saved, and only say what to ask about.
 	OnlyAsks bool
 

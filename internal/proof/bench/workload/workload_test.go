@@ -68,6 +68,30 @@ func TestWorkersTogetherSendTheWorkload(t *testing.T) {
 	}
 }
 
+func TestAPeakMultipliesTheTrafficWhileItLasts(t *testing.T) {
+	plan := Plan{Seed: 3, Length: 3 * time.Second, ChecksPerSec: 3000, Workers: 1, Peak: Peak{From: time.Second, To: 2 * time.Second, Factor: 4}}
+	var counts [3]int
+	var a Arrival
+	for stream := Tallowmere(1000, 0).Stream(plan, 0); stream.Next(&a); {
+		counts[a.Due/time.Second]++
+	}
+	for second, want := range []float64{20_000, 80_000, 20_000} {
+		near(t, "events in a second", counts[second], want)
+	}
+}
+
+func TestAFloodIsSharedEvenly(t *testing.T) {
+	w, plan := WriteFlood(30_000, 1000, 1), Plan{Seed: 3, Length: time.Second, ChecksPerSec: BotChecksPerSec, Workers: 3}
+	for worker := range plan.Workers {
+		var a Arrival
+		count := 0
+		for stream := w.Stream(plan, worker); stream.Next(&a); {
+			count++
+		}
+		near(t, "a worker's events", count, 10_000)
+	}
+}
+
 // A key that is followed in one event and not in another would be judged on half its events.
 func TestAKeyIsAlwaysOrNeverFollowed(t *testing.T) {
 	for _, w := range []*Workload{Tallowmere(1001, 5), APIGateway(1001, 5), Game(1001, 5), Edge(5)} {
