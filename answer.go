@@ -34,7 +34,7 @@ const (
 	AnswerFloat                     // Float: the sum, minimum or maximum of a float field
 	AnswerItems                     // Items
 	AnswerTime                      // Time
-	AnswerNone                      // the minimum or maximum of nothing, or something never seen
+	AnswerNone                      // the minimum or maximum of nothing, something never seen, or a value whose key the event lacks
 	AnswerDecimal                   // Value and Places: the sum, minimum or maximum of a decimal field
 )
 

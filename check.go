@@ -7,10 +7,12 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// Check is a set of questions asked together.
+// Check is a set of questions asked together: its own Questions, or those that the schema defines under a Name.
 type Check struct {
 	Questions []Question
-	Event     *Event // saved first; the answers include it
+	Name      string // of a check in the schema, which takes its keys and members from Event
+	Event     *Event // saved first, so that the answers include it, unless Save says otherwise
+	Save      SaveMode
 	Read      ReadMode
 	Partial   bool // a question that can't be answered gets its own Err, and the others are answered
 	// Into, if it is long enough, holds the result's Answers. Allocating them is a large part of a check's cost.
@@ -48,10 +50,35 @@ const (
 	ReadSecondary                 // the answer may be up to 2 seconds behind
 )
 
+// SaveMode says what becomes of a check's event.
+type SaveMode uint8
+
+// The save modes.
+const (
+	SaveFirst SaveMode = iota // it is durable before the questions are answered
+	SaveNo                    // it only supplies the keys and members of a named check, and needs no ID or Time
+)
+
 // CheckResult holds the answers, in the order of the questions.
 type CheckResult struct {
 	Answers []Answer
-	Result  *Result // of Check.Event, also when the check fails
+	Result  *Result // of Check.Event, also when the check fails; nil with SaveNo
+
+	// The rest is set only for a named check.
+	Names         []string  // of the Answers; shared among results, so it must not be changed
+	SchemaVersion uint32    // whose definition of the check gave all of the answers
+	At            time.Time // the cluster's clock when it answered: each window reaches back at least its length from here
+}
+
+// Get returns the answer that a named check has under a name. It fails if the check has no such value, so that a
+// misspelt name can't pass for 0, or if a Partial check could not answer it. The answer's Kind is AnswerNone if the
+// event lacks its key or its member.
+func (r *CheckResult) Get(name string) (Answer, error) {
+	answer, err := as[*api.CheckResult](r).Get(name)
+	if err != nil {
+		return as[Answer](answer), as[*Error](err)
+	}
+	return as[Answer](answer), nil
 }
 
 // Check answers questions, each in one hop to its entity's primary. While a
@@ -60,6 +87,9 @@ type CheckResult struct {
 //
 // If check.Event is set, it is saved first and the answers include it. Its
 // Result is returned also with an error. An invalid question saves nothing.
+//
+// With check.Name, the questions are those of the schema's check of that name.
+// Read its values with [CheckResult.Get].
 //
 // A question that can't be answered fails the check, and never gets 0. With
 // check.Partial it gets its own Answer.Err instead.

@@ -11,6 +11,7 @@ type Schema struct {
 	Version  uint32 // rises with each change
 	Fields   []SchemaField
 	Entities []Entity
+	Checks   []NamedCheck
 }
 
 // SchemaField is a field that events may carry.
@@ -32,6 +33,12 @@ type Object struct {
 	Kind      string        // such as "count", "sum", "distinct" or "sequence"
 	MaxWindow time.Duration // the longest window that it answers: its keep
 	Limit     int           // of a sequence: the most items that it holds
+}
+
+// NamedCheck is a set of questions that Check.Name can ask for.
+type NamedCheck struct {
+	Name   string
+	Values []string // their names, in the order of a result's Answers
 }
 
 // Schema returns the newest schema that the client knows. It must not be changed.
@@ -83,6 +90,13 @@ func describe(s *schema.Schema) *Schema {
 			entity.Objects = append(entity.Objects, Object{Name: o.Name, Kind: string(o.Kind), MaxWindow: keep, Limit: o.Limit})
 		}
 		described.Entities = append(described.Entities, entity)
+	}
+	for _, c := range s.Checks {
+		check := NamedCheck{Name: c.Name}
+		for _, value := range c.Values {
+			check.Values = append(check.Values, value.Name)
+		}
+		described.Checks = append(described.Checks, check)
 	}
 	return described
 }

@@ -7,3 +7,8 @@ import _ "embed" // for go:embed
 //
 //go:embed tallowmere.yaml
 var Tallowmere []byte
+
+// Checkout is a named check of twelve values, to append to Tallowmere.
+//
+//go:embed checkout.yaml
+var Checkout []byte

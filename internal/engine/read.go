@@ -36,6 +36,12 @@ func (st *store) read(dst, query []byte, now int64) ([]byte, error) {
 	}
 	e, start := st.entityOf(key), len(dst)
 	v := view{now: min(max(now, st.stamp), api.MaxTimeMillis)}
+	if r.Pinned() {
+		if version < st.schema.Version {
+			return nil, ErrWrongSchema
+		}
+		dst = codec.AppendTime(dst, v.now)
+	}
 	if slot := st.find(key, hash); slot != nil {
 		if v.record = st.block(slot.ref()); *slot&slotHasTrees != 0 {
 			st.probeQuery(e, v.record, r, v.now)

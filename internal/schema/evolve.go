@@ -60,6 +60,7 @@ func Evolve(old, wanted *Schema, allowDrop bool) (*Schema, []Change, error) {
 	e.evolveFields()
 	e.evolveRequirements()
 	e.evolveEntities()
+	e.evolveChecks()
 
 	if refused := e.lines(func(c Change) bool { return c.Action == Refuse }); refused != "" {
 		return nil, e.changes, fmt.Errorf("%w%s", ErrChangesMeaning, refused)

@@ -38,7 +38,7 @@ func (s *Schema) YAML() []byte {
 			out = fmt.Appendf(out, "      %s: %s\n", object.Name, s.formatObject(&object))
 		}
 	}
-	return out
+	return s.appendChecks(out)
 }
 
 func (s *Schema) requirements() []string {

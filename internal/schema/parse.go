@@ -24,7 +24,7 @@ func Parse(file []byte) (*Schema, error) {
 		return nil, err
 	}
 	top := setting{r: &reader{}, node: root, line: root.Line}
-	options := top.options("fields", "require", "remember_ids", "entities")
+	options := top.options("fields", "require", "remember_ids", "entities", "checks")
 
 	s := &Schema{Version: 1, RememberIDs: api.MinRememberIDs.Milliseconds()}
 	if remember := options["remember_ids"]; remember.given() {
@@ -41,6 +41,7 @@ func Parse(file []byte) (*Schema, error) {
 	for _, entity := range named(options["entities"], MaxEntities) {
 		s.parseEntity(entity)
 	}
+	s.parseChecks(options["checks"])
 	if top.r.err != nil {
 		return nil, top.r.err
 	}

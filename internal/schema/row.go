@@ -22,10 +22,21 @@ func (s *Schema) Bind(row Row, event *api.Event) (undeclared int, err *api.Error
 		return 0, api.Errorf(api.CodeInvalid, "time: %v", err)
 	}
 
-	clear(row)
+	if undeclared, err = s.BindFields(row, event.Fields); err != nil {
+		return undeclared, err
+	}
 	row[EventID] = api.StringValue(event.ID)
-	for i := range event.Fields {
-		given := &event.Fields[i]
+	if err := s.checkRequired(row); err != nil {
+		return undeclared, err
+	}
+	return undeclared, s.checkKeyed(row)
+}
+
+// BindFields is the part of Bind that converts each value. It is all that an event needs if it isn't to be saved.
+func (s *Schema) BindFields(row Row, fields []api.Field) (undeclared int, err *api.Error) {
+	clear(row)
+	for i := range fields {
+		given := &fields[i]
 		field := s.Field(given.Name)
 		if field == nil {
 			undeclared++
@@ -41,10 +52,7 @@ func (s *Schema) Bind(row Row, event *api.Event) (undeclared int, err *api.Error
 			return undeclared, api.Errorf(api.CodeInvalid, "%s: is given twice, with different values", field.Name)
 		}
 	}
-	if err := s.checkRequired(row); err != nil {
-		return undeclared, err
-	}
-	return undeclared, s.checkKeyed(row)
+	return undeclared, nil
 }
 
 func (s *Schema) checkRequired(row Row) *api.Error {

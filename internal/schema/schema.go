@@ -50,6 +50,7 @@ type Schema struct {
 	Fields      []Field       `json:"fields"`
 	Require     []Requirement `json:"require,omitempty"`
 	Entities    []Entity      `json:"entities"`
+	Checks      []Check       `json:"checks,omitempty"`
 
 	// The highest IDs that any version has used.
 	LastField  FieldID  `json:"last_field"`
@@ -134,6 +135,9 @@ var eventIDField = Field{ID: EventID, Name: "id", Type: String, AddedIn: 1}
 
 // NewFeature names something in the schema that the first release can't apply, or returns "" if there is nothing.
 func (s *Schema) NewFeature() string {
+	if len(s.Checks) > 0 {
+		return "the named check " + s.Checks[0].Name
+	}
 	for _, field := range s.Fields {
 		if field.Type.IsDecimal() {
 			return "the decimal field " + field.Name

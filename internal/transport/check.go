@@ -36,21 +36,39 @@ func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.
 func (c *Client) StartCheck(ctx context.Context, check api.Check, done Receiver[api.CheckResult]) {
 	k := &checkCall{lane: c.reads, check: check, done: done}
 	k.call, k.err = c.newCall(ctx, k)
-	switch {
-	case len(check.Questions) > api.MaxQuestions:
-		k.err = api.Errorf(api.CodeTooLarge, "questions: there are %d, and the limit is %d", len(check.Questions), api.MaxQuestions)
-	case check.Read > api.ReadSecondary:
-		k.err = api.Errorf(api.CodeInvalid, "read: must be primary or secondary")
-	case check.Read == api.ReadSecondary && check.Event != nil:
-		k.err = api.Errorf(api.CodeInvalid, "read: secondary can't go with event, since the answers might lack it")
+	if err := validate(&check); err != nil {
+		k.err = err
 	}
 	if k.err != nil {
 		k.finish()
 		return
 	}
 	k.plan = plans.Get().(*codec.Plan)
-	k.result.Answers = append(check.Into[:0:len(check.Into)], make([]api.Answer, len(check.Questions))...)
+	k.result.Answers = k.newAnswers(len(check.Questions))
 	k.encodeAgain()
+}
+
+// validate finds what is wrong with a check under any schema.
+func validate(check *api.Check) *api.Error {
+	switch {
+	case len(check.Questions) > api.MaxQuestions:
+		return api.Errorf(api.CodeTooLarge, "questions: there are %d, and the limit is %d", len(check.Questions), api.MaxQuestions)
+	case check.Read > api.ReadSecondary:
+		return api.Errorf(api.CodeInvalid, "read: must be primary or secondary")
+	case check.Save > api.SaveNo:
+		return api.Errorf(api.CodeInvalid, "save: must be first or no")
+	case check.Read == api.ReadSecondary && check.Saves():
+		return api.Errorf(api.CodeInvalid, "read: secondary can't go with an event that is saved, since the answers might lack it")
+	case check.Name != "" && len(check.Questions) > 0:
+		return api.Errorf(api.CodeInvalid, "questions: can't go with a name, since the schema has that check's questions")
+	case check.Name != "" && check.Event == nil:
+		return api.Errorf(api.CodeInvalid, "event: is missing, and a named check takes its keys from it")
+	}
+	return nil
+}
+
+func (k *checkCall) newAnswers(n int) []api.Answer {
+	return append(k.check.Into[:0:len(k.check.Into)], make([]api.Answer, n)...)
 }
 
 var plans = sync.Pool{New: func() any { return new(codec.Plan) }}
@@ -88,18 +106,28 @@ func (k *checkCall) encodeAgain() {
 	l, v := k.lane, k.lane.client.directory.view()
 	firstRound := !k.planned
 	k.planned, k.stale = true, false
-	v.codec.Plan(k.plan, k.check.Questions)
-	mustSave := k.check.Event != nil && k.result.Result == nil
+	var unplanned *api.Error
+	if k.check.Name != "" {
+		unplanned = k.planNamed(v.codec)
+	} else {
+		v.codec.Plan(k.plan, k.check.Questions)
+	}
+	mustSave := k.mustSave()
 	if mustSave {
 		k.refuseSincePastKeep(v)
 	}
 
-	if firstRound && slices.ContainsFunc(k.plan.Refused, func(r codec.Refusal) bool { return r.Stale }) {
+	if firstRound && (unplanned != nil || slices.ContainsFunc(k.plan.Refused, func(r codec.Refusal) bool { return r.Stale })) {
 		l.mu.Lock()
 		if l.enter(&k.call) {
 			l.awaitMap(&k.call)
 		}
 		l.unlock()
+		return
+	}
+	if unplanned != nil {
+		k.err = unplanned
+		k.ask()
 		return
 	}
 	for _, refusal := range k.plan.Refused {
@@ -114,6 +142,8 @@ func (k *checkCall) encodeAgain() {
 	w.call = call{owner: w, ctx: k.ctx, done: k.call.done, deadline: k.deadline, only: k.only}
 	w.start(nil)
 }
+
+func (k *checkCall) mustSave() bool { return k.check.Saves() && k.result.Result == nil }
 
 // refuseSincePastKeep finds questions that only the shard's clock could refuse
 // exactly, but that plainly will be, before the event is saved.
@@ -140,10 +170,12 @@ func (k *checkCall) refuse(question int, err *api.Error, evenIfPartial bool) {
 	case k.check.Partial && !evenIfPartial:
 		k.result.Answers[question] = api.Answer{Err: err}
 	case k.err != nil:
-	case err.Code == api.CodeInvalid || err.Code == api.CodeOverflow:
-		k.err = api.Errorf(err.Code, "questions[%d]: %s", question, err.Message)
-	default:
+	case err.Code != api.CodeInvalid && err.Code != api.CodeOverflow:
 		k.err = err
+	case k.check.Name != "":
+		k.err = api.Errorf(err.Code, "values.%s: %s", k.result.Names[question], err.Message)
+	default:
+		k.err = api.Errorf(err.Code, "questions[%d]: %s", question, err.Message)
 	}
 }
 
@@ -158,7 +190,7 @@ func (k *checkCall) Receive(results []api.Result, err *api.Error) {
 
 func (k *checkCall) isOpen(question int) bool {
 	answer := &k.result.Answers[question]
-	return answer.Served.Role == "" && answer.Err == nil
+	return answer.Served.Role == "" && answer.Err == nil && !answer.Complete
 }
 
 // ask sends the queries that have no answer yet, or ends a call that has failed.
@@ -218,14 +250,20 @@ func (k *checkCall) abort(reason *api.Error) {
 		changing.Message += " while the schema was changing"
 		reason = &changing
 	}
+	if k.err == nil && (k.mustSave() || k.check.Name != "" && k.result.Names == nil) { // even if it is partial
+		k.err = reason
+	}
 	for i := range k.result.Answers {
 		if k.isOpen(i) {
-			k.refuse(i, reason, k.check.Event != nil && k.result.Result == nil)
+			k.refuse(i, reason, false)
 		}
 	}
 }
 
 func (k *checkCall) finish() {
+	if k.err == nil && k.check.Name != "" {
+		k.stampNamed()
+	}
 	if k.plan != nil {
 		plans.Put(k.plan)
 	}
@@ -234,9 +272,9 @@ func (k *checkCall) finish() {
 		return
 	}
 	result := k.result.Result
-	if k.check.Event != nil && result == nil { // it was never sent
+	if k.mustSave() { // it was never sent
 		result = &api.Result{ID: k.check.Event.ID, Status: api.Unknown, Err: k.err}
-		if k.err.Code == api.CodeInvalid {
+		if k.err.Code == api.CodeInvalid || k.err.Code == api.CodeNotFound {
 			result.Status = api.Rejected
 		}
 	}

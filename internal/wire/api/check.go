@@ -2,6 +2,7 @@ package api
 
 import (
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -36,20 +37,48 @@ const (
 	ReadSecondary                 // the answer may be up to MaxStaleness behind
 )
 
-// Check is a set of questions asked together.
+// Check is a set of questions asked together: its own Questions, or those that the schema defines under a Name.
 type Check struct {
 	Questions []Question
-	Event     *Event // saved first; the answers include it
+	Name      string // of a check in the schema, which takes its keys and members from Event
+	Event     *Event // saved first, so that the answers include it, unless Save says otherwise
+	Save      SaveMode
 	Read      ReadMode
 	Partial   bool // a question that can't be answered gets its own Err, and the others are answered
 	// Into, if it is long enough, holds the result's Answers. Allocating them is a large part of a check's cost.
 	Into []Answer
 }
 
+// Saves reports whether the check has an event to save.
+func (c *Check) Saves() bool { return c.Event != nil && c.Save != SaveNo }
+
+// SaveMode says what becomes of a check's event.
+type SaveMode uint8
+
+// The save modes.
+const (
+	SaveFirst SaveMode = iota // it is durable before the questions are answered
+	SaveNo                    // it only supplies the keys and members of a named check, and needs no ID or Time
+)
+
 // CheckResult holds the answers, in the order of the questions.
 type CheckResult struct {
 	Answers []Answer
-	Result  *Result // of Check.Event, also when the check fails
+	Result  *Result // of Check.Event, also when the check fails; nil with SaveNo
+
+	// The rest is set only for a named check.
+	Names         []string  // of the Answers; shared among results, so it must not be changed
+	SchemaVersion uint32    // whose definition of the check gave all of the answers
+	At            time.Time // the cluster's clock when it answered: each window reaches back at least its length from here
+}
+
+// Get returns the answer that a named check has under a name.
+func (r *CheckResult) Get(name string) (Answer, *Error) {
+	i := slices.Index(r.Names, name)
+	if i < 0 {
+		return Answer{}, Errorf(CodeNotFound, "the check has no value %s in version %d of the schema", Quote(name), r.SchemaVersion)
+	}
+	return r.Answers[i], r.Answers[i].Err
 }
 
 // AnswerKind says which field of an Answer holds it.
@@ -61,7 +90,7 @@ const (
 	AnswerFloat                     // Float: the sum, minimum or maximum of a float field
 	AnswerItems                     // Items
 	AnswerTime                      // Time
-	AnswerNone                      // the minimum or maximum of nothing, or something never seen
+	AnswerNone                      // the minimum or maximum of nothing, something never seen, or a value whose key the event lacks
 	AnswerDecimal                   // Value and Places: the sum, minimum or maximum of a decimal field
 )
 

@@ -85,6 +85,9 @@ func EndItems(dst []byte, start, count int) {
 // and keeps no reference to data. A question that failed by itself gets its Err.
 func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 	r := NewReader(data)
+	if q.pinned {
+		q.Now = r.Time()
+	}
 	for n, i := range q.Questions {
 		head, from, value := r.Byte(), r.Time(), r.Varint()
 		gap := Gap(head >> 4)

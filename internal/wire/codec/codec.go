@@ -7,6 +7,7 @@ package codec
 import (
 	"encoding/binary"
 	"math/bits"
+	"sync"
 
 	"github.com/dchest/siphash"
 
@@ -20,11 +21,14 @@ type Codec struct {
 	layout *Layout
 	hasher Hasher
 	shards int
+	checks func() map[string]*NamedCheck // encoded when the first is needed
 }
 
 // New returns the codec of a cluster with this secret and number of shards.
 func New(s *schema.Schema, secret [16]byte, shards int) *Codec {
-	return &Codec{schema: s, layout: NewLayout(s), hasher: NewHasher(secret), shards: shards}
+	c := &Codec{schema: s, layout: NewLayout(s), hasher: NewHasher(secret), shards: shards}
+	c.checks = sync.OnceValue(c.encodeChecks)
+	return c
 }
 
 // Schema returns the schema that c encodes for.

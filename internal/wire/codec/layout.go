@@ -6,9 +6,8 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 )
 
-// SeenObject is the object ID under which an entity's own first and last times travel and are kept. They behave as a
-// set with one member.
-const SeenObject schema.ObjectID = 0
+// SeenObject is the object ID of an entity's own first and last times.
+const SeenObject = schema.SeenObjectID
 
 // Layout is what both ends derive from one schema version to agree on an update's bytes.
 type Layout struct {
@@ -52,10 +51,7 @@ func NewLayout(s *schema.Schema) *Layout {
 			entity.Slots = append(entity.Slots, slot)
 		}
 		if entity.SeenKeep > 0 {
-			entity.Slots = append(entity.Slots, Slot{Object: schema.Object{
-				ID: SeenObject, Kind: schema.Distinct, Keep: entity.SeenKeep, Bucket: 1, AddedIn: entity.SeenAddedIn,
-				MaxMembers: 1, FirstSeen: true,
-			}})
+			entity.Slots = append(entity.Slots, Slot{Object: entity.SeenObject()})
 		}
 		layout.Entities = append(layout.Entities, entity)
 	}

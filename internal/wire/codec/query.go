@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"strings"
 	"time"
@@ -86,6 +87,8 @@ type Query struct {
 	Shard     int
 	Data      []byte
 	Questions []int // their indexes in the check
+	Now       int64 // of a named check's query, once it is decoded: the shard's clock when it answered
+	pinned    bool
 	slots     []*Slot
 	keyAt     int // Data[keyAt:keyEnd] is the key
 	keyEnd    int
@@ -97,6 +100,7 @@ type Plan struct {
 	Refused []Refusal // the questions that are in no query
 	key     []byte    // of the last question, since the next is likely about the same entity
 	scratch []byte
+	row     schema.Row
 }
 
 // Refusal says why a question is invalid.
@@ -164,6 +168,7 @@ func (c *Codec) queryFor(p *Plan) *Query {
 	}
 	q := &p.Queries[len(p.Queries)-1]
 	q.Shard, q.Questions, q.slots = c.ShardOfKey(p.key), q.Questions[:0], q.slots[:0]
+	q.Now, q.pinned = 0, false
 	q.Data = AppendBytes(binary.AppendUvarint(q.Data[:0], uint64(c.schema.Version)), p.key)
 	q.keyAt, q.keyEnd = len(q.Data)-len(p.key), len(q.Data)
 	return q
@@ -182,16 +187,15 @@ func unknownObject(entity *EntityLayout, q *api.Question) *api.Error {
 
 func (c *Codec) ask(p *Plan, slot *Slot, q *api.Question) (Ask, *api.Error) {
 	ask := Ask{Object: slot.ID}
-	if problem := misfit(slot, q); problem != "" {
-		return ask, api.Errorf(api.CodeInvalid, "%s", problem)
+	if err := slot.Suits(q); err != nil {
+		return ask, api.Errorf(api.CodeInvalid, "%v", err)
 	}
 	if !q.Member.IsAbsent() {
 		member, err := slot.InputType.Convert(q.Member)
 		if err != nil {
 			return ask, api.Errorf(api.CodeInvalid, "member: %v", err)
 		}
-		p.scratch = appendCell(p.scratch[:0], member)
-		ask.Op, ask.Member = OpMember, c.hasher.Sum64(p.scratch)
+		ask.Op, ask.Member = OpMember, c.memberHash(p, member)
 	}
 	switch {
 	case q.Seen == api.SeenFirst:
@@ -199,57 +203,19 @@ func (c *Codec) ask(p *Plan, slot *Slot, q *api.Question) (Ask, *api.Error) {
 	case q.Seen == api.SeenLast:
 		ask.Op = OpLast
 	case slot.Kind == schema.Sequence:
-		if ask.Op, ask.Last = OpItems, q.Last; q.Last == 0 {
-			ask.Last = slot.Limit
-		}
-		if q.Last < 0 || q.Last > slot.Limit {
-			return ask, api.Errorf(api.CodeInvalid, "last: must be from 1 to %d, the limit of %s", slot.Limit, slot.Name)
-		}
+		ask.Op, ask.Last = OpItems, cmp.Or(q.Last, slot.Limit)
 	}
-	return ask, ask.setSpan(slot, q)
+	if q.Since.IsZero() {
+		ask.Span = cmp.Or(q.Window.Milliseconds(), slot.Keep)
+	} else {
+		ask.Since, ask.Span = true, q.Since.UnixMilli()
+	}
+	return ask, nil
 }
 
-// misfit says why a question's options don't suit its object.
-func misfit(slot *Slot, q *api.Question) string {
-	switch hasMember := !q.Member.IsAbsent(); {
-	case q.Seen != "" && q.Seen != api.SeenFirst && q.Seen != api.SeenLast:
-		return `seen: must be "first" or "last"`
-	case slot.ID == SeenObject && (q.Seen == "" || hasMember):
-		return "object: is missing"
-	case hasMember && slot.Kind != schema.Distinct:
-		return "member: goes only with a distinct set, and " + slot.Name + " is none"
-	case q.Last != 0 && slot.Kind != schema.Sequence:
-		return "last: goes only with a sequence"
-	case q.Seen != "" && slot.ID != SeenObject && !hasMember:
-		return "seen: needs a member of a distinct set, or no object at all to ask about the entity"
-	case q.Seen == api.SeenFirst && !slot.FirstSeen:
-		return "seen: " + slot.Name + " doesn't keep when its members were first seen; that takes first_seen in the schema"
-	}
-	return ""
-}
-
-func (a *Ask) setSpan(slot *Slot, q *api.Question) *api.Error {
-	switch {
-	case !q.Since.IsZero():
-		if q.Window != 0 {
-			return api.Errorf(api.CodeInvalid, "since: can't go with window")
-		}
-		if err := api.CheckTime(q.Since); err != nil {
-			return api.Errorf(api.CodeInvalid, "since: %v", err)
-		}
-		a.Since, a.Span = true, q.Since.UnixMilli()
-	case q.Window < 0 || q.Window%time.Millisecond != 0:
-		return api.Errorf(api.CodeInvalid, "window: must be a positive, whole number of milliseconds, and is %v", q.Window)
-	case q.Window.Milliseconds() > slot.Keep:
-		return api.Errorf(api.CodeInvalid, "window: %s is longer than the object's keep, %s", api.FormatDuration(q.Window), slot.keepText())
-	case q.Window > 0:
-		a.Span = q.Window.Milliseconds()
-	case a.Op == OpValue || a.Op == OpMember:
-		return api.Errorf(api.CodeInvalid, "window: is missing; a question to %s needs window or since", slot.Name)
-	default:
-		a.Span = slot.Keep
-	}
-	return nil
+func (c *Codec) memberHash(p *Plan, member api.Value) uint64 {
+	p.scratch = appendCell(p.scratch[:0], member)
+	return c.hasher.Sum64(p.scratch)
 }
 
 func (s *Slot) keepText() string { return api.FormatDuration(time.Duration(s.Keep) * time.Millisecond) }

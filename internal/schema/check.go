@@ -1,0 +1,241 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// MaxChecks is the most named checks that a schema holds. Each has up to api.MaxQuestions values.
+const MaxChecks = 256
+
+// Check is a named set of questions, whose keys and members come from an event.
+type Check struct {
+	Name   string       `json:"name"`
+	Values []CheckValue `json:"values"`
+}
+
+// CheckValue is one question of a Check. No saved data depends on it, so it refers to things by name.
+type CheckValue struct {
+	Name   string   `json:"name"`
+	Entity string   `json:"entity"`
+	Object string   `json:"object,omitempty"` // empty when Seen asks about the entity itself
+	Key    []string `json:"key,omitempty"`    // the fields that hold the key, unless they are the entity's own
+	Member string   `json:"member,omitempty"` // the field that holds it
+	Window Millis   `json:"window_ms,omitempty"`
+	Last   int      `json:"last,omitempty"`
+	Seen   api.Seen `json:"seen,omitempty"`
+}
+
+// Check returns the check with this name, or nil.
+func (s *Schema) Check(name string) *Check {
+	if i := slices.IndexFunc(s.Checks, func(c Check) bool { return c.Name == name }); i >= 0 {
+		return &s.Checks[i]
+	}
+	return nil
+}
+
+func (c *Check) value(name string) *CheckValue {
+	if i := slices.IndexFunc(c.Values, func(v CheckValue) bool { return v.Name == name }); i >= 0 {
+		return &c.Values[i]
+	}
+	return nil
+}
+
+// Template returns the value's question without its key. Its member, if it has one, is a stand-in that every type takes.
+func (v *CheckValue) Template() api.Question {
+	q := api.Question{Entity: v.Entity, Object: v.Object, Window: time.Duration(v.Window) * time.Millisecond, Last: v.Last, Seen: v.Seen}
+	if v.Member != "" {
+		q.Member = api.IntValue(0)
+	}
+	return q
+}
+
+// KeyFields returns the fields of an event that hold the key of a value's entity.
+func (s *Schema) KeyFields(v *CheckValue) []FieldID {
+	if v.Key == nil {
+		return s.Entity(v.Entity).Key
+	}
+	ids := make([]FieldID, len(v.Key))
+	for i, name := range v.Key {
+		ids[i] = s.Field(name).ID
+	}
+	return ids
+}
+
+func (s *Schema) parseChecks(checks setting) {
+	if !checks.given() || checks.isNull() {
+		return
+	}
+	for _, entry := range named(checks, MaxChecks) {
+		check := Check{Name: entry.name}
+		for _, value := range named(entry, api.MaxQuestions) {
+			check.Values = append(check.Values, s.parseCheckValue(value))
+		}
+		s.Checks = append(s.Checks, check)
+	}
+}
+
+func (s *Schema) parseCheckValue(entry setting) CheckValue {
+	if entry.name == "id" || entry.name == "time" {
+		entry.failf("a replay puts the event's id and time beside the values, so no value has either name")
+	}
+	options := entry.options("ask", "key", "window", "last", "member", "seen")
+	value := CheckValue{Name: entry.name}
+	value.Entity, value.Object, _ = strings.Cut(options["ask"].text(), ".")
+	if options["window"].given() {
+		value.Window = options["window"].duration(MaxKeep)
+	}
+	if options["last"].given() {
+		value.Last = options["last"].count(MaxSequenceLimit)
+	}
+	if options["member"].given() {
+		value.Member = options["member"].text()
+	}
+	if options["seen"].given() {
+		value.Seen = api.Seen(options["seen"].text())
+	}
+
+	entity, object := s.asked(options["ask"], &value)
+	if object == nil {
+		return value
+	}
+	question := value.Template()
+	if err := object.Suits(&question); err != nil {
+		entry.failf("%s", strings.TrimSuffix(err.Error(), " or since")) // a named check has no fixed times
+	}
+	if options["member"].given() {
+		s.standIn(options["member"], object.Input)
+	}
+	if options["key"].given() {
+		value.Key = s.parseCheckKey(options["key"], entity)
+	}
+	return value
+}
+
+// asked finds what a value asks about. The object is nil if there is no such thing.
+func (s *Schema) asked(ask setting, value *CheckValue) (*Entity, *Object) {
+	entity := s.Entity(value.Entity)
+	switch {
+	case entity == nil:
+		ask.failf("%s is not declared under `entities`; write ENTITY.OBJECT, as in card.attempts", api.Quote(value.Entity))
+	case entity.Object(value.Object) != nil:
+		return entity, entity.Object(value.Object)
+	case value.Object != "":
+		ask.failf("%s has no object %s", entity.Name, api.Quote(value.Object))
+	case value.Seen == "":
+		ask.failf("needs an object, as in %s.OBJECT, unless the value has `seen`", entity.Name)
+	case entity.SeenKeep == 0:
+		ask.failf("the schema doesn't keep when each %s was seen", entity.Name)
+	default:
+		seen := entity.SeenObject()
+		return entity, &seen
+	}
+	return entity, nil
+}
+
+func (s *Schema) parseCheckKey(key setting, entity *Entity) []string {
+	parts := key.list()
+	if len(parts) != len(entity.Key) {
+		key.failf("has %d parts, and a key of %s has %d", len(parts), entity.Name, len(entity.Key))
+		return nil
+	}
+	names := make([]string, len(parts))
+	for i, part := range parts {
+		names[i] = s.standIn(part, entity.Key[i])
+	}
+	return names
+}
+
+// standIn reads the name of a field that takes the place of another. With one type, no value can fail to convert.
+func (s *Schema) standIn(at setting, original FieldID) string {
+	field, want := s.declared(at, at.text()), s.FieldByID(original)
+	if field.Type != want.Type {
+		at.failf("%s is %s, and stands for %s, which is %s", field.Name, field.Type.described(), want.Name, want.Type.described())
+	}
+	return field.Name
+}
+
+// String returns the value's definition as a schema file has it.
+func (v *CheckValue) String() string {
+	text := "{ask: " + formatString(v.Entity)
+	if v.Object != "" {
+		text = "{ask: " + v.Entity + "." + v.Object
+	}
+	if v.Key != nil {
+		names := make([]string, len(v.Key))
+		for i, name := range v.Key {
+			names[i] = formatString(name)
+		}
+		text += ", key: [" + strings.Join(names, ", ") + "]"
+	}
+	if v.Window != 0 {
+		text += ", window: " + formatMillis(v.Window)
+	}
+	if v.Last != 0 {
+		text += fmt.Sprint(", last: ", v.Last)
+	}
+	if v.Member != "" {
+		text += ", member: " + formatString(v.Member)
+	}
+	if v.Seen != "" {
+		text += ", seen: " + string(v.Seen)
+	}
+	return text + "}"
+}
+
+func (s *Schema) appendChecks(out []byte) []byte {
+	if len(s.Checks) > 0 {
+		out = append(out, "\nchecks:\n"...)
+	}
+	for _, check := range s.Checks {
+		out = fmt.Appendf(out, "  %s:\n", check.Name)
+		for _, value := range check.Values {
+			out = fmt.Appendf(out, "    %s: %s\n", value.Name, &value)
+		}
+	}
+	return out
+}
+
+// evolveChecks takes the wanted checks as they are: any change to one is allowed.
+func (e *evolution) evolveChecks() {
+	e.next.Checks = e.wanted.Checks
+	for i := range e.wanted.Checks {
+		check := &e.wanted.Checks[i]
+		was := e.old.Check(check.Name)
+		if was == nil {
+			was = new(Check)
+			e.note(Change{Action: Add, What: "check " + check.Name})
+		}
+		e.evolveCheck(was, check)
+	}
+	for _, check := range e.old.Checks {
+		if e.wanted.Check(check.Name) == nil {
+			e.note(Change{Action: Remove, What: "check " + check.Name})
+		}
+	}
+}
+
+func (e *evolution) evolveCheck(was, check *Check) {
+	before := len(e.changes)
+	for _, value := range check.Values {
+		what := "value " + check.Name + "." + value.Name
+		if old := was.value(value.Name); old == nil {
+			e.note(Change{Action: Add, What: what, Detail: value.String()})
+		} else if old.String() != value.String() {
+			e.note(Change{Action: Alter, What: what, Detail: old.String() + " -> " + value.String()})
+		}
+	}
+	for _, value := range was.Values {
+		if check.value(value.Name) == nil {
+			e.note(Change{Action: Remove, What: "value " + check.Name + "." + value.Name})
+		}
+	}
+	sameName := func(a, b CheckValue) bool { return a.Name == b.Name }
+	if len(e.changes) == before && !slices.EqualFunc(was.Values, check.Values, sameName) {
+		e.note(Change{Action: Alter, What: "check " + check.Name, Detail: "the order of its values"})
+	}
+}

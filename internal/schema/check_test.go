@@ -1,0 +1,103 @@
+package schema_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/latelydb/lately/internal/schema"
+)
+
+const beforeChecks = `
+fields: {card: string, other_card: string, shop: int, amount: int}
+entities:
+  card:
+    key: card
+    seen: {keep: 90d}
+    objects:
+      tries:  {counter: {}, keep: 1h, bucket: 1s}
+      shops:  {distinct: {of: shop}, keep: 24h, bucket: 1m}
+      latest: {sequence: {fields: [amount], limit: 3}, keep: 1h}
+  pair:
+    key: [card, shop]
+    objects:
+      tries: {counter: {}, keep: 1h, bucket: 1s}
+`
+
+func withValues(values ...string) string {
+	return beforeChecks + "checks:\n  pay:\n    " + strings.Join(values, "\n    ") + "\n"
+}
+
+func TestChecksSurviveBeingPrinted(t *testing.T) {
+	s := mustParse(t, withValues(
+		"tries: {ask: card.tries, window: 90s}",
+		"other: {ask: pair.tries, key: [other_card, shop], window: 1m}",
+		"known: {ask: card.shops, member: shop, window: 1h}",
+		"visit: {ask: card.shops, member: shop, seen: last}",
+		"first: {ask: card, seen: first}",
+		"items: {ask: card.latest, last: 2}",
+	))
+	want := schema.CheckValue{Name: "other", Entity: "pair", Object: "tries", Key: []string{"other_card", "shop"}, Window: 60_000}
+	if got := s.Check("pay").Values[1]; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if again := mustParse(t, string(s.YAML())); !reflect.DeepEqual(again, s) {
+		t.Errorf("printed and parsed, it is\n%s", again.YAML())
+	}
+	if s.NewFeature() == "" {
+		t.Error("the first release would drop the checks, and yet may be given this schema")
+	}
+}
+
+func TestMistakesInChecks(t *testing.T) {
+	for value, want := range map[string]string{
+		"v: {window: 1m}":                                "v.ask: is missing",
+		"v: {ask: cart.tries, window: 1m}":               `"cart" is not declared under`,
+		"v: {ask: card.trys, window: 1m}":                `card has no object "trys"`,
+		"v: {ask: card}":                                 "needs an object",
+		"v: {ask: pair, seen: last}":                     "doesn't keep when each pair was seen",
+		"v: {ask: card, seen: early}":                    `must be "first" or "last"`,
+		"v: {ask: card.tries}":                           "window: is missing",
+		"v: {ask: card.tries, window: 2h}":               "longer than the object's keep, 1h",
+		"v: {ask: card.tries, window: 1m, since: 1}":     "is not a setting here",
+		"v: {ask: card.tries, window: 1m, member: shop}": "goes only with a distinct set",
+		"v: {ask: card.shops, window: 1m, member: shoe}": `"shoe" is not declared`,
+		"v: {ask: card.shops, window: 1m, member: card}": "card is a string, and stands for shop",
+		"v: {ask: card.latest, last: 4}":                 "from 1 to 3",
+		"v: {ask: card.tries, window: 1m, key: shop}":    "shop is a 64-bit int, and stands for card",
+		"v: {ask: pair.tries, window: 1m, key: card}":    "has 1 parts, and a key of pair has 2",
+		"id: {ask: card.tries, window: 1m}":              "no value has either name",
+	} {
+		_, err := schema.Parse([]byte(withValues(value)))
+		if err == nil || !strings.Contains(err.Error(), want) || !strings.HasPrefix(err.Error(), "line 17: checks.pay.") {
+			t.Errorf("%s: got %v, want %q on line 17", value, err, want)
+		}
+	}
+}
+
+func TestAnyChangeToACheckMakesAVersion(t *testing.T) {
+	const a, b = "a: {ask: card.tries, window: 1m}", "b: {ask: card.latest}"
+	old := mustParse(t, withValues(a, b))
+	for file, want := range map[string][]string{
+		withValues(a, b): nil,
+		withValues(b, a): {"~ check pay: the order of its values"},
+		withValues(a):    {"- value pay.b"},
+		beforeChecks:     {"- check pay"},
+		withValues("a: {ask: card.tries, window: 5m}", b): {
+			"~ value pay.a: {ask: card.tries, window: 1m} -> {ask: card.tries, window: 5m}",
+		},
+		withValues(a, b) + "  login: {c: {ask: card, seen: last}}": {"+ check login", "+ value login.c: {ask: card, seen: last}"},
+	} {
+		wanted := mustParse(t, file)
+		next, changes, err := schema.Evolve(old, wanted, false)
+		var got []string
+		for _, change := range changes {
+			got = append(got, fmt.Sprint(change))
+		}
+		if err != nil || !slices.Equal(got, want) || !reflect.DeepEqual(next.Checks, wanted.Checks) {
+			t.Errorf("got %q, %v; want %q", got, err, want)
+		}
+	}
+}

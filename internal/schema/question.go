@@ -1,0 +1,56 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// SeenObjectID is the ID under which an entity's own first and last times travel and are kept.
+const SeenObjectID ObjectID = 0
+
+// SeenObject describes the entity's own first and last times, which behave as a set with one member. It has no name.
+func (e *Entity) SeenObject() Object {
+	return Object{ID: SeenObjectID, Kind: Distinct, Keep: e.SeenKeep, Bucket: 1, AddedIn: e.SeenAddedIn, MaxMembers: 1, FirstSeen: true}
+}
+
+// Suits says why the object can't answer a question with these options, or returns nil.
+func (o *Object) Suits(q *api.Question) error {
+	switch hasMember := !q.Member.IsAbsent(); {
+	case q.Seen != "" && q.Seen != api.SeenFirst && q.Seen != api.SeenLast:
+		return errors.New(`seen: must be "first" or "last"`)
+	case o.ID == SeenObjectID && (q.Seen == "" || hasMember):
+		return errors.New("object: is missing")
+	case hasMember && o.Kind != Distinct:
+		return fmt.Errorf("member: goes only with a distinct set, and %s is none", o.Name)
+	case q.Last != 0 && o.Kind != Sequence:
+		return errors.New("last: goes only with a sequence")
+	case q.Seen != "" && o.ID != SeenObjectID && !hasMember:
+		return errors.New("seen: needs a member of a distinct set, or no object at all to ask about the entity")
+	case q.Seen == api.SeenFirst && !o.FirstSeen:
+		return fmt.Errorf("seen: %s doesn't keep when its members were first seen; that takes first_seen in the schema", o.Name)
+	case q.Last < 0 || q.Last > o.Limit:
+		return fmt.Errorf("last: must be from 1 to %d, the limit of %s", o.Limit, o.Name)
+	}
+	return o.suitsWindow(q)
+}
+
+func (o *Object) suitsWindow(q *api.Question) error {
+	switch {
+	case !q.Since.IsZero() && q.Window != 0:
+		return errors.New("since: can't go with window")
+	case !q.Since.IsZero():
+		if err := api.CheckTime(q.Since); err != nil {
+			return fmt.Errorf("since: %w", err)
+		}
+	case q.Window < 0 || q.Window%time.Millisecond != 0:
+		return fmt.Errorf("window: must be a positive, whole number of milliseconds, and is %v", q.Window)
+	case q.Window.Milliseconds() > o.Keep:
+		return fmt.Errorf("window: %s is longer than the object's keep, %s", api.FormatDuration(q.Window), formatMillis(o.Keep))
+	case q.Window == 0 && q.Seen == "" && o.Kind != Sequence:
+		return fmt.Errorf("window: is missing; a question to %s needs window or since", o.Name)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package codec
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// pinMark may follow a query's header, where it can't be the head of a question. It asks the shard to refuse the query
+// if it has a later schema, in which the check may be defined otherwise, and to start its answer with its clock.
+const pinMark = 0xff
+
+// Pinned reads the mark of a named check's query, if that is next.
+func (r *Reader) Pinned() bool {
+	if !r.More() || r.data[r.at] != pinMark {
+		return false
+	}
+	r.at++
+	return true
+}
+
+// NamedCheck is a check of the schema with its questions encoded, so that a call adds only keys and members. It is
+// immutable and safe for concurrent use.
+type NamedCheck struct {
+	*schema.Check
+	Names []string // of its values, in order
+
+	codec    *Codec
+	subjects []subject
+}
+
+// subject is an entity that a check asks about.
+type subject struct {
+	entity    schema.EntityID
+	key       []schema.FieldID
+	questions []encodedQuestion
+}
+
+type encodedQuestion struct {
+	index  int // among the check's values
+	asks   []byte
+	slots  []*Slot        // one for each of the asks
+	member schema.FieldID // whose hash goes into the ask; 0 for none
+}
+
+// Check returns the schema's check of this name.
+func (c *Codec) Check(name string) (*NamedCheck, *api.Error) {
+	if check := c.checks()[name]; check != nil {
+		return check, nil
+	}
+	names := make([]string, len(c.schema.Checks))
+	for i, check := range c.schema.Checks {
+		names[i] = check.Name
+	}
+	if len(names) == 0 {
+		names = []string{"none"}
+	}
+	return nil, api.Errorf(api.CodeNotFound, "the schema has no check %s; it has %s", api.Quote(name), strings.Join(names, ", "))
+}
+
+func (c *Codec) encodeChecks() map[string]*NamedCheck {
+	checks := make(map[string]*NamedCheck, len(c.schema.Checks))
+	for i := range c.schema.Checks {
+		if check := c.encodeCheck(&c.schema.Checks[i]); check != nil {
+			checks[check.Name] = check
+		}
+	}
+	return checks
+}
+
+// encodeCheck plans each value as an ordinary question with a stand-in key, so that the two can't differ. It returns
+// nil for a check that the schema's parser would have refused.
+func (c *Codec) encodeCheck(definition *schema.Check) *NamedCheck {
+	check := &NamedCheck{Check: definition, codec: c}
+	for i := range definition.Values {
+		value := &definition.Values[i]
+		entity := c.schema.Entity(value.Entity)
+		undeclared := func(name string) bool { return name != "" && c.schema.Field(name) == nil }
+		if entity == nil || slices.ContainsFunc(value.Key, undeclared) || undeclared(value.Member) {
+			return nil
+		}
+		template := value.Template()
+		template.KeyParts = slices.Repeat([]string{"0"}, len(entity.Key))
+		var plan Plan
+		if c.Plan(&plan, []api.Question{template}); len(plan.Refused) > 0 {
+			return nil
+		}
+		query := &plan.Queries[0]
+		question := encodedQuestion{index: i, asks: query.Data[query.keyEnd:], slots: query.slots}
+		if value.Member != "" {
+			question.member = c.schema.Field(value.Member).ID
+		}
+		about := check.subjectOf(entity.ID, c.schema.KeyFields(value))
+		about.questions, check.Names = append(about.questions, question), append(check.Names, value.Name)
+	}
+	return check
+}
+
+func (k *NamedCheck) subjectOf(entity schema.EntityID, key []schema.FieldID) *subject {
+	for i := range k.subjects {
+		if s := &k.subjects[i]; s.entity == entity && slices.Equal(s.key, key) {
+			return s
+		}
+	}
+	k.subjects = append(k.subjects, subject{entity: entity, key: key})
+	return &k.subjects[len(k.subjects)-1]
+}
+
+// Plan fills p with the queries for an event with these fields. answers has a place for each of the check's values.
+// Those whose key or member the event lacks are set to AnswerNone, and decoding the queries sets the others.
+func (k *NamedCheck) Plan(p *Plan, fields []api.Field, answers []api.Answer) *api.Error {
+	s := k.codec.schema
+	p.row = slices.Grow(p.row[:0], s.RowLen())[:s.RowLen()]
+	defer clear(p.row) // a kept plan must not keep the event's text
+	if _, err := s.BindFields(p.row, fields); err != nil {
+		return err
+	}
+	k.PlanRow(p, p.row, answers)
+	return nil
+}
+
+// PlanRow is Plan for an event that the schema has already bound.
+func (k *NamedCheck) PlanRow(p *Plan, row schema.Row, answers []api.Answer) {
+	p.Queries, p.Refused = p.Queries[:0], p.Refused[:0]
+	for i := range k.subjects {
+		about := &k.subjects[i]
+		hasKey := about.setKey(p, row)
+		var query *Query
+		for j := range about.questions {
+			question := &about.questions[j]
+			if !hasKey || question.member != 0 && row[question.member].IsAbsent() {
+				answers[question.index] = api.Answer{Kind: api.AnswerNone, Complete: true}
+				continue
+			}
+			if query == nil {
+				query = k.codec.queryFor(p)
+				query.pin()
+			}
+			start := len(query.Data)
+			query.Data = append(query.Data, question.asks...)
+			if question.member != 0 {
+				binary.LittleEndian.PutUint64(query.Data[start+askBytes:], k.codec.memberHash(p, row[question.member]))
+			}
+			for _, slot := range question.slots {
+				query.Questions, query.slots = append(query.Questions, question.index), append(query.slots, slot)
+			}
+		}
+	}
+}
+
+// setKey encodes the subject's key into p.key, and reports whether the event has all of it.
+func (s *subject) setKey(p *Plan, row schema.Row) bool {
+	p.key = binary.AppendUvarint(p.key[:0], uint64(s.entity))
+	for i, field := range s.key {
+		if row[field].IsAbsent() {
+			return false
+		}
+		p.key = appendKeyPart(p.key, row[field], i == len(s.key)-1)
+	}
+	return true
+}
+
+func (q *Query) pin() {
+	if !q.pinned { // two subjects may turn out to be one entity
+		q.pinned, q.Data = true, append(q.Data, pinMark)
+	}
+}
