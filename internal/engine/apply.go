@@ -129,8 +129,7 @@ func (a *Applier) gather(job *Job, command []byte, last bool) {
 				continue
 			}
 			a.inputCount += n
-			hash := st.hash(key)
-			u.key, u.inputs, u.time, u.hash, u.id = key, inputs[:n], time, hash, newEventID(body, hash)
+			u.key, u.inputs, u.time, u.hash, u.id = key, inputs[:n], time, st.hash(key), newEventID(body, st.boundHash(key))
 		}
 		p.to, p.closes = a.updateCount, last && left == 0
 	}
@@ -191,9 +190,17 @@ func (a *Applier) locate(p *piece, from int) {
 		clear(lines)
 	} else {
 		for i := range updates {
-			lines[i] = x.line(pool, x.home(updates[i].id.low))
+			lines[i] = x.line(pool, x.home(x.hashOf(&updates[i].id)))
 		}
 	}
+}
+
+// relocate is locate after a change of shape, which may have given the index another secret.
+func (a *Applier) relocate(p *piece, from int) {
+	for i := from; i < p.to; i++ {
+		a.updates[i].hash = p.store.hash(a.updates[i].key)
+	}
+	a.locate(p, from)
 }
 
 // shape changes whenever a pointer to a slot or to an ID line may have gone stale.
@@ -213,7 +220,7 @@ func (a *Applier) take(p *piece) {
 			st.pool.Prefetch(ahead.ref(), ahead.bytes())
 		}
 		if st.shape() != p.shape {
-			a.locate(p, int(i))
+			a.relocate(p, int(i))
 		}
 		job.Outcomes[taken+n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
 	}

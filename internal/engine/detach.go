@@ -48,10 +48,10 @@ func (sn *Snapshot) NextIDs(dst []byte) (page []byte, done bool) {
 }
 
 // loadDetachedIDs skips the IDs that have expired since their page was written.
-func (st *store) loadDetachedIDs(r *codec.Reader) bool {
+func (st *store) loadDetachedIDs(r *codec.Reader, strict bool) bool {
 	first, ids := r.Uint64(), r.Take(uint64(len(r.Rest())-crc32.Size))
 	if r.Failed() || first > st.ids.tail || len(ids)%eventIDBytes != 0 {
 		return false
 	}
-	return st.ids.load(ids[min(st.ids.tail-first, uint64(len(ids)/eventIDBytes))*eventIDBytes:])
+	return st.ids.load(ids[min(st.ids.tail-first, uint64(len(ids)/eventIDBytes))*eventIDBytes:], strict)
 }

@@ -65,6 +65,17 @@ func (f *forest) inUse(number uint32) *tree {
 	return f.at(number)
 }
 
+// all yields the trees that are in use.
+func (f *forest) all(yield func(*tree) bool) {
+	for _, page := range f.pages {
+		for i := range page {
+			if page[i].state != treeFree && !yield(&page[i]) {
+				return
+			}
+		}
+	}
+}
+
 // reach is at for a number that may be new.
 func (f *forest) reach(number uint32) *tree {
 	page := int(number / treesPerPage)

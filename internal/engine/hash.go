@@ -3,6 +3,8 @@ package engine
 import (
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
+	"sync"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -19,14 +21,49 @@ func (p *placement) owns(key []byte) bool {
 	return shard == p.shard
 }
 
-// keyHash places a key in its shard's index.
+// secrets draws the numbers by which indexes place keys and IDs. Clients hold the cluster's secret, and choose the
+// hashes of their IDs, so they could crowd any table that was placed by those. Indexes are never saved and decide no
+// outcome, so each can have a secret that never leaves the process.
+type secrets struct {
+	mu     sync.Mutex
+	source *rand.ChaCha8
+}
+
+func (s *secrets) draw() (a, b, c uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.source.Uint64(), s.source.Uint64(), s.source.Uint64()
+}
+
+func (s *secrets) keyHasher() keyHasher {
+	start, each, end := s.draw()
+	return keyHasher{start, each, end}
+}
+
+func (s *secrets) idHasher() idHasher {
+	low, high, end := s.draw()
+	return idHasher{low, high, end}
+}
+
+// idHasher places an ID in an ID index.
+type idHasher struct{ low, high, end uint64 }
+
+func (k *idHasher) hash(low uint64, high uint16) uint64 {
+	return foldedProduct(k.end, foldedProduct(low^k.low, uint64(high)^k.high))
+}
+
+// keyHash places a key in its shard's index. It differs from copy to copy, so no outcome may depend on it.
 type keyHash uint64
 
-// keyHasher folds 128-bit products, as wyhash does, in a fifth of SipHash's instructions. Both factors of every
-// product are masked by a secret, and no hash leaves the cluster, so that nobody outside can crowd a segment.
+// keyHasher folds 128-bit products, as wyhash does, in a fifth of SipHash's instructions. Whoever knows its numbers
+// can zero a factor, and so give any number of keys one hash.
 type keyHasher struct{ start, each, end uint64 }
 
-func newKeyHasher(h codec.Hasher) keyHasher {
+// boundHash is the hash that binds event IDs to a key. All copies agree on it, and clients can make it collide, so it
+// must place nothing.
+func (st *store) boundHash(key []byte) uint64 { return uint64(st.binder.hash(key)) }
+
+func newBinder(h codec.Hasher) keyHasher {
 	// No key starts like these, since no entity type is 0.
 	return keyHasher{h.Sum64([]byte("\x00start")), h.Sum64([]byte("\x00each")), h.Sum64([]byte("\x00end"))}
 }

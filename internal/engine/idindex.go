@@ -13,10 +13,12 @@ type idIndex struct {
 	pages   []arena.Ref
 	tagMask uint32
 	tagBits uint8
+	crowded bool // an ID went over maxProbeLines past its home, so another index is due, with another secret
+	idHasher
 }
 
 // idLine is one cache line of slots. A slot holds the low bits of a position above a tag, which is never 0 and is
-// taken from the ID. The last word isn't a slot: it repeats the latest one that found the line full and went on to the
+// taken from the ID's hash. The last word isn't a slot: it repeats the latest one that found the line full and went on to the
 // next, so a search goes on only while that one is live. Until then, while the index is being built, it counts the
 // line's slots above a tag of 0.
 type idLine [idSlotsPerLine + 1]uint32
@@ -24,6 +26,7 @@ type idLine [idSlotsPerLine + 1]uint32
 const (
 	idSlotsPerLine = 15
 	idLinesPerPage = 256
+	maxProbeLines  = 128 // by chance, fewer than one ID in 10^14 goes so far
 )
 
 var idIndexPageClass = arena.ClassOf(idLinesPerPage * 64)
@@ -69,10 +72,12 @@ func (x *idIndex) window(t *idTable) idWindow {
 	return idWindow{uint32(t.head) << (x.tagBits & 31), uint32(t.len()) << (x.tagBits & 31)}
 }
 
-func (x *idIndex) tag(id uint64) uint32 { return max(uint32(id)&x.tagMask, 1) }
+func (x *idIndex) hashOf(id *eventID) uint64 { return x.hash(id.low, id.high) }
 
-func (x *idIndex) home(id uint64) uint64 {
-	number, _ := bits.Mul64(id, x.lines)
+func (x *idIndex) tag(hash uint64) uint32 { return max(uint32(hash)&x.tagMask, 1) }
+
+func (x *idIndex) home(hash uint64) uint64 {
+	number, _ := bits.Mul64(hash, x.lines)
 	return number
 }
 
@@ -91,13 +96,15 @@ func (x *idIndex) line(pool *arena.Pool, number uint64) *idLine {
 	return arena.At[idLine](pool, x.lineRef(number))
 }
 
-func (x *idIndex) slot(id, at uint64) uint32 { return uint32(at)<<(x.tagBits&31) | x.tag(id) }
+func (x *idIndex) slot(hash, at uint64) uint32 { return uint32(at)<<(x.tagBits&31) | x.tag(hash) }
 
-func (x *idIndex) insert(pool *arena.Pool, live idWindow, id, at uint64) {
-	for number := x.home(id); ; number = x.after(number) {
+func (x *idIndex) insert(pool *arena.Pool, live idWindow, hash, at uint64) {
+	for number, probed := x.home(hash), 0; ; number, probed = x.after(number), probed+1 {
 		line := x.line(pool, number)
 		free := scanLine(line, 0, x.tagMask, live.start, live.length).firstFree()
-		if line[free] = x.slot(id, at); free < idSlotsPerLine {
+		line[free] = x.slot(hash, at)
+		if free < idSlotsPerLine {
+			x.crowded = x.crowded || probed > maxProbeLines
 			return
 		}
 	}
@@ -109,32 +116,36 @@ const buildBurst = 128
 // build is insert for an index that only build has filled. It takes up to buildBurst IDs from the log, of which the
 // first is at a position.
 func (x *idIndex) build(pool *arena.Pool, ids []byte, at uint64) {
-	var space [buildBurst]*idLine
+	var (
+		space  [buildBurst]*idLine
+		hashes [buildBurst]uint64
+	)
 	log, lines := arena.MemOf(ids), space[:min(len(ids)/eventIDBytes, buildBurst)]
 	arena.PrefetchValue(&ids[0], 2*buildBurst*eventIDBytes) // these, and those of the next call
 	for i := range lines {
-		lines[i] = x.line(pool, x.home(log.Word(i*eventIDBytes)))
+		hashes[i] = x.hash(log.Word(i*eventIDBytes), uint16(log.Uint16(i*eventIDBytes+8)))
+		lines[i] = x.line(pool, x.home(hashes[i]))
 	}
 	arena.PrefetchAll(lines, 0)
 	shift, mask := x.tagBits&31, x.tagMask
 	position := uint32(at) << shift
 	for i, line := range lines {
-		id := log.Word(i * eventIDBytes)
-		slot := position | max(uint32(id)&mask, 1)
+		hash := hashes[i]
+		slot := position | max(uint32(hash)&mask, 1)
 		position += mask + 1
 		// Rotated, a count is itself, and a slot is too large to be one.
 		if filled := bits.RotateLeft32(line[idSlotsPerLine], -int(shift)); filled < idSlotsPerLine {
 			line[filled] = slot
 			line[idSlotsPerLine] += mask + 1
 		} else {
-			x.buildOn(pool, id, slot)
+			x.buildOn(pool, hash, slot)
 		}
 	}
 }
 
 // buildOn places a slot whose own line is full.
-func (x *idIndex) buildOn(pool *arena.Pool, id uint64, slot uint32) {
-	for number := x.home(id); ; number = x.after(number) {
+func (x *idIndex) buildOn(pool *arena.Pool, hash uint64, slot uint32) {
+	for number := x.home(hash); ; number = x.after(number) {
 		line := x.line(pool, number)
 		if filled := bits.RotateLeft32(line[idSlotsPerLine], -int(x.tagBits)); filled < idSlotsPerLine {
 			line[filled] = slot

@@ -20,9 +20,9 @@ const eventIDBytes = 13
 
 // newEventID binds the ID at the start of an update's body to its entity. Its 72 bits tell one entity's events apart,
 // and eight more from the key keep the much likelier collisions between entities as rare.
-func newEventID(body []byte, entity keyHash) eventID {
+func newEventID(body []byte, entity uint64) eventID {
 	rest := binary.LittleEndian.Uint32(body[8:])
-	return eventID{binary.LittleEndian.Uint64(body) ^ uint64(entity), uint16(entity)<<8 | uint16(rest&0xff), rest >> 8}
+	return eventID{binary.LittleEndian.Uint64(body) ^ entity, uint16(entity)<<8 | uint16(rest&0xff), rest >> 8}
 }
 
 func loadEventID(b []byte) eventID {
@@ -43,7 +43,7 @@ func (id *eventID) store(b *[eventIDBytes]byte) {
 // new one is built from the log, a few IDs at a time.
 type idTable struct {
 	pool       *arena.Pool
-	heap       *heap
+	heap       *idHeap
 	head, tail uint64 // positions of the oldest ID and of the next
 	index      idIndex
 	rebuilds   uint32
@@ -71,7 +71,13 @@ const (
 
 var idPageClass = arena.ClassOf(idPageBytes)
 
-func newIDTable(h *heap, start uint64) idTable {
+// idHeap is what a shard's ID tables draw on.
+type idHeap struct {
+	heap
+	secrets *secrets
+}
+
+func newIDTable(h *idHeap, start uint64) idTable {
 	return idTable{pool: h.pool, heap: h, head: start, tail: start, pinned: unpinned}
 }
 
@@ -90,10 +96,11 @@ func (t *idTable) at(position uint64) eventID { return loadEventID(t.stretch(pos
 // find returns the position of a remembered ID.
 func (t *idTable) find(id eventID) (at uint64, found bool) {
 	x := &t.index
-	live, number := x.window(t), x.home(id.low)
+	hash := x.hashOf(&id)
+	live, number := x.window(t), x.home(hash)
 	for range x.lines {
 		line := x.line(t.pool, number)
-		scan := scanLine(line, x.tag(id.low), x.tagMask, live.start, live.length)
+		scan := scanLine(line, x.tag(hash), x.tagMask, live.start, live.length)
 		for matches := scan.matches(); matches != 0; matches &= matches - 1 {
 			at = t.head + uint64((line[bits.TrailingZeros32(matches)]-live.start)>>x.tagBits)
 			if held := t.at(at); held.low == id.low && held.high == id.high {
@@ -111,14 +118,14 @@ func (t *idTable) find(id eventID) (at uint64, found bool) {
 // add remembers an ID, and reports whether it was new. line is its home in the index, or nil.
 func (t *idTable) add(id *eventID, line *idLine) bool {
 	x := &t.index
-	if line == nil {
-		if x.lines == 0 {
-			t.resize(buildSlice)
-		}
-		line = x.line(t.pool, x.home(id.low))
+	if x.lines == 0 {
+		t.resize(buildSlice)
 	}
-	live := x.window(t)
-	scan := scanLine(line, x.tag(id.low), x.tagMask, live.start, live.length)
+	hash, live := x.hashOf(id), x.window(t)
+	if line == nil {
+		line = x.line(t.pool, x.home(hash))
+	}
+	scan := scanLine(line, x.tag(hash), x.tagMask, live.start, live.length)
 	if scan.matches() != 0 || scan.spilled() {
 		if _, found := t.find(*id); found {
 			return false
@@ -131,11 +138,12 @@ func (t *idTable) add(id *eventID, line *idLine) bool {
 		id.store((*[eventIDBytes]byte)(t.extend(1)))
 	}
 	if free := scan.firstFree(); free < idSlotsPerLine {
-		line[free] = x.slot(id.low, t.tail-1)
+		line[free] = x.slot(hash, t.tail-1)
 	} else {
-		x.insert(t.pool, x.window(t), id.low, t.tail-1)
+		x.insert(t.pool, x.window(t), hash, t.tail-1)
 	}
-	if building := t.next.lines != 0; building && t.tail%(buildSlice/buildPace) == 0 || !building && t.len() >= x.limit {
+	building := t.next.lines != 0
+	if (building && t.tail%(buildSlice/buildPace) == 0) || (!building && (t.len() >= x.limit || x.crowded)) {
 		t.resize(buildSlice)
 	}
 	return true
@@ -176,8 +184,9 @@ func (t *idTable) resize(budget uint64) (done bool) {
 	x, pool := &t.next, t.pool
 	if x.lines == 0 {
 		*x, t.built = newIDIndex(t.len(), t.sizeSeed()), t.head
+		x.idHasher = t.heap.secrets.idHasher()
 	}
-	for x.addPage(t.heap) {
+	for x.addPage(&t.heap.heap) {
 		const pageCost = 256 // clearing a page takes about as long as so many IDs
 		if budget <= pageCost {
 			return false

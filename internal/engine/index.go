@@ -12,7 +12,9 @@ import (
 type index struct {
 	directory []segment // 1<<depth entries, of which a segment has a run
 	depth     uint8
-	records   int64
+	// rebuilds counts the changes of secret. A walk that finds it changed must start again from hash 0.
+	rebuilds uint32
+	records  int64
 }
 
 // segment is allocated to fit. Segments fill at one rate, so at a fixed size all would be half empty at once.
@@ -26,6 +28,8 @@ type segment struct {
 const (
 	maxSegmentSlots = 512
 	mergeBelow      = maxSegmentSlots * 5 / 16 // records in two segments together
+	// minRecordsPerEntry bounds the directory. By chance it never has fewer than about a hundred records an entry.
+	minRecordsPerEntry = 8
 )
 
 // slotsToHold leaves a new segment two thirds full at most.
@@ -96,21 +100,54 @@ func (st *store) find(key []byte, hash keyHash) *slot {
 
 // insert adds a record whose key isn't in the index.
 func (st *store) insert(hash keyHash, record *span) *slot {
+	var s slot
+	s.set(record)
+	return st.insertSlot(hash, s)
+}
+
+func (st *store) insertSlot(hash keyHash, s slot) *slot {
 	x := &st.index
 	if x.directory == nil {
 		x.directory = []segment{st.newSegment(0, 0)}
 	}
 	for run := x.run(hash); run[0].full(); run = x.run(hash) {
-		if st.reshapes++; run[0].size < maxSegmentSlots {
+		st.reshapes++
+		switch {
+		case run[0].size < maxSegmentSlots:
 			fill(run, st.joinSegments(run[0].depth, run[0]))
-		} else {
+		case len(run) > 1 || int64(len(x.directory)) < x.records/minRecordsPerEntry:
 			st.splitSegment(hash)
+		default:
+			st.rebuildIndex()
+			hash = st.hashOfRecord(s)
 		}
 	}
 	x.records++
-	s := slot(hash & slotHashMask)
-	s.set(record)
-	return st.place(&x.run(hash)[0], s)
+	return st.place(&x.run(hash)[0], s&^slotHashMask|slot(hash&slotHashMask))
+}
+
+func (st *store) hashOfRecord(s slot) keyHash {
+	key, _ := st.block(s.ref()).key()
+	return st.hash(key)
+}
+
+// rebuildIndex places every record by a new secret. It takes time in proportion to the shard, but only keys that were
+// aimed with the old secret can call for it.
+func (st *store) rebuildIndex() {
+	old := st.index
+	st.keyHasher, st.index = st.shared.secrets.keyHasher(), index{rebuilds: old.rebuilds + 1}
+	old.eachSegment(func(segment *segment) {
+		for _, s := range st.slots(segment) {
+			if s != 0 {
+				st.insertSlot(st.hashOfRecord(s), s)
+			}
+		}
+		st.free(segment.ref, segment.class())
+	})
+	st.sweep.hash, st.sweep.slot = 0, 0
+	if st.snapshot != nil {
+		st.snapshot.hash = 0
+	}
 }
 
 // reserve sizes an empty index for about so many records, which saves hashing keys again to split segments.
@@ -203,8 +240,7 @@ func (st *store) splitSegment(hash keyHash) {
 	halves := [2][]slot{space[0][:0], space[1][:0]}
 	for _, s := range slots {
 		if s != 0 {
-			key, _ := st.block(s.ref()).key()
-			half := st.hash(key) >> (63 - old.depth) & 1
+			half := st.hashOfRecord(s) >> (63 - old.depth) & 1
 			halves[half] = append(halves[half], s)
 		}
 	}
@@ -236,7 +272,7 @@ func (st *store) compactSegment(hash keyHash) {
 	switch own := run[0]; {
 	case x.records == 0 && own.depth == 0:
 		st.free(own.ref, own.class())
-		*x = index{}
+		*x = index{rebuilds: x.rebuilds}
 	case slotsToHold(int(own.records)) < int(own.size)*7/8 || st.pool.Stranded(own.ref, own.class()):
 		fill(run, st.joinSegments(own.depth, own))
 	}

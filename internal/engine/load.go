@@ -62,6 +62,8 @@ func (s *Shard) FinishLoad() (err error) {
 		}
 		if l.restore == nil {
 			err = s.store.finishLoad()
+		} else {
+			s.store.buildIDIndexes()
 		}
 		if err == nil {
 			s.index, s.store.stamp, s.restore, s.loader = l.index, l.stamp, l.restore, nil
@@ -69,6 +71,9 @@ func (s *Shard) FinishLoad() (err error) {
 	})
 	return err
 }
+
+// strict reports whether a backup must also keep within the bounds on its cost, which RulesV1 didn't ask.
+func (l *loader) strict(st *store) bool { return l.thorough && st.rules >= codec.RulesV2 }
 
 func (l *loader) whole() bool {
 	return l.ended && !l.failed && len(l.carry) == 0 && l.checksum == checksumResidue
@@ -99,6 +104,11 @@ func (l *loader) load(st *store, page []byte) error {
 			data = l.carry
 		}
 		kind, body, size := nextItem(data)
+		// A snapshot taken now would hold the start of this item inside one of its own.
+		if size > maxItemBytes/2 && l.strict(st) {
+			l.failed, l.carry = true, nil
+			return ErrCorrupt
+		}
 		if size > len(data) {
 			if len(page) == 0 {
 				return nil
@@ -146,9 +156,9 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 	case kind == itemLeaf:
 		ok = st.loadLeaf(&r, l.thorough)
 	case kind == itemIDs:
-		ok = st.loadIDs(&r)
+		ok = st.loadIDs(&r, l.strict(st))
 	case kind == itemDetachedIDs:
-		ok = st.loadDetachedIDs(&r)
+		ok = st.loadDetachedIDs(&r, l.strict(st))
 	}
 	if !ok {
 		return fmt.Errorf("%w: item %d, of kind %d", ErrCorrupt, l.items, kind)
@@ -310,7 +320,7 @@ func (st *store) loadLeaf(r *codec.Reader, thorough bool) bool {
 	return true
 }
 
-func (st *store) loadIDs(r *codec.Reader) bool {
+func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
 	table, number := &st.ids.idTable, r.Uvarint()
 	if number != 0 {
 		table = nil
@@ -320,12 +330,20 @@ func (st *store) loadIDs(r *codec.Reader) bool {
 			}
 		}
 	}
-	return !r.Failed() && table != nil && table.load(r.Rest())
+	return !r.Failed() && table != nil && table.load(r.Rest(), strict)
 }
 
-func (t *idTable) load(ids []byte) bool {
+// load appends IDs to the log. If strict, it indexes them as it goes and refuses a repeat: no secret could spread
+// copies of one ID over an index.
+func (t *idTable) load(ids []byte, strict bool) bool {
 	if len(ids)%eventIDBytes != 0 || t.len()+uint64(len(ids)/eventIDBytes) > maxIDs {
 		return false
+	}
+	for ; strict && len(ids) > 0; ids = ids[eventIDBytes:] {
+		id := loadEventID(ids)
+		if !t.add(&id, nil) {
+			return false
+		}
 	}
 	for len(ids) > 0 {
 		ids = ids[copy(t.extend(uint64(len(ids)/eventIDBytes)), ids):]
@@ -335,9 +353,9 @@ func (t *idTable) load(ids []byte) bool {
 
 // finishLoad checks what spans items, and builds the ID indexes.
 func (st *store) finishLoad() error {
-	for number := range st.trees.len() {
-		if t := st.trees.inUse(number); t != nil && (!t.claimed || !st.inOrder(t)) {
-			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, number)
+	for t := range st.trees.all {
+		if !t.claimed || !st.inOrder(t) {
+			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, t.number)
 		}
 	}
 	end := st.ids.head
@@ -350,12 +368,17 @@ func (st *store) finishLoad() error {
 	if end != st.ids.tail {
 		return fmt.Errorf("%w: it has %d IDs, and times for %d", ErrCorrupt, st.ids.len(), end-st.ids.head)
 	}
+	st.buildIDIndexes()
+	return nil
+}
+
+// buildIDIndexes indexes the IDs that were loaded in bulk.
+func (st *store) buildIDIndexes() {
 	for _, table := range st.idTables() {
-		if table.len() > 0 {
+		if table.len() > 0 && (table.index.lines == 0 || st.rules < codec.RulesV2) {
 			table.resize(math.MaxInt64)
 		}
 	}
-	return nil
 }
 
 // inOrder reports whether each of a tree's leaves ends before the next starts.

@@ -88,7 +88,7 @@ func (a *Applier) hintShard(p *piece) {
 	}
 	if x := &ids.index; len(x.pages) > 16 {
 		for i := range updates {
-			arena.HintValue(hints, &x.pages[x.home(updates[i].id.low)/idLinesPerPage])
+			arena.HintValue(hints, &x.pages[x.home(x.hashOf(&updates[i].id))/idLinesPerPage])
 		}
 	} else {
 		arena.HintValue(hints, &x.pages[0])

@@ -166,7 +166,7 @@ func TestOneCallAppliesManyShardsInOrder(t *testing.T) {
 }
 
 func TestIDTableThroughGrowthWrappingAndShrinking(t *testing.T) {
-	h, random := &heap{pool: arena.NewPool()}, rand.New(rand.NewPCG(1, 1))
+	h, random := &idHeap{heap{pool: arena.NewPool()}, &NewSeededPool([32]byte{}).secrets}, rand.New(rand.NewPCG(1, 1))
 	const start = 1<<32 - 100_000
 	table := newIDTable(h, start)
 	idAt := func(at uint64) eventID { return eventID{mix(at), uint16(at), uint32(at) & 0xffffff} }

@@ -52,16 +52,36 @@ func (p *Pool) parseSchema(text []byte) *parsedSchema {
 		return last
 	}
 	s := new(schema.Schema)
-	if json.Unmarshal(text, s) != nil {
+	if jsonValues(text) > maxSchemaValues || json.Unmarshal(text, s) != nil {
 		return nil
 	}
-	parsed := &parsedSchema{schema: s, layout: codec.NewLayout(s), text: bytes.Clone(text)}
+	parsed := &parsedSchema{schema: s, text: bytes.Clone(text)}
 	if !parsed.runnable() {
 		return nil
 	}
+	parsed.layout = codec.NewLayout(s)
 	parsed.compile()
 	p.schema.Store(parsed)
 	return parsed
+}
+
+// maxSchemaValues is more than a schema file can expand to. A backup's schema may be forged, and each value of two
+// bytes can take two hundred once decoded.
+const maxSchemaValues = 1 << 20
+
+// jsonValues returns about how many values a JSON text holds, without decoding it.
+func jsonValues(text []byte) (values int) {
+	for i, quoted := 0, false; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == ',' && !quoted:
+			values++
+		}
+	}
+	return values
 }
 
 func within(v, low, high int64) bool { return low <= v && v <= high }
@@ -69,7 +89,10 @@ func within(v, low, high int64) bool { return low <= v && v <= high }
 // runnable checks what the engine relies on. A schema that package schema made passes.
 func (p *parsedSchema) runnable() bool {
 	s := p.schema
-	if s.Version == 0 || len(s.Entities) > schema.MaxEntities || !within(s.RememberIDs, api.MinRememberIDs.Milliseconds(), schema.MaxRememberIDs) {
+	if len(s.Fields) > schema.MaxFields || len(s.Entities) > schema.MaxEntities {
+		return false
+	}
+	if s.Version == 0 || !within(s.RememberIDs, api.MinRememberIDs.Milliseconds(), schema.MaxRememberIDs) {
 		return false
 	}
 	entities, objects := map[schema.EntityID]bool{0: true}, map[schema.ObjectID]bool{codec.SeenObject: true}
@@ -90,12 +113,12 @@ func (p *parsedSchema) runnable() bool {
 }
 
 func runnableObject(o *schema.Object) bool {
-	if !within(o.Keep, 1, schema.MaxKeep) || (o.FirstSeen && o.Kind != schema.Distinct) {
+	if !within(o.Keep, 1, schema.MaxKeep) || (o.FirstSeen && o.Kind != schema.Distinct) || len(o.Fields) > schema.MaxSequenceFields {
 		return false
 	}
 	switch o.Kind {
 	case schema.Sequence:
-		return o.Bucket == 0 && within(int64(o.Limit), 1, schema.MaxSequenceLimit) && len(o.Fields) <= schema.MaxSequenceFields
+		return o.Bucket == 0 && within(int64(o.Limit), 1, schema.MaxSequenceLimit)
 	case schema.Distinct:
 		return within(o.Bucket, 1, schema.MaxKeep) && o.MaxMembers > 0
 	case schema.Count, schema.Sum, schema.Min, schema.Max:

@@ -62,12 +62,8 @@ func (st *store) addMemberToTree(o *object, members, counts *tree, member uint64
 		old   row
 	)
 	r := row{member, total{a: time / o.unit}}
-	if members.root != 0 {
-		st.seek(&p, members, latest(member))
-		if st.block(p.leaf).era() != st.era {
-			st.trimMemberLeaf(o, &p)
-			return st.addMemberToTree(o, members, counts, member, time, horizon)
-		}
+	hasLeaf := st.seekMember(&p, o, members, member)
+	if hasLeaf {
 		t.open(st.block(p.leaf).body())
 		if i, found = t.search(member); found {
 			old = t.row(i)
@@ -89,7 +85,7 @@ func (st *store) addMemberToTree(o *object, members, counts *tree, member uint64
 			st.addToTree(o, counts, o.bucketOf(old), -1)
 		}
 	}
-	if members.root == 0 {
+	if !hasLeaf {
 		leaf := st.newBlock(st.encodeTable([]row{r}, true), 0)
 		st.addLeaf(o, members, &leaf)
 		return true
@@ -107,6 +103,16 @@ func (st *store) addMemberToTree(o *object, members, counts *tree, member uint64
 	return true
 }
 
+// seekMember finds a member's leaf, and brings it up to the present. If that empties it, the member needs a new leaf:
+// the neighbours may be stale too, and going on to them could take in the whole set.
+func (st *store) seekMember(p *path, o *object, members *tree, member uint64) (found bool) {
+	if members.root == 0 {
+		return false
+	}
+	st.seek(p, members, latest(member))
+	return st.block(p.leaf).era() == st.era || st.trimMemberLeaf(o, p)
+}
+
 func (o *object) bucketOf(member row) uint64 {
 	if o.FirstSeen {
 		return uint64(member.a / o.Bucket)
@@ -115,13 +121,15 @@ func (o *object) bucketOf(member row) uint64 {
 }
 
 // trimMemberLeaf brings a leaf up to the present. Expired members are scattered over all of a set's leaves, so each
-// keeps its own era.
-func (st *store) trimMemberLeaf(o *object, p *path) {
+// keeps its own era. It reports whether the leaf is still there.
+func (st *store) trimMemberLeaf(o *object, p *path) (kept bool) {
 	var leaf leafEdit
 	leaf.open(st, p)
 	st.trimMembers(&leaf.span, st.horizonFor(o, leaf.block)/o.unit)
 	leaf.block.setEra(st.era)
+	kept = len(leaf.bytes()) > 0
 	st.closeLeaf(o, p, &leaf)
+	return kept
 }
 
 // countMembers adds a table's members to their set's counts.

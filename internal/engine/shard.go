@@ -9,8 +9,10 @@ package engine
 
 import (
 	"cmp"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -32,11 +34,22 @@ type Pool struct {
 	arena   *arena.Pool
 	schema  atomic.Pointer[parsedSchema] // the last one parsed, which the next shard will likely want too
 	scratch sync.Pool
+	secrets secrets
 }
 
 // NewPool returns an empty pool.
 func NewPool() *Pool {
-	return &Pool{arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(scratch) }}}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return NewSeededPool(seed)
+}
+
+// NewSeededPool returns a pool whose shards lay themselves out alike in every run, for simulations.
+func NewSeededPool(seed [32]byte) *Pool {
+	return &Pool{
+		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(scratch) }},
+		secrets: secrets{source: rand.NewChaCha8(seed)},
+	}
 }
 
 // Used returns how many bytes the pool's shards and snapshots take, with the free space among them.
@@ -64,7 +77,7 @@ type Shard struct {
 // The bytes at the start of a Shard that hold all that a read, and an update, usually needs of it.
 const (
 	shardReadBytes   = 4 * 64
-	shardUpdateBytes = 9 * 64
+	shardUpdateBytes = 11 * 64
 )
 
 // store is a shard's contents. A restore replaces it whole. With hundreds of shards on a node, little of one is in
@@ -84,6 +97,7 @@ type store struct {
 	*parsedSchema
 	trees forest
 
+	binder   keyHasher
 	newest   int64     // event time
 	scratch  *scratch  // lent for the length of a change
 	snapshot *Snapshot // the one under way
@@ -93,7 +107,7 @@ type store struct {
 
 	placement
 	upgradedAt int64 // the stamp at which contents from RulesV1 came under later rules, or 0
-	idHeap     heap
+	idHeap     idHeap
 	histories  []history  // by ordinal
 	notes      int64      // records that are no entity
 	erasures   bool       // some note is of an erasure
@@ -119,7 +133,10 @@ func NewShard(pool *Pool, secret [16]byte, shard, shards int) *Shard {
 }
 
 func (st *store) init(pool *Pool, p placement) *store {
-	*st = store{rules: codec.RulesV1, keyHasher: newKeyHasher(p.hasher), placement: p, heap: heap{pool: pool.arena}, idHeap: heap{pool: pool.arena}, shared: pool}
+	*st = store{
+		rules: codec.RulesV1, keyHasher: pool.secrets.keyHasher(), binder: newBinder(p.hasher), placement: p,
+		heap: heap{pool: pool.arena}, idHeap: idHeap{heap{pool: pool.arena}, &pool.secrets}, shared: pool,
+	}
 	st.ids.idTable = newIDTable(&st.idHeap, 0)
 	return st
 }
@@ -163,8 +180,8 @@ func (st *store) abandon() {
 	}
 	st.eachRecord(func(ref arena.Ref) { st.free(ref, st.block(ref).class()) })
 	st.index.eachSegment(func(s *segment) { st.free(s.ref, s.class()) })
-	for number := range st.trees.len() {
-		if t := st.trees.inUse(number); t != nil && t.root != 0 {
+	for t := range st.trees.all {
+		if t.root != 0 {
 			st.freeSubtree(t.root, t.height)
 		}
 	}

@@ -45,25 +45,42 @@ func Parse(file []byte) (*Schema, error) {
 	if top.r.err != nil {
 		return nil, top.r.err
 	}
+	comparisons := s.comparisons()
 	for _, entity := range s.Entities {
 		for i := range entity.Objects {
-			entity.Objects[i].Words = s.comparedWith(entity.Objects[i].Fields)
+			entity.Objects[i].Words = wordsOf(entity.Objects[i].Fields, comparisons)
 		}
 	}
 	return s, nil
 }
 
-// comparedWith returns strings that conditions compare the fields with, which are likely their commonest values.
-func (s *Schema) comparedWith(fields []FieldID) (words []string) {
+// comparison is a string that some condition compares a field with, and so likely one of its commonest values.
+type comparison struct {
+	field FieldID
+	word  string
+}
+
+// comparisons lists the first MaxWords of each field, in the schema's order.
+func (s *Schema) comparisons() (list []comparison) {
+	words := map[FieldID][]string{}
 	for _, entity := range s.Entities {
 		for _, object := range entity.Objects {
-			for _, condition := range object.Where {
-				for _, word := range condition.Strings {
-					if slices.Contains(fields, condition.Field) && !slices.Contains(words, word) && len(words) < MaxWords {
-						words = append(words, word)
+			for _, c := range object.Where {
+				for _, word := range c.Strings {
+					if len(words[c.Field]) < MaxWords && !slices.Contains(words[c.Field], word) {
+						words[c.Field], list = append(words[c.Field], word), append(list, comparison{c.Field, word})
 					}
 				}
 			}
+		}
+	}
+	return list
+}
+
+func wordsOf(fields []FieldID, comparisons []comparison) (words []string) {
+	for _, c := range comparisons {
+		if len(words) < MaxWords && slices.Contains(fields, c.field) && !slices.Contains(words, c.word) {
+			words = append(words, c.word)
 		}
 	}
 	return words

@@ -148,3 +148,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAliasesCannotMultiplyASchemaPastOneMessage(t *testing.T) {
+	list := "&long " + strings.Repeat("x", 1024) + strings.Repeat(", *long", 50_000)
+	_, err := schema.Parse([]byte("fields: {k: string}\nentities: {e: {key: k, objects: {n: {counter: {}, keep: 1h, bucket: 1m, where: {k: [" + list + "]}}}}}"))
+	if err == nil || !strings.Contains(err.Error(), "too large once its aliases are expanded") {
+		t.Fatalf("50 MB of conditions gave %v", err)
+	}
+}

@@ -29,11 +29,15 @@ func (e *ParseError) Error() string {
 // maxVisits bounds the work that aliases can multiply a small file into.
 const maxVisits = 200_000
 
+// maxTextBytes does the same for the text of its values. A schema travels whole, in one message, to every node and client.
+const maxTextBytes = MaxFileBytes
+
 // reader walks a YAML tree and keeps the first mistake. After one, every setting reads as missing, so the code that
 // describes the format needs no error check at each step.
 type reader struct {
-	err    *ParseError
-	visits int
+	err       *ParseError
+	visits    int
+	textBytes int
 }
 
 // setting is one value in the file. node is nil if the file leaves it out.
@@ -59,11 +63,15 @@ func (s setting) isNull() bool { return s.is(yaml.ScalarNode) && s.node.ShortTag
 
 // at returns node as a setting under s, following an alias.
 func (s setting) at(node *yaml.Node, name string, line int) setting {
-	if s.r.visits++; s.r.visits > maxVisits {
-		s.failf("the schema is too large once its aliases are expanded")
-	}
 	if node != nil && node.Kind == yaml.AliasNode {
 		node = node.Alias
+	}
+	s.r.visits++
+	if node != nil {
+		s.r.textBytes += len(node.Value)
+	}
+	if s.r.visits > maxVisits || s.r.textBytes > maxTextBytes {
+		s.failf("the schema is too large once its aliases are expanded")
 	}
 	path := strings.Trim(s.path+"."+name, ".")
 	return setting{r: s.r, node: node, name: name, path: path, line: line}

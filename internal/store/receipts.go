@@ -22,9 +22,22 @@ const (
 // Every copy keeps them, so they outlast a failover. They decide only what is
 // said, never what is counted, and so checkpoints leave them out.
 type Receipts struct {
-	opened int64 // the stamp at which newer began
-	// A receipt is a batch's hash, and then, for each update that was a duplicate, the hash plus its number from 1.
-	newer, older []uint64
+	opened       int64 // the stamp at which newer began
+	newer, older generation
+}
+
+// generation keeps its batches' duplicates apart from their hashes, so that a search takes no longer after a large batch.
+type generation struct {
+	hashes     []uint64
+	starts     []int   // for each batch, where its duplicates start
+	duplicates []int32 // the numbers, within their batches, of the updates that were duplicates
+}
+
+func (g *generation) duplicatesOf(batch int) []int32 {
+	if batch+1 < len(g.starts) {
+		return g.duplicates[g.starts[batch]:g.starts[batch+1]]
+	}
+	return g.duplicates[g.starts[batch]:]
 }
 
 // Review notes an applied entry's batches. In one that was resent, it changes to
@@ -47,14 +60,14 @@ func (r *Receipts) Review(job *engine.Job) {
 }
 
 func (r *Receipts) recognise(hash uint64, outcomes []codec.Outcome) bool {
-	for _, generation := range [...][]uint64{r.older, r.newer} {
-		at := slices.Index(generation, hash)
+	for _, g := range [...]*generation{&r.older, &r.newer} {
+		at := slices.Index(g.hashes, hash)
 		if at < 0 {
 			continue
 		}
-		duplicates := generation[at+1:]
+		duplicates := g.duplicatesOf(at)
 		for i, outcome := range outcomes {
-			if len(duplicates) > 0 && duplicates[0] == hash+uint64(i+1) {
+			if len(duplicates) > 0 && duplicates[0] == int32(i) {
 				duplicates = duplicates[1:]
 			} else if outcome == codec.Duplicate {
 				outcomes[i] = codec.Repeated
@@ -69,13 +82,15 @@ func (r *Receipts) add(hash uint64, stamp int64, outcomes []codec.Outcome) {
 	if len(outcomes) > 0 && !slices.Contains(outcomes, codec.Saved) {
 		return // it has nothing to claim
 	}
-	if stamp-r.opened >= receiptsMs || len(r.newer) >= receiptsCount {
-		r.opened, r.older, r.newer = stamp, r.newer, r.older[:0]
+	if stamp-r.opened >= receiptsMs || len(r.newer.hashes)+len(r.newer.duplicates) >= receiptsCount {
+		emptied := generation{hashes: r.older.hashes[:0], starts: r.older.starts[:0]}
+		r.opened, r.older, r.newer = stamp, r.newer, emptied
 	}
-	r.newer = append(r.newer, hash)
+	g := &r.newer
+	g.hashes, g.starts = append(g.hashes, hash), append(g.starts, len(g.duplicates))
 	for i, outcome := range outcomes {
 		if outcome == codec.Duplicate {
-			r.newer = append(r.newer, hash+uint64(i+1))
+			g.duplicates = append(g.duplicates, int32(i))
 		}
 	}
 }

@@ -45,3 +45,11 @@ func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 	}
 	apply(60_000+receiptsMs, []uint16{5, 100 + receiptsCount}, slices.Repeat(known, 2), slices.Concat(known, own))
 }
+
+func TestALargeBatchDoesNotLengthenLaterSearches(t *testing.T) {
+	var r Receipts
+	r.add(1, 0, append(slices.Repeat([]codec.Outcome{codec.Duplicate}, 100_000), codec.Saved))
+	if searched := len(r.newer.hashes) + len(r.older.hashes); searched != 1 {
+		t.Fatalf("a search goes through %d hashes", searched)
+	}
+}

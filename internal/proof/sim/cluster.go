@@ -90,7 +90,7 @@ func newSource(seed uint64) *rand.ChaCha8 {
 
 // newCluster creates a cluster as `lately init` does, and starts its nodes.
 func newCluster(source *rand.ChaCha8, s shape, trace io.Writer) *cluster {
-	c := &cluster{shape: s, source: source, rand: rand.New(source), trace: trace, stats: Stats{}, pool: engine.NewPool()}
+	c := &cluster{shape: s, source: source, rand: rand.New(source), trace: trace, stats: Stats{}, pool: engine.NewSeededPool([32]byte{})}
 	c.logf("%+v", s)
 	c.planner.init(c)
 	c.codec = codec.New(eventSchema, c.planner.latest.Secret, s.shards)

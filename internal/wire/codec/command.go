@@ -54,11 +54,17 @@ func Count(command []byte) int {
 	return 1
 }
 
-// Validate checks a command's framing, which needs no schema.
+// Validate checks a command's framing and size, which needs no schema.
 func Validate(command []byte) error {
 	var b Batch
 	if !b.Open(command) {
-		_, err := ParseControl(command)
+		c, err := ParseControl(command)
+		if err != nil {
+			return err
+		}
+		return c.checkSize()
+	}
+	if err := b.checkSize(); err != nil {
 		return err
 	}
 	for range b.Count {
