@@ -36,6 +36,8 @@ type member struct {
 	addresses addressBook
 	fence     *rulesFence
 
+	oldReleaseWarned atomic.Int64 // in minutes since 1970
+
 	catalogPrimary atomic.Uint32 // the node that last took a proposal
 	leader         leader
 	data           dataCalls

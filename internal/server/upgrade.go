@@ -75,6 +75,10 @@ func checkRules(current *shardmap.Map, command catalog.Command) *api.Error {
 func (m *member) checkRelease(r *http.Request) error {
 	required, known := max(m.fence.required(), m.latest.Load().Rules), wire.RulesIn(r.Header, wire.HeaderNewestRules)
 	if known < required {
+		// An old release on an empty directory keeps the refusal to itself.
+		if minute := time.Now().Unix() / 60; m.oldReleaseWarned.Swap(minute) != minute {
+			m.log.Warn("refusing a node that runs an older release; upgrade it", "addr", r.Header.Get("Lately-From-Addr"))
+		}
 		return api.Errorf(api.CodeForbidden,
 			"the cluster has switched to rules %d, and the calling node's release of Lately knows those up to %d; upgrade it", required, known)
 	}

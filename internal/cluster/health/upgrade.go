@@ -15,16 +15,12 @@ func ReadyForNewestRules(a *Answer) bool {
 	return a != nil && a.NewestRules >= codec.NewestRules && !a.DiskFull
 }
 
-// noteUpgrade says which nodes keep the cluster from this release's rules.
+// noteUpgrade says which nodes keep the cluster from this release's rules, or have been left behind by them.
 func (s *Survey) noteUpgrade(status *admin.Status) {
-	if status.Rules = s.m.Rules.OrFirst(); status.Rules >= codec.NewestRules {
-		return
-	}
 	var silent, old, full []shardmap.NodeID
 	for _, n := range s.m.Nodes {
 		switch a := s.answers[n.ID]; {
 		case ReadyForNewestRules(a):
-			continue
 		case !s.Up(n.ID):
 			silent = append(silent, n.ID)
 		case a.NewestRules < codec.NewestRules:
@@ -32,13 +28,20 @@ func (s *Survey) noteUpgrade(status *admin.Status) {
 		default:
 			full = append(full, n.ID)
 		}
-		status.UpgradeWaitsFor = append(status.UpgradeWaitsFor, n.Name)
 	}
-	reasons := slices.Concat(
-		s.clause(old, "runs an older release", "run an older release"),
+	runOld := s.clause(old, "runs an older release", "run an older release")
+	if status.Rules = s.m.Rules.OrFirst(); status.Rules >= codec.NewestRules {
+		for _, clause := range runOld {
+			status.Notes = append(status.Notes, clause+", which the cluster has refused since its upgrade. Install the present one.")
+		}
+		return
+	}
+	reasons := slices.Concat(runOld,
 		s.clause(silent, "must be started or removed", "must be started or removed"),
 		s.clause(full, "has a full disk", "have full disks"))
 	if reasons != nil {
-		status.Notes = append(status.Notes, "The upgrade is waiting: "+strings.Join(reasons, "; ")+". Until it ends, new features are off and a node can be rolled back.")
+		status.UpgradeWaitsFor = s.names(slices.Concat(old, silent, full))
+		status.Notes = append(status.Notes,
+			"The upgrade is waiting: "+strings.Join(reasons, "; ")+". Until it ends, new features are off and a node can be rolled back.")
 	}
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -24,6 +25,8 @@ type cluster struct {
 	*dev.Cluster
 	t      *testing.T
 	client *lately.Client
+	// program, if set, runs the commands in place of the present one.
+	program string
 }
 
 func start(t *testing.T, options dev.Options) *cluster {
@@ -55,16 +58,24 @@ func must(t *testing.T, err error) {
 
 // command prepares a run of the program against the nodes at addrs.
 func command(t *testing.T, addrs []string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(t.Context(), devtest.Binary(t), args...)
+	return commandOf(t, devtest.Binary(t), addrs, args...)
+}
+
+func commandOf(t *testing.T, program string, addrs []string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), program, args...)
 	cmd.Env = append(os.Environ(), "LATELY_ADDR="+strings.Join(addrs, ","), "LATELY_TOKEN=", "LATELY_CA=")
 	return cmd
+}
+
+func (c *cluster) command(args ...string) *exec.Cmd {
+	return commandOf(c.t, cmp.Or(c.program, devtest.Binary(c.t)), c.Addrs(), args...)
 }
 
 // lately runs a command that must succeed, and returns its standard output.
 func (c *cluster) lately(args ...string) string {
 	c.t.Helper()
 	var stderr bytes.Buffer
-	cmd := command(c.t, c.Addrs(), args...)
+	cmd := c.command(args...)
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
@@ -76,7 +87,7 @@ func (c *cluster) lately(args ...string) string {
 // refused runs a command that must fail and say why, and returns all its output.
 func (c *cluster) refused(why string, args ...string) string {
 	c.t.Helper()
-	out, err := command(c.t, c.Addrs(), args...).CombinedOutput()
+	out, err := c.command(args...).CombinedOutput()
 	if err == nil || !strings.Contains(string(out), why) {
 		c.t.Fatalf("lately %s: got error %v, want a failure that says %q; output:\n%s", strings.Join(args, " "), err, why, out)
 	}

@@ -63,6 +63,7 @@ type Cluster struct {
 
 type member struct {
 	Process
+	binary     string
 	port       int
 	advertised string
 	child      *child
@@ -151,7 +152,7 @@ func (c *Cluster) addMember(port int) (err error) {
 		return err
 	}
 	name := fmt.Sprint("n", len(c.nodes)+1)
-	m := &member{port: port, advertised: loopback(port), Process: Process{
+	m := &member{binary: c.options.Binary, port: port, advertised: loopback(port), Process: Process{
 		Name: name, Role: "node", HTTP: loopback(port), Data: c.dir.file(name), Log: c.dir.file(name + ".log"),
 	}}
 	if c.options.Advertise != nil {
@@ -164,7 +165,7 @@ func (c *Cluster) addMember(port int) (err error) {
 // argv starts node i whatever its directory holds: an empty one finds the cluster through --join.
 func (c *Cluster) argv(i int) []string {
 	m := c.nodes[i]
-	argv := []string{c.options.Binary, "node", "--name", m.Name, "--data", m.Data, "--listen", m.HTTP, "--mark-dir", c.dir.marks}
+	argv := []string{m.binary, "node", "--name", m.Name, "--data", m.Data, "--listen", m.HTTP, "--mark-dir", c.dir.marks}
 	if m.advertised != m.HTTP {
 		argv = append(argv, "--advertise", m.advertised)
 	}
@@ -299,6 +300,13 @@ func (c *Cluster) Restart(i int) error {
 		return err
 	}
 	return c.publish()
+}
+
+// SetBinary chooses the program that node i runs from its next start on, as an upgrade does.
+func (c *Cluster) SetBinary(i int, path string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[i].binary = path
 }
 
 // Add starts one more node, which joins the cluster, and returns its number. It doesn't wait for the node to be ready.

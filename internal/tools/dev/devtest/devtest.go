@@ -27,21 +27,27 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// build puts the program in bin/test, where the tests of all packages share it and none has to delete it.
 var build = sync.OnceValues(func() (string, error) {
+	return buildShared("lately", func(root, path string) error {
+		if err := dependOnSource(root); err != nil {
+			return err
+		}
+		return compile(root, path)
+	})
+})
+
+// buildShared puts a program in bin/test, where the tests of all packages share it and none has to delete it.
+func buildShared(name string, build func(root, path string) error) (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
-	if err := dependOnSource(root); err != nil {
+	path := filepath.Join(root, "bin", "test", name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
 	}
-	dir := filepath.Join(root, "bin", "test")
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return "", err
-	}
-	lock, err := os.Open(dir)
+	lock, err := os.Create(path + ".lock")
 	if err != nil {
 		return "", err
 	}
@@ -49,14 +55,21 @@ var build = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, "lately")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/lately")
-	cmd.Dir = root
+	return path, build(root, path)
+}
+
+func compile(source, path string) error {
+	return run(source, "go", "build", "-buildvcs=false", "-o", path, "./cmd/lately")
+}
+
+func run(dir string, argv ...string) error {
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Dir = dir
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building lately: %w\n%s", err, out)
+		return fmt.Errorf("%s: %w\n%s", strings.Join(argv, " "), err, out)
 	}
-	return path, nil
-})
+	return nil
+}
 
 // dependOnSource lists the program's directories. "go test" notes that, and so won't reuse a result after a change
 // to code that only the program imports.

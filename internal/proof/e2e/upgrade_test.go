@@ -1,0 +1,246 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func startReleased(t *testing.T, first string, options dev.Options) *cluster {
+	t.Helper()
+	c := startEmpty(t, first, options)
+	c.lately("init", "--shards", "12", "--schema", writeFile(t, "first.yaml", string(examples.Tallowmere)))
+	c.awaitReady()
+	c.client = dial(t, c.Addrs())
+	return c
+}
+
+// payAndCheck is pay, followed by a check that must count exactly what has been acknowledged.
+func (c *cluster) payAndCheck(card string, from int64) error {
+	if err := c.pay(card, from); err != nil {
+		return err
+	}
+	question := lately.Question{Entity: "card", Key: card, Object: "spend", Window: time.Hour}
+	result, err := c.client.Check(c.t.Context(), lately.Check{Questions: []lately.Question{question}})
+	if err != nil {
+		return err
+	}
+	return checkSpend(from, result.Answers[0].Value, result.Answers[0].Complete)
+}
+
+func checkSpend(from, got int64, complete bool) error {
+	if n := from + eventsAtOnce - 1; got != n*(n+1)/2 || !complete {
+		return fmt.Errorf("after %d payments the sum is %d (complete: %v), want %d", n, got, complete, n*(n+1)/2)
+	}
+	return nil
+}
+
+// gatewayPayer does the same through a gateway, which is a program's Go client behind JSON.
+func (c *cluster) gatewayPayer() payer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(c.t, err)
+	addr := listener.Addr().String()
+	must(c.t, listener.Close())
+	gateway := c.command("gateway", "--listen", addr)
+	must(c.t, gateway.Start())
+	c.t.Cleanup(func() { _ = gateway.Wait() }) // the test's end kills it
+	return func(card string, from int64) error {
+		var events []object
+		for k := from; k < from+eventsAtOnce; k++ {
+			events = append(events, object{
+				"id": paymentID(card, k), "time": time.Now().UnixMilli(), "type": "payment", "outcome": "ok", "amount": k, "card_id": card,
+			})
+		}
+		if err := post(c.t.Context(), addr, "/v1/events", object{"events": events}, new(object)); err != nil {
+			return err
+		}
+		var reply struct {
+			Answers [1]struct {
+				Value    int64
+				Complete bool
+			}
+		}
+		question := object{"entity": "card", "key": card, "object": "spend", "window": "1h"}
+		if err := post(c.t.Context(), addr, "/v1/check", object{"questions": []object{question}}, &reply); err != nil {
+			return err
+		}
+		return checkSpend(from, reply.Answers[0].Value, reply.Answers[0].Complete)
+	}
+}
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	first, present := released(t), devtest.Binary(t)
+	// With so short a log, a node that starts empty needs its peers' checkpoints.
+	old := startReleased(t, first, dev.Options{NodeArgs: func(int) []string { return []string{"--log-tail", "1MiB"} }})
+	c := old.using(present)
+	loads := []*load{startLoadOf(c, "new", c.payAndCheck), startLoadOf(c, "old", old.gatewayPayer())}
+	advance := func() {
+		t.Helper()
+		c.awaitReady()
+		for _, l := range loads {
+			l.advance(t)
+		}
+	}
+	replace := func(i int, program string) {
+		t.Helper()
+		c.stopGently(i)
+		c.run(i, program)
+		advance()
+	}
+	replaceWithDisk := func(i int, program string) {
+		t.Helper()
+		c.stopGently(i)
+		must(t, os.RemoveAll(c.Processes()[i].Data))
+		c.run(i, program)
+		advance()
+	}
+	compareCopies := func() {
+		t.Helper()
+		for _, l := range loads {
+			l.paused.Lock()
+			defer l.paused.Unlock()
+		}
+		c.wantEqualCopies()
+	}
+
+	advance()
+	old.lately("import", writeFile(t, "history.csv", historyOf(20_000, 100)))
+	replace(0, present)
+	replace(0, first) // rolling back
+	replace(0, present)
+	replace(1, present)
+
+	// Both releases lead shards now, and each must be able to rebuild the other.
+	old.lately("erase", "card", "c1")
+	c.lately("erase", "card", "c2")
+	c.lately("schema", "apply", withNewObject(t))
+	replaceWithDisk(2, first)
+	replaceWithDisk(1, present)
+	compareCopies()
+
+	newFeature := withDecimalField(t)
+	c.refused("until every node has been upgraded", "schema", "apply", "--addr", c.Addrs()[0], newFeature)
+	if out := c.lately("status", "--addr", c.Addrs()[0]); !strings.Contains(out, "The upgrade is waiting: n3 runs an older release") {
+		t.Errorf("the status doesn't say what the upgrade waits for:\n%s", out)
+	}
+	if status := c.status(); status.Rules != codec.RulesV1 || !slices.Equal(status.UpgradeWaitsFor, []string{"n3"}) {
+		t.Errorf("the cluster has rules %d, and waits for %q", status.Rules, status.UpgradeWaitsFor)
+	}
+
+	replace(2, present)
+	c.awaitNewestRules()
+	advance()
+	compareCopies()
+	for _, l := range loads {
+		l.finish(c)
+		longest := slices.Max(l.longestWait[:])
+		t.Logf("%s clients: the longest write and check took %s", l.prefix, longest)
+		if longest > 10*time.Second {
+			t.Errorf("%s clients waited %s, and 10 s are promised", l.prefix, longest)
+		}
+	}
+	for card, n := range map[string]int64{"c0": 200, "c1": 0, "c2": 0} {
+		c.want(card, "attempts", n, true)
+	}
+	c.lately("schema", "apply", newFeature)
+}
+
+func withDecimalField(t *testing.T) string {
+	text, err := os.ReadFile(withNewObject(t))
+	must(t, err)
+	return writeFile(t, "decimal.yaml", strings.Replace(string(text), "\nfields:\n", "\nfields:\n  price: decimal\n", 1))
+}
+
+func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
+	first, present := released(t), devtest.Binary(t)
+	c := startReleased(t, first, dev.Options{}).using(present)
+	c.record(payment("before", "c1", 1, time.Now()))
+	node, oldDisk := c.Processes()[2], filepath.Join(t.TempDir(), "old")
+	for i := range 3 {
+		if c.stopGently(i); i == 2 {
+			// A node that is down might come back with the old release, so it holds the switch up.
+			time.Sleep(2500 * time.Millisecond)
+			if status := c.status(); status.Rules != codec.RulesV1 {
+				t.Fatalf("the cluster took rules %d while n3 was down", status.Rules)
+			}
+			must(t, os.CopyFS(oldDisk, os.DirFS(node.Data)))
+		}
+		c.run(i, present)
+		c.awaitReady()
+	}
+	c.awaitNewestRules()
+	c.record(payment("after", "c1", 1, time.Now()))
+	const turnedAway = "has switched to rules 2"
+	wantExit := func(i int, why string) {
+		t.Helper()
+		if err := c.awaitExit(i); err == nil || !strings.Contains(c.Processes()[i].LogTail(), why) {
+			t.Fatalf("the node ended with %v, want a failure that says %q", err, why)
+		}
+	}
+
+	stranger, err := c.Add() // with the program that the cluster began with
+	must(t, err)
+	wantExit(stranger, turnedAway)
+
+	c.run(2, first)
+	wantExit(2, "was written by a newer version of Lately")
+
+	must(t, os.RemoveAll(node.Data))
+	c.run(2, first)
+	eventually(t, "a peer to refuse the empty node", patience, func() bool {
+		return strings.Contains(c.Processes()[0].LogTail()+c.Processes()[1].LogTail(), "refusing a node that runs an older release")
+	})
+	time.Sleep(time.Second)
+	must(t, c.Kill(2))
+	if files, err := os.ReadDir(node.Data); err != nil || len(files) > 0 {
+		t.Fatalf("the old release entered the cluster: it has %v (%v)", files, err)
+	}
+
+	must(t, os.CopyFS(node.Data, os.DirFS(oldDisk)))
+	must(t, os.Remove(node.Log))
+	c.run(2, first)
+	eventually(t, "the peers to refuse the old disk", patience, func() bool { return strings.Contains(node.LogTail(), turnedAway) })
+	entries := func() (total uint64) {
+		var report admin.Report
+		must(t, c.Admin().At(node.HTTP).Call(t.Context(), http.MethodGet, "/v1/peer/report", nil, &report))
+		for _, held := range report.Copies {
+			total += held.EndIndex
+		}
+		return total
+	}
+	before := entries()
+	c.record(payment("meanwhile", "c1", 1, time.Now()))
+	time.Sleep(time.Second)
+	if after := entries(); after != before || before == 0 {
+		t.Fatalf("the old release went from %d entries to %d", before, after)
+	}
+	if notes := fmt.Sprint(c.status().Notes); !strings.Contains(notes, "n3 runs an older release") {
+		t.Errorf("the status doesn't say what is wrong with n3: %s", notes)
+	}
+	c.want("c1", "attempts", 3, true)
+
+	// The present release takes the same old disk back, and closes it before it gets an entry.
+	c.run(2, present)
+	c.awaitReady()
+	c.run(2, first)
+	wantExit(2, "was written by a newer version of Lately")
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.lately("backup", backup)
+	oldNodes := startEmpty(t, first, dev.Options{Nodes: 1})
+	oldNodes.refused("needs a newer version of Lately", "restore", backup)
+	oldNodes.using(present).refused("too old for this backup", "restore", backup)
+}
