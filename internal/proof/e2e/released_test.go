@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -203,5 +206,39 @@ func TestTheFirstReleasesDataGivesTheSameAnswers(t *testing.T) {
 	restored.wantAnswers("after a restore", backupQuestions, backupAnswers, "complete", "reason")
 	if rules := restored.status().Rules; rules != codec.NewestRules {
 		t.Errorf("the restored cluster has rules %d", rules)
+	}
+}
+
+func TestAnEntryThatKilledTheFirstReleaseApplies(t *testing.T) {
+	first, present := released(t), devtest.Binary(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("needs a limit on a process's memory")
+	}
+	limited := func(program string) string {
+		path := writeFile(t, "limited", fmt.Sprintf("#!/bin/sh\nulimit -d 1000000 && exec '%s' \"$@\"\n", program))
+		must(t, os.Chmod(path, 0o700))
+		return path
+	}
+	c := startEmpty(t, limited(first), dev.Options{Nodes: 1})
+	secret, users := collisions(1000)
+	c.initEveryKind(secret, 1)
+
+	// It is sent once only, so whatever counts later comes from the log.
+	body, err := json.Marshal(visitsOf("", users...))
+	must(t, err)
+	if status, _, _ := postOnce(t.Context(), "http://"+c.Addrs()[0]+"/v1/events", body); status == http.StatusOK || c.awaitExit(0) == nil {
+		t.Fatal("the first release survived the keys")
+	}
+
+	c.run(0, limited(present))
+	c.awaitReady()
+	var questions []object
+	for _, user := range users {
+		questions = append(questions, object{"entity": "user", "key": user, "object": "events", "window": "1h"})
+	}
+	for i, answer := range c.answers(questions) {
+		if fmt.Sprint(answer["value"]) != "1" {
+			t.Fatalf("%s has %v, want 1 event", users[i], answer)
+		}
 	}
 }
