@@ -181,7 +181,9 @@ func (k *checkCall) refuse(question int, err *api.Error, evenIfPartial bool) {
 
 // Receive takes the result of the check's event.
 func (k *checkCall) Receive(results []api.Result, err *api.Error) {
-	k.err = err
+	if err != nil { // else an answer that came with the write may have failed the check
+		k.err = err
+	}
 	if results != nil {
 		k.result.Result = &results[0]
 	}
