@@ -39,7 +39,7 @@ paths:
     post:
       operationId: check
       summary: Ask questions, after saving an event if there is one
-      description: Needs the read right, and with an event the write right too.
+      description: Needs the read right, and to save an event the write right too.
       parameters: [{$ref: "#/components/parameters/Forward"}]
       requestBody:
         required: true
@@ -51,14 +51,10 @@ paths:
               required: [questions]
               properties:
                 questions: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/Question"}}
-                event: {$ref: "#/components/schemas/Event"}
-                read:
-                  type: string
-                  enum: [primary, secondary]
-                  description: By default primary. A secondary is at most 2 s behind, and can't go with `event`.
-                partial:
-                  type: boolean
-                  description: A question that can't be answered gets an error of its own, and the others are answered.
+                event: {$ref: "#/components/schemas/CheckEvent"}
+                save: {$ref: "#/components/schemas/Save"}
+                read: {$ref: "#/components/schemas/Read"}
+                partial: {$ref: "#/components/schemas/Partial"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
       responses:
         "200":
@@ -72,6 +68,34 @@ paths:
                 properties:
                   answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
                   result: {$ref: "#/components/schemas/Result"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/checks/{name}:
+    post:
+      operationId: namedCheck
+      summary: Ask the questions that the schema defines under a name, about the keys of an event
+      description: Needs the read right, and to save the event the write right too.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: "#/components/parameters/Forward"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [event]
+              properties:
+                event: {$ref: "#/components/schemas/CheckEvent"}
+                save: {$ref: "#/components/schemas/Save"}
+                read: {$ref: "#/components/schemas/Read"}
+                partial: {$ref: "#/components/schemas/Partial"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200":
+          description: The check's values.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Values"}}}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/import:
@@ -208,6 +232,7 @@ paths:
                   version: {type: integer, description: Rises with each change.}
                   fields: {type: array, items: {type: object}}
                   entities: {type: array, items: {type: object}}
+                  checks: {type: array, items: {type: object}}
         default: {$ref: "#/components/responses/Failure"}
 
   /healthz:
@@ -270,7 +295,7 @@ components:
               status: {type: string, enum: [erased, filled]}
     Failure:
       description: >
-        400 invalid, 401 unauthenticated, 403 forbidden, 413 too_large, 422 overflow or a check's rejected event,
+        400 invalid, 401 unauthenticated, 403 forbidden, 404 not_found, 413 too_large, 422 overflow or a check's rejected event,
         429 overloaded, 503 unavailable, not_primary, too_stale or a check's unknown event.
       content: {application/json: {schema: {$ref: "#/components/schemas/Failure"}}}
 
@@ -325,6 +350,44 @@ components:
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
         error: {$ref: "#/components/schemas/Error"}
 
+    CheckEvent:
+      type: object
+      description: An Event. It needs its id and time only if it is to be saved.
+      additionalProperties: {nullable: true}
+    Save:
+      type: string
+      enum: [first, "no"]
+      description: By default first, so that the answers include the event. With no, it only supplies a named check's keys.
+    Read:
+      type: string
+      enum: [primary, secondary]
+      description: By default primary. A secondary is at most 2 s behind, and can't go with an event that is saved.
+    Partial:
+      type: boolean
+      description: A question that is invalid or can't be answered gets an error of its own, and the others are answered.
+    Values:
+      type: object
+      additionalProperties: false
+      required: [values, incomplete, schema_version, at]
+      properties:
+        values:
+          type: object
+          description: Null where the event lacks the key or member, for the extreme of nothing, and for what was never seen.
+          additionalProperties:
+            nullable: true
+            oneOf:
+              - {type: number}
+              - {type: string, format: date-time}
+              - {type: array, items: {$ref: "#/components/schemas/Item"}}
+        incomplete: {type: object, description: Why each value that isn't complete is not., additionalProperties: {type: string}}
+        errors:
+          type: object
+          description: In a partial check, the values that could not be answered. They are not in `values`.
+          additionalProperties: {$ref: "#/components/schemas/Error"}
+        schema_version: {type: integer, description: The version whose definition of the check was used.}
+        at: {type: string, format: date-time, description: The cluster's clock when it answered.}
+        staleness_ms: {type: integer, minimum: 1, maximum: 2000, description: The most of any secondary that answered.}
+        result: {$ref: "#/components/schemas/Result"}
     Question:
       type: object
       additionalProperties: false

@@ -25,5 +25,9 @@ The first version searched the list for every batch that met a duplicate, which 
 it is 10 to 20% of batches, and the search was 2% of a node's time. Now the client sets a bit in the salt when it has lost a
 try, and only such a batch is looked up. Two salts that are equal by chance (1 in 32,767) matter only then.
 
+No option makes "one copy is `saved`, or all are `unknown`" hold when a reply is lost on its last hop. A copy that comes
+after a saved one must get `duplicate`, and nothing tells the cluster whether the first caller ever heard `saved`. So
+`unknown` and `duplicate` can be all that racing callers see, and the promise is only that never do all get `duplicate`.
+
 It is not exact: the hashes aren't in checkpoints, and a batch that was rewritten between tries doesn't match. Each miss
 gives `duplicate`, with the right count. `lately verify` makes no allowance for them.

@@ -169,20 +169,25 @@ func printAnswer(out, notes io.Writer, answer api.Answer) error {
 func printAnswers(out io.Writer, questions []api.Question, answers []api.Answer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	for i, answer := range answers {
-		if q := questions[i]; q.Seen != "" {
-			fmt.Fprintf(table, "%s seen\t\t%s", q.Seen, answerText(answer))
-		} else {
-			fmt.Fprintf(table, "%s\tin %s\t%s", q.Object, api.FormatDuration(q.Window), answerText(answer))
+		q := questions[i]
+		label := q.Object + "\tin " + api.FormatDuration(q.Window)
+		if q.Seen != "" {
+			label = string(q.Seen) + " seen\t"
 		}
-		if !answer.Complete {
-			fmt.Fprintf(table, "  (incomplete: %s)", answer.Reason)
-		}
-		fmt.Fprintln(table)
-		if err := printItems(table, "  ", answer.Items); err != nil {
+		if err := printRow(table, label, answer); err != nil {
 			return err
 		}
 	}
 	return table.Flush()
+}
+
+func printRow(table io.Writer, label string, answer api.Answer) error {
+	fmt.Fprintf(table, "%s\t%s", label, answerText(answer))
+	if !answer.Complete {
+		fmt.Fprintf(table, "  (incomplete: %s)", answer.Reason)
+	}
+	fmt.Fprintln(table)
+	return printItems(table, "  ", answer.Items)
 }
 
 func answerText(answer api.Answer) string {

@@ -64,8 +64,10 @@ minutes old, use "lately import".`,
 	return cmd
 }
 
+func isJSON(arg string) bool { return strings.HasPrefix(strings.TrimSpace(arg), "{") }
+
 func parseEvents(args []string) ([]api.Event, error) {
-	if !strings.HasPrefix(strings.TrimSpace(args[0]), "{") {
+	if !isJSON(args[0]) {
 		event, err := parseAssignments(args)
 		return []api.Event{event}, err
 	}
@@ -113,7 +115,7 @@ func (r *recorder) record(ctx context.Context, events []api.Event) error {
 		for _, field := range event.Fields {
 			if r.client.Schema().Field(field.Name) == nil && !r.undeclared[field.Name] && len(r.undeclared) < mostNotes {
 				r.undeclared[field.Name] = true
-				fmt.Fprintf(r.notes, "note: the schema has no field %s, so it is ignored\n", api.Quote(field.Name))
+				noteUndeclared(r.notes, field.Name)
 			}
 		}
 	}
@@ -136,6 +138,10 @@ func (r *recorder) record(ctx context.Context, events []api.Event) error {
 		fmt.Fprintln(out)
 	}
 	return out.Flush()
+}
+
+func noteUndeclared(notes io.Writer, field string) {
+	fmt.Fprintf(notes, "note: the schema has no field %s, so it is ignored\n", api.Quote(field))
 }
 
 // recordLines sends whatever has arrived as one batch, so that neither a trickle nor a flood waits.

@@ -116,17 +116,21 @@ func conforms(request *http.Request, body string, r reply) error {
 	if err != nil {
 		return err
 	}
-	item := doc.Paths.Find(request.URL.Path)
+	path, parameters := request.URL.Path, map[string]string{}
+	if name, isNamed := strings.CutPrefix(path, "/v1/checks/"); isNamed {
+		path, parameters["name"] = "/v1/checks/{name}", name
+	}
+	item := doc.Paths.Find(path)
 	if item == nil || item.GetOperation(request.Method) == nil {
 		return nil
 	}
 	request.Body = io.NopCloser(strings.NewReader(body))
 	input := &openapi3filter.RequestValidationInput{
-		Request: request,
+		Request: request, PathParams: parameters,
 		Route:   &routers.Route{Spec: doc, PathItem: item, Method: request.Method, Operation: item.GetOperation(request.Method)},
 		Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, IncludeResponseStatus: true},
 	}
-	if r.status == http.StatusOK {
+	if r.status == http.StatusOK && !bytes.Contains(r.text, []byte(`"code":"invalid"`)) { // a partial check forgives bad questions
 		if err := openapi3filter.ValidateRequest(request.Context(), input); err != nil {
 			return err
 		}

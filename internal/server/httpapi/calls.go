@@ -72,11 +72,11 @@ func statusOf(result *api.Result) int {
 }
 
 func (x *exchange) check() *api.Error {
-	request, err := x.room.DecodeCheck(x.body)
+	request, err := x.room.DecodeCheck(x.body, x.checkName)
 	if err != nil {
 		return err
 	}
-	if request.Check.Event != nil {
+	if request.Check.Saves() {
 		if err := x.authorize(wire.RightWrite); err != nil {
 			return err
 		}
@@ -100,20 +100,25 @@ func (x *exchange) check() *api.Error {
 	if checked.Result != nil {
 		x.h.metrics.events(*checked.Result)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		x.status = checkStatus(err, checked.Result)
 		x.out.Failure(err, checked.Result)
-	} else {
-		x.out.Answers(request.Check.Questions, checked)
+	case x.checkName != "":
+		x.out.Values(&checked)
+	default:
+		questions, answers := request.Answers(checked.Answers)
+		x.out.Answers(questions, api.CheckResult{Answers: answers, Result: checked.Result})
 	}
 	x.finish()
 	return nil
 }
 
 // checkStatus is the status of a failed check: that of its event if the event is at fault, else that of the error.
-// The client also calls an event rejected when a question is invalid, and then its message names the question.
+// The client also calls an event rejected when there is no such check, or when a question is invalid, and then its
+// message names the question.
 func checkStatus(err *api.Error, result *api.Result) int {
-	if result == nil || result.Status.OK() || strings.HasPrefix(err.Message, "questions[") {
+	if result == nil || result.Status.OK() || err.Code == api.CodeNotFound || strings.HasPrefix(err.Message, "questions[") {
 		return err.Code.HTTPStatus()
 	}
 	return statusOf(result)

@@ -129,6 +129,20 @@ func TestCheck(t *testing.T) {
 		card := fresh()
 		c.post("/v1/check", object{"partial": true, "questions": []object{set(attempts(card), "window", "2h"), attempts(card)}}).
 			is(200, "answers.*.value", "- 0", "answers.*.error.code", "invalid -")
+
+		c.record(payment(card)).is(200)
+		for _, bad := range []object{
+			attempts(""), attempts(nil), attempts([]string{}), attempts([]string{card, ""}), attempts(object{}),
+			attempts(strings.Repeat("k", 1025)), set(attempts(card), "window", "60"), set(attempts(card), "entity", nil),
+			question("device", "d", "accounts", "window", "1h", "member", nil), question("account", "a", "actions", "last", 0),
+		} {
+			questions := []object{bad, attempts(card), bad, {"entity": "card", "key": card, "object": "spend", "window": "1h"}, bad}
+			c.post("/v1/check", object{"questions": questions, "partial": true}).
+				is(200, "answers.*.value", "- 1 - 0 -", "answers.*.error.code", "invalid - invalid - invalid")
+			c.post("/v1/check", object{"questions": questions}).invalid("questions[0]")
+		}
+		c.post("/v1/check", object{"partial": true, "questions": []object{attempts("")}}).is(200).says("answers.0.error.message", "key: is empty")
+		c.post("/v1/check", object{"partial": true, "questions": []object{set(attempts(card), "windw", "1h")}}).invalid("windw")
 	})
 
 	c.run("a check saves its event first", func(c caller) {

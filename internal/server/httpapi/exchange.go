@@ -30,17 +30,18 @@ const (
 
 // exchange is one request and its reply. Its buffers are reused.
 type exchange struct {
-	pool    *sync.Pool
-	h       *Handler
-	w       http.ResponseWriter
-	r       *http.Request
-	client  *transport.Client
-	ctx     context.Context // for the client's call
-	start   time.Time
-	held    int64 // bytes of the budget
-	status  int
-	started bool // the reply's header is sent
-	read    bool // the body is read to its end
+	pool      *sync.Pool
+	h         *Handler
+	w         http.ResponseWriter
+	r         *http.Request
+	client    *transport.Client
+	ctx       context.Context // for the client's call
+	checkName string          // from the path of a named check
+	start     time.Time
+	held      int64 // bytes of the budget
+	status    int
+	started   bool // the reply's header is sent
+	read      bool // the body is read to its end
 
 	body    []byte
 	room    apijson.Room

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,6 +89,7 @@ func TestTokens(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster := devtest.Start(t, dev.Options{
+		Schema: slices.Concat(examples.Tallowmere, examples.Checkout),
 		Shards: 12, Token: token("admin"), TLS: clientTLS, NodeArgs: func(int) []string { return []string{"--certs", certs} },
 	})
 	node := caller{t: t, url: "https://" + cluster.Addrs()[0], client: &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}}
@@ -126,6 +128,9 @@ func TestTokens(t *testing.T) {
 			}
 			as("read").record(payment(card)).is(403, "error.code", "forbidden")
 			as("read").post("/v1/check", object{"event": payment(card), "questions": []object{attempts(card)}}).is(403, "answers", "-")
+			as("read").post("/v1/checks/checkout", object{"event": payment(card)}).is(403, "values", "-")
+			as("read").post("/v1/checks/checkout", object{"event": payment(card), "save": "no"}).is(200, "values.attempts_1h", "1")
+			producer.post("/v1/checks/checkout", object{"event": payment(card), "save": "no"}).is(403, "values", "-")
 			as("write").post("/v1/erase", erase).is(403)
 			as("write").post("/v1/import", old).is(403)
 			as("write").post("/v1/filled", object{"objects": []string{"card.spend"}}).is(403)

@@ -89,16 +89,22 @@ type endpoint struct {
 	urgent bool // a caller's own request waits for it, so it may use the budget's reserve
 }
 
+const (
+	namedCheckPrefix = "/v1/checks/"
+	namedCheckPath   = namedCheckPrefix + "{name}"
+)
+
 var endpoints = map[string]endpoint{
-	"/v1/check":  {http.MethodPost, wire.RightRead, (*exchange).check, true},
-	"/v1/locate": {http.MethodGet, wire.RightRead, (*exchange).locate, true},
-	"/v1/events": {http.MethodPost, wire.RightWrite, (*exchange).events, false},
-	"/v1/import": {http.MethodPost, wire.RightAdmin, (*exchange).importChunk, false},
-	"/v1/filled": {http.MethodPost, wire.RightAdmin, (*exchange).filled, false},
-	"/v1/erase":  {http.MethodPost, wire.RightAdmin, (*exchange).erase, false},
+	"/v1/check":    {http.MethodPost, wire.RightRead, (*exchange).check, true},
+	namedCheckPath: {http.MethodPost, wire.RightRead, (*exchange).check, true},
+	"/v1/locate":   {http.MethodGet, wire.RightRead, (*exchange).locate, true},
+	"/v1/events":   {http.MethodPost, wire.RightWrite, (*exchange).events, false},
+	"/v1/import":   {http.MethodPost, wire.RightAdmin, (*exchange).importChunk, false},
+	"/v1/filled":   {http.MethodPost, wire.RightAdmin, (*exchange).filled, false},
+	"/v1/erase":    {http.MethodPost, wire.RightAdmin, (*exchange).erase, false},
 }
 
-// Paths lists what a Handler serves.
+// Paths lists what a Handler serves, as patterns of an http.ServeMux.
 var Paths = slices.Sorted(maps.Keys(endpoints))
 
 // NeedsAdmin reports whether one of Paths takes the admin right.
@@ -121,7 +127,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) {
 	x := newExchange(h, w, r)
 	defer x.release()
 
-	e, found := endpoints[r.URL.Path]
+	path := r.URL.Path
+	if name, isNamed := strings.CutPrefix(path, namedCheckPrefix); isNamed && name != "" {
+		path, x.checkName = namedCheckPath, name
+	}
+	e, found := endpoints[path]
 	if !found {
 		x.fail(api.Errorf(api.CodeNotFound, "no such path; the data calls are %s", strings.Join(Paths, ", ")))
 		return
@@ -129,7 +139,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) {
 	if r.Method != e.method {
 		w.Header().Set("Allow", e.method)
 		x.status = http.StatusMethodNotAllowed
-		x.out.Failure(api.Errorf(api.CodeInvalid, "%s takes %s", r.URL.Path, e.method), nil)
+		x.out.Failure(api.Errorf(api.CodeInvalid, "%s takes %s", path, e.method), nil)
 		x.finish()
 	} else if err := x.serve(e); err != nil {
 		x.fail(err)
@@ -137,7 +147,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) {
 	if x.status == http.StatusServiceUnavailable {
 		h.clients.noteUnavailable()
 	}
-	h.metrics.request(r.URL.Path, x.status, time.Since(x.start))
+	h.metrics.request(path, x.status, time.Since(x.start))
 }
 
 // serve admits the request and runs it. It returns an error only if it has sent no reply.

@@ -13,7 +13,8 @@ const plainStart = "POST /v1/"
 
 // isPlain reports whether r is a check or a batch of events, with a length, on a connection that stays open.
 func isPlain(r *http.Request) bool {
-	return r.Method == http.MethodPost && (r.RequestURI == "/v1/check" || r.RequestURI == "/v1/events") &&
+	isDataCall := r.RequestURI == "/v1/check" || r.RequestURI == "/v1/events" || strings.HasPrefix(r.RequestURI, namedCheckPrefix)
+	return r.Method == http.MethodPost && isDataCall &&
 		r.Proto == "HTTP/1.1" && !r.Close && r.ContentLength > 0 && r.Header["Expect"] == nil
 }
 

@@ -71,7 +71,7 @@ func TestDeepNestingGetsAShortRefusal(t *testing.T) {
 func TestDecodeCheck(t *testing.T) {
 	got, err := new(apijson.Room).DecodeCheck([]byte(`{"read":"secondary","partial":true,"timeout_ms":50,"event":null,"questions":[
 		{"entity":"pair","key":["c1",7],"object":"o","window":"30d","last":null,"member":12},
-		{"entity":"card","key":9007199254740993,"seen":"first","since":"2027-01-05T10:00:00.250Z","last":3}]}`))
+		{"entity":"card","key":9007199254740993,"seen":"first","since":"2027-01-05T10:00:00.250Z","last":3}]}`), "")
 	want := apijson.CheckRequest{Timeout: 50 * time.Millisecond, Check: api.Check{Read: api.ReadSecondary, Partial: true, Questions: []api.Question{
 		{Entity: "pair", KeyParts: []string{"c1", "7"}, Object: "o", Window: 30 * api.Day, Member: api.NumberValue("12")},
 		{Entity: "card", Key: "9007199254740993", Seen: api.SeenFirst, Since: moment, Last: 3},
@@ -129,7 +129,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		events, eventsErr := new(apijson.Room).DecodeEvents(body)
-		_, checkErr := new(apijson.Room).DecodeCheck(body)
+		_, checkErr := new(apijson.Room).DecodeCheck(body, "")
 		_, importErr := new(apijson.Room).DecodeImport(body)
 		_, eraseErr := apijson.DecodeErase(body)
 		_, filledErr := apijson.DecodeFilled(body)
@@ -220,7 +220,7 @@ func BenchmarkDecode12Questions(b *testing.B) {
 	b.ReportAllocs()
 	var room apijson.Room
 	for b.Loop() {
-		if _, err := room.DecodeCheck(body); err != nil {
+		if _, err := room.DecodeCheck(body, ""); err != nil {
 			b.Fatal(err)
 		}
 	}

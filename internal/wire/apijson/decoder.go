@@ -27,6 +27,8 @@ type decoder struct {
 	body   []byte // the same text; may be empty until the library needs it
 	fields []api.Field
 	err    *api.Error
+
+	badQuestions []badQuestion // in order, with the first fault of each
 }
 
 func (d *decoder) reset(body []byte) {

@@ -148,27 +148,15 @@ func (e *Encoder) answer(question *api.Question, answer *api.Answer) {
 		e.raw("}")
 		return
 	}
-	switch answer.Kind {
-	case api.AnswerInt:
+	switch {
+	case answer.Kind == api.AnswerItems:
+		e.raw(`{"items":`)
+	case question.Seen != "":
+		e.raw(`{"time":`)
+	default:
 		e.raw(`{"value":`)
-		e.w.Int64(answer.Value)
-	case api.AnswerFloat:
-		e.raw(`{"value":`)
-		e.w.Float64(answer.Float)
-	case api.AnswerDecimal:
-		e.raw(`{"value":`)
-		e.w.Buf = api.AppendUnits(e.w.Buf, answer.Value, int(answer.Places))
-	case api.AnswerItems:
-		e.items(answer.Items)
-	case api.AnswerTime:
-		e.time(`{"time":`, answer.Time)
-	case api.AnswerNone:
-		if question.Seen != "" {
-			e.raw(`{"time":null`)
-		} else {
-			e.raw(`{"value":null`)
-		}
 	}
+	e.value(answer)
 	if !answer.From.IsZero() {
 		e.time(`,"from":`, answer.From)
 	}
@@ -178,6 +166,23 @@ func (e *Encoder) answer(question *api.Question, answer *api.Answer) {
 		e.text(`,"complete":false,"reason":`, answer.Reason)
 	}
 	e.server(&answer.Served)
+}
+
+func (e *Encoder) value(answer *api.Answer) {
+	switch answer.Kind {
+	case api.AnswerInt:
+		e.w.Int64(answer.Value)
+	case api.AnswerFloat:
+		e.w.Float64(answer.Float)
+	case api.AnswerDecimal:
+		e.w.Buf = api.AppendUnits(e.w.Buf, answer.Value, int(answer.Places))
+	case api.AnswerItems:
+		e.items(answer.Items)
+	case api.AnswerTime:
+		e.time("", answer.Time)
+	case api.AnswerNone:
+		e.raw("null")
+	}
 }
 
 // server ends an answer.
@@ -192,14 +197,18 @@ func (e *Encoder) server(served *api.Served) {
 	e.number(`,"shard":`, uint64(served.Shard))
 	e.number(`,"epoch":`, served.Epoch)
 	e.number(`,"position":`, served.Position)
-	// Rounded up, since the answer is promised to have every write that is older.
-	e.number(`,"staleness_ms":`, uint64((served.Staleness+time.Millisecond-1)/time.Millisecond))
+	e.staleness(served.Staleness)
 	e.raw("}}")
 	e.served, e.servedText = *served, append(e.servedText[:0], e.w.Buf[start:]...)
 }
 
+// staleness is rounded up, since an answer is promised to have every write that is older.
+func (e *Encoder) staleness(d time.Duration) {
+	e.number(`,"staleness_ms":`, uint64((d+time.Millisecond-1)/time.Millisecond))
+}
+
 func (e *Encoder) items(items api.Items) {
-	e.raw(`{"items":[`)
+	e.raw("[")
 	index := 0
 	items.Scan(func(item api.Item) bool {
 		if !e.element(index) {

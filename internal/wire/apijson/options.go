@@ -28,6 +28,18 @@ func (o option) failf(format string, args ...any) {
 	o.d.failf("%s: %s", path, fmt.Sprintf(format, args...))
 }
 
+// invalidf reports a value that is missing, or was read and won't do. That spoils a request, but of a check's questions
+// only the one that it is in.
+func (o option) invalidf(format string, args ...any) {
+	bad := &o.d.badQuestions
+	switch {
+	case o.question < 0:
+		o.failf(format, args...)
+	case len(*bad) == 0 || (*bad)[len(*bad)-1].index != o.question:
+		*bad = append(*bad, badQuestion{o.question, o.name + ": " + fmt.Sprintf(format, args...)})
+	}
+}
+
 // options is an object that may have only the known members, once each.
 type options struct {
 	option
@@ -71,9 +83,9 @@ func (o options) each(yield func(option) bool) {
 func (o option) as(t schema.Type) api.Value {
 	v, err := t.Convert(o.d.value())
 	if err != nil {
-		o.failf("%v", err)
+		o.invalidf("%v", err)
 	} else if v.IsAbsent() {
-		o.failf("is empty")
+		o.invalidf("is empty")
 	}
 	return v
 }
@@ -93,7 +105,7 @@ func (o option) texts(most int) []string {
 		texts = append(texts, o.text())
 	}
 	if len(texts) == 0 {
-		o.failf("is an empty list")
+		o.invalidf("is an empty list")
 	}
 	return texts
 }
@@ -108,7 +120,7 @@ func (o option) flag() bool {
 func (o option) positive() int64 {
 	n := o.as(schema.Int).Int()
 	if n < 1 {
-		o.failf("must be at least 1")
+		o.invalidf("must be at least 1")
 	}
 	return n
 }
@@ -120,7 +132,7 @@ func (o option) timeout() time.Duration {
 func (o option) duration() time.Duration {
 	d, err := api.ParseDuration(o.text())
 	if err != nil {
-		o.failf("%v", err)
+		o.invalidf("%v", err)
 	}
 	return d
 }
@@ -128,7 +140,7 @@ func (o option) duration() time.Duration {
 func (o option) time() time.Time {
 	t, err := api.ParseTime(o.text())
 	if err != nil {
-		o.failf("%v", err)
+		o.invalidf("%v", err)
 	}
 	return t
 }
@@ -147,7 +159,7 @@ func (o option) key() (key string, parts []string) {
 func (o option) choice(choices ...string) string {
 	text := o.text()
 	if !slices.Contains(choices, text) {
-		o.failf("%s is not one of %s", api.Quote(text), strings.Join(choices, ", "))
+		o.invalidf("%s is not one of %s", api.Quote(text), strings.Join(choices, ", "))
 	}
 	return text
 }
@@ -155,6 +167,6 @@ func (o option) choice(choices ...string) string {
 // need fails unless an option that is required was given.
 func (o option) need(name string, given bool) {
 	if !given {
-		option{o.d, o.question, name}.failf("is missing")
+		option{o.d, o.question, name}.invalidf("is missing")
 	}
 }

@@ -2,7 +2,6 @@ package apijson
 
 import (
 	"bytes"
-	"math"
 	"strconv"
 	"time"
 
@@ -18,9 +17,10 @@ func DecodedSize(body []byte) int {
 
 // Room holds the lists of a decoded request, which is valid until the Room is used again.
 type Room struct {
-	questions []api.Question
-	events    []api.Event
-	fields    []api.Field
+	questions  []api.Question
+	events     []api.Event
+	fields     []api.Field
+	checkEvent api.Event
 }
 
 // Clear lets go of the last request's text.
@@ -28,7 +28,7 @@ func (room *Room) Clear() {
 	clear(room.questions)
 	clear(room.events)
 	clear(room.fields)
-	*room = Room{room.questions[:0], room.events[:0], room.fields[:0]}
+	*room = Room{questions: room.questions[:0], events: room.events[:0], fields: room.fields[:0]}
 }
 
 // reserve returns an empty list, never nil, that can hold n entries.
@@ -162,92 +162,4 @@ func DecodeErase(body []byte) (EraseRequest, *api.Error) {
 	d.need("entity", request.Entity != "")
 	d.need("key", request.Key != nil)
 	return request, d.finish()
-}
-
-// CheckRequest is the body of POST /v1/check.
-type CheckRequest struct {
-	Check    api.Check
-	EventErr *api.Error // Check.Event could not be read, and has only its ID
-	Timeout  time.Duration
-}
-
-// DecodeCheck reads the body of POST /v1/check.
-func (room *Room) DecodeCheck(body []byte) (CheckRequest, *api.Error) {
-	var d decoder
-	d.reset(body)
-	request := CheckRequest{Timeout: api.DefaultTimeout}
-	check := &request.Check
-	for o := range d.request(checkOptions...).each {
-		switch o.name {
-		case "questions":
-			check.Questions = d.questions(room)
-		case "event":
-			d.fields = reserve(&room.fields, 16)
-			check.Event = new(api.Event)
-			*check.Event, request.EventErr = d.event()
-		case "read":
-			if o.choice("primary", "secondary") == "secondary" {
-				check.Read = api.ReadSecondary
-			}
-		case "partial":
-			check.Partial = o.flag()
-		case "timeout_ms":
-			request.Timeout = o.timeout()
-		}
-	}
-	d.need("questions", check.Questions != nil)
-	if check.Event != nil && check.Read == api.ReadSecondary {
-		d.failf(`read: "secondary" can't go with event, which the answers must include`)
-	}
-	return request, d.finish()
-}
-
-func (d *decoder) questions(room *Room) []api.Question {
-	if d.peek() != '[' {
-		d.failf("questions: must be a list")
-		return nil
-	}
-	questions := reserve(&room.questions, min(bytes.Count(d.body, []byte("{")), api.MaxQuestions))
-	for i := range d.elements {
-		if i == api.MaxQuestions {
-			d.fail(api.Errorf(api.CodeTooLarge, "questions: a check holds at most %d", api.MaxQuestions))
-			break
-		}
-		questions = append(questions, api.Question{})
-		readQuestion(option{d: d, question: i}, &questions[i])
-	}
-	return questions
-}
-
-var (
-	checkOptions    = []string{"questions", "event", "read", "partial", "timeout_ms"}
-	questionOptions = []string{"entity", "key", "object", "window", "last", "member", "since", "seen"}
-)
-
-func readQuestion(at option, q *api.Question) {
-	for o := range (options{at, questionOptions}).each {
-		switch o.name {
-		case "entity":
-			q.Entity = o.text()
-		case "key":
-			q.Key, q.KeyParts = o.key()
-		case "object":
-			q.Object = o.text()
-		case "window":
-			q.Window = o.duration()
-		case "last":
-			q.Last = int(min(o.positive(), math.MaxInt32))
-		case "member":
-			if q.Member = o.d.value(); q.Member.IsAbsent() {
-				o.failf("is empty; leave it out to count the members")
-			}
-		case "since":
-			q.Since = o.time()
-		case "seen":
-			q.Seen = api.Seen(o.choice(string(api.SeenFirst), string(api.SeenLast)))
-		}
-	}
-	at.need("entity", q.Entity != "")
-	at.need("key", q.Key != "" || q.KeyParts != nil)
-	at.need("object", q.Object != "" || q.Seen != "")
 }

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
+)
+
+func newCheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check NAME (FIELD=VALUE... | JSON)",
+		Short: "Run one of the schema's named checks",
+		Long: `Runs a named check for an event, which supplies its keys and members, and prints
+each value. The event is given as for "lately record". It is saved only with
+--save first, so that looking at a rule changes no count.`,
+		Example: `  lately check checkout card_id=c1 device_id=d1 account_id=a1
+  lately check checkout --save first type=payment amount=1299 card_id=c1`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) < 2 {
+				return errors.New("name a check and give an event, as in: lately check checkout card_id=c1")
+			}
+			return nil
+		},
+	}
+	conn := addConnectionFlags(cmd)
+	save := cmd.Flags().String("save", "no", "whether to save the event before answering: `first|no`")
+	secondary := cmd.Flags().Bool("secondary", false, "ask secondaries, which may be up to 2 s behind")
+	asJSON := cmd.Flags().Bool("json", false, "print what POST /v1/checks/NAME would return")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		check, err := namedCheck(args[0], args[1:], *save)
+		if err != nil {
+			return err
+		}
+		if *secondary {
+			check.Read = api.ReadSecondary
+		}
+		client, err := conn.dial(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		for _, field := range check.Event.Fields {
+			if client.Schema().Field(field.Name) == nil {
+				noteUndeclared(cmd.ErrOrStderr(), field.Name)
+			}
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+		defer cancel()
+		result, err := client.Check(ctx, check)
+		switch {
+		case err != nil && result.Result != nil:
+			return fmt.Errorf("%w (the event %s is %v)", err, printable(result.Result.ID), result.Result.Status)
+		case err != nil:
+			return err
+		case *asJSON:
+			var encoder apijson.Encoder
+			encoder.Values(&result)
+			_, err = cmd.OutOrStdout().Write(encoder.Bytes())
+			return err
+		default:
+			return printValues(cmd.OutOrStdout(), &result)
+		}
+	}
+	return cmd
+}
+
+func namedCheck(name string, event []string, save string) (api.Check, error) {
+	mode, known := map[string]api.SaveMode{"first": api.SaveFirst, "no": api.SaveNo}[save]
+	if !known {
+		return api.Check{}, fmt.Errorf("--save: %s is neither first nor no", api.Quote(save))
+	}
+	if name == "" {
+		return api.Check{}, errors.New("the check's name is empty")
+	}
+	if len(event) > 1 || !isJSON(event[0]) {
+		parsed, err := parseAssignments(event)
+		return api.Check{Name: name, Event: &parsed, Save: mode}, err
+	}
+	// As a request's body, so that an event which isn't saved needs no id and time here either.
+	request, invalid := new(apijson.Room).DecodeCheck(fmt.Appendf(nil, `{"save": %q, "event": %s}`, save, event[0]), name)
+	if invalid = cmp.Or(invalid, request.EventErr); invalid != nil {
+		return api.Check{}, invalid
+	}
+	return request.Check, nil
+}
+
+func printValues(out io.Writer, result *api.CheckResult) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for i, answer := range result.Answers {
+		if err := printRow(table, result.Names[i], answer); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(table, "\nby schema version %d, at %s", result.SchemaVersion, result.At.Format(timeLayout))
+	if result.Result != nil {
+		fmt.Fprintf(table, "; %v %s", result.Result.Status, printable(result.Result.ID))
+	}
+	fmt.Fprintln(table)
+	return table.Flush()
+}

@@ -1,0 +1,35 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+func TestNamedCheckCommand(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{Nodes: 1})
+	c.refused("it has none", "check", "checkout", "card_id=c1")
+	file := writeFile(t, "schema.yaml", string(examples.Tallowmere)+string(examples.Checkout))
+	for _, step := range []struct {
+		args []string
+		want string
+	}{
+		{[]string{"schema", "apply", file}, "+ value checkout.attempts_1m: {ask: card.attempts, window: 1m}"},
+		{[]string{"check", "checkout", "--save", "first", "id=e1", "type=payment", "card_id=c1"}, "; saved e1"},
+		{[]string{"check", "checkout", "type=payment", "card_id=c1"}, "attempts_1m        1\n"},
+		{[]string{"check", "checkout", `{"card_id": "c1"}`}, "known_device       none\n"},
+		{[]string{"check", "checkout", "card_id=c1", "--json"}, `{"values":{"attempts_1m":1,`},
+	} {
+		if got := c.lately(step.args...); !strings.Contains(got, step.want) {
+			t.Errorf("lately %q printed %q, want %q", step.args, got, step.want)
+		}
+	}
+	if out, err := command(t, c.Addrs(), "check", "checkout", "card=c1").CombinedOutput(); err != nil || !strings.Contains(string(out), `no field "card"`) {
+		t.Errorf("a misspelt field gave %v: %s", err, out)
+	}
+	c.refused("id: is missing", "check", "checkout", "--save", "first", `{"card_id": "c1"}`)
+	c.refused("--save", "check", "checkout", "--save", "yes", "card_id=c1")
+}

@@ -1,0 +1,52 @@
+package apijson
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Values writes the reply to a named check. A value that could not be answered is under "errors" alone, so that it can't
+// be taken for the null of a missing key.
+func (e *Encoder) Values(checked *api.CheckResult) {
+	e.byName(`{"values":`, checked, wasAnswered, (*Encoder).value)
+	e.byName(`,"incomplete":`, checked, isIncomplete, func(e *Encoder, answer *api.Answer) { e.quoted(answer.Reason) })
+	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Err != nil }) {
+		e.byName(`,"errors":`, checked, hasFailed, func(e *Encoder, answer *api.Answer) { e.error("", answer.Err) })
+	}
+	e.number(`,"schema_version":`, uint64(checked.SchemaVersion))
+	e.time(`,"at":`, checked.At)
+
+	var staleness time.Duration
+	for i := range checked.Answers {
+		staleness = max(staleness, checked.Answers[i].Served.Staleness)
+	}
+	if staleness > 0 {
+		e.staleness(staleness)
+	}
+	if checked.Result != nil {
+		e.result(`,"result":`, checked.Result)
+	}
+	e.raw("}\n")
+}
+
+func wasAnswered(answer *api.Answer) bool  { return answer.Err == nil }
+func hasFailed(answer *api.Answer) bool    { return answer.Err != nil }
+func isIncomplete(answer *api.Answer) bool { return answer.Err == nil && !answer.Complete }
+
+// byName writes an object with a member for each of the chosen answers.
+func (e *Encoder) byName(prefix string, checked *api.CheckResult, chosen func(*api.Answer) bool, write func(*Encoder, *api.Answer)) {
+	e.raw(prefix)
+	e.raw("{")
+	written := 0
+	for i := range checked.Answers {
+		if answer := &checked.Answers[i]; chosen(answer) && e.element(written) {
+			e.quoted(checked.Names[i])
+			e.raw(":")
+			write(e, answer)
+			written++
+		}
+	}
+	e.raw("}")
+}
