@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -23,6 +24,10 @@ type browser struct {
 type params = map[string]any
 
 func openBrowser(t *testing.T) *browser {
+	if testing.Short() {
+		t.Skip("it waits for the page to refresh")
+	}
+	t.Parallel()
 	program, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("this test needs chromium on the PATH")
@@ -136,12 +141,42 @@ func (b *browser) await(selector, want string) {
 
 func (b *browser) fill(selector, value string) {
 	b.t.Helper()
-	b.eval(`$(%[1]q).value = %[2]q; $(%[1]q).dispatchEvent(new Event('change'))`, selector, value)
+	b.eval(`$(%[1]q).value = %[2]q; for (const type of ['input', 'change']) $(%[1]q).dispatchEvent(new Event(type, {bubbles: true}))`, selector, value)
 }
 
 func (b *browser) click(selector string) {
 	b.t.Helper()
 	b.eval(`$(%q).click()`, selector)
+}
+
+// mouse moves, presses or releases the real pointer, over an element.
+func (b *browser) mouse(action, selector string) {
+	b.t.Helper()
+	var x, y float64
+	_, err := fmt.Sscan(b.eval(`$(%[1]q).scrollIntoView({block: 'nearest'}); const r = $(%[1]q).getBoundingClientRect(); (r.x + 4) + ' ' + (r.y + 4)`, selector), &x, &y)
+	must(b.t, err)
+	event := params{"type": action, "x": x, "y": y}
+	if action != "mouseMoved" {
+		event["button"], event["clickCount"] = "left", 1
+	}
+	b.call("Input.dispatchMouseEvent", event, nil)
+}
+
+// awaitRefresh returns once the page has drawn a status that it asked for after the call.
+func (b *browser) awaitRefresh() {
+	b.t.Helper()
+	const drawn = `$('.figure polyline').points.length`
+	before := b.eval(drawn + ` + 2`)
+	for deadline := time.Now().Add(time.Minute); b.eval(drawn+` >= %s`, before) != "true"; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("the page doesn't refresh, and says:\n%s", b.text("body"))
+		}
+	}
+}
+
+// keep saves a screenshot, which outlasts the test under -artifacts.
+func (b *browser) keep(name string) {
+	must(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name), b.screenshot(), 0o644))
 }
 
 func (b *browser) screenshot() []byte {

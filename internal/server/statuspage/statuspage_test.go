@@ -29,7 +29,6 @@ func payment(card, account string, amount int64) api.Event {
 // TestPage uses the page in Chromium, on a cluster with TLS and tokens. With -artifacts it keeps screenshots.
 func TestPage(t *testing.T) {
 	b := openBrowser(t)
-	keep := func(name string) { must(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name), b.screenshot(), 0o644)) }
 	certs := t.TempDir()
 	_, err := security.Issue(certs, nil, 365*24*time.Hour)
 	must(t, err)
@@ -97,18 +96,36 @@ func TestPage(t *testing.T) {
 	if outside := b.eval(`performance.getEntriesByType('resource').map(r => r.name).filter(url => !url.startsWith(origin)).join()`); outside != "" {
 		t.Errorf("the page loaded %s", outside)
 	}
-	keep("healthy.png")
+	b.keep("healthy.png")
 	stopTraffic()
 
+	b.mouse("mouseMoved", "#shards .shard")
+	b.await("#shard-detail", "Shard 0 is healthy")
 	must(t, cluster.Kill(2))
 	b.await("#legend", "24 degraded")
-	keep("degraded.png")
+	b.await("#nodes tr", "n3")
+	b.keep("degraded.png")
 	must(t, cluster.Kill(1))
 	b.await("#legend", "24 waiting")
 	b.await("#notes", "n2 and n3")
-	keep("waiting.png")
+	b.await("#shard-detail", "Shard 0 is waiting")
+	b.keep("waiting.png")
 	must(t, cluster.Kill(0))
 	b.await("#verdict", "does not answer")
+	b.click("#ask button")
+	b.await("#answer .bad", "This node does not answer.")
+
+	// A token that is entered while the node is down is used when it is back.
+	must(t, cluster.Restart(0))
+	b.await("#verdict", "Waiting")
+	b.click("#sign-out")
+	b.await("#verdict", "needs a token")
+	must(t, cluster.Kill(0))
+	b.fill("#token", token("read"))
+	b.click("#sign-in button")
+	b.await("#verdict", "does not answer")
+	must(t, cluster.Restart(0))
+	b.await("#legend", "24 waiting")
 }
 
 // flood sends one card a few thousand events a second.

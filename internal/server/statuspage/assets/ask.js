@@ -1,37 +1,68 @@
 // The box that asks one question. Its choices come from the schema.
 
-import {byId, call, el} from './common.js';
+import {byId, call, el, spell, unspell, update} from './common.js';
 
 let schema;
+let schemaOf; // the cluster and version that it came from
 let asked = 0;
 
 const entity = () => schema.entities.find(e => e.name === byId('entity').value);
 const object = () => entity().objects?.find(o => o.name === byId('object').value);
+const keyInputs = () => [...byId('keys').querySelectorAll('input')];
 
-export async function followSchema(version) {
-  if (schema?.version >= version) return;
+// followSchema keeps as much of the question being typed as the new schema allows.
+export async function followSchema(cluster, version) {
+  if (schemaOf?.cluster === cluster && schemaOf.version >= version) return;
   schema = await call('v1/schema');
-  byId('entity').replaceChildren(...schema.entities.map(e => new Option(e.name)));
-  showEntity();
+  if (schemaOf?.cluster !== cluster) forgetAnswer();
+  schemaOf = {cluster, version: schema.version};
+  if (offer('entity', schema.entities.map(e => new Option(e.name, e.name)))) {
+    showKeys();
+    if (offerObjects()) offerMember();
+    else showObject();
+  } else {
+    showEntity();
+  }
+}
+
+// offer sets a list's choices, and reports whether the chosen one is still among them.
+function offer(id, options) {
+  const list = byId(id), chosen = list.value, kept = options.some(option => option.value === chosen);
+  list.replaceChildren(...options);
+  if (kept) list.value = chosen;
+  return kept;
 }
 
 // askAbout fills in an entity, as from the list of the hottest.
 export function askAbout(name, key) {
-  byId('entity').value = name;
-  showEntity();
-  byId('keys').querySelectorAll('input').forEach((input, i) => input.value = key[i]);
+  if (!schema.entities.some(e => e.name === name)) return; // it has just been dropped
+  if (byId('entity').value !== name) {
+    byId('entity').value = name;
+    showEntity();
+  }
+  keyInputs().forEach((input, i) => input.value = spell(key[i]));
   byId('ask').requestSubmit();
 }
 
 function showEntity() {
-  const {key, objects, seen_keep_ms: seen} = entity();
-  const fieldName = id => schema.fields.find(f => f.id === id).name;
-  byId('keys').replaceChildren(...key.map(id => el('label', {}, fieldName(id), el('input', {required: true, size: 16}))));
-  byId('object').replaceChildren(
-    ...(objects ?? []).map(o => new Option(o.name)),
-    ...(seen ? ['first', 'last'].map(moment => new Option(`(${moment} seen)`, `seen ${moment}`)) : []),
-  );
+  byId('keys').replaceChildren();
+  byId('object').replaceChildren();
+  showKeys();
+  offerObjects();
   showObject();
+}
+
+function showKeys() {
+  const fieldName = id => schema.fields.find(f => f.id === id).name;
+  update(byId('keys'), ...entity().key.map(id => el('label', {}, fieldName(id), el('input', {required: true, size: 16}))));
+}
+
+function offerObjects() {
+  const {objects, seen_keep_ms: seen} = entity();
+  return offer('object', [
+    ...(objects ?? []).map(o => new Option(o.name, o.name)),
+    ...(seen ? ['first', 'last'].map(moment => new Option(`(${moment} seen)`, `seen ${moment}`)) : []),
+  ]);
 }
 
 function showObject() {
@@ -39,39 +70,66 @@ function showObject() {
   const [unit, size] = Object.entries({d: 864e5, h: 36e5, m: 6e4, s: 1e3, ms: 1}).find(([, size]) => keep % size === 0);
   byId('window').value = keep / size + unit;
   byId('member').value = '';
+  offerMember();
+  forgetAnswer();
+}
+
+function offerMember() {
   byId('member-label').hidden = object()?.kind !== 'distinct';
+  if (byId('member-label').hidden) byId('member').value = '';
+}
+
+// An answer stands only under the question that it answers, so any edit removes it, and any reply still on its way.
+function forgetAnswer() {
   byId('answer').replaceChildren();
   asked++;
 }
 
+// A text field turns a pasted line break into a space, which would ask about another key.
+function pasteExactly(event) {
+  const pasted = event.clipboardData.getData('text');
+  if (!/[\r\n]/.test(pasted) || !event.target.matches('#keys input, #member')) return;
+  event.preventDefault();
+  event.target.value = spell(pasted);
+  forgetAnswer();
+}
+
 async function ask(event) {
   event.preventDefault();
-  const question = {
+  const turn = ++asked;
+  byId('answer').replaceChildren(el('p', {className: 'quiet'}, 'Asking…'));
+  let shown;
+  try {
+    const reply = await call('v1/check', {questions: [typedQuestion()]});
+    shown = describe(reply.answers[0]);
+  } catch (error) {
+    shown = [el('p', {className: 'bad'}, `${error.message.replace(/^questions\[0\][.:] ?/, '')}.`)];
+  }
+  if (turn === asked) byId('answer').replaceChildren(...shown);
+}
+
+function typedQuestion() {
+  return {
     entity: entity().name,
-    key: [...byId('keys').querySelectorAll('input')].map(input => input.value),
+    key: keyInputs().map(input => unspell(input.value)),
     window: byId('window').value.trim() || undefined,
-    member: byId('member').value || undefined,
+    member: unspell(byId('member').value) || undefined,
     ...(object() ? {object: object().name} : {seen: byId('object').value.split(' ')[1]}),
   };
-  const turn = ++asked;
-  const shown = await call('v1/check', {questions: [question]})
-    .then(reply => describe(reply.answers[0]))
-    .catch(error => [el('p', {className: 'bad'}, error.message.replace(/^questions\[0\][.:] ?/, ''))]);
-  if (turn === asked) byId('answer').replaceChildren(...shown); // a slow reply must not pass for a later question's
 }
 
 function describe({value, time, items, from, complete, reason, served}) {
   return [
     el('span', {className: 'value'}, items ? `${items.length} ${items.length === 1 ? 'item' : 'items'}` : value ?? time ?? 'none'),
     complete ? '' : el('p', {className: 'warn'}, `Incomplete: ${reason}.`),
-    el('p', {className: 'quiet'}, `From ${from}. Answered by ${served.node}, as ${served.role} of shard ${served.shard}.`),
+    el('p', {className: 'quiet'}, `From ${from}. Answered at ${new Date().toLocaleTimeString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
     items?.length ? tableOf(items) : '',
   ];
 }
 
 function tableOf(items) {
   const columns = [...new Set(items.flatMap(Object.keys))];
-  const cell = (item, name) => el('td', {className: 'key'}, Object.hasOwn(item, name) ? item[name] : '');
+  const cell = (item, name) => el('td', {className: 'key'}, Object.hasOwn(item, name) ? spell(String(item[name])) : '');
   return el('table', {},
     el('tr', {}, ...columns.map(name => el('th', {}, name))),
     ...items.map(item => el('tr', {}, ...columns.map(name => cell(item, name)))));
@@ -79,4 +137,6 @@ function tableOf(items) {
 
 byId('entity').onchange = showEntity;
 byId('object').onchange = showObject;
+byId('ask').oninput = forgetAnswer;
+byId('ask').onpaste = pasteExactly;
 byId('ask').onsubmit = ask;

@@ -1,12 +1,18 @@
 // Draws a cluster's status.
 
 import {askAbout} from './ask.js';
-import {byId, el} from './common.js';
+import {byId, el, identified, spell, update} from './common.js';
 
 const tones = {healthy: 'good', moving: 'accent', degraded: 'warn', waiting: 'bad'};
 const catalogName = 'catalog';
 const historyLength = 90;
 const hottestShown = 10;
+const aimingMs = 3000;
+
+let shownCluster;
+let groups = []; // the shards, and then the catalog
+let pointedAt; // the index of the group that the detail line describes
+let aimedAt = 0; // when the pointer last moved over the list of the hottest
 
 const whole = n => Math.round(n).toLocaleString('en-US');
 const sum = (list, of) => list.reduce((total, x) => total + of(x), 0);
@@ -23,11 +29,14 @@ function bytes(n) {
 
 // showCluster draws the status, and returns the tone and the words that sum it up.
 export function showCluster(status) {
-  const groups = [...status.shards, {...status.catalog, id: catalogName}];
-  byId('about').textContent = `cluster ${status.cluster.slice(0, 8)} · schema version ${status.schema_version} · seen from ${status.seen_from}`;
+  if (shownCluster !== status.cluster) figures.forEach(figure => figure.history = []);
+  shownCluster = status.cluster;
+  groups = [...status.shards, {...status.catalog, id: catalogName}];
+  update(byId('about'), `cluster ${status.cluster.slice(0, 8)} · schema version ${status.schema_version} · seen from ${status.seen_from}`);
   showFigures(status.nodes);
   showNotes(status.notes ?? []);
-  showShards(groups);
+  showShards();
+  showShardDetail();
   showNodes(status.nodes);
   showHottest(status.nodes);
   return [tones[status.condition], status.summary];
@@ -42,7 +51,7 @@ const figures = [
 ].map(figure => ({...figure, history: []}));
 
 function showFigures(nodes) {
-  byId('figures').replaceChildren(...figures.map(({name, format, of, history}) => {
+  update(byId('figures'), ...figures.map(({name, format, of, history}) => {
     history.push(of(nodes));
     history.splice(0, history.length - historyLength);
     return el('div', {className: 'figure'}, el('span', {className: 'quiet'}, name), el('strong', {}, format(history.at(-1))), sparkline(history));
@@ -60,22 +69,24 @@ function sparkline(values) {
 
 function showNotes(notes) {
   byId('notes-section').hidden = !notes.length;
-  byId('notes').replaceChildren(...notes.map(note => el('li', {}, note)));
+  update(byId('notes'), ...notes.map(note => el('li', {}, note)));
 }
 
 // showShards keeps its cells from one refresh to the next, as there may be thousands.
-function showShards(groups) {
+function showShards() {
   const grid = byId('shards');
   if (grid.children.length !== groups.length) grid.replaceChildren(...groups.map(() => el('span', {})));
-  groups.forEach((group, i) => Object.assign(grid.children[i], {
-    className: `shard ${tones[group.condition]}`,
-    onpointerenter: () => byId('shard-detail').textContent = describeShard(group),
-  }));
+  groups.forEach((group, i) => grid.children[i].className = `shard ${tones[group.condition]}`);
   // Among healthy shards the busier are darker, so that a hot one stands out.
   const load = g => g.reads_per_s + g.updates_per_s, most = worst(groups, load);
   groups.forEach((g, i) => grid.children[i].style.opacity = g.condition === 'healthy' && most ? 0.4 + 0.6 * Math.sqrt(load(g) / most) : 1);
-  byId('legend').replaceChildren(...Object.entries(tones).map(([condition, tone]) => el('span', {},
+  update(byId('legend'), ...Object.entries(tones).map(([condition, tone]) => el('span', {},
     el('span', {className: `shard ${tone}`}), ` ${whole(groups.filter(g => g.condition === condition && g.id !== catalogName).length)} ${condition}`)));
+}
+
+function showShardDetail() {
+  const hint = 'Point at a shard for its copies. Busier ones are darker, and the last cell is the catalog.';
+  update(byId('shard-detail'), groups[pointedAt] ? describeShard(groups[pointedAt]) : hint);
 }
 
 function describeShard(s) {
@@ -85,17 +96,18 @@ function describeShard(s) {
 }
 
 function showNodes(nodes) {
-  const sorted = nodes.toSorted((a, b) => byName(a.zone ?? '', b.zone ?? '') || byName(a.name, b.name));
-  byId('nodes').replaceChildren(...sorted.map(n => el('tr', {},
+  const urgency = n => ['bad', 'warn', 'good'].indexOf(stateOf(n).tone);
+  const sorted = nodes.toSorted((a, b) => urgency(a) - urgency(b) || byName(a.zone ?? '', b.zone ?? '') || byName(a.name, b.name));
+  update(byId('nodes'), ...sorted.map(n => identified(n.name, el('tr', {},
     el('td', {className: 'quiet'}, n.zone ?? '–'),
     el('td', {}, n.name),
     el('td', {className: 'quiet'}, n.addr),
-    stateOf(n),
+    el('td', {className: stateOf(n).tone}, stateOf(n).words),
     number(n.primaries),
     number(n.copies),
     ...[whole(n.reads_per_s), whole(n.updates_per_s), millis(n.read_p99_ms), millis(n.write_p99_ms)].map(text => number(n.up ? text : '–')),
     el('td', {}, ...n.up ? [el('meter', {value: n.memory_used / n.memory_budget || 0, high: 0.8}), `${bytes(n.memory_used)} of ${bytes(n.memory_budget)}`] : ['–']),
-  )));
+  ))));
 }
 
 function stateOf(n) {
@@ -111,17 +123,44 @@ function stateOf(n) {
     [!n.ready, 'warn', 'not ready'],
     [true, 'good', 'up'],
   ].find(([applies]) => applies);
-  return el('td', {className: tone}, words);
+  return {tone, words};
 }
 
+// While the user aims at the list, rows keep their places, or a click could land on another key.
 function showHottest(nodes) {
   const hottest = nodes.flatMap(n => n.hottest ?? []).sort((a, b) => b.updates_per_s - a.updates_per_s).slice(0, hottestShown);
-  byId('hottest').replaceChildren(...hottest.map(e => el('tr', {},
+  const list = byId('hottest');
+  let rows = hottest.map(hotRow);
+  const aiming = list.matches(':active') || Date.now() - aimedAt < aimingMs;
+  if (aiming && list.querySelector('button')) {
+    rows = [...list.rows].map(old => rows.find(row => row.dataset.id === old.dataset.id) ?? cooled(old));
+  }
+  update(list, ...rows.length ? rows : [el('tr', {}, el('td', {className: 'quiet', colSpan: 4}, 'None stands out.'))]);
+}
+
+function hotRow(e) {
+  const key = e.key.map(spell).join(' · ');
+  // The Go client can send bytes that JSON can't carry. Asking about what is left of them would give 0.
+  const disabled = key.includes('\ufffd');
+  const title = disabled ? 'This key is not valid UTF-8. Ask about it through the Go client.' : `Ask about ${key}`;
+  return identified([e.entity, e.key], el('tr', {},
     el('td', {}, e.entity),
-    el('td', {}, el('button', {className: 'key', title: 'Ask about it', onclick: () => askAbout(e.entity, e.key)}, e.key.join(' · ')),
-      e.pushed_back ? el('span', {className: 'warn'}, ' pushed back') : ''),
+    el('td', {}, el('button', {className: 'key', title, disabled, onclick: () => askAbout(e.entity, e.key)}, key),
+      el('span', {className: 'warn'}, e.pushed_back ? ' pushed back' : '')),
     number(e.shard),
     number(whole(e.updates_per_s)),
-  )));
-  if (!hottest.length) byId('hottest').append(el('tr', {}, el('td', {className: 'quiet', colSpan: 4}, 'None stands out.')));
+  ));
 }
+
+function cooled(row) {
+  const copy = row.cloneNode(true);
+  copy.lastChild.textContent = '–';
+  return copy;
+}
+
+byId('hottest').onpointermove = () => aimedAt = Date.now();
+byId('shards').onpointerover = event => {
+  if (event.target.parentNode !== byId('shards')) return;
+  pointedAt = [...byId('shards').children].indexOf(event.target);
+  showShardDetail();
+};

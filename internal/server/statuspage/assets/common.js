@@ -9,6 +9,67 @@ export function el(tag, properties, ...children) {
   return element;
 }
 
+// update makes an element's children like the given ones, and touches only what differs. So a refresh keeps the focus,
+// a selection and a click in progress. Children with a data-id are matched by it, and others by their position.
+export function update(parent, ...wanted) {
+  const identity = (node, i) => node.dataset?.id ?? `${node.nodeName} at ${i}`;
+  const present = new Map([...parent.childNodes].map((node, i) => [identity(node, i), node]));
+  const children = wanted.map(node => node instanceof Node ? node : new Text(node)).map((node, i) => {
+    const old = present.get(identity(node, i));
+    present.delete(identity(node, i));
+    return old ? makeLike(old, node) : node;
+  });
+  const kept = new Set(children);
+  [...parent.childNodes].filter(node => !kept.has(node)).forEach(node => node.remove());
+  if (children.every((node, i) => parent.childNodes[i] === node)) return;
+  // Moving an element takes its focus and selection away, so the others move round the one that has them.
+  const inUse = children.findIndex(node => node.contains(document.activeElement) || node.contains(getSelection().anchorNode));
+  children.forEach((node, i) => {
+    if (i === inUse) {
+      while (parent.childNodes[i] !== node) parent.append(parent.childNodes[i]);
+    } else if (parent.childNodes[i] !== node) {
+      parent.insertBefore(node, parent.childNodes[i] ?? null);
+    }
+  });
+}
+
+function makeLike(old, model) {
+  if (old instanceof Text) {
+    if (old.data !== model.data) old.data = model.data;
+    return old;
+  }
+  for (const name of old.getAttributeNames()) {
+    if (!model.hasAttribute(name)) old.removeAttribute(name);
+  }
+  for (const {name, value} of model.attributes) {
+    if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  update(old, ...model.childNodes);
+  return old;
+}
+
+// identified gives an element the identity by which update follows it.
+export function identified(id, element) {
+  element.dataset.id = JSON.stringify(id);
+  return element;
+}
+
+// Text that would be invisible, or that an input field would drop, is written as a JSON string, here and when typed.
+export function spell(text) {
+  if (!/[\p{C}\p{Zl}\p{Zp}]|^["\s]|\s$/u.test(text)) return text;
+  const escape = character => character.split('').map(unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`).join('');
+  return JSON.stringify(text).replace(/[\p{C}\p{Zl}\p{Zp}]/gu, escape);
+}
+
+export function unspell(typed) {
+  if (!typed.startsWith('"')) return typed;
+  try {
+    return JSON.parse(typed);
+  } catch {
+    throw new Error('Text that starts with a quote is read as a JSON string, and this is not one');
+  }
+}
+
 // The token lasts as long as the tab, and is sent only in a header.
 export const token = {
   get: () => sessionStorage.getItem('token'),
@@ -16,20 +77,35 @@ export const token = {
   forget: () => sessionStorage.removeItem('token'),
 };
 
-// A 64-bit sum may not fit a JavaScript number, so it keeps its digits as text.
+// A 64-bit or decimal sum may not fit a JavaScript number, so an answer's numbers keep their digits as text.
 function exactly(_, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? `about ${value}` : value;
+  if (typeof value !== 'number') return value;
+  return context?.source ?? (Number.isSafeInteger(value) ? value : `about ${value}`);
 }
 
-// call returns the reply, or throws an error that has the refusal's code.
+const patienceMs = 10_000;
+
+// call returns the reply. Its errors are fit to show, and have a code if the node refused.
 export async function call(path, body) {
-  const response = await fetch(path, {
-    method: body ? 'POST' : 'GET',
-    body: body && JSON.stringify(body),
-    headers: token.get() ? {Authorization: `Bearer ${token.get()}`} : {},
-    signal: AbortSignal.timeout(10_000),
-  });
-  const reply = JSON.parse(await response.text(), exactly);
-  if (!response.ok) throw Object.assign(new Error(reply.error.message), {code: reply.error.code});
+  let response, text;
+  try {
+    response = await fetch(path, {
+      method: body ? 'POST' : 'GET',
+      body: body && JSON.stringify(body),
+      headers: token.get() ? {Authorization: `Bearer ${token.get()}`} : {},
+      signal: AbortSignal.timeout(patienceMs),
+    });
+    text = await response.text();
+  } catch {
+    throw new Error('This node does not answer');
+  }
+  let reply;
+  try {
+    reply = JSON.parse(text, body ? exactly : undefined);
+  } catch {
+    reply = {};
+  }
+  if (reply.error) throw Object.assign(new Error(reply.error.message), {code: reply.error.code});
+  if (!response.ok || !Object.keys(reply).length) throw new Error(`Something other than a node answered, with HTTP status ${response.status}`);
   return reply;
 }
