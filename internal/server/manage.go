@@ -38,16 +38,6 @@ func (m *member) confirmedMap(ctx context.Context) (*shardmap.Map, error) {
 	return m.latest.Load(), err
 }
 
-func (m *member) ready(*http.Request) (string, error) {
-	if m.stopping.Load() {
-		return "", errStopping
-	}
-	if !m.node.Ready() {
-		return "", api.Errorf(api.CodeUnavailable, "some of this node's copies are catching up, or wait for a primary")
-	}
-	return "ready", nil
-}
-
 func (m *member) schema(*http.Request) (*schema.Schema, error) { return m.latest.Load().Schema, nil }
 
 func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admin.SchemaResult, error) {

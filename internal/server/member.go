@@ -42,6 +42,7 @@ type member struct {
 	leader         leader
 	data           dataCalls
 	tokens         tokenLookUps
+	readiness      readiness
 	statuses       statusCache
 	recovering     sync.Mutex
 }
@@ -50,7 +51,8 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 	m := &member{
 		server: s, id: saved.Self, cluster: saved.Map.Cluster, opened: saved.Map,
 		removed: make(chan struct{}), unsaved: make(chan struct{}, 1), newMap: make(chan struct{}, 1),
-		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
+		readiness: readiness{self: saved.Self, opened: saved.Map},
+		newerAt:   make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map.Version)
@@ -87,7 +89,7 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 
 // start runs the member's background work until the context ends.
 func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
-	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.lead, m.raiseRules} {
+	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.lead, m.raiseRules, m.watchLapses} {
 		background.Go(func() { loop(ctx) })
 	}
 }

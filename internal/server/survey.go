@@ -39,7 +39,7 @@ func (m *member) clusterStatus(r *http.Request) (*admin.Status, error) {
 	return c.status, nil
 }
 
-// survey asks every node for its report, and looks twice at a group without a primary.
+// survey asks every node for its report, and looks twice at a group that may only have been caught in a change.
 func (m *member) survey(ctx context.Context) *health.Survey {
 	current := m.latest.Load()
 	ask := func(wanted func(shardmap.NodeID) bool) *health.Survey {
@@ -52,8 +52,9 @@ func (m *member) survey(ctx context.Context) *health.Survey {
 		return health.NewSurvey(current, answers, time.Now())
 	}
 	survey := ask(func(shardmap.NodeID) bool { return true })
-	if electing := survey.Electing(); len(electing) > 0 && sleep(ctx, handoverTime) {
-		survey.Amend(ask(func(id shardmap.NodeID) bool { return electing[id] }))
+	inDoubt := survey.InDoubt()
+	if len(inDoubt) > 0 && sleep(ctx, handoverTime) {
+		survey.Amend(ask(func(id shardmap.NodeID) bool { return inDoubt[id] }))
 	}
 	return survey
 }
@@ -84,8 +85,9 @@ func (s *server) report(*http.Request) (*health.Answer, error) {
 }
 
 func (m *member) answer() *health.Answer {
+	report, ready := m.assess()
 	return &health.Answer{
-		Cluster: m.cluster, Node: m.id, Version: m.config.Version, NewestRules: codec.NewestRules, Ready: m.node.Ready(),
-		Remaining: m.leader.remaining(m.latest.Load()), Report: m.node.Status(),
+		Cluster: m.cluster, Node: m.id, Version: m.config.Version, NewestRules: codec.NewestRules, Ready: ready,
+		Remaining: m.leader.remaining(m.latest.Load()), Report: report,
 	}
 }

@@ -16,7 +16,7 @@ type Condition string
 // Conditions, from the best to the worst.
 const (
 	Healthy Condition = "healthy"
-	// Moving is healthy, while copies go to other nodes.
+	// Moving is healthy, while copies or primaries go to other nodes.
 	Moving Condition = "moving"
 	// Degraded serves, with fewer copies than it should have.
 	Degraded Condition = "degraded"

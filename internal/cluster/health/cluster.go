@@ -3,6 +3,7 @@ package health
 import (
 	"encoding/hex"
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -45,6 +46,10 @@ func (s *Survey) Status() *admin.Status {
 		node.Peers = len(s.m.Peers(n.ID))
 		if a := s.answers[n.ID]; a != nil {
 			node.Starting, node.Ready, node.Version, node.Vitals = a.Starting, a.Ready, a.Version, a.Vitals
+			// A former primary lists an entity for a few seconds more.
+			node.Hottest = slices.DeleteFunc(slices.Clone(a.Hottest), func(e admin.HotEntity) bool {
+				return int(e.Shard) >= len(status.Shards) || status.Shards[e.Shard].Primary != n.Name
+			})
 			if a.Remaining != nil {
 				status.CopiesToMake, status.Balanced = a.Remaining.Copies, *a.Remaining == placement.Work{}
 			}
@@ -61,20 +66,28 @@ func (s *Survey) Status() *admin.Status {
 
 func (s *Survey) sumUp(status *admin.Status) {
 	counts := map[admin.Condition]int{}
+	toMove := 0
 	for _, shard := range status.Shards {
 		counts[shard.Condition]++
+		if shard.Condition == admin.Moving && shard.Why != whySettling {
+			toMove++
+		}
 	}
 	all := len(status.Shards)
 	switch {
+	case s.m.Restoring:
+		status.Condition, status.Summary = admin.Waiting, "No shard serves until a restore has finished."
 	case counts[admin.Waiting] > 0:
 		status.Condition, status.Summary = admin.Waiting, fmt.Sprintf("Waiting: %d of %d shards.", counts[admin.Waiting], all)
 	case counts[admin.Degraded] > 0:
 		status.Condition, status.Summary = admin.Degraded, fmt.Sprintf("Every shard serves, %d of %d with a copy missing.", counts[admin.Degraded], all)
 	case status.Catalog.Condition == admin.Waiting || status.Catalog.Condition == admin.Degraded:
 		status.Condition, status.Summary = admin.Degraded, "Every shard serves, but the catalog lacks copies."
-	case counts[admin.Moving] > 0 || status.CopiesToMake > 0:
+	case toMove > 0 || status.CopiesToMake > 0:
 		status.Condition = admin.Moving
-		status.Summary = fmt.Sprintf("Every shard serves, with %s still to move.", Count(max(counts[admin.Moving], status.CopiesToMake), "copy", "copies"))
+		status.Summary = fmt.Sprintf("Every shard serves, with %s still to move.", Count(max(toMove, status.CopiesToMake), "copy", "copies"))
+	case counts[admin.Moving] > 0:
+		status.Condition, status.Summary = admin.Moving, "Every shard serves, while primaries move."
 	default:
 		status.Condition, status.Summary = admin.Healthy, "Every shard serves, with all its copies."
 	}
@@ -86,9 +99,6 @@ func (s *Survey) sumUp(status *admin.Status) {
 		status.Notes = append(status.Notes, "Reads, writes and failovers don't need the catalog. Moves, imports and changes to the cluster do.")
 	}
 	status.Notes = slices.Concat(status.Notes, s.nodeNotes(), groupNotes(groups, admin.Degraded, "lacks a copy", "lack a copy"))
-	if s.m.Restoring {
-		status.Notes = append(status.Notes, `A backup is being restored, and the cluster is closed until "lately restore" finishes.`)
-	}
 	if status.Condition != admin.Moving {
 		status.Notes = append(status.Notes, PlacementWarnings(s.m)...)
 	}
@@ -163,7 +173,7 @@ func PlacementWarnings(m *shardmap.Map) []string {
 		of   func(shardmap.Node) string
 	}{
 		{"zone", func(n shardmap.Node) string { return n.Zone }},
-		{"machine", func(n shardmap.Node) string { return n.Machine }},
+		{"machine", machineOf},
 	} {
 		shared := 0
 		for _, s := range m.Shards {
@@ -181,4 +191,13 @@ func PlacementWarnings(m *shardmap.Map) []string {
 		}
 	}
 	return warnings
+}
+
+// machineOf gives nothing for a node on loopback, as under "lately dev": such a cluster is on one machine on purpose.
+func machineOf(n shardmap.Node) string {
+	host, _, _ := net.SplitHostPort(n.Addr)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return ""
+	}
+	return n.Machine
 }

@@ -94,6 +94,31 @@ func TestVerdicts(t *testing.T) {
 		},
 		{"all are down", func(s scene) { s.silence(1, 2, 3) }, admin.Waiting, "don't answer", "", "restart n4 [n1 n2 n3]"},
 		{"clocks were ahead", func(s scene) { s.copyOn(1).StampAhead = true }, admin.Waiting, "in the future", "", "rewind n1 []"},
+		{"one disk is full", func(s scene) { s.answers[0].DiskFull = true }, admin.Degraded, "n1 has a full disk", "n2 n3", ""},
+		{
+			"two disks are full", func(s scene) { s.answers[0].DiskFull, s.answers[2].DiskFull = true, true },
+			admin.Waiting, "writes are refused: n1 and n3 have full disks", "n2", "",
+		},
+		{
+			"a secondary has yet to hear from a new primary",
+			func(s scene) { s.copyOn(2).Wait, s.copyOn(2).Settling = string(replica.WaitForCatchUp), true },
+			admin.Moving, "has just moved", "n1 n3", "",
+		},
+		{
+			"the same, with a node down",
+			func(s scene) {
+				s.copyOn(2).Wait, s.copyOn(2).Settling = string(replica.WaitForCatchUp), true
+				s.silence(3)
+			},
+			admin.Degraded, "n3 doesn't answer", "n1", "",
+		},
+		{
+			"a handover", func(s scene) { s.copyOn(1).Serving, s.copyOn(2).Settling = false, true },
+			admin.Moving, "has just moved", "n1 n2 n3", "",
+		},
+		{"a fourth copy is added", func(s scene) { s.m.Shards[0].Want = ids{1, 2, 3, 4} }, admin.Moving, "moving", "", ""},
+		{"a third copy is added", func(s scene) { s.copyOn(1).Voters = ids{1, 2} }, admin.Degraded, "being made", "n1 n2", ""},
+		{"a restore is unfinished", func(s scene) { s.m.Restoring = true }, admin.Waiting, "being restored", "", ""},
 		{"memory is full", func(s scene) { s.answers[1].MemoryFull = true }, admin.Waiting, "n2 is at its memory budget", "", ""},
 	} {
 		s := newScene()
@@ -125,11 +150,24 @@ func TestHandoverIsNoOutage(t *testing.T) {
 	during, after := newScene(), newScene()
 	during.copyOn(1).Serving = false
 	survey := NewSurvey(during.m, during.answers, time.Unix(0, 0))
-	if got := len(survey.Electing()); got != 3 {
+	if got := len(survey.InDoubt()); got != 3 {
 		t.Errorf("%d nodes are to be asked again", got)
 	}
 	if survey.Amend(NewSurvey(after.m, after.answers, time.Unix(0, 0))); survey.Status().Condition != admin.Healthy {
 		t.Error(survey.Status().Notes)
+	}
+}
+
+func TestACopyThatHadJustMovedIsNotMissing(t *testing.T) {
+	during, after := newScene(), newScene()
+	during.answers[2].Copies = nil
+	survey := NewSurvey(during.m, during.answers, time.Unix(0, 0))
+	if !survey.InDoubt()[3] || survey.Status().Condition != admin.Degraded {
+		t.Errorf("at first %v are in doubt, and the cluster is %s", survey.InDoubt(), survey.Status().Condition)
+	}
+	survey.Amend(NewSurvey(after.m, after.answers, time.Unix(0, 0)))
+	if status := survey.Status(); status.Condition != admin.Healthy {
+		t.Error(status.Notes)
 	}
 }
 
@@ -153,5 +191,27 @@ func TestSharedZoneIsWarnedOf(t *testing.T) {
 	m.Nodes[0].Zone, m.Nodes[2].Zone = "a", "a"
 	if got := PlacementWarnings(m); len(got) != 1 || !strings.Contains(got[0], "one zone") {
 		t.Errorf("with a shared zone: %q", got)
+	}
+}
+
+func TestASharedMachineIsWarnedOfExceptOnLoopback(t *testing.T) {
+	for addr, warnings := range map[string]int{"10.0.0.7:7400": 1, "127.0.0.1:7400": 0, "[::1]:7400": 0, "localhost:7400": 0} {
+		m := newScene().m
+		for i := range m.Nodes {
+			m.Nodes[i].Addr, m.Nodes[i].Machine = addr, "laptop"
+		}
+		if got := PlacementWarnings(m); len(got) != warnings {
+			t.Errorf("at %s: %q", addr, got)
+		}
+	}
+}
+
+func TestOnlyItsPrimaryListsAHotEntity(t *testing.T) {
+	s := newScene()
+	s.answers[0].Hottest = []admin.HotEntity{{Entity: "card"}}
+	s.answers[1].Hottest = s.answers[0].Hottest
+	nodes := NewSurvey(s.m, s.answers, time.Unix(0, 0)).Status().Nodes
+	if len(nodes[0].Hottest) != 1 || len(nodes[1].Hottest) != 0 {
+		t.Errorf("the primary lists %v, and its predecessor %v", nodes[0].Hottest, nodes[1].Hottest)
 	}
 }

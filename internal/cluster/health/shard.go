@@ -25,6 +25,10 @@ func (g *group) status() admin.ShardStatus {
 
 func (g *group) judge() (admin.Condition, string) {
 	switch {
+	case g.m.Restoring && (g.primary != nil || g.handingOver()) && g.id != shardmap.Catalog:
+		return admin.Waiting, `a backup is being restored, and every call is refused until "lately restore" finishes. If it was interrupted, run it again`
+	case g.handingOver():
+		return admin.Moving, whySettling
 	case g.primary == nil:
 		return admin.Waiting, g.whyNoPrimary()
 	case g.primary.StampAhead:
@@ -35,17 +39,27 @@ func (g *group) judge() (admin.Condition, string) {
 			return admin.Waiting, "reads are served, but writes are refused: " + strings.Join(causes, "; ")
 		}
 	}
-	if len(g.working()) < len(g.Want) {
+	switch {
+	case g.lacksCopy():
 		causes := g.troubles()
 		if causes == nil {
 			causes = []string{"a missing copy is being made"}
 		}
 		return admin.Degraded, strings.Join(causes, "; ")
-	}
-	if g.Moving() {
+	case g.Moving():
 		return admin.Moving, "a copy is moving to another node"
+	case len(g.working()) < g.copiesNeeded():
+		return admin.Moving, whySettling
 	}
 	return admin.Healthy, ""
+}
+
+const whySettling = "its primary or a copy has just moved"
+
+// handingOver reports whether a group lacks a primary only because one has just been succeeded, with all its nodes there.
+func (g *group) handingOver() bool {
+	return g.primary == nil && len(g.working())+len(g.settling()) == len(g.voters) &&
+		slices.ContainsFunc(g.held, func(c copyAt) bool { return c.Settling })
 }
 
 func (g *group) whyNoWrites() []string {
@@ -55,9 +69,13 @@ func (g *group) whyNoWrites() []string {
 	full := func(test func(admin.Vitals) bool) []shardmap.NodeID {
 		return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && test(g.answers[id].Vitals) })
 	}
-	return slices.Concat(
-		g.clause(full(func(v admin.Vitals) bool { return v.MemoryFull }), "is at its memory budget", "are at their memory budgets"),
-		g.clause(full(func(v admin.Vitals) bool { return v.DiskFull }), "has a full disk", "have full disks"))
+	// Every copy must apply what commits, so one full memory stops writes. The log needs only a majority of the disks.
+	causes := g.clause(full(func(v admin.Vitals) bool { return v.MemoryFull }), "is at its memory budget", "are at their memory budgets")
+	fullDisks := full(func(v admin.Vitals) bool { return v.DiskFull })
+	if g.isMajority(len(fullDisks)) {
+		causes = append(causes, g.clause(fullDisks, "has a full disk", "have full disks")...)
+	}
+	return causes
 }
 
 func (g *group) whyNoPrimary() string {
@@ -81,7 +99,7 @@ func (g *group) whyNoPrimary() string {
 
 // troubles says what keeps each voter from doing its part.
 func (g *group) troubles() []string {
-	var starting, unproven, stalled, doubted, leaving, cutOff, behind []shardmap.NodeID
+	var starting, unproven, stalled, full, doubted, leaving, cutOff, behind []shardmap.NodeID
 	for _, id := range g.voters {
 		a, c := g.answers[id], g.copyOn(id)
 		switch {
@@ -90,6 +108,8 @@ func (g *group) troubles() []string {
 			starting = append(starting, id)
 		case a.DiskStalled:
 			stalled = append(stalled, id)
+		case a.DiskFull:
+			full = append(full, id)
 		case a.Leaving:
 			leaving = append(leaving, id)
 		case c == nil || !c.Trusted:
@@ -106,6 +126,7 @@ func (g *group) troubles() []string {
 		g.clause(g.absent(), "doesn't answer", "don't answer"),
 		g.clause(starting, "is reading its disk", "are reading their disks"),
 		g.clause(stalled, "has a stalled disk", "have stalled disks"),
+		g.clause(full, "has a full disk", "have full disks"),
 		g.clause(leaving, "is stopping", "are stopping"),
 		g.clause(unproven, "has rebooted or lost data, and can't vote until the other copies show what it missed",
 			"have rebooted or lost data, and can't vote until the other copies show what they missed"),

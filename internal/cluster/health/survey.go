@@ -60,24 +60,31 @@ func NewSurvey(m *shardmap.Map, answers []*Answer, now time.Time) *Survey {
 // Up reports whether a node answered with its copies.
 func (s *Survey) Up(id shardmap.NodeID) bool { return s.answers[id] != nil && !s.answers[id].Starting }
 
-// Electing lists the running nodes of the groups that lack a primary but could choose one.
-// Nodes answer at different moments, so a handover can look like that.
-func (s *Survey) Electing() map[shardmap.NodeID]bool {
+// InDoubt lists the running nodes of the groups that deserve a second look. Nodes answer at different moments, so a
+// handover can look like a group without a primary, and a move like one that lacks a copy.
+func (s *Survey) InDoubt() map[shardmap.NodeID]bool {
 	nodes := map[shardmap.NodeID]bool{}
 	for id := range s.m.Groups() {
-		if g := s.group(id); g.primary == nil && !g.needsOperator() {
+		g := s.group(id)
+		electing := g.primary == nil && !g.needsOperator()
+		if electing || g.primary != nil && g.lacksCopy() && len(g.absent()) == 0 {
 			for _, c := range g.held {
 				nodes[c.node] = true
+			}
+			for _, node := range slices.Concat(g.voters, g.Want) {
+				nodes[node] = s.Up(node)
 			}
 		}
 	}
 	return nodes
 }
 
-// Amend takes a later survey's copies for each group that has a primary only there.
+// Amend takes a later survey's copies for each group that has a primary, or all its copies, only there.
 func (s *Survey) Amend(later *Survey) {
 	for id := range s.m.Groups() {
-		if s.group(id).primary == nil && later.group(id).primary != nil {
+		before, after := s.group(id), later.group(id)
+		gainedPrimary := before.primary == nil && (after.primary != nil || after.handingOver())
+		if gainedPrimary || after.primary != nil && before.lacksCopy() && !after.lacksCopy() {
 			s.copies[id] = later.copies[id]
 		}
 	}
@@ -151,9 +158,23 @@ func (g *group) votersThat(test func(shardmap.NodeID, *admin.CopyReport) bool) [
 // working gives the voters that do their part.
 func (g *group) working() []shardmap.NodeID {
 	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
-		return c != nil && c.Trusted && c.Wait == "" && !g.answers[id].DiskStalled && !g.answers[id].Leaving
+		return c != nil && c.Trusted && c.Wait == "" && g.answers[id].fit()
 	})
 }
+
+// settling gives the voters that are expected to do their part in a moment, after a planned change.
+func (g *group) settling() []shardmap.NodeID {
+	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
+		return c != nil && c.Settling && (!c.Trusted || c.Wait != "") && g.answers[id].fit()
+	})
+}
+
+// lacksCopy is false while the catalog grows past the usual number of copies with its cluster.
+func (g *group) lacksCopy() bool { return len(g.working())+len(g.settling()) < g.copiesNeeded() }
+
+func (g *group) copiesNeeded() int { return min(len(g.Want), max(len(g.voters), placement.Copies)) }
+
+func (a *Answer) fit() bool { return a != nil && !a.DiskStalled && !a.DiskFull && !a.Leaving }
 
 // absent gives the voters whose nodes gave no answer at all.
 func (g *group) absent() []shardmap.NodeID {
