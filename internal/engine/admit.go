@@ -13,24 +13,20 @@ type batchState struct {
 	again   bool // it is a chunk that the shard has taken before
 }
 
-func (b *batchState) open(shard *Shard, h *codec.BatchHeader) {
+func (b *batchState) open(shard *Shard, h *codec.BatchHeader, screened screening) {
 	b.live, b.chunk, b.refused, b.again = h.Kind == codec.KindLive, h.Chunk, true, false
 	switch st := shard.store; {
-	case !shard.serving():
+	case !shard.serving(), !b.live && b.chunk.Rules() > st.rules:
 		b.refusal = codec.Unavailable
 	case h.Version != st.schema.Version:
 		b.refusal = codec.WrongSchema
 	case st.ids.len()+uint64(h.Count) > maxIDs:
 		b.refusal = codec.Overloaded
-	case !b.live:
-		key, number := st.chunkNote(&b.chunk)
-		digest, taken := st.recall(key, number)
-		if !taken {
-			st.note(key, number, int64(int32(b.chunk.Digest)))
-		}
-		b.again, b.refused, b.refusal = taken, taken && uint32(digest) != b.chunk.Digest, codec.IDConflict
+	case b.live:
+		b.refused, st.wroteAt = false, st.stamp
 	default:
-		b.refused = false
+		b.refusal = b.openImport(st, screened)
+		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
 	}
 }
 
@@ -50,90 +46,48 @@ func (b *batchState) apply(st *store, u *update, s *slot, line *idLine) codec.Ou
 	if !b.live {
 		return b.applyImported(st, u, s, line)
 	}
-	if u.time < st.stamp-maxLateness || u.time <= st.ids.forgotten {
-		return st.recognise(u.id, codec.TooLate)
+	outcome := st.admitLive(u, line)
+	if u.time <= st.erasedUpTo && st.rules >= codec.RulesV2 && st.erased(u.key, u.time) {
+		return codec.Erased
 	}
-	if u.time > st.stamp+maxEarliness {
-		return st.recognise(u.id, codec.TooEarly)
-	}
-	if !st.remember(u, line) {
-		return st.recognise(u.id, codec.Duplicate)
-	}
-	st.write(u, s, true)
-	return codec.Saved
-}
-
-func (b *batchState) applyImported(st *store, u *update, s *slot, line *idLine) codec.Outcome {
-	if b.again {
-		if outcome, found := st.recall(st.rejectionNote(&b.chunk, u), 0); found {
-			return codec.Outcome(outcome)
-		}
-		return codec.Duplicate
-	}
-	outcome := st.saveImported(&b.chunk, u, s, line)
-	if !outcome.OK() {
-		st.note(st.rejectionNote(&b.chunk, u), 0, int64(outcome))
+	if outcome == codec.Saved {
+		st.write(u, s, noteInFill)
 	}
 	return outcome
+}
+
+// admitLive takes note of a live update that is new and on time, and then returns Saved.
+func (st *store) admitLive(u *update, line *idLine) codec.Outcome {
+	switch {
+	case u.time < st.stamp-maxLateness || u.time <= st.ids.forgotten:
+		if st.forgot(u.entity, u.time) {
+			return st.recognise(u, codec.TooLateForgotten)
+		}
+		return st.recognise(u, codec.TooLate)
+	case u.time > st.stamp+maxEarliness:
+		return st.recognise(u, codec.TooEarly)
+	case !st.remember(u, line):
+		return st.recognise(u, codec.Duplicate)
+	}
+	if st.rules >= codec.RulesV2 {
+		st.enter(u, true)
+	}
+	return codec.Saved
 }
 
 // recognise returns Duplicate or IDConflict for a remembered ID, and otherwise the given outcome.
-func (st *store) recognise(id eventID, otherwise codec.Outcome) codec.Outcome {
-	switch at, found := st.ids.find(id); {
-	case !found:
+func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
+	at, found := st.ids.find(u.id)
+	if !found {
 		return otherwise
-	case st.ids.at(at).fingerprint == id.fingerprint || at < st.ids.fieldsSince:
-		return codec.Duplicate
-	default:
-		return codec.IDConflict
 	}
-}
-
-func (st *store) saveImported(chunk *codec.ChunkHeader, u *update, s *slot, line *idLine) codec.Outcome {
-	outcome, remember := codec.Saved, !chunk.Only && !chunk.Unique
-	switch {
-	case u.time < 0:
-		outcome = codec.Invalid
-	case u.time > st.stamp+maxEarliness:
-		outcome = codec.TooEarly
-	case st.erased(u):
-		outcome = codec.Duplicate
-	case chunk.Only:
-		return st.fill(u, s, !chunk.Unique)
-	case !remember || st.remember(u, line):
-		st.write(u, s, true)
-		return codec.Saved
-	}
-	if remember {
-		return st.recognise(u.id, outcome)
-	}
-	return outcome
-}
-
-func (st *store) erased(u *update) bool {
-	if !st.erasures {
-		return false
-	}
-	upTo, found := st.recall(st.erasureNote(u.key), 0)
-	return found && u.time <= upTo
-}
-
-// fill saves an event in chosen objects, where ordinary writes haven't put it.
-func (st *store) fill(u *update, s *slot, remember bool) codec.Outcome {
-	inputs, lacking := u.inputs, u.inputs[:0]
-	for _, in := range inputs {
-		switch o := in.object; {
-		case o.idempotent() || u.time < o.horizon(st.stamp):
-		case st.history(o).fedFrom > 0 && u.time >= st.history(o).fedFrom:
-			continue
-		case !st.filling(o):
-			return codec.Filled
-		}
-		lacking = append(lacking, in)
-	}
-	u.inputs = lacking
-	if held := st.write(u, s, remember); len(inputs) > 0 && held == len(lacking) {
+	held := st.ids.at(at).fingerprint
+	if held == u.id.fingerprint || at < st.ids.fieldsSince || (st.rules >= codec.RulesV2 && held == u.datedFingerprint()) {
 		return codec.Duplicate
 	}
-	return codec.Saved
+	return codec.IDConflict
 }
+
+// datedFingerprint is what is remembered of an imported update. A live retry may bring another time, but a row of a
+// file with another time has been corrected, and must not pass for the same.
+func (u *update) datedFingerprint() uint32 { return u.id.fingerprint ^ uint32(mix(uint64(u.time))>>40) }

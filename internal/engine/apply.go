@@ -56,6 +56,7 @@ type piece struct {
 	job      *Job
 	store    *store
 	header   codec.BatchHeader
+	screened screening
 	from, to int    // its updates
 	shape    uint32 // of its store when they were located
 	opens    bool   // its batch
@@ -69,6 +70,8 @@ type update struct {
 	time    int64
 	hash    keyHash
 	id      eventID
+	event   uint64 // a hash of the event's ID alone
+	entity  int    // the ordinal of its type
 	segment segment
 }
 
@@ -114,21 +117,29 @@ func (a *Applier) gather(job *Job, command []byte, last bool) {
 		a.control(job, command, last)
 		return
 	}
+	var screened screening
+	if st := job.Shard.store; st.needsScreening(&batch.BatchHeader) {
+		a.flush()
+		screened = st.screen(batch)
+	}
 	for left := batch.Count; left > 0; {
 		p := a.addPiece(job)
-		p.header, p.opens = batch.BatchHeader, left == batch.Count
+		p.header, p.screened, p.opens = batch.BatchHeader, screened, left == batch.Count
 		st := p.store
 		for ; left > 0 && !a.full(); left-- {
 			u := &a.updates[a.updateCount%groupSize]
 			a.updateCount++
 			key, body, time := batch.Next()
 			inputs := a.inputs[a.inputCount:]
-			n := st.entityOf(key).parseInputs(body, inputs)
+			e := st.entityOf(key)
+			n := e.parseInputs(body, inputs)
 			if n < 0 {
 				u.key = nil
 				continue
 			}
 			a.inputCount += n
+			u.event, _ = codec.IdentityOf(body)
+			u.entity = e.ordinal
 			u.key, u.inputs, u.time, u.hash, u.id = key, inputs[:n], time, st.hash(key), newEventID(body, st.boundHash(key))
 		}
 		p.to, p.closes = a.updateCount, last && left == 0
@@ -209,7 +220,7 @@ func (st *store) shape() uint32 { return st.reshapes + st.ids.rebuilds }
 func (a *Applier) take(p *piece) {
 	job, st := p.job, p.store
 	if a.begin(job); p.opens {
-		a.batch.open(job.Shard, &p.header)
+		a.batch.open(job.Shard, &p.header, p.screened)
 	}
 	taken := len(job.Outcomes)
 	job.Outcomes = slices.Grow(job.Outcomes, p.to-p.from)[:taken+p.to-p.from]

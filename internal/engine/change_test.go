@@ -192,8 +192,6 @@ func TestAnErasureForADroppedTypeIsEncodedAgain(t *testing.T) {
 	r := newRig(t, counters("n 1h"))
 	_, stale, _ := r.codec.Erase("e", "key")
 	r.evolve(strings.Replace(counters("n 1h"), "  e:", "  other:", 1))
-	r.evolve(counters("n 1h"))
-	r.must(r.live(hit("e", noon)))
 	r.expect(codec.WrongSchema, stale)
 }
 

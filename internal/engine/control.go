@@ -7,12 +7,6 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// loss makes windows that start before a time incomplete, for all objects.
-type loss struct {
-	gap    codec.Gap
-	before int64
-}
-
 // restore is a backup being loaded through the log. A snapshot can be taken in the midst of it.
 type restore struct {
 	loader
@@ -36,7 +30,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	case c.Kind == codec.KindRestorePage:
 		return s.restorePage(c.Number, c.Data)
 	case c.Kind == codec.KindRestoreEnd:
-		return s.endRestore()
+		return s.endRestore(c.Since)
 	case s.restore != nil:
 		return codec.Unavailable
 	case c.Kind == codec.KindSetRules:
@@ -44,7 +38,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	case c.Kind == codec.KindSetSchema:
 		return st.setSchema(c.Data)
 	case c.Kind == codec.KindAcceptLoss:
-		st.lose(codec.GapLoss)
+		st.lose(codec.GapLoss, st.wroteAt)
 		return codec.Saved
 	case c.Kind == codec.KindRewind:
 		return st.rewind(stamp)
@@ -52,16 +46,11 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Unavailable
 	case c.Kind == codec.KindErase:
 		return st.erase(c.Data)
+	case c.Kind == codec.KindRepair:
+		return st.applyRepair(&c.Step)
 	default:
 		return st.markFilled(&c)
 	}
-}
-
-// lose notes that events saved until now may be missing. They may have been stamped ahead.
-func (st *store) lose(gap codec.Gap) {
-	before := st.stamp + maxEarliness + 1
-	st.losses = append(slices.DeleteFunc(st.losses, func(l loss) bool { return l.gap == gap }), loss{gap, before})
-	st.wholeFrom = max(st.wholeFrom, before)
 }
 
 // rewind sets the stamp back. What the old stamp had expired stays lost.
@@ -83,34 +72,13 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 		}
 	}
 	for i := range st.losses {
-		st.losses[i].before = min(st.losses[i].before, present)
+		l := &st.losses[i]
+		l.From, l.To = min(l.From, max(stamp-maxLateness, 0)), min(l.To, present)
 	}
+	st.wroteAt, st.erasedUpTo = min(st.wroteAt, stamp), min(st.erasedUpTo, stamp)
+	st.ahead.assume(min(st.newest, present))
 	st.ids.rewind(stamp)
 	st.stamp, st.newest = stamp, min(st.newest, present)
-	return codec.Saved
-}
-
-// erase drops an entity. Its remembered IDs stay, to absorb retries, and a note of the time keeps imports from
-// bringing back what it held.
-func (st *store) erase(key []byte) codec.Outcome {
-	hash := st.hash(key)
-	if !st.owns(key) || codec.EntityOf(key) == 0 {
-		return codec.Invalid
-	}
-	if st.entityOf(key) == nil {
-		return codec.WrongSchema // the sender's name for it may now mean a type with another ID
-	}
-	if s := st.find(key, hash); s != nil {
-		var record span
-		record.open(&st.heap, s.ref())
-		st.preserveRecord(record.block)
-		st.dropRecord(&record)
-		st.remove(hash, s)
-	}
-	note := st.erasureNote(key)
-	earlier, _ := st.recall(note, 0)
-	st.note(note, 0, max(earlier, st.stamp, st.newest))
-	st.erasures = true
 	return codec.Saved
 }
 
@@ -129,10 +97,13 @@ func (s *Shard) restorePage(number uint64, page []byte) codec.Outcome {
 	return codec.Saved
 }
 
-func (s *Shard) endRestore() codec.Outcome {
+// endRestore takes the time at which the backup began, or 0.
+func (s *Shard) endRestore(began int64) codec.Outcome {
 	st := s.store
 	switch {
-	case s.restore == nil && slices.ContainsFunc(st.losses, func(l loss) bool { return l.gap == codec.GapRestore }):
+	case began != 0 && st.rules < codec.RulesV2:
+		return codec.Invalid
+	case s.restore == nil && slices.ContainsFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapRestore }):
 		return codec.Duplicate
 	case s.restore == nil || !s.restore.whole() || st.finishLoad() != nil:
 		return codec.Invalid
@@ -140,7 +111,7 @@ func (s *Shard) endRestore() codec.Outcome {
 	now := st.stamp
 	st.stamp = max(now, s.restore.stamp)
 	st.rewind(now)
-	st.lose(codec.GapRestore)
+	st.lose(codec.GapRestore, max(st.wroteAt, began-maxEarliness)) // began is by the clock of the backup's machine
 	s.restore = nil
 	st.advance(now)
 	return codec.Saved

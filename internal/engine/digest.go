@@ -32,7 +32,16 @@ func (s *Shard) Digest() uint64 {
 	}
 	d.add(uint64(s.schemaVersion()), uint64(st.newest), uint64(st.ids.forgotten), st.ids.fieldsSince)
 	for _, l := range st.losses {
-		d.add(uint64(l.gap), uint64(l.before))
+		d.add(uint64(l.Gap), uint64(l.To))
+	}
+	if st.rules >= codec.RulesV2 {
+		d.add(st.hasher.Sum64(st.appendPast(nil, st.stamp)))
+		for _, l := range st.losses {
+			d.add(uint64(l.From), l.entity)
+		}
+		for _, h := range st.histories {
+			d.add(uint64(h.orphans.From), uint64(h.orphans.To))
+		}
 	}
 	d.addIDs(&st.ids.idTable)
 	for _, o := range st.allObjects() {

@@ -19,7 +19,8 @@ type history struct {
 	fill      *idTable
 	fillUntil int64
 
-	cuts []cut
+	cuts    []cut
+	orphans codec.Period // spans the expired sightings that were imported and extended nothing
 }
 
 // cut says that when an era began, the object's data before horizon had expired. It must stay so even though the
@@ -95,14 +96,46 @@ func (st *store) lacks(o *object, h *history, before int64, gap codec.Gap) {
 	h.fedFrom, h.fillUntil = max(h.fedFrom, before), 0
 }
 
+// periodGap says why an entity's object may have the wrong events of a period. firstSeen says whether the period is one
+// that leads up to a first sighting, and not a window.
+func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
+	if h := st.history(v.object); p.From < h.completeFrom {
+		return h.gap
+	}
+	if gap := st.lossGap(v.key, p, firstSeen); gap != codec.GapNone {
+		return gap
+	}
+	if doubt := st.doubtIn(v.key, v.object, p); !doubt.Empty() && !st.answersAfter(v, doubt) {
+		return codec.GapInexact
+	}
+	return codec.GapNone
+}
+
+// completeSince notes that the object has been given all that it lacked from a time on.
+func (st *store) completeSince(o *object, since int64) {
+	h := st.history(o)
+	h.completeFrom = min(h.completeFrom, since)
+	if st.filling(o) && h.completeFrom <= o.horizon(st.stamp) {
+		h.fillUntil = st.stamp + st.schema.RememberIDs
+	}
+}
+
+// fillMode says what a write does about an object that is being filled.
+type fillMode uint8
+
+const (
+	noteInFill    fillMode = iota // it counts the update unless the object has it, and notes it
+	lookInFill                    // the same, but it notes nothing
+	rewriteInFill                 // it counts the update in any case, since a repair has removed it, and notes it
+)
+
 func (st *store) filling(o *object) bool {
 	h := st.history(o)
 	return h.fill != nil && o.horizon(st.stamp) < h.fedFrom && (h.fillUntil == 0 || st.stamp <= h.fillUntil)
 }
 
-// noteFill reports whether the object is being filled and holds the update already. If not, and if remember is set,
-// it notes that it is about to.
-func (st *store) noteFill(o *object, u *update, remember bool) (held bool) {
+// noteFill reports whether the object is being filled and holds the update already. If not, it notes that it is about to.
+func (st *store) noteFill(o *object, u *update, mode fillMode) (held bool) {
 	h, id := st.history(o), u.id
 	if u.time >= h.fedFrom || !st.filling(o) {
 		return false
@@ -114,11 +147,12 @@ func (st *store) noteFill(o *object, u *update, remember bool) (held bool) {
 			break
 		}
 	}
-	if remember && h.fill.len() < maxIDs {
-		return !h.fill.add(&id, nil)
+	if mode != lookInFill && h.fill.len() < maxIDs {
+		held = !h.fill.add(&id, nil)
+	} else {
+		_, held = h.fill.find(id)
 	}
-	_, held = h.fill.find(id)
-	return held
+	return held && mode != rewriteInFill
 }
 
 // idTables lists the shard's ID memory, then the objects' fills.

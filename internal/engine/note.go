@@ -12,40 +12,35 @@ const (
 	noteErasure   = iota // of an entity: up to what event time
 	noteChunks           // of an import job: the digests of the chunks that were taken
 	noteRejection        // of an update in a chunk: its outcome, for when the chunk comes again
+	noteDoubt            // of an entity's object: what a repair has left inexact
 
 	chunksPerNote = 128
 )
 
+// noteKey is a zero, the kind of note, and a hash of its subject.
+type noteKey [2 + 16]byte
+
 func isNote(key []byte) bool { return key[0] == 0 }
 
-// The keys of notes are in scratch space.
-
-func (st *store) noteKey(kind byte, words ...uint64) []byte {
-	key := append(st.scratch.key[:0], 0, kind)
-	for _, w := range words {
-		key = binary.LittleEndian.AppendUint64(key, w)
-	}
-	st.scratch.key = key
+func newNoteKey(kind byte, low, high uint64) (key noteKey) {
+	key[1] = kind
+	binary.LittleEndian.PutUint64(key[2:], low)
+	binary.LittleEndian.PutUint64(key[10:], high)
 	return key
 }
 
-func (st *store) erasureNote(entityKey []byte) []byte {
-	low, high := st.hasher.Sum128(entityKey)
-	return st.noteKey(noteErasure, low, high)
+func chunkNote(chunk *codec.ChunkHeader) (key noteKey, number uint64) {
+	return newNoteKey(noteChunks, chunk.Job, chunk.Number/chunksPerNote), chunk.Number % chunksPerNote
 }
 
-func (st *store) chunkNote(chunk *codec.ChunkHeader) (key []byte, number uint64) {
-	return st.noteKey(noteChunks, chunk.Job, chunk.Number/chunksPerNote), chunk.Number % chunksPerNote
+func rejectionNote(chunk *codec.ChunkHeader, u *update) noteKey {
+	return newNoteKey(noteRejection, chunk.Job^mix(chunk.Number), u.id.low^mix(uint64(u.time)<<24|uint64(u.id.fingerprint)))
 }
 
-func (st *store) rejectionNote(chunk *codec.ChunkHeader, u *update) []byte {
-	return st.noteKey(noteRejection, chunk.Job^mix(chunk.Number), u.id.low^mix(uint64(u.time)<<24|uint64(u.id.fingerprint)))
-}
-
-func (st *store) note(key []byte, number uint64, value int64) {
-	hash := st.hash(key)
+func (st *store) note(key noteKey, number uint64, value int64) {
+	hash := st.hash(key[:])
 	var record span
-	s := st.editRecord(&record, st.find(key, hash), key, hash)
+	s := st.editRecord(&record, st.find(key[:], hash), key[:], hash)
 	section := record.block.firstSection()
 	if !section.exists() {
 		section = record.addSection(0, formInline)
@@ -59,9 +54,8 @@ func (st *store) note(key []byte, number uint64, value int64) {
 	s.set(&record)
 }
 
-func (st *store) recall(key []byte, number uint64) (value int64, found bool) {
-	hash := st.hash(key)
-	s := st.find(key, hash)
+func (st *store) recall(key noteKey, number uint64) (value int64, found bool) {
+	s := st.find(key[:], st.hash(key[:]))
 	if s == nil {
 		return 0, false
 	}
@@ -73,4 +67,10 @@ func (st *store) recall(key []byte, number uint64) (value int64, found bool) {
 		return t.row(i).a, true
 	}
 	return 0, false
+}
+
+func (st *store) dropNote(key noteKey) {
+	if st.dropKey(key[:]) {
+		st.notes--
+	}
 }

@@ -7,8 +7,10 @@ import (
 
 // entity is an entity type. It and its objects are immutable, and shared by a node's shards so that they stay cached.
 type entity struct {
-	id      schema.EntityID
-	objects []object // in the order of the layout's slots
+	id             schema.EntityID
+	objects        []object // in the order of the layout's slots
+	ordinal        int      // among the schema's
+	keepsFirstSeen bool     // some object does
 	*codec.EntityLayout
 }
 

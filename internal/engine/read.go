@@ -25,6 +25,9 @@ func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64,
 }
 
 func (st *store) read(dst, query []byte, now int64) ([]byte, error) {
+	if codec.IsInspection(query) {
+		return st.inspect(dst, query, now)
+	}
 	r := codec.NewReader(query)
 	version, key := r.QueryHeader()
 	if !r.More() {
@@ -35,7 +38,7 @@ func (st *store) read(dst, query []byte, now int64) ([]byte, error) {
 		x.segmentOf(hash).likely(st.pool, hash).prefetch(st.pool)
 	}
 	e, start := st.entityOf(key), len(dst)
-	v := view{now: min(max(now, st.stamp), api.MaxTimeMillis)}
+	v := view{key: key, now: min(max(now, st.stamp), api.MaxTimeMillis)}
 	if r.Pinned() {
 		if version < st.schema.Version {
 			return nil, ErrWrongSchema
@@ -87,6 +90,7 @@ func (o *object) answers(ask *codec.Ask) bool {
 type view struct {
 	*object
 	ask    codec.Ask
+	key    []byte
 	now    int64
 	record block  // nil for an entity that has none
 	data   []byte // of the object's section
@@ -115,6 +119,9 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		return st.appendItems(codec.BeginItems(dst, gap, from), v, min(ask.Last, o.Limit))
 	case ask.Op != codec.OpValue:
 		form, value = st.member(v, ask)
+		if ask.Op == codec.OpFirst && form == codec.FormTime && gap == codec.GapNone && st.rules >= codec.RulesV2 {
+			gap = st.firstSeenGap(v, value).For(ask)
+		}
 	case o.fold != foldNone:
 		form, value = st.count(v)
 	case v.isTree:
@@ -128,13 +135,8 @@ func (st *store) answer(dst []byte, v *view) []byte {
 
 func (st *store) gap(v *view, from int64) codec.Gap {
 	if from < st.wholeFrom {
-		if h := st.history(v.object); from < h.completeFrom {
-			return h.gap
-		}
-		for _, l := range st.losses {
-			if from < l.before {
-				return l.gap
-			}
+		if gap := st.periodGap(v, codec.Period{From: from, To: math.MaxInt64}, false); gap != codec.GapNone {
+			return gap
 		}
 	}
 	if record := v.record; st.overflows && v.takes == takesMember && record != nil {

@@ -26,5 +26,6 @@ func (st *store) setRules(rules codec.Rules) codec.Outcome {
 func (st *store) upgrade() {
 	if st.parsedSchema != nil {
 		st.upgradedAt = st.stamp
+		st.beginPast(len(st.entities), st.stamp, st.newest)
 	}
 }

@@ -132,11 +132,12 @@ func (p *parsedSchema) compile() {
 	p.rememberIDs, p.shortestKeep = p.schema.RememberIDs, schema.MaxKeep
 	for i := range p.layout.Entities {
 		layout := &p.layout.Entities[i]
-		e := entity{layout.ID, make([]object, len(layout.Slots)), layout}
+		e := entity{id: layout.ID, ordinal: i, objects: make([]object, len(layout.Slots)), EntityLayout: layout}
 		for j := range e.objects {
 			o := &e.objects[j]
 			*o = newObject(layout.ID, &layout.Slots[j])
 			o.ordinal, o.last = len(p.objects), j == len(layout.Objects)-1
+			e.keepsFirstSeen = e.keepsFirstSeen || o.FirstSeen
 			p.objects, p.shortestKeep = append(p.objects, o), min(p.shortestKeep, o.Keep)
 		}
 		p.entities = append(p.entities, e)
@@ -177,9 +178,20 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	}
 	histories, sizes := make([]history, len(next.objects)), make([]int64, len(next.objects))
 	for i, o := range next.objects {
-		old := st.entity(o.entity).object(o.ID)
-		if histories[i] = st.inherit(o, old); old != nil {
+		e := st.predecessor(next.entity(o.entity))
+		old := e.object(o.ID)
+		if old != nil && old.AddedIn != o.AddedIn && st.rules >= codec.RulesV2 {
+			old = nil // it was dropped and added again, in versions that the shard has skipped
+		}
+		histories[i] = st.inherit(o, e, old)
+		if old != nil {
 			sizes[i] = st.sizes[old.ordinal]
+		}
+	}
+	ledgers := make([]ledger, len(next.entities))
+	for i := range next.entities {
+		if e := st.predecessor(&next.entities[i]); e != nil {
+			ledgers[i] = st.ledgers[e.ordinal]
 		}
 	}
 	for _, dropped := range st.histories {
@@ -187,31 +199,43 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 			st.retired = append(st.retired, dropped.fill)
 		}
 	}
-	st.parsedSchema, st.histories, st.sizes = next, histories, sizes
+	st.parsedSchema, st.histories, st.sizes, st.ledgers = next, histories, sizes, ledgers
 	return codec.Saved
 }
 
-// inherit returns the history of an object of the next schema. old is nil if the object is new to the shard.
-func (st *store) inherit(o, old *object) (h history) {
+// predecessor returns the present version of an entity type of the next schema, or nil if it is new to the shard.
+func (st *store) predecessor(next *entity) *entity {
+	e := st.entity(next.id)
+	if e != nil && e.AddedIn != next.AddedIn && st.rules >= codec.RulesV2 {
+		return nil
+	}
+	return e
+}
+
+// inherit returns the history of an object of the next schema. e and old are nil if its entity type, or it, is new to
+// the shard.
+func (st *store) inherit(o *object, e *entity, old *object) (h history) {
 	if old == nil {
 		if o.ID == codec.SeenObject && st.parsedSchema != nil {
 			h.cuts = []cut{{st.era, cutAll}} // its ID is the one that is used again
 		}
 		// An event that was saved already may be stamped ahead. For a new type of entity, it went to other shards.
 		newest := st.newest
-		if st.entity(o.entity) == nil {
+		if e == nil {
 			newest = st.stamp + maxEarliness
 		}
 		if o.AddedIn > 1 {
 			st.lacks(o, &h, max(st.stamp, newest+1), codec.GapAdded)
+			st.changedAt = max(st.changedAt, h.completeFrom)
 		}
 		return h
 	}
-	past := st.history(old)
+	earlier := st.history(old)
 	if o.Keep > old.Keep {
-		st.lacks(o, past, st.cutAt(old), codec.GapKeepRaised)
+		st.lacks(o, earlier, st.cutAt(old), codec.GapKeepRaised)
+		st.changedAt = max(st.changedAt, earlier.completeFrom)
 	}
-	h, *past = *past, history{}
+	h, *earlier = *earlier, history{}
 	return h
 }
 
@@ -224,11 +248,7 @@ func (st *store) markFilled(c *codec.Control) codec.Outcome {
 		return codec.Invalid
 	}
 	for _, ref := range c.Objects {
-		o := st.entity(ref.Entity).object(ref.Object)
-		h := st.history(o)
-		if h.completeFrom = min(h.completeFrom, c.Since); st.filling(o) && h.completeFrom <= o.horizon(st.stamp) {
-			h.fillUntil = st.stamp + st.schema.RememberIDs
-		}
+		st.completeSince(st.entity(ref.Entity).object(ref.Object), c.Since)
 	}
 	return codec.Saved
 }

@@ -104,14 +104,15 @@ type store struct {
 	serial   uint64    // of the latest snapshot
 	sizes    []int64   // of the objects, by ordinal
 	ids      idMemory
+	past
 
 	placement
 	upgradedAt int64 // the stamp at which contents from RulesV1 came under later rules, or 0
 	idHeap     idHeap
-	histories  []history  // by ordinal
-	notes      int64      // records that are no entity
-	erasures   bool       // some note is of an erasure
-	losses     []loss     // at most one for each reason
+	histories  []history // by ordinal
+	notes      int64     // records that are no entity
+	erasures   bool      // some note is of an erasure
+	losses     []loss
 	retired    []*idTable // for the sweep to free
 	sweep      sweepCursor
 	completed  uint64 // serial of the latest snapshot that ran to its end
@@ -120,9 +121,9 @@ type store struct {
 }
 
 type scratch struct {
-	bytes, cells, key []byte
-	rows              []row
-	branches          []branch
+	bytes, cells []byte
+	rows         []row
+	branches     []branch
 }
 
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.

@@ -72,7 +72,10 @@ func (l *loader) readHead(st *store, r *codec.Reader) error {
 func (st *store) appendState(dst []byte) []byte {
 	dst = appendUvarints(dst, uint64(st.index.records), uint64(st.newest), uint64(st.era), uint64(len(st.losses)))
 	for _, l := range st.losses {
-		dst = appendUvarints(dst, uint64(l.gap), uint64(l.before))
+		dst = appendUvarints(dst, uint64(l.Gap), uint64(l.To))
+		if st.rules >= codec.RulesV2 {
+			dst = appendUvarints(dst, uint64(l.From), l.entity)
+		}
 	}
 	ids := &st.ids
 	dst = appendUvarints(dst, ids.head, ids.fieldsSince, uint64(ids.forgotten), uint64(len(ids.periods)))
@@ -84,12 +87,15 @@ func (st *store) appendState(dst []byte) []byte {
 	}
 	dst = codec.AppendBytes(dst, st.text)
 	if st.rules >= codec.RulesV2 {
-		dst = appendUvarints(dst, uint64(st.upgradedAt))
+		dst = st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp)
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
 		for _, c := range h.cuts {
 			dst = appendUvarints(dst, uint64(c.era), uint64(c.horizon))
+		}
+		if st.rules >= codec.RulesV2 {
+			dst = h.orphans.AppendTo(dst)
 		}
 	}
 	return dst
@@ -98,9 +104,13 @@ func (st *store) appendState(dst []byte) []byte {
 // readState changes nothing unless the whole item is sound.
 func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	newest, era := readTime(r), uint16(r.Int(math.MaxUint16))
-	losses := make([]loss, r.Int(int(codec.Gaps)))
+	losses := make([]loss, r.Int(maxLosses))
 	for i := range losses {
-		losses[i] = loss{codec.Gap(r.Int(int(codec.Gaps) - 1)), readTime(r)}
+		l := &losses[i]
+		l.Gap, l.To = readGap(r, format), readTime(r)
+		if format >= codec.RulesV2 {
+			l.From, l.entity = readTime(r), r.Uvarint()
+		}
 	}
 	ids := idMemory{idTable: newIDTable(&st.idHeap, readPosition(r)), fieldsSince: readPosition(r), forgotten: readTime(r)}
 	ids.periods = make([]idPeriod, r.Int(len(r.Rest())))
@@ -108,6 +118,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		ids.periods[i] = idPeriod{readPosition(r), readTime(r), readTime(r), readTime(r)}
 	}
 	var (
+		earlier    past
 		parsed     *parsedSchema
 		histories  []history
 		upgradedAt int64
@@ -118,19 +129,21 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			return
 		}
 		histories = make([]history, len(parsed.objects))
+		earlier.ledgers = make([]ledger, len(parsed.entities))
 		if format >= codec.RulesV2 {
 			upgradedAt = readTime(r)
+			earlier.readPast(r)
 		}
 	}
 	for i := range histories {
-		st.readHistory(&histories[i], r)
+		st.readHistory(&histories[i], r, format)
 	}
 	if !r.Done() {
 		return
 	}
 	st.newest, st.era, st.losses, st.ids = newest, era, losses, ids
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
-	st.upgradedAt = upgradedAt
+	st.upgradedAt, st.past, st.wholeFrom = upgradedAt, earlier, earlier.doubtsBefore
 	if format < st.rules {
 		st.upgrade()
 	}
@@ -138,12 +151,19 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		st.wholeFrom = max(st.wholeFrom, h.completeFrom, h.fedFrom)
 	}
 	for _, l := range losses {
-		st.wholeFrom = max(st.wholeFrom, l.before)
+		st.wholeFrom = max(st.wholeFrom, l.To)
 	}
 }
 
-func (st *store) readHistory(h *history, r *codec.Reader) {
-	h.completeFrom, h.gap, h.fedFrom, h.fillUntil = readTime(r), codec.Gap(r.Int(int(codec.Gaps)-1)), readTime(r), readTime(r)
+func readGap(r *codec.Reader, format codec.Rules) codec.Gap {
+	if format < codec.RulesV2 {
+		return codec.Gap(r.Int(int(codec.GapRestore)))
+	}
+	return codec.Gap(r.Int(int(codec.Gaps) - 1))
+}
+
+func (st *store) readHistory(h *history, r *codec.Reader, format codec.Rules) {
+	h.completeFrom, h.gap, h.fedFrom, h.fillUntil = readTime(r), readGap(r, format), readTime(r), readTime(r)
 	if r.Int(1) == 1 {
 		table := newIDTable(&st.idHeap, 0)
 		h.fill = &table
@@ -151,5 +171,8 @@ func (st *store) readHistory(h *history, r *codec.Reader) {
 	h.cuts = make([]cut, r.Int(len(r.Rest())))
 	for i := range h.cuts {
 		h.cuts[i] = cut{uint16(r.Int(math.MaxUint16)), int64(r.Int(math.MaxInt64))}
+	}
+	if format >= codec.RulesV2 {
+		h.orphans = r.Period()
 	}
 }

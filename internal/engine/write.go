@@ -109,10 +109,10 @@ func (o *object) validCells(cells []byte) bool {
 }
 
 // write counts an update in its objects, and returns how many of them were being filled and held it already.
-// remember says whether to note it in those. s is the slot of its record, or nil.
-func (st *store) write(u *update, s *slot, remember bool) (held int) {
+// s is the slot of its record, or nil.
+func (st *store) write(u *update, s *slot, mode fillMode) (held int) {
 	if st.newest = max(st.newest, u.time); u.time < max(st.wholeFrom, st.stamp-st.shortestKeep) {
-		held = st.sift(u, remember)
+		held = st.sift(u, mode)
 	}
 	if len(u.inputs) == 0 {
 		return held
@@ -133,12 +133,12 @@ func (st *store) write(u *update, s *slot, remember bool) (held int) {
 }
 
 // sift takes out of an old update the inputs that have expired, and those that their objects hold already.
-func (st *store) sift(u *update, remember bool) (held int) {
+func (st *store) sift(u *update, mode fillMode) (held int) {
 	kept := u.inputs[:0]
 	for _, in := range u.inputs {
 		switch o := in.object; {
 		case u.time < st.stamp-o.keep && u.time < o.horizon(st.stamp):
-		case u.time < st.wholeFrom && st.noteFill(o, u, remember):
+		case u.time < st.wholeFrom && st.noteFill(o, u, mode):
 			held++
 		default:
 			kept = append(kept, in)

@@ -166,6 +166,8 @@ func rightFor(r wire.Request) wire.Rights {
 	switch {
 	case r.Kind == wire.KindRead && len(r.Body) == 0:
 		return 0 // it only finds the primary
+	case r.Kind == wire.KindRead && codec.IsInspection(r.Body):
+		return wire.RightAdmin // it lists keys
 	case r.Kind == wire.KindRead:
 		return wire.RightRead
 	case codec.KindOf(r.Body) == codec.KindLive:
@@ -195,7 +197,7 @@ func (s *session) write(r wire.Request) {
 		return
 	}
 	switch kind {
-	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled:
+	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled, codec.KindRepair:
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd:
 		if !s.node.shards.Load().Restoring {
 			s.refuse(r.Tag, wire.Invalid, "a backup can only be restored into a cluster that was created for it")
@@ -215,7 +217,7 @@ func (s *session) write(r wire.Request) {
 		s.reply(reply)
 		return
 	}
-	if !s.rights.Has(wire.RightRead) {
+	if !s.rights.Has(wire.RightRead) || codec.IsInspection(r.Query) {
 		r.Query = nil // asked again as a read, it is refused
 	}
 	if reply, taken := s.node.gatherer.admit(s.out, r, kind); !taken {

@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -143,13 +144,19 @@ func (e *evolution) evolveRequirements() {
 }
 
 func (e *evolution) evolveEntities() {
+	e.next.DroppedEntities = map[string]EntityID{}
+	maps.Copy(e.next.DroppedEntities, e.old.DroppedEntities)
 	for _, entity := range e.wanted.Entities {
 		e.next.Entities = append(e.next.Entities, e.evolveEntity(entity))
 	}
 	for _, entity := range e.old.Entities {
 		if e.wanted.Entity(entity.Name) == nil {
 			e.note(Change{Action: Remove, What: "entity " + entity.Name, Drops: true})
+			e.next.DroppedEntities[entity.Name] = entity.ID
 		}
+	}
+	if len(e.next.DroppedEntities) == 0 {
+		e.next.DroppedEntities = nil
 	}
 }
 
@@ -159,8 +166,12 @@ func (e *evolution) evolveEntity(entity Entity) Entity {
 	key := "key " + e.next.formatKey(&entity)
 	was := e.old.Entity(entity.Name)
 	if was == nil {
-		e.next.LastEntity++
-		was = &Entity{ID: e.next.LastEntity, AddedIn: e.next.Version}
+		was = &Entity{ID: e.old.DroppedEntities[entity.Name], AddedIn: e.next.Version}
+		delete(e.next.DroppedEntities, entity.Name)
+		if was.ID == 0 {
+			e.next.LastEntity++
+			was.ID = e.next.LastEntity
+		}
 		e.note(Change{Action: Add, What: what, Detail: key})
 	} else {
 		e.refuseUnlessEqual(what, "key "+e.old.formatKey(was), key)

@@ -56,6 +56,10 @@ type Schema struct {
 	LastField  FieldID  `json:"last_field"`
 	LastEntity EntityID `json:"last_entity"`
 	LastObject ObjectID `json:"last_object"`
+
+	// DroppedEntities has the IDs of entity types that were dropped. One that is added again gets its ID back, and so
+	// its keys their shards, which know of its erasures. Its objects are new.
+	DroppedEntities map[string]EntityID `json:"dropped_entities,omitempty"`
 }
 
 // Type is a field's type.

@@ -167,7 +167,8 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 		undeclaredInAll += undeclared
 		c.results[i].Status, c.results[i].Err = api.Unknown, invalid
 		if invalid != nil {
-			c.results[i].Status = api.Rejected
+			// What is past a job's cut-off is left to live traffic, which may have brought it.
+			c.results[i].Status, c.results[i].MayCount = api.Rejected, invalid.Code == api.CodeTooEarly
 			encoder.LeaveOut(&c.events[i])
 		}
 
@@ -283,13 +284,14 @@ func (c *writeCall) judge(r *api.Result, updates []update) {
 			r.Status = api.Unknown
 			r.Err = api.Errorf(api.CodeUnavailable, "one try got no reply and may count, and the next was refused: %v", u.outcome.Err())
 			return
-		case r.Status != api.Rejected:
+		case r.Status != api.Rejected || r.Err.Code == api.CodeErased:
 			r.Status, r.Err = api.Rejected, u.outcome.Err()
 		}
 	}
 	switch {
 	case r.Status == api.Rejected:
 		for _, u := range updates {
+			r.MayCount = r.MayCount || u.outcome.MayCount()
 			if entity := c.codec.Schema().EntityByID(u.entity); entity != nil && u.outcome.OK() {
 				r.SavedFor = append(r.SavedFor, entity.Name)
 			}
@@ -306,6 +308,9 @@ func (c *writeCall) judge(r *api.Result, updates []update) {
 // duplicate; should it arrive later, it is later still. No other refusal is sure
 // to last: an event that is too early now won't be in a minute.
 func (c *writeCall) certainDespiteDoubt(refusal codec.Outcome) bool {
+	if refusal == codec.Erased || refusal.MayCount() {
+		return true // an erasure lasts, and the others claim no more than is known
+	}
 	return refusal == codec.TooLate && now()-c.started < api.MinRememberIDs-time.Minute
 }
 

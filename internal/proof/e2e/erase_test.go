@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -50,8 +51,10 @@ func TestEraseHoldsThroughFailoverRestartAndImport(t *testing.T) {
 	})
 	c.restart(0, 1, 2)
 
-	c.record(first)
-	c.lately("import", writeFile(t, "history.csv",
+	if results, _ := c.client.Record(t.Context(), first); results[0].Status != lately.Rejected || results[0].Err.Code != lately.CodeErased {
+		t.Errorf("a retry of an erased event got %+v", results[0])
+	}
+	c.refused("erased", "import", writeFile(t, "history.csv",
 		fmt.Sprintf("id,time,type,card_id\nh1,%d,payment,%s\n", time.Now().Add(-20*time.Minute).UnixMilli(), card)))
 	c.want(card, "attempts", 0, true)
 	c.want(neighbour, "attempts", 1, true)

@@ -114,7 +114,7 @@ func checkSample(c *cluster, liveSpend int64, complete bool) {
 	if out := c.lately("import", writeFile(c.t, "h.csv", sampleHistory("big", 0, sampleEvents))); !strings.Contains(out, " 0 events saved") {
 		c.t.Errorf("importing the same rows printed %q", out)
 	}
-	c.lately("import", writeFile(c.t, "h.csv", sampleHistory("gone", 5, 9)))
+	c.refused("erased", "import", writeFile(c.t, "h.csv", sampleHistory("gone", 5, 9)))
 	for question, want := range map[string]any{
 		"user big events " + since:                 sampleEvents,
 		"user big spend " + since:                  last * sampleEvents / 2,

@@ -133,7 +133,7 @@ func (l *ledger) answered(a *attempt, at replica.Position, outcomes []codec.Outc
 				c.fail("late", "%v was taken when it was %d ms old", e, e.firstLoggedMs-e.timeMs)
 			}
 			e.ackedAt = min(e.ackedAt, c.now)
-		case codec.TooLate:
+		case codec.TooLate, codec.TooLateForgotten:
 			if age := l.nowMs() - e.timeMs; age < lateness.Milliseconds()-clockErrorMs {
 				c.fail("late", "%v was rejected when it was %d ms old", e, age)
 			}

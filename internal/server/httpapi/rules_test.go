@@ -156,9 +156,9 @@ func TestErase(t *testing.T) {
 
 	bringBack := func() {
 		t.Helper()
-		c.record(live).is(200, "results.0.status", "duplicate")
-		c.post("/v1/import", set(old, "timeout_ms", 15_000)).is(200)
-		c.post("/v1/import", history(event("card", card, "amount", 9, "time", ago(2*day)))).is(200)
+		c.record(live).is(422, "results.0.status", "rejected", "results.0.error.code", "erased")
+		c.post("/v1/import", set(old, "timeout_ms", 15_000)).is(422, "results.0.error.code", "erased")
+		c.post("/v1/import", history(event("card", card, "amount", 9, "time", ago(2*day)))).is(422, "results.0.error.code", "erased")
 		expect("0 0 0 3")
 	}
 	bringBack()

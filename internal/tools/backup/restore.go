@@ -82,5 +82,8 @@ func loadShard(ctx context.Context, client *transport.Client, dir string, m *Man
 	}); err != nil {
 		return err
 	}
-	return submit(codec.RestoreEnd())
+	if client.Map().Rules < codec.RulesV2 {
+		return submit(codec.RestoreEnd())
+	}
+	return submit(codec.RestoreEndSince(m.Started))
 }

@@ -147,7 +147,7 @@ func (im *Import) deliver(ctx context.Context, c *chunk) (results []api.Result, 
 		earlier := results
 		results, err = im.store.Import(ctx, api.Import{
 			Job: c.job.Name, Chunk: c.number, Before: c.job.Before,
-			Only: c.job.note.Only, UniqueIDs: c.job.note.UniqueIDs, Events: c.events,
+			Only: c.job.note.Only, UniqueIDs: c.job.note.UniqueIDs, Disjoint: true, Events: c.events,
 		})
 		if results == nil {
 			return nil // it was refused as a whole

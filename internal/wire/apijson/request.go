@@ -79,7 +79,7 @@ func (room *Room) DecodeImport(body []byte) (ImportRequest, *api.Error) {
 	var d decoder
 	d.reset(body)
 	request, numbered := ImportRequest{Timeout: ImportTimeout}, false
-	for o := range d.request("events", "job", "chunk", "before", "only", "unique_ids", "timeout_ms").each {
+	for o := range d.request("events", "job", "chunk", "before", "only", "unique_ids", "disjoint", "timeout_ms").each {
 		switch o.name {
 		case "events":
 			request.Batch = d.batch(room)
@@ -96,6 +96,8 @@ func (room *Room) DecodeImport(body []byte) (ImportRequest, *api.Error) {
 			request.Import.Before = o.time()
 		case "only":
 			request.Import.Only = o.texts(schema.MaxEntities * schema.MaxObjects)
+		case "disjoint":
+			request.Import.Disjoint = o.flag()
 		case "unique_ids":
 			request.Import.UniqueIDs = o.flag()
 		case "timeout_ms":

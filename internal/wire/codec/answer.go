@@ -36,6 +36,9 @@ const (
 	GapRewind
 	GapRestore
 	GapLimit
+	GapRepairing
+	GapInexact
+	GapFirstSeen
 	Gaps
 )
 
@@ -60,6 +63,9 @@ var gapReasons = [Gaps]string{
 	GapRewind:     "a clock that ran ahead expired events inside the window",
 	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
+	GapRepairing:  "a repair of part of the window has begun and not ended, so the value may be too low or too high",
+	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",
+	GapFirstSeen:  "history was imported from old to new, and an earlier sighting may have expired before a later one came",
 }
 
 // AppendAnswer appends an answer. The value is an int, a time, or a float's bits; for FormItems use BeginItems.

@@ -41,18 +41,23 @@ func (b *Builder) ResetLive(c *Codec) {
 	b.header, b.updates = BatchHeader{Kind: KindLive, Version: c.schema.Version}, b.updates[:0]
 }
 
+// ResetImport empties b for updates of c's schema version that are to be imported.
+func (b *Builder) ResetImport(c *Codec, chunk ChunkHeader) {
+	b.ResetLive(c)
+	b.header.Kind, b.header.Chunk = KindImport, chunk
+}
+
 // SetSalt gives a live batch its Salt.
 func (b *Builder) SetSalt(salt uint16) { b.header.Salt = salt }
 
 // Add appends an Update's Data.
 func (b *Builder) Add(data []byte) {
-	time, keyBytes := LoadTime(data), int(binary.LittleEndian.Uint16(data[TimeBytes:]))
-	h := &b.header
+	key, body, time := SplitUpdate(data)
+	h, keyBytes := &b.header, len(key)
 	if h.Count == 0 {
 		h.baseTime, h.keyBytes = time, keyBytes
 	}
 	h.Count++
-	key, body := data[updateKeyAt:][:keyBytes], data[updateKeyAt+keyBytes:]
 	if keyBytes == h.keyBytes {
 		b.updates = append(binary.AppendUvarint(b.updates, uint64(len(body))<<1), key...)
 	} else {
@@ -64,7 +69,7 @@ func (b *Builder) Add(data []byte) {
 // Len returns the number of updates added.
 func (b *Builder) Len() int { return b.header.Count }
 
-// Size returns the size of the command, less its header of at most 50 bytes.
+// Size returns the size of the command, less its header of at most 70 bytes.
 func (b *Builder) Size() int { return len(b.updates) }
 
 // AppendTo appends the command, which must hold an update. It yields one outcome for each, in order.

@@ -34,6 +34,9 @@ func New(s *schema.Schema, secret [16]byte, shards int) *Codec {
 // Schema returns the schema that c encodes for.
 func (c *Codec) Schema() *schema.Schema { return c.schema }
 
+// Layout returns the layout of the schema.
+func (c *Codec) Layout() *Layout { return c.layout }
+
 // Shards returns the number of shards.
 func (c *Codec) Shards() int { return c.shards }
 

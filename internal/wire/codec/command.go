@@ -29,6 +29,7 @@ const (
 	KindRestorePage
 	KindRestoreEnd
 	KindSetRules
+	KindRepair
 	kinds
 )
 
@@ -120,9 +121,13 @@ func RestorePage(number uint64, page []byte) []byte {
 // span the time after the backup.
 func RestoreEnd() []byte { return []byte{byte(KindRestoreEnd)} }
 
+// RestoreEndSince is RestoreEnd for RulesV2, with the time at which the backup began. A repair from there on makes the
+// windows complete again, even if the shard had been idle for long.
+func RestoreEndSince(began time.Time) []byte { return AppendTime(RestoreEnd(), began.UnixMilli()) }
+
 // Erase returns the command that erases an entity, and the shard to send it to.
 func (c *Codec) Erase(entity string, keyParts ...string) (shard int, command []byte, err *api.Error) {
-	key, err := c.key(entity, keyParts)
+	key, err := c.Key(entity, keyParts)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -135,12 +140,11 @@ func (c *Codec) MarkFilled(objects []string, since time.Time) ([]byte, *api.Erro
 	command := binary.AppendUvarint([]byte{byte(KindMarkFilled)}, uint64(c.schema.Version))
 	command = AppendTime(command, min(max(since.UnixMilli(), 0), api.MaxTimeMillis))
 	for _, name := range objects {
-		entity, slot, err := c.findObject(name)
+		entity, slot, err := c.FindObject(name)
 		if err != nil {
 			return nil, err
 		}
-		command = binary.AppendUvarint(command, uint64(c.layout.Entities[entity].ID))
-		command = binary.AppendUvarint(command, uint64(c.layout.Entities[entity].Slots[slot].ID))
+		command = ObjectRef{entity.ID, slot.ID}.appendTo(command)
 	}
 	return command, nil
 }
@@ -151,8 +155,9 @@ type Control struct {
 	Data    []byte // the key to erase, the schema as JSON, or the page
 	Number  uint64 // of the page
 	Rules   Rules  // of KindSetRules
+	Step    RepairStep
+	Since   int64  // of KindMarkFilled; of KindRestoreEnd, when the backup began, or 0
 	Version uint32 // the rest is of KindMarkFilled
-	Since   int64
 	Objects []ObjectRef
 }
 
@@ -160,6 +165,14 @@ type Control struct {
 type ObjectRef struct {
 	Entity schema.EntityID
 	Object schema.ObjectID
+}
+
+func (o ObjectRef) appendTo(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(o.Entity)), uint64(o.Object))
+}
+
+func (r *Reader) objectRef() ObjectRef {
+	return ObjectRef{schema.EntityID(r.Int(math.MaxUint16)), schema.ObjectID(r.Int(math.MaxUint16))}
 }
 
 // ParseControl parses a command other than a batch.
@@ -172,14 +185,20 @@ func ParseControl(command []byte) (Control, error) {
 		fallthrough
 	case KindErase, KindSetSchema:
 		c.Data = r.Take(uint64(len(r.Rest())))
+	case KindRepair:
+		c.Step.read(&r)
+	case KindRestoreEnd:
+		if r.More() {
+			c.Since = r.Time()
+		}
 	case KindSetRules:
 		c.Rules = Rules(r.Int(math.MaxUint8))
 	case KindMarkFilled:
 		c.Version, c.Since = uint32(r.Int(maxVersion)), r.Time()
 		for r.More() {
-			c.Objects = append(c.Objects, ObjectRef{schema.EntityID(r.Int(math.MaxUint16)), schema.ObjectID(r.Int(math.MaxUint16))})
+			c.Objects = append(c.Objects, r.objectRef())
 		}
-	case KindAcceptLoss, KindRewind, KindRestoreBegin, KindRestoreEnd:
+	case KindAcceptLoss, KindRewind, KindRestoreBegin:
 	default:
 		r.Fail()
 	}

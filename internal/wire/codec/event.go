@@ -25,6 +25,12 @@ type Update struct {
 // Data is the event's time, the key's length in two bytes, the key and the body.
 const updateKeyAt = TimeBytes + 2
 
+// SplitUpdate takes an Update's Data apart.
+func SplitUpdate(data []byte) (key, body []byte, time int64) {
+	bodyAt := updateKeyAt + int(binary.LittleEndian.Uint16(data[TimeBytes:]))
+	return data[updateKeyAt:bodyAt], data[bodyAt:], LoadTime(data)
+}
+
 // Encoder turns events into updates. It holds scratch space, so it serves one goroutine at a time.
 type Encoder struct {
 	codec   *Codec

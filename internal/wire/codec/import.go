@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // Chunk is one chunk of an import, ready to be encoded. All its updates for one shard must go in one command, since
@@ -17,26 +18,77 @@ type Chunk struct {
 	codec   *Codec
 	header  ChunkHeader
 	from    [][]int64 // by entity and slot, the time of the oldest event that the object is given
+	whole   bool      // every entity of an event gets an update, even one that has no use for it
 	scratch []byte
 }
 
-// ChunkHeader is how an import command names its chunk.
+// ChunkHeader says how the updates of an import command are to be taken.
 type ChunkHeader struct {
-	Job    uint64 // a hash of the job's name and of the objects that it fills
-	Number uint64
-	Digest uint32 // of the IDs of the chunk's events, in any order
-	Only   bool   // the updates are for chosen objects
-	Unique bool   // the IDs needn't be remembered
+	Road   Road
+	Job    uint64 // Numbered: a hash of the job's name and of the objects that it fills. Repairing: the run
+	Number uint64 // of the chunk, or of the repair's step
+	Digest uint32 // Numbered: of the IDs of the chunk's events, in any order
+	Basis  Basis  // Checked
+
+	Only      bool // the updates are for chosen objects
+	Unique    bool // the IDs needn't be remembered
+	Disjoint  bool // the sender vouches that no other chunk or road has brought these events
+	Backdates bool // the sender will bring expired events again by the road Backdating
 }
+
+// Road is the way in which an import command makes sure that it counts once.
+type Road byte
+
+// The roads. RulesV1 has only the first.
+const (
+	Numbered   Road = iota // a shard takes each chunk of a job once
+	Checked                // the sender has found in the shard's ledger that the updates are new
+	Repairing              // it is a step of a repair
+	Filling                // the chosen objects remember what they have been given
+	Backdating             // expired events, newest first, which can only move a first sighting back
+	roads
+)
 
 const (
 	flagOnly = 1 << iota
 	flagUnique
+	flagDisjoint
+	flagBackdates
+	roadShift = iota
 )
+
+// Rules returns the earliest rules under which a shard can take the command.
+func (h *ChunkHeader) Rules() Rules {
+	if h.Road != Numbered || h.Disjoint || h.Backdates {
+		return RulesV2
+	}
+	return RulesV1
+}
+
+// NewHistoryEncoder returns an encoder that gives an event an update for each of its entities, as a ledger counts them.
+// If only names objects, as "card.merchants", the updates have inputs for no others.
+func (c *Codec) NewHistoryEncoder(only []string) (*Encoder, *api.Error) {
+	chunk, err := c.NewChunk(&api.Import{Only: only})
+	if err != nil {
+		return nil, err
+	}
+	chunk.whole = true
+	return chunk.NewEncoder(), nil
+}
+
+// FindObject resolves "card.merchants", or "card" for the entity's own first and last times.
+func (c *Codec) FindObject(name string) (*EntityLayout, *Slot, *api.Error) {
+	entity, slot, err := c.findObject(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &c.layout.Entities[entity], &c.layout.Entities[entity].Slots[slot], nil
+}
 
 // NewChunk prepares an import's chunk. The job's cut-off is the caller's to enforce.
 func (c *Codec) NewChunk(imported *api.Import) (*Chunk, *api.Error) {
 	chunk := &Chunk{codec: c, header: ChunkHeader{Number: imported.Chunk, Only: len(imported.Only) > 0, Unique: imported.UniqueIDs}}
+	chunk.header.Disjoint = imported.Disjoint
 	var from int64
 	if chunk.header.Only {
 		from = math.MaxInt64
@@ -66,7 +118,9 @@ func (k *Chunk) SkipExpired(passed time.Time) {
 	now := passed.Add(-api.MaxEarliness).UnixMilli() // far more than the nodes' clocks may differ
 	for i, entity := range k.codec.layout.Entities {
 		for n := range entity.Slots {
-			k.from[i][n] = max(k.from[i][n], now-entity.Slots[n].Keep-entity.Slots[n].Bucket)
+			if slot := &entity.Slots[n]; !slot.FirstSeen { // a first sighting can be of any age
+				k.from[i][n] = max(k.from[i][n], now-slot.Keep-slot.Bucket)
+			}
 		}
 	}
 }
@@ -74,7 +128,7 @@ func (k *Chunk) SkipExpired(passed time.Time) {
 // needless returns a bit for each entity type that needs no update: it has no use for the event, and won't remember
 // its ID. One update always goes out, so that the event gets an outcome. A live event has a nil chunk.
 func (k *Chunk) needless(row schema.Row, time int64) (skipped uint64) {
-	if k == nil || (!k.header.Only && !k.header.Unique) {
+	if k == nil || k.whole || (!k.header.Only && !k.header.Unique) {
 		return 0
 	}
 	var keyed uint64
@@ -130,19 +184,22 @@ func (c *Codec) findObject(name string) (entity, slot int, err *api.Error) {
 }
 
 func (h *ChunkHeader) appendTo(dst []byte) []byte {
-	var flags uint64
-	if h.Only {
-		flags |= flagOnly
-	}
-	if h.Unique {
-		flags |= flagUnique
-	}
+	flags := varint.Flags(h.Only, h.Unique, h.Disjoint, h.Backdates) | uint64(h.Road)<<roadShift
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
-	return binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
+	if h.Road == Checked {
+		dst = h.Basis.appendTo(dst)
+	}
+	return dst
 }
 
 func (h *ChunkHeader) read(r *Reader) {
-	flags := r.Int(flagOnly | flagUnique)
-	h.Only, h.Unique = flags&flagOnly != 0, flags&flagUnique != 0
-	h.Job, h.Number, h.Digest = r.Uint64(), r.Uvarint(), uint32(r.Uvarint())
+	flags := r.Int(int(roads)<<roadShift - 1)
+	*h = ChunkHeader{
+		Road: Road(flags >> roadShift), Job: r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
+		Only: flags&flagOnly != 0, Unique: flags&flagUnique != 0, Disjoint: flags&flagDisjoint != 0, Backdates: flags&flagBackdates != 0,
+	}
+	if h.Road == Checked {
+		h.Basis = r.basis()
+	}
 }

@@ -44,7 +44,8 @@ func (c *Codec) appendAskedKey(dst []byte, entity *EntityLayout, parts []string)
 	return dst, nil
 }
 
-func (c *Codec) key(entityName string, parts []string) ([]byte, *api.Error) {
+// Key encodes an entity's key.
+func (c *Codec) Key(entityName string, parts []string) ([]byte, *api.Error) {
 	entity := c.layout.entity(entityName)
 	if entity == nil {
 		return nil, c.unknownEntity(entityName)
@@ -62,7 +63,7 @@ func (c *Codec) unknownEntity(name string) *api.Error {
 
 // ShardOf returns the shard that owns an entity.
 func (c *Codec) ShardOf(entity string, keyParts ...string) (int, *api.Error) {
-	key, err := c.key(entity, keyParts)
+	key, err := c.Key(entity, keyParts)
 	if err != nil {
 		return 0, err
 	}

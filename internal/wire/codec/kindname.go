@@ -15,6 +15,7 @@ var kindNames = [kinds]string{
 	KindRestoreBegin: "begin restore",
 	KindRestorePage:  "restore page",
 	KindRestoreEnd:   "end restore",
+	KindRepair:       "repair",
 	KindSetRules:     "set rules",
 }
 

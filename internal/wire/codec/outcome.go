@@ -22,11 +22,18 @@ const (
 	Overloaded  // not applied: retry later
 	Filled      // not applied: an import for chosen objects met one that is complete, and might double its counts
 	Repeated    // a duplicate of what this very batch saved when it first came
+
+	// RulesV2 adds these.
+	Erased           // it dates from before an erasure of its entity, and counts nowhere
+	TooLateForgotten // too late, and the shard has forgotten the IDs of events of its time, of which it may be one
+	Forgotten        // not applied: it is history, and the same holds of it or of another update of its chunk
+	UnderRepair      // not applied: it is history, of a period whose repair has not ended
+	Overtaken        // not applied: the shard's history has changed since the sender looked at it
 )
 
 var outcomeNames = [...]string{
 	"unavailable", "saved", "duplicate", "too_late", "too_early", "id_conflict", "invalid", "wrong_schema",
-	"overloaded", "filled", "repeated",
+	"overloaded", "filled", "repeated", "erased", "too_late_forgotten", "forgotten", "under_repair", "overtaken",
 }
 
 func (o Outcome) String() string {
@@ -42,6 +49,11 @@ func (o Outcome) OK() bool { return o == Saved || o == Duplicate || o == Repeate
 // Retryable reports whether the update was left undecided.
 func (o Outcome) Retryable() bool { return o == Unavailable || o == WrongSchema || o == Overloaded }
 
+// MayCount reports whether an update that was refused may have been saved at an earlier try.
+func (o Outcome) MayCount() bool {
+	return o == TooLateForgotten || o == Forgotten || o == UnderRepair || o == Filled
+}
+
 // Err returns the error to give the caller, or nil if the outcome is OK.
 func (o Outcome) Err() *api.Error {
 	switch o {
@@ -50,6 +62,18 @@ func (o Outcome) Err() *api.Error {
 	case TooLate:
 		return api.Errorf(api.CodeTooLate, "time: is more than %s behind the cluster's clock; load history with an import",
 			api.FormatDuration(api.MaxLateness))
+	case TooLateForgotten:
+		return api.Errorf(api.CodeTooLate, "time: is more than %s behind the cluster's clock, and the IDs of that time are forgotten, so an earlier try "+
+			"may count already; lately import can tell, given all the events of that time", api.FormatDuration(api.MaxLateness))
+	case Erased:
+		return api.Errorf(api.CodeErased, "time: is from before an entity of this event was erased, so the event doesn't count for that entity")
+	case Forgotten:
+		return api.Errorf(api.CodeTooLate, "time: the cluster has taken events of this chunk's period and has forgotten their IDs, so this one may count already; "+
+			"send the chunk again with disjoint if none of its events came before, or else use lately repair")
+	case UnderRepair:
+		return api.Errorf(api.CodeTooLate, "time: this chunk reaches into a period whose repair has not ended; run that lately repair again first")
+	case Overtaken:
+		return api.Errorf(api.CodeUnavailable, "another import or repair has changed the shard meanwhile")
 	case TooEarly:
 		return api.Errorf(api.CodeTooEarly, "time: is more than %s ahead of the cluster's clock; check the sender's clock and time zone",
 			api.FormatDuration(api.MaxEarliness))
@@ -58,7 +82,7 @@ func (o Outcome) Err() *api.Error {
 	case Invalid:
 		return api.Errorf(api.CodeInvalid, "the shard found the command malformed")
 	case Filled:
-		return api.Errorf(api.CodeInvalid, "only: names an object that is already complete, and may hold this event")
+		return api.Errorf(api.CodeInvalid, "only: names an object that is already complete, and may hold this event; lately repair corrects such an object")
 	case Overloaded:
 		return api.Errorf(api.CodeOverloaded, "the shard can't take this entity's events now")
 	case WrongSchema:

@@ -24,8 +24,12 @@ func (r Rules) OrFirst() Rules { return max(r, RulesV1) }
 
 // RulesOfCommand returns the rules that a shard must have before the command enters its log.
 func RulesOfCommand(command []byte) Rules {
-	if KindOf(command) > KindSetRules {
+	var batch Batch
+	switch kind := KindOf(command); {
+	case kind > KindSetRules, kind == KindRestoreEnd && len(command) > 1:
 		return RulesV2
+	case kind == KindImport && batch.Open(command):
+		return batch.Chunk.Rules()
 	}
 	return RulesV1
 }

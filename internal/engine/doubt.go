@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A doubt is a period for which a repair could not make one entity's object exact. Windows that start before its end
+// are incomplete. It is kept as a note, and a later repair settles it by covering the part that a window reaches.
+
+// The rows of a doubt's note.
+const (
+	doubtFrom = iota
+	doubtTo
+	doubtRevision
+)
+
+// repairRecord is a repair of all entities that has ended.
+type repairRecord struct {
+	codec.Period
+	revision uint64 // when it began
+}
+
+// maxRepairRecords bounds the list. The doubts that an older repair settled then count again, if they haven't expired.
+const maxRepairRecords = 64
+
+func (st *store) doubtNote(key []byte, o *object) noteKey {
+	low, high := st.hasher.Sum128(key)
+	return newNoteKey(noteDoubt, low^mix(uint64(o.ID)), high)
+}
+
+// doubt notes that the repair under way leaves a period of an object inexact.
+func (st *store) doubt(key []byte, o *object, p codec.Period) {
+	note := st.doubtNote(key, o)
+	p = p.Hull(st.openDoubt(note, 0))
+	st.note(note, doubtFrom, p.From)
+	st.note(note, doubtTo, p.To)
+	st.note(note, doubtRevision, int64(st.repair.revision))
+	st.doubtsBefore = max(st.doubtsBefore, p.To)
+	st.wholeFrom = max(st.wholeFrom, p.To)
+}
+
+// openDoubt returns the part of a doubt from a time on, unless a later repair has covered that.
+func (st *store) openDoubt(note noteKey, from int64) codec.Period {
+	to, found := st.recall(note, doubtTo)
+	if !found || to <= from {
+		return codec.Period{}
+	}
+	start, _ := st.recall(note, doubtFrom)
+	revision, _ := st.recall(note, doubtRevision)
+	open := codec.Period{From: max(start, from), To: to}
+	if slices.ContainsFunc(st.repairs, func(r repairRecord) bool { return r.revision > uint64(revision) && r.Covers(open) }) {
+		return codec.Period{}
+	}
+	return open
+}
+
+// doubtIn returns the part of a period for which a repair has left an object inexact.
+func (st *store) doubtIn(key []byte, o *object, p codec.Period) codec.Period {
+	if p.From >= st.doubtsBefore {
+		return codec.Period{}
+	}
+	open := st.openDoubt(st.doubtNote(key, o), p.From)
+	open.To = min(open.To, p.To)
+	return open
+}
+
+// answersAfter reports whether a question for a sequence's last items finds them all without reaching into a doubt. That
+// ends just after the oldest item that the repair kept, and what is missing came before that item.
+func (st *store) answersAfter(v *view, doubt codec.Period) bool {
+	if v.ask.Op != codec.OpItems {
+		return false
+	}
+	recent := *v
+	recent.from = max(v.from, doubt.To-1)
+	return st.hasItems(&recent, min(v.ask.Last, v.Limit))
+}
+
+// dropDoubts drops an entity's doubts that lie within a period.
+func (st *store) dropDoubts(e *entity, key []byte, p codec.Period) {
+	if st.doubtsBefore == 0 {
+		return
+	}
+	for i := range e.objects {
+		note := st.doubtNote(key, &e.objects[i])
+		if doubt := st.openDoubt(note, 0); doubt.Empty() || p.Covers(doubt) {
+			st.dropNote(note)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A member's first sighting lasts for as long as no gap between its sightings exceeds the object's keep, so it can be
+// far older than keep. History must give the same. An expired sighting can't be stored by itself, but it can move a
+// member's first one back if it is within keep of that. So the tools send expired sightings last, from new to old.
+//
+// An expired sighting that finds nothing to extend is an orphan. If a later one then arrives that it could have led
+// to, the shard can no longer tell, and says so.
+
+// sighting is when a member was first and last seen. Of a set that keeps no first times, both are its bucket's start.
+type sighting struct{ first, last int64 }
+
+func (st *store) sightingOf(key []byte, o *object, member uint64) (_ sighting, found bool) {
+	v := st.viewOf(key, o)
+	form, last := st.member(&v, &codec.Ask{Op: codec.OpLast, Member: member})
+	if form == codec.FormNone {
+		return sighting{}, false
+	}
+	if !o.FirstSeen {
+		return sighting{last, last}, true
+	}
+	_, first := st.member(&v, &codec.Ask{Op: codec.OpFirst, Member: member})
+	return sighting{first, last}, true
+}
+
+// backdate sees to the first sightings that an update of history bears on, before it is written. extend says whether
+// this is the turn of expired ones. It reports whether it changed the entity's record.
+func (st *store) backdate(u *update, extend bool) (changed bool) {
+	for i := range u.inputs {
+		in := &u.inputs[i]
+		o := in.object
+		if !o.FirstSeen {
+			continue
+		}
+		h, expired := st.history(o), u.time < o.horizon(st.stamp)
+		mayJoinOrphan := !h.orphans.Empty() && u.time > h.orphans.From && o.floor(u.time-o.Keep) < h.orphans.To
+		if (expired && !extend) || (!expired && !mayJoinOrphan) {
+			continue
+		}
+		seen, found := st.sightingOf(u.key, o, uint64(in.value))
+		switch {
+		case found && seen.first <= u.time:
+			continue
+		case expired && (!found || u.time < o.floor(seen.first-o.Keep)):
+			h.orphans = h.orphans.Hull(codec.Period{From: u.time, To: u.time + 1})
+			continue
+		case expired:
+			st.writeInput(u.key, in, u.time)
+			changed = true
+		}
+		if mayJoinOrphan {
+			st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapFirstSeen, Period: h.orphans}})
+		}
+	}
+	return changed
+}
+
+// firstSeenGap says whether a sighting that would have led to a first one may be missing.
+func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
+	before := codec.Period{From: v.floor(first - v.Keep), To: first + 1}
+	if before.From >= st.wholeFrom {
+		return codec.GapNone
+	}
+	return st.periodGap(v, before, true)
+}

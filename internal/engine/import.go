@@ -1,0 +1,219 @@
+package engine
+
+import (
+	"math"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file decides what becomes of imported updates. They may be of any age, so remembered IDs alone can't keep them
+// from counting twice: each codec.Road has its own way.
+
+// screening is what the ledgers say of a whole numbered chunk. The zero value has no objection.
+type screening struct {
+	overlaps    bool   // some update lies in a span
+	firstID     uint64 // the least of those spans
+	underRepair bool
+}
+
+// needsScreening reports whether a batch is one that is refused whole if any of its updates may count already. No
+// update of it is then noted, so the chunk can come again with its sender's word.
+func (st *store) needsScreening(h *codec.BatchHeader) bool {
+	c := &h.Chunk
+	return h.Kind == codec.KindImport && c.Road == codec.Numbered && st.rules >= codec.RulesV2 && (!vouched(c) || len(st.losses) > 0)
+}
+
+func vouched(c *codec.ChunkHeader) bool { return c.Disjoint || c.Unique || c.Only }
+
+func (st *store) screen(batch codec.Batch) screening {
+	found := screening{firstID: math.MaxUint64}
+	for range batch.Count {
+		key, _, time := batch.Next()
+		e := st.entityOf(key)
+		if e == nil {
+			continue
+		}
+		if s := st.ledgers[e.ordinal].find(time); s != nil {
+			found.overlaps, found.firstID = true, min(found.firstID, s.firstID)
+		}
+		found.underRepair = found.underRepair || st.underRepair(key, time)
+	}
+	return found
+}
+
+// openImport returns Saved if the batch's updates are to be decided one by one, and otherwise the outcome of them all.
+func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
+	c := &b.chunk
+	switch c.Road {
+	case codec.Repairing:
+		return st.takeStep(c.Job, c.Number)
+	case codec.Checked:
+		if c.Basis.Revision != st.revision || c.Basis.NextID < st.ids.head {
+			return codec.Overtaken
+		}
+	case codec.Numbered:
+		key, number := chunkNote(c)
+		digest, taken := st.recall(key, number)
+		switch {
+		case taken && uint32(digest) != c.Digest:
+			return codec.IDConflict
+		case taken:
+			b.again = true
+			return codec.Saved
+		case screened.underRepair:
+			return codec.UnderRepair
+		case screened.overlaps && screened.firstID <= st.ids.head && !vouched(c):
+			return codec.Forgotten
+		}
+		st.note(key, number, int64(int32(c.Digest)))
+	}
+	if c.Unique && st.rules >= codec.RulesV2 {
+		st.revision++
+	}
+	return codec.Saved
+}
+
+func (b *batchState) applyImported(st *store, u *update, s *slot, line *idLine) codec.Outcome {
+	c := &b.chunk
+	if b.again {
+		return st.outcomeAgain(c, u)
+	}
+	var outcome codec.Outcome
+	if st.rules >= codec.RulesV2 {
+		outcome = st.saveImported(c, u, s, line)
+	} else {
+		outcome = st.saveImportedV1(c, u, s, line)
+	}
+	if c.Road == codec.Numbered && !outcome.OK() && outcome != codec.Erased {
+		st.note(rejectionNote(c, u), 0, int64(outcome))
+	}
+	return outcome
+}
+
+// outcomeAgain answers for an update of a chunk that the shard has taken before.
+func (st *store) outcomeAgain(c *codec.ChunkHeader, u *update) codec.Outcome {
+	if outcome, found := st.recall(rejectionNote(c, u), 0); found {
+		return codec.Outcome(outcome)
+	}
+	if st.rules >= codec.RulesV2 && st.erased(u.key, u.time) {
+		return codec.Erased
+	}
+	return codec.Duplicate
+}
+
+func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *slot, line *idLine) codec.Outcome {
+	erased := st.erased(u.key, u.time)
+	switch {
+	case u.time < 0:
+		return codec.Invalid
+	case u.time > st.stamp+maxEarliness:
+		return st.recognise(u, codec.TooEarly)
+	case c.Road == codec.Repairing:
+		return st.saveRepaired(u, erased)
+	case erased && (c.Only || c.Road == codec.Backdating):
+		return codec.Erased
+	case c.Road == codec.Backdating:
+		st.backdate(u, true)
+		return codec.Saved
+	case len(st.losses) > 0 && st.underRepair(u.key, u.time):
+		return codec.UnderRepair
+	case c.Only || c.Road == codec.Filling:
+		return st.fillAndClaim(c, u)
+	}
+	// An erased entity's update is entered all the same, so that the ledger agrees with the file that it came from.
+	outcome := st.admitImported(c, u, line)
+	if erased {
+		return codec.Erased
+	}
+	if outcome == codec.Saved {
+		if st.entities[u.entity].keepsFirstSeen && st.backdate(u, !c.Backdates) {
+			s = st.findAgain(u)
+		}
+		st.write(u, s, noteInFill)
+	}
+	return outcome
+}
+
+// admitImported takes note of an imported update whose ID is new, and then returns Saved.
+func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) codec.Outcome {
+	// A live retry can still bring a recent event, whatever the sender vouches for.
+	remember := !c.Unique || u.time >= st.stamp-maxLateness
+	if remember {
+		dated := *u
+		dated.id.fingerprint = u.datedFingerprint()
+		if !st.remember(&dated, line) {
+			return st.recogniseImported(u)
+		}
+	} else if c.Road == codec.Checked && st.ledgers[u.entity].find(u.time) != nil {
+		if _, found := st.ids.find(u.id); found {
+			return st.recogniseImported(u)
+		}
+	}
+	st.enter(u, remember)
+	return codec.Saved
+}
+
+// recogniseImported is for a remembered ID. If the shard has taken nothing at the update's time, the ID came with another.
+func (st *store) recogniseImported(u *update) codec.Outcome {
+	if st.ledgers[u.entity].find(u.time) == nil {
+		return codec.IDConflict
+	}
+	return st.recognise(u, codec.Duplicate)
+}
+
+func (st *store) saveImportedV1(c *codec.ChunkHeader, u *update, s *slot, line *idLine) codec.Outcome {
+	outcome, remember := codec.Saved, !c.Only && !c.Unique
+	switch {
+	case u.time < 0:
+		outcome = codec.Invalid
+	case u.time > st.stamp+maxEarliness:
+		outcome = codec.TooEarly
+	case st.erased(u.key, u.time):
+		outcome = codec.Duplicate
+	case c.Only:
+		return st.fill(c, u, s)
+	case !remember || st.remember(u, line):
+		st.write(u, s, noteInFill)
+		return codec.Saved
+	}
+	if remember {
+		return st.recognise(u, outcome)
+	}
+	return outcome
+}
+
+// fillAndClaim is fill under later rules. The event may be one that the entity's other objects never had, and an
+// import for all objects must not give it to these again.
+func (st *store) fillAndClaim(c *codec.ChunkHeader, u *update) codec.Outcome {
+	st.backdate(u, !c.Backdates)
+	hadInputs := len(u.inputs) > 0
+	outcome := st.fill(c, u, st.findAgain(u))
+	if hadInputs && outcome == codec.Saved {
+		st.claim(u)
+	}
+	return outcome
+}
+
+// fill saves an event in chosen objects, where ordinary writes haven't put it.
+func (st *store) fill(c *codec.ChunkHeader, u *update, s *slot) codec.Outcome {
+	inputs, lacking := u.inputs, u.inputs[:0]
+	for _, in := range inputs {
+		switch o := in.object; {
+		case o.idempotent() || u.time < o.horizon(st.stamp):
+		case st.history(o).fedFrom > 0 && u.time >= st.history(o).fedFrom:
+			continue
+		case !st.filling(o):
+			return codec.Filled
+		}
+		lacking = append(lacking, in)
+	}
+	u.inputs = lacking
+	mode := noteInFill
+	if c.Unique {
+		mode = lookInFill
+	}
+	if held := st.write(u, s, mode); len(inputs) > 0 && held == len(lacking) {
+		return codec.Duplicate
+	}
+	return codec.Saved
+}

@@ -1,0 +1,185 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// ledger knows at which event times a shard has taken updates of one entity type, long after their IDs are forgotten.
+// One rule rests on it: a shard takes an old event only if it has forgotten the ID of no event from that time, or if
+// the sender has made sure of the event, or vouches for it.
+//
+// Updates are summed up in spans, of a minute at first. Past maxSpans, neighbours are merged so that a span's length
+// stays in proportion to its age. A merged span also claims the time between its parts, so merging makes the ledger
+// refuse more, and never less.
+type ledger struct {
+	spans []ledgerSpan // in order of time, and apart
+	// alone is set while a repair runs: the repair's period, and as much around it as holds no update.
+	alone codec.Period
+}
+
+type ledgerSpan struct {
+	codec.Span
+	// firstID is one more than the position in the ID log of the span's oldest ID, or 0 if some update left no ID.
+	firstID uint64
+}
+
+const (
+	maxSpans   = 256
+	spanMillis = 60_000
+)
+
+// forgot reports whether the shard may have taken an update at a time, and no longer has its ID.
+func (st *store) forgot(entity int, time int64) bool {
+	s := st.ledgers[entity].find(time)
+	return s != nil && s.firstID <= st.ids.head
+}
+
+// search returns the index of the first span that doesn't end before a time.
+func (l *ledger) search(time int64) int {
+	return sort.Search(len(l.spans), func(i int) bool { return l.spans[i].Last >= time })
+}
+
+// find returns the span that holds a time, or nil.
+func (l *ledger) find(time int64) *ledgerSpan {
+	if n := len(l.spans); n == 0 || time > l.spans[n-1].Last {
+		return nil
+	}
+	if s := &l.spans[l.search(time)]; s.First <= time {
+		return s
+	}
+	return nil
+}
+
+// overlaps reports whether any span reaches into a period.
+func (l *ledger) overlaps(p codec.Period) bool {
+	i := l.search(p.From)
+	return !p.Empty() && i < len(l.spans) && l.spans[i].First < p.To
+}
+
+// enter adds an update to its ledger. remembered says whether its ID has just been added to the ID log.
+func (st *store) enter(u *update, remembered bool) {
+	s := st.spanFor(u)
+	s.Add(u.event, u.id.fingerprint, u.time)
+	if !remembered {
+		s.firstID = 0
+	} else if s.firstID > st.ids.tail {
+		s.firstID = st.ids.tail
+	}
+}
+
+// claim marks an update's time as taken without counting it, because only some of the entity's objects have it.
+func (st *store) claim(u *update) { st.spanFor(u).firstID = 0 }
+
+// spanFor notes that an update is being taken. It returns the span for its time, which it makes or extends if need be.
+func (st *store) spanFor(u *update) *ledgerSpan {
+	l, time := &st.ledgers[u.entity], u.time
+	if time > st.stamp {
+		st.ahead.add(u.id.low^u.event, time, st.stamp) // what binds the ID to the key
+	}
+	if st.repair.active {
+		l.narrow(st.repair.period, time)
+	}
+	i := len(l.spans) - 1
+	if i < 0 || time < l.spans[i].First {
+		i = l.search(time)
+	} else if time > l.spans[i].Last {
+		i++
+	}
+	switch {
+	case i < len(l.spans) && l.spans[i].First <= time:
+	case i > 0 && st.adjoin(l.spans[i-1].Last, time):
+		i--
+		l.spans[i].Last = time
+	case i < len(l.spans) && st.adjoin(time, l.spans[i].First):
+		l.spans[i].First = time
+	default:
+		l.spans = slices.Insert(l.spans, i, ledgerSpan{codec.Span{First: time, Last: time}, math.MaxUint64})
+		if len(l.spans) > maxSpans && st.mergeSpans(l) < i {
+			i--
+		}
+	}
+	return &l.spans[i]
+}
+
+// adjoin reports whether two times, in order, belong in one span from the start.
+func (st *store) adjoin(earlier, later int64) bool {
+	return uint64(earlier)/spanMillis == uint64(later)/spanMillis && !st.parts(earlier, later)
+}
+
+// parts reports whether two times, in order, lie on either side of a line that a fill or a repair will compare by.
+func (st *store) parts(earlier, later int64) bool {
+	between := codec.Period{From: earlier + 1, To: later + 1}
+	r := &st.repair
+	return between.Contains(st.changedAt) || r.active && (between.Contains(r.period.From) || between.Contains(r.period.To))
+}
+
+// mergeSpans joins the two neighbours that make the shortest span for its age, and returns its index.
+func (st *store) mergeSpans(l *ledger) int {
+	best, least := 0, math.Inf(1)
+	for i := range len(l.spans) - 1 {
+		first, second := &l.spans[i], &l.spans[i+1]
+		cost := float64(second.Last-first.First) / float64(max(st.stamp-second.Last, 0)+spanMillis)
+		if cost < least && !st.parts(first.Last, second.First) {
+			best, least = i, cost
+		}
+	}
+	kept, other := &l.spans[best], &l.spans[best+1]
+	kept.Merge(other.Tally)
+	kept.Last, kept.firstID = other.Last, min(kept.firstID, other.firstID)
+	kept.Unverifiable = kept.Unverifiable || other.Unverifiable
+	l.spans = slices.Delete(l.spans, best+1, best+2)
+	return best
+}
+
+// beginRepair notes what lies around a period. Spans that the repair will change in part can no longer be verified. If
+// it is of all entities, it enters those within the period anew.
+func (l *ledger) beginRepair(p codec.Period, allEntities bool) {
+	l.alone = codec.Period{To: math.MaxInt64}
+	l.spans = slices.DeleteFunc(l.spans, func(s ledgerSpan) bool { return allEntities && p.Covers(s.period()) })
+	for i := range l.spans {
+		s := &l.spans[i]
+		if s.First < p.From {
+			l.narrow(p, min(s.Last, p.From-1))
+		}
+		if s.Last >= p.To {
+			l.narrow(p, max(s.First, p.To))
+		}
+		if p.Overlaps(s.period()) {
+			s.Unverifiable, s.firstID = true, 0
+		}
+	}
+}
+
+// narrow keeps an update outside the repair's period out of alone.
+func (l *ledger) narrow(p codec.Period, time int64) {
+	if time < p.From {
+		l.alone.From = max(l.alone.From, time+1)
+	} else if time >= p.To {
+		l.alone.To = min(l.alone.To, time)
+	}
+}
+
+func (s *ledgerSpan) period() codec.Period { return codec.Period{From: s.First, To: s.Last + 1} }
+
+func (l *ledger) appendTo(dst []byte) []byte {
+	dst = appendUvarints(dst, uint64(l.alone.From), uint64(l.alone.To), uint64(len(l.spans)))
+	for i := range l.spans {
+		dst = appendUvarints(l.spans[i].AppendTo(dst), l.spans[i].firstID)
+	}
+	return dst
+}
+
+func (l *ledger) read(r *codec.Reader) {
+	l.alone = codec.Period{From: int64(r.Int(math.MaxInt64)), To: int64(r.Int(math.MaxInt64))}
+	l.spans = make([]ledgerSpan, r.Int(maxSpans))
+	for i := range l.spans {
+		l.spans[i] = ledgerSpan{r.Span(), r.Uvarint()}
+		if i > 0 && l.spans[i].First <= l.spans[i-1].Last {
+			r.Fail()
+		}
+	}
+}

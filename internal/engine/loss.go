@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// loss is a period of which the shard may have the wrong events. It makes every window that starts before its end
+// incomplete, for all objects, until repairs have covered it.
+type loss struct {
+	codec.Loss
+	entity uint64 // a hash of the one key that it concerns, or 0 for all
+}
+
+// maxLosses bounds the list. Past it, the two oldest become one that covers both.
+const maxLosses = 64
+
+// lose notes that events which were saved from a stamp on, until now, may be missing.
+func (st *store) lose(gap codec.Gap, since int64) {
+	// They may have been late, or stamped ahead.
+	lost := loss{Loss: codec.Loss{Gap: gap, Period: codec.Period{To: st.stamp + maxEarliness + 1}}}
+	if st.rules >= codec.RulesV2 {
+		lost.From = max(min(since, st.stamp)-maxLateness, 0)
+	} else {
+		st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Gap == gap })
+	}
+	st.addLoss(lost)
+}
+
+func (st *store) addLoss(added loss) {
+	st.wholeFrom = max(st.wholeFrom, added.To)
+	for i := range st.losses {
+		if l := &st.losses[i]; l.Gap == added.Gap && l.entity == added.entity && l.Overlaps(added.Period) {
+			l.Period = l.Hull(added.Period)
+			return
+		}
+	}
+	st.losses = append(st.losses, added)
+	st.boundLosses()
+}
+
+func (st *store) boundLosses() {
+	for len(st.losses) > maxLosses {
+		st.losses[1] = loss{Loss: codec.Loss{Gap: codec.GapInexact, Period: st.losses[0].Hull(st.losses[1].Period)}}
+		st.losses = st.losses[1:]
+	}
+}
+
+// recoverLosses takes a period that a repair has made right out of the losses. entity is as in a loss.
+func (st *store) recoverLosses(repaired codec.Period, entity uint64) {
+	var left []loss
+	for _, l := range st.losses {
+		if (entity != 0 && l.entity != entity) || !l.Overlaps(repaired) {
+			left = append(left, l)
+			continue
+		}
+		for _, rest := range []codec.Period{{From: l.From, To: repaired.From}, {From: repaired.To, To: l.To}} {
+			if !rest.Empty() {
+				left = append(left, loss{codec.Loss{Period: rest, Gap: l.Gap}, l.entity})
+			}
+		}
+	}
+	st.losses = left
+	st.boundLosses()
+}
+
+// lossGap returns why an entity's events of a period may be wrong, if a loss says so.
+func (st *store) lossGap(key []byte, p codec.Period, firstSeen bool) codec.Gap {
+	for _, l := range st.losses {
+		if l.Overlaps(p) && (firstSeen || l.Gap != codec.GapFirstSeen) && (l.entity == 0 || l.entity == st.lossKey(key)) {
+			return l.Gap
+		}
+	}
+	return codec.GapNone
+}
+
+// lossKey returns a loss's name for an entity, or for all if key is empty.
+func (st *store) lossKey(key []byte) uint64 {
+	if len(key) == 0 {
+		return 0
+	}
+	return st.hasher.Sum64(key) | 1
+}
+
+// underRepair reports whether history must stay out of a time, because a repair has begun there and has not ended.
+func (st *store) underRepair(key []byte, time int64) bool {
+	return slices.ContainsFunc(st.losses, func(l loss) bool {
+		return l.Gap == codec.GapRepairing && l.Contains(time) && (l.entity == 0 || l.entity == st.lossKey(key))
+	})
+}

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"math"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// past is what RulesV2 keeps of the history that a shard has taken, beyond its objects' histories and its losses. Under
+// RulesV1 nothing depends on it. What a live update needs comes first.
+type past struct {
+	ledgers    []ledger // by the ordinal of the entity type
+	wroteAt    int64    // the stamp of the last batch
+	erasedUpTo int64    // no erasure keeps a later event out
+	ahead      aheadTable
+	repair     repairState
+
+	changedAt    int64  // the time up to which the last change of the schema left objects to be filled
+	revision     uint64 // see codec.Basis
+	doubtsBefore int64  // no doubt ends later
+	repairs      []repairRecord
+}
+
+// beginPast starts the record of a shard that has contents from RulesV1. All their time counts as taken.
+func (p *past) beginPast(entities int, stamp, newest int64) {
+	*p = past{ledgers: make([]ledger, entities), wroteAt: max(newest-maxEarliness, 0), erasedUpTo: max(stamp, newest)}
+	if newest == 0 {
+		return
+	}
+	p.ahead.assume(newest)
+	for i := range p.ledgers {
+		p.ledgers[i].spans = []ledgerSpan{{Span: codec.Span{Last: newest, Unverifiable: true}}}
+	}
+}
+
+func (p *past) appendPast(dst []byte, stamp int64) []byte {
+	for i := range p.ledgers {
+		dst = p.ledgers[i].appendTo(dst)
+	}
+	dst = appendUvarints(dst, uint64(p.wroteAt), uint64(p.erasedUpTo), uint64(p.changedAt), uint64(p.doubtsBefore), p.revision)
+	dst = p.ahead.appendTo(dst, stamp)
+	r := &p.repair
+	dst = appendUvarints(r.period.AppendTo(dst), r.run, r.nextStep, oneIf(r.active), r.entity, r.revision)
+	dst = appendUvarints(dst, r.left.CutBuckets, r.left.Displaced, uint64(len(p.repairs)))
+	for _, done := range p.repairs {
+		dst = appendUvarints(done.AppendTo(dst), done.revision)
+	}
+	return dst
+}
+
+func (p *past) readPast(r *codec.Reader) {
+	for i := range p.ledgers {
+		p.ledgers[i].read(r)
+	}
+	p.wroteAt, p.erasedUpTo, p.changedAt = readTime(r), readTime(r), readTime(r)
+	p.doubtsBefore, p.revision = int64(r.Int(math.MaxInt64)), r.Uvarint()
+	p.ahead.read(r)
+	p.repair = repairState{period: r.Period(), run: r.Uvarint(), nextStep: r.Uvarint(), active: r.Int(1) == 1, entity: r.Uvarint(), revision: r.Uvarint()}
+	p.repair.left = codec.Inexact{CutBuckets: r.Uvarint(), Displaced: r.Uvarint()}
+	p.repairs = make([]repairRecord, r.Int(maxRepairRecords))
+	for i := range p.repairs {
+		p.repairs[i] = repairRecord{r.Period(), r.Uvarint()}
+	}
+}

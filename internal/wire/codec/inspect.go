@@ -1,0 +1,113 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/latelydb/lately/internal/schema"
+)
+
+// An inspection is a query by which import and repair look at a shard as a whole. It takes the admin right. It starts
+// with a zero, which is no schema's version, and then its kind.
+
+// InspectionKind says what an Inspection asks.
+type InspectionKind byte
+
+// The kinds of inspection.
+const (
+	InspectLedger   InspectionKind = 1 + iota // gets a Ledger
+	InspectUpdates                            // gets, for each update of Batch, the outcome that importing it would have
+	InspectContents                           // gets a Listing of what the entities hold in Period
+)
+
+// MaxInspectedUpdates bounds the time for which InspectUpdates holds a shard's lock.
+const MaxInspectedUpdates = 256
+
+// Inspection is a parsed inspection.
+type Inspection struct {
+	Kind   InspectionKind
+	Batch  []byte
+	Period Period
+	Key    []byte // of the one entity to list, or empty for all
+	Cursor []byte // from the Listing before, or empty
+}
+
+// IsInspection reports whether a query is an inspection.
+func IsInspection(query []byte) bool { return len(query) > 0 && query[0] == 0 }
+
+// Query encodes the inspection.
+func (q Inspection) Query() []byte {
+	dst := q.Period.AppendTo([]byte{0, byte(q.Kind)})
+	return AppendBytes(AppendBytes(AppendBytes(dst, q.Key), q.Cursor), q.Batch)
+}
+
+// ParseInspection parses a query for which IsInspection holds.
+func ParseInspection(query []byte) (Inspection, error) {
+	r := NewReader(query[1:])
+	q := Inspection{Kind: InspectionKind(r.Byte()), Period: r.Period(), Key: r.Bytes(), Cursor: r.Bytes(), Batch: r.Bytes()}
+	if !r.Done() {
+		return q, ErrMalformed
+	}
+	return q, nil
+}
+
+// Listing is one page of the parts of entities that a period's events may have shaped.
+type Listing struct {
+	Parts  []Part
+	Cursor []byte // where to go on; empty after the last page
+}
+
+// Part is a counter's bucket, a set's member, or the whole of a sequence.
+type Part struct {
+	Key    []byte
+	Object schema.ObjectID
+	Row    uint64 // the bucket's number, or the member's hash
+	// Seen is filled in by a repair, for a member: one more than the time of its last true sighting in the period, or 0.
+	Seen int64
+}
+
+// AppendParts appends parts. A run of parts of one entity has the key once.
+func AppendParts(dst []byte, parts []Part) []byte {
+	var previous []byte
+	for _, p := range parts {
+		if string(p.Key) == string(previous) {
+			dst = append(dst, 0)
+		} else {
+			dst = AppendBytes(dst, p.Key)
+		}
+		previous = p.Key
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.Object)), p.Row)
+		dst = binary.AppendUvarint(dst, uint64(p.Seen))
+	}
+	return dst
+}
+
+// Parts reads up to limit parts, to the end. Their keys are views of the input.
+func (r *Reader) Parts(limit int) (parts []Part) {
+	var key []byte
+	for r.More() {
+		if next := r.Take(uint64(r.Int(MaxKeyBytes))); len(next) > 0 {
+			key = next
+		}
+		parts = append(parts, Part{key, schema.ObjectID(r.Int(math.MaxUint16)), r.Uvarint(), int64(r.Int(1 << (8 * TimeBytes)))})
+		if key == nil || len(parts) > limit {
+			r.Fail()
+		}
+	}
+	return parts
+}
+
+// AppendTo appends the answer to InspectContents.
+func (l *Listing) AppendTo(dst []byte) []byte {
+	return AppendParts(AppendBytes(dst, l.Cursor), l.Parts)
+}
+
+// ParseListing parses the answer to InspectContents.
+func ParseListing(answer []byte) (Listing, error) {
+	r := NewReader(answer)
+	l := Listing{Cursor: r.Bytes(), Parts: r.Parts(len(answer))}
+	if !r.Done() {
+		return Listing{}, ErrMalformed
+	}
+	return l, nil
+}

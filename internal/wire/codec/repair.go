@@ -1,0 +1,59 @@
+package codec
+
+import "encoding/binary"
+
+// A repair of one shard is a run of numbered steps: RepairBegin, RepairRemove for all that the shard holds of the
+// period, import batches of the true events with the road Repairing, and RepairEnd. A shard takes each step once, in
+// order, and only from the run that began last.
+
+// RepairAction is what a step of a repair does.
+type RepairAction byte
+
+// The steps of a repair that are no batch.
+const (
+	RepairBegin RepairAction = iota
+	RepairRemove
+	RepairEnd
+)
+
+// MaxRemovedParts bounds the work of one RepairRemove.
+const MaxRemovedParts = 64
+
+// RepairStep is a command of KindRepair.
+type RepairStep struct {
+	Action  RepairAction
+	Version uint32 // of the schema
+	Run     uint64 // drawn at random, and not 0
+	Number  uint64 // 0 for RepairBegin
+
+	// Of RepairBegin:
+	Period   Period
+	Revision uint64 // from the shard's Ledger, so that a step that was held up can't begin an old run again
+	Key      []byte // of the one entity to repair, or empty for all
+
+	Parts []Part // of RepairRemove
+}
+
+// Command encodes the step.
+func (s *RepairStep) Command() []byte {
+	dst := binary.AppendUvarint([]byte{byte(KindRepair), byte(s.Action)}, uint64(s.Version))
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, s.Run), s.Number)
+	if s.Action == RepairBegin {
+		return AppendBytes(binary.AppendUvarint(s.Period.AppendTo(dst), s.Revision), s.Key)
+	}
+	return AppendParts(dst, s.Parts)
+}
+
+func (s *RepairStep) read(r *Reader) {
+	s.Action, s.Version = RepairAction(r.Int(int(RepairEnd))), uint32(r.Int(maxVersion))
+	s.Run, s.Number = r.Uint64(), r.Uvarint()
+	switch s.Action {
+	case RepairBegin:
+		s.Period, s.Revision, s.Key = r.Period(), r.Uvarint(), r.Take(uint64(r.Int(MaxKeyBytes)))
+	case RepairRemove:
+		s.Parts = r.Parts(MaxRemovedParts)
+	}
+	if s.Run == 0 {
+		r.Fail()
+	}
+}
