@@ -55,7 +55,7 @@ func TestHotKeysAreListedAndAskedAsTheyAre(t *testing.T) {
 	}
 	const broken, spelled = "two\r\nlines\u202e", `"two\r\nlines\u202e"`
 	sendEvery(t, cluster, map[string]time.Duration{
-		broken: 100 * time.Millisecond, strings.Repeat("long ", 200): 500 * time.Millisecond, "bytes\xff": time.Second,
+		broken: 100 * time.Millisecond, strings.Repeat("long ", 200): 500 * time.Millisecond, "bytes\xff": 300 * time.Millisecond,
 	})
 	b.await("#hottest", "long long")
 	b.await("#hottest button:disabled", "bytes")
