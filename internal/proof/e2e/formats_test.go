@@ -18,7 +18,9 @@ import (
 // testdata/format-*.zip each hold a killed node's directory and a backup, as some version wrote them. Every later
 // version must open all of them, so they are never replaced. After a change of format, add one:
 //
-//	go test ./internal/proof/e2e -run TestWriteFormatSample -sample testdata/format-2.zip
+//	scripts/write-format-sample testdata/format-2.zip
+//
+// That script sets the clock back, since a node rightly refuses a log from the future, and a sample must open anywhere.
 var samplePath = flag.String("sample", "", "write a sample of the present formats to this new file")
 
 // A sample's events: the "big" user has enough to take the engine's large forms, and "small" has two.
@@ -40,6 +42,9 @@ func sampleHistory(user string, from, to int) string {
 func TestWriteFormatSample(t *testing.T) {
 	if *samplePath == "" {
 		t.Skip("only with -sample")
+	}
+	if time.Now().Year() > 2024 {
+		t.Fatal("run scripts/write-format-sample, which dates the sample in the past")
 	}
 	first, err := os.ReadFile("testdata/every-kind.yaml")
 	must(t, err)
@@ -88,9 +93,6 @@ func TestEarlierFormatsStillOpen(t *testing.T) {
 			archive, err := zip.OpenReader(sample)
 			must(t, err)
 			defer archive.Close()
-			if written, _ := time.Parse(time.RFC3339, archive.Comment); time.Now().Before(written) {
-				t.Skipf("this machine's clock is behind %s, when the sample was written; a node rightly refuses that", written)
-			}
 			dir := t.TempDir()
 			must(t, os.CopyFS(dir, archive))
 			opened := start(t, dev.Options{Nodes: 1, Dir: dir})

@@ -30,12 +30,16 @@ type payer func(card string, from int64) error
 
 func paymentID(card string, k int64) string { return fmt.Sprint(card, "-", k) }
 
-func (c *cluster) pay(card string, from int64) error {
-	var events []lately.Event
-	for k := from; k < from+eventsAtOnce; k++ {
+// paymentsOf gives n of a card's payments, from the given one on.
+func paymentsOf(card string, from, n int64) (events []lately.Event) {
+	for k := from; k < from+n; k++ {
 		events = append(events, payment(paymentID(card, k), card, k, time.Now()))
 	}
-	_, err := c.client.Record(c.t.Context(), events...)
+	return events
+}
+
+func (c *cluster) pay(card string, from int64) error {
+	_, err := c.client.Record(c.t.Context(), paymentsOf(card, from, eventsAtOnce)...)
 	return err
 }
 

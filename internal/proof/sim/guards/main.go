@@ -1,7 +1,7 @@
 // Command guards shows that the tests can fail. It takes each safety guard out
 // of the source in turn, and lists the tests that then notice.
 //
-//	go run ./internal/proof/sim/guards [-only REGEXP] [-seeds N] [-all]
+//	go run ./internal/proof/sim/guards [-only REGEXP] [-seeds N] [-all | -quick]
 //
 // An edit is given to the compiler as an overlay, so the working tree is not
 // touched and the product holds no switch that turns a guard off.
@@ -27,6 +27,7 @@ import (
 
 var (
 	listAll    = flag.Bool("all", false, "name every test that fails, not just two")
+	quick      = flag.Bool("quick", false, "stop at the first test that fails, and try no random seeds")
 	failedTest = regexp.MustCompile(`(?m)^--- FAIL: (Test\w+)`)
 	failedSeed = regexp.MustCompile(`(?s)seeds_test.go:\d+: (\w+), at .*?-seed (\d+)`)
 )
@@ -85,7 +86,7 @@ func (g guard) try(prefix string, seeds int) error {
 	}
 	defer func() { _ = os.Remove(binary) }()
 	// The exit status says no more than the output.
-	out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=5m", "-test.skip=^TestSeed").CombinedOutput()
+	out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=5m", "-test.skip=^TestSeed", fmt.Sprint("-test.failfast=", *quick)).CombinedOutput()
 	var tests []string
 	for _, match := range failedTest.FindAllSubmatch(out, -1) {
 		tests = append(tests, "`"+string(match[1])+"`")
@@ -94,7 +95,7 @@ func (g guard) try(prefix string, seeds int) error {
 		tests = append(tests[:2], fmt.Sprintf("%d more", len(tests)-2))
 	}
 	seed := "-"
-	if g.tests == simulator {
+	if g.tests == simulator && !*quick {
 		out, _ = exec.Command(binary, "-test.cpu=1", "-test.run=^TestSeeds$", "-failures=1", fmt.Sprint("-seeds=", seeds)).CombinedOutput()
 		if match := failedSeed.FindSubmatch(out); match != nil {
 			seed = fmt.Sprintf("%s (%s)", match[2], match[1])
