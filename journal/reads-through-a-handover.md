@@ -1,5 +1,8 @@
 # Reads through a handover
 
+**Decision.** Both sides of a handover answer reads, each under a promise of the other, and the two spans overlap. The
+old primary renews its promise for up to a second. No read waits for a disk or for a message.
+
 ## The problem
 
 A planned restart had one second with a check p99 of 20 ms, and joins and removals reached 15 to 25 ms. All of them hand
@@ -29,10 +32,34 @@ successor can be next. It counts the time from a heartbeat of its own that the o
 message. It answers as `quorum`, because it may yet lose the election and an epoch has one `primary`. With five voters it
 waits as before.
 
-The price: if the successor dies at that moment, the next election waits 500 ms instead of 300.
+The price: if the successor dies at that moment, the next election waits 500 ms instead of 300. If it lives and can't win,
+writes wait for up to 1.5 s, while it answers reads.
 
 The model breaks without the promise (1,814 states) and without the count of voters (131,890), and holds with both. In the
 simulator, with 30 ms fsyncs, the time in which nobody answers is now under 5 ms.
+
+## The gaps that remained
+
+The test of that rule allows under 5 ms without an answer. It once failed, and we excused it for elections over 240 ms. That
+was wrong: with the strict rule, 13 seeds of 1,000 failed, and they had three causes.
+
+| cause | seeds | silence | cure |
+| --- | --- | --- | --- |
+| Slow fsyncs outlasted the inherited lease, or the successor gave up its election after 300 ms and stood again | 4 in 1,000 | 47 to 141 ms | The old primary renews its promise in its heartbeats, as ordinary support for the next epoch. The successor keeps to its election while that lasts, and once elected it may answer under its own lease. |
+| The release was slow, so the old primary had stopped before the successor began | 9 in 1,000 | 5 to 10 ms | The old primary answers for 45 ms more. |
+| A new primary's urgent heartbeat was overtaken by an ordinary one, and dropped, so its first lease came a beat late | 10 in 6,000, seen once the others were gone | 55 to 68 ms | Urgency counts even in a heartbeat that is otherwise stale. |
+
+For the second we weighed a release in two phases, in which the successor confirms before the old primary stops. It needs a new
+message, and adds a round trip to every handover. We also weighed the old primary answering for the rest of its lease, but then
+a successor whose predecessor has exited waits half a second to commit. A short fixed overlap costs at most 50 ms in that case, and
+nothing otherwise, since the old primary's vote ends it.
+
+The model corrected us twice. Our first wording let any message of the new epoch from the old primary end the overlap, but
+its renewal bears that epoch before it has stopped answering. And a successor must not name a successor of its own within the overlap,
+since that one's request for votes passes every hold; the code can't, as it hands over only a committed log.
+
+The strict test now passes 10,000 seeds. The same search showed that a primary which had just handed over called itself behind,
+and so wasn't given a shard for a second. It now counts as fresh from the moment when it resigned.
 
 ## Copying
 

@@ -1,6 +1,9 @@
 package host
 
-import "github.com/latelydb/lately/internal/replica"
+import (
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
 
 // env is a group as its copy sees it.
 type env group
@@ -11,6 +14,8 @@ func (e *env) Random() uint64       { return e.host.config.Rand.Uint64() }
 func (e *env) Stamp() (int64, bool) { return e.host.now.WallMs, e.host.gate.clockAgrees(e.host.now) }
 
 func (e *env) Health(id replica.NodeID) replica.Health { return e.host.health(id) }
+
+func (e *env) Upgraded() bool { return e.host.shards.Rules >= codec.RulesV2 }
 
 func (e *env) Send(m replica.Message) { e.host.send(m) }
 

@@ -112,7 +112,7 @@ func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock)
 		return reply, Reply
 	}
 	reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
-	inherited := false
+	interim := false
 	switch {
 	case r.Mode == wire.Secondary && v.Leads:
 		return refuse(wire.TooStale, "this copy is the primary", Reply)
@@ -124,8 +124,8 @@ func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock)
 		return refuse(wire.TooStale, "this copy has not caught up", Reply)
 	case ticket != 0 && v.Confirmed >= ticket:
 		reply.Role = wire.RoleQuorum
-	case v.InheritedUntil != 0 && len(r.Query) > 0:
-		reply.Role, inherited = wire.RoleQuorum, true
+	case v.InterimUntil != 0 && len(r.Query) > 0:
+		reply.Role, interim = wire.RoleQuorum, true
 	case v.Leads || v.Standing && r.Mode == wire.Primary:
 		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
 	case r.Mode == wire.Primary || !v.Trusted || len(r.Query) == 0:
@@ -147,7 +147,7 @@ func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock)
 	switch staleness := now.Mono - v.FreshAsOf; {
 	case reply.Role == wire.RolePrimary && (after == nil || after.Epoch != v.Epoch || now.Mono >= after.LeaseUntil):
 		return refuse(wire.Unavailable, "the primary's lease has run out", Hold)
-	case inherited && now.Mono >= v.InheritedUntil:
+	case interim && now.Mono >= v.InterimUntil:
 		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
 	case reply.Role == wire.RoleSecondary && staleness > replica.MaxStaleness:
 		return refuse(wire.TooStale, "this copy is more than 2 s behind", Reply)

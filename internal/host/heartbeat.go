@@ -84,6 +84,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 
 func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 	h.learnIncarnation(h.self, b.Yours)
+	p.beatDue = p.beatDue || b.Urgent // even if a later heartbeat has overtaken it
 	if b.Nonce == p.last.Nonce && b.SentAt < p.last.SentAt {
 		return
 	}
@@ -93,7 +94,6 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 	if b.Nonce != p.last.Nonce || !b.CaughtUp {
 		p.behindAt = h.now.Mono
 	}
-	p.beatDue = p.beatDue || b.Urgent
 	p.last, p.lastAt, p.supports = *b, h.now.Mono, make([]Support, 0, len(b.Claims))
 	if b.Needed {
 		p.askedAt = h.now.Mono
@@ -120,6 +120,11 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 				p.supports = append(p.supports, Support{g.id, claim.Epoch})
 			}
 			h.touch(g)
+		}
+	}
+	for _, g := range h.groups {
+		if epoch, ok := g.copy.RenewBequest(p.id); ok {
+			p.supports = append(p.supports, Support{g.id, epoch})
 		}
 	}
 }

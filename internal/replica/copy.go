@@ -35,12 +35,13 @@ type Copy struct {
 	matched Index
 	// promisedUntil is when the copy may back a new epoch again.
 	promisedUntil Instant
-	// holdUntil covers what an earlier process may have promised. The copy doesn't
-	// know to which epoch, so no Release lifts it.
+	// holdUntil covers what an earlier process may have promised, and the last answers
+	// of a primary that has handed over to this copy. No Release lifts it.
 	holdUntil Instant
 	fresh     freshness
 	// pagesFrom is a node that has offered a checkpoint which this copy needs.
 	pagesFrom NodeID
+	bequest   bequest
 	inherited inheritance
 	handed    handover
 
@@ -111,6 +112,7 @@ func (c *Copy) Step(m *Message) {
 }
 
 func (c *Copy) stepInEpoch(m *Message) {
+	c.endOverlap(m)
 	switch m.Kind {
 	case Append:
 		c.onAppend(m)

@@ -121,9 +121,11 @@ func (c *Copy) resign(successor NodeID) {
 	for _, f := range c.lead.followers {
 		c.send(f.id, &Message{Kind: Release, Successor: successor, Commit: c.applied})
 	}
+	l := c.lead
 	c.lead = nil
-	if c.release(successor, c.ballot.Trust); successor != 0 {
-		c.promisedUntil = c.env.Now() + LeaseTime // see inheritance
+	c.release(successor, c.ballot.Trust)
+	if successor != 0 {
+		c.bequeath(l, l.follower(successor))
 	}
 	c.deferStanding(LeaseTime)
 }
@@ -134,10 +136,8 @@ func (c *Copy) onRelease(m *Message) {
 	}
 	c.release(m.Successor, m.Trust)
 	switch {
-	case m.Successor == c.self && c.trusted():
-		c.learnCommit(m.Commit)
-		c.stand(true)
-		c.inherit(m)
+	case m.Successor == c.self:
+		c.succeed(m)
 	case m.Successor != 0:
 		c.deferStanding(electionWait)
 	default:

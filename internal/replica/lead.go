@@ -169,6 +169,9 @@ func (c *Copy) onAck(m *Message) {
 	if m.End.Index > f.match {
 		f.match, f.advancedAt = m.End.Index, c.env.Now()
 		f.resendAt = f.advancedAt + resendWait
+		if f.pace == loading {
+			f.resendAt = 0 // if the log was trimmed past the checkpoint that it loaded, it needs the next at once
+		}
 	}
 	if f.pace != loading && f.match >= f.sent || f.pace == loading && f.match >= max(f.loadsTo, c.log.base) {
 		f.pace, f.sent = streaming, f.match
@@ -177,6 +180,9 @@ func (c *Copy) onAck(m *Message) {
 }
 
 func (c *Copy) advanceCommit() {
+	if c.env.Now() < c.inherited.commitsFrom {
+		return
+	}
 	i := majorityValue(c, c.stored, func(f *follower) Index { return f.vouched })
 	if i > c.commit && c.log.slot(i).epoch == c.ballot.Epoch {
 		c.commit, c.lead.movedAt = i, c.env.Now()
@@ -198,6 +204,7 @@ func majorityValue[T Index | Instant](c *Copy, own T, of func(*follower) T) T {
 }
 
 func (c *Copy) tickPrimary() (restless bool) {
+	c.advanceCommit() // which may have waited for the old primary's last answers
 	l, now := c.lead, c.env.Now()
 	leaseless := now-leaselessGrace > max(l.leaseUntil, l.electedAt+LeaseTime)
 	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitPatience()
@@ -210,7 +217,7 @@ func (c *Copy) tickPrimary() (restless bool) {
 	}
 	c.enlist()
 	c.changeVoters()
-	return l.successor != 0 || now > l.leaseUntil
+	return l.successor != 0 || now > l.leaseUntil || now < c.inherited.commitsFrom
 }
 
 // commitPatience is how long the primary waits for a commit before it gives up. A successor's first

@@ -3,10 +3,11 @@ package replica
 import "math"
 
 // bound reports whether the copy may not back a new epoch: it holds a lease, or
-// has promised to honour one.
+// has promised to honour one. A successor's inherited lease counts too, so that
+// slow disks don't cost it the election.
 func (c *Copy) bound() bool {
 	now := c.env.Now()
-	return now < max(c.promisedUntil, c.holdUntil) || c.lead != nil && now < c.lead.leaseUntil
+	return now < max(c.promisedUntil, c.holdUntil, c.inheritedUntil()) || c.lead != nil && now < c.lead.leaseUntil
 }
 
 // serving reports whether the copy is a primary that has replayed all earlier epochs.
@@ -45,6 +46,7 @@ func (c *Copy) OnClaim(from NodeID, claim Claim, askedAt Instant) bool {
 // OnSupport extends the lease from when the supported heartbeat was sent, so an
 // answer that was long on its way renews nothing.
 func (c *Copy) OnSupport(from NodeID, epoch Epoch, sentAt Instant) {
+	c.inherited.renew(from, epoch, sentAt)
 	if f := c.lead.follower(from); f != nil && epoch == c.ballot.Epoch && sentAt > f.supportedAt {
 		f.supportedAt = sentAt
 		c.renewLease()
@@ -81,34 +83,4 @@ func (f *freshness) reach(applied Index) {
 	if applied >= f.index {
 		f.asOf = max(f.asOf, f.pending)
 	}
-}
-
-// inheritance lets a named successor answer reads during its election, which takes three fsyncs in a row.
-//
-// The primary had drained its log, so only a later primary can acknowledge more. For a lease time it backs no
-// candidate but its successor, and no majority does without both of them. So until then, the next primary can
-// only be the successor itself.
-type inheritance struct {
-	epoch Epoch // that the successor stands for
-	index Index // where the primary's log ended
-	until Instant
-}
-
-// inherit takes the release that has made this copy a candidate.
-func (c *Copy) inherit(m *Message) {
-	roster := c.log.roster()
-	if roster.has(m.From) && len(roster.Voters)-2 < roster.majority() {
-		// The primary heard from this node at that moment, so its promise began later.
-		asked := max(c.fresh.asOf, c.fresh.pending)
-		c.inherited = inheritance{m.Epoch + 1, m.Commit, asked + LeaseTime - leaseMargin}
-	}
-}
-
-// inheritedUntil is zero unless the copy may answer as a successor. Once it serves, the voters may change.
-func (c *Copy) inheritedUntil() Instant {
-	i := &c.inherited
-	if i.epoch != c.ballot.Epoch || c.election.votes == nil && c.lead == nil || c.serving() || c.applied < i.index || c.env.Now() >= i.until {
-		return 0
-	}
-	return i.until
 }

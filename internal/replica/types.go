@@ -9,8 +9,8 @@
 //  2. An entry is committed once it, or a later entry, is fsynced on a majority
 //     of trusted voters during the epoch that the later entry bears (lead.go,
 //     quorum.go). Only committed entries are applied.
-//  3. No epoch begins while an earlier primary's lease runs, and none but
-//     the successor's while that has inherited one (lease.go).
+//  3. No epoch begins while an earlier primary's lease runs (lease.go), and
+//     nothing commits while either side of a handover answers (succession.go).
 //  4. A copy that may have forgotten a vote or an acknowledgement counts toward
 //     no majority until it has learned both again (trust.go).
 package replica
@@ -127,6 +127,8 @@ type Env interface {
 	Random() uint64
 	// Health also answers for the copy's own node.
 	Health(NodeID) Health
+	// Upgraded reports whether every node knows the second version of the rules.
+	Upgraded() bool
 
 	Send(Message)
 	// SendDurable holds the message until all saves so far are fsynced. It may
@@ -148,12 +150,15 @@ type Env interface {
 	RequestCheckpoint()
 }
 
-// Timing of the protocol. Safety depends only on the first two.
+// Timing of the protocol. Safety depends only on the first five.
 const (
 	// LeaseTime is how long a copy that answers a heartbeat backs no new epoch.
 	LeaseTime = 500 * time.Millisecond
 	// leaseMargin lets the primary's clock run up to 10% slower than a secondary's.
 	leaseMargin = 50 * time.Millisecond
+	// overlapTime is how long a primary answers after handing over, and overlapMargin the same allowance for that.
+	overlapTime   = 45 * time.Millisecond
+	overlapMargin = 5 * time.Millisecond
 	// MaxStaleness bounds a secondary read: 2 s, less the same allowance.
 	MaxStaleness = 1800 * time.Millisecond
 
@@ -166,6 +171,7 @@ const (
 	maxLevelRetry   = 100 * time.Millisecond
 	levelPatience   = 300 * time.Millisecond
 	handoverWait    = 300 * time.Millisecond
+	successionWait  = time.Second
 	handoverRest    = 5 * time.Second
 	maxHandoverRest = 5 * time.Minute
 	leaselessGrace  = 300 * time.Millisecond

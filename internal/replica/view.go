@@ -10,8 +10,8 @@ type View struct {
 	Leads, Standing bool
 	// LeaseUntil is set on a primary that has replayed all earlier epochs.
 	LeaseUntil Instant
-	// InheritedUntil is set on a successor that has every acknowledged write, while it is being elected.
-	InheritedUntil Instant
+	// InterimUntil is set on either side of a handover, while it has every acknowledged write.
+	InterimUntil Instant
 	// FreshAsOf is set on a trusted secondary that has applied every write
 	// acknowledged before then.
 	FreshAsOf Instant
@@ -30,7 +30,7 @@ func (c *Copy) View() View {
 		v.LeaseUntil = c.lead.leaseUntil
 	}
 	if v.Trusted {
-		v.FreshAsOf, v.Confirmed, v.InheritedUntil = c.fresh.asOf, c.quorum.confirmed, c.inheritedUntil()
+		v.FreshAsOf, v.Confirmed, v.InterimUntil = c.fresh.asOf, c.quorum.confirmed, c.interimUntil()
 	}
 	return v
 }

@@ -73,6 +73,6 @@ func (r *run) countVote(n, voter node, t trust) {
 		r.fail("an epoch has two primaries")
 	}
 	r.won |= 1 << c.epoch
-	c.term, c.trust, c.recovery = term{role: primary, heirOf: c.heirOf}, trusted, recovery{}
+	c.term, c.trust, c.recovery = term{role: primary, heirOf: c.heirOf, inherited: c.inherited, overlap: c.overlap}, trusted, recovery{}
 	r.extend(n, voters)
 }

@@ -38,6 +38,12 @@ const (
 	PromiseToSuccessor
 	// HandoverMeetsMajorities: the successor answers only if no majority does without the two of them.
 	HandoverMeetsMajorities
+	// OverlapNeedsSupport: the old primary answers on only while the successor's last support counts.
+	OverlapNeedsSupport
+	// SuccessorHoldsItsVote: the successor backs nobody else while the old primary may answer.
+	SuccessorHoldsItsVote
+	// SuccessorHoldsCommits: nor does it commit then, unless the old primary has entered its epoch.
+	SuccessorHoldsCommits
 	// FreshFromLease: a secondary learns that it is fresh only from a primary with a lease.
 	FreshFromLease
 	// FreshOnceApplied: and is so only once it has applied that primary's position.

@@ -26,8 +26,12 @@ func (r *run) checkPrimaryReads() {
 		if r.serving(p) && (r.leased(p) || r.without(CheckLease)) && r.copies[p].commit < r.shown {
 			r.fail("a primary read lacks an acknowledged write")
 		}
-		if c := &r.copies[p]; c.heirOf != 0 && !r.serving(p) && c.commit < r.shown {
+		c := &r.copies[p]
+		if (c.heirOf != 0 || c.inherited && r.leased(p)) && !r.serving(p) && c.commit < r.shown {
 			r.fail("a successor's read lacks an acknowledged write")
+		}
+		if c.role == resigned && c.support != 0 && c.commit < r.shown {
+			r.fail("an old primary's read lacks an acknowledged write")
 		}
 	}
 }
@@ -86,7 +90,7 @@ func (r *run) letLeaseTimePass(n, _ node) bool {
 			m.commit = 0
 		}
 	}
-	c.drained = false
+	c.drained, c.overlap = false, 0
 	if !r.without(LeaseFromSend) {
 		r.dropDelayed(func(m *message) bool { return m.kind == support && m.from == n })
 	}
@@ -100,9 +104,10 @@ func (r *run) resign(p, _ node) bool {
 		return false
 	}
 	r.say("%s resigns", p)
+	overlap := c.overlap
 	c.term, c.promised = term{}, false
 	if r.Leases {
-		c.role = resigned
+		c.role, c.overlap = resigned, overlap
 	}
 	return true
 }
@@ -114,18 +119,44 @@ func (r *run) handOver(p, to node) bool {
 		return false
 	}
 	r.say("%s hands over to %s", p, uint8(only(to)))
-	c.term, c.promised = term{role: resigned, heir: only(to), drained: true}, !r.without(PromiseToSuccessor)
+	// It goes on answering for as long as the successor's support counts.
+	support := c.support & only(to)
+	if r.without(OverlapNeedsSupport) {
+		support = only(to)
+	}
+	if !r.meetEveryMajority(p, to) {
+		support = 0
+	}
+	c.term, c.promised = term{role: resigned, heir: only(to), drained: true, support: support}, !r.without(PromiseToSuccessor)
+	return true
+}
+
+// meetEveryMajority reports whether no majority of the first copy's voters does without both copies.
+func (r *run) meetEveryMajority(n, other node) bool {
+	voters := r.copies[n].log.end().voters()
+	return voters.has(other) && (!(voters &^ only(n) &^ only(other)).hasMajorityOf(voters) || r.without(HandoverMeetsMajorities))
+}
+
+// renewPromise has a primary that has handed over support its successor's epoch, which it has yet to enter.
+// That it also prolongs its promise needs no step: the lease time just hasn't passed.
+func (r *run) renewPromise(p, to node) bool {
+	c := &r.copies[p]
+	if !c.drained || !c.heir.has(to) {
+		return false
+	}
+	r.send(p, to, message{kind: support, epoch: c.epoch + 1})
 	return true
 }
 
 // sendRelease frees another copy from its promise, and may name it as the
-// successor. Unless it has handed over, the model may name several.
+// successor. Unless it has handed over, the model may name several. A primary
+// that may not commit yet names none, as it has not drained its log.
 func (r *run) sendRelease(p, to node) bool {
 	c := &r.copies[p]
 	if p == to || c.role != resigned && (c.role != primary || !r.without(StopBeforeRelease)) {
 		return false
 	}
-	m := message{kind: release, flag: c.heir.has(to) || c.heir == 0 && r.either()}
+	m := message{kind: release, flag: c.heir.has(to) || c.heir == 0 && c.overlap == 0 && r.either()}
 	if c.drained {
 		m.commit = c.commit
 	}
@@ -142,12 +173,16 @@ func (r *run) onRelease(m message) {
 	if r.without(WaitOutlastsRelease) {
 		c.starting = false
 	}
-	if !m.flag || c.trust != trusted || !r.becomeCandidate(m.to, true) {
+	if m.flag && !r.without(SuccessorHoldsItsVote) {
+		c.starting = true
+	}
+	if !m.flag || c.trust != trusted || !r.becomeCandidate(m.to, true) || !r.meetEveryMajority(m.to, m.from) {
 		return
 	}
-	voters := c.log.end().voters()
-	outvoted := (voters &^ only(m.from) &^ only(m.to)).hasMajorityOf(voters) && !r.without(HandoverMeetsMajorities)
-	if m.commit != 0 && m.commit <= c.log.length && voters.has(m.from) && !outvoted {
-		c.heirOf, c.commit = only(m.from), max(c.commit, m.commit)
+	if !r.without(SuccessorHoldsCommits) {
+		c.overlap = only(m.from)
+	}
+	if m.commit != 0 && m.commit <= c.log.length {
+		c.heirOf, c.inherited, c.commit = only(m.from), true, max(c.commit, m.commit)
 	}
 }

@@ -95,6 +95,8 @@ func (r *run) receive(m message) {
 	case m.kind == probe:
 		r.onProbe(m)
 		return
+	case m.kind == support && m.epoch != c.epoch:
+		return
 	case m.kind == vote && !m.flag && r.bound(m.to):
 		return
 	case m.epoch > c.epoch:
@@ -102,6 +104,10 @@ func (r *run) receive(m message) {
 	}
 	if m.epoch < c.epoch && !r.takesOlder(m.kind) {
 		return
+	}
+	// Support for an epoch can come from a copy that has yet to enter it.
+	if m.epoch == c.epoch && m.kind != support {
+		c.overlap &^= only(m.from)
 	}
 	switch m.kind {
 	case appendEntries:

@@ -40,6 +40,7 @@ var actions = []struct {
 	{false, (*run).resign},
 	{true, (*run).handOver},
 	{true, (*run).sendRelease},
+	{true, (*run).renewPromise},
 	{true, (*run).sendHeartbeat},
 	{false, (*run).letLeaseTimePass},
 	{false, (*run).crash},

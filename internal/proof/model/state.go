@@ -122,7 +122,8 @@ type replica struct {
 	dismissed bool
 
 	// promised is set while it must honour a heartbeat that it answered, and
-	// starting while it must assume that it answered one before a restart.
+	// starting while it must assume that it answered one before a restart, or
+	// that the primary which has handed over to it still answers reads.
 	promised, starting bool
 
 	term
@@ -146,6 +147,10 @@ type term struct {
 	// heirOf is set on that successor, which may answer reads meanwhile.
 	heir, heirOf set
 	drained      bool
+	// inherited stays set on the successor when that promise ends, since a lease of its own does as well.
+	inherited bool
+	// overlap is the old primary, while the successor must assume that it still answers reads.
+	overlap set
 }
 
 // recovery is what a suspect has heard since it started.

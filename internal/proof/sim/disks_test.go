@@ -287,7 +287,8 @@ func TestCatchUpFromACheckpointConvergesUnderLoad(t *testing.T) {
 		s.run(time.Second)
 		s.n3.start()
 		s.run(time.Second)
-		behind := s.state(s.n1).Applied - s.state(s.n3).Applied
+		// A quorum read can take a secondary ahead of its primary.
+		behind := int(s.state(s.n1).Applied) - int(s.state(s.n3).Applied)
 		s.expect(s.stats["checkpoints fetched"] > 0 && behind < 50, "n3 is %d entries behind", behind)
 	})
 }

@@ -270,53 +270,6 @@ func TestCandidateFailsAtEachStep(t *testing.T) {
 	}
 }
 
-func TestHandoverStopsReadsFirst(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
-		s.clients.start(5 * time.Millisecond)
-		for _, want := range [][]nodeID{{2, 1, 3}, {3, 1, 2}, {1, 2, 3}} {
-			s.planner.want(0, want...)
-			s.pester(time.Second)
-			s.expect(s.leads(s.node(want[0])), "n%d did not take over", want[0])
-		}
-		s.expect(s.stats["writes of unknown outcome"] == 0, "a planned handover left writes in doubt")
-	})
-}
-
-func TestReadsDoNotWaitForAHandoversFsyncs(t *testing.T) {
-	tell(t, threeNodes.with(func(s *shape) { s.syncTime = 30 * time.Millisecond }), func(s *story) {
-		s.clients.start(5 * time.Millisecond)
-		s.planner.want(0, 2, 1, 3)
-		// The lease dates from up to two heartbeats before the release. One fsync in 64 can outlast the rest of it.
-		const surelyInherited = 240 * time.Millisecond
-		var silent, electing time.Duration
-		for end := s.now + 3*time.Second; s.now < end; s.run(time.Millisecond) {
-			if v := s.n2.view(0); v.Standing || v.Leads && v.LeaseUntil == 0 {
-				if electing += time.Millisecond; electing > surelyInherited {
-					continue
-				}
-			}
-			if !s.ask(s.n1, wire.Primary).answered() && !s.ask(s.n2, wire.Primary).answered() {
-				silent += time.Millisecond
-			}
-		}
-		s.expect(s.leads(s.n2) && silent < 5*time.Millisecond, "nobody answered for %v", silent)
-	})
-}
-
-// The successor is cut off with its release, while the third copy is already asking for votes.
-func TestSuccessorStopsAnsweringBeforeAnotherIsElected(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
-		s.intercept(2, 0, replica.Vote)
-		s.intercept(1, 3, heartbeats, replica.Release)
-		s.run(time.Second)
-		s.planner.want(0, 2, 3, 1)
-		s.until("the release", func() bool { return s.n2.view(0).Standing })
-		s.isolate(s.n2)
-		s.clients.start(2 * time.Millisecond)
-		s.expect(s.pester(2 * time.Second)[wire.RoleQuorum] > 0, "the successor answered nothing")
-	})
-}
-
 func TestDeadOrSlowSecondaryAddsNoLatency(t *testing.T) {
 	for _, strike := range []func(*machine){(*machine).kill, func(m *machine) { m.diskStalled = true }} {
 		tell(t, threeNodes, func(s *story) {

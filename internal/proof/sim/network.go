@@ -27,6 +27,8 @@ type network struct {
 	// filter, if set, sees each frame first, may change it, and says whether it is sent.
 	filter func(*host.Frame) bool
 	buffer []byte
+	// lateUntil is when the last late packet arrives.
+	lateUntil time.Duration
 }
 
 type link struct{ from, to nodeID }
@@ -111,6 +113,7 @@ func (n *network) carry(arrive func()) {
 		delay := c.about(c.latency)
 		if n.late > 0 && c.chance(n.late) {
 			delay = c.between(0, n.maxDelay)
+			n.lateUntil = max(n.lateUntil, c.now+delay)
 		}
 		c.after(delay, arrive)
 	}

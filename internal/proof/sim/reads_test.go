@@ -12,6 +12,7 @@ func TestNewPrimaryReplaysBeforeItAnswers(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.n2.process.applyStalled = true
 		s.saveMany(3)
+		s.until("the writes' arrival at n2", func() bool { return s.state(s.n2).End == s.state(s.n1).End })
 		s.keepFromStanding(s.n3)
 		s.n1.kill()
 		s.untilLeads(s.n2)

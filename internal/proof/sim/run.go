@@ -85,6 +85,11 @@ func (c *cluster) endureStorm() {
 	}
 	c.expectService()
 	c.expectRest()
+	// A dead clone's late frame makes its original suspect, so the storm isn't over until the last has arrived.
+	if c.now < c.network.lateUntil {
+		c.run(c.network.lateUntil - c.now)
+		c.expectRest()
+	}
 }
 
 // endureLastingFault checks that one failure, of any kind, refuses no write for long.

@@ -17,11 +17,13 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds TestSeeds runs")
-	firstSeed = flag.Uint64("first", 1, "the first of those seeds")
-	replay    = flag.Uint64("seed", 0, "a seed for TestReplay to trace")
-	failures  = flag.Int("failures", 5, "how many failed seeds TestSeeds reports before it stops")
-	traceFlag = flag.Bool("steps", false, "print every step of the scripted tests")
+	seeds      = flag.Uint64("seeds", defaultSeeds, "how many seeds TestSeeds runs")
+	firstSeed  = flag.Uint64("first", 1, "the first of those seeds")
+	stories    = flag.Uint64("story-seeds", storySeeds, "how many seeds each scripted test runs")
+	firstStory = flag.Uint64("first-story", 0, "the first of those seeds")
+	replay     = flag.Uint64("seed", 0, "a seed for TestReplay to trace")
+	failures   = flag.Int("failures", 5, "how many failed seeds TestSeeds reports before it stops")
+	traceFlag  = flag.Bool("steps", false, "print every step of the scripted tests")
 )
 
 func TestSeeds(t *testing.T) {

@@ -41,7 +41,7 @@ func tell(t *testing.T, shape shape, script func(s *story)) {
 	if *traceFlag {
 		trace = os.Stdout
 	}
-	for seed := range uint64(storySeeds) {
+	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		s := &story{cluster: newCluster(newSource(seed), shape, trace)}
 		s.n1, s.n2, s.n3, s.network.filter = s.node(1), s.node(2), s.node(3), s.filter
 		err := s.catch(func() {
@@ -54,7 +54,7 @@ func tell(t *testing.T, shape shape, script func(s *story)) {
 			s.expectRest()
 		})
 		if err != nil {
-			t.Fatalf("seed %d: %v\n%s", seed, err, s.describe())
+			t.Fatalf("%v\n%s\tgo test ./internal/proof/sim -run '^%s$' -first-story %d -story-seeds 1 -steps -v", err, s.describe(), t.Name(), seed)
 		}
 	}
 }
