@@ -60,7 +60,7 @@ const (
 	patience = 30 * time.Second
 )
 
-type latelyTarget struct{ overHTTP bool }
+type latelyTarget struct{ overHTTP, named bool }
 
 func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workload, calls load.Calls) (load.Store, error) {
 	if t.overHTTP && at.Gateway == "" {
@@ -71,6 +71,9 @@ func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workloa
 	client, err := target.Dial(ctx, lately.Config{Addrs: at.Addrs, Token: at.Token, TLS: at.TLS}, w, calls)
 	if err != nil {
 		return nil, err
+	}
+	if t.named {
+		return target.Named{HTTP: target.OverHTTP(client, at.Gateway)}, nil
 	}
 	if t.overHTTP {
 		return target.OverHTTP(client, at.Gateway), nil
@@ -108,6 +111,9 @@ func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err er
 		Schema: setup.Workload.Schema, Shards: setup.Shards, Token: c.endpoint.Token, TLS: c.endpoint.TLS,
 		CPUs:     func(node int) []int { return setup.CPUs.Without(setup.GatewayCPUs).Share(node, setup.Nodes) },
 		NodeArgs: func(int) []string { return args },
+	}
+	if t.named {
+		options.Schema = target.NamedSchema(setup.Workload)
 	}
 	if setup.Proxied {
 		c.network = faults.NewNetwork()

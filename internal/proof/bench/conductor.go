@@ -48,8 +48,8 @@ func (o *options) chooseCPUs() error {
 	if len(o.ClientCPUs.Without(o.ServerCPUs)) < len(o.ClientCPUs) {
 		return errors.New("--server-cpus and --client-cpus overlap")
 	}
-	if len(o.GatewayCPUs) > 0 && (o.Target != "http" || len(o.GatewayCPUs.Without(o.ServerCPUs)) > 0 || len(o.GatewayCPUs) == len(o.ServerCPUs)) {
-		return errors.New("--gateway-cpus goes with --target http, and must be some of --server-cpus, but not all")
+	if len(o.GatewayCPUs) > 0 && (o.Target != "http" && o.Target != "named" || len(o.GatewayCPUs.Without(o.ServerCPUs)) > 0 || len(o.GatewayCPUs) == len(o.ServerCPUs)) {
+		return errors.New("--gateway-cpus goes with --target http or named, and must be some of --server-cpus, but not all")
 	}
 	return o.ClientCPUs.PinSelf()
 }

@@ -69,7 +69,7 @@ func defaultTraffic() traffic {
 
 // addFlags takes t's present values as the defaults.
 func (t *traffic) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&t.Target, "target", t.Target, `"lately" for the Go client or "http" for a gateway; several, with commas, run in turn`)
+	flags.StringVar(&t.Target, "target", t.Target, `"lately" for the Go client, "http" for a gateway, or "named" for a gateway and a named check; several, with commas, run in turn`)
 	flags.StringVar(&t.Workload, "workload", t.Workload, "tallowmere, api or game")
 	flags.StringVar(&t.Size, "size", t.Size, "the population: small (200,000 accounts), node-share (625,000 for each node) or full (60 million)")
 	flags.Uint64Var(&t.Accounts, "accounts", t.Accounts, "the population, instead of --size")

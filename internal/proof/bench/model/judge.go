@@ -149,10 +149,14 @@ func (j *Judge) take(n *note) {
 				j.verdict.Flagged++
 			}
 			spec := &j.model.workload.Objects[q.Object]
+			widest := *a
+			if a.At != 0 { // the answer must reach back from At, and may from any moment since it was asked
+				a.From, widest.From = windowStart(spec, q, a.At), windowStart(spec, q, c.askedAt-j.slack)
+			}
 			if err := checkFrom(spec, q, a.From, c.askedAt-j.slack, c.doneAt+j.slack); err != nil {
 				return err
 			}
-			return j.model.atMost(q, &c.event, a)
+			return j.model.atMost(q, &c.event, &widest)
 		})
 	}
 }

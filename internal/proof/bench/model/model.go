@@ -20,6 +20,7 @@ type Answer struct {
 	Value      int64
 	Items      []Item // newest first
 	From       int64  // the window's start, in Unix milliseconds
+	At         int64  // instead of From: a named check's moment, which is no earlier than the one that the window was measured from
 	LowerBound bool   // the store flagged the value as incomplete
 }
 
@@ -186,14 +187,18 @@ func (m *Model) atLeast(q workload.Question, e *workload.Event, savedFirst bool,
 	return nil
 }
 
-// checkFrom checks a window's start, given the range of the store's clock.
-func checkFrom(spec *workload.Object, q workload.Question, from, earliestNow, latestNow int64) error {
+// windowStart returns where a question's window starts at a moment.
+func windowStart(spec *workload.Object, q workload.Question, now int64) int64 {
 	window := q.Window
 	if spec.Kind == workload.Sequence {
 		window = spec.Keep
 	}
-	earliest := roundDown(earliestNow-window.Milliseconds(), spec.Bucket)
-	latest := roundDown(latestNow-window.Milliseconds(), spec.Bucket)
+	return roundDown(now-window.Milliseconds(), spec.Bucket)
+}
+
+// checkFrom checks a window's start, given the range of the store's clock.
+func checkFrom(spec *workload.Object, q workload.Question, from, earliestNow, latestNow int64) error {
+	earliest, latest := windowStart(spec, q, earliestNow), windowStart(spec, q, latestNow)
 	if from < earliest || from > latest || from != roundDown(from, spec.Bucket) {
 		return fmt.Errorf("the window starts at %d, not at a bucket from %d to %d", from, earliest, latest)
 	}

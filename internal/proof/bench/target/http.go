@@ -115,17 +115,22 @@ func settle(batches []*load.Batch, status int, text []byte) {
 // Check implements load.Store.
 func (h *HTTP) Check(c *load.Check) {
 	h.body = h.appendCheck(h.body[:0], c)
-	h.pool.post("/v1/check", h.body, h.calls.CheckTimeout, func(status int, text []byte) {
+	h.postCheck("/v1/check", c, h.decodeAnswers, func(text []byte) bool { return bytes.Contains(text, []byte(`"complete":false`)) })
+}
+
+// postCheck sends h.body, and decodes the reply only if it is to be judged.
+func (h *HTTP) postCheck(path string, c *load.Check, decode func(*load.Check, []byte) error, incomplete func([]byte) bool) {
+	h.pool.post(path, h.body, h.calls.CheckTimeout, func(status int, text []byte) {
 		defer c.Done()
 		switch {
 		case status == 0:
 			c.Failure = "no reply"
 		case status != http.StatusOK:
 			c.Failure = http.StatusText(status)
-		case c.Answers != nil && h.decodeAnswers(c, text) != nil:
+		case c.Answers != nil && decode(c, text) != nil:
 			c.Failure = "malformed reply"
 		default:
-			c.Incomplete = bytes.Contains(text, []byte(`"complete":false`))
+			c.Incomplete = incomplete(text)
 		}
 	})
 }
@@ -181,16 +186,21 @@ func (h *HTTP) decodeAnswer(d *jx.Decoder, a *model.Answer) error {
 			complete, err = d.Bool()
 			a.LowerBound = !complete
 		case "items":
-			err = d.Arr(func(d *jx.Decoder) error {
-				item, err := h.decodeItem(d)
-				a.Items = append(a.Items, item)
-				return err
-			})
+			a.Items, err = h.decodeItems(d)
 		default:
 			err = d.Skip()
 		}
 		return err
 	})
+}
+
+func (h *HTTP) decodeItems(d *jx.Decoder) (items []model.Item, err error) {
+	err = d.Arr(func(d *jx.Decoder) error {
+		item, err := h.decodeItem(d)
+		items = append(items, item)
+		return err
+	})
+	return items, err
 }
 
 func (h *HTTP) decodeItem(d *jx.Decoder) (item model.Item, err error) {

@@ -1,0 +1,89 @@
+package target
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/go-faster/jx"
+
+	"github.com/latelydb/lately/internal/proof/bench/load"
+	"github.com/latelydb/lately/internal/proof/bench/model"
+	"github.com/latelydb/lately/internal/proof/bench/workload"
+)
+
+// Named is HTTP with the workload's questions in the schema, as a named check.
+type Named struct{ *HTTP }
+
+// NamedSchema returns the workload's schema with the check that Named asks for. Its values are q0, q1 and so on.
+func NamedSchema(w *workload.Workload) []byte {
+	schema := fmt.Appendf(nil, "%s\nchecks:\n  bench:\n", w.Schema)
+	for i, q := range w.Questions {
+		o := &w.Objects[q.Object]
+		schema = fmt.Appendf(schema, "    q%d: {ask: %s.%s", i, o.Entity, o.Name)
+		if q.Window > 0 {
+			schema = fmt.Appendf(schema, ", window: %ds", q.Window/time.Second)
+		}
+		if q.Member {
+			schema = fmt.Appendf(schema, ", member: %s", w.Fields[o.Input].Name)
+		}
+		schema = append(schema, "}\n"...)
+	}
+	return schema
+}
+
+// Check implements load.Store.
+func (n Named) Check(c *load.Check) {
+	n.body = n.workload.AppendJSON(append(n.body[:0], `{"event":`...), &c.Event)
+	if !c.SaveFirst {
+		n.body = append(n.body, `,"save":"no"`...)
+	}
+	n.body = append(n.body, '}')
+	n.postCheck("/v1/checks/bench", c, n.decodeValues, func(text []byte) bool { return !bytes.Contains(text, []byte(`"incomplete":{}`)) })
+}
+
+func (n Named) decodeValues(c *load.Check, text []byte) error {
+	clear(c.Answers)
+	values := 0
+	// each reads an object that has a member for some of the values.
+	each := func(d *jx.Decoder, read func(*model.Answer) error) error {
+		return d.ObjBytes(func(_ *jx.Decoder, name []byte) error {
+			i, err := strconv.Atoi(string(bytes.TrimPrefix(name, []byte("q"))))
+			if err != nil || i < 0 || i >= len(c.Answers) {
+				return fmt.Errorf("the check has no value %s", name)
+			}
+			return read(&c.Answers[i])
+		})
+	}
+	err := jx.DecodeBytes(text).ObjBytes(func(d *jx.Decoder, name []byte) error {
+		switch string(name) {
+		case "values":
+			return each(d, func(a *model.Answer) (err error) {
+				if values++; d.Next() == jx.Array {
+					a.Items, err = n.decodeItems(d)
+				} else {
+					a.Value, err = d.Int64()
+				}
+				return err
+			})
+		case "incomplete":
+			return each(d, func(a *model.Answer) error {
+				a.LowerBound = true
+				return d.Skip()
+			})
+		case "at":
+			at, err := decodeTime(d)
+			for i := range c.Answers {
+				c.Answers[i].At = at
+			}
+			return err
+		default:
+			return d.Skip()
+		}
+	})
+	if err == nil && values != len(c.Answers) {
+		return fmt.Errorf("got %d values for %d questions", values, len(c.Answers))
+	}
+	return err
+}
