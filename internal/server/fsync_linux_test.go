@@ -51,7 +51,7 @@ func TestAFailedFsyncStopsTheNodeBeforeItAcknowledges(t *testing.T) {
 	run := func() <-chan error {
 		ended := make(chan error, 1)
 		go func() { ended <- server.Run(t.Context(), config); close(ended) }()
-		t.Cleanup(func() { <-ended })
+		t.Cleanup(func() { t.Log("the node ended with", <-ended) })
 		return ended
 	}
 
