@@ -69,12 +69,10 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 	}
 
 	state.Incarnations = p.incarnations
+	s.incarnation.Store(p.incarnations[s.config.Self])
 	incarnation := s.IncarnationAbove(p.incarnations[s.config.Self])
 	trust, doubt := s.judge(p, found)
-	if id, synced, marked := s.config.Mark.Get(); marked && trust == replica.WentBack && !s.config.Newborn && (!p.hasFloor || synced&setAside != 0) {
-		s.config.Mark.Set(id, synced|setAside)
-		s.keepsMark.Store(true)
-	}
+	s.setMarkAside(p, found, trust)
 	switch {
 	case s.config.Newborn && !found.Empty:
 		return state, errors.New("a new cluster needs an empty data directory, and this one holds a log")
@@ -106,32 +104,6 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 		return state, err
 	}
 	return state, s.removeUnpublished(files, state.Copies)
-}
-
-// setAside, in a mark's length, says that the node has since started on an empty
-// directory and promised nothing there. That is often a volume that wasn't
-// mounted, and the right one has lost nothing, so the mark waits for it until a
-// copy votes or is trusted.
-const setAside = 1 << 63
-
-// judge compares the log with the mark. Without one, a restored snapshot can't be told from a reboot.
-func (s *Store) judge(p *replay, found wal.Recovery) (replica.Trust, string) {
-	id, synced, marked := s.config.Mark.Get()
-	switch {
-	case found.Damaged:
-		return replica.WentBack, "the log is damaged: " + found.Damage
-	case !p.hasFloor:
-		return replica.WentBack, "the data directory holds no log"
-	case found.Start > p.floor:
-		return replica.WentBack, "the log's first segment is missing"
-	case !marked:
-		return replica.Unproven, "there is no disk mark, as after a reboot"
-	case id != found.ID || uint64(found.End) < synced&^setAside:
-		return replica.WentBack, "the log is older than its disk mark"
-	case synced&setAside != 0:
-		return replica.Unproven, "the node has run on an empty directory since"
-	}
-	return replica.Trusted, ""
 }
 
 func (s *Store) saveNewborn(p *replay, incarnation uint64) {

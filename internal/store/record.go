@@ -87,12 +87,16 @@ func (s *Store) SaveDrop(group shardmap.ShardID) { s.save(s.begin(dropRecord, ui
 
 // SaveIncarnation records the highest incarnation known of a node.
 func (s *Store) SaveIncarnation(id shardmap.NodeID, incarnation uint64) {
+	if id == s.config.Self {
+		s.incarnation.Store(incarnation)
+	}
 	s.save(s.begin(incarnationRecord, uint64(id), incarnation), nil)
 }
 
 // SaveDoubt lowers every copy's trust and gives this node a new incarnation. It
 // is one record, so that no crash can leave some of the copies trusted.
 func (s *Store) SaveDoubt(trust replica.Trust, incarnation uint64) {
+	s.incarnation.Store(incarnation)
 	s.save(s.begin(doubtRecord, uint64(trust), incarnation), nil)
 }
 

@@ -55,6 +55,8 @@ type Store struct {
 	idFiles idFiles
 
 	incarnationSalt uint64
+	// incarnation is the node's own, as last saved.
+	incarnation atomic.Uint64
 	// keepsMark leaves the mark to another directory; see setAside.
 	keepsMark atomic.Bool
 }
@@ -72,7 +74,7 @@ func (s *Store) End() replica.Address { return replica.Address(s.log.End()) }
 func (s *Store) Sync() (replica.Address, error) {
 	synced, err := s.log.Sync()
 	if !s.keepsMark.Load() {
-		s.config.Mark.Set(s.log.ID(), uint64(synced))
+		s.config.Mark.Set(mark.Value{Log: s.log.ID(), Synced: uint64(synced), Incarnation: s.incarnation.Load()})
 	}
 	return replica.Address(synced), err
 }

@@ -53,6 +53,8 @@ const (
 	MarkCatchesOldDisk
 	// NoMarkIsSuspect: so is a copy without a mark.
 	NoMarkIsSuspect
+	// PastMarkIsNoProof: and one that finds a mark from before its last run, though it is not behind that.
+	PastMarkIsNoProof
 	// SuspectsDontCommit: a suspect's acknowledgement counts toward no commit.
 	SuspectsDontCommit
 	// SuspectsNeedAll: an election that counts a suspect needs every voter.

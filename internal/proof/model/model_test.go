@@ -101,6 +101,7 @@ var needs = []struct {
 	{"fresh-once-applied", FreshOnceApplied, three(Bounds{Epochs: 1, Entries: 2, Leases: true})},
 	{"mark-catches-old-disk", MarkCatchesOldDisk, three(Bounds{Epochs: 2, Entries: 2, Losses: 1})},
 	{"no-mark-is-suspect", NoMarkIsSuspect, three(Bounds{Epochs: 2, Entries: 2, Losses: 1})},
+	{"past-mark-is-no-proof", PastMarkIsNoProof, three(Bounds{Epochs: 2, Entries: 2, Losses: 1})},
 	{"suspects-dont-commit", SuspectsDontCommit, three(Bounds{Epochs: 2, Entries: 2, Losses: 1})},
 	{"suspects-need-all", SuspectsNeedAll, three(Bounds{Epochs: 2, Entries: 2, Losses: 1})},
 	{"hear-before-trust", HearBeforeTrust, three(Bounds{Epochs: 2, Entries: 2, Losses: 1})},

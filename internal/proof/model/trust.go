@@ -50,7 +50,12 @@ func (r *run) loseDisk(n, _ node) bool {
 	r.say("%s restarts on a disk with %d entries", n, c.synced)
 	switch {
 	case r.Losses == 1 && c.synced > 0 && r.either():
-		r.say("its mark is gone")
+		if r.without(PastMarkIsNoProof) {
+			r.say("its mark is from an earlier run")
+			r.restart(n, trusted)
+			break
+		}
+		r.say("its mark is gone") // or is from an earlier run, which counts the same
 		r.restart(n, r.withoutMark())
 	case r.without(MarkCatchesOldDisk):
 		r.restart(n, trusted)

@@ -13,6 +13,7 @@ type fault struct {
 var allFaults = []fault{
 	{"kill", (*storm).kill},
 	{"power cut", (*storm).powerCut},
+	{"another host", (*storm).changeHost},
 	{"power cut on all", (*storm).blackout},
 	{"crash inside a disk call", (*storm).crashOnDisk},
 	{"failed fsync", (*storm).failSync},
@@ -45,6 +46,11 @@ func (s *storm) kill(m *machine) {
 func (s *storm) powerCut(m *machine) {
 	m.cutPower()
 	s.lasts("power cut", m.start)
+}
+
+func (s *storm) changeHost(m *machine) {
+	m.changeHost(len(m.marksLeft) > 0 && s.chance(0.7))
+	s.lasts("another host", m.start)
 }
 
 func (s *storm) blackout(*machine) {
@@ -158,6 +164,7 @@ func (s *storm) oldDisk(m *machine) {
 	if old, ok := s.snapshots[m.id]; ok && m.mayLose(subtleLoss, false) {
 		m.lose(subtleLoss)
 		m.restore(old)
+		m.marksLeft = nil // one of them may be as old, and a mark that comes back with its disk can't be detected
 		s.rebootOrNot("old disk", m)
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -29,6 +30,8 @@ type machine struct {
 	disk   *disk.Mem
 	shards *shardmap.Map // the map on that disk
 	mark   *mark.Mem
+	// marksLeft are on the other hosts that the node has run on, as a container may.
+	marksLeft []*mark.Mem
 	// diskStalled holds up all disk work.
 	diskStalled bool
 	full        bool
@@ -146,6 +149,20 @@ func (m *machine) cutPower() {
 	m.c.logf("%v loses power", m)
 	m.disk.PowerCut()
 	m.boot()
+}
+
+// changeHost takes the node's disk to a new host, or back to one where it has left a mark.
+func (m *machine) changeHost(back bool) {
+	m.kill()
+	m.c.logf("%v changes its host; it has been there before: %v", m, back)
+	left := m.mark
+	m.boot()
+	if back {
+		i := m.c.rand.IntN(len(m.marksLeft))
+		m.mark = m.marksLeft[i]
+		m.marksLeft = slices.Delete(m.marksLeft, i, i+1)
+	}
+	m.marksLeft = append(m.marksLeft, left)
 }
 
 func (m *machine) snapshot() snapshot { return snapshot{m.disk.Clone(), m.shards} }

@@ -19,12 +19,18 @@ import (
 // A mark file has two slots, written in turn, so that a process killed in the
 // middle of Set leaves the previous value whole.
 //
-//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot |
-//	slot: | sequence 8 | log ID 16 | synced 8 | checksum 4 |
+//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot | annex | annex |
+//	slot:  | sequence 8 | log ID 16 | synced 8 | checksum 4 |
+//	annex: | incarnation 8 | checksum 4 |
+//
+// The first release neither reads nor writes the annexes. An annex's checksum
+// goes on from its slot's, so one that is left from an earlier value counts as none.
 const (
 	headerBytes = disk.PreambleBytes + sha256.Size
 	slotBytes   = 36
-	fileBytes   = headerBytes + 2*slotBytes
+	annexBytes  = 12
+	annexesAt   = headerBytes + 2*slotBytes
+	fileBytes   = annexesAt + 2*annexBytes
 )
 
 const lockPatience = 3 * time.Second
@@ -85,9 +91,12 @@ func (m *mapped) attach(cluster [16]byte, boot string) error {
 	}
 	bootHash := sha256.Sum256([]byte(boot))
 	header := append(format.AppendPreamble(nil, cluster), bootHash[:]...)
-	if len(contents) < fileBytes || !bytes.HasPrefix(contents, header) {
+	if len(contents) < annexesAt || !bytes.HasPrefix(contents, header) {
+		contents = header
+	}
+	if len(contents) < fileBytes {
 		// A write reports a full file system, where a store to the mapping would raise SIGBUS.
-		if _, err := m.file.WriteAt(append(header, make([]byte, 2*slotBytes)...), 0); err != nil {
+		if _, err := m.file.WriteAt(append(contents, make([]byte, fileBytes-len(contents))...), 0); err != nil {
 			return err
 		}
 	}
@@ -119,21 +128,32 @@ func (m *mapped) slot(sequence uint64) []byte {
 	return m.memory[headerBytes+sequence%2*slotBytes:][:slotBytes]
 }
 
-func (m *mapped) Get() (id [16]byte, synced uint64, ok bool) {
-	if m.sequence == 0 {
-		return id, 0, false
-	}
-	slot := m.slot(m.sequence)
-	return [16]byte(slot[8:]), binary.LittleEndian.Uint64(slot[24:]), true
+func (m *mapped) annex(sequence uint64) []byte {
+	return m.memory[annexesAt+sequence%2*annexBytes:][:annexBytes]
 }
 
-func (m *mapped) Set(id [16]byte, synced uint64) {
+func (m *mapped) Get() (Value, bool) {
+	if m.sequence == 0 {
+		return Value{}, false
+	}
+	slot, annex := m.slot(m.sequence), m.annex(m.sequence)
+	v := Value{Log: [16]byte(slot[8:]), Synced: binary.LittleEndian.Uint64(slot[24:])}
+	if binary.LittleEndian.Uint32(annex[8:]) == disk.Checksum(binary.LittleEndian.Uint32(slot[32:]), annex[:8]) {
+		v.Incarnation = binary.LittleEndian.Uint64(annex)
+	}
+	return v, true
+}
+
+func (m *mapped) Set(v Value) {
 	m.sequence++
-	slot := m.slot(m.sequence)
+	slot, annex := m.slot(m.sequence), m.annex(m.sequence)
 	binary.LittleEndian.PutUint64(slot, m.sequence)
-	copy(slot[8:], id[:])
-	binary.LittleEndian.PutUint64(slot[24:], synced)
-	binary.LittleEndian.PutUint32(slot[32:], disk.Checksum(0, slot[:32]))
+	copy(slot[8:], v.Log[:])
+	binary.LittleEndian.PutUint64(slot[24:], v.Synced)
+	checksum := disk.Checksum(0, slot[:32])
+	binary.LittleEndian.PutUint64(annex, v.Incarnation)
+	binary.LittleEndian.PutUint32(annex[8:], disk.Checksum(checksum, annex[:8]))
+	binary.LittleEndian.PutUint32(slot[32:], checksum) // last, as it makes the value count
 }
 
 func (m *mapped) Close() error { return errors.Join(unix.Munmap(m.memory), m.file.Close()) }

@@ -7,28 +7,34 @@
 // little. A node without a mark must prove its disk to its peers instead.
 package mark
 
-// Mark is the last log identity and synced length that a node relied on.
-// One goroutine at a time may use it.
+// Value is the last state of its log that a node relied on.
+type Value struct {
+	Log    [16]byte
+	Synced uint64
+	// Incarnation is the node's own at that time. It is zero in a mark that the first release wrote.
+	Incarnation uint64
+}
+
+// Mark holds a Value. One goroutine at a time may use it.
 type Mark interface {
 	// Get returns what was last set during this boot, if anything.
-	Get() (id [16]byte, synced uint64, ok bool)
+	Get() (Value, bool)
 	// Set is a few stores to memory. Once it returns, the value survives the process.
-	Set(id [16]byte, synced uint64)
+	Set(Value)
 	Close() error
 }
 
 // Mem is a Mark for tests. Its zero value is a machine that has just booted.
 type Mem struct {
-	id     [16]byte
-	synced uint64
-	ok     bool
+	value Value
+	ok    bool
 }
 
 // Get implements [Mark].
-func (m *Mem) Get() (id [16]byte, synced uint64, ok bool) { return m.id, m.synced, m.ok }
+func (m *Mem) Get() (Value, bool) { return m.value, m.ok }
 
 // Set implements [Mark].
-func (m *Mem) Set(id [16]byte, synced uint64) { *m = Mem{id, synced, true} }
+func (m *Mem) Set(v Value) { *m = Mem{v, true} }
 
 // Close implements [Mark]. The value stays.
 func (m *Mem) Close() error { return nil }

@@ -68,9 +68,15 @@ var guards = []guard{
 		" || c.stored < q.level", ""},
 
 	// Disks that go back.
-	{"the disk mark", simulator, "store/open.go",
-		"case id != found.ID || uint64(found.End) < synced&^setAside:", "case id != found.ID && uint64(found.End) < synced && false:"},
-	{"a reboot makes copies suspect", simulator, "store/open.go",
+	{"the disk mark", simulator, "store/judge.go",
+		"case last.Log != found.ID || uint64(found.End) < last.Synced&^setAside:", "case false:"},
+	{"a mark from the past condemns no disk", simulator, "store/judge.go",
+		"return last.Incarnation < incarnation", "return false"},
+	{"a mark from the past proves no disk", simulator, "store/judge.go",
+		"return replica.Unproven, \"the disk mark is from", "return replica.Trusted, \"the disk mark is from"},
+	{"a later mark still condemns a disk", simulator, "store/judge.go",
+		"return last.Incarnation < incarnation", "return true"},
+	{"a reboot makes copies suspect", simulator, "store/judge.go",
 		"case !marked:\n\t\treturn replica.Unproven,", "case !marked:\n\t\treturn replica.Trusted,"},
 	{"a mark that was set aside lapses with the first promise", simulator, "store/record.go",
 		"s.keepsMark.Store(false)", ""},
