@@ -16,6 +16,7 @@ type Answer struct {
 	Time     time.Time
 	Items    Items
 	From     time.Time // the answer covers exactly the saved events at or after this time
+	Until    time.Time // and before this one, if the question has Until or Ago
 	Complete bool      // false when the value may be inexact
 	Reason   string    // why it is not Complete
 	Served   Served

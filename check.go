@@ -27,7 +27,10 @@ type Question struct {
 	Object   string        // empty only when Seen asks about the entity itself
 	Window   time.Duration // how far back to look
 	Since    time.Time     // instead of Window: a fixed start, such as midnight
-	Last     int           // of a sequence: how many items; 0 means its limit
+	Until    time.Time     // of a counter or sequence: the window ends just before this time, and Window is measured back from it
+	Ago      time.Duration // instead of Until: the window ended this long ago
+	Last     int           // of a sequence: how many items. 0 asks for all, and the answer is incomplete if the limit has cut some off
+	Skip     int           // of a sequence: how many of the window's newest items to leave out
 	Member   Value         // of a distinct set: ask about this value alone
 	Seen     Seen          // ask when the entity, or Member, was first or last seen
 }

@@ -19,9 +19,9 @@ import (
 const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 type askCommand struct {
-	window, since, member, seen string
-	last                        int
-	secondary, asJSON           bool
+	window, since, until, ago, member, seen string
+	last, skip                              int
+	secondary, asJSON                       bool
 }
 
 func newAskCommand() *cobra.Command {
@@ -47,6 +47,9 @@ A key of several fields takes an argument for each.`,
 	flags := cmd.Flags()
 	flags.StringVar(&c.window, "window", "", "how far back to look: a `DURATION` such as 30s, 1h30m or 30d")
 	flags.StringVar(&c.since, "since", "", "look back to this `TIME` instead")
+	flags.StringVar(&c.until, "until", "", "end the window of a counter or sequence just before this `TIME`")
+	flags.StringVar(&c.ago, "ago", "", "end it this `DURATION` ago instead")
+	flags.IntVar(&c.skip, "skip", 0, "how many of a sequence's newest events to leave out")
 	flags.IntVar(&c.last, "last", 0, "how many of a sequence's events to show (default all)")
 	flags.StringVar(&c.member, "member", "", "ask whether a distinct set holds this `VALUE`")
 	flags.StringVar(&c.seen, "seen", "", "ask when the entity, or --member, was seen: `first|last`")
@@ -102,7 +105,7 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 	if err != nil {
 		return check, false, err
 	}
-	q := api.Question{Entity: entity.Name, KeyParts: key, Last: c.last, Member: api.StringValue(c.member), Seen: api.Seen(c.seen)}
+	q := api.Question{Entity: entity.Name, KeyParts: key, Last: c.last, Skip: c.skip, Member: api.StringValue(c.member), Seen: api.Seen(c.seen)}
 	switch {
 	case len(rest) > 2 || (len(rest) == 2 && c.window != ""):
 		return check, false, fmt.Errorf("the argument %s is one too many", api.Quote(rest[len(rest)-1]))
@@ -117,6 +120,14 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 	if q.Since, err = optionalTime("--since", c.since); err != nil {
 		return check, false, err
 	}
+	if q.Until, err = optionalTime("--until", c.until); err != nil {
+		return check, false, err
+	}
+	if c.ago != "" {
+		if q.Ago, err = api.ParseDuration(c.ago); err != nil {
+			return check, false, fmt.Errorf("--ago: %w", err)
+		}
+	}
 	if c.secondary {
 		check.Read = api.ReadSecondary
 	}
@@ -126,13 +137,16 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 			q.Object = rest[0]
 		}
 		if object := entity.Object(q.Object); object != nil && q.Window == 0 && q.Since.IsZero() && c.seen == "" {
-			q.Window = keepOf(object)
+			q.Window = keepOf(object) - q.Ago
+			if !q.Until.IsZero() {
+				q.Window = 0 // it would reach past the keep, so a counter needs one of its own
+			}
 		}
 		check.Questions = []api.Question{q}
 		return check, true, nil
 	}
-	if c.member != "" || c.last != 0 || c.since != "" {
-		return check, false, errors.New("--member, --last and --since need an object")
+	if c.member != "" || c.last != 0 || c.skip != 0 || c.since != "" || c.until != "" || c.ago != "" {
+		return check, false, errors.New("--member, --last, --skip, --since, --until and --ago need an object")
 	}
 	for i := range entity.Objects {
 		object := &entity.Objects[i]

@@ -65,34 +65,3 @@ func (st *store) addToTree(o *object, t *tree, bucket uint64, value int64) {
 		st.trimFront(o, t, o.horizon(st.stamp), 2)
 	}
 }
-
-// sumBuckets folds a table's buckets from the given one on, and reports whether there are any.
-func sumBuckets(data []byte, f fold, from uint64) (total, bool) {
-	var t table
-	t.open(data)
-	i, _ := t.search(from)
-	return f.rows(f.identity(), &t, i), i < t.rows
-}
-
-// sumTree is sumBuckets for a tree.
-func (st *store) sumTree(t *tree, from uint64) (total, bool) {
-	if t.root == 0 {
-		return t.fold.identity(), false
-	}
-	var p path
-	st.seek(&p, t, latest(from))
-	sum, found := sumBuckets(st.block(p.leaf).body(), t.fold, from)
-	if !t.fold.summarised() {
-		for st.step(&p, 1) {
-			var rows table
-			rows.open(st.block(p.leaf).body())
-			sum, found = t.fold.rows(sum, &rows, 0), true
-		}
-		return sum, found
-	}
-	for level := range t.height {
-		later := st.branches(p.nodes[level])[p.at[level]+1:]
-		sum, found = t.fold.combine(sum, t.fold.branches(later)), found || len(later) > 0
-	}
-	return sum, found
-}

@@ -75,15 +75,17 @@ func (st *store) digestRecord(record block) (sum uint64) {
 			d.addRows(data, 0)
 		case o == nil:
 		case s.form() == formInline:
-			st.digestContents(&d, o, data, st.horizonFor(o, record))
+			st.digestContents(&d, o, data, st.horizonFor(o, record), 0)
 		case s.form() == formTree:
 			t := st.treeAt(data, 0)
+			later := int(t.rows)
 			st.eachLeaf(t, func(leaf block) {
+				later -= t.content.rowsIn(leaf.body())
 				horizon := st.horizonFor(o, record)
 				if t.content == holdsMembers {
 					horizon = st.horizonFor(o, leaf)
 				}
-				st.digestContents(&d, o, leaf.body(), horizon)
+				st.digestContents(&d, o, leaf.body(), horizon, later)
 			})
 		case codec.LoadTime(data) >= st.horizonFor(o, record):
 			d.add(uint64(codec.LoadTime(data)))
@@ -96,7 +98,8 @@ func (st *store) digestRecord(record block) (sum uint64) {
 	return sum
 }
 
-func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64) {
+// digestContents is told how many rows or items come later in the object.
+func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64, later int) {
 	if o.content != holdsItems {
 		d.addRows(data, horizon/o.unit)
 		return
@@ -109,12 +112,13 @@ func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64
 	for i, size := range r.sizes() {
 		names[i] = st.hasher.Sum64(r[r.nameAt(i):][:size])
 	}
-	for first, at, time, left := r.itemsAt(), r.itemsAt(), r.oldest(), r.count(); at < len(r); left-- {
+	for first, at, time, left := r.itemsAt(), r.itemsAt(), r.oldest(), r.count()+later; at < len(r); left-- {
 		gap, cell, end := r.item(at)
 		if at > first {
 			time += gap
 		}
-		if at = end; time < horizon || left > o.Limit {
+		at = end
+		if time < horizon || left > o.Limit+1 || (left > o.Limit && !st.retainsFrom(time)) {
 			continue
 		}
 		for d.add(uint64(time)); cell < end; {

@@ -72,9 +72,13 @@ func (st *store) answersAfter(v *view, doubt codec.Period) bool {
 	if v.ask.Op != codec.OpItems {
 		return false
 	}
-	recent := *v
-	recent.from = max(v.from, doubt.To-1)
-	return st.hasItems(&recent, min(v.ask.Last, v.Limit))
+	w := newItemWalk(v)
+	w.from = max(v.from, doubt.To-1)
+	st.eachRun(v, func(r run) bool {
+		_, _, more := w.pick(r)
+		return more
+	})
+	return w.wanted == 0
 }
 
 // dropDoubts drops an entity's doubts that lie within a period.

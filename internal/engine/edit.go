@@ -117,25 +117,18 @@ type item struct {
 	cells []byte
 }
 
-// keptItems returns a copy of the items that a sequence keeps, from old to new.
+// keptItems returns a copy of the items that every copy of a sequence retains, from old to new.
 func (st *store) keptItems(v *view) (items []item) {
 	if v.isTree {
 		st.eachLeaf(st.treeAt(v.data, 0), func(leaf block) { items = run(leaf.body()).appendItems(items, v.from) })
 	} else {
 		items = run(v.data).appendItems(nil, v.from)
 	}
-	return items[max(len(items)-v.Limit, 0):]
-}
-
-// hasItems reports whether a view of a sequence has at least so many items.
-func (st *store) hasItems(v *view, wanted int) (has bool) {
-	var count int
-	if v.isTree {
-		_, count = st.appendNewestOfTree(nil, st.treeAt(v.data, 0), wanted, v.from)
-	} else {
-		_, count = run(v.data).appendNewest(nil, wanted, v.from)
+	kept := v.Limit
+	if len(items) > kept && st.retainsFrom(items[len(items)-kept-1].time) {
+		kept++
 	}
-	return count == wanted
+	return items[max(len(items)-kept, 0):]
 }
 
 func (r run) appendItems(items []item, from int64) []item {

@@ -19,8 +19,8 @@ const (
 	// foldMin and foldMax keep the value in a. Floats are mapped to ints of the same order.
 	foldMin
 	foldMax
-	// foldFloat keeps the bits of a sum in a, and of the rounding error so far in b. Float addition depends on its
-	// order, so these totals are always added bucket by bucket, whatever the shape of the tree that holds them.
+	// foldFloat keeps the bits of a sum in a, and of the rounding error so far in b. That is for one bucket;
+	// buckets are added up in a floatSum.
 	foldFloat
 )
 

@@ -131,7 +131,7 @@ func (o *object) emptyTree(number uint32, c content) tree {
 // promote turns the inline section that record has entered into a tree.
 func (st *store) promote(o *object, record *span, s section) {
 	if o.content == holdsItems {
-		dropItems(record, o.Limit, 0)
+		dropItems(record, st.retained(o), 0)
 	}
 	var space [8]byte
 	numbers := space[:0]

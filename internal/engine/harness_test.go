@@ -194,8 +194,8 @@ func show(a api.Answer) (text string) {
 	switch {
 	case a.Err != nil:
 		return string(a.Err.Code)
-	case a.Kind == api.AnswerInt:
-		text = fmt.Sprint(a.Value)
+	case a.Kind == api.AnswerInt || a.Kind == api.AnswerDecimal:
+		text = a.Number().String()
 	case a.Kind == api.AnswerFloat:
 		text = fmt.Sprint(a.Float)
 	case a.Kind == api.AnswerTime:

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -14,14 +15,15 @@ import (
 
 // model is the plain twin of a shard: for each entity's object, a list of the events that it took.
 type model struct {
-	schema       *schema.Schema
-	stamp        int64
-	newest       int64
-	lists        map[listKey][]kept
-	saved        map[[2]string]savedID // by entity and event ID
-	erased       map[string]int64
-	overflow     map[listKey]int64
-	completeFrom map[objectKey]int64
+	schema        *schema.Schema
+	stamp         int64
+	newest        int64
+	lists         map[listKey][]kept
+	saved         map[[2]string]savedID // by entity and event ID
+	erased        map[string]int64
+	overflow      map[listKey]int64
+	completeFrom  map[objectKey]int64
+	oldRulesUntil int64 // the latest time that an event saved under RulesV1 can have
 }
 
 type (
@@ -46,7 +48,7 @@ type (
 func newModel(s *schema.Schema) *model {
 	return &model{
 		schema: s, lists: map[listKey][]kept{}, saved: map[[2]string]savedID{}, erased: map[string]int64{},
-		overflow: map[listKey]int64{}, completeFrom: map[objectKey]int64{},
+		overflow: map[listKey]int64{}, completeFrom: map[objectKey]int64{}, oldRulesUntil: math.MaxInt64,
 	}
 }
 
@@ -185,21 +187,38 @@ func (m *model) answer(q *api.Question, now int64) (string, int64) {
 	objects := objectsOf(e)
 	o := &objects[slices.IndexFunc(objects, func(o schema.Object) bool { return o.Name == q.Object })]
 	now = max(now, m.stamp)
-	from := floorTo(now-cmp.Or(q.Window.Milliseconds(), o.Keep), o)
+	end, until := now-q.Ago.Milliseconds(), int64(math.MaxInt64)
+	if !q.Until.IsZero() {
+		end = q.Until.UnixMilli()
+	}
+	if q.Ago != 0 || !q.Until.IsZero() {
+		until = floorTo(end, o)
+	}
+	from := floorTo(end-q.Window.Milliseconds(), o)
 	if !q.Since.IsZero() {
-		if from = floorTo(q.Since.UnixMilli(), o); from < floorTo(now-o.Keep, o) {
-			return string(api.CodeInvalid), 0
-		}
+		from = floorTo(q.Since.UnixMilli(), o)
+	}
+	if from < floorTo(now-o.Keep, o) {
+		return string(api.CodeInvalid), 0
 	}
 	key := listKey{objectKey{e.ID, o.ID}, keyText(e, q.KeyParts)}
 	window := slices.DeleteFunc(slices.Clone(m.lists[key]), func(k kept) bool {
 		return k.time < from || (!q.Member.IsAbsent() && k.row[o.Input] != q.Member)
 	})
+	slices.SortStableFunc(window, func(a, b kept) int { return cmp.Compare(a.time, b.time) })
+	cutOff := false
+	if o.Kind == schema.Sequence {
+		cutOff = len(window) > o.Limit || (len(window) == o.Limit && from <= m.oldRulesUntil)
+		window = window[max(0, len(window)-o.Limit):]
+	}
+	window = slices.DeleteFunc(window, func(k kept) bool { return k.time >= until })
+	window = window[:max(0, len(window)-q.Skip)]
+	cutOff = cutOff && (q.Last == 0 || len(window) < q.Last)
 	text := m.value(o, q, window)
 	if text == string(api.CodeOverflow) {
 		return text, 0
 	}
-	if from < m.completeFrom[key.objectKey] || m.overflow[key] >= from {
+	if from < m.completeFrom[key.objectKey] || m.overflow[key] >= from || cutOff {
 		text += "+"
 	}
 	return text, from
@@ -244,7 +263,6 @@ func (m *model) value(o *schema.Object, q *api.Question, window []kept) string {
 }
 
 func (m *model) items(o *schema.Object, last int, window []kept) string {
-	slices.SortStableFunc(window, func(a, b kept) int { return cmp.Compare(a.time, b.time) })
 	window = window[max(0, len(window)-last):]
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d items", len(window))

@@ -125,12 +125,12 @@ func (o *object) horizon(stamp int64) int64 { return o.floor(stamp - o.Keep) }
 func (o *object) overdue(stamp int64) int64 { return stamp - o.keep - o.keep>>3 - o.unit }
 
 // hasExpired reports whether a table or run may hold something before horizon.
-func (o *object) hasExpired(c content, data []byte, horizon int64) bool {
+func (st *store) hasExpired(o *object, c content, data []byte, horizon int64) bool {
 	if len(data) == 0 {
 		return false
 	}
 	if c == holdsItems {
-		return run(data).oldest() < horizon || run(data).count() > o.Limit
+		return run(data).oldest() < horizon || run(data).count() > st.retained(o)
 	}
 	var t table
 	if t.open(data); c == holdsMembers {
@@ -146,6 +146,6 @@ func (st *store) trim(o *object, c content, sp *span, horizon int64) {
 	case holdsMembers:
 		st.trimMembers(sp, horizon/o.unit)
 	case holdsItems:
-		dropItems(sp, o.Limit, horizon)
+		dropItems(sp, st.retained(o), horizon)
 	}
 }

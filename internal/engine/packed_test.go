@@ -30,7 +30,7 @@ func TestItemsKeepNumbersAndGapsOfEveryLength(t *testing.T) {
 		r.pass(1 << (i % 37))
 		r.must(r.live(event(fmt.Sprint(i), r.now, api.String("k", "key"), api.Int("n", n), api.String("s", "text"))))
 		items = append([]string{fmt.Sprintf("\n%d n=%d s=text", r.now, n)}, items[:min(len(items), 7)]...)
-		r.want(hits("log", 7000*day), fmt.Sprint(len(items), " items", strings.Join(items, "")))
+		r.want(api.Question{Entity: "e", Key: "key", Object: "log", Last: 8}, fmt.Sprint(len(items), " items", strings.Join(items, "")))
 	}
 }
 

@@ -89,7 +89,11 @@ func TestAgainstAListOfEvents(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
-			for range 500 {
+			for step := range uint64(500) {
+				if step == seed%3*250 { // at once, halfway or never
+					w.must(codec.SetRules(codec.RulesV2))
+					w.model.oldRulesUntil = w.model.stamp + minute
+				}
 				w.act()
 				w.disturb()
 				for range 4 {
@@ -304,9 +308,12 @@ func (w *world) check() {
 	case o.ID == codec.SeenObject:
 		q.Seen = seen[1+w.random.IntN(2)]
 	case o.Kind == schema.Sequence:
-		q.Last = w.random.IntN(2) * w.skewed(o.Limit+1)
+		q.Last, q.Skip = w.random.IntN(2)*w.skewed(o.Limit), w.random.IntN(2)*w.skewed(o.Limit)
 	case o.Kind == schema.Distinct && o.Name != "shops" && w.chance(2):
 		q.Member, q.Seen = w.item(), seen[w.random.IntN(2+int(oneIf(o.FirstSeen)))]
+	}
+	if bounded := w.withEnd(q, o.Keep); w.chance(2) && o.Suits(&bounded) == nil {
+		q = bounded
 	}
 	want, from := w.model.answer(&q, w.now)
 	for _, shard := range []*Shard{w.shard, w.other} {
@@ -315,6 +322,16 @@ func (w *world) check() {
 				w.index, q, shard == w.other, show(a), a.From.UnixMilli(), want, from)
 		}
 	}
+}
+
+// withEnd gives a question an end, which its object may refuse.
+func (w *world) withEnd(q api.Question, keep int64) api.Question {
+	if ago := int64(w.skewed(int(keep))); w.chance(2) {
+		q.Ago = duration(ago)
+	} else {
+		q.Until = time.UnixMilli(w.now + minute - ago)
+	}
+	return q
 }
 
 // finish checks that everything goes once it has expired, but for the notes.

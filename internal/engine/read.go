@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"errors"
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -12,19 +16,36 @@ import (
 // that was wholly applied. The questions' "now" is the later of now and the shard's stamp. On an error dst comes back
 // as it was.
 func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64, err error) {
+	answer, index, err = s.ReadWithin(dst, query, now, smallAnswerBytes)
+	if needed, ok := errors.AsType[NeedsRoom](err); ok {
+		// Finding that much memory takes longer than filling it, and must not keep writes waiting.
+		roomy := slices.Grow(dst, int(needed+needed/8))
+		clear(roomy[len(roomy):cap(roomy)])
+		return s.ReadWithin(roomy, query, now, maxAnswerBytes)
+	}
+	return answer, index, err
+}
+
+// NeedsRoom is an error of ReadWithin, and the size of the answer.
+type NeedsRoom int
+
+func (n NeedsRoom) Error() string { return fmt.Sprintf("the answer needs %d bytes", int(n)) }
+
+// ReadWithin is Read, but only measures an answer whose items would take it past room bytes.
+func (s *Shard) ReadWithin(dst, query []byte, now int64, room int) (answer []byte, index uint64, err error) {
 	arena.PrefetchValue(s, shardReadBytes)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if !s.serving() {
 		return dst, s.index, ErrUnavailable
 	}
-	if answer, err = s.store.read(dst, query, now); err != nil {
+	if answer, err = s.store.read(dst, query, now, room); err != nil {
 		return dst, s.index, err
 	}
 	return answer, s.index, nil
 }
 
-func (st *store) read(dst, query []byte, now int64) ([]byte, error) {
+func (st *store) read(dst, query []byte, now int64, room int) ([]byte, error) {
 	if codec.IsInspection(query) {
 		return st.inspect(dst, query, now)
 	}
@@ -38,7 +59,7 @@ func (st *store) read(dst, query []byte, now int64) ([]byte, error) {
 		x.segmentOf(hash).likely(st.pool, hash).prefetch(st.pool)
 	}
 	e, start := st.entityOf(key), len(dst)
-	v := view{key: key, now: min(max(now, st.stamp), api.MaxTimeMillis)}
+	v := view{key: key, now: min(max(now, st.stamp), api.MaxTimeMillis), maxLength: start + room}
 	if r.Pinned() {
 		if version < st.schema.Version {
 			return nil, ErrWrongSchema
@@ -63,15 +84,26 @@ func (st *store) read(dst, query []byte, now int64) ([]byte, error) {
 			}
 			return nil, ErrInvalid
 		}
-		if dst = st.answer(dst, &v); len(dst)-start > maxAnswerBytes {
+		dst = st.answer(dst, &v)
+		if len(dst)-start+v.unwritten > maxAnswerBytes || v.leaves > maxQueryLeaves {
 			return nil, ErrTooLarge
 		}
+	}
+	switch {
+	case v.unwritten > 0 && room >= maxAnswerBytes:
+		return nil, ErrTooLarge
+	case v.unwritten > 0:
+		return nil, NeedsRoom(len(dst) - start + v.unwritten)
 	}
 	return dst, nil
 }
 
-// maxAnswerBytes bounds the answers to one query, which only long sequences of long strings can reach.
-const maxAnswerBytes = api.MaxRequestBytes
+// These bound a query's work under its shard's lock. Only long sequences can reach them.
+const (
+	smallAnswerBytes = 64 << 10
+	maxAnswerBytes   = api.MaxRequestBytes
+	maxQueryLeaves   = 2 * schema.MaxSequenceLimit // a leaf may hold one item
+)
 
 func (o *object) answers(ask *codec.Ask) bool {
 	switch {
@@ -80,7 +112,7 @@ func (o *object) answers(ask *codec.Ask) bool {
 	case ask.Op == codec.OpItems:
 		return o.content == holdsItems
 	case ask.Op == codec.OpValue:
-		return o.content != holdsItems
+		return o.content == holdsBuckets || (o.content == holdsMembers && ask.End == 0)
 	default:
 		return o.content == holdsMembers && (ask.Op != codec.OpFirst || o.FirstSeen)
 	}
@@ -96,6 +128,12 @@ type view struct {
 	data   []byte // of the object's section
 	isTree bool
 	from   int64 // what is earlier is outside the window, or has expired
+	until  int64 // this and what is later is outside it too
+
+	// For the whole query:
+	maxLength int // of the buffer that takes its answers
+	unwritten int // bytes of items that didn't fit
+	leaves    int // of sequences, visited so far
 }
 
 func (st *store) answer(dst []byte, v *view) []byte {
@@ -103,6 +141,11 @@ func (st *store) answer(dst []byte, v *view) []byte {
 	from := o.floor(ask.Start(v.now))
 	if ask.Since && from < o.horizon(v.now) {
 		return codec.AppendAnswer(dst, codec.FormPastKeep, codec.GapNone, from, 0)
+	}
+	v.until = math.MaxInt64
+	if ask.End != 0 {
+		v.until = o.floor(ask.Until(v.now))
+		dst = codec.AppendUntil(dst, v.until)
 	}
 	var s section
 	if v.from = from; v.record != nil {
@@ -116,7 +159,7 @@ func (st *store) answer(dst []byte, v *view) []byte {
 	)
 	switch {
 	case ask.Op == codec.OpItems:
-		return st.appendItems(codec.BeginItems(dst, gap, from), v, min(ask.Last, o.Limit))
+		return st.appendItems(dst, v, gap, from)
 	case ask.Op != codec.OpValue:
 		form, value = st.member(v, ask)
 		if ask.Op == codec.OpFirst && form == codec.FormTime && gap == codec.GapNone && st.rules >= codec.RulesV2 {
@@ -125,8 +168,7 @@ func (st *store) answer(dst []byte, v *view) []byte {
 	case o.fold != foldNone:
 		form, value = st.count(v)
 	case v.isTree:
-		size, _ := st.sumTree(st.treeAt(v.data, 1), uint64(v.from/o.Bucket))
-		value = size.a
+		value = st.membersInTree(st.treeAt(v.data, 1), uint64(v.from/o.Bucket))
 	default:
 		value = membersSince(v.data, v.from/o.unit)
 	}
@@ -135,7 +177,11 @@ func (st *store) answer(dst []byte, v *view) []byte {
 
 func (st *store) gap(v *view, from int64) codec.Gap {
 	if from < st.wholeFrom {
-		if gap := st.periodGap(v, codec.Period{From: from, To: math.MaxInt64}, false); gap != codec.GapNone {
+		window := codec.Period{From: from, To: math.MaxInt64}
+		if v.content == holdsBuckets { // in a sequence, later events displace earlier ones
+			window.To = v.until
+		}
+		if gap := st.periodGap(v, window, false); gap != codec.GapNone {
 			return gap
 		}
 	}
@@ -145,35 +191,6 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 		}
 	}
 	return codec.GapNone
-}
-
-func (st *store) count(v *view) (codec.Form, int64) {
-	var (
-		sum   total
-		found bool
-	)
-	if v.isTree {
-		sum, found = st.sumTree(st.treeAt(v.data, 0), uint64(v.from/v.unit))
-	} else {
-		sum, found = sumBuckets(v.data, v.fold, uint64(v.from/v.unit))
-	}
-	switch {
-	case v.fold == foldAdd && sum.b != 0:
-		return codec.FormOverflow, 0
-	case v.fold == foldAdd:
-		return codec.FormInt, sum.a
-	case v.fold == foldFloat:
-		if f := floatOf(sum.a) + floatOf(sum.b); !math.IsInf(f, 0) && !math.IsNaN(f) {
-			return codec.FormFloat, bitsOf(f)
-		}
-		return codec.FormOverflow, 0
-	case !found:
-		return codec.FormNone, 0
-	case v.takes == takesFloat:
-		return codec.FormFloat, ordered(sum.a)
-	default:
-		return codec.FormInt, sum.a
-	}
 }
 
 func (st *store) member(v *view, ask *codec.Ask) (codec.Form, int64) {
@@ -209,15 +226,4 @@ func (st *store) member(v *view, ask *codec.Ask) (codec.Form, int64) {
 	default:
 		return codec.FormTime, r.a * v.unit
 	}
-}
-
-func (st *store) appendItems(dst []byte, v *view, last int) []byte {
-	start, count := len(dst), 0
-	if v.isTree {
-		dst, count = st.appendNewestOfTree(dst, st.treeAt(v.data, 0), last, v.from)
-	} else {
-		dst, count = run(v.data).appendNewest(dst, last, v.from)
-	}
-	codec.EndItems(dst, start, count)
-	return dst
 }

@@ -314,22 +314,46 @@ func (st *store) splitRun(sp *span) span {
 	return upper
 }
 
-// appendNewest appends, as a block of an answer, the newest items of a run: at most limit, and none before from.
-func (r run) appendNewest(dst []byte, limit int, from int64) (_ []byte, count int) {
-	if count = r.count(); count == 0 || limit == 0 || r.newest() < from {
-		return dst, 0
+// countBefore returns how many of a run's items are earlier than a time.
+func (r run) countBefore(time int64) (count int) {
+	switch {
+	case r.oldest() >= time:
+		return 0
+	case r.newest() < time:
+		return r.count()
 	}
-	namesAt, itemsAt := r.nameAt(0), r.itemsAt()
-	at := itemsAt
-	_, _, end := r.item(at)
-	for time := r.oldest(); count > limit || time < from; count-- {
+	_, _, end := r.item(r.itemsAt())
+	for at := r.oldest(); at < time; count++ {
 		var gap int64
-		at = end
-		gap, _, end = r.item(at)
+		gap, _, end = r.item(end)
+		at += gap
+	}
+	return count
+}
+
+// locate returns where the i-th item starts and ends, and its time.
+func (r run) locate(i int) (start, end int, time int64) {
+	start, time = r.itemsAt(), r.oldest()
+	_, _, end = r.item(start)
+	for range i {
+		var gap int64
+		start = end
+		gap, _, end = r.item(start)
 		time += gap
 	}
-	b := codec.Block{Newest: r.newest(), Sizes: r.sizes(), Names: r[namesAt:itemsAt], Items: r[at:]}
-	return b.AppendTo(dst), count
+	return start, end, time
+}
+
+// slice returns some items, at least one, as a block of an answer.
+func (r run) slice(first, end int) codec.Block {
+	b := codec.Block{Newest: r.newest(), Sizes: r.sizes(), Names: r[r.nameAt(0):r.itemsAt()]}
+	start, _, _ := r.locate(first)
+	stop := len(r)
+	if end < r.count() {
+		_, stop, b.Newest = r.locate(end - 1)
+	}
+	b.Items = r[start:stop]
+	return b
 }
 
 // validRun reports whether untrusted bytes are a run that the code here could have made.

@@ -7,11 +7,32 @@ import (
 
 // A sequence is one run, or a tree of them. Every leaf is within holdsItems.leafBytes, or has a single item.
 
-// addToRun adds an item to the inline sequence in sp. That may hold an eighth more than its limit, so that one drop
+// retained returns how many items a sequence keeps. Answers hold its limit at most. The one item past that is there
+// for its time, which tells whether a window had more.
+func (st *store) retained(o *object) int {
+	if st.rules < codec.RulesV2 {
+		return o.Limit
+	}
+	return o.Limit + 1
+}
+
+// retainsFrom reports whether a sequence's item past its limit is sure to be there if it is no earlier than a time.
+// One that was saved under RulesV1 is on some copies at best.
+func (st *store) retainsFrom(time int64) bool {
+	return st.rules >= codec.RulesV2 && (st.upgradedAt == 0 || time > st.upgradedAt+maxEarliness)
+}
+
+// cutOff reports whether a sequence that has so many items from a time on may have had more than its limit.
+func (st *store) cutOff(o *object, items int, from int64) bool {
+	return items > o.Limit || (items == o.Limit && !st.retainsFrom(from))
+}
+
+// addToRun adds an item to the inline sequence in sp. That may hold an eighth more than it retains, so that one drop
 // serves several writes. The surplus is always its oldest items, and no answer or digest includes them.
 func (st *store) addToRun(o *object, sp *span, cells []byte, time int64) {
-	if sp.start < sp.end && arena.MemOf(sp.block).Uint16(sp.start) >= o.Limit+(o.Limit+7)>>3 {
-		dropItems(sp, o.Limit, o.horizon(st.stamp))
+	keep := st.retained(o)
+	if sp.start < sp.end && arena.MemOf(sp.block).Uint16(sp.start) >= keep+(keep+7)>>3 {
+		dropItems(sp, keep, o.horizon(st.stamp))
 	}
 	st.addItem(o, sp, time, cells)
 }
@@ -19,7 +40,7 @@ func (st *store) addToRun(o *object, sp *span, cells []byte, time int64) {
 // addToRuns is addToRun for a tree.
 func (st *store) addToRuns(o *object, t *tree, in *input, time int64) {
 	st.placeItem(o, t, in, time)
-	if t.rows > int64(o.Limit) {
+	if t.rows > int64(st.retained(o)) {
 		var p path
 		st.seek(&p, t, position{})
 		var leaf leafEdit
@@ -54,20 +75,4 @@ func (st *store) placeItem(o *object, t *tree, in *input, time int64) {
 	st.addItem(o, &leaf, time, in.cells)
 	run(leaf.bytes()).setTie(tie)
 	st.addLeaf(o, t, &leaf)
-}
-
-// appendNewestOfTree is run.appendNewest for a tree.
-func (st *store) appendNewestOfTree(dst []byte, t *tree, limit int, from int64) (_ []byte, count int) {
-	if t.root == 0 {
-		return dst, 0
-	}
-	var p path
-	st.seek(&p, t, latest(1<<(8*codec.TimeBytes)))
-	for start := len(dst); ; {
-		r, n := run(st.block(p.leaf).body()), 0
-		dst, n = r.appendNewest(dst, limit-count, from)
-		if count += n; n < r.count() || len(dst)-start > maxAnswerBytes || !st.step(&p, -1) {
-			return dst, count
-		}
-	}
 }

@@ -74,10 +74,8 @@ func (st *store) addMemberToTree(o *object, members, counts *tree, member uint64
 		if r = o.seenAt(old, r.a); r == old {
 			return true
 		}
-	} else if members.rows >= int64(o.MaxMembers) {
-		if size, _ := st.sumTree(counts, uint64(horizon/o.Bucket)); size.a >= int64(o.MaxMembers) {
-			return false
-		}
+	} else if members.rows >= int64(o.MaxMembers) && st.membersInTree(counts, uint64(horizon/o.Bucket)) >= int64(o.MaxMembers) {
+		return false
 	}
 	if bucket := o.bucketOf(r); !live || bucket != o.bucketOf(old) {
 		st.addToTree(o, counts, bucket, 1)
@@ -93,7 +91,7 @@ func (st *store) addMemberToTree(o *object, members, counts *tree, member uint64
 	var leaf leafEdit
 	leaf.open(st, &p)
 	st.put(&leaf.span, &t, i, found, r, true)
-	if len(leaf.bytes()) > holdsMembers.leafBytes() && o.hasExpired(holdsMembers, leaf.bytes(), horizon) {
+	if len(leaf.bytes()) > holdsMembers.leafBytes() && st.hasExpired(o, holdsMembers, leaf.bytes(), horizon) {
 		st.trimMembers(&leaf.span, horizon/o.unit)
 	}
 	st.closeLeaf(o, &p, &leaf)
@@ -178,6 +176,13 @@ func (st *store) noteOverflow(o *object, record *span, time int64) {
 	var space [codec.TimeBytes]byte
 	record.enter(s)
 	record.replace(codec.AppendTime(space[:0], time))
+}
+
+// membersInTree counts the members of a large set that were last seen in a bucket or later.
+func (st *store) membersInTree(counts *tree, from uint64) int64 {
+	sum := windowSum{fold: foldAdd, from: from, until: noEnd}
+	st.sumTree(&sum, counts)
+	return sum.a
 }
 
 // membersSince counts the members of a table that were last seen at or after from.

@@ -149,7 +149,7 @@ func (st *store) trimSection(o *object, record *span, s *section, sweeping bool)
 			st.demote(o, record, s)
 		}
 	default:
-		if o.hasExpired(o.content, record.bytes(), horizon) {
+		if st.hasExpired(o, o.content, record.bytes(), horizon) {
 			st.trim(o, o.content, record, horizon)
 		}
 	}
@@ -218,7 +218,7 @@ func (st *store) sweepLeaf(o *object, t *tree) (work int, more bool) {
 		return leafWork, more
 	}
 	horizon := o.horizon(st.stamp)
-	expired := o.hasExpired(t.content, leaf.body(), horizon)
+	expired := st.hasExpired(o, t.content, leaf.body(), horizon)
 	switch work = leafWork; {
 	case t.content == holdsMembers && (expired || leaf.era() != st.era):
 		work += 2 * len(leaf) * byteWork
@@ -247,7 +247,7 @@ func (st *store) settlePath(p *path) {
 		st.link(p, level, leaf.ref)
 	}
 	for level--; level >= 0 && p.at[level] == 0; level-- {
-		if moved := st.settle(p.nodes[level], nodeClass(len(st.branches(p.nodes[level])))); moved != p.nodes[level] {
+		if moved := st.settleNode(p.nodes[level]); moved != p.nodes[level] {
 			st.link(p, level, moved)
 		}
 	}

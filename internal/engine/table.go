@@ -125,6 +125,12 @@ func (t *table) search(key uint64) (int, bool) {
 	return low, t.key(low) == key
 }
 
+// cutAt narrows the view to the rows before a key.
+func (t *table) cutAt(key uint64) {
+	t.rows, _ = t.search(key)
+	t.data = t.data[:t.start+t.rows*t.stride]
+}
+
 // columns returns a row as it is stored.
 func (t *table) columns(r row) (key, a, b uint64) {
 	if t.isSet() {

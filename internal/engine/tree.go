@@ -25,27 +25,68 @@ type branch struct {
 	sum total
 }
 
-// A node is its number of branches in eight bytes, then the branches.
+// nodeHeader starts a node, and the branches follow. It holds their number, below the ref of the node's floatSum if
+// it has one.
+type nodeHeader uint64
+
+func newNodeHeader(branches int, sum arena.Ref) nodeHeader {
+	return nodeHeader(sum)<<8 | nodeHeader(branches)
+}
+
+func (h nodeHeader) branches() int  { return int(uint8(h)) }
+func (h nodeHeader) sum() arena.Ref { return arena.Ref(h >> 8) }
+
+func (st *store) header(node arena.Ref) *nodeHeader { return arena.At[nodeHeader](st.pool, node) }
+
 const (
 	nodeHeaderBytes = 8
 	branchBytes     = 40
-	maxBranches     = 101
 	maxHeight       = 8
 )
+
+// maxBranches is smaller for floats, since a window reads every leaf below the lowest nodes that it cuts through.
+func (f fold) maxBranches() int {
+	if f == foldFloat {
+		return 31
+	}
+	return 101
+}
 
 func nodeClass(branches int) arena.Class {
 	return arena.ClassOf(nodeHeaderBytes + branches*branchBytes)
 }
 
 func (st *store) branches(node arena.Ref) []branch {
-	return arena.Slice[branch](st.pool, node+nodeHeaderBytes, int(*arena.At[uint64](st.pool, node)))
+	return arena.Slice[branch](st.pool, node+nodeHeaderBytes, st.header(node).branches())
 }
 
-func (st *store) newNode(branches []branch) arena.Ref {
+func (st *store) newNode(t *tree, height uint8, branches []branch) arena.Ref {
+	var sum arena.Ref
+	if t.fold == foldFloat {
+		sum = st.alloc(floatSumClass)
+	}
 	node := st.alloc(nodeClass(len(branches)))
-	*arena.At[uint64](st.pool, node) = uint64(len(branches))
+	*st.header(node) = newNodeHeader(len(branches), sum)
 	copy(st.branches(node), branches)
+	st.resum(node, height)
 	return node
+}
+
+func (st *store) freeNode(node arena.Ref) {
+	header := *st.header(node)
+	if header.sum() != 0 {
+		st.free(header.sum(), floatSumClass)
+	}
+	st.free(node, nodeClass(header.branches()))
+}
+
+// settleNode is settle for a node.
+func (st *store) settleNode(node arena.Ref) arena.Ref {
+	header := st.header(node)
+	if header.sum() != 0 {
+		*header = newNodeHeader(header.branches(), st.settle(header.sum(), floatSumClass))
+	}
+	return st.settle(node, nodeClass(header.branches()))
 }
 
 // inlineBytes is the size past which a section becomes a tree.
@@ -168,12 +209,18 @@ func (leaf *leafEdit) open(st *store, p *path) {
 	leaf.span.open(&st.heap, p.leaf)
 	st.preserveLeaf(p.tree, leaf.block)
 	leaf.bytesBefore, leaf.rowsBefore = len(leaf.block), p.tree.content.rowsIn(leaf.bytes())
+	if p.tree.fold == foldFloat {
+		st.trackLeaf(p, leaf.bytes(), -1)
+	}
 }
 
 // closeLeaf stores a changed leaf, and removes it if it is empty.
 func (st *store) closeLeaf(o *object, p *path, leaf *leafEdit) {
 	t, length := p.tree, len(leaf.block)
 	t.rows += int64(t.content.rowsIn(leaf.bytes()) - leaf.rowsBefore)
+	if t.fold == foldFloat {
+		st.trackLeaf(p, leaf.bytes(), 1)
+	}
 	if len(leaf.bytes()) == 0 {
 		leaf.free()
 		st.unlink(p)
@@ -257,26 +304,28 @@ func (st *store) addLeaf(o *object, t *tree, leaf *span) {
 func (st *store) graft(p *path, left, right branch) {
 	t, split := p.tree, true
 	for level := int(t.height) - 1; level >= 0; level-- {
-		node, at := p.nodes[level], int(p.at[level])
+		node, at, height := p.nodes[level], int(p.at[level]), t.height-uint8(level)
 		old := st.branches(node)
 		old[at].child, old[at].sum = left.child, left.sum
 		if !split {
+			st.resum(node, height)
 			left = branch{child: node, sum: t.fold.branches(old)}
 			continue
 		}
 		branches := append(append(append(st.scratch.branches[:0], old[:at+1]...), right), old[at+1:]...)
 		st.scratch.branches = branches
-		st.free(node, nodeClass(len(old)))
-		if split = len(branches) > maxBranches; split {
+		st.freeNode(node)
+		split = len(branches) > t.fold.maxBranches()
+		if split {
 			upper := branches[len(branches)/2:]
-			right = branch{upper[0].position, st.newNode(upper), t.fold.branches(upper)}
+			right = branch{upper[0].position, st.newNode(t, height, upper), t.fold.branches(upper)}
 			branches = branches[:len(branches)/2]
 		}
-		left = branch{child: st.newNode(branches), sum: t.fold.branches(branches)}
+		left = branch{child: st.newNode(t, height, branches), sum: t.fold.branches(branches)}
 	}
 	if t.root = left.child; split {
-		t.root = st.newNode([]branch{left, right})
 		t.height++
+		t.root = st.newNode(t, t.height, []branch{left, right})
 	}
 }
 
@@ -297,14 +346,14 @@ func (st *store) unlink(p *path) {
 		old, at := st.branches(p.nodes[level]), int(p.at[level])
 		rest := append(append(st.scratch.branches[:0], old[:at]...), old[at+1:]...)
 		st.scratch.branches = rest
-		st.free(p.nodes[level], nodeClass(len(old)))
+		st.freeNode(p.nodes[level])
 		if len(rest) == 0 {
 			continue
 		}
-		st.link(p, level, st.newNode(rest))
+		st.link(p, level, st.newNode(t, t.height-uint8(level), rest))
 		for t.height > 0 && len(st.branches(t.root)) == 1 {
 			child := st.branches(t.root)[0].child
-			st.free(t.root, nodeClass(1))
+			st.freeNode(t.root)
 			t.root, t.height = child, t.height-1
 		}
 		return
@@ -334,7 +383,7 @@ func (st *store) freeSubtree(ref arena.Ref, height uint8) {
 	for i := range branches {
 		st.freeSubtree(branches[i].child, height-1)
 	}
-	st.free(ref, nodeClass(len(branches)))
+	st.freeNode(ref)
 }
 
 // trimFront drops what is before horizon, in ms, from at most limit leaves at the start of a tree of buckets or items.
@@ -343,7 +392,7 @@ func (st *store) trimFront(o *object, t *tree, horizon int64, limit int) (change
 	for ; changed < limit && t.root != 0; changed++ {
 		var p path
 		st.seek(&p, t, position{})
-		if !o.hasExpired(t.content, st.block(p.leaf).body(), horizon) {
+		if !st.hasExpired(o, t.content, st.block(p.leaf).body(), horizon) {
 			break
 		}
 		var leaf leafEdit

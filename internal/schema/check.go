@@ -26,6 +26,7 @@ type CheckValue struct {
 	Key    []string `json:"key,omitempty"`    // the fields that hold the key, unless they are the entity's own
 	Member string   `json:"member,omitempty"` // the field that holds it
 	Window Millis   `json:"window_ms,omitempty"`
+	Ago    Millis   `json:"ago_ms,omitempty"`
 	Last   int      `json:"last,omitempty"`
 	Seen   api.Seen `json:"seen,omitempty"`
 }
@@ -48,6 +49,7 @@ func (c *Check) value(name string) *CheckValue {
 // Template returns the value's question without its key. Its member, if it has one, is a stand-in that every type takes.
 func (v *CheckValue) Template() api.Question {
 	q := api.Question{Entity: v.Entity, Object: v.Object, Window: time.Duration(v.Window) * time.Millisecond, Last: v.Last, Seen: v.Seen}
+	q.Ago = time.Duration(v.Ago) * time.Millisecond
 	if v.Member != "" {
 		q.Member = api.IntValue(0)
 	}
@@ -83,11 +85,14 @@ func (s *Schema) parseCheckValue(entry setting) CheckValue {
 	if entry.name == "id" || entry.name == "time" {
 		entry.failf("a replay puts the event's id and time beside the values, so no value has either name")
 	}
-	options := entry.options("ask", "key", "window", "last", "member", "seen")
+	options := entry.options("ask", "key", "window", "ago", "last", "member", "seen")
 	value := CheckValue{Name: entry.name}
 	value.Entity, value.Object, _ = strings.Cut(options["ask"].text(), ".")
 	if options["window"].given() {
 		value.Window = options["window"].duration(MaxKeep)
+	}
+	if options["ago"].given() {
+		value.Ago = options["ago"].duration(MaxKeep)
 	}
 	if options["last"].given() {
 		value.Last = options["last"].count(MaxSequenceLimit)
@@ -174,6 +179,9 @@ func (v *CheckValue) String() string {
 	}
 	if v.Window != 0 {
 		text += ", window: " + formatMillis(v.Window)
+	}
+	if v.Ago != 0 {
+		text += ", ago: " + formatMillis(v.Ago)
 	}
 	if v.Last != 0 {
 		text += fmt.Sprint(", last: ", v.Last)

@@ -33,8 +33,41 @@ func (o *Object) Suits(q *api.Question) error {
 		return fmt.Errorf("seen: %s doesn't keep when its members were first seen; that takes first_seen in the schema", o.Name)
 	case q.Last < 0 || q.Last > o.Limit:
 		return fmt.Errorf("last: must be from 1 to %d, the limit of %s", o.Limit, o.Name)
+	case q.Skip != 0 && o.Kind != Sequence:
+		return errors.New("skip: goes only with a sequence")
+	case q.Skip < 0 || q.Skip > o.Limit:
+		return fmt.Errorf("skip: must be from 0 to %d, the limit of %s", o.Limit, o.Name)
 	}
-	return o.suitsWindow(q)
+	if err := o.suitsWindow(q); err != nil {
+		return err
+	}
+	return o.suitsEnd(q)
+}
+
+func (o *Object) suitsEnd(q *api.Question) error {
+	option := "until"
+	if q.Ago != 0 {
+		option = "ago"
+	}
+	switch bucket := max(o.Bucket, 1); {
+	case q.Until.IsZero() && q.Ago == 0:
+	case o.Kind == Distinct:
+		return fmt.Errorf("%s: goes only with a counter or a sequence, since a set knows only when each member was last seen", option)
+	case !q.Until.IsZero() && q.Ago != 0:
+		return errors.New("ago: can't go with until")
+	case q.Window != 0 && q.Window.Milliseconds() < bucket:
+		return fmt.Errorf("window: must be at least one bucket, %s, to go with %s", formatMillis(bucket), option)
+	case q.Ago < 0 || q.Ago%time.Millisecond != 0:
+		return fmt.Errorf("ago: must be a positive, whole number of milliseconds, and is %v", q.Ago)
+	case q.Ago.Milliseconds()+max(q.Window.Milliseconds(), 1) > o.Keep:
+		return fmt.Errorf("ago: puts the window further back than the object's keep, %s", formatMillis(o.Keep))
+	case q.Ago != 0:
+	case api.CheckTime(q.Until) != nil:
+		return fmt.Errorf("until: %w", api.CheckTime(q.Until))
+	case !q.Since.IsZero() && q.Until.UnixMilli()/bucket <= q.Since.UnixMilli()/bucket:
+		return fmt.Errorf("until: must be later than since, once both are rounded down to a multiple of %s", formatMillis(bucket))
+	}
+	return nil
 }
 
 func (o *Object) suitsWindow(q *api.Question) error {

@@ -22,10 +22,13 @@ type Question struct {
 	KeyParts []string // instead of Key, for an entity whose key has several fields
 	Object   string   // empty only when Seen asks about the entity itself
 	Window   time.Duration
-	Since    time.Time // instead of Window: a fixed start, such as midnight
-	Last     int       // of a sequence: how many items; 0 means its limit
-	Member   Value     // of a distinct set: ask about this value alone
-	Seen     Seen      // ask when the entity, or Member, was first or last seen
+	Since    time.Time     // instead of Window: a fixed start, such as midnight
+	Until    time.Time     // of a counter or sequence: the window ends just before this time, and Window is measured back from it
+	Ago      time.Duration // instead of Until: the window ended this long ago
+	Last     int           // of a sequence: how many items. 0 asks for all, and the answer is incomplete if the limit has cut some off
+	Skip     int           // of a sequence: how many of the window's newest items to leave out
+	Member   Value         // of a distinct set: ask about this value alone
+	Seen     Seen          // ask when the entity, or Member, was first or last seen
 }
 
 // ReadMode says which copy may answer.
@@ -103,6 +106,7 @@ type Answer struct {
 	Time     time.Time
 	Items    Items
 	From     time.Time // the answer covers exactly the saved events at or after this time
+	Until    time.Time // and before this one, if the question has Until or Ago
 	Complete bool      // false when the value is only a lower bound
 	Reason   string    // why it is not Complete
 	Served   Served

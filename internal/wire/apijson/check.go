@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -119,7 +120,7 @@ func (d *decoder) questions(room *Room) []api.Question {
 var (
 	checkOptions      = []string{"questions", "event", "save", "read", "partial", "timeout_ms"}
 	namedCheckOptions = checkOptions[1:]
-	questionOptions   = []string{"entity", "key", "object", "window", "last", "member", "since", "seen"}
+	questionOptions   = []string{"entity", "key", "object", "window", "last", "member", "since", "until", "ago", "skip", "seen"}
 )
 
 func readQuestion(at option, q *api.Question) {
@@ -141,6 +142,12 @@ func readQuestion(at option, q *api.Question) {
 			}
 		case "since":
 			q.Since = o.time()
+		case "until":
+			q.Until = o.time()
+		case "ago":
+			q.Ago = o.duration()
+		case "skip":
+			q.Skip = int(max(min(o.as(schema.Int).Int(), math.MaxInt32), -1))
 		case "seen":
 			q.Seen = api.Seen(o.choice(string(api.SeenFirst), string(api.SeenLast)))
 		}

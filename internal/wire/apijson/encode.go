@@ -160,6 +160,9 @@ func (e *Encoder) answer(question *api.Question, answer *api.Answer) {
 	if !answer.From.IsZero() {
 		e.time(`,"from":`, answer.From)
 	}
+	if !answer.Until.IsZero() {
+		e.time(`,"until":`, answer.Until)
+	}
 	if answer.Complete {
 		e.raw(`,"complete":true`)
 	} else {

@@ -21,6 +21,7 @@ const (
 	FormNone
 	FormOverflow // the sum doesn't fit
 	FormPastKeep // since reaches further back than the object's keep
+	formUntil    // no answer, but the end of the next one's window
 )
 
 // Gap says why an answer is incomplete. It is the high half of the answer's first byte.
@@ -45,14 +46,10 @@ const (
 // For returns the gap as the sender of a question can read it. A client of the first release fails on a reason that it
 // doesn't know, so it gets the nearest that it does.
 func (g Gap) For(ask *Ask) Gap {
-	switch {
-	case !ask.FromV1 || g <= GapRestore:
-		return g
-	case g == GapLimit:
-		return GapMaxMembers
-	default:
+	if ask.FromV1 && g > GapRestore {
 		return GapLoss
 	}
+	return g
 }
 
 var gapReasons = [Gaps]string{
@@ -72,6 +69,14 @@ var gapReasons = [Gaps]string{
 func AppendAnswer(dst []byte, form Form, gap Gap, from, value int64) []byte {
 	return binary.AppendVarint(AppendTime(append(dst, byte(form)|byte(gap)<<4), from), value)
 }
+
+// AppendUntil goes before the answer to a question that has an End.
+func AppendUntil(dst []byte, until int64) []byte {
+	return AppendTime(append(dst, byte(formUntil)), until)
+}
+
+// SetGap changes the gap of the answer at the start of some bytes.
+func SetGap(answer []byte, gap Gap) { answer[0] = answer[0]&15 | byte(gap)<<4 }
 
 // itemsHeaderBytes holds the number of items in two bytes, and the size of their blocks in four.
 const itemsHeaderBytes = 6
@@ -95,14 +100,18 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 		q.Now = r.Time()
 	}
 	for n, i := range q.Questions {
-		head, from, value := r.Byte(), r.Time(), r.Varint()
-		gap := Gap(head >> 4)
+		var until time.Time
+		head := r.Byte()
+		if Form(head) == formUntil {
+			until, head = time.UnixMilli(r.Time()).UTC(), r.Byte()
+		}
+		gap, from, value := Gap(head>>4), r.Time(), r.Varint()
 		if gap >= Gaps {
 			r.Fail()
 			break
 		}
 		answer := &answers[i]
-		*answer = api.Answer{From: time.UnixMilli(from).UTC(), Complete: gap == GapNone, Reason: gapReasons[gap]}
+		*answer = api.Answer{From: time.UnixMilli(from).UTC(), Until: until, Complete: gap == GapNone, Reason: gapReasons[gap]}
 		switch Form(head & 15) {
 		case FormInt:
 			answer.Kind, answer.Value = api.AnswerInt, value
@@ -123,7 +132,7 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 		case FormOverflow:
 			*answer = api.Answer{Err: overflow(q.slots[n])}
 		case FormPastKeep:
-			*answer = api.Answer{Err: api.Errorf(api.CodeInvalid, "since: is further back than the object's keep, %s", q.slots[n].keepText())}
+			*answer = api.Answer{Err: api.Errorf(api.CodeInvalid, "since: the window starts further back than the object's keep, %s", q.slots[n].keepText())}
 		default:
 			r.Fail()
 		}

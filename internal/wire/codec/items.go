@@ -43,6 +43,11 @@ func (r *Reader) Item() (gap uint64, cells []byte) {
 	return head >> ItemSizeBits, r.Take(size)
 }
 
+// Size returns a little more than AppendTo appends.
+func (b *Block) Size() int {
+	return TimeBytes + 3*binary.MaxVarintLen16 + len(b.Sizes) + len(b.Names) + len(b.Items)
+}
+
 // AppendTo appends the block to a sequence's answer, which lists blocks from newest to oldest.
 func (b *Block) AppendTo(dst []byte) []byte {
 	return AppendBytes(AppendBytes(AppendBytes(AppendTime(dst, b.Newest), b.Sizes), b.Names), b.Items)

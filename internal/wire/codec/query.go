@@ -11,77 +11,6 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// Op is what a question asks of an object.
-type Op byte
-
-// The operations.
-const (
-	OpValue  Op = iota // a counter's value, or the size of a set
-	OpMember           // whether a set has Member
-	OpFirst            // when Member was first seen
-	OpLast             // when it was last seen
-	OpItems            // the Last items of a sequence
-
-	opMask    = 7
-	flagSince = 8
-	flagV2    = 16 // the sender reads every answer of RulesV2. Nodes of the first release take no notice of it
-)
-
-// Ask is one question of a query.
-type Ask struct {
-	Object schema.ObjectID
-	Op     Op
-	Since  bool  // Span is the window's start, and not its length
-	Span   int64 // in milliseconds
-	Member uint64
-	Last   int
-	FromV1 bool // the sender is of the first release
-}
-
-// Start returns where the window starts, before rounding.
-func (a *Ask) Start(now int64) int64 {
-	if a.Since {
-		return a.Span
-	}
-	return now - a.Span
-}
-
-// askBytes is the size of an Ask without its Member: op u8 | object u16 | span | last u16.
-const askBytes = 3 + TimeBytes + 2
-
-func (a *Ask) hasMember() bool { return a.Op != OpValue && a.Op != OpItems }
-
-func (a *Ask) appendTo(dst []byte) []byte {
-	head := byte(a.Op) | flagV2
-	if a.Since {
-		head |= flagSince
-	}
-	dst = AppendTime(binary.LittleEndian.AppendUint16(append(dst, head), uint16(a.Object)), a.Span)
-	if dst = binary.LittleEndian.AppendUint16(dst, uint16(a.Last)); a.hasMember() {
-		dst = binary.LittleEndian.AppendUint64(dst, a.Member)
-	}
-	return dst
-}
-
-// QueryHeader reads the start of a query. Its questions follow until the end.
-func (r *Reader) QueryHeader() (version uint32, key []byte) {
-	return uint32(r.Int(maxVersion)), r.Take(uint64(r.Int(MaxKeyBytes)))
-}
-
-// Ask reads a question.
-func (r *Reader) Ask(a *Ask) {
-	b := r.Take(askBytes)
-	if len(b) != askBytes || Op(b[0]&opMask) > OpItems {
-		r.Fail()
-		return
-	}
-	a.Op, a.Since, a.Object = Op(b[0]&opMask), b[0]&flagSince != 0, schema.ObjectID(binary.LittleEndian.Uint16(b[1:]))
-	a.Span, a.Last, a.FromV1 = LoadTime(b[3:]), int(binary.LittleEndian.Uint16(b[3+TimeBytes:])), b[0]&flagV2 == 0
-	if a.hasMember() {
-		a.Member = r.Uint64()
-	}
-}
-
 // Query is all of a check's questions about one entity.
 type Query struct {
 	Shard     int
@@ -134,7 +63,7 @@ func (c *Codec) Plan(p *Plan, questions []api.Question) {
 		slot := &entity.Slots[index]
 		ask, err := c.ask(p, slot, q)
 		if err != nil {
-			p.Refused = append(p.Refused, Refusal{i, err, q.Window.Milliseconds() > slot.Keep})
+			p.Refused = append(p.Refused, Refusal{i, err, (q.Window + q.Ago).Milliseconds() >= slot.Keep})
 			continue
 		}
 		query := c.queryFor(p)
@@ -203,14 +132,27 @@ func (c *Codec) ask(p *Plan, slot *Slot, q *api.Question) (Ask, *api.Error) {
 	case q.Seen == api.SeenLast:
 		ask.Op = OpLast
 	case slot.Kind == schema.Sequence:
-		ask.Op, ask.Last = OpItems, cmp.Or(q.Last, slot.Limit)
+		ask.Op, ask.Last, ask.All, ask.Skip = OpItems, cmp.Or(q.Last, slot.Limit), q.Last == 0, q.Skip
 	}
-	if q.Since.IsZero() {
-		ask.Span = cmp.Or(q.Window.Milliseconds(), slot.Keep)
-	} else {
-		ask.Since, ask.Span = true, q.Since.UnixMilli()
-	}
+	ask.setWindow(q, slot.Keep)
 	return ask, nil
+}
+
+func (a *Ask) setWindow(q *api.Question, keep schema.Millis) {
+	a.Ago, a.End = q.Ago != 0, q.Ago.Milliseconds()
+	if !q.Until.IsZero() {
+		a.End = max(q.Until.UnixMilli(), 1)
+	}
+	switch {
+	case !q.Since.IsZero():
+		a.Since, a.Span = true, q.Since.UnixMilli()
+	case q.Window == 0:
+		a.Span = keep
+	case q.Until.IsZero():
+		a.Span = (q.Ago + q.Window).Milliseconds()
+	default:
+		a.Since, a.Span = true, max(a.End-q.Window.Milliseconds(), 0)
+	}
 }
 
 func (c *Codec) memberHash(p *Plan, member api.Value) uint64 {

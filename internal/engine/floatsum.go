@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/latelydb/lately/internal/engine/arena"
+)
+
+// floatSum is the exact sum of any floats: a fixed-point number wide enough for all of them, after Kulisch. Rounded
+// addition depends on its order, and copies' trees differ in shape. Exact addition doesn't, so a tree's nodes can keep
+// sums, and copies still agree to the last bit.
+type floatSum struct {
+	// limbs[i] counts in units of 2^(32i-1074). Each addition puts 32 bits at most into one, so carries can wait.
+	limbs      [floatLimbs]int64
+	infinities int64
+}
+
+const (
+	limbBits   = 32
+	limbMask   = 1<<limbBits - 1
+	floatLimbs = 67 // 2,098 bits for a float, and the rest for carries
+	// floatShift is how many bits of a floatSum are below the point.
+	floatShift = 1074
+)
+
+var floatSumClass = arena.ClassOf(8 * (floatLimbs + 1))
+
+// add adds the float with these bits if sign is 1, and takes it away if sign is -1.
+func (s *floatSum) add(floatBits, sign int64) {
+	exponent, mantissa := uint(floatBits>>52&0x7ff), uint64(floatBits)&(1<<52-1)
+	switch exponent {
+	case 0x7ff:
+		s.infinities += sign
+		return
+	case 0:
+	default:
+		exponent, mantissa = exponent-1, mantissa|1<<52
+	}
+	sign *= floatBits>>63 | 1
+	limbs, shift := s.limbs[exponent/limbBits:][:3], exponent%limbBits
+	upper := mantissa >> (limbBits - shift)
+	limbs[0] += sign * int64(mantissa<<shift&limbMask)
+	limbs[1] += sign * int64(upper&limbMask)
+	limbs[2] += sign * int64(upper>>limbBits)
+}
+
+// addRows adds a table's rows from the i-th on.
+func (s *floatSum) addRows(t *table, i int, sign int64) {
+	for ; i < t.rows; i++ {
+		r := t.row(i)
+		s.add(r.a, sign)
+		s.add(r.b, sign)
+	}
+}
+
+func (s *floatSum) addTable(data []byte, sign int64) {
+	var t table
+	t.open(data)
+	s.addRows(&t, 0, sign)
+}
+
+func (s *floatSum) addSum(other *floatSum) {
+	for i := range s.limbs {
+		s.limbs[i] += other.limbs[i]
+	}
+	s.infinities += other.infinities
+}
+
+// carry brings every limb below 2^32, and returns what is left over: -1 for a negative sum.
+func (s *floatSum) carry(sign int64) (rest int64) {
+	for i := range s.limbs {
+		rest += sign * s.limbs[i]
+		s.limbs[i], rest = rest&limbMask, rest>>limbBits
+	}
+	return rest
+}
+
+// takeSign leaves the sum's magnitude in the limbs.
+func (s *floatSum) takeSign() (negative bool) {
+	if s.carry(1) >= 0 {
+		return false
+	}
+	s.carry(-1)
+	return true
+}
+
+// round returns the nearest float, which may be infinite. It spoils s.
+func (s *floatSum) round() float64 {
+	if s.infinities != 0 {
+		return math.Inf(1)
+	}
+	negative, top := s.takeSign(), floatLimbs-1
+	for top > 2 && s.limbs[top] == 0 {
+		top--
+	}
+	// Take the leading 64 bits, and set the last of them if any later one is. That decides ties as all would.
+	high, low := uint64(s.limbs[top]), uint64(s.limbs[top-1])<<limbBits|uint64(s.limbs[top-2])
+	dropped := bits.Len64(high)
+	leading, rest := high<<(64-dropped)|low>>dropped, low&(1<<dropped-1)
+	for _, limb := range s.limbs[:top-2] {
+		rest |= uint64(limb)
+	}
+	f := math.Ldexp(float64(leading|min(rest, 1)), (top-2)*limbBits+dropped-floatShift)
+	if negative {
+		return -f
+	}
+	return f
+}
+
+// Every node of a tree of foldFloat has a floatSum of all that is below it. Those along the right edge miss the writes
+// to the last leaf, which are nearly all writes; no window uses them.
+
+func (st *store) sumOf(node arena.Ref) *floatSum {
+	return arena.At[floatSum](st.pool, st.header(node).sum())
+}
+
+// addChildren adds all that is below some branches, whose children have the given height.
+func (st *store) addChildren(s *floatSum, branches []branch, height uint8) {
+	for i := range branches {
+		if height == 0 {
+			s.addTable(st.block(branches[i].child).body(), 1)
+		} else {
+			s.addSum(st.sumOf(branches[i].child))
+		}
+	}
+}
+
+// resum works a node's floatSum out anew, if it has one.
+func (st *store) resum(node arena.Ref, height uint8) {
+	if st.header(node).sum() != 0 {
+		sum := st.sumOf(node)
+		*sum = floatSum{}
+		st.addChildren(sum, st.branches(node), height-1)
+	}
+}
+
+// trackLeaf takes a leaf's rows out of the sums above it if sign is -1, and puts them in if it is 1.
+func (st *store) trackLeaf(p *path, data []byte, sign int64) {
+	if _, followed := st.following(p); !followed {
+		return
+	}
+	var rows floatSum
+	rows.addTable(data, sign)
+	for _, node := range p.nodes[:p.tree.height] {
+		st.sumOf(node).addSum(&rows)
+	}
+}

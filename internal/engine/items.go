@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"math"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// itemWalk goes through a sequence's runs from the newest on, and picks the items that a question asks for.
+type itemWalk struct {
+	from, until  int64
+	limit        int
+	skip, wanted int // what is left of each
+	passed       int // items at or after from, picked or not
+	picked       int
+}
+
+func newItemWalk(v *view) itemWalk {
+	w := itemWalk{from: v.from, until: v.until, limit: v.Limit, skip: v.ask.Skip, wanted: min(v.ask.Last, v.Limit)}
+	if v.ask.All {
+		w.wanted = v.Limit + 1
+	}
+	return w
+}
+
+// pick returns which of a run's items belong in the answer, and whether an earlier run may hold more.
+func (w *itemWalk) pick(r run) (first, end int, more bool) {
+	count, early := r.count(), r.countBefore(w.from)
+	end = max(r.countBefore(w.until), early)
+	skipped := min(w.skip, end-early)
+	end -= skipped
+	pastLimit := w.passed + count - w.limit
+	first = min(max(early, end-w.wanted, pastLimit), end)
+	w.skip, w.wanted = w.skip-skipped, w.wanted-(end-first)
+	w.passed, w.picked = w.passed+count-early, w.picked+end-first
+	return first, end, early == 0 && w.wanted > 0
+}
+
+// eachRun visits a sequence's runs from the newest on, while visit returns true.
+func (st *store) eachRun(v *view, visit func(run) bool) {
+	if !v.isTree {
+		if len(v.data) > 0 {
+			visit(run(v.data))
+		}
+		return
+	}
+	t := st.treeAt(v.data, 0)
+	if t.root == 0 {
+		return
+	}
+	var p path
+	st.seek(&p, t, latest(math.MaxUint64))
+	for visit(run(st.block(p.leaf).body())) && st.step(&p, -1) {
+		v.leaves++
+	}
+}
+
+// appendItems answers a question to a sequence. It is incomplete if it has fewer items than were asked for, and the
+// limit has cut off one that is no earlier than the window.
+func (st *store) appendItems(dst []byte, v *view, gap codec.Gap, from int64) []byte {
+	w, head := newItemWalk(v), len(dst)
+	dst = codec.BeginItems(dst, gap, from)
+	start := len(dst)
+	st.eachRun(v, func(r run) bool {
+		first, end, more := w.pick(r)
+		if first == end {
+			return more
+		}
+		if block := r.slice(first, end); len(dst)+block.Size() <= v.maxLength {
+			dst = block.AppendTo(dst)
+		} else {
+			v.unwritten += block.Size()
+		}
+		return more
+	})
+	codec.EndItems(dst, start, w.picked)
+	if w.wanted > 0 && gap == codec.GapNone && st.cutOff(v.object, w.passed, from) {
+		codec.SetGap(dst[head:], codec.GapLimit)
+	}
+	return dst
+}
