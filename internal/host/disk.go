@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 )
@@ -18,13 +19,15 @@ const (
 
 // diskState is what waits for the log to be fsynced.
 type diskState struct {
-	synced replica.Address
+	// asked is how far the shell has been asked to sync.
+	synced, asked replica.Address
 	// waitingSince is when the log last had nothing unsynced or got further; zero if it has nothing.
 	waitingSince replica.Instant
 	held         []heldMessage
 	actions      []heldAction
-	// patient is set while an Append from a patient frame is being delivered.
-	patient bool
+	// hurry says that this step has made something wait for an fsync, which then doesn't wait for a round.
+	// Entries don't set it while patient is set: in a small round, and during an Append from a peer's.
+	hurry, patient bool
 }
 
 type heldMessage struct {
@@ -40,8 +43,9 @@ type heldAction struct {
 // Synced reports what Store.Sync returned.
 func (h *Host) Synced(at replica.Address) {
 	if at > h.disk.synced {
-		h.disk.synced, h.disk.waitingSince = at, 0
+		h.disk.synced, h.disk.asked, h.disk.waitingSince = at, max(h.disk.asked, at), 0
 	}
+	h.out.Sync = at < h.disk.asked // the fsync had begun too early, or the disk is full
 	h.releaseDurable()
 }
 
@@ -64,7 +68,7 @@ func (h *Host) releaseDurable() {
 	}
 }
 
-func (h *Host) hurry() { h.out.Hurry = h.out.Hurry || !h.disk.patient }
+func (h *Host) hurry() { h.disk.hurry = h.disk.hurry || !h.disk.patient }
 
 func (h *Host) onceDurable(run func()) {
 	h.hurry()
@@ -79,11 +83,11 @@ func (h *Host) removeOnceDurable(c store.Checkpoint) {
 
 func (h *Host) flushDisk() {
 	d := &h.disk
-	if h.out.Synced = d.synced; h.store.End() > d.synced {
-		h.out.Sync = true
-		if d.waitingSince == 0 {
-			d.waitingSince = h.now.Mono
-		}
+	if h.awaitsRound() && (d.hurry || h.round.kind != flow.NoRound) {
+		h.out.Sync, d.asked = true, h.store.End()
+	}
+	if d.asked > d.synced && d.waitingSince == 0 {
+		d.waitingSince = h.now.Mono
 	}
 }
 

@@ -3,11 +3,12 @@
 // checkpoint and trim.
 //
 // It owns no socket, goroutine or clock, and never waits for the disk. Its shell,
-// a real node or the simulator, repeats three steps under one lock:
+// a real node or the simulator, repeats four steps under one lock:
 //
 //  1. Advance, with a time that was read after the input arrived.
-//  2. Any inputs: Receive, Propose, Synced, Applied, Tick and so on.
-//  3. Flush, and then what the [Output] asks for.
+//  2. Any inputs: Receive, Synced, Applied, Tick and so on.
+//  3. BeginRound, and Propose for each of that round's entries.
+//  4. Flush, and then what the [Output] asks for.
 //
 // Readers don't take that lock. They go through the [Gate].
 package host
@@ -44,6 +45,8 @@ type Config struct {
 	// CheckpointAge is how long an entry may wait for a checkpoint, however
 	// little is written. Zero means DefaultCheckpointAge.
 	CheckpointAge time.Duration
+	// Round is the time between rounds. Zero means flow.Round.
+	Round time.Duration
 }
 
 // Output is what the shell must do. The shell may keep the slices' elements, but
@@ -53,10 +56,6 @@ type Output struct {
 	Frames []*Frame
 	// Sync asks for Store.Sync, and then Synced.
 	Sync bool
-	// Hurry says that this step made something wait for that, other than the entries of patient frames.
-	Hurry bool
-	// Synced is how far the log is known to be durable.
-	Synced replica.Address
 	// Tasks go to a store.Applier, and then to Applied. A task's Cut is then
 	// stepped to its end, and goes to Checkpointed.
 	Tasks []*store.Task
@@ -94,6 +93,7 @@ type Host struct {
 	incarnations        map[shardmap.NodeID]uint64
 
 	disk     diskState
+	round    roundState
 	upkeep   upkeep
 	catchUp  catchUp
 	clock    clockGuard
@@ -115,7 +115,8 @@ func New(config Config, now Time) *Host {
 		gate: newGate(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
 		nonce: config.Rand.Uint64(), incarnations: config.State.Incarnations, tickAt: now.Mono,
 	}
-	h.disk.synced, h.upkeep.floor = h.store.End(), config.State.Floor
+	h.disk.synced, h.disk.asked, h.upkeep.floor = h.store.End(), h.store.End(), config.State.Floor
+	h.round.Period = config.Round
 	for _, c := range config.State.Copies {
 		h.addGroup(c)
 	}
@@ -152,6 +153,9 @@ const restlessTick = 10 * time.Millisecond
 
 // Tick does all that is due by the clock.
 func (h *Host) Tick() {
+	if h.now.Mono < h.tickAt {
+		return // the step is only for a round
+	}
 	h.judgeClock()
 	restless := false
 	for _, g := range h.groups {
@@ -189,7 +193,8 @@ func (h *Host) Flush() *Output {
 	h.flushDisk()
 	h.flushPeers()
 
-	h.out.TickAt = h.tickAt
+	h.out.TickAt = min(h.tickAt, h.flushRound())
+	h.disk.hurry, h.disk.patient = false, false
 	h.out, h.flushed = h.flushed, h.out
 	o := &h.out
 	*o = Output{

@@ -27,17 +27,17 @@ func (NotPrimaryError) Error() string { return "this node is not the primary" }
 // call is a proposal that one goroutine waits for.
 type call chan wire.Reply
 
-func (c call) done(_ replica.Position, result []byte, _ *clientSet) {
+func (c call) done(_ *Node, _ replica.Position, result []byte, _ *replier) {
 	c <- wire.Reply{Body: bytes.Clone(result)}
 }
 
-func (c call) fail(reply wire.Reply) { c <- reply }
+func (c call) fail(_ *Node, reply wire.Reply) { c <- reply }
 
 func (n *Node) call(ctx context.Context, group shardmap.ShardID, propose func(*host.Host, call) host.Refusal) ([]byte, error) {
 	c := make(call, 1)
 	n.step(func(h *host.Host) {
 		if refusal := propose(h, c); refusal != host.Accepted {
-			c.fail(n.refusalReply(group, refusal))
+			c.fail(n, n.refusalReply(group, refusal))
 		}
 	})
 	select {

@@ -11,19 +11,19 @@ import (
 
 // waiter is the token of a proposal. Exactly one of its methods is called, and neither blocks.
 type waiter interface {
-	// done gets the entry's result, and notes which clients now have replies waiting.
-	done(at replica.Position, result []byte, replied *clientSet)
-	fail(reply wire.Reply)
+	// done gets the entry's result, and notes which clients now have replies to be sent.
+	done(n *Node, at replica.Position, result []byte, replied *replier)
+	fail(n *Node, reply wire.Reply)
 }
 
 func (q *taskQueue) runApplier() {
 	n := q.node
 	var (
-		replied clientSet
+		replied replier
 		batch   []*store.Task
 	)
 	applier := store.Applier{Store: n.store, Done: func(token any, at replica.Position, result []byte) {
-		token.(waiter).done(at, result, &replied)
+		token.(waiter).done(n, at, result, &replied)
 	}}
 	for {
 		select {
@@ -31,14 +31,14 @@ func (q *taskQueue) runApplier() {
 			return
 		case <-q.due:
 		}
-		for round := 0; n.ctx.Err() == nil; round++ {
+		for turn := 0; n.ctx.Err() == nil; turn++ {
 			var more bool
-			if batch, more = q.take(batch[:0], round > 0); len(batch) == 0 {
+			batch, more = q.take(batch[:0], turn > 0)
+			if len(batch) == 0 {
 				break
 			}
 			applier.Run(batch)
-			// Replies wait for a few batches, so that they share writes.
-			if !more || round%4 == 3 {
+			if !more || replied.due(now().Mono) {
 				replied.flush()
 			}
 			n.finishTasks(batch)

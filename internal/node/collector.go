@@ -54,7 +54,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("lately_disk_free_bytes", "Free bytes on the data directory's disk.", float64(n.meters.diskFree.Load()))
 	s.gauge("lately_memory_used_bytes", "Bytes that the copies hold, remembered IDs included.", float64(n.pool.Used()))
 	s.gauge("lately_memory_budget_bytes", "Bytes at which events are refused.", float64(n.config.MemoryBudget))
-	s.gauge("lately_writes_in_flight_bytes", "Bytes admitted and not yet answered.", float64(n.gatherer.live.Load()+n.gatherer.imported.Load()))
+	s.gauge("lately_writes_in_flight_bytes", "Bytes admitted and not yet answered.", float64(n.writes.inFlight()))
 	c.collectCopies(s, status)
 	c.collectShards(s)
 }

@@ -49,7 +49,7 @@ type holder struct {
 	// The rest belongs to run.
 	reads   []heldRead
 	answer  []byte
-	replied clientSet
+	replied replier
 }
 
 func (h *holder) init(n *Node) { h.node, h.due = n, newSignal() }
@@ -105,7 +105,8 @@ func (h *holder) retry() {
 			reply, next := h.node.gate.Read(h.answer[:0], r.Read, r.ticket, systemClock{})
 			if next == host.Reply || expired {
 				h.node.meters.countRead(r.Shard, reply.Status)
-				h.replied.reply(r.out, reply)
+				r.out.add(reply)
+				h.replied.note(r.out)
 				h.bytes.Add(-r.size())
 				h.answer = reply.Body
 				continue

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -121,7 +122,7 @@ func (h *hotEntities) rotateAt(now time.Time) {
 	slices.SortFunc(ranked, func(a, b *heldEntity) int { return cmp.Compare(b.perSecond, a.perSecond) })
 	var top []hotEntity
 	for rank, e := range ranked {
-		if rank < hotListed || e.share*fairShare > 1 {
+		if rank < hotListed || flow.IsHot(e.share) {
 			top = append(top, e.hotEntity)
 		} else if rank >= hotHeld && e.periods > 1 {
 			delete(h.table, e.key)

@@ -65,7 +65,17 @@ func (n *Node) link(key linkKey) *link {
 	return l
 }
 
-// enqueue is called under the node's lock. The frame leaves once its link is due.
+// send is called under the node's lock. It wakes no link before all frames are queued, so that a peer's share a packet.
+func (n *Node) send(frames []*host.Frame) {
+	links := make([]*link, 0, 32)
+	for _, f := range frames {
+		links = append(links, n.enqueue(f))
+	}
+	for _, l := range links {
+		l.due.raise()
+	}
+}
+
 func (n *Node) enqueue(f *host.Frame) *link {
 	key := linkKey{f.To, wire.Log}
 	if f.Heartbeat != nil {

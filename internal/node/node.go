@@ -1,15 +1,19 @@
 // Package node is the shell around a host: sockets, files, goroutines and clocks.
 //
-// There is no event loop. Whichever goroutine has an input takes the host's lock,
-// runs one step, and queues the step's output for the goroutines that may block:
+// It carries out what packages host and flow decide. Package flow tells the story of a write.
 //
-//	client connection  answers reads itself, and gathers writes (client.go, admit.go, gather.go)
-//	peer connection    steps the host with each frame (peer.go)
-//	link               sends frames to one peer (link.go)
-//	syncer             group-commits the log (upkeep.go, rhythm.go)
-//	appliers           run committed entries, and acknowledge them (apply.go)
-//	holder             retries reads that wait for an election or a quorum (hold.go)
-//	background         writes checkpoints and sweeps, in slices (background.go)
+// Whichever goroutine has an input takes the host's lock, runs one step (step.go), and
+// queues the step's output for the goroutines that may block:
+//
+//	client loops      read many clients' sockets, answer reads, and gather writes (loop.go, serve.go, writes.go)
+//	client session    does that for one client, while its requests or answers are large (session.go)
+//	timer             steps the host when a round or a tick is due (step.go)
+//	peer connection   steps the host with each frame (peer.go)
+//	link              sends frames to one peer (link.go)
+//	syncer            writes and fsyncs the log (upkeep.go)
+//	appliers          run committed entries, and acknowledge them (apply.go)
+//	holder            retries reads that wait for an election or a quorum (hold.go)
+//	background        writes checkpoints and sweeps, in slices (background.go)
 package node
 
 import (
@@ -29,6 +33,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
@@ -83,21 +88,23 @@ type Node struct {
 	host       *host.Host
 	closed     bool
 	links      map[linkKey]*link
-	rhythm     rhythm
-	ticker     *time.Timer
+	timer      *time.Timer
 	tickAt     time.Duration
 	memoryFull bool
 
-	syncDue, upkeepDue signal
-	cuts               chan *store.Cut
-	bulk               bulkTurns
-	litter             litter
-	tasks              taskQueue
-	gatherer           gatherer
-	holder             holder
-	hot                hotEntities
-	meters             *meters
-	largeRequests      *semaphore.Weighted
+	stepDue, syncDue, upkeepDue signal
+	cuts                        chan *store.Cut
+	bulk                        bulkTurns
+	litter                      litter
+	tasks                       taskQueue
+	writes                      writeQueue
+	heldReplies                 heldReplies
+	loops                       []*clientLoop
+	sessions                    atomic.Uint64
+	holder                      holder
+	hot                         hotEntities
+	meters                      *meters
+	largeRequests               *semaphore.Weighted
 }
 
 // signal wakes one goroutine, however often it is raised meanwhile.
@@ -118,7 +125,7 @@ func Open(config Config) (*Node, error) {
 	config.EraseWithin = cmp.Or(config.EraseWithin, DefaultEraseWithin)
 	n := &Node{
 		config: config, log: config.Logger, pool: engine.NewPool(), links: map[linkKey]*link{},
-		syncDue: newSignal(), upkeepDue: newSignal(), cuts: make(chan *store.Cut, 1),
+		stepDue: newSignal(), syncDue: newSignal(), upkeepDue: newSignal(), cuts: make(chan *store.Cut, 1),
 		largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
 	n.shards.Store(config.Map)
@@ -141,14 +148,14 @@ func Open(config Config) (*Node, error) {
 	}, now())
 	n.gate = n.host.Gate()
 	n.meters = newMeters(n)
-	n.rhythm.init(n)
-	n.gatherer.init(n)
+	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards))
 	n.holder.init(n)
 	n.tasks.init(n)
-	n.ticker = time.AfterFunc(time.Hour, n.tick)
+	n.timer = time.NewTimer(0)
 	n.tick()
+	n.startLoops()
 	config.Metrics.MustRegister(collector{n})
-	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runUpkeep, n.runBackground, n.holder.run} {
+	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runTimer, n.runUpkeep, n.runBackground, n.holder.run} {
 		n.goroutines.Go(run)
 	}
 	if v := n.gate.View(shardmap.Catalog); v != nil {
@@ -201,8 +208,6 @@ func (n *Node) Close() error {
 	n.mu.Lock()
 	wasClosed := n.closed
 	n.closed = true
-	n.ticker.Stop()
-	n.rhythm.stop()
 	n.mu.Unlock()
 	if wasClosed {
 		return nil

@@ -1,119 +1,141 @@
 package node
 
 import (
-	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/socket"
 )
 
-const (
-	// outboxFlushBytes makes a connection write before it has read all its requests.
-	outboxFlushBytes = 64 << 10
-	// maxOutboxBytes stops a connection from reading requests until it has taken its replies.
-	maxOutboxBytes     = 1 << 20
-	clientWriteTimeout = 10 * time.Second
-)
-
-// outbox gathers the replies for one client. Any goroutine may add to it. At
-// most one writes at a time, and takes all that has gathered.
+// outbox gathers the replies for one client. Any goroutine may add to it or
+// flush it, and neither blocks. At most one writes at a time, and takes all that has gathered.
 type outbox struct {
-	conn net.Conn
+	stream *socket.Stream
 
 	mu             sync.Mutex
-	drained        sync.Cond
 	waiting, spare []byte
-	writing        bool
-	// dueAt is when the lazy replies among those waiting must leave, or zero if there are none.
-	dueAt time.Time
-}
-
-func newOutbox(conn net.Conn) *outbox {
-	o := &outbox{conn: conn}
-	o.drained.L = &o.mu
-	return o
+	// writing says that a goroutine is, and again that it must look once more.
+	writing, again bool
+	replies        flow.Replies
+	// listed says that the outbox is among the node's heldReplies.
+	listed bool
 }
 
 // add returns how many bytes are waiting.
 func (o *outbox) add(r wire.Reply) int {
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.waiting = wire.AppendReply(o.waiting, r)
-	size := len(o.waiting)
-	o.mu.Unlock()
-	return size
+	return len(o.waiting)
 }
 
-// backlogged reports whether the client has stopped taking its replies.
-func (o *outbox) backlogged() bool {
+// expect notes the requests of one turn.
+func (o *outbox) expect(at flow.Instant, admitted int, read bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.waiting) > maxOutboxBytes
+	o.replies.Requested(at, admitted, read)
 }
 
-// flush is for the connection's own goroutine, and may block.
 func (o *outbox) flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.writing && len(o.waiting) > maxOutboxBytes {
-		o.drained.Wait()
+	if o.again = true; o.writing {
+		return
 	}
-	if !o.writing {
-		o.writing = true
-		o.write()
-	}
-}
-
-// flushSoon is for goroutines that a slow client must not hold up.
-func (o *outbox) flushSoon() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if !o.writing && len(o.waiting) > 0 {
-		o.writing = true
-		go func() {
-			o.mu.Lock()
-			defer o.mu.Unlock()
-			o.write()
-		}()
-	}
-}
-
-// write is called with the lock held, by the goroutine that set writing.
-func (o *outbox) write() {
-	for len(o.waiting) > 0 {
+	for o.writing = true; o.again && len(o.waiting) > 0; {
 		out := o.waiting
-		o.waiting, o.spare, o.dueAt = o.spare[:0], nil, time.Time{}
-		o.drained.Broadcast()
+		o.waiting, o.spare, o.again = o.spare[:0], nil, false
+		o.replies.Sent()
 		o.mu.Unlock()
-		if err := writeWithin(o.conn, out, clientWriteTimeout); err != nil {
-			_ = o.conn.Close()
+		if _, err := o.stream.Write(out); err != nil {
+			o.stream.Shutdown()
 		}
 		o.mu.Lock()
-		if cap(out) <= 4*outboxFlushBytes {
+		if cap(out) <= 4*flow.FullBytes {
 			o.spare = out
 		}
 	}
 	o.writing = false
 }
 
-// clientSet is the outboxes that one goroutine has added to and not yet flushed.
-type clientSet struct {
+// acknowledge adds the reply to an admitted write, and reports whether the caller is to flush the outbox.
+func (n *Node) acknowledge(at flow.Instant, w *pendingWrite, r wire.Reply) (flush bool) {
+	o := w.out
+	o.mu.Lock()
+	o.waiting = wire.AppendReply(o.waiting, r)
+	held := o.replies.Acknowledged(at, w.deadline)
+	list := held && !o.listed
+	o.listed = o.listed || held
+	o.mu.Unlock()
+	if list {
+		n.heldReplies.add(o)
+	}
+	return !held
+}
+
+// heldReplies watches the outboxes whose replies wait for company.
+type heldReplies struct {
+	mu       sync.Mutex
+	outboxes []*outbox
+}
+
+func (h *heldReplies) add(o *outbox) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.outboxes = append(h.outboxes, o); len(h.outboxes) == 1 {
+		time.AfterFunc(flow.Brief, h.sendDue)
+	}
+}
+
+func (h *heldReplies) sendDue() {
+	var due []*outbox
+	at := now().Mono
+	h.mu.Lock()
+	h.outboxes = slices.DeleteFunc(h.outboxes, func(o *outbox) bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if o.replies.Due(at) {
+			due = append(due, o)
+		}
+		o.listed = o.replies.Holding()
+		return !o.listed
+	})
+	if len(h.outboxes) > 0 {
+		time.AfterFunc(flow.Brief, h.sendDue)
+	}
+	h.mu.Unlock()
+	for _, o := range due {
+		o.flush()
+	}
+}
+
+// replier is the outboxes that one goroutine has added to and is yet to flush.
+type replier struct {
 	outboxes map[*outbox]struct{}
+	since    flow.Instant
 	// scratch is where that goroutine may build a reply's body.
 	scratch []byte
 }
 
-func (s *clientSet) reply(o *outbox, r wire.Reply) {
-	o.add(r)
-	if s.outboxes == nil {
-		s.outboxes = map[*outbox]struct{}{}
+func (r *replier) note(o *outbox) {
+	if r.outboxes == nil {
+		r.outboxes = map[*outbox]struct{}{}
 	}
-	s.outboxes[o] = struct{}{}
+	if len(r.outboxes) == 0 {
+		r.since = now().Mono
+	}
+	r.outboxes[o] = struct{}{}
 }
 
-func (s *clientSet) flush() {
-	for o := range s.outboxes {
-		o.flushSoon()
+// due reports whether the replies have waited enough for those that are about to follow.
+func (r *replier) due(at flow.Instant) bool { return at-r.since >= flow.Brief }
+
+func (r *replier) flush() {
+	for o := range r.outboxes {
+		o.flush()
 	}
-	clear(s.outboxes)
+	clear(r.outboxes)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -48,7 +49,7 @@ func (n *Node) Status() admin.Report {
 		entity, key := codec.DescribeKey(n.shards.Load().Schema, []byte(e.key))
 		r.Hottest = append(r.Hottest, admin.HotEntity{
 			Entity: entity, Key: key, Shard: e.shard, UpdatesPerSecond: e.perSecond,
-			PushedBack: e.share*fairShare > 1 && n.gatherer.pressed(e.shard),
+			PushedBack: flow.IsHot(e.share) && n.writes.refusesHot(e.shard),
 		})
 	}
 	return r

@@ -16,12 +16,16 @@ func (n *Node) step(input func(*host.Host)) bool {
 	at := now()
 	n.host.Advance(at)
 	input(n.host)
+	n.proposeRound(at.Mono)
 	out := n.host.Flush()
 
-	n.tasks.push(out.Tasks)
-	n.rhythm.pass(out)
+	n.tasks.push(at.Mono, out.Tasks)
+	n.send(out.Frames)
+	if out.Sync {
+		n.syncDue.raise()
+	}
 	for _, token := range out.Abandoned {
-		token.(waiter).fail(wire.Reply{Status: wire.Unknown, Body: []byte("the primary changed before the write was known to be saved")})
+		token.(waiter).fail(n, wire.Reply{Status: wire.Unknown, Body: []byte("the primary changed before the write was known to be saved")})
 	}
 	if len(out.Changed) > 0 {
 		n.holder.viewsChanged()
@@ -37,9 +41,24 @@ func (n *Node) step(input func(*host.Host)) bool {
 	}
 	if out.TickAt != n.tickAt {
 		n.tickAt = out.TickAt
-		n.ticker.Reset(out.TickAt - at.Mono)
+		n.timer.Reset(out.TickAt - at.Mono)
 	}
 	return true
+}
+
+// runTimer steps the host when that has asked for it, or when writes have begun to gather.
+func (n *Node) runTimer() {
+	defer n.timer.Stop()
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.timer.C:
+			n.tick()
+		case <-n.stepDue:
+			n.step(func(*host.Host) {})
+		}
+	}
 }
 
 func (n *Node) tick() {

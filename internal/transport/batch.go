@@ -6,33 +6,29 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-const (
-	// bytesPerUpdate estimates what an unfinished update keeps alive, its share
-	// of the caller's event included.
-	bytesPerUpdate = 256
-
-	minPushbackPause = 20 * time.Millisecond
-	maxPushbackPause = 500 * time.Millisecond
-)
+// bytesPerUpdate estimates what an unfinished update keeps alive, its share
+// of the caller's event included.
+const bytesPerUpdate = 256
 
 // batch is one command for one shard. All that a call has for a shard is in one
 // batch, in the call's order. A shard logs a command whole, so that order holds
 // through any retry, and batches need no order among themselves.
 type batch struct {
 	trip
-	writer  *writer
-	codec   *codec.Codec
-	builder codec.Builder // until it is sealed
-	command []byte
-	members []member // one for each outcome that the command yields
-	slack   wire.Slack
-	urgent  bool
-	pause   time.Duration // after its last pushback
+	writer      *writer
+	codec       *codec.Codec
+	builder     codec.Builder // until it is sealed
+	command     []byte
+	members     []member // one for each outcome that the command yields
+	replyWithin time.Duration
+	urgent      bool
+	pause       time.Duration // after its last pushback
 
 	// A check that saves its event sends a query along, and its answer follows the outcomes.
 	asker   *writeCall
@@ -50,9 +46,8 @@ func (m member) waiting() bool { return m.call.state == callWaiting }
 
 func (w *writer) newBatch(shard int, only shardmap.NodeID) *batch {
 	b := w.spare.Get().(*batch)
-	b.slack = 0
 	b.trip = trip{shard: shardmap.ShardID(shard), only: only}
-	b.writer, b.urgent, b.pause, b.query = w, false, 0, b.query[:0]
+	b.writer, b.urgent, b.replyWithin, b.pause, b.query = w, false, 0, 0, b.query[:0]
 	return b
 }
 
@@ -63,7 +58,7 @@ func (b *batch) appendFrame(dst []byte, tag uint64) []byte {
 	if b.wireBytes = len(b.command); b.inDoubt {
 		codec.MarkResent(b.command)
 	}
-	return wire.AppendWrite(dst, wire.Write{Tag: tag, Shard: b.shard, Urgent: b.urgent, Command: b.command, Query: b.query, Slack: b.slack})
+	return wire.AppendWrite(dst, wire.Write{Tag: tag, Shard: b.shard, Urgent: b.urgent, Command: b.command, Query: b.query, ReplyWithin: b.replyWithin})
 }
 
 func (b *batch) wanted() bool { return slices.ContainsFunc(b.members, member.waiting) }
@@ -98,6 +93,11 @@ func (b *batch) answered(reply *wire.Reply, from *peer) {
 	w := b.writer
 	switch {
 	case reply.Status == wire.Overloaded:
+		if reply.Congested {
+			w.congested(&b.trip, from.id)
+		} else {
+			b.leaveWindow() // sending less would not help
+		}
 		b.pushedBack(from.refusal(reply))
 	case reply.Status == wire.WrongSchema:
 		w.retire(&b.trip)
@@ -139,12 +139,16 @@ func mustResend(outcome byte) bool {
 func (b *batch) applied(outcomes []byte) {
 	w := b.writer
 	first := slices.IndexFunc(outcomes, mustResend)
+	if b.window != nil {
+		b.window.Served(b.windowBytes)
+		b.leaveWindow()
+	}
 	if first < 0 {
 		for i, m := range b.members {
 			b.settle(m, codec.Outcome(outcomes[i]), nil)
 		}
 		w.retire(&b.trip)
-		if !b.detoured && cap(b.command) <= 2*fullBatchBytes { // a detour may have left it in another link's slot
+		if !b.detoured && cap(b.command) <= 2*flow.FullBytes { // a detour may have left it in another link's slot
 			clear(b.members)
 			b.members, b.command, b.asker, b.planned = b.members[:0], b.command[:0], nil, nil
 			w.spare.Put(b)
@@ -174,8 +178,8 @@ func (b *batch) applied(outcomes []byte) {
 func (b *batch) pushedBack(reason *api.Error) {
 	w := b.writer
 	w.client.counters.pushedBack.Add(uint64(len(b.members)))
-	b.refusal, b.mayRide = reason, false
-	b.pause = min(max(2*b.pause, minPushbackPause), maxPushbackPause)
+	b.refusal, b.small, b.replyWithin = reason, false, 0
+	b.pause = flow.Backoff(b.pause)
 	if !b.wanted() || !w.rest(b, b.pause) {
 		w.fail(b, reason)
 	}

@@ -14,7 +14,7 @@ type call struct {
 	owner      callOwner
 	prev, next *call
 	ctx        context.Context
-	done       <-chan struct{} // ctx.Done()
+	unwatch    func() bool     // stops the watch on ctx, if there is one
 	deadline   instant         // from Config.Timeout; 0 for none
 	only       shardmap.NodeID // from WithOnlyNode; 0 for any
 	state      callState
@@ -60,7 +60,7 @@ func contextError(ctx context.Context) *api.Error {
 
 // newCall takes from ctx all that a call needs of it.
 func (c *Client) newCall(ctx context.Context, owner callOwner) (call, *api.Error) {
-	started := call{owner: owner, ctx: ctx, done: ctx.Done()}
+	started := call{owner: owner, ctx: ctx}
 	if err := contextError(ctx); err != nil {
 		return started, err
 	}
@@ -80,26 +80,41 @@ func (c *Client) newCall(ctx context.Context, owner callOwner) (call, *api.Error
 
 // callList holds a lane's unfinished calls, by deadline.
 type callList struct {
-	head, tail *call
-	// contexts counts the calls of each context, so that one shared by many
-	// calls is polled once.
-	contexts    map[<-chan struct{}]int
+	head, tail  *call
 	awaitingMap []*call
 }
 
-// enter makes c a waiting call of the lane, unless the lane is closed, in which
-// case it ends c and returns false.
+// enter makes c a waiting call of the lane. If the lane is closed, or the call's context
+// ended while it was encoding, it ends c instead and returns false.
 func (l *lane) enter(c *call) bool {
+	var reason *api.Error
 	if c.state == callNew {
 		l.calls.insert(c)
+		l.watchContext(c)
 		l.startTicking()
+	} else {
+		reason = contextError(c.ctx)
+	}
+	if l.closed {
+		reason = errClosed
 	}
 	c.state = callWaiting
-	if l.closed {
-		c.owner.abort(errClosed)
-		l.end(c)
+	if reason != nil {
+		l.abortCall(c, reason)
 	}
-	return !l.closed
+	return reason == nil
+}
+
+// watchContext costs the same however many calls wait. Polling their contexts would slow a client most when it is behind.
+func (l *lane) watchContext(c *call) {
+	if c.ctx.Done() == nil {
+		return
+	}
+	c.unwatch = context.AfterFunc(c.ctx, func() {
+		l.mu.Lock()
+		defer l.unlock()
+		l.abortCall(c, contextError(c.ctx))
+	})
 }
 
 // end schedules a waiting call's callback.
@@ -124,12 +139,6 @@ func (s *callList) insert(c *call) {
 	} else {
 		c.next.prev = c
 	}
-	if c.done != nil {
-		if s.contexts == nil {
-			s.contexts = map[<-chan struct{}]int{}
-		}
-		s.contexts[c.done]++
-	}
 }
 
 func (s *callList) remove(c *call) {
@@ -144,9 +153,6 @@ func (s *callList) remove(c *call) {
 		c.next.prev = c.prev
 	}
 	c.prev, c.next = nil, nil
-	if c.done != nil {
-		s.contexts[c.done]-- // the next tick deletes it at zero
-	}
 }
 
 func (l *lane) expireCalls(t instant) {
@@ -155,43 +161,12 @@ func (l *lane) expireCalls(t instant) {
 		l.abortCall(c, errTimedOut)
 		c = next
 	}
-	anyEnded := false
-	for done, calls := range l.calls.contexts {
-		if calls == 0 {
-			delete(l.calls.contexts, done)
-		} else if isClosed(done) {
-			anyEnded = true
-		}
-	}
-	if anyEnded {
-		l.abortCalls(func(c *call) *api.Error { return contextError(c.ctx) })
-	}
-}
-
-// abortCalls ends each call for which reason gives one.
-func (l *lane) abortCalls(reason func(*call) *api.Error) {
-	for c := l.calls.head; c != nil; {
-		next := c.next
-		if err := reason(c); err != nil {
-			l.abortCall(c, err)
-		}
-		c = next
-	}
 }
 
 func (l *lane) abortCall(c *call, reason *api.Error) {
 	if c.state == callWaiting {
 		c.owner.abort(reason)
 		l.end(c)
-	}
-}
-
-func isClosed(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return false
 	}
 }
 

@@ -139,7 +139,7 @@ func (k *checkCall) encodeAgain() {
 	}
 	// This call stays out of reach of its lane's timeouts: the write has the same ones.
 	w := &writeCall{writer: l.client.writes, events: []api.Event{*k.check.Event}, check: k, done: k}
-	w.call = call{owner: w, ctx: k.ctx, done: k.call.done, deadline: k.deadline, only: k.only}
+	w.call = call{owner: w, ctx: k.ctx, deadline: k.deadline, only: k.only}
 	w.start(nil)
 }
 

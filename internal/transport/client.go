@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -57,7 +58,6 @@ type Client struct {
 	writes    *writer
 	// readPipes holds the *pipe of each node that the reads are connected to.
 	readPipes sync.Map
-	strain    strain
 	counters  counters
 	lastJob   atomic.Pointer[importJob]
 	// life ends when the client is closed, and with it all background work.
@@ -80,7 +80,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.Timeout < 0 || config.MaxPendingBytes < 0 || config.IdleTimeout < 0 {
 		return nil, api.Errorf(api.CodeInvalid, "Config.Timeout, MaxPendingBytes and IdleTimeout can't be negative")
 	}
-	config.Gather = cmp.Or(config.Gather, 10*time.Millisecond)
+	config.Gather = cmp.Or(config.Gather, flow.Gather)
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, 256<<20)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 2*time.Minute)
 

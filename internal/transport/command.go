@@ -81,7 +81,7 @@ func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]co
 	var batches []*batch
 	for _, shard := range shards {
 		b := c.writes.newBatch(shard, w.only)
-		b.command = append(b.command, command...)
+		b.command, b.urgent = append(b.command, command...), true
 		for range codec.Count(command) {
 			b.members, w.updates = append(b.members, member{w, len(w.updates)}), append(w.updates, update{})
 		}

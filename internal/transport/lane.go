@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -15,7 +16,7 @@ import (
 //   - A request goes to the shard's primary, then to its other copies, and if
 //     all refuse it waits at the shard's gate (route.go).
 //   - A link to each node sends whatever is ready in one write (link.go, pipe.go).
-//   - One ticking goroutine notices ended contexts, silent nodes and due
+//   - One timer notices timeouts, silent nodes and due
 //     retries. No call has a goroutine or a timer of its own.
 //
 // One mutex guards a lane and everything in it. Encoding, system calls and
@@ -35,16 +36,17 @@ type lane struct {
 	resting []request // pushed back, and waiting to be sent again
 	pending int       // bytes that unfinished requests hold
 	sent    int       // requests on links, awaiting a reply
-	// rode and missed count the requests that went on a rider, and on a link of their own.
-	rode, missed int
+	budget  flow.Budget
 
 	// clock advances with the ticks, and stands still while this process is
 	// paused: then the nodes weren't silent, it wasn't listening.
 	clock   instant
 	ticking bool
-	wake    chan struct{}
-	// drained, if set, is called when the last request on any link has its reply.
-	drained func()
+	timer   *time.Timer
+	// tickedAt and tidiedAt are when the timer last did each.
+	tickedAt, tidiedAt instant
+	// progressed, if set, is called after each tick and each run of replies.
+	progressed func()
 }
 
 // habits are what differs between the two lanes.
@@ -64,16 +66,17 @@ var (
 	writeHabits = habits{tick: 5 * time.Millisecond, patience: 250 * time.Millisecond}
 )
 
-const idleTick = time.Second
+func (l *lane) idleTick() time.Duration { return min(flow.Memory, l.client.config.IdleTimeout) }
 
 func newLane(c *Client, h habits) *lane {
 	l := &lane{
 		habits: h, client: c,
 		peers: map[shardmap.NodeID]*peer{},
 		gates: make([]gate, c.Shards()),
-		wake:  make(chan struct{}, 1),
 	}
-	go l.run()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.timer = time.AfterFunc(l.idleTick(), l.onTick)
 	return l
 }
 
@@ -85,49 +88,43 @@ func (l *lane) unlock() {
 	for ended != nil {
 		c := ended
 		ended, c.next = c.next, nil
+		if c.unwatch != nil {
+			c.unwatch()
+		}
 		c.owner.finish()
 	}
 }
 
 func (l *lane) startTicking() {
 	if !l.ticking {
-		l.ticking = true
-		signal(l.wake)
+		l.ticking, l.tickedAt = true, now()
+		l.timer.Reset(l.tick)
 	}
 }
 
-func (l *lane) run() {
-	timer := time.NewTimer(min(idleTick, l.client.config.IdleTimeout))
-	defer timer.Stop()
-	for last, lastTidy := now(), now(); ; {
-		select {
-		case <-l.client.life.Done():
-			return
-		case <-l.wake:
-			last = now()
-			timer.Reset(l.tick)
-			continue
-		case <-timer.C:
-		}
-		t := now()
-		l.mu.Lock()
-		l.expireCalls(t)
-		l.listen(min(t-last, 2*l.tick))
-		l.pushRiders(t - l.client.strain.slack().Stretch(l.client.config.Gather)*4/3)
-		l.sendScouts(t)
-		l.wakeResting(t)
-		slowTick := min(idleTick, l.client.config.IdleTimeout)
-		if t-lastTidy >= slowTick {
-			l.tidy(t)
-			lastTidy = t
-		}
-		if l.ticking = l.calls.head != nil || l.pending > 0 || l.sent > 0; l.ticking {
-			timer.Reset(l.tick)
-		} else {
-			timer.Reset(slowTick)
-		}
-		l.unlock()
-		last = t
+func (l *lane) onTick() {
+	l.mu.Lock()
+	defer l.unlock()
+	if l.closed {
+		return
+	}
+	t := now()
+	l.expireCalls(t)
+	l.listen(t, min(t-l.tickedAt, 2*l.tick))
+	l.sendProbes(t)
+	l.wakeResting(t)
+	if t-l.tidiedAt >= l.idleTick() {
+		l.tidy(t)
+		l.tidiedAt = t
+	}
+	if l.progressed != nil {
+		l.progressed()
+	}
+	l.tickedAt, l.ticking = t, l.calls.head != nil || l.pending > 0 || l.sent > 0
+	if l.ticking {
+		l.timer.Reset(l.tick)
+	} else {
+		l.timer.Reset(l.idleTick())
 	}
 }
 
@@ -135,7 +132,12 @@ func (l *lane) close() {
 	l.mu.Lock()
 	defer l.unlock()
 	l.closed = true
-	l.abortCalls(func(*call) *api.Error { return errClosed })
+	l.timer.Stop()
+	for c := l.calls.head; c != nil; {
+		next := c.next
+		l.abortCall(c, errClosed)
+		c = next
+	}
 	for len(l.links) > 0 {
 		l.drop(l.links[0], errClosed)
 	}
@@ -163,5 +165,6 @@ func (l *lane) charge(t *trip, bytes int) {
 // retire ends a request's travels. A reply that comes later is ignored.
 func (l *lane) retire(t *trip) {
 	l.charge(t, -t.bytes)
+	t.leaveWindow()
 	t.retired = true
 }

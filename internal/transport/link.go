@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -21,24 +22,16 @@ const (
 	pingTag = 1 << 31
 	// The reader lets go of the lane after this many replies, to run callbacks.
 	repliesPerLock = 32
-
-	// A link with more than crowdedReads in flight sends only a few packets in each round trip.
-	crowdedReads        = 4
-	flushesPerRoundTrip = 3
-	maxReadGather       = time.Millisecond
 )
 
 // link is a lane's requests on one connection, which has a goroutine for each
-// direction. The connection is its own, unless it rides (see pipe).
+// direction. The connection is its own, unless it is piggybacked (see pipe).
 type link struct {
-	peer      *peer
-	pipe      *pipe
-	rides     bool
-	connected bool
-	dropped   bool
-
-	gathered int // reads in the pipe that wait for company
-	pushedAt instant
+	peer        *peer
+	pipe        *pipe
+	piggybacked bool
+	connected   bool
+	dropped     bool
 
 	slots []slot // by tag
 	free  []uint32
@@ -74,33 +67,40 @@ func (l *lane) connect(p *peer) {
 
 // linkFor returns the link that should carry a request to the node.
 func (l *lane) linkFor(p *peer, t *trip, at instant) *link {
-	if t.mayRide && !t.detoured {
-		if k := l.riderTo(p, t.wireBytes, at); k != nil {
-			l.rode++
+	if t.small && !t.detoured {
+		if k := l.piggybackTo(p, at); k != nil {
 			return k
 		}
 	}
-	if l.missed++; p.link == nil {
+	if p.link == nil {
 		l.connect(p)
 	}
 	return p.link
 }
 
-func (l *lane) riderTo(p *peer, bytes int, at instant) *link {
-	if p.rider != nil {
-		return p.rider.pipe.board(p, bytes, at)
+// piggybackTo returns the writer's share of the node's connection for reads, if reads are using that.
+func (l *lane) piggybackTo(p *peer, at instant) *link {
+	if p.piggyback != nil {
+		return p.piggyback.pipe.share(p, at)
 	}
-	if reads, ok := l.client.readPipes.Load(p.id); ok {
-		if p.rider = reads.(*pipe).board(p, bytes, at); p.rider != nil {
-			l.links = append(l.links, p.rider)
-		}
+	if reads := l.client.readPipe(p.id); reads != nil {
+		p.piggyback = reads.share(p, at)
 	}
-	return p.rider
+	if p.piggyback != nil {
+		l.links = append(l.links, p.piggyback)
+	}
+	return p.piggyback
+}
+
+func (c *Client) readPipe(node shardmap.NodeID) *pipe {
+	found, _ := c.readPipes.Load(node)
+	reads, _ := found.(*pipe)
+	return reads
 }
 
 // wireTag tells the replies of a connection's two links apart, by its last bit.
 func (k *link) wireTag(tag uint32) uint64 {
-	if k.rides {
+	if k.piggybacked {
 		return uint64(tag)<<1 | 1
 	}
 	return uint64(tag) << 1
@@ -125,29 +125,10 @@ func (l *lane) send(p *peer, r request) {
 	}
 	k.used = true
 	l.client.counters.requests.Add(1)
-	switch {
-	case k.rides:
-		k.pipe.addRiding(r, k.wireTag(tag), at)
-	case l.hasty && k.crowded(at):
-		k.gathered++
-		k.pipe.add(r, k.wireTag(tag), at, false)
-	default:
-		k.gathered, k.pushedAt = 0, at
-		k.pipe.add(r, k.wireTag(tag), at, true)
+	if k.piggybacked {
+		at = 0 // only reads keep a pipe worth sharing
 	}
-}
-
-// crowded reports whether reads come so thick that the next had better wait for
-// company, as they do to the node of a popular entity. It then leaves with a later
-// read, with a reply or with the tick. A caller that is alone never waits.
-func (k *link) crowded(at instant) bool {
-	return k.live-k.gathered > crowdedReads && at-k.pushedAt < min(k.peer.roundTrip/flushesPerRoundTrip, maxReadGather)
-}
-
-// pushGathered sends the reads that have been waiting for company.
-func (k *link) pushGathered(at instant) {
-	k.gathered, k.pushedAt = 0, at
-	k.pipe.flush()
+	k.pipe.add(r, k.wireTag(tag), at)
 }
 
 func (l *lane) ping(k *link) {
@@ -157,21 +138,12 @@ func (l *lane) ping(k *link) {
 			k.bytesBeforePing += r.travels().wireBytes
 		}
 	}
-	k.pipe.add(ping{}, k.wireTag(pingTag), 0, true)
+	k.pipe.add(ping{}, k.wireTag(pingTag), 0)
 }
 
 type ping struct{}
 
 func (ping) appendFrame(dst []byte, tag uint64) []byte { return wire.AppendPing(dst, tag) }
-
-// pushRiders sends the writes that have waited for a read since before the given moment.
-func (l *lane) pushRiders(before instant) {
-	for _, k := range l.links {
-		if k.rides && k.live > 0 {
-			k.pipe.pushRiders(before)
-		}
-	}
-}
 
 // liveTags lists the requests that depend on this link, oldest first.
 func (k *link) liveTags() []uint32 {
@@ -196,7 +168,7 @@ func (l *lane) dialAndSend(k *link) {
 		defer c.readPipes.CompareAndDelete(k.peer.id, k.pipe)
 	}
 	go func() { l.broken(k, l.receive(k, conn)) }()
-	l.broken(k, k.pipe.send(conn, &l.client.counters))
+	l.broken(k, k.pipe.send(conn, l.client, k.peer.id))
 }
 
 // dial returns nil if the link has ended instead.
@@ -256,7 +228,7 @@ func (r listener) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// receive acts on replies until the connection fails. Of those that arrive together, the rider's go last.
+// receive acts on replies until the connection fails. Of those that arrive together, those to writes go last.
 func (l *lane) receive(k *link, conn net.Conn) error {
 	reader := wire.NewReader(listener{conn, &k.heard}, wire.MaxMessageBytes)
 	var replies [2][]wire.Reply // by the last bit of their tags
@@ -279,12 +251,12 @@ func (l *lane) receive(k *link, conn net.Conn) error {
 			return err
 		}
 		if len(replies[1]) > 0 {
-			rider := k.pipe.currentRider()
-			if rider == nil {
+			piggyback := k.pipe.currentPiggyback()
+			if piggyback == nil {
 				return errStrayReply
 			}
-			rider.heard.Store(true)
-			if err := l.client.writes.takeAll(rider, replies[1]); err != nil {
+			piggyback.heard.Store(true)
+			if err := l.client.writes.takeAll(piggyback, replies[1]); err != nil {
 				return err
 			}
 		}
@@ -302,13 +274,8 @@ func (l *lane) takeAll(k *link, replies []wire.Reply) (err error) {
 	for i := 0; i < len(replies) && err == nil; i++ {
 		err = l.take(k, &replies[i])
 	}
-	if k.gathered > 0 {
-		if at := now(); !k.crowded(at) {
-			k.pushGathered(at)
-		}
-	}
-	if l.sent == 0 && l.drained != nil {
-		l.drained()
+	if l.progressed != nil {
+		l.progressed()
 	}
 	return err
 }
@@ -340,7 +307,7 @@ func (l *lane) take(k *link, reply *wire.Reply) error {
 	if !s.abandoned {
 		k.live--
 		l.sent--
-		p.strikes = 0
+		p.served = true
 	}
 
 	t := s.request.travels()
@@ -358,16 +325,16 @@ func (l *lane) take(k *link, reply *wire.Reply) error {
 	return nil
 }
 
-// broken drops a link whose connection has ended, and its rider.
+// broken drops a link whose connection has ended, and the one piggybacked on it.
 func (l *lane) broken(k *link, err error) {
 	reason := connectionError(k.peer.name, err)
 	l.mu.Lock()
 	l.drop(k, reason)
 	l.unlock()
-	if rider := k.pipe.currentRider(); rider != nil {
+	if piggyback := k.pipe.currentPiggyback(); piggyback != nil {
 		w := l.client.writes
 		w.mu.Lock()
-		w.drop(rider, reason)
+		w.drop(piggyback, reason)
 		w.unlock()
 	}
 }
@@ -380,9 +347,12 @@ func (l *lane) drop(k *link, reason *api.Error) {
 	k.dropped = true
 	k.pipe.close()
 	l.links = slices.DeleteFunc(l.links, func(other *link) bool { return other == k })
-	if k.rides {
-		k.peer.rider = nil
-	} else if k.peer.link = nil; k.connected {
+	if k.piggybacked {
+		k.peer.piggyback = nil
+	} else {
+		k.peer.link = nil
+	}
+	if k.connected && !k.piggybacked {
 		l.client.counters.connections.Add(-1)
 	}
 	l.sent -= k.live

@@ -25,19 +25,19 @@ const (
 
 // peer is what a lane knows of one node.
 type peer struct {
-	id    shardmap.NodeID
-	name  string
-	link  *link // nil until needed
-	rider *link // the writer's share of the connection for reads, if it has one
+	id        shardmap.NodeID
+	name      string
+	link      *link // nil until needed
+	piggyback *link // the writer's share of the connection for reads, if it has one
 	// down says why the node is being avoided, until it is heard from again.
 	down      *api.Error
 	redialAt  instant
 	redialGap time.Duration
 	roundTrip time.Duration // smoothed
-	quickest  time.Duration // about the shortest round trip of a read
-	// strikes counts silences since the last real reply. Each doubles a writer's
-	// patience, so that a large batch gets through the slowest network at last.
-	strikes     int
+	// Each recent silence doubles the patience. So a node that is merely slow soon stops looking dead, and a large
+	// batch gets through the slowest network at last. One is forgiven at each tidy, if the node has served anything.
+	silences    int
+	served      bool
 	lastRefusal struct {
 		status wire.Status
 		body   string
@@ -88,10 +88,7 @@ func (p *peer) refusal(reply *wire.Reply) *api.Error {
 // round trip, which earns it more time: its peers are likely as busy, and
 // the extra work of hedges would slow them all.
 func (l *lane) patienceWith(k *link) time.Duration {
-	patience := max(l.patience, 4*k.peer.roundTrip)
-	if !l.hasty {
-		patience = patience<<min(k.peer.strikes, 5) + time.Duration(k.bytesBeforePing)*patiencePerByte
-	}
+	patience := max(l.patience<<k.peer.silences, 4*k.peer.roundTrip) + time.Duration(k.bytesBeforePing)*patiencePerByte
 	if !k.connected {
 		patience = max(patience, dialPatience)
 	}
@@ -101,24 +98,18 @@ func (l *lane) patienceWith(k *link) time.Duration {
 // measure takes a sample of the round trip. One slow reply counts for little.
 func (l *lane) measure(k *link, sample time.Duration) {
 	p := k.peer
-	if l.hasty {
-		l.client.strain.observe(p, sample)
-	}
 	p.roundTrip += (min(sample, max(l.patience, 4*p.roundTrip)) - p.roundTrip) / 8
 }
 
 // listen adds the time since the last tick to the silence of each link that owes
 // a reply. Halfway to the lane's patience it pings, since a node may hold a
 // request for a good reason; past it, the node is taken for down.
-func (l *lane) listen(elapsed time.Duration) {
+func (l *lane) listen(t instant, elapsed time.Duration) {
 	l.clock += elapsed
 	for i := len(l.links) - 1; i >= 0; i-- { // backwards, as links come and go
 		k := l.links[i]
-		if k.gathered > 0 {
-			k.pushGathered(now())
-		}
 		if l.hasty && k.live > 0 && k.replies < k.latestReplied {
-			l.abandonHeld(k)
+			l.abandonHeld(t, k)
 		}
 		if k.heard.Swap(false) {
 			k.silence, k.bytesBeforePing, k.peer.down = 0, 0, nil
@@ -132,23 +123,27 @@ func (l *lane) listen(elapsed time.Duration) {
 		switch patience := l.patienceWith(k); {
 		case k.silence > patience+hangUpAfter && k.connected:
 			l.drop(k, api.Errorf(api.CodeUnavailable, "%s is silent", k.peer.name))
-		case k.silence > patience && k.pinged && k.peer.down == nil:
-			l.abandon(k)
+		case k.pinged && (k.silence > patience || k.peer.down != nil):
+			l.abandon(t, k)
 		case k.silence > patience/2 && !k.pinged:
 			l.ping(k)
 		}
 	}
 }
 
-// abandon sends a silent node's requests elsewhere, and new ones after them.
-func (l *lane) abandon(k *link) {
+// abandon sends new requests past a silent node, and those that it holds after them, as fast as the budget allows.
+func (l *lane) abandon(at instant, k *link) {
+	const maxDoublings = 5
 	p := k.peer
-	p.down = api.Errorf(api.CodeUnavailable, "%s is silent", p.name)
-	p.strikes++
-	l.client.counters.silences.Add(1)
+	if p.down == nil {
+		p.down = api.Errorf(api.CodeUnavailable, "%s is silent", p.name)
+		p.silences = min(p.silences+1, maxDoublings)
+		l.client.counters.silences.Add(1)
+	}
 	for _, tag := range k.liveTags() {
-		if k.slots[tag].request.travels().only == 0 { // else it has nowhere to go
-			l.abandonSlot(k, tag, p.down)
+		hasElsewhere := k.slots[tag].request.travels().only == 0
+		if hasElsewhere && !l.abandonSlot(at, k, tag, p.down) {
+			return
 		}
 	}
 }
@@ -159,7 +154,7 @@ func (l *lane) abandon(k *link) {
 // Those that a primary holds for too long go to the other copies. Those that
 // wait for a quorum go to the primary as soon as it is worth asking: under load
 // a quorum round can take far longer than the pause that caused it.
-func (l *lane) abandonHeld(k *link) {
+func (l *lane) abandonHeld(at instant, k *link) {
 	v, patience := l.client.directory.view(), l.patienceWith(k)
 	for tag := range k.slots {
 		s := &k.slots[tag]
@@ -170,46 +165,51 @@ func (l *lane) abandonHeld(k *link) {
 		switch primary := l.client.directory.primary(v, t.shard); {
 		case !t.waits():
 		case primary != k.peer.id && l.usable(v, t, primary) != nil:
-			l.abandonSlot(k, uint32(tag), errHeld)
+			l.abandonSlot(at, k, uint32(tag), errHeld)
 		case primary == k.peer.id && l.clock-s.sentAt > patience:
 			g := &l.gates[t.shard]
 			g.shunned, g.shunnedUntil = primary, l.clock+shunFor
-			l.abandonSlot(k, uint32(tag), errHeld)
+			l.abandonSlot(at, k, uint32(tag), errHeld)
 		}
 	}
 }
 
 var errHeld = api.Errorf(api.CodeUnavailable, "its copies hold their reads, for want of a lease or a majority")
 
-func (l *lane) abandonSlot(k *link, tag uint32, reason *api.Error) {
+// abandonSlot sends a request elsewhere too, and reports false if the budget has no room for that.
+func (l *lane) abandonSlot(at instant, k *link, tag uint32, reason *api.Error) bool {
 	s := &k.slots[tag]
+	t := s.request.travels()
+	if !t.retired && s.request.wanted() && !l.mayResend(at, t) {
+		return false
+	}
 	s.abandoned = true
 	k.live--
 	l.sent--
-	t := s.request.travels()
 	t.inDoubt = true
 	if !t.retired {
 		l.retry(s.request, reason)
 	}
+	return true
 }
 
 // tidy closes links that are idle or stuck, and forgets nodes that have left.
 func (l *lane) tidy(t instant) {
-	if l.hasty {
-		l.client.strain.review()
-	}
 	for _, k := range slices.Clone(l.links) {
 		if k.used || k.live > 0 {
 			k.used, k.lastUsed = false, t
 		}
 		stuck := slices.ContainsFunc(k.slots, func(s slot) bool { return s.request != nil && l.clock-s.sentAt > maxReplyWait })
-		if stuck || !k.rides && t-k.lastUsed >= l.client.config.IdleTimeout {
+		if stuck || !k.piggybacked && t-k.lastUsed >= l.client.config.IdleTimeout {
 			l.drop(k, api.Errorf(api.CodeUnavailable, "%s did not reply", k.peer.name))
 		}
 	}
 	v := l.client.directory.view()
 	for id, p := range l.peers {
-		if _, member := v.Node(id); !member && p.link == nil && p.rider == nil {
+		if p.served {
+			p.silences, p.served = max(p.silences-1, 0), false
+		}
+		if _, member := v.Node(id); !member && p.link == nil && p.piggyback == nil {
 			delete(l.peers, id)
 		}
 	}

@@ -3,41 +3,40 @@ package transport
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 )
 
 const (
-	// A send buffer that grew past this is left to the garbage collector.
+	// A buffer that grew past this is left to the garbage collector.
 	maxKeptBuffer = 1 << 20
-	// maxRidingBytes bounds the writes that a read can find ahead of it.
-	maxRidingBytes = 8 << 10
-	// A pipe takes riders for this long after its last read.
-	ridersWelcomeFor = 100 * time.Millisecond
+	// maxSharedBytes bounds the writes that a read can find ahead of it.
+	maxSharedBytes = flow.FullBytes / 8
 )
 
 // pipe is the sending half of a connection. Requests collect in out while the
 // sender is waking or writing, and leave together.
 //
-// A client of a large cluster has only a few updates for each node at a time, and
-// a packet costs more than they do. So a pipe of reads also carries one link of
-// the writer's, its rider, whose small batches wait for a read to leave with. The
-// node's replies to them wait likewise.
+// A small client has only a few updates for each node at a time, and a packet costs
+// more than they do. So a pipe of reads also carries a link of the writer's, piggybacked,
+// and takes the writer's small batches along when it sends a read.
 //
 // Its lock is taken under either lane's.
 type pipe struct {
 	wake chan struct{}
+	// writesRipeAt, if not zero, is the instant from which the writer has batches to take along.
+	writesRipeAt atomic.Int64
 
-	mu      sync.Mutex
-	conn    net.Conn // nil while dialing
-	closed  bool
-	out     []byte
-	due     bool // out holds something that can't wait
-	sending bool // the sender is awake, and will look at out again
-	usedAt  instant
-
-	rider       *link
-	ridingBytes int // of out
-	ridingSince instant
+	mu        sync.Mutex
+	conn      net.Conn // nil while dialing
+	closed    bool
+	out       []byte
+	sending   bool // the sender is awake, and will look at out again
+	usedAt    instant
+	piggyback *link
 }
 
 func newPipe() *pipe { return &pipe{wake: make(chan struct{}, 1), sending: true} }
@@ -47,69 +46,33 @@ type framer interface {
 	appendFrame(dst []byte, tag uint64) []byte
 }
 
-// add queues a request, which leaves at once if push is set.
-func (p *pipe) add(r framer, tag uint64, t instant, push bool) {
+func (p *pipe) add(r framer, tag uint64, t instant) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.out, p.usedAt = r.appendFrame(p.out, tag), max(p.usedAt, t)
-	if push {
-		p.push()
-	}
-}
-
-func (p *pipe) flush() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.out) > 0 {
-		p.push()
-	}
-}
-
-// addRiding leaves a request for the next to take along.
-func (p *pipe) addRiding(r framer, tag uint64, t instant) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.ridingBytes == 0 {
-		p.ridingSince = t
-	}
-	before := len(p.out)
-	p.out = r.appendFrame(p.out, tag)
-	p.ridingBytes += len(p.out) - before
-}
-
-// pushRiders sends the riding requests if they came before the given moment.
-func (p *pipe) pushRiders(before instant) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.ridingBytes > 0 && p.ridingSince < before {
-		p.push()
-	}
-}
-
-func (p *pipe) push() {
-	if p.due = true; !p.sending {
+	if !p.sending {
 		p.sending = true
 		signal(p.wake)
 	}
 }
 
-// board returns the pipe's rider, if there is room for so many more bytes and a read is likely to come soon.
-func (p *pipe) board(node *peer, bytes int, t instant) *link {
+// share returns the pipe's piggybacked link, if reads have lately used the pipe and it has room.
+func (p *pipe) share(node *peer, t instant) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed || t-p.usedAt > ridersWelcomeFor || p.ridingBytes+bytes > maxRidingBytes {
+	if p.closed || t-p.usedAt > flow.Memory || len(p.out) >= maxSharedBytes {
 		return nil
 	}
-	if p.rider == nil {
-		p.rider = &link{peer: node, pipe: p, rides: true, connected: true}
+	if p.piggyback == nil {
+		p.piggyback = &link{peer: node, pipe: p, piggybacked: true, connected: true}
 	}
-	return p.rider
+	return p.piggyback
 }
 
-func (p *pipe) currentRider() *link {
+func (p *pipe) currentPiggyback() *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.rider
+	return p.piggyback
 }
 
 func (p *pipe) open(conn net.Conn) {
@@ -122,30 +85,34 @@ func (p *pipe) open(conn net.Conn) {
 func (p *pipe) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed = true; p.conn != nil {
+	p.closed = true
+	if p.conn != nil {
 		_ = p.conn.SetDeadline(time.Unix(1, 0)) // frees them from a blocked call
 	}
 	signal(p.wake)
 }
 
-// send writes until the pipe is closed or the connection fails.
-func (p *pipe) send(conn net.Conn, counts *counters) error {
+// send writes to a node until the pipe is closed or the connection fails.
+func (p *pipe) send(conn net.Conn, c *Client, node shardmap.NodeID) error {
 	var buffer []byte
 	for {
 		p.mu.Lock()
-		if p.sending = p.due; p.sending {
-			buffer, p.out, p.ridingBytes, p.due = p.out, buffer[:0], 0, false
-		}
-		sending, closed := p.sending, p.closed
+		buffer, p.out = p.out, buffer[:0]
+		p.sending = len(buffer) > 0
+		closed := p.closed
 		p.mu.Unlock()
 		switch {
 		case closed:
 			return net.ErrClosed
-		case !sending:
+		case len(buffer) == 0:
 			<-p.wake
+			ripeAt := p.writesRipeAt.Load()
+			if ripeAt != 0 && now() >= instant(ripeAt) && p.writesRipeAt.CompareAndSwap(ripeAt, 0) {
+				c.writes.piggyback(node)
+			}
 			continue
 		}
-		counts.flushes.Add(1)
+		c.counters.flushes.Add(1)
 		if _, err := conn.Write(buffer); err != nil {
 			return err
 		}

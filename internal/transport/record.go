@@ -53,6 +53,8 @@ type writeCall struct {
 	results   []api.Result
 	updates   []update // in the order of the events
 	unsettled int
+	// gathered says that the call counts among the writer's callers.
+	gathered bool
 	// stale means that something was refused which a newer schema may accept.
 	stale bool
 
@@ -108,11 +110,6 @@ func (c *writeCall) start(failure *api.Error) {
 func (c *writeCall) encodeAgain() {
 	w, v := c.writer, c.writer.client.directory.view()
 	e := w.encodings.Get().(*encoding)
-	defer func() {
-		if cap(e.bytes) <= maxKeptBuffer {
-			w.encodings.Put(e)
-		}
-	}()
 	firstRound, earlier := c.codec == nil, c.updates
 	c.codec, c.stale = v.codec, false
 	encoder, failure := c.encoder(e)
@@ -132,7 +129,9 @@ func (c *writeCall) encodeAgain() {
 		w.sendApart(c, c.ownBatches(e, encoder))
 	default:
 		w.gather(c, e)
+		return
 	}
+	w.recycle(e)
 }
 
 func (c *writeCall) encoder(e *encoding) (*codec.Encoder, *api.Error) {
@@ -230,6 +229,7 @@ func (c *writeCall) ownBatches(e *encoding, encoder *codec.Encoder) []*batch {
 }
 
 func (c *writeCall) abort(reason *api.Error) {
+	c.writer.answered(c)
 	var last *batch
 	explained := reason
 	for i := range c.updates {

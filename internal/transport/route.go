@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -34,13 +36,43 @@ type trip struct {
 	detoured  bool            // it has left the straight way to the primary
 	inDoubt   bool            // some try got no reply, or Unknown, and so may take effect
 	retired   bool
-	mayRide   bool  // it is a small batch that may wait for a read to travel with
+	small     bool  // it is a batch that may share a connection with reads
+	resent    bool  // the budget has paid for a try of it
 	asked     uint8 // how much of tried this round has used
 	tried     [7]shardmap.NodeID
 	bytes     int // charged to the shard
 	wireBytes int
 	restUntil instant
 	refusal   *api.Error // the latest, for a request that can't wait at the gate
+	// window, if set, counts windowBytes of it as in flight.
+	window      *flow.Window
+	windowBytes int
+}
+
+// countIn adds bytes to what the request has in a window.
+func (t *trip) countIn(window *flow.Window, bytes int) {
+	window.Add(bytes)
+	t.window, t.windowBytes = window, t.windowBytes+bytes
+}
+
+// leaveWindow is for a request that has ended, or that waits for something other than its node's speed.
+func (t *trip) leaveWindow() {
+	if t.window != nil {
+		t.window.Add(-t.windowBytes)
+		t.window, t.windowBytes = nil, 0
+	}
+}
+
+func (t *trip) detour() {
+	t.detoured = true
+	t.leaveWindow()
+}
+
+// mayResend reports whether the budget pays for one more try of a request.
+func (l *lane) mayResend(at instant, t *trip) bool {
+	paid := l.budget.Spend(at)
+	t.resent = t.resent || paid
+	return paid
 }
 
 func (t *trip) travels() *trip { return t }
@@ -50,7 +82,7 @@ func (t *trip) travels() *trip { return t }
 func (t *trip) waits() bool { return t.only == 0 && !t.secondary && !t.alone }
 
 // gate holds a shard's requests while no copy serves them. They go out one at a
-// time, as scouts, so an outage costs the cluster the same at any load. The
+// time, as probes, so an outage costs the cluster the same at any load. The
 // first that is served releases the rest.
 type gate struct {
 	pending   int // bytes of the shard's unfinished requests, here or anywhere
@@ -58,7 +90,7 @@ type gate struct {
 	waiting   []request
 	listed    bool    // it is in lane.stalled
 	since     instant // when it stopped being served; 0 while it is
-	nextScout instant
+	nextProbe instant
 	refusal   *api.Error // the latest
 	// shunned is a primary that answers others but holds this shard's reads, as
 	// one does that is cut off from its peers.
@@ -70,7 +102,7 @@ type gate struct {
 func (l *lane) submit(r request) {
 	t := r.travels()
 	if g := &l.gates[t.shard]; len(g.waiting) > 0 && t.waits() {
-		t.detoured = true
+		t.detour()
 		g.waiting = append(g.waiting, r)
 		return
 	}
@@ -118,7 +150,7 @@ func (l *lane) choose(t *trip) *peer {
 		if p := l.usable(v, t, primary); p != nil {
 			return p
 		}
-		t.detoured = true
+		t.detour()
 	}
 	group := &v.Shards[t.shard]
 	for _, nodes := range [][]shardmap.NodeID{group.Have, group.Want} {
@@ -177,6 +209,10 @@ func (l *lane) handle(r request, reply *wire.Reply, from *peer) {
 		if l.gates[t.shard].since != 0 && t.waits() {
 			l.release(t.shard)
 		}
+		if reply.Status == wire.OK {
+			l.budget.Served(l.tickedAt, t.resent)
+			t.resent = false
+		}
 		r.answered(reply, from)
 	}
 }
@@ -189,7 +225,7 @@ func (l *lane) retry(r request, refusal *api.Error) {
 		return
 	}
 	l.client.counters.retries.Add(1)
-	t.detoured = true
+	t.detour()
 	// "Not the primary" is the least that a copy can say about what is wrong.
 	if t.refusal == nil || refusal.Code != api.CodeNotPrimary {
 		t.refusal = refusal
@@ -241,24 +277,25 @@ func (l *lane) release(shard shardmap.ShardID) {
 	}
 }
 
-// sendScouts tries the oldest request of each stalled shard: on every tick at
-// first, and less often as the outage wears on.
-func (l *lane) sendScouts(t instant) {
-	var scouts []request
+// sendProbes tries the oldest request of each stalled shard: on every tick at first, and less often
+// as the outage wears on. While the budget is short, the shards take turns.
+func (l *lane) sendProbes(t instant) {
+	var probes []request
+	slices.SortFunc(l.stalled, func(a, b shardmap.ShardID) int { return cmp.Compare(l.gates[a].nextProbe, l.gates[b].nextProbe) })
 	l.stalled = slices.DeleteFunc(l.stalled, func(shard shardmap.ShardID) bool {
 		g := &l.gates[shard]
-		if t >= g.nextScout {
+		if t >= g.nextProbe {
 			g.waiting = slices.DeleteFunc(g.waiting, l.discard)
-			if len(g.waiting) > 0 {
-				scouts = append(scouts, g.waiting[0])
+			if len(g.waiting) > 0 && l.mayResend(t, g.waiting[0].travels()) {
+				probes = append(probes, g.waiting[0])
 				g.waiting = slices.Delete(g.waiting, 0, 1)
-				g.nextScout = t + min((t-g.since)/32, 100*time.Millisecond)
+				g.nextProbe = t + min((t-g.since)/32, 100*time.Millisecond)
 			}
 		}
 		g.listed = len(g.waiting) > 0
 		return !g.listed
 	})
-	for _, r := range scouts {
+	for _, r := range probes {
 		l.dispatch(r)
 	}
 }
@@ -275,10 +312,12 @@ func (l *lane) discard(r request) bool {
 // rest holds back a request that a node refused as overloaded, and reports
 // whether there was room. The room is small, and apart from the shard's share,
 // so that a hot entity's retries neither swamp the node nor crowd out its neighbours.
+// A request that a window counts needs none, since the window holds new calls back.
 func (l *lane) rest(r request, pause time.Duration) bool {
 	t := r.travels()
 	g := &l.gates[t.shard]
-	if limit := l.client.config.MaxPendingBytes; g.resting > limit/256 || l.pending > limit/2 {
+	limit := l.client.config.MaxPendingBytes
+	if t.window == nil && (g.resting > limit/256 || l.pending > limit/2) {
 		return false
 	}
 	g.resting += t.bytes
@@ -292,7 +331,7 @@ func (l *lane) wakeResting(t instant) {
 	var due []request
 	l.resting = slices.DeleteFunc(l.resting, func(r request) bool {
 		trip := r.travels()
-		if t < trip.restUntil {
+		if t < trip.restUntil || r.wanted() && !l.mayResend(t, trip) {
 			return false
 		}
 		l.gates[trip.shard].resting -= trip.bytes

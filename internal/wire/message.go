@@ -109,40 +109,35 @@ type Read struct {
 type Write struct {
 	Tag     uint64
 	Shard   shardmap.ShardID
-	Urgent  bool // a check is waiting: don't gather
+	Urgent  bool // a caller is blocked on it: don't gather
 	Command []byte
 	// Query, of an urgent write, is asked as soon as the command is applied. If the
 	// primary can answer it at once, the answer follows the outcomes in the reply.
 	Query []byte
-	Slack Slack // of a write that isn't urgent
+	// ReplyWithin, of a write that isn't urgent, is how long after its arrival the node may still hold the reply
+	// for company. Only a cluster with RulesV2 takes one that isn't zero.
+	ReplyWithin time.Duration
 }
-
-// Slack says how much longer than usual a write may be gathered, and its reply held.
-type Slack uint8
-
-// MaxSlack is the most that a write may be given.
-const MaxSlack Slack = 3
-
-// Stretch lengthens a wait by half for each step.
-func (s Slack) Stretch(wait time.Duration) time.Duration { return wait + wait*time.Duration(s)/2 }
 
 // The options of a write.
 const (
 	writeGathered byte = iota
 	writeUrgent
 	writeThenAsk
+	// This and all higher options are a ReplyWithin, in milliseconds.
+	writeWithin
 )
 
 // Request is a decoded Read, Write or ping.
 type Request struct {
-	Kind   Kind
-	Tag    uint64
-	Shard  shardmap.ShardID
-	Mode   Mode   // of a read
-	Urgent bool   // of a write
-	Slack  Slack  // of a write
-	Query  []byte // of a write
-	Body   []byte // the query or the command
+	Kind        Kind
+	Tag         uint64
+	Shard       shardmap.ShardID
+	Mode        Mode          // of a read
+	Urgent      bool          // of a write
+	ReplyWithin time.Duration // of a write
+	Query       []byte        // of a write
+	Body        []byte        // the query or the command
 }
 
 // Reply answers the request with the same tag.
@@ -154,7 +149,9 @@ type Reply struct {
 	Epoch       uint64
 	Position    uint64
 	StalenessMs uint32
-	Body        []byte // if OK, the answer or one outcome an update; else a message for people
+	// Congested, with Overloaded, says that the node has too many writes in hand, so that sending fewer would help.
+	Congested bool
+	Body      []byte // if OK, the answer or one outcome an update; else a message for people
 }
 
 // AppendRead appends a whole frame.
@@ -170,8 +167,8 @@ func AppendWrite(dst []byte, w Write) []byte {
 		option = writeThenAsk
 	} else if w.Urgent {
 		option = writeUrgent
-	} else if w.Slack > 0 {
-		option = writeThenAsk + byte(w.Slack)
+	} else if ms := min(w.ReplyWithin.Milliseconds(), math.MaxUint8); ms >= int64(writeWithin) {
+		option = byte(ms)
 	}
 	dst, start := beginRequest(dst, KindWrite, option, w.Tag, w.Shard)
 	if option == writeThenAsk {
@@ -216,8 +213,8 @@ func ParseRequest(message []byte) (Request, error) {
 			return Request{}, ErrMalformed
 		}
 		r.Urgent, r.Query, d.rest = true, d.rest[:size], d.rest[size:]
-	case r.Kind == KindWrite && option <= writeThenAsk+byte(MaxSlack):
-		r.Slack = Slack(option - writeThenAsk)
+	case r.Kind == KindWrite:
+		r.ReplyWithin = time.Duration(option) * time.Millisecond
 	case r.Kind == KindPing && option == 0:
 	default:
 		return Request{}, ErrMalformed
@@ -234,6 +231,9 @@ func AppendReply(dst []byte, r Reply) []byte {
 	dst = binary.AppendUvarint(dst, uint64(r.Primary))
 	dst = binary.AppendUvarint(dst, r.Epoch)
 	dst = binary.AppendUvarint(dst, r.Position)
+	if r.Congested {
+		r.StalenessMs = 1 // a refusal has no other use for the field
+	}
 	dst = binary.AppendUvarint(dst, uint64(r.StalenessMs))
 	return EndFrame(append(dst, r.Body...), start)
 }
@@ -255,6 +255,9 @@ func ParseReply(message []byte) (Reply, error) {
 	}
 	if d.failed {
 		return Reply{}, ErrMalformed
+	}
+	if r.Status == Overloaded {
+		r.Congested, r.StalenessMs = r.StalenessMs != 0, 0
 	}
 	r.Body = d.rest
 	return r, nil

@@ -82,9 +82,10 @@ func TestBufferedMeansAWholeMessage(t *testing.T) {
 func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 	for _, c := range []struct{ got, want []byte }{
 		{AppendRead(nil, Read{Tag: 300, Shard: 17, Mode: Quorum, Query: []byte("q")}), []byte{6, 0, 0, 0, 1, 1, 0xac, 2, 17, 'q'}},
-		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Slack: MaxSlack, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 5, 5, 17, 'c'}},
+		{AppendWrite(nil, Write{Tag: 5, Shard: 17, ReplyWithin: 30 * time.Millisecond, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 30, 5, 17, 'c'}},
 		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Urgent: true, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 1, 5, 17, 'c'}},
 		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Command: []byte("c"), Query: []byte("q")}), []byte{7, 0, 0, 0, 2, 2, 5, 17, 1, 'q', 'c'}},
+		{AppendReply(nil, Reply{Tag: 5, Status: Overloaded, Congested: true, Primary: 2}), []byte{7, 0, 0, 0, 5, 0, 5, 2, 0, 0, 1}},
 		{AppendPing(nil, 6), []byte{4, 0, 0, 0, 3, 0, 6, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: NotPrimary, Primary: 2, Epoch: 3}), []byte{7, 0, 0, 0, 1, 0, 5, 2, 3, 0, 0}},
 	} {
@@ -98,7 +99,8 @@ func FuzzMessages(f *testing.F) {
 	f.Add(AppendRead(AppendPing(nil, 9), Read{Tag: 1 << 63, Shard: 7, Mode: Secondary, Query: []byte("query")}))
 	f.Add(AppendWrite(nil, Write{Tag: 2, Shard: 1 << 24, Urgent: true, Command: []byte("command")}))
 	f.Add(AppendWrite(nil, Write{Tag: 2, Command: []byte("command"), Query: []byte("query")}))
-	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, []byte("body")}))
+	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, []byte("body")}))
+	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		r := NewReader(bytes.NewReader(stream), 1<<16)
 		for {
@@ -115,7 +117,7 @@ func FuzzMessages(f *testing.F) {
 			if q, err := ParseRequest(message); err == nil {
 				encoded, start := beginRequest(nil, q.Kind, message[1], q.Tag, q.Shard)
 				if encoded = EndFrame(append(encoded, q.Body...), start); q.Kind == KindWrite {
-					encoded = AppendWrite(nil, Write{q.Tag, q.Shard, q.Urgent, q.Body, q.Query, q.Slack})
+					encoded = AppendWrite(nil, Write{q.Tag, q.Shard, q.Urgent, q.Body, q.Query, q.ReplyWithin})
 				}
 				again, err := ParseRequest(encoded[PrefixBytes:])
 				if err != nil || !reflect.DeepEqual(again, q) {

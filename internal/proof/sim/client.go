@@ -185,8 +185,7 @@ func (p *process) propose(w *write) {
 	}
 }
 
-func (p *process) answerWrite(token any, at replica.Position, result []byte) {
-	a := token.(*attempt)
+func (a *attempt) done(p *process, at replica.Position, result []byte) {
 	a.finish()
 	outcomes := make([]codec.Outcome, len(a.events))
 	for i := range outcomes {
@@ -203,7 +202,7 @@ func (p *process) answerWrite(token any, at replica.Position, result []byte) {
 	}
 }
 
-func (a *attempt) abandon() {
+func (a *attempt) abandon(*process) {
 	a.c.stats["writes of unknown outcome"]++
 	a.finish()
 }

@@ -41,6 +41,8 @@ type shape struct {
 	latency, syncTime time.Duration
 	// round, if not zero, is how often a busy node proposes the writes that it has gathered, and fsyncs.
 	round time.Duration
+	// crowded says that the clients are many enough for a node to judge its own load.
+	crowded bool
 	// drift is how far a clock's rate may be from true.
 	drift float64
 	// firstRules starts the cluster as the first release did. If upgradeAt isn't zero, it takes the newest rules then.

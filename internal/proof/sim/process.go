@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
@@ -23,10 +24,10 @@ const (
 // for each thing that a goroutine would do later.
 type process struct {
 	*machine
-	host    *host.Host
-	store   *store.Store
-	applier store.Applier
-	rounds
+	host     *host.Host
+	store    *store.Store
+	applier  store.Applier
+	gatherer *flow.Gatherer[gatheredWrite]
 
 	dead    bool
 	paused  bool
@@ -44,9 +45,11 @@ type process struct {
 
 func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
-	p.applier = store.Applier{Store: s, Done: p.answerWrite}
+	p.applier = store.Applier{Store: s, Done: func(token any, at replica.Position, result []byte) { token.(waiter).done(p, at, result) }}
+	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards)
 	p.host = host.New(host.Config{
 		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,
+		Round: m.c.round,
 	}, m.time())
 	p.later(m.c.between(0, choreTime), p.chores)
 	return p
@@ -104,17 +107,23 @@ func (p *process) step(input func()) {
 	}
 	p.host.Advance(p.time())
 	input()
+	p.proposeRound()
 	out := p.host.Flush()
 
 	for _, id := range out.Changed {
 		p.c.audit.view(p, id)
 	}
-	p.pace(out)
+	for _, f := range out.Frames {
+		p.send(f)
+	}
+	if out.Sync {
+		p.sync()
+	}
 	if len(out.Tasks) > 0 {
 		p.apply(slices.Clone(out.Tasks))
 	}
 	for _, token := range out.Abandoned {
-		token.(*attempt).abandon()
+		token.(waiter).abandon(p)
 	}
 	for _, f := range out.Fetches {
 		p.fetch(f)

@@ -1,93 +1,90 @@
 package sim
 
 import (
-	"slices"
-
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// rounds gathers a process's writes, and gives its host.Rhythm the timers that a real node does.
-type rounds struct {
-	rhythm   host.Rhythm
-	gathered []*write
-	// begun and waits number the rounds and the waits for their fsyncs, so that a timer can tell that it was reset.
-	begun, waits int
-	heldFrames   []*host.Frame
+// waiter is the token of a proposal, or the reply to one of its commands. Exactly one of done and abandon is called.
+type waiter interface {
+	done(p *process, at replica.Position, outcomes []byte)
+	abandon(p *process)
 }
 
-// serveWrite proposes a write at once if a check waits for it, and else with the next round.
+// gatheredWrite is one command in an entry.
+type gatheredWrite struct {
+	command []byte
+	// waiter is nil for a command that nobody asks about.
+	waiter waiter
+}
+
+// gatheredEntry is an entry of a round, as a waiter.
+type gatheredEntry flow.Entry[gatheredWrite]
+
+// serveWrite gathers a write for a round. In a cluster without rounds it is proposed at once, which scripts rely on.
 func (p *process) serveWrite(w *write) {
-	c := p.c
-	if c.round == 0 || w.awaited {
+	if p.c.round == 0 {
 		p.step(func() { p.propose(w) })
 		return
 	}
-	if len(p.gathered) == 0 {
-		p.later(c.about(c.round)/2, p.proposeRound)
+	if v := p.view(w.key.shard); v == nil || v.Writes != host.Accepted {
+		return
 	}
-	p.gathered = append(p.gathered, w)
+	var first waiter = &attempt{write: w, newestEpoch: p.c.audit.newestEpoch[w.key.shard]}
+	for command := range codec.Commands(w.entry) {
+		if !p.gather(w.key.shard, command, w.awaited, first) {
+			break
+		}
+		first = nil
+	}
+	p.step(func() {})
 }
 
+func (p *process) gather(shard shardID, command []byte, urgent bool, w waiter) bool {
+	return p.gatherer.Admit(p.Mono(), flow.Write[gatheredWrite]{Shard: shard, Command: command, Urgent: urgent, Reply: gatheredWrite{command, w}})
+}
+
+// proposeRound is part of every step.
 func (p *process) proposeRound() {
-	p.c.stats["rounds"]++
-	p.begun++
-	round, writes := p.begun, p.gathered
-	p.gathered = nil
-	p.step(func() {
-		p.rhythm.BeginRound()
-		for _, w := range writes {
-			p.propose(w)
-		}
-	})
-	p.later(p.c.round+host.RoundSlack, func() {
-		if p.begun == round {
-			p.step(p.rhythm.Overdue)
-		}
-	})
-}
-
-// pace sends a step's frames and starts its fsync, or keeps them for their moment.
-func (p *process) pace(out *host.Output) {
-	pace := p.rhythm.Pass(out, p.store.End())
-	for _, f := range out.Frames {
-		switch {
-		case f.Heartbeat != nil:
-			p.send(f)
-		case pace.Hold:
-			p.heldFrames = append(p.heldFrames, f)
-		default:
-			// A peer's frames share a queue, so this one takes the held ones along.
-			p.sendHeld(func(held *host.Frame) bool { return held.To == f.To })
-			p.send(f)
-		}
+	waiting := p.gatherer.Waiting(p.Mono())
+	if !p.c.crowded {
+		waiting.Quiet = false // as if other clients kept the node busy
 	}
-	if pace.Sync {
-		p.sync()
-	} else if out.Sync {
-		p.c.stats["fsyncs put off until a round"]++
+	kind := p.host.BeginRound(waiting)
+	if kind == flow.SmallRound {
+		p.c.stats["small rounds"]++
 	}
-	if pace.StartWait {
-		p.waits++
-		wait := p.waits
-		p.later(host.MaxSyncWait, func() {
-			if p.waits == wait {
-				p.rhythm.Release()
-				p.sendAllHeld()
+	for _, e := range p.gatherer.Seal(p.Mono(), kind, nil) {
+		accepted := p.host.Propose(e.Shard, e.Data, (*gatheredEntry)(e)) == host.Accepted
+		for _, w := range e.Replies {
+			if a, judged := w.waiter.(*attempt); judged && accepted {
+				p.c.ledger.logged(a.write)
 			}
-		})
-	}
-	if pace.Release {
-		p.sendAllHeld()
+		}
+		if !accepted {
+			(*gatheredEntry)(e).abandon(p)
+		}
 	}
 }
 
-func (p *process) sendAllHeld() { p.sendHeld(func(*host.Frame) bool { return true }) }
-
-func (p *process) sendHeld(due func(*host.Frame) bool) {
-	p.heldFrames = slices.DeleteFunc(p.heldFrames, func(f *host.Frame) bool {
-		if due(f) {
-			p.send(f)
+func (e *gatheredEntry) done(p *process, at replica.Position, outcomes []byte) {
+	for _, w := range e.Replies {
+		count := codec.Count(w.command)
+		if w.waiter != nil {
+			w.waiter.done(p, at, outcomes[:count])
 		}
-		return due(f)
-	})
+		outcomes = outcomes[count:]
+	}
+	p.gatherer.Finish(p.Mono(), (*flow.Entry[gatheredWrite])(e))
+}
+
+func (e *gatheredEntry) abandon(p *process) {
+	for _, w := range e.Replies {
+		if w.waiter != nil {
+			w.waiter.abandon(p)
+		}
+	}
+	p.gatherer.Finish(p.Mono(), (*flow.Entry[gatheredWrite])(e))
 }

@@ -184,6 +184,9 @@ func (c *returnedConn) CloseWrite() error {
 	return errors.ErrUnsupported
 }
 
+// NetConn lets a stream of the binary protocol reach its socket.
+func (c *returnedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *returnedConn) unwrap() (net.Conn, []byte) { return c.Conn, c.unread }
 
 // returnedTLSConn has the method by which net/http fills in Request.TLS.

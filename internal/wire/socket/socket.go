@@ -1,16 +1,15 @@
-// Package socket tunes the TCP connections of clients and nodes.
+// Package socket makes the TCP connections of clients and nodes cheap to use.
 package socket
 
 import "net"
 
-// Listener accepts connections that have been through Direct.
-type Listener struct{ net.Listener }
-
-// Accept waits for the next connection.
-func (l Listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+// innermost returns the connection under TLS and any other wrappers.
+func innermost(conn net.Conn) net.Conn {
+	for {
+		wrapper, ok := conn.(interface{ NetConn() net.Conn })
+		if !ok {
+			return conn
+		}
+		conn = wrapper.NetConn()
 	}
-	return Direct(conn), nil
 }

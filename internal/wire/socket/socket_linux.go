@@ -106,10 +106,7 @@ func (c *direct) failure(op string, waiting error, errno syscall.Errno) error {
 // for so long. Otherwise TCP's back-off would keep a healed link silent for
 // about as long as it was cut.
 func LimitUnacknowledged(conn net.Conn, limit time.Duration) error {
-	if secure, ok := conn.(interface{ NetConn() net.Conn }); ok {
-		conn = secure.NetConn()
-	}
-	tcp, ok := conn.(syscall.Conn)
+	tcp, ok := innermost(conn).(syscall.Conn)
 	if !ok {
 		return nil
 	}

@@ -122,12 +122,12 @@ var guards = []guard{
 		"h.onceDurable(func() { h.out.Obsolete = append(h.out.Obsolete, c) })", "h.out.Obsolete = append(h.out.Obsolete, c)"},
 
 	// Progress. Most of these were bugs once.
-	{"patient entries wait for the round", simulator, "host/rhythm.go",
-		" && (out.Hurry || !r.steady || r.starting)", ""},
-	{"only patient entries wait for the round", simulator, "host/rhythm.go",
-		"out.Hurry || ", ""},
-	{"a round that doesn't come isn't waited for", simulator, "host/rhythm.go",
-		"{ r.steady = false }", "{}"},
+	{"patient entries wait for the round", simulator, "host/disk.go",
+		" && (d.hurry || h.round.kind != flow.NoRound)", ""},
+	{"only patient entries wait for the round", simulator, "host/disk.go",
+		"(d.hurry || h.round.kind != flow.NoRound)", "h.round.kind != flow.NoRound"},
+	{"a node without writes of its own has rounds too", simulator, "flow/rounds.go",
+		"case w.Bytes > 0 || unsynced:", "case w.Bytes > 0:"},
 	{"a refused tail is sent again only once", simulator, "replica/quorum.go",
 		"!q.gapSent && ", ""},
 	{"a recovered shard takes a checkpoint", simulator, "host/upkeep.go",

@@ -1,0 +1,73 @@
+package flow
+
+import "github.com/latelydb/lately/internal/cluster/shardmap"
+
+// A write counts against its neighbours for no more than largeWriteBytes, so that no single one shuts them out.
+const largeWriteBytes = minBacklogBytes / 8
+
+// load is an amount of work, in bytes.
+type load struct {
+	// live is what live writes count against others, and oversize is the rest of the large ones.
+	live, oversize int
+	imported       int
+}
+
+func liveLoad(commandBytes int) load {
+	size := commandBytes + writeOverhead
+	return load{live: min(size, largeWriteBytes), oversize: max(size-largeWriteBytes, 0)}
+}
+
+func (l *load) add(more load) {
+	l.live, l.oversize, l.imported = l.live+more.live, l.oversize+more.oversize, l.imported+more.imported
+}
+
+func (l load) total() int { return l.live + l.oversize + l.imported }
+
+// backlog is what a node has admitted and not yet answered. Its limit is a time, MaxBacklog, so a slow machine takes
+// less than a fast one, and neither works for callers that have long gone.
+type backlog struct {
+	load
+	byShard  []int // of live writes
+	answered recent
+	// liveUntil is Memory after the last live write.
+	liveUntil Instant
+}
+
+// limit is what the node can answer in MaxBacklog, at its recent speed.
+func (b *backlog) limit(now Instant) int {
+	return min(max(int(b.answered.value(now)*float64(MaxBacklog)/float64(Memory)), minBacklogBytes), maxBacklogBytes)
+}
+
+// takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others.
+func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, commandBytes int) bool {
+	return b.byShard[shard] < b.limit(now)-b.live && (commandBytes < largeWriteBytes || b.oversize < maxBacklogBytes)
+}
+
+// refusesHot acts well before takesLive does, since the entity's neighbours queue behind whatever it gets in.
+func (b *backlog) refusesHot(now Instant, shard shardmap.ShardID) bool {
+	return b.live > b.limit(now)/2 || b.byShard[shard] > largeWriteBytes
+}
+
+// takesImport gives imports the whole limit while they are alone. Live writes queue behind them, so beside those they
+// get what can be answered in NodeTime. That includes what other primaries have sent, which can't be put off for long.
+func (b *backlog) takesImport(now Instant, unapplied int) bool {
+	limit := b.limit(now)
+	if now >= b.liveUntil {
+		return b.imported < limit
+	}
+	return b.live < limit/2 && b.imported+unapplied/2 < limit*int(NodeTime)/int(MaxBacklog)
+}
+
+func (b *backlog) add(now Instant, shard shardmap.ShardID, size load) {
+	b.load.add(size)
+	b.byShard[shard] += size.live
+	if size.live > 0 {
+		b.liveUntil = now + Memory
+	}
+}
+
+func (b *backlog) finish(now Instant, shard shardmap.ShardID, size load) {
+	b.load.add(load{-size.live, -size.oversize, -size.imported})
+	b.byShard[shard] -= size.live
+	b.answered.add(now, float64(size.total()))
+}

@@ -1,0 +1,132 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestASmallQueuePassesOnWhatIsLeftOfItsDeadline(t *testing.T) {
+	var q SendQueue
+	q.Add(start, 100)
+	q.Add(start+3*ms, 100)
+	if q.Due(Gather) != start+Gather || q.Take(start+4*ms, Gather) != Gather+NodeTime-4*ms || !q.Empty() {
+		t.Error("the wait isn't counted from the oldest update")
+	}
+	q.Add(start, smallQueueBytes+1)
+	if q.Take(start, Gather) != 0 {
+		t.Error("the replies to a large queue may be held")
+	}
+}
+
+func TestCallersThatComeBackAtOnceAreBlocked(t *testing.T) {
+	for _, callers := range []int{1, 16, 500} {
+		var c Callers
+		now := start
+		for range blockedAfter + 1 {
+			for range callers {
+				c.Called(now)
+			}
+			if c.AllIn() > now {
+				t.Fatalf("all %d are back, and still waited for", callers)
+			}
+			now += Round
+			for range callers {
+				c.Answered(now)
+			}
+			now += Brief / 2
+		}
+		if !c.Blocked() || c.AllIn() <= now {
+			t.Errorf("%d callers: blocked is %v, and they are expected for %v", callers, c.Blocked(), c.AllIn()-now)
+		}
+		if c.Called(now + Brief); c.Blocked() {
+			t.Errorf("%d callers count as blocked after a pause", callers)
+		}
+	}
+}
+
+func TestAStreamIsHardlyEverTakenForBlockedCallers(t *testing.T) {
+	const calls = 100_000
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, perSecond := range []float64{10, 100, 300, 1000, 20_000} {
+		var (
+			c         Callers
+			answersAt []Instant
+			mistakes  int
+		)
+		now := start
+		for range calls {
+			now += time.Duration(random.ExpFloat64() / perSecond * float64(time.Second))
+			for ; len(answersAt) > 0 && answersAt[0] <= now; answersAt = answersAt[1:] {
+				c.Answered(answersAt[0])
+			}
+			if c.Called(now); c.Blocked() {
+				mistakes++
+			}
+			answersAt = append(answersAt, (now + 2*Round).Truncate(Round/3))
+		}
+		if mistakes > calls/1000 {
+			t.Errorf("at %v a second, %d of %d calls were taken for urgent", perSecond, mistakes, calls)
+		}
+	}
+}
+
+func TestAWindowNarrowsOnRefusalsAndIsLiftedWithoutThem(t *testing.T) {
+	var w Window
+	if w.Add(1600); w.Fullness() != 0 {
+		t.Error("a new window has a bound")
+	}
+	for i, want := range []int{800, 800, 600} {
+		if w.Refused(start + time.Duration(i)*NodeTime/2); w.limit != want {
+			t.Errorf("after refusal %d the bound is %d, want %d", i, w.limit, want)
+		}
+	}
+	w.Served(800)
+	w.Add(-1600)
+	w.Served(800)
+	if w.Relax(start + Memory/2); w.limit != 700 {
+		t.Errorf("the bound is %d: it should grow only while it is reached", w.limit)
+	}
+	if w.Relax(start + 2*Memory); w.Limited() {
+		t.Error("the bound stays for good")
+	}
+}
+
+func TestAWaitlistServesTheNewestOnceItIsLate(t *testing.T) {
+	var l Waitlist[int]
+	for i := range 6 {
+		l.Push(start+time.Duration(i)*ms, i, 10)
+	}
+	got := []int{l.Next(start + MaxWait/4), l.Next(start + MaxWait*3/4)}
+	for _, bound := range []struct {
+		now   Instant
+		bytes int
+	}{{start, 40}, {start, 30}, {start + MaxWait + 2*ms + 1, 40}, {start + MaxWait + 2*ms + 1, 40}} {
+		if call, ok := l.Expired(bound.now, bound.bytes); ok {
+			got = append(got, call)
+		}
+	}
+	if want := []int{0, 5, 1, 2}; !slices.Equal(got, want) {
+		t.Errorf("calls left in the order %v, want %v", got, want)
+	}
+}
+
+func TestTheBudgetIsAShareOfWhatIsServed(t *testing.T) {
+	for _, perMs := range []int{0, 10} {
+		var b Budget
+		resent := 0
+		for now := start; now < start+10*Memory; now += ms {
+			for range perMs {
+				b.Served(now, false)
+			}
+			for b.Spend(now) {
+				resent++
+			}
+		}
+		want := 11*retryReserve + int(retryShare*float64(perMs)*10_000)
+		if resent > want || resent < want*95/100 {
+			t.Errorf("with %d served each ms, %d were sent again, want %d", perMs, resent, want)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+// Package flow decides when work moves: which writes are taken, how long they
+// gather, when the log is synced, and what may be sent again.
+//
+// The design fits in a paragraph. Packets, fsyncs and log entries cost far more
+// than the updates in them, so a write waits for company, and a read never does.
+// Each queue on a write's way goes when it is idle, when it is full, or when it
+// is due, and takes everything along. The waits add up to one deadline, which
+// the write carries. A write that a caller is blocked on is urgent, and is due
+// at once. A node takes only as much as it can answer soon, and refuses imports
+// first, then hot entities, then the rest. A client that is refused keeps less
+// in flight, and fails the calls that then wait too long before sending any
+// part of them. Whatever is sent again comes out of a budget.
+//
+// # The way of a write
+//
+//  1. The client turns an event into updates, and puts each in the [SendQueue]
+//     for its shard's primary. The queue leaves at once if the client is idle
+//     or its callers are all blocked ([Callers]). Otherwise it leaves after
+//     [Gather], or, if it is small, in the packet of a read that goes the same way.
+//  2. The node's [Gatherer] admits the write, and merges it with the other
+//     writes of its shard into one log entry.
+//  3. A round ([Rounds]) proposes all entries together: one frame to each peer,
+//     and one fsync. A busy node has one in each [Round].
+//  4. The secondaries fsync and acknowledge. If the round was small, they do that
+//     in their own next round, so that a node of a large cluster makes one fsync
+//     and one packet to each peer in a round, however many peers it has.
+//  5. Appliers run the committed entry, ahead of those that nobody waits for ([Tasks]).
+//  6. The reply leaves with the next answer to the same client, or else at the
+//     write's deadline ([Replies]).
+//
+// Under overload the Gatherer refuses at step 2. An event needs all of its
+// updates, on several nodes, so refusing a random part of the updates would save
+// almost no event whole. The refusal therefore only slows the client down
+// ([Window]), which sends those updates again and sheds whole calls ([Waitlist]).
+//
+// The package has no sockets, goroutines, locks or clocks. Real nodes and
+// clients run it, and so does the simulator. Its numbers are all in limits.go.
+package flow
+
+import (
+	"math"
+	"time"
+)
+
+// Instant is a reading of a clock that never steps.
+type Instant = time.Duration
+
+// Never is later than any reading.
+const Never Instant = math.MaxInt64
+
+// recent is a sum whose terms fade over Memory, so it is about what was added in the last Memory.
+type recent struct {
+	sum float64
+	at  Instant
+}
+
+func (r *recent) add(now Instant, amount float64) { r.sum = r.value(now) + amount }
+
+func (r *recent) value(now Instant) float64 {
+	if now > r.at {
+		r.sum *= math.Exp(-float64(now-r.at) / float64(Memory))
+		r.at = now
+	}
+	return r.sum
+}

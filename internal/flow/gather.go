@@ -1,0 +1,203 @@
+package flow
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Write is a client's command, with whatever its node needs in order to reply.
+type Write[R any] struct {
+	Shard   shardmap.ShardID
+	Command []byte
+	Urgent  bool
+	Reply   R
+}
+
+// Entry is one shard's writes of one round.
+type Entry[R any] struct {
+	Shard shardmap.ShardID
+	// Data is for the log, which may keep it.
+	Data []byte
+	// Replies has one element for each command in Data.
+	Replies []R
+	// ProposedAt is when its round began.
+	ProposedAt Instant
+
+	size   load
+	urgent bool
+}
+
+// Gatherer admits a node's writes, and merges those of each shard into an entry.
+type Gatherer[R any] struct {
+	backlog backlog
+	writes  recent
+
+	open    []openEntry[R] // by shard
+	pending []*Entry[R]    // the open entries, oldest first
+	spare   []*Entry[R]
+	// gathered is the size of the open entries. Of the urgent entries, urgentOpen are open and urgentInFlight proposed.
+	gathered, urgentOpen, urgentInFlight int
+
+	// imports wait for room. A refusal would cost their client a pause and another transfer.
+	imports     []waitingImport[R]
+	importBytes int
+	unapplied   int
+}
+
+type openEntry[R any] struct {
+	*Entry[R]
+	buffer []byte
+}
+
+type waitingImport[R any] struct {
+	Write[R]
+	since Instant
+}
+
+// NewGatherer returns a gatherer for a cluster of so many shards.
+func NewGatherer[R any](shards int) *Gatherer[R] {
+	return &Gatherer[R]{open: make([]openEntry[R], shards), backlog: backlog{byShard: make([]int, shards)}}
+}
+
+// Admit copies a write into the next round, and reports whether there was room. Any command but live events
+// counts as an import, and may first wait for room.
+func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
+	if codec.KindOf(w.Command) == codec.KindLive {
+		if !g.backlog.takesLive(now, w.Shard, len(w.Command)) || !g.fits(&w) {
+			return false
+		}
+		g.add(now, &w, liveLoad(len(w.Command)))
+		return true
+	}
+	if len(g.imports) == 0 && g.addImport(now, &w) {
+		return true
+	}
+	if g.importBytes > 2*minBacklogBytes {
+		return false
+	}
+	w.Command = bytes.Clone(w.Command)
+	g.imports = append(g.imports, waitingImport[R]{w, now})
+	g.importBytes += len(w.Command) + writeOverhead
+	return true
+}
+
+// RefusesHot reports whether the shard's hot entities must be left out of a write before it is offered.
+func (g *Gatherer[R]) RefusesHot(now Instant, shard shardmap.ShardID) bool {
+	return g.backlog.refusesHot(now, shard)
+}
+
+// IsHot reports whether an entity with this share of a node's bytes is hot.
+func IsHot(share float64) bool { return share > hotShare }
+
+// AdmitImports lets in the waiting imports that there is now room for, and appends to expired the replies of those that
+// have waited too long. unapplied is the size of what the appliers have in hand.
+func (g *Gatherer[R]) AdmitImports(now Instant, unapplied int, expired []R) []R {
+	g.unapplied = unapplied
+	gone := 0
+	for ; gone < len(g.imports); gone++ {
+		w := &g.imports[gone]
+		if now-w.since > MaxWait {
+			expired = append(expired, w.Reply)
+		} else if !g.addImport(now, &w.Write) {
+			break
+		}
+		g.importBytes -= len(w.Command) + writeOverhead
+	}
+	g.imports = slices.Delete(g.imports, 0, gone)
+	return expired
+}
+
+func (g *Gatherer[R]) addImport(now Instant, w *Write[R]) bool {
+	if !g.backlog.takesImport(now, g.unapplied) || !g.fits(w) {
+		return false
+	}
+	g.add(now, w, load{imported: len(w.Command) + writeOverhead})
+	return true
+}
+
+// fits reports whether the shard's entry would still fit in a frame to a peer.
+func (g *Gatherer[R]) fits(w *Write[R]) bool {
+	return len(g.open[w.Shard].buffer)+len(w.Command) <= wire.MaxMessageBytes
+}
+
+func (g *Gatherer[R]) add(now Instant, w *Write[R], size load) {
+	open := &g.open[w.Shard]
+	if open.Entry == nil {
+		open.Entry = g.newEntry(w.Shard)
+		g.pending = append(g.pending, open.Entry)
+	}
+	if w.Urgent && !open.urgent {
+		open.urgent = true
+		g.urgentOpen++
+	}
+	open.buffer, open.Replies = codec.AppendCommand(open.buffer, w.Command), append(open.Replies, w.Reply)
+	open.size.add(size)
+	g.gathered += size.total()
+	g.backlog.add(now, w.Shard, size)
+	g.writes.add(now, 1)
+}
+
+func (g *Gatherer[R]) newEntry(shard shardmap.ShardID) *Entry[R] {
+	if len(g.spare) == 0 {
+		return &Entry[R]{Shard: shard}
+	}
+	e := g.spare[len(g.spare)-1]
+	g.spare, e.Shard = g.spare[:len(g.spare)-1], shard
+	return e
+}
+
+// Waiting describes what the next round would take.
+func (g *Gatherer[R]) Waiting(now Instant) Waiting {
+	return Waiting{Bytes: g.gathered, Urgent: g.urgentOpen > 0, UrgentInFlight: g.urgentInFlight > 0, Quiet: g.writes.value(now) < quietWrites}
+}
+
+// Seal appends the entries of a round to dst. Each must come back to Finish.
+func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entry[R] {
+	if kind == NoRound {
+		return dst
+	}
+	first, size := len(dst), 0
+	g.pending = slices.DeleteFunc(g.pending, func(e *Entry[R]) bool {
+		if kind == UrgentRound && !e.urgent {
+			return false
+		}
+		dst, size = append(dst, e), size+len(g.open[e.Shard].buffer)
+		return true
+	})
+	g.urgentInFlight, g.urgentOpen = g.urgentInFlight+g.urgentOpen, 0
+
+	data := make([]byte, size) // one allocation for the whole round
+	for _, e := range dst[first:] {
+		open := &g.open[e.Shard]
+		n := copy(data, open.buffer)
+		e.Data, e.ProposedAt, data = data[:n:n], now, data[n:]
+		g.gathered -= e.size.total()
+		open.Entry, open.buffer = nil, open.buffer[:0]
+		if cap(open.buffer) > FullBytes {
+			open.buffer = nil
+		}
+	}
+	return dst
+}
+
+// Finish takes back an entry whose writes have had their replies, and reuses it.
+func (g *Gatherer[R]) Finish(now Instant, e *Entry[R]) {
+	g.backlog.finish(now, e.Shard, e.size)
+	if e.urgent {
+		g.urgentInFlight--
+	}
+	if len(g.spare) < 2*len(g.open) {
+		clear(e.Replies)
+		*e = Entry[R]{Replies: e.Replies[:0]}
+		g.spare = append(g.spare, e)
+	}
+}
+
+// InFlight returns the size of the writes that are admitted and unanswered, and whether imports are among them.
+func (g *Gatherer[R]) InFlight() (bytes int, importing bool) {
+	return g.backlog.total(), g.backlog.imported > 0
+}

@@ -1,0 +1,80 @@
+package flow
+
+import "time"
+
+// The waits of a write. journal/flow.md has the measurements behind all the numbers in this file.
+const (
+	// Gather is how long a busy client holds an update back, unless it is configured otherwise.
+	Gather = 10 * time.Millisecond
+	// Round is the time between a busy node's rounds.
+	Round = 12 * time.Millisecond
+	// NodeTime is the rest of a write's deadline, after the client's Gather.
+	NodeTime = 30 * time.Millisecond
+	// Brief is the most that anything waits for what is already under way: an urgent
+	// round for the one before, a round's frames for its fsync, and a queue for the
+	// callers that have just been answered.
+	Brief = 2 * time.Millisecond
+
+	// promisedAcknowledgement is the 99th percentile that the waits must leave room for.
+	promisedAcknowledgement = 50 * time.Millisecond
+)
+
+// What counts as quiet, small or full.
+const (
+	// A node with fewer than quietWrites in a Memory starts a round for each.
+	quietWrites = 200
+	// A send queue of up to smallQueueBytes costs less than its packet.
+	smallQueueBytes = 2 << 10
+	// A round of up to smallRoundBytes costs less than its fsyncs.
+	smallRoundBytes = 32 << 10
+	// FullBytes is a batch, or a connection's input or output, that gains nothing by growing.
+	FullBytes = 64 << 10
+	// writeOverhead stands for the bookkeeping of one write.
+	writeOverhead = 64
+	// blockedAfter is how many calls in a row must follow an answer before the callers count as blocked.
+	blockedAfter = 8
+)
+
+// Overload.
+const (
+	// Memory is how long rates and refusals are remembered.
+	Memory = time.Second
+	// MaxBacklog is how much work a node takes, measured by what it has lately answered.
+	MaxBacklog = 100 * time.Millisecond
+	// A node that has been idle doesn't know its speed, and takes minBacklogBytes. None takes more than maxBacklogBytes.
+	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20
+	// MaxWait is how long a call or an import waits for room before it is refused.
+	MaxWait = time.Second
+	// An entity with more than hotShare of a node's bytes is hot.
+	hotShare = 0.1
+	// A refused batch pauses for a Round, and twice as long after each further refusal, up to maxBackoff.
+	maxBackoff = 500 * time.Millisecond
+
+	// A client may send again retryShare of the requests that were served, and retryReserve more in each Memory.
+	retryShare, retryReserve = 0.2, 100
+)
+
+// Applying.
+const (
+	// applyBytes is a few hundred microseconds of applying, after which an applier lets reads have its core.
+	applyBytes = 24 << 10
+	// Appliers that are behindBy late get more cores, all but one, and reads are answered in turns that are ReadTurn apart.
+	behindBy, ReadTurn = 8 * time.Millisecond, time.Millisecond
+	// SecondaryLag is how long entries that nobody waits for give way to those that clients do.
+	SecondaryLag = 100 * time.Millisecond
+)
+
+// These fail to compile if the numbers stop fitting together.
+const (
+	// The deadline leaves a fifth of the promise to the network and the scheduler.
+	_ = uint64(promisedAcknowledgement*4/5 - Gather - NodeTime)
+	// A write may wait for its primary's round and for a secondary's, and for the fsync of each.
+	_ = uint64(NodeTime - 2*(Round+Brief))
+	// A node whose writes are merely waiting for their deadline is far from refusing any.
+	_ = uint64(MaxBacklog - 3*NodeTime)
+	// A refused batch is tried again before the calls behind it give up.
+	_ = uint64(MaxWait - maxBackoff*3/2)
+	// A full batch never counts as a large write, and a small queue is a sliver of one.
+	_ = uint64(largeWriteBytes - 2*FullBytes)
+	_ = uint64(FullBytes - 16*smallQueueBytes)
+)

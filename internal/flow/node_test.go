@@ -1,0 +1,253 @@
+package flow
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const (
+	ms    = time.Millisecond
+	start = time.Hour
+)
+
+func command(kind codec.Kind, size int) []byte {
+	return append([]byte{byte(kind)}, make([]byte, size-1)...)
+}
+
+func live(shard shardmap.ShardID, size int) Write[int] {
+	return Write[int]{Shard: shard, Command: command(codec.KindLive, size)}
+}
+
+func imported(size, reply int) Write[int] {
+	return Write[int]{Command: command(codec.KindImport, size), Reply: reply}
+}
+
+// fill offers writes to the shards in turn until one is refused, and returns the bytes in flight.
+func fill(g *Gatherer[int], now Instant, shards int) int {
+	for i := 0; g.Admit(now, live(shardmap.ShardID(i%shards), 1000)); i++ {
+	}
+	bytes, _ := g.InFlight()
+	return bytes
+}
+
+func finishAll(g *Gatherer[int], now Instant) {
+	for _, e := range g.Seal(now, FullRound, nil) {
+		g.Finish(now, e)
+	}
+}
+
+func TestRoundsAreSpacedByTheNodesOwnLoad(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap         time.Duration
+		least, most int // rounds in the last second
+	}{
+		"a quiet node has a round for each write": {10 * ms, 100, 100},
+		"single writes from many clients":         {ms, 83, 84},
+		"a busy node":                             {10 * time.Microsecond, 83, 84},
+	} {
+		g, r, rounds := NewGatherer[int](1), Rounds{}, 0
+		for now := start; now < start+3*time.Second; now += c.gap {
+			g.Admit(now, live(0, 50))
+			if r.Begin(now, g.Waiting(now), false) != NoRound {
+				finishAll(g, now)
+				if now >= start+2*time.Second {
+					rounds++
+				}
+			}
+		}
+		if rounds < c.least || rounds > c.most {
+			t.Errorf("%s: %d rounds a second", name, rounds)
+		}
+	}
+}
+
+func TestKindsOfRound(t *testing.T) {
+	small, large := Waiting{Bytes: 100}, Waiting{Bytes: 2 * smallRoundBytes}
+	urgent, behindUrgent := Waiting{Bytes: 100, Urgent: true}, Waiting{Bytes: 100, Urgent: true, UrgentInFlight: true}
+	var r Rounds
+	for i, step := range []struct {
+		at       time.Duration
+		waiting  Waiting
+		unsynced bool
+		want     RoundKind
+	}{
+		{0, Waiting{}, false, NoRound},
+		{0, small, false, SmallRound},
+		{ms, large, true, NoRound},
+		{ms, urgent, false, UrgentRound},
+		{ms + Brief/2, behindUrgent, false, NoRound},
+		{ms + Brief, behindUrgent, false, UrgentRound},
+		{ms + Brief, urgent, false, UrgentRound},
+		{Round, large, false, FullRound},
+		{2 * Round, urgent, false, FullRound},
+		{3*Round - 1, Waiting{}, true, NoRound},
+		{3 * Round, Waiting{}, true, SmallRound},
+	} {
+		if got := r.Begin(start+step.at, step.waiting, step.unsynced); got != step.want {
+			t.Errorf("step %d: got kind %d, want %d", i, got, step.want)
+		}
+	}
+}
+
+func TestAnUrgentRoundTakesItsShardsWholeAndNoOthers(t *testing.T) {
+	g := NewGatherer[int](2)
+	writes := []Write[int]{live(0, 10), live(1, 20), live(1, 30)}
+	writes[2].Urgent = true
+	for i, w := range writes {
+		w.Reply = i
+		g.Admit(start, w)
+	}
+	round := g.Seal(start, UrgentRound, nil)
+	want := codec.AppendCommand(codec.AppendCommand(nil, writes[1].Command), writes[2].Command)
+	if len(round) != 1 || !slices.Equal(round[0].Replies, []int{1, 2}) || !bytes.Equal(round[0].Data, want) {
+		t.Fatalf("the round is %+v", round)
+	}
+	if w := g.Waiting(start); w.Bytes != 10+writeOverhead || w.Urgent || !w.UrgentInFlight {
+		t.Errorf("after the round, %+v waits", w)
+	}
+	g.Finish(start, round[0])
+	finishAll(g, start)
+	if left, _ := g.InFlight(); left != 0 || g.Waiting(start) != (Waiting{Quiet: true}) {
+		t.Errorf("at the end %d bytes are in flight, and %+v waits", left, g.Waiting(start))
+	}
+}
+
+func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
+	const shards = 100
+	for _, perSecond := range []int{1 << 20, 50 << 20, 400 << 20} {
+		g, now := NewGatherer[int](shards), start
+		for ; now < start+5*Memory; now += ms {
+			for i := range perSecond / 1000 / 10_000 {
+				g.Admit(now, live(shardmap.ShardID(i%shards), 10_000))
+			}
+			finishAll(g, now)
+		}
+		want := min(max(perSecond/10, minBacklogBytes), maxBacklogBytes)
+		if got := fill(g, now, shards); got < want*9/10 || got > want*11/10 {
+			t.Errorf("at %d bytes a second it took %d, want about %d", perSecond, got, want)
+		}
+	}
+}
+
+func TestNoShardOrWriteShutsOutItsNeighbours(t *testing.T) {
+	g := NewGatherer[int](3)
+	if held := fill(g, start, 1); held > minBacklogBytes/2+2000 || !g.Admit(start, live(1, 1000)) {
+		t.Errorf("a stuck shard took %d bytes, or its neighbour was refused", held)
+	}
+	g = NewGatherer[int](3)
+	if !g.Admit(start, live(0, 30<<20)) || !g.Admit(start, live(0, 1000)) || !g.Admit(start, live(1, 1000)) {
+		t.Error("a large write or its neighbours were refused")
+	}
+	if g.Admit(start, live(2, 30<<20)) {
+		t.Error("large writes have no bound")
+	}
+}
+
+// A larger entry would fit in no frame to a peer, and past the log's largest record would stop the node.
+func TestWritesAreNotMergedPastWhatAPeerTakes(t *testing.T) {
+	g := NewGatherer[int](1)
+	large := live(0, wire.MaxMessageBytes/2)
+	if !g.Admit(start, Write[int]{Command: command(codec.KindRestorePage, 30<<20)}) || g.Admit(start, large) {
+		t.Fatal("the first write was refused, or the second taken")
+	}
+	if g.Seal(start, FullRound, nil); !g.Admit(start, large) {
+		t.Error("the second write is refused in the next round too")
+	}
+}
+
+func TestImportsAreRefusedFirstAndThenHotEntities(t *testing.T) {
+	const shards = 100
+	g := NewGatherer[int](shards)
+	importsUntil, hotUntil, all := 0, 0, 0
+	for ; g.Admit(start, live(shardmap.ShardID(all%shards), 1000)); all++ {
+		if g.backlog.takesImport(start, g.backlog.live*2) { // secondaries have twice as much to apply
+			importsUntil = all
+		}
+		if !g.RefusesHot(start, 0) {
+			hotUntil = all
+		}
+	}
+	if importsUntil == 0 || importsUntil >= hotUntil || hotUntil > all*6/10 {
+		t.Errorf("of %d writes, imports were taken until %d and hot entities until %d", all, importsUntil, hotUntil)
+	}
+}
+
+func TestImportsWaitForRoomWithinBounds(t *testing.T) {
+	const chunk = 64 << 10
+	g := NewGatherer[int](1)
+	g.Admit(start, live(0, 50))
+	finishAll(g, start)
+	g.AdmitImports(start, maxBacklogBytes, nil)
+	offered := 0
+	for ; g.Admit(start, imported(chunk, offered)); offered++ {
+		if offered > maxBacklogBytes/chunk {
+			t.Fatal("the queue has no bound")
+		}
+	}
+	if _, importing := g.InFlight(); importing {
+		t.Fatal("an import was let in while the appliers were far behind")
+	}
+
+	// No live write is in flight now, but more are likely to come.
+	g.AdmitImports(start+ms, 0, nil)
+	admitted := g.Seal(start+ms, FullRound, nil)[0].Replies
+	if got := len(admitted) * chunk; got < minBacklogBytes/4 || got > minBacklogBytes/3 || !slices.IsSorted(admitted) {
+		t.Errorf("beside live writes, chunks %v were let in", admitted)
+	}
+	expired := g.AdmitImports(start+2*MaxWait, 0, nil)
+	if len(admitted)+len(expired) != offered || g.importBytes != 0 {
+		t.Errorf("of %d imports %d were let in and %d expired", offered, len(admitted), len(expired))
+	}
+}
+
+func TestRepliesWaitOnlyForLikelyCompany(t *testing.T) {
+	deadline := start + NodeTime
+	var r Replies
+	r.Requested(start, 3, false)
+	if r.Acknowledged(start, start) {
+		t.Error("a reply without time to spare was held")
+	}
+	if !r.Acknowledged(start, deadline) || r.Due(deadline-Brief-1) || !r.Due(deadline-Brief) {
+		t.Error("a reply wasn't held for the next, or not until just before its deadline")
+	}
+	if r.Acknowledged(start, deadline) {
+		t.Error("the last reply was held, with nothing to come")
+	}
+	r.Sent()
+	r.Requested(start, 1, true)
+	if r.Holding() || !r.Acknowledged(start+ms, deadline) {
+		t.Error("a reply wasn't held for the next read")
+	}
+}
+
+func TestAwaitedTasksGoFirstUntilOthersHaveWaitedLong(t *testing.T) {
+	for waited, want := range map[time.Duration]string{SecondaryLag / 2: "awaited", 2 * SecondaryLag: "other"} {
+		q := Tasks[string]{Cores: 1}
+		q.Push(start-waited, "other", applyBytes, false)
+		q.Push(start, "awaited", applyBytes, true)
+		if batch, _ := q.Take(start, nil); !slices.Equal(batch, []string{want}) {
+			t.Errorf("after %v, the first batch was %v", waited, batch)
+		}
+	}
+}
+
+func TestAppliersTakeMoreCoresAsTheyFallBehind(t *testing.T) {
+	for lag, want := range map[time.Duration]int{0: 1, behindBy + 1: 3, NodeTime: 4} {
+		q, running := Tasks[int]{Cores: 4}, 0
+		for i := range 10 {
+			q.Push(start, i, applyBytes, true)
+		}
+		for ; running < q.Cores && q.WantsApplier(start+lag); running++ {
+			q.Take(start+lag, nil)
+		}
+		if running != want {
+			t.Errorf("%v behind, %d appliers run, want %d", lag, running, want)
+		}
+	}
+}

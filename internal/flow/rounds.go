@@ -1,0 +1,83 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+)
+
+// Waiting describes the writes that have gathered on a node.
+type Waiting struct {
+	// Bytes is zero if there are none.
+	Bytes int
+	// Urgent says that a caller is blocked on one of them, and UrgentInFlight that an earlier such write is unanswered.
+	Urgent, UrgentInFlight bool
+	// Quiet says that writes have lately come too seldom to share rounds.
+	Quiet bool
+}
+
+// RoundKind says what a round takes.
+type RoundKind uint8
+
+// The kinds of round.
+const (
+	// NoRound is none yet.
+	NoRound RoundKind = iota
+	// UrgentRound takes only the shards that have an urgent write. The others' entries stay few and large.
+	UrgentRound
+	// FullRound takes everything.
+	FullRound
+	// SmallRound is a full round that costs less than its fsyncs. Its frames wait for this node's fsync, to share
+	// packets with the acknowledgements that it releases, and peers leave their fsync to their own next round.
+	SmallRound
+)
+
+// Rounds is a node's group commit. It spaces rounds by the node's own load, whatever the number of its clients.
+type Rounds struct {
+	// Period replaces Round, if it is set. A simulation with few clients needs longer rounds for them to overlap.
+	Period time.Duration
+
+	nextFull, nextUrgent Instant
+}
+
+// Due returns when the next round is. unsynced says that the log holds records that wait for a round's fsync.
+func (r *Rounds) Due(w Waiting, unsynced bool) Instant {
+	return min(r.fullDue(w, unsynced), r.urgentDue(w))
+}
+
+// Begin starts the round that is due, if any.
+func (r *Rounds) Begin(now Instant, w Waiting, unsynced bool) RoundKind {
+	if now < r.Due(w, unsynced) {
+		return NoRound
+	}
+	if w.Urgent {
+		r.nextUrgent = now + Brief
+	}
+	if now < r.fullDue(w, unsynced) {
+		return UrgentRound
+	}
+	r.nextFull = now + cmp.Or(r.Period, Round)
+	if w.Urgent || w.Quiet || w.Bytes > smallRoundBytes {
+		return FullRound
+	}
+	return SmallRound
+}
+
+func (r *Rounds) fullDue(w Waiting, unsynced bool) Instant {
+	switch {
+	case w.Bytes > 0 && w.Quiet:
+		return 0
+	case w.Bytes > 0 || unsynced:
+		return r.nextFull
+	}
+	return Never
+}
+
+func (r *Rounds) urgentDue(w Waiting) Instant {
+	switch {
+	case !w.Urgent:
+		return Never
+	case w.UrgentInFlight:
+		return r.nextUrgent
+	}
+	return 0
+}

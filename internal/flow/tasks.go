@@ -1,0 +1,86 @@
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+// Tasks orders a node's committed entries, and says how many appliers should run. Fewer
+// appliers mean fuller batches, fewer wake-ups, and a core for reads.
+type Tasks[T any] struct {
+	// Cores is the most appliers that there are.
+	Cores int
+	// Importing gives up the core for reads sooner. Imports are let in only while few tasks wait, so they never look far behind.
+	Importing bool
+
+	// awaited holds the tasks that clients wait for, and others the rest.
+	awaited, others []queuedTask[T]
+	bytes, running  int
+}
+
+type queuedTask[T any] struct {
+	task  T
+	bytes int
+	since Instant
+}
+
+// Push adds a task.
+func (q *Tasks[T]) Push(now Instant, task T, bytes int, awaited bool) {
+	queue := &q.others
+	if awaited {
+		queue = &q.awaited
+	}
+	*queue, q.bytes = append(*queue, queuedTask[T]{task, bytes, now}), q.bytes+bytes
+}
+
+// Bytes returns the size of the tasks that wait.
+func (q *Tasks[T]) Bytes() int { return q.bytes }
+
+// Behind reports whether the node is short of CPU, so that it should make reads share their wake-ups.
+func (q *Tasks[T]) Behind(now Instant) bool { return q.lag(now) > behindBy }
+
+func (q *Tasks[T]) lag(now Instant) (lag time.Duration) {
+	for _, queue := range [...][]queuedTask[T]{q.awaited, q.others} {
+		if len(queue) > 0 {
+			lag = max(lag, now-queue[0].since)
+		}
+	}
+	return lag
+}
+
+// WantsApplier reports whether one more applier should start.
+func (q *Tasks[T]) WantsApplier(now Instant) bool {
+	switch {
+	case len(q.awaited)+len(q.others) == 0:
+		return false
+	case q.running == 0:
+		return true
+	case q.Importing:
+		return q.bytes > q.running*FullBytes
+	case q.running < q.Cores-1:
+		return q.Behind(now)
+	}
+	return q.lag(now) > 2*Round
+}
+
+// Take appends an applier's next batch, and reports whether more of its kind waits behind it. If the batch
+// is empty the applier should sleep, and otherwise it calls Done.
+func (q *Tasks[T]) Take(now Instant, batch []T) (_ []T, more bool) {
+	if !q.WantsApplier(now) {
+		return batch, false
+	}
+	q.running++
+	queue := &q.awaited
+	if len(q.awaited) == 0 || len(q.others) > 0 && q.awaited[0].since-q.others[0].since > SecondaryLag {
+		queue = &q.others
+	}
+	count, bytes := 0, 0
+	for ; count < len(*queue) && bytes < applyBytes; count++ {
+		batch, bytes = append(batch, (*queue)[count].task), bytes+(*queue)[count].bytes
+	}
+	*queue, q.bytes = slices.Delete(*queue, 0, count), q.bytes-bytes
+	return batch, len(*queue) > 0
+}
+
+// Done notes that an applier has finished its batch.
+func (q *Tasks[T]) Done() { q.running-- }

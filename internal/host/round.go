@@ -1,0 +1,69 @@
+package host
+
+import (
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+// roundState carries out what flow.Rounds decides.
+type roundState struct {
+	flow.Rounds
+	// kind is the round that this step has begun, and waiting is what that leaves.
+	kind    flow.RoundKind
+	waiting flow.Waiting
+
+	// held are a small round's frames. They go once the log is synced to heldFor, or at heldUntil.
+	held      []*Frame
+	heldFor   replica.Address
+	heldUntil replica.Instant
+}
+
+// BeginRound belongs in every step, after its inputs. It says whether a round is due, and the shell then proposes that round's entries.
+func (h *Host) BeginRound(w flow.Waiting) flow.RoundKind {
+	r := &h.round
+	r.kind, r.waiting = r.Begin(h.now.Mono, w, h.awaitsRound()), flow.Waiting{}
+	switch r.kind {
+	case flow.NoRound:
+		r.waiting = w
+	case flow.UrgentRound:
+		r.waiting = flow.Waiting{Bytes: w.Bytes}
+	case flow.SmallRound:
+		h.disk.patient = true
+	}
+	return r.kind
+}
+
+// awaitsRound reports whether the log has records that no fsync has been asked for.
+func (h *Host) awaitsRound() bool { return h.store.End() > h.disk.asked }
+
+// flushRound holds or releases frames, and returns when the shell must step again for a round's sake.
+func (h *Host) flushRound() replica.Instant {
+	r, frames := &h.round, h.out.Frames
+	if r.kind == flow.SmallRound && !h.disk.hurry {
+		r.heldFor, r.heldUntil = h.store.End(), h.now.Mono+flow.Brief
+		for _, f := range frames {
+			f.Patient = true
+		}
+	}
+	r.kind = flow.NoRound
+	due := r.Due(r.waiting, h.awaitsRound())
+
+	if h.disk.hurry || h.disk.synced >= r.heldFor || h.now.Mono >= r.heldUntil {
+		if r.heldFor = 0; len(r.held) > 0 {
+			h.out.Frames, r.held = append(r.held, frames...), emptied(frames)
+		}
+		return due
+	}
+	h.out.Frames = frames[:0]
+	for _, f := range frames {
+		if f.Heartbeat != nil {
+			h.out.Frames = append(h.out.Frames, f)
+		} else {
+			r.held = append(r.held, f)
+		}
+	}
+	if len(r.held) == 0 {
+		return due
+	}
+	return min(due, r.heldUntil)
+}

@@ -1,0 +1,208 @@
+package node
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// writeQueue shares a flow.Gatherer between the goroutines that admit writes, propose them and answer them.
+type writeQueue struct {
+	mu       sync.Mutex
+	gatherer *flow.Gatherer[pendingWrite]
+	// told is what the host last heard to be waiting.
+	told flow.Waiting
+
+	// round belongs to the node's lock.
+	round []*flow.Entry[pendingWrite]
+}
+
+// pendingWrite is what it takes to answer an admitted write.
+type pendingWrite struct {
+	out      *outbox
+	tag      uint64
+	outcomes int
+	// deadline is how long the reply may wait for company.
+	deadline flow.Instant
+	query    []byte
+	// pushedBack, if set, marks the updates of the client's command that were left out.
+	pushedBack []bool
+}
+
+// admit takes a write into the next round, or else returns its reply.
+func (n *Node) admit(at flow.Instant, out *outbox, r *wire.Request) (reply wire.Reply, taken bool) {
+	w := flow.Write[pendingWrite]{
+		Shard: r.Shard, Command: r.Body, Urgent: r.Urgent,
+		Reply: pendingWrite{out: out, tag: r.Tag, deadline: at + r.ReplyWithin, query: r.Query},
+	}
+	live := codec.KindOf(r.Body) == codec.KindLive
+	if live {
+		n.hot.sample(r.Shard, r.Body)
+	}
+	q := &n.writes
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if live && q.gatherer.RefusesHot(at, r.Shard) {
+		w.Command, w.Reply.pushedBack = n.hot.pushBack(r.Shard, r.Body)
+	}
+	if len(w.Command) == 0 {
+		n.meters.refuse("hot_entity", len(w.Reply.pushedBack))
+		return wire.Reply{Tag: r.Tag, Primary: n.config.Self, Body: w.Reply.spread(nil)}, false
+	}
+	w.Reply.outcomes = codec.Count(w.Command)
+	switch {
+	case q.gatherer.Admit(at, w):
+		if w.Reply.pushedBack != nil {
+			n.meters.refuse("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
+		}
+		return reply, true
+	case live:
+		n.meters.refuse("write_backlog", 1)
+		return wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Congested: true, Primary: n.config.Self, Body: tooManyWrites}, false
+	}
+	return n.importRefusal(r.Tag), false
+}
+
+var tooManyWrites = []byte("too many writes are waiting")
+
+func (n *Node) importRefusal(tag uint64) wire.Reply {
+	n.meters.refuse("import_backlog", 1)
+	return wire.Reply{Tag: tag, Status: wire.Overloaded, Primary: n.config.Self, Body: []byte("the node is busy; live traffic goes first")}
+}
+
+// announceWrites has the host stepped, if the writes that were just admitted bring its next round forward.
+func (n *Node) announceWrites(at flow.Instant) {
+	q := &n.writes
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if w := q.gatherer.Waiting(at); w.Bytes > 0 && q.told.Bytes == 0 || w.Urgent && !q.told.Urgent {
+		n.stepDue.raise()
+	}
+}
+
+// proposeRound is part of every step.
+func (n *Node) proposeRound(at flow.Instant) {
+	q := &n.writes
+	q.mu.Lock()
+	_, importing := q.gatherer.InFlight()
+	expired := q.gatherer.AdmitImports(at, n.tasks.backlog(importing), nil)
+	q.round = q.gatherer.Seal(at, n.host.BeginRound(q.gatherer.Waiting(at)), q.round[:0])
+	q.told = q.gatherer.Waiting(at)
+	q.mu.Unlock()
+
+	for _, e := range q.round {
+		p := (*proposal)(e)
+		if refusal := n.host.Propose(p.Shard, p.Data, p); refusal != host.Accepted {
+			p.fail(n, n.refusalReply(p.Shard, refusal))
+		}
+	}
+	if len(expired) > 0 {
+		go n.refuseAll(expired, n.importRefusal)
+	}
+}
+
+func (n *Node) refuseAll(writes []pendingWrite, refusal func(tag uint64) wire.Reply) {
+	var replied replier
+	for _, w := range writes {
+		w.deadline = 0
+		n.acknowledge(0, &w, refusal(w.tag))
+		replied.note(w.out)
+	}
+	replied.flush()
+}
+
+func (q *writeQueue) finish(at flow.Instant, p *proposal) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.gatherer.Finish(at, (*flow.Entry[pendingWrite])(p))
+}
+
+func (q *writeQueue) inFlight() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	bytes, _ := q.gatherer.InFlight()
+	return bytes
+}
+
+func (q *writeQueue) refusesHot(shard shardmap.ShardID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.gatherer.RefusesHot(now().Mono, shard)
+}
+
+// proposal is an entry of clients' writes, as a waiter.
+type proposal flow.Entry[pendingWrite]
+
+func (p *proposal) done(n *Node, position replica.Position, outcomes []byte, replied *replier) {
+	at := now().Mono
+	n.meters.countWrite(p.Shard, outcomes, at-p.ProposedAt)
+	for i := range p.Replies {
+		w := &p.Replies[i]
+		reply := wire.Reply{Tag: w.tag, Primary: n.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
+		reply.Body, outcomes = w.spread(outcomes[:w.outcomes]), outcomes[w.outcomes:]
+		if w.query != nil {
+			reply = p.answer(n, w, reply, replied)
+		}
+		if n.acknowledge(at, w, reply) {
+			replied.note(w.out)
+		}
+	}
+	n.writes.finish(at, p)
+}
+
+// answer adds the answer to a write's query, unless that would have to wait. The
+// client then asks again, as a read.
+func (p *proposal) answer(n *Node, w *pendingWrite, saved wire.Reply, replied *replier) wire.Reply {
+	if w.out.stream.Unsent() > 0 {
+		return saved
+	}
+	read := wire.Read{Tag: w.tag, Shard: p.Shard, Query: w.query}
+	reply, _ := n.gate.Read(append(replied.scratch[:0], saved.Body...), read, 0, systemClock{})
+	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {
+		return saved
+	}
+	n.meters.countRead(p.Shard, reply.Status)
+	replied.scratch = reply.Body
+	return reply
+}
+
+// fail is called under the node's lock, so it leaves the sockets to another goroutine.
+func (p *proposal) fail(n *Node, reply wire.Reply) {
+	go n.refuseAll(slices.Clone(p.Replies), func(tag uint64) wire.Reply {
+		reply.Tag = tag
+		return reply
+	})
+	n.writes.finish(now().Mono, p)
+}
+
+// spread returns one outcome for each update that the client sent.
+func (w *pendingWrite) spread(outcomes []byte) []byte {
+	if w.pushedBack == nil {
+		return outcomes
+	}
+	all := slices.Repeat([]byte{byte(codec.Overloaded)}, len(w.pushedBack))
+	for i, left := range w.pushedBack {
+		if !left {
+			all[i], outcomes = outcomes[0], outcomes[1:]
+		}
+	}
+	return all
+}
+
+func (n *Node) refusalReply(shard shardmap.ShardID, refusal host.Refusal) wire.Reply {
+	n.meters.refuse(refusal.Label(), 1)
+	reply := wire.Reply{Status: refusal.Status(), Body: []byte(refusal.String())}
+	if v := n.gate.View(shard); v != nil {
+		reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
+		if v.Successor != 0 {
+			reply.Primary = v.Successor
+		}
+	}
+	return reply
+}
