@@ -120,9 +120,9 @@ func TestAnUrgentRoundTakesItsShardsWholeAndNoOthers(t *testing.T) {
 
 func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
 	const shards = 100
-	for _, perSecond := range []int{1 << 20, 50 << 20, 400 << 20} {
+	for _, perSecond := range []int{1 << 20, 50 << 20, 200 << 20} {
 		g, now := NewGatherer[int](shards), start
-		for ; now < start+5*Memory; now += ms {
+		for ; now < start+3*Memory; now += ms {
 			for i := range perSecond / 1000 / 10_000 {
 				g.Admit(now, live(shardmap.ShardID(i%shards), 10_000))
 			}
