@@ -1,15 +1,10 @@
 package ingest
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -17,41 +12,26 @@ import (
 const (
 	// blockBytes is how much text one goroutine parses at a time.
 	blockBytes = 256 << 10
-	// maxLineBytes bounds the memory that a file without line breaks can take.
-	maxLineBytes = api.MaxRequestBytes
+	// maxRecordBytes bounds the memory that a file without line breaks can take.
+	maxRecordBytes = api.MaxRequestBytes
 )
 
-// block is a run of whole rows.
-type block struct {
-	text      string
-	firstLine int
-}
-
-// blockReader cuts a source into blocks.
+// blockReader cuts a text into chunks of whole records.
 type blockReader struct {
 	text    io.Reader
-	format  *format
-	pending []byte // read, and not yet in a block
+	format  textFormat
+	newline string
+	ending  string // what the text must end with, white space aside
+
+	pending []byte // read, and not yet in a chunk
 	atEnd   bool
 	line    int
+	tail    string // the last characters so far, white space aside
 }
 
-// newBlockReader reads the top of a source, and has detect say what its format is.
-func newBlockReader(source Source, read *atomic.Int64, detect func(head string) (*format, error)) (*blockReader, error) {
-	text, err := source.text(read)
-	if err != nil {
-		return nil, err
-	}
-	r := &blockReader{text: text}
-	if err := r.fill(); err != nil {
-		return nil, err
-	}
-	if r.format, err = detect(string(r.pending)); err != nil {
-		return nil, err
-	}
-	r.pending = r.pending[len(r.format.preamble):]
-	r.line = 1 + strings.Count(r.format.preamble, r.format.newline)
-	return r, nil
+func (r *blockReader) skip(size int) {
+	r.line += strings.Count(string(r.pending[:size]), r.newline)
+	r.pending = r.pending[size:]
 }
 
 // fill reads at least a block more, and as much again as is pending, so that a very long line takes linear time.
@@ -61,70 +41,61 @@ func (r *blockReader) fill() error {
 	if cap(r.pending) < want {
 		r.pending = append(make([]byte, 0, want+blockBytes), r.pending...)
 	}
-	// Not io.ReadFull, whose ErrUnexpectedEOF can't be told from that of a gzip file that was cut short.
+	// Not io.ReadFull, whose ErrUnexpectedEOF can't be told from that of a compressed file that was cut short.
 	for len(r.pending) < want && !r.atEnd {
 		n, err := r.text.Read(r.pending[len(r.pending):want])
 		r.pending = r.pending[:len(r.pending)+n]
-		if r.atEnd = errors.Is(err, io.EOF); err != nil && !r.atEnd {
+		r.atEnd = errors.Is(err, io.EOF)
+		if err != nil && !r.atEnd {
 			return fmt.Errorf("the file is damaged or cut short: %w", err)
 		}
 	}
 	return nil
 }
 
-// next returns io.EOF after the last block.
-func (r *blockReader) next() (block, error) {
+func (r *blockReader) next() (chunk, error) {
 	for {
 		if err := r.fill(); err != nil {
-			return block{}, err
+			return nil, err
 		}
 		text := string(r.pending)
 		if !r.atEnd {
-			text = text[:r.format.wholeRows(text)]
+			text = text[:r.format.wholeRecords(text)]
 		}
 		switch {
 		case text != "":
-			b := block{text, r.line}
-			r.line += strings.Count(text, r.format.newline)
-			r.pending = r.pending[:copy(r.pending, r.pending[len(text):])]
-			return b, nil
+			return r.take(text), nil
+		case r.atEnd && r.tail != r.ending:
+			return nil, fmt.Errorf("the file is damaged or cut short: it doesn't end with %s", r.ending)
 		case r.atEnd:
-			return block{}, io.EOF
-		case len(r.pending) > maxLineBytes:
-			return block{}, fmt.Errorf("line %d is longer than %d MiB", r.line, maxLineBytes>>20)
+			return nil, io.EOF
+		case len(r.pending) > maxRecordBytes:
+			return nil, fmt.Errorf("the record on line %d is longer than %d MiB", r.line, maxRecordBytes>>20)
 		}
 	}
 }
 
-// parseBlocks parses blocks on every core, and hands the results to consume in the file's order.
-func parseBlocks[T any](ctx context.Context, r *blockReader, parse func(block) T, consume func(T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	inOrder := make(chan chan T, 2*runtime.GOMAXPROCS(0))
-	group.Go(func() error {
-		defer close(inOrder)
-		for {
-			b, err := r.next()
-			if errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			parsed := make(chan T, 1)
-			select {
-			case inOrder <- parsed:
-				go func() { parsed <- parse(b) }()
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
+// take makes a chunk of the start of what is pending.
+func (r *blockReader) take(text string) chunk {
+	line := r.line
+	r.line += strings.Count(text, r.newline)
+	r.pending = r.pending[:copy(r.pending, r.pending[len(text):])]
+	r.tail = lastVisible(r.tail+lastVisible(text, len(r.ending)), len(r.ending))
+	return func(w *worker) {
+		for text != "" {
+			size := r.format.readRecord(w, text, line)
+			line += strings.Count(text[:size], r.newline)
+			text = text[size:]
 		}
-	})
-	group.Go(func() error {
-		for parsed := range inOrder {
-			if err := consume(<-parsed); err != nil {
-				return err
-			}
+	}
+}
+
+// lastVisible returns the last n bytes of text that aren't white space.
+func lastVisible(text string, n int) (last string) {
+	for i := len(text) - 1; i >= 0 && len(last) < n; i-- {
+		if text[i] > ' ' {
+			last = text[i:i+1] + last
 		}
-		return nil
-	})
-	return group.Wait()
+	}
+	return last
 }

@@ -8,9 +8,10 @@ import (
 // dialect splits CSV rows into cells. It differs from encoding/csv in that a stray quote spoils only its own line,
 // where encoding/csv takes every line up to the next quote with it; and in that cells alias the text.
 type dialect struct {
-	separator byte
-	newline   string
-	width     int // cells in a row; 0 while looking for the header
+	separator   byte
+	newline     string
+	width       int  // cells in a row; 0 while looking for the header
+	backslashes bool // a quote inside quotes is written \", and not ""
 }
 
 type cell struct {
@@ -27,7 +28,19 @@ var (
 )
 
 // split appends the cells of text's first row, and returns that row's size. A bad row's size is that of one line.
+// A row that makes sense only with backslash escapes is read with them.
 func (d dialect) split(text string, cells []cell) (row []cell, size int, err error) {
+	row, size, err = d.splitStrictly(text, cells)
+	if (err != nil || len(row) != d.width) && !d.backslashes && strings.Contains(text[:size], `\"`) {
+		d.backslashes = true
+		if escaped, escapedSize, escapedErr := d.splitStrictly(text, nil); escapedErr == nil && len(escaped) == d.width {
+			return escaped, escapedSize, nil
+		}
+	}
+	return row, size, err
+}
+
+func (d dialect) splitStrictly(text string, cells []cell) (row []cell, size int, err error) {
 	line, rest, _ := strings.Cut(text, d.newline)
 	lineSize := len(text) - len(rest)
 	if strings.IndexByte(line, '"') < 0 {
@@ -68,25 +81,44 @@ func (d dialect) cell(text string, at int) (c cell, end int, err error) {
 		end = d.cellEnd(text, at)
 		return cell{text: trimPadding(text[at:end])}, end, nil
 	}
-	closing, escapes := at+1, false
-	for {
-		i := strings.IndexByte(text[closing:], '"')
-		if i < 0 {
-			return c, 0, errOpenQuote
-		}
-		if closing += i; !strings.HasPrefix(text[closing:], `""`) {
-			break
-		}
-		closing, escapes = closing+2, true
+	closing, escapes := d.closingQuote(text, at+1)
+	if closing < 0 {
+		return c, 0, errOpenQuote
 	}
-	if end = d.cellEnd(text, closing+1); trimPadding(text[closing+1:end]) != "" {
+	end = d.cellEnd(text, closing+1)
+	if trimPadding(text[closing+1:end]) != "" {
 		return c, 0, errAfterQuote
 	}
 	c = cell{text: text[at+1 : closing], quoted: true}
-	if escapes {
+	switch {
+	case escapes && d.backslashes:
+		c.text = withoutBackslashes.Replace(c.text)
+	case escapes:
 		c.text = strings.ReplaceAll(c.text, `""`, `"`)
 	}
 	return c, end, nil
+}
+
+var withoutBackslashes = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+
+// closingQuote finds the quote that ends the cell whose text starts at text[at], or returns -1.
+func (d dialect) closingQuote(text string, at int) (closing int, escapes bool) {
+	special := `"`
+	if d.backslashes {
+		special = `"\`
+	}
+	for at < len(text) {
+		i := strings.IndexAny(text[at:], special)
+		if i < 0 {
+			break
+		}
+		at += i
+		if text[at] == '"' && (d.backslashes || !strings.HasPrefix(text[at:], `""`)) {
+			return at, escapes
+		}
+		at, escapes = at+2, true
+	}
+	return -1, false
 }
 
 func (d dialect) cellEnd(text string, at int) int {

@@ -1,129 +1,112 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"regexp"
 	"strings"
-	"unicode/utf8"
+	"sync/atomic"
 
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
-// format is what an import learns from the top of a file.
-type format struct {
-	newline  string // "\n" (which covers "\r\n") or "\r"
-	table    *table // nil for JSON Lines
-	preamble string // the text before the first row
-	header   string // the last line of that
-}
+const byteOrderMark = "\uFEFF"
 
 // headerLines is how far down a file the CSV header or the first JSON object may be.
 const headerLines = 50
 
-var errEmpty = errors.New("the file is empty")
+// textFormat is CSV, or some arrangement of JSON objects.
+type textFormat interface {
+	// wholeRecords returns how many bytes of text, which more text follows, are sure to be whole records.
+	wholeRecords(text string) int
+	// readRecord passes text's first record to the worker, unless it is blank, and returns its size, good or bad.
+	readRecord(w *worker, text string, line int) (size int)
+}
 
-// detectFormat goes by the content, since a file's name often lies and a pipe has none.
-func detectFormat(head string, s *schema.Schema, options *Mapping) (*format, error) {
-	f := &format{newline: "\n"}
-	if i := strings.IndexAny(head, "\r\n"); i >= 0 && head[i] == '\r' && !strings.HasPrefix(strings.TrimLeft(head[i:], "\r"), "\n") {
-		f.newline = "\r"
+// openFile goes by the content, since a file's name often lies and a pipe has none.
+func openFile(source Source, p *plan, read *atomic.Int64) (*file, error) {
+	if source.startsWith(parquetMagic) {
+		return openParquet(source, p, read)
 	}
-	if err := refuseOtherFormats(strings.TrimSpace(head)); err != nil {
+	text, err := source.text(p.Encoding, read)
+	if err != nil {
 		return nil, err
 	}
+	blocks := &blockReader{text: text, line: 1}
+	if err := blocks.fill(); err != nil {
+		return nil, err
+	}
+	head := string(blocks.pending)
+	if strings.TrimSpace(head) == "" && blocks.atEnd {
+		return &file{next: func() (chunk, error) { return nil, io.EOF }, notes: []string{"the file is empty"}}, nil
+	}
+	f := &file{next: blocks.next}
+	if p.Encoding != "" {
+		f.header = byteOrderMark // rows are given in UTF-8, and the mark overrides the mapping
+	}
+	return f, detectFormat(head, p, f, blocks)
+}
+
+var (
+	startOfArray   = regexp.MustCompile(`^\s*\[\s*[{\]]`)
+	startOfRequest = regexp.MustCompile(`^\s*\{\s*"events"\s*:\s*\[`)
+	startOfPretty  = regexp.MustCompile(`^\s*\{[ \t]*[\r\n]`)
+)
+
+// detectFormat tells blocks how to cut the text, and moves it past whatever comes before the first record.
+func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
+	blocks.newline = "\n" // which covers "\r\n"
+	if i := strings.IndexAny(head, "\r\n"); i >= 0 && head[i] == '\r' && !strings.HasPrefix(strings.TrimLeft(head[i:], "\r"), "\n") {
+		blocks.newline = "\r"
+	}
+	switch {
+	case strings.HasPrefix(head, "PK\x03\x04") || strings.HasPrefix(head, "\xD0\xCF\x11\xE0"):
+		return errors.New("this is a spreadsheet or a zip archive: save it as CSV, or unpack it")
+	case strings.HasPrefix(head, parquetMagic):
+		return errors.New("this is a Parquet file inside a compressed one: unpack it")
+	case len(head) > 1 && (head[0] == 0) != (head[1] == 0):
+		return errors.New("this looks like UTF-16 without a byte-order mark: give --encoding utf-16le or --encoding utf-16be")
+	case startOfArray.MatchString(head):
+		blocks.format, blocks.ending = jsonSequence{}, "]"
+		return nil
+	case startOfRequest.MatchString(head):
+		blocks.format, blocks.ending = jsonSequence{}, "]}"
+		blocks.skip(len(startOfRequest.FindString(head)))
+		return nil
+	case startOfPretty.MatchString(head):
+		blocks.format = jsonSequence{}
+		return nil
+	}
+
+	var likeliest *table
 	rest := head
-	for range headerLines {
+	for above := range headerLines {
 		start := len(head) - len(rest)
 		var line string
-		line, rest, _ = strings.Cut(rest, f.newline)
-		if strings.HasPrefix(strings.TrimSpace(line), "{") {
-			return f, nil
+		line, rest, _ = strings.Cut(rest, blocks.newline)
+		if strings.HasPrefix(strings.TrimSpace(line), "{") && (likeliest == nil || likeliest.found() == 0) {
+			blocks.format = jsonLines{blocks.newline}
+			return nil
 		}
-		if names, d, ok := findHeader(line, f.newline, options.Rename); ok {
-			var err error
-			f.preamble = head[:len(head)-len(rest)]
-			f.header = f.preamble[start:]
-			f.table, err = newTable(names, d, s, options)
-			return f, err
+		t := readHeader(line, blocks.newline, p)
+		if t != nil && t.isComplete(p) {
+			if strings.TrimSpace(head[:start]) != "" {
+				f.notes = append(f.notes, fmt.Sprintf("the header is on line %d; the lines above it are skipped", above+1))
+			}
+			f.columns, f.header, blocks.format = t.columns, f.header+line+blocks.newline, t
+			blocks.skip(len(head) - len(rest))
+			return t.check(p)
+		}
+		if t != nil && (likeliest == nil || t.found() > likeliest.found()) {
+			likeliest = t
 		}
 	}
-	first, _, _ := strings.Cut(strings.TrimSpace(head), f.newline)
-	return nil, fmt.Errorf(`found neither JSON Lines nor a CSV header with the columns "id" and "time"; the file begins %s. `+
-		"If those columns have other names, give them as --rename event_id=id,created_at=time", api.Quote(first))
-}
-
-func refuseOtherFormats(head string) error {
-	compact := strings.Join(strings.Fields(head[:min(len(head), 64)]), "")
-	switch {
-	case head == "":
-		return errEmpty
-	case strings.HasPrefix(head, "PK\x03\x04"):
-		return errors.New("this is a spreadsheet or a zip archive: save it as CSV, or unpack it")
-	case strings.HasPrefix(head, "PAR1"):
-		return errors.New("this is a Parquet file: export it as CSV or JSON Lines")
-	case strings.HasPrefix(compact, "[{"):
-		return errors.New("this is one JSON array, not one event a line: convert it with jq -c '.[]'")
-	case strings.HasPrefix(compact, `{"events":[`):
-		return errors.New("this is a request body, not one event a line: convert it with jq -c '.events[]'")
-	case strings.HasPrefix(head, "{\n ") || strings.HasPrefix(head, "{\r\n ") || strings.HasPrefix(head, "{\n\t"):
-		return errors.New("this JSON is spread over several lines, not one event a line: convert it with jq -c '.'")
+	var lacking error
+	if likeliest != nil {
+		lacking = likeliest.check(p)
 	}
-	return nil
-}
-
-// errBlank marks a row that holds nothing, and so is neither an event nor a mistake.
-var errBlank = errors.New("blank row")
-
-// rowReader reads rows on one goroutine.
-type rowReader struct {
-	*format
-	cells []cell
-	json  apijson.EventDecoder
-}
-
-// next reads the first row of text, which takes size bytes whether or not it is good. The event's fields are
-// appended to fields, and its strings alias text.
-func (r *rowReader) next(text string, fields []api.Field) (event api.Event, size int, err error) {
-	if r.table != nil {
-		if r.cells, size, err = r.table.split(text, r.cells[:0]); err != nil {
-			return event, size, err
-		}
-		event, err = r.table.event(r.cells, fields)
-		return event, size, err
-	}
-	line, rest, _ := strings.Cut(text, r.newline)
-	size = len(text) - len(rest)
-	// Files that were joined with cat have byte-order marks inside.
-	switch line = strings.TrimSpace(strings.TrimPrefix(line, "\uFEFF")); {
-	case line == "":
-		return event, size, errBlank
-	case !utf8.ValidString(line):
-		return event, size, errNotUTF8
-	}
-	event, invalid := r.json.Decode(line, fields)
-	if invalid != nil {
-		return event, size, errors.New(invalid.Message)
-	}
-	return event, size, nil
-}
-
-var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8")
-
-// wholeRows returns how many bytes of text, which more text follows, are sure to be whole rows.
-func (f *format) wholeRows(text string) int {
-	text = text[:strings.LastIndex(text, f.newline)+1]
-	if f.table == nil || !strings.Contains(text, `"`) {
-		return len(text)
-	}
-	var cells []cell
-	for at := 0; at < len(text); {
-		row, size, err := f.table.split(text[at:], cells[:0])
-		if errors.Is(err, errOpenQuote) && len(text)-at < size+maxQuotedBytes {
-			return at
-		}
-		cells, at = row, at+size
-	}
-	return len(text)
+	first, _, _ := strings.Cut(strings.TrimSpace(head), blocks.newline)
+	return cmp.Or(lacking, fmt.Errorf("found neither JSON, Parquet, nor a CSV header that names a field; the file begins %s", api.Quote(first)))
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/pflag"
+
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/schema"
 )
@@ -13,6 +15,7 @@ import (
 // outcome is all that a reader tells of a file.
 type outcome struct {
 	events, bad, notes, absent []string
+	rejects                    string // the bad rows, as a file
 	err                        error
 }
 
@@ -34,9 +37,11 @@ func loadFor(t testing.TB, s *schema.Schema, text string, m Mapping) (o outcome)
 	if err != nil {
 		return outcome{err: err}
 	}
+	o.rejects = r.Header()
 	o.err = Read(t.Context(), r, func(rows []Row) (part outcome) {
 		for _, row := range rows {
 			if row.Err != nil {
+				part.rejects += row.Text
 				part.bad = append(part.bad, fmt.Sprintf("line %d: %v", row.Line, row.Err))
 			} else {
 				part.events = append(part.events, Show(s, row.Event))
@@ -45,11 +50,48 @@ func loadFor(t testing.TB, s *schema.Schema, text string, m Mapping) (o outcome)
 		return part
 	}, func(part outcome) error {
 		o.events, o.bad = append(o.events, part.events...), append(o.bad, part.bad...)
+		o.rejects += part.rejects
 		return nil
 	})
 	o.notes, o.absent = r.Notes(), r.Absent()
 	return o
 }
+
+func (o outcome) want(t testing.TB, events ...string) {
+	t.Helper()
+	if o.err != nil || len(o.bad) > 0 || !slices.Equal(o.events, events) {
+		t.Errorf("got %s, bad rows %q, error %v\nwant %s", o.events, o.bad, o.err, events)
+	}
+}
+
+// wantRefusal checks that the file, or else its only row, is refused with all these words.
+func (o outcome) wantRefusal(t testing.TB, words ...string) {
+	t.Helper()
+	message := fmt.Sprint(o.bad, o.err)
+	if (o.err == nil && len(o.events) > 0) || slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(message, w) }) {
+		t.Errorf("got %s and %s\nwant a refusal with %q", o.events, message, words)
+	}
+}
+
+// flags makes a Mapping as a command line does.
+func flags(t testing.TB, args ...string) (m Mapping) {
+	t.Helper()
+	set := pflag.NewFlagSet("", pflag.ContinueOnError)
+	m.AddFlags(set)
+	if err := set.Parse(args); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+const shopSchema = `
+fields: {card_id: string, country: string, amount: int, price: decimal(2), rate: float, fraud: bool}
+entities:
+  card:
+    key: card_id
+    objects:
+      spend: {counter: {sum: amount}, keep: 1d, bucket: 1h}
+`
 
 const header = "id,time,type,amount,card_id\n"
 
@@ -67,4 +109,4 @@ func payments(from, to int) []string {
 	return rows
 }
 
-func file(rows ...[]string) string { return header + strings.Join(slices.Concat(rows...), "") }
+func csvFile(rows ...[]string) string { return header + strings.Join(slices.Concat(rows...), "") }

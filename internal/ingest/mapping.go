@@ -1,33 +1,125 @@
 package ingest
 
 import (
-	"fmt"
-	"time"
-	_ "time/tzdata" // --time-zone works on machines without a zone database
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"slices"
 
 	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v4"
+
+	"github.com/latelydb/lately/internal/schema"
 )
 
 // Mapping says where an event's ID, time and fields come from, and how they are written. The zero Mapping takes
-// each from the column of its own name.
+// each from the column of its own name. A column is a CSV column, or the path to a value in JSON or Parquet, as in
+// actor.id. AddFlags describes the settings.
 type Mapping struct {
-	Rename   map[string]string // columns, and the fields that they mean
-	TimeZone string            // of times without an offset, which are otherwise bad
+	Rename  map[string]string `yaml:"rename"`
+	Flatten []string          `yaml:"flatten"`
+	Set     map[string]string `yaml:"set"`
+	Ignore  []string          `yaml:"ignore"`
+	Absent  []string          `yaml:"absent"`
+
+	IDFrom  []string `yaml:"id-from"`
+	MakeIDs bool     `yaml:"make-ids"`
+
+	TimeFrom   []string `yaml:"time-from"`
+	TimeFormat string   `yaml:"time-format"`
+	TimeZone   string   `yaml:"time-zone"`
+
+	Null         []string `yaml:"null-values"`
+	Verbatim     []string `yaml:"verbatim"`
+	Numeric      []string `yaml:"numeric"`
+	DecimalComma bool     `yaml:"decimal-comma"`
+	DecimalPoint bool     `yaml:"decimal-point"`
+
+	Encoding         string `yaml:"encoding"`
+	BackslashEscapes bool   `yaml:"backslash-escapes"`
+
+	// Objects, if not empty, are the only objects that the events will feed. Fields that they don't use aren't missed.
+	Objects []schema.ObjectID `yaml:"-"`
+	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
+	TimeFields []string `yaml:"-"`
+
+	file *Mapping // what --mapping read
 }
 
-// AddFlags declares a flag for each setting.
+// AddFlags declares a flag for each setting, and --mapping for a file of them.
 func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
-	flags.StringToStringVar(&m.Rename, "rename", nil, "read a column as a field, `COLUMN=FIELD`")
+	flags.Func("mapping", "take the settings for reading events from this YAML `FILE`; flags add to it", m.readFile)
+	flags.StringToStringVar(&m.Rename, "rename", nil, "read a column, or a path such as actor.id, as a field: `COLUMN=FIELD`")
+	flags.StringSliceVar(&m.Flatten, "flatten", nil, "read the members of the object at this `PATH` as if they were at the top")
+	flags.StringToStringVar(&m.Set, "set", nil, "give every event this value: `FIELD=VALUE`")
+	flags.StringSliceVar(&m.Ignore, "ignore", nil, "this `COLUMN` means nothing, whatever it looks like")
+	flags.StringSliceVar(&m.Absent, "absent", nil, "the data doesn't have this `FIELD` under another name")
+	flags.StringSliceVar(&m.IDFrom, "id-from", nil, "join these `COLUMNS` to make the event's ID")
+	flags.BoolVar(&m.MakeIDs, "make-ids", false, "the file has no IDs: make them from each row's time and key")
+	flags.StringSliceVar(&m.TimeFrom, "time-from", nil, "join these `COLUMNS` to make the time, as date,time,zone")
+	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, or as '%d/%m/%Y %H:%M'")
 	flags.StringVar(&m.TimeZone, "time-zone", "", "the `ZONE` of times without an offset (UTC, Europe/Paris)")
+	flags.StringSliceVar(&m.Null, "null-values", nil, "this `TEXT`, such as NA, means that a value is missing")
+	flags.StringSliceVar(&m.Verbatim, "verbatim", nil, "take this `FIELD`'s text as it is, even NA or 2.0")
+	flags.StringSliceVar(&m.Numeric, "numeric", nil, "this string `FIELD` holds numbers, so 4021.0 is 4021")
+	flags.BoolVar(&m.DecimalComma, "decimal-comma", false, "numbers are written as 1.234,50")
+	flags.BoolVar(&m.DecimalPoint, "decimal-point", false, "numbers are written as 1,234.50")
+	flags.StringVar(&m.Encoding, "encoding", "", "the `NAME` of the text's encoding, such as windows-1252 (default UTF-8)")
+	flags.BoolVar(&m.BackslashEscapes, "backslash-escapes", false, `in quoted CSV cells, \" is a quote and \\ a backslash, as Spark writes them`)
 }
 
-func (m *Mapping) zone() (*time.Location, error) {
-	if m.TimeZone == "" {
-		return nil, nil
+func (m *Mapping) readFile(path string) error {
+	if m.file != nil {
+		return errors.New("only one mapping file can be given")
 	}
-	zone, err := time.LoadLocation(m.TimeZone)
+	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("--time-zone: %w", err)
+		return err
 	}
-	return zone, nil
+	m.file = new(Mapping)
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(m.file); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// merged returns the file's settings with those of the flags on top.
+func (m Mapping) merged() *Mapping {
+	f := m.file
+	if f == nil {
+		return &m
+	}
+	m.Rename, m.Set = overlay(f.Rename, m.Rename), overlay(f.Set, m.Set)
+	m.Flatten = slices.Concat(f.Flatten, m.Flatten)
+	m.Ignore = slices.Concat(f.Ignore, m.Ignore)
+	m.Absent = slices.Concat(f.Absent, m.Absent)
+	m.Null = slices.Concat(f.Null, m.Null)
+	m.Verbatim = slices.Concat(f.Verbatim, m.Verbatim)
+	m.Numeric = slices.Concat(f.Numeric, m.Numeric)
+	if len(m.IDFrom) == 0 && !m.MakeIDs {
+		m.IDFrom, m.MakeIDs = f.IDFrom, f.MakeIDs
+	}
+	if len(m.TimeFrom) == 0 {
+		m.TimeFrom = f.TimeFrom
+	}
+	if !m.DecimalComma && !m.DecimalPoint {
+		m.DecimalComma, m.DecimalPoint = f.DecimalComma, f.DecimalPoint
+	}
+	m.TimeFormat = cmp.Or(m.TimeFormat, f.TimeFormat)
+	m.TimeZone = cmp.Or(m.TimeZone, f.TimeZone)
+	m.Encoding = cmp.Or(m.Encoding, f.Encoding)
+	m.BackslashEscapes = m.BackslashEscapes || f.BackslashEscapes
+	return &m
+}
+
+func overlay(below, above map[string]string) map[string]string {
+	both := map[string]string{}
+	maps.Copy(both, below)
+	maps.Copy(both, above)
+	return both
 }

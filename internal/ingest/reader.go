@@ -1,15 +1,22 @@
 // Package ingest reads events from files and records as users have them. Every command that takes data from outside
 // reads it here, so one Mapping means the same to all of them.
+//
+// A format (CSV, JSON or Parquet) cuts a file into chunks, and puts each record's values into the slots of a plan. A
+// builder makes an event of those, in the same way for every format. A survey meanwhile watches the columns that are
+// ignored, and refuses the file if one of them is probably a field.
 package ingest
 
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -17,73 +24,81 @@ import (
 
 // Row is one row of a file, other than a blank one.
 type Row struct {
-	Line  int
-	Text  string    // as in the file, with its line break
-	Event api.Event // valid for the schema, unless Err is set
-	Err   error
+	Line   int        // in Parquet, the row's number
+	Text   string     // the row as it reads under the Reader's Header; in Parquet, only if Err is set
+	Event  api.Event  // valid for the schema, unless Err is set
+	Values schema.Row // the event, bound to the schema
+	Err    error
 }
 
 // Reader reads a Source once. To read it again, make another Reader.
 type Reader struct {
-	schema *schema.Schema
-	blocks *blockReader // nil if the file is empty
-	read   atomic.Int64
-	notes  []string
-	seen   []atomic.Bool // by field ID: some row has the field
+	plan     *plan
+	file     *file
+	read     atomic.Int64
+	survey   *survey
+	keywords []keywords
+	ids      *idMaker // nil unless the mapping asks for it
+	workers  sync.Pool
 }
+
+// file is an opened source, in whatever format.
+type file struct {
+	next    func() (chunk, error) // returns io.EOF after the last chunk
+	columns *columns              // nil in JSON, where each record names its own
+	header  string
+	notes   []string
+}
+
+// chunk is a run of whole records. It passes each to the worker.
+type chunk func(*worker)
 
 // NewReader reads the top of a file, and checks the mapping against it and the schema.
 func NewReader(source Source, s *schema.Schema, m *Mapping) (*Reader, error) {
-	if _, err := m.zone(); err != nil {
+	p, err := newPlan(s, m)
+	if err != nil {
 		return nil, err
 	}
-	r := &Reader{schema: s, seen: make([]atomic.Bool, s.RowLen())}
-	var err error
-	r.blocks, err = newBlockReader(source, &r.read, func(head string) (*format, error) { return detectFormat(head, s, m) })
-	if errors.Is(err, errEmpty) {
-		r.notes = []string{err.Error()}
-		return r, nil
-	} else if err != nil {
+	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords()}
+	r.workers.New = func() any { return newWorker(r) }
+	if p.MakeIDs {
+		r.ids = newIDMaker(s)
+	}
+	if r.file, err = openFile(source, p, &r.read); err != nil {
 		return nil, err
 	}
-	if f := r.blocks.format; f.table != nil {
-		if above := strings.TrimSuffix(f.preamble, f.header); strings.TrimSpace(above) != "" {
-			r.notes = append(r.notes, fmt.Sprintf("the header is on line %d; the lines above it are skipped", 1+strings.Count(above, f.newline)))
-		}
-		if len(f.table.ignored) > 0 {
-			r.notes = append(r.notes, "columns that the schema doesn't declare are ignored: "+strings.Join(f.table.ignored, ", "))
-		}
-		for _, c := range f.table.columns {
-			r.seen[c.field.ID].Store(true)
-		}
+	if r.file.columns != nil {
+		r.file.columns.describe(r.survey, p)
 	}
 	return r, nil
 }
 
-// Header returns the text under which the Text of rows makes a file that reads as this one does.
-func (r *Reader) Header() string {
-	if r.blocks == nil {
-		return ""
-	}
-	return r.blocks.format.header
-}
+// Header returns the text under which the Text of rows makes a file that reads, with the same mapping, as this one does.
+func (r *Reader) Header() string { return r.file.header }
 
 // BytesRead says how much of the source has been read. It may be called during Read.
 func (r *Reader) BytesRead() int64 { return r.read.Load() }
 
 // Notes lists what is odd about the file. It is complete after Read.
 func (r *Reader) Notes() []string {
-	if absent := r.Absent(); len(absent) > 0 && r.blocks != nil {
-		return append(slices.Clip(r.notes), "the file has no column for: "+strings.Join(absent, ", "))
+	notes := slices.Clone(r.file.notes)
+	if len(r.survey.ignored) > 0 {
+		notes = append(notes, "columns that the schema doesn't declare are ignored: "+quoteAll(r.survey.ignored))
 	}
-	return r.notes
+	if absent := r.Absent(); len(absent) > 0 && r.survey.records > 0 {
+		notes = append(notes, "the file has no column for: "+strings.Join(absent, ", "))
+	}
+	if r.survey.nearMiss != "" {
+		notes = append(notes, r.survey.nearMiss)
+	}
+	return notes
 }
 
-// Absent lists the declared fields that the file has no column for. It is complete after Read.
+// Absent lists the declared fields that have neither a column nor a value from the mapping. It is complete after Read.
 func (r *Reader) Absent() []string {
 	var absent []string
-	for _, field := range r.schema.Fields {
-		if !r.seen[field.ID].Load() {
+	for i, field := range r.plan.schema.Fields {
+		if !r.survey.named[i] && r.plan.slots[i].constant.IsAbsent() {
 			absent = append(absent, field.Name)
 		}
 	}
@@ -91,58 +106,65 @@ func (r *Reader) Absent() []string {
 }
 
 // Read hands the file's rows to parse, in batches and on every core, and the results to consume in the file's order.
-// The rows and their Fields are valid only until parse returns, but their strings stay valid. A file always gives
-// the same batches.
+// The rows, with their Fields and Values, are valid only until parse returns, but their strings stay valid. A file
+// always gives the same batches.
+//
+// Some faults of a file show only at its end, so nothing should be saved until a Read of it has returned nil.
 func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consume func(T) error) error {
-	if r.blocks == nil {
-		return nil
+	type result struct {
+		parsed T
+		survey *survey
+		err    error
 	}
-	return parseBlocks(ctx, r.blocks, func(b block) T {
-		rows := batchPool.Get().(*batch)
-		defer batchPool.Put(rows)
-		r.fill(rows, b)
-		return parse(rows.rows)
-	}, func(parsed T) error {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	inOrder := make(chan chan result, 2*runtime.GOMAXPROCS(0))
+	group.Go(func() error {
+		defer close(inOrder)
+		turn := firstTurn()
+		for {
+			records, err := r.file.next()
+			if errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			done, myTurn := make(chan result, 1), turn
+			turn = turn.following()
+			select {
+			case inOrder <- done:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+			group.Go(func() error {
+				w := r.workers.Get().(*worker)
+				defer r.workers.Put(w)
+				w.work(records, myTurn)
+				done <- result{parse(w.rows), w.survey, w.fatal}
+				return nil
+			})
 		}
-		return consume(parsed)
 	})
-}
-
-// batch holds the rows of one block. Batches are recycled, or the garbage collector would set the pace.
-type batch struct {
-	rows   []Row
-	fields []api.Field
-}
-
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
-
-func (r *Reader) fill(out *batch, b block) {
-	out.rows, out.fields = out.rows[:0], out.fields[:0]
-	reader := rowReader{format: r.blocks.format}
-	values := make(schema.Row, r.schema.RowLen())
-	for text, line := b.text, b.firstLine; text != ""; {
-		out.fields = slices.Grow(out.fields, len(r.schema.Fields))
-		row := Row{Line: line}
-		var size int
-		row.Event, size, row.Err = reader.next(text, out.fields[len(out.fields):])
-		row.Text, text = text[:size], text[size:]
-		line += strings.Count(row.Text, reader.newline)
-		if errors.Is(row.Err, errBlank) {
-			continue
-		}
-		if row.Err == nil {
-			out.fields = out.fields[:min(len(out.fields)+len(row.Event.Fields), cap(out.fields))]
-			if _, invalid := r.schema.Bind(values, &row.Event); invalid != nil {
-				row.Err = errors.New(invalid.Message)
+	group.Go(func() error {
+		for done := range inOrder {
+			batch := <-done
+			r.survey.add(batch.survey)
+			if batch.err == nil && r.file.columns != nil {
+				batch.err = r.survey.checkIgnored(r.plan, true)
 			}
-			for id, value := range values {
-				if !value.IsAbsent() && !r.seen[id].Load() {
-					r.seen[id].Store(true)
-				}
+			if err := errors.Join(batch.err, context.Cause(ctx)); err != nil {
+				return err
+			}
+			if err := consume(batch.parsed); err != nil {
+				return err
 			}
 		}
-		out.rows = append(out.rows, row)
+		return nil
+	})
+	if err := group.Wait(); err != nil || r.file.columns != nil || r.survey.records == 0 {
+		return err
 	}
+	if err := r.survey.checkNamed(r.plan); err != nil {
+		return err
+	}
+	return r.survey.checkIgnored(r.plan, false)
 }

@@ -2,15 +2,19 @@ package ingest
 
 import (
 	"bufio"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Source is a file's bytes, which can be read more than once. What is appended to the file meanwhile is left alone.
@@ -31,7 +35,7 @@ func Open(name string, file *os.File) (source Source, release func(), err error)
 	case info.Mode().IsRegular():
 		return Source{name, file, info.Size()}, func() {}, nil
 	}
-	spool, err := os.CreateTemp("", "lately-import-")
+	spool, err := os.CreateTemp("", "lately-input-")
 	if err != nil {
 		return Source{}, nil, err
 	}
@@ -45,17 +49,35 @@ func Open(name string, file *os.File) (source Source, release func(), err error)
 	return Source{name, spool, size}, release, nil
 }
 
-// text returns the source as UTF-8, and counts the raw bytes that have been read.
-func (s Source) text(read *atomic.Int64) (io.Reader, error) {
-	raw := bufio.NewReaderSize(countingReader{io.NewSectionReader(s.Data, 0, s.Size), read}, blockBytes)
-	var data io.Reader = raw
-	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
-		var err error
-		if data, err = gzip.NewReader(raw); err != nil {
-			return nil, err
+func (s Source) startsWith(magic string) bool {
+	start := make([]byte, len(magic))
+	n, _ := s.Data.ReadAt(start, 0) // a failure shows again when the file is read
+	return string(start[:n]) == magic
+}
+
+// text returns the source unpacked and as UTF-8, and counts the raw bytes that have been read. A byte-order mark
+// overrides the named encoding.
+func (s Source) text(encodingName string, read *atomic.Int64) (io.Reader, error) {
+	var decoder transform.Transformer = transform.Nop
+	if encodingName != "" {
+		encoding, err := htmlindex.Get(encodingName)
+		if err != nil {
+			return nil, fmt.Errorf("--encoding: %s is not a known name, such as windows-1252, iso-8859-2, shift_jis or utf-16le", api.Quote(encodingName))
 		}
+		decoder = encoding.NewDecoder()
 	}
-	return transform.NewReader(data, unicode.BOMOverride(transform.Nop)), nil
+	var data io.Reader = bufio.NewReaderSize(countingReader{io.NewSectionReader(s.Data, 0, s.Size), read}, blockBytes)
+	var err error
+	switch {
+	case s.startsWith("\x1f\x8b"):
+		data, err = gzip.NewReader(data)
+	case s.startsWith("\x28\xb5\x2f\xfd"):
+		data, err = zstd.NewReader(data, zstd.WithDecoderConcurrency(1)) // so that it has no goroutines to close
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the file is damaged or cut short: %w", err)
+	}
+	return transform.NewReader(data, unicode.BOMOverride(decoder)), nil
 }
 
 type countingReader struct {

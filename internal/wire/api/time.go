@@ -72,8 +72,8 @@ const (
 	MaxTimeMillis = 100_000_000_000_000
 )
 
-// ParseTime reads RFC 3339 with an offset, or a number of Unix milliseconds. The result is in UTC, rounded down to
-// the millisecond. An error names the likely cause.
+// ParseTime reads RFC 3339 with an offset (also +0100 or +01), or a number of Unix milliseconds. The result is in
+// UTC, rounded down to the millisecond. An error names the likely cause.
 func ParseTime(text string) (time.Time, error) {
 	ms, err := parseMillis(text)
 	if err == nil {
@@ -113,12 +113,32 @@ func parseMillis(text string) (int64, error) {
 	if err == nil {
 		return t.UnixMilli(), nil
 	}
+	if IsNoSuchDay(err) {
+		return 0, ErrNoSuchDay
+	}
+	// ISO 8601 also has offsets without a colon, or without minutes.
+	for _, layout := range []string{"2006-01-02T15:04:05-0700", "2006-01-02T15:04:05-07"} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t.UnixMilli(), nil
+		} else if IsNoSuchDay(err) {
+			return 0, ErrNoSuchDay
+		}
+	}
 	for _, local := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
 		if _, err := time.Parse(local, text); err == nil {
 			return 0, errors.New("has no time zone offset: write RFC 3339 with Z or an offset, as in 2027-01-05T10:00:00Z")
 		}
 	}
 	return 0, errTimeSyntax
+}
+
+// ErrNoSuchDay is the cause for a date such as 30 February.
+var ErrNoSuchDay = errors.New("names a day that doesn't exist")
+
+// IsNoSuchDay reports whether time.Parse failed for that cause.
+func IsNoSuchDay(err error) bool {
+	parseErr, ok := errors.AsType[*time.ParseError](err)
+	return ok && (strings.HasSuffix(parseErr.Message, "day out of range") || strings.HasSuffix(parseErr.Message, "month out of range"))
 }
 
 var errTimeSyntax = errors.New("is neither RFC 3339 with an offset, as in 2027-01-05T10:00:00Z, nor Unix milliseconds")

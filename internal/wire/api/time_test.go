@@ -34,6 +34,7 @@ func TestParseTime(t *testing.T) {
 	for _, text := range []string{
 		"2027-01-05T10:00:00.250Z", "2027-01-05T10:00:00.250999999Z", "2027-01-05T15:30:00.25+05:30",
 		"2027-01-05t10:00:00.25z", "2027-01-05 10:00:00.250+00:00", "1799143200250", "1799143200250.9", "1.79914320025e12",
+		"2027-01-05T10:00:00.250+0000", "2027-01-05T15:30:00.25+0530", "2027-01-05 02:00:00.25-08",
 	} {
 		if got, err := api.ParseTime(text); err != nil || !got.Equal(want) || got.Location() != time.UTC {
 			t.Errorf("ParseTime(%q) = %v, %v", text, got, err)
@@ -43,6 +44,7 @@ func TestParseTime(t *testing.T) {
 		"1799143200": "Unix seconds", "1799143200.25": "Unix seconds", "1799143200250000": "microseconds",
 		"1799143200250000000": "nanoseconds", "0": "never set", "-1": "never set", "0001-01-01T00:00:00Z": "never set",
 		"2027-01-05T10:00:00": "offset", "2027-01-05 10:00:00.250": "offset", "2027-01-05": "offset", "yesterday": "neither",
+		"2026-02-29T10:00:00Z": "doesn't exist", "2026-04-31T10:00:00+0100": "doesn't exist",
 	} {
 		if _, err := api.ParseTime(text); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("ParseTime(%q): got %v, want %q", text, err, cause)

@@ -1,37 +1,39 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
 // Decoder maps JSON records that come one at a time, as from a stream. It is for one goroutine.
 type Decoder struct {
-	schema *schema.Schema
-	json   apijson.EventDecoder
+	json   *jsonWalker
 	values schema.Row
 }
 
 // NewDecoder checks the mapping against the schema.
 func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
-	if _, err := m.zone(); err != nil {
+	p, err := newPlan(s, m)
+	switch {
+	case err != nil:
 		return nil, err
+	case p.MakeIDs:
+		return nil, errors.New("--make-ids needs a whole file: for a stream, give --id-from")
+	case p.Encoding != "":
+		return nil, errors.New("--encoding is for files: JSON in a stream is UTF-8")
 	}
-	return &Decoder{schema: s, values: make(schema.Row, s.RowLen())}, nil
+	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen())}, nil
 }
 
 // Decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
 // are appended to fields.
 func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
-	event, invalid := d.json.Decode(record, fields)
-	if invalid == nil {
-		_, invalid = d.schema.Bind(d.values, &event)
+	if err := d.json.read(record, nil); err != nil {
+		return api.Event{}, err
 	}
-	if invalid != nil {
-		return event, errors.New(invalid.Message)
-	}
-	return event, nil
+	event, err := d.json.build(fields, d.values)
+	return event, cmp.Or(d.json.doubt, err)
 }

@@ -1,0 +1,46 @@
+package ingest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/latelydb/lately/examples"
+)
+
+// BenchmarkRead times a file of a million events, from its bytes to valid rows.
+func BenchmarkRead(b *testing.B) {
+	const rows = 1_000_000
+	s := parseSchema(b, examples.Tallowmere)
+	for _, format := range []struct{ name, header, row, flags string }{
+		{"CSV", "id,time,type,outcome,amount,card_id,device_id,account_id,merchant_id\n",
+			"%032x,2027-01-05T10:00:00.%03dZ,view,ok,,,%016x,%016x,\n", ""},
+		{"JSONLines", "",
+			`{"id":"%032x","time":"2027-01-05T10:00:00.%03dZ","type":"view","outcome":"ok","device_id":"%016x","account_id":"%016x"}` + "\n", ""},
+		{"NestedJSON", "",
+			`{"uuid":"%032x","time":"2027-01-05 10:00:00.%03d UTC","data":{"type":"view","outcome":"ok"},"device":{"id":"%016x","os":"ios"},"account":{"id":"%016x"}}` + "\n",
+			"--rename uuid=id --flatten data"},
+		{"CSVWithMadeIDs", "ref,time,type,outcome,device_id,account_id\n", "%032x,2027-01-05 10:00:00.%03d,view,ok,%016x,%016x\n", "--make-ids --time-zone Europe/Paris"},
+	} {
+		b.Run(format.name, func(b *testing.B) {
+			var text strings.Builder
+			text.WriteString(format.header)
+			for i := range rows {
+				fmt.Fprintf(&text, format.row, i, i%1000, rand.Uint64(), rand.Uint64())
+			}
+			m := flags(b, strings.Fields(format.flags)...)
+			b.ResetTimer()
+			for range b.N { // not b.Loop, whose first run ignores -cpu
+				r, err := NewReader(Source{"file", strings.NewReader(text.String()), int64(text.Len())}, s, &m)
+				if err == nil {
+					err = Read(b.Context(), r, func(rows []Row) error { return rows[0].Err }, func(err error) error { return err })
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(rows*b.N)/b.Elapsed().Seconds(), "events/s")
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// columns are those of a file that names them once, for all its rows.
+type columns struct {
+	all     []column
+	source  []int // by slot: the column that feeds it, or noColumn
+	ignored []int
+	watched []int // the ignored columns, if a field is missing that one of them might be
+	clash   error // two columns mean the same
+}
+
+const noColumn = -1
+
+func resolveColumns(p *plan, names []string) *columns {
+	c := &columns{source: slices.Repeat([]int{noColumn}, len(p.slots))}
+	best := make([]match, len(p.slots))
+	for i, name := range names {
+		c.all = append(c.all, p.resolve(name))
+		for _, f := range c.all[i].feeds {
+			if f.match > best[f.slot] {
+				best[f.slot], c.source[f.slot] = f.match, i
+			}
+		}
+	}
+	for i, column := range c.all {
+		for _, f := range column.feeds {
+			if first := c.source[f.slot]; f.match == best[f.slot] && first != i && f.slot != p.dateSlot {
+				c.clash = fmt.Errorf("columns %d (%s) and %d (%s) both mean %q: remove one, or choose with --rename or --ignore",
+					first+1, api.Quote(names[first]), i+1, api.Quote(names[i]), p.slots[f.slot].name)
+			}
+		}
+		// Data frames write their index under no name, or one of these.
+		isIndex := column.name == "" || column.name == "Unnamed: 0" || column.name == "__index_level_0__"
+		if !slices.Contains(c.source, i) && !column.dismissed && !isIndex {
+			c.ignored = append(c.ignored, i)
+		}
+	}
+	for i := range p.schema.Fields {
+		if p.slots[i].expected && c.source[i] == noColumn {
+			c.watched = c.ignored
+		}
+	}
+	return c
+}
+
+func (c *columns) hasAll(slots []int) bool {
+	return !slices.ContainsFunc(slots, func(slot int) bool { return c.source[slot] == noColumn })
+}
+
+// found counts the slots that have a column.
+func (c *columns) found() (n int) {
+	for _, column := range c.source {
+		if column != noColumn {
+			n++
+		}
+	}
+	return n
+}
+
+// check says what keeps the columns from making events.
+func (c *columns) check(p *plan) error {
+	s := newSurvey(p)
+	c.describe(s, p)
+	return cmp.Or(s.checkNamed(p), c.clash)
+}
+
+// describe enters the columns in a survey.
+func (c *columns) describe(s *survey, p *plan) {
+	for slot, column := range c.source {
+		s.named[slot] = column != noColumn
+	}
+	for _, i := range c.ignored {
+		s.ignore(c.all[i].name, len(p.schema.Fields))
+	}
+}
+
+// watch offers the survey a value of the nth watched column.
+func (w *worker) watch(c *columns, n int, value api.Value) {
+	if w.sampled[n] < samplesPerBatch && !value.IsAbsent() {
+		w.sampled[n]++
+		w.samples = append(w.samples, sample{&c.all[c.watched[n]], value})
+	}
+}

@@ -1,0 +1,152 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// input is a value as a record has it.
+type input struct {
+	api.Value
+	origin origin
+}
+
+// origin says how far a value's text can be trusted to be what was meant.
+type origin uint8
+
+const (
+	typed          origin = iota // from a format that has types and a null
+	csvCell                      // from one in which everything is text
+	semicolonCell                // the same, where a point in a number may well separate thousands
+	utcTimestamp                 // Unix milliseconds
+	localTimestamp               // the same, of a clock in an unknown zone
+)
+
+// builder makes events of the inputs in a plan's slots. It is for one goroutine.
+type builder struct {
+	*plan
+	inputs []input
+	times  timeParser
+	// written is the last record's time as its clock showed it, whatever zone the mapping gave it; 0 if unreadable.
+	written int64
+}
+
+func newBuilder(p *plan) *builder {
+	return &builder{plan: p, inputs: make([]input, len(p.slots)), times: timeParser{timeRules: p.times}}
+}
+
+// placeholderID stands in until a row's ID has been made.
+const placeholderID = "-"
+
+// build returns the event in the inputs, and fills values from it. The event's Fields are appended to fields. After
+// an error it still has the fields that could be read.
+func (b *builder) build(fields []api.Field, values schema.Row) (api.Event, error) {
+	var event api.Event
+	var firstErr error
+	note := func(name string, err error) {
+		if err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	var err error
+	event.ID, err = b.id()
+	note("id", err)
+	event.Time, err = b.time()
+	note("time", err)
+
+	first := len(fields)
+	for i := range b.schema.Fields {
+		s := &b.slots[i]
+		value := s.constant
+		if in := b.inputs[i]; !in.IsAbsent() {
+			value, err = b.value(s, in)
+			note(s.name, err)
+		}
+		if !value.IsAbsent() {
+			fields = append(fields, api.Field{Name: s.name, Value: value})
+		}
+	}
+	event.Fields = fields[first:len(fields):len(fields)]
+	if firstErr != nil {
+		clear(values)
+		return event, firstErr
+	}
+	if _, invalid := b.schema.Bind(values, &event); invalid != nil {
+		return event, errors.New(invalid.Message + b.advise(event.Fields))
+	}
+	return event, nil
+}
+
+var (
+	errMissing = errors.New("is missing")
+
+	idPartEscaper = strings.NewReplacer(`\`, `\\`, "/", `\/`)
+)
+
+func (b *builder) id() (string, error) {
+	if b.MakeIDs {
+		return placeholderID, nil
+	}
+	id, empty := "", true
+	for n, i := range b.idSlots {
+		value, err := b.value(&b.slots[i], b.inputs[i])
+		if err == nil {
+			value, err = schema.String.Convert(value)
+		}
+		switch {
+		case err != nil:
+			return "", err
+		case len(b.idSlots) == 1:
+			id = value.Text()
+		case n == 0:
+			id = idPartEscaper.Replace(value.Text())
+		default:
+			id += "/" + idPartEscaper.Replace(value.Text())
+		}
+		empty = empty && value.IsAbsent()
+	}
+	if empty {
+		return "", errMissing
+	}
+	return id, nil
+}
+
+func (b *builder) time() (time.Time, error) {
+	in := b.inputs[b.timeSlots[0]]
+	if b.dateSlot != noSlot && !b.inputs[b.dateSlot].IsAbsent() && isTimeOfDay(in.Text()) {
+		in = joinTime(b.inputs[b.dateSlot], in)
+	}
+	for _, i := range b.timeSlots[1:] {
+		if b.inputs[i].IsAbsent() {
+			b.written = 0
+			return time.Time{}, fmt.Errorf("its part %s is missing", api.Quote(b.slots[i].columns[0]))
+		}
+		in = joinTime(in, b.inputs[i])
+	}
+	at, written, err := b.times.parse(in)
+	if b.written = written; err != nil {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(at).UTC(), nil
+}
+
+func joinTime(first, second input) input {
+	return input{Value: api.StringValue(first.text() + " " + second.text())}
+}
+
+// text writes any input as text.
+func (in input) text() string {
+	switch in.origin {
+	case utcTimestamp:
+		return time.UnixMilli(in.Int()).UTC().Format(time.RFC3339Nano)
+	case localTimestamp:
+		return time.UnixMilli(in.Int()).UTC().Format("2006-01-02T15:04:05.999")
+	default:
+		return in.String()
+	}
+}

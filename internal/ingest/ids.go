@@ -1,0 +1,75 @@
+package ingest
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// idMaker gives IDs to the rows of a file that has none. An ID is a fingerprint of the row's time and key, and the
+// row's number among those with that fingerprint. So it stays the same if other rows are added, removed or moved, and
+// if another value of the row, or the file's time zone, is corrected. Equal rows are separate events.
+//
+// Clusters remember these IDs, so the way in which they are made must never change.
+type idMaker struct {
+	keys  [][]*schema.Field // of the entity types, oldest first, so that a new type changes no ID
+	count map[uint64]uint32 // of the rows so far, by half of their fingerprint
+}
+
+func newIDMaker(s *schema.Schema) *idMaker {
+	m := &idMaker{count: map[uint64]uint32{}}
+	for _, entity := range slices.SortedFunc(slices.Values(s.Entities), func(a, b schema.Entity) int { return cmp.Compare(a.ID, b.ID) }) {
+		var key []*schema.Field
+		for _, id := range entity.Key {
+			key = append(key, s.FieldByID(id))
+		}
+		m.keys = append(m.keys, key)
+	}
+	return m
+}
+
+// fingerprint is safe for concurrent use. It takes the fields of a bad row too, which keeps its number for when it
+// has been corrected.
+func (m *idMaker) fingerprint(written int64, fields []api.Field) xxh3.Uint128 {
+	var room [128]byte
+	text := binary.LittleEndian.AppendUint64(room[:0], uint64(written))
+	for _, key := range m.keys {
+		if withKey, ok := appendKey(text, key, fields); ok {
+			return xxh3.Hash128(withKey)
+		}
+	}
+	return xxh3.Uint128{}
+}
+
+func appendKey(dst []byte, key []*schema.Field, fields []api.Field) ([]byte, bool) {
+	for _, field := range key {
+		i := slices.IndexFunc(fields, func(f api.Field) bool { return f.Name == field.Name })
+		if i < 0 {
+			return nil, false
+		}
+		value, _ := field.Type.Convert(fields[i].Value) // an error has made the row bad
+		for _, text := range [...]string{field.Name, value.String()} {
+			dst = append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+		}
+	}
+	return dst, true
+}
+
+// number must be given the rows in the file's order.
+func (m *idMaker) number(fingerprint xxh3.Uint128) uint32 {
+	m.count[fingerprint.Lo]++
+	return m.count[fingerprint.Lo]
+}
+
+func formatID(fingerprint xxh3.Uint128, number uint32) string {
+	var room [48]byte
+	digits := fingerprint.Bytes()
+	return string(strconv.AppendUint(append(hex.AppendEncode(room[:0], digits[:]), '-'), uint64(number), 10))
+}

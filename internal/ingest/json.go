@@ -1,0 +1,191 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
+)
+
+// jsonWalker puts the values of a JSON object into a builder's slots. It keeps a tree of the names that it has met,
+// so that each is resolved once.
+type jsonWalker struct {
+	*builder
+	cursor apijson.Cursor
+	root   *jsonNode
+	nodes  int
+	survey *survey // nil for a stream
+
+	// Of the current record:
+	sources   []jsonSource // by slot
+	namesakes []*jsonNode
+	samples   *[]sample
+	doubt     error // it was read, but may not mean what the slots say
+}
+
+type jsonNode struct {
+	column
+	key      string
+	members  map[string]*jsonNode
+	first    *jsonNode // the member that came first last time
+	next     *jsonNode // the one that followed this
+	depth    int
+	readInto bool // the mapping names something inside it
+	namesake int  // the slot of the field whose name it has, though it feeds nothing; or noSlot
+
+	sampledFor *survey
+	samples    int
+}
+
+// jsonSource is where a slot's value came from.
+type jsonSource struct {
+	node  *jsonNode // set even if the value was null
+	match match
+}
+
+const (
+	// maxNodes bounds the tree, where objects have ever new names.
+	maxNodes = 10_000
+	// maxDepth is how deep names are looked at, unless the mapping names a deeper one.
+	maxDepth = 8
+)
+
+func newJSONWalker(b *builder) *jsonWalker {
+	return &jsonWalker{builder: b, root: new(jsonNode), sources: make([]jsonSource, len(b.slots))}
+}
+
+// read fills the slots from a record. It appends to samples if there is a survey.
+func (j *jsonWalker) read(record string, samples *[]sample) error {
+	if !utf8.ValidString(record) {
+		return errNotUTF8
+	}
+	if j.nodes > maxNodes {
+		j.root, j.nodes = new(jsonNode), 0
+	}
+	clear(j.inputs)
+	clear(j.sources)
+	j.namesakes, j.samples, j.doubt = j.namesakes[:0], samples, nil
+	j.cursor.Reset(record)
+	if j.cursor.Peek() != '{' {
+		return errors.New("an event must be a JSON object")
+	}
+	j.readObject(j.root)
+	if invalid := j.cursor.Finish(); invalid != nil {
+		return errors.New(invalid.Message)
+	}
+	for _, node := range j.namesakes {
+		if j.sources[node.namesake].node == nil && j.doubt == nil {
+			j.doubt = errNamesake(node.name, &j.slots[node.namesake])
+		}
+	}
+	return nil
+}
+
+func errNamesake(path string, s *slot) error {
+	take := "--rename " + argument(path+"="+s.name)
+	if dot := strings.LastIndexByte(path, '.'); dot > 0 && len(s.columns) == 0 {
+		take = "--flatten " + argument(path[:dot])
+	}
+	return fmt.Errorf("%s: is missing, but there is %s: to take that, give %s; to leave it, --ignore %s", s.name, api.Quote(path), take, argument(path))
+}
+
+func (j *jsonWalker) readObject(object *jsonNode) {
+	expected := &object.first
+	for key := range j.cursor.Members {
+		node := *expected
+		if node == nil || node.key != key {
+			node = j.member(object, key)
+			*expected = node
+		}
+		j.readValue(node)
+		expected = &node.next
+	}
+}
+
+func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
+	if node := parent.members[key]; node != nil {
+		return node
+	}
+	key = strings.Clone(key)
+	path := key
+	if parent != j.root {
+		path = parent.name + "." + key
+	}
+	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path), namesake: noSlot}
+	for i, similar := range node.resembles {
+		if s := &j.slots[i]; similar && s.expected && s.constant.IsAbsent() && (fold(key) == fold(s.name) || fold(parent.key+key) == fold(s.name)) {
+			node.namesake = i
+		}
+	}
+	if parent.members == nil {
+		parent.members = map[string]*jsonNode{}
+	}
+	parent.members[key] = node
+	j.nodes++
+	return node
+}
+
+func (j *jsonWalker) readValue(node *jsonNode) {
+	switch first := j.cursor.Peek(); {
+	case first == '{' && (node.readInto || (node.depth < maxDepth && !node.dismissed)):
+		j.put(node, api.CompositeValue())
+		j.readObject(node)
+	case first == '[' && node.readInto:
+		j.put(node, api.CompositeValue())
+		for i := range j.cursor.Elements {
+			j.readValue(j.member(node, strconv.Itoa(i)))
+		}
+	case len(node.feeds) > 0:
+		j.put(node, j.cursor.Value())
+	default:
+		j.skip(node, j.cursor.Value())
+	}
+}
+
+// put gives a value to the slots that its name fits, unless they have one from a name that fits better.
+func (j *jsonWalker) put(node *jsonNode, value api.Value) {
+	for _, f := range node.feeds {
+		if value == api.CompositeValue() && (f.match == looseMatch || f.slot == j.dateSlot) {
+			continue
+		}
+		if j.survey != nil {
+			j.survey.named[f.slot] = true
+		}
+		switch source := &j.sources[f.slot]; {
+		case value.IsAbsent():
+			if source.node == nil {
+				source.node = node
+			}
+		case f.match > source.match:
+			*source, j.inputs[f.slot] = jsonSource{node, f.match}, input{Value: value}
+		case f.match < source.match || value == j.inputs[f.slot].Value || f.slot == j.dateSlot:
+		case source.node == node:
+			j.doubt = fmt.Errorf("%s: is given twice, with different values", j.slots[f.slot].name)
+		default:
+			j.doubt = fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename or --ignore",
+				api.Quote(source.node.name), api.Quote(node.name), j.slots[f.slot].name)
+		}
+	}
+}
+
+// skip notes a value that feeds no slot.
+func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
+	if node.dismissed || value.IsAbsent() {
+		return
+	}
+	if node.namesake != noSlot {
+		j.namesakes = append(j.namesakes, node)
+		value = api.Value{} // each record answers for it, so the survey need only list it
+	}
+	if node.sampledFor != j.survey {
+		node.sampledFor, node.samples = j.survey, 0
+	}
+	if j.survey != nil && node.samples < samplesPerBatch {
+		node.samples++
+		*j.samples = append(*j.samples, sample{&node.column, value})
+	}
+}

@@ -1,0 +1,96 @@
+package ingest
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
+)
+
+func parquetFile[T any](t testing.TB, rows ...T) string {
+	var out strings.Builder
+	if err := parquet.Write(&out, rows, parquet.MaxRowsPerRowGroup(2*parquetChunkRows+5), parquet.PageBufferSize(4<<10)); err != nil {
+		t.Fatal(err)
+	}
+	return out.String()
+}
+
+func TestParquetTypes(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	type card struct {
+		ID uint64 `parquet:"id"`
+	}
+	loadFor(t, s, parquetFile(t, struct {
+		ID      [16]byte `parquet:"id,uuid"`
+		Time    int64    `parquet:"time,timestamp(nanosecond)"`
+		Card    card     `parquet:"card"`
+		Country *string  `parquet:"country"`
+		Price   [3]byte  `parquet:"price,decimal(2:6)"`
+		Rate    float32  `parquet:"rate"`
+		Fraud   bool     `parquet:"fraud"`
+		Tags    []string `parquet:"tags,list"`
+	}{[16]byte{15: 0xab}, 1799100000250999999, card{math.MaxUint64}, nil, [3]byte{0xff, 0xff, 0xfb}, 19.99, true, []string{"a", "b"}}), Mapping{}).
+		want(t, `{"id":"00000000-0000-0000-0000-0000000000ab","time":"2027-01-04T22:00:00.25Z","card_id":"18446744073709551615","price":-0.05,"rate":19.99,"fraud":true}`)
+
+	loadFor(t, s, parquetFile(t, struct {
+		ID     int32            `parquet:"id"`
+		Time   deprecated.Int96 `parquet:"time"`
+		Card   float64          `parquet:"card_id"`
+		Amount float64          `parquet:"amount"`
+	}{-1, deprecated.Int96{0x2a05f200, 1, 2461411}, 4021, math.NaN()}), Mapping{}).
+		want(t, `{"id":"-1","time":"2027-01-05T00:00:05Z","card_id":"4021"}`)
+
+	local := parquetFile(t, struct {
+		ID   string `parquet:"id"`
+		Time int64  `parquet:"time,timestamp(microsecond:local)"`
+		Card string `parquet:"card_id"`
+	}{"e", 1799100000000000, "c"})
+	loadFor(t, s, local, Mapping{}).wantRefusal(t, "--time-zone")
+	loadFor(t, s, local, Mapping{TimeZone: "Europe/Paris"}).want(t, `{"id":"e","time":"2027-01-04T21:00:00Z","card_id":"c"}`)
+}
+
+type parquetPayment struct {
+	ID     string `parquet:"id,zstd"`
+	Time   int64  `parquet:"time,delta"`
+	Type   string `parquet:"type,dict,snappy"`
+	Amount *int64 `parquet:"amt"`
+	Card   string `parquet:"card_id"`
+}
+
+func parquetPayments(t testing.TB, rows int) (file string, events []string) {
+	var payments []parquetPayment
+	for i := range int64(rows) {
+		p, amount := parquetPayment{fmt.Sprint("e", i), 1799100000000, "payment", nil, fmt.Sprint("c", i%97)}, ""
+		if i%3 > 0 {
+			p.Amount, amount = &i, fmt.Sprintf(`"amount":%d,`, i)
+		}
+		payments = append(payments, p)
+		events = append(events, fmt.Sprintf(`{"id":%q,"time":"2027-01-04T22:00:00Z","type":"payment",%s"card_id":%q}`, p.ID, amount, p.Card))
+	}
+	return parquetFile(t, payments...), events
+}
+
+func TestParquetAcrossPagesAndRowGroups(t *testing.T) {
+	file, events := parquetPayments(t, 5*parquetChunkRows)
+	load(t, file, Mapping{}).wantRefusal(t, "--rename amt=amount")
+	load(t, file, flags(t, "--rename", "amt=amount")).want(t, events...)
+}
+
+func TestDamageInsideParquetPagesIsAnError(t *testing.T) {
+	file, _ := parquetPayments(t, 300)
+	random, refused := rand.New(rand.NewPCG(1, 2)), 0
+	for range 200 {
+		damaged := []byte(file)
+		damaged[4+random.IntN(len(file)/2)] ^= 1 << random.IntN(8)
+		if o := load(t, string(damaged), flags(t, "--rename", "amt=amount")); o.err != nil {
+			refused++
+		}
+	}
+	if refused < 180 {
+		t.Errorf("only %d of 200 damaged files were refused", refused)
+	}
+}

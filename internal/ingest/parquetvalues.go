@@ -1,0 +1,159 @@
+package ingest
+
+import (
+	"encoding/hex"
+	"math"
+	"math/big"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// converter appends the inputs for some values of one Parquet column. They don't refer to the values' memory.
+type converter func(dst []input, values []parquet.Value) []input
+
+func converterFor(t parquet.Type) converter {
+	var logical format.LogicalTypeValue
+	if t.LogicalType() != nil {
+		logical = t.LogicalType().Value
+	}
+	switch logical := logical.(type) {
+	case *format.TimestampType:
+		unit, from := logical.Unit.Value.Duration(), localTimestamp
+		if logical.IsAdjustedToUTC {
+			from = utcTimestamp
+		}
+		return each(from, func(v parquet.Value) api.Value { return api.IntValue(v.Int64() / int64(time.Millisecond/unit)) })
+	case *format.DateType:
+		return eachAsText(func(v parquet.Value) string {
+			return time.Unix(int64(v.Int32())*int64(api.Day/time.Second), 0).UTC().Format(time.DateOnly)
+		})
+	case *format.TimeType:
+		return eachAsText(func(v parquet.Value) string {
+			return time.Time{}.Add(time.Duration(v.Int64()) * logical.Unit.Value.Duration()).Format("15:04:05.999")
+		})
+	case *format.DecimalType:
+		return each(typed, func(v parquet.Value) api.Value { return api.NumberValue(decimalText(v, int(logical.Scale))) })
+	case *format.UUIDType:
+		return eachAsText(func(v parquet.Value) string {
+			digits := hex.EncodeToString(v.ByteArray())
+			return digits[:8] + "-" + digits[8:12] + "-" + digits[12:16] + "-" + digits[16:20] + "-" + digits[20:]
+		})
+	case *format.Float16Type:
+		return each(typed, func(parquet.Value) api.Value { return api.MalformedValue() })
+	case *format.IntType:
+		if !logical.IsSigned && t.Kind() == parquet.Int32 {
+			return each(typed, func(v parquet.Value) api.Value { return api.IntValue(int64(v.Uint32())) })
+		} else if !logical.IsSigned {
+			return each(typed, func(v parquet.Value) api.Value { return api.NumberValue(strconv.FormatUint(v.Uint64(), 10)) })
+		}
+	}
+	return converterForKind(t.Kind())
+}
+
+func converterForKind(kind parquet.Kind) converter {
+	switch kind {
+	case parquet.Boolean:
+		return each(typed, func(v parquet.Value) api.Value { return api.BoolValue(v.Boolean()) })
+	case parquet.Int32:
+		return each(typed, func(v parquet.Value) api.Value { return api.IntValue(int64(v.Int32())) })
+	case parquet.Int64:
+		return each(typed, func(v parquet.Value) api.Value { return api.IntValue(v.Int64()) })
+	case parquet.Int96:
+		return each(utcTimestamp, sparkTimestamp)
+	case parquet.Float:
+		// By way of its shortest text, so that 19.99 doesn't become 19.989999771.
+		return each(typed, func(v parquet.Value) api.Value {
+			f, _ := strconv.ParseFloat(strconv.FormatFloat(float64(v.Float()), 'g', -1, 32), 64)
+			return floatOrMissing(f)
+		})
+	case parquet.Double:
+		return each(typed, func(v parquet.Value) api.Value { return floatOrMissing(v.Double()) })
+	default:
+		return appendStrings
+	}
+}
+
+func each(from origin, convert func(parquet.Value) api.Value) converter {
+	return func(dst []input, values []parquet.Value) []input {
+		for _, v := range values {
+			if v.IsNull() {
+				dst = append(dst, input{})
+			} else {
+				dst = append(dst, input{convert(v), from})
+			}
+		}
+		return dst
+	}
+}
+
+func eachAsText(convert func(parquet.Value) string) converter {
+	return each(typed, func(v parquet.Value) api.Value { return api.StringValue(convert(v)) })
+}
+
+// appendStrings copies all the strings in one allocation.
+func appendStrings(dst []input, values []parquet.Value) []input {
+	size := 0
+	for _, v := range values {
+		size += len(v.ByteArray())
+	}
+	var all strings.Builder
+	all.Grow(size)
+	for _, v := range values {
+		start := all.Len()
+		all.Write(v.ByteArray())
+		if text := all.String()[start:]; utf8.ValidString(text) {
+			dst = append(dst, input{Value: api.StringValue(text)})
+		} else {
+			dst = append(dst, input{Value: api.MalformedValue()})
+		}
+	}
+	return dst
+}
+
+// floatOrMissing takes NaN as data frames mean it.
+func floatOrMissing(f float64) api.Value {
+	if math.IsNaN(f) {
+		return api.Value{}
+	}
+	return api.FloatValue(f)
+}
+
+// sparkTimestamp reads the nanoseconds of a day, and then its Julian number.
+func sparkTimestamp(v parquet.Value) api.Value {
+	const julianDayOfEpoch = 2_440_588
+	parts := v.Int96()
+	nanos := time.Duration(parts[1])<<32 | time.Duration(parts[0])
+	return api.IntValue((int64(parts[2])-julianDayOfEpoch)*api.Day.Milliseconds() + nanos.Milliseconds())
+}
+
+// decimalText writes a count of units, which is an integer or big-endian two's complement, with its decimal point.
+func decimalText(v parquet.Value, places int) string {
+	units := new(big.Int)
+	switch v.Kind() {
+	case parquet.Int32:
+		units.SetInt64(int64(v.Int32()))
+	case parquet.Int64:
+		units.SetInt64(v.Int64())
+	default:
+		bytes := v.ByteArray()
+		if units.SetBytes(bytes); len(bytes) > 0 && bytes[0] >= 0x80 {
+			units.Sub(units, new(big.Int).Lsh(big.NewInt(1), uint(8*len(bytes))))
+		}
+	}
+	digits, negative := strings.CutPrefix(units.String(), "-")
+	if places > 0 {
+		digits = strings.Repeat("0", max(0, places+1-len(digits))) + digits
+		digits = digits[:len(digits)-places] + "." + digits[len(digits)-places:]
+	}
+	if negative {
+		return "-" + digits
+	}
+	return digits
+}

@@ -1,0 +1,211 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// plan is a Mapping that has been checked against a schema. Every format puts a record's values into the plan's
+// slots, and from there on all formats are treated alike.
+type plan struct {
+	*Mapping
+	schema *schema.Schema
+	times  *timeRules
+
+	slots     []slot // the schema's fields in their order, then the ID's parts, the time's parts, and the date
+	idSlots   []int  // empty with MakeIDs
+	timeSlots []int
+	dateSlot  int // of a column named date, which completes a bare time of day; noSlot with TimeFrom
+}
+
+const noSlot = -1
+
+// slot is one value that an event is made from.
+type slot struct {
+	name    string   // the field's, or "id", "time" or "date"
+	columns []string // those that the mapping names for it; if there are none, its name finds one
+	field   *schema.Field
+
+	constant   api.Value // from Set
+	verbatim   bool
+	numeric    bool
+	identifier bool // its name says that it is an ID
+	isTime     bool
+	expected   bool // objects use it, and the user hasn't said that the data lacks it
+}
+
+func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
+	p := &plan{Mapping: m.merged(), schema: s, dateSlot: noSlot}
+	if err := p.check(); err != nil {
+		return nil, err
+	}
+	var err error
+	if p.times, err = newTimeRules(p.TimeFormat, p.TimeZone); err != nil {
+		return nil, err
+	}
+	for i := range s.Fields {
+		field := &s.Fields[i]
+		slot := &p.slots[p.addSlot(field.Name, p.renamedTo(field.Name))]
+		slot.field = field
+		slot.isTime = slices.Contains(p.TimeFields, field.Name)
+		slot.expected = !slices.Contains(p.Absent, field.Name) && p.need(field.ID, nil) != notNeeded
+		if text, isSet := p.Set[field.Name]; isSet {
+			slot.constant = api.StringValue(text)
+			if _, err := field.Type.Convert(slot.constant); err != nil {
+				return nil, fmt.Errorf("--set %s: %w", field.Name, err)
+			}
+		}
+	}
+	if !p.MakeIDs {
+		p.idSlots = p.addParts("id", p.IDFrom)
+	}
+	p.timeSlots = p.addParts("time", p.TimeFrom)
+	if len(p.TimeFrom) == 0 {
+		p.dateSlot = p.addSlot("date", nil)
+	}
+	return p, nil
+}
+
+func (p *plan) check() error {
+	for _, setting := range []struct {
+		flag        string
+		fields, and []string
+	}{
+		{"--rename", slices.Sorted(maps.Values(p.Rename)), []string{"id", "time"}},
+		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
+		{"--absent", p.Absent, nil},
+		{"--verbatim", p.Verbatim, []string{"id"}},
+		{"--numeric", p.Numeric, []string{"id"}},
+	} {
+		for _, name := range setting.fields {
+			if p.schema.Field(name) == nil && !slices.Contains(setting.and, name) {
+				return fmt.Errorf("%s: the schema has no field %s", setting.flag, api.Quote(name))
+			}
+		}
+	}
+	for name, value := range p.Set {
+		if value == "" || len(p.renamedTo(name)) > 0 {
+			return fmt.Errorf("--set %s needs a value, and no --rename to that field", name)
+		}
+	}
+	renamesID := len(p.renamedTo("id")) > 0
+	switch {
+	case len(p.IDFrom) > 0 && p.MakeIDs, renamesID && (len(p.IDFrom) > 0 || p.MakeIDs):
+		return errors.New("give only one of --rename COLUMN=id, --id-from and --make-ids")
+	case len(p.TimeFrom) > 0 && len(p.renamedTo("time")) > 0:
+		return errors.New("give only one of --rename COLUMN=time and --time-from")
+	case p.DecimalComma && p.DecimalPoint:
+		return errors.New("give only one of --decimal-comma and --decimal-point")
+	}
+	return nil
+}
+
+func (p *plan) renamedTo(field string) (columns []string) {
+	for _, column := range slices.Sorted(maps.Keys(p.Rename)) {
+		if p.Rename[column] == field {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+func (p *plan) addSlot(name string, columns []string) int {
+	nameWords := words(name)
+	p.slots = append(p.slots, slot{
+		name:       name,
+		columns:    columns,
+		verbatim:   slices.Contains(p.Verbatim, name),
+		numeric:    slices.Contains(p.Numeric, name),
+		identifier: len(nameWords) > 0 && nameWords[len(nameWords)-1] == "id",
+	})
+	return len(p.slots) - 1
+}
+
+// addParts adds a slot for each of the columns, or one slot if there are none.
+func (p *plan) addParts(name string, columns []string) (slots []int) {
+	if len(columns) == 0 {
+		return []int{p.addSlot(name, p.renamedTo(name))}
+	}
+	for _, column := range columns {
+		slots = append(slots, p.addSlot(name, []string{column}))
+	}
+	return slots
+}
+
+// match is how well a column's name fits a slot. Of the columns that fit one slot, the best is read.
+type match uint8
+
+const (
+	noMatch    match = iota
+	looseMatch       // but for case and punctuation, as "Card ID" and card.id fit card_id
+	exactMatch
+)
+
+// column is a name in the data, and what it means.
+type column struct {
+	name      string
+	feeds     []feed
+	dismissed bool   // by Ignore
+	resembles []bool // by field slot, if it feeds nothing
+}
+
+type feed struct {
+	slot  int
+	match match
+}
+
+// resolve finds the slots that a column feeds.
+func (p *plan) resolve(name string) column {
+	c := column{name: name}
+	local := name
+	for _, object := range p.Flatten {
+		if member, found := strings.CutPrefix(name, object+"."); found && len(member) < len(local) {
+			local = member
+		}
+	}
+	_, renamed := p.Rename[name]
+	c.dismissed = slices.ContainsFunc(p.Ignore, func(ignored string) bool { return isWithin(name, ignored) })
+	isOwnName := local == "id" || local == "time" || p.schema.Field(local) != nil
+	folded := fold(local)
+	for i := range p.slots {
+		switch s := &p.slots[i]; {
+		case slices.Contains(s.columns, name):
+			c.feeds = append(c.feeds, feed{i, exactMatch})
+		case len(s.columns) > 0 || !s.constant.IsAbsent() || renamed || c.dismissed:
+		case local == s.name:
+			c.feeds = append(c.feeds, feed{i, exactMatch})
+		case !isOwnName && folded == fold(s.name):
+			c.feeds = append(c.feeds, feed{i, looseMatch})
+		}
+	}
+	if len(c.feeds) == 0 && !c.dismissed {
+		for _, field := range p.schema.Fields {
+			c.resembles = append(c.resembles, resembles(name, field.Name))
+		}
+	}
+	return c
+}
+
+// readsInside reports whether the mapping names a column within this one.
+func (p *plan) readsInside(name string) bool {
+	inside := func(column string) bool { return column != name && isWithin(column, name) }
+	return slices.ContainsFunc(p.Flatten, inside) ||
+		slices.ContainsFunc(p.slots, func(s slot) bool { return slices.ContainsFunc(s.columns, inside) })
+}
+
+// flagFor names the flag that gave a slot its columns.
+func (p *plan) flagFor(s *slot) string {
+	switch {
+	case s.field == nil && s.name == "id" && len(p.IDFrom) > 0:
+		return "--id-from"
+	case s.field == nil && s.name == "time" && len(p.TimeFrom) > 0:
+		return "--time-from"
+	}
+	return "--rename"
+}

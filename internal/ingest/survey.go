@@ -1,0 +1,256 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// survey is what a file, or one batch of it, shows beside its events: which columns it has, and whether one that is
+// ignored is probably a field under another name.
+type survey struct {
+	records  int
+	named    []bool // by slot: some record has a column for it
+	ignored  []string
+	evidence map[string][]evidence // by ignored column, and then by field slot
+	nearMiss string
+}
+
+// evidence says whether an ignored column is a certain field.
+type evidence uint8
+
+const (
+	similarName  evidence = 1 << iota
+	besideField           // a record has both
+	fittingValue          // a number or a bool, as the field takes, or a word that a condition asks of the field
+	otherValue
+	missedInItem // a record with the column lacks the field, which a sequence would have shown
+	missedInAnswer
+)
+
+const (
+	// samplesPerBatch is how many values of an ignored column are looked at in each batch.
+	samplesPerBatch = 8
+	// maxIgnored bounds the memory that JSON objects with ever new names can take.
+	maxIgnored = 1000
+)
+
+func newSurvey(p *plan) *survey {
+	return &survey{named: make([]bool, len(p.slots)), evidence: map[string][]evidence{}}
+}
+
+// ignore lists a column, and returns its evidence, or nil if the list is full.
+func (s *survey) ignore(name string, fields int) []evidence {
+	if _, listed := s.evidence[name]; !listed && len(s.ignored) < maxIgnored {
+		s.ignored, s.evidence[name] = append(s.ignored, name), make([]evidence, fields)
+	}
+	return s.evidence[name]
+}
+
+// sample weighs one value of an ignored column, from the record that b has just built.
+func (s *survey) sample(b *builder, c *column, value api.Value, row schema.Row) {
+	found := s.ignore(c.name, len(b.schema.Fields))
+	if value.IsAbsent() {
+		return
+	}
+	for i := range min(len(found), len(c.resembles)) {
+		slot := &b.slots[i]
+		if !slot.expected || !slot.constant.IsAbsent() {
+			continue
+		}
+		if c.resembles[i] {
+			found[i] |= similarName
+		}
+		if !b.inputs[i].IsAbsent() {
+			found[i] |= besideField
+			continue
+		}
+		found[i] |= b.fit(slot.field, value)
+		if found[i]&(similarName|fittingValue) != 0 {
+			found[i] |= b.need(slot.field.ID, row)
+		}
+	}
+}
+
+func (p *plan) fit(field *schema.Field, value api.Value) evidence {
+	text := value.String()
+	var fits bool
+	switch field.Type {
+	case schema.String:
+		for condition := range p.conditions {
+			if condition.Field == field.ID && slices.Contains(condition.Strings, text) {
+				return fittingValue
+			}
+		}
+		return 0
+	case schema.Bool:
+		fits = boolean(text).Kind() == api.KindBool || strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
+	default:
+		fits = withDecimalPoint.MatchString(text) || withDecimalComma.MatchString(text)
+	}
+	switch {
+	case fits:
+		return fittingValue
+	case marksMissing(text):
+		return 0
+	}
+	return otherValue
+}
+
+func (p *plan) conditions(yield func(*schema.Condition) bool) {
+	for _, entity := range p.schema.Entities {
+		for _, object := range entity.Objects {
+			for i := range object.Where {
+				if !yield(&object.Where[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+const notNeeded evidence = 0
+
+// need says what a row loses by lacking a field. A nil row stands for any.
+func (p *plan) need(field schema.FieldID, row schema.Row) evidence {
+	need := notNeeded
+	for _, entity := range p.schema.Entities {
+		for i := range entity.Objects {
+			object := &entity.Objects[i]
+			if (len(p.Objects) > 0 && !slices.Contains(p.Objects, object.ID)) || rulesOut(object.Where, row) {
+				continue
+			}
+			isCondition := slices.ContainsFunc(object.Where, func(c schema.Condition) bool { return c.Field == field })
+			if isCondition || object.Input == field || slices.Contains(entity.Key, field) {
+				return missedInAnswer
+			}
+			if slices.Contains(object.Fields, field) {
+				need = missedInItem
+			}
+		}
+	}
+	return need
+}
+
+// rulesOut reports whether a value that the row does have fails a condition.
+func rulesOut(where schema.Where, row schema.Row) bool {
+	for i := range where {
+		if row != nil && !row[where[i].Field].IsAbsent() && !where[i:i+1].Matches(row) {
+			return true
+		}
+	}
+	return false
+}
+
+// add takes in the survey of the next batch.
+func (s *survey) add(batch *survey) {
+	s.records += batch.records
+	s.nearMiss = cmp.Or(s.nearMiss, batch.nearMiss)
+	for i, named := range batch.named {
+		s.named[i] = s.named[i] || named
+	}
+	for _, name := range batch.ignored {
+		found := s.ignore(name, len(batch.evidence[name]))
+		for i := range found {
+			found[i] |= batch.evidence[name][i]
+		}
+	}
+}
+
+// checkNamed refuses data that lacks an ID, a time, or a column that the mapping names.
+func (s *survey) checkNamed(p *plan) error {
+	others := ""
+	if len(s.ignored) > 0 {
+		others = " (unused are " + quoteAll(s.ignored) + ")"
+	}
+	for i := range p.slots {
+		if slot := &p.slots[i]; len(slot.columns) > 0 && !s.named[i] && !slices.Contains(p.Absent, slot.name) {
+			return fmt.Errorf("%s: the file has no column %s%s", p.flagFor(slot), quoteAll(slot.columns), others)
+		}
+	}
+	const (
+		adviceOnID   = "name the column of IDs, as --rename COLUMN=id, or make them, with --id-from COLUMNS or --make-ids"
+		adviceOnTime = "name the column of times, as --rename COLUMN=time"
+	)
+	switch hasID, hasTime := p.MakeIDs || s.named[p.idSlots[0]], s.named[p.timeSlots[0]]; {
+	case !hasID && !hasTime:
+		return fmt.Errorf(`there is no "id" and no "time" column%s: %s; and %s`, others, adviceOnTime, adviceOnID)
+	case !hasID:
+		return fmt.Errorf(`there is no "id" column%s: %s`, others, adviceOnID)
+	case !hasTime:
+		return fmt.Errorf(`there is no "time" column%s: %s`, others, adviceOnTime)
+	}
+	return nil
+}
+
+// checkIgnored refuses a file in which an ignored column is probably a field, since every answer from that field
+// would be short. If the format has a header, a field with a column is not missed, even if that is empty.
+func (s *survey) checkIgnored(p *plan, hasHeader bool) error {
+	var missed, renames []string
+	taken := map[string]bool{}
+	for _, byName := range []bool{true, false} {
+		for i, field := range p.schema.Fields {
+			for _, name := range s.ignored {
+				found := s.evidence[name][i]
+				suspect := found&(missedInAnswer|otherValue|fittingValue) == missedInAnswer|fittingValue && !s.named[i] && !taken[name]
+				if byName {
+					suspect = found&(similarName|besideField) == similarName && found&(missedInItem|missedInAnswer) != 0 && (!hasHeader || !s.named[i])
+				}
+				if suspect && !slices.Contains(missed, field.Name) {
+					missed, renames, taken[name] = append(missed, field.Name), append(renames, "--rename "+argument(name+"="+field.Name)), true
+				}
+			}
+		}
+	}
+	if len(missed) == 0 {
+		return nil
+	}
+	return errors.New("found no column for " + strings.Join(missed, ", ") + ", but would ignore " + quoteAll(s.ignored) +
+		". If a field is there under another name, say which, as " + strings.Join(renames, " ") +
+		"; if not, give --absent " + strings.Join(missed, ","))
+}
+
+// keywords are the strings that the schema's conditions compare a field with.
+type keywords struct {
+	field *schema.Field
+	words []string
+}
+
+func (p *plan) keywords() (all []keywords) {
+	for i := range p.schema.Fields {
+		k := keywords{field: &p.schema.Fields[i]}
+		for condition := range p.conditions {
+			if condition.Field == k.field.ID {
+				k.words = append(k.words, condition.Strings...)
+			}
+		}
+		if len(k.words) > 0 {
+			k.words = slices.Compact(slices.Sorted(slices.Values(k.words)))
+			all = append(all, k)
+		}
+	}
+	return all
+}
+
+// nearMiss describes a value such as "Payment" where the schema counts "payment". It is valid, but rarely meant.
+func nearMiss(all []keywords, row *Row) string {
+	for _, k := range all {
+		text := row.Values[k.field.ID].Text()
+		if text == "" || slices.Contains(k.words, text) {
+			continue
+		}
+		trimmed := strings.TrimSuffix(trimPadding(text), ".")
+		for _, word := range k.words {
+			if strings.EqualFold(trimmed, word) {
+				return fmt.Sprintf("line %d: %s is %s, which the schema's conditions don't take for %s: values are compared exactly",
+					row.Line, k.field.Name, api.Quote(text), api.Quote(word))
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,275 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ncruces/go-strftime"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// timeRules say how times are written.
+type timeRules struct {
+	format  string         // as the user gave it
+	unit    *timeUnit      // of numbers, if the format names one
+	layouts []layout       // to try on text
+	zone    *time.Location // of times without an offset
+}
+
+type timeUnit struct {
+	name     string
+	exponent int // of ten, to milliseconds
+}
+
+var timeUnits = []timeUnit{{"seconds", 3}, {"milliseconds", 0}, {"microseconds", -3}, {"nanoseconds", -6}}
+
+// layout is a format, and its translation for package time.
+type layout struct{ format, reference string }
+
+var (
+	clockFormats = []string{"%H:%M:%S", "%H:%M", "%I:%M:%S %p", "%I:%M %p", "%I:%M:%S %P", "%I:%M %P"}
+
+	// certainLayouts can be read in only one way, and so need no flag.
+	certainLayouts = sync.OnceValue(func() []layout {
+		return withClocks([]string{
+			"%Y-%m-%d ", "%Y-%m-%dT", "%Y/%m/%d ", "%Y.%m.%d ",
+			"%d %b %Y ", "%d %B %Y ", "%d-%b-%Y ", "%d/%b/%Y:", "%a, %d %b %Y ", "%b %d, %Y ", "%b %d, %Y, ", "%B %d, %Y ", "%B %d, %Y, ", "%a %b %d %Y ",
+		}, "%Y%m%dT%H%M%S")
+	})
+	// doubtfulLayouts are only suggested. A date alone is one, since its time of day may be in another column.
+	doubtfulLayouts = sync.OnceValue(func() []layout {
+		var dates, datesAndSpace []string
+		for _, date := range []string{"%m/%d/%Y", "%d/%m/%Y", "%m/%d/%y", "%d/%m/%y", "%m-%d-%Y", "%d-%m-%Y", "%d.%m.%Y", "%d.%m.%y", "%d-%b-%y"} {
+			dates, datesAndSpace = append(dates, date), append(datesAndSpace, date+" ", date+", ")
+		}
+		return withClocks(datesAndSpace, append(dates, "%Y-%m-%d", "%Y/%m/%d")...)
+	})
+	// digitLayouts could be mistaken for a count of milliseconds.
+	digitLayouts = []layout{{"%Y%m%d", "20060102"}, {"%Y%m%d%H%M", "200601021504"}, {"%Y%m%d%H%M%S", "20060102150405"}}
+)
+
+func withClocks(dates []string, formats ...string) (layouts []layout) {
+	for _, date := range dates {
+		for _, clock := range clockFormats {
+			formats = append(formats, date+clock)
+		}
+	}
+	for _, format := range formats {
+		translated, err := translate(format)
+		if err != nil {
+			panic(err)
+		}
+		layouts = append(layouts, translated...)
+	}
+	return layouts
+}
+
+var (
+	// Package time takes a fraction after any seconds.
+	withoutFractions = strings.NewReplacer("%S.%f", "%S", "%S,%f", "%S", "%S.%L", "%S", "%S,%L", "%S", "%S.%N", "%S", "%T.%f", "%T")
+	withoutPadding   = strings.NewReplacer("%m", "%-m", "%d", "%-d", "%I", "%-I")
+)
+
+// translate turns a strptime format into layouts. A zone at the end is left out, since any time may have one there.
+func translate(format string) (layouts []layout, err error) {
+	clock := withoutFractions.Replace(format)
+	for _, zone := range []string{"%z", "%:z", "%Z", "Z", " "} {
+		clock = strings.TrimSuffix(clock, zone)
+	}
+	if strings.Contains(clock, "%Z") {
+		return nil, errors.New("%Z can stand only at the end")
+	}
+	for _, variant := range slices.Compact([]string{clock, withoutPadding.Replace(clock)}) {
+		reference, err := strftime.Layout(variant)
+		if err != nil {
+			return nil, err
+		}
+		layouts = append(layouts, layout{format, reference})
+	}
+	return layouts, nil
+}
+
+func newTimeRules(format, zone string) (*timeRules, error) {
+	r := &timeRules{format: format, layouts: certainLayouts()}
+	var err error
+	if zone != "" {
+		if r.zone, err = time.LoadLocation(zone); err != nil {
+			return nil, fmt.Errorf("--time-zone: %w", err)
+		}
+	}
+	switch unit := slices.IndexFunc(timeUnits, func(u timeUnit) bool { return u.name == format }); {
+	case unit >= 0:
+		r.unit = &timeUnits[unit]
+	case strings.Contains(format, "%"):
+		if r.layouts, err = translate(format); err != nil {
+			return nil, fmt.Errorf("--time-format: %w", err)
+		}
+		// A format that loses part of a date would put every event into one month or year.
+		sample := time.Date(2027, 11, 28, 0, 0, 0, 0, time.UTC)
+		if back, err := time.Parse(r.layouts[0].reference, sample.Format(r.layouts[0].reference)); err != nil || !back.Equal(sample) {
+			return nil, fmt.Errorf("--time-format: %s must have a year (%%Y), a month (%%m) and a day (%%d)", api.Quote(format))
+		}
+	case format != "":
+		return nil, fmt.Errorf("--time-format: %s is not seconds, milliseconds, microseconds, nanoseconds, or a format such as '%%d/%%m/%%Y %%H:%%M:%%S'", api.Quote(format))
+	}
+	return r, nil
+}
+
+func (r *timeRules) hasPattern() bool { return r.format != "" && r.unit == nil }
+
+// timeParser reads times on one goroutine.
+type timeParser struct {
+	*timeRules
+	lastLayout int // the next time is probably written alike
+	zones      map[string]*time.Location
+}
+
+// parse returns a time in Unix milliseconds. If the time is a local one, written is what its clock showed;
+// otherwise it equals at.
+func (p *timeParser) parse(in input) (at, written int64, err error) {
+	switch {
+	case in.IsAbsent():
+		return 0, 0, errMissing
+	case in.origin == utcTimestamp:
+		return in.Int(), in.Int(), nil
+	case in.origin == localTimestamp:
+		if at, err = p.place(time.UnixMilli(in.Int()).UTC(), ""); err != nil {
+			err = fmt.Errorf("%s %w", api.Quote(in.text()), err)
+		}
+		return at, in.Int(), err
+	case in.Kind() == api.KindInt && p.format == "" && isRecent(in.Int()):
+		return in.Int(), in.Int(), nil
+	}
+	text := trimPadding(unguard(in.String()))
+	if looksLikeRFC3339(text) {
+		if t, err := api.ParseTime(text); err == nil {
+			return t.UnixMilli(), t.UnixMilli(), nil
+		}
+	}
+	if looksRounded(text) && in.origin != typed {
+		return 0, 0, fmt.Errorf("%s looks like a long number that a spreadsheet has rounded: export it again, with that column as text", api.Quote(text))
+	}
+	if n, _, isNumber := api.ParseDecimal(text); isNumber && !p.hasPattern() {
+		at, err = p.parseNumber(text, n)
+		return at, at, err
+	}
+	if at, written, err = p.parseText(text); err != nil {
+		err = fmt.Errorf("%s %w", api.Quote(text), err)
+	}
+	return at, written, err
+}
+
+func looksLikeRFC3339(text string) bool {
+	n := len(text)
+	return n >= len("2006-01-02T15:04:05Z") && text[4] == '-' && (text[n-1] == 'Z' || text[n-1] == 'z' || text[n-6] == '+' || text[n-6] == '-')
+}
+
+// isRecent reports whether a number has the 13 digits of Unix milliseconds since 2001.
+func isRecent(n int64) bool { return n >= 1e12 && n < 1e13 }
+
+func (p *timeParser) parseNumber(text string, whole int64) (int64, error) {
+	if p.unit != nil {
+		if ms, ok := p.unit.toMillis(text); ok {
+			return ms, nil
+		}
+		return 0, fmt.Errorf("%s is not a time since 1973 in Unix %s", api.Quote(text), p.unit.name)
+	}
+	if isRecent(whole) {
+		return whole, nil
+	}
+	for _, l := range digitLayouts {
+		if t, err := time.Parse(l.reference, text); err == nil && t.Year() >= 1973 && t.Year() < 2100 {
+			return 0, fmt.Errorf("%s looks like a date, and not Unix milliseconds: give --time-format %s", api.Quote(text), argument(l.format))
+		}
+	}
+	for _, unit := range timeUnits {
+		if ms, ok := unit.toMillis(text); ok && unit.exponent == 0 {
+			return ms, nil
+		} else if ok {
+			return 0, fmt.Errorf("%s looks like Unix %s, and not milliseconds: give --time-format %[2]s", api.Quote(text), unit.name)
+		}
+	}
+	return 0, fmt.Errorf("%s is not a Unix time since 1973 in any unit: export the column as a date and time", api.Quote(text))
+}
+
+// toMillis moves the decimal point in the text, so that no digit is rounded.
+func (u timeUnit) toMillis(number string) (int64, bool) {
+	mantissa, exponentText, _ := strings.Cut(strings.ToLower(number), "e")
+	exponent, _ := strconv.Atoi(cmp.Or(exponentText, "0")) // the number has been parsed before
+	ms, _, ok := api.ParseDecimal(mantissa + "e" + strconv.Itoa(exponent+u.exponent))
+	return ms, ok && ms >= api.MinTimeMillis && ms < api.MaxTimeMillis
+}
+
+func (p *timeParser) parseText(text string) (at, written int64, err error) {
+	clock, zone := cutZone(text)
+	t, ok := p.parseClock(clock)
+	if !ok && zone != "" {
+		// What looked like a zone may be the end of the format, such as a month's name.
+		t, ok = p.parseClock(text)
+		zone = ""
+	}
+	switch {
+	case !ok:
+		return 0, 0, p.explain(clock)
+	case strings.Contains(p.layouts[p.lastLayout].reference, "-07"):
+		return t.UnixMilli(), t.UnixMilli(), nil
+	}
+	at, err = p.place(t, zone)
+	if zone != "" && err == nil {
+		return at, at, nil
+	}
+	return at, t.UnixMilli(), err
+}
+
+func (p *timeParser) parseClock(text string) (time.Time, bool) {
+	for i := range p.layouts {
+		index := (p.lastLayout + i) % len(p.layouts)
+		if t, err := time.ParseInLocation(p.layouts[index].reference, text, time.UTC); err == nil {
+			p.lastLayout = index
+			return t, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// explain says why no layout fits a time.
+func (p *timeParser) explain(clock string) error {
+	if isTimeOfDay(clock) {
+		return errors.New("has no date: name the columns that make the time, as --time-from DATE,TIME")
+	}
+	var fitting []string
+	for _, l := range slices.Concat(doubtfulLayouts(), certainLayouts()) {
+		if _, err := time.Parse(l.reference, clock); err == nil {
+			fitting = append(fitting, "--time-format "+argument(l.format))
+		}
+	}
+	advice := strings.Join(slices.Compact(fitting), " or ")
+	switch {
+	case advice != "" && p.hasPattern():
+		return fmt.Errorf("doesn't fit --time-format %s, but would fit %s", argument(p.format), advice)
+	case advice != "" && !strings.Contains(clock, ":"):
+		return fmt.Errorf("has no time of day: add its column with --time-from DATE,TIME, or take midnight with %s", advice)
+	case advice != "":
+		return fmt.Errorf("doesn't say which number is the month: give %s", advice)
+	}
+	for _, l := range p.layouts {
+		if _, err := time.Parse(l.reference, clock); api.IsNoSuchDay(err) {
+			return api.ErrNoSuchDay
+		}
+	}
+	if p.hasPattern() {
+		return fmt.Errorf("doesn't fit --time-format %s", argument(p.format))
+	}
+	return errors.New("is not a date and time in a known form: write RFC 3339, or describe it, as --time-format '%d/%m/%Y %H:%M:%S'")
+}
+
+func isTimeOfDay(text string) bool {
+	return len(text) >= len("1:00") && (text[1] == ':' || text[2] == ':')
+}

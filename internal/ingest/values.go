@@ -1,0 +1,237 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// value undoes what exports do to a value. It refuses what the schema would convert, without complaint, to something
+// that may not be what was meant.
+func (b *builder) value(s *slot, in input) (api.Value, error) {
+	kind := schema.String
+	if s.field != nil {
+		kind = s.field.Type
+	}
+	switch {
+	case len(b.Null) > 0 && !s.verbatim && slices.Contains(b.Null, in.text()):
+		return api.Value{}, nil
+	case s.isTime:
+		at, _, err := b.times.parse(in)
+		return api.IntValue(at), err
+	case in.Kind() != api.KindString && kind == schema.String:
+		return numberAsString(s, in)
+	case in.Kind() != api.KindString:
+		return in.Value, nil
+	}
+
+	text := in.Text()
+	if in.origin != typed {
+		if err := checkEncoding(text, s.verbatim); err != nil {
+			return api.Value{}, err
+		}
+		if !s.verbatim {
+			text = unguard(text)
+		}
+	}
+	switch {
+	case kind == schema.Bool:
+		return boolean(trimPadding(text)), nil
+	case kind.IsNumber():
+		return b.number(trimPadding(text), kind, in.origin)
+	case s.verbatim || (in.origin == typed && !s.numeric):
+		return in.Value, nil
+	}
+	return cellAsString(s, text)
+}
+
+var errNotUTF8 = errors.New("is not UTF-8: name the file's encoding, as --encoding windows-1252")
+
+func checkEncoding(text string, verbatim bool) error {
+	var bits byte
+	for i := range len(text) {
+		bits |= text[i]
+	}
+	switch {
+	case bits < utf8.RuneSelf:
+		return nil
+	case !utf8.ValidString(text):
+		return errNotUTF8
+	case !verbatim && strings.Contains(text, "\uFFFD"):
+		return fmt.Errorf("%s has lost a character to a wrong encoding: check --encoding, or take the field --verbatim", api.Quote(text))
+	}
+	return nil
+}
+
+// unguard takes off what keeps a spreadsheet from reading digits as a number: ="0042", '0042, or a leading tab.
+func unguard(text string) string {
+	switch {
+	case len(text) < 2:
+	case text[0] == '=' && len(text) >= 3 && text[1] == '"' && text[len(text)-1] == '"':
+		return strings.ReplaceAll(text[2:len(text)-1], `""`, `"`)
+	case (text[0] == '\'' || text[0] == '\t') && strings.Trim(text[1:], "0123456789+-.") == "":
+		return text[1:]
+	}
+	return text
+}
+
+// marksMissing reports whether some tool writes text for a missing value. It may still be a value: NA is also Namibia.
+func marksMissing(text string) bool {
+	switch text {
+	case "NA", "N/A", "n/a", "#N/A", "#NA", "<NA>", "NaN", "nan", "NAN", "NaT", "None", "Null", "(null)", "<null>", "[NULL]", "nil", "<nil>", "undefined",
+		"#NULL!", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!":
+		return true
+	}
+	return false
+}
+
+// cellAsString reads a cell of a string field.
+func cellAsString(s *slot, text string) (api.Value, error) {
+	switch {
+	case marksMissing(text):
+		return api.Value{}, fmt.Errorf("%s may stand for a missing value: if so, give --null-values %s; if it is a value, --verbatim %s",
+			api.Quote(text), argument(text), s.name)
+	case looksRounded(text):
+		return api.Value{}, errRounded(text, s.name)
+	}
+	whole, isWhole := cutZeroDecimals(text)
+	switch {
+	case isWhole && (s.numeric || s.identifier):
+		if n, _, ok := api.ParseDecimal(whole); !ok || n > maxExactFloat || n < -maxExactFloat {
+			return api.Value{}, errRounded(text, s.name)
+		}
+		return api.StringValue(whole), nil
+	case isWhole && len(text) == len(whole)+len(".0"):
+		return api.Value{}, fmt.Errorf("%s may be the number %s, as pandas writes it: if so, give --numeric %s; if it is text, --verbatim %[3]s",
+			api.Quote(text), whole, s.name)
+	}
+	return api.StringValue(text), nil
+}
+
+// maxExactFloat is the last whole number that no other is rounded to in a 64-bit float.
+const maxExactFloat = 1<<53 - 1
+
+// numberAsString refuses a key or the like that has been through a float which could not hold it.
+func numberAsString(s *slot, in input) (api.Value, error) {
+	lostDigits := false
+	switch {
+	case in.origin == utcTimestamp || in.origin == localTimestamp:
+		return api.StringValue(in.text()), nil
+	case in.Kind() == api.KindFloat:
+		lostDigits = math.Abs(in.Float()) > maxExactFloat
+	case in.Kind() == api.KindNumber && strings.ContainsAny(in.Text(), "eE"):
+		n, _, ok := api.ParseDecimal(in.Text())
+		lostDigits = !ok || n > maxExactFloat || n < -maxExactFloat
+	}
+	if lostDigits && !s.verbatim {
+		return api.Value{}, errRounded(in.String(), s.name)
+	}
+	return in.Value, nil
+}
+
+// cutZeroDecimals returns 4021 for 4021.0 or 4021,00.
+func cutZeroDecimals(text string) (whole string, ok bool) {
+	end := len(text)
+	for end > 0 && text[end-1] == '0' {
+		end--
+	}
+	if end < 2 || end == len(text) || (text[end-1] != '.' && text[end-1] != ',') {
+		return "", false
+	}
+	whole = text[:end-1]
+	digits := strings.TrimPrefix(whole, "-")
+	isThousands := len(text)-end == 3
+	return whole, digits != "" && strings.Trim(digits, "0123456789") == "" && (digits[0] != '0' || digits == "0") && !isThousands
+}
+
+var scientific = regexp.MustCompile(`^\d([.,]\d+[eE]\+?|[eE]\+)\d{1,3}$`)
+
+func looksRounded(text string) bool {
+	return len(text) > 4 && (text[1] == '.' || text[1] == ',' || text[2] == '+') && scientific.MatchString(text)
+}
+
+func errRounded(text, field string) error {
+	return fmt.Errorf("%s looks like a long number that a spreadsheet or a float has rounded: export it again, with that column as text "+
+		"(or take it as it is, with --verbatim %s)", api.Quote(text), field)
+}
+
+// boolean adds the words of databases to those that the schema takes.
+func boolean(text string) api.Value {
+	switch strings.ToLower(text) {
+	case "t", "y", "yes", "on":
+		return api.BoolValue(true)
+	case "f", "n", "no", "off":
+		return api.BoolValue(false)
+	}
+	return api.StringValue(text)
+}
+
+var (
+	withDecimalComma    = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}([.' \x{A0}\x{202F}’]\d{3})+)(,\d+)?([eE][-+]?\d+)?$`)
+	withDecimalPoint    = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}([,' \x{A0}\x{202F}’]\d{2,3})*[,' \x{A0}\x{202F}’]\d{3})(\.\d+)?([eE][-+]?\d+)?$`)
+	thousandsOrDecimals = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}\.\d{3}$`)
+
+	fromDecimalComma = strings.NewReplacer(",", ".", ".", "", "'", "", " ", "", "\u00A0", "", "\u202F", "", "’", "")
+	fromDecimalPoint = strings.NewReplacer(",", "", "'", "", " ", "", "\u00A0", "", "\u202F", "", "’", "")
+)
+
+// number rewrites a number as the schema reads it.
+func (p *plan) number(text string, kind schema.Type, from origin) (api.Value, error) {
+	if magnitude, negative := strings.CutPrefix(text, "\u2212"); negative {
+		text = "-" + magnitude
+	}
+	switch {
+	case p.DecimalComma && withDecimalComma.MatchString(text):
+		text = fromDecimalComma.Replace(text)
+	case p.DecimalComma && strings.Contains(text, "."):
+		return api.Value{}, fmt.Errorf("%s has a point that separates no thousands, though --decimal-comma was given", api.Quote(text))
+	case p.DecimalPoint:
+		if withDecimalPoint.MatchString(text) {
+			text = fromDecimalPoint.Replace(text)
+		}
+	case from == typed || len(text) < len("1.000") || text[len(text)-4] != '.':
+	case (from == semicolonCell || (kind == schema.Int && strings.HasSuffix(text, "000"))) && thousandsOrDecimals.MatchString(text):
+		return api.Value{}, fmt.Errorf("%s may have a thousands point or decimals: give --decimal-comma for the first, or --decimal-point", api.Quote(text))
+	}
+	return api.StringValue(text), nil
+}
+
+// advise names the flag, if there is one, that would make sense of the first value that the schema refuses.
+func (p *plan) advise(fields []api.Field) string {
+	for _, given := range fields {
+		field := p.schema.Field(given.Name)
+		if _, err := field.Type.Convert(given.Value); err == nil {
+			continue
+		}
+		text := given.Value.Text()
+		_, _, isNumber := api.ParseDecimal(text)
+		comma, point := withDecimalComma.MatchString(text), withDecimalPoint.MatchString(text)
+		switch {
+		case given.Value == api.CompositeValue():
+			return fmt.Sprintf(": name the value inside it, as --rename %s.MEMBER=%[1]s", field.Name)
+		case marksMissing(text) || text == "-" || strings.EqualFold(text, "null"):
+			return ": if it stands for a missing value, give --null-values " + argument(text)
+		case isNumber && field.Type == schema.Int && strings.Contains(text, "."):
+			return ": for money with a decimal point, the schema has the type decimal"
+		case isNumber || !field.Type.IsNumber():
+		case !comma && !point:
+			return ": a number is digits with a sign in front, and no unit or brackets"
+		case p.DecimalComma || p.DecimalPoint:
+		case comma && point:
+			return ": say how the file writes numbers, with --decimal-comma (1.234,50) or --decimal-point (1,234.50)"
+		case comma:
+			return ": if the file has a decimal comma, give --decimal-comma"
+		case point:
+			return ": if the file separates thousands, give --decimal-point"
+		}
+		break
+	}
+	return ""
+}

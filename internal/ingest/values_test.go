@@ -1,0 +1,101 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// loadCell reads a file with one value of a field, between the given separators.
+func loadCell(t *testing.T, separator, field, text, args string) outcome {
+	names, cells := []string{"id", "time", field, "card_id"}, []string{"e", "1799100000000", text, "c"}
+	if field == "card_id" {
+		names, cells = names[:3], cells[:3]
+	}
+	file := strings.Join(names, separator) + "\n" + strings.Join(cells, separator)
+	return loadFor(t, parseSchema(t, []byte(shopSchema)), file, flags(t, strings.Fields(args)...))
+}
+
+func TestValuesAsExportsWriteThem(t *testing.T) {
+	for _, c := range []struct{ separator, field, text, args, want string }{
+		{",", "card_id", "4021.0", "", `"4021"`},
+		{";", "card_id", "4021,00", "", `"4021"`},
+		{",", "card_id", "4021.0", "--verbatim card_id", `"4021.0"`},
+		{",", "card_id", "10.0.0.0", "", `"10.0.0.0"`},
+		{",", "card_id", "0042.0", "", `"0042.0"`},
+		{",", "card_id", "1e10", "", `"1e10"`},
+		{",", "card_id", `="0042"`, "", `"0042"`},
+		{",", "card_id", `="4021.0"`, "--verbatim card_id", `"=\"4021.0\""`},
+		{",", "card_id", `"NULL"`, "", `"NULL"`},
+		{",", "country", "250.0", "--numeric country", `"250"`},
+		{",", "country", "NA", "--verbatim country --null-values NA", `"NA"`},
+		{",", "country", "NA", "--null-values NA", ""},
+		{",", "country", `"#N/A"`, "--null-values None,#N/A", ""},
+		{",", "amount", "NaN", "--null-values NaN", ""},
+		{",", "amount", `"1,23,456"`, "--decimal-point", "123456"},
+		{";", "amount", "12.000", "--decimal-comma", "12000"},
+		{";", "amount", "12.000", "--decimal-point", "12"},
+		{",", "price", "19.99", "", "19.99"},
+		{",", "price", `"1,234.50"`, "--decimal-point", "1234.5"},
+		{";", "price", "-1.234,5", "--decimal-comma", "-1234.5"},
+		{";", "price", "1\u202f234,56", "--decimal-comma", "1234.56"},
+		{";", "rate", "1,5E-3", "--decimal-comma", "0.0015"},
+		{",", "rate", "1.234", "", "1.234"},
+		{",", "fraud", "t", "", "true"},
+		{",", "fraud", "Yes", "", "true"},
+		{",", "fraud", "N", "", "false"},
+		{",", "fraud", "FALSE", "", "false"},
+	} {
+		want := `{"id":"e","time":"2027-01-04T22:00:00Z"`
+		if c.field != "card_id" {
+			want += `,"card_id":"c"`
+		}
+		if c.want != "" {
+			want += fmt.Sprintf(",%q:%s", c.field, c.want)
+		}
+		loadCell(t, c.separator, c.field, c.text, c.args).want(t, want+"}")
+	}
+}
+
+func TestADoubtfulValueIsRefusedWithTheFlagThatSettlesIt(t *testing.T) {
+	for _, c := range []struct{ separator, field, text, args, want string }{
+		{",", "country", "NA", "", "--null-values NA; if it is a value, --verbatim country"},
+		{",", "card_id", "nan", "", "--null-values nan"},
+		{",", "card_id", `"#N/A"`, "", "--null-values '#N/A'"},
+		{",", "amount", "None", "", "--null-values None"},
+		{",", "country", "2.0", "", "--numeric country; if it is text, --verbatim country"},
+		{";", "card_id", "4,00012E+15", "", "rounded"},
+		{",", "card_id", "4E+15", "", "rounded"},
+		{",", "card_id", "4.000123412341234E15", "", "rounded"},
+		{",", "card_id", "1.2345678901234568e+18", "", "rounded"},
+		{",", "card_id", "9007199254740992.0", "", "rounded"},
+		{",", "card_id", "Caf\uFFFD", "", "--encoding"},
+		{",", "amount", "12.99", "", "the type decimal"},
+		{";", "price", "12,50", "", "give --decimal-comma"},
+		{",", "price", `"1,234.50"`, "", "give --decimal-point"},
+		{",", "price", `"1,234"`, "", "--decimal-comma (1.234,50) or --decimal-point"},
+		{";", "rate", "1.234", "", "thousands point or decimals"},
+		{";", "price", "12.50", "--decimal-comma", "separates no thousands"},
+		{";", "price", "12,50", "--decimal-point", "can't be taken"},
+		{",", "price", "$5", "", "no unit or brackets"},
+		{",", "fraud", "maybe", "", "can't be taken as a bool"},
+	} {
+		loadCell(t, c.separator, c.field, c.text, c.args).wantRefusal(t, c.field+": ", c.want)
+	}
+}
+
+func TestWhereAllTextIsQuotedOnlyABareNAIsMissing(t *testing.T) {
+	text := `"id","time","card_id","country","amount"
+"e1",1799100000000,"c","NA",NA
+"e2",1799100000000,"c",NA,5`
+	loadFor(t, parseSchema(t, []byte(shopSchema)), text, Mapping{}).want(t,
+		`{"id":"e1","time":"2027-01-04T22:00:00Z","card_id":"c","country":"NA"}`,
+		`{"id":"e2","time":"2027-01-04T22:00:00Z","card_id":"c","amount":5}`)
+}
+
+func TestJSONValuesMeanWhatTheyDoLive(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	loadFor(t, s, `{"id":1.0,"time":1799100000000,"card_id":"4021.0","country":"NA","amount":NaN,"rate":1.234,"fraud":"t"}`, Mapping{DecimalComma: true}).
+		want(t, `{"id":"1","time":"2027-01-04T22:00:00Z","card_id":"4021.0","country":"NA","rate":1.234,"fraud":true}`)
+	loadFor(t, s, `{"id":1,"time":1799100000000,"card_id":1.2345678901234568e+18}`, Mapping{}).wantRefusal(t, "rounded")
+}

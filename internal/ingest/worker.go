@@ -1,0 +1,118 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// worker turns a chunk into rows. Workers are recycled, or the garbage collector would set the pace.
+type worker struct {
+	*builder
+	reader *Reader
+
+	rows   []Row
+	survey *survey
+	fatal  error // the file can't be read on
+
+	fields       []api.Field
+	values       []api.Value
+	fingerprints []xxh3.Uint128 // of the rows, if their IDs are to be made
+	numbers      []uint32
+	samples      []sample // of the current record
+
+	cells   []cell
+	sampled []int // by ignored column of a table
+	json    *jsonWalker
+}
+
+// sample is a value of an ignored column.
+type sample struct {
+	column *column
+	value  api.Value
+}
+
+func newWorker(r *Reader) *worker {
+	w := &worker{builder: newBuilder(r.plan), reader: r}
+	if r.file.columns != nil {
+		w.sampled = make([]int, len(r.file.columns.watched))
+	} else {
+		w.json = newJSONWalker(w.builder)
+	}
+	return w
+}
+
+// turn lets one step of each batch run in the file's order.
+type turn struct{ begun, ended chan struct{} }
+
+func firstTurn() turn {
+	t := turn{make(chan struct{}), make(chan struct{})}
+	close(t.begun)
+	return t
+}
+
+func (t turn) following() turn { return turn{t.ended, make(chan struct{})} }
+
+func (w *worker) work(records chunk, t turn) {
+	w.rows, w.fields, w.values, w.fingerprints = w.rows[:0], w.fields[:0], w.values[:0], w.fingerprints[:0]
+	w.survey, w.fatal = newSurvey(w.plan), nil
+	clear(w.sampled)
+	records(w)
+	if w.reader.ids != nil {
+		w.makeIDs(t)
+	}
+}
+
+// addRecord makes a row of the inputs.
+func (w *worker) addRecord(line int, text string) *Row {
+	width := w.schema.RowLen()
+	if cap(w.values)-len(w.values) < width {
+		w.values = make([]api.Value, 0, 2*cap(w.values)+width) // earlier rows keep the old one
+	}
+	w.values = w.values[:len(w.values)+width]
+	w.fields = slices.Grow(w.fields, len(w.schema.Fields))
+
+	w.rows = append(w.rows, Row{Line: line, Text: text, Values: w.values[len(w.values)-width:]})
+	row := &w.rows[len(w.rows)-1]
+	row.Event, row.Err = w.build(w.fields, row.Values)
+	w.fields = w.fields[:len(w.fields)+len(row.Event.Fields)]
+
+	w.survey.records++
+	for _, s := range w.samples {
+		w.survey.sample(w.builder, s.column, s.value, row.Values)
+	}
+	w.samples = w.samples[:0]
+	if row.Err == nil && w.survey.nearMiss == "" {
+		w.survey.nearMiss = nearMiss(w.reader.keywords, row)
+	}
+	if w.reader.ids != nil {
+		w.fingerprints = append(w.fingerprints, w.reader.ids.fingerprint(w.written, row.Event.Fields))
+	}
+	return row
+}
+
+// addUnreadable makes a row of a record whose values couldn't be told apart.
+func (w *worker) addUnreadable(line int, text string, err error) {
+	w.rows, w.samples = append(w.rows, Row{Line: line, Text: text, Err: err}), w.samples[:0]
+	if w.reader.ids != nil {
+		w.fingerprints = append(w.fingerprints, xxh3.Uint128{})
+	}
+}
+
+func (w *worker) makeIDs(t turn) {
+	w.numbers = w.numbers[:0]
+	<-t.begun
+	for _, fingerprint := range w.fingerprints {
+		w.numbers = append(w.numbers, w.reader.ids.number(fingerprint))
+	}
+	close(t.ended)
+	for i := range w.rows {
+		if row := &w.rows[i]; row.Err == nil {
+			row.Event.ID = formatID(w.fingerprints[i], w.numbers[i])
+			row.Values[schema.EventID] = api.StringValue(row.Event.ID)
+		}
+	}
+}
