@@ -63,12 +63,14 @@ func (b *builder) build(fields []api.Field, values schema.Row) (api.Event, error
 	for i := range b.schema.Fields {
 		s := &b.slots[i]
 		value := s.constant
-		if in := b.inputs[i]; !in.IsAbsent() {
+		if in := &b.inputs[i]; !in.IsAbsent() {
 			value, err = b.value(s, in)
 			note(s.name, err)
 		}
 		if !value.IsAbsent() {
-			fields = append(fields, api.Field{Name: s.name, Value: value})
+			fields = append(fields, api.Field{})
+			last := &fields[len(fields)-1] // filled in place, which saves a slow copy
+			last.Name, last.Value = s.name, value
 		}
 	}
 	event.Fields = fields[first:len(fields):len(fields)]
@@ -94,7 +96,7 @@ func (b *builder) id() (string, error) {
 	}
 	id, empty := "", true
 	for n, i := range b.idSlots {
-		value, err := b.value(&b.slots[i], b.inputs[i])
+		value, err := b.value(&b.slots[i], &b.inputs[i])
 		if err == nil {
 			value, err = schema.String.Convert(value)
 		}
@@ -117,16 +119,16 @@ func (b *builder) id() (string, error) {
 }
 
 func (b *builder) time() (time.Time, error) {
-	in := b.inputs[b.timeSlots[0]]
+	in := &b.inputs[b.timeSlots[0]]
 	if b.dateSlot != noSlot && !b.inputs[b.dateSlot].IsAbsent() && isTimeOfDay(in.Text()) {
-		in = joinTime(b.inputs[b.dateSlot], in)
+		in = joinTime(&b.inputs[b.dateSlot], in)
 	}
 	for _, i := range b.timeSlots[1:] {
 		if b.inputs[i].IsAbsent() {
 			b.written = 0
 			return time.Time{}, fmt.Errorf("its part %s is missing", api.Quote(b.slots[i].columns[0]))
 		}
-		in = joinTime(in, b.inputs[i])
+		in = joinTime(in, &b.inputs[i])
 	}
 	at, written, err := b.times.parse(in)
 	if b.written = written; err != nil {
@@ -135,12 +137,12 @@ func (b *builder) time() (time.Time, error) {
 	return time.UnixMilli(at).UTC(), nil
 }
 
-func joinTime(first, second input) input {
-	return input{Value: api.StringValue(first.text() + " " + second.text())}
+func joinTime(first, second *input) *input {
+	return &input{Value: api.StringValue(first.text() + " " + second.text())}
 }
 
 // text writes any input as text.
-func (in input) text() string {
+func (in *input) text() string {
 	switch in.origin {
 	case utcTimestamp:
 		return time.UnixMilli(in.Int()).UTC().Format(time.RFC3339Nano)

@@ -161,7 +161,7 @@ func (j *jsonWalker) put(node *jsonNode, value api.Value) {
 				source.node = node
 			}
 		case f.match > source.match:
-			*source, j.inputs[f.slot] = jsonSource{node, f.match}, input{Value: value}
+			*source, j.inputs[f.slot].Value = jsonSource{node, f.match}, value
 		case f.match < source.match || value == j.inputs[f.slot].Value || f.slot == j.dateSlot:
 		case source.node == node:
 			j.doubt = fmt.Errorf("%s: is given twice, with different values", j.slots[f.slot].name)

@@ -79,11 +79,13 @@ func (t *table) readRecord(w *worker, text string, line int) (size int) {
 	default:
 		for slot, column := range t.source {
 			if column != noColumn {
-				w.inputs[slot] = t.input(w.cells, column)
+				in := &w.inputs[slot]
+				in.Value, in.origin = t.read(w.cells, column)
 			}
 		}
 		for n, column := range t.watched {
-			w.watch(t.columns, n, t.input(w.cells, column).Value)
+			value, _ := t.read(w.cells, column)
+			w.watch(t.columns, n, value)
 		}
 		if w.addRecord(line, text).Err == nil {
 			return size
@@ -95,16 +97,16 @@ func (t *table) readRecord(w *worker, text string, line int) (size int) {
 	return size
 }
 
-func (t *table) input(cells []cell, column int) input {
-	switch c := cells[column]; {
+func (t *table) read(cells []cell, column int) (api.Value, origin) {
+	switch c := &cells[column]; {
 	case !c.quoted && (c.text == "NULL" || c.text == "null" || c.text == `\N`):
-		return input{}
+		return api.Value{}, t.origin
 	case !t.quotedHeader || (c.text != "NA" && c.quoted) || !marksMissing(c.text) || !t.quotesAllText(cells):
-		return input{api.StringValue(c.text), t.origin}
+		return api.StringValue(c.text), t.origin
 	case c.quoted: // R puts quotes around all text, so its "NA" is Namibia
-		return input{api.StringValue(c.text), typed}
+		return api.StringValue(c.text), typed
 	}
-	return input{}
+	return api.Value{}, t.origin
 }
 
 // quotesAllText reports whether a row has quotes where none were needed.

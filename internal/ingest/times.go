@@ -133,7 +133,7 @@ type timeParser struct {
 
 // parse returns a time in Unix milliseconds. If the time is a local one, written is what its clock showed;
 // otherwise it equals at.
-func (p *timeParser) parse(in input) (at, written int64, err error) {
+func (p *timeParser) parse(in *input) (at, written int64, err error) {
 	switch {
 	case in.IsAbsent():
 		return 0, 0, errMissing

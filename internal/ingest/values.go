@@ -15,7 +15,7 @@ import (
 
 // value undoes what exports do to a value. It refuses what the schema would convert, without complaint, to something
 // that may not be what was meant.
-func (b *builder) value(s *slot, in input) (api.Value, error) {
+func (b *builder) value(s *slot, in *input) (api.Value, error) {
 	kind := schema.String
 	if s.field != nil {
 		kind = s.field.Type
@@ -55,13 +55,7 @@ func (b *builder) value(s *slot, in input) (api.Value, error) {
 var errNotUTF8 = errors.New("is not UTF-8: name the file's encoding, as --encoding windows-1252")
 
 func checkEncoding(text string, verbatim bool) error {
-	var bits byte
-	for i := range len(text) {
-		bits |= text[i]
-	}
 	switch {
-	case bits < utf8.RuneSelf:
-		return nil
 	case !utf8.ValidString(text):
 		return errNotUTF8
 	case !verbatim && strings.Contains(text, "\uFFFD"):
@@ -119,7 +113,7 @@ func cellAsString(s *slot, text string) (api.Value, error) {
 const maxExactFloat = 1<<53 - 1
 
 // numberAsString refuses a key or the like that has been through a float which could not hold it.
-func numberAsString(s *slot, in input) (api.Value, error) {
+func numberAsString(s *slot, in *input) (api.Value, error) {
 	lostDigits := false
 	switch {
 	case in.origin == utcTimestamp || in.origin == localTimestamp:
