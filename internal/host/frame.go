@@ -36,11 +36,11 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 func (f *Frame) Decode(data []byte) error {
 	var hasHeartbeat bool
 	r := varint.NewReader(data)
-	f.Incarnation = r.Uint()
+	f.Incarnation = r.Uvarint()
 	r.Flags(&hasHeartbeat, &f.Patient)
 	f.Known, f.Heartbeat, f.Messages, f.entries = f.Known[:0], nil, emptied(f.Messages), emptied(f.entries)
 	for range r.Count() {
-		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uint()})
+		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
 	if hasHeartbeat {
 		f.Heartbeat = readHeartbeat(&r)
@@ -69,18 +69,18 @@ func (b *Heartbeat) append(dst []byte) []byte {
 func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
 	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &b.Room.MemoryFull, &b.Room.DiskFull)
-	b.Nonce, b.SentAt, b.WallMs = r.Uint(), replica.Instant(r.Uint()), int64(r.Uint())
-	b.EchoNonce, b.EchoAt, b.Held = r.Uint(), replica.Instant(r.Uint()), replica.Instant(r.Uint())
-	b.MapVersion, b.Yours = r.Uint(), r.Uint()
+	b.Nonce, b.SentAt, b.WallMs = r.Uvarint(), replica.Instant(r.Uvarint()), int64(r.Uvarint())
+	b.EchoNonce, b.EchoAt, b.Held = r.Uvarint(), replica.Instant(r.Uvarint()), replica.Instant(r.Uvarint())
+	b.MapVersion, b.Yours = r.Uvarint(), r.Uvarint()
 	b.Supports = make([]Support, r.Count())
 	for i := range b.Supports {
-		b.Supports[i] = Support{replica.ReadGroup(r), replica.Epoch(r.Uint())}
+		b.Supports[i] = Support{replica.ReadGroup(r), replica.Epoch(r.Uvarint())}
 	}
 	b.Claims = make([]replica.Claim, r.Count())
 	for i := range b.Claims {
 		c := &b.Claims[i]
-		c.Group, c.Epoch = replica.ReadGroup(r), replica.Epoch(r.Uint())
-		c.Applied, c.Commit = replica.Index(r.Uint()), replica.Index(r.Uint())
+		c.Group, c.Epoch = replica.ReadGroup(r), replica.Epoch(r.Uvarint())
+		c.Applied, c.Commit = replica.Index(r.Uvarint()), replica.Index(r.Uvarint())
 		r.Flags(&c.Leased)
 	}
 	return b

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/varint"
@@ -21,7 +22,7 @@ func (p Position) Append(dst []byte) []byte {
 }
 
 // ReadPosition decodes a position.
-func ReadPosition(r *varint.Reader) Position { return Position{Epoch(r.Uint()), Index(r.Uint())} }
+func ReadPosition(r *varint.Reader) Position { return Position{Epoch(r.Uvarint()), Index(r.Uvarint())} }
 
 // AppendVoters encodes a list of nodes.
 func AppendVoters(dst []byte, voters []NodeID) []byte {
@@ -49,7 +50,7 @@ func (b Base) Append(dst []byte) []byte {
 }
 
 // ReadBase decodes a base.
-func ReadBase(r *varint.Reader) Base { return Base{ReadPosition(r), int64(r.Uint()), readRoster(r)} }
+func ReadBase(r *varint.Reader) Base { return Base{ReadPosition(r), int64(r.Uvarint()), readRoster(r)} }
 
 // Append encodes the message without its sender and receiver. No entry may be evicted.
 func (m *Message) Append(dst []byte) []byte {
@@ -75,7 +76,7 @@ func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
 	m.Kind, m.Group = Kind(r.AtMost(uint64(Stored-1))), ReadGroup(r)
 	r.Flags(&m.Refused, &m.Released, &m.Leads, &hasRoster)
 	m.Trust, m.Successor = Trust(r.AtMost(uint64(Trusted))), ReadNodeID(r)
-	m.Epoch, m.Commit, m.Nonce = Epoch(r.Uint()), Index(r.Uint()), r.Uint()
+	m.Epoch, m.Commit, m.Nonce = Epoch(r.Uvarint()), Index(r.Uvarint()), r.Uvarint()
 	count := r.Count()
 	m.Prev, m.End = ReadPosition(r), ReadPosition(r)
 	if hasRoster {
@@ -85,7 +86,7 @@ func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
 	first := len(pool)
 	for i := 0; i < count && r.More(); i++ {
 		position := Position{Epoch(r.AtMost(uint64(m.Epoch))), m.Prev.Index + 1 + Index(i)}
-		pool = append(pool, Entry{Position: position, Stamp: int64(r.Uint()), Data: r.Bytes(r.Uint()), Voters: ReadVoters(r)})
+		pool = append(pool, Entry{Position: position, Stamp: int64(r.Uvarint()), Data: slices.Clip(r.Bytes()), Voters: ReadVoters(r)})
 	}
 	if m.Entries = pool[first:]; len(m.Entries) != count {
 		r.Fail()

@@ -80,7 +80,7 @@ func readMeta(r *checkpoint.Reader) (source, error) {
 	meta := varint.NewReader(r.Meta())
 	from := source{Reader: r, base: replica.ReadBase(&meta)}
 	for meta.More() {
-		from.idFiles = append(from.idFiles, idFile{meta.Uint(), meta.Uint()})
+		from.idFiles = append(from.idFiles, idFile{meta.Uvarint(), meta.Uvarint()})
 	}
 	return from, damaged(meta.Err())
 }

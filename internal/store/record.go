@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
@@ -62,7 +63,7 @@ func (s *Store) SaveAgain(group shardmap.ShardID, entries []replica.Entry) ([]re
 func readEntry(r *varint.Reader) (e replica.Entry, commit replica.Index) {
 	e.Position = replica.ReadPosition(r)
 	commit = e.Index - replica.Index(r.AtMost(uint64(e.Index)))
-	e.Stamp, e.Voters, e.Data = int64(r.Uint()), replica.ReadVoters(r), r.Rest()
+	e.Stamp, e.Voters, e.Data = int64(r.Uvarint()), replica.ReadVoters(r), slices.Clip(r.Take(uint64(len(r.Rest()))))
 	if e.Index == 0 {
 		r.Fail()
 	}
@@ -116,7 +117,7 @@ func (s *Store) Fill(group shardmap.ShardID, entries []replica.Entry, buffer []b
 			return buffer, fmt.Errorf("reading entry %d of %v: %w", e.Index, group, err)
 		}
 		r := varint.NewReader(grown[len(buffer):])
-		kind, savedGroup := recordKind(r.Uint()), replica.ReadGroup(&r)
+		kind, savedGroup := recordKind(r.Uvarint()), replica.ReadGroup(&r)
 		saved, _ := readEntry(&r)
 		if r.Err() != nil || kind != entryRecord && kind != movingRecord || savedGroup != group || saved.Position != e.Position {
 			return buffer, fmt.Errorf("entry %d of %v is not at its place in the log", e.Index, group)

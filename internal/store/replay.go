@@ -48,7 +48,7 @@ func readTrust(r *varint.Reader) replica.Trust {
 
 func (p *replay) visit(at wal.LSN, record []byte) error {
 	r := varint.NewReader(record)
-	switch kind := recordKind(r.Uint()); kind {
+	switch kind := recordKind(r.Uvarint()); kind {
 	case entryRecord, movingRecord:
 		g := p.group(replica.ReadGroup(&r))
 		e, commit := readEntry(&r)
@@ -63,18 +63,18 @@ func (p *replay) visit(at wal.LSN, record []byte) error {
 	case movedRecord:
 		// Earlier ones are left from a crash, and the first ones may have been trimmed.
 		g := p.group(replica.ReadGroup(&r))
-		count := int(min(r.Uint(), uint64(len(g.moving))))
+		count := int(min(r.Uvarint(), uint64(len(g.moving))))
 		for _, e := range g.moving[len(g.moving)-count:] {
 			g.entries.Put(e.Entry, e.size)
 		}
 		g.moving = nil
 	case ballotRecord:
 		g := p.group(replica.ReadGroup(&r))
-		g.ballot = replica.Ballot{Epoch: replica.Epoch(r.Uint()), Vote: replica.ReadNodeID(&r), Trust: readTrust(&r)}
+		g.ballot = replica.Ballot{Epoch: replica.Epoch(r.Uvarint()), Vote: replica.ReadNodeID(&r), Trust: readTrust(&r)}
 	case checkpointRecord:
 		var dropLog bool
 		g := p.group(replica.ReadGroup(&r))
-		g.checkpoint.Serial = r.Uint()
+		g.checkpoint.Serial = r.Uvarint()
 		r.Flags(&dropLog)
 		g.checkpoint.Base = replica.ReadBase(&r)
 		if dropLog {
@@ -84,11 +84,11 @@ func (p *replay) visit(at wal.LSN, record []byte) error {
 		delete(p.groups, replica.ReadGroup(&r))
 	case incarnationRecord:
 		id := replica.ReadNodeID(&r)
-		p.incarnations[id] = r.Uint()
+		p.incarnations[id] = r.Uvarint()
 	case doubtRecord:
-		p.doubt(readTrust(&r), r.Uint())
+		p.doubt(readTrust(&r), r.Uvarint())
 	case floorRecord:
-		p.floor, p.hasFloor = wal.LSN(r.Uint()), true
+		p.floor, p.hasFloor = wal.LSN(r.Uvarint()), true
 	default:
 		r.Fail()
 	}

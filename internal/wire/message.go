@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // ErrMalformed reports a message that can't be decoded.
@@ -194,32 +195,32 @@ func ParseRequest(message []byte) (Request, error) {
 	if len(message) < 2 {
 		return Request{}, ErrMalformed
 	}
-	d := decoder{rest: message[2:]}
+	d := varint.NewReader(message[2:])
 	r := Request{
 		Kind:  Kind(message[0]),
-		Tag:   d.number(math.MaxUint64),
-		Shard: shardmap.ShardID(d.number(math.MaxUint32)),
+		Tag:   d.Uvarint(),
+		Shard: shardmap.ShardID(d.AtMost(math.MaxUint32)),
 	}
 	switch option := message[1]; {
-	case d.failed:
+	case d.Failed():
 		return Request{}, ErrMalformed
 	case r.Kind == KindRead && Mode(option) <= Secondary:
 		r.Mode = Mode(option)
 	case r.Kind == KindWrite && option <= writeUrgent:
 		r.Urgent = option == writeUrgent
 	case r.Kind == KindWrite && option == writeThenAsk:
-		size := d.number(math.MaxUint32)
-		if size == 0 || size > uint64(len(d.rest)) {
+		r.Query = d.Bytes()
+		if len(r.Query) == 0 {
 			return Request{}, ErrMalformed
 		}
-		r.Urgent, r.Query, d.rest = true, d.rest[:size], d.rest[size:]
+		r.Urgent = true
 	case r.Kind == KindWrite:
 		r.ReplyWithin = time.Duration(option) * time.Millisecond
 	case r.Kind == KindPing && option == 0:
 	default:
 		return Request{}, ErrMalformed
 	}
-	r.Body = d.rest
+	r.Body = d.Rest()
 	return r, nil
 }
 
@@ -243,38 +244,22 @@ func ParseReply(message []byte) (Reply, error) {
 	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]) > RoleSecondary {
 		return Reply{}, ErrMalformed
 	}
-	d := decoder{rest: message[2:]}
+	d := varint.NewReader(message[2:])
 	r := Reply{
 		Status:      Status(message[0]),
 		Role:        Role(message[1]),
-		Tag:         d.number(math.MaxUint64),
-		Primary:     shardmap.NodeID(d.number(math.MaxUint32)),
-		Epoch:       d.number(math.MaxUint64),
-		Position:    d.number(math.MaxUint64),
-		StalenessMs: uint32(d.number(math.MaxUint32)),
+		Tag:         d.Uvarint(),
+		Primary:     shardmap.NodeID(d.AtMost(math.MaxUint32)),
+		Epoch:       d.Uvarint(),
+		Position:    d.Uvarint(),
+		StalenessMs: uint32(d.AtMost(math.MaxUint32)),
 	}
-	if d.failed {
+	if d.Failed() {
 		return Reply{}, ErrMalformed
 	}
 	if r.Status == Overloaded {
 		r.Congested, r.StalenessMs = r.StalenessMs != 0, 0
 	}
-	r.Body = d.rest
+	r.Body = d.Rest()
 	return r, nil
-}
-
-// decoder reads unsigned varints, and remembers whether any was bad.
-type decoder struct {
-	rest   []byte
-	failed bool
-}
-
-func (d *decoder) number(limit uint64) uint64 {
-	value, size := binary.Uvarint(d.rest)
-	if size <= 0 || value > limit {
-		d.failed = true
-		return 0
-	}
-	d.rest = d.rest[size:]
-	return value
 }

@@ -134,14 +134,14 @@ func (b *Batch) Open(command []byte) bool {
 // Next returns the next of the batch's Count updates. The body holds at least IDBytes. If the update is malformed,
 // the key is nil, as is every later one.
 func (b *Batch) Next() (key, body []byte, time int64) {
-	data, at := b.updates.data, b.updates.at
+	data, at := b.updates.Cursor()
 	// The usual update has a short body, a key of the usual length, and a time within 8 s of the first one's.
 	if timeAt := at + 1 + b.keyBytes; timeAt+2 <= len(data) && data[at]&0x81 == 0 && data[timeAt]&data[timeAt+1] < 0x80 {
 		gap := uint64(binary.LittleEndian.Uint16(data[timeAt : timeAt+2]))
 		long := gap >> 7 & 1
 		bodyAt := timeAt + 1 + int(long)
 		if end := bodyAt + int(data[at]>>1); end <= len(data) && end >= bodyAt+IDBytes && b.keyBytes > 0 {
-			b.updates.at = end
+			b.updates.SkipTo(end)
 			return data[at+1 : timeAt], data[bodyAt:end], b.baseTime + Unzigzag(gap&0x7f|gap>>8<<7&-long)
 		}
 	}

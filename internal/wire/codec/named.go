@@ -15,10 +15,10 @@ const pinMark = 0xff
 
 // Pinned reads the mark of a named check's query, if that is next.
 func (r *Reader) Pinned() bool {
-	if !r.More() || r.data[r.at] != pinMark {
+	if !r.More() || r.Rest()[0] != pinMark {
 		return false
 	}
-	r.at++
+	r.Byte()
 	return true
 }
 

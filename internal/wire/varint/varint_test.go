@@ -12,9 +12,9 @@ func TestEveryCutOfAnEncodingIsRefused(t *testing.T) {
 	for size := range len(whole) + 1 {
 		var first, second bool
 		r := varint.NewReader(whole[:size])
-		number := r.Uint()
+		number := r.Uvarint()
 		r.Flags(&first, &second)
-		text := string(r.Bytes(uint64(r.Count())))
+		text := string(r.Take(uint64(r.Count())))
 		if size < len(whole) {
 			if r.Err() == nil {
 				t.Errorf("took the first %d of %d bytes", size, len(whole))
@@ -27,7 +27,7 @@ func TestEveryCutOfAnEncodingIsRefused(t *testing.T) {
 
 func TestUnreadAndOversizedInputIsRefused(t *testing.T) {
 	unread := varint.NewReader([]byte{1, 2})
-	if unread.Uint(); unread.Err() == nil {
+	if unread.Uvarint(); unread.Err() == nil {
 		t.Error("a trailing byte went unnoticed")
 	}
 	huge := varint.NewReader(varint.Append(nil, 1<<40, 0))
