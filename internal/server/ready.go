@@ -9,12 +9,15 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const (
 	// lapseGrace is how long a copy may wait before that counts against its node. It outlasts a failover.
 	lapseGrace = 5 * time.Second
+	// cutOffAfter is a silence that no load explains.
+	cutOffAfter = 2 * replica.LeaseTime
 	// lapseCheck is short enough that a copy which keeps catching up is seen to.
 	lapseCheck = lapseGrace / 20
 )
@@ -44,7 +47,8 @@ func (m *member) watchLapses(ctx context.Context) {
 
 // readiness tells a passing lapse from trouble. On a busy node some copy or other is often a moment behind, as all
 // are after a handover, and a load balancer that dropped the node for it would do so at the peak. So a node is first
-// ready when all its copies have caught up at once, and stays so until one of them has waited for the whole grace.
+// ready when all its copies have caught up at once, and stays so until one of them has waited for the whole grace,
+// or has lost its majority.
 type readiness struct {
 	self   shardmap.NodeID
 	opened *shardmap.Map // the map at the start
@@ -84,10 +88,21 @@ func (r *readiness) judge(now time.Time, caughtUp bool, report *admin.Report) bo
 			history.well = now
 		}
 		copies[c.Shard] = history
-		passing := now.Sub(history.well) < lapseGrace
+		passing := now.Sub(history.well) < lapseGrace && !cutOff(c, report.Peers)
 		c.Settling = passing && !restarting && now.Sub(history.changed) < lapseGrace
 		ready = ready && passing
 	}
 	r.copies = copies
 	return ready
+}
+
+// cutOff reports whether a copy waits while half of its voters are silent, which won't pass by itself.
+func cutOff(c *admin.CopyReport, peers []admin.PeerReport) bool {
+	silent := 0
+	for _, peer := range peers {
+		if peer.SilentMs > cutOffAfter.Milliseconds() && slices.Contains(c.Voters, peer.ID) {
+			silent++
+		}
+	}
+	return c.Wait != "" && silent > 0 && 2*silent >= len(c.Voters)
 }

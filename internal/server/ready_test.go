@@ -14,11 +14,12 @@ func TestOnlyALastingWaitMakesANodeUnready(t *testing.T) {
 	voter, learner := []shardmap.NodeID{1, 2, 3}, []shardmap.NodeID{2, 3, 4}
 	r := &readiness{self: 1, opened: &shardmap.Map{Shards: []shardmap.Shard{{Have: voter}, {Have: voter}}}}
 	now := time.Unix(0, 0)
+	var peers []admin.PeerReport
 	// watch shows the node a state of its two copies for some seconds, and checks the last verdict.
 	watch := func(what string, seconds int, first, second admin.CopyReport, ready, settling bool) {
 		t.Helper()
 		first.Shard, second.Shard = 0, 1
-		report := admin.Report{Copies: []admin.CopyReport{first, second}}
+		report := admin.Report{Copies: []admin.CopyReport{first, second}, Peers: peers}
 		got := false
 		for range seconds {
 			now = now.Add(time.Second)
@@ -38,6 +39,12 @@ func TestOnlyALastingWaitMakesANodeUnready(t *testing.T) {
 		watch("busy", 2, well, lagging, true, false)
 	}
 	watch("left behind", 6, lagging, well, false, false)
+	watch("caught up", 1, well, well, true, false)
+	peers = []admin.PeerReport{{ID: 2, SilentMs: 2000}, {ID: 3}}
+	watch("in a failover", 1, lagging, well, true, false)
+	peers[1].SilentMs = 2000
+	watch("cut off", 1, lagging, well, false, false)
+	peers = nil
 	watch("caught up again", 1, well, well, true, false)
 	watch("after a handover", 1, admin.CopyReport{Epoch: 2, Voters: voter, Wait: behind}, well, true, true)
 	for epoch := range uint64(4) {
