@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 func newInitCommand() *cobra.Command {
@@ -67,12 +68,11 @@ directories, and wait until every shard takes writes.`,
 // awaitReady polls the nodes of a new cluster, which are in the order of their addresses.
 func awaitReady(ctx context.Context, cluster *admin.Client, nodes []shardmap.Node, addrs []string) error {
 	for i, n := range nodes {
-		for cluster.At(addrs[i]).Call(ctx, http.MethodGet, "/readyz", nil, nil) != nil {
-			select {
-			case <-ctx.Done():
-				return fmt.Errorf("the cluster exists, but %s is not ready; can the others reach it at %s? See \"lately status\"", n.Name, n.Addr)
-			case <-time.After(100 * time.Millisecond):
-			}
+		err := retry.Until(ctx, func(ctx context.Context) error {
+			return cluster.At(addrs[i]).Call(ctx, http.MethodGet, "/readyz", nil, nil)
+		})
+		if err != nil {
+			return fmt.Errorf("the cluster exists, but %s is not ready; can the others reach it at %s? See \"lately status\"", n.Name, n.Addr)
 		}
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // schemaPatience outlasts a failover.
@@ -83,17 +84,14 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 // awaitSchema returns once every shard has logged a version of the schema, so
 // that no event acknowledged afterwards misses a new object.
 func (m *member) awaitSchema(ctx context.Context, version uint32) error {
-	giveUp := time.Now().Add(schemaPatience)
-	for delay := 20 * time.Millisecond; ; delay = min(2*delay, time.Second) {
+	return retry.Within(ctx, schemaPatience, func(ctx context.Context) error {
 		lacking := m.survey(ctx).LackingSchema(version)
 		if lacking == nil {
 			return nil
 		}
-		if time.Now().After(giveUp) || !sleep(ctx, delay) {
-			return api.Errorf(api.CodeUnavailable, "schema version %d is recorded, but not yet in force in %s, which take it as soon as they serve",
-				version, health.Groups(lacking))
-		}
-	}
+		return api.Errorf(api.CodeUnavailable, "schema version %d is recorded, but not yet in force in %s, which take it as soon as they serve",
+			version, health.Groups(lacking))
+	})
 }
 
 func (m *member) recordJob(r *http.Request, job admin.Job) (*admin.Job, error) {

@@ -15,6 +15,8 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/jsonhttp"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -39,7 +41,7 @@ type view struct {
 // each shard's primary, which only replies reveal.
 type directory struct {
 	seeds []string
-	web   *webClient
+	web   jsonhttp.Client
 
 	current   atomic.Pointer[view]
 	primaries []atomic.Uint64 // by shard: the epoch, then the node in nodeBits
@@ -51,10 +53,10 @@ type directory struct {
 }
 
 func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) {
-	d := &directory{seeds: slices.Clone(config.Addrs), web: newWebClient(config), wake: make(chan struct{}, 1)}
-	if err := persist(ctx, func() *api.Error { return d.refresh(ctx, false) }); err != nil {
-		d.web.CloseIdleConnections()
-		return nil, err
+	d := &directory{seeds: slices.Clone(config.Addrs), web: jsonhttp.New(config.Token, config.TLS, config.DialContext), wake: make(chan struct{}, 1)}
+	if err := retry.Until(ctx, func(ctx context.Context) error { return d.fetch(ctx, false) }); err != nil {
+		d.web.Close()
+		return nil, typedError(err)
 	}
 	d.primaries = make([]atomic.Uint64, len(d.view().Shards))
 	return d, nil
@@ -99,7 +101,7 @@ func (d *directory) beforeRefresh(f func() (after func())) {
 
 // run refreshes the map, one request at a time however many calls want it.
 func (d *directory) run(ctx context.Context) {
-	defer d.web.CloseIdleConnections()
+	defer d.web.Close()
 	for last := now(); ctx.Err() == nil; {
 		d.mu.Lock()
 		gap := routineRefreshGap
@@ -138,20 +140,26 @@ func (d *directory) run(ctx context.Context) {
 
 // refresh fetches and merges the changes since the present view.
 func (d *directory) refresh(ctx context.Context, newest bool) *api.Error {
+	return typedError(d.fetch(ctx, newest))
+}
+
+func (d *directory) fetch(ctx context.Context, newest bool) error {
 	var since uint64
 	if v := d.view(); v != nil {
 		since = v.Version
 	}
-	return askAny(ctx, d.sources(newest), func(ctx context.Context, addr string) *api.Error {
+	// A map that can't be merged, such as another cluster's, is no answer.
+	_, err := retry.AnyOf(ctx, d.sources(newest), func(ctx context.Context, addr string) (none struct{}, _ error) {
 		var delta shardmap.Delta
-		if err := d.web.call(ctx, addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, &delta); err != nil {
-			return err
+		if err := callNode(ctx, d.web, addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, &delta); err != nil {
+			return none, err
 		}
 		if err := d.merge(&delta); err != nil {
-			return api.Errorf(api.CodeUnavailable, "the map from %s: %v", addr, err)
+			return none, api.Errorf(api.CodeUnavailable, "the map from %s: %v", addr, err)
 		}
-		return nil
+		return none, nil
 	})
+	return err
 }
 
 // sources lists a few nodes at random. For the newest news it starts with the
@@ -179,21 +187,22 @@ func (d *directory) sources(newest bool) []string {
 
 // post makes an idempotent request of any node, trying until ctx ends.
 func (d *directory) post(ctx context.Context, path string, request, reply any) *api.Error {
-	var answer atomic.Pointer[json.RawMessage]
-	err := persist(ctx, func() *api.Error {
-		return askAny(ctx, d.sources(true), func(ctx context.Context, addr string) *api.Error {
-			body := new(json.RawMessage)
-			err := d.web.call(ctx, addr, http.MethodPost, path, request, body)
-			if err == nil {
-				answer.Store(body)
-			}
-			return err
+	body, err := jsonhttp.Encode(request)
+	if err != nil {
+		return typedError(err)
+	}
+	var answer json.RawMessage
+	err = retry.Until(ctx, func(ctx context.Context) (err error) {
+		answer, err = retry.AnyOf(ctx, d.sources(true), func(ctx context.Context, addr string) (raw json.RawMessage, err error) {
+			err = callNode(ctx, d.web, addr, http.MethodPost, path, body, &raw)
+			return raw, err
 		})
+		return err
 	})
 	if err != nil {
-		return err
+		return typedError(err)
 	}
-	if err := json.Unmarshal(*answer.Load(), reply); err != nil {
+	if err := json.Unmarshal(answer, reply); err != nil {
 		return api.Errorf(api.CodeUnavailable, "the reply to %s: %v", path, err)
 	}
 	return nil

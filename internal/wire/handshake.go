@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
@@ -64,10 +65,12 @@ type Hello struct {
 	Rules codec.Rules
 }
 
-// RefusedError reports a node that answered the upgrade with an HTTP error.
+// RefusedError reports a node that answered a request with an HTTP error.
 type RefusedError struct {
 	StatusCode int
 	Message    string
+	// Reason is the error in the body, or nil if something other than a node's handler answered.
+	Reason *api.Error
 }
 
 func (e *RefusedError) Error() string {
@@ -188,11 +191,11 @@ func RulesIn(header http.Header, name string) codec.Rules {
 // Refusal reads the message of a failed HTTP request.
 func Refusal(response *http.Response) *RefusedError {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)) // the status is the news; a cut message will do
-	var failure struct{ Error struct{ Message string } }
-	if json.Unmarshal(body, &failure) != nil || failure.Error.Message == "" {
-		failure.Error.Message = strings.TrimSpace(string(body))
+	var failure struct{ Error *api.Error }
+	if json.Unmarshal(body, &failure) != nil || failure.Error == nil {
+		return &RefusedError{StatusCode: response.StatusCode, Message: strings.TrimSpace(string(body))}
 	}
-	return &RefusedError{StatusCode: response.StatusCode, Message: failure.Error.Message}
+	return &RefusedError{StatusCode: response.StatusCode, Message: failure.Error.Message, Reason: failure.Error}
 }
 
 // ParseHello reads the headers of an upgrade request.

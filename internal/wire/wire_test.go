@@ -164,7 +164,7 @@ func TestHandshake(t *testing.T) {
 
 		dialer.Token = "bad"
 		_, err = dialer.Dial(t.Context(), addr, want.To, Log)
-		if refused, ok := errors.AsType[*RefusedError](err); !ok || *refused != (RefusedError{401, "no such token"}) {
+		if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.StatusCode != 401 || refused.Message != "no such token" {
 			t.Errorf("with a bad token: %v", err)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -124,18 +124,16 @@ func (c *Client) Init(ctx context.Context, r InitRequest) (*shardmap.Map, error)
 	return m, nil
 }
 
-func (c *Client) awaitIdentity(ctx context.Context) (Identity, error) {
-	for {
-		identity, err := c.Identity(ctx)
-		if !IsUnreachable(err) {
-			return identity, err
+// awaitIdentity waits only for a node that isn't listening yet.
+func (c *Client) awaitIdentity(ctx context.Context) (identity Identity, err error) {
+	unreached := retry.Until(ctx, func(ctx context.Context) error {
+		identity, err = c.Identity(ctx)
+		if IsUnreachable(err) {
+			return err
 		}
-		select {
-		case <-ctx.Done():
-			return identity, err
-		case <-time.After(50 * time.Millisecond):
-		}
-	}
+		return nil
+	})
+	return identity, cmp.Or(unreached, err)
 }
 
 // IsUnreachable reports whether a call failed because no connection could be made.

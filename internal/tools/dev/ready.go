@@ -9,12 +9,10 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-const (
-	pollInterval = 25 * time.Millisecond
-	pollTimeout  = 2 * time.Second
-)
+const pollTimeout = 2 * time.Second
 
 // form creates the cluster unless some node remembers one, and waits until it serves.
 func (c *Cluster) form(ctx context.Context, first *schema.Schema) error {
@@ -113,21 +111,16 @@ func whileRunning(ctx context.Context, nodes []member, wait func(context.Context
 
 // poll calls try until it succeeds.
 func poll(ctx context.Context, what string, try func(context.Context) error) error {
-	var last error
-	for {
+	err := retry.Until(ctx, func(ctx context.Context) error {
 		attempt, cancel := context.WithTimeout(ctx, pollTimeout)
-		err := try(attempt)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if last == nil || ctx.Err() == nil {
-			last = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("waiting for %s: %w (%w)", what, context.Cause(ctx), last)
-		case <-time.After(pollInterval):
-		}
+		defer cancel()
+		return try(attempt)
+	})
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return fmt.Errorf("waiting for %s: %w (%w)", what, context.Cause(ctx), err)
 	}
+	return fmt.Errorf("waiting for %s: %w", what, err)
 }

@@ -1,4 +1,4 @@
-// Package retry carries an operator's command through a failover.
+// Package retry carries a call that is safe to repeat through a failover, a restart or a silent node.
 package retry
 
 import (
@@ -9,12 +9,12 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-const pause = 100 * time.Millisecond
+const minPause, maxPause = 10 * time.Millisecond, 500 * time.Millisecond
 
-// Within calls try until it succeeds, is refused for good, or has taken too long. It must be safe to repeat.
-func Within(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+// Until calls try until it succeeds or is refused for good, or ctx ends. Each pause is a quarter of the time so far, so
+// a short outage is not made much longer, and a long one is not met with a flood.
+func Until(ctx context.Context, try func(context.Context) error) error {
+	began := time.Now()
 	var last error
 	for {
 		err := try(ctx)
@@ -22,14 +22,21 @@ func Within(ctx context.Context, limit time.Duration, try func(context.Context) 
 			return err
 		}
 		if last == nil || ctx.Err() == nil {
-			last = err // a try that the limit cut short says less than the one before it
+			last = err // a try that ctx cut short says less than the one before it
 		}
 		select {
 		case <-ctx.Done():
 			return last
-		case <-time.After(pause):
+		case <-time.After(min(max(time.Since(began)/4, minPause), maxPause)):
 		}
 	}
+}
+
+// Within is Until with a limit on the whole time.
+func Within(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return Until(ctx, try)
 }
 
 // isFinal reports whether err is a refusal that another try would meet too.

@@ -1,0 +1,112 @@
+// Package jsonhttp makes one JSON call to one node. Which node to ask, and whether to ask again, is up to its callers.
+package jsonhttp
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+const (
+	dialTimeout      = 3 * time.Second
+	handshakeTimeout = 10 * time.Second
+	// idleTimeout is short, so that a caller's connections don't grow with the fleet.
+	idleTimeout   = 3 * time.Second
+	maxReplyBytes = 256 << 20
+)
+
+// Client is safe for concurrent use. A copy shares its connections, and may be given other fields.
+type Client struct {
+	Token string
+	// Header holds more headers for every request.
+	Header http.Header
+
+	scheme    string
+	transport *http.Transport
+}
+
+// New returns a client. The TLS configuration is nil for plain HTTP, and dial is nil for net.Dialer's.
+func New(token string, tlsConfig *tls.Config, dial func(ctx context.Context, network, addr string) (net.Conn, error)) Client {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
+	c := Client{Token: token, scheme: "http", transport: &http.Transport{
+		DialContext: dial, TLSClientConfig: tlsConfig.Clone(), TLSHandshakeTimeout: handshakeTimeout, IdleConnTimeout: idleTimeout,
+	}}
+	if tlsConfig != nil {
+		c.scheme = "https"
+	}
+	return c
+}
+
+// Lingering returns a client with connections of its own, which stay open for this long when idle.
+func (c Client) Lingering(idle time.Duration) Client {
+	c.transport = c.transport.Clone()
+	c.transport.IdleConnTimeout = idle
+	return c
+}
+
+// Close closes the idle connections.
+func (c Client) Close() { c.transport.CloseIdleConnections() }
+
+// Open sends a body, and returns that of a successful reply. Any other reply is a *wire.RefusedError, a redirect too.
+func (c Client) Open(ctx context.Context, addr, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.scheme+"://"+addr+path, bytes.NewReader(body))
+	if malformed, ok := errors.AsType[*url.Error](err); ok {
+		return nil, api.Errorf(api.CodeInvalid, "address %s: %v", api.Quote(addr), malformed.Err)
+	} else if err != nil {
+		return nil, err
+	}
+	maps.Copy(request.Header, c.Header)
+	request.Header.Set("Content-Type", "application/json")
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	client := http.Client{Transport: c.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, errors.Unwrap(err) // it is a *url.Error, and the URL says nothing new
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, wire.Refusal(response)
+	}
+	return response.Body, nil
+}
+
+// Encode gives the body for a request, which may be nil.
+func Encode(request any) ([]byte, error) {
+	if request == nil {
+		return nil, nil
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, api.Errorf(api.CodeInvalid, "encode the request: %v", err)
+	}
+	return body, nil
+}
+
+// Decode reads and closes what Open returned, and gives its size. The reply may be nil.
+func Decode(body io.ReadCloser, reply any) (int, error) {
+	defer body.Close()
+	data, err := io.ReadAll(io.LimitReader(body, maxReplyBytes))
+	if err == nil && reply != nil {
+		err = json.Unmarshal(data, reply)
+	}
+	if err != nil {
+		return len(data), fmt.Errorf("read the reply: %w", err)
+	}
+	return len(data), nil
+}

@@ -1,0 +1,74 @@
+package retry_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+var (
+	errBusy  = api.Errorf(api.CodeUnavailable, "busy")
+	errFinal = api.Errorf(api.CodeForbidden, "never")
+)
+
+func TestAWaitEndsSoonAfterItsCauseWithFewTries(t *testing.T) {
+	for _, outage := range []time.Duration{30 * time.Millisecond, time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			start, tries := time.Now(), 0
+			err := retry.Until(t.Context(), func(context.Context) error {
+				tries++
+				if time.Since(start) < outage {
+					return errBusy
+				}
+				return nil
+			})
+			late := time.Since(start) - outage
+			if err != nil || late > min(outage/4, time.Second/2) || tries > 25+2*int(outage.Seconds()) {
+				t.Errorf("an outage of %v: %v, %v late, after %d tries", outage, err, late, tries)
+			}
+		})
+	}
+}
+
+func TestTheMostTellingErrorIsReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		err := retry.Within(t.Context(), time.Hour, func(context.Context) error { return errFinal })
+		if !errors.Is(err, errFinal) || time.Since(start) > 0 {
+			t.Errorf("a final refusal gave %v after %v", err, time.Since(start))
+		}
+		err = retry.Within(t.Context(), time.Second, func(ctx context.Context) error {
+			if time.Since(start) == 0 {
+				return errBusy
+			}
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		if !errors.Is(err, errBusy) {
+			t.Errorf("a try that was cut short hid the refusal before it: %v", err)
+		}
+	})
+}
+
+func TestAnyOfGoesRoundSilentAndFailingNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ask := func(ctx context.Context, addr string) (string, error) {
+			if addr == "silent" {
+				<-ctx.Done()
+				return "", ctx.Err()
+			}
+			return addr, map[string]error{"busy": errBusy, "final": errFinal}[addr]
+		}
+		if got, err := retry.AnyOf(t.Context(), []string{"silent", "busy", "well"}, ask); got != "well" || err != nil {
+			t.Errorf("got %q and %v", got, err)
+		}
+		if _, err := retry.AnyOf(t.Context(), []string{"busy", "final", "busy"}, ask); !errors.Is(err, errFinal) {
+			t.Errorf("of three refusals, got %v", err)
+		}
+	})
+}
