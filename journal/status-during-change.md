@@ -1,0 +1,31 @@
+# Status and readiness while things move
+
+**Decision.** A node remembers, for each copy, when it last did its part and when its epoch or voters last changed. A wait of
+under five seconds doesn't make the node unready. If it follows such a change, the shard is `moving`. "Safe to stop" ignores all
+this, and goes by the present moment.
+
+## The problem
+
+Both verdicts were drawn from one instant. A secondary counts as catching up whenever its news is older than a lease, which is
+so for a moment after every handover, and now and then on a busy node. `/readyz` failed 2 to 7% of polls at a peak, and a planned
+move looked like damage.
+
+## What it took
+
+Three nodes with 192 shards grew to six, and one was drained, under light load. A fresh status was taken every 10 ms or as fast as it
+came, on a machine that other work kept busy.
+
+| version | polls | degraded | waiting |
+| --- | --- | --- | --- |
+| one instant | 772 | 236 | 0 |
+| short waits after a change count as moving, on a node that has been ready | 677 | 5 | 11 |
+| also on a new node, and a handover in progress counts as moving (three runs) | 2,007 | 9 | 0 |
+| also a second look, 100 ms later, at a shard that lacks a copy though its nodes all answer (two runs) | 988 | 0 | 1 |
+
+Nearly every `degraded` of the first row named a voter that was "catching up". The few of the third row fit nodes that answer at
+different moments, so that one names a voter which another has already dropped, and the second look removed them.
+The last `waiting` was a handover seen at both looks, and the second look's finding now counts for that too; we did not measure again.
+
+A restarted node gets no grace until it has been ready once. Its copies really were missing, and a rolling upgrade waits for them.
+Nor does a copy that is cut off from its majority: a first version gave it the grace too, and a test that expects such a node to be
+unready at once rightly failed.
