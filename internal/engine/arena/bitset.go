@@ -1,8 +1,11 @@
 package arena
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
-// bitset is a set of slab numbers that finds its lowest member quickly.
+// bitset is a set of slab or chunk numbers that finds its lowest member quickly.
 type bitset struct {
 	words []uint64
 	low   int // no word before this one has a member
@@ -18,11 +21,21 @@ func (b *bitset) add(n int) {
 
 func (b *bitset) remove(n int) { b.words[n/64] &^= 1 << (n % 64) }
 
-// lowest returns 0, which is no slab's number, for an empty set.
+// lowest returns 0, which is no slab's or chunk's number, for an empty set.
 func (b *bitset) lowest() int {
 	for ; b.low < len(b.words); b.low++ {
 		if word := b.words[b.low]; word != 0 {
 			return b.low*64 + bits.TrailingZeros64(word)
+		}
+	}
+	return 0
+}
+
+// highest returns 0 for an empty set.
+func (b *bitset) highest() int {
+	for i, word := range slices.Backward(b.words) {
+		if word != 0 {
+			return i*64 + bits.Len64(word) - 1
 		}
 	}
 	return 0

@@ -97,3 +97,38 @@ func TestMovingStrandedBlocksReturnsMemory(t *testing.T) {
 		h.release(t, p)
 	}
 }
+
+// fragmented returns a pool with much to spare, and one block left in each of its chunks.
+func fragmented(chunks int) (p *Pool, pins []Ref) {
+	p, class := NewPool(), ClassOf(MaxBlock)
+	refs := make([]Ref, chunks*slabsPerChunk)
+	for i := range refs {
+		refs[i] = p.Alloc(class)
+	}
+	for i, ref := range refs {
+		if i%slabsPerChunk == 0 {
+			pins = append(pins, ref)
+		} else {
+			p.Free(ref, class)
+		}
+	}
+	return p, pins
+}
+
+func TestTendTakesNoLockUntilAChunkCanGoBack(t *testing.T) {
+	p, pins := fragmented(8)
+	p.supply.mu.Lock()
+	worked := p.Tend()
+	p.supply.mu.Unlock()
+	p.Free(pins[3], ClassOf(MaxBlock))
+	if worked || !p.Tend() || p.Tend() || p.Resident() != 7*chunkBytes {
+		t.Fatalf("%d chunks are resident, want 7", p.Resident()/chunkBytes)
+	}
+}
+
+func BenchmarkTendWhileFragmented(b *testing.B) {
+	p, _ := fragmented(512)
+	for b.Loop() {
+		p.Tend()
+	}
+}

@@ -2,7 +2,6 @@ package arena
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -20,12 +19,15 @@ const smallPageChunks = 3
 
 // supply holds the slabs that no class owns. A class's lock is taken before its lock.
 type supply struct {
-	used      atomic.Int64 // slabs that classes own
-	resident  atomic.Int64 // chunks
-	releasing atomic.Bool
+	used       atomic.Int64 // slabs that classes own
+	resident   atomic.Int64 // chunks
+	releasing  atomic.Bool
+	idleChunks atomic.Int64 // the size of idle, which lets Tend see without the lock that there is nothing to release
 
 	mu     sync.Mutex
 	free   bitset
+	idle   bitset       // the resident chunks whose slabs are all free
+	absent bitset       // the chunks that aren't resident
 	chunks []chunkState // by chunk number
 	source *source
 }
@@ -34,6 +36,8 @@ type chunkState struct {
 	free     uint8 // slabs
 	resident bool
 }
+
+func (c chunkState) isIdle() bool { return c.resident && c.free == slabsPerChunk }
 
 func (s *supply) init(p *Pool) {
 	s.chunks, s.source = make([]chunkState, 1), &source{}
@@ -58,8 +62,8 @@ func (s *supply) take(p *Pool, below int) int {
 		number = s.grow(p) * slabsPerChunk
 	}
 	s.free.remove(number)
-	s.chunks[number/slabsPerChunk].free--
-	s.setResident(number/slabsPerChunk, true)
+	chunk := number / slabsPerChunk
+	s.setState(chunk, chunkState{free: s.chunks[chunk].free - 1, resident: true})
 	s.used.Add(1)
 	return number
 }
@@ -68,7 +72,8 @@ func (s *supply) give(number int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.free.add(number)
-	s.chunks[number/slabsPerChunk].free++
+	chunk := number / slabsPerChunk
+	s.setState(chunk, chunkState{free: s.chunks[chunk].free + 1, resident: true})
 	s.used.Add(-1)
 }
 
@@ -85,20 +90,33 @@ func (s *supply) grow(p *Pool) int {
 	slabs := append(*p.slabs.Load(), new([slabsPerChunk]slab))
 	p.slabs.Store(&slabs)
 	s.chunks = append(s.chunks, chunkState{free: slabsPerChunk})
+	s.absent.add(chunk)
 	for i := range slabsPerChunk {
 		s.free.add(chunk*slabsPerChunk + i)
 	}
 	return chunk
 }
 
-func (s *supply) setResident(chunk int, resident bool) {
-	switch state := &s.chunks[chunk]; {
-	case resident && !state.resident:
+// setState keeps the sets and counts of chunks in step with a change to one.
+func (s *supply) setState(chunk int, state chunkState) {
+	old := s.chunks[chunk]
+	s.chunks[chunk] = state
+	switch {
+	case state.resident && !old.resident:
 		s.resident.Add(1)
-	case !resident && state.resident:
+		s.absent.remove(chunk)
+	case !state.resident && old.resident:
 		s.resident.Add(-1)
+		s.absent.add(chunk)
 	}
-	s.chunks[chunk].resident = resident
+	switch {
+	case state.isIdle() && !old.isIdle():
+		s.idleChunks.Add(1)
+		s.idle.add(chunk)
+	case !state.isIdle() && old.isIdle():
+		s.idleChunks.Add(-1)
+		s.idle.remove(chunk)
+	}
 }
 
 // Tend faults in a spare chunk, or gives a surplus one back, if either is due, and reports whether it did.
@@ -112,7 +130,7 @@ func (p *Pool) Tend() (worked bool) {
 		populate(p.chunk(s.nextResident(p)))
 		return true
 	}
-	if spare <= maxSpareSlabs+extra+used/512 || !s.releasing.CompareAndSwap(false, true) {
+	if spare <= maxSpareSlabs+extra+used/512 || s.idleChunks.Load() == 0 || !s.releasing.CompareAndSwap(false, true) {
 		return false
 	}
 	defer s.releasing.Store(false)
@@ -130,33 +148,33 @@ func (p *Pool) chunk(number int) []byte { return Slice[byte](p, Ref(number)*chun
 func (s *supply) nextResident(p *Pool) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	chunk := 1 + slices.IndexFunc(s.chunks[1:], func(c chunkState) bool { return !c.resident })
+	chunk := s.absent.lowest()
 	if chunk == 0 {
 		chunk = s.grow(p)
 	}
-	s.setResident(chunk, true)
+	s.setState(chunk, chunkState{free: slabsPerChunk, resident: true})
 	return chunk
 }
 
-// withdraw takes the highest resident chunk whose slabs are all free out of the supply, and returns it or 0.
+// withdraw takes the highest idle chunk out of the supply, and returns it or 0.
 func (s *supply) withdraw() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for chunk, state := range slices.Backward(s.chunks) {
-		if state.resident && state.free == slabsPerChunk {
-			for i := range slabsPerChunk {
-				s.free.remove(chunk*slabsPerChunk + i)
-			}
-			return chunk
-		}
+	chunk := s.idle.highest()
+	if chunk == 0 {
+		return 0
 	}
-	return 0
+	s.setState(chunk, chunkState{resident: true})
+	for i := range slabsPerChunk {
+		s.free.remove(chunk*slabsPerChunk + i)
+	}
+	return chunk
 }
 
 func (s *supply) putBack(chunk int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.setResident(chunk, false)
+	s.setState(chunk, chunkState{free: slabsPerChunk})
 	for i := range slabsPerChunk {
 		s.free.add(chunk*slabsPerChunk + i)
 	}
