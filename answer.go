@@ -32,10 +32,10 @@ type AnswerKind uint8
 // The kinds of answer.
 const (
 	AnswerInt     AnswerKind = iota // Value
-	AnswerFloat                     // Float: the sum, minimum or maximum of a float field
+	AnswerFloat                     // Float: a mean, a standard deviation, or the sum, minimum or maximum of a float field
 	AnswerItems                     // Items
 	AnswerTime                      // Time
-	AnswerNone                      // the minimum or maximum of nothing, something never seen, or a value whose key the event lacks
+	AnswerNone                      // a statistic of too few events, something never seen, or a value whose key the event lacks
 	AnswerDecimal                   // Value and Places: the sum, minimum or maximum of a decimal field
 )
 

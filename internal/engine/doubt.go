@@ -69,7 +69,7 @@ func (st *store) doubtIn(key []byte, o *object, p codec.Period) codec.Period {
 // answersAfter reports whether a question for a sequence's last items finds them all without reaching into a doubt. That
 // ends just after the oldest item that the repair kept, and what is missing came before that item.
 func (st *store) answersAfter(v *view, doubt codec.Period) bool {
-	if v.ask.Op != codec.OpItems {
+	if v.ask.Op != codec.OpItems || v.content != holdsItems {
 		return false
 	}
 	w := newItemWalk(v)

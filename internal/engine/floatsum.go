@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"encoding/binary"
 	"math"
+	"math/big"
 	"math/bits"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // floatSum is the exact sum of any floats: a fixed-point number wide enough for all of them, after Kulisch. Rounded
@@ -47,10 +50,12 @@ func (s *floatSum) add(floatBits, sign int64) {
 
 // addRows adds a table's rows from the i-th on.
 func (s *floatSum) addRows(t *table, i int, sign int64) {
-	for ; i < t.rows; i++ {
-		r := t.row(i)
-		s.add(r.a, sign)
-		s.add(r.b, sign)
+	data, stride, aWidth, aMask, bMask := t.data, t.stride, t.aWidth, t.aMask, maskOf(t.bWidth)
+	for at := t.start + i*stride + t.keyWidth; at < len(data); at += stride {
+		s.add(codec.Unzigzag(word(data, at)&aMask), sign)
+		if b := word(data, at+aWidth) & bMask; b != 0 {
+			s.add(codec.Unzigzag(b), sign)
+		}
 	}
 }
 
@@ -106,6 +111,20 @@ func (s *floatSum) round() float64 {
 		return -f
 	}
 	return f
+}
+
+// bigInt returns a finite sum times 2^floatShift. It spoils s.
+func (s *floatSum) bigInt() *big.Int {
+	var digits [floatLimbs * limbBits / 8]byte
+	negative := s.takeSign()
+	for i, limb := range s.limbs {
+		binary.BigEndian.PutUint32(digits[len(digits)-4*(i+1):], uint32(limb))
+	}
+	n := new(big.Int).SetBytes(digits[:])
+	if negative {
+		n.Neg(n)
+	}
+	return n
 }
 
 // Every node of a tree of foldFloat has a floatSum of all that is below it. Those along the right edge miss the writes

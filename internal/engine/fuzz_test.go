@@ -22,7 +22,9 @@ entities:
     objects:
       sum: {counter: {sum: n}, where: {s: [word, other]}, keep: 1h, bucket: 1s}
       top: {counter: {max: x}, keep: 1h, bucket: 1m}
-      set: {distinct: {of: n, max_members: 150}, keep: 1h, bucket: 1m}
+      spread: {counter: {stddev: x}, keep: 1h, bucket: 1m}
+      mean: {counter: {mean: n}, keep: 1h, bucket: 1m}
+      set: {distinct: {of: n, max_members: 150, list: 5}, keep: 1h, bucket: 1m}
       log: {sequence: {fields: [s, n, x], limit: 160}, keep: 1h}
 `
 
@@ -61,7 +63,9 @@ func newFuzzBase(f testing.TB) *fuzzBase {
 	for _, key := range []string{"big", "small"} {
 		var plan codec.Plan
 		questions := []api.Question{{Seen: api.SeenFirst}, {Object: "set", Member: api.IntValue(7000), Seen: api.SeenLast}, {Object: "log", Last: 100}}
-		for _, object := range []string{"sum", "top", "set", "log", "added"} {
+		questions = append(questions, api.Question{Object: "set", Last: 3}, api.Question{Object: "log", Skip: 5, Ago: time.Second},
+			api.Question{Object: "sum", Window: time.Minute, Ago: time.Minute})
+		for _, object := range []string{"sum", "top", "spread", "mean", "set", "log", "added"} {
 			questions = append(questions, api.Question{Object: object, Window: time.Minute})
 		}
 		for i := range questions {

@@ -239,6 +239,8 @@ func NewUpdateReader(s *schema.Schema) *UpdateReader {
 func (r *UpdateReader) Inputs(key, body []byte, visit func(object *codec.Slot, member uint64)) {
 	n := r.schema.entityOf(key).parseInputs(body, r.inputs[:])
 	for _, in := range r.inputs[:max(n, 0)] {
-		visit(in.object.Slot, uint64(in.value))
+		if !in.object.hidden {
+			visit(in.object.Slot, uint64(in.value))
+		}
 	}
 }

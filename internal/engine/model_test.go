@@ -168,7 +168,12 @@ func (m *model) add(key listKey, o *schema.Object, k kept) {
 		switch old := &list[i]; {
 		case old.time < horizon:
 		case o.ID == codec.SeenObject || old.row[o.Input] == k.row[o.Input]:
-			old.time, old.first = max(old.time, k.time), min(old.first, k.time)
+			if k.time >= old.time { // it goes after the others of its time
+				k.first = min(old.first, k.time)
+				m.lists[key] = append(slices.Delete(list, i, i+1), k)
+			} else {
+				old.first = min(old.first, k.time)
+			}
 			return
 		default:
 			size++
@@ -228,6 +233,10 @@ func (m *model) value(o *schema.Object, q *api.Question, window []kept) string {
 	switch {
 	case o.Kind == schema.Sequence:
 		return m.items(o, cmp.Or(q.Last, o.Limit), window)
+	case q.Last > 0:
+		return m.items(&schema.Object{Fields: []schema.FieldID{o.Input}}, q.Last, window)
+	case o.Kind == schema.Mean || o.Kind == schema.Stddev:
+		return statistic(o, window)
 	case len(window) == 0 && (q.Seen != "" || o.Kind == schema.Min || o.Kind == schema.Max):
 		return "none"
 	case q.Seen == api.SeenFirst:
@@ -260,6 +269,30 @@ func (m *model) value(o *schema.Object, q *api.Question, window []kept) string {
 		return fmt.Sprint(n)
 	}
 	return string(api.CodeOverflow)
+}
+
+// statistic takes two passes, as the definition does.
+func statistic(o *schema.Object, window []kept) string {
+	number := func() *big.Float { return new(big.Float).SetPrec(512) }
+	values, mean, squares := make([]*big.Float, len(window)), number(), number()
+	for i, k := range window {
+		values[i] = number().SetInt64(k.row[o.Input].Int())
+		if k.row[o.Input].Kind() == api.KindFloat {
+			values[i].SetFloat64(k.row[o.Input].Float())
+		}
+		mean.Add(mean, values[i])
+	}
+	if len(window) == 0 || (len(window) == 1 && o.Kind == schema.Stddev) {
+		return "none"
+	}
+	result, _ := mean.Quo(mean, big.NewFloat(float64(len(window)))).Float64()
+	if o.Kind == schema.Stddev {
+		for _, v := range values {
+			squares.Add(squares, v.Mul(v.Sub(v, mean), v))
+		}
+		result, _ = squares.Sqrt(squares.Quo(squares, big.NewFloat(float64(len(window)-1)))).Float64()
+	}
+	return fmt.Sprint(result)
 }
 
 func (m *model) items(o *schema.Object, last int, window []kept) string {

@@ -8,9 +8,10 @@ import (
 // entity is an entity type. It and its objects are immutable, and shared by a node's shards so that they stay cached.
 type entity struct {
 	id             schema.EntityID
-	objects        []object // in the order of the layout's slots
-	ordinal        int      // among the schema's
-	keepsFirstSeen bool     // some object does
+	objects        []object // in the order of the layout's slots, and then their parts
+	slots          int
+	ordinal        int  // among the schema's
+	keepsFirstSeen bool // some object does
 	*codec.EntityLayout
 }
 
@@ -20,10 +21,12 @@ type object struct {
 	entity  schema.EntityID
 	fold    fold
 	takes   takes
-	content content // of its inline section
-	last    bool    // no later object takes bytes from an update
-	ordinal int     // among all of the schema's objects
-	unit    int64   // of the times in its rows, in ms
+	content content  // of its inline section
+	last    bool     // no later object takes bytes from an update
+	ordinal int      // among all of the schema's objects
+	parts   []object // the hidden objects that it takes to answer for this one
+	hidden  bool
+	unit    int64 // of the times in its rows, in ms
 
 	// These save each write a few loads.
 	keep        int64
@@ -82,7 +85,7 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 		o.fold = foldMin
 	case slot.Kind == schema.Max:
 		o.fold = foldMax
-	case slot.Kind == schema.Sum && slot.InputType == schema.Float:
+	case o.takes == takesFloat:
 		o.fold = foldFloat
 	case slot.Kind != schema.Distinct:
 		o.fold = foldAdd
@@ -106,7 +109,7 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 
 // idempotent reports whether the object is the same after taking an event twice.
 func (o *object) idempotent() bool {
-	return o.Kind == schema.Distinct || o.Kind == schema.Min || o.Kind == schema.Max
+	return o.Kind == schema.Distinct || o.Kind == schema.Min || o.Kind == schema.Max || o.isList()
 }
 
 // floor rounds a time down to the object's bucket.

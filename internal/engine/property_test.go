@@ -45,7 +45,12 @@ entities:
 		"low: {counter: {min: amount}, where: {flag: true}, bucket: 100ms",
 		"peak: {counter: {max: score}, bucket: 10ms",
 		"dip: {counter: {min: score}, bucket: 1m",
-		"items: {distinct: {of: item}, bucket: 1s",
+		"mean: {counter: {mean: amount}, bucket: 100ms",
+		"stddev: {counter: {stddev: amount}, bucket: 1s",
+		"level: {counter: {mean: score}, bucket: 1m",
+		"noise: {counter: {stddev: score}, bucket: 100ms",
+		"items: {distinct: {of: item, list: 20}, bucket: 1s",
+		"notes: {distinct: {of: note, list: 60}, bucket: 1m",
 		"firsts: {distinct: {of: item, first_seen: true}, bucket: 1m",
 		fmt.Sprintf("few: {distinct: {of: item, max_members: %d}, bucket: 1m", []int{5, 150}[random.IntN(2)]),
 		"shops: {distinct: {of: shop}, bucket: 1m",
@@ -320,6 +325,8 @@ func (w *world) check() {
 		q.Seen = seen[1+w.random.IntN(2)]
 	case o.Kind == schema.Sequence:
 		q.Last, q.Skip = w.random.IntN(2)*w.skewed(o.Limit), w.random.IntN(2)*w.skewed(o.Limit)
+	case o.List > 0 && w.chance(2):
+		q.Last = 1 + w.random.IntN(o.List)
 	case o.Kind == schema.Distinct && o.Name != "shops" && w.chance(2):
 		q.Member, q.Seen = w.item(), seen[w.random.IntN(2+int(oneIf(o.FirstSeen)))]
 	}
@@ -331,11 +338,22 @@ func (w *world) check() {
 	}
 	want, from := w.model.answer(&q, w.now)
 	for _, shard := range []*Shard{w.shard, w.other} {
-		if a := w.askShard(shard, q); show(a) != want || (a.Err == nil && a.From.UnixMilli() != from) {
+		if a := w.askShard(shard, q); !alike(&o, show(a), want) || (a.Err == nil && a.From.UnixMilli() != from) {
 			w.t.Fatalf("at entry %d, %+v (swept: %v) got\n%s from %d, want\n%s from %d",
 				w.index, q, shard == w.other, show(a), a.From.UnixMilli(), want, from)
 		}
 	}
+}
+
+// alike lets a standard deviation differ in its last two bits, and nothing else at all.
+func alike(o *schema.Object, got, want string) bool {
+	var x, y float64
+	_, gotErr := fmt.Sscan(strings.TrimSuffix(got, "+"), &x)
+	_, wantErr := fmt.Sscan(strings.TrimSuffix(want, "+"), &y)
+	if o.Kind != schema.Stddev || gotErr != nil || wantErr != nil {
+		return got == want
+	}
+	return strings.HasSuffix(got, "+") == strings.HasSuffix(want, "+") && math.Abs(x-y) <= y*0x1p-51
 }
 
 // withEnd gives a question an end, which its object may refuse.

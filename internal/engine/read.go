@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -110,7 +111,7 @@ func (o *object) answers(ask *codec.Ask) bool {
 	case !ask.Since && ask.Span > o.Keep, ask.FromV1 && o.NeedsV2():
 		return false
 	case ask.Op == codec.OpItems:
-		return o.content == holdsItems
+		return o.content == holdsItems || (o.List > 0 && !ask.All && ask.End == 0)
 	case ask.Op == codec.OpValue:
 		return o.content == holdsBuckets || (o.content == holdsMembers && ask.End == 0)
 	default:
@@ -136,6 +137,17 @@ type view struct {
 	leaves    int // of sequences, visited so far
 }
 
+// turn points a view at an object of its entity, for a window that starts at from.
+func (st *store) turn(v *view, o *object, from int64) *view {
+	var s section
+	v.object, v.from = o, from
+	if v.record != nil {
+		s, v.from = v.record.find(o.ID), max(from, st.cutFor(o, v.record))
+	}
+	v.data, v.isTree = v.record[s.start:s.end], s.form() == formTree
+	return v
+}
+
 func (st *store) answer(dst []byte, v *view) []byte {
 	o, ask := v.object, &v.ask
 	from := o.floor(ask.Start(v.now))
@@ -147,17 +159,15 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		v.until = o.floor(ask.Until(v.now))
 		dst = codec.AppendUntil(dst, v.until)
 	}
-	var s section
-	if v.from = from; v.record != nil {
-		s, v.from = v.record.find(o.ID), max(from, st.cutFor(o, v.record))
-	}
-	v.data, v.isTree = v.record[s.start:s.end], s.form() == formTree
-	gap := st.gap(v, from).For(ask)
+	gap := st.gap(st.turn(v, o, from), from).For(ask)
 	var (
 		form  codec.Form
 		value int64
 	)
 	switch {
+	case ask.Op == codec.OpItems && o.List > 0:
+		gap = cmp.Or(gap, st.gap(st.turn(v, &o.parts[0], from), from))
+		return st.appendItems(dst, v, gap, from)
 	case ask.Op == codec.OpItems:
 		return st.appendItems(dst, v, gap, from)
 	case ask.Op != codec.OpValue:
@@ -165,6 +175,8 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		if ask.Op == codec.OpFirst && form == codec.FormTime && gap == codec.GapNone && st.rules >= codec.RulesV2 {
 			gap = st.firstSeenGap(v, value).For(ask)
 		}
+	case o.fold != foldNone && len(o.parts) > 0:
+		form, value = st.statistic(v, from)
 	case o.fold != foldNone:
 		form, value = st.count(v)
 	case v.isTree:

@@ -249,7 +249,9 @@ func (st *store) repairSequence(key []byte, o *object) {
 	if !slices.ContainsFunc(items, func(it item) bool { return p.Contains(it.time) }) {
 		return
 	}
-	if st.cutOff(o, len(items), o.horizon(st.stamp)) {
+	if o.isList() { // a removed item may have displaced its member's earlier one
+		st.doubtDisplaced(key, o, codec.Period{To: p.From})
+	} else if st.cutOff(o, len(items), o.horizon(st.stamp)) {
 		st.doubtDisplaced(key, o, codec.Period{To: min(items[0].time+1, p.From)})
 	}
 	st.removeObject(key, o)

@@ -97,16 +97,21 @@ func (p *parsedSchema) runnable() bool {
 	}
 	entities, objects := map[schema.EntityID]bool{0: true}, map[schema.ObjectID]bool{codec.SeenObject: true}
 	for _, e := range s.Entities {
-		if entities[e.ID] || len(e.Objects) > schema.MaxObjects || !within(e.SeenKeep, 0, schema.MaxKeep) {
+		if entities[e.ID] || e.ObjectCount() > schema.MaxObjects || !within(e.SeenKeep, 0, schema.MaxKeep) {
 			return false
 		}
 		entities[e.ID] = true
 		for i := range e.Objects {
 			o := &e.Objects[i]
-			if objects[o.ID] || o.ID > s.LastObject || !runnableObject(o) {
+			if int(o.ID)+o.Parts() > int(s.LastObject) || !runnableObject(o) {
 				return false
 			}
-			objects[o.ID] = true
+			for part := range schema.ObjectID(1 + o.Parts()) {
+				if objects[o.ID+part] {
+					return false
+				}
+				objects[o.ID+part] = true
+			}
 		}
 	}
 	return true
@@ -116,12 +121,15 @@ func runnableObject(o *schema.Object) bool {
 	if !within(o.Keep, 1, schema.MaxKeep) || (o.FirstSeen && o.Kind != schema.Distinct) || len(o.Fields) > schema.MaxSequenceFields {
 		return false
 	}
+	if o.List != 0 && (o.Kind != schema.Distinct || !within(int64(o.List), 1, schema.MaxList)) {
+		return false
+	}
 	switch o.Kind {
 	case schema.Sequence:
 		return o.Bucket == 0 && within(int64(o.Limit), 1, schema.MaxSequenceLimit)
 	case schema.Distinct:
 		return within(o.Bucket, 1, schema.MaxKeep) && o.MaxMembers > 0
-	case schema.Count, schema.Sum, schema.Min, schema.Max:
+	case schema.Count, schema.Sum, schema.Min, schema.Max, schema.Mean, schema.Stddev:
 		return within(o.Bucket, 1, schema.MaxKeep)
 	default:
 		return false
@@ -132,10 +140,9 @@ func (p *parsedSchema) compile() {
 	p.rememberIDs, p.shortestKeep = p.schema.RememberIDs, schema.MaxKeep
 	for i := range p.layout.Entities {
 		layout := &p.layout.Entities[i]
-		e := entity{id: layout.ID, ordinal: i, objects: make([]object, len(layout.Slots)), EntityLayout: layout}
+		e := entity{id: layout.ID, ordinal: i, objects: newObjects(layout), slots: len(layout.Slots), EntityLayout: layout}
 		for j := range e.objects {
 			o := &e.objects[j]
-			*o = newObject(layout.ID, &layout.Slots[j])
 			o.ordinal, o.last = len(p.objects), j == len(layout.Objects)-1
 			e.keepsFirstSeen = e.keepsFirstSeen || o.FirstSeen
 			p.objects, p.shortestKeep = append(p.objects, o), min(p.shortestKeep, o.Keep)
@@ -248,7 +255,11 @@ func (st *store) markFilled(c *codec.Control) codec.Outcome {
 		return codec.Invalid
 	}
 	for _, ref := range c.Objects {
-		st.completeSince(st.entity(ref.Entity).object(ref.Object), c.Since)
+		o := st.entity(ref.Entity).object(ref.Object)
+		st.completeSince(o, c.Since)
+		for i := range o.parts {
+			st.completeSince(&o.parts[i], c.Since)
+		}
 	}
 	return codec.Saved
 }

@@ -56,10 +56,19 @@ func (st *store) placeItem(o *object, t *tree, in *input, time int64) {
 		var p path
 		st.seek(&p, t, latest(uint64(time)))
 		r := run(st.block(p.leaf).body())
+		// A leaf that has lost its oldest items starts later than its position, and the item may go back into that place.
+		tie = 0
+		if start := st.start(&p); start.key == uint64(time) {
+			tie = uint32(start.tie)
+		}
 		if len(r)+in.storedBytes() <= holdsItems.leafBytes() {
 			var leaf leafEdit
 			leaf.open(st, &p)
+			oldest := time < r.oldest()
 			st.addItem(o, &leaf.span, time, in.cells)
+			if oldest {
+				run(leaf.bytes()).setTie(tie)
+			}
 			st.closeLeaf(o, &p, &leaf)
 			return
 		}

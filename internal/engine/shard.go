@@ -258,7 +258,9 @@ func (s *Shard) Stats() Stats {
 		Entities: st.index.records - st.notes, Newest: st.newest,
 	}
 	for _, o := range st.allObjects() {
-		stats.Objects = append(stats.Objects, ObjectStats{st.entity(o.entity).Name, cmp.Or(o.Name, "(seen)"), st.sizes[o.ordinal]})
+		if !o.hidden {
+			stats.Objects = append(stats.Objects, ObjectStats{st.entity(o.entity).Name, cmp.Or(o.Name, "(seen)"), st.sizeOf(o)})
+		}
 	}
 	return stats
 }

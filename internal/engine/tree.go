@@ -157,6 +157,16 @@ func (r *keyRange) choose(c content, branches []branch, target position) int {
 	return i
 }
 
+// start returns the position at which the path's leaf starts, which for the first is zero.
+func (st *store) start(p *path) position {
+	for level := int(p.tree.height) - 1; level >= 0; level-- {
+		if p.at[level] > 0 {
+			return st.branchAt(p, level).position
+		}
+	}
+	return position{}
+}
+
 // following returns the position at which the next leaf starts, if there is one.
 func (st *store) following(p *path) (position, bool) {
 	for level := int(p.tree.height) - 1; level >= 0; level-- {

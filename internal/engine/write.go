@@ -28,14 +28,14 @@ func (e *entity) parseInputs(body []byte, inputs []input) (n int) {
 	if e == nil {
 		return -1
 	}
-	at := codec.IDBytes + int(uint(len(e.objects)+7)/8)
+	at := codec.IDBytes + int(uint(e.slots+7)/8)
 	if at > len(body) {
 		return -1
 	}
 	for i, set := range body[codec.IDBytes:at] {
 		for ; set != 0; set &= set - 1 {
 			slot := 8*i + bits.TrailingZeros8(set)
-			if slot >= len(e.objects) {
+			if slot >= e.slots {
 				return -1
 			}
 			in, o := &inputs[n], &e.objects[slot]
@@ -53,6 +53,14 @@ func (e *entity) parseInputs(body []byte, inputs []input) (n int) {
 			default:
 				r := codec.NewReader(body[at:])
 				if in.parse(&r); r.Failed() {
+					return -1
+				}
+				at = len(body) - len(r.Rest())
+			}
+			if len(o.parts) > 0 {
+				r := codec.NewReader(body[at:])
+				n += in.feedParts(&r, inputs[n:])
+				if r.Failed() {
 					return -1
 				}
 				at = len(body) - len(r.Rest())
@@ -157,6 +165,7 @@ func (st *store) writeObject(record *span, in *input, time int64) {
 	record.enter(s)
 	added := true
 	switch {
+	case o.isList() && !st.unlist(o, record, s, in.cells, time):
 	case s.form() == formTree:
 		added = st.writeTree(record.bytes(), in, time)
 	case o.content == holdsBuckets:

@@ -207,6 +207,7 @@ func (e *evolution) evolveObject(what string, was, object *Object) {
 	if was == nil {
 		e.next.LastObject++
 		object.ID, object.AddedIn = e.next.LastObject, e.next.Version
+		e.next.LastObject += ObjectID(object.Parts())
 		e.note(Change{Action: Add, What: what, Detail: e.next.formatObject(object)})
 		return
 	}

@@ -70,7 +70,7 @@ func (s *Schema) formatObject(o *Object) string {
 	switch o.Kind {
 	case Count:
 		kind = "counter: {}"
-	case Sum, Min, Max:
+	case Sum, Min, Max, Mean, Stddev:
 		kind = fmt.Sprintf("counter: {%s: %s}", o.Kind, input)
 	case Distinct:
 		kind = "distinct: {of: " + input
@@ -79,6 +79,9 @@ func (s *Schema) formatObject(o *Object) string {
 		}
 		if o.FirstSeen {
 			kind += ", first_seen: true"
+		}
+		if o.List > 0 {
+			kind += fmt.Sprintf(", list: %d", o.List)
 		}
 		kind += "}"
 	case Sequence:

@@ -162,6 +162,9 @@ func (s *Schema) parseEntity(entry setting) {
 			entity.Objects = append(entity.Objects, s.parseObject(object))
 		}
 	}
+	if count := entity.ObjectCount(); count > MaxObjects {
+		options["objects"].failf("count as %d, and the limit is %d; a mean or a set with a list counts as 2, and a stddev as 4", count, MaxObjects)
+	}
 	s.Entities = append(s.Entities, entity)
 }
 
@@ -182,6 +185,7 @@ func (s *Schema) parseObject(entry setting) Object {
 	default:
 		entry.failf("needs one of counter, distinct, sequence")
 	}
+	s.LastObject += ObjectID(object.Parts())
 	object.Where = s.parseWhere(options["where"])
 	object.Keep = options["keep"].duration(MaxKeep)
 
@@ -216,7 +220,8 @@ func oneOf(options map[string]setting, names ...string) setting {
 
 func (s *Schema) parseCounter(object *Object, counter setting) {
 	object.Kind = Count
-	input := oneOf(counter.options("sum", "min", "max"), "sum", "min", "max")
+	kinds := []string{"sum", "min", "max", "mean", "stddev"}
+	input := oneOf(counter.options(kinds...), kinds...)
 	if input.name == "" {
 		return
 	}
@@ -228,11 +233,14 @@ func (s *Schema) parseCounter(object *Object, counter setting) {
 }
 
 func (s *Schema) parseDistinct(object *Object, distinct setting) {
-	options := distinct.options("of", "max_members", "first_seen")
+	options := distinct.options("of", "max_members", "first_seen", "list")
 	object.Kind, object.MaxMembers = Distinct, DefaultMaxMembers
 	object.Input = s.declared(options["of"], options["of"].text()).ID
 	if options["max_members"].given() {
 		object.MaxMembers = options["max_members"].count(MaxMaxMembers)
+	}
+	if options["list"].given() {
+		object.List = options["list"].count(MaxList)
 	}
 	if options["first_seen"].given() {
 		object.FirstSeen = options["first_seen"].value(Bool).Bool()

@@ -25,14 +25,16 @@ func (o *Object) Suits(q *api.Question) error {
 		return errors.New("object: is missing")
 	case hasMember && o.Kind != Distinct:
 		return fmt.Errorf("member: goes only with a distinct set, and %s is none", o.Name)
-	case q.Last != 0 && o.Kind != Sequence:
-		return errors.New("last: goes only with a sequence")
+	case q.Last != 0 && o.Kind != Sequence && o.List == 0:
+		return errors.New("last: goes only with a sequence, or with a set that has list in the schema")
+	case q.Last != 0 && hasMember:
+		return errors.New("last: can't go with member")
 	case q.Seen != "" && o.ID != SeenObjectID && !hasMember:
 		return errors.New("seen: needs a member of a distinct set, or no object at all to ask about the entity")
 	case q.Seen == api.SeenFirst && !o.FirstSeen:
 		return fmt.Errorf("seen: %s doesn't keep when its members were first seen; that takes first_seen in the schema", o.Name)
-	case q.Last < 0 || q.Last > o.Limit:
-		return fmt.Errorf("last: must be from 1 to %d, the limit of %s", o.Limit, o.Name)
+	case q.Last < 0 || q.Last > max(o.Limit, o.List):
+		return fmt.Errorf("last: must be from 1 to %d, the limit of %s", max(o.Limit, o.List), o.Name)
 	case q.Skip != 0 && o.Kind != Sequence:
 		return errors.New("skip: goes only with a sequence")
 	case q.Skip < 0 || q.Skip > o.Limit:
@@ -82,7 +84,7 @@ func (o *Object) suitsWindow(q *api.Question) error {
 		return fmt.Errorf("window: must be a positive, whole number of milliseconds, and is %v", q.Window)
 	case q.Window.Milliseconds() > o.Keep:
 		return fmt.Errorf("window: %s is longer than the object's keep, %s", api.FormatDuration(q.Window), formatMillis(o.Keep))
-	case q.Window == 0 && q.Seen == "" && o.Kind != Sequence:
+	case q.Window == 0 && q.Seen == "" && q.Last == 0 && o.Kind != Sequence:
 		return fmt.Errorf("window: is missing; a question to %s needs window or since", o.Name)
 	}
 	return nil

@@ -32,6 +32,7 @@ const (
 	MaxKeyFields      = 8
 	MaxSequenceFields = 32
 	MaxSequenceLimit  = 10_000
+	MaxList           = 100
 	MaxWords          = 32
 	MaxBuckets        = 1 << 24 // keep divided by bucket
 	MaxKeep           = Millis(20 * 366 * api.Day / time.Millisecond)
@@ -104,12 +105,14 @@ type Entity struct {
 // Kind is a kind of object.
 type Kind string
 
-// The kinds of object. The first four are counters.
+// The kinds of object. All but the last two are counters.
 const (
 	Count    Kind = "count"
 	Sum      Kind = "sum"
 	Min      Kind = "min"
 	Max      Kind = "max"
+	Mean     Kind = "mean"
+	Stddev   Kind = "stddev" // of a sample
 	Distinct Kind = "distinct"
 	Sequence Kind = "sequence"
 )
@@ -127,12 +130,34 @@ type Object struct {
 	Bucket  Millis   `json:"bucket_ms,omitempty"` // zero for a sequence
 	AddedIn uint32   `json:"added_in"`            // an object of version 1 is complete from the start
 
-	Input      FieldID   `json:"input,omitempty"`       // Sum, Min, Max (a number) and Distinct (any)
+	Input      FieldID   `json:"input,omitempty"`       // any counter but Count (a number) and Distinct (any)
 	MaxMembers int       `json:"max_members,omitempty"` // Distinct
 	FirstSeen  bool      `json:"first_seen,omitempty"`  // Distinct: also keep when each member was first seen
+	List       int       `json:"list,omitempty"`        // Distinct: also keep the values of so many of its newest members
 	Fields     []FieldID `json:"fields,omitempty"`      // Sequence; may hold EventID
 	Words      []string  `json:"words,omitempty"`       // Sequence: strings that its items hold as an index; fixed when it is added
 	Limit      int       `json:"limit,omitempty"`       // Sequence
+}
+
+// Parts returns how many hidden objects the engine keeps beside this one: the count and the two halves of the sum of
+// squares, or a set's list. They take the IDs that follow its own, and count toward MaxObjects.
+func (o *Object) Parts() int {
+	switch {
+	case o.Kind == Stddev:
+		return 3
+	case o.Kind == Mean || o.List > 0:
+		return 1
+	default:
+		return 0
+	}
+}
+
+// ObjectCount counts the entity's objects with their parts.
+func (e *Entity) ObjectCount() (count int) {
+	for i := range e.Objects {
+		count += 1 + e.Objects[i].Parts()
+	}
+	return count
 }
 
 var eventIDField = Field{ID: EventID, Name: "id", Type: String, AddedIn: 1}
@@ -145,6 +170,13 @@ func (s *Schema) NewFeature() string {
 	for _, field := range s.Fields {
 		if field.Type.IsDecimal() {
 			return "the decimal field " + field.Name
+		}
+	}
+	for _, entity := range s.Entities {
+		for _, object := range entity.Objects {
+			if object.Parts() > 0 {
+				return "the mean, stddev or list of " + entity.Name + "." + object.Name
+			}
 		}
 	}
 	return ""

@@ -25,10 +25,12 @@ type Question struct {
 	Since    time.Time     // instead of Window: a fixed start, such as midnight
 	Until    time.Time     // of a counter or sequence: the window ends just before this time, and Window is measured back from it
 	Ago      time.Duration // instead of Until: the window ended this long ago
-	Last     int           // of a sequence: how many items. 0 asks for all, and the answer is incomplete if the limit has cut some off
-	Skip     int           // of a sequence: how many of the window's newest items to leave out
-	Member   Value         // of a distinct set: ask about this value alone
-	Seen     Seen          // ask when the entity, or Member, was first or last seen
+	// Last is how many items to give: a sequence's newest events, or the newest members of a set that keeps a list. 0
+	// asks a sequence for all, and the answer is then incomplete if its limit has cut some off.
+	Last   int
+	Skip   int   // of a sequence: how many of the window's newest items to leave out
+	Member Value // of a distinct set: ask about this value alone
+	Seen   Seen  // ask when the entity, or Member, was first or last seen
 }
 
 // ReadMode says which copy may answer.
@@ -90,10 +92,10 @@ type AnswerKind uint8
 // The kinds of answer.
 const (
 	AnswerInt     AnswerKind = iota // Value
-	AnswerFloat                     // Float: the sum, minimum or maximum of a float field
+	AnswerFloat                     // Float: a mean, a standard deviation, or the sum, minimum or maximum of a float field
 	AnswerItems                     // Items
 	AnswerTime                      // Time
-	AnswerNone                      // the minimum or maximum of nothing, something never seen, or a value whose key the event lacks
+	AnswerNone                      // a statistic of too few events, something never seen, or a value whose key the event lacks
 	AnswerDecimal                   // Value and Places: the sum, minimum or maximum of a decimal field
 )
 

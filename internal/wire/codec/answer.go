@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -144,5 +145,8 @@ func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 }
 
 func overflow(slot *Slot) *api.Error {
+	if slot.Kind != schema.Sum {
+		return api.Errorf(api.CodeOverflow, "object: the %s of %s in this window takes sums that don't fit a 64-bit float", slot.Kind, slot.Name)
+	}
 	return api.Errorf(api.CodeOverflow, "object: the sum of %s in this window doesn't fit a 64-bit %s", slot.Name, slot.InputType)
 }

@@ -115,7 +115,11 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 		case slot.Kind == schema.Count || slot.ID == SeenObject:
 		case slot.Kind == schema.Distinct:
 			e.scratch = appendCell(e.scratch[:0], input)
-			dst = binary.LittleEndian.AppendUint64(dst, e.codec.hasher.Sum64(e.scratch))
+			member := e.codec.hasher.Sum64(e.scratch)
+			dst = binary.LittleEndian.AppendUint64(dst, member)
+			if slot.List > 0 {
+				dst = appendListed(dst, member, e.scratch)
+			}
 		case slot.Kind == schema.Sequence && i == len(entity.Objects)-1:
 			dst = slot.appendCells(dst, e.row) // nothing follows, so it needs no size
 		case slot.Kind == schema.Sequence:
@@ -128,4 +132,18 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 		}
 	}
 	return dst
+}
+
+// appendListed appends the value of a member, for a set that has a list. It repeats the hash first: a client of the
+// first release sends no value, and what it sends next must not pass for one.
+func appendListed(dst []byte, member uint64, cell []byte) []byte {
+	return AppendBytes(binary.LittleEndian.AppendUint64(dst, member), cell)
+}
+
+// Listed reads the cell that follows a member's hash, for a set that has a list.
+func (r *Reader) Listed(member uint64) (cell []byte) {
+	if r.Uint64() != member {
+		r.Fail()
+	}
+	return r.Bytes()
 }

@@ -24,7 +24,7 @@ type EntityLayout struct {
 type Slot struct {
 	schema.Object
 	InputType schema.Type
-	Columns   []schema.Field // of a sequence
+	Columns   []schema.Field // of a sequence, or of a set's list
 }
 
 // NeedsV2 reports whether a client of the first release would misread the object's answers.
@@ -32,7 +32,7 @@ func (s *Slot) NeedsV2() bool {
 	if s.Kind.IsCounter() {
 		return s.InputType.IsDecimal()
 	}
-	return slices.ContainsFunc(s.Columns, func(column schema.Field) bool { return column.Type.IsDecimal() })
+	return s.Kind == schema.Sequence && slices.ContainsFunc(s.Columns, func(column schema.Field) bool { return column.Type.IsDecimal() })
 }
 
 // MaskBytes returns the size of the mask that says which objects an update is for.
@@ -47,6 +47,9 @@ func NewLayout(s *schema.Schema) *Layout {
 			slot := Slot{Object: object, InputType: fieldOf(s, object.Input).Type}
 			for _, id := range object.Fields {
 				slot.Columns = append(slot.Columns, fieldOf(s, id))
+			}
+			if object.List > 0 {
+				slot.Columns = []schema.Field{fieldOf(s, object.Input)}
 			}
 			entity.Slots = append(entity.Slots, slot)
 		}

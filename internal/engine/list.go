@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A set's list is a sequence with one item for each of its newest members: the member's value, at the time when it was
+// last seen. A member that has dropped off its end can come back only with a later time, so the list is exact in
+// whatever order events arrive.
+
+func (o *object) isList() bool { return o.hidden && o.content == holdsItems }
+
+// unlist removes a member's item from the list that record has entered, and reports whether to add the new one: not if
+// the member has a later.
+func (st *store) unlist(o *object, record *span, s section, cell []byte, time int64) (add bool) {
+	if s.form() != formTree {
+		i, seen := run(record.bytes()).indexOf(cell)
+		if i >= 0 && seen <= time {
+			removeItem(record, i)
+		}
+		return seen <= time
+	}
+	t := st.treeAt(record.bytes(), 0)
+	if t.root == 0 {
+		return true
+	}
+	var p path
+	st.seek(&p, t, position{})
+	for {
+		i, seen := run(st.block(p.leaf).body()).indexOf(cell)
+		if i >= 0 && seen <= time {
+			var leaf leafEdit
+			leaf.open(st, &p)
+			removeItem(&leaf.span, i)
+			st.closeLeaf(o, &p, &leaf)
+		}
+		if i >= 0 || !st.step(&p, 1) {
+			return seen <= time
+		}
+	}
+}
+
+// indexOf returns the index and time of the item with these cells, in a run without names. If there is none, it
+// returns -1 and 0.
+func (r run) indexOf(cells []byte) (index int, time int64) {
+	if len(r) == 0 {
+		return -1, 0
+	}
+	time = r.oldest()
+	for at := r.itemsAt(); at < len(r); index++ {
+		gap, cellsAt, end := r.item(at)
+		if index > 0 {
+			time += gap
+		}
+		if bytes.Equal(r[cellsAt:end], cells) {
+			return index, time
+		}
+		at = end
+	}
+	return -1, 0
+}
+
+// removeItem removes the i-th item of the run in sp, which has no names.
+func removeItem(sp *span, i int) {
+	r := run(sp.bytes())
+	if i == 0 {
+		dropItems(sp, r.count()-1, 0)
+		return
+	}
+	start, end, time := r.locate(i)
+	gap, _, _ := r.item(start)
+	r.setCount(r.count() - 1)
+	if end == len(r) {
+		r.setNewest(time - gap)
+		sp.splice(start, end-start, 0)
+		return
+	}
+	// The item that follows takes over its gap.
+	var space [binary.MaxVarintLen64]byte
+	next, size := uvarint(r, end)
+	head := binary.AppendUvarint(space[:0], next+uint64(gap)<<codec.ItemSizeBits)
+	copy(sp.splice(start, end+size-start, len(head))[start:], head)
+}
