@@ -13,7 +13,11 @@ func (e *env) Random() uint64       { return e.host.config.Rand.Uint64() }
 
 func (e *env) Stamp() (int64, bool) { return e.host.now.WallMs, e.host.gate.clockAgrees(e.host.now) }
 
-func (e *env) Health(id replica.NodeID) replica.Health { return e.host.health(id) }
+func (e *env) Health(id replica.NodeID) replica.Health {
+	health := e.host.health(id)
+	health.Fit = health.Fit && !e.host.shouldYieldForRoom((*group)(e), id)
+	return health
+}
 
 func (e *env) Upgraded() bool { return e.host.shards.Rules >= codec.RulesV2 }
 

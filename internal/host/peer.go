@@ -116,7 +116,7 @@ func (h *Host) Receive(f *Frame) {
 	}
 	backlogged := h.diskBacklogged()
 	for i := range f.Messages {
-		if m := &f.Messages[i]; !backlogged || m.Kind == replica.Ack || m.Kind == replica.Release {
+		if m := &f.Messages[i]; !backlogged && h.hasRoomFor(m) || m.Kind == replica.Ack || m.Kind == replica.Release {
 			m.From, m.To = f.From, h.self
 			h.disk.patient = f.Patient && m.Kind == replica.Append
 			h.deliver(m)

@@ -20,6 +20,7 @@ const (
 	ClockInDoubt
 	StampAhead
 	DiskBehind
+	DiskExhausted
 	OldRules
 	TooFewCopies
 	Restoring
@@ -32,16 +33,17 @@ var refusals = [...]struct {
 	label  string
 	text   string
 }{
-	Accepted:     {wire.OK, "accepted", ""},
-	NotPrimary:   {wire.NotPrimary, "not_primary", ""},
-	ClockInDoubt: {wire.Unavailable, "clock", "this node's clock is more than a second from its peers', or has not been compared with them yet"},
-	StampAhead:   {wire.Unavailable, "stamp_ahead", "the shard's time is in the future, since all clocks were wrong together; see `lately recover`"},
-	DiskBehind:   {wire.Overloaded, "disk_behind", "the primary's disk is not keeping up"},
-	OldRules:     {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
-	TooFewCopies: {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
-	Restoring:    {wire.Unavailable, "restoring", "a backup is being restored"},
-	MemoryFull:   {wire.Overloaded, "memory_full", "a node that holds this shard has reached its memory budget"},
-	DiskFull:     {wire.Overloaded, "disk_full", "the disks that hold this shard are full"},
+	Accepted:      {wire.OK, "accepted", ""},
+	NotPrimary:    {wire.NotPrimary, "not_primary", ""},
+	ClockInDoubt:  {wire.Unavailable, "clock", "this node's clock is more than a second from its peers', or has not been compared with them yet"},
+	StampAhead:    {wire.Unavailable, "stamp_ahead", "the shard's time is in the future, since all clocks were wrong together; see `lately recover`"},
+	DiskBehind:    {wire.Overloaded, "disk_behind", "the primary's disk is not keeping up"},
+	DiskExhausted: {wire.Overloaded, "disk_full", "the primary's disk is full, and its reserve is used up"},
+	OldRules:      {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
+	TooFewCopies:  {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
+	Restoring:     {wire.Unavailable, "restoring", "a backup is being restored"},
+	MemoryFull:    {wire.Overloaded, "memory_full", "a node that holds this shard has reached its memory budget"},
+	DiskFull:      {wire.Overloaded, "disk_full", "the disks that hold this shard are full"},
 }
 
 func (r Refusal) String() string { return refusals[r].text }
@@ -82,14 +84,16 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 		return DiskBehind
 	case g.id == shardmap.Catalog:
 		return Accepted
+	case h.store.Space().Exhausted:
+		return DiskExhausted
 	case 2*len(voters) <= len(h.shards.Group(g.id).Want):
 		return TooFewCopies
 	case h.shards.Restoring:
 		return Restoring
 	}
 	// A secondary must apply whatever commits, so the fullest memory decides. A
-	// full disk only stalls its own copy, which matters once it is a majority's.
-	fullDisks := 0
+	// full disk only stalls its own copy, which matters once those with room are no majority.
+	fullDisks, heard := 0, 0
 	for _, id := range voters {
 		room := h.room
 		if id != h.self {
@@ -102,11 +106,11 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 		if room.MemoryFull {
 			return MemoryFull
 		}
-		if room.DiskFull {
+		if heard++; room.DiskFull {
 			fullDisks++
 		}
 	}
-	if 2*fullDisks > len(voters) {
+	if fullDisks > 0 && 2*(heard-fullDisks) <= len(voters) {
 		return DiskFull
 	}
 	return Accepted

@@ -34,7 +34,12 @@ type upkeep struct {
 	floor            replica.Address
 }
 
+// logTail is how far a copy may lag behind its checkpoint: less, if the disk has no room for so much log.
 func (h *Host) logTail() replica.Address {
+	return min(h.wantedLogTail(), h.store.Space().LogTail)
+}
+
+func (h *Host) wantedLogTail() replica.Address {
 	if h.config.LogTail != 0 {
 		return replica.Address(h.config.LogTail)
 	}
@@ -81,7 +86,7 @@ func (h *Host) dueForCheckpoint() *group {
 	for _, g := range h.groups {
 		checkpoint, applied, _, _ := g.copy.Indexes()
 		// After an operator's recovery, the other copies take no checkpoint from before it.
-		if g.cutWanted || g.copy.BaseAt(applied).Epoch.Lineage() > g.checkpoint.Base.Epoch.Lineage() {
+		if g.cutWanted || g.machine.Shrunk() || g.copy.BaseAt(applied).Epoch.Lineage() > g.checkpoint.Base.Epoch.Lineage() {
 			return g
 		}
 		// A copy that is replaying would only be due again at once.

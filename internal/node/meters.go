@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,9 +20,8 @@ type meters struct {
 	logBytes, checkpointBytes, quorumReads prometheus.Counter
 	refusals, unsaved                      *prometheus.CounterVec
 
-	byShard  []shardCounts
-	diskFree atomic.Int64
-	rates    atomic.Pointer[rates]
+	byShard []shardCounts
+	rates   atomic.Pointer[rates]
 
 	// The rest belongs to sample.
 	sampledAt                 time.Time
@@ -64,7 +62,6 @@ func newMeters(n *Node) *meters {
 		byShard:         make([]shardCounts, shards), last: make([][2]uint64, shards), sampledAt: time.Now(),
 	}
 	m.refuse(wire.Overloaded.String(), 0)
-	m.diskFree.Store(math.MaxInt64)
 	m.rates.Store(&rates{})
 	return m
 }

@@ -65,7 +65,7 @@ func (n *Node) tick() {
 	n.step(func(h *host.Host) {
 		n.tickAt = 0
 		n.memoryFull = memoryFull(n.memoryFull, n.pool.Used(), n.config.MemoryBudget)
-		h.SetRoom(host.Room{MemoryFull: n.memoryFull, DiskFull: n.meters.diskFree.Load() < diskReserve})
+		h.SetRoom(host.Room{MemoryFull: n.memoryFull, DiskFull: n.store.Space().Full})
 		h.Tick()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
@@ -14,11 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/store/wal"
 )
 
-const (
-	// diskReserve is kept from events, so that votes and ticks still fit and reads go on.
-	diskReserve = 4 * wal.DefaultSegmentBytes
-	fullRetry   = 100 * time.Millisecond
-)
+const fullRetry = 100 * time.Millisecond
 
 // runSyncer is the group commit: whatever is saved during one fsync shares the next.
 func (n *Node) runSyncer(synced replica.Address) {
@@ -117,7 +114,7 @@ func (n *Node) runUpkeep() {
 	scrub := time.NewTicker(n.config.EraseWithin / 8)
 	defer scrub.Stop()
 	for {
-		err := errors.Join(n.litter.clear(n.store), n.store.Log().Prepare(), n.measureDisk())
+		err := errors.Join(n.litter.clear(n.store), n.tendDisk())
 		select {
 		case <-n.ctx.Done():
 			return
@@ -134,13 +131,18 @@ func (n *Node) runUpkeep() {
 	}
 }
 
-func (n *Node) measureDisk() error {
-	free, err := disk.OS.Free(n.config.Dir)
-	if err != nil {
-		return err
+func (n *Node) tendDisk() error {
+	var machines []*store.Machine
+	n.eachView(func(_ shardmap.ShardID, v *host.View) { machines = append(machines, v.Machine) })
+	before := n.store.Space()
+	err := n.store.Tend(machines)
+	if space := n.store.Space(); space.Full != before.Full {
+		n.tick() // peers hear of it at once
+		if space.Full {
+			n.log.Warn("the disk is full; the node lives on its reserve", "free_bytes", space.Free)
+		} else {
+			n.log.Info("the disk has room again", "free_bytes", space.Free)
+		}
 	}
-	if before := n.meters.diskFree.Swap(free); free < diskReserve && before >= diskReserve {
-		n.log.Warn("the disk is nearly full", "free_bytes", free)
-	}
-	return nil
+	return err
 }

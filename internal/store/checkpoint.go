@@ -34,6 +34,7 @@ type Cut struct {
 	catalog   []byte
 	ids       idChain
 	keptBytes int64
+	takenFrom int64 // the machine's Bytes
 	// The checkpoint's own file is filled first and committed last.
 	writer, idWriter *checkpoint.Writer
 }
@@ -46,7 +47,7 @@ func (s *Store) NewCut(group shardmap.ShardID, m *Machine, base replica.Base) *C
 }
 
 func (c *Cut) take(m *Machine) {
-	c.taken = true
+	c.taken, c.takenFrom = true, m.Bytes()
 	if m.Shard == nil {
 		c.catalog = m.catalog.Marshal()
 		return
@@ -78,6 +79,8 @@ func (c *Cut) Step() (done bool, err error) {
 	if c.Bytes = c.Written + c.keptBytes; err != nil {
 		// A failed commit may leave a whole file, which no record will name.
 		_ = c.store.Remove(c.Checkpoint) // the next start takes what this leaves
+	} else {
+		c.Machine.noteSaved(c.Bytes, c.takenFrom)
 	}
 	return true, err
 }
@@ -86,6 +89,9 @@ func (c *Cut) step() (done bool, err error) {
 	space := pages.Get().(*[engine.MaxPageBytes]byte)
 	defer pages.Put(space)
 	page, last, err := c.nextPage(space[:0])
+	if err == nil {
+		err = c.store.makeRoom(len(page))
+	}
 	if err == nil && c.writer == nil {
 		c.writer, err = c.store.create(c.store.checkpointDir(), c.Checkpoint, appendMeta(c.Base, c.ids.files))
 	}
@@ -137,7 +143,11 @@ func (s *Store) create(dir string, c Checkpoint, meta []byte) (*checkpoint.Write
 }
 
 // Scrub removes what files that are kept for reuse still hold of trimmed records and old checkpoints.
+// It does nothing while the disk is full, where the log might never get their blocks back.
 func (s *Store) Scrub() error {
+	if s.Space().Full {
+		return nil
+	}
 	s.log.Rotate()
 	return errors.Join(s.log.Scrub(), checkpoint.Scrub(s.config.FS, s.checkpointDir()), checkpoint.Scrub(s.config.FS, s.idDir()))
 }

@@ -21,6 +21,9 @@ type Machine struct {
 	// Shard is nil for the catalog. Anyone may read from it.
 	Shard   *engine.Shard
 	retired atomic.Bool
+	// saved is the size of its last checkpoint, and savedFrom what Bytes was when that was taken.
+	saved, savedFrom atomic.Int64
+	shrunk           atomic.Bool
 
 	// mu is held by whoever applies, sweeps or takes a slice of a snapshot. Readers don't take it.
 	mu        sync.Mutex

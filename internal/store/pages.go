@@ -96,7 +96,11 @@ func damaged(err error) error {
 func (s *Store) load(c Checkpoint, from source, also func(page []byte) error) (*Machine, error) {
 	m := s.NewMachine(c.Group)
 	m.index = c.Base.Index
-	err := s.eachPageOf(from, func(page []byte) error { return errors.Join(damaged(m.load(page)), also(page)) })
+	var bytes int64
+	err := s.eachPageOf(from, func(page []byte) error {
+		bytes += int64(len(page))
+		return errors.Join(damaged(m.load(page)), also(page))
+	})
 	if err == nil && m.Shard != nil {
 		err = damaged(m.Shard.FinishLoad())
 	}
@@ -104,6 +108,7 @@ func (s *Store) load(c Checkpoint, from source, also func(page []byte) error) (*
 		m.Close()
 		return nil, err
 	}
+	m.noteSaved(bytes, m.Bytes())
 	if m.savedIDs.files = from.idFiles; from.idFiles != nil {
 		s.idFiles.holdLoaded(c.Serial, from.idFiles)
 	}

@@ -53,6 +53,8 @@ type Store struct {
 	serial  atomic.Uint64
 	header  []byte
 	idFiles idFiles
+	ballast ballast
+	space   atomic.Pointer[Space]
 
 	incarnationSalt uint64
 	// incarnation is the node's own, as last saved.

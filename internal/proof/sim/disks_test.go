@@ -206,6 +206,7 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 
 func TestFullDisksLoseNothing(t *testing.T) {
 	tell(t, shortTail, func(s *story) {
+		s.clients.bulky = 0.15 // such entries are larger than all the reserves
 		s.clients.start(2 * time.Millisecond)
 		for _, m := range s.machines {
 			m.setFull(true)

@@ -39,6 +39,7 @@ type process struct {
 	// syncDue says that another fsync was asked for while one was under way.
 	syncing, syncDue bool
 	synced           replica.Address
+	tendedAt         replica.Address
 	held             []*read
 	incarnation      uint64
 }
@@ -205,6 +206,9 @@ func (p *process) sync() {
 		p.later(wait, func() {
 			p.syncing, p.synced = false, synced
 			p.step(func() { p.host.Synced(synced) })
+			if int64(synced-p.tendedAt) > p.c.segmentBytes/4 {
+				p.onDisk(func() { p.tend(); p.reportRoom() })
+			}
 			if p.syncDue && !p.syncing && p.store.End() > synced {
 				p.sync()
 			}
@@ -289,7 +293,22 @@ func (p *process) chores() {
 	if !p.diskStalled && p.c.checkpointAge != 0 && p.c.chance(0.2) {
 		p.check("scrubbing", p.store.Scrub())
 	} else if !p.diskStalled {
-		p.check("preparing a segment", p.store.Log().Prepare())
+		p.tend()
 	}
-	p.step(func() { p.host.SetRoom(host.Room{DiskFull: p.full, MemoryFull: p.memoryFull}) })
+	p.reportRoom()
+}
+
+func (p *process) reportRoom() {
+	p.step(func() { p.host.SetRoom(host.Room{DiskFull: p.store.Space().Full, MemoryFull: p.memoryFull}) })
+}
+
+func (p *process) tend() {
+	var machines []*store.Machine
+	for id := range p.shards.Groups() {
+		if v := p.view(id); v != nil {
+			machines = append(machines, v.Machine)
+		}
+	}
+	p.check("tending the disk", p.store.Tend(machines))
+	p.tendedAt = p.synced
 }

@@ -26,6 +26,9 @@ type FS interface {
 	// Create starts a file that is written once, front to back. If it exists,
 	// it is overwritten in place, so that its blocks are not freed and allocated again.
 	Create(path string) (BulkFile, error)
+	// Allocate sets the size of a file, which it creates if need be, and takes the blocks for it without writing them.
+	// After ErrFull the file has its old size.
+	Allocate(path string, size int64) error
 	// Rename atomically renames a file within its directory.
 	Rename(from, to string) error
 	Remove(path string) error

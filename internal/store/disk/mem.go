@@ -113,6 +113,26 @@ func (m *Mem) Create(path string) (BulkFile, error) {
 	return &memBulkFile{file: memFile{fs: m, inode: node, process: m.process}}, nil
 }
 
+// Allocate implements [FS].
+func (m *Mem) Allocate(path string, size int64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.change(); err != nil {
+		return err
+	}
+	node := m.names[path]
+	if node == nil {
+		node = &inode{}
+		m.relink("", path, node)
+	}
+	if size-int64(len(node.cached)) > m.free() {
+		return ErrFull
+	}
+	node.dirty = append(node.dirty, span{len(node.cached), int(size)})
+	node.cached = resize(node.cached, int(size))
+	return nil
+}
+
 // Rename implements [FS].
 func (m *Mem) Rename(from, to string) error {
 	m.mu.Lock()

@@ -32,6 +32,24 @@ func (osFS) Create(path string) (BulkFile, error) {
 	return &pacedFile{file: osFile{file}, window: windows.Get().(*[writebackBytes]byte)[:0]}, nil
 }
 
+func (osFS) Allocate(path string, size int64) error {
+	opened, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return noteFull(err)
+	}
+	file := osFile{opened}
+	before, err := file.Size()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if size > before {
+		if err = noteFull(file.allocate(before, size-before)); err != nil {
+			size = before // it may have got some of the blocks
+		}
+	}
+	return errors.Join(err, file.Truncate(size), file.Close())
+}
+
 func (osFS) Rename(from, to string) error { return noteFull(os.Rename(from, to)) }
 
 func (osFS) Remove(path string) error { return os.Remove(path) }

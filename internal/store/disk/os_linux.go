@@ -13,6 +13,11 @@ func (f osFile) evictRange(offset, length int64) error {
 	return asHint(f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) }))
 }
 
+// allocate does nothing on a file system that can't promise blocks.
+func (f osFile) allocate(offset, length int64) error {
+	return asHint(f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, offset, length) }))
+}
+
 // writeBack starts writing a window, then waits for the previous one and evicts it.
 func (f osFile) writeBack(offset, length int64) error {
 	const start = unix.SYNC_FILE_RANGE_WRITE

@@ -5,9 +5,11 @@ package disk
 import "golang.org/x/sys/unix"
 
 // Other systems are for development. They keep os.File's Sync, and have no
-// calls with which to pace writeback or evict pages.
+// calls with which to pace writeback, evict pages or hold blocks.
 
 func (osFile) evictRange(_, _ int64) error { return nil }
+
+func (osFile) allocate(_, _ int64) error { return nil }
 
 func (osFile) writeBack(_, _ int64) error { return nil }
 

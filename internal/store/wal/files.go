@@ -50,6 +50,7 @@ type files struct {
 	last     uint64 // the highest number that any file has had
 	spare    *segment
 	free     []uint64
+	starters []uint64
 	reserves []uint64
 	begun    int      // segments, by this process
 	void     []uint64 // segments past damage, which stay until an opening voids them
@@ -109,7 +110,7 @@ func (f *files) prepare() error {
 	if !f.needsSpare() {
 		return nil
 	}
-	free, err := f.freeFile(bodyOffset + f.segmentBytes)
+	free, err := f.freeFile(f.createZeroed)
 	if err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func (f *files) prepare() error {
 }
 
 // takeSpare returns the next segment. If none was prepared it does not make a
-// commit wait for one to be filled: a file that grows is slower, but works.
+// commit wait for one to be filled: a file whose blocks are unwritten is slower, but works.
 func (f *files) takeSpare() (*segment, error) {
 	if spare := f.swapSpare(nil); spare != nil {
 		return spare, nil
@@ -131,22 +132,28 @@ func (f *files) takeSpare() (*segment, error) {
 	if spare := f.swapSpare(nil); spare != nil {
 		return spare, nil
 	}
-	if err := f.drawOnReserve(); err != nil {
-		return nil, err
-	}
-	free, err := f.freeFile(0)
+	free, err := f.freeFile(f.createOrDraw)
 	if err != nil {
 		return nil, err
 	}
 	return f.name(free)
 }
 
-// freeFile takes a free file, or else makes one of so many zeros.
-func (f *files) freeFile(size int64) (uint64, error) {
+// freeFile takes a free file, or else makes one.
+func (f *files) freeFile(create func() (uint64, error)) (uint64, error) {
 	if number, ok := f.popFree(); ok {
 		return number, nil
 	}
-	return f.create(size)
+	return create()
+}
+
+func (f *files) fileBytes() int64 { return bodyOffset + f.segmentBytes }
+
+func (f *files) createZeroed() (uint64, error) {
+	if err := f.checkRoom(f.fileBytes()); err != nil {
+		return 0, err
+	}
+	return f.create(f.fileBytes())
 }
 
 // create makes a free file of so many zeros.
@@ -234,7 +241,7 @@ func (f *files) retire(s *segment) error {
 }
 
 func (f *files) fits(size int64) bool {
-	return size >= bodyOffset+f.segmentBytes && size <= 2*(bodyOffset+f.segmentBytes)
+	return size >= f.fileBytes() && size <= 2*f.fileBytes()
 }
 
 func (f *files) removeVoid() error {

@@ -110,6 +110,8 @@ func (r *recoverer) survey() error {
 		switch suffix {
 		case freeSuffix:
 			r.free = append(r.free, number)
+		case starterSuffix:
+			r.files.starters = append(r.files.starters, number)
 		case reserveSuffix:
 			r.files.reserves = append(r.files.reserves, number)
 		case segmentSuffix:
@@ -224,7 +226,7 @@ func (r *recoverer) settleLast() error {
 			return err
 		}
 	}
-	r.opened, r.chain, r.unused, r.free, r.files.reserves = nil, nil, nil, nil, nil
+	r.opened, r.chain, r.unused, r.free, r.files.starters, r.files.reserves = nil, nil, nil, nil, nil, nil
 	return r.survey()
 }
 

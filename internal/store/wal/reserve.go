@@ -1,14 +1,59 @@
 package wal
 
-// A process must begin segments of its own before it can record anything, even that it has restarted. Reserves are
-// small files of zeros that let it do so, and then vote, on a disk without one free byte. A running log leaves them alone.
+import (
+	"errors"
+
+	"github.com/latelydb/lately/internal/store/disk"
+)
+
+// The log holds room for a full disk as files, which it renames into segments. No block is freed on the way, so
+// whatever filled the disk can't take it.
+//
+// Reserves are of full size. They take what is in flight when the disk fills, and then votes and ticks, so that the
+// node goes on leading and answering. Starters are small, since a process must begin segments of its own before it
+// can record anything, even that it has restarted, and a few restarts shouldn't use the reserves up.
 const (
-	reserveSuffix = ".reserve"
-	reserveBytes  = 256 << 10
+	reserveSuffix = ".room"
+	reserveFiles  = 3
+
+	starterSuffix = ".reserve"
+	starterBytes  = 256 << 10
 	// A start begins a segment, and another if the log takes a new ID.
 	segmentsPerStart = 2
-	reserveFiles     = 3 * segmentsPerStart
+	starterFiles     = 3 * segmentsPerStart
+
+	// WantedReady is what Ready gives after a Prepare that found room: the spare and the reserves.
+	WantedReady = 1 + reserveFiles
 )
+
+// SegmentBytes returns how much of the log one file holds.
+func (l *Log) SegmentBytes() int64 { return l.files.segmentBytes }
+
+// Ready returns how many segments the log can begin without asking the disk for room.
+func (l *Log) Ready() int {
+	f := l.files
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ready := len(f.free) + len(f.reserves)
+	if f.spare != nil {
+		ready++
+	}
+	return ready
+}
+
+// Shed deletes one of the files that are kept for reuse, unless the log needs them all, and reports whether it did.
+func (l *Log) Shed() (bool, error) {
+	l.files.upkeep.Lock()
+	defer l.files.upkeep.Unlock()
+	if l.Ready() <= WantedReady {
+		return false, nil
+	}
+	free, ok := l.files.popFree()
+	if !ok {
+		return false, nil
+	}
+	return true, l.files.remove([]uint64{free}, freeSuffix)
+}
 
 func (f *files) noteBegun() {
 	f.mu.Lock()
@@ -16,49 +61,116 @@ func (f *files) noteBegun() {
 	f.begun++
 }
 
-// fillReserve makes the reserves that are missing.
-func (f *files) fillReserve() error {
-	f.mu.Lock()
-	missing := reserveFiles - len(f.reserves)
-	if f.closed {
-		missing = 0
+// checkRoom keeps the log from taking the disk's last blocks, even for a moment: a checkpoint may be writing to them.
+func (f *files) checkRoom(size int64) error {
+	room, err := f.fs.Free(f.dir)
+	if err == nil && room < size+f.segmentBytes/4 {
+		return ErrFull
 	}
+	return err
+}
+
+// allocate makes a file that has its blocks.
+func (f *files) allocate(suffix string, size int64) (uint64, error) {
+	if err := f.checkRoom(size); err != nil {
+		return 0, err
+	}
+	number := f.nextNumber()
+	if err := f.fs.Allocate(f.path(number, suffix), size); err != nil {
+		return 0, errors.Join(err, f.remove([]uint64{number}, suffix))
+	}
+	return number, nil
+}
+
+func (f *files) fillStarters() error {
+	return f.fill(&f.starters, starterFiles, starterSuffix, bodyOffset+min(f.segmentBytes, starterBytes))
+}
+
+func (f *files) fillReserves() error {
+	return f.fill(&f.reserves, reserveFiles, reserveSuffix, f.fileBytes())
+}
+
+// fill makes the files that a stock lacks.
+func (f *files) fill(stock *[]uint64, wanted int, suffix string, size int64) error {
+	f.mu.Lock()
+	missing, closed := wanted-len(*stock), f.closed
 	f.mu.Unlock()
+	if missing <= 0 || closed {
+		return nil
+	}
 	for range missing {
-		number, err := f.create(bodyOffset + min(f.segmentBytes, reserveBytes))
+		// A power cut must not leave a file under this suffix that lacks its blocks.
+		number, err := f.allocate(freeSuffix, size)
 		if err != nil {
 			return err
 		}
-		if err := f.fs.Rename(f.path(number, freeSuffix), f.path(number, reserveSuffix)); err != nil {
+		file, err := f.fs.Open(f.path(number, freeSuffix))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+		if err := f.fs.Rename(f.path(number, freeSuffix), f.path(number, suffix)); err != nil {
 			return err
 		}
 		f.mu.Lock()
-		f.reserves = append(f.reserves, number)
+		*stock = append(*stock, number)
 		f.mu.Unlock()
-	}
-	if missing <= 0 {
-		return nil
 	}
 	return f.fs.SyncDir(f.dir)
 }
 
-// drawOnReserve turns a reserve into a free file, if a starting process has neither one nor room for one.
-// The caller holds naming.
-func (f *files) drawOnReserve() error {
+// draw takes a file out of a stock by calling use, which renames or deletes it. An empty stock gives ErrFull.
+// Only the writer of the log draws.
+func (f *files) draw(stock *[]uint64, use func(number uint64) error) (uint64, error) {
 	f.mu.Lock()
-	reserves, needed := f.reserves, f.begun < segmentsPerStart && len(f.free) == 0
+	held := *stock
 	f.mu.Unlock()
-	if !needed || len(reserves) == 0 {
-		return nil
+	if len(held) == 0 {
+		return 0, ErrFull
 	}
-	if room, err := f.fs.Free(f.dir); err != nil || room >= bodyOffset+f.segmentBytes {
-		return err
-	}
-	if err := f.fs.Rename(f.path(reserves[0], reserveSuffix), f.path(reserves[0], freeSuffix)); err != nil {
-		return err
+	if err := use(held[0]); err != nil {
+		return 0, err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.reserves, f.free = f.reserves[1:], append(f.free, reserves[0])
-	return nil
+	*stock = (*stock)[1:]
+	return held[0], nil
+}
+
+// createOrDraw gives a free file for a segment that is needed now.
+func (f *files) createOrDraw() (uint64, error) {
+	renameFrom := func(suffix string) func(uint64) error {
+		return func(number uint64) error { return f.fs.Rename(f.path(number, suffix), f.path(number, freeSuffix)) }
+	}
+	f.mu.Lock()
+	starting := f.begun < segmentsPerStart
+	f.mu.Unlock()
+	number, err := f.allocate(freeSuffix, f.fileBytes())
+	if errors.Is(err, ErrFull) && starting {
+		number, err = f.draw(&f.starters, renameFrom(starterSuffix))
+	}
+	if errors.Is(err, ErrFull) {
+		number, err = f.draw(&f.reserves, renameFrom(reserveSuffix))
+	}
+	if errors.Is(err, ErrFull) {
+		return f.create(0) // it grows into what little is left
+	}
+	return number, err
+}
+
+// growFromReserve gives a reserve's blocks to a segment that must reach an offset and can't: one that was a starter,
+// or was cut by Scrub, or takes a record larger than itself.
+func (f *files) growFromReserve(s *segment, offset int64) error {
+	size := max(offset+disk.BlockBytes, f.fileBytes())
+	for {
+		_, err := f.draw(&f.reserves, func(number uint64) error { return f.remove([]uint64{number}, reserveSuffix) })
+		if err != nil {
+			return err
+		}
+		if err := f.fs.Allocate(f.path(s.number, segmentSuffix), size); !errors.Is(err, ErrFull) {
+			return err
+		}
+	}
 }

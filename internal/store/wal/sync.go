@@ -29,7 +29,14 @@ func (l *Log) Sync() (LSN, error) {
 	l.mu.Unlock()
 
 	for len(l.flushing) > 0 {
-		if err := l.flush(&l.flushing[0]); err != nil {
+		b := &l.flushing[0]
+		err := l.flush(b)
+		if errors.Is(err, ErrFull) && b.into != nil {
+			if err = l.files.growFromReserve(b.into, b.into.offset(b.start)+int64(len(b.data))); err == nil {
+				err = l.flush(b)
+			}
+		}
+		if err != nil {
 			err = fmt.Errorf("writing the log in %s: %w", l.files.dir, err)
 			if !errors.Is(err, ErrFull) {
 				l.failure = err

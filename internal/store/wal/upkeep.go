@@ -7,14 +7,16 @@ import (
 
 // Prepare makes sure that a spare segment is ready, so that Sync need not touch
 // the directory or grow a file, and so are the reserves. It returns at once if
-// they are. Call it often, away from the commit path. ErrFull does no harm.
+// they are, and does what it can on a full disk. Call it often, away from the commit path.
 func (l *Log) Prepare() error {
 	l.files.upkeep.Lock()
 	defer l.files.upkeep.Unlock()
-	if err := l.files.fillReserve(); err != nil && !errors.Is(err, ErrFull) {
-		return err
+	for _, step := range []func() error{l.files.fillStarters, l.files.prepare, l.files.fillReserves} {
+		if err := step(); err != nil && !errors.Is(err, ErrFull) {
+			return err
+		}
 	}
-	return l.files.prepare()
+	return nil
 }
 
 // Trim durably drops the segments that hold only records before the given

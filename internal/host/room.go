@@ -1,0 +1,61 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+// diskOf reports whether a node is known to be alive with a full disk, or alive with room. A silent one is neither.
+func (h *Host) diskOf(id shardmap.NodeID) (full, hasRoom bool) {
+	if id == h.self {
+		return h.room.DiskFull, !h.room.DiskFull
+	}
+	i, known := h.findPeer(id)
+	if !known || !h.alive(h.peers[i]) {
+		return false, false
+	}
+	return h.peers[i].last.Room.DiskFull, !h.peers[i].last.Room.DiskFull
+}
+
+// others says whether the group's voters, but for one, are a majority by themselves: those alive, and those with room.
+func (h *Host) others(g *group, but shardmap.NodeID) (aliveSuffice, withRoomSuffice bool) {
+	voters, alive, withRoom := g.copy.Voters(), 0, 0
+	for _, id := range voters {
+		switch full, hasRoom := h.diskOf(id); {
+		case id == but:
+		case hasRoom:
+			alive, withRoom = alive+1, withRoom+1
+		case full:
+			alive++
+		}
+	}
+	return 2*alive > len(voters), 2*withRoom > len(voters)
+}
+
+// shouldYieldForRoom reports whether a primary should pass its group on, or not pass it to a peer, for want of disk.
+// That is so while a majority has room, since the group then takes events. It keeps nobody from being elected.
+func (h *Host) shouldYieldForRoom(g *group, id shardmap.NodeID) bool {
+	if full, _ := h.diskOf(id); !full || g.view == nil || !g.view.Leads {
+		return false
+	}
+	_, withRoomSuffice := h.others(g, id)
+	return withRoomSuffice
+}
+
+// hasRoomFor keeps commands out of the last of the disk, which the log needs in order to be trimmed; the primary sends
+// them again. It takes those that the group can't commit without this copy. They are few, as events are refused by
+// then, and a new primary answers nothing until they have committed.
+func (h *Host) hasRoomFor(m *replica.Message) bool {
+	if !h.store.Space().Exhausted || !slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return len(e.Data) > 0 }) {
+		return true
+	}
+	g := h.group(m.Group)
+	if g == nil || g.id == shardmap.Catalog {
+		return true
+	}
+	aliveSuffice, withRoomSuffice := h.others(g, h.self)
+	committed := m.Entries[len(m.Entries)-1].Index <= m.Commit
+	return !withRoomSuffice && (!aliveSuffice || !committed)
+}

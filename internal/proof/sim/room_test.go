@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// roomySegments has segments of which the disk's blocks are a small part, as real ones are.
+var roomySegments = threeNodes.with(func(s *shape) { s.segmentBytes = 16 << 10 })
+
+// keepFull has another program take every block that a machine frees, until stopped.
+func (s *story) keepFull(machines ...*machine) (stop func()) {
+	stopped := false
+	var take func()
+	take = func() {
+		for _, m := range machines {
+			if !stopped {
+				m.disk.SetFree(0)
+			}
+		}
+		if !stopped {
+			s.after(time.Millisecond, take)
+		}
+	}
+	take()
+	return func() { stopped = true }
+}
+
+func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
+	tell(t, roomySegments, func(s *story) {
+		s.clients.start(time.Millisecond)
+		s.run(time.Second)
+		defer s.keepFull(s.machines...)()
+		s.until("a refusal", func() bool { return s.n1.view(0).Writes == host.DiskFull })
+		s.clients.gap = 0
+
+		// In time, ticks alone fill the spare segment and more.
+		for range 3 {
+			for _, m := range s.machines {
+				m.process.store.Log().Rotate()
+			}
+			s.run(21 * time.Second)
+		}
+		s.expect(s.leads(s.n1) && s.ask(s.n1, wire.Primary).answered(), "the primary stopped answering")
+		s.n1.kill()
+		s.until("a new primary's answer", func() bool {
+			return s.ask(s.n2, wire.Primary).answered() || s.ask(s.n3, wire.Primary).answered()
+		})
+	})
+}
+
+func TestALogThatFillsItsOwnDiskIsTrimmed(t *testing.T) {
+	tell(t, roomySegments, func(s *story) {
+		s.run(time.Second)
+		for _, m := range s.machines {
+			m.disk.SetFree(256 << 10) // a quarter of the log's usual tail
+		}
+		// A duplicate is logged, and adds nothing to the state.
+		w := s.clients.newWrite(0, 20, 0)
+		for start := s.n1.process.store.End(); s.n1.process.store.End() < start+512<<10; {
+			s.resend(w, codec.Saved, codec.Duplicate)
+		}
+	})
+}
+
+func TestADiskThatAnotherProgramFilledIsClearedOfLog(t *testing.T) {
+	tell(t, roomySegments, func(s *story) {
+		s.saveMany(1500)
+		s.run(time.Second)
+		log := s.n1.process.store.Log()
+		start := log.Start()
+		for _, m := range s.machines {
+			m.setFull(true)
+		}
+		s.until("a trim", func() bool { return log.Start() > start })
+	})
+}
+
+func TestOneFullDiskNeverJamsItsLog(t *testing.T) {
+	tell(t, roomySegments, func(s *story) {
+		s.run(time.Second)
+		defer s.keepFull(s.n1)()
+		s.until("a handover", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
+		s.saveMany(2000)
+		s.expect(s.stats["syncs on a full disk"] == 0, "n1 took entries that it had no room for")
+	})
+}
