@@ -33,9 +33,9 @@ type Config struct {
 	// cost for each call. By default only the context ends a call.
 	Timeout time.Duration
 	// Gather is the longest that a busy client holds an event back to fill a
-	// batch. The default is 10 ms, and a negative value turns gathering off. A
-	// very small batch may wait about as long again, to share a packet with a
-	// check, and 2.5 times that while checks are slow. An idle client sends at once, and a check never waits.
+	// batch. The default is 10 ms, and a negative value turns gathering off. An
+	// idle client sends at once, as does one whose callers all wait for their
+	// events. Checks are never held back.
 	Gather time.Duration
 	// MaxPendingBytes bounds the memory of unfinished writes, and separately of
 	// unfinished checks. Past it, calls fail as overloaded. The default is 256 MiB.

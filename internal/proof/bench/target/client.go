@@ -133,7 +133,7 @@ func (c *Client) Check(check *load.Check) {
 		}}
 		for _, q := range w.Questions {
 			o := &w.Objects[q.Object]
-			call.questions = append(call.questions, lately.Question{Entity: o.Entity, Object: o.Name, Window: q.Window})
+			call.questions = append(call.questions, lately.Question{Entity: o.Entity, Object: o.Name, Window: q.Window, Last: o.Last()})
 		}
 		call.answers = make([]lately.Answer, len(call.questions))
 		check.Scratch = call

@@ -39,6 +39,9 @@ func OverHTTP(c *Client, addr string) *HTTP {
 		if q.Window > 0 {
 			window = fmt.Sprintf(`"window":"%ds",`, q.Window/time.Second)
 		}
+		if o.Last() > 0 {
+			window += fmt.Sprintf(`"last":%d,`, o.Last())
+		}
 		h.questions = append(h.questions, fmt.Sprintf(`{"entity":%q,"object":%q,%s"key":`, o.Entity, o.Name, window))
 	}
 	return h

@@ -25,6 +25,9 @@ func NamedSchema(w *workload.Workload) []byte {
 		if q.Window > 0 {
 			schema = fmt.Appendf(schema, ", window: %ds", q.Window/time.Second)
 		}
+		if o.Last() > 0 {
+			schema = fmt.Appendf(schema, ", last: %d", o.Last())
+		}
 		if q.Member {
 			schema = fmt.Appendf(schema, ", member: %s", w.Fields[o.Input].Name)
 		}

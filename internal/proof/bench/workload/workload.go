@@ -102,8 +102,16 @@ func (o *Object) Takes(e *Event) bool {
 // Question is asked about the entities of the event that it goes with.
 type Question struct {
 	Object int           // index in Workload.Objects
-	Window time.Duration // zero for a Sequence, which is asked for all its items
+	Window time.Duration // zero for a Sequence, which is asked for its last Limit items
 	Member bool          // is the event's own value in the set?
+}
+
+// Last returns how many items a question about the object asks for, or zero if it has none.
+func (o *Object) Last() int {
+	if o.Kind == Sequence {
+		return o.Limit
+	}
+	return 0
 }
 
 // Workload is a schema, a population and the questions of one check.
