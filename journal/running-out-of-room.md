@@ -1,5 +1,44 @@
 # Running out of memory or disk
 
+A node holds everything that it needs on a full disk as files. Its log has three segments in reserve, which it takes by renaming.
+Its checkpoints have a ballast as large as they could grow. Neither can take the other's room, and events are refused while both
+are still whole. A node whose memory is full stays so until it is 8 MiB below its budget.
+
+## Disks that fill
+
+The first release refused events below 64 MiB of free space, and counted on those 64 MiB for votes and ticks. That failed in two ways.
+When another program filled all three disks within a second, the 64 MiB went with the rest, logs stalled, and shards lost their
+primaries. When a burst filled disks of 400 MiB, checkpoints took the 64 MiB and still didn't fit. All copies share one log, which can't be
+trimmed until every one has a new checkpoint, so writes stayed refused for 15 minutes.
+
+| option | verdict |
+| --- | --- |
+| One ballast for everything, shrunk whenever a write finds no room | Reasoned about only. It is the simplest, but a runaway program takes freed blocks first, and on ext4 a root process can push the disk so far that freeing 64 MiB gives others nothing. |
+| Count the checkpoints' room, without holding it | Reasoned about only. Nodes that share a disk would each count the same blocks, and another program could take them. |
+| **Files renamed into segments for the log, and a ballast for checkpoints** | Chosen. What keeps reads alive never frees a block. A checkpoint's size isn't known beforehand, so it has to take freed blocks, and a runaway program can defeat it. |
+
+The ballast is each copy's growth since its last checkpoint, plus the largest copy. The log's tail is at most a third of what is
+then left, so a small disk gets more checkpoints instead of refusals. A checkpoint whose copy has halved is replaced, which
+writes less than it frees.
+
+Three things that we hadn't foreseen:
+
+- Scrubbing for erasure deletes the spare files and begins a new segment. Beside a runaway program each round would have cost
+  a reserve, so it waits while the disk is full.
+- One full disk among three must not stop the shard, so its node kept taking entries until its log had no room for the record
+  that permits a trim. It now drops commands when it is down to its last segment.
+- We first dropped them always, having reasoned that all three nodes couldn't reach that point with an entry uncommitted. On ext4 under
+  a burst they did, and so did the second simulated seed: after the next failover no primary could commit, and none answered. A node now
+  takes what its group can't commit without it.
+
+`go test ./internal/proof/verify/stress -run 'EveryDiskFills|ABurstFills' -fs ext4 -v` runs both cases on loop devices of 400 MiB, and
+`-program` runs another build. One run each, on a busy machine:
+
+| | the first release | now |
+| --- | --- | --- |
+| A runaway program fills all three disks under a burst; then each node is killed and restarted in turn | the first node never became ready in 60 s | every check answered; failovers took 0.4 to 0.5 s |
+| A burst of new keys, kept for 10 s, runs until the disks refuse it | no write in the 2 minutes that we waited | writes were back as soon as it stopped, and a third of each disk was free 26 s later |
+
 ## A full node that opened again
 
 `TestMemoryBudget` failed now and then with "a full cluster saved 2000 more events". We logged the pool's use at each tick
