@@ -1,5 +1,7 @@
 # Importing a file twice, after it has changed
 
+**Replaced** by [the ledger](history-ledger.md). The section on CSV still holds.
+
 A shard remembers an event's ID for 10 minutes, and an import's chunk (job and number) for good. That is enough for
 "killed and run again" if the job's name and the chunks follow from the file. But the importer itself asks for
 something harder. It prints "line 9: bad amount", so the user corrects line 9 and imports the file again, perhaps the

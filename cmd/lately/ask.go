@@ -19,9 +19,10 @@ import (
 const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 type askCommand struct {
-	window, since, until, ago, member, seen string
-	last, skip                              int
-	secondary, asJSON                       bool
+	window, ago, member, seen string
+	since, until              time.Time
+	last, skip                int
+	secondary, asJSON         bool
 }
 
 func newAskCommand() *cobra.Command {
@@ -46,8 +47,8 @@ A key of several fields takes an argument for each.`,
 	var c askCommand
 	flags := cmd.Flags()
 	flags.StringVar(&c.window, "window", "", "how far back to look: a `DURATION` such as 30s, 1h30m or 30d")
-	flags.StringVar(&c.since, "since", "", "look back to this `TIME` instead")
-	flags.StringVar(&c.until, "until", "", "end the window of a counter or sequence just before this `TIME`")
+	flags.Var(timeFlag{&c.since}, "since", "look back to this `TIME` instead")
+	flags.Var(timeFlag{&c.until}, "until", "end the window of a counter or sequence just before this `TIME`")
 	flags.StringVar(&c.ago, "ago", "", "end it this `DURATION` ago instead")
 	flags.IntVar(&c.skip, "skip", 0, "how many of a sequence's newest events to leave out")
 	flags.IntVar(&c.last, "last", 0, "how many of a sequence's events to show (default all)")
@@ -117,12 +118,7 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 			return check, false, fmt.Errorf("window: %w", err)
 		}
 	}
-	if q.Since, err = optionalTime("--since", c.since); err != nil {
-		return check, false, err
-	}
-	if q.Until, err = optionalTime("--until", c.until); err != nil {
-		return check, false, err
-	}
+	q.Since, q.Until = c.since, c.until
 	if c.ago != "" {
 		if q.Ago, err = api.ParseDuration(c.ago); err != nil {
 			return check, false, fmt.Errorf("--ago: %w", err)
@@ -145,7 +141,7 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 		check.Questions = []api.Question{q}
 		return check, true, nil
 	}
-	if c.member != "" || c.last != 0 || c.skip != 0 || c.since != "" || c.until != "" || c.ago != "" {
+	if c.member != "" || c.last != 0 || c.skip != 0 || !c.since.IsZero() || !c.until.IsZero() || c.ago != "" {
 		return check, false, errors.New("--member, --last, --skip, --since, --until and --ago need an object")
 	}
 	for i := range entity.Objects {

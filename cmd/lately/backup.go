@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/tools/backup"
+	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -44,8 +46,8 @@ func newRestoreCommand() *cobra.Command {
 at --addr, however many they are, and loads the backup in DIR. If it is
 interrupted, run it again.
 
-Events after the backup are missing, so every window that begins before the
-restore, or in the minute after it, answers "complete: false".`,
+Events after the backup are missing, so every window that reaches them answers
+"complete: false", until "lately repair" has filled the gap.`,
 		Example: "  lately restore --addr 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -71,10 +73,27 @@ restore, or in the minute after it, answers "complete: false".`,
 		if line.stop(); err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "Restored to %s. Windows that begin before a minute from now are incomplete.\n", countOf(len(config.Addrs), "node"))
-		return nil
+		fmt.Fprintf(out, "Restored to %s. Repeat any erasure, import or repair that was made after the backup began.\n", countOf(len(config.Addrs), "node"))
+		return printGap(cmd, conn)
 	}
 	return cmd
+}
+
+// printGap says which repair makes a restored cluster complete.
+func printGap(cmd *cobra.Command, conn *connection) error {
+	client, err := conn.dial(cmd.Context())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if client.Map().Rules < codec.RulesV2 {
+		return nil
+	}
+	advice, err := history.Advise(cmd.Context(), client)
+	for _, line := range advice {
+		fmt.Fprintln(cmd.OutOrStdout(), line)
+	}
+	return err
 }
 
 func showShards(cmd *cobra.Command, verb string) (*backup.Progress, *progressLine) {

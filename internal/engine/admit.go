@@ -70,7 +70,7 @@ func (st *store) admitLive(u *update, line *idLine) codec.Outcome {
 		return st.recognise(u, codec.Duplicate)
 	}
 	if st.rules >= codec.RulesV2 {
-		st.enter(u, true)
+		st.enter(u, 0, true)
 	}
 	return codec.Saved
 }

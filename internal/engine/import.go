@@ -25,6 +25,8 @@ func (st *store) needsScreening(h *codec.BatchHeader) bool {
 
 func vouched(c *codec.ChunkHeader) bool { return c.Disjoint || c.Unique || c.Only }
 
+func writerOf(c *codec.ChunkHeader) uint32 { return uint32(c.Job) | 1 }
+
 func (st *store) screen(batch codec.Batch) screening {
 	found := screening{firstID: math.MaxUint64}
 	for range batch.Count {
@@ -48,8 +50,15 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 	case codec.Repairing:
 		return st.takeStep(c.Job, c.Number)
 	case codec.Checked:
-		if c.Basis.Revision != st.revision || c.Basis.NextID < st.ids.head {
+		// A command that leaves no IDs can't be known again by them, if its reply is lost.
+		name := c.Job ^ mix(c.Basis.Revision<<32|uint64(c.Digest))
+		switch {
+		case c.Unique && name == st.lastUnique && c.Basis.Revision+1 == st.revision:
+			return codec.Duplicate
+		case c.Basis.Revision != st.revision || c.Basis.NextID < st.ids.head:
 			return codec.Overtaken
+		case c.Unique:
+			st.lastUnique = name
 		}
 	case codec.Numbered:
 		key, number := chunkNote(c)
@@ -149,7 +158,7 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) co
 			return st.recogniseImported(u)
 		}
 	}
-	st.enter(u, remember)
+	st.enter(u, writerOf(c), remember)
 	return codec.Saved
 }
 
@@ -189,7 +198,7 @@ func (st *store) fillAndClaim(c *codec.ChunkHeader, u *update) codec.Outcome {
 	hadInputs := len(u.inputs) > 0
 	outcome := st.fill(c, u, st.findAgain(u))
 	if hadInputs && outcome == codec.Saved {
-		st.claim(u)
+		st.claim(u, writerOf(c))
 	}
 	return outcome
 }
@@ -202,6 +211,8 @@ func (st *store) fill(c *codec.ChunkHeader, u *update, s *slot) codec.Outcome {
 		case o.idempotent() || u.time < o.horizon(st.stamp):
 		case st.history(o).fedFrom > 0 && u.time >= st.history(o).fedFrom:
 			continue
+		case !st.filling(o) && c.Road == codec.Filling:
+			continue // an earlier run of the tool has finished it
 		case !st.filling(o):
 			return codec.Filled
 		}

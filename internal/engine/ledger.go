@@ -25,6 +25,8 @@ type ledgerSpan struct {
 	codec.Span
 	// firstID is one more than the position in the ID log of the span's oldest ID, or 0 if some update left no ID.
 	firstID uint64
+	// writer is 0 for live events, or else names an import. Keeping them apart lets a file find just its own events.
+	writer uint32
 }
 
 const (
@@ -61,8 +63,8 @@ func (l *ledger) overlaps(p codec.Period) bool {
 }
 
 // enter adds an update to its ledger. remembered says whether its ID has just been added to the ID log.
-func (st *store) enter(u *update, remembered bool) {
-	s := st.spanFor(u)
+func (st *store) enter(u *update, writer uint32, remembered bool) {
+	s := st.spanFor(u, writer)
 	s.Add(u.event, u.id.fingerprint, u.time)
 	if !remembered {
 		s.firstID = 0
@@ -72,10 +74,10 @@ func (st *store) enter(u *update, remembered bool) {
 }
 
 // claim marks an update's time as taken without counting it, because only some of the entity's objects have it.
-func (st *store) claim(u *update) { st.spanFor(u).firstID = 0 }
+func (st *store) claim(u *update, writer uint32) { st.spanFor(u, writer).firstID = 0 }
 
 // spanFor notes that an update is being taken. It returns the span for its time, which it makes or extends if need be.
-func (st *store) spanFor(u *update) *ledgerSpan {
+func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 	l, time := &st.ledgers[u.entity], u.time
 	if time > st.stamp {
 		st.ahead.add(u.id.low^u.event, time, st.stamp) // what binds the ID to the key
@@ -91,13 +93,13 @@ func (st *store) spanFor(u *update) *ledgerSpan {
 	}
 	switch {
 	case i < len(l.spans) && l.spans[i].First <= time:
-	case i > 0 && st.adjoin(l.spans[i-1].Last, time):
+	case i > 0 && l.spans[i-1].writer == writer && st.adjoin(l.spans[i-1].Last, time):
 		i--
 		l.spans[i].Last = time
-	case i < len(l.spans) && st.adjoin(time, l.spans[i].First):
+	case i < len(l.spans) && l.spans[i].writer == writer && st.adjoin(time, l.spans[i].First):
 		l.spans[i].First = time
 	default:
-		l.spans = slices.Insert(l.spans, i, ledgerSpan{codec.Span{First: time, Last: time}, math.MaxUint64})
+		l.spans = slices.Insert(l.spans, i, ledgerSpan{codec.Span{First: time, Last: time}, math.MaxUint64, writer})
 		if len(l.spans) > maxSpans && st.mergeSpans(l) < i {
 			i--
 		}
@@ -123,12 +125,16 @@ func (st *store) mergeSpans(l *ledger) int {
 	for i := range len(l.spans) - 1 {
 		first, second := &l.spans[i], &l.spans[i+1]
 		cost := float64(second.Last-first.First) / float64(max(st.stamp-second.Last, 0)+spanMillis)
+		if first.writer != second.writer {
+			cost = (cost + 1.0/maxSpans) * maxSpans // as a last resort
+		}
 		if cost < least && !st.parts(first.Last, second.First) {
 			best, least = i, cost
 		}
 	}
 	kept, other := &l.spans[best], &l.spans[best+1]
 	kept.Merge(other.Tally)
+	kept.writer = other.writer
 	kept.Last, kept.firstID = other.Last, min(kept.firstID, other.firstID)
 	kept.Unverifiable = kept.Unverifiable || other.Unverifiable
 	l.spans = slices.Delete(l.spans, best+1, best+2)
@@ -168,7 +174,7 @@ func (s *ledgerSpan) period() codec.Period { return codec.Period{From: s.First, 
 func (l *ledger) appendTo(dst []byte) []byte {
 	dst = appendUvarints(dst, uint64(l.alone.From), uint64(l.alone.To), uint64(len(l.spans)))
 	for i := range l.spans {
-		dst = appendUvarints(l.spans[i].AppendTo(dst), l.spans[i].firstID)
+		dst = appendUvarints(l.spans[i].AppendTo(dst), l.spans[i].firstID, uint64(l.spans[i].writer))
 	}
 	return dst
 }
@@ -177,7 +183,7 @@ func (l *ledger) read(r *codec.Reader) {
 	l.alone = codec.Period{From: int64(r.Int(math.MaxInt64)), To: int64(r.Int(math.MaxInt64))}
 	l.spans = make([]ledgerSpan, r.Int(maxSpans))
 	for i := range l.spans {
-		l.spans[i] = ledgerSpan{r.Span(), r.Uvarint()}
+		l.spans[i] = ledgerSpan{r.Span(), r.Uvarint(), uint32(r.Uvarint())}
 		if i > 0 && l.spans[i].First <= l.spans[i-1].Last {
 			r.Fail()
 		}

@@ -17,6 +17,7 @@ type past struct {
 
 	changedAt    int64  // the time up to which the last change of the schema left objects to be filled
 	revision     uint64 // see codec.Basis
+	lastUnique   uint64 // names the checked command that last raised revision
 	doubtsBefore int64  // no doubt ends later
 	repairs      []repairRecord
 }
@@ -37,7 +38,7 @@ func (p *past) appendPast(dst []byte, stamp int64) []byte {
 	for i := range p.ledgers {
 		dst = p.ledgers[i].appendTo(dst)
 	}
-	dst = appendUvarints(dst, uint64(p.wroteAt), uint64(p.erasedUpTo), uint64(p.changedAt), uint64(p.doubtsBefore), p.revision)
+	dst = appendUvarints(dst, uint64(p.wroteAt), uint64(p.erasedUpTo), uint64(p.changedAt), uint64(p.doubtsBefore), p.revision, p.lastUnique)
 	dst = p.ahead.appendTo(dst, stamp)
 	r := &p.repair
 	dst = appendUvarints(r.period.AppendTo(dst), r.run, r.nextStep, oneIf(r.active), r.entity, r.revision)
@@ -53,7 +54,7 @@ func (p *past) readPast(r *codec.Reader) {
 		p.ledgers[i].read(r)
 	}
 	p.wroteAt, p.erasedUpTo, p.changedAt = readTime(r), readTime(r), readTime(r)
-	p.doubtsBefore, p.revision = int64(r.Int(math.MaxInt64)), r.Uvarint()
+	p.doubtsBefore, p.revision, p.lastUnique = int64(r.Int(math.MaxInt64)), r.Uvarint(), r.Uvarint()
 	p.ahead.read(r)
 	p.repair = repairState{period: r.Period(), run: r.Uvarint(), nextStep: r.Uvarint(), active: r.Int(1) == 1, entity: r.Uvarint(), revision: r.Uvarint()}
 	p.repair.left = codec.Inexact{CutBuckets: r.Uvarint(), Displaced: r.Uvarint()}

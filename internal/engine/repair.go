@@ -34,6 +34,8 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.WrongSchema
 	case step.Action == codec.RepairBegin:
 		return st.beginRepair(step)
+	case st.itemsIn(step.Parts) > codec.MaxRemovedItems:
+		return codec.Invalid
 	}
 	outcome := st.takeStep(step.Run, step.Number)
 	if outcome != codec.Saved {
@@ -46,6 +48,15 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		st.removePart(&step.Parts[i])
 	}
 	return codec.Saved
+}
+
+func (st *store) itemsIn(parts []codec.Part) (items int) {
+	for _, part := range parts {
+		if o := st.entityOf(part.Key).object(part.Object); o != nil {
+			items += o.Limit
+		}
+	}
+	return items
 }
 
 // takeStep returns Saved if a step is the one that is due.
@@ -118,7 +129,7 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	if !st.repair.period.Contains(u.time) || !st.inRepair(u.key) {
 		return codec.Invalid
 	}
-	st.enter(u, false)
+	st.enter(u, uint32(st.repair.run)|1, false)
 	if st.repair.entity != 0 {
 		st.ledgers[u.entity].find(u.time).Unverifiable = true // other entities may hold other events of this time
 	}
@@ -185,10 +196,10 @@ func (st *store) repairBucket(key []byte, o *object, bucket uint64) {
 	}
 }
 
-// trueSighting returns the time of a member's last true sighting in the period, unless it has none that is unexpired.
-func (st *store) trueSighting(part *codec.Part, o *object) (time int64, found bool) {
+// trueSighting returns the time of a member's last true sighting in the period, if it has one that counts.
+func (st *store) trueSighting(part *codec.Part) (time int64, found bool) {
 	time = part.Seen - 1
-	return time, st.repair.period.Contains(time) && time >= o.horizon(st.stamp)
+	return time, st.repair.period.Contains(time) && !st.erased(part.Key, time)
 }
 
 // repairMember is for a set that knows only the bucket in which a member was last seen.
@@ -197,12 +208,12 @@ func (st *store) repairMember(part *codec.Part, o *object) {
 	if !found || !st.repair.period.Overlaps(codec.Period{From: held.last, To: held.last + o.Bucket}) {
 		return
 	}
-	seen, isTrue := st.trueSighting(part, o)
+	seen, isTrue := st.trueSighting(part)
 	if (isTrue && seen >= held.last) || !st.replacesBucket(part.Key, o, held.last) {
 		return
 	}
 	st.removeRow(part.Key, o, part.Row)
-	if isTrue {
+	if isTrue && seen >= o.horizon(st.stamp) {
 		st.writeInput(part.Key, &input{object: o, value: int64(part.Row)}, seen)
 	} else {
 		st.doubtDisplaced(part.Key, o, codec.Period{To: st.repair.period.From})
@@ -218,9 +229,9 @@ func (st *store) repairSightings(part *codec.Part, o *object) {
 		return
 	}
 	var times []int64 // from new to old
-	seen, isTrue := st.trueSighting(part, o)
+	seen, isTrue := st.trueSighting(part)
 	switch {
-	case held.last >= p.To && p.Contains(seen):
+	case held.last >= p.To && isTrue:
 		times = append(times, held.last, seen)
 	case held.last >= p.To:
 		times = append(times, held.last)

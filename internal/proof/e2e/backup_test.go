@@ -60,7 +60,7 @@ func TestBackupUnderLoadAndRestoreIntoMoreNodes(t *testing.T) {
 	}
 	// It remembers IDs, imports, erasures and the schema.
 	restored.record(kept)
-	if out := restored.lately("import", "--unique-ids", history); !strings.Contains(out, "50,000 already saved") {
+	if out := restored.lately("import", "--unique-ids", history); !strings.Contains(out, "0 events saved in") || !strings.Contains(out, "49,990 already saved, 10 of an erased entity") {
 		t.Errorf("importing the old file printed %q", out)
 	}
 	restored.want("c1", "attempts", 11, false)

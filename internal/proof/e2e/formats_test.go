@@ -113,10 +113,11 @@ func checkSample(c *cluster, liveSpend int64, complete bool) {
 	at := func(i int64) string {
 		return time.UnixMilli(sampleStart + i*60_000).UTC().Format("2006-01-02T15:04:05.000Z")
 	}
-	if out := c.lately("import", writeFile(c.t, "h.csv", sampleHistory("big", 0, sampleEvents))); !strings.Contains(out, " 0 events saved") {
-		c.t.Errorf("importing the same rows printed %q", out)
-	}
-	c.refused("erased", "import", writeFile(c.t, "h.csv", sampleHistory("gone", 5, 9)))
+	eventually(c.t, "the shards to know all their earlier time as taken", patience, func() bool {
+		out, _ := command(c.t, c.Addrs(), "import", writeFile(c.t, "h.csv", sampleHistory("big", 0, sampleEvents))).CombinedOutput()
+		return strings.Contains(string(out), "can't tell which rows are new")
+	})
+	c.refused("can't tell", "import", writeFile(c.t, "h.csv", sampleHistory("gone", 5, 9)))
 	for question, want := range map[string]any{
 		"user big events " + since:                 sampleEvents,
 		"user big spend " + since:                  last * sampleEvents / 2,

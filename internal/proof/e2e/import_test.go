@@ -55,13 +55,15 @@ func TestImportOfACorrectedAndLongerFile(t *testing.T) {
 	rejects := writeFile(t, "unused", "") + ".rejects"
 
 	c.refused("line 9: time:", "import", "--unique-ids", "--rejects", rejects, writeFile(t, "monday.csv", first))
-	c.want("c0", "attempts", 19_999, true)
+	c.want("c0", "attempts", 0, true)
 	if text, _ := os.ReadFile(rejects); !strings.HasPrefix(string(text), "id,time,type,outcome,amount,card_id\nh7,x") {
 		t.Errorf("the rejects are %q", text)
 	}
+	c.lately("import", "--unique-ids", writeFile(t, "monday.csv", strings.Replace(first, "\nh7,x", "\nh7,", 1)))
+	c.want("c0", "attempts", 20_000, true)
 	piped := command(t, c.Addrs(), "import", "--unique-ids", "-")
 	piped.Stdin = strings.NewReader(whole)
-	if out, err := piped.CombinedOutput(); err != nil || !strings.Contains(string(out), "10,001 events saved") {
+	if out, err := piped.CombinedOutput(); err != nil || !strings.Contains(string(out), "10,000 events saved") {
 		t.Errorf("error %v: %s", err, out)
 	}
 	c.want("c0", "attempts", 30_000, true)
@@ -74,7 +76,7 @@ func TestImportOfAPieceOfAnImportedFile(t *testing.T) {
 	c.lately("import", "--unique-ids", writeFile(t, "whole.csv", whole))
 	lines := strings.SplitAfter(whole, "\n")
 	piece := lines[0] + strings.Join(lines[1000:1010], "")
-	c.refused("10 rows of that period", "import", writeFile(t, "piece.csv", piece))
+	c.refused("can't tell which rows are new", "import", writeFile(t, "piece.csv", piece))
 	c.want("c0", "attempts", 30_000, true)
 	c.lately("import", "--disjoint", writeFile(t, "others.csv", strings.ReplaceAll(piece, "\nh", "\nother")))
 	c.want("c0", "attempts", 30_010, true)

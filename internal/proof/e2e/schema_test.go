@@ -66,8 +66,8 @@ func TestImportOnlyFillsANewObjectAndDoublesNothing(t *testing.T) {
 	c.want("c0", "large", 1, false)
 
 	history += fmt.Sprintf("early,%d,payment,ok,1,c0\nlate,%d,payment,ok,1,c0\n", early.Time.UnixMilli(), late.Time.UnixMilli())
-	c.refused("not marked complete", "import", "--only", "card.large", writeFile(t, "bad.csv", history+"nonsense\n"))
-	c.want("c0", "large", 1002, false)
+	c.refused("1 row is bad", "import", "--only", "card.large", writeFile(t, "bad.csv", history+"nonsense\n"))
+	c.want("c0", "large", 1, false)
 	for range 2 {
 		c.lately("import", "--only", "card.large", writeFile(t, "export.csv", history))
 		c.want("c0", "large", 1002, true)

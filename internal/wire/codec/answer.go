@@ -66,6 +66,9 @@ var gapReasons = [Gaps]string{
 	GapFirstSeen:  "history was imported from old to new, and an earlier sighting may have expired before a later one came",
 }
 
+// Reason says what a gap means, as an answer does.
+func (g Gap) Reason() string { return gapReasons[min(g, Gaps-1)] }
+
 // AppendAnswer appends an answer. The value is an int, a time, or a float's bits; for FormItems use BeginItems.
 func AppendAnswer(dst []byte, form Form, gap Gap, from, value int64) []byte {
 	return binary.AppendVarint(AppendTime(append(dst, byte(form)|byte(gap)<<4), from), value)

@@ -25,9 +25,9 @@ type Chunk struct {
 // ChunkHeader says how the updates of an import command are to be taken.
 type ChunkHeader struct {
 	Road   Road
-	Job    uint64 // Numbered: a hash of the job's name and of the objects that it fills. Repairing: the run
+	Job    uint64 // a hash of the job's name and of the objects that it fills; of a repair, the run
 	Number uint64 // of the chunk, or of the repair's step
-	Digest uint32 // Numbered: of the IDs of the chunk's events, in any order
+	Digest uint32 // of the IDs of the chunk's events, in any order
 	Basis  Basis  // Checked
 
 	Only      bool // the updates are for chosen objects

@@ -1,6 +1,10 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/latelydb/lately/internal/schema"
+)
 
 // A repair of one shard is a run of numbered steps: RepairBegin, RepairRemove for all that the shard holds of the
 // period, import batches of the true events with the road Repairing, and RepairEnd. A shard takes each step once, in
@@ -16,8 +20,11 @@ const (
 	RepairEnd
 )
 
-// MaxRemovedParts bounds the work of one RepairRemove.
-const MaxRemovedParts = 64
+// These bound the work of one RepairRemove: its parts, and the sum of the limits of the sequences among them.
+const (
+	MaxRemovedParts = 256
+	MaxRemovedItems = schema.MaxSequenceLimit
+)
 
 // RepairStep is a command of KindRepair.
 type RepairStep struct {

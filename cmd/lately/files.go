@@ -1,0 +1,208 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// shownBadRows keeps a file in the wrong form from flooding a terminal.
+const shownBadRows = 1000
+
+// fileCommand is what import and repair share: files of events go to a cluster.
+type fileCommand struct {
+	conn     *connection
+	options  history.Options
+	rejectTo string
+
+	schema  *schema.Schema
+	written time.Time // when the newest file was
+	line    *progressLine
+	rejects *bufio.Writer
+	header  string // the last one written to rejects
+	bad     int
+}
+
+func addFileFlags(cmd *cobra.Command) *fileCommand {
+	c := &fileCommand{conn: addConnectionFlags(cmd)}
+	flags := cmd.Flags()
+	c.options.Mapping.AddFlags(flags)
+	flags.BoolVar(&c.options.SkipBadRows, "skip-bad-rows", false, "load the good rows although others are bad")
+	flags.StringVar(&c.rejectTo, "rejects", "", "copy the bad rows to this new `FILE`")
+	flags.BoolVar(&c.options.DryRun, "dry-run", false, "check the rows, show the first few as they would be saved, and change nothing")
+	return c
+}
+
+// run opens the files, has work do the job, and reports on it. verb says what becomes of an event.
+func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work func(context.Context, *history.Job) (history.Report, error)) (err error) {
+	ctx := cmd.Context()
+	sources, release, err := c.open(paths)
+	defer release()
+	if err != nil {
+		return err
+	}
+	client, err := c.conn.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if client.Map().Rules < codec.RulesV2 {
+		return errors.New("some nodes still run an earlier release, which can't tell what it has taken; finish the upgrade first (lately status says for whom it waits)")
+	}
+	catalog, err := c.conn.adminOfAll(ctx)
+	if err != nil {
+		return err
+	}
+	defer catalog.Close()
+	if c.rejectTo != "" {
+		file, openErr := os.OpenFile(c.rejectTo, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if openErr != nil {
+			return fmt.Errorf("--rejects: %w", openErr)
+		}
+		c.rejects = bufio.NewWriter(file)
+		defer func() { err = errors.Join(err, c.rejects.Flush(), file.Close()) }()
+	}
+
+	c.schema = client.Schema()
+	c.options.OnBadRow = c.reportBadRow
+	c.options.OnNote = func(file, note string) { c.line.printf("%s: note: %s\n", file, note) }
+	c.options.OnEvent = func(event string) { fmt.Fprintln(cmd.OutOrStdout(), event) }
+	job, started := history.NewJob(client, catalog, sources, c.options), time.Now()
+	c.line = showProgress(cmd.ErrOrStderr(), func() string { return describeProgress(job) })
+	report, err := work(ctx, job)
+	c.line.stop()
+	if ctx.Err() != nil {
+		return errors.New("interrupted: run the same command again to finish; nothing will count twice")
+	}
+	if err == nil || len(report.Advice) > 0 {
+		c.printReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started))
+	}
+	if err == nil && report.Bad > 0 && !c.options.SkipBadRows {
+		return fmt.Errorf("%s changed while the job ran, and left out", countOf(report.Bad, "row"))
+	}
+	return err
+}
+
+func (c *fileCommand) open(paths []string) (sources []ingest.Source, release func(), err error) {
+	var closers []func()
+	release = func() {
+		for _, closer := range closers {
+			closer()
+		}
+	}
+	for _, path := range paths {
+		file := os.Stdin
+		if path == "-" {
+			path = "stdin"
+		} else if file, err = os.Open(path); err != nil {
+			return nil, release, err
+		}
+		closers = append(closers, func() { _ = file.Close() }) // it was only read
+		source, releaseSource, err := ingest.Open(path, file)
+		if err != nil {
+			return nil, release, err
+		}
+		info, err := file.Stat()
+		sources, closers = append(sources, source), append(closers, releaseSource)
+		if err != nil {
+			return nil, release, err
+		}
+		if info.ModTime().After(c.written) {
+			c.written = info.ModTime()
+		}
+	}
+	return sources, release, nil
+}
+
+func (c *fileCommand) reportBadRow(row history.BadRow) {
+	c.bad++
+	switch {
+	case c.bad <= shownBadRows:
+		c.line.printf("%s: line %d: %s\n", row.File, row.Line, row.Cause)
+	case c.bad == shownBadRows+1:
+		c.line.printf("%s: further bad rows are only counted; --rejects FILE keeps them all\n", row.File)
+	}
+	if c.rejects == nil {
+		return
+	}
+	if row.Header != c.header {
+		c.header = row.Header
+		fmt.Fprint(c.rejects, row.Header)
+	}
+	fmt.Fprintln(c.rejects, strings.TrimRight(row.Text, "\r\n")) // Flush reports a failure
+}
+
+func describeProgress(job *history.Job) string {
+	stage, done, total := job.Progress()
+	switch stage {
+	case history.Reading:
+		return fmt.Sprintf("reading   %s  of %s", progressBar(done, total), humanize.IBytes(uint64(total)))
+	case history.Comparing:
+		return "comparing " + progressBar(done, total)
+	default:
+		return "sending   " + progressBar(done, total)
+	}
+}
+
+func (c *fileCommand) printReport(out io.Writer, sources []ingest.Source, r history.Report, verb string, took time.Duration) {
+	parts := []string{fmt.Sprintf("%s %s in %.1fs", countOf(r.Saved, "event"), verb, took.Seconds())}
+	if c.options.DryRun {
+		parts[0] = countOf(r.Saved, "event") + " to send"
+	}
+	for _, part := range []struct {
+		count int
+		what  string
+	}{
+		{r.Earlier, "already saved"}, {r.Erased, "of an erased entity, for which they don't count"}, {r.TooOld, "older than any object keeps"},
+		{r.Repeated, "repeated in the file"}, {r.Outside, "left out by the flags"}, {r.Bad, "bad"},
+	} {
+		if part.count > 0 {
+			parts = append(parts, humanize.Comma(int64(part.count))+" "+part.what)
+		}
+	}
+	name := sources[0].Name
+	if len(sources) > 1 {
+		name = countOf(len(sources), "file")
+	}
+	fmt.Fprintf(out, "%s: %s.\n", name, strings.Join(parts, ", "))
+	for _, line := range r.Advice {
+		fmt.Fprintln(out, line)
+	}
+}
+
+// timeFlag is a flag that takes a time as an event has it.
+type timeFlag struct{ *time.Time }
+
+func (f timeFlag) Type() string { return "TIME" }
+
+func (f timeFlag) String() string {
+	if f.IsZero() {
+		return ""
+	}
+	return f.Format(time.RFC3339Nano)
+}
+
+func (f timeFlag) Set(text string) (err error) {
+	*f.Time, err = api.ParseTime(text)
+	return err
+}
+
+// countOf gives "1 event" or "12,000 events".
+func countOf(n int, noun string) string {
+	return humanize.Comma(int64(n)) + " " + english.PluralWord(n, noun, "")
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/history"
+)
+
+func newRepairCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "repair FILE...",
+		Short: "Make a period, or some entities, agree with corrected history",
+		Long: `Replaces what a running cluster holds of a period with the files' events. The
+files must hold all the true events of that period: whatever they lack is removed.
+With --entity and --key, it rebuilds those entities from their whole history.
+
+Erasures stay, and so do events after the period. Answers say "complete: false"
+meanwhile, and afterwards wherever they can't be exact. If the command is
+interrupted, run it again.`,
+		Example: `  lately repair --from 2027-01-05T09:00:00Z --to 2027-01-05T09:10:00Z export.csv
+  lately repair --entity card --key c1 --key c2 history.jsonl`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	var (
+		options history.Repair
+		keys    []string
+	)
+	files, flags := addFileFlags(cmd), cmd.Flags()
+	flags.Var(timeFlag{&options.From}, "from", "the start of the period")
+	flags.Var(timeFlag{&options.To}, "to", "the end of the period, itself left out; for entities, by default just after the files' newest event")
+	flags.StringVar(&options.Entity, "entity", "", "the `TYPE` of the entities to rebuild")
+	flags.StringArrayVar(&keys, "key", nil, "the `KEY` of one of them; a key of several fields has commas between them, as in CSV")
+	flags.BoolVar(&files.options.Force, "force", false, "go on although an earlier import had the same IDs outside the period")
+	cmd.MarkFlagsRequiredTogether("entity", "key")
+	cmd.MarkFlagsMutuallyExclusive("entity", "from")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		if options.Entity == "" && (options.From.IsZero() || options.To.IsZero()) {
+			return errors.New("give a period with --from and --to, or entities with --entity and --key")
+		}
+		return files.run(cmd, paths, "loaded", func(ctx context.Context, job *history.Job) (_ history.Report, err error) {
+			options.Written = files.written
+			if options.Keys, err = splitKeys(files.schema.Entity(options.Entity), keys); err != nil {
+				return history.Report{}, err
+			}
+			return job.Repair(ctx, options)
+		})
+	}
+	return cmd
+}
+
+// splitKeys takes a key of one field as it is, commas and all. entity may be nil.
+func splitKeys(entity *schema.Entity, keys []string) (split [][]string, err error) {
+	for _, key := range keys {
+		parts := []string{key}
+		if entity != nil && len(entity.Key) > 1 {
+			if parts, err = csv.NewReader(strings.NewReader(key)).Read(); err != nil {
+				return nil, fmt.Errorf("--key %q: %w", key, err)
+			}
+		}
+		split = append(split, parts)
+	}
+	return split, nil
+}

@@ -1,0 +1,231 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file has what a job says when it refuses, or can't make everything right. Each message names the command that can.
+
+// Refusal is the error of a job that has changed nothing.
+type Refusal struct {
+	Message string
+	// Repair is the period whose repair the message proposes, if it does.
+	Repair codec.Period
+}
+
+func (r *Refusal) Error() string { return r.Message + "\nNothing was changed." }
+
+func refuse(format string, args ...any) error { return &Refusal{Message: fmt.Sprintf(format, args...)} }
+
+// refuseForRepair ends a message with the command that repairs a period.
+func (j *Job) refuseForRepair(p codec.Period, format string, args ...any) error {
+	return &Refusal{fmt.Sprintf(format, args...) + "\n  " + j.repairCommand(p), j.aligned(p)}
+}
+
+// aligned widens a period to whole buckets of every object, as far as that needs no waiting.
+func (j *Job) aligned(p codec.Period) codec.Period {
+	step := int64(1)
+	for _, entity := range j.codec.Layout().Entities {
+		for _, slot := range entity.Slots {
+			// An object may have expired all of the period, and buckets that share no measure would widen it without end.
+			if both := lcm(step, max(slot.Bucket, 1)); horizon(&slot.Object, j.ledgers[0].Now) < p.To && both <= max(step, slot.Bucket, api.Day.Milliseconds()) {
+				step = both
+			}
+		}
+	}
+	aligned := codec.Period{From: p.From - p.From%step, To: p.To + (step-p.To%step)%step}
+	if aligned.To > j.ledgers[0].Now+api.MaxLateness.Milliseconds() {
+		aligned.To = p.To
+	}
+	return aligned
+}
+
+func lcm(a, b int64) int64 {
+	gcd := a
+	for rest := b; rest != 0; {
+		gcd, rest = rest, gcd%rest
+	}
+	return a / gcd * b
+}
+
+func (j *Job) repairCommand(p codec.Period) string {
+	p = j.aligned(p)
+	command := fmt.Sprintf("lately repair --from %s --to %s FILE...", formatTime(p.From), formatTime(p.To))
+	if p.To > j.ledgers[0].Settled {
+		command += fmt.Sprintf("\n  Export the files after %s: until then, late events of that period can still arrive.", formatTime(p.To+api.MaxLateness.Milliseconds()))
+	}
+	return command
+}
+
+const withAllEvents = "with files that hold all the true events of that period:"
+
+func (j *Job) refuseBadRows(count int) error {
+	message := english.Plural(count, "row is", "rows are") + " bad. Correct the file, or give --skip-bad-rows to load the others."
+	if j.rows.any(differs) {
+		return j.refuseForRepair(j.rows.period, "%s\nTo replace what was saved, run a repair %s", message, withAllEvents)
+	}
+	return refuse("%s", message)
+}
+
+// refuseUseless is for files of which nothing would count, which most likely have their times misread.
+func (j *Job) refuseUseless() error {
+	s := j.rows.summary()
+	if s.TooOld == 0 || s.Saved+s.Earlier+s.Erased > 0 || keepsFirstSeen(j.codec) {
+		return nil
+	}
+	return refuse("no object keeps any of these events: they are from %s to %s. If that is wrong, check how their times are read, with --dry-run; "+
+		"otherwise raise the objects' keep first.", formatTime(j.rows.period.From), formatTime(j.rows.period.To-1))
+}
+
+func (j *Job) refuseUnderRepair(p codec.Period) error {
+	for _, ledger := range j.ledgers {
+		for _, loss := range ledger.Losses {
+			if loss.Gap == codec.GapRepairing && loss.Overlaps(p) {
+				return j.refuseForRepair(loss.Period, "a repair of this period has begun and not ended. Let it end, or run the same one again, or one of all entities:")
+			}
+		}
+	}
+	return nil
+}
+
+func (j *Job) refuseMoved(book *notebook, p codec.Period) error {
+	return j.refuseForRepair(book.moved.Hull(p), "events with these IDs and keys were loaded before, with other times: one that is at %s here was at %s. "+
+		"They would count twice. If they are other events that only share their IDs, give --force. "+
+		"If the times have been corrected, run a repair %s", formatTime(book.example[1]), formatTime(book.example[0]), withAllEvents)
+}
+
+func (j *Job) refuseChanged(p codec.Period) error {
+	return j.refuseForRepair(p, "the cluster has these events with other values, or had other fields when it saved them. "+
+		"An import never replaces an event. To fill a new object, give --only. To replace the values, run a repair %s", withAllEvents)
+}
+
+func (j *Job) refuseUnknown(p codec.Period) error {
+	return j.refuseForRepair(p, "the cluster has taken events from %s to %s that aren't just those of these files, and no longer has their IDs, "+
+		"so it can't tell which rows are new. If it has none of these rows, give --disjoint. Otherwise run a repair %s",
+		formatTime(p.From), formatTime(p.To-1), withAllEvents)
+}
+
+func (j *Job) refuseDisjoint(p codec.Period) error {
+	return j.refuseForRepair(p, "--disjoint is wrong: the cluster has some of these events. Leave out the files that were imported, or run a repair %s", withAllEvents)
+}
+
+func (j *Job) refuseMidway() error {
+	return fmt.Errorf("while the import ran, the cluster forgot the IDs by which it could tell the new rows from others of their period. "+
+		"What was loaded counts once. For the rest, run a repair %s\n  %s", withAllEvents, j.repairCommand(j.rows.period))
+}
+
+func (j *Job) refuseAbsent(targets []*target) error {
+	for _, t := range targets {
+		for _, id := range t.fields() {
+			field := j.codec.Schema().FieldByID(id)
+			if file, absent := j.absent[field.Name]; absent && !j.options.Force {
+				return refuse("%s has no column for %s, which %s needs. Name the column with --rename COLUMN=%s; if no event has that field, give --force.",
+					file, field.Name, t.name, field.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// refuseUnproven fails a fill that has left a window incomplete which the caller wanted complete.
+func (j *Job) refuseUnproven(targets []*target, options Fill) error {
+	var problems []error
+	for _, t := range targets {
+		if t.provenSince <= max(j.neededFrom(t), millisOf(options.Since)) {
+			continue
+		}
+		span := t.unproven
+		problem := "the files have other events or values there than the cluster has taken. If they are right, and whole from some time on, give that as --since"
+		switch {
+		case span.Unverifiable && options.Since.IsZero():
+			problem = "the cluster has no count of its events there, which is so after an upgrade or a repair. If the files are whole from some time on, give that as --since"
+		case span.Unverifiable || uint64(len(span.indexes)) < span.Count:
+			problem = "the files lack events that the cluster has taken there. Export them all, up to the present, and run this again; " +
+				"if the missing ones mean nothing to this object, give --force"
+		case !options.Since.IsZero():
+			problem = "the files have other events there than the cluster has taken. If they are right, give --force"
+		}
+		problems = append(problems, fmt.Errorf("%s stays incomplete for windows that start before %s. From %s to %s, %s",
+			t.name, formatTime(t.provenSince), formatTime(span.First), formatTime(span.Last), problem))
+	}
+	return errors.Join(problems...)
+}
+
+func (r *repair) refuseUnsettled() error {
+	if r.period.To <= r.settled() {
+		return nil
+	}
+	return refuse("late events from before %s can still arrive, and a repair would drop those that the files lack. "+
+		"Export the files after %s and run this then, or give --to %s.",
+		formatTime(r.period.To), formatTime(r.period.To+api.MaxLateness.Milliseconds()), formatTime(r.settled()))
+}
+
+func (r *repair) describe() []string {
+	lines := []string{fmt.Sprintf("Repaired the events from %s up to %s.", formatTime(r.period.From), formatTime(r.period.To))}
+	if r.keys != nil {
+		lines[0] = fmt.Sprintf("Rebuilt from the events before %s.", formatTime(r.period.To))
+	}
+	if r.keptNewer.Load() {
+		lines = append(lines, "Newer events were kept. If the files are the whole truth up to a later time, give that as --to.")
+	}
+	if r.cutBuckets.Load() > 0 {
+		whole := r.aligned(r.period)
+		cure := fmt.Sprintf("--from %s --to %s", formatTime(whole.From), formatTime(whole.To))
+		if r.keys != nil {
+			cure = "--to " + formatTime(whole.To)
+		}
+		if whole == r.period {
+			cure = "a period that ends with that bucket, once it is over"
+		}
+		lines = append(lines, "The period cuts through a bucket that may hold other events. Such buckets were left as they were, and windows that "+
+			"reach them answer complete: false. To make them exact, repair whole buckets: "+cure+".")
+	}
+	if r.displaced.Load() > 0 {
+		lines = append(lines, "Some sets or sequences had given up a sighting or an item from outside the period for an event that is now gone. "+
+			"Their windows that reach so far answer complete: false. To make them exact, repair a period as long as their keep, or repair those entities.")
+	}
+	return lines
+}
+
+// adviseOnLosses describes what the cluster still flags for all entities.
+func (j *Job) adviseOnLosses(ctx context.Context) ([]string, error) {
+	ledgers, err := j.readLedgers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return j.describeLosses(ledgers), nil
+}
+
+func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
+	periods, oldest := map[codec.Gap]codec.Period{}, slices.Min(j.horizons())
+	for _, ledger := range ledgers {
+		for _, loss := range ledger.Losses {
+			if loss.To > oldest || keepsFirstSeen(j.codec) {
+				periods[loss.Gap] = periods[loss.Gap].Hull(loss.Period)
+			}
+		}
+	}
+	for _, gap := range slices.Sorted(maps.Keys(periods)) {
+		lines = append(lines, fmt.Sprintf("Some answers say complete: false, because %s. To cure that, run a repair %s\n  %s",
+			gap.Reason(), withAllEvents, j.repairCommand(periods[gap])))
+	}
+	return lines
+}
+
+// Advise returns what a cluster flags for all entities, and the repairs that would cure it.
+func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {
+	j := NewJob(cluster, nil, nil, Options{})
+	if j.ledgers, err = j.readLedgers(ctx); err != nil {
+		return nil, err
+	}
+	return j.describeLosses(j.ledgers), nil
+}

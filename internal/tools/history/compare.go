@@ -1,0 +1,166 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// name identifies an event at an entity, whatever its time and values.
+func (u *update) name() uint64 {
+	key, body, _ := codec.SplitUpdate(u.data)
+	id, _ := codec.IdentityOf(body)
+	return id ^ xxh3.Hash(key)
+}
+
+// dropRepeats marks and drops each of a shard's updates whose ID an earlier one has brought to the same entity.
+func (t *rowTable) dropRepeats(updates []update) []update {
+	firsts, kept := make(map[uint64]int, len(updates)), updates[:0]
+	for _, u := range updates {
+		name := u.name()
+		first, found := firsts[name]
+		switch {
+		case !found || !bytes.Equal(kept[first].key(), u.key()):
+			firsts[name], kept = len(kept), append(kept, u)
+		case bytes.Equal(kept[first].data, u.data):
+			t.mark(u.row, repeated)
+		default:
+			t.mark(u.row, reusesID)
+		}
+	}
+	return kept
+}
+
+// sortByTime keeps the files' order among equal times, as a sequence must.
+func sortByTime(updates []update) {
+	slices.SortFunc(updates, func(a, b update) int {
+		if a.time != b.time {
+			return cmp.Compare(a.time, b.time)
+		}
+		return cmp.Or(cmp.Compare(a.row, b.row), bytes.Compare(a.key(), b.key()))
+	})
+}
+
+// overlap is a span of a ledger, and the files' updates that lie in it.
+type overlap struct {
+	codec.Span
+	indexes []int // among the shard's updates, in order
+	// first is the tally of as many of them as the span has. A job sends them in this order, so one that was cut off
+	// has left just these.
+	first codec.Tally
+}
+
+// sameEvents reports whether the span holds the first of the updates, and no others.
+func (o *overlap) sameEvents() bool {
+	return !o.Unverifiable && o.Count > 0 && o.first.Count == o.Count && o.first.Identity == o.Identity
+}
+
+func (o *overlap) sameValues() bool { return o.sameEvents() && o.first.Content == o.Content }
+
+// findOverlaps returns an overlap for every span of a ledger, by entity type.
+func findOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]overlap {
+	overlaps := map[schema.EntityID][]overlap{}
+	for entity, spans := range ledger.Spans {
+		list := make([]overlap, len(spans))
+		for n, span := range spans {
+			list[n].Span = span
+		}
+		overlaps[entity] = list
+		for i := 0; i < len(sorted) && len(list) > 0; i++ {
+			u := &sorted[i]
+			for len(list) > 0 && list[0].Last < u.time {
+				list = list[1:]
+			}
+			if len(list) == 0 || u.time < list[0].First || codec.EntityOf(u.key()) != entity {
+				continue
+			}
+			o := &list[0]
+			o.indexes = append(o.indexes, i)
+			if o.first.Count < o.Count {
+				u.addTo(&o.first)
+			}
+		}
+	}
+	return overlaps
+}
+
+// verdict is what a shard's ledger and IDs say of an update.
+type verdict uint8
+
+const (
+	isNew     verdict = iota
+	isHeld            // or its row is bad, or erased: there is nothing to send
+	isUnknown         // the shard has forgotten the IDs of its time, and has other events then than the files
+	isChanged         // the shard has the same events then as the files, and some have other values
+)
+
+// judge returns the verdict on each of a shard's updates, and marks the rows that it finds erased or differing.
+func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update) ([]verdict, error) {
+	verdicts := make([]verdict, len(sorted))
+	var asked []int
+	for _, overlaps := range findOverlaps(ledger, sorted) {
+		for _, o := range overlaps {
+			for n, i := range o.indexes {
+				switch {
+				case !o.sameEvents():
+					verdicts[i] = isUnknown
+				case uint64(n) >= o.Count:
+					continue
+				case o.sameValues():
+					verdicts[i] = isHeld
+				default:
+					verdicts[i] = isChanged
+				}
+				if verdicts[i] != isHeld || sorted[i].time <= ledger.ErasedUpTo {
+					asked = append(asked, i)
+				}
+			}
+		}
+	}
+	for indexes := range slices.Chunk(asked, codec.MaxInspectedUpdates) {
+		if err := s.askIDs(ctx, sorted, indexes, verdicts); err != nil {
+			return nil, err
+		}
+	}
+	return verdicts, nil
+}
+
+// askIDs settles the verdicts on some updates where the shard remembers enough.
+func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
+	asked := make([]update, len(indexes))
+	for n, i := range indexes {
+		// Only the ID matters, and the inputs may be large.
+		_, body, _ := codec.SplitUpdate(sorted[i].data)
+		asked[n].data = sorted[i].data[:len(sorted[i].data)-len(body)+codec.IDBytes]
+	}
+	var builder codec.Builder
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: s.batch(&builder, codec.ChunkHeader{}, asked)})
+	if err != nil {
+		return err
+	}
+	if len(answer) != len(indexes) {
+		return codec.ErrMalformed
+	}
+	for n, i := range indexes {
+		switch outcome := codec.Outcome(answer[n]); {
+		case outcome == codec.Erased:
+			s.job.rows.mark(sorted[i].row, erased)
+			verdicts[i] = isHeld
+		case verdicts[i] == isHeld, outcome == codec.Forgotten:
+		case outcome == codec.IDConflict:
+			s.job.rows.mark(sorted[i].row, differs)
+			verdicts[i] = isHeld
+		case outcome == codec.Duplicate:
+			verdicts[i] = isHeld
+		default:
+			verdicts[i] = isNew
+		}
+	}
+	return nil
+}

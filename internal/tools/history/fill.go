@@ -1,0 +1,240 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Fill says which objects to give the events from before they were added, or from beyond their earlier keep.
+type Fill struct {
+	Objects []string  // as "card.merchants", or "card" for an entity type's own first and last times
+	Before  time.Time // rows from this time on are left out; zero means none
+	// Since is the caller's word that the files have every event from then on. It stands in where the ledgers can't
+	// show that, and not where they show the opposite.
+	Since time.Time
+}
+
+// target is an object that is being filled.
+type target struct {
+	name   string
+	entity *codec.EntityLayout
+	*codec.Slot
+	lacksBefore int64 // the latest of the shards' times
+
+	mu sync.Mutex
+	// provenSince is the time from which the files have all that the shards have ever taken.
+	provenSince int64
+	// unproven is the span that ends then, if one does.
+	unproven overlap
+}
+
+func (t *target) ref() codec.ObjectRef { return codec.ObjectRef{Entity: t.entity.ID, Object: t.ID} }
+
+// Fill gives objects the events that they lack. It marks each complete only as far back as the files are shown to have
+// every event that the cluster has taken, and fails if that isn't its whole keep.
+func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error) {
+	defer func() { report.Summary = j.end() }()
+	if j.ledgers, err = j.readLedgers(ctx); err != nil {
+		return report, err
+	}
+	targets, err := j.findTargets(options.Objects, &report)
+	if err != nil || len(targets) == 0 {
+		return report, err
+	}
+	selected := selection{period: periodBefore(options.Before)}
+	for _, t := range targets {
+		selected.only = append(selected.only, t.name)
+	}
+	book, err := j.prepare(ctx, selected)
+	if err != nil {
+		return report, err
+	}
+	if err := j.refuseAbsent(targets); err != nil {
+		return report, err
+	}
+	reset := func() {
+		for _, t := range targets {
+			t.provenSince = millisOf(options.Since)
+		}
+	}
+	err = j.survey(ctx, book, reset, func(ctx context.Context, s *shard, sorted []update) error {
+		return s.prove(ctx, sorted, targets, options.Since)
+	})
+	if err != nil {
+		return report, err
+	}
+	if err := j.refuseUnderRepair(j.rows.period); err != nil {
+		return report, err
+	}
+	if j.options.DryRun {
+		j.rows.markAll(fresh)
+		return report, j.refuseUnproven(targets, options)
+	}
+	if err := j.eachLoadedShard(ctx, Sending, func(ctx context.Context, s *shard, updates []update) error {
+		return s.sendFill(ctx, updates, targets)
+	}); err != nil {
+		return report, err
+	}
+	losses, err := j.adviseOnLosses(ctx)
+	if err != nil {
+		return report, err
+	}
+	report.Advice = append(append(report.Advice, j.describeFilled(targets, len(losses) > 0)...), losses...)
+	return report, j.refuseUnproven(targets, options)
+}
+
+func millisOf(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return max(t.UnixMilli(), 0)
+}
+
+// findTargets leaves out the objects that lack nothing.
+func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		entity, slot, err := j.codec.FindObject(name)
+		if err != nil {
+			return nil, err
+		}
+		t := &target{name: name, entity: entity, Slot: slot}
+		for _, ledger := range j.ledgers {
+			t.lacksBefore = max(t.lacksBefore, ledger.Lacking[t.ref()])
+		}
+		if t.lacksBefore > j.neededFrom(t) || t.FirstSeen && t.lacksBefore > 0 {
+			targets = append(targets, t)
+		} else {
+			report.Advice = append(report.Advice, name+" lacks nothing that a fill could give it, and was left alone. lately repair corrects what it holds.")
+		}
+	}
+	if len(targets) == 0 {
+		report.Advice = append(report.Advice, j.describeLosses(j.ledgers)...)
+	}
+	return targets, nil
+}
+
+// neededFrom returns the start of the target's longest window.
+func (j *Job) neededFrom(t *target) int64 { return horizon(&t.Object, j.ledgers[0].Now) }
+
+// fields returns the fields on which it depends what the target makes of an event.
+func (t *target) fields() []schema.FieldID {
+	fields := slices.Concat(t.entity.Key, t.Fields, []schema.FieldID{t.Input})
+	for _, condition := range t.Where {
+		fields = append(fields, condition.Field)
+	}
+	return fields
+}
+
+// prove compares the files with what a shard has taken before each target was added.
+func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, since time.Time) error {
+	if s.job.options.Force {
+		return nil
+	}
+	ledger, err := s.ledger(ctx)
+	if err != nil {
+		return err
+	}
+	overlaps := findOverlaps(ledger, sorted)
+	for _, t := range targets {
+		lacksBefore := ledger.Lacking[t.ref()]
+		for _, witness := range s.job.codec.Schema().Entities {
+			// The ledger of an entity type that was added has only what came since. The first ones speak for it.
+			own := witness.ID == t.entity.ID
+			if !own && (t.entity.AddedIn == 1 || witness.AddedIn > 1) {
+				continue
+			}
+			for _, o := range overlaps[witness.ID] {
+				// Of a span that began before the files do, they can't be expected to have everything.
+				straddles := !o.Unverifiable && o.First < millisOf(since) && len(o.indexes) > 0
+				if o.First < lacksBefore && !straddles && !s.job.accountsFor(&o, t, !since.IsZero() || witness.AddedIn > 1) {
+					t.disprove(&o, min(o.Last+1, lacksBefore))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// accountsFor reports whether the files have all the events of a span. If lenient, it is enough that nothing speaks
+// against it.
+func (j *Job) accountsFor(o *overlap, t *target, lenient bool) bool {
+	switch {
+	case o.Unverifiable:
+		return lenient && j.rows.period.To > min(o.Last, t.lacksBefore)
+	case o.Count == 0:
+		return true
+	case o.sameEvents():
+		return lenient || o.sameValues() || !j.fingerprintsComparable()
+	default:
+		return lenient && uint64(len(o.indexes)) > o.Count
+	}
+}
+
+// fingerprintsComparable reports whether a row must have the fingerprint that its event had when it was saved.
+func (j *Job) fingerprintsComparable() bool {
+	s := j.codec.Schema()
+	added := slices.ContainsFunc(s.Fields, func(f schema.Field) bool { return f.AddedIn > 1 })
+	return !added && int(s.LastField) == len(s.Fields) && len(j.absent) == 0
+}
+
+func (t *target) disprove(o *overlap, before int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if before > t.provenSince {
+		t.provenSince, t.unproven = before, *o
+	}
+}
+
+func (s *shard) sendFill(ctx context.Context, updates []update, targets []*target) error {
+	reader := engine.NewUpdateReader(s.job.codec.Schema())
+	updates = slices.DeleteFunc(updates, func(u update) bool {
+		key, body, _ := codec.SplitUpdate(u.data)
+		unused := true
+		reader.Inputs(key, body, func(*codec.Slot, uint64) { unused = false })
+		return unused
+	})
+	sortByTime(updates)
+	if err := s.send(ctx, updates, &codec.ChunkHeader{Road: codec.Filling, Only: true, Backdates: true}, func() {}); err != nil {
+		return err
+	}
+	if err := s.backdate(ctx, updates); err != nil {
+		return err
+	}
+	for _, t := range targets {
+		command, refusal := s.job.codec.MarkFilled([]string{t.name}, time.UnixMilli(t.provenSince))
+		if refusal != nil {
+			return refusal
+		}
+		if err := s.command(ctx, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Job) describeFilled(targets []*target, losses bool) (lines []string) {
+	var whole []string
+	for _, t := range targets {
+		if t.provenSince <= j.neededFrom(t) {
+			whole = append(whole, t.name)
+		} else if t.provenSince < t.lacksBefore {
+			lines = append(lines, fmt.Sprintf("%s is filled for windows that start at %s or later.", t.name, formatTime(t.provenSince)))
+		}
+	}
+	switch {
+	case len(whole) == 0:
+		return lines
+	case losses:
+		return append(lines, fmt.Sprintf("Filled %s, but for what follows.", strings.Join(whole, ", ")))
+	default:
+		return append(lines, fmt.Sprintf("Marked %s complete.", strings.Join(whole, ", ")))
+	}
+}

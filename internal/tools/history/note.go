@@ -1,0 +1,196 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// A ledger goes by time, so it can't know a file whose times have been corrected. For that, each job leaves a note in
+// the catalog, with a sample of its events by ID. Any two files have the same lowest hashes among the events that they
+// share, so a sample of those finds even a small overlap.
+
+// sampleSize is how many events a note names. A smaller file has them all.
+const sampleSize = 256
+
+// sampled is an update's name, and its time.
+type sampled struct {
+	name uint64
+	time int64
+}
+
+type noteKind byte
+
+const (
+	noteImport noteKind = iota
+	noteVouchedImport
+	notePeriodRepair
+	noteEntityRepair
+)
+
+type note struct {
+	admin.Job
+	kind    noteKind
+	period  codec.Period
+	content codec.Tally // of all the job's updates
+	sample  []sampled
+}
+
+// notePrefix tells notes from the records of jobs that came by the API, or from the first release.
+const notePrefix = "history-2-"
+
+func (n *note) encode() []byte {
+	span := codec.Span{Tally: n.content}
+	data := span.AppendTo(n.period.AppendTo([]byte{byte(n.kind)}))
+	for _, s := range n.sample {
+		data = codec.AppendTime(binary.LittleEndian.AppendUint64(data, s.name), s.time)
+	}
+	return data
+}
+
+func decodeNote(job admin.Job) (n *note, ok bool) {
+	r := codec.NewReader(job.Note)
+	n = &note{Job: job, kind: noteKind(r.Byte()), period: r.Period(), content: r.Span().Tally}
+	for r.More() {
+		n.sample = append(n.sample, sampled{r.Uint64(), r.Time()})
+	}
+	return n, r.Done() && strings.HasPrefix(job.Name, notePrefix)
+}
+
+// notebook is the notes of earlier jobs, and the one that this job is drawing up.
+type notebook struct {
+	earlier []*note // oldest first
+	jobs    int     // in the catalog
+	known   map[uint64]knownEvent
+
+	mu    sync.Mutex
+	draft note
+	moved codec.Period // spans the earlier jobs that had an event of these files at another time
+	// example is one such event's earlier time, and its time now.
+	example [2]int64
+}
+
+type knownEvent struct {
+	time int64
+	note *note
+}
+
+func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
+	var jobs []admin.Job
+	if err := retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+		jobs, err = j.catalog.Jobs(ctx)
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("listing earlier imports: %w", err)
+	}
+	b := &notebook{jobs: len(jobs), known: map[uint64]knownEvent{}}
+	for _, job := range jobs {
+		n, ok := decodeNote(job)
+		if !ok {
+			continue
+		}
+		if n.kind == notePeriodRepair && n.Done {
+			for name, event := range b.known {
+				if n.period.Contains(event.time) {
+					delete(b.known, name)
+				}
+			}
+		}
+		for _, s := range n.sample {
+			b.known[s.name] = knownEvent{s.time, n}
+		}
+		b.earlier = append(b.earlier, n)
+	}
+	return b, nil
+}
+
+func (b *notebook) reset(period codec.Period) {
+	b.draft, b.moved = note{period: period}, codec.Period{}
+}
+
+// add enters a shard's updates in the draft.
+func (b *notebook) add(updates []update) {
+	var (
+		content codec.Tally
+		sample  []sampled
+	)
+	highest := ^uint64(0) // that can still get into the sample
+	for i := range updates {
+		u := &updates[i]
+		u.addTo(&content)
+		if name := u.name(); name < highest {
+			sample = append(sample, sampled{name, u.time})
+		}
+		if len(sample) == 2*sampleSize {
+			sample = lowest(sample)
+			highest = sample[sampleSize-1].name
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.draft.content.Merge(content)
+	b.draft.sample = lowest(append(b.draft.sample, sample...))
+}
+
+func lowest(sample []sampled) []sampled {
+	slices.SortFunc(sample, func(a, b sampled) int { return cmp.Compare(a.name, b.name) })
+	return sample[:min(len(sample), sampleSize)]
+}
+
+// recognise reports whether an earlier job had an update at the same time. If it had it at another, outside a period
+// that is about to be replaced, that is noted in moved.
+func (b *notebook) recognise(u *update, replaced codec.Period) (sameTime bool) {
+	if len(b.known) == 0 {
+		return false
+	}
+	event, found := b.known[u.name()]
+	if found && event.time != u.time && !replaced.Contains(event.time) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.moved, b.example = b.moved.Hull(event.note.period), [2]int64{event.time, u.time}
+	}
+	return found && event.time == u.time
+}
+
+// same returns the note of an import of just these events, unless a repair may have undone it since.
+func (b *notebook) same() *note {
+	for _, n := range slices.Backward(b.earlier) {
+		isRepair := n.kind == notePeriodRepair || n.kind == noteEntityRepair
+		switch {
+		case isRepair && n.period.Overlaps(b.draft.period):
+			return nil
+		case !isRepair && n.content == b.draft.content:
+			return n
+		}
+	}
+	return nil
+}
+
+// finish makes the draft a note of its own.
+func (b *notebook) finish(kind noteKind) *note {
+	n := &b.draft
+	n.kind = kind
+	n.Name = fmt.Sprintf("%s%d-%d-%016x", notePrefix, b.jobs, kind, n.content.Identity+uint64(n.content.Content)+uint64(n.period.To))
+	n.Note = n.encode()
+	return n
+}
+
+// saveNote writes a note to the catalog, which keeps the first that it gets of a name, but for Done.
+func (j *Job) saveNote(ctx context.Context, n *note, done bool) error {
+	job := admin.Job{Name: n.Name, Note: n.Note, Done: done}
+	if err := retry.Within(ctx, patience, func(ctx context.Context) error {
+		_, err := j.catalog.Job(ctx, job)
+		return err
+	}); err != nil {
+		return fmt.Errorf("recording the job in the catalog: %w", err)
+	}
+	return nil
+}

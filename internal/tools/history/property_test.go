@@ -1,0 +1,526 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 40, "how many seeds to run")
+)
+
+// TestAnyRoadGivesTheRightNumber draws live events, retries, imports, fills, repairs, restores and erasures, among
+// schema changes, failovers, kills and jumps of the clock. After each, every complete answer must equal what a plain
+// list of the events gives. It follows each refusal's advice, and at the end one repair must make everything complete.
+func TestAnyRoadGivesTheRightNumber(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if testing.Short() && seed%4 == 3 {
+				t.Skip("this seed's objects are large")
+			}
+			t.Parallel()
+			w := newWorld(t, seed)
+			steps := []func(){
+				w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importFile, w.importChunk, w.importCorrected,
+				w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne, w.loseCluster,
+			}
+			for range 50 {
+				steps[w.random.IntN(len(steps))]()
+				w.check(false)
+			}
+			w.repair(codec.Period{To: w.now + 2*minute + hour})
+			w.check(true)
+		})
+	}
+}
+
+// world is a cluster, and the events that it must have.
+type world struct {
+	*cluster
+	events   map[string]payment
+	erased   map[string]int64 // by key, the time up to which its events don't count
+	files    [][]payment      // that were imported
+	features [4]bool          // of the schema
+	scale    int              // how many events come at once; with many, objects outgrow their records
+	serial   int
+	times    map[int64]bool // no two events share one, so that sequences have one right order
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{events: map[string]payment{}, erased: map[string]int64{}, times: map[int64]bool{}, scale: []int{3, 12, 12, 400}[seed%4]}
+	w.features = [4]bool{seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0}
+	w.cluster = newCluster(t, seed, codec.RulesV2, w.schemaText())
+	w.unsteady = true
+	return w
+}
+
+func (w *world) schemaText() string {
+	pick := func(feature int, with, without string) string {
+		if w.features[feature] {
+			return with
+		}
+		return without
+	}
+	return `
+fields: {card: string, device: string, shop: string, amount: int}
+entities:
+  card:
+    key: card` + pick(0, "\n    seen: {keep: 3h}", "") + `
+    objects:
+      count:   {counter: {}, keep: ` + pick(1, "5h", "30m") + `, bucket: 1s}
+      hourly:  {counter: {sum: amount}, keep: 5h, bucket: 1h}
+      largest: {counter: {max: amount}, keep: 2h, bucket: 1s}
+      shops:   {distinct: {of: shop}, keep: 4h, bucket: 1m}
+      known:   {distinct: {of: shop, first_seen: true}, keep: 2h, bucket: 1m}
+      long:    {sequence: {fields: [amount, shop], limit: 300}, keep: 4h}` + pick(2, `
+      spend:   {counter: {sum: amount}, keep: 3h, bucket: 1m}
+      recent:  {sequence: {fields: [amount, shop], limit: 4}, keep: 4h}`, "") + pick(3, `
+  device:
+    key: device
+    objects:
+      uses: {counter: {}, keep: 2h, bucket: 1s}`, "")
+}
+
+func (w *world) between(from, to int64) int64 { return from + w.random.Int64N(max(to-from, 1)) }
+
+func (w *world) chance(oneIn int) bool { return w.random.IntN(oneIn) == 0 }
+
+// invent makes up some events of a period.
+func (w *world) invent(from, to int64) (payments []payment) {
+	for range 1 + w.random.IntN(w.scale) {
+		w.serial++
+		p := payment{
+			id: fmt.Sprint("e", w.serial), time: w.between(from, to), amount: w.between(-50, 1000),
+			card: fmt.Sprint("c", w.random.IntN(3)), shop: fmt.Sprint("shop", w.random.IntN(w.scale+2)),
+		}
+		if w.chance(2) {
+			p.device = fmt.Sprint("d", w.random.IntN(2))
+		}
+		if !w.times[p.time] {
+			w.times[p.time], payments = true, append(payments, p)
+		}
+	}
+	return payments
+}
+
+func (w *world) accept(payments []payment) {
+	for _, p := range payments {
+		w.events[p.id] = p
+	}
+}
+
+// export returns the events of a period, in no useful order.
+func (w *world) export(p codec.Period) (payments []payment) {
+	for _, id := range slices.Sorted(maps.Keys(w.events)) {
+		if p.Contains(w.events[id].time) {
+			payments = append(payments, w.events[id])
+		}
+	}
+	return payments
+}
+
+func (w *world) all() []payment { return w.export(codec.Period{To: api.MaxTimeMillis}) }
+
+func (w *world) somePeriod() codec.Period {
+	from := w.between(w.now-6*hour, w.now)
+	if w.chance(2) {
+		from = w.between(w.now-20*minute, w.now)
+	}
+	return codec.Period{From: from, To: min(from+[]int64{second, 3 * minute, 25 * minute, 5 * hour}[w.random.IntN(4)], w.now)}
+}
+
+func (w *world) some(payments []payment) []payment {
+	return slices.DeleteFunc(slices.Clone(payments), func(payment) bool { return w.chance(3) })
+}
+
+func (w *world) wait() {
+	w.pass([]int64{second, minute, 4 * minute, 11 * minute, 11 * minute, 70 * minute}[w.random.IntN(6)])
+	w.failOver(w.random.IntN(len(w.copies)))
+}
+
+func (w *world) sendLive() {
+	payments := w.invent(w.now-4*minute, w.now+50*second)
+	w.t.Logf("%d: %d live events", w.now, len(payments))
+	for _, outcome := range w.live(payments...) {
+		if outcome != codec.Saved && outcome != codec.Erased {
+			w.t.Fatalf("a new event got %v", outcome)
+		}
+	}
+	w.accept(payments)
+}
+
+// retry sends some events again, however old. Only one that is known to be missing may be called simply too late.
+func (w *world) retry() {
+	for _, p := range w.some(w.export(w.somePeriod())) {
+		counts := w.ask(api.Question{Entity: "card", Key: p.card, Object: "hourly", Window: 5 * time.Hour})
+		outcomes := w.live(p)
+		if counts.Complete && p.time >= counts.From.UnixMilli() && p.device == "" && outcomes[0] == codec.TooLate {
+			w.t.Fatalf("%+v counts, and was rejected without may_count", p)
+		}
+	}
+}
+
+// persist runs a job, perhaps killing it first, and returns the last run's error.
+func (w *world) persist(run func() error) error {
+	for w.chance(3) {
+		w.lives = 2 + w.random.IntN(11)
+		err := run()
+		w.lives = 0
+		if !errors.Is(err, errKilled) {
+			return err
+		}
+		w.t.Log("killed")
+		if w.chance(2) {
+			w.wait()
+		}
+	}
+	return run()
+}
+
+// load imports a file. If that is refused, nothing may have changed, and it runs the repair that the refusal names.
+func (w *world) load(payments []payment, options Import) (refused bool) {
+	var before []uint64
+	err := w.persist(func() error {
+		before = w.digests()
+		report, err := w.job(payments).Import(w.t.Context(), options)
+		if err == nil && report.Bad > 0 {
+			w.t.Fatalf("rows turned out bad only while they were sent: %+v", report)
+		}
+		return err
+	})
+	refusal, refused := errors.AsType[*Refusal](err)
+	w.t.Logf("%d: import of %d rows with %+v: %v", w.now, len(payments), options, err)
+	switch {
+	case !refused:
+		w.must(err)
+		w.accept(payments)
+		w.files = append(w.files, payments)
+	case !slices.Equal(before, w.digests()):
+		w.t.Fatal("a refused import changed something")
+	case !refusal.Repair.Empty():
+		// A run that was killed may have loaded some of the other rows.
+		w.accept(payments)
+		w.repair(refusal.Repair.Hull(periodOf(payments)))
+	}
+	return refused
+}
+
+func periodOf(payments []payment) (period codec.Period) {
+	for _, p := range payments {
+		period = period.Hull(codec.Period{From: p.time, To: p.time + 1})
+	}
+	return period
+}
+
+func (w *world) importFile() {
+	period := w.somePeriod()
+	options := Import{UniqueIDs: w.chance(3)}
+	var payments []payment
+	switch w.random.IntN(5) {
+	case 0:
+		payments = w.export(period)
+	case 1:
+		payments = append(w.some(w.export(period)), w.invent(period.From, period.To)...)
+	case 2:
+		payments, options.Disjoint = w.invent(period.From, period.To), true
+	case 3:
+		if len(w.files) > 0 {
+			payments = slices.DeleteFunc(slices.Clone(w.files[w.random.IntN(len(w.files))]), func(p payment) bool { return w.events[p.id] != p })
+		}
+	default:
+		payments = w.invent(period.From, period.To)
+		payments = append(payments, w.some(payments)...)
+	}
+	w.load(payments, options)
+}
+
+// importChunk sends events that the cluster may have by the API, which is refused where it can't tell.
+func (w *world) importChunk() {
+	w.serial++
+	payments := w.some(w.export(w.somePeriod()))
+	w.chunk(api.Import{Job: fmt.Sprint(w.serial)}, payments...)
+	w.t.Logf("%d: a chunk of %d", w.now, len(payments))
+}
+
+// importCorrected imports a file again with other values, or with all its times moved.
+func (w *world) importCorrected() {
+	if len(w.files) == 0 {
+		return
+	}
+	file := slices.Clone(w.files[w.random.IntN(len(w.files))])
+	moved, changes := w.chance(2), 0
+	for i, p := range file {
+		if w.events[p.id] != p || w.erased[p.card] > 0 || p.time < w.now-4*hour || moved && w.times[p.time-hour] {
+			return
+		}
+		if moved {
+			file[i].time -= hour
+		} else if p.amount%2 == 0 {
+			file[i].amount *= 100
+		}
+		if file[i] != p {
+			changes++
+		}
+	}
+	if changes == 0 {
+		return
+	}
+	// The cluster knows a moved event only if it is in the sample of the file's note, and no repair has replaced that.
+	if moved && (len(file) > sampleSize/2 || !w.neverRepaired()) {
+		return
+	}
+	if w.lacksSome(periodOf(file).Hull(codec.Period{From: periodOf(file).From, To: periodOf(file).To + hour})) {
+		return
+	}
+	for _, p := range file {
+		w.times[p.time] = true
+	}
+	w.t.Logf("%d: corrected file, moved: %v", w.now, moved)
+	if !w.load(file, Import{}) {
+		w.t.Fatal("a corrected file was not refused")
+	}
+}
+
+func (w *world) neverRepaired() bool {
+	return !slices.ContainsFunc(w.jobs, func(job admin.Job) bool {
+		n, _ := decodeNote(job)
+		return n.kind == notePeriodRepair
+	})
+}
+
+// lacksSome reports whether the cluster knows that it may be missing events of a period.
+func (w *world) lacksSome(p codec.Period) bool {
+	ledgers, err := w.job(nil).readLedgers(w.t.Context())
+	w.must(err)
+	return slices.ContainsFunc(ledgers, func(l *codec.Ledger) bool {
+		return slices.ContainsFunc(l.Losses, func(loss codec.Loss) bool { return loss.Overlaps(p) })
+	})
+}
+
+func (w *world) changeSchema() {
+	feature := w.random.IntN(len(w.features))
+	w.features[feature] = !w.features[feature]
+	w.t.Logf("%d: schema %v", w.now, w.features)
+	w.evolve(w.schemaText())
+}
+
+// fill fills some objects from a whole export, or from one that lacks something.
+func (w *world) fill() {
+	var options Fill
+	for _, entity := range w.codec.Layout().Entities {
+		for _, slot := range entity.Slots {
+			if !w.chance(4) {
+				options.Objects = append(options.Objects, strings.TrimSuffix(entity.Name+"."+slot.Name, "."))
+			}
+		}
+	}
+	payments := w.all()
+	switch w.random.IntN(6) {
+	case 0:
+		payments = w.some(payments)
+	case 1:
+		payments = w.export(w.somePeriod())
+	case 2:
+		options.Before = time.UnixMilli(w.somePeriod().To)
+	case 3:
+		options.Since = time.UnixMilli(1) // which is true
+	}
+	err := w.persist(func() error {
+		_, err := w.job(payments).Fill(w.t.Context(), options)
+		return err
+	})
+	w.t.Logf("%d: fill %+v with %d rows: %v", w.now, options, len(payments), err)
+	if _, refused := errors.AsType[*Refusal](err); err != nil && !refused && !strings.Contains(err.Error(), "stays incomplete") {
+		w.t.Fatal(err)
+	}
+}
+
+// repair makes a period agree with the world, waiting if live events can still reach it.
+func (w *world) repair(p codec.Period) {
+	w.pass(max(p.To+5*minute-w.now, 0))
+	payments := w.all()
+	if w.chance(2) {
+		payments = w.export(p)
+	}
+	w.t.Logf("%d: repair of %v with %d rows", w.now, p, len(payments))
+	w.must(w.persist(func() error {
+		report, err := w.job(payments).Repair(w.t.Context(), repairOf(p))
+		w.t.Log(report)
+		return err
+	}))
+}
+
+// correct changes the truth about some events of a period, and adds some.
+func (w *world) correct(p codec.Period, affects func(payment) bool) {
+	for _, old := range w.some(w.export(p)) {
+		switch {
+		case !affects(old):
+		case w.chance(2):
+			delete(w.events, old.id)
+		default:
+			old.amount, old.shop = old.amount+1, fmt.Sprint("shop", w.random.IntN(w.scale+2))
+			w.events[old.id] = old
+		}
+	}
+	w.accept(slices.DeleteFunc(w.invent(p.From, p.To), func(p payment) bool { return !affects(p) }))
+}
+
+func (w *world) repairPeriod() {
+	p := w.somePeriod()
+	if w.chance(2) {
+		p = codec.Period{From: p.From - p.From%minute, To: p.To - p.To%minute + minute}
+	}
+	if p.Empty() {
+		return
+	}
+	w.pass(max(p.To+5*minute-w.now, 0))
+	w.correct(p, func(payment) bool { return true })
+	// Live events go on meanwhile. An answer that is complete by then must be right already, once its shard has begun.
+	begun := 0
+	w.onSubmit = func() {
+		if begun++; begun > 4*len(w.copies) && w.lives <= 0 && w.chance(6) {
+			w.sendLive()
+		}
+	}
+	defer func() { w.onSubmit = nil }()
+	w.repair(p)
+}
+
+func (w *world) repairCard() {
+	card, to := fmt.Sprint("c", w.random.IntN(3)), w.now-5*minute-w.between(0, hour)
+	w.correct(codec.Period{From: w.now - 5*hour, To: to}, func(p payment) bool { return p.card == card && p.device == "" })
+	w.t.Logf("%d: repair of %s up to %d", w.now, card, to)
+	w.must(w.persist(func() error {
+		_, err := w.job(w.all()).Repair(w.t.Context(), Repair{Entity: "card", Keys: [][]string{{card}}, To: time.UnixMilli(to)})
+		return err
+	}))
+}
+
+func (w *world) eraseOne() {
+	entity, key := "card", fmt.Sprint("c", w.random.IntN(3))
+	if w.features[3] && w.chance(2) {
+		entity, key = "device", fmt.Sprint("d", w.random.IntN(2))
+	}
+	if w.chance(2) {
+		return
+	}
+	// Which events that are stamped ahead an erasure covers depends on whether the entity ever had them.
+	if w.lacksSome(codec.Period{From: w.now, To: w.now + minute}) || entity == "device" {
+		w.pass(minute + second)
+	}
+	w.erase(entity, key)
+	w.erased[key] = max(w.erased[key], w.now)
+	for _, p := range w.events {
+		if p.card == key || p.device == key {
+			w.erased[key] = max(w.erased[key], p.time)
+		}
+	}
+	w.t.Logf("%d: erased %s up to %d", w.now, key, w.erased[key])
+}
+
+// loseCluster restores a backup that misses some live events, and perhaps repairs the gap.
+func (w *world) loseCluster() {
+	b := w.backUp()
+	w.t.Logf("%d: backup", w.now)
+	for range w.random.IntN(3) {
+		w.sendLive()
+		w.wait()
+	}
+	w.restore(b)
+	w.t.Logf("%d: restore", w.now)
+	w.check(false)
+	if w.chance(2) {
+		w.repair(codec.Period{From: b.began - 6*minute, To: w.now + minute + 1})
+	}
+}
+
+// check asks about every object of every entity.
+func (w *world) check(mustBeComplete bool) {
+	w.t.Helper()
+	payments := slices.SortedFunc(maps.Values(w.events), func(a, b payment) int { return cmp.Compare(b.time, a.time) })
+	for _, entity := range w.codec.Layout().Entities {
+		for n := range 3 {
+			key := fmt.Sprint(entity.Name[:1], n)
+			own := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.card != key && p.device != key || p.time <= w.erased[key] })
+			for i := range entity.Slots {
+				for _, q := range w.questions(entity.Name, key, &entity.Slots[i]) {
+					answer := w.ask(q)
+					if mustBeComplete && !answer.Complete {
+						w.t.Fatalf("%+v is still incomplete: %s", q, answer.Reason)
+					}
+					if right := rightAnswers(q, &entity.Slots[i].Object, own, answer.From.UnixMilli()); answer.Complete && !slices.Contains(right, spell(answer)) {
+						w.t.Fatalf("%d: %+v: got %s, want %v", w.now, q, spell(answer), right)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (w *world) questions(entity, key string, slot *codec.Slot) (questions []api.Question) {
+	q := api.Question{Entity: entity, Key: key, Object: slot.Name}
+	if slot.FirstSeen {
+		asked := q
+		if slot.ID != codec.SeenObject {
+			asked.Member = api.StringValue(fmt.Sprint("shop", w.random.IntN(w.scale+2)))
+		}
+		first, last := asked, asked
+		first.Seen, last.Seen = api.SeenFirst, api.SeenLast
+		questions = append(questions, first, last)
+	}
+	for _, window := range []int64{slot.Keep, w.between(1, slot.Keep), w.between(1, 20*minute)} {
+		q.Window = time.Duration(window) * time.Millisecond
+		if slot.Kind == schema.Sequence {
+			q.Last = int(w.between(1, int64(slot.Limit)+1))
+		}
+		if slot.ID != codec.SeenObject {
+			questions = append(questions, q)
+		}
+	}
+	return questions
+}
+
+// rightAnswers works a question out from an entity's events, newest first. Only a first sighting has several: it is the
+// oldest within keep, or any that is earlier still, according to what had expired when.
+func rightAnswers(q api.Question, o *schema.Object, payments []payment, from int64) []string {
+	if !q.Member.IsAbsent() {
+		payments = slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.shop != q.Member.Text() })
+	}
+	within := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.time < from })
+	var (
+		sum, largest int64 = 0, -1000
+		shops              = map[string]bool{}
+		items, times []string
+	)
+	for _, p := range within {
+		sum, largest, shops[p.shop] = sum+p.amount, max(largest, p.amount), true
+		items = append(items, fmt.Sprint(p.amount, p.shop))
+	}
+	switch {
+	case len(within) == 0 && (q.Seen != "" || o.Kind == schema.Max):
+		return []string{"none"}
+	case q.Seen == api.SeenLast:
+		return []string{fmt.Sprint(within[0].time)}
+	case q.Seen == api.SeenFirst:
+		for _, p := range payments[len(within)-1:] {
+			times = append(times, fmt.Sprint(p.time))
+		}
+		return times
+	case o.Kind == schema.Sequence:
+		return []string{strings.Join(items[:min(q.Last, len(items))], " ")}
+	}
+	return []string{fmt.Sprint(map[schema.Kind]int64{schema.Count: int64(len(within)), schema.Sum: sum, schema.Max: largest, schema.Distinct: int64(len(shops))}[o.Kind])}
+}

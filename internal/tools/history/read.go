@@ -1,0 +1,191 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// selection is the part of the files that a job is for.
+type selection struct {
+	period codec.Period
+	only   []string        // objects, or none for all
+	keys   map[string]bool // encoded keys, or nil for all
+}
+
+// encoded is a batch of rows, encoded for the shards.
+type encoded struct {
+	fates   []fate
+	updates []codec.Update
+	ends    []int // of each row's updates
+	bytes   []byte
+	period  codec.Period
+	newest  int64
+	bad     []BadRow
+	shown   []string
+}
+
+var encodedPool = sync.Pool{New: func() any { return new(encoded) }}
+
+// shownEvents is how many events a dry run shows of each file.
+const shownEvents = 3
+
+// read checks every row, reports the invalid ones, and spools the updates of those that are selected.
+func (j *Job) read(ctx context.Context, selected selection) error {
+	var size, before int64
+	for _, source := range j.sources {
+		size += source.Size
+	}
+	j.enter(Reading, size)
+	j.spool, j.absent = newSpool(j.codec.Shards()), map[string]string{}
+	if _, err := j.codec.NewHistoryEncoder(selected.only); err != nil {
+		return err
+	}
+	for _, source := range j.sources {
+		if err := j.readFile(ctx, source, &selected, before); err != nil {
+			return fmt.Errorf("%s: %w", source.Name, err)
+		}
+		before += source.Size
+	}
+	return nil
+}
+
+func (j *Job) readFile(ctx context.Context, source ingest.Source, selected *selection, bytesBefore int64) error {
+	reader, err := ingest.NewReader(source, j.codec.Schema(), &j.options.Mapping)
+	if err != nil {
+		return err
+	}
+	shown := 0
+	encode := func(rows []ingest.Row) *encoded { return j.encode(rows, selected) }
+	err = ingest.Read(ctx, reader, encode, func(batch *encoded) error {
+		defer encodedPool.Put(batch)
+		j.done.Store(bytesBefore + reader.BytesRead())
+		for _, row := range batch.bad {
+			row.File, row.Header = source.Name, reader.Header()
+			if j.options.OnBadRow != nil {
+				j.options.OnBadRow(row)
+			}
+		}
+		for _, event := range batch.shown[:min(len(batch.shown), shownEvents-shown)] {
+			j.options.OnEvent(event)
+			shown++
+		}
+		return j.keep(batch)
+	})
+	for _, note := range reader.Notes() {
+		j.note(source.Name, "%s", note)
+	}
+	for _, field := range reader.Absent() {
+		j.absent[field] = source.Name
+	}
+	return err
+}
+
+func (j *Job) keep(batch *encoded) error {
+	first, start := len(j.rows.fates), 0
+	if int64(first+len(batch.fates)) > math.MaxUint32 {
+		return fmt.Errorf("there are more than %d rows: give fewer files at a time", uint32(math.MaxUint32))
+	}
+	j.rows.fates = append(j.rows.fates, batch.fates...)
+	j.rows.period = j.rows.period.Hull(batch.period)
+	j.rows.newest = max(j.rows.newest, batch.newest)
+	for i, end := range batch.ends {
+		for _, u := range batch.updates[start:end] {
+			if err := j.spool.add(u.Shard, uint32(first+i), u.Data); err != nil {
+				return fmt.Errorf("writing a temporary file in %s, which TMPDIR can change: %w", os.TempDir(), err)
+			}
+		}
+		start = end
+	}
+	return nil
+}
+
+// encode runs on many goroutines at once.
+func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
+	b := encodedPool.Get().(*encoded)
+	*b = encoded{fates: b.fates[:0], updates: b.updates[:0], ends: b.ends[:0], bytes: b.bytes[:0]}
+	encoder, _ := j.codec.NewHistoryEncoder(selected.only) // read has seen that it works
+	horizons := j.horizons()
+	for i := range rows {
+		row := &rows[i]
+		f, err := j.encodeRow(b, encoder, row, selected)
+		if err != nil {
+			b.bad = append(b.bad, BadRow{Line: row.Line, Text: row.Text, Cause: err.Error()})
+		} else {
+			b.newest = max(b.newest, row.Event.Time.UnixMilli())
+		}
+		if f == 0 {
+			time, added := row.Event.Time.UnixMilli(), b.updates[b.lastEnd():]
+			b.period = b.period.Hull(codec.Period{From: time, To: time + 1})
+			if !slices.ContainsFunc(added, func(u codec.Update) bool { return time >= horizons[u.Entity] }) {
+				f = tooOld
+			}
+			if j.options.DryRun && j.options.OnEvent != nil && len(b.shown) < shownEvents {
+				b.shown = append(b.shown, ingest.Show(j.codec.Schema(), row.Event))
+			}
+		}
+		b.fates, b.ends = append(b.fates, f), append(b.ends, len(b.updates))
+	}
+	return b
+}
+
+func (b *encoded) lastEnd() int {
+	if len(b.ends) == 0 {
+		return 0
+	}
+	return b.ends[len(b.ends)-1]
+}
+
+// encodeRow appends a row's selected updates to b, or says why it has none.
+func (j *Job) encodeRow(b *encoded, encoder *codec.Encoder, row *ingest.Row, selected *selection) (fate, error) {
+	time := row.Event.Time.UnixMilli()
+	switch {
+	case row.Err != nil:
+		return invalid, row.Err
+	case !selected.period.Contains(time):
+		return outside, nil
+	case time > j.ledgers[0].Now+api.MaxEarliness.Milliseconds():
+		return invalid, fmt.Errorf("time: %s is in the future; check its time zone and its unit", formatTime(time))
+	}
+	first := len(b.updates)
+	var refusal *api.Error
+	if b.updates, b.bytes, _, refusal = encoder.Append(b.updates, b.bytes, &row.Event); refusal != nil {
+		return invalid, fmt.Errorf("%s", refusal.Message)
+	}
+	if selected.keys != nil {
+		kept := slices.DeleteFunc(b.updates[first:], func(u codec.Update) bool {
+			key, _, _ := codec.SplitUpdate(u.Data)
+			return !selected.keys[string(key)]
+		})
+		b.updates = b.updates[:first+len(kept)]
+	}
+	if len(b.updates) == first {
+		return outside, nil
+	}
+	return 0, nil
+}
+
+// horizons returns, by the ID of an entity type, the time of the oldest event that any of its objects keeps.
+func (j *Job) horizons() []int64 {
+	horizons := slices.Repeat([]int64{math.MaxInt64}, int(j.codec.Schema().LastEntity)+1)
+	for _, entity := range j.codec.Layout().Entities {
+		for i := range entity.Slots {
+			horizons[entity.ID] = min(horizons[entity.ID], horizon(&entity.Slots[i].Object, j.ledgers[0].Now))
+		}
+	}
+	return horizons
+}
+
+// horizon returns the start of an object's longest window.
+func horizon(o *schema.Object, now int64) int64 {
+	start := max(now-o.Keep, 0)
+	return start - start%max(o.Bucket, 1)
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// fate is what has become of a row. Its updates go to different shards, and each adds its own flags.
+type fate = uint32
+
+const (
+	invalid  fate = 1 << iota // it can't be read, or is in the future
+	outside                   // of the period or the entities that the job is for
+	tooOld                    // for any object to keep
+	repeated                  // an earlier row is the same
+	reusesID                  // an earlier row has its ID, with another time or other values
+	differs                   // the cluster remembers its ID, with another time or other values
+	erased                    // one of its entities was erased after it
+	fresh                     // some entity didn't have it
+	doubtful                  // some entity may or may not have it
+	reported                  // as bad
+
+	bad     = invalid | reusesID | differs
+	leftOut = bad | outside | repeated
+)
+
+func causeOf(f fate) string {
+	if f&reusesID != 0 {
+		return "id: an earlier row has the same id and key, with another time or other values; every event needs an ID of its own"
+	}
+	return "id: was saved before with another time or other values, which only lately repair can replace"
+}
+
+// rowTable has the fate of every row of a job's files, numbered through.
+type rowTable struct {
+	fates  []fate
+	period codec.Period // from the oldest to the newest row that is neither invalid nor outside
+	newest int64        // of all valid rows
+}
+
+func (t *rowTable) mark(row uint32, f fate) {
+	if !t.has(row, f) { // a load leaves the line shared between cores
+		atomic.OrUint32(&t.fates[row], f)
+	}
+}
+
+func (t *rowTable) has(row uint32, f fate) bool { return atomic.LoadUint32(&t.fates[row])&f != 0 }
+
+func (t *rowTable) any(f fate) bool {
+	return slices.ContainsFunc(t.fates, func(held fate) bool { return held&f != 0 })
+}
+
+// replace gives the rows that have any of some flags another one instead.
+func (t *rowTable) replace(old, by fate) {
+	for i, f := range t.fates {
+		if f&old != 0 {
+			t.fates[i] = f&^old | by
+		}
+	}
+}
+
+func (t *rowTable) markAll(f fate) {
+	for i := range t.fates {
+		t.fates[i] |= f
+	}
+}
+
+// Summary says what became of the rows, other than blank ones. Each is counted once.
+type Summary struct {
+	Saved    int // now; in a dry run, those that would be
+	Earlier  int // the cluster had them already
+	Erased   int // from before an erasure, so they count only for their other entities, if they have any
+	TooOld   int // for any object to keep
+	Repeated int // copies of an earlier row
+	Outside  int // the period or the entities that the job is for
+	Bad      int
+}
+
+func (t *rowTable) summary() (s Summary) {
+	for _, f := range t.fates {
+		switch {
+		case f&bad != 0:
+			s.Bad++
+		case f&outside != 0:
+			s.Outside++
+		case f&repeated != 0:
+			s.Repeated++
+		case f&erased != 0:
+			s.Erased++
+		case f&tooOld != 0:
+			s.TooOld++
+		case f&fresh != 0:
+			s.Saved++
+		default:
+			s.Earlier++
+		}
+	}
+	return s
+}
+
+// reportBadRows reads the files again for the lines of the rows that have turned out bad since. Keeping every row's
+// text would cost more.
+func (j *Job) reportBadRows(ctx context.Context) error {
+	due := func(f fate) bool { return f&(reusesID|differs) != 0 && f&reported == 0 }
+	if j.options.OnBadRow == nil || !slices.ContainsFunc(j.rows.fates, due) {
+		return nil
+	}
+	next := 0
+	for _, source := range j.sources {
+		reader, err := ingest.NewReader(source, j.codec.Schema(), &j.options.Mapping)
+		if err != nil {
+			return err
+		}
+		err = ingest.Read(ctx, reader, slices.Clone, func(rows []ingest.Row) error {
+			for _, row := range rows[:min(len(rows), len(j.rows.fates)-next)] {
+				if f := j.rows.fates[next]; due(f) {
+					j.options.OnBadRow(BadRow{source.Name, row.Line, row.Text, reader.Header(), causeOf(f)})
+					j.rows.fates[next] |= reported
+				}
+				next++
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

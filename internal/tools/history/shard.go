@@ -1,0 +1,178 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+const (
+	// patience is how long one request may take. History yields to live traffic, so it is generous.
+	patience = time.Minute
+	// batchBytes is the size at which a command ends. With the road Numbered, it is part of what a chunk's number means.
+	batchBytes = 64 << 10
+)
+
+// Both are final for a retry.
+var (
+	errSchemaChanged = api.Errorf(api.CodeInvalid, "the schema has changed meanwhile; run the same command again")
+	errOvertaken     = api.Errorf(api.CodeInvalid, "another import or repair has changed the same shard meanwhile; run the same command again once that has ended")
+)
+
+// shard is a job's way to one shard. It is for one goroutine.
+type shard struct {
+	job    *Job
+	number int
+}
+
+func (s *shard) inspect(ctx context.Context, q codec.Inspection) (answer []byte, err error) {
+	err = retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+		answer, err = s.job.cluster.Query(ctx, s.number, q.Query())
+		if err != nil && q.Kind != codec.InspectLedger && s.schemaChanged(ctx) {
+			return errSchemaChanged
+		}
+		return err
+	})
+	return answer, err
+}
+
+func (s *shard) schemaChanged(ctx context.Context) bool {
+	_, err := s.ledger(ctx)
+	return errors.Is(err, errSchemaChanged)
+}
+
+// ledger waits for a shard that has yet to get the job's version of the schema.
+func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
+	err = retry.Within(ctx, patience, func(ctx context.Context) error {
+		answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLedger})
+		if err != nil {
+			return err
+		}
+		if ledger, err = codec.ParseLedger(answer); err != nil {
+			return err
+		}
+		switch version := s.job.codec.Schema().Version; {
+		case ledger.Version > version:
+			return errSchemaChanged
+		case ledger.Version < version:
+			return codec.WrongSchema.Err()
+		}
+		return nil
+	})
+	return ledger, err
+}
+
+// submit logs a command until the shard has decided on it. Every command of a job is safe to repeat.
+func (s *shard) submit(ctx context.Context, command []byte) (outcomes []codec.Outcome, err error) {
+	err = retry.Within(ctx, patience, func(ctx context.Context) error {
+		tried, err := s.job.cluster.Submit(ctx, s.number, command)
+		if err != nil {
+			return err
+		}
+		outcomes = tried
+		switch undecided := slices.IndexFunc(outcomes, codec.Outcome.Retryable); {
+		case outcomes[0] == codec.WrongSchema:
+			return errSchemaChanged
+		case outcomes[0] == codec.Overtaken:
+			return errOvertaken
+		case undecided >= 0:
+			return outcomes[undecided].Err()
+		}
+		return nil
+	})
+	return outcomes, err
+}
+
+// command submits a command that is no batch.
+func (s *shard) command(ctx context.Context, command []byte) error {
+	outcomes, err := s.submit(ctx, command)
+	if err == nil && !outcomes[0].OK() {
+		return outcomes[0].Err()
+	}
+	return err
+}
+
+// send imports updates in order, one command at a time. next adjusts the header for each command after the first.
+func (s *shard) send(ctx context.Context, updates []update, header *codec.ChunkHeader, next func()) error {
+	var builder codec.Builder
+	for len(updates) > 0 {
+		var tally codec.Tally
+		count, size := 0, 0
+		for ; count < len(updates) && size < batchBytes; count++ {
+			size += len(updates[count].data)
+			updates[count].addTo(&tally)
+		}
+		header.Digest = uint32(tally.Identity >> 32)
+		outcomes, err := s.submit(ctx, s.batch(&builder, *header, updates[:count]))
+		if err != nil {
+			return err
+		}
+		if err := s.job.rows.record(updates[:count], outcomes, header.Road); err != nil {
+			return err
+		}
+		updates = updates[count:]
+		next()
+	}
+	return nil
+}
+
+func (s *shard) batch(builder *codec.Builder, header codec.ChunkHeader, updates []update) []byte {
+	builder.ResetImport(s.job.codec, header)
+	for i := range updates {
+		builder.Add(updates[i].data)
+	}
+	return builder.AppendTo(nil)
+}
+
+func (t *rowTable) record(updates []update, outcomes []codec.Outcome, road codec.Road) error {
+	for i, outcome := range outcomes {
+		switch row := updates[i].row; {
+		case outcome == codec.Erased:
+			t.mark(row, erased)
+		case outcome == codec.IDConflict:
+			t.mark(row, differs)
+		case !outcome.OK():
+			return outcome.Err()
+		case road == codec.Repairing, outcome == codec.Saved && road != codec.Backdating:
+			t.mark(row, fresh)
+		}
+	}
+	return nil
+}
+
+// backdate sends the expired sightings among a shard's updates again, from new to old, so that each can extend a first
+// sighting. It comes after all else, and can be repeated.
+func (s *shard) backdate(ctx context.Context, sorted []update) error {
+	if !keepsFirstSeen(s.job.codec) || len(sorted) == 0 {
+		return nil
+	}
+	ledger, err := s.ledger(ctx)
+	if err != nil {
+		return err
+	}
+	reader := engine.NewUpdateReader(s.job.codec.Schema())
+	var expired []update
+	for _, u := range slices.Backward(sorted) {
+		key, body, _ := codec.SplitUpdate(u.data)
+		wanted := false
+		reader.Inputs(key, body, func(object *codec.Slot, _ uint64) {
+			wanted = wanted || object.FirstSeen && u.time < ledger.Now-object.Keep
+		})
+		if wanted && !s.job.rows.has(u.row, bad) {
+			expired = append(expired, u)
+		}
+	}
+	return s.send(ctx, expired, &codec.ChunkHeader{Road: codec.Backdating}, func() {})
+}
+
+func keepsFirstSeen(c *codec.Codec) bool {
+	return slices.ContainsFunc(c.Layout().Entities, func(e codec.EntityLayout) bool {
+		return slices.ContainsFunc(e.Slots, func(slot codec.Slot) bool { return slot.FirstSeen })
+	})
+}

@@ -1,0 +1,61 @@
+package history
+
+import (
+	"context"
+)
+
+// prepare reads the cluster's ledgers and notes, and then the files.
+func (j *Job) prepare(ctx context.Context, selected selection) (book *notebook, err error) {
+	if j.ledgers == nil {
+		if j.ledgers, err = j.readLedgers(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if book, err = j.readNotes(ctx); err != nil {
+		return nil, err
+	}
+	return book, j.read(ctx, selected)
+}
+
+// survey looks at every shard's updates without changing anything. It finds the rows that repeat others, draws up the
+// job's note, and calls compare with the updates in order of time. It fails if any row is bad, unless those are to be
+// skipped.
+//
+// A row that one shard finds bad must be left out at the others too, so then it starts again. reset comes before each
+// round.
+func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare func(context.Context, *shard, []update) error) error {
+	for round := 0; ; round++ {
+		badBefore := j.rows.summary().Bad
+		book.reset(j.rows.period)
+		j.rows.replace(fresh|doubtful, 0)
+		reset()
+		err := j.eachLoadedShard(ctx, Comparing, func(ctx context.Context, s *shard, updates []update) error {
+			if round == 0 {
+				updates = j.rows.dropRepeats(updates)
+			}
+			sortByTime(updates)
+			book.add(updates)
+			return compare(ctx, s, updates)
+		})
+		if err != nil {
+			return err
+		}
+		bad := j.rows.summary().Bad
+		if bad > badBefore && j.options.SkipBadRows {
+			continue
+		}
+		if err := j.reportBadRows(ctx); err != nil {
+			return err
+		}
+		if bad > 0 && !j.options.SkipBadRows {
+			return j.refuseBadRows(bad)
+		}
+		return nil
+	}
+}
+
+// end frees the job's temporary file, and sums it up.
+func (j *Job) end() Summary {
+	j.spool.close()
+	return j.rows.summary()
+}

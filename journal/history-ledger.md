@@ -1,0 +1,66 @@
+# Counting once after the IDs are forgotten
+
+**Decision.** Each shard keeps a ledger: at most 256 spans of event time for each entity type, with a count and two
+checksums of the updates that it took in each. A shard takes an old event only if it has forgotten no ID from that time, or
+if the sender has compared its file with the ledger, or vouches for it. Import, fill and repair all rest on that comparison.
+
+## The problem
+
+IDs are remembered for ten minutes. After that the first release guessed, from notes that its importer left in the catalog
+([the earlier design](import-counts-once.md)). Trying it as a user would found seventeen ways to a wrong number, among them:
+
+- An event that was saved live, and retried after 11 minutes, was told to come by import, and then counted twice. Notes
+  knew only of files.
+- A file with corrected amounts was "already saved".
+- A fill was marked complete from an export that ended 17 hours early. Nothing compared the file with what the cluster had.
+
+They are one fault: the cluster didn't know what it had, so the tool had to keep a second, partial account.
+
+## Options
+
+| option | what it can tell | cost | verdict |
+| --- | --- | --- | --- |
+| Keep every ID on disk, by event time | everything | about 30 bytes an event on each copy (calculated: 1 TB a day and copy at the target rate), moved and backed up with the shard, and a disk read inside the deterministic apply | no |
+| Keep only the periods that were taken | "I can't tell" | a few bytes | safe, but refuses a file that is simply imported again, can't resume a killed import without a journal, and can't prove a fill |
+| **Periods with a count and checksums** | "I have exactly these", "I have none of these", "I can't tell" | 64 bytes a span: at most 16 KB for each entity type and shard | built |
+
+The checksums are sums, so they don't depend on the order of arrival or on the road. That one property removed most of the old
+importer:
+
+- **No resume logic.** The tool sends each shard's updates in order of time, so a killed import has left spans that equal a
+  prefix of its file. Run again, it finds them held. The same test makes an appended file work.
+- **A fill has a proof.** The file must have every event that the ledger has from before the object was added. An export that
+  starts late, ends early or lacks one event fails that one test. Spans never join across the moment of a schema change, since otherwise
+  the span that holds it would go on growing under live traffic, and no export would ever match.
+- **`may_count` is exact enough to be useful.** A late event is told so only if its time lies in a span with forgotten IDs.
+
+## Wrong turns
+
+**Fixed slices of time** (calculated). Minutes for a day would take 35 MB on a node of the small benchmark (192 shards, 4 types), a fifth of
+its state; hours for a `keep` of 400 days, 235 MB. Merging the two neighbours with the shortest length for their age bounds the
+list, and keeps minutes where an outage is likely to be asked about.
+
+**Letting the shard decide for each imported update.** A long unsorted import would meet its own spans after ten minutes, and
+refuse itself. On paper I gave spans an owner, then a time of the last foreign write. Each version had a case in which a merge
+closed a gap that a running import still needed, so that it was refused halfway. Compare-and-swap is simpler: the tool compares,
+and its commands carry the state that they were planned on. The shard refuses them if it has forgotten any ID since, or has taken
+updates without IDs, and the tool compares again.
+
+**Joining any two updates of one minute in a span.** The property test found that an import whose reply was lost, in a minute
+that it shared with other events, could no longer recognise its own part. Spans now start apart for each writer.
+
+**An erasure up to the shard's newest event.** That dropped a card's next event because another card's clock ran ahead. An
+entity's own buckets can't tell either, since a bucket may be an hour long. A table of 256 slots now remembers who has events
+ahead of the present.
+
+## First sightings
+
+A first sighting outlives `keep`, but an expired event can't be stored: copies sweep at different moments, and must agree. It can
+only extend a row that is alive. So the tool sends expired sightings last, from new to old. Keeping expired sightings as notes, so
+that a later import could link up with them, would cost memory for good; instead the shard notices that a link may have been
+missed, and flags first sightings.
+
+## What it can't do
+
+A row with a corrected *time* lies in another span. A sample of 256 IDs in the catalog catches a shifted file, but not a few
+shifted rows of a large one. Two exports of one period need `--disjoint` once the first one's IDs are forgotten.
