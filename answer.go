@@ -47,6 +47,9 @@ type Served struct {
 	Epoch     uint64        // rises with each new primary
 	Position  uint64        // in the shard's log; it rises across epochs
 	Staleness time.Duration // the answer has every write acknowledged longer ago than this
+	// RefusingWrites says that the shard is turning events away. The answer has all that
+	// was acknowledged, but events that were sent lately may not have been.
+	RefusingWrites bool
 }
 
 // The roles in which a copy answers.

@@ -99,11 +99,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory budget. Add nodes, or keep less."
       - alert: LatelyMemoryFull
-        expr: lately_memory_used_bytes / lately_memory_budget_bytes > 0.95
+        expr: lately_memory_used_bytes / lately_memory_budget_bytes > 0.87
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is at its memory budget. Nothing is evicted, so its shards will refuse events."
+          summary: "{{ $labels.instance }} is near its memory budget. Nothing is evicted, so its shards refuse new entities, and then all events."
       - alert: LatelyDiskFilling
         expr: predict_linear(lately_disk_free_bytes[1h], 4 * 3600) < 0 or lately_disk_free_bytes < 2^30
         for: 15m

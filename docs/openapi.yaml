@@ -388,6 +388,7 @@ components:
         schema_version: {type: integer, description: The version whose definition of the check was used.}
         at: {type: string, format: date-time, description: The cluster's clock when it answered.}
         staleness_ms: {type: integer, minimum: 1, maximum: 2000, description: The most of any secondary that answered.}
+        refusing_writes: {type: boolean, description: Present while any shard that answered is turning events away.}
         result: {$ref: "#/components/schemas/Result"}
     Question:
       type: object
@@ -437,6 +438,7 @@ components:
         epoch: {type: integer, format: int64}
         position: {type: integer, format: int64}
         staleness_ms: {type: integer, minimum: 0, maximum: 2000}
+        refusing_writes: {type: boolean, description: Present while the shard is turning events away.}
 
     Error:
       type: object

@@ -46,6 +46,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 					return err
 				}
 			}
+			node.LimitHeap(config.MemoryBudget)
 			go headroom.Keep(cmd.Context(), 2*time.Second, min(headroom.Ample, config.MemoryBudget/16))
 			return server.Run(cmd.Context(), config)
 		},

@@ -2,6 +2,7 @@ package host
 
 import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
@@ -53,7 +54,10 @@ func (f *Frame) Decode(data []byte) error {
 }
 
 func (b *Heartbeat) append(dst []byte) []byte {
-	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, b.Room.MemoryFull, b.Room.DiskFull)
+	// The first release knows only the first of the memory's flags, and ignores the others.
+	memory := b.Room.Memory
+	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
+		memory == pressure.Moderate, memory == pressure.Severe)
 	dst = varint.Append(dst, flags, b.Nonce, uint64(b.SentAt), uint64(b.WallMs),
 		b.EchoNonce, uint64(b.EchoAt), uint64(b.Held), b.MapVersion, b.Yours, uint64(len(b.Supports)))
 	for _, s := range b.Supports {
@@ -68,7 +72,16 @@ func (b *Heartbeat) append(dst []byte) []byte {
 
 func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
-	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &b.Room.MemoryFull, &b.Room.DiskFull)
+	var moderate, severe, full bool
+	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe)
+	switch {
+	case full:
+		b.Room.Memory = pressure.Full
+	case severe:
+		b.Room.Memory = pressure.Severe
+	case moderate:
+		b.Room.Memory = pressure.Moderate
+	}
 	b.Nonce, b.SentAt, b.WallMs = r.Uvarint(), replica.Instant(r.Uvarint()), int64(r.Uvarint())
 	b.EchoNonce, b.EchoAt, b.Held = r.Uvarint(), replica.Instant(r.Uvarint()), replica.Instant(r.Uvarint())
 	b.MapVersion, b.Yours = r.Uvarint(), r.Uvarint()

@@ -19,6 +19,8 @@ type View struct {
 	Machine *store.Machine
 	// Writes is why the copy would turn events away, if it would.
 	Writes Refusal
+	// Room is what the shard is short of, on any of its voters' nodes.
+	Room
 	// Successor is the node that a primary is handing over to.
 	Successor shardmap.NodeID
 	// StampAhead says that the stamp of the log, or of the state, is in the future.
@@ -29,13 +31,14 @@ type View struct {
 
 // Gate decides whether a copy may answer. It is safe for concurrent use, and takes no lock.
 type Gate struct {
-	views     []atomic.Pointer[View]
-	skew      atomic.Int64
-	restoring atomic.Bool
+	views         []atomic.Pointer[View]
+	refusingUntil []atomic.Int64 // a replica.Instant for each view
+	skew          atomic.Int64
+	restoring     atomic.Bool
 }
 
 func newGate(shards int) *Gate {
-	g := &Gate{views: make([]atomic.Pointer[View], shards+1)}
+	g := &Gate{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
 	g.skew.Store(inDoubt)
 	return g
 }
@@ -59,6 +62,7 @@ func (g *Gate) View(id shardmap.ShardID) *View {
 func (h *Host) publish(g *group) {
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
+	v.Room = h.roomOf(g)
 	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {
 		return
@@ -95,11 +99,26 @@ const (
 	Hold
 	// AskQuorum calls Host.AskQuorum, and then holds the read with that ticket.
 	AskQuorum
+	// Large calls Gate.ReadLarge, where its time and memory delay no other read.
+	Large
 )
+
+// SmallAnswerBytes is the longest answer that Gate.Read gives.
+const SmallAnswerBytes = 64 << 10
 
 // Read answers a query, if the copy may. The reply's body is appended to dst. An
 // empty query only asks whether the copy is the serving primary.
 func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock) (wire.Reply, Next) {
+	return g.read(dst, r, ticket, clock, false)
+}
+
+// ReadLarge is Read for an answer of any legal length. Its reply is final.
+func (g *Gate) ReadLarge(r wire.Read, ticket replica.Ticket, clock Clock) wire.Reply {
+	reply, _ := g.read(nil, r, ticket, clock, true)
+	return reply
+}
+
+func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock, large bool) (wire.Reply, Next) {
 	reply := wire.Reply{Tag: r.Tag, Status: wire.NotPrimary}
 	refuse := func(status wire.Status, why string, next Next) (wire.Reply, Next) {
 		reply.Status, reply.Body = status, append(dst, why...)
@@ -138,8 +157,13 @@ func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock)
 
 	now := Time{WallMs: clock.WallMs()}
 	var err error
-	if reply.Body = dst; len(r.Query) > 0 {
+	switch {
+	case len(r.Query) == 0:
+		reply.Body = dst
+	case large:
 		reply.Body, reply.Position, err = v.Machine.Shard.Read(dst, r.Query, now.WallMs)
+	default:
+		reply.Body, reply.Position, err = v.Machine.Shard.ReadWithin(dst, r.Query, now.WallMs, SmallAnswerBytes)
 	}
 	// The process may have been paused at any point so far, so time is checked last.
 	now.Mono = clock.Mono()
@@ -159,6 +183,8 @@ func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock)
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
 	case errors.Is(err, engine.ErrWrongSchema):
 		return refuse(wire.WrongSchema, err.Error(), Reply)
+	case err != nil && errors.As(err, new(engine.NeedsRoom)):
+		return refuse(wire.Overloaded, "the answer is large", Large)
 	case errors.Is(err, engine.ErrInvalid):
 		return refuse(wire.Invalid, err.Error(), Reply)
 	case err != nil:
@@ -167,7 +193,7 @@ func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock)
 		// Rounded up, with the allowance for a slow clock.
 		reply.StalenessMs = uint32(min((staleness+staleness/9)/time.Millisecond+1, 2000))
 	}
-	reply.Status = wire.OK
+	reply.Status, reply.RefusingWrites = wire.OK, g.refusesWrites(r.Shard, v, now.Mono)
 	return reply, Reply
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -24,6 +25,7 @@ const (
 	OldRules
 	TooFewCopies
 	Restoring
+	MemoryShort // only of imports, and of the updates that package pressure picks
 	MemoryFull
 	DiskFull
 )
@@ -42,6 +44,7 @@ var refusals = [...]struct {
 	OldRules:      {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
 	TooFewCopies:  {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:     {wire.Unavailable, "restoring", "a backup is being restored"},
+	MemoryShort:   {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},
 	MemoryFull:    {wire.Overloaded, "memory_full", "a node that holds this shard has reached its memory budget"},
 	DiskFull:      {wire.Overloaded, "disk_full", "the disks that hold this shard are full"},
 }
@@ -57,18 +60,8 @@ func (r Refusal) Status() wire.Status { return refusals[r].status }
 // OnlyEvents reports whether commands other than events may still be proposed.
 func (r Refusal) OnlyEvents() bool { return r > TooFewCopies }
 
-// Room says what a node has run out of.
-type Room struct{ MemoryFull, DiskFull bool }
-
-// roomLasts is how long a silent peer's Room is believed. One that has only paused will have to apply all that it missed.
-const roomLasts = 3 * time.Second
-
-// SetRoom reports this node's room. Heartbeats pass it on.
-func (h *Host) SetRoom(room Room) {
-	if room != h.room {
-		h.room, h.tickAt, h.beatAt = room, h.now.Mono, h.now.Mono
-	}
-}
+// Lasting reports whether the refusal is likely to outlast a caller's patience.
+func (r Refusal) Lasting() bool { return r >= TooFewCopies || r == DiskExhausted }
 
 func (h *Host) refusal(g *group, v *View) Refusal {
 	if !v.Leads || v.Successor != 0 {
@@ -90,27 +83,9 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 		return TooFewCopies
 	case h.shards.Restoring:
 		return Restoring
-	}
-	// A secondary must apply whatever commits, so the fullest memory decides. A
-	// full disk only stalls its own copy, which matters once those with room are no majority.
-	fullDisks, heard := 0, 0
-	for _, id := range voters {
-		room := h.room
-		if id != h.self {
-			i, known := h.findPeer(id)
-			if !known || h.now.Mono-h.peers[i].heardAt > roomLasts {
-				continue
-			}
-			room = h.peers[i].last.Room
-		}
-		if room.MemoryFull {
-			return MemoryFull
-		}
-		if heard++; room.DiskFull {
-			fullDisks++
-		}
-	}
-	if fullDisks > 0 && 2*(heard-fullDisks) <= len(voters) {
+	case v.Memory == pressure.Full:
+		return MemoryFull
+	case v.DiskFull:
 		return DiskFull
 	}
 	return Accepted

@@ -2,6 +2,7 @@ package host
 
 import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -37,10 +38,13 @@ func (h *Host) logRules(g *group) {
 	}
 }
 
-// RefusalOf is Writes for one command, which may need rules that the shard lacks.
+// RefusalOf is Writes for one command, which may need rules that the shard lacks, or memory that is kept for live events.
 func (v *View) RefusalOf(command []byte) Refusal {
 	if v.Writes != NotPrimary && codec.RulesOfCommand(command) > v.Rules {
 		return OldRules
+	}
+	if v.Writes == Accepted && v.Memory > pressure.None && codec.KindOf(command) == codec.KindImport {
+		return MemoryShort
 	}
 	return v.Writes
 }

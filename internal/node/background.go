@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 )
@@ -83,7 +84,7 @@ func (s *sweeper) hurries(now time.Time) bool {
 		end := n.store.End()
 		s.quiet, s.logEnd, s.loggedAt = float64(end-s.logEnd) < quietLogBytesPerSecond*since.Seconds(), end, now
 	}
-	return n.pool.Used() > n.config.MemoryBudget/10*9 || s.quiet && n.pool.Resident() > s.packed+s.packed/64+memorySlack
+	return pressure.Moderate.Next(n.pool.Used(), n.config.MemoryBudget) > pressure.None || s.quiet && n.pool.Resident() > s.packed+s.packed/64+pressure.PackingGain
 }
 
 func (s *sweeper) endPass(now time.Time) {

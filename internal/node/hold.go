@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
@@ -103,9 +104,16 @@ func (h *holder) retry() {
 		if view := h.node.gate.View(r.Shard); view != r.seen || view == nil || expired {
 			r.seen = view
 			reply, next := h.node.gate.Read(h.answer[:0], r.Read, r.ticket, systemClock{})
+			if next == host.Large {
+				h.node.largeReader.add(r.out, r.Read, r.ticket)
+				h.bytes.Add(-r.size())
+				continue
+			}
 			if next == host.Reply || expired {
 				h.node.meters.countRead(r.Shard, reply.Status)
-				r.out.add(reply)
+				if r.out.add(reply) > flow.FullBytes {
+					r.out.flush()
+				}
 				h.replied.note(r.out)
 				h.bytes.Add(-r.size())
 				h.answer = reply.Body

@@ -2,29 +2,39 @@ package node
 
 import (
 	"fmt"
+	"runtime/debug"
 
 	"github.com/latelydb/lately/internal/node/memlimit"
 )
 
-// DefaultMemoryBudget leaves a quarter of the container's or machine's memory to
-// the Go heap, sockets and the page cache.
+// Beside its budget a node needs leastWorkingMemory and 1/workingShare of the budget, for requests,
+// answers, log entries on their way, and garbage.
+const (
+	leastWorkingMemory = 256 << 20
+	workingShare       = 8
+)
+
+// WorkingMemory returns the most that a node takes beside its entities and IDs.
+func WorkingMemory(budget int64) int64 { return leastWorkingMemory + budget/workingShare }
+
+// LimitHeap makes the collector keep garbage within the working memory. By default it lets the heap double, and
+// so doubles whatever large requests hold. It is for a process that runs one node. A lower GOMEMLIMIT stands.
+func LimitHeap(budget int64) {
+	const outsideHeap = 64 << 20 // the program's text, the pool's spare pages, and what a collection overshoots
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), WorkingMemory(budget)-outsideHeap))
+}
+
+// DefaultMemoryBudget leaves a quarter of the container's or machine's memory to the working memory, sockets and
+// the page cache, or more if the working memory needs it. A very small machine still gives a quarter to the budget.
 func DefaultMemoryBudget() (int64, error) {
 	limit, err := memlimit.Find()
 	if err != nil {
 		return 0, fmt.Errorf("finding the memory's size; give --memory instead: %w", err)
 	}
-	return int64(limit / 4 * 3), nil
+	return budgetWithin(int64(limit)), nil
 }
 
-// memorySlack is more than the sweep wins back by packing the slabs that were last in use. It is not a share of the
-// budget, since writes wait until that much has expired.
-const memorySlack = 8 << 20
-
-// memoryFull decides whether to refuse events. A full node stays so until it has real room, or else it would open and
-// shut with every slab that the sweep frees.
-func memoryFull(wasFull bool, used, budget int64) bool {
-	if wasFull {
-		budget -= min(memorySlack, budget/8)
-	}
-	return used >= budget
+func budgetWithin(limit int64) int64 {
+	fitting := (limit - leastWorkingMemory) / (workingShare + 1) * workingShare
+	return min(max(fitting, limit/4), limit/4*3)
 }

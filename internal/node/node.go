@@ -13,6 +13,7 @@
 //	syncer            writes and fsyncs the log (upkeep.go)
 //	appliers          run committed entries, and acknowledge them (apply.go)
 //	holder            retries reads that wait for an election or a quorum (hold.go)
+//	large reader      builds large answers, one at a time (largeread.go)
 //	background        writes checkpoints and sweeps, in slices (background.go)
 package node
 
@@ -35,6 +36,7 @@ import (
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/mark"
@@ -84,13 +86,13 @@ type Node struct {
 	goroutines sync.WaitGroup
 
 	// mu guards the host, and the fields down to the blank line.
-	mu         sync.Mutex
-	host       *host.Host
-	closed     bool
-	links      map[linkKey]*link
-	timer      *time.Timer
-	tickAt     time.Duration
-	memoryFull bool
+	mu       sync.Mutex
+	host     *host.Host
+	closed   bool
+	links    map[linkKey]*link
+	timer    *time.Timer
+	tickAt   time.Duration
+	pressure pressure.Level
 
 	stepDue, syncDue, upkeepDue signal
 	cuts                        chan *store.Cut
@@ -103,6 +105,9 @@ type Node struct {
 	sessions                    atomic.Uint64
 	holder                      holder
 	hot                         hotEntities
+	largeReader                 largeReader
+	shortage                    shortage
+	buffers                     bufferLedger
 	meters                      *meters
 	largeRequests               *semaphore.Weighted
 }
@@ -150,12 +155,14 @@ func Open(config Config) (*Node, error) {
 	n.meters = newMeters(n)
 	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards))
 	n.holder.init(n)
+	n.largeReader.init(n)
+	n.shortage.demand = pressure.NewDemand(config.MemoryBudget)
 	n.tasks.init(n)
 	n.timer = time.NewTimer(0)
 	n.tick()
 	n.startLoops()
 	config.Metrics.MustRegister(collector{n})
-	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runTimer, n.runUpkeep, n.runBackground, n.holder.run} {
+	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runTimer, n.runUpkeep, n.runBackground, n.holder.run, n.largeReader.run} {
 		n.goroutines.Go(run)
 	}
 	if v := n.gate.View(shardmap.Catalog); v != nil {

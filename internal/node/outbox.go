@@ -14,6 +14,10 @@ import (
 // flush it, and neither blocks. At most one writes at a time, and takes all that has gathered.
 type outbox struct {
 	stream *socket.Stream
+	// firstRelease marks a client that would take Reply.RefusingWrites for a malformed reply.
+	firstRelease bool
+	// sent is called after each write to the stream.
+	sent func()
 
 	mu             sync.Mutex
 	waiting, spare []byte
@@ -28,8 +32,21 @@ type outbox struct {
 func (o *outbox) add(r wire.Reply) int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.waiting = wire.AppendReply(o.waiting, r)
+	o.append(r)
 	return len(o.waiting)
+}
+
+// wideBuffers lends room to the outboxes that are busy now, so that thousands of idle ones don't each keep some.
+var wideBuffers = sync.Pool{New: func() any { return new(wideBuffer) }}
+
+type wideBuffer [2 * flow.FullBytes]byte
+
+func (o *outbox) append(r wire.Reply) {
+	r.RefusingWrites = r.RefusingWrites && !o.firstRelease
+	if len(o.waiting)+len(r.Body) > idleBufferBytes/2 && cap(o.waiting) < len(wideBuffer{}) {
+		o.waiting = append(wideBuffers.Get().(*wideBuffer)[:0], o.waiting...)
+	}
+	o.waiting = wire.AppendReply(o.waiting, r)
 }
 
 // expect notes the requests of one turn.
@@ -53,9 +70,12 @@ func (o *outbox) flush() {
 		if _, err := o.stream.Write(out); err != nil {
 			o.stream.Shutdown()
 		}
+		o.sent()
 		o.mu.Lock()
-		if cap(out) <= 4*flow.FullBytes {
+		if cap(out) <= idleBufferBytes {
 			o.spare = out
+		} else if cap(out) == len(wideBuffer{}) {
+			wideBuffers.Put((*wideBuffer)(out[:cap(out)]))
 		}
 	}
 	o.writing = false
@@ -65,7 +85,7 @@ func (o *outbox) flush() {
 func (n *Node) acknowledge(at flow.Instant, w *pendingWrite, r wire.Reply) (flush bool) {
 	o := w.out
 	o.mu.Lock()
-	o.waiting = wire.AppendReply(o.waiting, r)
+	o.append(r)
 	held := o.replies.Acknowledged(at, w.deadline)
 	list := held && !o.listed
 	o.listed = o.listed || held

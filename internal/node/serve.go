@@ -49,6 +49,7 @@ func (v *server) turn(sessions []*session) flow.Instant {
 		if s.read || s.replied {
 			s.out.flush()
 		}
+		s.countRequestBuffer()
 	}
 	if wrote {
 		v.node.announceWrites(v.at)
@@ -154,6 +155,11 @@ func (v *server) answerQueued() {
 
 func (v *server) read(s *session, r wire.Read) {
 	reply, next := v.node.gate.Read(v.answer[:0], r, 0, systemClock{})
+	if next == host.Large {
+		s.heavy = true // no loop should wait while the answer is copied to its socket
+		v.node.largeReader.add(s.out, r, 0)
+		return
+	}
 	if next != host.Reply {
 		v.held = append(v.held, newHeldRead(s.out, r))
 		return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -23,6 +24,7 @@ type session struct {
 	stream        *socket.Stream
 	in            *wire.Reader
 	out           *outbox
+	buffers       connBuffers
 	currentRights func() wire.Rights
 	audit         func(command []byte)
 
@@ -46,7 +48,8 @@ type session struct {
 // ServeClient serves a connection from a socket.Listener until it ends, and closes it. It asks
 // for the rights anew with each batch of requests, so a revoked token stops working.
 // It calls audit with each administrative command that it takes, which audit must not keep.
-func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights, audit func(command []byte)) {
+// rules are the newest that the client's release knows.
+func (n *Node) ServeClient(conn net.Conn, rules codec.Rules, rights func() wire.Rights, audit func(command []byte)) {
 	stream, err := socket.Detach(conn)
 	if err != nil {
 		n.log.Warn("can't serve a client's connection", "error", err)
@@ -56,9 +59,11 @@ func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights, audit func(
 	defer stream.Close()
 	defer context.AfterFunc(n.ctx, stream.Shutdown)()
 	s := &session{
-		node: n, stream: stream, in: wire.NewReader(stream, wire.MaxMessageBytes), out: &outbox{stream: stream},
+		node: n, stream: stream, in: wire.NewReader(stream, wire.MaxMessageBytes), buffers: connBuffers{conn: stream},
 		currentRights: rights, audit: audit, returned: newSignal(),
 	}
+	s.out = &outbox{stream: stream, firstRelease: rules < codec.RulesV2, sent: func() { n.countBuffers(&s.buffers) }}
+	defer n.buffers.forget(&s.buffers)
 	s.in.Large = s.reserve
 	defer func() { n.largeRequests.Release(s.reserved) }()
 	for number := n.sessions.Add(1); !s.ended && n.ctx.Err() == nil; s.serveAlone() {
@@ -115,6 +120,21 @@ func (s *session) reserve(bytes int) error {
 	}
 	s.reserved, s.reservedUntil = int64(bytes), time.Now().Add(largeRequestTimeout)
 	return nil
+}
+
+// countRequestBuffer ends a turn. A session that has gone quiet gives its buffer back.
+func (s *session) countRequestBuffer() {
+	if !s.heavy {
+		s.in.Shrink(idleBufferBytes)
+	}
+	bytes := s.in.BufferBytes()
+	if bytes <= idleBufferBytes || s.reserved > 0 {
+		bytes = 0
+	}
+	if bytes > 0 || s.buffers.requestBytes.Load() > 0 {
+		s.buffers.requestBytes.Store(int64(bytes))
+		s.node.countBuffers(&s.buffers)
+	}
 }
 
 func (s *session) reply(r wire.Reply) {

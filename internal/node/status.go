@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -29,7 +30,7 @@ func (n *Node) Status() admin.Report {
 	r := admin.Report{Vitals: admin.Vitals{
 		ReadP99Ms: rates.readP99.Seconds() * 1000, WriteP99Ms: rates.writeP99.Seconds() * 1000,
 		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail),
-		MemoryFull: from.Room.MemoryFull, DiskFull: from.Room.DiskFull,
+		MemoryShort: from.Room.Memory > pressure.None, MemoryFull: from.Room.Memory == pressure.Full, DiskFull: from.Room.DiskFull,
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Leaving: from.Leaving,
 	}}
 	for _, c := range from.Copies {

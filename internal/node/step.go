@@ -64,8 +64,8 @@ func (n *Node) runTimer() {
 func (n *Node) tick() {
 	n.step(func(h *host.Host) {
 		n.tickAt = 0
-		n.memoryFull = memoryFull(n.memoryFull, n.pool.Used(), n.config.MemoryBudget)
-		h.SetRoom(host.Room{MemoryFull: n.memoryFull, DiskFull: n.store.Space().Full})
+		n.pressure = n.pressure.Next(n.pool.Used(), n.config.MemoryBudget)
+		h.SetRoom(host.Room{Memory: n.pressure, DiskFull: n.store.Space().Full})
 		h.Tick()
 	})
 }

@@ -32,7 +32,8 @@ type pendingWrite struct {
 	deadline flow.Instant
 	query    []byte
 	// pushedBack, if set, marks the updates of the client's command that were left out.
-	pushedBack []bool
+	pushedBack    []bool
+	shortOfMemory bool // is why
 }
 
 // admit takes a write into the next round, or else returns its reply.
@@ -44,25 +45,38 @@ func (n *Node) admit(at flow.Instant, out *outbox, r *wire.Request) (reply wire.
 	live := codec.KindOf(r.Body) == codec.KindLive
 	if live {
 		n.hot.sample(r.Shard, r.Body)
+		w.Reply.pushedBack = n.refusedForMemory(r.Shard, r.Body)
+	}
+	if w.Reply.pushedBack != nil {
+		w.Reply.shortOfMemory = true
+		w.Command = codec.Filter(nil, r.Body, func(i int) bool { return !w.Reply.pushedBack[i] })
+		if len(w.Command) == 0 {
+			reply = n.refusalReply(r.Shard, host.MemoryShort)
+			reply.Tag = r.Tag
+			return reply, false
+		}
 	}
 	q := &n.writes
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if live && q.gatherer.RefusesHot(at, r.Shard) {
+	if live && !w.Reply.shortOfMemory && q.gatherer.RefusesHot(at, r.Shard) {
 		w.Command, w.Reply.pushedBack = n.hot.pushBack(r.Shard, r.Body)
 	}
 	if len(w.Command) == 0 {
+		n.gate.NoteRefusal(r.Shard, at)
 		n.meters.refuse("hot_entity", len(w.Reply.pushedBack))
 		return wire.Reply{Tag: r.Tag, Primary: n.config.Self, Body: w.Reply.spread(nil)}, false
 	}
 	w.Reply.outcomes = codec.Count(w.Command)
 	switch {
 	case q.gatherer.Admit(at, w):
-		if w.Reply.pushedBack != nil {
+		if w.Reply.pushedBack != nil && !w.Reply.shortOfMemory {
+			n.gate.NoteRefusal(r.Shard, at)
 			n.meters.refuse("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
 		}
 		return reply, true
 	case live:
+		n.gate.NoteRefusal(r.Shard, at)
 		n.meters.refuse("write_backlog", 1)
 		return wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Congested: true, Primary: n.config.Self, Body: tooManyWrites}, false
 	}
@@ -145,6 +159,7 @@ func (p *proposal) done(n *Node, position replica.Position, outcomes []byte, rep
 	for i := range p.Replies {
 		w := &p.Replies[i]
 		reply := wire.Reply{Tag: w.tag, Primary: n.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
+		reply.RefusingWrites = w.shortOfMemory
 		reply.Body, outcomes = w.spread(outcomes[:w.outcomes]), outcomes[w.outcomes:]
 		if w.query != nil {
 			reply = p.answer(n, w, reply, replied)
@@ -197,7 +212,7 @@ func (w *pendingWrite) spread(outcomes []byte) []byte {
 
 func (n *Node) refusalReply(shard shardmap.ShardID, refusal host.Refusal) wire.Reply {
 	n.meters.refuse(refusal.Label(), 1)
-	reply := wire.Reply{Status: refusal.Status(), Body: []byte(refusal.String())}
+	reply := wire.Reply{Status: refusal.Status(), RefusingWrites: refusal.Lasting(), Body: []byte(refusal.String())}
 	if v := n.gate.View(shard); v != nil {
 		reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
 		if v.Successor != 0 {

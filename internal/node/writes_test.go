@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
@@ -31,6 +32,7 @@ func newAdmitting(t *testing.T) *admitting {
 		t.Fatal(err)
 	}
 	n := &Node{config: Config{Self: 1, Map: &shardmap.Map{Schema: s, Shards: make([]shardmap.Shard, 1)}}}
+	n.gate = new(host.Gate)
 	n.meters, n.writes.gatherer = newMeters(n), flow.NewGatherer[pendingWrite](1)
 	return &admitting{t: t, node: n, codec: codec.New(s, [16]byte{1}, 1)}
 }
@@ -69,6 +71,16 @@ func (a *admitting) commit() (last []byte) {
 			a.t.Fatal(err)
 		}
 		last = reply.Body
+	}
+}
+
+func TestAClientOfTheFirstReleaseIsNotToldOfRefusals(t *testing.T) {
+	for _, firstRelease := range []bool{false, true} {
+		out := outbox{firstRelease: firstRelease}
+		out.add(wire.Reply{Role: wire.RoleSecondary, RefusingWrites: true})
+		if role := out.waiting[wire.PrefixBytes+1]; (role == byte(wire.RoleSecondary)) != firstRelease {
+			t.Errorf("with firstRelease %t, the role's byte is %d", firstRelease, role)
+		}
 	}
 }
 

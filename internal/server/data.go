@@ -58,6 +58,7 @@ func (m *member) openData(ctx context.Context) error {
 	d.client = client
 	d.handler.Store(httpapi.New(client, httpapi.Options{
 		Self: m.self.Name, Authorize: m.gate.authorize, Browsers: m.gate.browsers, Metrics: m.metrics,
+		BudgetBytes: m.config.MemoryBudget / 16,
 	}))
 	return nil
 }

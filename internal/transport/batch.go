@@ -91,6 +91,9 @@ func (b *batch) settle(m member, outcome codec.Outcome, reason *api.Error) {
 
 func (b *batch) answered(reply *wire.Reply, from *peer) {
 	w := b.writer
+	if reply.RefusingWrites {
+		b.failRefusedChecks(reply, from)
+	}
 	switch {
 	case reply.Status == wire.Overloaded:
 		if reply.Congested {
@@ -112,6 +115,22 @@ func (b *batch) answered(reply *wire.Reply, from *peer) {
 	default:
 		b.takeAnswer(reply, from)
 		b.applied(reply.Body[:len(b.members)])
+	}
+}
+
+// failRefusedChecks ends the checks whose events a shard won't take for a while. Their callers
+// can't wait for memory or disk space to be found, as those of Record may.
+func (b *batch) failRefusedChecks(reply *wire.Reply, from *peer) {
+	for i, m := range b.members {
+		switch {
+		case !m.waiting() || m.call.check == nil:
+		case reply.Status == wire.Overloaded:
+			b.refusal = from.refusal(reply)
+			b.writer.abortCall(&m.call.call, b.refusal)
+		case reply.Status == wire.OK && i < len(reply.Body) && codec.Outcome(reply.Body[i]) == codec.Overloaded:
+			b.refusal = codec.Overloaded.Err()
+			b.writer.abortCall(&m.call.call, b.refusal)
+		}
 	}
 }
 

@@ -34,7 +34,19 @@ func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.
 
 // StartCheck is CheckAsync with a Receiver.
 func (c *Client) StartCheck(ctx context.Context, check api.Check, done Receiver[api.CheckResult]) {
-	k := &checkCall{lane: c.reads, check: check, done: done}
+	c.startCheck(ctx, check, nil, done)
+}
+
+// CheckWithin is Check for a caller that bounds its memory. It calls holdAnswer, which must not block, with the size
+// of each entity's answers, one call at a time. An error from it drops those answers, and fails their questions.
+func (c *Client) CheckWithin(ctx context.Context, check api.Check, holdAnswer func(bytes int) *api.Error) (api.CheckResult, error) {
+	return wait(func(done func(api.CheckResult, error)) {
+		c.startCheck(ctx, check, holdAnswer, callback[api.CheckResult](done))
+	})
+}
+
+func (c *Client) startCheck(ctx context.Context, check api.Check, holdAnswer func(int) *api.Error, done Receiver[api.CheckResult]) {
+	k := &checkCall{lane: c.reads, check: check, done: done, holdAnswer: holdAnswer}
 	k.call, k.err = c.newCall(ctx, k)
 	if err := validate(&check); err != nil {
 		k.err = err
@@ -76,11 +88,12 @@ var plans = sync.Pool{New: func() any { return new(codec.Plan) }}
 // checkCall is one Check. It asks one query of each entity.
 type checkCall struct {
 	call
-	lane   *lane
-	check  api.Check
-	done   Receiver[api.CheckResult]
-	result api.CheckResult
-	err    *api.Error
+	lane       *lane
+	check      api.Check
+	done       Receiver[api.CheckResult]
+	result     api.CheckResult
+	err        *api.Error
+	holdAnswer func(bytes int) *api.Error // or nil
 
 	plan       *codec.Plan
 	queries    []query
@@ -333,6 +346,12 @@ func (q *query) answered(reply *wire.Reply, from *peer) {
 }
 
 func (k *checkCall) decode(planned *codec.Query, answers []byte, reply *wire.Reply, from *peer) {
+	if k.holdAnswer != nil {
+		if err := k.holdAnswer(len(answers)); err != nil {
+			k.refuseAll(planned, err)
+			return
+		}
+	}
 	if err := planned.Decode(answers, k.result.Answers); err != nil {
 		k.refuseAll(planned, err)
 		return
@@ -342,7 +361,7 @@ func (k *checkCall) decode(planned *codec.Query, answers []byte, reply *wire.Rep
 	}
 	served := api.Served{
 		Role: reply.Role.String(), Node: from.name, Shard: planned.Shard, Epoch: reply.Epoch, Position: reply.Position,
-		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond,
+		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond, RefusingWrites: reply.RefusingWrites,
 	}
 	for _, i := range planned.Questions {
 		answer := &k.result.Answers[i]

@@ -150,8 +150,13 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 		c.updates = make([]update, 0, len(c.events)*min(len(c.codec.Schema().Entities), 3))
 	}
 	e.updates, e.indexes, e.bytes = e.updates[:0], e.indexes[:0], e.bytes[:0]
-	undeclaredInAll := 0
+	undeclaredInAll, inFullBuffers := 0, 0
 	for i := range c.events {
+		// Updates point into the buffer, and so would keep every array that it outgrew.
+		if len(e.bytes) > maxKeptBuffer {
+			inFullBuffers += len(e.bytes)
+			e.bytes = make([]byte, 0, maxKeptBuffer+maxKeptBuffer/8)
+		}
 		var undeclared int
 		var invalid *api.Error
 		first := len(e.updates)
@@ -160,7 +165,7 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 			// The schema that this client knows may be old, so look before saying "invalid".
 			c.stale = c.stale || invalid != nil && firstRound
 		}
-		if len(e.bytes) > maxCallBytes {
+		if inFullBuffers+len(e.bytes) > maxCallBytes {
 			return api.Errorf(api.CodeTooLarge, "events: they take more than %d MiB; send fewer at a time", maxCallBytes>>20)
 		}
 		undeclaredInAll += undeclared

@@ -113,6 +113,16 @@ func (r *Reader) Buffered() bool {
 		uint64(binary.LittleEndian.Uint32(r.buf[r.start:])) <= uint64(unread-PrefixBytes)
 }
 
+// BufferBytes returns the size of the reader's buffer.
+func (r *Reader) BufferBytes() int { return len(r.buf) }
+
+// Shrink replaces a buffer of more than limit bytes, unless part of a message is in it.
+func (r *Reader) Shrink(limit int) {
+	if len(r.buf) > limit && r.start == r.end && !r.large {
+		r.buf, r.start, r.end, r.filled = make([]byte, limit), 0, 0, false
+	}
+}
+
 // fill reads once, toward a message of need bytes.
 func (r *Reader) fill(need int) error {
 	unread := r.buf[r.start:r.end]

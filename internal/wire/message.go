@@ -50,6 +50,9 @@ const (
 	RoleSecondary
 )
 
+// refusingWritesBit shares the role's byte.
+const refusingWritesBit = 0x80
+
 var roleNames = [...]string{"primary", "quorum", "secondary"}
 
 func (r Role) String() string { return name(roleNames[:], "role", byte(r)) }
@@ -152,7 +155,10 @@ type Reply struct {
 	StalenessMs uint32
 	// Congested, with Overloaded, says that the node has too many writes in hand, so that sending fewer would help.
 	Congested bool
-	Body      []byte // if OK, the answer or one outcome an update; else a message for people
+	// RefusingWrites, of an answer, says that the shard is turning events away. Of a write, it says
+	// that what was refused will be for a while. It is never sent to a client of the first release.
+	RefusingWrites bool
+	Body           []byte // if OK, the answer or one outcome an update; else a message for people
 }
 
 // AppendRead appends a whole frame.
@@ -227,7 +233,11 @@ func ParseRequest(message []byte) (Request, error) {
 // AppendReply appends a whole frame.
 func AppendReply(dst []byte, r Reply) []byte {
 	dst, start := BeginFrame(dst)
-	dst = append(dst, byte(r.Status), byte(r.Role))
+	role := byte(r.Role)
+	if r.RefusingWrites {
+		role |= refusingWritesBit
+	}
+	dst = append(dst, byte(r.Status), role)
 	dst = binary.AppendUvarint(dst, r.Tag)
 	dst = binary.AppendUvarint(dst, uint64(r.Primary))
 	dst = binary.AppendUvarint(dst, r.Epoch)
@@ -241,18 +251,19 @@ func AppendReply(dst []byte, r Reply) []byte {
 
 // ParseReply decodes a message from Reader.Next. Body is a view of it.
 func ParseReply(message []byte) (Reply, error) {
-	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]) > RoleSecondary {
+	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&^refusingWritesBit) > RoleSecondary {
 		return Reply{}, ErrMalformed
 	}
 	d := varint.NewReader(message[2:])
 	r := Reply{
-		Status:      Status(message[0]),
-		Role:        Role(message[1]),
-		Tag:         d.Uvarint(),
-		Primary:     shardmap.NodeID(d.AtMost(math.MaxUint32)),
-		Epoch:       d.Uvarint(),
-		Position:    d.Uvarint(),
-		StalenessMs: uint32(d.AtMost(math.MaxUint32)),
+		Status:         Status(message[0]),
+		Role:           Role(message[1] &^ refusingWritesBit),
+		RefusingWrites: message[1]&refusingWritesBit != 0,
+		Tag:            d.Uvarint(),
+		Primary:        shardmap.NodeID(d.AtMost(math.MaxUint32)),
+		Epoch:          d.Uvarint(),
+		Position:       d.Uvarint(),
+		StalenessMs:    uint32(d.AtMost(math.MaxUint32)),
 	}
 	if d.Failed() {
 		return Reply{}, ErrMalformed

@@ -87,6 +87,7 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Command: []byte("c"), Query: []byte("q")}), []byte{7, 0, 0, 0, 2, 2, 5, 17, 1, 'q', 'c'}},
 		{AppendReply(nil, Reply{Tag: 5, Status: Overloaded, Congested: true, Primary: 2}), []byte{7, 0, 0, 0, 5, 0, 5, 2, 0, 0, 1}},
 		{AppendPing(nil, 6), []byte{4, 0, 0, 0, 3, 0, 6, 0}},
+		{AppendReply(nil, Reply{Tag: 5, Role: RoleSecondary, RefusingWrites: true}), []byte{7, 0, 0, 0, 0, 0x82, 5, 0, 0, 0, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: NotPrimary, Primary: 2, Epoch: 3}), []byte{7, 0, 0, 0, 1, 0, 5, 2, 3, 0, 0}},
 	} {
 		if !bytes.Equal(c.got, c.want) {
@@ -99,7 +100,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(AppendRead(AppendPing(nil, 9), Read{Tag: 1 << 63, Shard: 7, Mode: Secondary, Query: []byte("query")}))
 	f.Add(AppendWrite(nil, Write{Tag: 2, Shard: 1 << 24, Urgent: true, Command: []byte("command")}))
 	f.Add(AppendWrite(nil, Write{Tag: 2, Command: []byte("command"), Query: []byte("query")}))
-	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, []byte("body")}))
+	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, []byte("body")}))
 	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		r := NewReader(bytes.NewReader(stream), 1<<16)

@@ -20,6 +20,7 @@ type Vitals struct {
 	MemoryBudget int64 `json:"memory_budget"`
 	LogTail      int64 `json:"log_tail"`
 
+	MemoryShort  bool `json:"memory_short,omitempty"`
 	MemoryFull   bool `json:"memory_full,omitempty"`
 	DiskFull     bool `json:"disk_full,omitempty"`
 	DiskStalled  bool `json:"disk_stalled,omitempty"`

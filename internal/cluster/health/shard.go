@@ -39,6 +39,7 @@ func (g *group) judge() (admin.Condition, string) {
 			return admin.Waiting, "reads are served, but writes are refused: " + strings.Join(causes, "; ")
 		}
 	}
+	short := g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && g.answers[id].MemoryShort })
 	switch {
 	case g.lacksCopy():
 		causes := g.troubles()
@@ -46,6 +47,8 @@ func (g *group) judge() (admin.Condition, string) {
 			causes = []string{"a missing copy is being made"}
 		}
 		return admin.Degraded, strings.Join(causes, "; ")
+	case len(short) > 0 && g.id != shardmap.Catalog:
+		return admin.Degraded, "imports are refused, and new entities may be: " + g.clause(short, "is near its memory budget", "are near their memory budgets")[0]
 	case g.Moving():
 		return admin.Moving, "a copy is moving to another node"
 	case len(g.working()) < g.copiesNeeded():

@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
@@ -299,7 +300,11 @@ func (p *process) chores() {
 }
 
 func (p *process) reportRoom() {
-	p.step(func() { p.host.SetRoom(host.Room{DiskFull: p.store.Space().Full, MemoryFull: p.memoryFull}) })
+	room := host.Room{DiskFull: p.store.Space().Full}
+	if p.memoryFull {
+		room.Memory = pressure.Full
+	}
+	p.step(func() { p.host.SetRoom(room) })
 }
 
 func (p *process) tend() {

@@ -6,13 +6,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// budgetBytes bounds the memory of all requests in progress. The share that is open to all holds the costliest legal
-// request: 16 MiB of one-digit fields.
-const budgetBytes = 320 << 20
-
-// arrivingBytes bounds the bodies that are not yet whole. Each leaves as much garbage again in the buffers that it
-// outgrew, and callers can hold them for a long time.
-const arrivingBytes = 128 << 20
+// The memory of all requests in progress, in a gateway or a large node, and in a small node.
+const (
+	mostBudgetBytes  = 320 << 20
+	leastBudgetBytes = 64 << 20
+)
 
 var errOverloaded = api.Errorf(api.CodeOverloaded, "too many requests are in progress here; nothing of this one was done")
 
@@ -41,3 +39,59 @@ func (b *budget) take(bytes int64, urgent bool) bool {
 }
 
 func (b *budget) give(bytes int64) { b.used.Add(-bytes) }
+
+// mayFit reports whether a body of the announced size could be served now. It spares the garbage of reading
+// most of one that would then be refused. It reserves nothing, since the caller may never send that much.
+func (h *Handler) mayFit(bodyBytes int64) bool {
+	const leastCost = 4 // of decoding, for each byte
+	if h.isOversized(leastCost*bodyBytes) && h.oversized.Load() {
+		return false
+	}
+	return h.arriving.used.Load()+bodyBytes <= h.arriving.limit
+}
+
+func (h *Handler) isOversized(cost int64) bool { return cost > h.budget.limit/2 }
+
+// hold pays for memory that the request keeps until it ends.
+func (x *exchange) hold(bytes int, urgent bool) *api.Error {
+	if !x.h.budget.take(int64(bytes), urgent) {
+		return errOverloaded
+	}
+	x.held += int64(bytes)
+	return nil
+}
+
+// holdDecoded pays for decoding a whole body. The costliest legal request takes more than a small
+// budget has, so requests that would take much of the budget go outside it, one at a time.
+func (x *exchange) holdDecoded(bytes int, urgent bool) *api.Error {
+	if !x.h.isOversized(int64(bytes)) {
+		return x.hold(bytes, urgent)
+	}
+	x.oversized = x.h.oversized.CompareAndSwap(false, true)
+	if !x.oversized {
+		return errOverloaded
+	}
+	return nil
+}
+
+// holdAnswer pays for an answer as it comes from a node. Its items are copied once more on their way to JSON.
+// Small answers are part of requestOverhead.
+func (x *exchange) holdAnswer(bytes int) *api.Error {
+	x.answerBytes += bytes
+	switch {
+	case x.answerBytes <= requestOverhead/4:
+		return nil
+	case x.answerBytes > maxAnswerBytes:
+		return api.Errorf(api.CodeTooLarge, "questions: their answers take more than %d MiB; ask for fewer items", maxAnswerBytes>>20)
+	}
+	return x.hold(2*bytes, x.answerBytes < smallBytes)
+}
+
+func (x *exchange) giveBackMemory() {
+	x.h.budget.give(x.held)
+	x.held = 0
+	if x.oversized {
+		x.oversized = false
+		x.h.oversized.Store(false)
+	}
+}

@@ -90,7 +90,7 @@ func (x *exchange) check() *api.Error {
 	} else {
 		var failure error
 		request.Check.Into = x.answers
-		checked, failure = x.client.Check(ctx, request.Check)
+		checked, failure = x.client.CheckWithin(ctx, request.Check, x.holdAnswer)
 		x.answers = checked.Answers
 		err = asError(failure)
 	}

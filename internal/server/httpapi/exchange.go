@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -26,22 +25,26 @@ const (
 	pooledBytes = 512 << 10
 	// requestOverhead stands for a waiting request's goroutine, buffers and answers.
 	requestOverhead = 32 << 10
+	// maxAnswerBytes bounds all the answers of one check, before they become JSON.
+	maxAnswerBytes = api.MaxRequestBytes
 )
 
 // exchange is one request and its reply. Its buffers are reused.
 type exchange struct {
-	pool      *sync.Pool
-	h         *Handler
-	w         http.ResponseWriter
-	r         *http.Request
-	client    *transport.Client
-	ctx       context.Context // for the client's call
-	checkName string          // from the path of a named check
-	start     time.Time
-	held      int64 // bytes of the budget
-	status    int
-	started   bool // the reply's header is sent
-	read      bool // the body is read to its end
+	pool        *sync.Pool
+	h           *Handler
+	w           http.ResponseWriter
+	r           *http.Request
+	client      *transport.Client
+	ctx         context.Context // for the client's call
+	checkName   string          // from the path of a named check
+	start       time.Time
+	held        int64 // bytes of the budget
+	oversized   bool  // it is the one request outside the budget
+	answerBytes int
+	status      int
+	started     bool // the reply's header is sent
+	read        bool // the body is read to its end
 
 	body    []byte
 	room    apijson.Room
@@ -67,7 +70,7 @@ func newExchange(h *Handler, w http.ResponseWriter, r *http.Request) *exchange {
 }
 
 func (x *exchange) release() {
-	x.h.budget.give(x.held)
+	x.giveBackMemory()
 	if len(x.body) > pooledBytes {
 		x.body, x.room = nil, apijson.Room{}
 	}
@@ -86,6 +89,9 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 	if encoding := x.r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return api.Errorf(api.CodeInvalid, "Content-Encoding: %s is not supported; send plain JSON", api.Quote(encoding))
 	}
+	if x.r.ContentLength > smallBytes && x.r.ContentLength <= api.MaxRequestBytes && !x.h.mayFit(x.r.ContentLength) {
+		return errOverloaded
+	}
 	paid := 0
 	defer func() { x.h.arriving.give(int64(paid)) }()
 	for {
@@ -94,13 +100,19 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 		}
 		if len(x.body) == paid {
 			more := min(max(len(x.body), firstReadBytes), api.MaxRequestBytes+1-len(x.body))
+			if x.r.ContentLength > int64(len(x.body)) {
+				more = min(more, int(x.r.ContentLength)+1-len(x.body)) // one more, to find its end
+			}
 			if err := x.hold(more, urgent && len(x.body) < smallBytes); err != nil {
 				return err
 			}
 			if !x.h.arriving.take(int64(more), urgent && len(x.body) < smallBytes) {
 				return errOverloaded
 			}
-			x.body, paid = slices.Grow(x.body, more), paid+more
+			paid += more
+			if paid > cap(x.body) {
+				x.body = append(make([]byte, 0, paid), x.body...) // no larger than was paid for
+			}
 		}
 		n, err := x.r.Body.Read(x.body[len(x.body):paid])
 		x.body = x.body[:len(x.body)+n]
@@ -109,7 +121,7 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 		case errors.Is(err, io.EOF):
 			x.read = true
 			_ = connection.SetReadDeadline(time.Time{}) // or its passing would cancel a long call
-			return x.hold(requestOverhead+apijson.DecodedSize(x.body), urgent && len(x.body) < smallBytes)
+			return x.holdDecoded(requestOverhead+apijson.DecodedSize(x.body), urgent && len(x.body) < smallBytes)
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return api.Errorf(api.CodeUnavailable, "the body did not arrive within %v", x.h.patience)
 		default:
@@ -122,21 +134,13 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 // sent everything, and would otherwise see a reset connection in place of the refusal.
 func (x *exchange) discardBody() {
 	const mostDiscarded = 4 * api.MaxRequestBytes
-	x.h.budget.give(x.held)
-	x.held, x.body, x.room = 0, nil, apijson.Room{}
+	x.giveBackMemory()
+	x.body, x.room = nil, apijson.Room{}
 	connection := http.NewResponseController(x.w)
 	_ = connection.SetReadDeadline(x.start.Add(x.h.patience))
 	if connection.Flush() == nil {
 		_, _ = io.CopyN(io.Discard, x.r.Body, mostDiscarded)
 	}
-}
-
-func (x *exchange) hold(bytes int, urgent bool) *api.Error {
-	if !x.h.budget.take(int64(bytes), urgent) {
-		return errOverloaded
-	}
-	x.held += int64(bytes)
-	return nil
 }
 
 func (x *exchange) fail(err *api.Error) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,18 +29,21 @@ type Options struct {
 	Authorize func(*http.Request, wire.Rights) *api.Error
 	// Browsers keeps web pages out. Nil refuses other origins, and takes any Host.
 	Browsers *security.BrowserGuard
+	// BudgetBytes is the memory wanted for requests in progress. It is brought within bounds, and zero means the most.
+	BudgetBytes int64
 	// Metrics, if set, gets the handler's metrics.
 	Metrics prometheus.Registerer
 }
 
 // Handler serves Paths.
 type Handler struct {
-	options  Options
-	clients  clientSource
-	budget   budget
-	arriving budget
-	patience time.Duration
-	metrics  *metrics
+	options   Options
+	clients   clientSource
+	budget    budget
+	arriving  budget      // the bodies that aren't yet whole, which callers can hold for a long time
+	oversized atomic.Bool // a request is being served outside the budget
+	patience  time.Duration
+	metrics   *metrics
 }
 
 // clientSource lends the client that acts for a request's sender.
@@ -72,11 +76,12 @@ func New(client *transport.Client, options Options) *Handler {
 
 func newHandler(clients clientSource, options Options) *Handler {
 	options.Browsers = cmp.Or(options.Browsers, new(security.BrowserGuard))
+	limit := min(max(cmp.Or(options.BudgetBytes, mostBudgetBytes), leastBudgetBytes), mostBudgetBytes)
 	return &Handler{
 		options:  options,
 		clients:  clients,
-		budget:   budget{limit: budgetBytes},
-		arriving: budget{limit: arrivingBytes},
+		budget:   budget{limit: limit},
+		arriving: budget{limit: limit * 2 / 5},
 		patience: transferPatience,
 		metrics:  newMetrics(options.Metrics, clients.undeclaredFields),
 	}

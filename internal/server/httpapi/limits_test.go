@@ -15,7 +15,6 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
 const checkBody = `{"questions":[{"entity":"account","key":"a1","object":"actions"}]}`
@@ -73,7 +72,7 @@ func testLimits(t *testing.T, client *transport.Client, express bool) {
 	})
 
 	t.Run("a body that never arrives is given up", func(t *testing.T) {
-		h, addr := serve(t, budgetBytes, 200*time.Millisecond)
+		h, addr := serve(t, mostBudgetBytes, 200*time.Millisecond)
 		if status := statusFrom(t, send(t, addr, "/v1/events", 1<<20, strings.Repeat(" ", 1<<19))); status != http.StatusServiceUnavailable {
 			t.Errorf("got %d", status)
 		}
@@ -90,7 +89,7 @@ func testLimits(t *testing.T, client *transport.Client, express bool) {
 		if _, err := client.Record(t.Context(), events...); err != nil {
 			t.Fatal(err)
 		}
-		h, addr := serve(t, budgetBytes, 500*time.Millisecond)
+		h, addr := serve(t, mostBudgetBytes, 500*time.Millisecond)
 		body := `{"questions":[` + strings.Repeat(`,{"entity":"account","key":"wordy","object":"actions"}`, 200)[1:] + `]}`
 		if status := statusFrom(t, send(t, addr, "/v1/check", len(body), body)); status != http.StatusOK { // of 60 MB
 			t.Errorf("got %d", status)
@@ -98,14 +97,14 @@ func testLimits(t *testing.T, client *transport.Client, express bool) {
 		await(t, func() bool { return h.budget.used.Load() == 0 })
 
 		// One that is read arrives whole, in parts, and leaves the connection fit for the next.
-		_, addr = serve(t, budgetBytes, time.Minute)
+		_, addr = serve(t, mostBudgetBytes, time.Minute)
 		body = `{"questions":[{"entity":"account","key":"wordy","object":"actions"}]}`
 		conn := send(t, addr, "/v1/check", len(body), body)
 		line{t, conn, bufio.NewReader(conn)}.want(200, "}}]}\n").say(call("", "next")).want(400, "next")
 	})
 
 	t.Run("a caller that sends everything before it reads gets its refusal", func(t *testing.T) {
-		_, addr := serve(t, budgetBytes, time.Minute)
+		_, addr := serve(t, mostBudgetBytes, time.Minute)
 		const size = api.MaxRequestBytes + 1<<20
 		if status := statusFrom(t, send(t, addr, "/v1/events", size, strings.Repeat(" ", size))); status != http.StatusRequestEntityTooLarge {
 			t.Errorf("got %d", status)
@@ -122,11 +121,47 @@ func testLimits(t *testing.T, client *transport.Client, express bool) {
 	})
 }
 
-func TestTheCostliestRequestFitsTheBudget(t *testing.T) {
-	body := []byte(strings.Repeat(`"":0,`, api.MaxRequestBytes/5))
-	b := budget{limit: budgetBytes}
-	if cost := len(body) + requestOverhead + apijson.DecodedSize(body); !b.take(int64(cost), false) {
-		t.Errorf("a legal request that costs %d bytes would always be refused", cost)
+func TestTheCostliestRequestsAreServedOneAtATime(t *testing.T) {
+	body := strings.Repeat(`"":0,`, api.MaxRequestBytes/5)
+	for _, wanted := range []int64{1, mostBudgetBytes} {
+		h := newHandler(oneClient{}, Options{BudgetBytes: wanted})
+		read := func() (*exchange, *api.Error) {
+			x := newExchange(h, httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/events", strings.NewReader(body)))
+			return x, x.readBody(false)
+		}
+		for range 2 {
+			first, err := read()
+			if err != nil {
+				t.Fatalf("with a budget of %d, a legal request got %v", h.budget.limit, err)
+			}
+			second, err := read()
+			if err != errOverloaded {
+				t.Errorf("with a budget of %d, a second one got %v", h.budget.limit, err)
+			}
+			second.release()
+			first.release()
+		}
+	}
+}
+
+func TestAnswersArePaidFor(t *testing.T) {
+	h := newHandler(oneClient{}, Options{BudgetBytes: leastBudgetBytes})
+	hold := func(sizes ...int) (err *api.Error) {
+		x := newExchange(h, httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/check", nil))
+		t.Cleanup(x.release)
+		for _, size := range sizes {
+			err = x.holdAnswer(size)
+		}
+		return err
+	}
+	if err := hold(16<<20, 1); err == nil || err.Code != api.CodeTooLarge {
+		t.Errorf("answers past the limit of one check got %v", err)
+	}
+	if first, second := hold(8<<20), hold(8<<20); first != nil || second != errOverloaded {
+		t.Errorf("answers up to the budget got %v, and past it %v", first, second)
+	}
+	if err := hold(100 << 10); err != nil {
+		t.Errorf("a small answer beside them got %v", err)
 	}
 }
 

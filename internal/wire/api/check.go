@@ -144,6 +144,9 @@ type Served struct {
 	Epoch     uint64
 	Position  uint64
 	Staleness time.Duration
+	// RefusingWrites says that the shard is turning events away. The answer has all that
+	// was acknowledged, but events that were sent lately may not have been.
+	RefusingWrites bool
 }
 
 // Item is one event of a sequence. It leaves out absent fields.

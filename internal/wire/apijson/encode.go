@@ -201,6 +201,9 @@ func (e *Encoder) server(served *api.Served) {
 	e.number(`,"epoch":`, served.Epoch)
 	e.number(`,"position":`, served.Position)
 	e.staleness(served.Staleness)
+	if served.RefusingWrites {
+		e.raw(`,"refusing_writes":true`)
+	}
 	e.raw("}}")
 	e.served, e.servedText = *served, append(e.servedText[:0], e.w.Buf[start:]...)
 }

@@ -11,8 +11,9 @@ import (
 
 // DecodedSize bounds the memory that decoding body and answering for its events takes.
 func DecodedSize(body []byte) int {
-	const perField, perEvent = 48, 512
-	return 2*len(body) + mostFields(body)*perField + min(len(body)/2, api.MaxEvents, 1+bytes.Count(body, []byte(",")))*perEvent
+	// Its strings are copied as text, as updates, as commands and as frames.
+	const copies, perField, perEvent = 4, 48, 512
+	return copies*len(body) + mostFields(body)*perField + min(len(body)/2, api.MaxEvents, 1+bytes.Count(body, []byte(",")))*perEvent
 }
 
 // Room holds the lists of a decoded request, which is valid until the Room is used again.

@@ -25,6 +25,9 @@ func (e *Encoder) Values(checked *api.CheckResult) {
 	if staleness > 0 {
 		e.staleness(staleness)
 	}
+	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.RefusingWrites }) {
+		e.raw(`,"refusing_writes":true`)
+	}
 	if checked.Result != nil {
 		e.result(`,"result":`, checked.Result)
 	}

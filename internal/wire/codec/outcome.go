@@ -84,7 +84,7 @@ func (o Outcome) Err() *api.Error {
 	case Filled:
 		return api.Errorf(api.CodeInvalid, "only: names an object that is already complete, and may hold this event; lately repair corrects such an object")
 	case Overloaded:
-		return api.Errorf(api.CodeOverloaded, "the shard can't take this entity's events now")
+		return api.Errorf(api.CodeOverloaded, "the shard can't take this entity's events now: it is too busy, or short of memory")
 	case WrongSchema:
 		return api.Errorf(api.CodeUnavailable, "the schema is changing")
 	default:

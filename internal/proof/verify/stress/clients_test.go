@@ -99,7 +99,7 @@ func TestGarbage(t *testing.T) {
 			t.Errorf("node %d of cluster %x, posing as a peer, got %v", stranger.From, stranger.Cluster, err)
 		}
 	}
-	s.checkPeakMemory(budget + workingMemory)
+	s.checkPeakMemory(budget + workingMemory(budget))
 	s.finish()
 }
 
@@ -111,6 +111,22 @@ func fitsGarbage(kind codec.Kind, outcomes []byte) bool {
 		allowed = append(allowed, codec.WrongSchema, codec.Saved)
 	}
 	return len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(o byte) bool { return !slices.Contains(allowed, codec.Outcome(o)) })
+}
+
+// TestManyStalledConnections has each of many clients hold a little, and all together more than a node may keep.
+func TestManyStalledConnections(t *testing.T) {
+	const clients, held = 1500, 250 << 10
+	budget := 64 * mib
+	s := start(t, withBudget(&budget))
+	unfinishedFrame := append(binary.LittleEndian.AppendUint32(nil, held+1), make([]byte, held)...)
+	for range clients {
+		conn := s.upgrade(0)
+		s.must(conn.SetDeadline(time.Now().Add(patience)))
+		_, _ = conn.Write(unfinishedFrame) // the node may hang up
+	}
+	s.awaitWrites("beside stalled clients")
+	s.checkPeakMemory(workingMemory(budget))
+	s.finish()
 }
 
 // TestSlowAndVanishedClients has clients hold over twice as much unfinished or
@@ -142,7 +158,7 @@ func TestSlowAndVanishedClients(t *testing.T) {
 	}
 	sending.Wait()
 	s.awaitWrites("beside stalled clients")
-	s.checkPeakMemory(budget + workingMemory)
+	s.checkPeakMemory(budget + workingMemory(budget))
 
 	for _, conn := range conns {
 		_ = conn.SetLinger(0) // a reset, as from a machine that has rebooted

@@ -21,11 +21,12 @@ import (
 )
 
 const (
-	mib = 1 << 20
-	// workingMemory is what a node may use beyond its budget, whatever clients do.
-	workingMemory = 768 * mib
-	patience      = time.Minute
+	mib      = 1 << 20
+	patience = time.Minute
 )
+
+// workingMemory is what docs/operations.md allows a node beside its entities and IDs, whatever clients do.
+func workingMemory(budget int) int { return 256*mib + budget/8 }
 
 // subject is a cluster with ordinary traffic on it.
 type subject struct {

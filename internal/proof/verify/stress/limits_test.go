@@ -71,7 +71,7 @@ func TestOverload(t *testing.T) {
 	}
 	clients.Wait()
 	t.Logf("by the binary protocol, %d updates were taken and %d commands refused", taken.Load(), refused.Load())
-	s.checkPeakMemory(budget + workingMemory)
+	s.checkPeakMemory(budget + workingMemory(budget))
 	s.finish()
 	f.audit()
 	if taken.Load() == 0 {
@@ -119,7 +119,7 @@ func TestMemoryBudget(t *testing.T) {
 	if result := f.send(events, keyBytes); result.saved > 0 {
 		t.Errorf("a full cluster saved %d more events", result.saved)
 	}
-	s.checkPeakMemory(small + workingMemory)
+	s.checkPeakMemory(small + workingMemory(small))
 	f.audit() // a full cluster still answers, and has evicted nothing
 
 	budgets[2] = large
@@ -167,7 +167,7 @@ func TestFullDisk(t *testing.T) {
 			t.Fatalf("with every disk full, the refusals were %v", f.refusals)
 		}
 	}
-	s.checkPeakMemory(budget + workingMemory)
+	s.checkPeakMemory(budget + workingMemory(budget))
 
 	for _, path := range ballast {
 		s.must(os.Remove(path))

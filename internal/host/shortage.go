@@ -1,0 +1,70 @@
+package host
+
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+// Room says what a node, or a shard, is short of.
+type Room struct {
+	Memory   pressure.Level
+	DiskFull bool
+}
+
+const (
+	// roomLasts is how long a silent peer's Room is believed. One that has only paused will have to apply all that it missed.
+	roomLasts = 3 * time.Second
+	// refusalShows is how long answers tell of a refused event.
+	refusalShows = 2 * time.Second
+)
+
+// SetRoom reports this node's room. Heartbeats pass it on.
+func (h *Host) SetRoom(room Room) {
+	if room != h.room {
+		h.room, h.tickAt, h.beatAt = room, h.now.Mono, h.now.Mono
+	}
+}
+
+// roomOf combines the rooms of a shard's voters. A secondary must apply whatever commits, so the
+// fullest memory decides. A full disk only stalls its own copy, which matters once those with room are no majority.
+func (h *Host) roomOf(g *group) (shard Room) {
+	if g.id == shardmap.Catalog {
+		return shard
+	}
+	voters, fullDisks, heard := g.copy.Voters(), 0, 0
+	for _, id := range voters {
+		room := h.room
+		if id != h.self {
+			i, known := h.findPeer(id)
+			if !known || h.now.Mono-h.peers[i].heardAt > roomLasts {
+				continue
+			}
+			room = h.peers[i].last.Room
+		}
+		shard.Memory = max(shard.Memory, room.Memory)
+		heard++
+		if room.DiskFull {
+			fullDisks++
+		}
+	}
+	shard.DiskFull = fullDisks > 0 && 2*(heard-fullDisks) <= len(voters)
+	return shard
+}
+
+// NoteRefusal makes the shard's answers say, for a while, that it turns events away.
+// It is for refusals that the View doesn't show.
+func (g *Gate) NoteRefusal(id shardmap.ShardID, now replica.Instant) {
+	if slot, ok := g.slot(id); ok {
+		g.refusingUntil[slot].Store(int64(now + refusalShows))
+	}
+}
+
+// refusesWrites reports whether a shard is turning events away. Only its primary knows whether
+// a shortage of memory has led to that, so another copy assumes that it has.
+func (g *Gate) refusesWrites(id shardmap.ShardID, v *View, now replica.Instant) bool {
+	slot, _ := g.slot(id)
+	return v.Writes.Lasting() || int64(now) < g.refusingUntil[slot].Load() || !v.Leads && v.Room != Room{}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// shortage applies package pressure to the writes of shards that are short of memory on some copy's node.
+// Keys are spread by a hash, so a primary sees the same mix of traffic as that node, and needs only its level.
+type shortage struct {
+	mu     sync.Mutex
+	demand *pressure.Demand
+}
+
+// refusedForMemory marks the updates of a live command that there is no memory for. It returns nil if there are none.
+func (n *Node) refusedForMemory(shard shardmap.ShardID, command []byte) []bool {
+	view := n.gate.View(shard)
+	if view == nil || view.Memory == pressure.None {
+		return nil
+	}
+	// A refusal covers all of an entity's updates in the command, so that their order is kept.
+	classOf := map[string]pressure.Class{}
+	for key := range codec.Keys(command) {
+		if _, seen := classOf[string(key)]; seen {
+			continue
+		}
+		class := pressure.Class{Type: uint32(knownType(n.shards.Load().Schema, key)), Kind: pressure.Known}
+		if !view.Machine.Shard.Holds(key) {
+			class.Kind = pressure.New
+		} else if n.hot.isGreedy(shard, key) {
+			class.Kind = pressure.Hot
+		}
+		classOf[string(key)] = class
+	}
+
+	s, at := &n.shortage, systemClock{}.Mono()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.demand.Advance(at)
+	for key, bytes := range codec.Keys(command) {
+		s.demand.Add(classOf[string(key)], bytes)
+	}
+	var refused []bool
+	count := 0
+	for key := range codec.Keys(command) {
+		refuses := s.demand.Refuses(view.Memory, classOf[string(key)])
+		refused = append(refused, refuses)
+		if refuses {
+			count++
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	n.meters.refuse("memory_short_updates", count)
+	n.gate.NoteRefusal(shard, at)
+	return refused
+}
+
+// knownType returns 0 for a type that the schema lacks, so that a client can't make up classes.
+func knownType(s *schema.Schema, key []byte) schema.EntityID {
+	if entity := s.EntityByID(codec.EntityOf(key)); entity != nil {
+		return entity.ID
+	}
+	return 0
+}
+
+// isGreedy reports whether an entity takes more than its share of the node's bytes.
+func (h *hotEntities) isGreedy(shard shardmap.ShardID, key []byte) bool {
+	return slices.ContainsFunc(h.hottest(), func(e hotEntity) bool {
+		return e.shard == shard && flow.IsHot(e.share) && e.key == string(key)
+	})
+}

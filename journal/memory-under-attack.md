@@ -1,0 +1,66 @@
+# Memory under attack
+
+**Decision.** The last eighth of the budget is a reserve for known entities, and a shard refuses by class of update, the
+flooding ones first (`internal/pressure`). Everything that a client can make a node hold has a bound that all connections
+share, and the collector is held to the sum. Answers say when their shard is turning events away.
+
+## The problem
+
+Every bound was for one request or one connection, and the budget was one switch. We wrote the tests in
+`verify/stress/memory_test.go` first. They ran with three nodes and `--memory 256MiB`, on a machine that other work kept
+overloaded, so the waits show only the order of things.
+
+| | before | after |
+| --- | --- | --- |
+| 100 Go clients read one 10 MB sequence: the highest resident memory | 2,367 MiB | 140 MiB |
+| the longest wait of a neighbour's check meanwhile | 9.9 s | 22 ms |
+| the same over HTTP | 655 MiB | 256 MiB |
+| twelve posts of 13 MiB, of long strings | 1,418 MiB; two failed after 30 s | 254 MiB; all saved |
+| twelve posts of tiny fields | 681 MiB | 277 MiB |
+| a payment with a known card, during a flood of new ones | failed after its whole minute | saved, and counted |
+
+The flow of writes was replaced between the two columns. Before that, and with these bounds, the same memory figures
+were 179, 253, 281 and 267 MiB.
+
+## What to refuse
+
+A secondary must apply whatever commits, so only a primary can refuse, and it may not be the node that is short. Keys are
+spread by a hash, so every node sees the same mix of traffic. The short node therefore sends only a level, in two spare
+bits of its heartbeat, and each primary decides from the traffic that it sees. No log entry changes its meaning.
+
+| option | verdict (all but the last by reasoning) |
+| --- | --- |
+| A quota for each entity type | The operator must guess it, and the bot fills the card's quota, which stops known cards too. |
+| Refuse the type whose bytes grew most lately | Refusing ends the growth, so the type opens again. Counting what is *asked for* doesn't oscillate. |
+| Refuse every new entity in the reserve | A bot with new cards would stop sign-ups of accounts. It is now the second level. |
+| Refuse only new entities | The bot's events still reach its device and merchant, whose sets and IDs then fill the reserve. |
+| **Classes of type and kind (new, hot, known), refused when they flood** | Chosen. One rule covers new cards, one hot card, and a bot spread over many merchants. |
+
+A first draft called the largest class a flood, whatever its size. After the bot leaves, that is the known cards. So a
+flood must also be fast enough to use up the reserve within an hour.
+
+A bot that spreads over millions of *known* cards looks like customers, and still stops the card type at the second level.
+A new card that is honest is refused with the bot's. Its answer is 0, with `refusing_writes`.
+
+`Record` still retries until its context ends, because its caller may be a stream's consumer that must not lose the
+event. Only a check gives up at once.
+
+## Large answers
+
+A read is first tried with room for 64 KiB. If it needs more, it goes to one goroutine that builds one answer at a time,
+rests three times as long as it worked, and waits while 16 MiB of its answers are untaken. Building it in the connection's
+own goroutine was simpler, but a node's HTTP callers share one connection, so their small checks would wait behind it.
+The price is throughput: about 30 answers of 10 MB a second.
+
+## Where the rest went
+
+Our guess for the large posts was the bodies. Heap profiles showed four other things:
+
+- 64 MB of outgrown buffers for one 13 MB post. Each encoded update pointed into the array of its moment, and kept it.
+- 1.8 GB of garbage from bodies that were read almost whole and then refused. An announced size that can't fit is now
+  refused before it is read. It still reserves nothing, so a caller that stalls holds only what it sent.
+- A post's strings are copied four times on their way, and were charged twice. Answers weren't charged at all.
+- Go lets the heap double. With the other bounds but no limit on the collector, a node still reached 716 MiB.
+
+Closing the connection that passes the shared bound would punish whoever came last, while those that stall stay. So the
+longest silent are closed.
