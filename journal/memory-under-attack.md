@@ -60,7 +60,7 @@ Our guess for the large posts was the bodies. Heap profiles showed four other th
 - 1.8 GB of garbage from bodies that were read almost whole and then refused. An announced size that can't fit is now
   refused before it is read. It still reserves nothing, so a caller that stalls holds only what it sent.
 - A post's strings are copied four times on their way, and were charged twice. Answers weren't charged at all.
-- Go lets the heap double. With the other bounds but no limit on the collector, a node still reached 716 MiB.
+- Go lets the heap double. A limit on the collector alone took the peak from 716 MiB to 448.
 
 Closing the connection that passes the shared bound would punish whoever came last, while those that stall stay. So the
 longest silent are closed.

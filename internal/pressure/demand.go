@@ -42,11 +42,11 @@ func NewDemand(budget int64) *Demand {
 
 // Advance lets earlier demand fade. now is a reading of a monotonic clock.
 func (d *Demand) Advance(now time.Duration) {
-	halvings := (now - d.halvedAt) / halfLife
+	halvings := int64((now - d.halvedAt) / halfLife)
 	if halvings <= 0 {
 		return
 	}
-	d.halvedAt += halvings * halfLife
+	d.halvedAt += time.Duration(halvings) * halfLife
 	d.largest >>= halvings
 	d.largestNew >>= halvings
 	for class := range d.bytes {
