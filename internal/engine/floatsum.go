@@ -145,17 +145,23 @@ func (st *store) addChildren(s *floatSum, branches []branch, height uint8) {
 	}
 }
 
-// resum works a node's floatSum out anew, if it has one.
-func (st *store) resum(node arena.Ref, height uint8) {
-	if st.header(node).sum() != 0 {
-		sum := st.sumOf(node)
-		*sum = floatSum{}
-		st.addChildren(sum, st.branches(node), height-1)
+// newFloatSum returns a block with the sum of all that is below some branches.
+func (st *store) newFloatSum(branches []branch, height uint8) arena.Ref {
+	ref := st.alloc(floatSumClass)
+	sum := arena.At[floatSum](st.pool, ref)
+	*sum = floatSum{}
+	st.addChildren(sum, branches, height)
+	return ref
+}
+
+// trackLeaf takes a leaf's rows out of the floatSums on a path if sign is -1, and puts them in if it is 1.
+func (st *store) trackLeaf(p *path, data []byte, sign int64) {
+	if p.tree.fold == foldFloat {
+		st.trackFloats(p, data, sign)
 	}
 }
 
-// trackLeaf takes a leaf's rows out of the sums above it if sign is -1, and puts them in if it is 1.
-func (st *store) trackLeaf(p *path, data []byte, sign int64) {
+func (st *store) trackFloats(p *path, data []byte, sign int64) {
 	if _, followed := st.following(p); !followed {
 		return
 	}

@@ -61,15 +61,24 @@ func (st *store) branches(node arena.Ref) []branch {
 }
 
 func (st *store) newNode(t *tree, height uint8, branches []branch) arena.Ref {
-	var sum arena.Ref
 	if t.fold == foldFloat {
-		sum = st.alloc(floatSumClass)
+		return st.allocNode(branches, st.newFloatSum(branches, height-1))
 	}
+	return st.allocNode(branches, 0)
+}
+
+func (st *store) allocNode(branches []branch, sum arena.Ref) arena.Ref {
 	node := st.alloc(nodeClass(len(branches)))
 	*st.header(node) = newNodeHeader(len(branches), sum)
 	copy(st.branches(node), branches)
-	st.resum(node, height)
 	return node
+}
+
+// replaceNode gives a node other branches to the same rows, and returns where it is now.
+func (st *store) replaceNode(node arena.Ref, branches []branch) arena.Ref {
+	header := *st.header(node)
+	st.free(node, nodeClass(header.branches()))
+	return st.allocNode(branches, header.sum())
 }
 
 func (st *store) freeNode(node arena.Ref) {
@@ -219,18 +228,14 @@ func (leaf *leafEdit) open(st *store, p *path) {
 	leaf.span.open(&st.heap, p.leaf)
 	st.preserveLeaf(p.tree, leaf.block)
 	leaf.bytesBefore, leaf.rowsBefore = len(leaf.block), p.tree.content.rowsIn(leaf.bytes())
-	if p.tree.fold == foldFloat {
-		st.trackLeaf(p, leaf.bytes(), -1)
-	}
+	st.trackLeaf(p, leaf.bytes(), -1)
 }
 
 // closeLeaf stores a changed leaf, and removes it if it is empty.
 func (st *store) closeLeaf(o *object, p *path, leaf *leafEdit) {
 	t, length := p.tree, len(leaf.block)
 	t.rows += int64(t.content.rowsIn(leaf.bytes()) - leaf.rowsBefore)
-	if t.fold == foldFloat {
-		st.trackLeaf(p, leaf.bytes(), 1)
-	}
+	st.trackLeaf(p, leaf.bytes(), 1)
 	if len(leaf.bytes()) == 0 {
 		leaf.free()
 		st.unlink(p)
@@ -280,6 +285,7 @@ func (st *store) splitLeaf(o *object, p *path) {
 	leaf.compact()
 	st.closeLeaf(o, p, &leaf)
 	st.countLeaf(o, p.tree, &upper)
+	st.trackLeaf(p, upper.bytes(), 1)
 	st.graft(p, st.branchTo(p.tree, p.leaf), st.branchTo(p.tree, upper.ref))
 }
 
@@ -303,6 +309,7 @@ func (st *store) addLeaf(o *object, t *tree, leaf *span) {
 		target = latest(target.key)
 	}
 	st.seek(&p, t, target)
+	st.trackLeaf(&p, leaf.bytes(), 1)
 	if found := st.branchTo(t, p.leaf); added.before(found.position) {
 		st.graft(&p, added, found)
 	} else {
@@ -318,20 +325,20 @@ func (st *store) graft(p *path, left, right branch) {
 		old := st.branches(node)
 		old[at].child, old[at].sum = left.child, left.sum
 		if !split {
-			st.resum(node, height)
 			left = branch{child: node, sum: t.fold.branches(old)}
 			continue
 		}
 		branches := append(append(append(st.scratch.branches[:0], old[:at+1]...), right), old[at+1:]...)
 		st.scratch.branches = branches
-		st.freeNode(node)
 		split = len(branches) > t.fold.maxBranches()
-		if split {
-			upper := branches[len(branches)/2:]
-			right = branch{upper[0].position, st.newNode(t, height, upper), t.fold.branches(upper)}
-			branches = branches[:len(branches)/2]
+		if !split {
+			left = branch{child: st.replaceNode(node, branches), sum: t.fold.branches(branches)}
+			continue
 		}
-		left = branch{child: st.newNode(t, height, branches), sum: t.fold.branches(branches)}
+		st.freeNode(node)
+		lower, upper := branches[:len(branches)/2], branches[len(branches)/2:]
+		left = branch{child: st.newNode(t, height, lower), sum: t.fold.branches(lower)}
+		right = branch{upper[0].position, st.newNode(t, height, upper), t.fold.branches(upper)}
 	}
 	if t.root = left.child; split {
 		t.height++
@@ -356,11 +363,11 @@ func (st *store) unlink(p *path) {
 		old, at := st.branches(p.nodes[level]), int(p.at[level])
 		rest := append(append(st.scratch.branches[:0], old[:at]...), old[at+1:]...)
 		st.scratch.branches = rest
-		st.freeNode(p.nodes[level])
 		if len(rest) == 0 {
+			st.freeNode(p.nodes[level])
 			continue
 		}
-		st.link(p, level, st.newNode(t, t.height-uint8(level), rest))
+		st.link(p, level, st.replaceNode(p.nodes[level], rest))
 		for t.height > 0 && len(st.branches(t.root)) == 1 {
 			child := st.branches(t.root)[0].child
 			st.freeNode(t.root)

@@ -74,8 +74,18 @@ func TestFloatWindowsAreExactInTreesOfAnyShape(t *testing.T) {
 			want, _ := exactly(0).Sub(newer[oldest+1], newer[newest]).Float64()
 			r.want(q, fmt.Sprint(want))
 		}
-		r.restart()
+		// A snapshot that writes overtake has its leaves out of order.
+		sn := r.shard.Snapshot()
+		r.must(r.chunk(api.Import{Job: "zeros", Chunk: r.index, UniqueIDs: true, Events: zerosAt(random.Perm(buckets)[:500])}))
+		r.restartFrom(drain(sn))
 	}
+}
+
+func zerosAt(ages []int) (events []api.Event) {
+	for _, age := range ages {
+		events = append(events, event("e", noon-int64(age)*minute, api.String("k", "k"), api.Float("x", 0)))
+	}
+	return events
 }
 
 // BenchmarkFloatSum asks about 400 days of one-minute buckets.
