@@ -105,7 +105,7 @@ func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
 			known.Done = known.Done || job.Done
 			return known, nil
 		}
-		size += 64 + len(known.Name) + len(known.Note)
+		size += s.sizeOf(known)
 	}
 	if size > maxJobBytes {
 		return nil, api.Errorf(api.CodeTooLarge, "job: the catalog is full, with %d import jobs; send more chunks under one job", len(s.jobs))
@@ -119,6 +119,15 @@ func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
 	}
 	s.jobs = append(s.jobs, job)
 	return &job, nil
+}
+
+// sizeOf is what a job counts toward maxJobBytes. JSON can take six bytes for one of a name, and a catalog too large
+// for its checkpoint could never trim its log. The first release took no account of that.
+func (s *State) sizeOf(job *Job) int {
+	if s.current.Rules < codec.RulesV2 {
+		return 64 + len(job.Name) + len(job.Note)
+	}
+	return 128 + 6*len(job.Name) + len(job.Note)
 }
 
 // snapshot is the catalog's checkpoint. Its format is the version of its map's rules.
