@@ -400,7 +400,10 @@ components:
         object: {type: string, description: Left out only when `seen` asks about the entity itself.}
         window: {type: string, example: 1h30m}
         since: {$ref: "#/components/schemas/Time"}
-        last: {type: integer, minimum: 1, description: How many items of a sequence; by default its limit.}
+        until: {$ref: "#/components/schemas/Time"}
+        ago: {type: string, example: 7d, description: "Instead of until: how long ago the window of a counter or sequence ended."}
+        last: {type: integer, minimum: 1, description: "How many items of a sequence, by default all; or how many of a set's listed members."}
+        skip: {type: integer, minimum: 0, description: How many of a sequence's newest items to leave out.}
         member: {$ref: "#/components/schemas/Scalar"}
         seen: {type: string, enum: [first, last]}
     Answer:
@@ -408,10 +411,11 @@ components:
       description: Has one of value, items and time; or, in a partial check, only an error.
       additionalProperties: false
       properties:
-        value: {type: number, nullable: true, description: Null for the minimum or maximum of nothing.}
+        value: {type: number, nullable: true, description: "Null for a statistic of too few events. An int or a decimal is exact, and may have more digits than a double."}
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
         time: {type: string, format: date-time, nullable: true, description: Null if it was never seen.}
         from: {type: string, format: date-time}
+        until: {type: string, format: date-time, description: "Where the window ends, if the question has until or ago."}
         complete: {type: boolean}
         reason: {type: string, description: Why it is not complete.}
         served: {$ref: "#/components/schemas/Served"}

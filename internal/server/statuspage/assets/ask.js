@@ -69,7 +69,7 @@ function showObject() {
   const keep = object()?.keep_ms ?? entity().seen_keep_ms;
   const [unit, size] = Object.entries({d: 864e5, h: 36e5, m: 6e4, s: 1e3, ms: 1}).find(([, size]) => keep % size === 0);
   byId('window').value = keep / size + unit;
-  byId('member').value = '';
+  byId('member').value = byId('ago').value = '';
   offerMember();
   forgetAnswer();
 }
@@ -77,6 +77,8 @@ function showObject() {
 function offerMember() {
   byId('member-label').hidden = object()?.kind !== 'distinct';
   if (byId('member-label').hidden) byId('member').value = '';
+  byId('ago-label').hidden = !object() || object().kind === 'distinct';
+  if (byId('ago-label').hidden) byId('ago').value = '';
 }
 
 // An answer stands only under the question that it answers, so any edit removes it, and any reply still on its way.
@@ -100,8 +102,10 @@ async function ask(event) {
   byId('answer').replaceChildren(el('p', {className: 'quiet'}, 'Asking…'));
   let shown;
   try {
-    const reply = await call('v1/check', {questions: [typedQuestion()]});
-    shown = describe(reply.answers[0]);
+    const question = typedQuestion();
+    const listing = object()?.list && !question.member ? [{...question, last: object().list}] : [];
+    const [answer, members] = (await call('v1/check', {questions: [question, ...listing]})).answers;
+    shown = [...describe(answer), members?.items.length ? tableOf(members.items) : ''];
   } catch (error) {
     shown = [el('p', {className: 'bad'}, `${error.message.replace(/^questions\[0\][.:] ?/, '')}.`)];
   }
@@ -113,16 +117,17 @@ function typedQuestion() {
     entity: entity().name,
     key: keyInputs().map(input => unspell(input.value)),
     window: byId('window').value.trim() || undefined,
+    ago: byId('ago').value.trim() || undefined,
     member: unspell(byId('member').value) || undefined,
     ...(object() ? {object: object().name} : {seen: byId('object').value.split(' ')[1]}),
   };
 }
 
-function describe({value, time, items, from, complete, reason, served}) {
+function describe({value, time, items, from, until, complete, reason, served}) {
   return [
     el('span', {className: 'value'}, items ? `${items.length} ${items.length === 1 ? 'item' : 'items'}` : value ?? time ?? 'none'),
     complete ? '' : el('p', {className: 'warn'}, `Incomplete: ${reason}.`),
-    el('p', {className: 'quiet'}, `From ${from}. Answered at ${new Date().toLocaleTimeString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
+    el('p', {className: 'quiet'}, `From ${from}${until ? ` until ${until}` : ''}. Answered at ${new Date().toLocaleTimeString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
     items?.length ? tableOf(items) : '',
   ];
 }
