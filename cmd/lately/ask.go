@@ -133,7 +133,7 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 			q.Object = rest[0]
 		}
 		if object := entity.Object(q.Object); object != nil && q.Window == 0 && q.Since.IsZero() && c.seen == "" {
-			q.Window = keepOf(object) - q.Ago
+			q.Window = max(keepOf(object)-q.Ago, time.Duration(max(object.Bucket, 1))*time.Millisecond)
 			if !q.Until.IsZero() {
 				q.Window = 0 // it would reach past the keep, so a counter needs one of its own
 			}

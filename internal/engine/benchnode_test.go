@@ -50,7 +50,8 @@ func newBenchNode(b *testing.B, w *workload.Workload) *benchNode {
 	n.builders, n.jobs = make([]codec.Builder, *benchShards), make([]Job, *benchShards)
 	for i := range *benchShards {
 		n.shards = append(n.shards, NewShard(n.pool, testSecret, i, *benchShards))
-		n.jobs[i] = Job{Shard: n.shards[i], Stamp: noon, Data: codec.AppendCommand(nil, codec.SetSchema(n.codec.Schema()))}
+		entry := codec.AppendCommand(codec.AppendCommand(nil, codec.SetRules(codec.NewestRules)), codec.SetSchema(n.codec.Schema()))
+		n.jobs[i] = Job{Shard: n.shards[i], Stamp: noon, Data: entry}
 	}
 	n.applier.Apply(n.jobs)
 	b.Cleanup(func() {
