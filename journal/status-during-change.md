@@ -1,7 +1,7 @@
 # Status and readiness while things move
 
 **Decision.** A node remembers, for each copy, when it last did its part and when its epoch or voters last changed. A wait of
-under five seconds doesn't make the node unready. If it follows such a change, the shard is `moving`. "Safe to stop" ignores all
+under five seconds doesn't make the node unready, nor does a longer one in which the copy keeps applying. If it follows such a change, the shard is `moving`. "Safe to stop" ignores all
 this, and goes by the present moment.
 
 ## The problem
@@ -29,3 +29,16 @@ The last `waiting` was a handover seen at both looks, and the second look's find
 A restarted node gets no grace until it has been ready once. Its copies really were missing, and a rolling upgrade waits for them.
 Nor does a copy that is cut off from its majority: a first version gave it the grace too, and a test that expects such a node to be
 unready at once rightly failed.
+
+## A grace alone was not enough
+
+We took the failures at a peak to be short lapses. To check, we polled `/readyz` on three nodes that shared one core, while `lately bench`
+imported its history as fast as they took it. There the secondaries stay behind for as long as the import lasts.
+
+| version | polls | 503 |
+| --- | --- | --- |
+| the first release | 2,067 | 1,973 |
+| a grace of five seconds | 1,962 | 1,753 |
+| a copy that keeps applying is well | 1,212 | 0 |
+
+A copy that has used up its grace, as after a long freeze, must catch up wholly before its node is ready again.

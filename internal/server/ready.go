@@ -47,7 +47,7 @@ func (m *member) watchLapses(ctx context.Context) {
 
 // readiness tells a passing lapse from trouble. On a busy node some copy or other is often a moment behind, as all
 // are after a handover, and a load balancer that dropped the node for it would do so at the peak. So a node is first
-// ready when all its copies have caught up at once, and stays so until one of them has waited for the whole grace,
+// ready when all its copies have caught up at once, and stays so until one of them has been stuck for the whole grace,
 // or has lost its majority.
 type readiness struct {
 	self   shardmap.NodeID
@@ -61,9 +61,9 @@ type readiness struct {
 }
 
 type copyHistory struct {
-	epoch  uint64
-	voters []shardmap.NodeID
-	// changed is when those last changed, and well when the copy last did its part, or had none.
+	epoch, applied uint64
+	voters         []shardmap.NodeID
+	// changed is when the epoch or the voters last changed, and well when the copy last did its part, or had none.
 	changed, well time.Time
 }
 
@@ -84,7 +84,10 @@ func (r *readiness) judge(now time.Time, caughtUp bool, report *admin.Report) bo
 		// A copy that is being made for a move is in no majority. One that the node started with was missed from then on.
 		beingMade := !known || !slices.Contains(c.Voters, r.self)
 		restarting := !r.wasReady && slices.Contains(r.opened.Group(c.Shard).Have, r.self)
-		if c.Wait == "" || beingMade && !restarting {
+		// Under enough load a secondary stays behind for as long as the load lasts. It is well if it keeps applying.
+		keepsApplying := c.Wait == string(replica.WaitForCatchUp) && c.Applied > history.applied && now.Sub(history.well) < lapseGrace
+		history.applied = c.Applied
+		if c.Wait == "" || keepsApplying || beingMade && !restarting {
 			history.well = now
 		}
 		copies[c.Shard] = history

@@ -38,7 +38,14 @@ func TestOnlyALastingWaitMakesANodeUnready(t *testing.T) {
 		watch("busy", 2, lagging, well, true, false)
 		watch("busy", 2, well, lagging, true, false)
 	}
-	watch("left behind", 6, lagging, well, false, false)
+	applying := lagging
+	for range 60 {
+		applying.Applied++
+		watch("always behind at a peak", 1, applying, well, true, false)
+	}
+	watch("left behind", 6, applying, well, false, false)
+	applying.Applied++
+	watch("on its way back", 1, applying, well, false, false)
 	watch("caught up", 1, well, well, true, false)
 	peers = []admin.PeerReport{{ID: 2, SilentMs: 2000}, {ID: 3}}
 	watch("in a failover", 1, lagging, well, true, false)
