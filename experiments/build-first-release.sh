@@ -15,5 +15,5 @@ trap 'rm -rf "$tree"' EXIT
 
 git archive 89c2b74 | tar -x -C "$tree"
 rm -r "$tree/internal/proof/bench"
-cp -R internal/proof/bench "$tree/internal/proof/"
+cp -R internal/proof/bench internal/proof/oracle internal/proof/workload "$tree/internal/proof/"
 go build -C "$tree" -o "$out/lately" ./cmd/lately

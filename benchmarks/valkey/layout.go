@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // Each object of each entity is one sorted set, scored by time. An entity's sets
@@ -117,7 +117,7 @@ func (l *layout) appendItem(dst []byte, o *workload.Object, e *workload.Event) [
 	return dst
 }
 
-func readItem(member []byte) model.Item {
+func readItem(member []byte) oracle.Item {
 	at, size := binary.Uvarint(member[idBytes:])
 	present, rest := workload.FieldSet(member[idBytes+size]), member[idBytes+size+1:]
 	var e workload.Event
@@ -128,7 +128,7 @@ func readItem(member []byte) model.Item {
 			rest = rest[size:]
 		}
 	}
-	return model.Item{Time: int64(at), Digest: e.Digest(workload.AllFields)}
+	return oracle.Item{Time: int64(at), Digest: e.Digest(workload.AllFields)}
 }
 
 func roundDown(ms int64, bucket time.Duration) int64 { return ms - ms%max(bucket.Milliseconds(), 1) }
@@ -159,8 +159,8 @@ func (l *layout) ask(pipelines []commands, q workload.Question, e *workload.Even
 }
 
 // answer reads the replies to what ask sent. Items are decoded only if they are wanted.
-func answer(r *replies, o *workload.Object, q workload.Question, now time.Time, wantItems bool) model.Answer {
-	a := model.Answer{From: windowStart(o, q, now)}
+func answer(r *replies, o *workload.Object, q workload.Question, now time.Time, wantItems bool) oracle.Answer {
+	a := oracle.Answer{From: windowStart(o, q, now)}
 	total := func() (n int64) {
 		if r.integer() > 0 {
 			n, _ = strconv.ParseInt(string(r.bulk()), 10, 64) // garbage gives 0, which the model judges

@@ -12,7 +12,7 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/bench"
 	"github.com/latelydb/lately/internal/proof/bench/load"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 const (

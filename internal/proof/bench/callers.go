@@ -11,7 +11,7 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/bench/load"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 const (

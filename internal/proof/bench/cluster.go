@@ -17,8 +17,8 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench/load"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/target"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
 	"github.com/latelydb/lately/internal/proof/verify/faults"
+	"github.com/latelydb/lately/internal/proof/workload"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 )

@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/proof/oracle"
 )
 
 // conductor carries out one scenario on one cluster, with load processes on this machine.
@@ -34,7 +34,7 @@ type conductor struct {
 	floors   probe.Floors
 
 	botLedger string
-	verdict   model.Verdict // of every phase so far
+	verdict   oracle.Verdict // of every phase so far
 	figures   map[string]float64
 }
 

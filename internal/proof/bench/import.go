@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // importBeside runs "lately import" on the load's CPUs, with the history of a second population.

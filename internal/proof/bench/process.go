@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/proof/bench/load"
-	"github.com/latelydb/lately/internal/proof/bench/model"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 const (
@@ -154,7 +154,7 @@ func loadHistory(ctx context.Context, out io.Writer, target Target, at Endpoint,
 	})
 	if worker == 0 {
 		group.Go(func() error {
-			m := model.New(w)
+			m := oracle.New(w)
 			if err := load.Learn(ctx, m, w, h); err != nil {
 				return err
 			}
@@ -233,7 +233,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 			config.Shape, clientCount = load.Shapes[0], 1
 		}
 		config.Plan.Length, config.Plan.ChecksPerSec, config.Plan.Peak = p.botLength(), workload.BotChecksPerSec, workload.Peak{}
-		config.Model = model.New(config.Workload)
+		config.Model = oracle.New(config.Workload)
 		warmup, delay = 0, p.Warmup+p.BotAfter
 		if !config.Workload.OnlyAsks {
 			p.Ledger = "" // its entities are new with each seed
@@ -242,7 +242,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	keepsLedger := p.worker == 0 && p.Ledger != ""
 	var err error
 	if keepsLedger {
-		if config.Model, err = model.Open(p.Ledger, config.Workload); err != nil {
+		if config.Model, err = oracle.Open(p.Ledger, config.Workload); err != nil {
 			return nil, fmt.Errorf(`--ledger must be the file that "bench load" wrote: %w`, err)
 		}
 	}
@@ -275,7 +275,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 	config.Plan.Start = start.Add(delay)
 	if keepsLedger {
-		if err := model.Announce(p.Ledger, config.Plan); err != nil {
+		if err := oracle.Announce(p.Ledger, config.Plan); err != nil {
 			return nil, err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench/load"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 func idleDefaults(o *options, given func(string) bool) {

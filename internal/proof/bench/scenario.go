@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // scenario is something that happens to a loaded cluster under steady traffic.

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // A load that any laptop bears beside three nodes: 4,000 events and 600 checks a second.

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // Import saves every workers-th chunk of h, from chunk number worker on, with
@@ -38,7 +38,7 @@ func Import(ctx context.Context, store Store, w *workload.Workload, h workload.H
 }
 
 // Learn adds all of h to m as saved, whichever processes import it.
-func Learn(ctx context.Context, m *model.Model, w *workload.Workload, h workload.History) error {
+func Learn(ctx context.Context, m *oracle.Model, w *workload.Workload, h workload.History) error {
 	// Chunks are generated in parallel and entered in turn, which keeps them in order of time.
 	lanes := make([]chan []workload.Event, runtime.GOMAXPROCS(0))
 	for i := range lanes {

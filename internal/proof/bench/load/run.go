@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 const (
@@ -35,7 +35,7 @@ type Config struct {
 	Workload   *workload.Workload
 	Plan       workload.Plan
 	Worker     int
-	Model      *model.Model // worker 0's; it is brought up to date
+	Model      *oracle.Model // worker 0's; it is brought up to date
 	ClockSlack time.Duration
 	Shape      Shape
 	Neighbours bool // keep a series of the checks that the store marks as Neighbour
@@ -45,7 +45,7 @@ type run struct {
 	Config
 	store Store
 	part  *report.Part
-	judge *model.Judge
+	judge *oracle.Judge
 	start time.Time // Plan.Start, on the monotonic clock
 
 	checks, batches sync.Pool
@@ -84,7 +84,7 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 		return nil, fmt.Errorf("ready only %v after the start: choose a later --start-at", late.Round(time.Millisecond))
 	}
 	if config.Model != nil {
-		r.judge = model.NewJudge(config.Model, config.ClockSlack)
+		r.judge = oracle.NewJudge(config.Model, config.ClockSlack)
 	}
 	toRecord := make(chan *Batch, maxInFlight)
 	go func() {
@@ -182,7 +182,7 @@ func (r *run) ask(a *workload.Arrival) {
 	c := r.checks.Get().(*Check)
 	*c = Check{Event: a.Event, SaveFirst: r.Shape.SaveFirst, Scratch: c.Scratch, due: a.Due, ended: c.ended}
 	if r.follows(&c.Event) {
-		c.Answers = make([]model.Answer, len(r.Workload.Questions))
+		c.Answers = make([]oracle.Answer, len(r.Workload.Questions))
 		c.judged = r.judge.Asked(&c.Event, c.SaveFirst)
 	}
 	r.pending.Add(1)

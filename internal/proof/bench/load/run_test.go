@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
 	"github.com/latelydb/lately/internal/proof/bench/report"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // listStore answers from a plain list of each entity's events.
@@ -80,11 +80,11 @@ func (s *listStore) Check(c *Check) {
 	}()
 }
 
-func (s *listStore) answer(q workload.Question, about *workload.Event) model.Answer {
+func (s *listStore) answer(q workload.Question, about *workload.Event) oracle.Answer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := &s.workload.Objects[q.Object]
-	a := model.Answer{From: time.Now().Add(-o.Keep).UnixMilli()}
+	a := oracle.Answer{From: time.Now().Add(-o.Keep).UnixMilli()}
 	if o.Kind != workload.Sequence {
 		a.From = time.Now().Add(-q.Window).UnixMilli() / o.Bucket.Milliseconds() * o.Bucket.Milliseconds()
 	}
@@ -97,7 +97,7 @@ func (s *listStore) answer(q workload.Question, about *workload.Event) model.Ans
 		case o.Kind == workload.Sum:
 			a.Value += int64(e.Values[o.Input])
 		case o.Kind == workload.Sequence:
-			a.Items = append(a.Items, model.Item{Time: e.Time, Digest: e.Digest(o.Items)})
+			a.Items = append(a.Items, oracle.Item{Time: e.Time, Digest: e.Digest(o.Items)})
 		case !q.Member || e.Values[o.Input] == about.Values[o.Input]:
 			members[e.Values[o.Input]] = true
 			a.Value = int64(len(members))
@@ -112,9 +112,9 @@ func (s *listStore) answer(q workload.Question, about *workload.Event) model.Ans
 func (s *listStore) Close() error { return nil }
 
 // loaded returns a store and a model that both hold some history, imported by two workers.
-func loaded(t *testing.T, w *workload.Workload) (*listStore, *model.Model) {
+func loaded(t *testing.T, w *workload.Workload) (*listStore, *oracle.Model) {
 	t.Helper()
-	store, m := newListStore(w), model.New(w)
+	store, m := newListStore(w), oracle.New(w)
 	h := workload.History{Seed: 1, Events: 2*workload.ChunkEvents + 17, End: time.Now(), Span: w.HistorySpan}
 	var imported atomic.Uint64
 	for worker := range 2 {
@@ -172,7 +172,7 @@ func TestRightAnswersPass(t *testing.T) {
 		for _, shape := range Shapes {
 			store, m := loaded(t, w)
 			if w.Attack {
-				store, m = newListStore(w), model.New(w)
+				store, m = newListStore(w), oracle.New(w)
 			}
 			s := drive(t, store, Config{Model: m, Shape: shape})
 			if s.Judged < 200 || s.Wrong > 0 || s.Failed > 0 {
@@ -221,12 +221,12 @@ func TestLedgerCarriesTheModelAcrossRuns(t *testing.T) {
 		t.Fatal(err)
 	}
 	for run, finishes := range []bool{true, false, true} {
-		m, err := model.Open(path, w)
+		m, err := oracle.Open(path, w)
 		if err != nil {
 			t.Fatal(err)
 		}
 		plan := testPlan()
-		if err := model.Announce(path, plan); err != nil {
+		if err := oracle.Announce(path, plan); err != nil {
 			t.Fatal(err)
 		}
 		if s := drive(t, store, Config{Model: m, Plan: plan}); s.Judged == 0 || s.Wrong > 0 {
@@ -238,7 +238,7 @@ func TestLedgerCarriesTheModelAcrossRuns(t *testing.T) {
 			}
 		}
 	}
-	if _, err := model.Open(path, workload.Tallowmere(300, 2)); err == nil {
+	if _, err := oracle.Open(path, workload.Tallowmere(300, 2)); err == nil {
 		t.Error("the ledger opened for another keyspace")
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // Shape says who sends the traffic. The same requests cost a store several

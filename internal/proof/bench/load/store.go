@@ -6,8 +6,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // Store is one client of a system under test. Record and Check are each called from one
@@ -38,14 +38,14 @@ type Check struct {
 
 	// Answers has a place for each question, if the event has followed entities.
 	// The store fills in at least the answers about those.
-	Answers    []model.Answer
+	Answers    []oracle.Answer
 	Failure    string // why there are no answers
 	Incomplete bool   // some answer is flagged as a lower bound
 	Neighbour  bool   // the check touched the shard that is being watched
 	Scratch    any    // the store's own; kept when the Check is reused
 
 	due    time.Duration
-	judged *model.Check
+	judged *oracle.Check
 	ended  func(*Check)
 }
 

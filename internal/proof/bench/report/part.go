@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // partFormat changes whenever older files can no longer be merged.
@@ -39,7 +39,7 @@ type Part struct {
 	Skipped      uint64     // events of a flood that couldn't be sent on time
 	SendLag      *Histogram // how late the generator woke up
 	Failures     map[string]uint64
-	Verdict      model.Verdict
+	Verdict      oracle.Verdict
 
 	ClientCPU time.Duration // after the warm-up
 	Servers   *probe.Usage  `json:",omitempty"`

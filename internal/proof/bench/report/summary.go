@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/model"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/proof/oracle"
 )
 
 // The limits within which a load counts as held.
@@ -56,7 +56,7 @@ type Traffic struct {
 	FailedEvents     uint64            `json:"failed_events"`
 	Failures         map[string]uint64 `json:"failures,omitempty"`
 	ClientCPUPerCall float64           `json:"client_cpu_us_per_check"` // with its share of events, the generator and the model
-	model.Verdict
+	oracle.Verdict
 }
 
 // Cost is what the servers spent. CPU for a check includes its share of events.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/bench/load"
-	"github.com/latelydb/lately/internal/proof/bench/model"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -171,16 +171,16 @@ func (c *Client) readAnswers(check *load.Check, answers []lately.Answer) {
 		if check.Answers == nil || !check.Event.Followed.Has(o.Key) {
 			continue
 		}
-		items := make([]model.Item, 0, a.Items.Len())
+		items := make([]oracle.Item, 0, a.Items.Len())
 		a.Items.Scan(func(item lately.Item) bool {
 			var e workload.Event
 			for _, f := range item.Fields {
 				w.SetText(&e, f.Name, f.Value.String())
 			}
-			items = append(items, model.Item{Time: item.Time.UnixMilli(), Digest: e.Digest(workload.AllFields)})
+			items = append(items, oracle.Item{Time: item.Time.UnixMilli(), Digest: e.Digest(workload.AllFields)})
 			return true
 		})
-		check.Answers[i] = model.Answer{Value: a.Value, Items: items, From: a.From.UnixMilli(), LowerBound: !a.Complete}
+		check.Answers[i] = oracle.Answer{Value: a.Value, Items: items, From: a.From.UnixMilli(), LowerBound: !a.Complete}
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/go-faster/jx"
 
 	"github.com/latelydb/lately/internal/proof/bench/load"
-	"github.com/latelydb/lately/internal/proof/bench/model"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // httpGather is how long events are gathered for one request, as a producer would.
@@ -176,8 +176,8 @@ func (h *HTTP) decodeAnswers(c *load.Check, text []byte) error {
 	return err
 }
 
-func (h *HTTP) decodeAnswer(d *jx.Decoder, a *model.Answer) error {
-	*a = model.Answer{LowerBound: true}
+func (h *HTTP) decodeAnswer(d *jx.Decoder, a *oracle.Answer) error {
+	*a = oracle.Answer{LowerBound: true}
 	return d.ObjBytes(func(d *jx.Decoder, name []byte) (err error) {
 		switch string(name) {
 		case "value":
@@ -197,7 +197,7 @@ func (h *HTTP) decodeAnswer(d *jx.Decoder, a *model.Answer) error {
 	})
 }
 
-func (h *HTTP) decodeItems(d *jx.Decoder) (items []model.Item, err error) {
+func (h *HTTP) decodeItems(d *jx.Decoder) (items []oracle.Item, err error) {
 	err = d.Arr(func(d *jx.Decoder) error {
 		item, err := h.decodeItem(d)
 		items = append(items, item)
@@ -206,7 +206,7 @@ func (h *HTTP) decodeItems(d *jx.Decoder) (items []model.Item, err error) {
 	return items, err
 }
 
-func (h *HTTP) decodeItem(d *jx.Decoder) (item model.Item, err error) {
+func (h *HTTP) decodeItem(d *jx.Decoder) (item oracle.Item, err error) {
 	var e workload.Event
 	err = d.ObjBytes(func(d *jx.Decoder, name []byte) (err error) {
 		if string(name) == "time" {

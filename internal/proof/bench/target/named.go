@@ -9,8 +9,8 @@ import (
 	"github.com/go-faster/jx"
 
 	"github.com/latelydb/lately/internal/proof/bench/load"
-	"github.com/latelydb/lately/internal/proof/bench/model"
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // Named is HTTP with the workload's questions in the schema, as a named check.
@@ -50,7 +50,7 @@ func (n Named) decodeValues(c *load.Check, text []byte) error {
 	clear(c.Answers)
 	values := 0
 	// each reads an object that has a member for some of the values.
-	each := func(d *jx.Decoder, read func(*model.Answer) error) error {
+	each := func(d *jx.Decoder, read func(*oracle.Answer) error) error {
 		return d.ObjBytes(func(_ *jx.Decoder, name []byte) error {
 			i, err := strconv.Atoi(string(bytes.TrimPrefix(name, []byte("q"))))
 			if err != nil || i < 0 || i >= len(c.Answers) {
@@ -62,7 +62,7 @@ func (n Named) decodeValues(c *load.Check, text []byte) error {
 	err := jx.DecodeBytes(text).ObjBytes(func(d *jx.Decoder, name []byte) error {
 		switch string(name) {
 		case "values":
-			return each(d, func(a *model.Answer) (err error) {
+			return each(d, func(a *oracle.Answer) (err error) {
 				if values++; d.Next() == jx.Array {
 					a.Items, err = n.decodeItems(d)
 				} else {
@@ -71,7 +71,7 @@ func (n Named) decodeValues(c *load.Check, text []byte) error {
 				return err
 			})
 		case "incomplete":
-			return each(d, func(a *model.Answer) error {
+			return each(d, func(a *oracle.Answer) error {
 				a.LowerBound = true
 				return d.Skip()
 			})

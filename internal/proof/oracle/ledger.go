@@ -1,4 +1,4 @@
-package model
+package oracle
 
 import (
 	"bufio"
@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // A ledger is a file that carries a model from one run to the next. Beside it,

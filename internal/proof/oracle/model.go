@@ -1,18 +1,18 @@
-// Package model judges a store's answers against what a benchmark sent to it.
+// Package oracle judges a store's answers against what a benchmark sent to it.
 // It imports nothing of the product.
 //
 // For each followed entity it keeps two summaries: of the events that were sent,
 // and of those that were acknowledged. A right answer holds at least what was
 // acknowledged before the question left, and at most what had been sent when
 // the answer came.
-package model
+package oracle
 
 import (
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // Answer is a store's answer to one question.

@@ -1,11 +1,11 @@
-package model
+package oracle
 
 import (
 	"fmt"
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // maxExamples bounds the wrong answers that a Verdict describes.

@@ -1,11 +1,11 @@
-package model
+package oracle
 
 import (
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // story plays out around one entity that has one object.
