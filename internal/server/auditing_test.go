@@ -26,6 +26,9 @@ func (c *cluster) logs() string {
 }
 
 func TestAdministrativeActsAreLoggedWithTheirToken(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it backs a cluster up and restores it")
+	}
 	c, _, tokens := startSecure(t)
 	token := strings.TrimSpace(c.succeeds("token", "create", "carol", "--rights", "admin"))
 	c.awaitToken(token, "")

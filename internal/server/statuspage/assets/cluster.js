@@ -118,6 +118,7 @@ function stateOf(n) {
     [n.disk_stalled, 'bad', 'disk stalled'],
     [n.memory_full, 'bad', 'memory full'],
     [n.clock_in_doubt, 'bad', 'clock in doubt'],
+    [n.memory_short, 'warn', 'memory short'],
     [n.leaving, 'warn', 'stopping'],
     [n.state === 'draining', 'warn', 'draining'],
     [!n.ready, 'warn', 'not ready'],
