@@ -26,6 +26,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Bring back shards that have lost their majority for good, accepting a loss",
 		Long: `Find the shards, and the catalog, that can't come back by themselves, and say
 what recovering them may lose. Nothing changes until you confirm it.
+If only one machine is lost, "lately give-up" loses nothing: try that first.
 
 A shard that has lost its majority goes on from its best surviving copy. One
 whose time was left in the future by wrong clocks is set back. Either way, its
@@ -57,6 +58,9 @@ or in the minute after it, since a lost event may have been stamped that far ahe
 			return nil
 		}
 		printRecoveries(out, plan.Recoveries)
+		if avoidable := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return !r.Avoidable }); len(avoidable) > 0 {
+			fmt.Fprintf(out, "Unless a disk was restored from a snapshot, %s need lose nothing: run \"lately give-up\" first.\n", groupsOf(avoidable))
+		}
 		if !accept && (!isTerminal(cmd.InOrStdin()) || !agrees(cmd, "Accept this loss?")) {
 			return errors.New("nothing was changed; --accept-loss goes ahead")
 		}

@@ -27,7 +27,7 @@ New here? Run "lately demo".`,
 
 	addGroup(root, "Work with data", newRecordCommand(), newAskCommand(), newCheckCommand(), newImportCommand(), newRepairCommand(), newEraseCommand(), newSchemaCommand())
 
-	addGroup(root, "Keep it safe", newBackupCommand(), newRestoreCommand(), newRecoverCommand())
+	addGroup(root, "Keep it safe", newBackupCommand(), newRestoreCommand(), newGiveUpCommand(), newRecoverCommand())
 
 	addGroup(root, "Run a cluster", newCertsCommand(), newNodeCommand(), newInitCommand(),
 		newDrainCommand(), newRemoveCommand(), newTokenCommand(), newGatewayCommand())

@@ -157,3 +157,10 @@ func (c *Copy) Distrust() {
 	c.unstored = true // the node has dropped what was waiting for an fsync, the notice to this copy included
 	c.recovery = c.newRecovery()
 }
+
+// Vouch takes an operator's word in place of a mark. It can't speak for a disk that is known to have gone back.
+func (c *Copy) Vouch([]NodeID) {
+	if c.ballot.Trust == Unproven {
+		c.becomeTrusted()
+	}
+}

@@ -81,6 +81,7 @@ func (s *server) routes() http.Handler {
 	route("POST /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).drain))
 	route("DELETE /v1/admin/nodes/{name}/drain", admins, memberGet(s, (*member).undrain))
 	route("DELETE /v1/admin/nodes/{name}", admins, memberGet(s, (*member).remove))
+	route("POST /v1/admin/give-up", admins, memberPost(s, (*member).giveUp))
 	route("GET /v1/admin/recovery", admins, memberGet(s, (*member).planRecovery))
 	route("POST /v1/admin/recovery", admins, memberPost(s, (*member).recoverGroups))
 	route("GET /v1/admin/digest", admins, memberGet(s, (*member).digest))
@@ -92,6 +93,7 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST /v1/peer/join", memberPost(s, (*member).join))
 	peerRoute("POST /v1/peer/propose", memberPost(s, (*member).peerPropose))
 	peerRoute("POST /v1/peer/silence", memberPost(s, (*member).peerSilence))
+	peerRoute("POST /v1/peer/vouch", memberPost(s, (*member).vouchHere))
 	peerRoute("POST /v1/peer/recover", memberPost(s, (*member).recoverHere))
 	peerRoute("GET /v1/peer/report", get(s.report))
 

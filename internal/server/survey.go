@@ -88,6 +88,6 @@ func (m *member) answer() *health.Answer {
 	report, ready := m.assess()
 	return &health.Answer{
 		Cluster: m.cluster, Node: m.id, Version: m.config.Version, NewestRules: codec.NewestRules, Ready: ready,
-		Remaining: m.leader.remaining(m.latest.Load()), Report: report,
+		Remaining: m.leader.remaining(m.latest.Load()), Unproven: m.node.Unproven(), Report: report,
 	}
 }

@@ -115,6 +115,8 @@ type Recovery struct {
 	Node string `json:"node"`
 	// GivenUp names the voters that don't answer, and whose copies will never count again.
 	GivenUp []string `json:"given_up,omitempty"`
+	// Avoidable says that giving those up instead would lose nothing, if no other disk was restored.
+	Avoidable bool `json:"avoidable,omitempty"`
 	// Stamp is the time of the last entry that is kept.
 	Stamp time.Time `json:"stamp,omitzero"`
 	// Loss says, in plain words, what may be lost.

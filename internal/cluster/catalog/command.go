@@ -28,6 +28,8 @@ type Command struct {
 	Remove shardmap.NodeID `json:"remove,omitempty"`
 	Place  []Placement     `json:"place,omitempty"`
 	Settle []Membership    `json:"settle,omitempty"`
+	// GiveUp drains nodes that are lost for good, whether or not others can take their copies.
+	GiveUp []shardmap.NodeID `json:"give_up,omitempty"`
 	// Schema must be the successor of the present schema.
 	Schema        *schema.Schema  `json:"schema,omitempty"`
 	Job           *Job            `json:"job,omitempty"`
@@ -44,6 +46,9 @@ type Command struct {
 func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Schema != nil {
 		return codec.RulesOfSchema(c.Schema)
+	}
+	if c.GiveUp != nil {
+		return codec.RulesV2, "giving a node up"
 	}
 	return codec.RulesV1, ""
 }

@@ -30,6 +30,8 @@ func (e *edit) apply(c Command) *api.Error {
 		return e.setState(*c.SetState)
 	case c.Remove != 0:
 		return e.remove(c.Remove)
+	case c.GiveUp != nil:
+		return e.giveUp(c.GiveUp)
 	case c.Place != nil:
 		return e.place(c.Place)
 	case c.Settle != nil:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/placement"
@@ -95,10 +96,14 @@ func (s *Survey) sumUp(status *admin.Status) {
 
 	groups := append(slices.Clip(status.Shards), status.Catalog)
 	status.Notes = slices.Concat(status.Notes, groupNotes(groups, admin.Waiting, "waits", "wait"))
+	wayOut := s.wayOut()
+	if wayOut != "" {
+		status.Notes = append(status.Notes, wayOut)
+	}
 	if status.Catalog.Condition == admin.Waiting {
 		status.Notes = append(status.Notes, "Reads, writes and failovers don't need the catalog. Moves, imports and changes to the cluster do.")
 	}
-	status.Notes = slices.Concat(status.Notes, s.nodeNotes(), groupNotes(groups, admin.Degraded, "lacks a copy", "lack a copy"))
+	status.Notes = slices.Concat(status.Notes, s.nodeNotes(wayOut == ""), groupNotes(groups, admin.Degraded, "lacks a copy", "lack a copy"))
 	if status.Condition != admin.Moving {
 		status.Notes = append(status.Notes, PlacementWarnings(s.m)...)
 	}
@@ -130,7 +135,8 @@ func groupNotes(groups []admin.ShardStatus, condition admin.Condition, one, many
 	return notes
 }
 
-func (s *Survey) nodeNotes() []string {
+// nodeNotes gives no advice on absent nodes while groups wait for an operator, since that has its own.
+func (s *Survey) nodeNotes(advise bool) []string {
 	var silent, dead, drained, doubted []shardmap.NodeID
 	for _, n := range s.m.Nodes {
 		switch a := s.answers[n.ID]; {
@@ -151,12 +157,16 @@ func (s *Survey) nodeNotes() []string {
 	var notes []string
 	note := func(clause []string, advice string) {
 		for _, c := range clause {
-			notes = append(notes, c+". "+advice)
+			notes = append(notes, strings.TrimSpace(c+". "+advice))
 		}
+	}
+	deadFate := `A node that returns gets copies again; "lately remove" forgets it.`
+	if !advise {
+		fate, deadFate = "", ""
 	}
 	note(s.clause(silent, "doesn't answer", "don't answer"), fate)
 	note(s.clause(doubted, "can't confirm its clock with its peers", "can't confirm their clocks with their peers"), "A node leads no shard until it can.")
-	note(s.clause(dead, "was given up for dead", "were given up for dead"), `A node that returns gets copies again; "lately remove" forgets it.`)
+	note(s.clause(dead, "was given up for dead", "were given up for dead"), deadFate)
 	note(s.clause(drained, "is drained", "are drained"), `Use "lately remove", or "lately drain --undo".`)
 	return notes
 }

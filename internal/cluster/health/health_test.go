@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 type ids = []shardmap.NodeID
@@ -143,6 +145,44 @@ func TestVerdicts(t *testing.T) {
 		}
 		if got := strings.Join(recoveries, " "); got != c.recovery {
 			t.Errorf("%s: the recovery is %q", c.name, got)
+		}
+	}
+}
+
+func TestALostMachineGetsOnePieceOfAdviceTheLosslessFirst(t *testing.T) {
+	rebooted := func(s scene, nodes ...int) {
+		for _, node := range nodes {
+			s.copyOn(node).Trusted, s.copyOn(node).Serving, s.answers[node-1].Unproven = false, false, []shardmap.ShardID{0}
+		}
+	}
+	for _, c := range []struct {
+		name     string
+		change   func(scene)
+		commands string
+		plan     string
+	}{
+		{"a power cut", func(s scene) { rebooted(s, 1, 2) }, "give-up n3", "{[shard 0] [n1 n2] []}"},
+		{"one has rebooted", func(s scene) { rebooted(s, 1) }, "give-up n3", "{[shard 0] [n1] []}"},
+		{"it was taken for dead", func(s scene) { rebooted(s, 1); s.m.Nodes[2].State = shardmap.Dead }, "give-up n3", "{[shard 0] [n1] []}"},
+		{"a second disk is empty", func(s scene) { rebooted(s, 1); s.copyOn(2).Trusted = false }, "recover", "{[] [] [shard 0]}"},
+		{"a second node is down", func(s scene) { rebooted(s, 1); s.silence(2) }, "recover", "{[] [] [shard 0]}"},
+		{"the catalog is lost too", func(s scene) { rebooted(s, 1, 2); s.silence(4) }, "give-up n3, recover", "{[shard 0] [n1 n2] []}"},
+		{"the shard serves", func(scene) {}, "", "{[] [] []}"},
+	} {
+		s := newScene()
+		s.m.Rules = codec.RulesV2
+		s.silence(3)
+		c.change(s)
+		survey := NewSurvey(s.m, s.answers, time.Unix(0, 0))
+		var commands []string
+		for _, match := range regexp.MustCompile(`"lately ([^"]+)"`).FindAllStringSubmatch(strings.Join(survey.Status().Notes, " "), -1) {
+			commands = append(commands, match[1])
+		}
+		if got := strings.Join(commands, ", "); got != c.commands {
+			t.Errorf("%s: the advice is %q", c.name, got)
+		}
+		if plan, err := survey.PlanGiveUp(ids{3}); err != nil || fmt.Sprint(plan.GiveUpPlan) != c.plan {
+			t.Errorf("%s: the plan is %v, %v", c.name, plan.GiveUpPlan, err)
 		}
 	}
 }

@@ -43,6 +43,7 @@ func (g *group) recovery() (admin.Recovery, bool) {
 		return r, false
 	}
 	r.GivenUp = g.names(slices.Sorted(slices.Values(g.absent())))
+	r.Avoidable = g.survivesWhole()
 	best, found := g.furthest()
 	if !found {
 		best.node = g.spareNode()

@@ -85,15 +85,15 @@ func (g *group) whyNoPrimary() string {
 	if wentBack := g.wentBack(); wentBack != nil {
 		return g.clause(wentBack, "has an old or empty disk", "have old or empty disks")[0] +
 			`, so no copy is sure to have every saved write. ` +
-			`If the right disks exist, stop the nodes, put the disks back and reboot before starting them. If not, accept the loss with "lately recover"`
+			`If the right disks exist, stop the nodes, put the disks back and reboot before starting them`
 	}
 	causes := strings.Join(g.troubles(), "; ")
 	absent := g.absent()
 	switch {
 	case g.needsOperator() && len(absent) == 1:
-		return causes + `. Bring ` + g.m.Name(absent[0]) + ` back; if it is lost for good, run "lately recover"`
+		return causes + ". Bring " + g.m.Name(absent[0]) + " back"
 	case g.needsOperator():
-		return causes + `. Bring them back; if they are lost for good, run "lately recover"`
+		return causes + ". Bring them back"
 	case causes == "":
 		return "the copies are choosing a primary; if this lasts, check that their nodes reach each other"
 	}
@@ -150,7 +150,7 @@ func (g *group) wentBack() []shardmap.NodeID {
 
 // needsOperator reports whether the nodes that answer can never choose a primary by themselves.
 func (g *group) needsOperator() bool {
-	if g.primary != nil || slices.ContainsFunc(g.voters, func(id shardmap.NodeID) bool { return g.answers[id] != nil && !g.Up(id) }) {
+	if g.primary != nil || len(g.starting()) > 0 {
 		return false
 	}
 	trusted := g.votersThat(func(_ shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && c.Trusted })

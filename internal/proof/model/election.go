@@ -73,6 +73,7 @@ func (r *run) countVote(n, voter node, t trust) {
 		r.fail("an epoch has two primaries")
 	}
 	r.won |= 1 << c.epoch
-	c.term, c.trust, c.recovery = term{role: primary, heirOf: c.heirOf, inherited: c.inherited, overlap: c.overlap}, trusted, recovery{}
+	c.term = term{role: primary, heirOf: c.heirOf, inherited: c.inherited, overlap: c.overlap}
+	c.becomeTrusted()
 	r.extend(n, voters)
 }

@@ -69,6 +69,10 @@ const (
 	RefuseOldIncarnation
 	// TwoLossesWait: if half the voters have gone back, none recovers by itself.
 	TwoLossesWait
+	// VouchOnlyUnproven: an operator's word doesn't count for a disk that is known to have gone back.
+	VouchOnlyUnproven
+	// VouchTruly is the operator's part: not to vouch for a disk that was restored.
+	VouchTruly
 
 	// OneChangeAtATime: voters change only once the last change is committed, in this epoch.
 	OneChangeAtATime

@@ -22,6 +22,8 @@ type Bounds struct {
 	// Leases adds heartbeats, handovers, and primary and secondary reads.
 	Leases      bool
 	QuorumReads bool
+	// Vouching lets an operator speak for disks.
+	Vouching bool
 	// Without holds the rules that are taken out.
 	Without Guard
 }
@@ -47,6 +49,7 @@ var actions = []struct {
 	{false, (*run).reboot},
 	{false, (*run).loseDisk},
 	{true, (*run).sendProbe},
+	{false, (*run).vouch},
 	{true, (*run).changeVoters},
 	{true, (*run).dismiss},
 	{false, (*run).deleteCopy},

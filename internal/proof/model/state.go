@@ -110,6 +110,8 @@ type replica struct {
 	log    log
 	trust  trust
 	commit uint8
+	// restored is seen only by the checker and the operator: the disk is old, and nothing shows it.
+	restored bool
 	// onDisk and synced are what outlives a crash of ballot and log.
 	onDisk ballot
 	synced uint8

@@ -50,6 +50,7 @@ func (r *run) loseDisk(n, _ node) bool {
 	r.say("%s restarts on a disk with %d entries", n, c.synced)
 	switch {
 	case r.Losses == 1 && c.synced > 0 && r.either():
+		c.restored = true
 		if r.without(PastMarkIsNoProof) {
 			r.say("its mark is from an earlier run")
 			r.restart(n, trusted)
@@ -69,7 +70,7 @@ func (r *run) restart(n node, found trust) {
 	c := &r.copies[n]
 	*c = replica{
 		ballot: c.onDisk, onDisk: c.onDisk, log: c.log.prefix(c.synced), synced: c.synced, commit: min(c.synced, 1),
-		trust: max(c.trust, found), incarnations: c.incarnations, reported: c.reported,
+		trust: max(c.trust, found), incarnations: c.incarnations, reported: c.reported, restored: c.restored,
 		starting: r.Leases && !r.without(WaitAfterRestart),
 	}
 	// With three nodes and no delays, the promises hold without incarnations,
@@ -188,6 +189,20 @@ func (r *run) tryTrust(n node) {
 	caughtUp := c.synced >= c.target.index && c.log.entries[c.target.index].epoch() == c.epoch
 	if caughtUp || r.without(SyncLogEndBeforeTrust) {
 		r.say("%s is trusted again", n)
-		c.trust, c.recovery = trusted, recovery{}
+		c.becomeTrusted()
 	}
+}
+
+func (c *replica) becomeTrusted() { c.trust, c.recovery, c.restored = trusted, recovery{}, false }
+
+// vouch has an operator speak for a copy's disk. It may happen at any time, and to any copies, whether or not the node
+// that is given up is really gone.
+func (r *run) vouch(n, _ node) bool {
+	c := &r.copies[n]
+	if !r.Vouching || c.trust == trusted || c.trust == wentBack && !r.without(VouchOnlyUnproven) || c.restored && !r.without(VouchTruly) {
+		return false
+	}
+	r.say("an operator vouches for %s", n)
+	c.becomeTrusted()
+	return true
 }

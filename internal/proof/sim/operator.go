@@ -28,6 +28,46 @@ func (c *cluster) endureLostMajority() {
 	c.expectRest()
 }
 
+// endureLostMachine cuts all power under load, and leaves one machine off. Once it is given up,
+// every shard must serve whole. Then it returns after all, which must do no harm.
+func (c *cluster) endureLostMachine() {
+	c.clients.start(20 * time.Millisecond)
+	c.run(c.between(0, 500*time.Millisecond))
+	for _, i := range c.rand.Perm(c.nodes) {
+		c.machines[i].cutPower()
+		c.run(c.between(0, 20*time.Millisecond))
+	}
+	lost := c.node(pick(c.rand, c.planner.latest.Shards[0].Want...))
+	for _, m := range c.machines {
+		if m != lost {
+			m.start()
+		}
+	}
+	c.run(c.between(0, time.Second))
+	c.giveUp(lost)
+	c.expectService()
+	lost.start()
+	c.expectService()
+	c.expectRest()
+}
+
+// giveUp vouches for every other disk, as `lately give-up` does.
+func (c *cluster) giveUp(lost *machine) {
+	c.logf("the operator gives %v up", lost)
+	c.stats["machines given up"]++
+	for _, m := range c.machines {
+		if p := m.process; p != nil && m != lost {
+			p.later(c.about(c.latency), func() {
+				p.step(func() {
+					for id := range p.shards.Groups() {
+						p.host.Vouch(id, []nodeID{lost.id})
+					}
+				})
+			})
+		}
+	}
+}
+
 // playOperator waits a few seconds, and then does what `lately recover` does: it
 // promotes the longest log of each group that asks for it or has lost its majority.
 func (c *cluster) playOperator() {

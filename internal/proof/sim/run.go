@@ -19,16 +19,19 @@ const (
 )
 
 // Run simulates one seed: a storm of faults under load, recovery, and then one
-// fault that lasts, or the loss of a majority. It writes every step to trace, unless that is nil. The error
+// fault that lasts, the loss of a majority, or a power cut from which one machine doesn't return. It writes every step to trace, unless that is nil. The error
 // is a *Violation.
 func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 	source := newSource(seed)
 	c := newCluster(source, randomShape(rand.New(source)).withRulesOf(seed), trace)
 	return c.stats, c.catch(func() {
 		c.endureStorm()
-		if c.chance(0.1) {
+		switch c.rand.IntN(10) {
+		case 0:
 			c.endureLostMajority()
-		} else {
+		case 1:
+			c.endureLostMachine()
+		default:
 			c.endureLastingFault()
 		}
 		c.stats["simulated seconds"] = int(c.now.Seconds())

@@ -92,6 +92,8 @@ var guards = []guard{
 		" || min(c.stored, c.verified()) < r.target.Index", ""},
 	{"two lost disks wait for an operator", simulator, "replica/trust.go",
 		"2*len(wentBack) < len(roster.Voters)", "len(wentBack) >= 0"},
+	{"an operator can't vouch for a disk that went back", simulator, "replica/trust.go",
+		"c.ballot.Trust == Unproven {", "true {"},
 	{"no two processes share an incarnation", simulator, "store/incarnation.go",
 		" | s.incarnationSalt", ""},
 	{"an earlier incarnation is refused", simulator, "host/peer.go",

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/health"
+)
+
+func newGiveUpCommand() *cobra.Command {
+	var vouch bool
+	cmd := &cobra.Command{
+		Use:   "give-up NODE...",
+		Short: "Go on without machines that won't return, losing nothing",
+		Long: `Bring back the shards that wait for a lost machine, as they do after a power
+cut, and take its node out of the cluster for good.
+
+A rebooted node can't tell its own disk from an old snapshot, so it waits for the
+other copies. Here you vouch that no other node's disk was restored from a snapshot.
+The shards then go on from their two other disks, and their answers stay complete.
+
+A shard that has lost a second copy is refused, and needs "lately recover".
+Nothing changes until you confirm. If this command is interrupted, run it again.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	conn := addConnectionFlags(cmd)
+	cmd.Flags().BoolVar(&vouch, "vouch", false, "vouch for the other disks without being asked")
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		cluster, err := conn.admin()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		ctx, out := cmd.Context(), cmd.OutOrStdout()
+		giveUp := func(vouch bool) (admin.GiveUpPlan, error) {
+			ctx, cancel := context.WithTimeout(ctx, recoveryPatience)
+			defer cancel()
+			return cluster.GiveUp(ctx, admin.GiveUpRequest{Nodes: names, Vouch: vouch})
+		}
+
+		plan, err := giveUp(false)
+		if err != nil {
+			return err
+		}
+		if plan.Revived == nil && plan.Refused != nil {
+			return refusedGroups(names, plan)
+		}
+		printGiveUp(out, names, plan)
+		if !vouch && (!isTerminal(cmd.InOrStdin()) || !agrees(cmd, "Is that so, and shall it go ahead?")) {
+			return errors.New("nothing was changed; --vouch goes ahead")
+		}
+
+		if plan, err = giveUp(true); err != nil {
+			return fmt.Errorf("%w; run it again", err)
+		}
+		if plan.Revived != nil {
+			fmt.Fprintf(out, "Revived %s.\n", health.Groups(plan.Revived))
+		}
+		if plan.Refused != nil {
+			return refusedGroups(names, plan)
+		}
+		if err := awaitDrained(ctx, out, cluster, names); err != nil {
+			return err
+		}
+		if err := forEachNode(ctx, names, cluster.Remove); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "Gave up %s for good. A new node may take a lost one's name, on an empty directory.\n", health.List(names))
+		return nil
+	}
+	return cmd
+}
+
+func printGiveUp(out io.Writer, names []string, plan admin.GiveUpPlan) {
+	if plan.Revived != nil {
+		fmt.Fprintf(out, "%s can go on from the disks of %s, with nothing lost.\n", health.Sentence(health.Groups(plan.Revived)), health.List(plan.Disks))
+	}
+	if plan.Refused == nil {
+		fmt.Fprintf(out, "This takes %s out of the cluster. A disk that is given up never counts again.\n", health.List(names))
+	}
+	fmt.Fprintln(out, "You vouch that no other node's disk was restored from a snapshot. If one was, saved events may be lost without a sign.")
+}
+
+func refusedGroups(names []string, plan admin.GiveUpPlan) error {
+	return fmt.Errorf(`refused %s, where a second copy is down or has lost data, so the disk of %s is not barred. `+
+		`Bring a copy back, or accept a loss with "lately recover"; then run this again`, health.Groups(plan.Refused), health.List(names))
+}

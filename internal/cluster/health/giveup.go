@@ -1,0 +1,99 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// GiveUp is what it takes to go on without some nodes and lose nothing.
+type GiveUp struct {
+	admin.GiveUpPlan
+	// Vouched gives, for each node, the groups whose copies there are to count on the operator's word.
+	Vouched map[shardmap.NodeID][]shardmap.ShardID
+}
+
+// PlanGiveUp sorts the groups that wait for the lost nodes into those that can go on whole, and those that can't.
+func (s *Survey) PlanGiveUp(lost []shardmap.NodeID) (GiveUp, error) {
+	if i := slices.IndexFunc(lost, func(id shardmap.NodeID) bool { return s.answers[id] != nil }); i >= 0 {
+		return GiveUp{}, fmt.Errorf(`%s is running; "lately remove" takes a running node out`, s.m.Name(lost[i]))
+	}
+	plan := GiveUp{Vouched: map[shardmap.NodeID][]shardmap.ShardID{}}
+	for id := range s.m.Groups() {
+		g := s.group(id)
+		if g.primary != nil || !slices.ContainsFunc(lost, func(n shardmap.NodeID) bool { return slices.Contains(g.voters, n) }) {
+			continue
+		}
+		if starting := g.starting(); len(starting) > 0 {
+			return GiveUp{}, fmt.Errorf("%s; try again in a moment", g.clause(starting, "is still reading its disk", "are still reading their disks")[0])
+		}
+		switch {
+		case !g.needsOperator():
+		case g.survivesWhole():
+			plan.Revived = append(plan.Revived, id)
+			for _, c := range g.held {
+				if g.unproven(c.node) {
+					plan.Vouched[c.node] = append(plan.Vouched[c.node], id)
+				}
+			}
+		default:
+			plan.Refused = append(plan.Refused, id)
+		}
+	}
+	plan.Disks = s.names(slices.Sorted(maps.Keys(plan.Vouched)))
+	return plan, nil
+}
+
+func (g *group) unproven(node shardmap.NodeID) bool {
+	return slices.Contains(g.answers[node].Unproven, g.id)
+}
+
+// survivesWhole reports whether a majority of the voters is running on disks that are not known to have lost anything.
+func (g *group) survivesWhole() bool {
+	whole := g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && (c.Trusted || g.unproven(id)) })
+	return g.isMajority(len(whole))
+}
+
+// starting gives the voters whose nodes are reading their disks.
+func (g *group) starting() []shardmap.NodeID {
+	return g.votersThat(func(id shardmap.NodeID, _ *admin.CopyReport) bool { return g.answers[id] != nil && !g.Up(id) })
+}
+
+// wayOut is the one piece of advice for all the groups that can't help themselves, the lossless step first. It is empty if there are none.
+func (s *Survey) wayOut() string {
+	var lost []shardmap.NodeID
+	var whole, damaged []shardmap.ShardID
+	for id := range s.m.Groups() {
+		switch g := s.group(id); {
+		case !g.needsOperator():
+		case g.survivesWhole():
+			whole, lost = append(whole, id), append(lost, g.absent()...)
+		default:
+			damaged = append(damaged, id)
+		}
+	}
+	acceptLoss := fmt.Sprintf(`"lately recover" goes on without what %s may have lost, and makes answers incomplete.`, Groups(damaged))
+	switch {
+	case whole == nil && damaged == nil:
+		return ""
+	case whole == nil:
+		return "If the nodes or disks are lost for good, " + acceptLoss
+	}
+	slices.Sort(lost)
+	lost = slices.Compact(lost)
+	step := fmt.Sprintf(`run "lately give-up %s"`, strings.Join(s.names(lost), " "))
+	if s.m.Rules < codec.RulesV2 {
+		step = "start a node on an empty directory under the same name"
+	}
+	advice := fmt.Sprintf("If %s, %s. Then %s can go on from the other disks, with nothing lost.",
+		s.clause(lost, "is lost for good", "are lost for good")[0], step, Groups(whole))
+	if damaged != nil {
+		advice += " After that, " + acceptLoss
+	}
+	return advice
+}

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+// Unproven lists the groups whose copies here look whole, but have nothing to show for it.
+func (n *Node) Unproven() (groups []shardmap.ShardID) {
+	for _, c := range n.hostStatus().Copies {
+		if c.Trust == replica.Unproven {
+			groups = append(groups, c.Group)
+		}
+	}
+	return groups
+}
+
+// Vouch takes an operator's word that this disk was not restored, so that the groups can go on without the lost nodes.
+func (n *Node) Vouch(groups []shardmap.ShardID, lost []shardmap.NodeID) {
+	n.log.Warn("an operator vouches for this node's disk", "groups", len(groups))
+	n.step(func(h *host.Host) {
+		for _, id := range groups {
+			h.Vouch(id, lost)
+		}
+	})
+}
