@@ -86,7 +86,7 @@ func (h *Host) CopyStatus(id shardmap.ShardID) (CopyStatus, bool) {
 }
 
 func (g *group) status() CopyStatus {
-	c := CopyStatus{Group: g.id, View: g.view, Trust: g.copy.Ballot().Trust, Voters: g.copy.Voters(), LastStamp: g.copy.LastStamp()}
+	c := CopyStatus{Group: g.id, View: g.view, Trust: g.copy.Ballot().Trust, Voters: g.copy.NeededVoters(), LastStamp: g.copy.LastStamp()}
 	c.Checkpoint, c.Applied, c.Commit, c.End = g.copy.Indexes()
 	c.Wait, c.WaitsFor = g.copy.Waiting()
 	if roster, ok := g.copy.Unreported(); ok {

@@ -27,19 +27,24 @@ type tally map[NodeID]Trust
 
 func (t tally) forget(id NodeID) { delete(t, id) }
 
-// wins needs a majority of trusted voters, or else every voter: a suspect may
+func (t tally) hasAll(voters []NodeID) bool {
+	return !slices.ContainsFunc(voters, func(id NodeID) bool {
+		_, granted := t[id]
+		return !granted
+	})
+}
+
+// elects needs a majority of trusted voters, or else every voter: a suspect may
 // have lost entries, but then the copy that shared them is asked too.
-func (t tally) wins(r Roster) bool {
-	var all, trusted int
-	for _, id := range r.Voters {
-		if trust, ok := t[id]; ok {
-			all++
-			if trust == Trusted {
-				trusted++
-			}
+func (c *Copy) elects(t tally) bool {
+	roster, trusted := c.log.roster(), 0
+	for _, id := range roster.Voters {
+		if trust, granted := t[id]; granted && trust == Trusted {
+			trusted++
 		}
 	}
-	return trusted >= r.majority() || all == len(r.Voters)
+	pair, _ := c.growingPair()
+	return t.hasAll(pair) && (trusted >= roster.majority() || t.hasAll(c.rosterToHear().Voters))
 }
 
 // deferStanding sets the next poll. Copies go in the catalog's order of
@@ -83,7 +88,7 @@ func (c *Copy) tickElection() {
 		return
 	}
 	e.polls = tally{c.self: c.ballot.Trust}
-	for _, id := range c.log.roster().Voters {
+	for _, id := range c.rosterToHear().Voters {
 		if id != c.self {
 			c.send(id, &Message{Kind: Poll, End: c.log.end()})
 		}
@@ -116,7 +121,7 @@ func (c *Copy) onPollReply(m *Message) {
 }
 
 func (c *Copy) countPolls() {
-	if c.election.polls.wins(c.log.roster()) && c.mayStand() {
+	if c.elects(c.election.polls) && c.mayStand() {
 		c.stand(false)
 	}
 }
@@ -132,7 +137,7 @@ func (c *Copy) stand(released bool) {
 	c.election.stoodAt = c.env.Now()
 	c.awaitElection()
 	c.sendDurable(c.self, &Message{Kind: VoteReply})
-	roster := c.log.roster()
+	roster := c.rosterToHear()
 	for _, id := range roster.Voters {
 		if id != c.self {
 			c.sendDurable(id, &Message{Kind: Vote, End: c.log.end(), Released: released, Roster: &roster})
@@ -160,7 +165,7 @@ func (c *Copy) onVoteReply(m *Message) {
 		return
 	}
 	votes[m.From] = m.Trust
-	if _, durable := votes[c.self]; durable && votes.wins(roster) {
+	if _, durable := votes[c.self]; durable && c.elects(votes) {
 		c.promote(slices.Clone(roster.Voters), nil)
 	}
 }

@@ -180,7 +180,7 @@ func (c *Copy) onAck(m *Message) {
 }
 
 func (c *Copy) advanceCommit() {
-	if c.env.Now() < c.inherited.commitsFrom {
+	if c.env.Now() < c.inherited.commitsFrom || c.awaitsPair() {
 		return
 	}
 	i := majorityValue(c, c.stored, func(f *follower) Index { return f.vouched })

@@ -51,7 +51,7 @@ func (c *Copy) onProbe(m *Message) {
 		f.nonce, f.probedAt = m.Nonce, c.env.Now()
 		f.restart(c.log.last())
 	}
-	roster := c.log.roster()
+	roster := c.rosterToHear()
 	c.sendDurable(m.From, &Message{Kind: ProbeReply, Nonce: m.Nonce, End: c.log.end(), Commit: c.commit, Roster: &roster, Leads: c.lead != nil})
 }
 
@@ -73,12 +73,13 @@ func (c *Copy) onProbeReply(m *Message) {
 
 // newestRoster returns the voters named by the latest log that the copy knows of.
 func (c *Copy) newestRoster() Roster {
-	roster, end := c.log.roster(), c.log.end()
-	if c.recovery != nil {
-		for _, m := range c.recovery.replies {
-			if len(m.Roster.Voters) > 0 && (len(roster.Voters) == 0 || end.Before(m.End)) {
-				roster, end = *m.Roster, m.End
-			}
+	if c.recovery == nil {
+		return c.log.roster()
+	}
+	roster, end := c.rosterToHear(), c.log.end()
+	for _, m := range c.recovery.replies {
+		if len(m.Roster.Voters) > 0 && (len(roster.Voters) == 0 || end.Before(m.End)) {
+			roster, end = *m.Roster, m.End
 		}
 	}
 	return roster

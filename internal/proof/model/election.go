@@ -25,7 +25,7 @@ func (c *replica) mayVote() bool { return c.trust == trusted || c.heard }
 
 func (r *run) askForVote(n, other node) bool {
 	c := &r.copies[n]
-	if c.role != candidate || c.votes.has(other) || !c.log.end().voters().has(other) {
+	if c.role != candidate || c.votes.has(other) || !r.everyVoter(n).has(other) {
 		return false
 	}
 	r.send(n, other, message{kind: vote, log: c.log, flag: c.named})
@@ -65,7 +65,10 @@ func (r *run) countVote(n, voter node, t trust) {
 		c.trustedVotes |= only(voter)
 	}
 	voters := c.log.end().voters()
-	if !c.trustedVotes.hasMajorityOf(voters) && c.votes&voters != voters {
+	if all := r.everyVoter(n); !c.trustedVotes.hasMajorityOf(voters) && c.votes&all != all {
+		return
+	}
+	if pair, _ := c.growingPair(); c.votes&pair != pair && !r.without(PairElectsTogether) {
 		return
 	}
 	r.say("%s wins epoch %d", n, c.epoch)
@@ -76,4 +79,13 @@ func (r *run) countVote(n, voter node, t trust) {
 	c.term = term{role: primary, heirOf: c.heirOf, inherited: c.inherited, overlap: c.overlap}
 	c.becomeTrusted()
 	r.extend(n, voters)
+}
+
+// everyVoter is whose votes an election needs if it counts a suspect.
+func (r *run) everyVoter(n node) set {
+	c := &r.copies[n]
+	if r.without(AllThreeElect) {
+		return c.log.end().voters()
+	}
+	return endToHear(c.log, c.commit).voters()
 }

@@ -76,6 +76,14 @@ const (
 
 	// OneChangeAtATime: voters change only once the last change is committed, in this epoch.
 	OneChangeAtATime
+	// PairCommitsItsThird: when two voters become three, nothing commits until both of the two have fsynced that.
+	PairCommitsItsThird
+	// PairElectsTogether: until then, an election needs both of them too.
+	PairElectsTogether
+	// HearAllThree: when three voters become two, a suspect hears from all three until that is committed.
+	HearAllThree
+	// AllThreeElect: and an election that counts a suspect needs all three until then.
+	AllThreeElect
 	// HearMajority: "enough" is a majority without the suspect. Meeting every majority
 	// of the newest voters is too few until they are committed, as those before them may still elect.
 	HearMajority

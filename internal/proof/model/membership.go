@@ -1,5 +1,7 @@
 package model
 
+import "cmp"
+
 // changeVoters has a primary add or remove one other voter.
 func (r *run) changeVoters(p, other node) bool {
 	c := &r.copies[p]
@@ -9,7 +11,7 @@ func (r *run) changeVoters(p, other node) bool {
 	settled := c.log.entries[c.commit] == c.log.end().entry
 	voters := c.log.end().voters() ^ only(other)
 	// The product adds only a learner that is taking its entries.
-	if !settled && !r.without(OneChangeAtATime) || voters.size() < r.Voters || r.copies[other].dismissed {
+	if !settled && !r.without(OneChangeAtATime) || voters.size() < cmp.Or(r.Fewest, r.Voters) || r.copies[other].dismissed {
 		return false
 	}
 	r.say("%s logs the voters %s", p, node(voters))
@@ -53,4 +55,36 @@ func (r *run) deleteCopy(n, _ node) bool {
 	fresh := ballot{epoch: reported.epoch()}
 	*c = replica{ballot: fresh, onDisk: fresh, trust: wentBack, incarnations: c.incarnations, reported: reported, starting: r.Leases}
 	return true
+}
+
+// growingPair returns two voters that are being joined by a third, and the entry that says so, until a copy knows it to be committed.
+func (c *replica) growingPair() (pair set, grown uint8) {
+	for i := c.commit + 1; i <= c.log.length; i++ {
+		if pair := c.log.entries[i-1].voters(); pair.size() == 2 && c.log.entries[i].voters().size() == 3 {
+			return pair, i
+		}
+	}
+	return 0, 0
+}
+
+// awaitsPair reports whether one of such a pair has yet to fsync the change.
+func (r *run) awaitsPair(p node) bool {
+	pair, grown := r.copies[p].growingPair()
+	for n, match := range r.copies[p].match {
+		if pair.has(node(n)) && match < grown && !r.without(PairCommitsItsThird) {
+			return true
+		}
+	}
+	return false
+}
+
+// endToHear is a log's end, with the voters that a suspect must hear from: all three while one is being removed.
+func endToHear(l log, commit uint8) position {
+	end := l.end()
+	for i := commit + 1; i <= l.length; i++ {
+		if before := l.entries[i-1].voters(); before.size() == 3 && l.entries[i].voters().size() == 2 {
+			return position{end.index, newEntry(end.epoch(), before)}
+		}
+	}
+	return end
 }

@@ -9,6 +9,8 @@ import (
 type Bounds struct {
 	Nodes  int // at most 5; those beyond Voters start as learners
 	Voters int
+	// Fewest is how few the voters may become; zero means Voters.
+	Fewest int
 	// Epochs and Entries count the first epoch and its first entry. At most 7 and 5.
 	Epochs, Entries int
 	Delays          int // messages that arrive late or again; at most 2

@@ -148,7 +148,11 @@ func (r *run) hear(m message) {
 	if m.flag && m.log.entries[m.commit] == m.log.end().entry && r.Changes > 0 {
 		c.settled = m.log.end().entry
 	}
-	for _, end := range []position{c.log.end(), m.log.end()} {
+	ends := []position{endToHear(c.log, c.commit), endToHear(m.log, m.commit)}
+	if r.without(HearAllThree) {
+		ends = []position{c.log.end(), m.log.end()}
+	}
+	for _, end := range ends {
 		if c.newest.before(end) {
 			c.newest = end
 		}
