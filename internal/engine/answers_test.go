@@ -109,6 +109,9 @@ func TestASlowClockReopensNothing(t *testing.T) {
 }
 
 func TestExpiredCardsAnswerZeroAndDrain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	r := tallowmere(t)
 	for batch := range 100 {
 		var events []api.Event

@@ -12,6 +12,9 @@ import (
 // A counter is dropped, added, resized and filled at random, amid live and imported events. It must never count more
 // than happened, nor less when it says that it is complete.
 func TestFillingNeverDoublesOrFallsShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := *firstSeed; seed < *firstSeed+3**seeds; seed++ {
 		random, r := rand.New(rand.NewPCG(seed, 2)), newRig(t, counters("other 1h"))
 		var (

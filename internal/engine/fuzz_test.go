@@ -156,6 +156,9 @@ func FuzzLoad(f *testing.F) {
 
 // The fuzzer rarely gets far into a long input, so this damages each byte in turn.
 func TestEveryDamagedByteIsSurvived(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	b, random := newFuzzBase(t), rand.New(rand.NewPCG(*firstSeed, 1))
 	damage := func(good []byte, i int) []byte {
 		bad := bytes.Clone(good)

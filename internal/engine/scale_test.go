@@ -28,6 +28,9 @@ func botSchema(maxMembers int) string {
 }
 
 func TestASnapshotOfAHugeSetUnderWritesNeedsLittleMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const members = 300_000
 	r := newRig(t, botSchema(2*members))
 	for n := 0; n < members; n += 1000 {

@@ -119,6 +119,9 @@ func TestAnUrgentRoundTakesItsShardsWholeAndNoOthers(t *testing.T) {
 }
 
 func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const shards = 100
 	for _, perSecond := range []int{1 << 20, 50 << 20, 200 << 20} {
 		g, now := NewGatherer[int](shards), start

@@ -38,6 +38,9 @@ func (c *cluster) spoilLog(dir string) {
 }
 
 func TestAFailedFsyncStopsTheNodeBeforeItAcknowledges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	c := &cluster{t: t}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

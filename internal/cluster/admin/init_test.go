@@ -64,6 +64,9 @@ func (f *founders) init(t *testing.T) (*shardmap.Map, error) {
 }
 
 func TestInitOfAThousandNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := startFounders(t, 1000, -1)
 	m, err := f.init(t)
 	if err != nil {

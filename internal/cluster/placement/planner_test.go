@@ -11,6 +11,9 @@ import (
 )
 
 func TestGrowAndShrink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := newFleet(t, 3, DefaultShards(3), inZones(3))
 	f.checkGood()
 	copies := DefaultShards(3) * Copies
@@ -32,6 +35,9 @@ func TestGrowAndShrink(t *testing.T) {
 }
 
 func TestThousandNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := newFleet(t, 1000, DefaultShards(1000), inZones(3))
 	f.checkGood()
 	lost := 0
@@ -82,6 +88,9 @@ func TestThirdZoneTakesACopyOfEverything(t *testing.T) {
 }
 
 func TestNewPlannerLeavesASettledFleetAlone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := newFleet(t, 12, 192, inZones(3))
 	f.growTo(30)
 	f.settle()
@@ -93,6 +102,9 @@ func TestNewPlannerLeavesASettledFleetAlone(t *testing.T) {
 }
 
 func TestPlannerIsReplacedInTheMiddle(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := newFleet(t, 3, 192, inZones(3))
 	f.growTo(12)
 	for range 3 {
@@ -104,6 +116,9 @@ func TestPlannerIsReplacedInTheMiddle(t *testing.T) {
 }
 
 func TestDeadNodeIsReplacedAfterTheGracePeriod(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := newFleet(t, 24, 192, inZones(3))
 	victim := f.state.Map().Catalog.Want[0]
 	f.kill(victim)
@@ -167,6 +182,9 @@ func TestShardWithoutMajorityIsLeftAlone(t *testing.T) {
 }
 
 func TestLostZoneStartsNoCopying(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	f := newFleet(t, 24, 96, inZones(3))
 	zone := []shardmap.NodeID{1, 4, 7, 10, 13, 16, 19, 22}
 	f.kill(zone...)

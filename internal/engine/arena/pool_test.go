@@ -39,6 +39,9 @@ func (h held) release(t *testing.T, p *Pool) {
 }
 
 func TestBlocksNeverOverlap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	p := NewPool()
 	var workers sync.WaitGroup
 	for seed := range uint64(4) {

@@ -17,6 +17,9 @@ func heapGoal() int64 {
 }
 
 func TestRoomFollowsTheLoadWithinItsLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	const limit = 64 << 20
 	ctx, cancel := context.WithCancel(t.Context())
 	var keeper sync.WaitGroup

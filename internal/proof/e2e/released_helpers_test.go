@@ -18,12 +18,9 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// released returns the first release's program. Its tests take long, and so does building it.
+// released returns the first release's program, for a parallel test.
 func released(t *testing.T) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("runs the first release")
-	}
 	t.Parallel()
 	return devtest.Released(t)
 }

@@ -26,9 +26,6 @@ func (c *cluster) metric(node int, name string) (value float64) {
 }
 
 func TestCheckpointsRebuildEveryNodeInTurn(t *testing.T) {
-	if testing.Short() {
-		t.Skip("rebuilds three nodes")
-	}
 	t.Parallel()
 	const shards, cards, each = 2, 100, 1000
 	// So many events fill the short log several times over, and their IDs are enough for files of their own.

@@ -57,6 +57,9 @@ var scenarios = []struct {
 }
 
 func TestPromisesHold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, scenario := range scenarios {
 		if scenario.large && !*large {
 			continue

@@ -176,6 +176,9 @@ func TestEveryNodeIsReplacedInTurnWithoutTraffic(t *testing.T) {
 }
 
 func TestPowerCuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, gap := range map[string]time.Duration{"all at once": 0, "one after another": 20 * time.Millisecond, "with time to boot": 700 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, shortTail, func(s *story) {
@@ -217,6 +220,9 @@ func TestFullDisksLoseNothing(t *testing.T) {
 }
 
 func TestPowerCutAtEachStepOfACheckpoint(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for step := 1; step <= 45; step++ {
 		tell(t, shortTail, func(s *story) {
 			var writes []*write

@@ -27,6 +27,9 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the heap is tiny and all garbage
 	var (
 		next, failed atomic.Uint64

@@ -41,7 +41,11 @@ func tell(t *testing.T, shape shape, script func(s *story)) {
 	if *traceFlag {
 		trace = os.Stdout
 	}
-	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+	count := *stories
+	if testing.Short() {
+		count = 1
+	}
+	for seed := *firstStory; seed < *firstStory+count; seed++ {
 		s := &story{cluster: newCluster(newSource(seed), shape, trace)}
 		s.n1, s.n2, s.n3, s.network.filter = s.node(1), s.node(2), s.node(3), s.filter
 		err := s.catch(func() {

@@ -69,6 +69,9 @@ func TestMarkOfTheFirstReleaseCounts(t *testing.T) {
 }
 
 func TestSecondProcessIsRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	dir := t.TempDir()
 	m, err := Open(dir, cluster, "n1")
 	if err != nil {

@@ -9,6 +9,9 @@ import (
 )
 
 func TestCrashAtEveryWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := range uint64(12) {
 		for crashAt, crashed := 1, true; crashed; crashAt++ {
 			passed := t.Run(fmt.Sprintf("seed=%d/crash=%d", seed, crashAt), func(t *testing.T) {
@@ -33,6 +36,9 @@ func TestCrashAtEveryWrite(t *testing.T) {
 
 // Kills, power cuts, failed syncs and full disks follow each other, and strike during recovery too.
 func TestFaultsInARow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	forSeeds(t, 300, func(f *fixture) {
 		for range 20 {
 			f.runUntilFailure()

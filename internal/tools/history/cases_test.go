@@ -228,6 +228,9 @@ func TestOtherEventsOfATakenPeriodNeedTheSendersWord(t *testing.T) {
 
 // The file is long enough for the ledger to merge its spans, and the next starts within the same minute.
 func TestImportsKilledAndRunAgainMuchLater(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, unique := range []bool{false, true} {
 		c := start(t)
 		all := series("e", 12_000, 5*second, noon-hour)

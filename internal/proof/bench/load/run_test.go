@@ -168,6 +168,9 @@ func drive(t *testing.T, store *listStore, config Config) *report.Summary {
 }
 
 func TestRightAnswersPass(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, w := range []*workload.Workload{workload.Tallowmere(300, 1), workload.APIGateway(300, 1), workload.Game(300, 1), workload.CardFlood(1000, 1)} {
 		for _, shape := range Shapes {
 			store, m := loaded(t, w)
@@ -183,6 +186,9 @@ func TestRightAnswersPass(t *testing.T) {
 }
 
 func TestOneBadEventIsCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for name, copies := range map[string]int{"dropped": 0, "doubled": 2} {
 		t.Run(name, func(t *testing.T) {
 			// With 30 accounts, every followed entity is checked again soon.
@@ -205,6 +211,9 @@ func TestOneBadEventIsCaught(t *testing.T) {
 }
 
 func TestWaitsCountFromTheSchedule(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	store, m := loaded(t, workload.Tallowmere(300, 1))
 	plan := testPlan()
 	store.stall = func() { time.Sleep(time.Until(plan.Start.Add(plan.Length))) }
@@ -215,6 +224,9 @@ func TestWaitsCountFromTheSchedule(t *testing.T) {
 }
 
 func TestLedgerCarriesTheModelAcrossRuns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	w, path := workload.Tallowmere(300, 1), filepath.Join(t.TempDir(), "ledger")
 	store, m := loaded(t, w)
 	if err := m.Save(path); err != nil {

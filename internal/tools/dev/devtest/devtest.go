@@ -17,14 +17,22 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
-// Binary returns the path of a lately program built from the present source.
+// Binary returns the path of a lately program built from the present source. With -short it skips the test.
 func Binary(t testing.TB) string {
 	t.Helper()
+	skipIfShort(t)
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
+}
+
+func skipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
 }
 
 var build = sync.OnceValues(func() (string, error) {

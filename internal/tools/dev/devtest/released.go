@@ -18,6 +18,7 @@ var errNoHistory = errors.New("this checkout lacks the first release; get it wit
 // history the test is skipped, unless $CI is set: then it fails.
 func Released(t testing.TB) string {
 	t.Helper()
+	skipIfShort(t)
 	path, err := buildReleased()
 	if errors.Is(err, errNoHistory) && os.Getenv("CI") == "" {
 		t.Skip(err)
