@@ -49,6 +49,10 @@ updates without IDs, and the tool compares again.
 **Joining any two updates of one minute in a span.** The property test found that an import whose reply was lost, in a minute
 that it shared with other events, could no longer recognise its own part. Spans now start apart for each writer.
 
+**Merging one pair at a time.** With sparse history nearly every minute opens a span, and each then paid for a pass over all 256:
+22% of the time spent applying, in the engine's benchmark. A full ledger now merges a quarter of its pairs at once (3%), and the newest
+span is prefetched with the update. What is left is 5% of applying a live update, by the same profile.
+
 **An erasure up to the shard's newest event.** That dropped a card's next event because another card's clock ran ahead. An
 entity's own buckets can't tell either, since a bucket may be an hour long. A table of 256 slots now remembers who has events
 ahead of the present.

@@ -12,7 +12,7 @@ import (
 // One rule rests on it: a shard takes an old event only if it has forgotten the ID of no event from that time, or if
 // the sender has made sure of the event, or vouches for it.
 //
-// Updates are summed up in spans, of a minute at first. Past maxSpans, neighbours are merged so that a span's length
+// Updates are summed up in spans, of a minute at first. At maxSpans, neighbours are merged so that a span's length
 // stays in proportion to its age. A merged span also claims the time between its parts, so merging makes the ledger
 // refuse more, and never less.
 type ledger struct {
@@ -85,6 +85,9 @@ func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 	if st.repair.active {
 		l.narrow(st.repair.period, time)
 	}
+	if len(l.spans) == maxSpans {
+		st.mergeSpans(l)
+	}
 	i := len(l.spans) - 1
 	if i < 0 || time < l.spans[i].First {
 		i = l.search(time)
@@ -100,9 +103,6 @@ func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 		l.spans[i].First = time
 	default:
 		l.spans = slices.Insert(l.spans, i, ledgerSpan{codec.Span{First: time, Last: time}, math.MaxUint64, writer})
-		if len(l.spans) > maxSpans && st.mergeSpans(l) < i {
-			i--
-		}
 	}
 	return &l.spans[i]
 }
@@ -119,26 +119,34 @@ func (st *store) parts(earlier, later int64) bool {
 	return between.Contains(st.changedAt) || r.active && (between.Contains(r.period.From) || between.Contains(r.period.To))
 }
 
-// mergeSpans joins the two neighbours that make the shortest span for its age, and returns its index.
-func (st *store) mergeSpans(l *ledger) int {
-	best, least := 0, math.Inf(1)
-	for i := range len(l.spans) - 1 {
+// mergeSpans makes room in a full ledger, by joining the neighbours that make the shortest spans for their age. It joins
+// many at once, so that an import of sparse history doesn't pay for a pass at each span.
+func (st *store) mergeSpans(l *ledger) {
+	var costs [maxSpans - 1]float64
+	for i := range costs {
 		first, second := &l.spans[i], &l.spans[i+1]
-		cost := float64(second.Last-first.First) / float64(max(st.stamp-second.Last, 0)+spanMillis)
-		if first.writer != second.writer {
-			cost = (cost + 1.0/maxSpans) * maxSpans // as a last resort
-		}
-		if cost < least && !st.parts(first.Last, second.First) {
-			best, least = i, cost
+		costs[i] = float64(second.Last-first.First) / float64(max(st.stamp-second.Last, 0)+spanMillis)
+		if st.parts(first.Last, second.First) {
+			costs[i] = math.Inf(1)
+		} else if first.writer != second.writer {
+			costs[i] = maxSpans * (costs[i] + 1.0/maxSpans) // as a last resort
 		}
 	}
-	kept, other := &l.spans[best], &l.spans[best+1]
-	kept.Merge(other.Tally)
-	kept.writer = other.writer
-	kept.Last, kept.firstID = other.Last, min(kept.firstID, other.firstID)
-	kept.Unverifiable = kept.Unverifiable || other.Unverifiable
-	l.spans = slices.Delete(l.spans, best+1, best+2)
-	return best
+	sorted := costs
+	slices.Sort(sorted[:])
+	kept := l.spans[:0]
+	for i := 0; i < maxSpans; i++ {
+		s := l.spans[i]
+		if i < len(costs) && costs[i] <= sorted[maxSpans/4] {
+			i++
+			next := &l.spans[i]
+			s.Merge(next.Tally)
+			s.Last, s.writer, s.firstID = next.Last, next.writer, min(s.firstID, next.firstID)
+			s.Unverifiable = s.Unverifiable || next.Unverifiable
+		}
+		kept = append(kept, s)
+	}
+	l.spans = kept
 }
 
 // beginRepair notes what lies around a period. Spans that the repair will change in part can no longer be verified. If

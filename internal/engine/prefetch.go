@@ -19,6 +19,7 @@ func (a *Applier) prefetch(pool *arena.Pool) {
 	a.hints.Flush()
 	for i := range a.pieces {
 		a.locate(&a.pieces[i], a.pieces[i].from)
+		a.hintSpans(&a.pieces[i])
 	}
 	n := a.updateCount
 	arena.PrefetchAll(a.lines[:n], 0)
@@ -56,6 +57,21 @@ func (s slot) prefetch(pool *arena.Pool) {
 	}
 }
 
+// hintSpans asks for the newest span of each update's ledger, where it most likely belongs.
+func (a *Applier) hintSpans(p *piece) {
+	var hinted uint64
+	for i := p.from; i < p.to; i++ {
+		entity := a.updates[i].entity
+		if hinted&(1<<entity) != 0 || entity >= len(p.store.ledgers) {
+			continue
+		}
+		hinted |= 1 << entity
+		if spans := p.store.ledgers[entity].spans; len(spans) > 0 {
+			arena.HintValue(&a.hints, &spans[len(spans)-1])
+		}
+	}
+}
+
 // hintShard asks for the parts of a shard that lie outside its struct. A malformed update keeps an earlier one's hash
 // and ID, which do as well as any, here and in locate.
 func (a *Applier) hintShard(p *piece) {
@@ -66,6 +82,11 @@ func (a *Applier) hintShard(p *piece) {
 	if n := len(st.sizes); n > 0 {
 		arena.HintValue(hints, &st.sizes[0])
 		arena.HintValue(hints, &st.sizes[n-1])
+	}
+	if n := len(st.ledgers); n > 0 {
+		arena.HintValue(hints, &st.ledgers[0])
+		arena.HintValue(hints, &st.ledgers[n/2])
+		arena.HintValue(hints, &st.ledgers[n-1])
 	}
 	if n := len(st.trees.pages); n > 0 {
 		arena.HintValue(hints, &st.trees.pages[0])

@@ -15,9 +15,9 @@ import (
 
 // repairState is the last run that began.
 type repairState struct {
+	active        bool // every update looks at this, so it comes first
 	run, nextStep uint64
 	revision      uint64 // when it began
-	active        bool
 	period        codec.Period
 	entity        uint64 // as in a loss
 	left          codec.Inexact

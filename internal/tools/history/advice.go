@@ -169,6 +169,25 @@ func (r *repair) refuseUnsettled() error {
 		formatTime(r.period.To), formatTime(r.period.To+api.MaxLateness.Milliseconds()), formatTime(r.settled()))
 }
 
+// compareSizes shows an operator whether the files are anywhere near as large as what they replace.
+func (r *repair) compareSizes(book *notebook) []string {
+	var held uint64
+	for _, ledger := range r.ledgers {
+		for _, spans := range ledger.Spans {
+			for _, span := range spans {
+				if r.period.Covers(codec.Period{From: span.First, To: span.Last + 1}) {
+					held += span.Count
+				}
+			}
+		}
+	}
+	if r.keys != nil || held <= book.draft.content.Count {
+		return nil
+	}
+	return []string{fmt.Sprintf("The files have at least %.0f%% less of this period than the cluster had taken. What they lack is removed.",
+		100*(1-float64(book.draft.content.Count)/float64(held)))}
+}
+
 func (r *repair) describe() []string {
 	lines := []string{fmt.Sprintf("Repaired the events from %s up to %s.", formatTime(r.period.From), formatTime(r.period.To))}
 	if r.keys != nil {

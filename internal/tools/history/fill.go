@@ -52,6 +52,7 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	selected := selection{period: periodBefore(options.Before)}
 	for _, t := range targets {
 		selected.only = append(selected.only, t.name)
+		j.options.Mapping.Objects = append(j.options.Mapping.Objects, t.ID)
 	}
 	book, err := j.prepare(ctx, selected)
 	if err != nil {

@@ -68,13 +68,14 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 	}
 	if j.options.DryRun {
 		j.rows.markAll(fresh)
+		report.Advice = r.compareSizes(book)
 		return report, nil
 	}
 	if err := r.run(ctx, book); err != nil {
 		return report, err
 	}
 	losses, err := j.adviseOnLosses(ctx)
-	report.Advice = append(r.describe(), losses...)
+	report.Advice = slices.Concat(r.compareSizes(book), r.describe(), losses)
 	return report, err
 }
 

@@ -30,7 +30,7 @@ const (
 
 func causeOf(f fate) string {
 	if f&reusesID != 0 {
-		return "id: an earlier row has the same id and key, with another time or other values; every event needs an ID of its own"
+		return "id: an earlier row has the same id and key, with another time or other values; if they are different events, give each an ID of its own with --id-from or --make-ids"
 	}
 	return "id: was saved before with another time or other values, which only lately repair can replace"
 }

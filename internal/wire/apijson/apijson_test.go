@@ -35,17 +35,6 @@ func TestDecodeEvent(t *testing.T) {
 	}
 }
 
-func TestEventDecoderDoesNotAllocate(t *testing.T) {
-	want, _ := apijson.DecodeEvent([]byte(payment))
-	var decoder apijson.EventDecoder
-	var got api.Event
-	fields := make([]api.Field, 0, 8)
-	allocations := testing.AllocsPerRun(10, func() { got, _ = decoder.Decode(payment, fields) })
-	if allocations != 0 || len(got.Fields) != 6 || !reflect.DeepEqual(got, want) {
-		t.Errorf("%v allocations for %+v", allocations, got)
-	}
-}
-
 func TestUnreadableEventsKeepTheirPlaces(t *testing.T) {
 	request, err := new(apijson.Room).DecodeEvents([]byte(`{"events":[7, {"id":"a","time":1799143200250}, {"id":"b"}, {"id":[]},
 		{"id":"c","time":1799143200250}, {"id":"d","time":1799143200250,"time":1799143200251}]}`))
@@ -153,7 +142,7 @@ func FuzzFields(f *testing.F) {
 		f.Add(line)
 	}
 	f.Fuzz(func(t *testing.T, line string) {
-		event, err := new(apijson.EventDecoder).Decode(line, nil)
+		event, err := apijson.DecodeEvent([]byte(line))
 		if err != nil || !utf8.ValidString(line) || strings.Contains(strings.ToLower(line), `\ud`) { // encoding/json repairs those
 			return
 		}

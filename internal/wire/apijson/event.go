@@ -3,7 +3,6 @@ package apijson
 import (
 	"bytes"
 	"cmp"
-	"strings"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -15,20 +14,6 @@ func DecodeEvent(text []byte) (api.Event, *api.Error) {
 	var d decoder
 	d.reset(text)
 	d.fields = make([]api.Field, 0, mostFields(text))
-	return d.onlyEvent()
-}
-
-// EventDecoder is DecodeEvent without allocations, for one goroutine that reads many lines.
-type EventDecoder struct{ d decoder }
-
-// Decode reads one event. Its strings are parts of line. Its Fields are appended to fields, so a caller that keeps
-// several events in one slice with room to spare extends it by len(Fields) after each.
-func (e *EventDecoder) Decode(line string, fields []api.Field) (api.Event, *api.Error) {
-	e.d = decoder{text: strings.TrimPrefix(line, byteOrderMark), body: e.d.body[:0], fields: fields}
-	return e.d.onlyEvent()
-}
-
-func (d *decoder) onlyEvent() (api.Event, *api.Error) {
 	event, err := d.event()
 	return event, cmp.Or(d.finish(), err)
 }
