@@ -30,7 +30,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	case c.Kind == codec.KindRestorePage:
 		return s.restorePage(c.Number, c.Data)
 	case c.Kind == codec.KindRestoreEnd:
-		return s.endRestore(c.Since)
+		return s.endRestore()
 	case s.restore != nil:
 		return codec.Unavailable
 	case c.Kind == codec.KindSetRules:
@@ -97,12 +97,9 @@ func (s *Shard) restorePage(number uint64, page []byte) codec.Outcome {
 	return codec.Saved
 }
 
-// endRestore takes the time at which the backup began, or 0.
-func (s *Shard) endRestore(began int64) codec.Outcome {
+func (s *Shard) endRestore() codec.Outcome {
 	st := s.store
 	switch {
-	case began != 0 && st.rules < codec.RulesV2:
-		return codec.Invalid
 	case s.restore == nil && slices.ContainsFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapRestore }):
 		return codec.Duplicate
 	case s.restore == nil || !s.restore.whole() || st.finishLoad() != nil:
@@ -111,7 +108,7 @@ func (s *Shard) endRestore(began int64) codec.Outcome {
 	now := st.stamp
 	st.stamp = max(now, s.restore.stamp)
 	st.rewind(now)
-	st.lose(codec.GapRestore, max(st.wroteAt, began-maxEarliness)) // began is by the clock of the backup's machine
+	st.lose(codec.GapRestore, s.restore.stamp)
 	s.restore = nil
 	st.advance(now)
 	return codec.Saved

@@ -82,8 +82,5 @@ func loadShard(ctx context.Context, client *transport.Client, dir string, m *Man
 	}); err != nil {
 		return err
 	}
-	if client.Map().Rules < codec.RulesV2 {
-		return submit(codec.RestoreEnd())
-	}
-	return submit(codec.RestoreEndSince(m.Started))
+	return submit(codec.RestoreEnd())
 }

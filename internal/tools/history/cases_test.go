@@ -142,10 +142,10 @@ func TestTheGapAfterARestore(t *testing.T) {
 	c.restore(b)
 	c.want("c1", "n", day, "50?")
 	advice, err := Advise(t.Context(), c)
-	if c.must(err); len(advice) != 1 || !strings.Contains(advice[0], "--from 2027-01-05T11:55:00Z --to 2027-01-05T12:24:00Z") {
+	if c.must(err); len(advice) != 1 || !strings.Contains(advice[0], "--from 2027-01-05T11:56:00Z --to 2027-01-05T12:24:00Z") {
 		t.Fatalf("the advice is %q", advice)
 	}
-	gap := codec.Period{From: noon - 5*minute, To: noon + 24*minute}
+	gap := codec.Period{From: noon - 4*minute, To: noon + 24*minute}
 	c.refused("can still arrive", func() (Report, error) { return c.job(all).Repair(t.Context(), repairOf(gap)) })
 	c.pass(7 * minute)
 	traffic("after")

@@ -164,7 +164,7 @@ func (c *cluster) restore(b backup) {
 			c.apply(shard, codec.RestorePage(uint64(number), page))
 		}
 	}
-	c.everywhere(codec.RestoreEndSince(time.UnixMilli(b.began)))
+	c.everywhere(codec.RestoreEnd())
 	c.jobs = slices.Clone(b.jobs)
 }
 

@@ -443,7 +443,7 @@ func (w *world) loseCluster() {
 	w.t.Logf("%d: restore", w.now)
 	w.check(false)
 	if w.chance(2) {
-		w.repair(codec.Period{From: b.began - 6*minute, To: w.now + minute + 1})
+		w.repair(codec.Period{From: b.began - 5*minute, To: w.now + minute + 1})
 	}
 }
 

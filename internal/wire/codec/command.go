@@ -121,10 +121,6 @@ func RestorePage(number uint64, page []byte) []byte {
 // span the time after the backup.
 func RestoreEnd() []byte { return []byte{byte(KindRestoreEnd)} }
 
-// RestoreEndSince is RestoreEnd for RulesV2, with the time at which the backup began. A repair from there on makes the
-// windows complete again, even if the shard had been idle for long.
-func RestoreEndSince(began time.Time) []byte { return AppendTime(RestoreEnd(), began.UnixMilli()) }
-
 // Erase returns the command that erases an entity, and the shard to send it to.
 func (c *Codec) Erase(entity string, keyParts ...string) (shard int, command []byte, err *api.Error) {
 	key, err := c.Key(entity, keyParts)
@@ -156,8 +152,8 @@ type Control struct {
 	Number  uint64 // of the page
 	Rules   Rules  // of KindSetRules
 	Step    RepairStep
-	Since   int64  // of KindMarkFilled; of KindRestoreEnd, when the backup began, or 0
 	Version uint32 // the rest is of KindMarkFilled
+	Since   int64
 	Objects []ObjectRef
 }
 
@@ -187,10 +183,6 @@ func ParseControl(command []byte) (Control, error) {
 		c.Data = r.Take(uint64(len(r.Rest())))
 	case KindRepair:
 		c.Step.read(&r)
-	case KindRestoreEnd:
-		if r.More() {
-			c.Since = r.Time()
-		}
 	case KindSetRules:
 		c.Rules = Rules(r.Int(math.MaxUint8))
 	case KindMarkFilled:
@@ -198,7 +190,7 @@ func ParseControl(command []byte) (Control, error) {
 		for r.More() {
 			c.Objects = append(c.Objects, r.objectRef())
 		}
-	case KindAcceptLoss, KindRewind, KindRestoreBegin:
+	case KindAcceptLoss, KindRewind, KindRestoreBegin, KindRestoreEnd:
 	default:
 		r.Fail()
 	}

@@ -26,7 +26,7 @@ func (r Rules) OrFirst() Rules { return max(r, RulesV1) }
 func RulesOfCommand(command []byte) Rules {
 	var batch Batch
 	switch kind := KindOf(command); {
-	case kind > KindSetRules, kind == KindRestoreEnd && len(command) > 1:
+	case kind > KindSetRules:
 		return RulesV2
 	case kind == KindImport && batch.Open(command):
 		return batch.Chunk.Rules()
