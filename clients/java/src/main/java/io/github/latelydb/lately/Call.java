@@ -1,0 +1,162 @@
+package io.github.latelydb.lately;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** One call through all of its tries: what each sends, and what the replies add up to. It does no I/O. */
+abstract class Call<T> {
+    final String path;
+    /** One for each event that is to be saved. */
+    final List<Result> results = new ArrayList<>();
+    /** Of the last try, or null if that succeeded. */
+    Failure failure;
+    private int tries;
+
+    Call(String path, List<Event> savedEvents) {
+        this.path = path;
+        savedEvents.forEach(event -> results.add(unknown(event.id(), null)));
+    }
+
+    abstract Map<String, Object> request();
+
+    abstract void take(JsonNode reply);
+
+    abstract T value();
+
+    /** Returns the next try's body. The node gets a little less time, so that its reason for giving up arrives. */
+    byte[] body(Duration timeout) {
+        tries++;
+        var request = new HashMap<>(request());
+        request.put("timeout_ms", Math.max(1, timeout.toMillis() * 9 / 10));
+        try {
+            return Json.MAPPER.writeValueAsBytes(request);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Takes the reply to a try. */
+    void replied(String addr, int status, byte[] body) {
+        try {
+            JsonNode reply = Json.MAPPER.readTree(body);
+            failure = status == 200 ? null : Json.failure(reply.required("error"));
+            take(reply);
+        } catch (IOException | IllegalArgumentException | DateTimeException e) { // such as a proxy's own page
+            String start = new String(body, 0, Math.min(body.length, 100), StandardCharsets.UTF_8).strip();
+            lost(addr, "HTTP " + status + " with " + start, status < 300 || status >= 500 || status == 429);
+        }
+    }
+
+    /** Takes the reason that a try got no reply. */
+    void lost(String addr, String cause, boolean retryable) {
+        failure = new Failure("unavailable", addr + ": " + cause, retryable);
+    }
+
+    boolean isOver() {
+        return failure == null || !failure.retryable();
+    }
+
+    T outcome() {
+        Failure cause = failure != null
+                ? failure
+                : results.stream().filter(r -> !r.ok()).map(Result::failure).findFirst().orElse(null);
+        if (cause == null) {
+            return value();
+        }
+        results.replaceAll(r -> r.ok() || r.failure() != null ? r : unknown(r.id(), cause));
+        throw new LatelyException(cause, results);
+    }
+
+    void settle(int index, JsonNode result) {
+        if (results.get(index).status() == Result.Status.UNKNOWN) {
+            results.set(index, Json.result(result, tries > 1));
+        }
+    }
+
+    private static Result unknown(String id, Failure cause) {
+        return new Result(id, Result.Status.UNKNOWN, cause, List.of(), false);
+    }
+
+    /** Saves events. Each try sends those that are still unknown. */
+    static final class Save extends Call<List<Result>> {
+        private final List<Event> events;
+
+        Save(List<Event> events) {
+            super("/v1/events", events);
+            this.events = events;
+        }
+
+        private int[] undecided() {
+            return IntStream.range(0, events.size())
+                    .filter(index -> results.get(index).status() == Result.Status.UNKNOWN)
+                    .toArray();
+        }
+
+        @Override
+        Map<String, Object> request() {
+            return Map.of("events", IntStream.of(undecided()).mapToObj(index -> events.get(index).members()).toList());
+        }
+
+        @Override
+        void take(JsonNode reply) {
+            if (failure == null || reply.has("results")) {
+                int[] sent = undecided();
+                for (int i = 0; i < sent.length; i++) {
+                    settle(sent[i], reply.required("results").required(i));
+                }
+            }
+        }
+
+        @Override
+        List<Result> value() {
+            return List.copyOf(results);
+        }
+    }
+
+    /** Runs a named check. */
+    static final class Check extends Call<CheckResult> {
+        private final Map<String, Object> request;
+        private CheckResult checked;
+
+        Check(String name, Event event, List<CheckOption> options) {
+            super(
+                    "/v1/checks/" + URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20"),
+                    options.contains(CheckOption.NO_SAVE) ? List.of() : List.of(event));
+            request = Map.of(
+                    "event", event.members(),
+                    "save", results.isEmpty() ? "no" : "first",
+                    "read", options.contains(CheckOption.SECONDARY) ? "secondary" : "primary",
+                    "partial", options.contains(CheckOption.PARTIAL));
+        }
+
+        @Override
+        Map<String, Object> request() {
+            return request;
+        }
+
+        @Override
+        void take(JsonNode reply) {
+            if (!results.isEmpty() && (failure == null || reply.has("result"))) {
+                settle(0, reply.required("result"));
+            }
+            if (failure == null) {
+                checked = new CheckResult(reply, results.stream().findFirst());
+            }
+        }
+
+        @Override
+        CheckResult value() {
+            return checked;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.github.latelydb.lately;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * The values of a named check.
+ *
+ * <p>A value is empty if the event lacks its key or member, for the extreme of nothing, and for what was never seen.
+ * Asking for one throws {@link NoSuchElementException} if the check has no value of that name,
+ * {@link ClassCastException} if it is of another type, and {@link LatelyException} if a partial check could not answer
+ * it.
+ */
+public final class CheckResult {
+    private final JsonNode values;
+    private final Map<String, String> incomplete;
+    private final Map<String, Failure> failures;
+    private final long schemaVersion;
+    private final Instant at;
+    private final Optional<Result> result;
+
+    CheckResult(JsonNode reply, Optional<Result> result) {
+        this.values = reply.required("values");
+        this.incomplete = Json.members(reply.required("incomplete"), JsonNode::asText);
+        this.failures = Json.members(reply.path("errors"), Json::failure);
+        this.schemaVersion = reply.required("schema_version").asLong();
+        this.at = Instant.parse(reply.required("at").asText());
+        this.result = result;
+    }
+
+    /** Returns a count, the size of a set, 1 or 0 for a member, or the total of an int field. */
+    public OptionalLong getLong(String name) {
+        return value(name, JsonNode::isIntegralNumber, "a whole number")
+                .map(value -> OptionalLong.of(value.longValue()))
+                .orElse(OptionalLong.empty());
+    }
+
+    /** Returns any number exactly, such as the total of a decimal or float field. */
+    public Optional<BigDecimal> getDecimal(String name) {
+        return value(name, JsonNode::isNumber, "a number").map(JsonNode::decimalValue);
+    }
+
+    /** Returns when something was seen. */
+    public Optional<Instant> getTime(String name) {
+        return value(name, JsonNode::isTextual, "a time").map(value -> Instant.parse(value.asText()));
+    }
+
+    /** Returns a sequence's items, newest first. */
+    public Optional<List<Item>> getItems(String name) {
+        return value(name, JsonNode::isArray, "a sequence").map(value -> {
+            var items = new ArrayList<Item>(value.size());
+            value.forEach(item -> items.add(Json.item(item)));
+            return items;
+        });
+    }
+
+    /** Returns the reason for each value that may be inexact. */
+    public Map<String, String> incomplete() {
+        return incomplete;
+    }
+
+    /** Returns the values that a partial check could not answer. */
+    public Map<String, Failure> failures() {
+        return failures;
+    }
+
+    /** Returns the version of the schema whose definition of the check was used. */
+    public long schemaVersion() {
+        return schemaVersion;
+    }
+
+    /** Returns the cluster's clock when it answered. */
+    public Instant at() {
+        return at;
+    }
+
+    /** Returns what became of the event, if it was to be saved. */
+    public Optional<Result> result() {
+        return result;
+    }
+
+    private Optional<JsonNode> value(String name, Predicate<JsonNode> hasType, String type) {
+        if (failures.containsKey(name)) {
+            throw new LatelyException(failures.get(name), List.of());
+        }
+        JsonNode value = values.get(name);
+        if (value == null) {
+            throw new NoSuchElementException("the check has no value " + name + " in schema version " + schemaVersion);
+        }
+        if (value.isNull()) {
+            return Optional.empty();
+        }
+        if (!hasType.test(value)) {
+            throw new ClassCastException(name + " is not " + type);
+        }
+        return Optional.of(value);
+    }
+
+    @Override
+    public String toString() {
+        return values.toString();
+    }
+}

@@ -1,0 +1,59 @@
+package io.github.latelydb.lately;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Reads the parts of a reply. A part that is malformed throws IllegalArgumentException. */
+final class Json {
+    static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+    private Json() {}
+
+    static Failure failure(JsonNode error) {
+        return new Failure(
+                error.required("code").asText(),
+                error.required("message").asText(),
+                error.required("retryable").asBoolean());
+    }
+
+    static Result result(JsonNode result, boolean triedBefore) {
+        var status = Result.Status.valueOf(result.required("status").asText().toUpperCase(Locale.ROOT));
+        var savedFor = new ArrayList<String>();
+        result.path("saved_for").forEach(entity -> savedFor.add(entity.asText()));
+        return new Result(
+                result.required("id").asText(),
+                status,
+                result.has("error") ? failure(result.get("error")) : null,
+                List.copyOf(savedFor),
+                result.path("may_count").asBoolean() || status == Result.Status.REJECTED && triedBefore);
+    }
+
+    static Item item(JsonNode item) {
+        Map<String, Object> fields = members(item, Json::scalar);
+        return new Item(Instant.parse((String) fields.remove("time")), fields);
+    }
+
+    static <T> Map<String, T> members(JsonNode object, Function<JsonNode, T> read) {
+        var members = new LinkedHashMap<String, T>();
+        object.fields().forEachRemaining(member -> members.put(member.getKey(), read.apply(member.getValue())));
+        return members;
+    }
+
+    private static Object scalar(JsonNode value) {
+        if (value.isIntegralNumber() && value.canConvertToLong()) {
+            return value.longValue();
+        }
+        if (value.isNumber()) {
+            return value.decimalValue();
+        }
+        return value.isBoolean() ? value.booleanValue() : value.asText();
+    }
+}

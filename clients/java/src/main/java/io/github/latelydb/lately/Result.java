@@ -1,0 +1,32 @@
+package io.github.latelydb.lately;
+
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * What became of one event.
+ *
+ * @param failure why it is rejected or unknown; null if it is {@link #ok}
+ * @param savedFor the entity types that do hold a rejected event
+ * @param mayCount whether an earlier try of a rejected event may have been saved
+ */
+public record Result(String id, Status status, Failure failure, List<String> savedFor, boolean mayCount)
+        implements Serializable {
+
+    /** What can become of an event. */
+    public enum Status {
+        /** It is durable on a majority of copies, for every entity that it updates. */
+        SAVED,
+        /** The same, and all of it was saved before. */
+        DUPLICATE,
+        /** It is not saved, and sending it again won't help. */
+        REJECTED,
+        /** It may count for none, some or all of its entities. Send it again with the same ID. */
+        UNKNOWN
+    }
+
+    /** Returns whether the event is durable and counted. */
+    public boolean ok() {
+        return status == Status.SAVED || status == Status.DUPLICATE;
+    }
+}

@@ -1,0 +1,112 @@
+package io.github.latelydb.lately.test;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.github.latelydb.lately.CheckOption;
+import io.github.latelydb.lately.CheckResult;
+import io.github.latelydb.lately.Event;
+import io.github.latelydb.lately.Item;
+import io.github.latelydb.lately.LatelyClient;
+import io.github.latelydb.lately.LatelyException;
+import io.github.latelydb.lately.Result;
+import io.github.latelydb.lately.Result.Status;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ClusterTest {
+    private final LatelyClient client;
+    private final String card = UUID.randomUUID().toString();
+    private final Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
+    private final Event keys = Event.keys().with("card", card);
+
+    ClusterTest() throws IOException {
+        client = Cluster.as("write").build();
+    }
+
+    private Event payment(Instant time) {
+        return Event.of(UUID.randomUUID().toString(), time).with("card", card);
+    }
+
+    @Test
+    void aCheckGivesTypedValues() throws IOException {
+        var price = new BigDecimal("90071992547409.93");
+        String shop = "Café \"😀\"";
+        Event event = payment(now).with("price", price).with("shop", shop).with("payee", (String) null);
+        CheckResult checked = client.check("pay", event);
+        assertEquals(new Result(event.id(), Status.SAVED, null, List.of(), false), checked.result().orElseThrow());
+        assertEquals(OptionalLong.of(1), checked.getLong("tries"));
+        assertEquals(Optional.of(price), checked.getDecimal("spend"));
+        assertEquals(Optional.of(now), checked.getTime("first"));
+        assertEquals(
+                Optional.of(List.of(new Item(now, Map.of("price", price, "shop", shop)))), checked.getItems("latest"));
+        assertEquals(OptionalLong.empty(), checked.getLong("payee_tries"));
+        assertEquals(Map.of(), checked.incomplete());
+        assertEquals(1, checked.schemaVersion());
+        assertTrue(Duration.between(now, checked.at()).abs().toMinutes() < 1);
+        assertThrows(NoSuchElementException.class, () -> checked.getLong("trys"));
+        assertThrows(ClassCastException.class, () -> checked.getLong("spend"));
+
+        assertEquals(Status.DUPLICATE, client.check("pay", event).result().orElseThrow().status());
+        assertTrue(client.check("pay", payment(now).with("shop", "another")).incomplete().containsKey("shops"));
+        CheckResult looked = Cluster.as("read").build().check("prüfung", keys, CheckOption.NO_SAVE);
+        assertEquals(OptionalLong.of(2), looked.getLong("tries"));
+        assertEquals(Optional.empty(), looked.result());
+    }
+
+    @Test
+    void aValueThatFailsIsNeverEmpty() {
+        client.record(List.of(payment(now).with("amount", 1L << 62), payment(now).with("amount", 1L << 62)));
+        var failed = assertThrows(LatelyException.class, () -> client.check("pay", payment(now)));
+        assertEquals("overflow", failed.failure().code());
+        assertEquals(Status.SAVED, failed.results().get(0).status());
+        CheckResult checked = client.check("pay", keys, CheckOption.NO_SAVE, CheckOption.PARTIAL);
+        assertEquals(OptionalLong.of(3), checked.getLong("tries"));
+        assertThrows(LatelyException.class, () -> checked.getLong("total"));
+    }
+
+    @Test
+    void oneBadEventDoesNotStopTheOthers() {
+        var events = List.of(payment(now.minusSeconds(3600)), payment(now), payment(now).with("price", Double.NaN));
+        var failed = assertThrows(LatelyException.class, () -> client.record(events));
+        assertEquals("too_late", failed.failure().code());
+        assertEquals(
+                List.of(Status.REJECTED, Status.SAVED, Status.REJECTED),
+                failed.results().stream().map(Result::status).toList());
+        assertEquals(OptionalLong.of(1), client.check("pay", keys, CheckOption.NO_SAVE).getLong("tries"));
+        assertEquals(List.of(), client.record(List.of()));
+    }
+
+    @Test
+    void whatNoRetryCanMend() throws IOException {
+        assertRefused("not_found", Cluster.as("write"), "no such/check?");
+        assertRefused("forbidden", Cluster.as("read"), "pay");
+        assertRefused("unauthenticated", Cluster.as("write").token("wrong"), "pay");
+        assertRefused("unavailable", Cluster.as("write").ca(Path.of(System.getenv("LATELY_OTHER_CA"))), "pay");
+        assertRefused("unavailable", Cluster.as("write").tls(null), "pay");
+    }
+
+    @Test
+    void caChecksTheNameThatAllNodesShare() throws IOException {
+        LatelyClient unlisted = Cluster.at(System.getenv("LATELY_UNLISTED_ADDR"), "write").build();
+        assertEquals(OptionalLong.of(1), unlisted.check("pay", payment(now)).getLong("tries"));
+    }
+
+    private void assertRefused(String code, LatelyClient.Builder settings, String check) {
+        var refused = assertThrows(LatelyException.class, () -> settings.build().check(check, payment(now)));
+        assertEquals(code, refused.failure().code(), refused.getMessage());
+        assertFalse(refused.failure().retryable(), refused.getMessage());
+    }
+}

@@ -1,0 +1,123 @@
+package io.github.latelydb.lately.test;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.github.latelydb.lately.Event;
+import io.github.latelydb.lately.LatelyClient;
+import io.github.latelydb.lately.LatelyException;
+import io.github.latelydb.lately.Result;
+import io.github.latelydb.lately.Result.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class RetryTest {
+    private static final String BUSY = "'error': {'code': 'unavailable', 'message': 'no primary', 'retryable': true}";
+    private static final String EARLY = "'error': {'code': 'too_early', 'message': 'ahead', 'retryable': false}";
+    private static final String ANSWERED =
+            "200 {'values': {'n': 1}, 'incomplete': {}, 'schema_version': 1, 'at': '2027-01-05T10:00:00Z', 'result': ";
+
+    private static Event event(String id) {
+        return Event.of(id, Instant.ofEpochMilli(1));
+    }
+
+    private static String result(String id, String status, String... error) {
+        return "{'id': '" + id + "', 'status': '" + status + (error.length > 0 ? "', " + error[0] : "'") + "}";
+    }
+
+    private static LatelyClient patientClientOf(ScriptedNode node) {
+        return LatelyClient.builder(node.addr()).timeout(Duration.ofHours(1)).build();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hang up", "silent", "stall", "503 {" + BUSY + "}", "502 a proxy", "200 {}"})
+    void aBadNodeIsPassedOverAndThenAvoided(String fault) throws IOException {
+        try (var bad = new ScriptedNode(fault); var good = new ScriptedNode(ANSWERED + result("e1", "saved") + "}")) {
+            var client = LatelyClient.builder(bad.addr(), good.addr()).timeout(Duration.ofSeconds(4)).build();
+            for (int i = 0; i < 6; i++) {
+                assertEquals(1, client.check("pay", event("e1")).getLong("n").orElseThrow());
+            }
+            assertEquals(1, bad.requests.size());
+            assertEquals(bad.requests.get(0).get("event"), good.requests.get(0).get("event"));
+            assertEquals(1, good.callers.size());
+        }
+    }
+
+    @Test
+    void onlyUnknownEventsAreSentAgain() throws IOException {
+        String first = String.join(
+                ",", result("e1", "saved"), result("e2", "unknown", BUSY), result("e3", "unknown", BUSY));
+        String second = result("e2", "duplicate") + "," + result("e3", "rejected", EARLY);
+        try (var node = new ScriptedNode(
+                "503 {'results': [" + first + "], " + BUSY + "}", "422 {'results': [" + second + "], " + EARLY + "}")) {
+            var events = List.of(event("e1"), event("e2"), event("e3"));
+            var results = assertThrows(LatelyException.class, () -> patientClientOf(node).record(events)).results();
+            assertEquals(List.of("e2", "e3"), node.requests.get(1).findValuesAsText("id"));
+            assertEquals(
+                    List.of(Status.SAVED, Status.DUPLICATE, Status.REJECTED),
+                    results.stream().map(Result::status).toList());
+            assertTrue(results.get(2).mayCount());
+        }
+    }
+
+    @Test
+    void aRejectionOutlastsARetryOfTheRest() throws IOException {
+        String first = result("e0", "rejected", EARLY) + "," + result("e1", "unknown", BUSY);
+        try (var node = new ScriptedNode(
+                "503 {'results': [" + first + "], " + BUSY + "}", "200 {'results': [" + result("e1", "saved") + "]}")) {
+            var events = List.of(event("e0"), event("e1"));
+            var failed = assertThrows(LatelyException.class, () -> patientClientOf(node).record(events));
+            assertEquals("too_early", failed.failure().code());
+        }
+    }
+
+    @Test
+    void aCheckKeepsTheResultOfTheTryThatSaved() throws IOException {
+        try (var node = new ScriptedNode(
+                "503 {'result': " + result("e1", "saved") + ", " + BUSY + "}",
+                ANSWERED + result("e1", "duplicate") + "}")) {
+            assertEquals(Status.SAVED, patientClientOf(node).check("pay", event("e1")).result().orElseThrow().status());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"silent", "stall", "hang up"})
+    void atItsDeadlineAnEventIsUnknown(String fault) throws IOException {
+        try (var node = new ScriptedNode(fault)) {
+            LatelyClient hasty = patientClientOf(node).withTimeout(Duration.ofMillis(500));
+            var failed = assertThrows(LatelyException.class, () -> hasty.check("pay", event("e1")));
+            assertTrue(failed.failure().retryable());
+            var unknown = new Result("e1", Status.UNKNOWN, failed.failure(), List.of(), false);
+            assertEquals(List.of(unknown), failed.results());
+            for (JsonNode request : node.requests) {
+                assertTrue(request.get("timeout_ms").asLong() < 500);
+            }
+        }
+    }
+
+    @Test
+    void anInterruptEndsACall() throws IOException {
+        try (var node = new ScriptedNode("silent")) {
+            LatelyClient client = patientClientOf(node);
+            Thread.currentThread().interrupt();
+            var failed = assertThrows(LatelyException.class, () -> client.check("pay", event("e1")));
+            assertTrue(Thread.interrupted());
+            assertEquals(Status.UNKNOWN, failed.results().get(0).status());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "http://n1:7400", "n1:7400,n2:7400", "n1:7400/v1"})
+    void aBadAddressIsRefused(String addr) {
+        assertThrows(IllegalArgumentException.class, () -> LatelyClient.builder(addr).build());
+    }
+}

@@ -1,0 +1,95 @@
+"""What callers give and get."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import datetime
+from decimal import Decimal
+from typing import Literal, TypeAlias
+
+Event: TypeAlias = Mapping[str, object]
+"""An event's "id", its "time" and its fields: each a str, int, float, bool, Decimal, None, or datetime with a zone."""
+
+Item: TypeAlias = Mapping[str, str | int | Decimal | datetime]
+"""One event of a sequence: its "time" and those of its fields that it had."""
+
+Value: TypeAlias = int | Decimal | datetime | list[Item] | None
+"""A value of a check. A number with a fraction is a Decimal, so that no digit is lost."""
+
+
+class Error(Exception):
+    """A refusal or a failure. The codes are those of the HTTP interface."""
+
+    def __init__(self, code: str, message: str, retryable: bool, results: "Sequence[Result]" = ()) -> None:
+        super().__init__(code, message, retryable, results)
+        self.code = code
+        self.message = message
+        self.retryable = retryable
+        self.results = results
+        """What became of each event that the failed call was to save."""
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+@dataclass(frozen=True, slots=True)
+class Result:
+    """What became of one event. One that is "unknown" may count, and is safe to send again with the same ID."""
+
+    id: str
+    status: Literal["saved", "duplicate", "rejected", "unknown"]
+    error: Error | None = None
+    saved_for: Sequence[str] = ()
+    """The entity types that do hold a rejected event."""
+    may_count: bool = False
+    """An earlier try of a rejected event may have been saved."""
+
+    @property
+    def ok(self) -> bool:
+        """Whether the event is durable and counted."""
+        return self.status in ("saved", "duplicate")
+
+
+@dataclass(frozen=True, slots=True)
+class CheckResult:
+    """The values of a named check.
+
+    A value is None if the event lacks its key or member, for the extreme of nothing, and for what was never seen.
+    """
+
+    values: Mapping[str, Value]
+    incomplete: Mapping[str, str]
+    """The reason for each value that may be inexact."""
+    errors: Mapping[str, Error]
+    """The values that a partial check could not answer."""
+    schema_version: int
+    at: datetime
+    """The cluster's clock when it answered."""
+    result: Result | None
+    """What became of the event, if it was to be saved."""
+
+    def __getitem__(self, name: str) -> Value:
+        """Returns a value. Raises its Error if it wasn't answered, and KeyError if the check has no such value."""
+        if name in self.errors:
+            raise self.errors[name]
+        return self.values[name]
+
+    def number(self, name: str) -> int | Decimal | None:
+        """Returns the value of a counter or a set."""
+        value = self[name]
+        if value is None or isinstance(value, int | Decimal):
+            return value
+        raise TypeError(f"{name} is not a number")
+
+    def time(self, name: str) -> datetime | None:
+        """Returns when something was seen."""
+        value = self[name]
+        if value is None or isinstance(value, datetime):
+            return value
+        raise TypeError(f"{name} is not a time")
+
+    def items(self, name: str) -> list[Item] | None:
+        """Returns a sequence's items, newest first."""
+        value = self[name]
+        if value is None or isinstance(value, list):
+            return value
+        raise TypeError(f"{name} is not a sequence")

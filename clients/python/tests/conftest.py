@@ -1,0 +1,104 @@
+"""The tests run against the cluster that clients/clients_test.go starts, and against scripted nodes."""
+
+import asyncio
+import json
+import os
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any, cast
+
+import pytest
+
+import lately
+import lately.aio
+
+
+class Awaited:
+    """Gives the asyncio client the blocking one's interface, so that each test covers both."""
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        async def make() -> lately.aio.Client:
+            return lately.aio.Client(*args, **options)
+
+        self._runner = asyncio.Runner()
+        self._client = self._runner.run(make())
+
+    def __getattr__(self, method: str) -> Callable[..., Any]:
+        return lambda *args, **options: self._runner.run(getattr(self._client, method)(*args, **options))
+
+    def close(self) -> None:
+        self._runner.run(self._client.close())
+        self._runner.close()
+
+
+@pytest.fixture(params=[lately.Client, Awaited], ids=["blocking", "asyncio"])
+def connect(request: pytest.FixtureRequest) -> Iterator[Callable[..., lately.Client]]:
+    with ExitStack() as clients:
+
+        def make(*args: Any, **options: Any) -> lately.Client:
+            client = cast(lately.Client, request.param(*args, **options))
+            clients.callback(client.close)
+            return client
+
+        yield make
+
+
+@pytest.fixture
+def as_role(connect: Callable[..., lately.Client]) -> Callable[..., lately.Client]:
+    """Connects to the real cluster with the token of a role."""
+    certs = Path(os.environ["LATELY_CERTS"])
+
+    def make(role: str, **options: Any) -> lately.Client:
+        settings = {"token": (certs / f"{role}.token").read_text(), "ca": certs / "ca.crt", "timeout": 30} | options
+        return connect(os.environ["LATELY_ADDR"].split(","), **settings)
+
+    return make
+
+
+class ScriptedNode(ThreadingHTTPServer):
+    """Gives its replies in turn, and then the last again. A reply is (status, body), "hang up", "silent" or "stall"."""
+
+    def __init__(self, replies: tuple[Any, ...]) -> None:
+        super().__init__(("127.0.0.1", 0), ScriptedHandler)
+        self.addr = f"127.0.0.1:{self.server_port}"
+        self.replies = replies
+        self.requests: list[Any] = []
+        self.callers: set[int] = set()
+        self.stopping = threading.Event()
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: ScriptedNode
+
+    def do_POST(self) -> None:
+        node = self.server
+        node.callers.add(self.client_address[1])
+        node.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        reply = node.replies[min(len(node.requests), len(node.replies)) - 1]
+        if isinstance(reply, tuple):
+            body = json.dumps(reply[1]).encode()
+            self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (reply[0], len(body), body))
+            return
+        if reply == "stall":
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{")
+        if reply != "hang up":
+            node.stopping.wait()
+        self.close_connection = True
+
+
+@pytest.fixture
+def scripted() -> Iterator[Callable[..., ScriptedNode]]:
+    with ExitStack() as nodes:
+
+        def start(*replies: Any) -> ScriptedNode:
+            node = nodes.enter_context(ScriptedNode(replies))
+            threading.Thread(target=node.serve_forever, args=(0.01,)).start()
+            nodes.callback(node.shutdown)
+            nodes.callback(node.stopping.set)
+            return node
+
+        yield start

@@ -1,0 +1,74 @@
+"""Calls to nodes that misbehave on cue."""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+from conftest import ScriptedNode
+
+import lately
+
+Connect = Callable[..., lately.Client]
+Scripted = Callable[..., ScriptedNode]
+
+EVENT = {"id": "e1", "time": 1}
+BUSY = {"code": "unavailable", "message": "no primary", "retryable": True}
+EARLY = {"code": "too_early", "message": "ahead", "retryable": False}
+SAVED = {"id": "e1", "status": "saved"}
+ANSWERED = 200, {"values": {"n": 1}, "incomplete": {}, "schema_version": 1, "at": "2027-01-05T10:00:00Z"}
+CHECKED = 200, ANSWERED[1] | {"result": SAVED}
+
+
+@pytest.mark.parametrize("fault", ["hang up", "silent", "stall", (503, {"error": BUSY}), (502, "a proxy"), (200, {})])
+def test_a_bad_node_is_passed_over_and_then_avoided(connect: Connect, scripted: Scripted, fault: Any) -> None:
+    bad, good = scripted(fault), scripted(CHECKED)
+    client = connect([bad.addr, good.addr])
+    assert [client.check("pay", EVENT)["n"] for _ in range(6)] == [1] * 6
+    assert [request["event"] for request in bad.requests + good.requests] == [EVENT] * 7
+    assert len(good.callers) == 1
+
+
+def test_only_unknown_events_are_sent_again(connect: Connect, scripted: Scripted) -> None:
+    unknown = [{"id": name, "status": "unknown", "error": BUSY} for name in ("e2", "e3")]
+    second = [{"id": "e2", "status": "duplicate"}, {"id": "e3", "status": "rejected", "error": EARLY}]
+    node = scripted((503, {"results": [SAVED, *unknown], "error": BUSY}), (422, {"results": second, "error": EARLY}))
+    events = [EVENT | {"id": name} for name in ("e1", "e2", "e3")]
+    with pytest.raises(lately.Error, match="too_early") as failure:
+        connect([node.addr], timeout=30).record(events)
+    assert [request["events"] for request in node.requests] == [events, events[1:]]
+    assert [(r.status, r.may_count) for r in failure.value.results] == [
+        ("saved", False),
+        ("duplicate", False),
+        ("rejected", True),
+    ]
+
+
+def test_a_rejection_outlasts_a_retry_of_the_rest(connect: Connect, scripted: Scripted) -> None:
+    first = [{"id": "e0", "status": "rejected", "error": EARLY}, {"id": "e1", "status": "unknown", "error": BUSY}]
+    node = scripted((503, {"results": first, "error": BUSY}), (200, {"results": [SAVED]}))
+    with pytest.raises(lately.Error, match="too_early"):
+        connect([node.addr], timeout=30).record([EVENT | {"id": "e0"}, EVENT])
+
+
+def test_a_check_keeps_the_result_of_the_try_that_saved(connect: Connect, scripted: Scripted) -> None:
+    again = 200, ANSWERED[1] | {"result": SAVED | {"status": "duplicate"}}
+    node = scripted((503, {"error": BUSY, "result": SAVED}), again)
+    assert connect([node.addr], timeout=30).check("pay", EVENT).result == lately.Result("e1", "saved")
+
+
+@pytest.mark.parametrize("fault", ["silent", "stall", "hang up"])
+def test_at_its_deadline_an_event_is_unknown(connect: Connect, scripted: Scripted, fault: str) -> None:
+    node = scripted(fault)
+    with pytest.raises(lately.Error, match=node.addr) as failure:
+        connect([node.addr], timeout=3600).check("pay", EVENT, timeout=0.5)
+    assert failure.value.retryable
+    assert [(r.id, r.status, r.error and r.error.code) for r in failure.value.results] == [
+        ("e1", "unknown", "unavailable")
+    ]
+    assert all(request["timeout_ms"] < 500 for request in node.requests)
+
+
+@pytest.mark.parametrize("addrs", [[], ["n1"], ["http://n1:7400"], ["n1:7400,n2:7400"], ["n1:7400/v1"]])
+def test_a_bad_address_is_refused(addrs: list[str]) -> None:
+    with pytest.raises(ValueError, match=r"HOST:PORT|Port"):
+        lately.Client(addrs)

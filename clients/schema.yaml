@@ -1,0 +1,23 @@
+# The schema of the clients' tests.
+fields: {card: string, payee: string, shop: string, price: decimal(2), amount: int}
+entities:
+  card:
+    key: card
+    seen: {keep: 1d}
+    objects:
+      tries:  {counter: {}, keep: 1h, bucket: 1s}
+      spend:  {counter: {sum: price}, keep: 1h, bucket: 1s}
+      total:  {counter: {sum: amount}, keep: 1h, bucket: 1s}
+      shops:  {distinct: {of: shop, max_members: 1}, keep: 1h, bucket: 1s}
+      latest: {sequence: {fields: [price, shop], limit: 5}, keep: 1h}
+checks:
+  pay:
+    tries:       {ask: card.tries, window: 1h}
+    spend:       {ask: card.spend, window: 1h}
+    total:       {ask: card.total, window: 1h}
+    shops:       {ask: card.shops, window: 1h}
+    latest:      {ask: card.latest, last: 2}
+    first:       {ask: card, seen: first}
+    payee_tries: {ask: card.tries, key: payee, window: 1h}
+  prüfung:
+    tries: {ask: card.tries, window: 1h}
