@@ -24,6 +24,7 @@ import (
 
 // Row is one row of a file, other than a blank one.
 type Row struct {
+	Batch  int        // the same for all the rows that parse is given at once; it counts up from 0
 	Line   int        // in Parquet, the row's number
 	Text   string     // the row as it reads under the Reader's Header; in Parquet, only if Err is set
 	Event  api.Event  // valid for the schema, unless Err is set
@@ -121,7 +122,7 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 	group.Go(func() error {
 		defer close(inOrder)
 		turn := firstTurn()
-		for {
+		for batch := 0; ; batch++ {
 			records, err := r.file.next()
 			if errors.Is(err, io.EOF) {
 				return nil
@@ -138,7 +139,7 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 			group.Go(func() error {
 				w := r.workers.Get().(*worker)
 				defer r.workers.Put(w)
-				w.work(records, myTurn)
+				w.work(records, batch, myTurn)
 				done <- result{parse(w.rows), w.survey, w.fatal}
 				return nil
 			})

@@ -14,6 +14,7 @@ type worker struct {
 	*builder
 	reader *Reader
 
+	batch  int
 	rows   []Row
 	survey *survey
 	fatal  error // the file can't be read on
@@ -56,7 +57,8 @@ func firstTurn() turn {
 
 func (t turn) following() turn { return turn{t.ended, make(chan struct{})} }
 
-func (w *worker) work(records chunk, t turn) {
+func (w *worker) work(records chunk, batch int, t turn) {
+	w.batch = batch
 	w.rows, w.fields, w.values, w.fingerprints = w.rows[:0], w.fields[:0], w.values[:0], w.fingerprints[:0]
 	w.survey, w.fatal = newSurvey(w.plan), nil
 	clear(w.sampled)
@@ -75,7 +77,7 @@ func (w *worker) addRecord(line int, text string) *Row {
 	w.values = w.values[:len(w.values)+width]
 	w.fields = slices.Grow(w.fields, len(w.schema.Fields))
 
-	w.rows = append(w.rows, Row{Line: line, Text: text, Values: w.values[len(w.values)-width:]})
+	w.rows = append(w.rows, Row{Batch: w.batch, Line: line, Text: text, Values: w.values[len(w.values)-width:]})
 	row := &w.rows[len(w.rows)-1]
 	row.Event, row.Err = w.build(w.fields, row.Values)
 	w.fields = w.fields[:len(w.fields)+len(row.Event.Fields)]
@@ -96,7 +98,7 @@ func (w *worker) addRecord(line int, text string) *Row {
 
 // addUnreadable makes a row of a record whose values couldn't be told apart.
 func (w *worker) addUnreadable(line int, text string, err error) {
-	w.rows, w.samples = append(w.rows, Row{Line: line, Text: text, Err: err}), w.samples[:0]
+	w.rows, w.samples = append(w.rows, Row{Batch: w.batch, Line: line, Text: text, Err: err}), w.samples[:0]
 	if w.reader.ids != nil {
 		w.fingerprints = append(w.fingerprints, xxh3.Uint128{})
 	}

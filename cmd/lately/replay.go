@@ -1,0 +1,140 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/replay"
+)
+
+type replayCommand struct {
+	options          replay.Options
+	schemaPath, save string
+}
+
+func newReplayCommand() *cobra.Command {
+	c := &replayCommand{}
+	cmd := &cobra.Command{
+		Use:   "replay --schema FILE --check NAME -o OUT FILE...",
+		Short: "Compute what a named check would have answered for past events",
+		Long: `Runs past events through the engine that serves, with no cluster, and writes a
+row for each: its id, its time, and the values that the named check would have
+given it. The files need not be sorted, nor fit in memory.`,
+		Example: `  lately replay --schema schema.yaml --check checkout --on type=payment -o features.parquet events/*.jsonl.zst
+  lately replay --schema schema.yaml --check checkout --arrival received_at --label is_fraud:bool -o features.csv events.csv`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: c.run,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&c.schemaPath, "schema", "", "the schema's `FILE`")
+	flags.StringVar(&c.options.Check, "check", "", "the `NAME` of one of its checks")
+	flags.StringVarP(&c.options.Output, "output", "o", "", "write this `FILE`, whose name ends in .parquet or .csv")
+	flags.StringArrayVar(&c.options.On, "on", nil, "write rows only for events with `FIELD=VALUE[,VALUE...]`; all events still count")
+	flags.StringSliceVar(&c.options.Labels, "label", nil, "copy this `COLUMN[:TYPE]` into the rows")
+	flags.StringVar(&c.options.Arrival, "arrival", "", "replay in the order, and at the times, of this `COLUMN`; late events are then rejected as they were live")
+	flags.StringVar(&c.save, "save", "first", "the live check's `MODE`: with first or after an event counts in its own values, and with no it doesn't")
+	flags.BoolVar(&c.options.SkipBad, "skip-bad-rows", false, "leave out the rows that can't be read, instead of failing")
+	flags.StringVar(&c.options.TempDir, "temp-dir", "", "sort in this `DIR` (default: that of the output)")
+	c.options.Mapping.AddFlags(flags)
+	for _, name := range []string{"schema", "check", "output"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	return cmd
+}
+
+func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
+	if !slices.Contains([]string{"first", "after", "no"}, c.save) {
+		return errors.New("--save must be first, after or no")
+	}
+	c.options.AskFirst = c.save == "no"
+	text, err := os.ReadFile(c.schemaPath)
+	if err != nil {
+		return err
+	}
+	if c.options.Schema, err = schema.Parse(text); err != nil {
+		return fmt.Errorf("%s: %w", c.schemaPath, err)
+	}
+	for _, path := range paths {
+		release, err := c.addSource(path)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+
+	var line *progressLine
+	bad := 0
+	c.options.OnNote = func(source, note string) { line.printf("%s: note: %s\n", source, note) }
+	c.options.OnBadRow = func(source string, number int, cause error) {
+		bad++
+		if bad <= shownBadRows {
+			line.printf("%s: line %d: %v\n", source, number, cause)
+		}
+	}
+	job, err := replay.New(c.options)
+	if err != nil {
+		return err
+	}
+	started := time.Now()
+	line = showProgress(cmd.ErrOrStderr(), func() string {
+		p := job.Progress()
+		return fmt.Sprintf("%-9s %s", p.Stage, progressBar(p.Done, p.Total))
+	})
+	summary, err := job.Run(cmd.Context())
+	line.stop()
+	switch {
+	case cmd.Context().Err() != nil && err != nil:
+		return errors.New("interrupted: nothing was written")
+	case err != nil && summary.Bad > 0:
+		return fmt.Errorf("%s; %w", countOf(summary.Bad, "bad row"), err)
+	case err != nil:
+		return err
+	}
+	printReplaySummary(cmd.OutOrStdout(), c.options.Output, summary, time.Since(started))
+	return nil
+}
+
+func (c *replayCommand) addSource(path string) (release func(), err error) {
+	file := os.Stdin
+	if path == "-" {
+		path = "stdin"
+	} else if file, err = os.Open(path); err != nil {
+		return nil, err
+	}
+	input, _ := file.Stat() // ingest.Open reports a failure
+	if output, err := os.Stat(c.options.Output); err == nil && os.SameFile(input, output) {
+		return nil, errors.Join(fmt.Errorf("%s is both an input and the output", path), file.Close())
+	}
+	source, free, err := ingest.Open(path, file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	c.options.Sources = append(c.options.Sources, source)
+	return func() { free(); _ = file.Close() }, nil
+}
+
+func printReplaySummary(out io.Writer, path string, s replay.Summary, took time.Duration) {
+	fmt.Fprintf(out, "%s: %s from %s in %.1fs", path, countOf(s.Rows, "row"), countOf(s.Events, "event"), took.Seconds())
+	for _, status := range slices.Sorted(maps.Keys(s.Statuses)) {
+		if status != "saved" {
+			fmt.Fprintf(out, ", %s %s", humanize.Comma(int64(s.Statuses[status])), status)
+		}
+	}
+	if s.Incomplete > 0 {
+		fmt.Fprintf(out, ", %s with an incomplete value", humanize.Comma(int64(s.Incomplete)))
+	}
+	if s.Bad > 0 {
+		fmt.Fprintf(out, "; %s left out", countOf(s.Bad, "bad row"))
+	}
+	fmt.Fprintln(out, ".")
+}

@@ -1,0 +1,165 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// apply is the second stage.
+func (r *Replay) apply(ctx context.Context, byShard, byRow *shuffle) error {
+	// The largest go first, so that a hot key's shard doesn't end alone.
+	sizes, order, total := make([]int64, len(byShard.segments)), []int{}, int64(0)
+	for shard := range sizes {
+		sizes[shard] = byShard.size(shard)
+		if sizes[shard] > 0 {
+			order, total = append(order, shard), total+sizes[shard]
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
+	waiting := make(chan int, len(order))
+	for _, shard := range order {
+		waiting <- shard
+	}
+	close(waiting)
+
+	done, setSchema := r.track("replaying", total), codec.SetSchema(r.codec.Schema())
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(r.workers, len(order)) {
+		group.Go(func() error {
+			p := &player{Replay: r, in: byShard.newMerger(), out: byRow.newWriter(), pool: engine.NewPool(), done: done}
+			for shard := range waiting {
+				if err := p.play(ctx, shard, setSchema); err != nil {
+					return err
+				}
+			}
+			return p.out.flush()
+		})
+	}
+	return group.Wait()
+}
+
+// player takes shards through their histories, on one core.
+type player struct {
+	*Replay
+	in   *merger
+	out  *shuffleWriter
+	done *atomic.Int64
+
+	pool    *engine.Pool
+	applier engine.Applier
+	shard   *engine.Shard
+	index   uint64 // of the shard's last entry
+	sweepAt int64  // bytes in the pool
+
+	// The updates that wait to be applied together.
+	jobs    [jobsAtOnce]engine.Job
+	waiting []waitingUpdate // one for each job in use
+	entries []byte
+
+	payload []byte
+}
+
+type waitingUpdate struct {
+	at    position
+	step  step
+	index byte // among its event's updates
+}
+
+const (
+	jobsAtOnce = 64
+	// A shard is swept whenever it has doubled in size, but not below minSweepBytes.
+	minSweepBytes = 4 << 20
+	// upkeepBytes is how much input passes between two looks at the memory, the progress and the context.
+	upkeepBytes = 256 << 10
+)
+
+func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
+	p.shard, p.index, p.sweepAt = engine.NewShard(p.pool, [16]byte{}, shard, shards), 1, minSweepBytes
+	defer p.shard.Close()
+	start := []engine.Job{{Shard: p.shard, Index: p.index, Data: codec.AppendCommand(codec.AppendCommand(nil, codec.SetRules(codec.NewestRules)), setSchema)}}
+	p.applier.Apply(start)
+	if !slices.Equal(start[0].Outcomes, []codec.Outcome{codec.Saved, codec.Saved}) {
+		return fmt.Errorf("the engine refused the schema: %v", start[0].Outcomes)
+	}
+
+	read := 0
+	err := p.in.read(shard, func(key sortKey, payload []byte) error {
+		read += headerBytes + len(payload)
+		if read >= upkeepBytes {
+			if err := p.upkeep(ctx, read); err != nil {
+				return err
+			}
+			read = 0
+		}
+		arrival, at, step := splitShardKey(key)
+		if step == stepAsk || step == stepAskFirst {
+			return p.answer(arrival, at, payload)
+		}
+		return p.enqueue(waitingUpdate{at, step, payload[0]}, arrival, payload[1:])
+	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(p.applyJobs(), p.upkeep(ctx, read))
+}
+
+func (p *player) upkeep(ctx context.Context, read int) error {
+	p.done.Add(int64(read))
+	if p.pool.Used() >= p.sweepAt {
+		for more := true; more; {
+			more = p.shard.Sweep()
+		}
+		p.sweepAt = max(2*p.pool.Used(), minSweepBytes)
+	}
+	return cmp.Or(p.out.err, context.Cause(ctx))
+}
+
+func (p *player) enqueue(update waitingUpdate, arrival int64, entry []byte) error {
+	p.index++
+	p.entries = append(p.entries, entry...) // if this moves them, earlier jobs keep the old copy
+	job := &p.jobs[len(p.waiting)]
+	job.Shard, job.Index, job.Stamp, job.Data = p.shard, p.index, arrival, p.entries[len(p.entries)-len(entry):]
+	p.waiting = append(p.waiting, update)
+	if len(p.waiting) == jobsAtOnce {
+		return p.applyJobs()
+	}
+	return nil
+}
+
+func (p *player) applyJobs() error {
+	p.applier.Apply(p.jobs[:len(p.waiting)])
+	for i, update := range p.waiting {
+		outcome := p.jobs[i].Outcomes[0]
+		switch {
+		case outcome == codec.Saved:
+		case outcome.Retryable() || outcome == codec.Invalid:
+			return fmt.Errorf("the engine could not take an event: %w", outcome.Err())
+		case update.step == stepUpdateOfRow:
+			p.out.add(p.groupOf[update.at.batch()], rowKey(update.at, partOutcome, update.index), []byte{byte(outcome)})
+		}
+	}
+	p.waiting, p.entries = p.waiting[:0], p.entries[:0]
+	return nil
+}
+
+func (p *player) answer(arrival int64, at position, payload []byte) error {
+	if err := p.applyJobs(); err != nil {
+		return err
+	}
+	_, shapeBytes := binary.Uvarint(payload)
+	var err error
+	if p.payload, _, err = p.shard.Read(append(p.payload[:0], payload[:shapeBytes]...), payload[shapeBytes:], arrival); err != nil {
+		return fmt.Errorf("the check failed: %w", err)
+	}
+	p.out.add(p.groupOf[at.batch()], rowKey(at, partAnswer, 0), p.payload)
+	return nil
+}

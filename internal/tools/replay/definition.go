@@ -1,0 +1,213 @@
+package replay
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// shards is how many parts the entities are replayed in. A core holds the state of only one at a time.
+const shards = 512
+
+// definition is what the options mean for the schema.
+type definition struct {
+	codec *codec.Codec
+	check *codec.NamedCheck
+
+	// input is the schema by which files are read. It also declares the labels and the arrival.
+	input      *schema.Schema
+	mapping    ingest.Mapping
+	conditions []condition
+	labels     []schema.Field
+	arrival    schema.FieldID // 0 if there is none
+
+	columns []column
+}
+
+// condition holds for an event whose field has one of the values.
+type condition struct {
+	field  schema.FieldID
+	values []api.Value
+}
+
+func define(o *Options) (*definition, error) {
+	served := withOnlyAskedObjects(o.Schema, o.Check)
+	input := *served
+	input.Fields = slices.Clone(input.Fields)
+	d := &definition{codec: codec.New(served, [16]byte{}, shards), input: &input, mapping: o.Mapping}
+	var unknown *api.Error
+	if d.check, unknown = d.codec.Check(o.Check); unknown != nil {
+		return nil, errors.New(unknown.Message)
+	}
+	if err := d.addArrival(o.Arrival); err != nil {
+		return nil, fmt.Errorf("--arrival: %w", err)
+	}
+	for _, label := range o.Labels {
+		if err := d.addLabel(label); err != nil {
+			return nil, fmt.Errorf("--label: %w", err)
+		}
+	}
+	for _, text := range o.On {
+		if err := d.addCondition(text); err != nil {
+			return nil, fmt.Errorf("--on: %w", err)
+		}
+	}
+	return d, d.listColumns()
+}
+
+// withOnlyAskedObjects drops the objects that can't affect the check. Every entity type stays, since each can refuse
+// an event.
+func withOnlyAskedObjects(s *schema.Schema, checkName string) *schema.Schema {
+	check := s.Check(checkName)
+	if check == nil {
+		return s
+	}
+	smaller := *s
+	smaller.Checks, smaller.Entities = []schema.Check{*check}, slices.Clone(s.Entities)
+	for i := range smaller.Entities {
+		entity := &smaller.Entities[i]
+		entity.Objects = slices.DeleteFunc(slices.Clone(entity.Objects), func(o schema.Object) bool {
+			return !slices.ContainsFunc(check.Values, func(v schema.CheckValue) bool { return v.Entity == entity.Name && v.Object == o.Name })
+		})
+	}
+	return &smaller
+}
+
+// declare returns the input's field of a name, which it adds if the schema has none.
+func (d *definition) declare(name string, t schema.Type) (field schema.Field, added bool) {
+	if field := d.input.Field(name); field != nil {
+		return *field, false
+	}
+	d.input.LastField++
+	field = schema.Field{ID: d.input.LastField, Name: name, Type: t}
+	d.input.Fields = append(d.input.Fields, field)
+	return field, true
+}
+
+func (d *definition) addArrival(name string) error {
+	if name == "" || name == "time" {
+		return nil
+	}
+	field, _ := d.declare(name, schema.Int)
+	if field.Type != schema.Int {
+		return fmt.Errorf("the schema declares %s as a %s, and only an int or an undeclared column can hold the time", name, field.Type)
+	}
+	d.arrival, d.mapping.TimeFields = field.ID, []string{name}
+	return nil
+}
+
+func (d *definition) addLabel(text string) error {
+	name, typeName, hasType := strings.Cut(text, ":")
+	t := schema.String
+	if hasType {
+		t = schema.Type(typeName)
+	}
+	if name == "" || !slices.Contains([]schema.Type{schema.String, schema.Int, schema.Float, schema.Bool}, t) {
+		return fmt.Errorf("%s is not COLUMN or COLUMN:TYPE, where the type is string, int, float or bool", api.Quote(text))
+	}
+	field, added := d.declare(name, t)
+	switch {
+	case !added && hasType && field.Type != t:
+		return fmt.Errorf("%s is a %s, and can't be a %s too", name, field.Type, t)
+	case added && t == schema.String:
+		d.mapping.Verbatim = append(slices.Clip(d.mapping.Verbatim), name)
+	}
+	d.labels = append(d.labels, field)
+	return nil
+}
+
+func (d *definition) addCondition(text string) error {
+	name, list, _ := strings.Cut(text, "=")
+	field := d.input.Field(name)
+	if field == nil || list == "" {
+		return fmt.Errorf("%s is not FIELD=VALUE, for a field of the schema or a label", api.Quote(text))
+	}
+	i := slices.IndexFunc(d.conditions, func(c condition) bool { return c.field == field.ID })
+	if i < 0 {
+		i, d.conditions = len(d.conditions), append(d.conditions, condition{field: field.ID})
+	}
+	for item := range strings.SplitSeq(list, ",") {
+		value, err := field.Type.Convert(api.StringValue(item))
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		d.conditions[i].values = append(d.conditions[i].values, value)
+	}
+	return nil
+}
+
+// getsRow reports whether the check was made for an event.
+func (d *definition) getsRow(values schema.Row) bool {
+	for _, c := range d.conditions {
+		if !slices.Contains(c.values, values[c.field]) {
+			return false
+		}
+	}
+	return true
+}
+
+// column is a column of the output.
+type column struct {
+	name string
+	kind schema.Type // or one of those below
+	item []column    // of a list
+}
+
+const (
+	timeKind schema.Type = "time" // in Unix milliseconds
+	listKind schema.Type = "list"
+)
+
+// The last two columns.
+const (
+	statusColumn     = "lately_status"
+	incompleteColumn = "lately_incomplete"
+)
+
+func (d *definition) listColumns() error {
+	d.columns = []column{{name: "id", kind: schema.String}, {name: "time", kind: timeKind}}
+	for i := range d.check.Values {
+		d.columns = append(d.columns, d.columnOf(&d.check.Values[i]))
+	}
+	for _, label := range d.labels {
+		if label.ID == d.arrival {
+			label.Type = timeKind
+		}
+		d.columns = append(d.columns, column{name: label.Name, kind: label.Type})
+	}
+	d.columns = append(d.columns, column{name: statusColumn, kind: schema.String}, column{name: incompleteColumn, kind: schema.String})
+	for i, c := range d.columns {
+		// Tools that read the output mostly ignore case.
+		if slices.ContainsFunc(d.columns[:i], func(other column) bool { return strings.EqualFold(other.name, c.name) }) {
+			return fmt.Errorf("two columns of the output would be named %s", api.Quote(c.name))
+		}
+	}
+	return nil
+}
+
+func (d *definition) columnOf(value *schema.CheckValue) column {
+	c := column{name: value.Name, kind: schema.Int}
+	if value.Seen != "" {
+		c.kind = timeKind
+		return c
+	}
+	_, slot, _ := d.codec.FindObject(value.Entity + "." + value.Object) // the schema has checked it
+	switch {
+	case slot.Kind == schema.Sequence || value.Last > 0:
+		c.kind, c.item = listKind, []column{{name: "time", kind: timeKind}}
+		for _, field := range slot.Columns {
+			c.item = append(c.item, column{name: field.Name, kind: field.Type})
+		}
+	case slot.Kind == schema.Sum || slot.Kind == schema.Min || slot.Kind == schema.Max:
+		c.kind = slot.InputType
+	case slot.Kind.IsCounter() && slot.Kind != schema.Count:
+		c.kind = schema.Float
+	}
+	return c
+}

@@ -1,0 +1,221 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// table is an output file.
+type table interface {
+	// newWriter may be called on any goroutine.
+	newWriter() (groupWriter, error)
+	close() error
+}
+
+// groupWriter encodes groups of rows, one after another, while other writers encode others.
+type groupWriter interface {
+	add(row []cell) error
+	// finish does what is left of the encoding.
+	finish() error
+	// commit appends the group to the file. Only one writer at a time may call it.
+	commit() error
+	close()
+}
+
+// cell is a value of the output. The zero cell is null.
+type cell struct {
+	value api.Value
+	items *api.Items // of a list
+}
+
+// formats lists the constructors of tables by the ending of the file's name.
+var formats = map[string]func(out io.Writer, columns []column, tempDir string) table{".parquet": newParquetTable, ".csv": newCSVTable}
+
+// join is the third stage.
+func (r *Replay) join(ctx context.Context, byRow *shuffle, output table) error {
+	// A group is committed once its turn is closed.
+	turns := make([]chan struct{}, len(byRow.segments)+1)
+	for i := range turns {
+		turns[i] = make(chan struct{})
+	}
+	close(turns[0])
+	var next atomic.Int64
+	done := r.track("writing", int64(r.summary.Rows))
+	r.summary.Statuses = map[string]int{}
+
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(r.workers, len(byRow.segments)) {
+		group.Go(func() error {
+			out, err := output.newWriter()
+			if err != nil {
+				return err
+			}
+			defer out.close()
+			j := newJoiner(r, byRow.newMerger(), out)
+			for {
+				number := int(next.Add(1)) - 1
+				if number >= len(byRow.segments) {
+					return nil
+				}
+				if err := j.joinGroup(ctx, number); err != nil {
+					return err
+				}
+				select {
+				case <-turns[number]:
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+				done.Add(int64(j.rows))
+				if err := j.commit(); err != nil {
+					return err
+				}
+				close(turns[number+1])
+			}
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return output.close()
+}
+
+// joiner puts rows together, on one core.
+type joiner struct {
+	*Replay
+	in      *merger
+	out     groupWriter
+	queries []codec.Query // by shape
+
+	// Of the current row:
+	cells    []cell
+	answers  []api.Answer
+	updates  int
+	outcomes []codec.Outcome // those other than Saved
+
+	// Of the current group:
+	rows, incomplete int
+	statuses         map[string]int
+}
+
+func newJoiner(r *Replay, in *merger, out groupWriter) *joiner {
+	return &joiner{
+		Replay: r, in: in, out: out, queries: slices.Clone(r.shapes.queries), statuses: map[string]int{},
+		cells: make([]cell, len(r.columns)), answers: make([]api.Answer, len(r.check.Names)),
+	}
+}
+
+func (j *joiner) joinGroup(ctx context.Context, number int) error {
+	j.rows, j.incomplete = 0, 0
+	clear(j.statuses)
+	err := j.in.read(number, func(key sortKey, payload []byte) error {
+		switch partOf(key) {
+		case partEvent:
+			if err := cmp.Or(j.endRow(), ctx.Err()); err != nil {
+				return err
+			}
+			j.beginRow(payload)
+		case partOutcome:
+			j.outcomes = append(j.outcomes, codec.Outcome(payload[0]))
+		case partAnswer:
+			shape, shapeBytes := binary.Uvarint(payload)
+			if err := j.queries[shape].Decode(payload[shapeBytes:], j.answers); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(j.endRow(), j.out.finish())
+}
+
+func (j *joiner) commit() error {
+	if j.rows == 0 {
+		return nil
+	}
+	j.summary.Incomplete += j.incomplete
+	for status, count := range j.statuses {
+		j.summary.Statuses[status] += count
+	}
+	return j.out.commit()
+}
+
+// A row's columns are its ID, its time, the check's values, the labels, its status, and its incomplete values.
+const firstValueColumn = 2
+
+func (j *joiner) beginRow(event []byte) {
+	in := codec.NewReader(event)
+	j.cells[0].value, j.cells[1].value = api.StringValue(string(in.Bytes())), api.IntValue(in.Time())
+	j.updates, j.outcomes = int(in.Byte()), j.outcomes[:0]
+	for i := range j.labels {
+		j.cells[firstValueColumn+len(j.answers)+i].value = readLabel(&in)
+	}
+	for i := range j.answers {
+		answer := &j.answers[i] // it stays so if the event lacks its key
+		answer.Kind, answer.Complete, answer.Err = api.AnswerNone, true, nil
+	}
+	j.rows++
+}
+
+func (j *joiner) endRow() error {
+	if j.rows == 0 {
+		return nil
+	}
+	status, answered := j.status()
+	var incomplete []string
+	for i := range j.answers {
+		answer, c := &j.answers[i], &j.cells[firstValueColumn+i]
+		*c = cell{}
+		switch {
+		case !answered:
+			continue
+		case answer.Kind == api.AnswerItems:
+			c.items = &answer.Items
+		case answer.Kind == api.AnswerTime:
+			c.value = api.IntValue(answer.Time.UnixMilli())
+		default:
+			c.value = answer.Number()
+		}
+		if !answer.Complete {
+			incomplete = append(incomplete, j.check.Names[i])
+		}
+	}
+	j.statuses[status]++
+	if len(incomplete) > 0 {
+		j.incomplete++
+	}
+	j.cells[len(j.cells)-2].value, j.cells[len(j.cells)-1].value = api.StringValue(status), api.StringValue(strings.Join(incomplete, " "))
+	return j.out.add(j.cells)
+}
+
+// status returns what the live check would have said of the event, or the code of the error that would have failed it.
+func (j *joiner) status() (status string, answered bool) {
+	status = api.Saved.String()
+	if len(j.outcomes) == j.updates {
+		status = api.Duplicate.String()
+	}
+	if i := slices.IndexFunc(j.outcomes, func(o codec.Outcome) bool { return !o.OK() }); i >= 0 {
+		status = string(j.outcomes[i].Err().Code)
+		if !j.AskFirst {
+			return status, false
+		}
+	}
+	for i := range j.answers {
+		if err := j.answers[i].Err; err != nil {
+			return string(err.Code), false
+		}
+	}
+	return status, true
+}

@@ -1,0 +1,112 @@
+package replay
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file has what the stages send one another.
+
+// position is an event's place in the input: the number of its batch, and its index within that.
+type position uint64
+
+// indexBits is room enough, since a batch is far less than 2^28 bytes of text.
+const indexBits = 28
+
+func positionOf(batch, index int) position { return position(batch)<<indexBits | position(index) }
+
+func (p position) batch() int { return int(p >> indexBits) }
+
+// step is what a shard is to do for an event. Its records are sorted by arrival, position and step.
+type step uint64
+
+const (
+	stepAskFirst    step = iota // the payload is a shape's number, and a query
+	stepUpdate                  // the update's index among those of its event, and a log entry
+	stepUpdateOfRow             // the same, of an event that gets a row
+	stepAsk                     // as stepAskFirst
+
+	stepBits = 2
+)
+
+func shardKey(arrival int64, p position, s step) sortKey {
+	return sortKey{uint64(arrival), uint64(p)<<stepBits | uint64(s)}
+}
+
+func splitShardKey(key sortKey) (arrival int64, p position, s step) {
+	return int64(key.major), position(key.minor >> stepBits), step(key.minor & (1<<stepBits - 1))
+}
+
+// part is a part of an output row. Those are sorted by position and part.
+type part uint64
+
+const (
+	partEvent   part = iota // the payload is the event's ID, its time, how many updates it has, and its labels
+	partOutcome             // an update's outcome, unless that is Saved
+	partAnswer              // a shape's number, and a query's answer
+)
+
+// rowKey takes an index to order the parts of one kind.
+func rowKey(p position, of part, index byte) sortKey {
+	return sortKey{uint64(p), uint64(of)<<8 | uint64(index)}
+}
+
+func partOf(key sortKey) part { return part(key.minor >> 8) }
+
+func appendLabel(dst []byte, v api.Value) []byte {
+	dst = append(dst, byte(v.Kind()))
+	if v.Kind() == api.KindString {
+		return codec.AppendBytes(dst, []byte(v.Text()))
+	}
+	return append(binary.AppendUvarint(dst, uint64(v.Int())), v.Places())
+}
+
+func readLabel(r *codec.Reader) api.Value {
+	kind := api.ValueKind(r.Byte())
+	if kind == api.KindString {
+		return api.StringValue(string(r.Bytes()))
+	}
+	switch bits, places := r.Uvarint(), r.Byte(); kind {
+	case api.KindInt:
+		return api.IntValue(int64(bits))
+	case api.KindFloat:
+		return api.FloatValue(math.Float64frombits(bits))
+	case api.KindDecimal:
+		return api.DecimalValue(int64(bits), places)
+	case api.KindBool:
+		return api.BoolValue(bits != 0)
+	default:
+		return api.Value{}
+	}
+}
+
+// shapes numbers the kinds of query that a check gives rise to. Queries of one shape ask for the same values, so one
+// of them can decode the answers to all.
+type shapes struct {
+	mu      sync.Mutex
+	queries []codec.Query
+}
+
+func indexOfShape(queries []codec.Query, like *codec.Query) int {
+	for i := range queries {
+		if slices.Equal(queries[i].Questions, like.Questions) {
+			return i
+		}
+	}
+	return -1
+}
+
+// add keeps the query if its shape is new, and returns all the shapes so far.
+func (s *shapes) add(query *codec.Query) []codec.Query {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if indexOfShape(s.queries, query) < 0 {
+		s.queries = append(s.queries, *query)
+	}
+	return s.queries
+}

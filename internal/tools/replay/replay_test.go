@@ -1,0 +1,229 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
+)
+
+const unsorted = `id,time,type,card,shop,amount,price,rate,gift,fraud
+e4,2020-01-01T10:11:00Z,payment,c1,s1,400,0.01,,,t
+e1,2020-01-01T10:00:00Z,payment,c1,s1,100,19.99,0.5,true,f
+e2,2020-01-01T10:05:00Z,login,c1,,,,0.25,,
+e3,2020-01-01T10:10:59Z,payment,c1,s2,200,-25,,,
+e5,2020-01-01T10:11:00Z,payment,,s1,7,,,,
+`
+
+func TestARowHasTheValuesOfItsMoment(t *testing.T) {
+	o := run(t, shopSchema, Options{Check: "wide", On: []string{"type=payment"}, Labels: []string{"fraud:bool", "price"}}, unsorted)
+	const (
+		e1 = `{""time"":""2020-01-01T10:00:00Z"",""shop"":""s1"",""price"":19.99,""gift"":true}`
+		e3 = `{""time"":""2020-01-01T10:10:59Z"",""shop"":""s2"",""price"":-25}`
+		e4 = `{""time"":""2020-01-01T10:11:00Z"",""shop"":""s1"",""price"":0.01}`
+	)
+	o.want(t, `
+id,time,spend,total,lowest,first,recent,busy,fraud,price,lately_status,lately_incomplete
+e4,2020-01-01T10:11:00.000Z,600,-5,0.25,2020-01-01T10:00:00.000Z,"[`+e4+","+e3+`]",1,true,0.01,saved,recent
+e1,2020-01-01T10:00:00.000Z,100,19.99,0.5,2020-01-01T10:00:00.000Z,"[`+e1+`]",1,false,19.99,saved,
+e3,2020-01-01T10:10:59.000Z,300,-5.01,0.25,2020-01-01T10:10:59.000Z,"[`+e3+","+e1+`]",1,,-25,saved,
+e5,2020-01-01T10:11:00.000Z,,,,,,2,,,saved,
+`)
+	if o.Events != 5 || o.Rows != 4 || o.Incomplete != 1 || o.Statuses["saved"] != 4 {
+		t.Errorf("the summary is %+v", o.Summary)
+	}
+}
+
+func TestParquetHasTypedColumnsInOrder(t *testing.T) {
+	file := run(t, shopSchema, Options{Check: "wide", Labels: []string{"fraud:bool"}, AskFirst: true, Output: "out.parquet"}, unsorted).text(t)
+	reader := parquet.NewReader(strings.NewReader(file))
+	var got []string
+	for _, field := range reader.Schema().Fields() {
+		got = append(got, field.Name()+" "+field.Type().String())
+	}
+	const millis = "TIMESTAMP(isAdjustedToUTC=true,unit=MILLIS)"
+	want := []string{
+		"id STRING", "time " + millis, "spend INT(64,true)", "total DECIMAL(38,2)", "lowest DOUBLE", "first " + millis, "recent LIST",
+		"busy INT(64,true)", "fraud BOOLEAN", "lately_status STRING", "lately_incomplete STRING",
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the columns are %q", got)
+	}
+
+	got = nil
+	for rows := make([]parquet.Row, 1); ; {
+		n, err := reader.ReadRows(rows)
+		if n > 0 {
+			text := ""
+			for _, v := range rows[0] {
+				switch {
+				case v.IsNull():
+					text += fmt.Sprint(" null", v.DefinitionLevel())
+				case v.Kind() == parquet.FixedLenByteArray:
+					text += fmt.Sprintf(" %x…%x", v.ByteArray()[0], v.ByteArray()[14:])
+				default:
+					text += " " + v.String()
+				}
+			}
+			got = append(got, text)
+		}
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	want = []string{
+		" e4 1577873460000 200 ff…fe0b 0.25 1577872800000 1577873459000 1577872800000 s2 s1 ff…f63c 0…07cf null2 true 0 true saved null0",
+		" e1 1577872800000 0 0…0000 null0 null0 null1 null1 null1 null1 0 false saved null0",
+		" e5 1577873460000 null0 null0 null0 null0 null0 null0 null0 null0 1 null0 saved null0",
+	}
+	if len(got) != 5 || !slices.Equal([]string{got[0], got[1], got[4]}, want) {
+		t.Errorf("the rows are\n%s", strings.Join(got, "\n"))
+	}
+}
+
+func TestArrivalAppliesTheRulesOfLiveTraffic(t *testing.T) {
+	const events = `id,time,card,shop,received
+late,2020-01-01T10:00:00Z,c,s,2020-01-01 10:05:00Z
+first,2020-01-01T10:01:00Z,c,s,2020-01-01 10:01:00Z
+too late,2020-01-01T10:00:00Z,c,s,2020-01-01 10:05:00.001Z
+too early,2020-01-01T10:07:00Z,c,s,2020-01-01 10:05:59Z
+first,2020-01-01T10:01:00Z,c,s,2020-01-01 10:09:00Z
+first,2020-01-01T10:09:00Z,c,other,2020-01-01 10:09:00Z
+last,2020-01-01T10:10:00Z,c,s,2020-01-01 10:11:00Z
+`
+	run(t, shopSchema, Options{Check: "small", Arrival: "received", Labels: []string{"received"}}, events).want(t, `
+id,time,count,received,lately_status,lately_incomplete
+late,2020-01-01T10:00:00.000Z,2,2020-01-01T10:05:00.000Z,saved,
+first,2020-01-01T10:01:00.000Z,1,2020-01-01T10:01:00.000Z,saved,
+too late,2020-01-01T10:00:00.000Z,,2020-01-01T10:05:00.001Z,too_late,
+too early,2020-01-01T10:07:00.000Z,,2020-01-01T10:05:59.000Z,too_early,
+first,2020-01-01T10:01:00.000Z,2,2020-01-01T10:09:00.000Z,duplicate,
+first,2020-01-01T10:09:00.000Z,,2020-01-01T10:09:00.000Z,id_conflict,
+last,2020-01-01T10:10:00.000Z,2,2020-01-01T10:11:00.000Z,saved,
+`)
+}
+
+func TestAnOverflowGivesNoValues(t *testing.T) {
+	row := ",1577872800000,payment,c,9223372036854775807\n"
+	rows := run(t, shopSchema, Options{Check: "wide"}, "id,time,type,card,amount\na"+row+"b"+row).rows(t)
+	if got := strings.Join(rows[1][2:], ","); rows[0][2] != "9223372036854775807" || got != ",,,,,,overflow," {
+		t.Errorf("got %q", rows)
+	}
+}
+
+// The events are in no order, in two files, with equal times and a hot key, and they span many times the keep.
+func TestManyEventsAgreeWithAPlainList(t *testing.T) {
+	type event struct {
+		time       int64
+		card, shop int
+	}
+	const count = 30_000
+	random := rand.New(rand.NewPCG(1, 2))
+	events := make([]event, count)
+	var lines [2]strings.Builder
+	for i := range events {
+		e := event{1577872800000 + 1000*random.Int64N(20_000), random.IntN(2) * random.IntN(3000), random.IntN(50)}
+		events[i] = e
+		if i < count/2 {
+			fmt.Fprintf(&lines[0], "%d,%d,payment,c%d,s%d,%d\n", i, e.time, e.card, e.shop, i)
+		} else {
+			fmt.Fprintf(&lines[1], `{"id":%d,"time":%d,"type":"payment","card":"c%d","shop":"s%d","amount":%[1]d}`+"\n", i, e.time, e.card, e.shop)
+		}
+	}
+	rows := run(t, shopSchema, Options{Check: "wide", On: []string{"shop=s1,s2", "shop=s3"}}, "id,time,type,card,shop,amount\n"+lines[0].String(), lines[1].String()).rows(t)
+
+	for i, e := range events {
+		if e.shop < 1 || e.shop > 3 {
+			continue
+		}
+		spend, busy := 0, 0
+		for j, other := range events {
+			if other.time > e.time || (other.time == e.time && j > i) {
+				continue
+			}
+			if other.card == e.card && other.time >= (e.time/60_000-10)*60_000 {
+				spend += j
+			}
+			if other.shop == e.shop && other.time >= (e.time/60_000-1)*60_000 {
+				busy++
+			}
+		}
+		if got, want := fmt.Sprint(rows[0][0], " ", rows[0][2], " ", rows[0][7]), fmt.Sprint(i, spend, busy); got != want {
+			t.Fatalf("got the ID, spend and count %s, want %s", got, want)
+		}
+		rows = rows[1:]
+	}
+	if len(rows) > 0 {
+		t.Errorf("there are %d rows too many", len(rows))
+	}
+}
+
+func TestAMistakeNamesItsCauseAndWritesNothing(t *testing.T) {
+	for cause, options := range map[string]Options{
+		"has no check":               {Check: "nope"},
+		".parquet or .csv":           {Output: "out.json"},
+		"--on: ":                     {On: []string{"kind=payment"}},
+		"--on: amount":               {On: []string{"amount=much"}},
+		"no event matches":           {On: []string{"type=Payment"}},
+		`no file has the column "x"`: {Labels: []string{"x"}},
+		"COLUMN:TYPE":                {Labels: []string{"fraud:boolean"}},
+		"can't be a string too":      {Labels: []string{"amount:string"}},
+		"two columns":                {Labels: []string{"Count"}},
+		"declares card as a string":  {Arrival: "card"},
+		"--skip-bad-rows":            {Arrival: "received"},
+		"--temp-dir":                 {TempDir: "/nowhere"},
+	} {
+		if options.Check == "" {
+			options.Check = "small"
+		}
+		o := run(t, shopSchema, options, unsorted)
+		if o.err == nil || !strings.Contains(o.err.Error(), cause) {
+			t.Errorf("got %v, want %q", o.err, cause)
+		}
+		if left, _ := os.ReadDir(filepath.Dir(o.path)); o.path != "" && len(left) > 0 {
+			t.Errorf("%s: %v is left", cause, left)
+		}
+	}
+}
+
+func TestBadRowsCanBeLeftOut(t *testing.T) {
+	o := run(t, shopSchema, Options{Check: "small", SkipBad: true}, "id,time,card,amount\na,1577872800000,c,$1\nb,1577872800000,c,1\n")
+	o.want(t, "id,time,count,lately_status,lately_incomplete\nb,2020-01-01T10:00:00.000Z,1,saved,\n")
+	if o.Bad != 1 || len(o.bad) != 1 || !strings.HasPrefix(o.bad[0], "line 2: amount") {
+		t.Errorf("got %+v", o)
+	}
+}
+
+func TestAnInterruptedReplayKeepsTheEarlierOutput(t *testing.T) {
+	s, _ := schema.Parse([]byte(shopSchema))
+	path := filepath.Join(t.TempDir(), "out.csv")
+	if err := os.WriteFile(path, []byte("earlier"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	r, err := New(Options{
+		Schema: s, Check: "small", Output: path, OnNote: func(string, string) { cancel() }, // notes come when the file has been read
+		Sources: []ingest.Source{{Data: strings.NewReader(unsorted), Size: int64(len(unsorted))}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.Run(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	outcome{path: path}.want(t, "earlier")
+}

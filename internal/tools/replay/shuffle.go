@@ -1,0 +1,310 @@
+package replay
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+)
+
+// shuffle is an external sort into numbered partitions. Each writer fills a buffer, sorts it, and appends it to a file
+// of its own as one run. Once all have flushed, any partition can be read in order, by merging its part of every run.
+type shuffle struct {
+	dir         string
+	bufferBytes int
+
+	mu       sync.Mutex
+	files    []*os.File
+	segments [][]segment // by partition
+}
+
+// segment is one partition's part of a run.
+type segment struct {
+	file         *os.File
+	offset, size int64
+}
+
+// sortKey orders a partition's records.
+type sortKey struct{ major, minor uint64 }
+
+func (k sortKey) less(other sortKey) bool {
+	return k.major < other.major || (k.major == other.major && k.minor < other.minor)
+}
+
+// A record is its key, the size of its payload in four bytes, and the payload.
+const headerBytes = 20
+
+func readHeader(record []byte) (key sortKey, recordBytes int) {
+	key = sortKey{binary.LittleEndian.Uint64(record), binary.LittleEndian.Uint64(record[8:])}
+	return key, headerBytes + int(binary.LittleEndian.Uint32(record[16:]))
+}
+
+func newShuffle(dir string, bufferBytes int) *shuffle {
+	return &shuffle{dir: dir, bufferBytes: bufferBytes}
+}
+
+// createTemp returns a file without a name, which not even a kill leaves behind.
+func createTemp(dir string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, ".lately-replay-")
+	if err != nil {
+		return nil, fmt.Errorf("making a temporary file (--temp-dir says where): %w", err)
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (s *shuffle) close() {
+	for _, file := range s.files {
+		_ = file.Close() // its contents are of no more use
+	}
+	s.files = nil
+}
+
+// size returns the bytes in a partition.
+func (s *shuffle) size(partition int) (size int64) {
+	for _, segment := range s.segments[partition] {
+		size += segment.size
+	}
+	return size
+}
+
+// shuffleWriter is for one goroutine at a time. It keeps its first error for flush.
+type shuffleWriter struct {
+	*shuffle
+	partitions [][]byte
+	buffered   int
+	file       *os.File
+	written    int64
+	err        error
+
+	entries []sortEntry
+	sorted  []byte
+}
+
+type sortEntry struct {
+	sortKey
+	start, end uint32
+}
+
+func (s *shuffle) newWriter() *shuffleWriter { return &shuffleWriter{shuffle: s} }
+
+func (w *shuffleWriter) add(partition int, key sortKey, payload []byte) {
+	for partition >= len(w.partitions) {
+		w.partitions = append(w.partitions, nil)
+	}
+	buffer := binary.LittleEndian.AppendUint64(w.partitions[partition], key.major)
+	buffer = binary.LittleEndian.AppendUint64(buffer, key.minor)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
+	w.partitions[partition] = append(buffer, payload...)
+	w.buffered += headerBytes + len(payload)
+	if w.buffered >= w.bufferBytes {
+		w.spill()
+	}
+}
+
+// flush ends the writing, and frees the buffers.
+func (w *shuffleWriter) flush() error {
+	w.spill()
+	w.partitions, w.entries, w.sorted = nil, nil, nil
+	return w.err
+}
+
+// writeBytes is how much sorted data is gathered for one system call.
+const writeBytes = 256 << 10
+
+func (w *shuffleWriter) spill() {
+	if w.file == nil && w.err == nil && w.buffered > 0 {
+		w.file, w.err = createTemp(w.dir)
+	}
+	w.record()
+	for i, buffer := range w.partitions {
+		w.sorted = w.appendSorted(w.sorted, buffer)
+		if len(w.sorted) >= writeBytes || i == len(w.partitions)-1 {
+			w.write()
+		}
+		// A buffer is kept only while it is well used, since the busy partitions may change.
+		w.partitions[i] = buffer[:0]
+		if len(buffer) < cap(buffer)/3 {
+			w.partitions[i] = nil
+		}
+	}
+	w.buffered = 0
+}
+
+// record enters the run that is about to be written.
+func (w *shuffleWriter) record() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file != nil && w.written == 0 {
+		w.files = append(w.files, w.file)
+	}
+	for len(w.segments) < len(w.partitions) {
+		w.segments = append(w.segments, nil)
+	}
+	for i, buffer := range w.partitions {
+		if len(buffer) > 0 {
+			w.segments[i] = append(w.segments[i], segment{w.file, w.written, int64(len(buffer))})
+			w.written += int64(len(buffer))
+		}
+	}
+}
+
+func (w *shuffleWriter) write() {
+	if w.err == nil && len(w.sorted) > 0 {
+		if _, err := w.file.Write(w.sorted); err != nil {
+			w.err = fmt.Errorf("writing a temporary file (--temp-dir says where): %w", err)
+		}
+	}
+	w.sorted = w.sorted[:0]
+}
+
+func (w *shuffleWriter) appendSorted(dst, records []byte) []byte {
+	entries, inOrder := w.entries[:0], true
+	for at := 0; at < len(records); {
+		key, size := readHeader(records[at:])
+		inOrder = inOrder && (at == 0 || !key.less(entries[len(entries)-1].sortKey))
+		entries = append(entries, sortEntry{key, uint32(at), uint32(at + size)})
+		at += size
+	}
+	w.entries = entries
+	if inOrder {
+		return append(dst, records...)
+	}
+	slices.SortFunc(entries, func(a, b sortEntry) int {
+		if a.major != b.major {
+			return cmp.Compare(a.major, b.major)
+		}
+		return cmp.Compare(a.minor, b.minor)
+	})
+	for _, entry := range entries {
+		dst = append(dst, records[entry.start:entry.end]...)
+	}
+	return dst
+}
+
+// merger reads partitions, one at a time.
+type merger struct {
+	*shuffle
+	heap    []heapEntry // the least key first
+	cursors []cursor
+	space   []byte // that the cursors share out
+}
+
+type heapEntry struct {
+	sortKey
+	cursor *cursor
+}
+
+// cursor is a place in a segment.
+type cursor struct {
+	unread segment
+	buffer []byte
+	ahead  []byte // of the buffer: the current record and what follows
+	size   int    // of that record
+}
+
+// Reads of less than minReadBytes are slow, and of more than maxReadBytes no faster.
+const (
+	minReadBytes = 1 << 10
+	maxReadBytes = 64 << 10
+)
+
+func (s *shuffle) newMerger() *merger { return &merger{shuffle: s} }
+
+// read passes each record of a partition to visit, in order. A payload is valid until visit returns.
+func (m *merger) read(partition int, visit func(key sortKey, payload []byte) error) error {
+	if err := m.open(m.segments[partition]); err != nil {
+		return err
+	}
+	for len(m.heap) > 0 {
+		least := &m.heap[0]
+		c := least.cursor
+		if err := visit(least.sortKey, c.ahead[headerBytes:c.size]); err != nil {
+			return err
+		}
+		var err error
+		least.sortKey, err = c.advance()
+		switch {
+		case errors.Is(err, io.EOF):
+			*least, m.heap = m.heap[len(m.heap)-1], m.heap[:len(m.heap)-1]
+		case err != nil:
+			return err
+		}
+		m.sink(0)
+	}
+	return nil
+}
+
+func (m *merger) open(segments []segment) error {
+	share := min(max(m.bufferBytes/max(len(segments), 1), minReadBytes), maxReadBytes)
+	m.space = slices.Grow(m.space[:0], share*len(segments))
+	m.heap, m.cursors = m.heap[:0], slices.Grow(m.cursors[:0], len(segments))[:len(segments)]
+	used := 0
+	for i, segment := range segments {
+		size := int(min(segment.size, int64(share)))
+		m.cursors[i] = cursor{unread: segment, buffer: m.space[used : used+size]}
+		used += size
+		key, err := m.cursors[i].advance()
+		if err != nil {
+			return err
+		}
+		m.heap = append(m.heap, heapEntry{key, &m.cursors[i]})
+	}
+	for i := len(m.heap)/2 - 1; i >= 0; i-- {
+		m.sink(i)
+	}
+	return nil
+}
+
+// sink is container/heap's down, without an interface call for each comparison.
+func (m *merger) sink(i int) {
+	for heap := m.heap; ; {
+		child := 2*i + 1
+		if child+1 < len(heap) && heap[child+1].less(heap[child].sortKey) {
+			child++
+		}
+		if child >= len(heap) || !heap[child].less(heap[i].sortKey) {
+			return
+		}
+		heap[i], heap[child], i = heap[child], heap[i], child
+	}
+}
+
+// advance moves to the next record. After the last it returns io.EOF.
+func (c *cursor) advance() (key sortKey, err error) {
+	c.ahead = c.ahead[c.size:]
+	if len(c.ahead) == 0 && c.unread.size == 0 {
+		return key, io.EOF
+	}
+	if len(c.ahead) < headerBytes {
+		if err := c.load(headerBytes); err != nil {
+			return key, err
+		}
+	}
+	key, c.size = readHeader(c.ahead)
+	if len(c.ahead) < c.size {
+		err = c.load(c.size)
+	}
+	return key, err
+}
+
+// load reads on, until at least so many bytes are ahead.
+func (c *cursor) load(least int) error {
+	if len(c.buffer) < least {
+		c.buffer = make([]byte, least)
+	}
+	kept := copy(c.buffer, c.ahead)
+	size := min(int64(len(c.buffer)-kept), c.unread.size)
+	c.ahead = c.buffer[:kept+int(size)]
+	if _, err := c.unread.file.ReadAt(c.ahead[kept:], c.unread.offset); err != nil {
+		return fmt.Errorf("reading a temporary file: %v", err) //nolint:errorlint // an io.EOF here must not pass for the segment's end
+	}
+	c.unread.offset, c.unread.size = c.unread.offset+size, c.unread.size-size
+	return nil
+}

@@ -1,0 +1,210 @@
+package replay
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// groupRows is about how many output rows one core joins at a time, and so the size of a Parquet row group.
+const groupRows = 1 << 16
+
+// splitter turns events into the records of shards, on one core.
+type splitter struct {
+	*Replay
+	out         *shuffleWriter
+	encoder     *codec.Encoder
+	knownShapes []codec.Query
+
+	builder                codec.Builder
+	plan                   codec.Plan
+	answers                []api.Answer
+	updates                []codec.Update
+	data, command, payload []byte
+}
+
+// splitBatch is what is left to do for a batch, in the input's order.
+type splitBatch struct {
+	events int
+	bad    []badRow
+	rows   []byte // the index and the partEvent of each event that gets a row
+	err    error
+}
+
+type badRow struct {
+	line  int
+	cause error
+}
+
+// split is the first stage.
+func (r *Replay) split(ctx context.Context, byShard, byRow *shuffle) error {
+	idle := make(chan *splitter, r.workers)
+	for range r.workers {
+		idle <- &splitter{Replay: r, out: byShard.newWriter(), encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
+	}
+	rows := byRow.newWriter()
+	if err := r.readSources(ctx, idle, rows); err != nil {
+		return err
+	}
+	switch {
+	case r.summary.Bad > 0 && !r.SkipBad:
+		return errors.New("without the bad rows, values would be too low: correct them, or leave them out with --skip-bad-rows")
+	case r.summary.Events == 0:
+		return errors.New("there are no events")
+	case r.summary.Rows == 0:
+		return fmt.Errorf("no event matches --on %s", strings.Join(r.On, " and "))
+	}
+	var group errgroup.Group
+	group.Go(rows.flush)
+	for range r.workers {
+		group.Go((<-idle).out.flush)
+	}
+	return group.Wait()
+}
+
+func (r *Replay) readSources(ctx context.Context, idle chan *splitter, rows *shuffleWriter) error {
+	var before, total int64
+	for _, source := range r.Sources {
+		total += source.Size
+	}
+	unseen := slices.Clone(r.labels)
+	for _, source := range r.Sources {
+		reader, err := ingest.NewReader(source, r.input, &r.mapping)
+		if err != nil {
+			return fmt.Errorf("%s: %w", source.Name, err)
+		}
+		start, firstBatch := before, len(r.groupOf)
+		progress := func() Progress { return Progress{"reading", start + reader.BytesRead(), total} }
+		r.stage.Store(&progress)
+		err = ingest.Read(ctx, reader, func(batch []ingest.Row) splitBatch {
+			s := <-idle
+			defer func() { idle <- s }()
+			return s.splitRows(batch, firstBatch)
+		}, func(batch splitBatch) error { return r.take(source.Name, batch, rows) })
+		if err != nil {
+			return fmt.Errorf("%s: %w", source.Name, err)
+		}
+		before += source.Size
+		for _, note := range reader.Notes() {
+			if r.OnNote != nil {
+				r.OnNote(source.Name, note)
+			}
+		}
+		unseen = slices.DeleteFunc(unseen, func(label schema.Field) bool { return !slices.Contains(reader.Absent(), label.Name) })
+	}
+	if len(unseen) > 0 && r.summary.Events > 0 {
+		return fmt.Errorf("--label: no file has the column %s", api.Quote(unseen[0].Name))
+	}
+	return nil
+}
+
+// take accounts for the next batch, and gives its rows to a group.
+func (r *Replay) take(source string, batch splitBatch, rows *shuffleWriter) error {
+	number, group := len(r.groupOf), r.summary.Rows/r.groupRows
+	r.groupOf = append(r.groupOf, group)
+	r.summary.Events += batch.events
+	r.summary.Bad += len(batch.bad)
+	for _, bad := range batch.bad {
+		if r.OnBadRow != nil {
+			r.OnBadRow(source, bad.line, bad.cause)
+		}
+	}
+	for in := codec.NewReader(batch.rows); in.More(); r.summary.Rows++ {
+		rows.add(group, rowKey(positionOf(number, int(in.Uvarint())), partEvent, 0), in.Bytes())
+	}
+	return errors.Join(batch.err, rows.err)
+}
+
+func (s *splitter) splitRows(rows []ingest.Row, firstBatch int) (batch splitBatch) {
+	for i := range rows {
+		row := &rows[i]
+		getsRow, err := false, row.Err
+		if err == nil {
+			getsRow = s.getsRow(row.Values)
+			err = s.splitEvent(row, positionOf(firstBatch+row.Batch, i), getsRow)
+		}
+		if err != nil {
+			batch.bad = append(batch.bad, badRow{row.Line, err})
+			continue
+		}
+		batch.events++
+		if getsRow {
+			batch.rows = codec.AppendBytes(binary.AppendUvarint(batch.rows, uint64(i)), s.describe(row))
+		}
+	}
+	batch.err = s.out.err
+	return batch
+}
+
+func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error {
+	arrival := row.Event.Time.UnixMilli()
+	if s.arrival != 0 {
+		if row.Values[s.arrival].IsAbsent() {
+			return fmt.Errorf("%s: is missing, and --arrival needs it of every event", s.Arrival)
+		}
+		arrival = row.Values[s.arrival].Int()
+		if err := api.CheckTime(time.UnixMilli(arrival)); err != nil {
+			return fmt.Errorf("%s: %w", s.Arrival, err)
+		}
+	}
+	var invalid *api.Error
+	if s.updates, s.data, _, invalid = s.encoder.Append(s.updates[:0], s.data[:0], &row.Event); invalid != nil {
+		return errors.New(invalid.Message)
+	}
+	update, ask := stepUpdate, stepAsk
+	if getsRow {
+		update = stepUpdateOfRow
+	}
+	for i, u := range s.updates {
+		s.builder.ResetLive(s.codec)
+		s.builder.Add(u.Data)
+		s.command = s.builder.AppendTo(s.command[:0])
+		s.payload = codec.AppendCommand(append(s.payload[:0], byte(i)), s.command)
+		s.out.add(u.Shard, shardKey(arrival, at, update), s.payload)
+	}
+	if !getsRow {
+		return nil
+	}
+	if s.AskFirst {
+		ask = stepAskFirst
+	}
+	s.check.PlanRow(&s.plan, row.Values, s.answers)
+	for i := range s.plan.Queries {
+		query := &s.plan.Queries[i]
+		s.payload = append(binary.AppendUvarint(s.payload[:0], uint64(s.shapeOf(row, i))), query.Data...)
+		s.out.add(query.Shard, shardKey(arrival, at, ask), s.payload)
+	}
+	return nil
+}
+
+// shapeOf returns the number of the shape of one of the plan's queries.
+func (s *splitter) shapeOf(row *ingest.Row, query int) int {
+	if shape := indexOfShape(s.knownShapes, &s.plan.Queries[query]); shape >= 0 {
+		return shape
+	}
+	var kept codec.Plan // s.plan will be written over
+	s.check.PlanRow(&kept, row.Values, s.answers)
+	s.knownShapes = s.shapes.add(&kept.Queries[query])
+	return indexOfShape(s.knownShapes, &kept.Queries[query])
+}
+
+// describe returns the partEvent of the event that has just been split.
+func (s *splitter) describe(row *ingest.Row) []byte {
+	s.payload = codec.AppendBytes(s.payload[:0], []byte(row.Event.ID))
+	s.payload = append(codec.AppendTime(s.payload, row.Event.Time.UnixMilli()), byte(len(s.updates)))
+	for _, label := range s.labels {
+		s.payload = appendLabel(s.payload, row.Values[label.ID])
+	}
+	return s.payload
+}
