@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/workload"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // eventsPerAccount makes the population grow with the file.

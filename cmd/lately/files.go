@@ -51,11 +51,12 @@ func addFileFlags(cmd *cobra.Command) *fileCommand {
 // run opens the files, has work do the job, and reports on it. verb says what becomes of an event.
 func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work func(context.Context, *history.Job) (history.Report, error)) (err error) {
 	ctx := cmd.Context()
-	sources, release, err := c.open(paths)
+	sources, written, release, err := openSources(paths)
 	defer release()
 	if err != nil {
 		return err
 	}
+	c.written = written
 	client, err := c.conn.dial(ctx)
 	if err != nil {
 		return err
@@ -98,7 +99,8 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 	return err
 }
 
-func (c *fileCommand) open(paths []string) (sources []ingest.Source, release func(), err error) {
+// openSources also returns when the newest file was written. Call release even after an error.
+func openSources(paths []string) (sources []ingest.Source, written time.Time, release func(), err error) {
 	var closers []func()
 	release = func() {
 		for _, closer := range closers {
@@ -110,23 +112,23 @@ func (c *fileCommand) open(paths []string) (sources []ingest.Source, release fun
 		if path == "-" {
 			path = "stdin"
 		} else if file, err = os.Open(path); err != nil {
-			return nil, release, err
+			return nil, written, release, err
 		}
 		closers = append(closers, func() { _ = file.Close() }) // it was only read
 		source, releaseSource, err := ingest.Open(path, file)
 		if err != nil {
-			return nil, release, err
+			return nil, written, release, err
 		}
 		info, err := file.Stat()
 		sources, closers = append(sources, source), append(closers, releaseSource)
 		if err != nil {
-			return nil, release, err
+			return nil, written, release, err
 		}
-		if info.ModTime().After(c.written) {
-			c.written = info.ModTime()
+		if info.ModTime().After(written) {
+			written = info.ModTime()
 		}
 	}
-	return sources, release, nil
+	return sources, written, release, nil
 }
 
 func (c *fileCommand) reportBadRow(row history.BadRow) {

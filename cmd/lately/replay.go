@@ -12,7 +12,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/replay"
 )
@@ -64,13 +63,15 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 	if c.options.Schema, err = schema.Parse(text); err != nil {
 		return fmt.Errorf("%s: %w", c.schemaPath, err)
 	}
-	for _, path := range paths {
-		release, err := c.addSource(path)
-		if err != nil {
-			return err
-		}
-		defer release()
+	if i := slices.IndexFunc(paths, c.isOutput); i >= 0 {
+		return fmt.Errorf("%s is both an input and the output", paths[i])
 	}
+	sources, _, release, err := openSources(paths)
+	defer release()
+	if err != nil {
+		return err
+	}
+	c.options.Sources = sources
 
 	var line *progressLine
 	bad := 0
@@ -104,23 +105,10 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 	return nil
 }
 
-func (c *replayCommand) addSource(path string) (release func(), err error) {
-	file := os.Stdin
-	if path == "-" {
-		path = "stdin"
-	} else if file, err = os.Open(path); err != nil {
-		return nil, err
-	}
-	input, _ := file.Stat() // ingest.Open reports a failure
-	if output, err := os.Stat(c.options.Output); err == nil && os.SameFile(input, output) {
-		return nil, errors.Join(fmt.Errorf("%s is both an input and the output", path), file.Close())
-	}
-	source, free, err := ingest.Open(path, file)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	c.options.Sources = append(c.options.Sources, source)
-	return func() { free(); _ = file.Close() }, nil
+func (c *replayCommand) isOutput(path string) bool {
+	input, inputErr := os.Stat(path)
+	output, outputErr := os.Stat(c.options.Output)
+	return inputErr == nil && outputErr == nil && os.SameFile(input, output)
 }
 
 func printReplaySummary(out io.Writer, path string, s replay.Summary, took time.Duration) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const paid = `{"id":"e","time":"2027-01-04T22:00:00Z","type":"payment","amount":5,"card_id":"c"}`
@@ -117,5 +118,18 @@ func TestFlagsAddToAMappingFile(t *testing.T) {
 	write("timezone: UTC\n")
 	if err := new(Mapping).readFile(path); err == nil || !strings.Contains(err.Error(), "timezone") {
 		t.Errorf("an unknown setting gives %v", err)
+	}
+}
+
+func TestADecoderDoesNotAllocate(t *testing.T) {
+	decoder, err := NewDecoder(parseSchema(t, examples.Tallowmere), &Mapping{Flatten: []string{"data"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const record = `{"id":"e","time":"2027-01-04T22:00:00Z","data":{"amount":5,"card_id":"c","note":"x"}}`
+	var event api.Event
+	fields := make([]api.Field, 0, 8)
+	if allocations := testing.AllocsPerRun(10, func() { event, err = decoder.Decode(record, fields) }); allocations != 0 || err != nil || len(event.Fields) != 2 {
+		t.Errorf("%v allocations for %+v, error %v", allocations, event, err)
 	}
 }

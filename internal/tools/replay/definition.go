@@ -13,7 +13,7 @@ import (
 )
 
 // shards is how many parts the entities are replayed in. A core holds the state of only one at a time.
-const shards = 512
+const shards = 256
 
 // definition is what the options mean for the schema.
 type definition struct {
@@ -206,7 +206,7 @@ func (d *definition) columnOf(value *schema.CheckValue) column {
 		}
 	case slot.Kind == schema.Sum || slot.Kind == schema.Min || slot.Kind == schema.Max:
 		c.kind = slot.InputType
-	case slot.Kind.IsCounter() && slot.Kind != schema.Count:
+	case slot.Kind == schema.Mean || slot.Kind == schema.Stddev:
 		c.kind = schema.Float
 	}
 	return c

@@ -32,7 +32,9 @@ entities:
       spend:  {counter: {sum: price}, where: {type: payment}, keep: 1h, bucket: 100ms}
       rates:  {counter: {sum: rate}, keep: 1h, bucket: 100ms}
       most:   {counter: {max: amount}, keep: 1s, bucket: 100ms}
-      shops:  {distinct: {of: shop, first_seen: true}, keep: 1h, bucket: 100ms}
+      mean:   {counter: {mean: price}, keep: 1h, bucket: 100ms}
+      spread: {counter: {stddev: amount}, keep: 1h, bucket: 100ms}
+      shops:  {distinct: {of: shop, first_seen: true, list: 3}, keep: 1h, bucket: 100ms}
       recent: {sequence: {fields: [id, type, price], limit: 5}, keep: 1h}
   shop:
     key: shop
@@ -50,6 +52,9 @@ checks:
     spend_5m:   {ask: card.spend, window: 5m}
     rates_5m:   {ask: card.rates, window: 5m}
     most_500ms: {ask: card.most, window: 500ms}
+    mean_1s:    {ask: card.mean, window: 1s}
+    spread_1m:  {ask: card.spread, window: 1m}
+    shops_2s:   {ask: card.shops, window: 2s, last: 2}
     first_here: {ask: card.shops, member: shop, seen: first}
     first_seen: {ask: card, seen: first}
     recent_1s:  {ask: card.recent, window: 1s}

@@ -158,10 +158,7 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 			return fmt.Errorf("%s: %w", s.Arrival, err)
 		}
 	}
-	var invalid *api.Error
-	if s.updates, s.data, _, invalid = s.encoder.Append(s.updates[:0], s.data[:0], &row.Event); invalid != nil {
-		return errors.New(invalid.Message)
-	}
+	s.updates, s.data = s.encoder.AppendBound(s.updates[:0], s.data[:0], row.Values, row.Event.Time.UnixMilli())
 	update, ask := stepUpdate, stepAsk
 	if getsRow {
 		update = stepUpdateOfRow

@@ -54,7 +54,18 @@ func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Up
 	if err != nil {
 		return updates, buf, undeclared, err
 	}
-	id, time := e.identify(event.ID), event.Time.UnixMilli()
+	updates, buf = e.appendUpdates(updates, buf, event.Time.UnixMilli())
+	return updates, buf, undeclared, nil
+}
+
+// AppendBound is Append for an event that the schema has bound already. Values past the schema's own are ignored.
+func (e *Encoder) AppendBound(updates []Update, buf []byte, row schema.Row, time int64) ([]Update, []byte) {
+	copy(e.row, row)
+	return e.appendUpdates(updates, buf, time)
+}
+
+func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Update, []byte) {
+	id := e.identify(e.row[schema.EventID].Text())
 	skipped := e.chunk.needless(e.row, time)
 	for i := range e.codec.layout.Entities {
 		entity := &e.codec.layout.Entities[i]
@@ -77,7 +88,7 @@ func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Up
 		buf = e.appendInputs(append(buf, id[:]...), entity, from, time)
 		updates = append(updates, Update{Shard: shard, Entity: entity.ID, Data: buf[start:len(buf):len(buf)]})
 	}
-	return updates, buf, undeclared, nil
+	return updates, buf
 }
 
 // identify hashes the event's ID and its fields. The time is left out, since a retry may carry another.
