@@ -87,6 +87,8 @@ entities:
       known:   {distinct: {of: shop, first_seen: true}, keep: 2h, bucket: 1m}
       long:    {sequence: {fields: [amount, shop], limit: 300}, keep: 4h}` + pick(2, `
       spend:   {counter: {sum: amount}, keep: 3h, bucket: 1m}
+      average: {counter: {mean: amount}, keep: 3h, bucket: 1m}
+      listed:  {distinct: {of: shop, list: 3}, keep: 3h, bucket: 1m}
       recent:  {sequence: {fields: [amount, shop], limit: 4}, keep: 4h}`, "") + pick(3, `
   device:
     key: device
@@ -489,6 +491,11 @@ func (w *world) questions(entity, key string, slot *codec.Slot) (questions []api
 		if slot.ID != codec.SeenObject {
 			questions = append(questions, q)
 		}
+		if slot.List > 0 {
+			listing := q
+			listing.Last = int(w.between(1, int64(slot.List)+1))
+			questions = append(questions, listing)
+		}
 	}
 	return questions
 }
@@ -506,11 +513,15 @@ func rightAnswers(q api.Question, o *schema.Object, payments []payment, from int
 		items, times []string
 	)
 	for _, p := range within {
+		if o.List == 0 {
+			items = append(items, fmt.Sprint(p.amount, p.shop))
+		} else if !shops[p.shop] {
+			items = append(items, p.shop)
+		}
 		sum, largest, shops[p.shop] = sum+p.amount, max(largest, p.amount), true
-		items = append(items, fmt.Sprint(p.amount, p.shop))
 	}
 	switch {
-	case len(within) == 0 && (q.Seen != "" || o.Kind == schema.Max):
+	case len(within) == 0 && (q.Seen != "" || o.Kind == schema.Max || o.Kind == schema.Mean):
 		return []string{"none"}
 	case q.Seen == api.SeenLast:
 		return []string{fmt.Sprint(within[0].time)}
@@ -519,7 +530,9 @@ func rightAnswers(q api.Question, o *schema.Object, payments []payment, from int
 			times = append(times, fmt.Sprint(p.time))
 		}
 		return times
-	case o.Kind == schema.Sequence:
+	case o.Kind == schema.Mean:
+		return []string{api.FloatValue(float64(sum) / float64(len(within))).String()}
+	case q.Last > 0:
 		return []string{strings.Join(items[:min(q.Last, len(items))], " ")}
 	}
 	return []string{fmt.Sprint(map[schema.Kind]int64{schema.Count: int64(len(within)), schema.Sum: sum, schema.Max: largest, schema.Distinct: int64(len(shops))}[o.Kind])}
