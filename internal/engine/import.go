@@ -164,7 +164,8 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) co
 
 // recogniseImported is for a remembered ID. If the shard has taken nothing at the update's time, the ID came with another.
 func (st *store) recogniseImported(u *update) codec.Outcome {
-	if st.ledgers[u.entity].find(u.time) == nil {
+	l := &st.ledgers[u.entity]
+	if at, _ := st.ids.find(u.id); at >= l.startID && l.find(u.time) == nil {
 		return codec.IDConflict
 	}
 	return st.recognise(u, codec.Duplicate)

@@ -19,6 +19,8 @@ type ledger struct {
 	spans []ledgerSpan // in order of time, and apart
 	// alone is set while a repair runs: the repair's period, and as much around it as holds no update.
 	alone codec.Period
+	// startID is where the ID log stood when the entity type was added. Earlier IDs are of a type that was dropped.
+	startID uint64
 }
 
 type ledgerSpan struct {
@@ -180,7 +182,7 @@ func (l *ledger) narrow(p codec.Period, time int64) {
 func (s *ledgerSpan) period() codec.Period { return codec.Period{From: s.First, To: s.Last + 1} }
 
 func (l *ledger) appendTo(dst []byte) []byte {
-	dst = appendUvarints(dst, uint64(l.alone.From), uint64(l.alone.To), uint64(len(l.spans)))
+	dst = appendUvarints(dst, uint64(l.alone.From), uint64(l.alone.To), l.startID, uint64(len(l.spans)))
 	for i := range l.spans {
 		dst = appendUvarints(l.spans[i].AppendTo(dst), l.spans[i].firstID, uint64(l.spans[i].writer))
 	}
@@ -189,6 +191,7 @@ func (l *ledger) appendTo(dst []byte) []byte {
 
 func (l *ledger) read(r *codec.Reader) {
 	l.alone = codec.Period{From: int64(r.Int(math.MaxInt64)), To: int64(r.Int(math.MaxInt64))}
+	l.startID = r.Uvarint()
 	l.spans = make([]ledgerSpan, r.Int(maxSpans))
 	for i := range l.spans {
 		l.spans[i] = ledgerSpan{r.Span(), r.Uvarint(), uint32(r.Uvarint())}

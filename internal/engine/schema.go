@@ -199,6 +199,8 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	for i := range next.entities {
 		if e := st.predecessor(&next.entities[i]); e != nil {
 			ledgers[i] = st.ledgers[e.ordinal]
+		} else {
+			ledgers[i].startID = st.ids.tail
 		}
 	}
 	for _, dropped := range st.histories {
