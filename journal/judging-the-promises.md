@@ -1,5 +1,8 @@
 # Judging the promises from outside
 
+**Decision.** Record every call, and judge afterwards: by bounds for every entity, and exactly for traced cards. The
+bounds and the events come from the packages that the benchmark uses, `oracle` and `workload`.
+
 ## The problem
 
 A short answer after a failure looks like any other answer. `lately verify` has to find one among millions, from nothing
@@ -46,6 +49,21 @@ Our reading, not measured: quorum reads level the two logs within milliseconds, 
 knows to be committed, so the edit needs a laggard that lacks only the last acknowledged entry. The model finds that in 391
 states, and the simulator's guard list covers it. Real processes are the weakest of the three for races this narrow: the
 lease edit got through 6 times in ten faults.
+
+## One oracle
+
+At first the benchmark and this tool each described the example schema, drew its events and computed the bounds. Every
+new kind of question would have been written twice. Now `oracle.Object` holds both bounds, and only the feeding differs:
+the benchmark must judge as it runs, and this tool replays its record. A Fenwick tree gave way to the benchmark's sorted
+buckets, since a run has only a few hundred.
+
+Plain Tallowmere was rejected as this tool's traffic, by reasoning: few of its events reach a card, and a device has two or
+three cards, so races and large sets would have become rare. `workload.Contended` is the same generator with other habits.
+
+To see that nothing was lost, we recorded 4 s of traffic with the first release, falsified one answer at a time in ten ways, and gave
+each record to both judges. Of 853, both caught 752, the old one alone none, and the new one alone 2: it knows that a
+check's own event adds a member to a set. The other 99 passed both, as a falsified answer can be unchanged or within the bounds. This tool gained logins and
+three more objects, and the benchmark gained the rule that no item is older than its window.
 
 ## What it found
 

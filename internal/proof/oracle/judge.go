@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -137,26 +138,22 @@ func (j *Judge) run() {
 func (j *Judge) take(n *note) {
 	switch n.kind {
 	case noteSent:
-		j.model.add(sent, &n.event, 0)
+		j.model.add(Sent, &n.event, 0)
 	case noteAcked, noteAsked:
 		j.line = append(j.line, *n)
 	case noteAnswered:
 		c := n.check
 		c.done = true
-		j.forFollowed(c, func(q workload.Question, a *Answer) error {
+		j.forFollowed(c, func(o *Object, q *Question, a *Answer) error {
 			j.verdict.Judged++
 			if a.LowerBound {
 				j.verdict.Flagged++
 			}
-			spec := &j.model.workload.Objects[q.Object]
 			widest := *a
 			if a.At != 0 { // the answer must reach back from At, and may from any moment since it was asked
-				a.From, widest.From = windowStart(spec, q, a.At), windowStart(spec, q, c.askedAt-j.slack)
+				a.From, widest.From = q.windowStart(a.At), q.windowStart(c.askedAt-j.slack)
 			}
-			if err := checkFrom(spec, q, a.From, c.askedAt-j.slack, c.doneAt+j.slack); err != nil {
-				return err
-			}
-			return j.model.atMost(q, &c.event, &widest)
+			return cmp.Or(q.CheckWindow(a.From, c.askedAt-j.slack, c.doneAt+j.slack), q.CheckOrder(&widest), o.AtMost(q, &widest))
 		})
 	}
 }
@@ -167,15 +164,18 @@ func (j *Judge) advance() {
 	for ; served < len(j.line); served++ {
 		n := &j.line[served]
 		if n.kind == noteAcked {
-			j.model.add(acked, &n.event, 0)
+			j.model.add(Acknowledged, &n.event, 0)
 			continue
 		}
 		c := n.check
 		if !c.done {
 			break
 		}
-		j.forFollowed(c, func(q workload.Question, a *Answer) error {
-			return j.model.atLeast(q, &c.event, c.savesFirst, a)
+		j.forFollowed(c, func(o *Object, q *Question, a *Answer) error {
+			if c.savesFirst {
+				return o.AtLeast(q, &c.event, a)
+			}
+			return o.AtLeast(q, nil, a)
 		})
 	}
 	if served > len(j.line)/2 {
@@ -186,7 +186,7 @@ func (j *Judge) advance() {
 }
 
 // forFollowed judges c's answers about followed entities, counting each as wrong at most once.
-func (j *Judge) forFollowed(c *Check, judge func(workload.Question, *Answer) error) {
+func (j *Judge) forFollowed(c *Check, judge func(*Object, *Question, *Answer) error) {
 	w := j.model.workload
 	for i := range c.answers {
 		q := w.Questions[i]
@@ -194,7 +194,8 @@ func (j *Judge) forFollowed(c *Check, judge func(workload.Question, *Answer) err
 		if !c.event.Followed.Has(spec.Key) || c.wrong>>i&1 != 0 {
 			continue
 		}
-		err := judge(q, &c.answers[i])
+		asked, object := j.model.lookUp(q, &c.event)
+		err := judge(object, &asked, &c.answers[i])
 		if err == nil {
 			continue
 		}
@@ -202,9 +203,9 @@ func (j *Judge) forFollowed(c *Check, judge func(workload.Question, *Answer) err
 		j.verdict.Wrong++
 		if len(j.verdict.Examples) < maxExamples {
 			key := w.Fields[spec.Key].AppendText(nil, c.event.Values[spec.Key])
-			asked := time.UnixMilli(c.askedAt).UTC().Format("15:04:05.000")
+			at := time.UnixMilli(c.askedAt).UTC().Format("15:04:05.000")
 			j.verdict.Examples = append(j.verdict.Examples,
-				fmt.Sprintf("%s %s, %s in %v, asked at %s: %v", spec.Entity, key, spec.Name, q.Window, asked, err))
+				fmt.Sprintf("%s %s, %s in %v, asked at %s: %v", spec.Entity, key, spec.Name, q.Window, at, err))
 		}
 	}
 }

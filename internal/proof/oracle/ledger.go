@@ -18,7 +18,7 @@ const pendingSuffix = ".pending"
 
 type ledger struct {
 	Population string
-	Objects    map[objectID]*object
+	Objects    map[objectID]*Object
 }
 
 // population tells one workload, size and keyspace from another.

@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 )
@@ -49,27 +48,19 @@ func insertItem(items []Item, item Item) []Item {
 
 // addItem also forgets what no later answer may show: whatever is older than
 // limit acknowledged items.
-func (o *object) addItem(to side, item Item, limit int) {
+func (o *Object) addItem(to Bound, item Item, limit int) {
 	o.Items[to] = insertItem(o.Items[to], item)
-	if len(o.Items[acked]) > limit {
-		o.Items[acked] = slices.Delete(o.Items[acked], 0, 1)
-		shown, _ := slices.BinarySearchFunc(o.Items[sent], Item{Time: o.Items[acked][0].Time}, compareItems)
-		o.Items[sent] = o.Items[sent][shown:]
+	if len(o.Items[Acknowledged]) > limit {
+		o.Items[Acknowledged] = slices.Delete(o.Items[Acknowledged], 0, 1)
+		shown, _ := slices.BinarySearchFunc(o.Items[Sent], Item{Time: o.Items[Acknowledged][0].Time}, compareItems)
+		o.Items[Sent] = o.Items[Sent][shown:]
 	}
 }
 
-// itemsWereSent checks an answer's order and length, and that it shows no item
-// more often than it was sent. Items of equal time may come in any order, since
-// a client can't tell which of two racing events was saved later.
-func itemsWereSent(answer, sent []Item, limit int) error {
-	if len(answer) > limit {
-		return fmt.Errorf("got %d items, with a limit of %d", len(answer), limit)
-	}
-	if !slices.IsSortedFunc(answer, func(a, b Item) int { return cmp.Compare(b.Time, a.Time) }) {
-		return errors.New("the items are not newest first")
-	}
+// itemsWereSent checks that an answer shows no item more often than it was sent.
+func itemsWereSent(answer, sent []Item) error {
 	if extra, ok := firstMissing(sortedItems(answer), sent); ok {
-		return fmt.Errorf("the item at %d was not sent, is shown twice, or has been pushed out by newer ones", extra.Time)
+		return fmt.Errorf("the item at %d is repeated, was never sent, or has been pushed out by newer ones", extra.Time)
 	}
 	return nil
 }
@@ -81,7 +72,7 @@ func itemsAreShown(answer, acked []Item, limit int, from int64) error {
 	}
 	first, _ := slices.BinarySearchFunc(acked, Item{Time: from}, compareItems)
 	if missing, ok := firstMissing(acked[first:], sortedItems(answer)); ok {
-		return fmt.Errorf("the acknowledged item at %d is not among the %d shown", missing.Time, len(answer))
+		return fmt.Errorf("its %d items lack an acknowledged one, at %d", len(answer), missing.Time)
 	}
 	return nil
 }

@@ -14,23 +14,23 @@ const outsider = 1 << 48
 // HotCard returns a bot that pays with one card, at a new merchant each time,
 // and asks the card's questions.
 func HotCard(eventsPerSec float64, space uint64) *Workload {
-	card := keyspace(space).key(fieldCard, outsider)
-	return attack("hot-card", eventsPerSec, Fields(fieldCard), func(r *rand.Rand, e *Event) {
+	card := keyspace(space).key(FieldCard, outsider)
+	return attack("hot-card", eventsPerSec, Fields(FieldCard), func(r *rand.Rand, e *Event) {
 		drawPayment(r, e, 0.5)
-		e.setKey(fieldCard, card, true)
-		e.Set(fieldMerchant, r.Uint64())
+		e.setKey(FieldCard, card, true)
+		e.Set(FieldMerchant, r.Uint64())
 	})
 }
 
 // CardFlood returns a bot that tries never-seen cards at one merchant from one
 // device, and asks about those two.
 func CardFlood(eventsPerSec float64, space uint64) *Workload {
-	merchant, device := keyspace(space).key(fieldMerchant, outsider), keyspace(space).key(fieldDevice, outsider)
-	return attack("card-flood", eventsPerSec, Fields(fieldMerchant, fieldDevice), func(r *rand.Rand, e *Event) {
+	merchant, device := keyspace(space).key(FieldMerchant, outsider), keyspace(space).key(FieldDevice, outsider)
+	return attack("card-flood", eventsPerSec, Fields(FieldMerchant, FieldDevice), func(r *rand.Rand, e *Event) {
 		drawPayment(r, e, 0.9)
-		e.Set(fieldCard, r.Uint64())
-		e.setKey(fieldMerchant, merchant, true)
-		e.setKey(fieldDevice, device, true)
+		e.Set(FieldCard, r.Uint64())
+		e.setKey(FieldMerchant, merchant, true)
+		e.setKey(FieldDevice, device, true)
 	})
 }
 
@@ -58,16 +58,16 @@ func Edge(space uint64) *Workload {
 	keys := keyspace(space)
 	drawWatched := func(r *rand.Rand, e *Event) {
 		rank := outsider + r.Uint64N(watched)
-		e.setKey(fieldCard, keys.key(fieldCard, rank), true)
-		e.setKey(fieldDevice, keys.key(fieldDevice, rank), true)
+		e.setKey(FieldCard, keys.key(FieldCard, rank), true)
+		e.setKey(FieldDevice, keys.key(FieldDevice, rank), true)
 	}
-	w := attack("edge", BotChecksPerSec, Fields(fieldCard, fieldDevice), drawWatched)
+	w := attack("edge", BotChecksPerSec, Fields(FieldCard, FieldDevice), drawWatched)
 	w.OnlyAsks = true
 	w.DrawHistory = func(r *rand.Rand, e *Event) {
 		drawPayment(r, e, 1)
-		e.Set(fieldMerchant, keys.key(fieldMerchant, outsider+r.Uint64N(merchants)))
-		e.Set(fieldCard, r.Uint64())
-		e.Set(fieldDevice, r.Uint64())
+		e.Set(FieldMerchant, keys.key(FieldMerchant, outsider+r.Uint64N(merchants)))
+		e.Set(FieldCard, r.Uint64())
+		e.Set(FieldDevice, r.Uint64())
 		if r.Uint64N(watched) == 0 {
 			drawWatched(r, e)
 		}

@@ -14,16 +14,16 @@ const FullAccounts = 60_000_000
 
 // Tallowmere's fields.
 const (
-	fieldType = iota
-	fieldOutcome
-	fieldAmount
-	fieldCard
-	fieldDevice
-	fieldAccount
-	fieldMerchant
+	FieldType = iota
+	FieldOutcome
+	FieldAmount
+	FieldCard
+	FieldDevice
+	FieldAccount
+	FieldMerchant
 )
 
-// The values of fieldType. Those from typeView on differ only in name.
+// The values of FieldType. Those from typeView on differ only in name.
 const (
 	typePayment = iota
 	typeLogin
@@ -31,7 +31,7 @@ const (
 	typeView
 )
 
-// The values of fieldOutcome.
+// The values of FieldOutcome.
 const (
 	outcomeOK = iota
 	outcomeDeclined
@@ -59,34 +59,34 @@ const (
 )
 
 var tallowmereFields = []Field{
-	fieldType:     {Name: "type", Type: Enum, Names: []string{"payment", "login", "card_added", "view", "search", "cart", "profile"}},
-	fieldOutcome:  {Name: "outcome", Type: Enum, Names: []string{"ok", "declined", "failed"}},
-	fieldAmount:   {Name: "amount", Type: Int},
-	fieldCard:     {Name: "card_id"},
-	fieldDevice:   {Name: "device_id"},
-	fieldAccount:  {Name: "account_id"},
-	fieldMerchant: {Name: "merchant_id"},
+	FieldType:     {Name: "type", Type: Enum, Names: []string{"payment", "login", "card_added", "view", "search", "cart", "profile"}},
+	FieldOutcome:  {Name: "outcome", Type: Enum, Names: []string{"ok", "declined", "failed"}},
+	FieldAmount:   {Name: "amount", Type: Int},
+	FieldCard:     {Name: "card_id"},
+	FieldDevice:   {Name: "device_id"},
+	FieldAccount:  {Name: "account_id"},
+	FieldMerchant: {Name: "merchant_id"},
 }
 
-func isPayment(e *Event) bool     { return e.Values[fieldType] == typePayment }
-func isPaid(e *Event) bool        { return isPayment(e) && e.Values[fieldOutcome] == outcomeOK }
-func isDeclined(e *Event) bool    { return isPayment(e) && e.Values[fieldOutcome] == outcomeDeclined }
-func isLogin(e *Event) bool       { return e.Values[fieldType] == typeLogin }
-func isFailedLogin(e *Event) bool { return isLogin(e) && e.Values[fieldOutcome] == outcomeFailed }
-func usesCard(e *Event) bool      { return isPayment(e) || e.Values[fieldType] == typeCardAdded }
+func isPayment(e *Event) bool     { return e.Values[FieldType] == typePayment }
+func isPaid(e *Event) bool        { return isPayment(e) && e.Values[FieldOutcome] == outcomeOK }
+func isDeclined(e *Event) bool    { return isPayment(e) && e.Values[FieldOutcome] == outcomeDeclined }
+func isLogin(e *Event) bool       { return e.Values[FieldType] == typeLogin }
+func isFailedLogin(e *Event) bool { return isLogin(e) && e.Values[FieldOutcome] == outcomeFailed }
+func usesCard(e *Event) bool      { return isPayment(e) || e.Values[FieldType] == typeCardAdded }
 
 var tallowmereObjects = []Object{
-	cardAttempts:       {Entity: "card", Name: "attempts", Key: fieldCard, Kind: Count, Where: isPayment, Keep: time.Hour, Bucket: time.Second},
-	cardSpend:          {Entity: "card", Name: "spend", Key: fieldCard, Kind: Sum, Input: fieldAmount, Where: isPaid, Keep: day, Bucket: time.Minute},
-	cardDeclines:       {Entity: "card", Name: "declines", Key: fieldCard, Kind: Count, Where: isDeclined, Keep: day, Bucket: time.Minute},
-	cardMerchants:      {Entity: "card", Name: "merchants", Key: fieldCard, Kind: Distinct, Input: fieldMerchant, Limit: defaultMaxMembers, Where: isPayment, Keep: day, Bucket: time.Minute},
-	deviceFailedLogins: {Entity: "device", Name: "failed_logins", Key: fieldDevice, Kind: Count, Where: isFailedLogin, Keep: 30 * time.Minute, Bucket: time.Second},
-	deviceActivity:     {Entity: "device", Name: "activity", Key: fieldDevice, Kind: Count, Keep: 5 * time.Minute, Bucket: time.Second},
-	deviceCards:        {Entity: "device", Name: "cards", Key: fieldDevice, Kind: Distinct, Input: fieldCard, Limit: defaultMaxMembers, Where: usesCard, Keep: day, Bucket: time.Minute},
-	deviceAccounts:     {Entity: "device", Name: "accounts", Key: fieldDevice, Kind: Distinct, Input: fieldAccount, Where: isLogin, Keep: day, Bucket: time.Minute},
-	accountActions:     {Entity: "account", Name: "actions", Key: fieldAccount, Kind: Sequence, Items: Fields(fieldType, fieldOutcome, fieldAmount, fieldMerchant), Limit: 50, Keep: 30 * day},
-	merchantDeclines:   {Entity: "merchant", Name: "declines", Key: fieldMerchant, Kind: Count, Where: isDeclined, Keep: time.Hour, Bucket: time.Second},
-	merchantCards:      {Entity: "merchant", Name: "cards", Key: fieldMerchant, Kind: Distinct, Input: fieldCard, Limit: defaultMaxMembers, Where: isPayment, Keep: time.Hour, Bucket: time.Minute},
+	cardAttempts:       {Entity: "card", Name: "attempts", Key: FieldCard, Kind: Count, Where: isPayment, Keep: time.Hour, Bucket: time.Second},
+	cardSpend:          {Entity: "card", Name: "spend", Key: FieldCard, Kind: Sum, Input: FieldAmount, Where: isPaid, Keep: day, Bucket: time.Minute},
+	cardDeclines:       {Entity: "card", Name: "declines", Key: FieldCard, Kind: Count, Where: isDeclined, Keep: day, Bucket: time.Minute},
+	cardMerchants:      {Entity: "card", Name: "merchants", Key: FieldCard, Kind: Distinct, Input: FieldMerchant, Limit: defaultMaxMembers, Where: isPayment, Keep: day, Bucket: time.Minute},
+	deviceFailedLogins: {Entity: "device", Name: "failed_logins", Key: FieldDevice, Kind: Count, Where: isFailedLogin, Keep: 30 * time.Minute, Bucket: time.Second},
+	deviceActivity:     {Entity: "device", Name: "activity", Key: FieldDevice, Kind: Count, Keep: 5 * time.Minute, Bucket: time.Second},
+	deviceCards:        {Entity: "device", Name: "cards", Key: FieldDevice, Kind: Distinct, Input: FieldCard, Limit: defaultMaxMembers, Where: usesCard, Keep: day, Bucket: time.Minute},
+	deviceAccounts:     {Entity: "device", Name: "accounts", Key: FieldDevice, Kind: Distinct, Input: FieldAccount, Where: isLogin, Keep: day, Bucket: time.Minute},
+	accountActions:     {Entity: "account", Name: "actions", Key: FieldAccount, Kind: Sequence, Items: Fields(FieldType, FieldOutcome, FieldAmount, FieldMerchant), Limit: 50, Keep: 30 * day},
+	merchantDeclines:   {Entity: "merchant", Name: "declines", Key: FieldMerchant, Kind: Count, Where: isDeclined, Keep: time.Hour, Bucket: time.Second},
+	merchantCards:      {Entity: "merchant", Name: "cards", Key: FieldMerchant, Kind: Distinct, Input: FieldCard, Limit: defaultMaxMembers, Where: isPayment, Keep: time.Hour, Bucket: time.Minute},
 }
 
 var tallowmereQuestions = []Question{
@@ -107,22 +107,42 @@ var tallowmereQuestions = []Question{
 // marketplace computes the population instead of storing it. Account a usually
 // uses device a mod devices and card a; an even account also has card accounts + a/2.
 type marketplace struct {
+	habits
 	keys                      keyspace
 	accounts, cards, devices  uint64
 	accountRank, merchantRank *zipf
 	households, shops         sample // of devices with their accounts and cards; of merchants
 }
 
+// habits are how a marketplace's customers behave.
+type habits struct {
+	accountSkew, merchantSkew float64 // exponents of Zipf's law
+	accountsPerMerchant       uint64
+	strayOneIn                uint64 // events that use a random card or device
+	declinedShare             float64
+}
+
 // Tallowmere returns the traffic of a payments marketplace.
 func Tallowmere(accounts, space uint64) *Workload {
-	devices, merchants := max(accounts*2/3, 1), max(accounts/30, 1)
+	return newMarketplace(accounts, space, habits{accountSkew: 0.8, merchantSkew: 1, accountsPerMerchant: 30, strayOneIn: 20, declinedShare: 0.08})
+}
+
+// Contended is Tallowmere for finding races: the hottest entity of each type gets about
+// an eighth of the events or more, many others get hardly any, and every kind of set grows large.
+func Contended(space uint64) *Workload {
+	return newMarketplace(5000, space, habits{accountSkew: 1.35, merchantSkew: 1.05, accountsPerMerchant: 1, strayOneIn: 2, declinedShare: 0.25})
+}
+
+func newMarketplace(accounts, space uint64, h habits) *Workload {
+	devices, merchants := max(accounts*2/3, 1), max(accounts/h.accountsPerMerchant, 1)
 	m := &marketplace{
+		habits:       h,
 		keys:         keyspace(space),
 		accounts:     accounts,
 		cards:        accounts + (accounts+1)/2,
 		devices:      devices,
-		accountRank:  newZipf(accounts, 0.8),
-		merchantRank: newZipf(merchants, 1),
+		accountRank:  newZipf(accounts, h.accountSkew),
+		merchantRank: newZipf(merchants, h.merchantSkew),
 		households:   sampleOf(devices, 2000),
 		shops:        sampleOf(merchants, 100),
 	}
@@ -135,31 +155,31 @@ func Tallowmere(accounts, space uint64) *Workload {
 }
 
 func (m *marketplace) draw(r *rand.Rand, e *Event) {
-	e.Set(fieldOutcome, outcomeOK)
+	e.Set(FieldOutcome, outcomeOK)
 	switch percent := r.Uint64N(100); {
 	case percent < 15:
-		drawPayment(r, e, 0.08)
+		drawPayment(r, e, m.declinedShare)
 		e.Checked = true
 		merchant := m.merchantRank.draw(r)
-		e.setKey(fieldMerchant, m.keys.key(fieldMerchant, merchant), m.shops.has(merchant))
+		e.setKey(FieldMerchant, m.keys.key(FieldMerchant, merchant), m.shops.has(merchant))
 	case percent < 30:
-		e.Set(fieldType, typeLogin)
+		e.Set(FieldType, typeLogin)
 		if r.Float64() < 0.10 {
-			e.Set(fieldOutcome, outcomeFailed)
+			e.Set(FieldOutcome, outcomeFailed)
 		}
 	case percent < 32:
-		e.Set(fieldType, typeCardAdded)
+		e.Set(FieldType, typeCardAdded)
 	default:
-		e.Set(fieldType, typeView+percent%4)
+		e.Set(FieldType, typeView+percent%4)
 	}
 
 	account := m.accountRank.draw(r)
 	device := account % m.devices
 	followed := m.households.has(device)
-	e.setKey(fieldAccount, m.keys.key(fieldAccount, account), followed)
+	e.setKey(FieldAccount, m.keys.key(FieldAccount, account), followed)
 
 	coins := r.Uint64()
-	stray := coins>>2%20 == 0
+	stray := coins>>2%m.strayOneIn == 0
 	if usesCard(e) {
 		card := account
 		if stray && coins&1 == 0 {
@@ -168,13 +188,13 @@ func (m *marketplace) draw(r *rand.Rand, e *Event) {
 		} else if account%2 == 0 && coins&2 == 0 {
 			card = m.accounts + account/2
 		}
-		e.setKey(fieldCard, m.keys.key(fieldCard, card), m.households.has(m.holder(card)%m.devices))
+		e.setKey(FieldCard, m.keys.key(FieldCard, card), m.households.has(m.holder(card)%m.devices))
 	}
 	if stray {
 		device = r.Uint64N(m.devices)
 		followed = m.households.has(device)
 	}
-	e.setKey(fieldDevice, m.keys.key(fieldDevice, device), followed)
+	e.setKey(FieldDevice, m.keys.key(FieldDevice, device), followed)
 }
 
 // holder returns the account that usually uses card.
@@ -186,10 +206,10 @@ func (m *marketplace) holder(card uint64) uint64 {
 }
 
 func drawPayment(r *rand.Rand, e *Event, declinedShare float64) {
-	e.Set(fieldType, typePayment)
-	e.Set(fieldAmount, uint64(3000*math.Exp(r.NormFloat64()))+1)
-	e.Set(fieldOutcome, outcomeOK)
+	e.Set(FieldType, typePayment)
+	e.Set(FieldAmount, uint64(3000*math.Exp(r.NormFloat64()))+1)
+	e.Set(FieldOutcome, outcomeOK)
 	if r.Float64() < declinedShare {
-		e.Set(fieldOutcome, outcomeDeclined)
+		e.Set(FieldOutcome, outcomeDeclined)
 	}
 }

@@ -1,7 +1,7 @@
-// Package workload generates benchmark traffic: events, the checks that come
+// Package workload generates the traffic of "lately bench" and "lately verify": events, the checks that come
 // with them, and history. Everything follows from a seed.
 //
-// It describes each schema a second time, in plain Go, so that the model can
+// It describes each schema a second time, in plain Go, so that the oracle can
 // judge answers without sharing a line with the system under test.
 package workload
 

@@ -2,9 +2,11 @@ package workload
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 )
@@ -50,8 +52,8 @@ func TestWorkersTogetherSendTheWorkload(t *testing.T) {
 				lateness := plan.Start.Add(a.Due).UnixMilli() - e.Time
 				for what, is := range map[string]bool{
 					"events": true, "checks": e.Checked, "declined": isDeclined(e), "failed logins": isFailedLogin(e),
-					"with a card": e.Carries.Has(fieldCard), "late": lateness > 0, "resent": a.Resent,
-					"at the hottest merchant": e.Values[fieldMerchant] == keyspace(0).key(fieldMerchant, 0) && e.Followed.Has(fieldMerchant),
+					"with a card": e.Carries.Has(FieldCard), "late": lateness > 0, "resent": a.Resent,
+					"at the hottest merchant": e.Values[FieldMerchant] == keyspace(0).key(FieldMerchant, 0) && e.Followed.Has(FieldMerchant),
 				} {
 					if is {
 						counts[what]++
@@ -64,6 +66,26 @@ func TestWorkersTogetherSendTheWorkload(t *testing.T) {
 			"late": 0.03, "resent": 0.01, "at the hottest merchant": 0.15 / (math.Log(6666) + 0.5772),
 		} {
 			near(t, what, counts[what], 300_000*share)
+		}
+	}
+}
+
+func TestContendedTrafficHasHotEntitiesAndColdOnes(t *testing.T) {
+	const payments = 20_000
+	w, r := Contended(1), rand.New(rand.NewPCG(1, 2))
+	counts := map[int]map[uint64]int{FieldCard: {}, FieldDevice: {}, FieldAccount: {}, FieldMerchant: {}}
+	for drawn := 0; drawn < payments; {
+		var e Event
+		if w.Draw(r, &e); isPayment(&e) {
+			drawn++
+			for field, byKey := range counts {
+				byKey[e.Values[field]]++
+			}
+		}
+	}
+	for field, byKey := range counts {
+		if hottest := slices.Max(slices.Collect(maps.Values(byKey))); hottest < payments/10 || len(byKey) < 1000 {
+			t.Errorf("%s: the hottest of %d has %d of %d payments", w.Fields[field].Name, len(byKey), hottest, payments)
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"os"
 )
 
-// Format is the version of the record file.
-const Format = 1
+// Format is the version of the record file. Version 1 is the same, with payments alone.
+const Format = 2
 
 // line is one line of a record file after the header. Exactly one field is set.
 type line struct {
@@ -81,8 +81,8 @@ func Decode(r io.Reader) (*History, error) {
 	if err := decoder.Decode(&h.Header); err != nil {
 		return nil, fmt.Errorf("line 1: %w", err)
 	}
-	if h.Format != Format {
-		return nil, fmt.Errorf("the record has format %d, and this version reads format %d", h.Format, Format)
+	if h.Format < 1 || h.Format > Format {
+		return nil, fmt.Errorf("the record has format %d, and this version reads formats 1 to %d", h.Format, Format)
 	}
 	for number := 2; ; number++ {
 		var next line

@@ -5,7 +5,11 @@
 // can be judged later and a bug in the product can't hide in the judge.
 package history
 
-import "time"
+import (
+	"cmp"
+	"iter"
+	"time"
+)
 
 // Instant is a time on the recorder's monotonic clock, counted from Header.Start.
 type Instant = time.Duration
@@ -40,9 +44,10 @@ const (
 	Merchant = "merchant"
 )
 
-// Event is a payment in the example schema. An empty key is an absent field.
+// Event is one in the example schema. An empty key is an absent field.
 type Event struct {
 	TimeMs   int64  `json:"time"`
+	Type     string `json:"type,omitempty"` // empty for a payment
 	Card     string `json:"card,omitempty"`
 	Device   string `json:"device,omitempty"`
 	Account  string `json:"account,omitempty"`
@@ -51,9 +56,30 @@ type Event struct {
 	// identifies the items of a sequence.
 	Amount   int64 `json:"amount"`
 	Declined bool  `json:"declined,omitempty"`
+	Failed   bool  `json:"failed,omitempty"` // of a login
 	// Traced marks the events of a card whose amounts are distinct powers of
 	// two. Such a card's spend spells out exactly which events it holds.
 	Traced bool `json:"traced,omitempty"`
+}
+
+// TextFields yields the name and value of each string field. An empty value stands for an absent field.
+func (e *Event) TextFields() iter.Seq2[string, string] {
+	outcome := "ok"
+	if e.Declined {
+		outcome = "declined"
+	} else if e.Failed {
+		outcome = "failed"
+	}
+	return func(yield func(string, string) bool) {
+		for _, field := range [...][2]string{
+			{"type", cmp.Or(e.Type, "payment")}, {"outcome", outcome},
+			{"card_id", e.Card}, {"device_id", e.Device}, {"account_id", e.Account}, {"merchant_id", e.Merchant},
+		} {
+			if !yield(field[0], field[1]) {
+				return
+			}
+		}
+	}
 }
 
 // Key returns the event's key for an entity type, or "".

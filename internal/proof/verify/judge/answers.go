@@ -3,11 +3,14 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // judgeAnswers checks the values of all reads of one entity.
@@ -18,22 +21,17 @@ func (j *judge) judgeAnswers(l *ledger) {
 		byObject[r.Object] = append(byObject[r.Object], r)
 	}
 	for _, name := range slices.Sorted(maps.Keys(byObject)) {
-		o, readings := objects[objectKey{l.entity, name}], byObject[name]
-		least := sweep(o, l.updates, readings, func(u *update) history.Instant { return u.acked }, reading.owed)
-		if o.sequence {
-			j.judgeSequences(l, readings, least)
+		spec, readings := specOf(l.entity, name), byObject[name]
+		j.judgeBounds(l, spec, readings)
+		if spec.Kind == workload.Sequence {
+			j.judgeTies(l, readings)
 			continue
-		}
-		most := sweep(o, l.updates, readings,
-			func(u *update) history.Instant { return u.sent }, func(r reading) history.Instant { return r.call.End })
-		for i, r := range readings {
-			j.judgeBounds(r, l.withOwnEvent(r, o, least[i]), most[i])
 		}
 		totals := l.wholeTotals(readings)
 		j.judgeShown(totals)
 		j.judgePositions(totals)
 		if name == "attempts" {
-			j.judgeRacingChecks(l, totals)
+			j.judgeRacingChecks(l, spec, totals)
 		}
 	}
 }
@@ -58,13 +56,43 @@ func (j *judge) judgeAudited(l *ledger) {
 	})
 }
 
-func (j *judge) judgeBounds(r reading, least, most int64) {
-	j.expect(r.shortfall(), r.Value >= least, func() string {
-		return fmt.Sprintf("%s is short: %d had been acknowledged", j.describe(r), least)
-	})
-	j.expect(Once, r.Value <= most, func() string {
-		return fmt.Sprintf("%s is too high: only %d had been sent and not rejected", j.describe(r), most)
-	})
+// judgeBounds replays an object's updates and readings to the oracle, once for each bound.
+func (j *judge) judgeBounds(l *ledger, spec *workload.Object, readings []reading) {
+	for r, object := range l.replay(oracle.Acknowledged, spec, readings) {
+		var own *workload.Event
+		if u := l.ownUpdate(r); u != nil && u.acked >= r.owed() {
+			own = u.restated
+		}
+		j.expectNil(r.shortfall(), r, object.AtLeast(j.question(r, spec), own, r.answer()))
+	}
+	for r, object := range l.replay(oracle.Sent, spec, readings) {
+		j.expectNil(Once, r, object.AtMost(j.question(r, spec), r.answer()))
+	}
+}
+
+func (j *judge) expectNil(p Promise, r reading, err error) {
+	j.expect(p, err == nil, func() string { return fmt.Sprintf("%s: %v", j.describe(r), err) })
+}
+
+// replay yields each reading with the object as one bound stood for it: what had been
+// acknowledged when its writes fell due, or what had been sent when its answer came.
+func (l *ledger) replay(bound oracle.Bound, spec *workload.Object, readings []reading) iter.Seq2[reading, *oracle.Object] {
+	added, cut := func(u *update) history.Instant { return u.acked }, reading.owed
+	if bound == oracle.Sent {
+		added, cut = func(u *update) history.Instant { return u.sent }, func(r reading) history.Instant { return r.call.End }
+	}
+	return func(yield func(reading, *oracle.Object) bool) {
+		updates := slices.SortedFunc(slices.Values(l.updates), func(a, b *update) int { return cmp.Compare(added(a), added(b)) })
+		var object oracle.Object
+		for _, r := range slices.SortedFunc(slices.Values(readings), func(a, b reading) int { return cmp.Compare(cut(a), cut(b)) }) {
+			for ; len(updates) > 0 && added(updates[0]) < cut(r); updates = updates[1:] {
+				object.Add(bound, spec, updates[0].restated)
+			}
+			if !yield(r, &object) {
+				return
+			}
+		}
+	}
 }
 
 // ownUpdate returns the update that the reading's call saved first, or nil.
@@ -79,20 +107,6 @@ func (l *ledger) ownUpdate(r reading) *update {
 		return nil
 	}
 	return l.updates[i]
-}
-
-// withOwnEvent raises a lower bound by the event that the same check saved.
-func (l *ledger) withOwnEvent(r reading, o object, least int64) int64 {
-	u := l.ownUpdate(r)
-	switch {
-	case u == nil || u.acked < r.owed() || u.TimeMs < r.FromMs:
-		return least
-	case o.member == nil:
-		return least + o.weight(u.Event)
-	case r.Member == "" || r.Member == o.member(u.Event):
-		return max(least, o.weight(u.Event))
-	}
-	return least
 }
 
 // wholeTotals returns the readings whose window holds every event that the
@@ -152,11 +166,11 @@ func (j *judge) judgePositions(totals []reading) {
 
 // judgeRacingChecks checks that, of the checks that save an event on one card,
 // the k-th saved sees at least k.
-func (j *judge) judgeRacingChecks(l *ledger, totals []reading) {
+func (j *judge) judgeRacingChecks(l *ledger, spec *workload.Object, totals []reading) {
 	var racing []reading
 	counted := map[*update]bool{}
 	for _, r := range totals {
-		if u := l.ownUpdate(r); u != nil && !counted[u] {
+		if u := l.ownUpdate(r); u != nil && spec.Takes(u.restated) && !counted[u] {
 			counted[u] = true
 			racing = append(racing, r)
 		}

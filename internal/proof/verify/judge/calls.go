@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 // faultCodes are the errors that a valid request may get from a cluster in trouble.
@@ -25,13 +26,13 @@ func (j *judge) judgeCalls() {
 		}
 		for i := range call.Reads {
 			r := reading{&call.Reads[i], call}
-			o, known := objects[objectKey{r.Entity, r.Object}]
-			j.expect(WellFormed, known, func() string { return j.describe(r) + " names an object that the judge doesn't know" })
-			if !known {
+			spec := specOf(r.Entity, r.Object)
+			j.expect(WellFormed, spec != nil, func() string { return j.describe(r) + " names an object that the judge doesn't know" })
+			if spec == nil {
 				continue
 			}
 			j.Seen["answers as "+r.Role]++
-			j.judgeLabels(r, o)
+			j.judgeLabels(r, spec)
 			l := j.ledger(r.Entity, r.Key)
 			l.readings = append(l.readings, r)
 		}
@@ -39,7 +40,7 @@ func (j *judge) judgeCalls() {
 }
 
 // judgeLabels checks everything about an answer but its value.
-func (j *judge) judgeLabels(r reading, o object) {
+func (j *judge) judgeLabels(r reading, spec *workload.Object) {
 	if r.call.Secondary {
 		staleness := time.Duration(r.StalenessMs) * time.Millisecond
 		j.MostStale = max(j.MostStale, staleness)
@@ -55,12 +56,7 @@ func (j *judge) judgeLabels(r reading, o object) {
 	j.expect(WellFormed, r.call.Only == "" || r.call.Only == r.Node, func() string { return j.describe(r) + " was forwarded" })
 	j.expect(WellFormed, !r.Incomplete, func() string { return j.describe(r) + " is marked incomplete" })
 
-	// A window that starts late gives a short answer that agrees with its own `from`.
-	earliest := j.WallMs(r.call.Start - r.Window - o.bucket - clockTolerance)
-	latest := j.WallMs(r.call.End - r.Window + clockTolerance)
-	right := earliest <= r.FromMs && r.FromMs <= latest && r.FromMs%o.bucket.Milliseconds() == 0
-	j.expect(Durable, right, func() string {
-		return fmt.Sprintf("%s starts its window of %s at %d, not on a bucket between %d and %d",
-			j.describe(r), r.Window, r.FromMs, earliest, latest)
-	})
+	q := j.question(r, spec)
+	j.expectNil(Durable, r, q.CheckWindow(r.FromMs, j.WallMs(r.call.Start-clockTolerance), j.WallMs(r.call.End+clockTolerance)))
+	j.expectNil(WellFormed, r, q.CheckOrder(r.answer()))
 }

@@ -1,10 +1,9 @@
 // Package judge decides whether a recorded history kept Lately's promises.
 //
-// It works from the clients' side alone and imports none of the product. An
-// answer must lie between two bounds: what had been acknowledged before its
-// question left, and what had been sent when it came back. Traced cards, whose
-// answers name the very events that they hold, are also checked for
-// linearizability.
+// It works from the clients' side alone and imports none of the product. Package
+// oracle bounds each answer. This one adds what only a whole record can show: that
+// answers never go back, that copies agree, and who may take writes. Traced cards, whose
+// answers name the very events that they hold, are also checked for linearizability.
 package judge
 
 import (
@@ -33,11 +32,12 @@ type judge struct {
 	*Report
 	ledgers []*ledger // in order of first appearance, so that reports repeat
 	byKey   map[entityKey]*ledger
+	numbers map[string]uint64
 }
 
 // Judge returns a verdict on each promise.
 func Judge(h *history.History) *Report {
-	j := &judge{History: h, Report: NewReport(), byKey: map[entityKey]*ledger{}}
+	j := &judge{History: h, Report: NewReport(), byKey: map[entityKey]*ledger{}, numbers: map[string]uint64{}}
 	j.judgeWrites()
 	j.judgeCalls()
 	for _, l := range j.ledgers {

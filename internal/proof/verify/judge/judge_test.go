@@ -24,7 +24,7 @@ func (s *story) call(name string, c history.Call) {
 	c.Via, c.Start, c.End = "go", s.now, s.now+time.Millisecond
 	for i := range c.Reads {
 		r := &c.Reads[i]
-		bucket := objects[objectKey{r.Entity, r.Object}].bucket.Milliseconds()
+		bucket := max(specOf(r.Entity, r.Object).Bucket.Milliseconds(), 1)
 		r.FromMs = s.WallMs(s.now-r.Window) / bucket * bucket
 	}
 	s.named[name] = len(s.Calls)
@@ -190,6 +190,8 @@ func TestViolationsAreCaught(t *testing.T) {
 			r := &s.at("sequence").Reads[0]
 			r.Items = []history.Item{r.Items[1], r.Items[0]}
 		}, WellFormed, "in order"},
+		{"more items than were asked for", func(s *story) { s.at("sequence").Reads[0].Last = 1 }, WellFormed, "in order"},
+		{"a login counted as a payment", func(s *story) { s.Events[6].Type = "login" }, Once, "too high"},
 		{"incomplete answer", func(s *story) { s.at("later read").Reads[0].Incomplete = true }, WellFormed, "incomplete"},
 		{"forwarded against orders", func(s *story) { s.at("later read").Only = "n1" }, WellFormed, "forwarded"},
 		{"valid request called invalid", func(s *story) { s.at("aimed write").Failure = "invalid" }, WellFormed, "failed as invalid"},

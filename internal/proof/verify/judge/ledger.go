@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 type entityKey struct{ entity, key string }
@@ -18,9 +19,10 @@ type ledger struct {
 // update is one event's effect on one entity, over all its tries.
 type update struct {
 	*history.Event
-	index int
-	sent  history.Instant // when the first try left; never, if it was refused for good
-	acked history.Instant // when the first acknowledgement arrived, or never
+	restated *workload.Event
+	index    int
+	sent     history.Instant // when the first try left; never, if it was refused for good
+	acked    history.Instant // when the first acknowledgement arrived, or never
 }
 
 // reading is an answered question with the call that asked it.
@@ -60,46 +62,4 @@ func (j *judge) ledger(entity, key string) *ledger {
 		j.ledgers = append(j.ledgers, l)
 	}
 	return l
-}
-
-// object is the judge's own statement of an object in the example schema.
-type object struct {
-	bucket time.Duration
-	// weight is what an event adds; 0 if the object ignores it.
-	weight func(*history.Event) int64
-	// member is set for distinct sets.
-	member   func(*history.Event) string
-	sequence bool
-}
-
-type objectKey struct{ entity, name string }
-
-func everyEvent(*history.Event) int64 { return 1 }
-
-func declined(e *history.Event) int64 {
-	if e.Declined {
-		return 1
-	}
-	return 0
-}
-
-func spent(e *history.Event) int64 { return (1 - declined(e)) * e.Amount }
-
-func distinct(entity string) object {
-	member := func(e *history.Event) string { return e.Key(entity) }
-	return object{bucket: time.Minute, member: member, weight: func(e *history.Event) int64 {
-		return int64(min(len(member(e)), 1))
-	}}
-}
-
-var objects = map[objectKey]object{
-	{history.Card, "attempts"}:     {bucket: time.Second, weight: everyEvent},
-	{history.Card, "spend"}:        {bucket: time.Minute, weight: spent},
-	{history.Card, "declines"}:     {bucket: time.Minute, weight: declined},
-	{history.Card, "merchants"}:    distinct(history.Merchant),
-	{history.Device, "activity"}:   {bucket: time.Second, weight: everyEvent},
-	{history.Device, "cards"}:      distinct(history.Card),
-	{history.Account, "actions"}:   {bucket: time.Millisecond, weight: everyEvent, sequence: true},
-	{history.Merchant, "declines"}: {bucket: time.Second, weight: declined},
-	{history.Merchant, "cards"}:    distinct(history.Card),
 }

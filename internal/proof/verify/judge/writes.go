@@ -136,12 +136,13 @@ func (j *judge) judgeLateness(e *history.Event, tries []try) {
 // enter adds an event to the ledger of each entity that it names.
 func (j *judge) enter(index int, tries []try) {
 	e := &j.Events[index]
+	restated := j.forOracle(e)
 	for _, entity := range history.EntityTypes {
 		key := e.Key(entity)
 		if key == "" {
 			continue
 		}
-		u := &update{Event: e, index: index, sent: never, acked: never}
+		u := &update{Event: e, restated: restated, index: index, sent: never, acked: never}
 		var refusal *try
 		for i, t := range tries {
 			u.sent = min(u.sent, t.call.Start)

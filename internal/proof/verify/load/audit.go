@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// auditBatch is how many entities one check reads back, at three questions each at most.
+	// auditBatch is how many entities one check reads back, at four questions each at most.
 	auditBatch = 64
 	// idMemory is a little less than the time for which an event's ID must be remembered.
 	idMemory = 8 * time.Minute
@@ -54,7 +54,7 @@ func (l *Load) audit(ctx context.Context) {
 		for batch := range slices.Chunk(entities, auditBatch) {
 			r := &request{purpose: history.Audit, secondary: secondary, timeout: 2 * time.Second}
 			for _, id := range batch {
-				r.questions = append(r.questions, wholeEntity(id.entity, id.key)...)
+				r.questions = append(r.questions, l.population.wholeEntity(id.entity, id.key)...)
 			}
 			for ctx.Err() == nil && l.send(r).Failure != "" {
 				time.Sleep(100 * time.Millisecond)

@@ -19,8 +19,8 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 	events := make([]lately.Event, len(r.events))
 	for i, e := range r.events {
 		events[i] = lately.Event{ID: e.id, Time: time.UnixMilli(e.TimeMs), Fields: []lately.Field{lately.Int("amount", e.Amount)}}
-		for _, field := range e.textFields() {
-			events[i].Fields = append(events[i].Fields, lately.String(field[0], field[1]))
+		for name, text := range e.TextFields() {
+			events[i].Fields = append(events[i].Fields, lately.String(name, text))
 		}
 	}
 

@@ -106,8 +106,8 @@ func encodeRequest(r *request) (path string, body httpRequest) {
 	body.TimeoutMs = r.timeout.Milliseconds()
 	for _, e := range r.events {
 		fields := map[string]any{"id": e.id, "time": e.TimeMs, "amount": e.Amount}
-		for _, field := range e.textFields() {
-			fields[field[0]] = field[1]
+		for name, text := range e.TextFields() {
+			fields[name] = text
 		}
 		body.Events = append(body.Events, fields)
 	}

@@ -74,8 +74,9 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 		inFlight: map[string]int{},
 	}
 	// Not from the seed: a repeated run must not meet the keys of the first.
-	l.prefix = "v" + strconv.FormatUint(rand.Uint64N(1<<40), 36) + "-"
-	l.population = newPopulation(l.rand, l.prefix)
+	keyspace := rand.Uint64N(1 << 40)
+	l.prefix = "v" + strconv.FormatUint(keyspace, 36) + "-"
+	l.population = newPopulation(l.rand, keyspace, l.prefix)
 	if err := l.prepare(dialing); err != nil {
 		l.close()
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/workload"
 )
 
 const (
@@ -17,37 +18,53 @@ const (
 	tracedAtOnce = 8
 )
 
-// population draws keys. A few are hot: the first of each kind gets about an
-// eighth of the traffic.
+// population draws the workload's events, and those of traced cards.
 type population struct {
-	rand   *rand.Rand
-	skew   *rand.Zipf
-	prefix string
-	traced [tracedAtOnce]tracedCard
-	issued int // traced cards so far
+	workload *workload.Workload
+	rand     *rand.Rand
+	prefix   string
+	traced   [tracedAtOnce]tracedCard
+	issued   int // traced cards so far
 }
 
 type tracedCard struct{ number, events int }
 
-func newPopulation(r *rand.Rand, prefix string) population {
-	p := population{rand: r, skew: rand.NewZipf(r, 1.05, 1, 5000), prefix: prefix, issued: tracedAtOnce}
+func newPopulation(r *rand.Rand, keyspace uint64, prefix string) population {
+	p := population{rand: r, workload: workload.Contended(keyspace), prefix: prefix, issued: tracedAtOnce}
 	for i := range p.traced {
 		p.traced[i].number = i
 	}
 	return p
 }
 
-func (p *population) key(kind string) string {
-	return p.prefix + kind + strconv.FormatUint(p.skew.Uint64(), 10)
-}
-
 func (p *population) tracedKey(number int) string { return p.prefix + "t" + strconv.Itoa(number) }
 
-// payment draws an event without its time and amount.
+// event draws one of any type, without its time and amount.
+func (p *population) event() history.Event {
+	var drawn workload.Event
+	p.workload.Draw(p.rand, &drawn)
+	text := func(field int) string {
+		if !drawn.Carries.Has(field) {
+			return ""
+		}
+		return string(p.workload.Fields[field].AppendText(nil, drawn.Values[field]))
+	}
+	e := history.Event{
+		Card: text(workload.FieldCard), Device: text(workload.FieldDevice), Account: text(workload.FieldAccount), Merchant: text(workload.FieldMerchant),
+		Declined: text(workload.FieldOutcome) == "declined", Failed: text(workload.FieldOutcome) == "failed",
+	}
+	if !drawn.Checked {
+		e.Type = text(workload.FieldType)
+	}
+	return e
+}
+
+// payment draws an event that has all four entities.
 func (p *population) payment() history.Event {
-	return history.Event{
-		Card: p.key("c"), Device: p.key("d"), Account: p.key("a"), Merchant: p.key("m"),
-		Declined: p.rand.IntN(4) == 0,
+	for {
+		if e := p.event(); e.Type == "" {
+			return e
+		}
 	}
 }
 
@@ -59,7 +76,7 @@ func (p *population) tracedPayment() history.Event {
 		p.issued++
 	}
 	card.events++
-	return history.Event{Card: p.tracedKey(card.number), Merchant: p.key("m"), Amount: 1 << (card.events - 1), Traced: true}
+	return history.Event{Card: p.tracedKey(card.number), Merchant: p.payment().Merchant, Amount: 1 << (card.events - 1), Traced: true}
 }
 
 // tracedSubject draws a traced card to ask about: mostly one that is being
@@ -99,7 +116,7 @@ func (p *population) questions(e history.Event) []history.Question {
 	var questions []history.Question
 	for _, entity := range history.EntityTypes {
 		if key := e.Key(entity); key != "" {
-			questions = append(questions, wholeEntity(entity, key)...)
+			questions = append(questions, p.wholeEntity(entity, key)...)
 		}
 	}
 	if e.Traced {
@@ -114,20 +131,16 @@ func (p *population) questions(e history.Event) []history.Question {
 	return append(questions, history.Question{Entity: history.Card, Key: e.Card, Object: "attempts", Window: short})
 }
 
-// wholeEntity asks for as much of an entity as it keeps.
-func wholeEntity(entity, key string) []history.Question {
-	ask := func(object string, window time.Duration, last int) history.Question {
-		return history.Question{Entity: entity, Key: key, Object: object, Window: window, Last: last}
+// wholeEntity asks for as much of an entity as it keeps. Of a sequence it asks for fewer items than that, so that they are often cut off.
+func (p *population) wholeEntity(entity, key string) (questions []history.Question) {
+	for _, o := range p.workload.Objects {
+		q := history.Question{Entity: entity, Key: key, Object: o.Name, Window: o.Keep}
+		if o.Kind == workload.Sequence {
+			q.Window, q.Last = 24*time.Hour, 8
+		}
+		if o.Entity == entity {
+			questions = append(questions, q)
+		}
 	}
-	const day = 24 * time.Hour
-	switch entity {
-	case history.Card:
-		return []history.Question{ask("attempts", time.Hour, 0), ask("spend", day, 0), ask("merchants", day, 0)}
-	case history.Device:
-		return []history.Question{ask("activity", 5*time.Minute, 0), ask("cards", day, 0)}
-	case history.Account:
-		return []history.Question{ask("actions", day, 8)}
-	default:
-		return []history.Question{ask("declines", time.Hour, 0), ask("cards", time.Hour, 0)}
-	}
+	return questions
 }

@@ -29,18 +29,6 @@ type event struct {
 	history.Event
 }
 
-// textFields returns the event's string fields, of which "" is an absent one.
-func (e *event) textFields() [6][2]string {
-	outcome := "ok"
-	if e.Declined {
-		outcome = "declined"
-	}
-	return [...][2]string{
-		{"type", "payment"}, {"outcome", outcome},
-		{"card_id", e.Card}, {"device_id", e.Device}, {"account_id", e.Account}, {"merchant_id", e.Merchant},
-	}
-}
-
 func (r *request) via() string {
 	if r.http {
 		return "http"

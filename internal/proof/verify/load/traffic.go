@@ -68,6 +68,9 @@ func (l *Load) draw(nodes []Node) {
 		for range count {
 			r.writes = append(r.writes, l.newWrite(traced && len(r.writes) == 0, r.only))
 		}
+		if !r.only && !traced { // logins and the like come on top, so that payments race no less
+			r.writes = append(r.writes, l.addEvent(l.population.event(), l.population.age()))
+		}
 		if n == 0 { // the same events race each other on a second route
 			twin := l.route(nodes)
 			twin.writes = slices.Clone(r.writes)
