@@ -17,6 +17,7 @@ var files = map[string]string{
 	"/common.js":  "assets/common.js",
 	"/cluster.js": "assets/cluster.js",
 	"/ask.js":     "assets/ask.js",
+	"/check.js":   "assets/check.js",
 }
 
 // The page shows keys, which anyone who can send an event chooses. Trusted types make the browser refuse any string

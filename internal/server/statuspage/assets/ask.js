@@ -1,6 +1,7 @@
 // The box that asks one question. Its choices come from the schema.
 
-import {byId, call, el, spell, unspell, update} from './common.js';
+import {showChecks} from './check.js';
+import {byId, call, el, offer, pasteExactly, spell, tableOf, unspell, update} from './common.js';
 
 let schema;
 let schemaOf; // the cluster and version that it came from
@@ -16,6 +17,7 @@ export async function followSchema(cluster, version) {
   schema = await call('v1/schema');
   if (schemaOf?.cluster !== cluster) forgetAnswer();
   schemaOf = {cluster, version: schema.version};
+  showChecks(schema);
   if (offer('entity', schema.entities.map(e => new Option(e.name, e.name)))) {
     showKeys();
     if (offerObjects()) offerMember();
@@ -23,14 +25,6 @@ export async function followSchema(cluster, version) {
   } else {
     showEntity();
   }
-}
-
-// offer sets a list's choices, and reports whether the chosen one is still among them.
-function offer(id, options) {
-  const list = byId(id), chosen = list.value, kept = options.some(option => option.value === chosen);
-  list.replaceChildren(...options);
-  if (kept) list.value = chosen;
-  return kept;
 }
 
 // askAbout fills in an entity, as from the list of the hottest.
@@ -87,15 +81,6 @@ function forgetAnswer() {
   asked++;
 }
 
-// A text field turns a pasted line break into a space, which would ask about another key.
-function pasteExactly(event) {
-  const pasted = event.clipboardData.getData('text');
-  if (!/[\r\n]/.test(pasted) || !event.target.matches('#keys input, #member')) return;
-  event.preventDefault();
-  event.target.value = spell(pasted);
-  forgetAnswer();
-}
-
 async function ask(event) {
   event.preventDefault();
   const turn = ++asked;
@@ -130,14 +115,6 @@ function describe({value, time, items, from, until, complete, reason, served}) {
     el('p', {className: 'quiet'}, `From ${from}${until ? ` until ${until}` : ''}. Answered at ${new Date().toLocaleTimeString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
     items?.length ? tableOf(items) : '',
   ];
-}
-
-function tableOf(items) {
-  const columns = [...new Set(items.flatMap(Object.keys))];
-  const cell = (item, name) => el('td', {className: 'key'}, Object.hasOwn(item, name) ? spell(String(item[name])) : '');
-  return el('table', {},
-    el('tr', {}, ...columns.map(name => el('th', {}, name))),
-    ...items.map(item => el('tr', {}, ...columns.map(name => cell(item, name)))));
 }
 
 byId('entity').onchange = showEntity;

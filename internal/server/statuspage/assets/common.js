@@ -70,6 +70,31 @@ export function unspell(typed) {
   }
 }
 
+// A text field turns a pasted line break into a space, which would ask about another key.
+export function pasteExactly(event) {
+  const pasted = event.clipboardData.getData('text');
+  if (!/[\r\n]/.test(pasted) || !event.target.matches('input')) return;
+  event.preventDefault();
+  event.target.value = spell(pasted);
+  event.target.dispatchEvent(new Event('input', {bubbles: true}));
+}
+
+export function tableOf(items) {
+  const columns = [...new Set(items.flatMap(Object.keys))];
+  const cell = (item, name) => el('td', {className: 'key'}, Object.hasOwn(item, name) ? spell(String(item[name])) : '');
+  return el('table', {},
+    el('tr', {}, ...columns.map(name => el('th', {}, name))),
+    ...items.map(item => el('tr', {}, ...columns.map(name => cell(item, name)))));
+}
+
+// offer sets a list's choices, and reports whether the chosen one is still among them.
+export function offer(id, options) {
+  const list = byId(id), chosen = list.value, kept = options.some(option => option.value === chosen);
+  list.replaceChildren(...options);
+  if (kept) list.value = chosen;
+  return kept;
+}
+
 // The token lasts as long as the tab, and is sent only in a header.
 export const token = {
   get: () => sessionStorage.getItem('token'),

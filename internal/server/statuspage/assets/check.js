@@ -1,0 +1,69 @@
+// The box that runs a named check. It never saves the event.
+
+import {byId, call, el, identified, offer, pasteExactly, tableOf, unspell, update} from './common.js';
+
+let schema;
+let asked = 0;
+
+const check = () => schema.checks?.find(c => c.name === byId('check-name').value);
+
+// showChecks keeps the chosen check, and what has been typed, as far as the new schema allows.
+export function showChecks(next) {
+  schema = next;
+  byId('check-section').hidden = !schema.checks;
+  offer('check-name', (schema.checks ?? []).map(c => new Option(c.name, c.name)));
+  showFields();
+}
+
+// showFields offers each field from which the check takes a key or a member.
+function showFields() {
+  const ownKey = name => schema.entities.find(e => e.name === name).key.map(id => schema.fields.find(f => f.id === id).name);
+  const fields = new Set((check()?.values ?? []).flatMap(value => [...value.key ?? ownKey(value.entity), value.member]));
+  fields.delete(undefined);
+  const field = name => identified(name, el('label', {}, name, el('input', {size: 16})));
+  update(byId('check-fields'), ...[...fields].map(field));
+  forgetValues();
+}
+
+function forgetValues() {
+  byId('check-values').replaceChildren();
+  asked++;
+}
+
+async function run(event) {
+  event.preventDefault();
+  const turn = ++asked;
+  byId('check-values').replaceChildren(el('p', {className: 'quiet'}, 'Asking…'));
+  let shown;
+  try {
+    const labels = [...byId('check-fields').children];
+    const fields = Object.fromEntries(labels.map(label => [label.firstChild.data, unspell(label.control.value)]));
+    shown = describe(await call(`v1/checks/${encodeURIComponent(check().name)}`, {event: fields, save: 'no', partial: true}));
+  } catch (error) {
+    shown = [el('p', {className: 'bad'}, `${error.message}.`)];
+  }
+  if (turn === asked) byId('check-values').replaceChildren(...shown);
+}
+
+function describe({values, incomplete, errors = {}, schema_version: version, at}) {
+  const row = (name, ...cells) => el('tr', {}, el('td', {}, name), el('td', {}, ...cells));
+  const note = name => Object.hasOwn(incomplete, name) ? el('span', {className: 'warn'}, ` Incomplete: ${incomplete[name]}.`) : '';
+  return [
+    el('table', {},
+      ...Object.entries(errors).map(([name, error]) => row(name, el('span', {className: 'bad'}, `${error.message}.`))),
+      ...Object.entries(values).map(([name, value]) => row(name, describeValue(value), note(name)))),
+    el('p', {className: 'quiet'}, `By schema version ${version}, at ${at}.`),
+  ];
+}
+
+function describeValue(value) {
+  if (value === null) return el('span', {className: 'quiet'}, 'none');
+  if (!Array.isArray(value)) return value;
+  const count = `${value.length} ${value.length === 1 ? 'item' : 'items'}`;
+  return value.length ? el('details', {}, el('summary', {}, count), tableOf(value)) : count;
+}
+
+byId('check-name').onchange = showFields;
+byId('check').oninput = forgetValues;
+byId('check').onpaste = pasteExactly;
+byId('check').onsubmit = run;
