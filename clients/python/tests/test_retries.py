@@ -72,3 +72,8 @@ def test_at_its_deadline_an_event_is_unknown(connect: Connect, scripted: Scripte
 def test_a_bad_address_is_refused(addrs: list[str]) -> None:
     with pytest.raises(ValueError, match=r"HOST:PORT|Port"):
         lately.Client(addrs)
+
+
+def test_a_shard_that_refuses_writes_is_reported(connect: Connect, scripted: Scripted) -> None:
+    client = connect([scripted(ANSWERED, (200, ANSWERED[1] | {"refusing_writes": True})).addr])
+    assert [client.check("pay", EVENT, save="no").refusing_writes for _ in range(2)] == [False, True]

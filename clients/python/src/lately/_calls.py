@@ -123,6 +123,7 @@ class Check(Call[CheckResult]):
                 errors={name: _error(error) for name, error in reply.get("errors", {}).items()},
                 schema_version=reply["schema_version"],
                 at=datetime.fromisoformat(reply["at"]),
+                refusing_writes=reply.get("refusing_writes", False),
                 result=self._results[0] if self._results else None,
             )
 

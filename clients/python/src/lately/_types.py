@@ -64,6 +64,8 @@ class CheckResult:
     schema_version: int
     at: datetime
     """The cluster's clock when it answered."""
+    refusing_writes: bool
+    """A shard that answered is turning events away, so its counts may lack some that were sent."""
     result: Result | None
     """What became of the event, if it was to be saved."""
 

@@ -25,6 +25,7 @@ public final class CheckResult {
     private final Map<String, Failure> failures;
     private final long schemaVersion;
     private final Instant at;
+    private final boolean refusingWrites;
     private final Optional<Result> result;
 
     CheckResult(JsonNode reply, Optional<Result> result) {
@@ -33,6 +34,7 @@ public final class CheckResult {
         this.failures = Json.members(reply.path("errors"), Json::failure);
         this.schemaVersion = reply.required("schema_version").asLong();
         this.at = Instant.parse(reply.required("at").asText());
+        this.refusingWrites = reply.path("refusing_writes").asBoolean();
         this.result = result;
     }
 
@@ -80,6 +82,11 @@ public final class CheckResult {
     /** Returns the cluster's clock when it answered. */
     public Instant at() {
         return at;
+    }
+
+    /** Returns whether a shard that answered is turning events away, so that its counts may lack some. */
+    public boolean refusingWrites() {
+        return refusingWrites;
     }
 
     /** Returns what became of the event, if it was to be saved. */

@@ -105,6 +105,16 @@ class RetryTest {
     }
 
     @Test
+    void aShardThatRefusesWritesIsReported() throws IOException {
+        String checked = ANSWERED + result("e1", "saved");
+        try (var node = new ScriptedNode(checked + "}", checked + ", 'refusing_writes': true}")) {
+            for (boolean refusing : new boolean[] {false, true}) {
+                assertEquals(refusing, patientClientOf(node).check("pay", event("e1")).refusingWrites());
+            }
+        }
+    }
+
+    @Test
     void anInterruptEndsACall() throws IOException {
         try (var node = new ScriptedNode("silent")) {
             LatelyClient client = patientClientOf(node);
