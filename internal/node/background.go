@@ -83,6 +83,7 @@ func (s *sweeper) hurries(now time.Time) bool {
 	if since := now.Sub(s.loggedAt); since >= time.Second {
 		end := n.store.End()
 		s.quiet, s.logEnd, s.loggedAt = float64(end-s.logEnd) < quietLogBytesPerSecond*since.Seconds(), end, now
+		s.quiet = s.quiet && !n.tasks.behind(systemClock{}.Mono()) // a replay writes no log either
 	}
 	return pressure.Moderate.Next(n.pool.Used(), n.config.MemoryBudget) > pressure.None || s.quiet && n.pool.Resident() > s.packed+s.packed/64+pressure.PackingGain
 }

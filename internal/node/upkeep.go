@@ -113,7 +113,7 @@ func (n *Node) runUpkeep() {
 	// trimming it and scrubbing its file must fit into the other half.
 	scrub := time.NewTicker(n.config.EraseWithin / 8)
 	defer scrub.Stop()
-	for {
+	for replaying := true; ; {
 		err := errors.Join(n.litter.clear(n.store), n.tendDisk())
 		select {
 		case <-n.ctx.Done():
@@ -124,6 +124,9 @@ func (n *Node) runUpkeep() {
 		case <-second.C:
 			n.meters.sample()
 			n.hot.rotate()
+			if replaying && n.Ready() {
+				replaying, err = false, errors.Join(err, n.store.Log().Unmap())
+			}
 		}
 		if err != nil && !errors.Is(err, disk.ErrFull) {
 			n.log.Error("looking after the data directory failed", "error", err)

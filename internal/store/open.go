@@ -41,7 +41,7 @@ func Open(config Config) (*Store, State, error) {
 	}
 	s := &Store{config: config, incarnationSalt: salt}
 	p := &replay{self: config.Self, groups: map[shardmap.ShardID]*replayedGroup{}, incarnations: map[shardmap.NodeID]uint64{}}
-	options := wal.Options{Cluster: config.Map.Cluster, SegmentBytes: config.SegmentBytes, Rand: config.Rand}
+	options := wal.Options{Cluster: config.Map.Cluster, SegmentBytes: config.SegmentBytes, Rand: config.Rand, Each: config.Each}
 	log, found, err := wal.Open(config.FS, filepath.Join(config.Dir, "log"), options, p.visit)
 	if err != nil {
 		return nil, State{}, err

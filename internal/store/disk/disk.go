@@ -55,6 +55,9 @@ type File interface {
 	// Evict drops the file's clean pages from the page cache, so that the next
 	// read shows what the device holds.
 	Evict() error
+	// Map lets use read the whole file in place, during the call. Until Unmap, ReadAt then needs no system call.
+	Map(use func(data []byte) error) error
+	Unmap() error
 }
 
 // BulkFile takes a long stream of bytes without filling the page cache or

@@ -144,6 +144,16 @@ func (f *memFile) Evict() error {
 	})
 }
 
+func (f *memFile) Map(use func(data []byte) error) error {
+	var data []byte
+	if err := f.do(func() error { data = f.inode.cached; return nil }); err != nil {
+		return err
+	}
+	return use(data)
+}
+
+func (f *memFile) Unmap() error { return nil }
+
 func (f *memFile) Close() error {
 	return f.do(func() error {
 		f.closed = true

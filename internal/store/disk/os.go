@@ -21,7 +21,7 @@ func (osFS) Open(path string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &mappableFile{osFile: osFile{file}}, nil
 }
 
 func (osFS) Create(path string) (BulkFile, error) {
@@ -116,6 +116,23 @@ func (f osFile) Size() (int64, error) {
 }
 
 func (f osFile) Evict() error { return f.evictRange(0, 0) }
+
+// call runs a system call on the descriptor, which stays open meanwhile.
+func (f osFile) call(name string, systemCall func(fd int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = systemCall(int(fd))
+		}
+	})
+	if err = errors.Join(closed, err); err != nil {
+		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
+	}
+	return nil
+}
 
 // writebackBytes is how much a bulk file hands to the device at a time. A sync
 // of the log waits behind at most two such windows for each bulk file.

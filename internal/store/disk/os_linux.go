@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"io/fs"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,20 +46,3 @@ func asHint(err error) error {
 // freeBytes counts blocks in the fragment size. Bsize is the best size for a transfer, which is far larger on some
 // network and FUSE file systems.
 func freeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
-
-// call runs a system call on the descriptor, which stays open meanwhile.
-func (f osFile) call(name string, systemCall func(fd int) error) error {
-	raw, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	closed := raw.Control(func(fd uintptr) {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			err = systemCall(int(fd))
-		}
-	})
-	if err = errors.Join(closed, err); err != nil {
-		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
-	}
-	return nil
-}

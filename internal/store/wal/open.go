@@ -31,7 +31,8 @@ type Recovery struct {
 
 // Open reads the log in dir, or starts one, and calls visit for each record in
 // order. The record's bytes are valid only during the call. It fails, and
-// changes nothing, if a file is of another cluster or a newer format.
+// changes nothing, if a file is of another cluster or a newer format. The segments stay
+// mapped into memory until Unmap, as their records are about to be read again.
 func Open(fs disk.FS, dir string, options Options, visit func(at LSN, record []byte) error) (*Log, Recovery, error) {
 	l := &Log{end: firstLSN, files: &files{
 		fs:           fs,
@@ -40,7 +41,7 @@ func Open(fs disk.FS, dir string, options Options, visit func(at LSN, record []b
 		segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes),
 		rand:         cmp.Or(options.Rand, rand.Reader),
 	}}
-	r := recoverer{log: l, files: l.files, visit: visit}
+	r := recoverer{log: l, files: l.files, visit: visit, each: options.Each}
 	if err := r.run(); err != nil {
 		for _, s := range r.opened {
 			_ = s.file.Close() // some are closed already
@@ -62,12 +63,12 @@ type recoverer struct {
 	log   *Log
 	files *files
 	visit func(LSN, []byte) error
+	each  func(n int, work func(i int))
 
 	opened []*segment
 	chain  []*segment // the log's segments; a start of zero marks an unreadable one
 	unused []*segment // spares, and segments voided by a later opening
 	free   []uint64
-	body   []byte
 	id     [16]byte
 	damage string
 }
@@ -145,15 +146,14 @@ func (r *recoverer) inspect(number uint64) error {
 		r.chain = append(r.chain, s)
 		return nil
 	}
-	if err := r.readBody(s); err != nil {
-		return err
-	}
-	if s.salt.barrierAfter(r.body, 0) {
-		r.chain = append(r.chain, s)
-	} else {
-		r.unused = append(r.unused, s)
-	}
-	return nil
+	return s.withBody(func(body []byte) error {
+		if s.salt.barrierAfter(body, 0) {
+			r.chain = append(r.chain, s)
+		} else {
+			r.unused = append(r.unused, s)
+		}
+		return nil
+	})
 }
 
 func (r *recoverer) readHead(s *segment) (opened bool, err error) {
@@ -172,15 +172,8 @@ func (r *recoverer) readHead(s *segment) (opened bool, err error) {
 	return opened, nil
 }
 
-func (r *recoverer) readBody(s *segment) error {
-	size, err := s.file.Size()
-	if err != nil {
-		return err
-	}
-	length := int(max(0, size-bodyOffset))
-	r.body = slices.Grow(r.body[:0], length)[:length]
-	_, err = s.file.ReadAt(r.body, bodyOffset)
-	return err
+func (s *segment) withBody(use func(body []byte) error) error {
+	return s.file.Map(func(data []byte) error { return use(data[min(bodyOffset, len(data)):]) })
 }
 
 // replay delivers the chain's records, up to the first damage.
@@ -188,6 +181,7 @@ func (r *recoverer) replay() error {
 	if err := r.settleLast(); err != nil {
 		return err
 	}
+	verdicts := r.verifyAll()
 	for i, s := range r.chain {
 		switch {
 		case s.start == 0:
@@ -195,7 +189,7 @@ func (r *recoverer) replay() error {
 		case i > 0 && (s.previous != r.chain[i-1].number || s.start != r.log.end):
 			r.damaged(s, "does not follow from the segment before it")
 		default:
-			if err := r.scan(s, r.chain[i+1:]); err != nil {
+			if err := r.deliver(s, verdicts[i]); err != nil {
 				return err
 			}
 		}
@@ -230,11 +224,38 @@ func (r *recoverer) settleLast() error {
 	return r.survey()
 }
 
-func (r *recoverer) scan(s *segment, later []*segment) error {
-	if err := r.readBody(s); err != nil {
-		return err
+// verdict is what the checksums say of one segment.
+type verdict struct {
+	// records are the offsets of the valid ones, and end is where the valid frames stop.
+	records []uint32
+	end     int
+	// cutShort says that later records were synced.
+	cutShort bool
+	err      error
+}
+
+// verifyAll does most of the work of opening a long log, and no segment's depends on another's.
+func (r *recoverer) verifyAll() []verdict {
+	verdicts := make([]verdict, len(r.chain))
+	work := func(i int) {
+		if s, v := r.chain[i], &verdicts[i]; s.start != 0 {
+			v.err = s.withBody(func(body []byte) error {
+				*v = s.verify(body, r.chain[i+1:])
+				return nil
+			})
+		}
 	}
-	body := r.body
+	if r.each != nil {
+		r.each(len(verdicts), work)
+		return verdicts
+	}
+	for i := range verdicts {
+		work(i)
+	}
+	return verdicts
+}
+
+func (s *segment) verify(body []byte, later []*segment) (v verdict) {
 	sealed := len(later) > 0 && later[0].previous == s.number && later[0].start >= s.start+openingBytes
 	if sealed {
 		body = body[:min(LSN(len(body)), later[0].start-s.start)]
@@ -246,15 +267,41 @@ func (r *recoverer) scan(s *segment, later []*segment) error {
 			break
 		}
 		if !f.barrier {
-			if err := r.visit(s.start+LSN(offset), body[offset+f.payload:offset+f.size:offset+f.size]); err != nil {
-				return err
-			}
+			v.records = append(v.records, uint32(offset))
 		}
 		offset += f.size
 	}
-	s.end = s.start + LSN(offset)
+	v.end = offset
+	v.cutShort = sealed && s.start+LSN(offset) != later[0].start || !sealed && s.salt.barrierAfter(body, offset)
+	return v
+}
+
+// deliver visits a verified segment's records, and adds it to the log.
+func (r *recoverer) deliver(s *segment, v verdict) error {
+	if v.err != nil {
+		return v.err
+	}
+	err := s.withBody(func(body []byte) error {
+		// Each record starts in a cache line of its own. Measuring many first lets those misses overlap.
+		var frames [64]frame
+		for offsets := range slices.Chunk(v.records, len(frames)) {
+			for i, offset := range offsets {
+				frames[i], _ = measure(body[offset:])
+			}
+			for i, offset := range offsets {
+				if err := r.visit(s.start+LSN(offset), slices.Clip(body[offset:][frames[i].payload:frames[i].size])); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.end = s.start + LSN(v.end)
 	r.id, r.log.end, r.log.segments = s.id, s.end, append(r.log.segments, s)
-	if sealed && s.end != later[0].start || !sealed && s.salt.barrierAfter(body, offset) {
+	if v.cutShort {
 		r.damaged(s, fmt.Sprintf("has a bad record at offset %d, and later records that were synced", s.offset(s.end)))
 	}
 	return nil

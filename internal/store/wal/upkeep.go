@@ -91,3 +91,14 @@ func (s *segment) cutAt(offset int64) error {
 	}
 	return s.file.Sync()
 }
+
+// Unmap releases the memory through which Open read the segments. Reads take a system call from then on.
+func (l *Log) Unmap() (err error) {
+	l.mu.Lock()
+	segments := slices.Clone(l.segments)
+	l.mu.Unlock()
+	for _, s := range segments {
+		err = errors.Join(err, s.file.Unmap())
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"runtime/debug"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// mappableFile is an open file that can be read through memory.
+type mappableFile struct {
+	osFile
+	mu   sync.RWMutex
+	data []byte // nil unless it is mapped
+}
+
+func (f *mappableFile) Map(use func(data []byte) error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.data == nil {
+		size, err := f.Size()
+		if err == nil && size > 0 {
+			err = f.call("mmap", func(fd int) (err error) {
+				f.data, err = unix.Mmap(fd, 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.guarded(func() error { return use(f.data) })
+}
+
+// guarded turns the fault that a failed read of the device causes in a mapping into the error that pread would give.
+func (f *mappableFile) guarded(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = &fs.PathError{Op: "read", Path: f.Name(), Err: unix.EIO}
+		default:
+			panic(cause)
+		}
+	}()
+	return read()
+}
+
+func (f *mappableFile) ReadAt(dst []byte, offset int64) (int, error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if offset < 0 || offset+int64(len(dst)) > int64(len(f.data)) {
+		return f.osFile.ReadAt(dst, offset)
+	}
+	if err := f.guarded(func() error { copy(dst, f.data[offset:]); return nil }); err != nil {
+		return 0, err
+	}
+	return len(dst), nil
+}
+
+func (f *mappableFile) Unmap() error {
+	f.mu.Lock()
+	data := f.data
+	f.data = nil
+	f.mu.Unlock()
+	if data == nil {
+		return nil
+	}
+	return unix.Munmap(data)
+}
+
+func (f *mappableFile) Evict() error { return errors.Join(f.Unmap(), f.osFile.Evict()) }
+
+func (f *mappableFile) Truncate(size int64) error {
+	return errors.Join(f.Unmap(), f.osFile.Truncate(size))
+}
+
+func (f *mappableFile) Close() error { return errors.Join(f.Unmap(), f.osFile.Close()) }
