@@ -55,6 +55,7 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 		}
 		before += source.Size
 	}
+	j.rows.skipped = make([]uint64, len(j.rows.fates)/64+1)
 	return nil
 }
 

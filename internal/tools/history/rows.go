@@ -37,18 +37,27 @@ func causeOf(f fate) string {
 
 // rowTable has the fate of every row of a job's files, numbered through.
 type rowTable struct {
-	fates  []fate
-	period codec.Period // from the oldest to the newest row that is neither invalid nor outside
-	newest int64        // of all valid rows
+	fates []fate
+	// skipped has a bit for each row that was spooled and is left out. Every load reads it, and unlike fates it stays in the cache.
+	skipped []uint64
+	period  codec.Period // from the oldest to the newest row that is neither invalid nor outside
+	newest  int64        // of all valid rows
 }
 
 func (t *rowTable) mark(row uint32, f fate) {
+	if f&leftOut != 0 {
+		atomic.OrUint64(&t.skipped[row/64], 1<<(row%64))
+	}
 	if !t.has(row, f) { // a load leaves the line shared between cores
 		atomic.OrUint32(&t.fates[row], f)
 	}
 }
 
 func (t *rowTable) has(row uint32, f fate) bool { return atomic.LoadUint32(&t.fates[row])&f != 0 }
+
+func (t *rowTable) skips(row uint32) bool {
+	return atomic.LoadUint64(&t.skipped[row/64])&(1<<(row%64)) != 0
+}
 
 func (t *rowTable) any(f fate) bool {
 	return slices.ContainsFunc(t.fates, func(held fate) bool { return held&f != 0 })

@@ -164,7 +164,7 @@ func (s *shard) backdate(ctx context.Context, sorted []update) error {
 		reader.Inputs(key, body, func(object *codec.Slot, _ uint64) {
 			wanted = wanted || object.FirstSeen && u.time < ledger.Now-object.Keep
 		})
-		if wanted && !s.job.rows.has(u.row, bad) {
+		if wanted && !s.job.rows.skips(u.row) {
 			expired = append(expired, u)
 		}
 	}

@@ -100,7 +100,7 @@ func (s *spool) load(shard int, rows *rowTable) ([]update, error) {
 			return nil, errors.New("it is damaged")
 		}
 		u := update{data: encoded, time: codec.LoadTime(encoded), row: binary.LittleEndian.Uint32(row)}
-		if !rows.has(u.row, leftOut) {
+		if !rows.skips(u.row) {
 			updates = append(updates, u)
 		}
 	}
