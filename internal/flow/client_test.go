@@ -82,9 +82,9 @@ func TestAWindowNarrowsOnRefusalsAndIsLiftedWithoutThem(t *testing.T) {
 			t.Errorf("after refusal %d the bound is %d, want %d", i, w.limit, want)
 		}
 	}
-	w.Served(800)
+	w.Served(start+NodeTime+MaxWait/32, 800)
 	w.Add(-1600)
-	w.Served(800)
+	w.Served(start+MaxWait/2, 800)
 	if w.Relax(start + Memory/2); w.limit != 700 {
 		t.Errorf("the bound is %d: it should grow only while it is reached", w.limit)
 	}

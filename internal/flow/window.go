@@ -34,10 +34,11 @@ func (w *Window) Refused(now Instant) {
 	}
 }
 
-// Served widens a full window by an eighth in each round trip.
-func (w *Window) Served(bytes int) {
+// Served widens a full window, the faster the longer ago it was narrowed. So it stays near the node's capacity while
+// refusals go on, and doubles with each round trip well before the calls that wait for it expire.
+func (w *Window) Served(now Instant, bytes int) {
 	if w.Fullness() >= 1 {
-		w.limit += bytes / 8
+		w.limit += int(float64(bytes) * min(float64(max(now-w.cutAt, 0))/float64(MaxWait/4), 1))
 	}
 }
 

@@ -159,7 +159,7 @@ func (b *batch) applied(outcomes []byte) {
 	w := b.writer
 	first := slices.IndexFunc(outcomes, mustResend)
 	if b.window != nil {
-		b.window.Served(b.windowBytes)
+		b.window.Served(w.tickedAt, b.windowBytes)
 		b.leaveWindow()
 	}
 	if first < 0 {
