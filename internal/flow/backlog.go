@@ -31,11 +31,17 @@ type backlog struct {
 	answered recent
 	// liveUntil is Memory after the last live write.
 	liveUntil Instant
+	// saturatedUntil is Memory after the appliers were last far behind. Until then, what was answered is all that could be.
+	saturatedUntil Instant
 }
 
 // limit is what the node can answer in MaxBacklog, at its recent speed.
 func (b *backlog) limit(now Instant) int {
-	return min(max(int(b.answered.value(now)*float64(MaxBacklog)/float64(Memory)), minBacklogBytes), maxBacklogBytes)
+	least := minBacklogBytes
+	if now < b.saturatedUntil {
+		least = largeWriteBytes
+	}
+	return min(max(int(b.answered.value(now)*float64(MaxBacklog)/float64(Memory)), least), maxBacklogBytes)
 }
 
 // takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others.

@@ -93,10 +93,13 @@ func (g *Gatherer[R]) RefusesHot(now Instant, shard shardmap.ShardID) bool {
 // IsHot reports whether an entity with this share of a node's bytes is hot.
 func IsHot(share float64) bool { return share > hotShare }
 
-// AdmitImports lets in the waiting imports that there is now room for, and appends to expired the replies of those that
-// have waited too long. unapplied is the size of what the appliers have in hand.
-func (g *Gatherer[R]) AdmitImports(now Instant, unapplied int, expired []R) []R {
-	g.unapplied = unapplied
+// Review takes note of how the appliers are doing, and lets in the waiting imports that there is now room for.
+// It returns the replies of those that have waited too long.
+func (g *Gatherer[R]) Review(now Instant, applying Applying) (expired []R) {
+	g.unapplied = applying.Bytes
+	if applying.Lag > MaxBacklog {
+		g.backlog.saturatedUntil = now + Memory
+	}
 	gone := 0
 	for ; gone < len(g.imports); gone++ {
 		w := &g.imports[gone]

@@ -41,8 +41,10 @@ const (
 	Memory = time.Second
 	// MaxBacklog is how much work a node takes, measured by what it has lately answered.
 	MaxBacklog = 100 * time.Millisecond
-	// A node that has been idle doesn't know its speed, and takes minBacklogBytes. None takes more than maxBacklogBytes.
+	// A node with CPU to spare doesn't know its speed, and takes at least minBacklogBytes. None takes more than maxBacklogBytes.
 	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20
+	// backloggedGather is the Gather for a node that has calls waiting for it. They are late anyway, and fuller packets spare it work.
+	backloggedGather = MaxBacklog / 2
 	// MaxWait is how long a call or an import waits for room before it is refused.
 	MaxWait = time.Second
 	// An entity with more than hotShare of a node's bytes is hot.

@@ -77,7 +77,8 @@ func TestKindsOfRound(t *testing.T) {
 		unsynced bool
 		want     RoundKind
 	}{
-		{0, Waiting{}, false, NoRound},
+		{-Round, Waiting{}, false, NoRound},
+		{-Round, small, false, FullRound},
 		{0, small, false, SmallRound},
 		{ms, large, true, NoRound},
 		{ms, urgent, false, UrgentRound},
@@ -138,6 +139,17 @@ func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
 	}
 }
 
+func TestASlowNodeTakesLessOnceItHasFallenBehind(t *testing.T) {
+	g := NewGatherer[int](100)
+	g.Review(start, Applying{Lag: 2 * MaxBacklog})
+	if got := fill(g, start, 100); got > minBacklogBytes/4 {
+		t.Errorf("a node that is behind took %d bytes", got)
+	}
+	if got := fill(g, start+Memory, 100); got < minBacklogBytes*9/10 {
+		t.Errorf("having caught up, it took only %d", got)
+	}
+}
+
 func TestNoShardOrWriteShutsOutItsNeighbours(t *testing.T) {
 	g := NewGatherer[int](3)
 	if held := fill(g, start, 1); held > minBacklogBytes/2+2000 || !g.Admit(start, live(1, 1000)) {
@@ -186,7 +198,7 @@ func TestImportsWaitForRoomWithinBounds(t *testing.T) {
 	g := NewGatherer[int](1)
 	g.Admit(start, live(0, 50))
 	finishAll(g, start)
-	g.AdmitImports(start, maxBacklogBytes, nil)
+	g.Review(start, Applying{Bytes: maxBacklogBytes})
 	offered := 0
 	for ; g.Admit(start, imported(chunk, offered)); offered++ {
 		if offered > maxBacklogBytes/chunk {
@@ -198,12 +210,12 @@ func TestImportsWaitForRoomWithinBounds(t *testing.T) {
 	}
 
 	// No live write is in flight now, but more are likely to come.
-	g.AdmitImports(start+ms, 0, nil)
+	g.Review(start+ms, Applying{})
 	admitted := g.Seal(start+ms, FullRound, nil)[0].Replies
 	if got := len(admitted) * chunk; got < minBacklogBytes/4 || got > minBacklogBytes/3 || !slices.IsSorted(admitted) {
 		t.Errorf("beside live writes, chunks %v were let in", admitted)
 	}
-	expired := g.AdmitImports(start+2*MaxWait, 0, nil)
+	expired := g.Review(start+2*MaxWait, Applying{})
 	if len(admitted)+len(expired) != offered || g.importBytes != 0 {
 		t.Errorf("of %d imports %d were let in and %d expired", offered, len(admitted), len(expired))
 	}

@@ -55,8 +55,10 @@ func (r *Rounds) Begin(now Instant, w Waiting, unsynced bool) RoundKind {
 	if now < r.fullDue(w, unsynced) {
 		return UrgentRound
 	}
-	r.nextFull = now + cmp.Or(r.Period, Round)
-	if w.Urgent || w.Quiet || w.Bytes > smallRoundBytes {
+	period := cmp.Or(r.Period, Round)
+	wasIdle := now-r.nextFull >= period
+	r.nextFull = now + period
+	if w.Urgent || w.Quiet || wasIdle || w.Bytes > smallRoundBytes {
 		return FullRound
 	}
 	return SmallRound

@@ -4,6 +4,9 @@ import "time"
 
 // SendQueue is the updates that a client has gathered for one node.
 type SendQueue struct {
+	// Backlogged says that calls wait for room in the node's Window. The queue then doesn't leave for being idle.
+	Backlogged bool
+
 	since Instant
 	bytes int
 }
@@ -26,14 +29,22 @@ func (q *SendQueue) Small() bool { return q.bytes <= smallQueueBytes }
 func (q *SendQueue) Ripe(gather time.Duration) Instant { return q.since + gather/4 }
 
 // Due returns when the queue must leave.
-func (q *SendQueue) Due(gather time.Duration) Instant { return q.since + gather }
+func (q *SendQueue) Due(gather time.Duration) Instant {
+	if q.Backlogged {
+		return q.since + backloggedGather
+	}
+	return q.since + gather
+}
 
 // Take empties the queue, and returns how long its node may hold the replies. Those to a large queue fill a packet anyway.
 func (q *SendQueue) Take(now Instant, gather time.Duration) (replyWithin time.Duration) {
-	if q.Small() {
+	switch {
+	case q.Backlogged:
+		replyWithin = MaxBacklog
+	case q.Small():
 		replyWithin = min(gather, Gather) + NodeTime - (now - q.since)
 	}
-	*q = SendQueue{}
+	q.bytes = 0
 	return max(replyWithin, 0)
 }
 

@@ -33,8 +33,15 @@ func (q *Tasks[T]) Push(now Instant, task T, bytes int, awaited bool) {
 	*queue, q.bytes = append(*queue, queuedTask[T]{task, bytes, now}), q.bytes+bytes
 }
 
-// Bytes returns the size of the tasks that wait.
-func (q *Tasks[T]) Bytes() int { return q.bytes }
+// Applying describes the tasks that wait.
+type Applying struct {
+	Bytes int
+	// Lag is how long the oldest has waited.
+	Lag time.Duration
+}
+
+// Applying describes the tasks that wait now.
+func (q *Tasks[T]) Applying(now Instant) Applying { return Applying{q.bytes, q.lag(now)} }
 
 // Behind reports whether the node is short of CPU, so that it should make reads share their wake-ups.
 func (q *Tasks[T]) Behind(now Instant) bool { return q.lag(now) > behindBy }

@@ -185,8 +185,14 @@ func (h *Host) startTask(g *group) {
 		t.Tokens = append(t.Tokens, token)
 	}
 	g.proposals = slices.Delete(g.proposals, 0, taken)
-	g.applying, g.applyAt, t.Awaited = true, h.now.Mono+applyPause, g.copy.Awaited()
+	g.applying, g.applyAt, t.Awaited = true, h.now.Mono+applyPause, g.copy.Awaited() || h.fallsBehind(g, t)
 	h.out.Tasks = append(h.out.Tasks, t)
+}
+
+// fallsBehind reports whether a secondary that follows its primary closely has more to apply than one task takes.
+// It then stops giving way, or a saturated node would admit writes while its secondaries fell behind without limit.
+func (h *Host) fallsBehind(g *group, t *store.Task) bool {
+	return g.copy.Backlog() > taskBytes && len(t.Entries) > 0 && h.now.WallMs-t.Entries[0].Stamp < replica.MaxStaleness.Milliseconds()
 }
 
 // Applied takes a task back. The host reuses it.

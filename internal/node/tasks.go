@@ -64,12 +64,12 @@ func (q *taskQueue) take(batch []*store.Task, again bool) (_ []*store.Task, more
 	return batch, more
 }
 
-// backlog returns the size of the waiting tasks, and takes note of whether imports are in flight.
-func (q *taskQueue) backlog(importing bool) int {
+// applying describes the waiting tasks, and takes note of whether imports are in flight.
+func (q *taskQueue) applying(at flow.Instant, importing bool) flow.Applying {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.tasks.Importing = importing
-	return q.tasks.Bytes()
+	return q.tasks.Applying(at)
 }
 
 func (q *taskQueue) behind(at flow.Instant) bool {

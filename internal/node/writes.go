@@ -105,7 +105,7 @@ func (n *Node) proposeRound(at flow.Instant) {
 	q := &n.writes
 	q.mu.Lock()
 	_, importing := q.gatherer.InFlight()
-	expired := q.gatherer.AdmitImports(at, n.tasks.backlog(importing), nil)
+	expired := q.gatherer.Review(at, n.tasks.applying(at, importing))
 	q.round = q.gatherer.Seal(at, n.host.BeginRound(q.gatherer.Waiting(at)), q.round[:0])
 	q.told = q.gatherer.Waiting(at)
 	q.mu.Unlock()

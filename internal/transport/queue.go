@@ -66,11 +66,13 @@ func (w *writer) sendBy(t, due instant) {
 func (w *writer) sendIfIdle(t instant) {
 	switch allIn := w.callers.AllIn(); {
 	case w.client.config.Gather < 0 || w.sent == 0 && t >= allIn:
-		for _, q := range w.filling {
-			w.sendQueue(t, q, true)
-			q.listed = false
-		}
-		w.filling = w.filling[:0]
+		w.filling = slices.DeleteFunc(w.filling, func(q *nodeQueue) bool {
+			q.listed = q.Backlogged
+			if !q.listed {
+				w.sendQueue(t, q, true)
+			}
+			return !q.listed
+		})
 	case w.sent == 0:
 		w.sendBy(t, allIn)
 	}
@@ -90,7 +92,8 @@ func (w *writer) onSendTimer() {
 		if q.Due(gather) <= t+gather/8 {
 			w.sendQueue(t, q, false)
 		}
-		if q.listed = !q.Empty(); q.listed {
+		q.listed = !q.Empty()
+		if q.listed {
 			w.sendBy(t, q.Due(gather))
 		}
 		return !q.listed

@@ -68,7 +68,8 @@ func (w *writer) releaseWaiting(t instant) {
 				w.add(t, c.writeCall, c.encoded)
 			}
 		}
-		if q.waiting.Empty() {
+		q.Backlogged = !q.waiting.Empty()
+		if !q.Backlogged {
 			q.window.Relax(t)
 		}
 	}

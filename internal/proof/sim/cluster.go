@@ -43,6 +43,8 @@ type shape struct {
 	round time.Duration
 	// crowded says that the clients are many enough for a node to judge its own load.
 	crowded bool
+	// applyPerByte is the speed of a crowded cluster's nodes.
+	applyPerByte time.Duration
 	// drift is how far a clock's rate may be from true.
 	drift float64
 	// firstRules starts the cluster as the first release did. If upgradeAt isn't zero, it takes the newest rules then.

@@ -25,9 +25,12 @@ const (
 // for each thing that a goroutine would do later.
 type process struct {
 	*machine
-	host     *host.Host
-	store    *store.Store
-	applier  store.Applier
+	host    *host.Host
+	store   *store.Store
+	applier store.Applier
+	// tasks and applying are for a crowded cluster, where applying takes its time.
+	tasks    flow.Tasks[*store.Task]
+	applying bool
 	gatherer *flow.Gatherer[gatheredWrite]
 
 	dead    bool
@@ -121,7 +124,9 @@ func (p *process) step(input func()) {
 	if out.Sync {
 		p.sync()
 	}
-	if len(out.Tasks) > 0 {
+	if p.c.crowded {
+		p.queueTasks(out.Tasks)
+	} else if len(out.Tasks) > 0 {
 		p.apply(slices.Clone(out.Tasks))
 	}
 	for _, token := range out.Abandoned {
@@ -195,6 +200,7 @@ func (p *process) sync() {
 		return
 	}
 	p.syncing = true
+	p.c.stats["fsyncs"]++
 	p.onDisk(func() {
 		p.syncDue = false
 		synced, err := p.store.Sync()

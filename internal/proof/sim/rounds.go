@@ -48,6 +48,7 @@ func (p *process) gather(shard shardID, command []byte, urgent bool, w waiter) b
 
 // proposeRound is part of every step.
 func (p *process) proposeRound() {
+	p.gatherer.Review(p.Mono(), p.tasks.Applying(p.Mono()))
 	waiting := p.gatherer.Waiting(p.Mono())
 	if !p.c.crowded {
 		waiting.Quiet = false // as if other clients kept the node busy

@@ -10,12 +10,16 @@ import (
 // inRounds has rounds so long that a script can act between two of them, yet shorter than the wait before a resend.
 var inRounds = threeNodes.with(func(s *shape) { s.round = 100 * time.Millisecond })
 
+func (p *process) emptyRound() {
+	p.step(func() { p.host.BeginRound(flow.Waiting{Bytes: 1, Quiet: true}) })
+}
+
 // offerBetweenRounds has n1 propose a round soon after both secondaries have had one of their own.
 func (s *story) offerBetweenRounds(awaited bool) *write {
-	s.run(2 * s.round)
-	for _, m := range []*machine{s.n2, s.n3} {
-		m.process.step(func() { m.process.host.BeginRound(flow.Waiting{Bytes: 1, Quiet: true}) })
-	}
+	s.n1.process.emptyRound()
+	s.run(s.round * 5 / 4)
+	s.n2.process.emptyRound()
+	s.n3.process.emptyRound()
 	w := s.clients.newWrite(0, 1, 0)
 	w.awaited = awaited
 	s.n1.process.serveWrite(w)
@@ -54,7 +58,8 @@ func TestAwaitedWriteDoesNotWaitForARound(t *testing.T) {
 
 func TestPatientEntriesDoNotWaitOnANodeThatHasHadNoRound(t *testing.T) {
 	tell(t, inRounds, func(s *story) {
-		s.run(2 * s.round)
+		s.n1.process.emptyRound()
+		s.run(s.round * 5 / 4)
 		w := s.clients.newWrite(0, 1, 0)
 		s.n1.process.serveWrite(w)
 		s.run(s.round / 2)

@@ -37,11 +37,21 @@ func (s shape) with(change func(*shape)) shape {
 // faults end, and the cluster must serve every acknowledged event and come to rest.
 func tell(t *testing.T, shape shape, script func(s *story)) {
 	t.Helper()
+	tellTimes(t, shape, *stories, script)
+}
+
+// tellOnce is tell for a long script.
+func tellOnce(t *testing.T, shape shape, script func(s *story)) {
+	t.Helper()
+	tellTimes(t, shape, 1, script)
+}
+
+func tellTimes(t *testing.T, shape shape, count uint64, script func(s *story)) {
+	t.Helper()
 	var trace io.Writer
 	if *traceFlag {
 		trace = os.Stdout
 	}
-	count := *stories
 	if testing.Short() {
 		count = 1
 	}

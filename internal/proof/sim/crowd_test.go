@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+)
+
+// crowded has a data centre's network and disks, and real rounds.
+var crowded = shape{
+	nodes: 3, shards: 12, copies: 3, logTail: 64 << 20, segmentBytes: 1 << 20,
+	latency: 200 * time.Microsecond, syncTime: 300 * time.Microsecond,
+	round: flow.Round, crowded: true, applyPerByte: 20 * time.Nanosecond,
+}
+
+// promised is the wait for an acknowledgement that the docs give.
+const promised = 50 * time.Millisecond
+
+func TestWithoutFaultsEveryWriteIsAnsweredByItsDeadline(t *testing.T) {
+	for _, c := range []struct{ nodes, clients, perSecond int }{{3, 1, 50}, {3, 2, 3000}, {3, 200, 3000}, {6, 20, 3000}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			tell(t, crowded.with(func(s *shape) { s.nodes = c.nodes }), func(s *story) {
+				w := newCrowd(s.cluster, c.clients, 10)
+				w.deadline = promised
+				w.start(float64(c.perSecond))
+				s.run(time.Second / 2)
+				before := s.stats["fsyncs"]
+				s.run(time.Second / 2)
+				w.perSecond = 0
+				perRound := float64(s.stats["fsyncs"]-before) / float64(c.nodes) / float64(time.Second/2/flow.Round)
+				s.expect(perRound < 1.2 || c.perSecond < 100, "a node made %.1f fsyncs in a round", perRound)
+				s.run(promised)
+				s.expect(w.saved == w.sent && w.saved > 0, "%d of %d events were saved", w.saved, w.sent)
+			})
+		})
+	}
+}
+
+func TestOverloadCostsOnlyTheExcess(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates fifty thousand events")
+	}
+	const payloadBytes, updateBytes = 1000, 1050
+	slow := crowded.with(func(s *shape) { s.applyPerByte = 400 * time.Nanosecond })
+	// Each of the three nodes applies every update.
+	capacity := float64(time.Second) / float64(slow.applyPerByte*updateBytes*updatesPerEvent)
+	for _, clients := range []int{2, 200} {
+		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) {
+			t.Parallel()
+			tellOnce(t, slow, func(s *story) {
+				w := newCrowd(s.cluster, clients, payloadBytes)
+				w.start(10 * capacity)
+				s.run(2 * time.Second)
+				before := w.saved
+				s.run(2 * time.Second)
+				share := float64(w.saved-before) / 2 / capacity
+				t.Logf("%.0f%% of capacity was saved; %d refusals for %d saved", 100*share, s.stats["writes refused as too many"], w.saved)
+				s.expect(share >= 0.9 && share < 1.2 && w.shed > 0, "%.0f%% of capacity was saved, and %d events shed", 100*share, w.shed)
+
+				w.perSecond = capacity / 4
+				s.run(2 * time.Second)
+				w.deadline = promised
+				s.run(time.Second / 2)
+				w.perSecond = 0
+				s.run(promised)
+			})
+		})
+	}
+}
