@@ -1,0 +1,33 @@
+package catalog
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func TestRulesOnlyRiseAndReachEveryMap(t *testing.T) {
+	h := start(t)
+	before := h.Map()
+	if saved := h.Marshal(); bytes.Contains(saved, []byte("rules")) || !bytes.HasPrefix(saved, []byte(`{"format":1,`)) {
+		t.Errorf("before the switch the catalog is not as the first release saves it: %.40s", saved)
+	}
+
+	h.accept(Command{Rules: codec.RulesV2})
+	h.accept(Command{Rules: codec.RulesV1})
+	merged, err := before.Merge(h.Map().Since(before.Version))
+	if err != nil || merged.Rules != codec.RulesV2 {
+		t.Fatalf("the changes give %+v (%v)", merged, err)
+	}
+	if saved := h.Marshal(); !bytes.HasPrefix(saved, []byte(`{"format":2,`)) {
+		t.Errorf("the first release would load %.40s", saved)
+	}
+
+	// A recovery may bring a later version from a node that missed the switch.
+	missed := before.Clone()
+	missed.Version = h.Map().Version + 1
+	if h.run(Command{Adopt: missed}); h.Map().Version <= missed.Version || h.Map().Rules != codec.RulesV2 {
+		t.Errorf("after adopting it the map has version %d and rules %d", h.Map().Version, h.Map().Rules)
+	}
+}
