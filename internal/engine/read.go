@@ -60,7 +60,8 @@ func (st *store) read(dst, query []byte, now int64, room int) ([]byte, error) {
 		x.segmentOf(hash).likely(st.pool, hash).prefetch(st.pool)
 	}
 	e, start := st.entityOf(key), len(dst)
-	v := view{key: key, now: min(max(now, st.stamp), api.MaxTimeMillis), maxLength: start + room}
+	var v view
+	v.key, v.now, v.maxLength = key, min(max(now, st.stamp), api.MaxTimeMillis), start+room
 	if r.Pinned() {
 		if version < st.schema.Version {
 			return nil, ErrWrongSchema

@@ -75,7 +75,8 @@ func (st *store) sumBranches(s *windowSum, branches []branch, height uint8) {
 
 // sumWindow folds a view's counter. floats is needed only for foldFloat, and must be zero.
 func (st *store) sumWindow(v *view, floats *floatSum) (sum total, found bool) {
-	s := windowSum{fold: v.fold, from: uint64(v.from / v.unit), until: noEnd, total: v.fold.identity(), floats: floats}
+	var s windowSum // filled in place, since a copy of a fresh struct stalls the processor
+	s.fold, s.from, s.until, s.total, s.floats = v.fold, uint64(v.from/v.unit), noEnd, v.fold.identity(), floats
 	if v.until != math.MaxInt64 {
 		s.until = uint64(v.until / v.unit)
 	}
