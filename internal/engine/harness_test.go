@@ -47,7 +47,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB, schemaText string) *rig {
-	r := &rig{t: t, pool: NewPool(), now: noon}
+	r := &rig{t: t, pool: NewSeededPool([32]byte{}), now: noon}
 	r.shard = NewShard(r.pool, testSecret, 0, 1)
 	t.Cleanup(func() {
 		if r.shard.Close(); r.pool.Used() != 0 && !t.Failed() {

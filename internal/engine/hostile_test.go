@@ -283,6 +283,11 @@ func FuzzChosenHashes(f *testing.F) {
 	f.Add([]byte{9, 1, 1, 1, 7, 0, 0, 1, 2, 2, 3, 1, 0, 3, 4, 4, 5, 7}, uint64(0))
 	f.Fuzz(func(t *testing.T, script []byte, seed uint64) {
 		r, twin, random, sent := newRig(t, hostileSchema), newRig(t, hostileSchema), rand.New(rand.NewPCG(seed, 0)), 0
+		if seed%4 > 0 {
+			r.must(codec.SetRules(codec.RulesV2))
+			twin.must(codec.SetRules(codec.RulesV2))
+		}
+		twin.restart() // which draws other secrets
 		for ; len(script) >= 6 && sent < 4<<20; script = script[6:] {
 			command := r.hostileCommand(script, random)
 			sent += len(command)
@@ -311,7 +316,7 @@ func (r *rig) hostileCommand(kinds []byte, random *rand.Rand) []byte {
 	}
 	encoder, reach, hasher := r.codec.NewEncoder(), uint64(6*minute), r.shard.store.binder
 	if kinds[3]&8 != 0 {
-		chunk, _ := r.codec.NewChunk(&api.Import{Job: "forged", Chunk: random.Uint64()})
+		chunk, _ := r.codec.NewChunk(&api.Import{Job: "forged", Chunk: random.Uint64(), Disjoint: r.shard.Rules() >= codec.RulesV2})
 		encoder, reach = chunk.NewEncoder(), uint64(31*day)
 	}
 	if kinds[0]&16 != 0 {

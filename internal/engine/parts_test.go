@@ -104,6 +104,27 @@ func TestAListKeepsItsOrderThroughTiesAndRestarts(t *testing.T) {
 	}
 }
 
+func TestAnItemThatRefillsALeafsStartKeepsItsPlace(t *testing.T) {
+	r := newRig(t, listSchema)
+	see := func(member int, time int64) {
+		r.must(r.live(event(fmt.Sprint(r.index), time, api.String("k", "k"), api.String("m", fmt.Sprint(member, strings.Repeat("x", 300))))))
+	}
+	for member := range 20 {
+		see(member, noon)
+	}
+	// As the newest move on, one leaf after another loses its items of noon, and then gets one back.
+	for member := 19; member > 8; member-- {
+		see(member, noon+1)
+		see(100, noon)
+		q := api.Question{Entity: "e", Key: "k", Object: "set", Last: 100}
+		loaded := load(t, r.pool, drain(r.shard.Snapshot()))
+		if show(r.askShard(loaded, q)) != show(r.ask(q)) {
+			t.Errorf("after member %d moved, a loaded copy has another order", member)
+		}
+		loaded.Close()
+	}
+}
+
 func TestAnUpdateWithoutTheListedValueIsRefused(t *testing.T) {
 	r := newRig(t, listSchema)
 	unlisted := mustParse(t, strings.Replace(listSchema, ", list: 100", "", 1))

@@ -119,7 +119,7 @@ func TestAgainstAListOfEvents(t *testing.T) {
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), otherPool: NewPool()}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), otherPool: NewSeededPool([32]byte{1})}
 	w.rig = newRig(t, randomSchema(w.random))
 	w.model = newModel(w.codec.Schema())
 	w.model.stamp = w.now
