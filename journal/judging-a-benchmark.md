@@ -1,5 +1,8 @@
 # Judging answers at full load, from many machines
 
+**Decision.** One load process sends every event that touches a followed key, and judges as it runs. Every figure names
+the shape of its callers.
+
 ## The problem
 
 A benchmark of a counter store that doesn't check answers rewards dropping events. So each answer has to lie between
@@ -57,6 +60,26 @@ is killed, the next run regenerates that plan's events from the seed and takes t
   system calls, for socket writes and wake-ups, and under 15% in the generator's own code.
 
 `send_lag_p99_ms` reports what is left, and it is counted in every wait.
+
+## The shape of the callers
+
+Every early figure came from two to five busy clients, and none said so. That hid the largest cost that users meet.
+With `--callers`, each weakness of the first release showed at the first try (3 nodes, on a machine that other work shared):
+
+| | the first release's flow |
+| --- | --- |
+| `peak`, 200 clients, nodes on one core | 85% of the events of the 10 s *after* the peak failed |
+| `overload`, 2 clients, nodes on one core | 2,600 events a second were saved of 600,000; neighbours' p99 went from 7 to 287 ms |
+| `blocking` | 763 events a second by `Record`, and 6,637 by checks that save |
+| `idle` | 1.5 cores and 2,675 fsyncs a second for 200 checks |
+
+A pod's call gets a new goroutine and a deadline of its own, as a request's handler does. We expected that to swamp the
+load's CPUs. Of 395 µs for a check and its events, growing stacks took 5% and the pacing loop under 5%; most was the client and its
+system calls. So there is no pool of goroutines.
+
+A flood's senders can be slower than their schedule. Sending the backlog late would stretch the flood into the time
+that is meant to show recovery, so it is skipped and counted. What is saved is counted by when it was acknowledged, since by
+when it was due the seconds of a timeout would be credited to the flood.
 
 ## What the scenarios found
 

@@ -71,7 +71,8 @@ func TestScenariosGiveTheirFigures(t *testing.T) {
 	for args, figure := range map[string]string{
 		"--scenario peak --peak-after 0s --peak-for 1s":                        "peak_check_p99_ms",
 		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s": "saved_share_of_capacity",
-		"--scenario blocking": "record_events_per_s",
+		"--scenario slow-node": "settled_check_p99_ms",
+		"--scenario blocking":  "record_events_per_s",
 	} {
 		out, s := summarized(t, append(strings.Fields(args+" --shards 12"), tiny...)...)
 		if s.Figures[figure] <= 0 {

@@ -74,7 +74,7 @@ func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err
 	case !isLately && (remote || !c.scenario.anyTarget):
 		return nil, fmt.Errorf("--target %s runs only steady, capacity, idle, peak and the bots, on a cluster of its own", o.Target)
 	case remote && c.scenario.faults:
-		return nil, fmt.Errorf("--scenario %s stops nodes, so it doesn't go with --addr", o.Scenario)
+		return nil, fmt.Errorf("--scenario %s acts on the nodes, so it doesn't go with --addr", o.Scenario)
 	case !isLately && o.shape().SaveFirst:
 		return nil, fmt.Errorf("--target %s doesn't go with --callers %s", o.Target, o.Callers)
 	case !remote && o.Ledger != "":

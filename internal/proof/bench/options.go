@@ -195,6 +195,7 @@ type options struct {
 	LoopCallers    int
 	WriteCapacity  float64
 	OverloadFactor float64
+	NodeDelay      time.Duration
 	TailMB         float64
 	FillRate       float64
 	EdgeItems      uint64
@@ -220,6 +221,7 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.LoopCallers, "loop-callers", 16, "blocking: goroutines that share one client")
 	flags.Float64Var(&o.WriteCapacity, "write-capacity", 0, "overload: the capacity in events/s (default: search for it, from --bot-rate)")
 	flags.Float64Var(&o.OverloadFactor, "overload-factor", 10, "overload: the multiple of that capacity to send")
+	flags.DurationVar(&o.NodeDelay, "node-delay", 8*time.Millisecond, "slow-node: the delay")
 	flags.Float64Var(&o.TailMB, "tail-mb", 3000, "long-tail: megabytes of log since the last checkpoint")
 	flags.Float64Var(&o.FillRate, "fill-checks-per-s", 40_000, "long-tail: the load that writes that log")
 	flags.Uint64Var(&o.EdgeItems, "edge-items", 20_000_000, "window-edge: buckets and set members that expire together")

@@ -20,7 +20,7 @@ type scenario struct {
 	bot        func(*traffic) *workload.Workload // one more load process
 	neighbours bool                              // time the checks that share the bot's shards
 	floods     bool                              // the bot has as many processes and clients as the ordinary traffic would
-	faults     bool                              // it stops nodes
+	faults     bool                              // it stops or slows nodes
 	proxied    bool
 	anyTarget  bool
 }
@@ -43,6 +43,9 @@ func scenarios() []scenario {
 			defaults: botDefaults, bot: hotCard, neighbours: true, anyTarget: true},
 		{name: "card-flood", about: "a bot tries ever new cards at one merchant, from one device", run: steady,
 			defaults: botDefaults, bot: cardFlood, neighbours: true, anyTarget: true},
+		{name: "slow-node", about: "all that one node sends is delayed by --node-delay; all traffic crosses proxies", run: slowNode, faults: true, proxied: true},
+		{name: "slow-node-hot-card", about: "the same, while the bot of hot-card runs", run: slowNode,
+			defaults: botFromTheStart, bot: hotCard, neighbours: true, faults: true, proxied: true},
 		{name: "long-tail", about: "a node is killed with --tail-mb of log since its last checkpoint", run: longTail, defaults: tailDefaults, faults: true},
 		{name: "long-tail-lagging", about: "the same, while another node is that far behind", run: longTailLagging, defaults: tailDefaults, faults: true},
 		{name: "long-tail-restart", about: "that node restarts and replays its log", run: longTailRestart, defaults: tailDefaults, faults: true},

@@ -149,11 +149,8 @@ func (j *Judge) take(n *note) {
 			if a.LowerBound {
 				j.verdict.Flagged++
 			}
-			widest := *a
-			if a.At != 0 { // the answer must reach back from At, and may from any moment since it was asked
-				a.From, widest.From = q.windowStart(a.At), q.windowStart(c.askedAt-j.slack)
-			}
-			return cmp.Or(q.CheckWindow(a.From, c.askedAt-j.slack, c.doneAt+j.slack), q.CheckOrder(&widest), o.AtMost(q, &widest))
+			widest := q.Widest(a, c.askedAt-j.slack)
+			return cmp.Or(q.CheckWindow(a.From, c.askedAt-j.slack, c.doneAt+j.slack), q.CheckOrder(widest), o.AtMost(q, widest))
 		})
 	}
 }

@@ -158,6 +158,17 @@ func (q *Question) windowStart(now int64) int64 {
 	return roundDown(now-cmp.Or(q.Window, q.Spec.Keep).Milliseconds(), q.Spec.Bucket)
 }
 
+// Widest returns the answer with the longest window that it may cover, for AtMost. That differs only for a named check,
+// whose values must reach back from At, and may from any moment since the question left. It sets such an answer's From.
+func (q *Question) Widest(a *Answer, earliestNow int64) *Answer {
+	if a.At == 0 {
+		return a
+	}
+	widest := *a
+	a.From, widest.From = q.windowStart(a.At), q.windowStart(earliestNow)
+	return &widest
+}
+
 // CheckWindow checks where an answer's window starts, given the range of the store's clock.
 // A window that starts late gives a short answer that agrees with its own From.
 func (q *Question) CheckWindow(from, earliestNow, latestNow int64) error {

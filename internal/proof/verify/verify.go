@@ -139,8 +139,8 @@ func (r *run) runCluster(ctx context.Context, number int) (err error) {
 	defer cancel()
 	cluster, err := dev.Start(starting, dev.Options{
 		Binary: r.Binary, Dir: dir, Nodes: r.Nodes[(number-1)%len(r.Nodes)], Shards: r.Shards[(number-1)%len(r.Shards)],
-		Advertise: network.Add,
-		NodeArgs:  func(int) []string { return []string{"--log-tail", logTail} },
+		Schema: load.Schema, Advertise: network.Add,
+		NodeArgs: func(int) []string { return []string{"--log-tail", logTail} },
 	})
 	if err != nil {
 		return errors.Join(err, network.Err())

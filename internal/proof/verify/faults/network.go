@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // client is the end of a link that is not a node.
@@ -26,6 +27,7 @@ type Network struct {
 	listeners []net.Listener
 	nodeAt    map[string]int // by a proxy's address, which its node advertises
 	cut       map[link]bool
+	delays    map[int]time.Duration // by the node that sends
 	conns     map[*proxied]bool
 	closed    bool
 	err       error
@@ -41,7 +43,7 @@ type proxied struct {
 
 // NewNetwork returns a network without nodes.
 func NewNetwork() *Network {
-	n := &Network{nodeAt: map[string]int{}, cut: map[link]bool{}, conns: map[*proxied]bool{}}
+	n := &Network{nodeAt: map[string]int{}, cut: map[link]bool{}, delays: map[int]time.Duration{}, conns: map[*proxied]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -163,6 +165,7 @@ func (n *Network) serve(near net.Conn, node int, listen string) {
 // link like any other news: not while it is cut.
 func (n *Network) pump(c *proxied, l link, dst io.Writer, src io.Reader) {
 	buffer := make([]byte, 64<<10)
+	var line *delayLine // once a delay has begun, all later bytes take it, to keep their order
 	for err := error(nil); err == nil; {
 		var size int
 		size, err = src.Read(buffer)
@@ -170,10 +173,19 @@ func (n *Network) pump(c *proxied, l link, dst io.Writer, src io.Reader) {
 		for n.cut[l] && !c.disconnected {
 			n.changed.Wait()
 		}
+		delay := n.delays[l.from]
 		n.mu.Unlock()
-		if _, writeErr := dst.Write(buffer[:size]); writeErr != nil {
+		if delay > 0 && line == nil {
+			line = newDelayLine(dst, func() { _, _ = c.near.Close(), c.far.Close() })
+		}
+		if line != nil {
+			line.send(buffer[:size], delay)
+		} else if _, writeErr := dst.Write(buffer[:size]); writeErr != nil {
 			break
 		}
+	}
+	if line != nil {
+		line.close()
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

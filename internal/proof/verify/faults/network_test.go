@@ -46,6 +46,24 @@ func receive(conn net.Conn, wait time.Duration) error {
 	return err
 }
 
+func TestADelayHoldsWhatOneNodeSendsAndKeepsItsOrder(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	network, dialer, target := connect(t)
+	network.Delay(1, delay)
+	sent := time.Now()
+	fmt.Fprint(target, "a")
+	if err := receive(dialer, time.Minute); err != nil || time.Since(sent) < delay {
+		t.Errorf("got %v after %v", err, time.Since(sent))
+	}
+	fmt.Fprint(target, "b")
+	network.Delay(1, 0)
+	fmt.Fprint(target, "c")
+	_ = target.Close()
+	if rest, err := io.ReadAll(dialer); string(rest) != "bc" || err != nil {
+		t.Errorf("then came %q, %v", rest, err)
+	}
+}
+
 func TestCutHoldsOneDirection(t *testing.T) {
 	for _, cut := range []link{{0, 1}, {1, 0}} {
 		for _, reset := range []bool{false, true} {

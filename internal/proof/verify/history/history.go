@@ -118,6 +118,7 @@ type Call struct {
 	Via     string  `json:"via"` // "go" or "http"
 	// Only names the node that was told to answer from its own copies alone.
 	Only      string  `json:"only,omitempty"`
+	Named     bool    `json:"named,omitempty"` // its questions were those of a named check
 	Secondary bool    `json:"secondary,omitempty"`
 	Start     Instant `json:"start"`
 	End       Instant `json:"end"`
@@ -175,9 +176,11 @@ type Question struct {
 // Read is a question with its answer.
 type Read struct {
 	Question
-	Value       int64  `json:"value"`
-	Items       []Item `json:"items,omitempty"`
-	FromMs      int64  `json:"from"`
+	Value  int64  `json:"value"`
+	Items  []Item `json:"items,omitempty"`
+	FromMs int64  `json:"from"`
+	// AtMs is set for a named check over HTTP, which gives it in place of FromMs, and doesn't say who answered.
+	AtMs        int64  `json:"at,omitempty"`
 	Incomplete  bool   `json:"incomplete,omitempty"`
 	Role        string `json:"role"`
 	Node        string `json:"node"`

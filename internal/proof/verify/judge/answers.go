@@ -63,10 +63,12 @@ func (j *judge) judgeBounds(l *ledger, spec *workload.Object, readings []reading
 		if u := l.ownUpdate(r); u != nil && u.acked >= r.owed() {
 			own = u.restated
 		}
-		j.expectNil(r.shortfall(), r, object.AtLeast(j.question(r, spec), own, r.answer()))
+		q := j.restate(r, spec)
+		j.expectNil(r.shortfall(), r, object.AtLeast(q.Question, own, q.answer))
 	}
 	for r, object := range l.replay(oracle.Sent, spec, readings) {
-		j.expectNil(Once, r, object.AtMost(j.question(r, spec), r.answer()))
+		q := j.restate(r, spec)
+		j.expectNil(Once, r, object.AtMost(q.Question, q.widest))
 	}
 }
 
@@ -118,7 +120,7 @@ func (l *ledger) wholeTotals(readings []reading) []reading {
 			oldest = min(oldest, u.TimeMs)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.Member != "" || r.FromMs > oldest })
+	return slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.Member != "" || !r.labelled() || r.FromMs > oldest })
 }
 
 // judgeShown checks that what a primary has shown, every later primary read

@@ -31,7 +31,12 @@ func (j *judge) judgeCalls() {
 			if spec == nil {
 				continue
 			}
-			j.Seen["answers as "+r.Role]++
+			if r.labelled() {
+				j.Seen["answers as "+r.Role]++
+			}
+			if call.Named {
+				j.Seen["answers to named checks"]++
+			}
 			j.judgeLabels(r, spec)
 			l := j.ledger(r.Entity, r.Key)
 			l.readings = append(l.readings, r)
@@ -47,8 +52,8 @@ func (j *judge) judgeLabels(r reading, spec *workload.Object) {
 		j.expect(Fresh, staleness <= staleLimit, func() string {
 			return fmt.Sprintf("%s is %s behind", j.describe(r), seconds(staleness))
 		})
-		j.expect(WellFormed, r.Role == history.RoleSecondary, func() string { return j.describe(r) + " should be from a secondary" })
-	} else {
+		j.expect(WellFormed, !r.labelled() || r.Role == history.RoleSecondary, func() string { return j.describe(r) + " should be from a secondary" })
+	} else if r.labelled() {
 		j.expect(Fresh, r.Role == history.RolePrimary || r.Role == history.RoleQuorum, func() string {
 			return j.describe(r) + " should be from a primary or a quorum"
 		})
@@ -56,7 +61,7 @@ func (j *judge) judgeLabels(r reading, spec *workload.Object) {
 	j.expect(WellFormed, r.call.Only == "" || r.call.Only == r.Node, func() string { return j.describe(r) + " was forwarded" })
 	j.expect(WellFormed, !r.Incomplete, func() string { return j.describe(r) + " is marked incomplete" })
 
-	q := j.question(r, spec)
-	j.expectNil(Durable, r, q.CheckWindow(r.FromMs, j.WallMs(r.call.Start-clockTolerance), j.WallMs(r.call.End+clockTolerance)))
-	j.expectNil(WellFormed, r, q.CheckOrder(r.answer()))
+	q := j.restate(r, spec)
+	j.expectNil(Durable, r, q.CheckWindow(q.answer.From, j.WallMs(r.call.Start-clockTolerance), j.WallMs(r.call.End+clockTolerance)))
+	j.expectNil(WellFormed, r, q.CheckOrder(q.widest))
 }

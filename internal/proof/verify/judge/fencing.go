@@ -78,11 +78,15 @@ func (j *judge) judgeSuccession(answers []reading) []reign {
 // must have refused.
 func (j *judge) judgeAimedWrite(t try, reigns map[int][]reign) {
 	l := j.byKey[entityKey{history.Card, j.Events[t.Event].Card}]
-	if l == nil || len(l.readings) == 0 {
+	if l == nil {
+		return
+	}
+	located := slices.IndexFunc(l.readings, reading.labelled)
+	if located < 0 {
 		return
 	}
 	led := false
-	for _, r := range reigns[l.readings[0].Shard] {
+	for _, r := range reigns[l.readings[located].Shard] {
 		if r.first.Node == t.call.Only {
 			led = true
 		} else if r.covers(t.call) {

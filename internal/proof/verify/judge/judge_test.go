@@ -96,6 +96,8 @@ func newStory() *story {
 	s.at("conflict").Writes[0].Variant = history.OtherAmount
 	s.call("later read", history.Call{Reads: successor.traced(3, 7)})
 	s.call("sequence", history.Call{Reads: []history.Read{actions, member}})
+	s.call("named", history.Call{Named: true, Reads: []history.Read{server{}.answer("card", "c", "attempts", 2)}})
+	s.at("named").Reads[0].FromMs, s.at("named").Reads[0].AtMs = 0, s.WallMs(s.now)
 	s.now += 20 * time.Second
 	s.call("audit", history.Call{Purpose: history.Audit, Reads: append(successor.traced(3, 7),
 		successor.answer("card", "c", "attempts", 2), successor.answer("card", "c", "merchants", 1), actions,
@@ -163,6 +165,9 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"secondary over 2 s behind", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 2001 }, Fresh, "behind"},
 		{"secondary staler than it says", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 900 }, Fresh, "is short"},
 		{"secondary answers a primary read", func(s *story) { s.at("later read").Reads[0].Role = history.RoleSecondary }, Fresh, "from a primary"},
+		{"named value short", func(s *story) { s.at("named").Reads[0].Value = 1 }, Fresh, "is short"},
+		{"named value too high", func(s *story) { s.at("named").Reads[0].Value = 3 }, Once, "too high"},
+		{"named check from another moment", func(s *story) { s.at("named").Reads[0].AtMs += 10_000 }, Durable, "starts its window"},
 		{"item missing", func(s *story) { r := &s.at("sequence").Reads[0]; r.Items = r.Items[:1] }, Fresh, "lack an acknowledged"},
 		{"member missing", func(s *story) { s.at("sequence").Reads[1].Value = 0 }, Fresh, "is short"},
 

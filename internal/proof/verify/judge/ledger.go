@@ -39,6 +39,9 @@ func (r reading) owed() history.Instant {
 	return r.call.Start
 }
 
+// labelled reports whether the answer says who gave it, and from when.
+func (r reading) labelled() bool { return r.AtMs == 0 }
+
 // saves reports whether the reading's own call saved the update, which the
 // answer must then include.
 func (r reading) saves(u *update) bool {

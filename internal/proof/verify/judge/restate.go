@@ -48,18 +48,21 @@ func (j *judge) forOracle(e *history.Event) *workload.Event {
 	return restated
 }
 
-// question restates what a reading asked of an object.
-func (j *judge) question(r reading, spec *workload.Object) *oracle.Question {
-	return &oracle.Question{Spec: spec, Window: r.Window, Last: r.Last, AboutMember: r.Member != "", Member: j.number(r.Member)}
+// restated is a reading in the oracle's terms.
+type restated struct {
+	*oracle.Question
+	// answer covers the shortest window that the reading may have, and widest the longest.
+	answer, widest *oracle.Answer
 }
 
-// answer restates what it got. No answer of a run may be incomplete, so a flag excuses nothing.
-func (r reading) answer() *oracle.Answer {
-	a := &oracle.Answer{Value: r.Value, From: r.FromMs}
+// restate leaves out whether the answer is flagged: none of a run may be, so a flag excuses nothing.
+func (j *judge) restate(r reading, spec *workload.Object) restated {
+	q := &oracle.Question{Spec: spec, Window: r.Window, Last: r.Last, AboutMember: r.Member != "", Member: j.number(r.Member)}
+	a := &oracle.Answer{Value: r.Value, From: r.FromMs, At: r.AtMs}
 	for _, item := range r.Items {
 		var e workload.Event
 		e.Set(workload.FieldAmount, uint64(item.Amount))
 		a.Items = append(a.Items, oracle.Item{Time: item.TimeMs, Digest: e.Digest(workload.AllFields)})
 	}
-	return a
+	return restated{q, a, q.Widest(a, j.WallMs(r.call.Start-clockTolerance))}
 }

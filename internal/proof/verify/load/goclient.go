@@ -17,11 +17,8 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		ctx = lately.WithOnlyNode(ctx, r.node.Name)
 	}
 	events := make([]lately.Event, len(r.events))
-	for i, e := range r.events {
-		events[i] = lately.Event{ID: e.id, Time: time.UnixMilli(e.TimeMs), Fields: []lately.Field{lately.Int("amount", e.Amount)}}
-		for name, text := range e.TextFields() {
-			events[i].Fields = append(events[i].Fields, lately.String(name, text))
-		}
+	for i := range r.events {
+		events[i] = goEvent(&r.events[i])
 	}
 
 	var results []lately.Result
@@ -33,6 +30,12 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		check := lately.Check{Questions: goQuestions(r.questions)}
 		if len(events) > 0 {
 			check.Event = &events[0]
+		}
+		if r.named != nil {
+			check.Name, check.Questions = checkName, nil
+			if check.Event == nil {
+				check.Event, check.Save = new(goEvent(r.named)), lately.SaveNo
+			}
 		}
 		if r.secondary {
 			check.Read = lately.ReadSecondary
@@ -74,6 +77,14 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 			call.Reads = append(call.Reads, goRead(r.questions[i], &answers[i]))
 		}
 	}
+}
+
+func goEvent(e *event) lately.Event {
+	converted := lately.Event{ID: e.id, Time: time.UnixMilli(e.TimeMs), Fields: []lately.Field{lately.Int("amount", e.Amount)}}
+	for name, text := range e.TextFields() {
+		converted.Fields = append(converted.Fields, lately.String(name, text))
+	}
+	return converted
 }
 
 func allAcknowledged(writes []history.Write) bool {

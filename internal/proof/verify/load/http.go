@@ -19,6 +19,7 @@ type (
 		Events    []map[string]any `json:"events,omitempty"`
 		Event     map[string]any   `json:"event,omitempty"`
 		Questions []httpQuestion   `json:"questions,omitempty"`
+		Save      string           `json:"save,omitempty"`
 		Read      string           `json:"read,omitempty"`
 		TimeoutMs int64            `json:"timeout_ms"`
 	}
@@ -31,6 +32,7 @@ type (
 		Last   int    `json:"last,omitempty"`
 	}
 	httpReply struct {
+		httpValues
 		Results []httpResult
 		Result  *httpResult
 		Answers []httpAnswer
@@ -43,12 +45,13 @@ type (
 		Error    httpError
 		SavedFor []string `json:"saved_for"`
 	}
+	httpItem struct {
+		Time   time.Time
+		Amount int64
+	}
 	httpAnswer struct {
-		Value int64
-		Items []struct {
-			Time   time.Time
-			Amount int64
-		}
+		Value    int64
+		Items    []httpItem
 		From     time.Time
 		Complete bool
 		Served   struct {
@@ -104,12 +107,8 @@ func (l *Load) post(ctx context.Context, r *request) (status int, reply []byte, 
 
 func encodeRequest(r *request) (path string, body httpRequest) {
 	body.TimeoutMs = r.timeout.Milliseconds()
-	for _, e := range r.events {
-		fields := map[string]any{"id": e.id, "time": e.TimeMs, "amount": e.Amount}
-		for name, text := range e.TextFields() {
-			fields[name] = text
-		}
-		body.Events = append(body.Events, fields)
+	for i := range r.events {
+		body.Events = append(body.Events, httpEvent(&r.events[i]))
 	}
 	if len(r.questions) == 0 {
 		return "/v1/events", body
@@ -120,11 +119,34 @@ func encodeRequest(r *request) (path string, body httpRequest) {
 	if r.secondary {
 		body.Read = "secondary"
 	}
+	if r.named != nil {
+		if body.Event == nil {
+			body.Event, body.Save = httpEvent(r.named), "no"
+			delete(body.Event, "id")
+			delete(body.Event, "time")
+		}
+		return "/v1/checks/" + checkName, body
+	}
 	for _, q := range r.questions {
 		window := fmt.Sprintf("%ds", q.Window/time.Second)
 		body.Questions = append(body.Questions, httpQuestion{q.Entity, q.Key, q.Object, window, q.Member, q.Last})
 	}
 	return "/v1/check", body
+}
+
+func httpEvent(e *event) map[string]any {
+	fields := map[string]any{"id": e.id, "time": e.TimeMs, "amount": e.Amount}
+	for name, text := range e.TextFields() {
+		fields[name] = text
+	}
+	return fields
+}
+
+func historyItems(items []httpItem) (converted []history.Item) {
+	for _, item := range items {
+		converted = append(converted, history.Item{TimeMs: item.Time.UnixMilli(), Amount: item.Amount})
+	}
+	return converted
 }
 
 // readReply returns an error if the reply breaks the API's rules.
@@ -164,19 +186,20 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 		return nil
 	case status != want:
 		return fmt.Errorf("the results call for status %d", want)
-	case status != http.StatusOK && len(reply.Answers) > 0:
+	case status != http.StatusOK && len(reply.Answers)+len(reply.Values) > 0:
 		return errors.New("answers in a failed check")
+	case status == http.StatusOK && r.named != nil:
+		var err error
+		call.Reads, err = reply.reads(r.questions)
+		return err
 	case status == http.StatusOK && len(reply.Answers) != len(r.questions):
 		return fmt.Errorf("%d answers for %d questions", len(reply.Answers), len(r.questions))
 	}
 	for i, a := range reply.Answers {
 		read := history.Read{
-			Question: r.questions[i], Value: a.Value, FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
+			Question: r.questions[i], Value: a.Value, Items: historyItems(a.Items), FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
 			Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
 			Position: a.Served.Position, StalenessMs: a.Served.StalenessMs,
-		}
-		for _, item := range a.Items {
-			read.Items = append(read.Items, history.Item{TimeMs: item.Time.UnixMilli(), Amount: item.Amount})
 		}
 		call.Reads = append(call.Reads, read)
 	}

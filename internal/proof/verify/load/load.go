@@ -38,6 +38,7 @@ type Load struct {
 	prefix  string
 	client  *lately.Client
 	web     *http.Client
+	named   bool     // the cluster has the example's named check
 	probes  []string // one card on each shard
 
 	stop    context.CancelFunc
@@ -93,6 +94,10 @@ func (l *Load) prepare(ctx context.Context) error {
 	check := lately.Check{Questions: goQuestions(l.population.questions(l.population.payment()))}
 	if _, err := l.client.Check(ctx, check); err != nil {
 		return fmt.Errorf("the cluster must be serving the example schema: %w", err)
+	}
+	var err error
+	if l.named, err = hasExampleCheck(l.options.Map.Schema); err != nil {
+		return err
 	}
 	keys := codec.New(l.options.Map.Schema, l.options.Map.Secret, len(l.options.Map.Shards))
 	l.probes = make([]string, keys.Shards())

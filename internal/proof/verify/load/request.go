@@ -21,6 +21,8 @@ type request struct {
 	writes    []history.Write
 	events    []event // what writes stand for
 	questions []history.Question
+	// named, if set, is the event that gives the named check its keys. The questions say what that should ask.
+	named *event
 }
 
 // event is an event as it is sent.
@@ -54,7 +56,10 @@ func (l *Load) attachEvents(r *request) {
 
 // send makes the call and records it.
 func (l *Load) send(r *request) history.Call {
-	call := history.Call{Purpose: r.purpose, Via: r.via(), Secondary: r.secondary, Writes: slices.Clone(r.writes)}
+	if r.named != nil && len(r.events) > 0 {
+		r.named = &r.events[0]
+	}
+	call := history.Call{Purpose: r.purpose, Via: r.via(), Secondary: r.secondary, Named: r.named != nil, Writes: slices.Clone(r.writes)}
 	if r.only {
 		call.Only = r.node.Name
 	}

@@ -78,12 +78,21 @@ func (l *Load) draw(nodes []Node) {
 		}
 	case n < 42:
 		r.writes = []history.Write{l.newWrite(traced, r.only)}
-		r.questions = l.population.questions(l.events[r.writes[0].Event])
+		l.ask(r, l.events[r.writes[0].Event])
 	default:
 		r.secondary = n >= 80
-		r.questions = l.population.questions(subject)
+		l.ask(r, subject)
 	}
 	l.launch(r)
+}
+
+// ask gives a request its questions about an event's entities. A third of those about a whole payment go by name.
+func (l *Load) ask(r *request, about history.Event) {
+	if l.named && about.Account != "" && l.rand.IntN(3) == 0 {
+		r.named, r.questions = &event{Event: about}, l.population.namedQuestions(about)
+	} else {
+		r.questions = l.population.questions(about)
+	}
 }
 
 // route draws how a call travels, and how long its caller waits.

@@ -1,0 +1,37 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/bench/report"
+)
+
+// slowNode delays all that one node sends, from a third of the run on. The figures
+// tell the first half of that time from the second, when the cluster may have adapted.
+func slowNode(ctx context.Context, c *conductor) (*report.Summary, error) {
+	network, seconds := c.cluster.(*localCluster).network, int(c.Duration/time.Second)
+	run, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
+		return p.at(ctx, time.Duration(seconds/3)*time.Second, "n1 is slowed", func() error {
+			network.Delay(victim, c.NodeDelay)
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	for third, name := range []string{"before", "slowed", "settled"} {
+		first, end := seconds*third/3, seconds*(third+1)/3
+		c.figures[name+"_check_p99_ms"] = float64(run.Main.Measured(run.Main.Checks).Slice(first, end).Total().Quantile(0.99))
+		c.figures[name+"_worst_second_p99_ms"] = float64(run.Main.Measured(run.Main.Checks).Slice(first, end).Worst(0.99))
+		c.figures[name+"_ack_p99_ms"] = float64(run.Main.Measured(run.Main.Acks).Slice(first, end).Total().Quantile(0.99))
+	}
+	return summary, nil
+}
+
+// botFromTheStart keeps the bot's start apart from what the scenario does.
+func botFromTheStart(o *options, given func(string) bool) {
+	if !given("bot-after") {
+		o.BotAfter = 0
+	}
+}
