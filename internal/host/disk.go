@@ -92,7 +92,7 @@ func (h *Host) flushDisk() {
 }
 
 func (h *Host) diskStalled() bool {
-	return h.disk.waitingSince != 0 && h.now.Mono-h.disk.waitingSince > diskStall
+	return h.disk.waitingSince != 0 && h.now.Mono-h.disk.waitingSince > diskStall+h.starvation.Grace()
 }
 
 func (h *Host) diskBacklogged() bool {

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -20,6 +22,8 @@ func (e *env) Health(id replica.NodeID) replica.Health {
 }
 
 func (e *env) Upgraded() bool { return e.host.shards.Rules >= codec.RulesV2 }
+
+func (e *env) Grace() time.Duration { return e.host.starvation.Grace() }
 
 func (e *env) Send(m replica.Message) { e.host.send(m) }
 

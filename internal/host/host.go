@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 )
@@ -92,16 +93,17 @@ type Host struct {
 	peers               []*peer
 	incarnations        map[shardmap.NodeID]uint64
 
-	disk     diskState
-	round    roundState
-	upkeep   upkeep
-	catchUp  catchUp
-	clock    clockGuard
-	room     Room
-	leaving  bool
-	caughtUp bool
-	fetching int
-	counters Counters
+	disk       diskState
+	round      roundState
+	starvation flow.Starvation
+	upkeep     upkeep
+	catchUp    catchUp
+	clock      clockGuard
+	room       Room
+	leaving    bool
+	caughtUp   bool
+	fetching   int
+	counters   Counters
 
 	beatAt, tickAt replica.Instant
 	out, flushed   Output
@@ -156,6 +158,7 @@ func (h *Host) Tick() {
 	if h.now.Mono < h.tickAt {
 		return // the step is only for a round
 	}
+	h.starvation.Woke(h.now.Mono - h.tickAt)
 	h.judgeClock()
 	restless := false
 	for _, g := range h.groups {

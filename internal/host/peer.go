@@ -50,7 +50,9 @@ func (h *Host) peer(id shardmap.NodeID) *peer {
 	return h.peers[i]
 }
 
-func (h *Host) alive(p *peer) bool { return p.heardAt != 0 && h.now.Mono-p.heardAt < silence }
+func (h *Host) alive(p *peer) bool {
+	return p.heardAt != 0 && h.now.Mono-p.heardAt < silence+h.starvation.Grace()
+}
 
 func (h *Host) health(id shardmap.NodeID) replica.Health {
 	if id == h.self {

@@ -79,7 +79,7 @@ func (c *Copy) mayStand() bool {
 
 func (c *Copy) tickElection() {
 	e, now := &c.election, c.env.Now()
-	if now < e.standAt {
+	if now < e.standAt+c.env.Grace() {
 		return
 	}
 	c.primary, e.expected = 0, 0

@@ -206,8 +206,9 @@ func majorityValue[T Index | Instant](c *Copy, own T, of func(*follower) T) T {
 func (c *Copy) tickPrimary() (restless bool) {
 	c.advanceCommit() // which may have waited for the old primary's last answers
 	l, now := c.lead, c.env.Now()
-	leaseless := now-leaselessGrace > max(l.leaseUntil, l.electedAt+LeaseTime)
-	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitPatience()
+	grace := c.env.Grace()
+	leaseless := now-leaselessGrace-grace > max(l.leaseUntil, l.electedAt+LeaseTime)
+	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitPatience()+grace
 	if (leaseless || stalled) && !c.awaitsCatchUp() {
 		c.resign(0)
 		return true

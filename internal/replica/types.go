@@ -127,6 +127,8 @@ type Env interface {
 	Random() uint64
 	// Health also answers for the copy's own node.
 	Health(NodeID) Health
+	// Grace is what to add to a timeout before giving up on others. It is zero unless the node is starved of CPU.
+	Grace() time.Duration
 	// Upgraded reports whether every node knows the second version of the rules.
 	Upgraded() bool
 
