@@ -72,20 +72,24 @@ func TestAStreamIsHardlyEverTakenForBlockedCallers(t *testing.T) {
 	}
 }
 
-func TestAWindowNarrowsOnRefusalsAndIsLiftedWithoutThem(t *testing.T) {
+func TestAWindowNarrowsToWhatTheNodeTakesAndIsLiftedWithoutRefusals(t *testing.T) {
 	var w Window
 	if w.Add(1600); w.Fullness() != 0 {
 		t.Error("a new window has a bound")
 	}
-	for i, want := range []int{800, 800, 600} {
-		if w.Refused(start + time.Duration(i)*NodeTime/2); w.limit != want {
-			t.Errorf("after refusal %d the bound is %d, want %d", i, w.limit, want)
-		}
+	w.Refused(start, 600)
+	w.Refused(start, 400)
+	if w.limit != 600 || w.MayResend(start+Round) {
+		t.Errorf("the bound is %d, or refused batches may pass it", w.limit)
 	}
-	w.Served(start+NodeTime+MaxWait/32, 800)
-	w.Add(-1600)
+	w.Served(start+MaxWait/8, 200)
+	if w.Add(-200); w.limit != 700 || w.MayResend(start) || !w.MayResend(start+Round) {
+		t.Errorf("the bound is %d, or refused batches don't go just after their pause", w.limit)
+	}
+	w.Resent(1000)
+	w.Add(-1400)
 	w.Served(start+MaxWait/2, 800)
-	if w.Relax(start + Memory/2); w.limit != 700 {
+	if w.Relax(start + calmAfter); w.limit != 700 {
 		t.Errorf("the bound is %d: it should grow only while it is reached", w.limit)
 	}
 	if w.Relax(start + 2*Memory); w.Limited() {

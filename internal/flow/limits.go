@@ -47,9 +47,11 @@ const (
 	backloggedGather = MaxBacklog / 2
 	// MaxWait is how long a call or an import waits for room before it is refused.
 	MaxWait = time.Second
+	// A node that has refused a client nothing for calmAfter is taken to have room again.
+	calmAfter = MaxWait / 4
 	// An entity with more than hotShare of a node's bytes is hot.
 	hotShare = 0.1
-	// A refused batch pauses for a Round, and twice as long after each further refusal, up to maxBackoff.
+	// Refused batches pause for a Round, and twice as long after each further refusal, up to maxBackoff.
 	maxBackoff = 500 * time.Millisecond
 
 	// A client may send again retryShare of the requests that were served, and retryReserve more in each Memory.

@@ -4,14 +4,18 @@ import "time"
 
 // Window bounds what a client has in flight to a node that is refusing writes. Until a refusal it has no bound.
 type Window struct {
-	inFlight int
+	// pending is all that is gathered, sent or to be sent again, and refused is the last of those.
+	pending, refused int
 	// limit is zero if there is none.
-	limit int
-	cutAt Instant
+	limit     int
+	refusedAt Instant
+	// Refused batches wait until resumeAt. The pause grows while the node serves nothing.
+	pause    time.Duration
+	resumeAt Instant
 }
 
-// Add counts bytes as in flight, or with a negative number as no longer so.
-func (w *Window) Add(bytes int) { w.inFlight += bytes }
+// Add counts bytes as pending, or with a negative number as no longer so.
+func (w *Window) Add(bytes int) { w.pending += bytes }
 
 // Limited reports whether there is a bound.
 func (w *Window) Limited() bool { return w.limit > 0 }
@@ -21,30 +25,42 @@ func (w *Window) Fullness() float64 {
 	if !w.Limited() {
 		return 0
 	}
-	return float64(w.inFlight) / float64(w.limit)
+	return float64(w.pending) / float64(w.limit)
 }
 
-// Refused narrows the window by a quarter, once for all the refusals of one NodeTime.
-func (w *Window) Refused(now Instant) {
-	switch {
-	case !w.Limited():
-		w.limit, w.cutAt = max(w.inFlight/2, 1), now
-	case now-w.cutAt >= NodeTime:
-		w.limit, w.cutAt = max(min(w.limit, w.inFlight)*3/4, 1), now
+// Refused narrows the window to what the node has taken. The bytes stay pending, and wait for MayResend.
+func (w *Window) Refused(now Instant, bytes int) {
+	w.refused, w.refusedAt = w.refused+bytes, now
+	taken := max(w.pending-w.refused, 1)
+	if !w.Limited() || taken < w.limit {
+		w.limit = taken
+	}
+	if now >= w.resumeAt {
+		w.pause = Backoff(w.pause)
+		w.resumeAt = now + w.pause
 	}
 }
+
+// MayResend reports whether there is room for a refused batch.
+func (w *Window) MayResend(now Instant) bool {
+	return now >= w.resumeAt && w.pending-w.refused < w.limit
+}
+
+// Resent notes that refused bytes no longer wait.
+func (w *Window) Resent(bytes int) { w.refused -= bytes }
 
 // Served widens a full window, the faster the longer ago it was narrowed. So it stays near the node's capacity while
 // refusals go on, and doubles with each round trip well before the calls that wait for it expire.
 func (w *Window) Served(now Instant, bytes int) {
+	w.pause = 0
 	if w.Fullness() >= 1 {
-		w.limit += int(float64(bytes) * min(float64(max(now-w.cutAt, 0))/float64(MaxWait/4), 1))
+		w.limit += int(float64(bytes) * min(float64(max(now-w.refusedAt, 0))/float64(calmAfter), 1))
 	}
 }
 
-// Relax lifts the bound once the node has refused nothing for a while. Call it only while no call waits for room.
+// Relax lifts the bound once the node has refused nothing for a while. Call it only while nothing waits for room.
 func (w *Window) Relax(now Instant) {
-	if now-w.cutAt > Memory {
+	if now-w.refusedAt > calmAfter {
 		w.limit = 0
 	}
 }

@@ -95,12 +95,11 @@ func (b *batch) answered(reply *wire.Reply, from *peer) {
 		b.failRefusedChecks(reply, from)
 	}
 	switch {
+	case reply.Congested:
+		b.noteRefusal(from.refusal(reply))
+		w.congested(b, from.id)
 	case reply.Status == wire.Overloaded:
-		if reply.Congested {
-			w.congested(&b.trip, from.id)
-		} else {
-			b.leaveWindow() // sending less would not help
-		}
+		b.leaveWindow() // sending less would not help
 		b.pushedBack(from.refusal(reply))
 	case reply.Status == wire.WrongSchema:
 		w.retire(&b.trip)
@@ -193,12 +192,15 @@ func (b *batch) applied(outcomes []byte) {
 	b.pushedBack(codec.Outcome(outcomes[first]).Err())
 }
 
+func (b *batch) noteRefusal(reason *api.Error) {
+	b.writer.client.counters.pushedBack.Add(uint64(len(b.members)))
+	b.refusal, b.small, b.asked, b.pause = reason, false, 0, flow.Backoff(b.pause)
+}
+
 // pushedBack sends the batch again after a growing pause, if there is room to wait.
 func (b *batch) pushedBack(reason *api.Error) {
 	w := b.writer
-	w.client.counters.pushedBack.Add(uint64(len(b.members)))
-	b.refusal, b.small, b.replyWithin = reason, false, 0
-	b.pause = flow.Backoff(b.pause)
+	b.noteRefusal(reason)
 	if !b.wanted() || !w.rest(b, b.pause) {
 		w.fail(b, reason)
 	}

@@ -17,7 +17,9 @@ type nodeQueue struct {
 	// listed says that it is among the writer's filling.
 	listed bool
 
-	window  flow.Window
+	window flow.Window
+	// refused are batches to be sent again, which go before the waiting calls.
+	refused []refusedBatch
 	waiting flow.Waitlist[waitingCall]
 }
 

@@ -312,16 +312,14 @@ func (l *lane) discard(r request) bool {
 // rest holds back a request that a node refused as overloaded, and reports
 // whether there was room. The room is small, and apart from the shard's share,
 // so that a hot entity's retries neither swamp the node nor crowd out its neighbours.
-// A request that a window counts needs none, since the window holds new calls back.
 func (l *lane) rest(r request, pause time.Duration) bool {
 	t := r.travels()
 	g := &l.gates[t.shard]
 	limit := l.client.config.MaxPendingBytes
-	if t.window == nil && (g.resting > limit/256 || l.pending > limit/2) {
+	if g.resting > limit/256 || l.pending > limit/2 {
 		return false
 	}
 	g.resting += t.bytes
-	t.asked = 0
 	t.restUntil = now() + pause/2 + rand.N(pause)
 	l.resting = append(l.resting, r)
 	return true

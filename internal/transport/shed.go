@@ -15,17 +15,40 @@ type waitingCall struct {
 
 var errShed = api.Errorf(api.CodeOverloaded, "the cluster has more writes than it can save, and this one was not sent")
 
-// congested takes note of a batch that a node has refused because it is behind.
-func (w *writer) congested(t *trip, node shardmap.NodeID) {
+// refusedBatch has its size beside it, since a late reply to an earlier try may yet take it out of the window.
+type refusedBatch struct {
+	*batch
+	bytes int
+}
+
+// congested keeps a batch that a node has refused because it is behind.
+func (w *writer) congested(b *batch, node shardmap.NodeID) {
 	q := w.queueOf(node)
-	if t.window != &q.window {
-		t.leaveWindow()
-		t.countIn(&q.window, t.wireBytes)
+	if b.window != &q.window {
+		b.leaveWindow()
+		b.countIn(&q.window, b.wireBytes)
 	}
 	if !q.window.Limited() {
 		w.limited = append(w.limited, q)
 	}
-	q.window.Refused(now())
+	q.window.Refused(now(), b.windowBytes)
+	q.refused = append(q.refused, refusedBatch{b, b.windowBytes})
+}
+
+func (w *writer) resendRefused(t instant, q *nodeQueue) {
+	for len(q.refused) > 0 {
+		b := q.refused[0]
+		gone := w.discard(b.batch)
+		if !gone && (!q.window.MayResend(t) || !w.mayResend(t, &b.trip)) {
+			return
+		}
+		q.refused[0], q.refused = refusedBatch{}, q.refused[1:]
+		q.window.Resent(b.bytes)
+		if !gone {
+			w.client.counters.retries.Add(1)
+			w.submit(b.batch)
+		}
+	}
 }
 
 // waitForRoom keeps a call back if it needs a node whose window is full. It waits for the fullest.
@@ -63,13 +86,14 @@ func (w *writer) shedExpired(t instant, q *nodeQueue) {
 func (w *writer) releaseWaiting(t instant) {
 	for _, q := range w.limited {
 		w.shedExpired(t, q)
+		w.resendRefused(t, q)
 		for !q.waiting.Empty() && q.window.Fullness() < 1 {
 			if c := q.waiting.Next(t); c.state == callWaiting {
 				w.add(t, c.writeCall, c.encoded)
 			}
 		}
 		q.Backlogged = !q.waiting.Empty()
-		if !q.Backlogged {
+		if !q.Backlogged && len(q.refused) == 0 {
 			q.window.Relax(t)
 		}
 	}

@@ -46,6 +46,7 @@ type crowdConn struct {
 	queue    flow.SendQueue
 	gathered []*crowdUpdate
 	window   flow.Window
+	refused  []*crowdUpdate
 	waiting  flow.Waitlist[*crowdEvent]
 
 	replies flow.Replies
@@ -64,7 +65,7 @@ type crowdUpdate struct {
 	event   *crowdEvent
 	shard   shardID
 	command []byte
-	pause   time.Duration
+	resent  bool
 	// replyBy is on the node's clock.
 	replyBy time.Duration
 }
@@ -156,11 +157,12 @@ func (l *crowdClient) progress() {
 			l.shed++
 			l.callers.Answered(now)
 		}
+		k.resendRefused()
 		for !k.waiting.Empty() && k.window.Fullness() < 1 {
 			l.gather(k.waiting.Next(now))
 		}
 		k.queue.Backlogged = !k.waiting.Empty()
-		if !k.queue.Backlogged {
+		if !k.queue.Backlogged && len(k.refused) == 0 {
 			k.window.Relax(now)
 		}
 	}
@@ -259,7 +261,7 @@ func (u *crowdUpdate) acknowledged() {
 	k.inFlight--
 	k.window.Served(now, len(u.command))
 	k.window.Add(-len(u.command))
-	k.budget.Served(now, u.pause > 0)
+	k.budget.Served(now, u.resent)
 	if u.event.unsaved--; u.event.unsaved == 0 {
 		k.saved++
 		k.callers.Answered(now)
@@ -268,16 +270,30 @@ func (u *crowdUpdate) acknowledged() {
 
 func (u *crowdUpdate) refused() {
 	u.conn.c.stats["writes refused as too many"]++
-	u.conn.window.Refused(u.conn.c.now)
-	u.pause = flow.Backoff(u.pause)
-	u.conn.c.after(u.conn.c.between(u.pause/2, u.pause*3/2), u.resend)
+	u.conn.window.Refused(u.conn.c.now, len(u.command))
+	u.resent, u.conn.refused = true, append(u.conn.refused, u)
+	if len(u.conn.refused) == 1 {
+		u.conn.tick()
+	}
 }
 
-func (u *crowdUpdate) resend() {
-	if k := u.conn; k.budget.Spend(k.c.now) {
-		k.send([]*crowdUpdate{u}, 0)
-	} else {
-		k.c.after(flow.Round, u.resend)
+func (k *crowdConn) tick() {
+	if len(k.refused) > 0 {
+		k.c.after(flow.Round/2, func() {
+			k.progress()
+			k.tick()
+		})
+	}
+}
+
+func (k *crowdConn) resendRefused() {
+	count := 0
+	for ; count < len(k.refused) && k.window.MayResend(k.c.now) && k.budget.Spend(k.c.now); count++ {
+		k.window.Resent(len(k.refused[count].command))
+	}
+	if count > 0 {
+		k.send(k.refused[:count:count], flow.MaxBacklog)
+		k.refused = k.refused[count:]
 	}
 }
 
