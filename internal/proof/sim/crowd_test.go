@@ -41,10 +41,10 @@ func TestWithoutFaultsEveryWriteIsAnsweredByItsDeadline(t *testing.T) {
 
 func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	if testing.Short() {
-		t.Skip("simulates fifty thousand events")
+		t.Skip("simulates two hundred thousand events")
 	}
 	const payloadBytes, updateBytes = 1000, 1050
-	slow := crowded.with(func(s *shape) { s.applyPerByte = 400 * time.Nanosecond })
+	slow := crowded.with(func(s *shape) { s.applyPerByte = 100 * time.Nanosecond })
 	// Each of the three nodes applies every update.
 	capacity := float64(time.Second) / float64(slow.applyPerByte*updateBytes*updatesPerEvent)
 	for _, clients := range []int{2, 200} {
