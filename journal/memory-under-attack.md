@@ -62,5 +62,8 @@ Our guess for the large posts was the bodies. Heap profiles showed four other th
 - A post's strings are copied four times on their way, and were charged twice. Answers weren't charged at all.
 - Go lets the heap double. A limit on the collector alone took the peak from 716 MiB to 448.
 
+The bounds add up. Each test passed alone, but all the loads at once took a node to 440 MiB, against the 318 that we had
+written down. We halved the two bounds on connections, and the documentation now gives the sum too. The default budget leaves room for it.
+
 Closing the connection that passes the shared bound would punish whoever came last, while those that stall stay. So the
 longest silent are closed.

@@ -11,7 +11,7 @@ const (
 	idleBufferBytes = 16 << 10
 	// maxBufferedBytes bounds the unfinished requests and untaken replies of all connections together,
 	// apart from the requests that reserve their memory.
-	maxBufferedBytes = 64 << 20
+	maxBufferedBytes = 32 << 20
 )
 
 // bufferedConn is a connection that may hold memory while it waits for its client.

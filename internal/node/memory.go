@@ -10,18 +10,16 @@ import (
 // Beside its budget a node needs leastWorkingMemory and 1/workingShare of the budget, for requests,
 // answers, log entries on their way, and garbage.
 const (
-	leastWorkingMemory = 256 << 20
+	leastWorkingMemory = 384 << 20
 	workingShare       = 8
 )
-
-// WorkingMemory returns the most that a node takes beside its entities and IDs.
-func WorkingMemory(budget int64) int64 { return leastWorkingMemory + budget/workingShare }
 
 // LimitHeap makes the collector keep garbage within the working memory. By default it lets the heap double, and
 // so doubles whatever large requests hold. It is for a process that runs one node. A lower GOMEMLIMIT stands.
 func LimitHeap(budget int64) {
-	const outsideHeap = 64 << 20 // the program's text, the pool's spare pages, and what a collection overshoots
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), WorkingMemory(budget)-outsideHeap))
+	// Garbage gets far less than all, since what is live can pass the limit, and the program and the pool take some too.
+	const heapBytes = leastWorkingMemory / 2
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heapBytes+budget/workingShare))
 }
 
 // DefaultMemoryBudget leaves a quarter of the container's or machine's memory to the working memory, sockets and

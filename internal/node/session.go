@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	largeRequestBytes   = 3 * wire.MaxMessageBytes
+	largeRequestBytes   = wire.MaxMessageBytes * 3 / 2
 	largeRequestTimeout = 10 * time.Second
 )
 

@@ -81,7 +81,7 @@ func (s *Survey) sumUp(status *admin.Status) {
 	case counts[admin.Waiting] > 0:
 		status.Condition, status.Summary = admin.Waiting, fmt.Sprintf("Waiting: %d of %d shards.", counts[admin.Waiting], all)
 	case counts[admin.Degraded] > 0:
-		status.Condition, status.Summary = admin.Degraded, fmt.Sprintf("Every shard serves, %d of %d with a copy missing.", counts[admin.Degraded], all)
+		status.Condition, status.Summary = admin.Degraded, fmt.Sprintf("Every shard serves, %d of %d degraded.", counts[admin.Degraded], all)
 	case status.Catalog.Condition == admin.Waiting || status.Catalog.Condition == admin.Degraded:
 		status.Condition, status.Summary = admin.Degraded, "Every shard serves, but the catalog lacks copies."
 	case toMove > 0 || status.CopiesToMake > 0:
@@ -103,7 +103,7 @@ func (s *Survey) sumUp(status *admin.Status) {
 	if status.Catalog.Condition == admin.Waiting {
 		status.Notes = append(status.Notes, "Reads, writes and failovers don't need the catalog. Moves, imports and changes to the cluster do.")
 	}
-	status.Notes = slices.Concat(status.Notes, s.nodeNotes(wayOut == ""), groupNotes(groups, admin.Degraded, "lacks a copy", "lack a copy"))
+	status.Notes = slices.Concat(status.Notes, s.nodeNotes(wayOut == ""), groupNotes(groups, admin.Degraded, "is degraded", "are degraded"))
 	if status.Condition != admin.Moving {
 		status.Notes = append(status.Notes, PlacementWarnings(s.m)...)
 	}

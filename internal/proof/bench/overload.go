@@ -10,9 +10,12 @@ import (
 	"github.com/latelydb/lately/internal/proof/bench/report"
 )
 
-// writeSearchStep is the length of each step in the search for the capacity in
-// writes. Short steps can only find too high a capacity, which flatters nothing.
-const writeSearchStep = 10 * time.Second
+// The capacity in writes is the most that the nodes keep up with: in a step of writeSearchStep they fall less than
+// keepingUp behind. A limit on latency would give a lower one, and so flatter the share that is saved under overload.
+const (
+	writeSearchStep               = 10 * time.Second
+	keepingUp       report.Millis = 500
+)
 
 func peakDefaults(o *options, given func(string) bool) {
 	if !given("peak-factor") {
@@ -83,7 +86,7 @@ func overload(ctx context.Context, c *conductor) (*report.Summary, error) {
 }
 
 // findWriteCapacity searches from --bot-rate for the most events a second that
-// are all acknowledged within the limit, beside the ordinary traffic.
+// are all acknowledged without a growing backlog, beside the ordinary traffic.
 func (c *conductor) findWriteCapacity(ctx context.Context) (float64, error) {
 	defer func(t traffic) { c.traffic = t }(c.traffic)
 	c.BotAfter, c.BotFor, c.Duration = 0, 0, writeSearchStep
@@ -94,7 +97,7 @@ func (c *conductor) findWriteCapacity(ctx context.Context) (float64, error) {
 			return false, err
 		}
 		acks := run.Attack.Acks.Slice(1, len(run.Attack.Acks)).Total() // connections open in the first second
-		held := acks.Quantile(0.99) <= report.AckLimit && acks.Failed() == 0 && run.Attack.Skipped == 0
+		held := acks.Quantile(0.99) <= keepingUp && acks.Failed() == 0 && run.Attack.Skipped == 0
 		fmt.Fprintf(c.out, "%7.0f events/s, %s: acknowledgement p99 %v, %d failed, %d not sent; %.2f cores; held: %t\n",
 			c.BotRate, c.Callers, acks.Quantile(0.99), acks.Failed(), run.Attack.Skipped, summary.ServerCoresUsed, held)
 		if !held {
@@ -103,7 +106,7 @@ func (c *conductor) findWriteCapacity(ctx context.Context) (float64, error) {
 		return held, nil
 	})
 	if err == nil && capacity == 0 {
-		err = fmt.Errorf("no rate of writes was held within %v: give --write-capacity", report.AckLimit)
+		err = fmt.Errorf("no rate of writes was held within %v: give --write-capacity", keepingUp)
 	}
 	return math.Ceil(capacity), err
 }

@@ -25,7 +25,7 @@ const (
 	patience = time.Minute
 )
 
-// workingMemory is what docs/operations.md allows a node beside its entities and IDs, whatever clients do.
+// workingMemory is what docs/operations.md allows a node beside its entities and IDs, under any one kind of abuse.
 func workingMemory(budget int) int { return 256*mib + budget/8 }
 
 // subject is a cluster with ordinary traffic on it.

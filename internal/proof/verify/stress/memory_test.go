@@ -5,6 +5,7 @@ package stress
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -198,6 +199,46 @@ func TestLargePosts(t *testing.T) {
 			s.finish()
 		})
 	}
+}
+
+// TestEveryKindAtOnce aims stalled requests, large posts and large answers at one node together.
+func TestEveryKindAtOnce(t *testing.T) {
+	const duration, allowedMore = 4 * time.Second, 128 * mib
+	budget := 256 * mib
+	options := withBudget(&budget)
+	options.Schema = append(slices.Clone(examples.Tallowmere), diaryEntity...)
+	s := start(t, options)
+	s.fillDiary(s.client())
+	body, fields := []byte(`{"events":[`), tinyFields(200)
+	for i := range 10_000 {
+		body = fmt.Appendf(body, `{"id":"%d","time":%d,"account_id":"a%d"%s},`, i, time.Now().UnixMilli(), i%100, fields)
+	}
+	body = append(body[:len(body)-1], "]}"...)
+
+	var callers sync.WaitGroup
+	until := time.Now().Add(duration)
+	for held, count := range map[int]int{250 << 10: 400, 15 * mib: 6} {
+		unfinishedFrame := append(binary.LittleEndian.AppendUint32(nil, uint32(held+1)), make([]byte, held)...)
+		for range count {
+			conn := s.upgrade(0)
+			s.must(conn.SetDeadline(until))
+			callers.Go(func() { _, _ = conn.Write(unfinishedFrame) }) // the node may push back or hang up
+		}
+	}
+	for i := range 24 {
+		callers.Go(func() {
+			for time.Now().Before(until) {
+				if i < 4 {
+					s.postStatus(0, "/v1/events", body)
+				} else {
+					s.readDiaryOverHTTP()
+				}
+			}
+		})
+	}
+	callers.Wait()
+	s.checkPeakMemory(diaryPages*1000*3 + workingMemory(budget) + allowedMore)
+	s.finish()
 }
 
 func tinyFields(count int) (text string) {
