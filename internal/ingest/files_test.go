@@ -78,6 +78,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"apostrophe":         replaced("007", "'007"),
 		"minus sign":         replaced("-5", "\u22125"),
 		"index column":       replaced("id,time", ",id,time", "\ne", "\n7,e"),
+		"pzstd":              "\x50\x2a\x4d\x18\x04\x00\x00\x00size" + string(packer.EncodeAll([]byte(clean), nil)),
 		"JSON array":         "[" + strings.Join(reference.events, ",") + "]",
 		"pretty array":       "[\r\n" + strings.ReplaceAll(strings.Join(reference.events, ","), `,"`, ",\r\n  \"") + "\r\n]\r\n",
 		"pretty objects":     strings.ReplaceAll(strings.Join(reference.events, "\n"), `{"`, "{\n  \""),

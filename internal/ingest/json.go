@@ -45,6 +45,7 @@ type jsonNode struct {
 type jsonSource struct {
 	node  *jsonNode // set even if the value was null
 	match match
+	rival *jsonNode // fits as well, and has another value
 }
 
 const (
@@ -77,9 +78,27 @@ func (j *jsonWalker) read(record string, samples *[]sample) error {
 	if invalid := j.cursor.Finish(); invalid != nil {
 		return errors.New(invalid.Message)
 	}
+	j.doubt = j.findDoubt()
+	return nil
+}
+
+func (j *jsonWalker) findDoubt() error {
+	for i := range j.sources {
+		switch source := &j.sources[i]; {
+		case source.rival == nil || i == j.dateSlot:
+		case source.rival == source.node:
+			return fmt.Errorf("%s: is given twice, with different values", j.slots[i].name)
+		default:
+			return fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename or --ignore",
+				api.Quote(source.node.name), api.Quote(source.rival.name), j.slots[i].name)
+		}
+	}
 	for _, node := range j.namesakes {
-		if j.sources[node.namesake].node == nil && j.doubt == nil {
-			j.doubt = errNamesake(node.name, &j.slots[node.namesake])
+		s := &j.slots[node.namesake]
+		// A null under a name that the user gave settles it.
+		isSettled := len(s.columns) > 0 && j.sources[node.namesake].node != nil
+		if j.inputs[node.namesake].IsAbsent() && !isSettled {
+			return errNamesake(node.name, s)
 		}
 	}
 	return nil
@@ -161,13 +180,9 @@ func (j *jsonWalker) put(node *jsonNode, value api.Value) {
 				source.node = node
 			}
 		case f.match > source.match:
-			*source, j.inputs[f.slot].Value = jsonSource{node, f.match}, value
-		case f.match < source.match || value == j.inputs[f.slot].Value || f.slot == j.dateSlot:
-		case source.node == node:
-			j.doubt = fmt.Errorf("%s: is given twice, with different values", j.slots[f.slot].name)
-		default:
-			j.doubt = fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename or --ignore",
-				api.Quote(source.node.name), api.Quote(node.name), j.slots[f.slot].name)
+			*source, j.inputs[f.slot].Value = jsonSource{node: node, match: f.match}, value
+		case f.match == source.match && value != j.inputs[f.slot].Value:
+			source.rival = node
 		}
 	}
 }

@@ -16,13 +16,13 @@ const paid = `{"id":"e","time":"2027-01-04T22:00:00Z","type":"payment","amount":
 
 func TestEveryWayToSayWhereAValueIs(t *testing.T) {
 	for text, args := range map[string]string{
-		`{"uuid":"e","at":1799100000,"type":"payment","sum":{"cents":5},"cards":[{"n":"b"},{"n":"c"}]}`:       "--rename uuid=id,at=time,sum.cents=amount,cards.1.n=card_id --time-format seconds",
-		`{"id":"e","time":1799100000000,"type":"payment","amount":{"value":5},"card":{"id":"c"}}`:             "--rename amount.value=amount",
-		`{"payload":{"after":{"id":"e","time":1799100000000,"amount":5,"cardId":"c"},"before":{"amount":4}}}`: "--flatten payload.after --set type=payment",
-		`{"id":"e","time":1799100000000,"type":"track","data":{"type":"payment","amount":5,"card_id":"c"}}`:   "--flatten data --ignore type",
-		`{"id":"e","time":1799100000000,"type":"payment","Amount":4,"amount":5,"card_id":null,"Card ID":"c"}`: "",
-		`{"id":"e","time":1799100000000,"type":"payment","amount":0.05,"cents":5,"card_id":"c","ID":{"x":1}}`: "--rename cents=amount,amt=amount",
-		"id,time,amount,cents,card.id\ne,1799100000000,0.05,5,c":                                              "--rename cents=amount --set type=payment",
+		`{"uuid":"e","at":1799100000,"type":"payment","sum":{"cents":5},"cards":[{"n":"b"},{"n":"c"}]}`:                  "--rename uuid=id,at=time,sum.cents=amount,cards.1.n=card_id --time-format seconds",
+		`{"id":"e","time":1799100000000,"type":"payment","amount":{"value":5},"card":{"id":"c"}}`:                        "--rename amount.value=amount",
+		`{"payload":{"after":{"id":"e","time":1799100000000,"amount":5,"cardId":"c"},"before":{"amount":4}}}`:            "--flatten payload.after --set type=payment",
+		`{"id":"e","time":1799100000000,"type":"track","data":{"type":"payment","amount":5,"card_id":"c"}}`:              "--flatten data --ignore type",
+		`{"id":"e","time":1799100000000,"type":"payment","Amount":4,"AMOUNT":3,"amount":5,"card_id":null,"Card ID":"c"}`: "",
+		`{"id":"e","time":1799100000000,"type":"payment","amount":0.05,"cents":5,"card_id":"c","ID":{"x":1}}`:            "--rename cents=amount,amt=amount",
+		"id,time,amount,cents,card.id\ne,1799100000000,0.05,5,c":                                                         "--rename cents=amount --set type=payment",
 	} {
 		load(t, text, flags(t, strings.Fields(args)...)).want(t, paid)
 		if text[0] != '{' {
@@ -48,6 +48,7 @@ func TestAFieldUnderAnotherNameIsNotLostSilently(t *testing.T) {
 		{"id,time,card_number,type,amount\ne,1799100000000,c,payment,5", "--rename card_number=card_id"},
 		{start + `"type":"payment","amountCents":5}`, "--rename amountCents=amount"},
 		{start + `"type":"payment","money":{"value":5}}`, "--rename money.value=amount"},
+		{start + `"type":"payment","amount":null,"data":{"amount":5}}`, "--flatten data"},
 		{start + `"type":"payment","properties":{"amount":5}}`, "--flatten properties"},
 	} {
 		load(t, c.text, Mapping{}).wantRefusal(t, c.advice)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/go-faster/jx"
@@ -27,6 +28,7 @@ type parquetReader struct {
 	file       *parquet.File
 	converters []converter // by column
 	read       *atomic.Int64
+	spare      sync.Pool // of the inputs of chunks that are done
 
 	groups  []parquet.RowGroup // those not begun
 	cursors []*parquetCursor   // by column, in the current group
@@ -86,13 +88,17 @@ func (r *parquetReader) next() (chunk, error) {
 	}
 
 	rows, first := int(min(r.left, parquetChunkRows)), int(r.done)+1
-	inputs := make([][]input, len(r.all))
+	inputs, _ := r.spare.Get().([][]input)
+	if inputs == nil {
+		inputs = make([][]input, len(r.all))
+	}
 	var group errgroup.Group
 	for i, cursor := range r.cursors {
+		inputs[i] = inputs[i][:0]
 		if slices.Contains(r.source, i) || (first == 1 && slices.Contains(r.watched, i)) {
 			group.Go(func() (err error) {
 				defer recoverDamage(&err)
-				inputs[i], err = cursor.read(rows)
+				inputs[i], err = cursor.read(inputs[i], rows)
 				return err
 			})
 		}
@@ -106,6 +112,7 @@ func (r *parquetReader) next() (chunk, error) {
 		for i := range rows {
 			r.readRow(w, inputs, i, first+i)
 		}
+		r.spare.Put(inputs) //nolint:staticcheck // one small allocation for thousands of rows
 	}, nil
 }
 
@@ -116,7 +123,7 @@ func (r *parquetReader) readRow(w *worker, inputs [][]input, index, number int) 
 		}
 	}
 	for n, column := range r.watched {
-		if inputs[column] != nil && inputs[column][index].origin == typed {
+		if len(inputs[column]) > 0 && inputs[column][index].origin == typed {
 			w.watch(r.columns, n, inputs[column][index].Value)
 		}
 	}
@@ -157,11 +164,11 @@ type parquetCursor struct {
 	buffer  []parquet.Value
 }
 
-func (c *parquetCursor) read(rows int) ([]input, error) {
+func (c *parquetCursor) read(inputs []input, rows int) ([]input, error) {
 	if c.pages == nil {
 		c.pages, c.buffer = c.chunk.Pages(), make([]parquet.Value, rows)
 	}
-	inputs := make([]input, 0, rows)
+	inputs = slices.Grow(inputs, rows)
 	for len(inputs) < rows {
 		if c.page == nil {
 			var err error

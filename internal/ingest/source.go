@@ -71,7 +71,7 @@ func (s Source) text(encodingName string, read *atomic.Int64) (io.Reader, error)
 	switch {
 	case s.startsWith("\x1f\x8b"):
 		data, err = gzip.NewReader(data)
-	case s.startsWith("\x28\xb5\x2f\xfd"):
+	case s.startsWith("\x28\xb5\x2f\xfd"), s.startsWith("\x50\x2a\x4d\x18"): // pzstd begins with a skippable frame
 		data, err = zstd.NewReader(data, zstd.WithDecoderConcurrency(1)) // so that it has no goroutines to close
 	}
 	if err != nil {
