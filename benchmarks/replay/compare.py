@@ -16,6 +16,7 @@ from pathlib import Path
 import duckdb
 
 CORES = len(os.sched_getaffinity(0))
+MEMORY_LIMIT = "24GB"  # of DuckDB, which otherwise takes most of the machine
 SECOND, MINUTE, HOUR = 1000, 60_000, 3_600_000
 
 
@@ -70,6 +71,7 @@ def measure(command: list[str | Path]) -> tuple[float, float, float]:
 def in_duckdb(sql: str) -> list[str | Path]:
     """A process of its own, so that its memory is measured alone and doesn't count toward later ones."""
     settings = f"SET threads = {CORES}; SET TimeZone = 'UTC'; SET enable_progress_bar = false; SET preserve_insertion_order = false;"
+    settings += f"SET memory_limit = '{MEMORY_LIMIT}';"
     return [sys.executable, "-c", "import duckdb, sys; duckdb.sql(sys.argv[1])", settings + sql]
 
 
@@ -80,8 +82,8 @@ def prepare(directory: Path, events: int, form: str) -> Path:
             subprocess.run(["go", "run", "./benchmarks/replay", "-events", str(events)], stdout=out, check=True)
     path = directory / f"events-{events}.{form}"
     if not path.exists():
-        order = "hash(id)" if form == "shuffled.parquet" else "time"
-        measure(in_duckdb(f"SET preserve_insertion_order = true; COPY (FROM '{csv}' ORDER BY {order}) TO '{path}'"))
+        order = "ORDER BY hash(id)" if form == "shuffled.parquet" else ""
+        measure(in_duckdb(f"SET preserve_insertion_order = true; COPY (FROM '{csv}' {order}) TO '{path}'"))
     return path
 
 

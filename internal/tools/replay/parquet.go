@@ -16,12 +16,18 @@ import (
 type parquetTable struct {
 	columns []column
 	mu      sync.Mutex // guards file
-	file    *parquet.Writer
+	file    *parquet.GenericWriter[any]
 }
 
 func newParquetTable(out io.Writer, columns []column, _ string) table {
 	root := parquet.NewSchema("replay", groupOf(columns))
-	return &parquetTable{columns: columns, file: parquet.NewWriter(out, root, parquet.Compression(&parquet.Snappy))}
+	options := []parquet.WriterOption{root, parquet.Compression(&parquet.Snappy)}
+	for _, path := range root.Columns() {
+		if len(path) > 1 { // readers don't skip pages by what is inside lists
+			options = append(options, parquet.SkipPageBounds(path...))
+		}
+	}
+	return &parquetTable{columns: columns, file: parquet.NewGenericWriter[any](out, options...)}
 }
 
 func (t *parquetTable) close() error { return t.file.Close() }

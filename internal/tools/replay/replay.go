@@ -49,7 +49,7 @@ type Options struct {
 }
 
 // DefaultBufferBytes makes a sorted run long enough for large reads, and costs little on a machine with many cores.
-const DefaultBufferBytes = 16 << 20
+const DefaultBufferBytes = 8 << 20
 
 // Summary says what became of the input.
 type Summary struct {

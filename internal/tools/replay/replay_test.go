@@ -47,7 +47,7 @@ e5,2020-01-01T10:11:00.000Z,,,,,,2,,,saved,
 
 func TestParquetHasTypedColumnsInOrder(t *testing.T) {
 	file := run(t, shopSchema, Options{Check: "wide", Labels: []string{"fraud:bool"}, AskFirst: true, Output: "out.parquet"}, unsorted).text(t)
-	reader := parquet.NewReader(strings.NewReader(file))
+	reader := parquet.NewGenericReader[any](strings.NewReader(file))
 	var got []string
 	for _, field := range reader.Schema().Fields() {
 		got = append(got, field.Name()+" "+field.Type().String())
