@@ -50,6 +50,9 @@ type Served struct {
 	// RefusingWrites says that the shard is turning events away. The answer has all that
 	// was acknowledged, but events that were sent lately may not have been.
 	RefusingWrites bool
+	// StreamLag is how far behind the slowest stream is: the answer has every record that reached
+	// its stream longer ago than this. It is zero only if the cluster consumes no stream.
+	StreamLag time.Duration
 }
 
 // The roles in which a copy answers.

@@ -213,7 +213,7 @@ paths:
                 required: [name, rights]
                 properties:
                   name: {type: string}
-                  rights: {type: array, items: {type: string, enum: [admin, read, write]}}
+                  rights: {type: array, items: {type: string, enum: [admin, read, stream, write]}}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/schema:
@@ -388,6 +388,7 @@ components:
         schema_version: {type: integer, description: The version whose definition of the check was used.}
         at: {type: string, format: date-time, description: The cluster's clock when it answered.}
         staleness_ms: {type: integer, minimum: 1, maximum: 2000, description: The most of any secondary that answered.}
+        stream_lag_ms: {type: integer, description: How far behind the slowest stream is. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while any shard that answered is turning events away.}
         result: {$ref: "#/components/schemas/Result"}
     Question:
@@ -442,6 +443,7 @@ components:
         epoch: {type: integer, format: int64}
         position: {type: integer, format: int64}
         staleness_ms: {type: integer, minimum: 0, maximum: 2000}
+        stream_lag_ms: {type: integer, description: How far behind the slowest stream is on this shard. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while the shard is turning events away.}
 
     Error:

@@ -35,7 +35,7 @@ func newTokenCommand() *cobra.Command {
 			return err
 		}),
 	}
-	create.Flags().StringSliceVar(&rights, "rights", nil, "any of read, write and admin; admin includes the others")
+	create.Flags().StringSliceVar(&rights, "rights", nil, "any of read, write, stream and admin; admin includes the others")
 
 	list := &cobra.Command{
 		Use: "list", Short: "List the tokens' names and rights", Args: cobra.NoArgs,

@@ -6,24 +6,28 @@ import (
 
 // batchState decides what becomes of the updates of the batch that is being applied.
 type batchState struct {
-	live    bool
-	chunk   codec.ChunkHeader // unless it is live
-	refused bool              // all its updates get refusal
+	kind    codec.Kind
+	chunk   codec.ChunkHeader // of an import
+	stream  streamCommand
+	refused bool // all its updates get refusal
 	refusal codec.Outcome
 	again   bool // it is a chunk that the shard has taken before
 }
 
 func (b *batchState) open(shard *Shard, h *codec.BatchHeader, screened screening) {
-	b.live, b.chunk, b.refused, b.again = h.Kind == codec.KindLive, h.Chunk, true, false
+	b.kind, b.chunk, b.refused, b.again = h.Kind, h.Chunk, true, false
 	switch st := shard.store; {
-	case !shard.serving(), !b.live && b.chunk.Rules() > st.rules:
+	case !shard.serving(), b.kind == codec.KindImport && b.chunk.Rules() > st.rules:
 		b.refusal = codec.Unavailable
 	case h.Version != st.schema.Version:
 		b.refusal = codec.WrongSchema
 	case st.ids.len()+uint64(h.Count) > maxIDs:
 		b.refusal = codec.Overloaded
-	case b.live:
+	case b.kind == codec.KindLive:
 		b.refused, st.wroteAt = false, st.stamp
+	case b.kind == codec.KindStream:
+		b.refusal = b.stream.open(st, h.Progress, h.Count)
+		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
 	default:
 		b.refusal = b.openImport(st, screened)
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
@@ -35,15 +39,17 @@ func (b *batchState) apply(st *store, u *update, s *slot, line *idLine) codec.Ou
 	if b.refused {
 		return b.refusal
 	}
-	if u.key == nil {
+	sound := u.key != nil
+	if sound && (s == nil || *s == 0 || !hasKey(st.pool.Mem(s.ref()), u.key)) {
+		s = st.find(u.key, u.hash)
+		sound = s != nil || st.owns(u.key)
+	}
+	switch {
+	case b.kind == codec.KindStream:
+		return b.stream.apply(st, u, sound, s, line)
+	case !sound:
 		return codec.Invalid
-	}
-	if s == nil || *s == 0 || !hasKey(st.pool.Mem(s.ref()), u.key) {
-		if s = st.find(u.key, u.hash); s == nil && !st.owns(u.key) {
-			return codec.Invalid
-		}
-	}
-	if !b.live {
+	case b.kind == codec.KindImport:
 		return b.applyImported(st, u, s, line)
 	}
 	outcome := st.admitLive(u, line)
@@ -77,12 +83,17 @@ func (st *store) admitLive(u *update, line *idLine) codec.Outcome {
 
 // recognise returns Duplicate or IDConflict for a remembered ID, and otherwise the given outcome.
 func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
-	at, found := st.ids.find(u.id)
+	ids := &st.ids
+	at, found := ids.find(u.id)
+	if !found && st.backlogged {
+		ids = &st.streams.backlog
+		at, found = ids.find(u.id)
+	}
 	if !found {
 		return otherwise
 	}
-	held := st.ids.at(at).fingerprint
-	if held == u.id.fingerprint || at < st.ids.fieldsSince || (st.rules >= codec.RulesV2 && held == u.datedFingerprint()) {
+	held := ids.at(at).fingerprint
+	if held == u.id.fingerprint || at < ids.fieldsSince || (st.rules >= codec.RulesV2 && held == u.datedFingerprint()) {
 		return codec.Duplicate
 	}
 	return codec.IDConflict

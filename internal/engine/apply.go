@@ -155,6 +155,7 @@ func (a *Applier) control(job *Job, command []byte, last bool) {
 	shard.store.scratch = &a.scratch
 	a.begin(job)
 	job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
+	shard.publishStreams()
 	if last {
 		shard.index = job.Index
 	}
@@ -235,6 +236,9 @@ func (a *Applier) take(p *piece) {
 		}
 		job.Outcomes[taken+n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
 	}
+	if p.header.Kind == codec.KindStream {
+		job.Shard.publishStreams()
+	}
 	if p.closes {
 		job.Shard.index = job.Index
 	}
@@ -256,6 +260,6 @@ func (j *Job) stamp() int64 { return min(max(j.Stamp, 0), api.MaxTimeMillis) }
 
 func (st *store) advance(stamp int64) {
 	if st.stamp = max(st.stamp, stamp); st.parsedSchema != nil {
-		st.ids.expire(st.stamp, st.rememberIDs)
+		st.expireIDs()
 	}
 }

@@ -46,6 +46,14 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Unavailable
 	case c.Kind == codec.KindErase:
 		return st.erase(c.Data)
+	case c.Kind > codec.KindRepair && st.rules < codec.RulesV2:
+		return codec.Invalid
+	case c.Kind == codec.KindOpenStream:
+		return st.openStream(&c.Stream, c.Number)
+	case c.Kind == codec.KindRetireStream:
+		return st.retireStream(string(c.Data))
+	case c.Kind == codec.KindAdvanceStream:
+		return new(streamCommand).open(st, c.Data, 0)
 	case c.Kind == codec.KindRepair:
 		return st.applyRepair(&c.Step)
 	default:
@@ -78,6 +86,8 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	st.wroteAt, st.erasedUpTo = min(st.wroteAt, stamp), min(st.erasedUpTo, stamp)
 	st.ahead.assume(min(st.newest, present))
 	st.ids.rewind(stamp)
+	st.streams.rewind(stamp)
+	st.reviewStreams()
 	st.stamp, st.newest = stamp, min(st.newest, present)
 	return codec.Saved
 }

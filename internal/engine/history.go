@@ -131,7 +131,7 @@ const (
 
 func (st *store) filling(o *object) bool {
 	h := st.history(o)
-	return h.fill != nil && o.horizon(st.stamp) < h.fedFrom && (h.fillUntil == 0 || st.stamp <= h.fillUntil)
+	return h.fill != nil && o.horizon(st.stamp) < h.fedFrom && (h.fillUntil == 0 || st.idClock() <= h.fillUntil)
 }
 
 // noteFill reports whether the object is being filled and holds the update already. If not, it notes that it is about to.
@@ -155,9 +155,9 @@ func (st *store) noteFill(o *object, u *update, mode fillMode) (held bool) {
 	return held && mode != rewriteInFill
 }
 
-// idTables lists the shard's ID memory, then the objects' fills.
+// idTables lists the shard's two memories of IDs, then the objects' fills.
 func (st *store) idTables() []*idTable {
-	tables := []*idTable{&st.ids.idTable}
+	tables := []*idTable{&st.ids.idTable, &st.streams.backlog.idTable}
 	for _, h := range st.histories {
 		if h.fill != nil {
 			tables = append(tables, h.fill)

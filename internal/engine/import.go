@@ -145,8 +145,8 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *slot, line *id
 
 // admitImported takes note of an imported update whose ID is new, and then returns Saved.
 func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) codec.Outcome {
-	// A live retry can still bring a recent event, whatever the sender vouches for.
-	remember := !c.Unique || u.time >= st.stamp-maxLateness
+	// A live retry or a stream can still bring a recent event, whatever the sender vouches for.
+	remember := !c.Unique || u.time >= st.settled(st.stamp)
 	if remember {
 		dated := *u
 		dated.id.fingerprint = u.datedFingerprint()
@@ -221,7 +221,7 @@ func (st *store) fill(c *codec.ChunkHeader, u *update, s *slot) codec.Outcome {
 	}
 	u.inputs = lacking
 	mode := noteInFill
-	if c.Unique {
+	if c.Unique && (!st.streaming || u.time < st.settled(st.stamp)) {
 		mode = lookInFill
 	}
 	if held := st.write(u, s, mode); len(inputs) > 0 && held == len(lacking) {

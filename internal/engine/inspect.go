@@ -9,7 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// inspect answers the questions that import and repair ask of a whole shard.
+// inspect answers the questions that import, repair and consumers ask of a whole shard.
 func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	q, err := codec.ParseInspection(query)
 	switch {
@@ -19,6 +19,8 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		return nil, ErrUnavailable
 	case q.Kind == codec.InspectLedger:
 		return st.describeLedger(now).AppendTo(dst), nil
+	case q.Kind == codec.InspectStreams:
+		return st.describeStreams(now).AppendTo(dst), nil
 	case q.Kind == codec.InspectUpdates:
 		return st.tryUpdates(dst, q.Batch)
 	case q.Kind == codec.InspectContents:

@@ -69,14 +69,19 @@ func (st *store) enter(u *update, writer uint32, remembered bool) {
 	s := st.spanFor(u, writer)
 	s.Add(u.event, u.id.fingerprint, u.time)
 	if !remembered {
-		s.firstID = 0
+		s.firstID, st.streams.unremembered = 0, max(st.streams.unremembered, u.time)
 	} else if s.firstID > st.ids.tail {
 		s.firstID = st.ids.tail
 	}
 }
 
 // claim marks an update's time as taken without counting it, because only some of the entity's objects have it.
-func (st *store) claim(u *update, writer uint32) { st.spanFor(u, writer).firstID = 0 }
+func (st *store) claim(u *update, writer uint32) {
+	st.spanFor(u, writer).firstID = 0
+	if !st.streaming || u.time < st.settled(st.stamp) { // or else the objects' fills outlast the streams' coming
+		st.streams.unremembered = max(st.streams.unremembered, u.time)
+	}
+}
 
 // spanFor notes that an update is being taken. It returns the span for its time, which it makes or extends if need be.
 func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {

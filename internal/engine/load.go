@@ -67,6 +67,7 @@ func (s *Shard) FinishLoad() (err error) {
 		}
 		if err == nil {
 			s.index, s.store.stamp, s.restore, s.loader = l.index, l.stamp, l.restore, nil
+			s.publishStreams()
 		}
 	})
 	return err
@@ -322,7 +323,9 @@ func (st *store) loadLeaf(r *codec.Reader, thorough bool) bool {
 
 func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
 	table, number := &st.ids.idTable, r.Uvarint()
-	if number != 0 {
+	if number == backlogTable && st.rules >= codec.RulesV2 {
+		table = &st.streams.backlog.idTable
+	} else if number != 0 {
 		table = nil
 		for _, o := range st.allObjects() {
 			if uint64(o.ID) == number {
@@ -358,17 +361,26 @@ func (st *store) finishLoad() error {
 			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, t.number)
 		}
 	}
-	end := st.ids.head
-	for _, p := range st.ids.periods {
+	if err := errors.Join(st.ids.check(), st.streams.backlog.check()); err != nil {
+		return err
+	}
+	st.buildIDIndexes()
+	st.reviewStreams()
+	return nil
+}
+
+// check tests that the periods describe the IDs that were loaded.
+func (m *idMemory) check() error {
+	end := m.head
+	for _, p := range m.periods {
 		if p.end < end {
 			return fmt.Errorf("%w: its IDs are out of order", ErrCorrupt)
 		}
 		end = p.end
 	}
-	if end != st.ids.tail {
-		return fmt.Errorf("%w: it has %d IDs, and times for %d", ErrCorrupt, st.ids.len(), end-st.ids.head)
+	if end != m.tail {
+		return fmt.Errorf("%w: it has %d IDs, and times for %d", ErrCorrupt, m.len(), end-m.head)
 	}
-	st.buildIDIndexes()
 	return nil
 }
 

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"sort"
 	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // idMemory is the table of the IDs that a shard has saved lately, and knows when each may go.
@@ -31,17 +33,39 @@ const periodsPerLifetime = 128
 // remember adds an update's ID, and reports whether it was new. line is its home in the index, or nil.
 func (st *store) remember(u *update, line *idLine) bool {
 	m := &st.ids
+	if st.backlogged {
+		if _, found := st.streams.backlog.find(u.id); found {
+			return false
+		}
+	}
 	if !m.add(&u.id, line) {
 		return false
 	}
+	m.date(st.stamp, u.time, st.rememberIDs, st.streaming)
+	return true
+}
+
+// date notes when the last ID was added. If IDs may be held past their lifetime, periods grow with the oldest one's
+// age, so that there are never many.
+func (m *idMemory) date(now, eventTime, lifetime int64, mayBeHeld bool) {
 	if n := len(m.periods); n > 0 {
-		if p := &m.periods[n-1]; st.stamp-p.opened < int64(uint64(st.rememberIDs)/periodsPerLifetime) {
-			p.end, p.last, p.newest = m.tail, st.stamp, max(p.newest, u.time)
-			return true
+		if mayBeHeld {
+			lifetime = max(lifetime, now-m.periods[0].last)
+		}
+		if p := &m.periods[n-1]; now-p.opened < int64(uint64(lifetime)/periodsPerLifetime) {
+			p.end, p.last, p.newest = m.tail, now, max(p.newest, eventTime)
+			return
 		}
 	}
-	m.periods = append(m.periods, idPeriod{m.tail, st.stamp, st.stamp, u.time})
-	return true
+	m.periods, m.quiet = append(m.periods, idPeriod{m.tail, now, now, eventTime}), min(m.quiet, now)
+}
+
+// last returns the date of the newest ID, or 0.
+func (m *idMemory) last() int64 {
+	if len(m.periods) == 0 {
+		return 0
+	}
+	return m.periods[len(m.periods)-1].last
 }
 
 func (m *idMemory) expire(stamp, lifetime int64) {
@@ -49,9 +73,42 @@ func (m *idMemory) expire(stamp, lifetime int64) {
 		if m.quiet = m.periods[0].last; stamp-m.quiet <= lifetime {
 			return
 		}
-		m.head, m.forgotten = m.periods[0].end, max(m.forgotten, m.periods[0].newest)
-		m.periods = m.periods[1:]
+		m.forgetOldest()
 	}
+}
+
+// limitOverdue forgets the oldest IDs, until no more than limit are past their lifetime.
+func (m *idMemory) limitOverdue(stamp, lifetime int64, limit uint64) {
+	if m.len() <= limit {
+		return
+	}
+	overdue := sort.Search(len(m.periods), func(i int) bool { return stamp-m.periods[i].last <= lifetime })
+	for ; overdue > 0 && m.periods[overdue-1].end-m.head > limit; overdue-- {
+		m.forgetOldest()
+	}
+}
+
+func (m *idMemory) forgetOldest() {
+	m.head, m.forgotten = m.periods[0].end, max(m.forgotten, m.periods[0].newest)
+	m.periods = m.periods[1:]
+}
+
+// appendTo appends all but the IDs themselves.
+func (m *idMemory) appendTo(dst []byte) []byte {
+	dst = appendUvarints(dst, m.head, m.fieldsSince, uint64(m.forgotten), uint64(len(m.periods)))
+	for _, p := range m.periods {
+		dst = appendUvarints(dst, p.end, uint64(p.opened), uint64(p.last), uint64(p.newest))
+	}
+	return dst
+}
+
+func (st *store) readIDMemory(r *codec.Reader) idMemory {
+	m := idMemory{idTable: newIDTable(&st.idHeap, readPosition(r)), fieldsSince: readPosition(r), forgotten: readTime(r)}
+	m.periods = make([]idPeriod, r.Int(len(r.Rest())))
+	for i := range m.periods {
+		m.periods[i] = idPeriod{readPosition(r), readTime(r), readTime(r), readTime(r)}
+	}
+	return m
 }
 
 func (m *idMemory) rewind(stamp int64) {

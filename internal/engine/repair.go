@@ -23,9 +23,6 @@ type repairState struct {
 	left          codec.Inexact
 }
 
-// settled returns the time before which no live event can still be saved.
-func (st *store) settled(now int64) int64 { return max(now-maxLateness, 0) }
-
 func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 	switch {
 	case st.rules < codec.RulesV2:

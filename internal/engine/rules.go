@@ -27,5 +27,6 @@ func (st *store) upgrade() {
 	if st.parsedSchema != nil {
 		st.upgradedAt = st.stamp
 		st.beginPast(len(st.entities), st.stamp, st.newest)
+		st.streams.unremembered = st.newest
 	}
 }

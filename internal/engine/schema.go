@@ -180,7 +180,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		return codec.Invalid
 	default:
 		if st.era++; !slices.Equal(next.schema.Fields, st.schema.Fields) {
-			st.ids.fieldsSince = st.ids.tail
+			st.ids.fieldsSince, st.streams.backlog.fieldsSince = st.ids.tail, st.streams.backlog.tail
 		}
 	}
 	histories, sizes := make([]history, len(next.objects)), make([]int64, len(next.objects))

@@ -66,8 +66,9 @@ type Shard struct {
 	mu      sync.RWMutex // held for changes that a reader could see
 	store   *store
 	index   uint64
-	restore *restore // nil unless one is under way
-	loader  *loader  // nil unless Load has begun and FinishLoad hasn't succeeded
+	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
+	restore *restore     // nil unless one is under way
+	loader  *loader      // nil unless Load has begun and FinishLoad hasn't succeeded
 	pool    *Pool
 	first   store  // what store points to until it is replaced, so that one prefetch covers both
 	stores  uint64 // how often it was
@@ -105,6 +106,8 @@ type store struct {
 	sizes    []int64   // of the objects, by ordinal
 	ids      idMemory
 	past
+	// streaming says that there are streams, and backlogged that their backlog has IDs.
+	streaming, backlogged bool
 
 	placement
 	upgradedAt int64 // the stamp at which contents from RulesV1 came under later rules, or 0
@@ -118,6 +121,7 @@ type store struct {
 	completed  uint64 // serial of the latest snapshot that ran to its end
 	abandoned  bool   // the snapshot under way is the last user
 	shared     *Pool
+	streams    streams
 }
 
 type scratch struct {
@@ -138,7 +142,7 @@ func (st *store) init(pool *Pool, p placement) *store {
 		rules: codec.RulesV1, keyHasher: pool.secrets.keyHasher(), binder: newBinder(p.hasher), placement: p,
 		heap: heap{pool: pool.arena}, idHeap: idHeap{heap{pool: pool.arena}, &pool.secrets}, shared: pool,
 	}
-	st.ids.idTable = newIDTable(&st.idHeap, 0)
+	st.ids.idTable, st.streams.backlog.idTable = newIDTable(&st.idHeap, 0), newIDTable(&st.idHeap, 0)
 	return st
 }
 
@@ -254,7 +258,7 @@ func (s *Shard) Stats() Stats {
 	defer s.mu.RUnlock()
 	st := s.store
 	stats := Stats{
-		Bytes: st.bytes + st.idHeap.bytes, IDBytes: st.idHeap.bytes, IDs: int64(st.ids.len()),
+		Bytes: st.bytes + st.idHeap.bytes, IDBytes: st.idHeap.bytes, IDs: int64(st.ids.len() + st.streams.backlog.len()),
 		Entities: st.index.records - st.notes, Newest: st.newest,
 	}
 	for _, o := range st.allObjects() {

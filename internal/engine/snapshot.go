@@ -57,9 +57,12 @@ type Snapshot struct {
 // pinnedLog is the part of an ID table that is yet to be written.
 type pinnedLog struct {
 	table  *idTable
-	number uint64 // of the object whose fill it is, or 0
+	number uint64 // of the object whose fill it is, backlogTable, or 0
 	end    uint64
 }
+
+// backlogTable is no object's number.
+const backlogTable = math.MaxUint16 + 1
 
 // Snapshot takes a cut at the present index, in time that doesn't depend on the shard's size. Close it before taking
 // another.
@@ -88,6 +91,7 @@ func (s *Shard) cut() *Snapshot {
 	sn.write(itemState, nil, st.appendState(nil))
 	sn.ids = IDRange{s.stores, st.ids.head, st.ids.tail}
 	sn.pin(&st.ids.idTable, 0)
+	sn.pin(&st.streams.backlog.idTable, backlogTable)
 	for _, o := range st.allObjects() {
 		if st.history(o).fill != nil {
 			sn.pin(st.history(o).fill, uint64(o.ID))

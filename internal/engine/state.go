@@ -77,17 +77,13 @@ func (st *store) appendState(dst []byte) []byte {
 			dst = appendUvarints(dst, uint64(l.From), l.entity)
 		}
 	}
-	ids := &st.ids
-	dst = appendUvarints(dst, ids.head, ids.fieldsSince, uint64(ids.forgotten), uint64(len(ids.periods)))
-	for _, p := range ids.periods {
-		dst = appendUvarints(dst, p.end, uint64(p.opened), uint64(p.last), uint64(p.newest))
-	}
+	dst = st.ids.appendTo(dst)
 	if st.parsedSchema == nil {
 		return dst
 	}
 	dst = codec.AppendBytes(dst, st.text)
 	if st.rules >= codec.RulesV2 {
-		dst = st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp)
+		dst = st.streams.appendTo(st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp))
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
@@ -112,11 +108,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			l.From, l.entity = readTime(r), r.Uvarint()
 		}
 	}
-	ids := idMemory{idTable: newIDTable(&st.idHeap, readPosition(r)), fieldsSince: readPosition(r), forgotten: readTime(r)}
-	ids.periods = make([]idPeriod, r.Int(len(r.Rest())))
-	for i := range ids.periods {
-		ids.periods[i] = idPeriod{readPosition(r), readTime(r), readTime(r), readTime(r)}
-	}
+	ids, streamed := st.readIDMemory(r), st.streams
 	var (
 		earlier    past
 		parsed     *parsedSchema
@@ -133,6 +125,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		if format >= codec.RulesV2 {
 			upgradedAt = readTime(r)
 			earlier.readPast(r)
+			streamed = st.readStreams(r)
 		}
 	}
 	for i := range histories {
@@ -144,6 +137,8 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.newest, st.era, st.losses, st.ids = newest, era, losses, ids
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
 	st.upgradedAt, st.past, st.wholeFrom = upgradedAt, earlier, earlier.doubtsBefore
+	st.streams = streamed
+	st.reviewStreams()
 	if format < st.rules {
 		st.upgrade()
 	}

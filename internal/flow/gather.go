@@ -63,10 +63,10 @@ func NewGatherer[R any](shards int) *Gatherer[R] {
 	return &Gatherer[R]{open: make([]openEntry[R], shards), backlog: backlog{byShard: make([]int, shards)}}
 }
 
-// Admit copies a write into the next round, and reports whether there was room. Any command but live events
-// counts as an import, and may first wait for room.
+// Admit copies a write into the next round, and reports whether there was room. Any command but live events,
+// or a stream's that has caught up, counts as an import, and may first wait for room.
 func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
-	if codec.KindOf(w.Command) == codec.KindLive {
+	if codec.IsCurrent(w.Command) {
 		if !g.backlog.takesLive(now, w.Shard, len(w.Command)) || !g.fits(&w) {
 			return false
 		}

@@ -155,7 +155,7 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 		return refuse(wire.Unavailable, "neither the primary nor a majority of copies can be reached", Hold)
 	}
 
-	now := Time{WallMs: clock.WallMs()}
+	now, streamsReached := Time{WallMs: clock.WallMs()}, v.Machine.Shard.StreamsReached()
 	var err error
 	switch {
 	case len(r.Query) == 0:
@@ -192,6 +192,9 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 	case reply.Role == wire.RoleSecondary:
 		// Rounded up, with the allowance for a slow clock.
 		reply.StalenessMs = uint32(min((staleness+staleness/9)/time.Millisecond+1, 2000))
+	}
+	if streamsReached != 0 {
+		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
 	}
 	reply.Status, reply.RefusingWrites = wire.OK, g.refusesWrites(r.Shard, v, now.Mono)
 	return reply, Reply

@@ -14,7 +14,7 @@ import (
 // flush it, and neither blocks. At most one writes at a time, and takes all that has gathered.
 type outbox struct {
 	stream *socket.Stream
-	// firstRelease marks a client that would take Reply.RefusingWrites for a malformed reply.
+	// firstRelease marks a client that would take Reply.RefusingWrites or StreamLagMs for a malformed reply.
 	firstRelease bool
 	// sent is called after each write to the stream.
 	sent func()
@@ -42,7 +42,9 @@ var wideBuffers = sync.Pool{New: func() any { return new(wideBuffer) }}
 type wideBuffer [2 * flow.FullBytes]byte
 
 func (o *outbox) append(r wire.Reply) {
-	r.RefusingWrites = r.RefusingWrites && !o.firstRelease
+	if o.firstRelease {
+		r.RefusingWrites, r.StreamLagMs = false, 0
+	}
 	if len(o.waiting)+len(r.Body) > idleBufferBytes/2 && cap(o.waiting) < len(wideBuffer{}) {
 		o.waiting = append(wideBuffers.Get().(*wideBuffer)[:0], o.waiting...)
 	}

@@ -105,12 +105,16 @@ func rightFor(r *wire.Request) wire.Rights {
 	switch {
 	case r.Kind == wire.KindRead && len(r.Body) == 0:
 		return 0 // it only finds the primary
+	case r.Kind == wire.KindRead && codec.InspectsStreams(r.Body):
+		return wire.RightStream
 	case r.Kind == wire.KindRead && codec.IsInspection(r.Body):
 		return wire.RightAdmin // it lists keys
 	case r.Kind == wire.KindRead:
 		return wire.RightRead
 	case codec.KindOf(r.Body) == codec.KindLive:
 		return wire.RightWrite
+	case codec.KindOf(r.Body).FromConsumer(), codec.KindOf(r.Body) == codec.KindOpenStream:
+		return wire.RightStream
 	}
 	return wire.RightAdmin
 }
@@ -179,6 +183,7 @@ func (v *server) write(s *session, r *wire.Request) {
 	}
 	switch kind {
 	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled, codec.KindRepair:
+	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindRetireStream:
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd:
 		if !n.shards.Load().Restoring {
 			s.refuse(r.Tag, wire.Invalid, "a backup can only be restored into a cluster that was created for it")
@@ -192,7 +197,7 @@ func (v *server) write(s *session, r *wire.Request) {
 	if view := n.gate.View(r.Shard); view != nil {
 		refusal = view.RefusalOf(r.Body)
 	}
-	if refusal != host.Accepted && (!refusal.OnlyEvents() || kind == codec.KindLive || kind == codec.KindImport) {
+	if refusal != host.Accepted && (!refusal.OnlyEvents() || kind.HasUpdates()) {
 		reply := n.refusalReply(r.Shard, refusal)
 		reply.Tag = r.Tag
 		s.reply(reply)
@@ -207,7 +212,7 @@ func (v *server) write(s *session, r *wire.Request) {
 		s.reply(reply)
 		return
 	}
-	if kind != codec.KindLive {
+	if kind != codec.KindLive && !kind.FromConsumer() {
 		s.audit(r.Body)
 	}
 	s.admitted++

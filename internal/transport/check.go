@@ -362,6 +362,7 @@ func (k *checkCall) decode(planned *codec.Query, answers []byte, reply *wire.Rep
 	served := api.Served{
 		Role: reply.Role.String(), Node: from.name, Shard: planned.Shard, Epoch: reply.Epoch, Position: reply.Position,
 		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond, RefusingWrites: reply.RefusingWrites,
+		StreamLag: time.Duration(reply.StreamLagMs) * time.Millisecond,
 	}
 	for _, i := range planned.Questions {
 		answer := &k.result.Answers[i]

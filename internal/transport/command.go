@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -81,7 +82,12 @@ func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]co
 	var batches []*batch
 	for _, shard := range shards {
 		b := c.writes.newBatch(shard, w.only)
-		b.command, b.urgent = append(b.command, command...), true
+		// A consumer has many commands under way, and no caller is blocked on one.
+		b.command, b.urgent = append(b.command, command...), !codec.KindOf(command).FromConsumer()
+		if !b.urgent {
+			b.replyWithin = flow.NodeTime
+		}
+		b.members, w.updates = slices.Grow(b.members, codec.Count(command)), slices.Grow(w.updates, codec.Count(command))
 		for range codec.Count(command) {
 			b.members, w.updates = append(b.members, member{w, len(w.updates)}), append(w.updates, update{})
 		}

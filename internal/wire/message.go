@@ -50,8 +50,13 @@ const (
 	RoleSecondary
 )
 
-// refusingWritesBit shares the role's byte.
-const refusingWritesBit = 0x80
+// These share the role's byte.
+const (
+	refusingWritesBit = 0x80
+	streamLagBit      = 0x40
+
+	roleBits = streamLagBit - 1
+)
 
 var roleNames = [...]string{"primary", "quorum", "secondary"}
 
@@ -94,8 +99,9 @@ const (
 	RightRead Rights = 1 << iota
 	RightWrite
 	RightAdmin
+	RightStream
 
-	AllRights = RightRead | RightWrite | RightAdmin
+	AllRights = RightRead | RightWrite | RightAdmin | RightStream
 )
 
 // Has reports whether r includes all of want.
@@ -158,7 +164,10 @@ type Reply struct {
 	// RefusingWrites, of an answer, says that the shard is turning events away. Of a write, it says
 	// that what was refused will be for a while. It is never sent to a client of the first release.
 	RefusingWrites bool
-	Body           []byte // if OK, the answer or one outcome an update; else a message for people
+	// StreamLagMs, of an answer, is how far behind the shard's slowest stream is. It is 0 only if there is none, and
+	// is never sent to a client of the first release.
+	StreamLagMs uint64
+	Body        []byte // if OK, the answer or one outcome an update; else a message for people
 }
 
 // AppendRead appends a whole frame.
@@ -237,6 +246,9 @@ func AppendReply(dst []byte, r Reply) []byte {
 	if r.RefusingWrites {
 		role |= refusingWritesBit
 	}
+	if r.StreamLagMs != 0 {
+		role |= streamLagBit
+	}
 	dst = append(dst, byte(r.Status), role)
 	dst = binary.AppendUvarint(dst, r.Tag)
 	dst = binary.AppendUvarint(dst, uint64(r.Primary))
@@ -246,24 +258,30 @@ func AppendReply(dst []byte, r Reply) []byte {
 		r.StalenessMs = 1 // a refusal has no other use for the field
 	}
 	dst = binary.AppendUvarint(dst, uint64(r.StalenessMs))
+	if r.StreamLagMs != 0 {
+		dst = binary.AppendUvarint(dst, r.StreamLagMs)
+	}
 	return EndFrame(append(dst, r.Body...), start)
 }
 
 // ParseReply decodes a message from Reader.Next. Body is a view of it.
 func ParseReply(message []byte) (Reply, error) {
-	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&^refusingWritesBit) > RoleSecondary {
+	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&roleBits) > RoleSecondary {
 		return Reply{}, ErrMalformed
 	}
 	d := varint.NewReader(message[2:])
 	r := Reply{
 		Status:         Status(message[0]),
-		Role:           Role(message[1] &^ refusingWritesBit),
+		Role:           Role(message[1] & roleBits),
 		RefusingWrites: message[1]&refusingWritesBit != 0,
 		Tag:            d.Uvarint(),
 		Primary:        shardmap.NodeID(d.AtMost(math.MaxUint32)),
 		Epoch:          d.Uvarint(),
 		Position:       d.Uvarint(),
 		StalenessMs:    uint32(d.AtMost(math.MaxUint32)),
+	}
+	if message[1]&streamLagBit != 0 {
+		r.StreamLagMs = d.Uvarint()
 	}
 	if d.Failed() {
 		return Reply{}, ErrMalformed

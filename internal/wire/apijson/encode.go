@@ -201,11 +201,18 @@ func (e *Encoder) server(served *api.Served) {
 	e.number(`,"epoch":`, served.Epoch)
 	e.number(`,"position":`, served.Position)
 	e.staleness(served.Staleness)
+	e.streamLag(served.StreamLag)
 	if served.RefusingWrites {
 		e.raw(`,"refusing_writes":true`)
 	}
 	e.raw("}}")
 	e.served, e.servedText = *served, append(e.servedText[:0], e.w.Buf[start:]...)
+}
+
+func (e *Encoder) streamLag(lag time.Duration) {
+	if lag > 0 {
+		e.number(`,"stream_lag_ms":`, uint64(lag.Milliseconds()))
+	}
 }
 
 // staleness is rounded up, since an answer is promised to have every write that is older.

@@ -18,13 +18,15 @@ func (e *Encoder) Values(checked *api.CheckResult) {
 	e.number(`,"schema_version":`, uint64(checked.SchemaVersion))
 	e.time(`,"at":`, checked.At)
 
-	var staleness time.Duration
+	var staleness, streamLag time.Duration
 	for i := range checked.Answers {
 		staleness = max(staleness, checked.Answers[i].Served.Staleness)
+		streamLag = max(streamLag, checked.Answers[i].Served.StreamLag)
 	}
 	if staleness > 0 {
 		e.staleness(staleness)
 	}
+	e.streamLag(streamLag)
 	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.RefusingWrites }) {
 		e.raw(`,"refusing_writes":true`)
 	}

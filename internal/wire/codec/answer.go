@@ -41,6 +41,7 @@ const (
 	GapRepairing
 	GapInexact
 	GapFirstSeen
+	GapStream
 	Gaps
 )
 
@@ -63,6 +64,7 @@ var gapReasons = [Gaps]string{
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
 	GapRepairing:  "a repair of part of the window has begun and not ended, so the value may be too low or too high",
 	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",
+	GapStream:     "a stream's events inside the window were deleted before they were read, or could not be told from ones that count already",
 	GapFirstSeen:  "history was imported from old to new, and an earlier sighting may have expired before a later one came",
 }
 

@@ -11,12 +11,14 @@ type Builder struct {
 	updates []byte
 }
 
-// BatchHeader begins a live or import command.
+// BatchHeader begins a command that has updates.
 type BatchHeader struct {
 	Kind    Kind
 	Version uint32
 	Count   int
 	Chunk   ChunkHeader // of an import
+	// Progress, of a stream, is for Progress.Parse.
+	Progress []byte
 	// Salt tells a live batch from another with the same updates, so that a shard can recognise one that is sent
 	// again. Zero asks for no such thing. Above MaxSalt is a bit that MarkResent sets.
 	Salt uint16
@@ -82,11 +84,17 @@ func (h *BatchHeader) appendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(h.Count))
 	dst = binary.AppendUvarint(dst, uint64(h.Version))
 	dst = binary.AppendUvarint(AppendTime(dst, h.baseTime), uint64(h.keyBytes))
-	if h.Kind == KindImport {
+	switch h.Kind {
+	case KindImport:
 		dst = h.Chunk.appendTo(dst)
+	case KindStream:
+		dst = AppendBytes(dst, h.Progress)
 	}
 	return dst
 }
+
+// HasUpdates reports whether the commands of a kind are batches.
+func (k Kind) HasUpdates() bool { return k == KindLive || k == KindImport || k == KindStream }
 
 // MaxSalt is the highest salt.
 const MaxSalt = 1<<15 - 1
@@ -107,7 +115,7 @@ func Unsalt(command []byte) (salt uint16, resent bool, rest []byte) {
 	return salt & MaxSalt, salt > MaxSalt, command[3:]
 }
 
-// Batch reads a live or import command.
+// Batch reads a command that has updates.
 type Batch struct {
 	BatchHeader
 	updates Reader
@@ -117,7 +125,7 @@ type Batch struct {
 func (b *Batch) Open(command []byte) bool {
 	b.updates = NewReader(command)
 	r := &b.updates
-	if b.Kind = Kind(r.Byte()); b.Kind != KindLive && b.Kind != KindImport {
+	if b.Kind = Kind(r.Byte()); !b.Kind.HasUpdates() {
 		return false
 	}
 	if b.Salt = 0; b.Kind == KindLive {
@@ -125,8 +133,11 @@ func (b *Batch) Open(command []byte) bool {
 	}
 	b.Count = r.Int(len(command) / minUpdateBytes)
 	b.Version, b.baseTime, b.keyBytes = uint32(r.Int(maxVersion)), r.Time(), r.Int(MaxKeyBytes)
-	if b.Kind == KindImport {
+	switch b.Kind {
+	case KindImport:
 		b.Chunk.read(r)
+	case KindStream:
+		b.Progress = r.Bytes()
 	}
 	return !r.Failed() && b.Count > 0
 }

@@ -30,6 +30,10 @@ const (
 	KindRestoreEnd
 	KindSetRules
 	KindRepair
+	KindStream
+	KindAdvanceStream
+	KindOpenStream
+	KindRetireStream
 	kinds
 )
 
@@ -148,10 +152,11 @@ func (c *Codec) MarkFilled(objects []string, since time.Time) ([]byte, *api.Erro
 // Control is a parsed command other than a batch.
 type Control struct {
 	Kind    Kind
-	Data    []byte // the key to erase, the schema as JSON, or the page
-	Number  uint64 // of the page
+	Data    []byte // the key to erase, the schema as JSON, the page, the Progress, or the name of the stream to retire
+	Number  uint64 // of the page; of KindOpenStream, the ID that it replaces
 	Rules   Rules  // of KindSetRules
 	Step    RepairStep
+	Stream  Stream
 	Version uint32 // the rest is of KindMarkFilled
 	Since   int64
 	Objects []ObjectRef
@@ -179,8 +184,10 @@ func ParseControl(command []byte) (Control, error) {
 	case KindRestorePage:
 		c.Number = r.Uvarint()
 		fallthrough
-	case KindErase, KindSetSchema:
+	case KindErase, KindSetSchema, KindAdvanceStream, KindRetireStream:
 		c.Data = r.Take(uint64(len(r.Rest())))
+	case KindOpenStream:
+		c.Number, c.Stream = r.Uint64(), r.stream(MaxPartitions)
 	case KindRepair:
 		c.Step.read(&r)
 	case KindSetRules:

@@ -7,7 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 )
 
-// An inspection is a query by which import and repair look at a shard as a whole. It takes the admin right. It starts
+// An inspection is a query by which import and repair look at a shard as a whole. Most take the admin right. It starts
 // with a zero, which is no schema's version, and then its kind.
 
 // InspectionKind says what an Inspection asks.
@@ -18,6 +18,7 @@ const (
 	InspectLedger   InspectionKind = 1 + iota // gets a Ledger
 	InspectUpdates                            // gets, for each update of Batch, the outcome that importing it would have
 	InspectContents                           // gets a Listing of what the entities hold in Period
+	InspectStreams                            // gets Streams
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates holds a shard's lock.

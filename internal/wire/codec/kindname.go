@@ -4,19 +4,23 @@ import "fmt"
 
 // kindNames are how the audit log names commands.
 var kindNames = [kinds]string{
-	KindInvalid:      "invalid",
-	KindLive:         "save",
-	KindImport:       "import",
-	KindErase:        "erase",
-	KindSetSchema:    "set schema",
-	KindMarkFilled:   "mark filled",
-	KindAcceptLoss:   "accept loss",
-	KindRewind:       "rewind",
-	KindRestoreBegin: "begin restore",
-	KindRestorePage:  "restore page",
-	KindRestoreEnd:   "end restore",
-	KindRepair:       "repair",
-	KindSetRules:     "set rules",
+	KindInvalid:       "invalid",
+	KindLive:          "save",
+	KindImport:        "import",
+	KindErase:         "erase",
+	KindSetSchema:     "set schema",
+	KindMarkFilled:    "mark filled",
+	KindAcceptLoss:    "accept loss",
+	KindRewind:        "rewind",
+	KindRestoreBegin:  "begin restore",
+	KindRestorePage:   "restore page",
+	KindRestoreEnd:    "end restore",
+	KindRepair:        "repair",
+	KindStream:        "consume",
+	KindAdvanceStream: "advance stream",
+	KindOpenStream:    "open stream",
+	KindRetireStream:  "retire stream",
+	KindSetRules:      "set rules",
 }
 
 func (k Kind) String() string {

@@ -19,7 +19,7 @@ const (
 
 func (h *BatchHeader) checkSize() error {
 	limit := MaxImportUpdates
-	if h.Kind == KindLive {
+	if h.Kind != KindImport {
 		limit = MaxLiveUpdates
 	}
 	if h.Count > limit {

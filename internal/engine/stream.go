@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file keeps a shard's place in its streams. Offsets make a replay count once. IDs do the same for an event that
+// is in a stream twice, or that also comes by another road, so the shard keeps an ID until every stream has passed it.
+
+// streams is the part of a store that concerns them.
+type streams struct {
+	list []codec.Stream
+	// reached is the time up to which every stream has been taken, and heldIDs the most that any asks for.
+	reached int64
+	heldIDs uint64
+	// passed is the highest that reached has been, or the stamp at which the first stream came.
+	passed int64
+	// backlog has the IDs of streamed events that were old when they came, timed by the events. Behind those of other
+	// roads, in one log, none of them could expire until the streams had caught up.
+	backlog idMemory
+	// unremembered is the latest event time among the updates that left no ID.
+	unremembered int64
+}
+
+// maxStreamLateness is how far an event may be behind its partition's clock. Half of it is the event's lateness, and
+// the rest is for records whose producers' timestamps are out of order.
+const maxStreamLateness = 2 * maxLateness
+
+// StreamsReached returns the time up to which the shard has taken all its streams, or 0 if it has none.
+func (s *Shard) StreamsReached() int64 { return s.reached.Load() }
+
+// Streams describes the shard's streams.
+func (s *Shard) Streams() []codec.Stream {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	list := slices.Clone(s.store.streams.list)
+	for i := range list {
+		list[i].Partitions = slices.Clone(list[i].Partitions)
+	}
+	return list
+}
+
+func (s *Shard) publishStreams() { s.reached.Store(s.store.streams.reached) }
+
+// idClock is the "now" by which IDs age. Short of a rewind it never goes back, since copies sweep at different moments.
+func (st *store) idClock() int64 {
+	if st.streaming {
+		return st.streams.passed
+	}
+	return st.stamp
+}
+
+// settled returns the time before which no live event, and no event of a stream, can still be saved.
+func (st *store) settled(now int64) int64 {
+	if st.streaming {
+		return max(st.streams.reached-maxStreamLateness, 0)
+	}
+	return max(now-maxLateness, 0)
+}
+
+// forgottenUpTo returns a time after which every update that the shard has taken is known by its ID.
+func (st *store) forgottenUpTo() int64 {
+	return max(st.ids.forgotten, st.streams.backlog.forgotten, st.streams.unremembered)
+}
+
+func (st *store) expireIDs() {
+	st.ids.expire(st.idClock(), st.rememberIDs)
+	if !st.streaming && !st.backlogged {
+		return
+	}
+	s, reached := &st.streams, st.stamp
+	if st.streaming {
+		reached = s.reached
+		st.ids.limitOverdue(st.stamp, st.rememberIDs, s.heldIDs)
+		s.backlog.limitOverdue(math.MaxInt64, 0, 2*s.heldIDs)
+	}
+	s.backlog.expire(reached, st.rememberIDs+maxLateness)
+	st.backlogged = s.backlog.len() > 0
+}
+
+// reviewStreams follows any change to the list.
+func (st *store) reviewStreams() {
+	s := &st.streams
+	st.streaming, st.backlogged = len(s.list) > 0, s.backlog.len() > 0
+	if s.reached, s.heldIDs = 0, 0; !st.streaming {
+		return
+	}
+	s.reached = math.MaxInt64
+	for i := range s.list {
+		s.reached, s.heldIDs = min(s.reached, max(s.list[i].Clock(), 1)), max(s.heldIDs, s.list[i].HeldIDs)
+	}
+	s.passed = max(s.passed, s.reached)
+}
+
+func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome {
+	s := &st.streams
+	i := slices.IndexFunc(s.list, func(held codec.Stream) bool { return held.Name == opened.Name })
+	partitions := len(opened.Partitions)
+	for n := range s.list {
+		if n != i {
+			partitions += len(s.list[n].Partitions)
+		}
+	}
+	for n := range opened.Partitions {
+		opened.Partitions[n].Clock = min(opened.Partitions[n].Clock, st.stamp)
+	}
+	switch {
+	case partitions > codec.MaxPartitions || (i < 0 && len(s.list) == codec.MaxStreams):
+		return codec.Invalid
+	case i < 0:
+		s.passed, s.list = st.idClock(), append(s.list, *opened)
+	case s.list[i].ID == opened.ID:
+		held := &s.list[i]
+		held.HeldIDs, held.CarriesAll = opened.HeldIDs, opened.CarriesAll
+		held.Partitions = append(held.Partitions, opened.Partitions[min(len(held.Partitions), len(opened.Partitions)):]...)
+	case s.list[i].ID == replaces:
+		// Nobody can tell what was written to the old topic after the last that was read of it.
+		st.loseStreamed(codec.Period{From: max(s.list[i].Clock()-maxLateness, 0), To: math.MaxInt64})
+		s.list[i] = *opened
+	default:
+		return codec.Overtaken
+	}
+	st.reviewStreams()
+	return codec.Saved
+}
+
+func (st *store) retireStream(name string) codec.Outcome {
+	s, before := &st.streams, len(st.streams.list)
+	s.list = slices.DeleteFunc(s.list, func(held codec.Stream) bool { return held.Name == name })
+	if len(s.list) == before {
+		return codec.Duplicate
+	}
+	st.reviewStreams()
+	return codec.Saved
+}
+
+func (st *store) loseStreamed(p codec.Period) {
+	if p.To = min(p.To, st.stamp+maxEarliness+1); !p.Empty() {
+		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapStream, Period: p}})
+	}
+}
+
+// recoverByStreams ends the losses of a restore or a recovery that the streams have made good. Both take the shard's
+// offsets back with its events, so the streams bring again all that they carry.
+func (st *store) recoverByStreams() {
+	var covered int64 // the streams have every event from this time on
+	for i := range st.streams.list {
+		s := &st.streams.list[i]
+		if !s.CarriesAll {
+			return
+		}
+		covered = max(covered, s.Since+maxEarliness)
+	}
+	for i := range st.losses {
+		if l := &st.losses[i]; (l.Gap == codec.GapRestore || l.Gap == codec.GapLoss) && l.To <= st.settled(st.stamp) {
+			l.To = min(l.To, covered)
+		}
+	}
+	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Empty() })
+}
+
+func (st *store) describeStreams(now int64) *codec.Streams {
+	s := &st.streams
+	return &codec.Streams{Now: max(now, st.stamp), Forgotten: st.forgottenUpTo(), Crowded: s.backlog.len() > s.heldIDs/4, Streams: s.list}
+}
+
+func (s *streams) rewind(stamp int64) {
+	for i := range s.list {
+		for n := range s.list[i].Partitions {
+			p := &s.list[i].Partitions[n]
+			p.Clock = min(p.Clock, stamp)
+		}
+	}
+	s.passed, s.unremembered = min(s.passed, stamp), min(s.unremembered, stamp+maxEarliness)
+	s.backlog.rewind(stamp)
+}
+
+func (s *streams) appendTo(dst []byte) []byte {
+	return s.backlog.appendTo(appendUvarints(codec.AppendStreams(dst, s.list), uint64(s.passed), uint64(s.unremembered)))
+}
+
+func (st *store) readStreams(r *codec.Reader) streams {
+	return streams{list: r.Streams(), passed: readTime(r), unremembered: readTime(r), backlog: st.readIDMemory(r)}
+}

@@ -1,0 +1,143 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// streamCommand takes a stream's command, stretch by stretch, as codec.Progress describes.
+type streamCommand struct {
+	codec.Progress
+	partitions []codec.Partition // the shard's own
+	stretch    int               // the current one
+	left       int               // of its updates
+	update     int               // the next, of all
+	halted     bool              // one of its updates was rejected
+}
+
+// open returns Saved if the command joins what the shard has.
+func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outcome {
+	if !c.Parse(progress, updates) || len(c.Stretches) == 0 {
+		return codec.Invalid
+	}
+	i := slices.IndexFunc(st.streams.list, func(s codec.Stream) bool { return s.ID == c.Stream })
+	if i < 0 {
+		return codec.Overtaken
+	}
+	c.partitions = st.streams.list[i].Partitions
+	if slices.ContainsFunc(c.Stretches, func(s codec.Stretch) bool {
+		return s.Partition >= len(c.partitions) || s.From > c.partitions[s.Partition].Offset
+	}) {
+		return codec.Overtaken
+	}
+	c.stretch, c.left, c.update, c.halted = 0, c.Stretches[0].Updates, 0, false
+	c.finishStretches(st)
+	return codec.Saved
+}
+
+// finishStretches moves the shard past those that have no update left.
+func (c *streamCommand) finishStretches(st *store) {
+	for c.left == 0 {
+		s := &c.Stretches[c.stretch]
+		if p := &c.partitions[s.Partition]; !c.halted && s.To.Offset >= p.Offset {
+			st.loseStreamed(s.Lost)
+			p.Position = codec.Position{Offset: s.To.Offset, Epoch: s.To.Epoch, Clock: max(p.Clock, min(s.To.Clock, st.stamp))}
+		}
+		if c.stretch++; c.stretch == len(c.Stretches) {
+			st.reviewStreams()
+			st.recoverByStreams()
+			return
+		}
+		c.left, c.halted = c.Stretches[c.stretch].Updates, false
+	}
+}
+
+// apply is told whether the update is well formed, and the shard's own.
+func (c *streamCommand) apply(st *store, u *update, sound bool, s *slot, line *idLine) codec.Outcome {
+	stretch, offset := &c.Stretches[c.stretch], c.Offsets[c.update]
+	p := &c.partitions[stretch.Partition]
+	outcome := codec.Invalid
+	switch {
+	case offset < p.Offset:
+		outcome = codec.Duplicate
+	case sound:
+		outcome = c.save(st, u, p.Clock, s, line)
+	}
+	if !c.halted && !outcome.OK() && outcome != codec.Erased {
+		c.halted = true
+		if offset > p.Offset {
+			st.loseStreamed(stretch.Lost)
+			p.Offset, p.Epoch = offset, -1
+		}
+	}
+	c.update++
+	c.left--
+	c.finishStretches(st)
+	return outcome
+}
+
+// save takes an update of a partition whose clock has come to a time.
+func (c *streamCommand) save(st *store, u *update, clock int64, s *slot, line *idLine) codec.Outcome {
+	outcome := c.judge(st, u, clock)
+	switch {
+	case outcome != codec.Saved:
+		outcome = st.recognise(u, outcome)
+	case c.halted:
+		return st.recognise(u, codec.Overtaken)
+	case !st.admitStreamed(u, line):
+		outcome = st.recognise(u, codec.Duplicate)
+	}
+	if st.erased(u.key, u.time) {
+		return codec.Erased
+	}
+	if outcome == codec.Saved {
+		if u.time < st.stamp-maxLateness && st.entities[u.entity].keepsFirstSeen && st.backdate(u, true) {
+			s = st.findAgain(u)
+		}
+		st.write(u, s, noteInFill)
+	}
+	return outcome
+}
+
+// judge returns Saved if an update counts, should its ID be unknown.
+func (c *streamCommand) judge(st *store, u *update, clock int64) codec.Outcome {
+	unsure := u.time <= st.forgottenUpTo() && st.forgot(u.entity, u.time)
+	switch {
+	case u.time < 0:
+		return codec.Invalid
+	case u.time > st.stamp+maxEarliness:
+		return codec.TooEarly
+	case unsure && u.time < clock-maxLateness:
+		return codec.TooLateForgotten
+	case u.time < clock-maxStreamLateness:
+		return codec.TooLate
+	case unsure && (!c.Disjoint || u.time <= st.streams.backlog.forgotten):
+		return codec.Forgotten
+	case len(st.losses) > 0 && st.underRepair(u.key, u.time):
+		return codec.UnderRepair
+	}
+	return codec.Saved
+}
+
+// admitStreamed takes note of a streamed update, and reports whether it was new.
+func (st *store) admitStreamed(u *update, line *idLine) bool {
+	if u.time >= st.stamp-st.rememberIDs {
+		if !st.remember(u, line) {
+			return false
+		}
+		st.enter(u, 0, true)
+		return true
+	}
+	backlog := &st.streams.backlog
+	if _, found := st.ids.find(u.id); found || !backlog.add(&u.id, nil) {
+		return false
+	}
+	backlog.date(max(u.time, backlog.last()), u.time, st.rememberIDs, true)
+	// To an import this is an update without an ID, since the backlog keeps another pace than the log that it goes by.
+	st.backlogged, st.revision = true, st.revision+1
+	span := st.spanFor(u, 0)
+	span.Add(u.event, u.id.fingerprint, u.time)
+	span.firstID = 0
+	return true
+}

@@ -1,0 +1,244 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// A stream is a partitioned log of events outside the cluster, such as a Kafka topic. Each shard keeps how far it has
+// taken each partition, so a stream can be read again from any point, by any number of consumers, and counts once.
+
+// The limits of a shard's streams.
+const (
+	MaxStreams         = 32
+	MaxPartitions      = 4096 // of all streams together
+	MaxStreamNameBytes = 255
+	MaxHeldIDs         = 1 << 27
+
+	maxOffset = 1 << 62
+)
+
+// Stream is what a shard knows of one stream.
+type Stream struct {
+	Name   string
+	ID     uint64 // changes when the topic is deleted and created again
+	Source uint64 // names the cluster of brokers
+	Since  int64  // every record that arrived from this time on is, or will be, read
+	// HeldIDs is how many IDs the shard may keep past their time, for a stream that is behind.
+	HeldIDs uint64
+	// CarriesAll is the operator's word that no event reaches the cluster without also being in some stream.
+	CarriesAll bool
+	Partitions []Partition
+}
+
+// Partition is a shard's place in one partition.
+type Partition struct {
+	Start int64 // the offset at which reading began
+	Position
+}
+
+// Position is a place in a partition.
+type Position struct {
+	Offset int64 // everything before it has been taken
+	Epoch  int32 // the leader epoch of the record before Offset, or -1
+	Clock  int64 // everything that arrived before this time has been taken
+}
+
+// Clock returns the time up to which every partition has been taken.
+func (s *Stream) Clock() int64 {
+	clock := int64(math.MaxInt64)
+	for i := range s.Partitions {
+		clock = min(clock, s.Partitions[i].Clock)
+	}
+	return clock
+}
+
+func (p Position) appendTo(dst []byte) []byte {
+	return AppendTime(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.Offset)), uint64(p.Epoch+1)), p.Clock)
+}
+
+func (r *Reader) offset() int64 { return int64(r.Int(maxOffset)) }
+
+func (r *Reader) position() Position {
+	return Position{r.offset(), int32(r.Int(math.MaxInt32)) - 1, r.Time()}
+}
+
+// AppendStreams appends a list of streams.
+func AppendStreams(dst []byte, streams []Stream) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(streams)))
+	for i := range streams {
+		dst = streams[i].appendTo(dst)
+	}
+	return dst
+}
+
+func (s *Stream) appendTo(dst []byte) []byte {
+	dst = AppendBytes(dst, []byte(s.Name))
+	dst = AppendTime(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, s.ID), s.Source), s.Since)
+	dst = binary.AppendUvarint(appendBool(binary.AppendUvarint(dst, s.HeldIDs), s.CarriesAll), uint64(len(s.Partitions)))
+	for _, p := range s.Partitions {
+		dst = p.appendTo(binary.AppendUvarint(dst, uint64(p.Start)))
+	}
+	return dst
+}
+
+// Streams reads what AppendStreams wrote.
+func (r *Reader) Streams() (streams []Stream) {
+	room := MaxPartitions
+	for range r.Int(MaxStreams) {
+		s := r.stream(room)
+		streams, room = append(streams, s), room-len(s.Partitions)
+	}
+	return streams
+}
+
+func (r *Reader) stream(maxPartitions int) Stream {
+	s := Stream{Name: string(r.Take(uint64(r.Int(MaxStreamNameBytes)))), ID: r.Uint64(), Source: r.Uint64(), Since: r.Time()}
+	s.HeldIDs, s.CarriesAll = uint64(r.Int(MaxHeldIDs)), r.Int(1) == 1
+	for range r.Int(maxPartitions) {
+		s.Partitions = append(s.Partitions, Partition{r.offset(), r.position()})
+	}
+	if s.Name == "" || len(s.Partitions) == 0 {
+		r.Fail()
+	}
+	return s
+}
+
+// OpenStream returns the command that registers a stream. A shard that has it already takes only its settings and any
+// further partitions. One that has another stream of that name gives it up only if its ID is replaces, and is
+// otherwise Overtaken.
+func OpenStream(s *Stream, replaces uint64) []byte {
+	return s.appendTo(binary.LittleEndian.AppendUint64([]byte{byte(KindOpenStream)}, replaces))
+}
+
+// RetireStream returns the command that makes a shard forget a stream. A name that it doesn't know is a Duplicate.
+func RetireStream(name string) []byte { return append([]byte{byte(KindRetireStream)}, name...) }
+
+// Stretch says that a command has all that one shard needs of a partition, from an offset up to a position.
+type Stretch struct {
+	Partition int
+	From      int64
+	To        Position
+	Updates   int
+	Lost      Period // events of this period may be missing from it
+}
+
+// Progress is what a stream's command covers. A shard takes the command only if no stretch starts beyond what it has,
+// and is otherwise Overtaken. It skips the updates that it has.
+//
+// A shard never passes an update that it rejects. It applies no more of that stretch, and answers Overtaken for those of
+// the rest that it would have taken. The sender records the rejections, and sends the stretch again without them.
+type Progress struct {
+	Stream    uint64
+	Behind    bool // the stream is catching up, and yields to live events
+	Disjoint  bool // the operator vouches that these events come by no other road
+	Stretches []Stretch
+	Offsets   []int64 // of the command's updates, which are in the order of the stretches
+}
+
+const (
+	flagBehind = 1 << iota
+	flagStreamDisjoint
+)
+
+func (p *Progress) appendTo(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint64(append(dst, byte(varint.Flags(p.Behind, p.Disjoint))), p.Stream)
+	offsets := p.Offsets
+	for _, s := range p.Stretches {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Partition)), uint64(s.From))
+		dst = appendBool(binary.AppendUvarint(s.To.appendTo(dst), uint64(s.Updates)), !s.Lost.Empty())
+		if !s.Lost.Empty() {
+			dst = s.Lost.AppendTo(dst)
+		}
+		previous := s.From
+		for _, offset := range offsets[:s.Updates] {
+			dst, previous = binary.AppendUvarint(dst, uint64(offset-previous)), offset
+		}
+		offsets = offsets[s.Updates:]
+	}
+	return dst
+}
+
+// Parse reuses p for the progress of a command with so many updates, and reports whether it is sound.
+func (p *Progress) Parse(data []byte, updates int) bool {
+	r := NewReader(data)
+	flags := r.Int(flagBehind | flagStreamDisjoint)
+	*p = Progress{r.Uint64(), flags&flagBehind != 0, flags&flagStreamDisjoint != 0, p.Stretches[:0], p.Offsets[:0]}
+	for r.More() && len(p.Stretches) < MaxPartitions {
+		s := Stretch{Partition: r.Int(MaxPartitions), From: r.offset(), To: r.position(), Updates: r.Int(updates - len(p.Offsets))}
+		if r.Int(1) == 1 {
+			s.Lost = r.Period()
+		}
+		offset := s.From
+		for range s.Updates {
+			if offset += r.offset(); offset >= s.To.Offset || offset < 0 {
+				return false
+			}
+			p.Offsets = append(p.Offsets, offset)
+		}
+		p.Stretches = append(p.Stretches, s)
+	}
+	return r.Done() && len(p.Offsets) == updates
+}
+
+// AppendStream appends the command that has b's updates, if any, as those of a stream. It yields one outcome for each,
+// or a single one if there are none.
+func (b *Builder) AppendStream(dst []byte, p *Progress) []byte {
+	if b.header.Count == 0 {
+		return p.appendTo(append(dst, byte(KindAdvanceStream)))
+	}
+	b.header.Kind, b.header.Progress = KindStream, p.appendTo(b.header.Progress[:0])
+	return b.AppendTo(dst)
+}
+
+// FromConsumer reports whether the commands of a kind are a consumer's routine.
+func (k Kind) FromConsumer() bool { return k == KindStream || k == KindAdvanceStream }
+
+// IsCurrent reports whether a command has live events, or is of a stream that has caught up. All others yield to those.
+func IsCurrent(command []byte) bool {
+	var b Batch
+	kind := KindOf(command)
+	return kind == KindLive || kind == KindAdvanceStream || (kind == KindStream && b.Open(command) && len(b.Progress) > 0 && b.Progress[0]&flagBehind == 0)
+}
+
+// Streams is the answer to InspectStreams.
+type Streams struct {
+	Now int64
+	// Forgotten is the latest event time at which the shard has taken an update whose ID it doesn't know.
+	Forgotten int64
+	// Crowded says that IDs are piling up because some partitions are read ahead of others.
+	Crowded bool
+	Streams []Stream
+}
+
+// Named returns nil if there is no such stream.
+func (s *Streams) Named(name string) *Stream {
+	i := slices.IndexFunc(s.Streams, func(stream Stream) bool { return stream.Name == name })
+	if i < 0 {
+		return nil
+	}
+	return &s.Streams[i]
+}
+
+// AppendTo appends the answer.
+func (s *Streams) AppendTo(dst []byte) []byte {
+	return AppendStreams(appendBool(AppendTime(AppendTime(dst, s.Now), s.Forgotten), s.Crowded), s.Streams)
+}
+
+// ParseStreams parses the answer to InspectStreams.
+func ParseStreams(answer []byte) (*Streams, error) {
+	r := NewReader(answer)
+	s := &Streams{r.Time(), r.Time(), r.Int(1) == 1, r.Streams()}
+	if !r.Done() {
+		return nil, ErrMalformed
+	}
+	return s, nil
+}
+
+// InspectsStreams reports whether a query is the one inspection that a consumer may make.
+func InspectsStreams(query []byte) bool {
+	return IsInspection(query) && len(query) > 1 && InspectionKind(query[1]) == InspectStreams
+}
