@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -46,6 +47,9 @@ type Command struct {
 func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Schema != nil {
 		return codec.RulesOfSchema(c.Schema)
+	}
+	if c.AddToken != nil && slices.Contains(c.AddToken.Rights, "stream") {
+		return codec.RulesV2, "the stream right"
 	}
 	if c.GiveUp != nil {
 		return codec.RulesV2, "giving a node up"

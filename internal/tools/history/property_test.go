@@ -56,6 +56,7 @@ type world struct {
 	features [4]bool          // of the schema
 	scale    int              // how many events come at once; with many, objects outgrow their records
 	serial   int
+	stream   *stream        // nil if the cluster consumes none
 	times    map[int64]bool // no two events share one, so that sequences have one right order
 }
 
@@ -162,11 +163,15 @@ func (w *world) sendLive() {
 		}
 	}
 	w.accept(payments)
+	w.stream.copyLive(payments)
 }
 
 // retry sends some events again, however old. Only one that is known to be missing may be called simply too late.
 func (w *world) retry() {
 	for _, p := range w.some(w.export(w.somePeriod())) {
+		if w.stream.isBringing(p) {
+			continue
+		}
 		counts := w.ask(api.Question{Entity: "card", Key: p.card, Object: "hourly", Window: 5 * time.Hour})
 		outcomes := w.live(p)
 		if counts.Complete && p.time >= counts.From.UnixMilli() && p.device == "" && outcomes[0] == codec.TooLate {
@@ -350,9 +355,18 @@ func (w *world) fill() {
 	}
 }
 
+// settle waits until nothing can still bring an event from before a time.
+func (w *world) settle(time int64) {
+	w.pass(max(time+5*minute-w.now, 0))
+	if w.stream != nil {
+		w.pass(max(time+10*minute-w.now, 0))
+		w.stream.catchUp()
+	}
+}
+
 // repair makes a period agree with the world, waiting if live events can still reach it.
 func (w *world) repair(p codec.Period) {
-	w.pass(max(p.To+5*minute-w.now, 0))
+	w.settle(p.To)
 	payments := w.all()
 	if w.chance(2) {
 		payments = w.export(p)
@@ -388,7 +402,7 @@ func (w *world) repairPeriod() {
 	if p.Empty() {
 		return
 	}
-	w.pass(max(p.To+5*minute-w.now, 0))
+	w.settle(p.To)
 	w.correct(p, func(payment) bool { return true })
 	// Live events go on meanwhile. An answer that is complete by then must be right already, once its shard has begun.
 	begun := 0
@@ -403,6 +417,7 @@ func (w *world) repairPeriod() {
 
 func (w *world) repairCard() {
 	card, to := fmt.Sprint("c", w.random.IntN(3)), w.now-5*minute-w.between(0, hour)
+	w.settle(to)
 	w.correct(codec.Period{From: w.now - 5*hour, To: to}, func(p payment) bool { return p.card == card && p.device == "" })
 	w.t.Logf("%d: repair of %s up to %d", w.now, card, to)
 	w.must(w.persist(func() error {
@@ -420,7 +435,7 @@ func (w *world) eraseOne() {
 		return
 	}
 	// Which events that are stamped ahead an erasure covers depends on whether the entity ever had them.
-	if w.lacksSome(codec.Period{From: w.now, To: w.now + minute}) || entity == "device" {
+	if w.lacksSome(codec.Period{From: w.now, To: w.now + minute}) || entity == "device" || w.stream != nil {
 		w.pass(minute + second)
 	}
 	w.erase(entity, key)
@@ -441,6 +456,7 @@ func (w *world) loseCluster() {
 		w.sendLive()
 		w.wait()
 	}
+	w.stream.beforeRestore()
 	w.restore(b)
 	w.t.Logf("%d: restore", w.now)
 	w.check(false)
@@ -452,6 +468,10 @@ func (w *world) loseCluster() {
 // check asks about every object of every entity.
 func (w *world) check(mustBeComplete bool) {
 	w.t.Helper()
+	if w.stream.isBehind() {
+		w.stream.checkLag()
+		return
+	}
 	payments := slices.SortedFunc(maps.Values(w.events), func(a, b payment) int { return cmp.Compare(b.time, a.time) })
 	for _, entity := range w.codec.Layout().Entities {
 		for n := range 3 {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/latelydb/lately/internal/wire/varint"
 )
@@ -32,6 +33,12 @@ type Stream struct {
 	// CarriesAll is the operator's word that no event reaches the cluster without also being in some stream.
 	CarriesAll bool
 	Partitions []Partition
+}
+
+// ValidStreamName reports whether a name is made as a topic's is, and so is safe in a log, a label or a command line.
+func ValidStreamName(name string) bool {
+	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-"
+	return name != "" && len(name) <= MaxStreamNameBytes && strings.Trim(name, allowed) == ""
 }
 
 // Partition is a shard's place in one partition.
@@ -101,7 +108,7 @@ func (r *Reader) stream(maxPartitions int) Stream {
 	for range r.Int(maxPartitions) {
 		s.Partitions = append(s.Partitions, Partition{r.offset(), r.position()})
 	}
-	if s.Name == "" || len(s.Partitions) == 0 {
+	if !ValidStreamName(s.Name) || len(s.Partitions) == 0 {
 		r.Fail()
 	}
 	return s

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/tools/consume"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// consumeCommand holds the flags that consume.Config doesn't take as they are.
+type consumeCommand struct {
+	config                   consume.Config
+	kafka                    kafkaConnection
+	start, idMemory, metrics string
+	dryRun                   bool
+}
+
+func newConsumeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "consume --brokers HOST:PORT --topic NAME",
+		Short: "Save a Kafka topic's events, each once",
+		Long: `Saves the events of a Kafka topic, each once and at any lag, until it is interrupted.
+Run several, and they share the partitions.
+
+The shards keep how far they have taken the topic, so a consumer can be killed at any
+moment, and catches up by itself after an outage or a restore. A record that is
+rejected goes to --dead-letter. Without that, the consumer stops at it.`,
+		Example: `  lately consume --brokers kafka:9092 --topic payments --dry-run
+  lately consume --brokers kafka:9092 --topic payments --mapping payments.yaml --dead-letter payments-rejected`,
+		Args: cobra.NoArgs,
+	}
+	var c consumeCommand
+	conn, flags, config := addConnectionFlags(cmd), cmd.Flags(), &c.config
+	config.Dial = conn.dial
+	flags.StringVar(&config.Topic, "topic", "", "the topic's `NAME`")
+	flags.StringVar(&config.Name, "stream", "", "the `NAME` by which the cluster knows the topic (default: the topic's)")
+	flags.StringVar(&config.Group, "group", "", "the consumer group's `NAME` (default: lately- and the stream's)")
+	flags.StringVar(&config.DeadLetters, "dead-letter", "", "keep rejected records in this `TOPIC`, and go on")
+	flags.StringVar(&c.start, "start", "", "read a new stream from this `TIME`, or from now (default: all that the topic holds)")
+	flags.BoolVar(&config.Disjoint, "disjoint", false, "vouch that the topic's events reach the cluster by no other road")
+	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "vouch that every event is in some stream, so that answers are complete again after a restore")
+	flags.StringVar(&c.idMemory, "id-memory", "512MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")
+	flags.StringVar(&c.metrics, "metrics", "", "serve /metrics at this `HOST:PORT`")
+	flags.BoolVar(&c.dryRun, "dry-run", false, "show the first few events as they would be saved, and change nothing")
+	c.kafka.addFlags(flags)
+	config.Mapping.AddFlags(flags)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return c.run(cmd) }
+	cmd.AddCommand(newRetireCommand(conn))
+	return cmd
+}
+
+func (c *consumeCommand) run(cmd *cobra.Command) error {
+	if err := c.configure(); err != nil {
+		return err
+	}
+	c.config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	if c.dryRun {
+		const shown = 5
+		return consume.Preview(cmd.Context(), &c.config, shown, func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) })
+	}
+	if c.metrics != "" {
+		listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", c.metrics)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		server := &http.Server{Handler: c.config.Counts.Handler(), ReadHeaderTimeout: patience}
+		go func() { _ = server.Serve(listener) }() // it ends with Close
+		defer server.Close()
+	}
+	return consume.Run(cmd.Context(), &c.config)
+}
+
+func (c *consumeCommand) configure() (err error) {
+	config := &c.config
+	config.Name = cmp.Or(config.Name, config.Topic)
+	config.Group = cmp.Or(config.Group, "lately-"+config.Name)
+	switch {
+	case config.Topic == "" || len(c.kafka.brokers) == 0:
+		return errors.New("give --brokers and --topic")
+	case !codec.ValidStreamName(config.Name):
+		return fmt.Errorf("--stream: must be up to %d letters, digits, dots, dashes and underscores", codec.MaxStreamNameBytes)
+	case config.DeadLetters == config.Topic:
+		return errors.New("--dead-letter: must be another topic")
+	case c.start == "now":
+		config.Start = time.Now()
+	case c.start != "":
+		if config.Start, err = api.ParseTime(c.start); err != nil {
+			return fmt.Errorf("--start: %w", err)
+		}
+	}
+	if config.IDMemory, err = humanize.ParseBytes(c.idMemory); err != nil || config.IDMemory < 1<<20 {
+		return errors.New("--id-memory: must be a size of at least 1MiB")
+	}
+	if config.Kafka, err = c.kafka.options(); err != nil {
+		return err
+	}
+	config.Registry, err = c.kafka.schemaRegistry()
+	return err
+}
+
+func newRetireCommand(conn *connection) *cobra.Command {
+	return &cobra.Command{
+		Use:   "retire STREAM",
+		Short: "Forget a stream that is no longer read",
+		Long: `Makes the cluster forget a stream and its offsets. Stop its consumers first.
+
+Until then, the cluster keeps IDs for it, its lag shows in every answer, and a repair
+waits for it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := conn.dial(cmd.Context())
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+			defer cancel()
+			known, err := consume.Shards{Cluster: client}.Retire(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if !known {
+				return fmt.Errorf("the cluster has no stream %s; lately status lists them", api.Quote(args[0]))
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "retired", args[0])
+			return nil
+		},
+	}
+}

@@ -1,0 +1,33 @@
+package consume
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// Counts are a consumer's totals. Lag is not among them: the nodes report it, and so it shows when no consumer runs.
+type Counts struct {
+	Records, Updates, Duplicates, Erased, Rejected atomic.Int64
+}
+
+// Handler serves the counts to Prometheus, at /metrics.
+func (c *Counts) Handler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	add := func(name, help string, count *atomic.Int64) {
+		options := prometheus.CounterOpts{Name: "lately_consumer_" + name + "_total", Help: help}
+		registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(count.Load()) }))
+	}
+	add("records", "Records read from the topic.", &c.Records)
+	add("updates", "Updates of entities that a shard has decided on.", &c.Updates)
+	add("duplicate_updates", "Updates that their shard had already.", &c.Duplicates)
+	add("erased_updates", "Updates from before an erasure of their entity.", &c.Erased)
+	add("dead_letters", "Records written to the dead-letter topic.", &c.Rejected)
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	return mux
+}

@@ -1,0 +1,262 @@
+// Package consume saves the events of a Kafka topic, each once.
+//
+// The shards, and not Kafka, know how far the topic has been taken (see codec.Progress). A [Feed] turns records into
+// the shards' commands, and has no sockets of its own. [Run] connects one to a consumer group.
+package consume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+// Cluster is what a consumer needs of a transport.Client.
+type Cluster interface {
+	Codec() *codec.Codec
+	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
+	Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error)
+}
+
+// Topic is what the brokers hold.
+type Topic struct {
+	ID         [16]byte
+	Source     string // the ID of the brokers' cluster
+	Partitions []Extent
+}
+
+// Extent is what is left of one partition.
+type Extent struct {
+	First, End int64 // offsets
+	FirstTime  int64 // of the first record, or a negative number if there is none
+}
+
+// Settings are an operator's choices for a stream.
+type Settings struct {
+	Name string
+	// Start is the time from which a new stream is read, and StartOffsets are the partitions' first offsets from then
+	// on. The zero time means all that the brokers hold.
+	Start        time.Time
+	StartOffsets []int64
+	HeldIDs      uint64 // by each shard
+	CarriesAll   bool
+	Disjoint     bool
+}
+
+// ErrMoved says that the shards are no longer where the consumer thought. It has to start again from their offsets.
+var ErrMoved = errors.New("the schema has changed, or the shards' place in the stream has")
+
+// Stop is an error that starting again would meet too.
+type Stop struct{ Message string }
+
+func (s *Stop) Error() string { return s.Message }
+
+func stop(format string, args ...any) error { return &Stop{fmt.Sprintf(format, args...)} }
+
+const (
+	// patience is how long one request may take before the consumer starts again, with new connections.
+	patience = 30 * time.Second
+
+	maxLateness  = int64(api.MaxLateness / time.Millisecond)
+	maxEarliness = int64(api.MaxEarliness / time.Millisecond)
+)
+
+func inspect(ctx context.Context, cluster Cluster, shard int) (*codec.Streams, error) {
+	var answer []byte
+	err := retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+		answer, err = cluster.Query(ctx, shard, codec.Inspection{Kind: codec.InspectStreams}.Query())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return codec.ParseStreams(answer)
+}
+
+func submit(ctx context.Context, cluster Cluster, shard int, command []byte) (outcomes []codec.Outcome, err error) {
+	err = retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+		outcomes, err = cluster.Submit(ctx, shard, command)
+		return err
+	})
+	return outcomes, err
+}
+
+// Shards runs a step for every shard of a cluster.
+type Shards struct {
+	Cluster
+	AtOnce int // 0 means all
+}
+
+func (s Shards) each(ctx context.Context, step func(ctx context.Context, shard int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cmp.Or(s.AtOnce, -1))
+	for shard := range s.Codec().Shards() {
+		group.Go(func() error { return step(ctx, shard) })
+	}
+	return group.Wait()
+}
+
+func (s Shards) inspectAll(ctx context.Context) ([]*codec.Streams, error) {
+	all := make([]*codec.Streams, s.Codec().Shards())
+	return all, s.each(ctx, func(ctx context.Context, shard int) (err error) {
+		all[shard], err = inspect(ctx, s, shard)
+		return err
+	})
+}
+
+// Retire makes the cluster forget a stream, and reports whether it knew it.
+func (s Shards) Retire(ctx context.Context, name string) (known bool, err error) {
+	held, err := s.inspectAll(ctx)
+	if err != nil || !slices.ContainsFunc(held, func(shard *codec.Streams) bool { return shard.Named(name) != nil }) {
+		return false, err
+	}
+	return true, s.each(ctx, func(ctx context.Context, shard int) error {
+		_, err := submit(ctx, s, shard, codec.RetireStream(name))
+		return err
+	})
+}
+
+func streamID(name string, topic *Topic) uint64 { return xxh3.HashString(string(topic.ID[:]) + name) }
+
+// Register makes sure that every shard has the stream, with all its partitions and from the same start. It reports
+// whether the stream has replaced that of an earlier topic.
+func (s Shards) Register(ctx context.Context, topic *Topic, settings *Settings) (replaced bool, err error) {
+	held, err := s.inspectAll(ctx)
+	if err != nil {
+		return false, err
+	}
+	proposed, err := propose(held, topic, settings)
+	if err != nil {
+		return false, err
+	}
+	open := func(ctx context.Context, shard int) error {
+		var replaces uint64
+		if old := held[shard].Named(settings.Name); old != nil {
+			replaces = old.ID
+		}
+		switch outcomes, err := submit(ctx, s, shard, codec.OpenStream(proposed, replaces)); {
+		case err != nil:
+			return err
+		case outcomes[0] == codec.Invalid:
+			return stop("a cluster takes at most %d streams, with %d partitions in all; retire one that is no longer read", codec.MaxStreams, codec.MaxPartitions)
+		case !outcomes[0].OK():
+			return ErrMoved
+		}
+		return nil
+	}
+	// Consumers that start together may propose different starts. The first shard's choice holds for all.
+	if err := open(ctx, 0); err != nil {
+		return false, err
+	}
+	first, err := inspect(ctx, s, 0)
+	if err != nil {
+		return false, err
+	}
+	chosen, old := first.Named(settings.Name), held[0].Named(settings.Name)
+	if chosen == nil || chosen.ID != proposed.ID {
+		return false, ErrMoved
+	}
+	proposed.Since = chosen.Since
+	for i := range min(len(proposed.Partitions), len(chosen.Partitions)) {
+		p := &proposed.Partitions[i]
+		p.Start, p.Offset = chosen.Partitions[i].Start, chosen.Partitions[i].Start
+	}
+	return old != nil && old.ID != proposed.ID, s.each(ctx, open)
+}
+
+// propose returns the stream as a shard that lacks it should start it.
+func propose(held []*codec.Streams, topic *Topic, settings *Settings) (*codec.Stream, error) {
+	stream := &codec.Stream{
+		Name: settings.Name, ID: streamID(settings.Name, topic), Source: xxh3.HashString(topic.Source),
+		HeldIDs: min(settings.HeldIDs, codec.MaxHeldIDs), CarriesAll: settings.CarriesAll,
+	}
+	if len(topic.Partitions) > codec.MaxPartitions {
+		return nil, stop("the topic has %d partitions, and the limit is %d", len(topic.Partitions), codec.MaxPartitions)
+	}
+	var (
+		known     *codec.Stream
+		isNew     = true
+		forgotten int64
+	)
+	for _, shard := range held {
+		forgotten = max(forgotten, shard.Forgotten)
+		old := shard.Named(settings.Name)
+		switch isNew = isNew && old == nil; {
+		case old == nil:
+		case old.Source != stream.Source:
+			return nil, stop("the stream %s is a topic of another Kafka cluster; give this one another name with --stream", api.Quote(settings.Name))
+		case old.ID == stream.ID && (known == nil || len(old.Partitions) > len(known.Partitions)):
+			known = old
+		}
+	}
+	if known != nil {
+		resume(stream, known, topic)
+		return stream, nil
+	}
+	if isNew && !settings.Start.IsZero() {
+		startAt(stream, settings, held[0].Now)
+		return stream, nil
+	}
+	startAtFirst(stream, topic, held[0].Now)
+	if isNew && !settings.Disjoint && stream.Clock()-maxLateness <= forgotten {
+		return nil, stop("the topic goes back to %s. The cluster has taken events from up to %s by other roads, and has forgotten their IDs, so it can't tell "+
+			"which of the topic's it has. Give --start %s to read only what it can tell, or --disjoint if it has none of the topic's events.",
+			formatTime(stream.Clock()), formatTime(forgotten), formatTime(forgotten+maxLateness+time.Second.Milliseconds()))
+	}
+	return stream, nil
+}
+
+func partitionAt(offset, clock int64) codec.Partition {
+	return codec.Partition{Start: offset, Position: codec.Position{Offset: offset, Epoch: -1, Clock: clock}}
+}
+
+// resume is for a stream that some shard has. A partition that was added since is read from its very start.
+func resume(stream, known *codec.Stream, topic *Topic) {
+	stream.Since = known.Since
+	for _, p := range known.Partitions {
+		stream.Partitions = append(stream.Partitions, partitionAt(p.Start, min(known.Since, known.Clock())))
+	}
+	for len(stream.Partitions) < len(topic.Partitions) {
+		stream.Partitions = append(stream.Partitions, partitionAt(0, known.Clock()))
+	}
+}
+
+func startAt(stream *codec.Stream, settings *Settings, now int64) {
+	stream.Since = min(max(settings.Start.UnixMilli(), 0), now)
+	for _, offset := range settings.StartOffsets {
+		stream.Partitions = append(stream.Partitions, partitionAt(offset, stream.Since))
+	}
+}
+
+// startAtFirst gives every partition the clock of the oldest, since a partition's first record may not be its earliest.
+func startAtFirst(stream *codec.Stream, topic *Topic, now int64) {
+	oldest := now
+	for _, p := range topic.Partitions {
+		oldest = min(oldest, p.firstTime(now))
+		if p.First > 0 {
+			stream.Since = max(stream.Since, p.firstTime(now))
+		}
+	}
+	stream.Since = max(stream.Since, oldest)
+	for _, p := range topic.Partitions {
+		stream.Partitions = append(stream.Partitions, partitionAt(p.First, oldest))
+	}
+}
+
+func (e Extent) firstTime(now int64) int64 {
+	if e.FirstTime < 0 {
+		return now
+	}
+	return min(e.FirstTime, now)
+}
+
+func formatTime(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339) }

@@ -1,0 +1,186 @@
+package consume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Config describes a consumer.
+type Config struct {
+	Settings
+	Dial func(context.Context) (*transport.Client, error)
+	// Kafka says how to reach the brokers.
+	Kafka []kgo.Opt
+	Topic string
+	Group string
+	// DeadLetters is the topic for rejected records. Without one, the first stops the consumer.
+	DeadLetters string
+	// IDMemory is how many bytes each node may spend on IDs for a stream that is behind. It sets Settings.HeldIDs.
+	IDMemory uint64
+	Mapping  ingest.Mapping
+	Registry *ingest.Registry // nil if the records are plain JSON
+	Log      *slog.Logger
+	Counts   Counts
+}
+
+// Run consumes until ctx ends. Once it has started, it outlasts any outage of the cluster or the brokers, and returns
+// only for a cause that a person must see to.
+//
+// Whatever is unexpected has one cure: it connects again, and goes on from the shards' offsets.
+func Run(ctx context.Context, config *Config) error {
+	const pause = time.Second
+	for started := false; ; {
+		s, err := connect(ctx, config)
+		if err == nil {
+			if err = s.register(ctx); err == nil {
+				started, err = true, s.run(ctx)
+			}
+			s.close()
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if isFinal(err) || (!started && !errors.Is(err, ErrMoved)) {
+			return err
+		}
+		config.Log.Warn("starting again from the shards' offsets", "cause", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pause):
+		}
+	}
+}
+
+func isFinal(err error) bool {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal.Code == api.CodeForbidden || refusal.Code == api.CodeUnauthenticated
+	}
+	_, isStop := errors.AsType[*Stop](err)
+	return isStop || errors.Is(err, kerr.SaslAuthenticationFailed) || errors.Is(err, kerr.TopicAuthorizationFailed) || errors.Is(err, kerr.GroupAuthorizationFailed)
+}
+
+// connect returns a session that has yet to register its stream.
+func connect(ctx context.Context, config *Config) (_ *session, err error) {
+	s := &session{Config: config, brokers: brokers{topic: config.Topic}}
+	if s.cluster, err = config.Dial(ctx); err != nil {
+		return nil, err
+	}
+	// A dead letter is a record that the brokers have taken once already, so only they should judge its size.
+	const largestBatch = 64 << 20
+	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, []kgo.Opt{
+		kgo.MetadataMinAge(beatGap / 2), kgo.RecordDeliveryTimeout(patience), kgo.ProducerLinger(0), kgo.ProducerBatchMaxBytes(largestBatch),
+	})...)
+	if err != nil {
+		s.cluster.Close()
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.close()
+		}
+	}()
+	if s.cluster.Map().Rules < codec.RulesV2 {
+		return nil, stop("some nodes still run an earlier release, which has no streams; finish the upgrade first (lately status says for whom it waits)")
+	}
+	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec()}}
+	for range runtime.GOMAXPROCS(0) {
+		reader, err := NewReader(s.shards.Codec(), &config.Mapping, config.Registry)
+		if err != nil {
+			return nil, err
+		}
+		s.readers = append(s.readers, reader)
+	}
+	s.topic, err = s.brokers.describe(ctx)
+	return s, err
+}
+
+// pinned keeps a session to one version of the schema.
+type pinned struct {
+	*transport.Client
+	codec *codec.Codec
+}
+
+func (p pinned) Codec() *codec.Codec { return p.codec }
+
+func (s *session) close() {
+	s.brokers.client.Close()
+	s.cluster.Close()
+}
+
+func (s *session) register(ctx context.Context) (err error) {
+	if s.DeadLetters != "" {
+		if _, err := (brokers{s.brokers.client, s.DeadLetters}).identify(ctx); err != nil {
+			return fmt.Errorf("--dead-letter: %w", err)
+		}
+	}
+	if !s.Start.IsZero() {
+		if s.StartOffsets, err = s.brokers.offsetsFrom(ctx, s.Start, len(s.topic.Partitions)); err != nil {
+			return err
+		}
+	}
+	s.HeldIDs = heldIDs(s.IDMemory, s.cluster.Map())
+	replaced, err := s.shards.Register(ctx, s.topic, &s.Settings)
+	if replaced {
+		s.Log.Warn("the topic was deleted and created again; what was unread of the old one is lost, so windows that reach that time are incomplete until a repair")
+	}
+	return err
+}
+
+// heldIDs spreads a node's memory for IDs over its copies of shards.
+func heldIDs(nodeBytes uint64, m *shardmap.Map) uint64 {
+	const bytesPerID, copies = 20, 3
+	return nodeBytes / bytesPerID * uint64(max(len(m.Nodes), copies)) / uint64(copies*len(m.Shards))
+}
+
+// Preview shows what would become of the first records that the brokers hold, and changes nothing.
+func Preview(ctx context.Context, config *Config, count int, show func(line string)) error {
+	s, err := connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	start := kgo.NewOffset().AtStart()
+	if !config.Start.IsZero() {
+		start = kgo.NewOffset().AfterMilli(config.Start.UnixMilli())
+	}
+	client, err := kgo.NewClient(slices.Concat(config.Kafka, []kgo.Opt{
+		kgo.ConsumeTopics(config.Topic), kgo.ConsumeStartOffset(start), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
+	})...)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	const wait = 5 * time.Second
+	polling, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	fetches := client.PollRecords(polling, count)
+	if errors.Is(fetches.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("the topic %s gave no record to show", config.Topic)
+	}
+	for record := range fetches.RecordsAll() {
+		switch event, rejected, err := s.readers[0].Event(ctx, record); {
+		case err != nil:
+			return err
+		case rejected != nil:
+			show(fmt.Sprintf("offset %d of partition %d is rejected as %s: %s", record.Offset, record.Partition, rejected.Code, rejected.Message))
+		default:
+			show(ingest.Show(s.shards.Codec().Schema(), event))
+		}
+	}
+	return fetches.Err()
+}

@@ -1,0 +1,100 @@
+package consume
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// beatGap is how often every shard hears how far every partition has come, even with no event for it.
+	beatGap = time.Second
+	// While the shards are crowded with IDs, a partition that is catching up waits if it is maxLead, in milliseconds,
+	// ahead of its stream's slowest. Beats then come sooner, since each moves the slowest on by that much at most.
+	maxLead        = 2 * 60_000
+	alignedBeatGap = beatGap / 10
+)
+
+// watcher follows the brokers and the shards for a session.
+type watcher struct {
+	*session
+	beats    int
+	aligning bool
+}
+
+func (s *session) watch(ctx context.Context) error {
+	var committing sync.WaitGroup
+	defer committing.Wait()
+	committing.Go(func() {
+		for sleep(ctx, beatGap) {
+			s.commit(ctx)
+		}
+	})
+	w := watcher{session: s}
+	for gap := alignedBeatGap; sleep(ctx, gap); {
+		if err := w.beat(ctx); err != nil {
+			return err
+		}
+		if gap = beatGap; w.aligning {
+			gap = alignedBeatGap
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) (slept bool) {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// beat tells the feed what the brokers held at a time of the cluster's clock. If either is silent, quiet partitions
+// fall behind, as they should.
+func (w *watcher) beat(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*beatGap)
+	defer cancel()
+	var (
+		now  int64
+		ends map[int]int64
+	)
+	defer func() { w.feed.Beat(now, ends) }()
+
+	w.beats++
+	held, err := inspect(ctx, w.shards, w.beats%len(w.feed.lanes))
+	if err != nil {
+		return nil
+	}
+	if stream := held.Named(w.Name); stream != nil {
+		w.align(stream.Clock(), held.Now, held.Crowded)
+	}
+	listed := w.brokers.ends(ctx)
+	// Only afterwards is it certain that those were this topic's.
+	topic, err := w.brokers.identify(ctx)
+	if err != nil {
+		return nil
+	}
+	if topic.ID != w.topic.ID || len(topic.Partitions) > len(w.topic.Partitions) {
+		return errRecreated
+	}
+	now, ends = held.Now, listed
+	return nil
+}
+
+// align keeps the partitions of a long backlog abreast, since a shard must keep an ID until the slowest has passed it.
+func (w *watcher) align(slowest, now int64, crowded bool) {
+	w.aligning = (w.aligning || crowded) && slowest < now-maxLead
+	var ahead []int32
+	for number, place := range w.feed.Places() {
+		if w.aligning && place.Read.Clock > slowest+maxLead && place.Read.Clock < now-maxLead {
+			ahead = append(ahead, int32(number))
+		}
+	}
+	paused := w.group.PauseFetchPartitions(map[string][]int32{w.Topic: ahead})[w.Topic]
+	if resumed := slices.DeleteFunc(paused, func(number int32) bool { return slices.Contains(ahead, number) }); len(resumed) > 0 {
+		w.group.ResumeFetchPartitions(map[string][]int32{w.Topic: resumed})
+	}
+}
