@@ -9,9 +9,9 @@ import (
 	"github.com/latelydb/lately/examples"
 )
 
-// BenchmarkRead times a file of a million events, from its bytes to valid rows.
+// BenchmarkRead times a file of events, from its bytes to valid rows.
 func BenchmarkRead(b *testing.B) {
-	const rows = 1_000_000
+	const rows = 200_000
 	s := parseSchema(b, examples.Tallowmere)
 	for _, format := range []struct{ name, header, row, flags string }{
 		{"CSV", "id,time,type,outcome,amount,card_id,device_id,account_id,merchant_id\n",

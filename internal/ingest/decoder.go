@@ -34,6 +34,7 @@ func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 	if err := d.json.read(record, nil); err != nil {
 		return api.Event{}, err
 	}
-	event, err := d.json.build(fields, d.values)
+	var event api.Event
+	err := d.json.build(&event, fields, d.values)
 	return event, cmp.Or(d.json.doubt, err)
 }

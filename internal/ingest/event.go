@@ -43,10 +43,9 @@ func newBuilder(p *plan) *builder {
 // placeholderID stands in until a row's ID has been made.
 const placeholderID = "-"
 
-// build returns the event in the inputs, and fills values from it. The event's Fields are appended to fields. After
-// an error it still has the fields that could be read.
-func (b *builder) build(fields []api.Field, values schema.Row) (api.Event, error) {
-	var event api.Event
+// build fills event and values from the inputs. The event's Fields are appended to fields. After
+// an error both still have what could be read.
+func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row) error {
 	var firstErr error
 	note := func(name string, err error) {
 		if err != nil && firstErr == nil {
@@ -59,29 +58,37 @@ func (b *builder) build(fields []api.Field, values schema.Row) (api.Event, error
 	event.Time, err = b.time()
 	note("time", err)
 
+	clear(values)
+	values[schema.EventID] = api.StringValue(event.ID)
 	first := len(fields)
 	for i := range b.schema.Fields {
-		s := &b.slots[i]
-		value := s.constant
-		if in := &b.inputs[i]; !in.IsAbsent() {
-			value, err = b.value(s, in)
+		s, in := &b.slots[i], &b.inputs[i]
+		value := &values[s.field.ID]
+		switch {
+		case in.IsAbsent() && s.constant.IsAbsent():
+			continue
+		case in.IsAbsent():
+			*value = s.constant
+		case s.takesAsIs(in):
+			*value = api.StringValue(in.Text())
+		default:
+			*value, err = b.value(s, in)
 			note(s.name, err)
 		}
 		if !value.IsAbsent() {
 			fields = append(fields, api.Field{})
 			last := &fields[len(fields)-1] // filled in place, which saves a slow copy
-			last.Name, last.Value = s.name, value
+			last.Name, last.Value = s.name, *value
 		}
 	}
 	event.Fields = fields[first:len(fields):len(fields)]
 	if firstErr != nil {
-		clear(values)
-		return event, firstErr
+		return firstErr
 	}
-	if _, invalid := b.schema.Bind(values, &event); invalid != nil {
-		return event, errors.New(invalid.Message + b.advise(event.Fields))
+	if invalid := b.schema.CheckRow(values); invalid != nil {
+		return errors.New(invalid.Message)
 	}
-	return event, nil
+	return nil
 }
 
 var (
@@ -94,12 +101,12 @@ func (b *builder) id() (string, error) {
 	if b.MakeIDs {
 		return placeholderID, nil
 	}
+	if i := b.idSlots[0]; len(b.idSlots) == 1 && b.slots[i].takesAsIs(&b.inputs[i]) {
+		return b.inputs[i].Text(), nil
+	}
 	id, empty := "", true
 	for n, i := range b.idSlots {
 		value, err := b.value(&b.slots[i], &b.inputs[i])
-		if err == nil {
-			value, err = schema.String.Convert(value)
-		}
 		switch {
 		case err != nil:
 			return "", err
@@ -115,7 +122,8 @@ func (b *builder) id() (string, error) {
 	if empty {
 		return "", errMissing
 	}
-	return id, nil
+	_, err := schema.String.Convert(api.StringValue(id)) // the parts may be too long together
+	return id, err
 }
 
 func (b *builder) time() (time.Time, error) {
@@ -131,10 +139,8 @@ func (b *builder) time() (time.Time, error) {
 		in = joinTime(in, &b.inputs[i])
 	}
 	at, written, err := b.times.parse(in)
-	if b.written = written; err != nil {
-		return time.Time{}, err
-	}
-	return time.UnixMilli(at).UTC(), nil
+	b.written = written
+	return time.UnixMilli(at).UTC(), err
 }
 
 func joinTime(first, second *input) *input {

@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // idMaker gives IDs to the rows of a file that has none. An ID is a fingerprint of the row's time and key, and the
@@ -35,26 +34,25 @@ func newIDMaker(s *schema.Schema) *idMaker {
 	return m
 }
 
-// fingerprint is safe for concurrent use. It takes the fields of a bad row too, which keeps its number for when it
+// fingerprint is safe for concurrent use. It takes the values of a bad row too, which keeps its number for when it
 // has been corrected.
-func (m *idMaker) fingerprint(written int64, fields []api.Field) xxh3.Uint128 {
+func (m *idMaker) fingerprint(written int64, values schema.Row) xxh3.Uint128 {
 	var room [128]byte
 	text := binary.LittleEndian.AppendUint64(room[:0], uint64(written))
 	for _, key := range m.keys {
-		if withKey, ok := appendKey(text, key, fields); ok {
+		if withKey, ok := appendKey(text, key, values); ok {
 			return xxh3.Hash128(withKey)
 		}
 	}
 	return xxh3.Uint128{}
 }
 
-func appendKey(dst []byte, key []*schema.Field, fields []api.Field) ([]byte, bool) {
+func appendKey(dst []byte, key []*schema.Field, values schema.Row) ([]byte, bool) {
 	for _, field := range key {
-		i := slices.IndexFunc(fields, func(f api.Field) bool { return f.Name == field.Name })
-		if i < 0 {
+		value := values[field.ID]
+		if value.IsAbsent() {
 			return nil, false
 		}
-		value, _ := field.Type.Convert(fields[i].Value) // an error has made the row bad
 		for _, text := range [...]string{field.Name, value.String()} {
 			dst = append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 		}

@@ -31,8 +31,10 @@ type slot struct {
 	name    string   // the field's, or "id", "time" or "date"
 	columns []string // those that the mapping names for it; if there are none, its name finds one
 	field   *schema.Field
+	kind    schema.Type
 
 	constant   api.Value // from Set
+	plain      bool      // it takes strings, and the mapping gives none a special meaning
 	verbatim   bool
 	numeric    bool
 	identifier bool // its name says that it is an ID
@@ -51,13 +53,12 @@ func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
 	}
 	for i := range s.Fields {
 		field := &s.Fields[i]
-		slot := &p.slots[p.addSlot(field.Name, p.renamedTo(field.Name))]
+		slot := &p.slots[p.addSlot(field.Name, field.Type, p.renamedTo(field.Name))]
 		slot.field = field
 		slot.isTime = slices.Contains(p.TimeFields, field.Name)
 		slot.expected = !slices.Contains(p.Absent, field.Name) && p.need(field.ID, nil) != notNeeded
 		if text, isSet := p.Set[field.Name]; isSet {
-			slot.constant = api.StringValue(text)
-			if _, err := field.Type.Convert(slot.constant); err != nil {
+			if slot.constant, err = field.Type.Convert(api.StringValue(text)); err != nil {
 				return nil, fmt.Errorf("--set %s: %w", field.Name, err)
 			}
 		}
@@ -67,7 +68,7 @@ func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
 	}
 	p.timeSlots = p.addParts("time", p.TimeFrom)
 	if len(p.TimeFrom) == 0 {
-		p.dateSlot = p.addSlot("date", nil)
+		p.dateSlot = p.addSlot("date", schema.String, nil)
 	}
 	return p, nil
 }
@@ -115,11 +116,13 @@ func (p *plan) renamedTo(field string) (columns []string) {
 	return columns
 }
 
-func (p *plan) addSlot(name string, columns []string) int {
+func (p *plan) addSlot(name string, kind schema.Type, columns []string) int {
 	nameWords := words(name)
 	p.slots = append(p.slots, slot{
 		name:       name,
 		columns:    columns,
+		kind:       kind,
+		plain:      kind == schema.String && len(p.Null) == 0 && !slices.Contains(p.Numeric, name),
 		verbatim:   slices.Contains(p.Verbatim, name),
 		numeric:    slices.Contains(p.Numeric, name),
 		identifier: len(nameWords) > 0 && nameWords[len(nameWords)-1] == "id",
@@ -130,10 +133,10 @@ func (p *plan) addSlot(name string, columns []string) int {
 // addParts adds a slot for each of the columns, or one slot if there are none.
 func (p *plan) addParts(name string, columns []string) (slots []int) {
 	if len(columns) == 0 {
-		return []int{p.addSlot(name, p.renamedTo(name))}
+		return []int{p.addSlot(name, schema.String, p.renamedTo(name))}
 	}
 	for _, column := range columns {
-		slots = append(slots, p.addSlot(name, []string{column}))
+		slots = append(slots, p.addSlot(name, schema.String, []string{column}))
 	}
 	return slots
 }

@@ -241,12 +241,9 @@ func (p *plan) keywords() (all []keywords) {
 func nearMiss(all []keywords, row *Row) string {
 	for _, k := range all {
 		text := row.Values[k.field.ID].Text()
-		if text == "" || slices.Contains(k.words, text) {
-			continue
-		}
 		trimmed := strings.TrimSuffix(trimPadding(text), ".")
 		for _, word := range k.words {
-			if strings.EqualFold(trimmed, word) {
+			if len(trimmed) == len(word) && text != word && strings.EqualFold(trimmed, word) && !slices.Contains(k.words, text) {
 				return fmt.Sprintf("line %d: %s is %s, which the schema's conditions don't take for %s: values are compared exactly",
 					row.Line, k.field.Name, api.Quote(text), api.Quote(word))
 			}

@@ -134,6 +134,19 @@ type timeParser struct {
 // parse returns a time in Unix milliseconds. If the time is a local one, written is what its clock showed;
 // otherwise it equals at.
 func (p *timeParser) parse(in *input) (at, written int64, err error) {
+	at, written, err = p.parseAnyYear(in)
+	if err == nil && (at < api.MinTimeMillis || at >= api.MaxTimeMillis) {
+		err = api.CheckTime(time.UnixMilli(at))
+	}
+	return at, written, err
+}
+
+func (p *timeParser) parseAnyYear(in *input) (at, written int64, err error) {
+	if looksLikeRFC3339(in.Text()) {
+		if t, err := time.Parse(time.RFC3339, in.Text()); err == nil {
+			return t.UnixMilli(), t.UnixMilli(), nil
+		}
+	}
 	switch {
 	case in.IsAbsent():
 		return 0, 0, errMissing

@@ -63,6 +63,7 @@ func TestABadTimeNamesItsTrueCause(t *testing.T) {
 		{"202612011000", "", "UTC", "--time-format '%Y%m%d%H%M'"},
 		{"46357.41", "", "UTC", "in any unit"},
 		{"0001-01-01T00:00:00Z", "", "", "time: "},
+		{"1970-01-02 10:00:00 UTC", "", "", "before 1973"},
 		{"yesterday", "", "", "known form"},
 		{"x", "%H:%M", "", "must have a year"},
 		{"x", "yyyy-MM-dd", "", "--time-format: "},

@@ -13,13 +13,49 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// value undoes what exports do to a value. It refuses what the schema would convert, without complaint, to something
-// that may not be what was meant.
-func (b *builder) value(s *slot, in *input) (api.Value, error) {
-	kind := schema.String
-	if s.field != nil {
-		kind = s.field.Type
+// takesAsIs spares most strings the longer way through value, which would leave them as they are.
+func (s *slot) takesAsIs(in *input) bool {
+	text := in.Text()
+	switch {
+	case !s.plain || in.Kind() != api.KindString || len(text) > api.MaxStringBytes:
+		return false
+	case in.origin == typed:
+		return true
 	}
+	var found byte
+	for i := range len(text) {
+		found |= notPlain[text[i]]
+	}
+	return found == 0 && !marksMissing(text)
+}
+
+// notPlain marks bytes of which a guard, a rounded number, a fraction or a wrong encoding has at least one.
+var notPlain = func() (table [256]byte) {
+	for c := range table {
+		if c >= utf8.RuneSelf || strings.ContainsRune("='\t.,+", rune(c)) {
+			table[c] = 1
+		}
+	}
+	return table
+}()
+
+// value returns an input in its slot's type.
+func (b *builder) value(s *slot, in *input) (api.Value, error) {
+	meant, err := b.meaning(s, in)
+	if err != nil {
+		return api.Value{}, err
+	}
+	converted, err := s.kind.Convert(meant)
+	if err != nil {
+		return api.Value{}, fmt.Errorf("%w%s", err, b.advise(s, meant))
+	}
+	return converted, nil
+}
+
+// meaning undoes what exports do to a value. It refuses what the schema would convert, without complaint, to something
+// that may not be what was meant.
+func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
+	kind := s.kind
 	switch {
 	case len(b.Null) > 0 && !s.verbatim && slices.Contains(b.Null, in.text()):
 		return api.Value{}, nil
@@ -197,35 +233,28 @@ func (p *plan) number(text string, kind schema.Type, from origin) (api.Value, er
 	return api.StringValue(text), nil
 }
 
-// advise names the flag, if there is one, that would make sense of the first value that the schema refuses.
-func (p *plan) advise(fields []api.Field) string {
-	for _, given := range fields {
-		field := p.schema.Field(given.Name)
-		if _, err := field.Type.Convert(given.Value); err == nil {
-			continue
-		}
-		text := given.Value.Text()
-		_, _, isNumber := api.ParseDecimal(text)
-		comma, point := withDecimalComma.MatchString(text), withDecimalPoint.MatchString(text)
-		switch {
-		case given.Value == api.CompositeValue():
-			return fmt.Sprintf(": name the value inside it, as --rename %s.MEMBER=%[1]s", field.Name)
-		case marksMissing(text) || text == "-" || strings.EqualFold(text, "null"):
-			return ": if it stands for a missing value, give --null-values " + argument(text)
-		case isNumber && field.Type == schema.Int && strings.Contains(text, "."):
-			return ": for money with a decimal point, the schema has the type decimal"
-		case isNumber || !field.Type.IsNumber():
-		case !comma && !point:
-			return ": a number is digits with a sign in front, and no unit or brackets"
-		case p.DecimalComma || p.DecimalPoint:
-		case comma && point:
-			return ": say how the file writes numbers, with --decimal-comma (1.234,50) or --decimal-point (1,234.50)"
-		case comma:
-			return ": if the file has a decimal comma, give --decimal-comma"
-		case point:
-			return ": if the file separates thousands, give --decimal-point"
-		}
-		break
+// advise names the flag, if there is one, that would make sense of a value that the schema refuses.
+func (p *plan) advise(s *slot, value api.Value) string {
+	text := value.Text()
+	_, _, isNumber := api.ParseDecimal(text)
+	comma, point := withDecimalComma.MatchString(text), withDecimalPoint.MatchString(text)
+	switch {
+	case value == api.CompositeValue():
+		return fmt.Sprintf(": name the value inside it, as --rename %s.MEMBER=%[1]s", s.name)
+	case marksMissing(text) || text == "-" || strings.EqualFold(text, "null"):
+		return ": if it stands for a missing value, give --null-values " + argument(text)
+	case isNumber && s.kind == schema.Int && strings.Contains(text, "."):
+		return ": for money with a decimal point, the schema has the type decimal"
+	case isNumber || !s.kind.IsNumber() || value.Kind() != api.KindString:
+	case !comma && !point:
+		return ": a number is digits with a sign in front, and no unit or brackets"
+	case p.DecimalComma || p.DecimalPoint:
+	case comma && point:
+		return ": say how the file writes numbers, with --decimal-comma (1.234,50) or --decimal-point (1,234.50)"
+	case comma:
+		return ": if the file has a decimal comma, give --decimal-comma"
+	default:
+		return ": if the file separates thousands, give --decimal-point"
 	}
 	return ""
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // loadCell reads a file with one value of a field, between the given separators.
@@ -78,6 +80,7 @@ func TestADoubtfulValueIsRefusedWithTheFlagThatSettlesIt(t *testing.T) {
 		{";", "price", "12.50", "--decimal-comma", "separates no thousands"},
 		{";", "price", "12,50", "--decimal-point", "can't be taken"},
 		{",", "price", "$5", "", "no unit or brackets"},
+		{",", "card_id", strings.Repeat("k", 1025), "", "the limit is 1024"},
 		{",", "fraud", "maybe", "", "can't be taken as a bool"},
 	} {
 		loadCell(t, c.separator, c.field, c.text, c.args).wantRefusal(t, c.field+": ", c.want)
@@ -98,4 +101,21 @@ func TestJSONValuesMeanWhatTheyDoLive(t *testing.T) {
 	loadFor(t, s, `{"id":1.0,"time":1799100000000,"card_id":"4021.0","country":"NA","amount":NaN,"rate":1.234,"fraud":"t"}`, Mapping{DecimalComma: true}).
 		want(t, `{"id":"1","time":"2027-01-04T22:00:00Z","card_id":"4021.0","country":"NA","rate":1.234,"fraud":true}`)
 	loadFor(t, s, `{"id":1,"time":1799100000000,"card_id":1.2345678901234568e+18}`, Mapping{}).wantRefusal(t, "rounded")
+}
+
+func FuzzTheShortWayChangesNoValue(f *testing.F) {
+	for _, text := range []string{"c1", "NA", "4021.0", "4E+15", `="1"`, "'1", "\t1", "1,0", "caf\xe9", " a "} {
+		f.Add(text)
+	}
+	p, err := newPlan(parseSchema(f, []byte(shopSchema)), &Mapping{})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, in := range []input{{api.StringValue(text), csvCell}, {api.StringValue(text), typed}} {
+			if value, err := newBuilder(p).value(&p.slots[0], &in); p.slots[0].takesAsIs(&in) && (err != nil || value != in.Value) {
+				t.Errorf("%q becomes %q, error %v", text, value, err)
+			}
+		}
+	})
 }

@@ -77,9 +77,10 @@ func (w *worker) addRecord(line int, text string) *Row {
 	w.values = w.values[:len(w.values)+width]
 	w.fields = slices.Grow(w.fields, len(w.schema.Fields))
 
-	w.rows = append(w.rows, Row{Batch: w.batch, Line: line, Text: text, Values: w.values[len(w.values)-width:]})
+	w.rows = append(w.rows, Row{})
 	row := &w.rows[len(w.rows)-1]
-	row.Event, row.Err = w.build(w.fields, row.Values)
+	row.Batch, row.Line, row.Text, row.Values = w.batch, line, text, w.values[len(w.values)-width:]
+	row.Err = w.build(&row.Event, w.fields, row.Values)
 	w.fields = w.fields[:len(w.fields)+len(row.Event.Fields)]
 
 	w.survey.records++
@@ -91,7 +92,7 @@ func (w *worker) addRecord(line int, text string) *Row {
 		w.survey.nearMiss = nearMiss(w.reader.keywords, row)
 	}
 	if w.reader.ids != nil {
-		w.fingerprints = append(w.fingerprints, w.reader.ids.fingerprint(w.written, row.Event.Fields))
+		w.fingerprints = append(w.fingerprints, w.reader.ids.fingerprint(w.written, row.Values))
 	}
 	return row
 }

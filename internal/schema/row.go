@@ -26,10 +26,15 @@ func (s *Schema) Bind(row Row, event *api.Event) (undeclared int, err *api.Error
 		return undeclared, err
 	}
 	row[EventID] = api.StringValue(event.ID)
+	return undeclared, s.CheckRow(row)
+}
+
+// CheckRow is the part of Bind that looks at the converted values together: the requirements, and the keys.
+func (s *Schema) CheckRow(row Row) *api.Error {
 	if err := s.checkRequired(row); err != nil {
-		return undeclared, err
+		return err
 	}
-	return undeclared, s.checkKeyed(row)
+	return s.checkKeyed(row)
 }
 
 // BindFields is the part of Bind that converts each value. It is all that an event needs if it isn't to be saved.

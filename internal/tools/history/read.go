@@ -157,10 +157,7 @@ func (j *Job) encodeRow(b *encoded, encoder *codec.Encoder, row *ingest.Row, sel
 		return invalid, fmt.Errorf("time: %s is in the future; check its time zone and its unit", formatTime(time))
 	}
 	first := len(b.updates)
-	var refusal *api.Error
-	if b.updates, b.bytes, _, refusal = encoder.Append(b.updates, b.bytes, &row.Event); refusal != nil {
-		return invalid, fmt.Errorf("%s", refusal.Message)
-	}
+	b.updates, b.bytes = encoder.AppendBound(b.updates, b.bytes, row.Values, time)
 	if selected.keys != nil {
 		kept := slices.DeleteFunc(b.updates[first:], func(u codec.Update) bool {
 			key, _, _ := codec.SplitUpdate(u.Data)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -154,9 +153,6 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 			return fmt.Errorf("%s: is missing, and --arrival needs it of every event", s.Arrival)
 		}
 		arrival = row.Values[s.arrival].Int()
-		if err := api.CheckTime(time.UnixMilli(arrival)); err != nil {
-			return fmt.Errorf("%s: %w", s.Arrival, err)
-		}
 	}
 	s.updates, s.data = s.encoder.AppendBound(s.updates[:0], s.data[:0], row.Values, row.Event.Time.UnixMilli())
 	update, ask := stepUpdate, stepAsk
