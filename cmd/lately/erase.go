@@ -1,47 +1,126 @@
 package main
 
 import (
-	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func newEraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "erase ENTITY KEY...",
-		Short: "Erase everything that one entity holds",
-		Long: `Erases one entity, as durably as any write. No retry or import of its earlier events
+		Use:   "erase ENTITY [KEY...]",
+		Short: "Erase entities, and their keys wherever others hold them",
+		Long: `Erases an entity, as durably as any write. No retry or import of its earlier events
 brings it back; events that happen later start it afresh.
 
-Other entities keep what they hold: an erased card still counts among a device's
-cards until it expires there. Backups that were made earlier still hold it.`,
-		Example: "  lately erase account a1",
-		Args:    cobra.MinimumNArgs(2),
+It then searches the cluster for the key. Entities whose keys of several fields
+hold it are erased too, and sequences and lists lose that value. An erased card
+still counts among a device's cards until it expires there, and backups that were
+made earlier still hold it.
+
+One search serves thousands of keys, so give many at once, with --file.`,
+		Example: "  lately erase account a1\n  lately erase card --file cards.txt",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	conn := addConnectionFlags(cmd)
+	path := cmd.Flags().String("file", "", "erase the keys in this CSV `FILE`, one to a line; \"-\" is standard input")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		entity, key, rest, err := splitKey(client.Schema(), args)
+		entity, keys, err := keysToErase(client.Schema(), args, *path)
 		if err != nil {
 			return err
 		}
-		if len(rest) > 0 {
-			return errors.New("erase takes one whole entity: its type and its key, and nothing after them")
+		searches := history.Mentioned(client.Codec(), entity)
+		job := history.NewJob(client, nil, nil, history.Options{})
+		line := showProgress(cmd.ErrOrStderr(), func() string { return describeProgress(job) })
+		err = job.Erase(cmd.Context(), entity.Name, keys)
+		var reached history.Erasure
+		if err == nil && searches && client.Map().Rules >= codec.RulesV2 {
+			reached, err = job.EraseMentions(cmd.Context())
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), patience)
-		defer cancel()
-		if err := client.Erase(ctx, entity.Name, key...); err != nil {
-			return err
+		line.stop()
+		if err != nil {
+			return fmt.Errorf("%w; run the same command again", err)
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), "erased", entity.Name, printable(strings.Join(key, ",")))
+		out := cmd.OutOrStdout()
+		if *path == "" {
+			fmt.Fprintln(out, "erased", entity.Name, printable(strings.Join(keys[0], ",")))
+		} else {
+			fmt.Fprintf(out, "erased %s of %s\n", countOf(len(keys), "key"), entity.Name)
+		}
+		if reached != (history.Erasure{}) {
+			fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
+				countOf(int(reached.Entities), "longer key"), countOf(int(reached.Sequences), "mention"))
+		}
+		if searches && client.Map().Rules < codec.RulesV2 {
+			fmt.Fprintln(out, "Other entities may still hold the key: run this again once every node is upgraded.")
+		}
 		return nil
 	}
 	return cmd
+}
+
+func keysToErase(s *schema.Schema, args []string, path string) (*schema.Entity, [][]string, error) {
+	entity := s.Entity(args[0])
+	if path == "" || entity == nil {
+		entity, key, rest, err := splitKey(s, args)
+		if err == nil && len(rest) > 0 {
+			err = errors.New("erase takes one whole entity: its type and its key, and nothing after them; for many, give --file")
+		}
+		return entity, [][]string{key}, err
+	}
+	if len(args) > 1 {
+		return nil, nil, errors.New("give a key or --file, and not both")
+	}
+	file := os.Stdin
+	if path != "-" {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return nil, nil, err
+		}
+		defer file.Close()
+	}
+	keys, err := readKeys(file, s, entity)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return entity, keys, nil
+}
+
+// readKeys refuses what looks like a key only by accident, since erasing that would succeed and reach nothing.
+func readKeys(in io.Reader, s *schema.Schema, entity *schema.Entity) (keys [][]string, _ error) {
+	reader := csv.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	reader.FieldsPerRecord = len(entity.Key)
+	for {
+		parts, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return keys, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%w; each line must have one key of %s, and nothing else", err, entity.Name)
+		}
+		line, _ := reader.FieldPos(0)
+		if slices.ContainsFunc(parts, func(part string) bool { return part != strings.TrimSpace(part) || strings.ContainsAny(part, "\t\r;") }) {
+			return nil, fmt.Errorf("line %d has a tab or a semicolon, or spaces around a key; if the key really does, erase it by itself", line)
+		}
+		isHeader := line == 1 && strings.EqualFold(parts[0], s.FieldByID(entity.Key[0]).Name)
+		if !isHeader {
+			keys = append(keys, parts)
+		}
+	}
 }

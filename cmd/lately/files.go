@@ -156,6 +156,8 @@ func describeProgress(job *history.Job) string {
 		return fmt.Sprintf("reading   %s  of %s", progressBar(done, total), humanize.IBytes(uint64(total)))
 	case history.Comparing:
 		return "comparing " + progressBar(done, total)
+	case history.Searching:
+		return "searching " + progressBar(done, total)
 	default:
 		return "sending   " + progressBar(done, total)
 	}

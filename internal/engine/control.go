@@ -54,6 +54,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.retireStream(string(c.Data))
 	case c.Kind == codec.KindAdvanceStream:
 		return new(streamCommand).open(st, c.Data, 0)
+	case c.Kind == codec.KindRedact:
+		return st.redact(&c.Redaction)
 	case c.Kind == codec.KindRepair:
 		return st.applyRepair(&c.Step)
 	default:

@@ -51,11 +51,15 @@ func (st *store) editObject(key []byte, o *object, edit func(record *span, s sec
 	slot.set(&record)
 }
 
-func (st *store) removeObject(key []byte, o *object) {
+// replaceItems builds a sequence anew.
+func (st *store) replaceItems(key []byte, o *object, items []item) {
 	st.editObject(key, o, func(record *span, s section) {
 		st.disown(o, record.block, s)
 		record.removeSection(s)
 	})
+	for _, it := range items {
+		st.writeInput(key, &input{object: o, cells: it.cells}, it.time)
+	}
 }
 
 // removeRow removes a counter's bucket or a set's member.

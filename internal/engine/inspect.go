@@ -24,7 +24,14 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	case q.Kind == codec.InspectUpdates:
 		return st.tryUpdates(dst, q.Batch)
 	case q.Kind == codec.InspectContents:
-		return st.list(&q).AppendTo(dst), nil
+		l := &lister{store: st, period: q.Period}
+		return l.list(&q, l.listRecord).AppendTo(dst), nil
+	case q.Kind == codec.InspectMentions:
+		l := &lister{store: st}
+		if l.mentions, err = codec.ParseMentions(q.Batch); err != nil {
+			return nil, ErrInvalid
+		}
+		return l.list(&q, l.listMentions).AppendTo(dst), nil
 	default:
 		return nil, ErrInvalid
 	}
@@ -99,17 +106,19 @@ const listWork = 1024
 // lister makes one page of a listing. It goes through the records in the order of the index.
 type lister struct {
 	*store
-	period codec.Period
-	parts  []codec.Part
-	work   int
+	period   codec.Period
+	mentions codec.Mentions
+	parts    []codec.Part
+	work     int
 	// Where it is:
 	hash   keyHash
 	object int
 	row    uint64
 }
 
-func (st *store) list(q *codec.Inspection) *codec.Listing {
-	l := lister{store: st, period: q.Period}
+// list calls visit for records until it returns false, to say that the page is full.
+func (l *lister) list(q *codec.Inspection, visit func(block) bool) *codec.Listing {
+	st := l.store
 	// Another process has another order, so a cursor from there starts the listing again.
 	order := uint64(st.hash([]byte("\x00order")))
 	if r := codec.NewReader(q.Cursor); r.Uvarint() == order {
@@ -117,9 +126,9 @@ func (st *store) list(q *codec.Inspection) *codec.Listing {
 	}
 	done := true
 	if len(q.Key) == 0 {
-		done = l.listAll()
+		done = l.listAll(visit)
 	} else if s := st.find(q.Key, st.hash(q.Key)); s != nil {
-		done = l.listRecord(st.block(s.ref()))
+		done = visit(st.block(s.ref()))
 	}
 	if done {
 		return &codec.Listing{Parts: l.parts}
@@ -127,7 +136,7 @@ func (st *store) list(q *codec.Inspection) *codec.Listing {
 	return &codec.Listing{Parts: l.parts, Cursor: appendUvarints(nil, order, uint64(l.hash), uint64(l.object), l.row)}
 }
 
-func (l *lister) listAll() (done bool) {
+func (l *lister) listAll(visit func(block) bool) (done bool) {
 	type hashed struct {
 		hash   keyHash
 		record block
@@ -146,7 +155,7 @@ func (l *lister) listAll() (done bool) {
 			if r.hash > l.hash {
 				l.hash, l.object, l.row = r.hash, 0, 0
 			}
-			if r.hash == l.hash && !l.listRecord(r.record) {
+			if r.hash == l.hash && !visit(r.record) {
 				return false
 			}
 		}

@@ -16,6 +16,9 @@ func (o *object) isList() bool { return o.hidden && o.content == holdsItems }
 // unlist removes a member's item from the list that record has entered, and reports whether to add the new one: not if
 // the member has a later.
 func (st *store) unlist(o *object, record *span, s section, cell []byte, time int64) (add bool) {
+	if cell[0] == 0 {
+		return true // it stands for a member whose value was erased, and there may be several
+	}
 	if s.form() != formTree {
 		i, seen := run(record.bytes()).indexOf(cell)
 		if i >= 0 && seen <= time {

@@ -262,10 +262,5 @@ func (st *store) repairSequence(key []byte, o *object) {
 	} else if st.cutOff(o, len(items), o.horizon(st.stamp)) {
 		st.doubtDisplaced(key, o, codec.Period{To: min(items[0].time+1, p.From)})
 	}
-	st.removeObject(key, o)
-	for _, it := range items {
-		if !p.Contains(it.time) {
-			st.writeInput(key, &input{object: o, cells: it.cells}, it.time)
-		}
-	}
+	st.replaceItems(key, o, slices.DeleteFunc(items, func(it item) bool { return p.Contains(it.time) }))
 }

@@ -182,7 +182,7 @@ func (v *server) write(s *session, r *wire.Request) {
 		return
 	}
 	switch kind {
-	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled, codec.KindRepair:
+	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
 	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindRetireStream:
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd:
 		if !n.shards.Load().Restoring {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,4 +67,17 @@ func TestEraseHoldsThroughFailoverRestartAndImport(t *testing.T) {
 
 	c.record(payment("e3", card, 1, time.Now().Add(time.Second)))
 	c.want(card, "attempts", 1, true)
+}
+
+func TestEraseTakesAFileAndReachesSequences(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	c.lately("record", "type=payment", "outcome=ok", "amount=5", "card_id=c1", "account_id=a1", "merchant_id=m1")
+	c.refused("one key of merchant", "erase", "merchant", "--file", writeFile(t, "table.csv", "m1,2027-01-05\n"))
+	if out := c.lately("erase", "merchant", "--file", writeFile(t, "keys.csv", "\ufeffmerchant_id\r\nm0\r\n\r\n\"m1\"\r\n")); !strings.Contains(out, "2 keys") {
+		t.Errorf("it printed %q", out)
+	}
+	if actions := c.lately("ask", "account", "a1", "actions"); strings.Contains(actions, "m1") || !strings.Contains(actions, "amount=5") {
+		t.Errorf("the account's actions are %q", actions)
+	}
 }

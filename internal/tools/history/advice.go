@@ -215,15 +215,7 @@ func (r *repair) describe() []string {
 	return lines
 }
 
-// adviseOnLosses describes what the cluster still flags for all entities.
-func (j *Job) adviseOnLosses(ctx context.Context) ([]string, error) {
-	ledgers, err := j.readLedgers(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return j.describeLosses(ledgers), nil
-}
-
+// describeLosses says what the cluster flags for all entities.
 func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	periods, oldest := map[codec.Gap]codec.Period{}, slices.Min(j.horizons())
 	for _, ledger := range ledgers {

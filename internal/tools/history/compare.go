@@ -135,20 +135,14 @@ func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update
 func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
 	asked := make([]update, len(indexes))
 	for n, i := range indexes {
-		// Only the ID matters, and the inputs may be large.
-		_, body, _ := codec.SplitUpdate(sorted[i].data)
-		asked[n].data = sorted[i].data[:len(sorted[i].data)-len(body)+codec.IDBytes]
+		asked[n] = sorted[i]
 	}
-	var builder codec.Builder
-	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: s.batch(&builder, codec.ChunkHeader{}, asked)})
+	outcomes, err := s.try(ctx, asked)
 	if err != nil {
 		return err
 	}
-	if len(answer) != len(indexes) {
-		return codec.ErrMalformed
-	}
 	for n, i := range indexes {
-		switch outcome := codec.Outcome(answer[n]); {
+		switch outcome := outcomes[n]; {
 		case outcome == codec.Erased:
 			s.job.rows.mark(sorted[i].row, erased)
 			verdicts[i] = isHeld
@@ -163,4 +157,26 @@ func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verd
 		}
 	}
 	return nil
+}
+
+// try returns what would become of some updates, and changes nothing.
+func (s *shard) try(ctx context.Context, updates []update) ([]codec.Outcome, error) {
+	var builder codec.Builder
+	builder.ResetImport(s.job.codec, codec.ChunkHeader{})
+	for _, u := range updates {
+		_, body, _ := codec.SplitUpdate(u.data)
+		builder.Add(u.data[:len(u.data)-len(body)+codec.IDBytes]) // only the ID matters, and the inputs may be large
+	}
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: builder.AppendTo(nil)})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer) != len(updates) {
+		return nil, codec.ErrMalformed
+	}
+	outcomes := make([]codec.Outcome, len(answer))
+	for i, outcome := range answer {
+		outcomes[i] = codec.Outcome(outcome)
+	}
+	return outcomes, nil
 }

@@ -84,7 +84,7 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	}); err != nil {
 		return report, err
 	}
-	losses, err := j.adviseOnLosses(ctx)
+	losses, err := j.finish(ctx)
 	if err != nil {
 		return report, err
 	}

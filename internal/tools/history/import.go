@@ -79,7 +79,7 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	if err := j.saveNote(ctx, n, true); err != nil {
 		return report, err
 	}
-	report.Advice, err = j.adviseOnLosses(ctx)
+	report.Advice, err = j.finish(ctx)
 	return report, err
 }
 

@@ -1,7 +1,9 @@
 // Package history brings files of past events into a cluster: it imports them, fills new objects from them, and
 // repairs a period or an entity to agree with them.
 //
-// All three read the files once, and sort their updates by shard and time. Each shard's updates are then compared with
+// It also erases entities, and their keys wherever others hold them.
+//
+// Import, fill and repair read the files once, and sort their updates by shard and time. Each shard's updates are then compared with
 // its ledger, which has a count and checksums for every span of time of which the shard has taken anything. So the
 // cluster itself says what it has, whichever road that came by, and a job that was killed needs no record of its own:
 // run again, it finds what it had sent.
@@ -66,7 +68,8 @@ type Stage int32
 const (
 	Reading   Stage = iota // counts bytes
 	Comparing              // counts shards
-	Sending                // counts shards
+	Sending                // counts shards, or erasures
+	Searching              // counts shards
 )
 
 // Job is one import, fill or repair. Call one of those methods, once.
@@ -78,10 +81,11 @@ type Job struct {
 	options Options
 	atOnce  int // shards; tests set 1, so that a seed decides their order
 
-	ledgers []*codec.Ledger // by shard, from before the files were read
-	spool   *spool
-	rows    rowTable
-	absent  map[string]string // fields for which a file has no column, and that file's name
+	ledgers  []*codec.Ledger // by shard, from before the files were read
+	spool    *spool
+	rows     rowTable
+	erasures erasures
+	absent   map[string]string // fields for which a file has no column, and that file's name
 
 	stage       atomic.Int32
 	done, total atomic.Int64
@@ -89,7 +93,7 @@ type Job struct {
 
 // NewJob prepares a job on some files, which count as one.
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
-	return &Job{cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options, atOnce: shardsAtOnce}
+	return &Job{cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options, atOnce: shardsAtOnce, erasures: erasures{keys: erasedKeys{}}}
 }
 
 // Progress may be called while the job runs.

@@ -74,7 +74,7 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 	if err := r.run(ctx, book); err != nil {
 		return report, err
 	}
-	losses, err := j.adviseOnLosses(ctx)
+	losses, err := j.finish(ctx)
 	report.Advice = slices.Concat(r.compareSizes(book), r.describe(), losses)
 	return report, err
 }
@@ -168,7 +168,7 @@ func (r *repair) repairEntities(ctx context.Context, s *shard, sorted []update) 
 		if err := run.complete(ctx, byKey[string(key)]); err != nil {
 			return err
 		}
-		if err := run.list(ctx, codec.Period{From: r.period.To, To: api.MaxTimeMillis}, func([]codec.Part) error {
+		if err := run.list(ctx, run.contents(codec.Period{From: r.period.To, To: api.MaxTimeMillis}), func(codec.Part) error {
 			r.keptNewer.Store(true)
 			return nil
 		}); err != nil {
@@ -243,7 +243,7 @@ type member struct {
 // one, so that the shard can tell whether anything is lost.
 func (r *run) remove(ctx context.Context, sorted []update) error {
 	reader, seen := engine.NewUpdateReader(r.job.codec.Schema()), map[member]int64{}
-	for _, u := range sorted {
+	for _, u := range r.job.withhold(sorted) {
 		key, body, _ := codec.SplitUpdate(u.data)
 		reader.Inputs(key, body, func(object *codec.Slot, hash uint64) {
 			if object.Kind == schema.Distinct {
@@ -251,54 +251,18 @@ func (r *run) remove(ctx context.Context, sorted []update) error {
 			}
 		})
 	}
-	limits := map[schema.ObjectID]int{}
-	for _, entity := range r.job.codec.Schema().Entities {
-		for _, object := range entity.Objects {
-			limits[object.ID] = object.Limit
-		}
-	}
-	var (
-		pending []codec.Part
-		items   int
-	)
-	err := r.list(ctx, r.repair.period, func(parts []codec.Part) error {
-		for _, part := range parts {
-			if len(pending) == codec.MaxRemovedParts || items+limits[part.Object] > codec.MaxRemovedItems {
-				if err := r.next(ctx, codec.RepairRemove, pending); err != nil {
-					return err
-				}
-				pending, items = pending[:0], 0
-			}
-			part.Seen = seen[member{string(part.Key), part.Object, part.Row}]
-			pending, items = append(pending, part), items+limits[part.Object]
-		}
-		return nil
+	removals := r.newPartBatch(func(parts []codec.Part) error { return r.next(ctx, codec.RepairRemove, parts) })
+	err := r.list(ctx, r.contents(r.repair.period), func(part codec.Part) error {
+		part.Seen = seen[member{string(part.Key), part.Object, part.Row}]
+		return removals.add(part)
 	})
-	if err != nil || len(pending) == 0 {
+	if err != nil {
 		return err
 	}
-	return r.next(ctx, codec.RepairRemove, pending)
+	return removals.flush()
 }
 
-// list visits the parts that the run's entities hold of a period, a page at a time.
-func (r *run) list(ctx context.Context, period codec.Period, visit func([]codec.Part) error) error {
-	q := codec.Inspection{Kind: codec.InspectContents, Period: period, Key: r.key}
-	for {
-		answer, err := r.inspect(ctx, q)
-		if err != nil {
-			return err
-		}
-		page, err := codec.ParseListing(slices.Clone(answer))
-		if err != nil {
-			return err
-		}
-		if len(page.Parts) > 0 {
-			if err := visit(page.Parts); err != nil {
-				return err
-			}
-		}
-		if q.Cursor = page.Cursor; len(q.Cursor) == 0 {
-			return nil
-		}
-	}
+// contents asks what the run's entities hold of a period.
+func (r *run) contents(period codec.Period) codec.Inspection {
+	return codec.Inspection{Kind: codec.InspectContents, Period: period, Key: r.key}
 }

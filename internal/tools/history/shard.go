@@ -101,6 +101,7 @@ func (s *shard) command(ctx context.Context, command []byte) error {
 // send imports updates in order, one command at a time. next adjusts the header for each command after the first.
 func (s *shard) send(ctx context.Context, updates []update, header *codec.ChunkHeader, next func()) error {
 	var builder codec.Builder
+	updates = s.job.withhold(updates)
 	for len(updates) > 0 {
 		var tally codec.Tally
 		count, size := 0, 0

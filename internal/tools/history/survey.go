@@ -35,6 +35,9 @@ func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare 
 			}
 			sortByTime(updates)
 			book.add(updates)
+			if err := s.findErased(ctx, updates); err != nil {
+				return err
+			}
 			return compare(ctx, s, updates)
 		})
 		if err != nil {

@@ -34,6 +34,7 @@ const (
 	KindAdvanceStream
 	KindOpenStream
 	KindRetireStream
+	KindRedact
 	kinds
 )
 
@@ -131,8 +132,11 @@ func (c *Codec) Erase(entity string, keyParts ...string) (shard int, command []b
 	if err != nil {
 		return 0, nil, err
 	}
-	return c.ShardOfKey(key), append([]byte{byte(KindErase)}, key...), nil
+	return c.ShardOfKey(key), EraseKey(key), nil
 }
+
+// EraseKey is Erase for an encoded key.
+func EraseKey(key []byte) []byte { return append([]byte{byte(KindErase)}, key...) }
 
 // MarkFilled returns the command, for every shard, that declares objects such as "card.merchants" complete from since
 // on. The zero time means from the start.
@@ -151,15 +155,16 @@ func (c *Codec) MarkFilled(objects []string, since time.Time) ([]byte, *api.Erro
 
 // Control is a parsed command other than a batch.
 type Control struct {
-	Kind    Kind
-	Data    []byte // the key to erase, the schema as JSON, the page, the Progress, or the name of the stream to retire
-	Number  uint64 // of the page; of KindOpenStream, the ID that it replaces
-	Rules   Rules  // of KindSetRules
-	Step    RepairStep
-	Stream  Stream
-	Version uint32 // the rest is of KindMarkFilled
-	Since   int64
-	Objects []ObjectRef
+	Kind      Kind
+	Data      []byte // the key to erase, the schema as JSON, the page, the Progress, or the name of the stream to retire
+	Number    uint64 // of the page; of KindOpenStream, the ID that it replaces
+	Rules     Rules  // of KindSetRules
+	Step      RepairStep
+	Redaction Redaction
+	Stream    Stream
+	Version   uint32 // the rest is of KindMarkFilled
+	Since     int64
+	Objects   []ObjectRef
 }
 
 // ObjectRef names an object by its IDs.
@@ -188,6 +193,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.Data = r.Take(uint64(len(r.Rest())))
 	case KindOpenStream:
 		c.Number, c.Stream = r.Uint64(), r.stream(MaxPartitions)
+	case KindRedact:
+		c.Redaction.read(&r)
 	case KindRepair:
 		c.Step.read(&r)
 	case KindSetRules:

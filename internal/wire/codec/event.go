@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -29,6 +30,13 @@ const updateKeyAt = TimeBytes + 2
 func SplitUpdate(data []byte) (key, body []byte, time int64) {
 	bodyAt := updateKeyAt + int(binary.LittleEndian.Uint16(data[TimeBytes:]))
 	return data[updateKeyAt:bodyAt], data[bodyAt:], LoadTime(data)
+}
+
+// WithoutInputs returns a copy of an Update's Data that gives nothing to any object.
+func (c *Codec) WithoutInputs(data []byte) []byte {
+	key, body, _ := SplitUpdate(data)
+	i := slices.IndexFunc(c.layout.Entities, func(e EntityLayout) bool { return e.ID == EntityOf(key) })
+	return slices.Concat(data[:len(data)-len(body)+IDBytes], make([]byte, c.layout.Entities[i].MaskBytes()))
 }
 
 // Encoder turns events into updates. It holds scratch space, so it serves one goroutine at a time.

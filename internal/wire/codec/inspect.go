@@ -19,6 +19,7 @@ const (
 	InspectUpdates                            // gets, for each update of Batch, the outcome that importing it would have
 	InspectContents                           // gets a Listing of what the entities hold in Period
 	InspectStreams                            // gets Streams
+	InspectMentions                           // gets a Listing of where the entities hold the values of the Mentions in Batch
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates holds a shard's lock.

@@ -15,6 +15,7 @@ var kindNames = [kinds]string{
 	KindRestoreBegin:  "begin restore",
 	KindRestorePage:   "restore page",
 	KindRestoreEnd:    "end restore",
+	KindRedact:        "remove erased keys",
 	KindRepair:        "repair",
 	KindStream:        "consume",
 	KindAdvanceStream: "advance stream",

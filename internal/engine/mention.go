@@ -1,0 +1,103 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file finds and removes an erased key where other entities hold it. codec/mention.go has the terms.
+
+// listMentions is listRecord for a search. It gives a part with no object for a key that has a value, and otherwise
+// one for each value in each sequence or list. It looks at every item that is still stored, expired or not.
+func (l *lister) listMentions(record block) (done bool) {
+	key, _ := record.key()
+	e := l.entityOf(key)
+	if l.work++; e == nil {
+		return true
+	}
+	if l.work > listWork {
+		return false
+	}
+	if n := slices.Index(e.Key, l.mentions.Field); n >= 0 && len(e.Key) > 1 {
+		if hash := l.hasher.Sum64(codec.KeyPart(key, n, len(e.Key))); l.mentions.Has(hash) {
+			l.parts = append(l.parts, codec.Part{Key: key, Row: hash})
+		}
+	}
+	for i := range e.objects {
+		o := &e.objects[i]
+		column, s := o.columnOf(l.mentions.Field), record.find(o.ID)
+		if column < 0 || !s.exists() {
+			continue
+		}
+		found := map[uint64]bool{}
+		l.eachRun(&view{object: o, data: record[s.start:s.end], isTree: s.form() == formTree}, func(r run) bool {
+			l.work += 1 + r.count()/itemsPerWork
+			for _, it := range r.appendItems(nil, 0) {
+				hash, _, _ := l.mentionAt(o, it.cells, column)
+				if l.mentions.Has(hash) && !found[hash] {
+					found[hash], l.parts = true, append(l.parts, codec.Part{Key: key, Object: o.ID, Row: hash})
+				}
+			}
+			return true
+		})
+	}
+	return true
+}
+
+// itemsPerWork is how many items take as long to search as a record does to find.
+const itemsPerWork = 2
+
+// columnOf returns where a sequence's or a list's items have a field, or -1.
+func (o *object) columnOf(field schema.FieldID) int {
+	if o.content != holdsItems {
+		return -1
+	}
+	return slices.IndexFunc(o.Columns, func(column schema.Field) bool { return column.ID == field })
+}
+
+// mentionAt returns the hash of the value in one of an item's cells, and where that cell lies. If the item has no such
+// value, all three are 0.
+func (st *store) mentionAt(o *object, cells []byte, column int) (hash uint64, start, end int) {
+	r := codec.NewReader(cells)
+	for range column {
+		r.Cell()
+	}
+	start = len(cells) - len(r.Rest())
+	form, number, _ := r.Cell()
+	end = len(cells) - len(r.Rest())
+	switch {
+	case r.Failed(), form == codec.CellNumber && number == 0:
+		return 0, 0, 0
+	case form == codec.CellWord && number < uint64(len(o.Words)):
+		return st.hasher.Sum64(codec.AppendBytesCell(nil, o.Words[number])), start, end
+	default:
+		return st.hasher.Sum64(cells[start:end]), start, end
+	}
+}
+
+func (st *store) redact(d *codec.Redaction) codec.Outcome {
+	switch {
+	case st.rules < codec.RulesV2, st.itemsIn(d.Parts) > codec.MaxRemovedItems:
+		return codec.Invalid
+	case d.Version != st.schema.Version:
+		return codec.WrongSchema
+	}
+	for _, part := range d.Parts {
+		o := st.entityOf(part.Key).object(part.Object)
+		if o == nil || o.columnOf(d.Field) < 0 || !st.owns(part.Key) {
+			continue
+		}
+		v := st.viewOf(part.Key, o)
+		items := st.keptItems(&v)
+		for i, it := range items {
+			hash, start, end := st.mentionAt(o, it.cells, o.columnOf(d.Field))
+			if hash == part.Row && end > 0 && it.time < part.Seen {
+				items[i].cells = slices.Replace(it.cells, start, end, codec.CellNumber)
+			}
+		}
+		st.replaceItems(part.Key, o, items) // in any case, since some copies may hold the value in items that no longer count
+	}
+	return codec.Saved
+}

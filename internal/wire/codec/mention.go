@@ -1,0 +1,97 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// A mention is a field's value where other entities hold it as it was sent: as a part of a key of several fields, in a
+// sequence's item, or in a set's list. An erasure looks for mentions by their hashes, so that no query or log entry
+// has the erased key itself.
+
+// MaxMentions bounds the hashes of one search.
+const MaxMentions = 16 << 10
+
+// Mentions is a search for some values of a field.
+type Mentions struct {
+	Field  schema.FieldID
+	hashes []byte // eight bytes each, in order
+}
+
+// NewMentions takes up to MaxMentions hashes, and sorts them.
+func NewMentions(field schema.FieldID, hashes []uint64) Mentions {
+	m := Mentions{Field: field}
+	slices.Sort(hashes)
+	for _, hash := range hashes {
+		m.hashes = binary.LittleEndian.AppendUint64(m.hashes, hash)
+	}
+	return m
+}
+
+// Has reports whether the search is for a hash.
+func (m *Mentions) Has(hash uint64) bool {
+	at := func(i int) uint64 { return binary.LittleEndian.Uint64(m.hashes[8*i:]) }
+	i := sort.Search(len(m.hashes)/8, func(i int) bool { return at(i) >= hash })
+	return i < len(m.hashes)/8 && at(i) == hash
+}
+
+// Bytes encodes the search, as the Batch of an inspection.
+func (m *Mentions) Bytes() []byte {
+	return append(binary.AppendUvarint(nil, uint64(m.Field)), m.hashes...)
+}
+
+// ParseMentions keeps a view of its input.
+func ParseMentions(data []byte) (Mentions, error) {
+	r := NewReader(data)
+	m := Mentions{Field: schema.FieldID(r.Int(math.MaxUint16)), hashes: r.Rest()}
+	if r.Failed() || len(m.hashes)%8 != 0 || len(m.hashes) > 8*MaxMentions {
+		return m, ErrMalformed
+	}
+	return m, nil
+}
+
+// MentionHashes returns the hashes of a field's value, given as a key has it: as a part of a key, and as a cell.
+func (c *Codec) MentionHashes(field schema.FieldID, part string) (inKey, inCell uint64, _ *api.Error) {
+	value, err := c.schema.FieldByID(field).Type.Convert(api.StringValue(part))
+	if err != nil {
+		return 0, 0, api.Errorf(api.CodeInvalid, "key: %v", err)
+	}
+	return c.hasher.Sum64(appendKeyPart(nil, value, true)), c.hasher.Sum64(appendCell(nil, value)), nil
+}
+
+// KeyPart returns the n-th of an encoded key's parts, of which it has so many.
+func KeyPart(key []byte, n, parts int) []byte {
+	r := NewReader(key)
+	r.Uvarint()
+	for range n {
+		r.Bytes()
+	}
+	if n == parts-1 {
+		return r.Rest()
+	}
+	return r.Bytes()
+}
+
+// Redaction is a command of KindRedact. Each of its parts names a sequence or a list, the hash of a value as its Row,
+// and as Seen the time before which the items lose that value. The items themselves stay, so no count changes.
+type Redaction struct {
+	Version uint32 // of the schema
+	Field   schema.FieldID
+	Parts   []Part // within MaxRemovedParts and MaxRemovedItems
+}
+
+// Command encodes the redaction.
+func (d *Redaction) Command() []byte {
+	dst := binary.AppendUvarint([]byte{byte(KindRedact)}, uint64(d.Version))
+	return AppendParts(binary.AppendUvarint(dst, uint64(d.Field)), d.Parts)
+}
+
+func (d *Redaction) read(r *Reader) {
+	d.Version, d.Field = uint32(r.Int(maxVersion)), schema.FieldID(r.Int(math.MaxUint16))
+	d.Parts = r.Parts(MaxRemovedParts)
+}
