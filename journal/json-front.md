@@ -1,5 +1,8 @@
 # JSON in front of the client
 
+**Decision.** JSON is read and written by hand over `go-faster/jx`, and served by plain `net/http`. A loop of our own that
+took connections over from it [was deleted](#deleting-the-loop).
+
 The aim was 3,000 checks a second for each core through `lately gateway`, its own cores counted. That is 333 µs for a
 check and its 6.7 events, nodes included. A check is about 1 KB of request and 5.5 KB of reply.
 
@@ -121,6 +124,24 @@ What didn't work:
   client that one day kept a key past its call would give a wrong answer.
 
 The profile is now flat: two fifths in the kernel, most of it the reply's write and wake-ups, and a seventh in encoding.
+
+## Deleting the loop
+
+The loop was 570 lines that parsed HTTP on the authenticated port, and it was to stay only if it was worth a fifth. Commit
+6d39b42 is the last that was measured with it. These runs are `lately bench --target named --accounts 20000 --duration 5s`,
+with three nodes and the gateway on 6 cores, in alternating rounds. The rest of the machine was full, so no run held 8 ms.
+
+| | checks/s | µs a check, in all | in the gateway | check p99, ms |
+| --- | --- | --- | --- | --- |
+| with the loop | 18,000 | 201, 249, 246 | 104, 125, 125 | 78, 15, 11 |
+| `net/http` | 18,000 | 214, 272, 261 | 129, 157, 151 | 328, 74, 180 |
+| with the loop, four more rounds | 18,000 | 252, 244, 254, 244 | 124, 121, 127, 122 | 20, 22, 20, 20 |
+| `net/http`, at a fifth less | 14,400 | 311, 307, 318, 286 | 168, 170, 171, 154 | 14, 18, 18, 43 |
+
+The loop saves 6 to 8% of a check's CPU, which is 17 to 20% of the gateway's part. In capacity it is worth more than the
+first figure suggests, but `net/http` at four fifths of the rate had the better p99 in three rounds of four. So it is worth
+a little under a fifth, and it went. That was close, and on a noisy machine. In return there is one HTTP parser, and a call
+ends when its caller leaves.
 
 ## Memory under bad callers
 

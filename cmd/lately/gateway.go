@@ -50,7 +50,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 	cmd.Flags().BoolVar(&flags.insecure, "insecure", false, "listen beyond loopback without TLS or tokens")
 	addAllowHostFlag(cmd, &flags.allowedHosts)
 	// With more, each request would find an idle thread to wake, which costs more than its work.
-	cmd.Flags().IntVar(&flags.cores, "cores", 4, "use at most `N` cores; each serves about 6,000 checks a second with their events")
+	cmd.Flags().IntVar(&flags.cores, "cores", 4, "use at most `N` cores; each serves about 5,000 checks a second with their events")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if cmd.Flags().Changed("token") {
@@ -132,7 +132,7 @@ func serveGateway(ctx context.Context, listener net.Listener, cluster transport.
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	server := httpapi.NewExpress(&http.Server{
+	server := &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       30 * time.Second,
@@ -140,7 +140,7 @@ func serveGateway(ctx context.Context, listener net.Listener, cluster transport.
 		MaxHeaderBytes:    32 << 10,
 		ConnState:         connections.Track,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	})
+	}
 
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

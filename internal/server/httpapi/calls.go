@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -16,7 +17,7 @@ func (x *exchange) events() *api.Error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.within(request.Timeout)
+	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
 	results, failure := x.client.Record(ctx, request.Events...)
 	return x.replyResults(&request.Batch, results, failure)
@@ -27,7 +28,7 @@ func (x *exchange) importChunk() *api.Error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.within(request.Timeout)
+	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
 	results, failure := x.client.Import(ctx, request.Import)
 	return x.replyResults(&request.Batch, results, failure)
@@ -81,7 +82,7 @@ func (x *exchange) check() *api.Error {
 			return err
 		}
 	}
-	ctx, cancel := x.within(request.Timeout)
+	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
 
 	var checked api.CheckResult
@@ -143,7 +144,7 @@ func (x *exchange) locate() *api.Error {
 	if err := x.h.clients.confirmRights(x.r, wire.RightRead); err != nil {
 		return err
 	}
-	ctx, cancel := x.within(api.DefaultTimeout)
+	ctx, cancel := context.WithTimeout(x.ctx, api.DefaultTimeout)
 	defer cancel()
 	location, failure := x.client.Locate(ctx, query.Get("entity"), query["key"]...)
 	if location.Secondaries == nil {
@@ -157,7 +158,7 @@ func (x *exchange) erase() *api.Error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.within(request.Timeout)
+	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
 	return x.replyValue(map[string]string{"status": "erased"}, x.client.Erase(ctx, request.Entity, request.Key...))
 }
@@ -167,7 +168,7 @@ func (x *exchange) filled() *api.Error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.within(request.Timeout)
+	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
 	return x.replyValue(map[string]string{"status": "filled"}, x.client.MarkFilled(ctx, request.Objects, request.Since))
 }

@@ -123,12 +123,6 @@ func (h *Handler) Refuse(w http.ResponseWriter, r *http.Request, err *api.Error)
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !takeOver(h, w, r) {
-		h.serve(w, r)
-	}
-}
-
-func (h *Handler) serve(w http.ResponseWriter, r *http.Request) {
 	x := newExchange(h, w, r)
 	defer x.release()
 

@@ -26,17 +26,9 @@ func TestLimits(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
-	t.Run("under net/http", func(t *testing.T) { testLimits(t, client, false) })
-	t.Run("taken over", func(t *testing.T) { testLimits(t, client, true) })
-}
-
-func testLimits(t *testing.T, client *transport.Client, express bool) {
 	serve := func(t *testing.T, limit int64, patience time.Duration) (*Handler, string) {
 		h := New(client, Options{})
 		h.budget.limit, h.patience = limit, patience
-		if express {
-			return h, serveExpress(t, h, nil).addr
-		}
 		server := httptest.NewServer(h)
 		t.Cleanup(server.Close)
 		return h, server.Listener.Addr().String()
@@ -100,7 +92,12 @@ func testLimits(t *testing.T, client *transport.Client, express bool) {
 		_, addr = serve(t, mostBudgetBytes, time.Minute)
 		body = `{"questions":[{"entity":"account","key":"wordy","object":"actions"}]}`
 		conn := send(t, addr, "/v1/check", len(body), body)
-		line{t, conn, bufio.NewReader(conn)}.want(200, "}}]}\n").say(call("", "next")).want(400, "next")
+		in := bufio.NewReader(conn)
+		wantReply(t, in, http.StatusOK, "}}]}\n")
+		if _, err := io.WriteString(conn, "POST /v1/check HTTP/1.1\r\nHost: lately\r\nContent-Length: 10\r\n\r\n"+`{"next":1}`); err != nil {
+			t.Fatal(err)
+		}
+		wantReply(t, in, http.StatusBadRequest, "next")
 	})
 
 	t.Run("a caller that sends everything before it reads gets its refusal", func(t *testing.T) {
@@ -178,6 +175,18 @@ func send(t *testing.T, addr, path string, announced int, body string) net.Conn 
 		t.Fatal(err)
 	}
 	return conn
+}
+
+func wantReply(t *testing.T, in *bufio.Reader, status int, part string) {
+	t.Helper()
+	response, err := http.ReadResponse(in, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, err := io.ReadAll(response.Body); err != nil || response.StatusCode != status || !strings.Contains(string(body), part) {
+		t.Fatalf("got %d %.200s, %v; want %d with %q", response.StatusCode, body, err, status, part)
+	}
 }
 
 // statusFrom reads a reply's first line, and no more.
