@@ -119,4 +119,21 @@ Seeds 9,100,001 to 9,400,000 had five failures, none of them a wrong answer. The
 | 9,145,444 | A primary met a clone of itself three times, each soon after a handover. Its resignations counted as failures to lead, so it was kept from its shard for 45 s. | A release carries its sender's trust, and a suspect's counts as a crash does. |
 | 9,163,044 | A copy was dropped and the log trimmed while one of its tasks was still queued. The node reported a log that couldn't be read. | The host marks the machine as retired at once; closing it comes later. |
 | 9,273,643 | The simulator waited for a node's log to reach an address that a crash on a full disk had cut off. | It forgets the address at a restart. |
-| 9,138,262 and 9,328,538 | A dead clone's frame, delayed by most of a second, made a node suspect after the one lasting fault had struck another. | None yet. The node can't know that the clone didn't vote, so it must wait; the simulator takes the clone's fault for over too soon. |
+| 9,138,262 and 9,328,538 | A dead clone's frame, delayed by most of a second, made a node suspect after the one lasting fault had struck another. | The simulator was wrong. The node can't know that the clone didn't vote, so it must wait. A storm now ends only when its last late packet has arrived; at the commit that had these failures, that change alone makes both pass. |
+
+## What it had never run
+
+Nodes had learned to fsync once a round, but that decision lived in the real shell, and the simulator's shell fsynced at once. With a
+secondary that acknowledged such entries before its fsync, every test passed. The decision is now a pure type that both shells run, and
+the same fault fails two scripts and the fifth random seed. Whatever decides when to fsync must stay where the simulator can run it.
+
+## Scripts under a thousand seeds
+
+Every script but the slowest was run under 1,000 timings instead of four. Four failed, and three of those showed faults of the product.
+
+| script | first seed | whose fault |
+| --- | --- | --- |
+| `TestReadsDoNotWaitForAHandoversFsyncs` | 0, with its strict rule back | The product's, in [three ways](reads-through-a-handover.md#the-gaps-that-remained). |
+| `TestHandoverStopsReadsFirst` | 77 | The product's: a primary that had just handed over called itself behind. |
+| `TestCatchUpFromACheckpointConvergesUnderLoad` | 41 | The product's: a follower whose checkpoint had been overtaken by trimming waited 200 ms for the next offer, and so fell behind again. The script was also wrong, at seed 246: it subtracted unsigned positions, and a quorum read can take a secondary one entry ahead. |
+| `TestNewPrimaryReplaysBeforeItAnswers` | 136 | The script's: it took for granted that a write had reached the copy that it wanted elected. It now waits for that. |

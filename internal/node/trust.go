@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"time"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
@@ -24,4 +27,22 @@ func (n *Node) Vouch(groups []shardmap.ShardID, lost []shardmap.NodeID) {
 			h.Vouch(id, lost)
 		}
 	})
+}
+
+// receiptPatience bounds the wait for peers to take the receipts, and receiptRetry is how often they are sent.
+const (
+	receiptPatience = time.Second
+	receiptRetry    = 20 * time.Millisecond
+)
+
+// LeaveReceipts is called between HandOver and Close. With them, the node can serve again without its mark while a peer is down.
+func (n *Node) LeaveReceipts(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
+	defer cancel()
+	for waiting := true; n.step(func(h *host.Host) { waiting = h.LeaveReceipts() }) && waiting; n.sleep(receiptRetry) {
+		if ctx.Err() != nil {
+			n.log.Warn("a peer took no receipt; without its disk mark, this node will wait for its other peers")
+			return
+		}
+	}
 }

@@ -47,6 +47,8 @@ type Copy struct {
 
 	lead     *leadership // nil unless primary
 	recovery *recovery   // nil once trusted
+	deposit  deposit
+	held     heldReceipt
 	removal  removal
 	election election
 	quorum   quorumReads
@@ -86,6 +88,12 @@ func (c *Copy) Step(m *Message) {
 		return
 	case Probe:
 		c.onProbe(m)
+		return
+	case Deposit:
+		c.onDeposit(m)
+		return
+	case DepositReply:
+		c.deposit.confirmed = c.deposit.confirmed || c.deposit.made && m.Token == c.ballot.Receipt.Token
 		return
 	case Leave:
 		c.onLeave(m)
@@ -182,6 +190,7 @@ func (c *Copy) enter(b Ballot) {
 	c.primary, c.matched, c.pagesFrom = 0, 0, 0
 	c.election.polls, c.election.votes = nil, nil
 	c.quorum.abandon()
+	b.Receipt = c.ballot.Receipt
 	c.ballot = b
 	c.env.SaveBallot(b)
 }

@@ -54,12 +54,15 @@ func ReadBase(r *varint.Reader) Base { return Base{ReadPosition(r), int64(r.Uvar
 
 // Append encodes the message without its sender and receiver. No entry may be evicted.
 func (m *Message) Append(dst []byte) []byte {
-	flags := varint.Flags(m.Refused, m.Released, m.Leads, m.Roster != nil)
+	flags := varint.Flags(m.Refused, m.Released, m.Leads, m.Roster != nil, m.Token != 0)
 	dst = varint.Append(dst, uint64(m.Kind), uint64(m.Group), flags, uint64(m.Trust), uint64(m.Successor),
 		uint64(m.Epoch), uint64(m.Commit), m.Nonce, uint64(len(m.Entries)))
 	dst = m.End.Append(m.Prev.Append(dst))
 	if m.Roster != nil {
 		dst = m.Roster.append(dst)
+	}
+	if m.Token != 0 {
+		dst = varint.Append(dst, m.Token)
 	}
 	for i := range m.Entries {
 		e := &m.Entries[i]
@@ -72,9 +75,9 @@ func (m *Message) Append(dst []byte) []byte {
 // Read decodes a message. Its entries are appended to pool, which it returns,
 // and their data are views of the input.
 func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
-	var hasRoster bool
+	var hasRoster, hasToken bool
 	m.Kind, m.Group = Kind(r.AtMost(uint64(Stored-1))), ReadGroup(r)
-	r.Flags(&m.Refused, &m.Released, &m.Leads, &hasRoster)
+	r.Flags(&m.Refused, &m.Released, &m.Leads, &hasRoster, &hasToken)
 	m.Trust, m.Successor = Trust(r.AtMost(uint64(Trusted))), ReadNodeID(r)
 	m.Epoch, m.Commit, m.Nonce = Epoch(r.Uvarint()), Index(r.Uvarint()), r.Uvarint()
 	count := r.Count()
@@ -82,6 +85,9 @@ func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
 	if hasRoster {
 		roster := readRoster(r)
 		m.Roster = &roster
+	}
+	if hasToken {
+		m.Token = r.Uvarint()
 	}
 	first := len(pool)
 	for i := 0; i < count && r.More(); i++ {

@@ -26,9 +26,9 @@ const (
 	Release
 	// Offer tells a copy that is too far behind to fetch a checkpoint at or after Prev.
 	Offer
-	// Probe is a suspect's request for the state of another copy.
+	// Probe is a suspect's request for the state of another copy. Token is its receipt, if any.
 	Probe
-	// ProbeReply has Nonce, Trust, End, Commit, Roster and Leads.
+	// ProbeReply has Nonce, Trust, End, Commit, Roster and Leads, and the Token that the probe redeemed.
 	ProbeReply
 	// Level and LevelReply trade log tails between two copies, for a quorum read.
 	Level
@@ -37,13 +37,16 @@ const (
 	Leave
 	// Dismiss says that it may.
 	Dismiss
+	// Deposit leaves the receipt Token, for the voters that were named at Prev. DepositReply echoes Token.
+	Deposit
+	DepositReply
 	// Stored is a copy's note to itself that its log is fsynced up to End.
 	Stored
 )
 
 var kindNames = [...]string{
 	"no kind", "Append", "Ack", "Poll", "PollReply", "Vote", "VoteReply", "Release", "Offer", "Probe", "ProbeReply", "Level", "LevelReply",
-	"Leave", "Dismiss", "Stored",
+	"Leave", "Dismiss", "Deposit", "DepositReply", "Stored",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -67,6 +70,7 @@ type Message struct {
 	End     Position
 	Commit  Index
 	Nonce   uint64
+	Token   uint64
 	Entries []Entry
 	Roster  *Roster
 }

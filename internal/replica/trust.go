@@ -19,14 +19,14 @@ type recovery struct {
 }
 
 func (c *Copy) newRecovery() *recovery {
-	return &recovery{nonce: c.env.Random(), epoch: c.ballot.Epoch}
+	return &recovery{nonce: c.env.Random() | 1, epoch: c.ballot.Epoch}
 }
 
 func (c *Copy) mayVote() bool { return c.recovery == nil || c.recovery.heard }
 
 func (c *Copy) tickRecovery() {
 	r, now := c.recovery, c.env.Now()
-	if r == nil || now < r.probeAt {
+	if r == nil || now < r.probeAt || c.deposit.made { // a probe would spend the receipt
 		return
 	}
 	r.probeAt = now + probeWait
@@ -40,7 +40,7 @@ func (c *Copy) tickRecovery() {
 	slices.Sort(ask)
 	for _, id := range slices.Compact(ask) {
 		if id != c.self {
-			c.send(id, &Message{Kind: Probe, Nonce: r.nonce})
+			c.send(id, &Message{Kind: Probe, Nonce: r.nonce, Token: c.ballot.Receipt.Token})
 		}
 	}
 }
@@ -52,7 +52,9 @@ func (c *Copy) onProbe(m *Message) {
 		f.restart(c.log.last())
 	}
 	roster := c.rosterToHear()
-	c.sendDurable(m.From, &Message{Kind: ProbeReply, Nonce: m.Nonce, End: c.log.end(), Commit: c.commit, Roster: &roster, Leads: c.lead != nil})
+	c.sendDurable(m.From, &Message{
+		Kind: ProbeReply, Nonce: m.Nonce, End: c.log.end(), Commit: c.commit, Roster: &roster, Leads: c.lead != nil, Token: c.spendReceipt(m),
+	})
 }
 
 func (c *Copy) onProbeReply(m *Message) {
@@ -133,7 +135,8 @@ func (c *Copy) tryTrust() {
 		return
 	}
 	c.tryHear()
-	if !r.heard || r.target.Epoch != c.ballot.Epoch || r.target.Index == 0 || min(c.stored, c.verified()) < r.target.Index {
+	caughtUp := r.heard && r.target.Epoch == c.ballot.Epoch && r.target.Index != 0 && min(c.stored, c.verified()) >= r.target.Index
+	if !caughtUp && !c.redeemed() {
 		return
 	}
 	c.becomeTrusted()
@@ -144,24 +147,34 @@ func (c *Copy) tryTrust() {
 
 func (c *Copy) becomeTrusted() {
 	if c.recovery != nil {
-		c.recovery, c.ballot.Trust = nil, Trusted
+		c.recovery, c.ballot.Trust, c.ballot.Receipt = nil, Trusted, Receipt{}
 		c.env.SaveBallot(c.ballot)
 	}
 }
 
 // Distrust makes the copy a suspect, as its node has just recorded on disk.
 func (c *Copy) Distrust() {
-	c.ballot.Trust = WentBack // first, so that its release says so
+	c.suspect(WentBack)
+	c.unstored = true // the node has dropped what was waiting for an fsync, the notice to this copy included
+}
+
+func (c *Copy) suspect(trust Trust) {
+	c.ballot.Trust, c.ballot.Receipt = trust, Receipt{} // first, so that its release says so
 	c.resign(0)
 	c.election.polls, c.election.votes = nil, nil
 	c.quorum.abandon()
-	c.unstored = true // the node has dropped what was waiting for an fsync, the notice to this copy included
-	c.recovery = c.newRecovery()
+	c.held, c.recovery = heldReceipt{}, c.newRecovery()
 }
 
 // Vouch takes an operator's word in place of a mark. It can't speak for a disk that is known to have gone back.
-func (c *Copy) Vouch([]NodeID) {
-	if c.ballot.Trust == Unproven {
+func (c *Copy) Vouch(lost []NodeID) {
+	switch holder := c.ballot.Receipt.Holder; {
+	case c.ballot.Trust != Unproven || c.deposit.made:
+	case holder == 0 || slices.Contains(lost, holder):
 		c.becomeTrusted()
+	default:
+		c.ballot.Receipt.Marked = true
+		c.env.SaveBallot(c.ballot)
+		c.tryTrust()
 	}
 }

@@ -12,7 +12,8 @@
 //  3. No epoch begins while an earlier primary's lease runs (lease.go), and
 //     nothing commits while either side of a handover answers (succession.go).
 //  4. A copy that may have forgotten a vote or an acknowledgement counts toward
-//     no majority until it has learned both again (trust.go).
+//     no majority until it has learned both again (trust.go), or has shown that
+//     it forgot neither (receipt.go).
 package replica
 
 import (
@@ -107,6 +108,8 @@ type Ballot struct {
 	// Vote is the candidate granted in Epoch, if any.
 	Vote  NodeID
 	Trust Trust
+	// Receipt is set only while Trust is Unproven.
+	Receipt Receipt
 }
 
 // Health is what heartbeats say about a node.

@@ -4,9 +4,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/mark"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
@@ -99,4 +102,22 @@ func TestGiveUpRefusesShardsThatLostASecondCopy(t *testing.T) {
 	c.succeeds("give-up", lost, "--vouch")
 	c.awaitSettled(4)
 	c.checkRecovered(lostTwo, never)
+}
+
+func TestCleanStopNeedsNoMarkWhileAPeerIsDown(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	c.kill("n3")
+	for _, name := range []string{"n2", "n1"} {
+		c.await("every shard to serve without n3", func(s *admin.Status) bool {
+			return s.Condition == admin.Degraded && s.Catalog.Condition == admin.Degraded
+		})
+		c.save(c.dial(""))
+		time.Sleep(replica.LeaseTime) // so that n3 counts as down
+		path := c.markOf(name)
+		c.must(c.Signal(c.Index(name), syscall.SIGTERM))
+		c.must(c.Wait(c.ctx(), c.Index(name)))
+		c.must(os.Remove(path))
+		c.restart(name)
+	}
+	c.checkRecovered(never, never)
 }

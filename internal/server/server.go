@@ -168,6 +168,7 @@ func Run(ctx context.Context, config Config) error {
 		handOver, cancel := context.WithTimeout(life, handOverPatience)
 		m.node.HandOver(handOver)
 		cancel()
+		m.node.LeaveReceipts(life)
 	case <-m.removed:
 		s.log.Info("removed from the cluster; the data directory can be deleted")
 	case <-m.node.Done():

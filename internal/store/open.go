@@ -82,6 +82,10 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 		state.Doubts = append(state.Doubts, doubt)
 		s.SaveDoubt(trust, incarnation)
 		p.doubt(trust, incarnation)
+	case p.hasReceipt():
+		// The holder then refuses a late copy of the deposit. The step is the smallest, so that it overtakes no clone.
+		p.incarnations[s.config.Self]++
+		s.SaveIncarnation(s.config.Self, p.incarnations[s.config.Self])
 	}
 	if !p.hasFloor || found.Start > p.floor {
 		p.floor = found.Start

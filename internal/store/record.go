@@ -23,6 +23,7 @@ const (
 	floorRecord
 	movingRecord
 	movedRecord
+	receiptRecord
 )
 
 func (s *Store) begin(kind recordKind, numbers ...uint64) []byte {
@@ -70,12 +71,17 @@ func readEntry(r *varint.Reader) (e replica.Entry, commit replica.Index) {
 	return e, commit
 }
 
-// SaveBallot records a copy's epoch, vote and trust.
+// SaveBallot records a copy's epoch, vote, trust and receipt.
 func (s *Store) SaveBallot(group shardmap.ShardID, b replica.Ballot) {
 	if b.Vote != 0 || b.Trust == replica.Trusted {
 		s.keepsMark.Store(false)
 	}
-	s.save(s.begin(ballotRecord, uint64(group), uint64(b.Epoch), uint64(b.Vote), uint64(b.Trust)), nil)
+	fields := []uint64{uint64(group), uint64(b.Epoch), uint64(b.Vote), uint64(b.Trust)}
+	if r := b.Receipt; r.Holder != 0 {
+		s.save(varint.Append(s.begin(receiptRecord, fields...), uint64(r.Holder), r.Token, varint.Flags(r.Marked)), nil)
+		return
+	}
+	s.save(s.begin(ballotRecord, fields...), nil)
 }
 
 // SaveCheckpoint publishes a checkpoint file. With dropLog, the group's earlier entries stop counting.

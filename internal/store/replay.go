@@ -68,9 +68,13 @@ func (p *replay) visit(at wal.LSN, record []byte) error {
 			g.entries.Put(e.Entry, e.size)
 		}
 		g.moving = nil
-	case ballotRecord:
+	case ballotRecord, receiptRecord:
 		g := p.group(replica.ReadGroup(&r))
 		g.ballot = replica.Ballot{Epoch: replica.Epoch(r.Uvarint()), Vote: replica.ReadNodeID(&r), Trust: readTrust(&r)}
+		if kind == receiptRecord {
+			g.ballot.Receipt = replica.Receipt{Holder: replica.ReadNodeID(&r), Token: r.Uvarint()}
+			r.Flags(&g.ballot.Receipt.Marked)
+		}
 	case checkpointRecord:
 		var dropLog bool
 		g := p.group(replica.ReadGroup(&r))
@@ -101,6 +105,18 @@ func (p *replay) visit(at wal.LSN, record []byte) error {
 func (p *replay) doubt(trust replica.Trust, incarnation uint64) {
 	p.incarnations[p.self] = incarnation
 	for _, g := range p.groups {
-		g.ballot.Trust = min(g.ballot.Trust, trust)
+		g.ballot.Trust, g.ballot.Receipt.Marked = min(g.ballot.Trust, trust), false
+		if trust == replica.WentBack {
+			g.ballot.Receipt = replica.Receipt{}
+		}
 	}
+}
+
+func (p *replay) hasReceipt() bool {
+	for _, g := range p.groups {
+		if g.ballot.Receipt.Holder != 0 {
+			return true
+		}
+	}
+	return false
 }

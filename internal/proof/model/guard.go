@@ -74,6 +74,19 @@ const (
 	// VouchTruly is the operator's part: not to vouch for a disk that was restored.
 	VouchTruly
 
+	// SpendBeforePromising: a copy that left a receipt is suspect until its holder has had a probe from it, even if it has its mark.
+	SpendBeforePromising
+	// ReceiptIsGoodOnce: the first probe spends the receipt.
+	ReceiptIsGoodOnce
+	// ReceiptNamesItsDisk: it is redeemed only with its own token.
+	ReceiptNamesItsDisk
+	// ReceiptEndsWithItsVoters: and only while the holder's log names the same voters.
+	ReceiptEndsWithItsVoters
+	// ReceiptIsForThree: the holder takes it only if those are the two of them and one more.
+	ReceiptIsForThree
+	// LateDepositIsRefused: every start with a receipt takes a new incarnation.
+	LateDepositIsRefused
+
 	// OneChangeAtATime: voters change only once the last change is committed, in this epoch.
 	OneChangeAtATime
 	// PairCommitsItsThird: when two voters become three, nothing commits until both of the two have fsynced that.

@@ -16,12 +16,13 @@ const (
 	probeReply
 	level
 	levelReply
+	deposit
 )
 
 var kindNames = [...]string{
 	appendEntries: "entries", ack: "acknowledgement", vote: "request for a vote", voteReply: "vote",
 	heartbeat: "heartbeat", support: "answer to a heartbeat", release: "release",
-	probe: "probe", probeReply: "reply to a probe", level: "quorum request", levelReply: "quorum reply",
+	probe: "probe", probeReply: "reply to a probe", level: "quorum request", levelReply: "quorum reply", deposit: "receipt",
 }
 
 // message carries the sender's whole log where the product sends a part of it,
@@ -36,7 +37,8 @@ type message struct {
 	commit       uint8
 	// flag is set on a release to the successor and on its requests for votes, on
 	// a primary's reply to a probe, and on a heartbeat that was sent under a lease.
-	flag bool
+	flag  bool
+	token uint8 // a receipt
 	// owed is seen only by the checker: what had been shown when a read began.
 	owed uint8
 }
@@ -94,6 +96,9 @@ func (r *run) receive(m message) {
 	switch {
 	case m.kind == probe:
 		r.onProbe(m)
+		return
+	case m.kind == deposit:
+		r.onDeposit(m)
 		return
 	case m.kind == support && m.epoch != c.epoch:
 		return

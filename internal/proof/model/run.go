@@ -17,6 +17,7 @@ type Bounds struct {
 	Crashes         int // restarts that keep the mark
 	Reboots         int // restarts that lose it
 	Losses          int // restarts on an old or empty disk
+	Stops           int // clean stops that leave a receipt
 	Changes         int // voters added or removed
 	// Deletions counts copies deleted after their removal. To keep the states few,
 	// runs that also lose a disk take this order: changes, deletions, losses.
@@ -24,6 +25,8 @@ type Bounds struct {
 	// Leases adds heartbeats, handovers, and primary and secondary reads.
 	Leases      bool
 	QuorumReads bool
+	// OnlyStoppedDisk keeps the states few: a receipt is left before anything else happens, and its disk is the only old one.
+	OnlyStoppedDisk bool
 	// Vouching lets an operator speak for disks.
 	Vouching bool
 	// Without holds the rules that are taken out.
@@ -52,6 +55,10 @@ var actions = []struct {
 	{false, (*run).loseDisk},
 	{true, (*run).sendProbe},
 	{false, (*run).vouch},
+	{true, (*run).leaveReceipt},
+	{true, (*run).sendDeposit},
+	{false, (*run).startAgain},
+	{false, (*run).restoreStoppedDisk},
 	{true, (*run).changeVoters},
 	{true, (*run).dismiss},
 	{false, (*run).deleteCopy},

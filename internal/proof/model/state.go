@@ -123,6 +123,11 @@ type replica struct {
 	// dismissed says that a primary has no use for it, and none has sent it entries since.
 	dismissed bool
 
+	receipt receipt
+	held    heldReceipt
+	// stopping is set from leaving a receipt until the next start.
+	stopping bool
+
 	// promised is set while it must honour a heartbeat that it answered, and
 	// starting while it must assume that it answered one before a restart, or
 	// that the primary which has handed over to it still answers reads.
@@ -168,7 +173,8 @@ type recovery struct {
 type state struct {
 	copies  [maxNodes]replica
 	delayed [maxDelays]message
-	used    struct{ delays, crashes, reboots, losses, changes, deletions uint8 }
+	used    struct{ delays, crashes, reboots, losses, changes, deletions, stops uint8 }
+	stopped stoppedDisk
 
 	// What follows is seen only by the checker.
 	committed log   // the longest log that any copy has taken as committed

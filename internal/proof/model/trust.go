@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 func (r *run) mayCrash() bool {
 	return int(r.used.crashes) < r.Crashes || int(r.used.reboots) < r.Reboots
 }
@@ -38,15 +40,14 @@ func (r *run) withoutMark() trust {
 // a reboot, so that nothing shows it to be old.
 func (r *run) loseDisk(n, _ node) bool {
 	c := &r.copies[n]
-	if int(r.used.losses) == r.Losses || int(r.used.deletions) < r.Deletions {
+	if int(r.used.losses) == r.Losses || r.OnlyStoppedDisk || int(r.used.deletions) < r.Deletions {
 		return false
 	}
 	r.used.losses++
 	c.synced = uint8(r.choose(int(c.synced) + 1))
 	c.onDisk = ballot{epoch: c.log.entries[c.synced].epoch()}
-	own := c.incarnations[n]
-	c.incarnations, c.reported = [maxNodes]uint8{}, position{}
-	c.incarnations[n] = own
+	c.receipt = receipt{}
+	r.forgetPeers(n)
 	r.say("%s restarts on a disk with %d entries", n, c.synced)
 	switch {
 	case r.Losses == 1 && c.synced > 0 && r.either():
@@ -66,16 +67,29 @@ func (r *run) loseDisk(n, _ node) bool {
 	return true
 }
 
+// forgetPeers drops what an old disk doesn't know of the others.
+func (r *run) forgetPeers(n node) {
+	c := &r.copies[n]
+	own := c.incarnations[n]
+	c.incarnations, c.reported = [maxNodes]uint8{}, position{}
+	c.incarnations[n] = own
+}
+
 func (r *run) restart(n node, found trust) {
 	c := &r.copies[n]
 	*c = replica{
 		ballot: c.onDisk, onDisk: c.onDisk, log: c.log.prefix(c.synced), synced: c.synced, commit: min(c.synced, 1),
-		trust: max(c.trust, found), incarnations: c.incarnations, reported: c.reported, restored: c.restored,
+		trust: max(c.trust, found), incarnations: c.incarnations, reported: c.reported, restored: c.restored, receipt: c.receipt,
 		starting: r.Leases && !r.without(WaitAfterRestart),
+	}
+	c.receipt.marked = c.receipt.marked && found == trusted
+	anew := found != trusted || c.receipt.holder != 0 && !r.without(LateDepositIsRefused)
+	if c.receipt.marked && r.without(SpendBeforePromising) {
+		c.becomeTrusted()
 	}
 	// With three nodes and no delays, the promises hold without incarnations,
 	// and there are far fewer states.
-	if found != trusted && !r.without(RefuseOldIncarnation) && (r.Delays > 0 || r.Nodes > 3) {
+	if anew && !r.without(RefuseOldIncarnation) && (r.Delays > 0 || r.Nodes > 3) {
 		c.incarnations[n]++
 	}
 	// A request carries a number drawn at start-up, and its reply echoes it.
@@ -107,22 +121,29 @@ func (r *run) checkIncarnation(m message) bool {
 }
 
 func (r *run) sendProbe(n, other node) bool {
-	if r.copies[n].trust == trusted || n == other {
+	c := &r.copies[n]
+	if c.trust == trusted || c.stopping || n == other {
 		return false
 	}
-	r.send(n, other, message{kind: probe})
+	r.send(n, other, message{kind: probe, token: c.receipt.token})
 	return true
 }
 
 func (r *run) onProbe(m message) {
 	c := &r.copies[m.to]
 	r.sync(m.to)
-	r.reply(m, message{kind: probeReply, log: c.log, commit: c.commit, flag: c.role == primary})
+	r.reply(m, message{kind: probeReply, log: c.log, commit: c.commit, flag: c.role == primary, token: r.spendReceipt(m)})
 }
 
 func (r *run) onProbeReply(m message) {
 	c := &r.copies[m.to]
-	if c.trust == trusted {
+	if c.trust == trusted || c.stopping {
+		return
+	}
+	if c.redeems(m) {
+		r.say("%s is trusted again", m.to)
+		c.becomeTrusted()
+		r.sync(m.to)
 		return
 	}
 	if m.flag && m.epoch > c.target.epoch() {
@@ -197,16 +218,23 @@ func (r *run) tryTrust(n node) {
 	}
 }
 
-func (c *replica) becomeTrusted() { c.trust, c.recovery, c.restored = trusted, recovery{}, false }
+func (c *replica) becomeTrusted() {
+	c.trust, c.recovery, c.restored, c.receipt = trusted, recovery{}, false, receipt{}
+}
 
 // vouch has an operator speak for a copy's disk. It may happen at any time, and to any copies, whether or not the node
 // that is given up is really gone.
 func (r *run) vouch(n, _ node) bool {
 	c := &r.copies[n]
-	if !r.Vouching || c.trust == trusted || c.trust == wentBack && !r.without(VouchOnlyUnproven) || c.restored && !r.without(VouchTruly) {
+	if !r.Vouching || c.trust == trusted || c.stopping || c.trust == wentBack && !r.without(VouchOnlyUnproven) || c.restored && !r.without(VouchTruly) {
 		return false
 	}
 	r.say("an operator vouches for %s", n)
-	c.becomeTrusted()
+	// A receipt must still be spent, unless its holder is gone and so has forgotten it.
+	if c.receipt.holder != 0 && slices.ContainsFunc(r.copies[:], func(other replica) bool { return other.held.from.has(n) }) {
+		c.receipt.marked = true
+	} else {
+		c.becomeTrusted()
+	}
 	return true
 }

@@ -88,6 +88,9 @@ func (a *audit) sent(from *machine, f *host.Frame) {
 	}
 	for i := range f.Messages {
 		m := &f.Messages[i]
+		if m.Kind == replica.ProbeReply && m.Token != 0 {
+			a.c.stats["receipts redeemed"]++
+		}
 		if m.Trust == replica.Trusted && (m.Kind == replica.VoteReply || m.Kind == replica.Ack && !m.Refused) {
 			if promise := (replica.Position{Epoch: m.Epoch, Index: m.End.Index}); from.promised[m.Group].Before(promise) {
 				from.promised[m.Group] = promise

@@ -18,6 +18,7 @@ var allFaults = []fault{
 	{"crash inside a disk call", (*storm).crashOnDisk},
 	{"failed fsync", (*storm).failSync},
 	{"planned restart", (*storm).leave},
+	{"planned restart beside a dead node", (*storm).leaveBesideADeadNode},
 	{"pause", (*storm).pause},
 	{"slow replay", (*storm).slowReplay},
 	{"node cut off", (*storm).isolate},
@@ -76,11 +77,29 @@ func (s *storm) leave(m *machine) {
 		p.perform(func() { p.step(p.host.Leave) })
 		s.lasts("planned restart", func() {
 			if m.process == p {
-				_ = p.store.Close() // another fault may make it fail
-				s.kill(m)
+				p.perform(func() { p.step(func() { p.host.LeaveReceipts() }) })
+				s.lasts("last moments", func() { s.stop(m, p) })
 			}
 		})
 	}
+}
+
+// stop ends a planned restart. The disk as it is then is the one old disk that may hold a receipt.
+func (s *storm) stop(m *machine, p *process) {
+	if m.process != p {
+		return
+	}
+	_ = p.store.Close() // another fault may make it fail
+	if m.loss.kind != subtleLoss && s.snapshots != nil {
+		s.snapshots[m.id] = m.snapshot()
+	}
+	s.rebootOrNot("planned stop", m)
+}
+
+// leaveBesideADeadNode is the case for which there are receipts.
+func (s *storm) leaveBesideADeadNode(m *machine) {
+	pick(s.rand, s.kill, s.isolate)(s.anyNode())
+	s.leave(m)
 }
 
 func (s *storm) pause(m *machine) {
