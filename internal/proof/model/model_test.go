@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	large  = flag.Bool("large", false, "explore the larger bounds too (a CPU-hour, and over 13 GiB)")
+	large  = flag.Bool("large", false, "explore the larger bounds too (CPU-hours, and over 13 GiB)")
 	update = flag.Bool("update", false, "search anew for the stories in testdata")
 )
 

@@ -3,7 +3,7 @@
 //
 // It restates the rules of internal/replica in a form small enough to exhaust:
 // commit, fencing, promotion, leases, secondary reads, suspect disks, changes of
-// membership, and quorum reads. Each rule has a [Guard] that can be taken out,
+// membership, receipts, and quorum reads. Each rule has a [Guard] that can be taken out,
 // to show that the checker notices and that the rule is needed.
 //
 // A message arrives at once, is lost, or is delayed. [Bounds.Delays] limits how
