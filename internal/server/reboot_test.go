@@ -121,3 +121,22 @@ func TestCleanStopNeedsNoMarkWhileAPeerIsDown(t *testing.T) {
 	}
 	c.checkRecovered(never, never)
 }
+
+// Two containers run on other hosts for a while, and then both return to their first.
+func TestMarksFromEarlierHostsCondemnNoDisk(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	marks := map[string]string{"n1": c.markOf("n1"), "n2": c.markOf("n2")}
+	for name, path := range marks {
+		c.kill(name)
+		c.must(os.Rename(path, path+".left"))
+		c.restart(name)
+		c.awaitSettled(3)
+		c.save(c.dial(""))
+	}
+	c.kill("n1", "n2")
+	for _, path := range marks {
+		c.must(os.Rename(path+".left", path))
+	}
+	c.restart("n1", "n2")
+	c.checkRecovered(never, never)
+}
