@@ -17,6 +17,9 @@ type Check struct {
 	Partial   bool // a question that can't be answered gets its own Err, and the others are answered
 	// Into, if it is long enough, holds the result's Answers. Allocating them is a large part of a check's cost.
 	Into []Answer
+	// OnResult, with SaveAfter, is called exactly once with the event's final Result, perhaps before the check has
+	// returned. The event is retried meanwhile, whatever becomes of the check's context. OnResult must not block.
+	OnResult func(Result)
 }
 
 // Question asks about one object of one entity.
@@ -35,6 +38,8 @@ type Question struct {
 	Skip   int   // of a sequence: how many of the window's newest items to leave out
 	Member Value // of a distinct set: ask about this value alone
 	Seen   Seen  // ask when the entity, or Member, was first or last seen
+	// ExcludeEvent leaves the check's own event out of the answer, as "when was this card last seen?" needs.
+	ExcludeEvent bool
 }
 
 // Seen turns a question into "when was it seen?".
@@ -53,6 +58,11 @@ type ReadMode uint8
 const (
 	ReadPrimary   ReadMode = iota // the answer has every write acknowledged before the check began
 	ReadSecondary                 // the answer may be up to 2 seconds behind
+	// ReadPrimaryOnly is ReadPrimary, but waits for a primary where other copies would answer in its place.
+	ReadPrimaryOnly
+	// ReadAnyFresh is ReadPrimary, but lets other copies answer a check with SaveAfter as soon as the primary is slow.
+	// They don't know of the events that the primary has yet to commit.
+	ReadAnyFresh
 )
 
 // SaveMode says what becomes of a check's event.
@@ -62,6 +72,9 @@ type SaveMode uint8
 const (
 	SaveFirst SaveMode = iota // it is durable before the questions are answered
 	SaveNo                    // it only supplies the keys and members of a named check, and needs no ID or Time
+	// SaveAfter answers without waiting for the disk. The answers count the event, and the entity's
+	// others that its primary has taken, though one of these may then never be saved.
+	SaveAfter
 )
 
 // CheckResult holds the answers, in the order of the questions.

@@ -64,14 +64,9 @@ func (b *batchState) apply(st *store, u *update, s *slot, line *idLine) codec.Ou
 
 // admitLive takes note of a live update that is new and on time, and then returns Saved.
 func (st *store) admitLive(u *update, line *idLine) codec.Outcome {
-	switch {
-	case u.time < st.stamp-maxLateness || u.time <= st.ids.forgotten:
-		if st.forgot(u.entity, u.time) {
-			return st.recognise(u, codec.TooLateForgotten)
-		}
-		return st.recognise(u, codec.TooLate)
-	case u.time > st.stamp+maxEarliness:
-		return st.recognise(u, codec.TooEarly)
+	switch outcome := st.timeliness(u, st.stamp, 0); {
+	case outcome != codec.Saved:
+		return st.recognise(u, outcome)
 	case !st.remember(u, line):
 		return st.recognise(u, codec.Duplicate)
 	}
@@ -79,6 +74,19 @@ func (st *store) admitLive(u *update, line *idLine) codec.Outcome {
 		st.enter(u, 0, true)
 	}
 	return codec.Saved
+}
+
+// timeliness returns Saved if a live update is on time at a stamp, give or take some slack.
+func (st *store) timeliness(u *update, stamp, slack int64) codec.Outcome {
+	switch {
+	case u.time > stamp+maxEarliness+slack && u.time > st.ids.forgotten:
+		return codec.TooEarly
+	case u.time >= stamp-maxLateness-slack && u.time > st.ids.forgotten:
+		return codec.Saved
+	case st.forgot(u.entity, u.time):
+		return codec.TooLateForgotten
+	}
+	return codec.TooLate
 }
 
 // recognise returns Duplicate or IDConflict for a remembered ID, and otherwise the given outcome.

@@ -246,6 +246,7 @@ func (a *Applier) take(p *piece) {
 
 // begin moves the shard to the job's stamp, once.
 func (a *Applier) begin(job *Job) {
+	job.Shard.changes++
 	switch shard := job.Shard; {
 	case job == a.job:
 	case shard.serving():

@@ -75,7 +75,7 @@ func (st *store) answersAfter(v *view, doubt codec.Period) bool {
 	w := newItemWalk(v)
 	w.from = max(v.from, doubt.To-1)
 	st.eachRun(v, func(r run) bool {
-		_, _, more := w.pick(r)
+		_, _, more := w.pick(r, 0, r.count())
 		return more
 	})
 	return w.wanted == 0

@@ -16,15 +16,7 @@ type sighting struct{ first, last int64 }
 
 func (st *store) sightingOf(key []byte, o *object, member uint64) (_ sighting, found bool) {
 	v := st.viewOf(key, o)
-	form, last := st.member(&v, &codec.Ask{Op: codec.OpLast, Member: member})
-	if form == codec.FormNone {
-		return sighting{}, false
-	}
-	if !o.FirstSeen {
-		return sighting{last, last}, true
-	}
-	_, first := st.member(&v, &codec.Ask{Op: codec.OpFirst, Member: member})
-	return sighting{first, last}, true
+	return st.storedSighting(&v, member)
 }
 
 // backdate sees to the first sightings that an update of history bears on, before it is written. extend says whether

@@ -23,10 +23,16 @@ func newItemWalk(v *view) itemWalk {
 	return w
 }
 
-// pick returns which of a run's items belong in the answer, and whether an earlier run may hold more.
-func (w *itemWalk) pick(r run) (first, end int, more bool) {
-	count, early := r.count(), r.countBefore(w.from)
-	end = max(r.countBefore(w.until), early)
+// pick returns which of a run's items, from low up to high, belong in the answer, and whether earlier ones may too.
+func (w *itemWalk) pick(r run, low, high int) (first, end int, more bool) {
+	countBefore := func(time int64) int { return min(max(r.countBefore(time), low), high) - low }
+	first, end, more = w.pickOf(high-low, countBefore(w.from), countBefore(w.until))
+	return low + first, low + end, more
+}
+
+// pickOf is pick for count items, given how many are before the window, and how many before its end.
+func (w *itemWalk) pickOf(count, early, beforeEnd int) (first, end int, more bool) {
+	end = max(beforeEnd, early)
 	skipped := min(w.skip, end-early)
 	end -= skipped
 	pastLimit := w.passed + count - w.limit
@@ -61,15 +67,24 @@ func (st *store) appendItems(dst []byte, v *view, gap codec.Gap, from int64) []b
 	w, head := newItemWalk(v), len(dst)
 	dst = codec.BeginItems(dst, gap, from)
 	start := len(dst)
-	st.eachRun(v, func(r run) bool {
-		first, end, more := w.pick(r)
-		if first == end {
-			return more
-		}
-		if block := r.slice(first, end); len(dst)+block.Size() <= v.maxLength {
+	write := func(block codec.Block) {
+		if len(dst)+block.Size() <= v.maxLength {
 			dst = block.AppendTo(dst)
 		} else {
 			v.unwritten += block.Size()
+		}
+	}
+	st.eachStretch(v, func(r run, low, high int) bool {
+		first, end, more := w.pick(r, low, high)
+		if first < end {
+			write(r.slice(first, end))
+		}
+		return more
+	}, func(item looseItem) bool {
+		first, end, more := w.pickOf(1, 0, int(oneIf(item.time < w.until)))
+		if first < end {
+			var space [64]byte
+			write(item.block(space[:0]))
 		}
 		return more
 	})

@@ -310,7 +310,8 @@ func (w *world) restartOther() {
 	loaded.Close()
 }
 
-func (w *world) check() {
+// anyQuestion returns a question and its object.
+func (w *world) anyQuestion() (api.Question, schema.Object) {
 	e := &w.codec.Schema().Entities[min(w.random.IntN(10), 1)]
 	objects := objectsOf(e)
 	o := objects[w.random.IntN(len(objects))]
@@ -339,6 +340,11 @@ func (w *world) check() {
 	if bounded := w.withEnd(q, o.Keep); w.chance(2) && o.Suits(&bounded) == nil {
 		q = bounded
 	}
+	return q, o
+}
+
+func (w *world) check() {
+	q, o := w.anyQuestion()
 	want, from := w.model.answer(&q, w.now)
 	for _, shard := range []*Shard{w.shard, w.other} {
 		if a := w.askShard(shard, q); !alike(&o, show(a), want) || (a.Err == nil && a.From.UnixMilli() != from) {

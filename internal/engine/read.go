@@ -17,12 +17,17 @@ import (
 // that was wholly applied. The questions' "now" is the later of now and the shard's stamp. On an error dst comes back
 // as it was.
 func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64, err error) {
-	answer, index, err = s.ReadWithin(dst, query, now, smallAnswerBytes)
+	return s.ReadOver(dst, query, nil, now)
+}
+
+// ReadOver is Read for a query that may bring its check's event. pending must then include that event.
+func (s *Shard) ReadOver(dst, query []byte, pending *Overlay, now int64) (answer []byte, index uint64, err error) {
+	answer, index, err = s.ReadWithin(dst, query, pending, now, smallAnswerBytes)
 	if needed, ok := errors.AsType[NeedsRoom](err); ok {
 		// Finding that much memory takes longer than filling it, and must not keep writes waiting.
 		roomy := slices.Grow(dst, int(needed+needed/8))
 		clear(roomy[len(roomy):cap(roomy)])
-		return s.ReadWithin(roomy, query, now, maxAnswerBytes)
+		return s.ReadWithin(roomy, query, pending, now, maxAnswerBytes)
 	}
 	return answer, index, err
 }
@@ -32,21 +37,22 @@ type NeedsRoom int
 
 func (n NeedsRoom) Error() string { return fmt.Sprintf("the answer needs %d bytes", int(n)) }
 
-// ReadWithin is Read, but only measures an answer whose items would take it past room bytes.
-func (s *Shard) ReadWithin(dst, query []byte, now int64, room int) (answer []byte, index uint64, err error) {
+// ReadWithin is ReadOver, but only measures an answer whose items would take it past room bytes.
+func (s *Shard) ReadWithin(dst, query []byte, pending *Overlay, now int64, room int) (answer []byte, index uint64, err error) {
 	arena.PrefetchValue(s, shardReadBytes)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if !s.serving() {
 		return dst, s.index, ErrUnavailable
 	}
-	if answer, err = s.store.read(dst, query, now, room); err != nil {
+	if answer, err = s.read(dst, query, pending, now, room); err != nil {
 		return dst, s.index, err
 	}
 	return answer, s.index, nil
 }
 
-func (st *store) read(dst, query []byte, now int64, room int) ([]byte, error) {
+func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) ([]byte, error) {
+	st := s.store
 	if codec.IsInspection(query) {
 		return st.inspect(dst, query, now)
 	}
@@ -62,6 +68,15 @@ func (st *store) read(dst, query []byte, now int64, room int) ([]byte, error) {
 	e, start := st.entityOf(key), len(dst)
 	var v view
 	v.key, v.now, v.maxLength = key, min(max(now, st.stamp), api.MaxTimeMillis), start+room
+	own := r.OwnEvent()
+	switch {
+	case r.Failed() || (own.Use != codec.NoEvent && pending == nil):
+		return nil, ErrInvalid
+	case own.Use != codec.NoEvent && version != st.schema.Version:
+		return nil, ErrWrongSchema
+	case own.Use != codec.NoEvent:
+		dst = append(dst, 0) // for the verdict
+	}
 	if r.Pinned() {
 		if version < st.schema.Version {
 			return nil, ErrWrongSchema
@@ -74,6 +89,10 @@ func (st *store) read(dst, query []byte, now int64, room int) ([]byte, error) {
 		}
 	} else if !st.owns(key) {
 		return nil, ErrInvalid
+	}
+	if own.Use != codec.NoEvent {
+		outcome := pending.cover(s, &v, e, own)
+		dst[start], v.holdsOwnEvent = byte(outcome), outcome == codec.Duplicate && own.Use != codec.CountEvent
 	}
 	for n := 0; r.More(); n++ {
 		if r.Ask(&v.ask); r.Failed() || n == api.MaxQuestions {
@@ -129,19 +148,22 @@ type view struct {
 	record block  // nil for an entity that has none
 	data   []byte // of the object's section
 	isTree bool
+	start  int64 // of the window
 	from   int64 // what is earlier is outside the window, or has expired
 	until  int64 // this and what is later is outside it too
 
 	// For the whole query:
-	maxLength int // of the buffer that takes its answers
-	unwritten int // bytes of items that didn't fit
-	leaves    int // of sequences, visited so far
+	pending       []pendingInput // of all the entity's objects
+	holdsOwnEvent bool           // the state has the event that the query is to leave out
+	maxLength     int            // of the buffer that takes its answers
+	unwritten     int            // bytes of items that didn't fit
+	leaves        int            // of sequences, visited so far
 }
 
 // turn points a view at an object of its entity, for a window that starts at from.
 func (st *store) turn(v *view, o *object, from int64) *view {
 	var s section
-	v.object, v.from = o, from
+	v.object, v.start, v.from = o, from, from
 	if v.record != nil {
 		s, v.from = v.record.find(o.ID), max(from, st.cutFor(o, v.record))
 	}
@@ -180,12 +202,17 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		form, value = st.statistic(v, from)
 	case o.fold != foldNone:
 		form, value = st.count(v)
-	case v.isTree:
-		value = st.membersInTree(st.treeAt(v.data, 1), uint64(v.from/o.Bucket))
 	default:
-		value = membersSince(v.data, v.from/o.unit)
+		value = st.storedMembers(v) + v.pendingMembers()
 	}
 	return codec.AppendAnswer(dst, form, gap, from, value)
+}
+
+func (st *store) storedMembers(v *view) int64 {
+	if v.isTree {
+		return st.membersInTree(st.treeAt(v.data, 1), uint64(v.from/v.Bucket))
+	}
+	return membersSince(v.data, v.from/v.unit)
 }
 
 func (st *store) gap(v *view, from int64) codec.Gap {
@@ -203,29 +230,43 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 			return codec.GapMaxMembers
 		}
 	}
+	switch {
+	case v.takes == takesMember && v.pendingOverflow():
+		return codec.GapMaxMembers
+	case v.holdsOwnEvent:
+		return codec.GapOwnEvent
+	}
 	return codec.GapNone
 }
 
-func (st *store) member(v *view, ask *codec.Ask) (codec.Form, int64) {
+// storedSighting returns a member's sighting, if its last is in the view's window.
+func (st *store) storedSighting(v *view, member uint64) (_ sighting, found bool) {
 	data, from := v.data, v.from
 	if v.isTree {
 		data = nil
 		if members := st.treeAt(v.data, 0); members.root != 0 {
 			var p path
-			st.seek(&p, members, latest(ask.Member))
+			st.seek(&p, members, latest(member))
 			leaf := st.block(p.leaf)
 			data, from = leaf.body(), max(from, st.cutFor(v.object, leaf))
 		}
 	}
-	var (
-		t table
-		r row
-	)
+	var t table
 	t.open(data)
-	i, found := t.search(ask.Member)
+	i, found := t.search(member)
+	if !found {
+		return sighting{}, false
+	}
+	r := t.row(i)
+	return sighting{(r.a - r.b) * v.unit, r.a * v.unit}, r.a >= from/v.unit
+}
+
+func (st *store) member(v *view, ask *codec.Ask) (codec.Form, int64) {
+	seen, found := v.pendingSighting(ask.Member)
 	if found {
-		r = t.row(i)
-		found = r.a >= from/v.unit
+		found = seen.last >= v.start
+	} else {
+		seen, found = st.storedSighting(v, ask.Member)
 	}
 	switch {
 	case ask.Op == codec.OpMember && found:
@@ -235,8 +276,8 @@ func (st *store) member(v *view, ask *codec.Ask) (codec.Form, int64) {
 	case !found:
 		return codec.FormNone, 0
 	case ask.Op == codec.OpFirst:
-		return codec.FormTime, r.a - r.b
+		return codec.FormTime, seen.first
 	default:
-		return codec.FormTime, r.a * v.unit
+		return codec.FormTime, seen.last
 	}
 }

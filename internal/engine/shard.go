@@ -66,6 +66,7 @@ type Shard struct {
 	mu      sync.RWMutex // held for changes that a reader could see
 	store   *store
 	index   uint64
+	changes uint64 // rises with each part of an entry that is applied
 	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
 	restore *restore     // nil unless one is under way
 	loader  *loader      // nil unless Load has begun and FinishLoad hasn't succeeded
@@ -160,6 +161,7 @@ func (s *Shard) change(f func()) {
 func (s *Shard) replaceStore() *store {
 	old := s.store
 	s.stores++
+	s.changes++
 	s.store = new(store).init(s.pool, old.placement)
 	s.store.rules = old.rules
 	s.store.stamp, s.store.scratch, old.cache = old.stamp, old.scratch, nil

@@ -85,6 +85,7 @@ func (st *store) sumWindow(v *view, floats *floatSum) (sum total, found bool) {
 	} else {
 		s.addTable(v.data)
 	}
+	s.addPending(v)
 	return s.total, s.found
 }
 

@@ -197,7 +197,7 @@ func TestASequenceOfAnySizeCanBeReadInParts(t *testing.T) {
 		r.must(r.live(event(fmt.Sprint(i), noon, api.String("k", "k"), api.String("a", text), api.String("b", text))))
 	}
 	q := api.Question{Entity: "e", Key: "k", Object: "log"}
-	if _, _, err := r.shard.Read(nil, r.query(q), noon); !errors.Is(err, ErrTooLarge) {
+	if _, _, err := r.shard.Read(nil, r.query(q), nil, noon); !errors.Is(err, ErrTooLarge) {
 		t.Fatalf("18 MB at once: %v", err)
 	}
 	next := items - 1

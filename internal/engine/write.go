@@ -119,7 +119,7 @@ func (o *object) validCells(cells []byte) bool {
 // write counts an update in its objects, and returns how many of them were being filled and held it already.
 // s is the slot of its record, or nil.
 func (st *store) write(u *update, s *slot, mode fillMode) (held int) {
-	if st.newest = max(st.newest, u.time); u.time < max(st.wholeFrom, st.stamp-st.shortestKeep) {
+	if st.newest = max(st.newest, u.time); st.needsSifting(u) {
 		held = st.sift(u, mode)
 	}
 	if len(u.inputs) == 0 {
@@ -138,6 +138,10 @@ func (st *store) write(u *update, s *slot, mode fillMode) (held int) {
 	}
 	s.set(&record)
 	return held
+}
+
+func (st *store) needsSifting(u *update) bool {
+	return u.time < max(st.wholeFrom, st.stamp-st.shortestKeep)
 }
 
 // sift takes out of an old update the inputs that have expired, and those that their objects hold already.

@@ -17,6 +17,16 @@ type Write[R any] struct {
 	Reply   R
 }
 
+// EntryNumber tells a Gatherer's entries apart. None is 0.
+type EntryNumber uint64
+
+// Witness is told which live updates a Gatherer has in hand, so that checks can count them.
+type Witness interface {
+	// Taken must not keep the command.
+	Taken(shard shardmap.ShardID, entry EntryNumber, command []byte)
+	Finished(now Instant, shard shardmap.ShardID, entry EntryNumber, applied bool)
+}
+
 // Entry is one shard's writes of one round.
 type Entry[R any] struct {
 	Shard shardmap.ShardID
@@ -27,12 +37,15 @@ type Entry[R any] struct {
 	// ProposedAt is when its round began.
 	ProposedAt Instant
 
+	number EntryNumber
 	size   load
 	urgent bool
 }
 
 // Gatherer admits a node's writes, and merges those of each shard into an entry.
 type Gatherer[R any] struct {
+	witness Witness
+	entries EntryNumber // how many there have been
 	backlog backlog
 	writes  recent
 
@@ -59,8 +72,8 @@ type waitingImport[R any] struct {
 }
 
 // NewGatherer returns a gatherer for a cluster of so many shards.
-func NewGatherer[R any](shards int) *Gatherer[R] {
-	return &Gatherer[R]{open: make([]openEntry[R], shards), backlog: backlog{byShard: make([]int, shards)}}
+func NewGatherer[R any](shards int, witness Witness) *Gatherer[R] {
+	return &Gatherer[R]{witness: witness, open: make([]openEntry[R], shards), backlog: backlog{byShard: make([]int, shards)}}
 }
 
 // Admit copies a write into the next round, and reports whether there was room. Any command but live events,
@@ -71,6 +84,7 @@ func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 			return false
 		}
 		g.add(now, &w, liveLoad(len(w.Command)))
+		g.witness.Taken(w.Shard, g.open[w.Shard].number, w.Command)
 		return true
 	}
 	if len(g.imports) == 0 && g.addImport(now, &w) {
@@ -130,7 +144,9 @@ func (g *Gatherer[R]) fits(w *Write[R]) bool {
 func (g *Gatherer[R]) add(now Instant, w *Write[R], size load) {
 	open := &g.open[w.Shard]
 	if open.Entry == nil {
+		g.entries++
 		open.Entry = g.newEntry(w.Shard)
+		open.number = g.entries
 		g.pending = append(g.pending, open.Entry)
 	}
 	if w.Urgent && !open.urgent {
@@ -188,7 +204,8 @@ func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entr
 }
 
 // Finish takes back an entry whose writes have had their replies, and reuses it.
-func (g *Gatherer[R]) Finish(now Instant, e *Entry[R]) {
+func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
+	g.witness.Finished(now, e.Shard, e.number, applied)
 	g.backlog.finish(now, e.Shard, e.size)
 	if e.urgent {
 		g.urgentInFlight--

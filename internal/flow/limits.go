@@ -61,6 +61,14 @@ const (
 	starvedWakeUps, maxGrace = 16, 4 * time.Second
 )
 
+// Checks that save their events afterwards.
+const (
+	// A node goes on counting an event that it didn't take for UntakenFor, by when a retry has usually got through.
+	UntakenFor = 2 * MaxWait
+	// MaxUntaken bounds the number of such events for a shard, and so the work of a check.
+	MaxUntaken = 2048
+)
+
 // Applying.
 const (
 	// applyBytes is a few hundred microseconds of applying, after which an applier lets reads have its core.

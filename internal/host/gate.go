@@ -29,16 +29,18 @@ type View struct {
 	Rules codec.Rules
 }
 
-// Gate decides whether a copy may answer. It is safe for concurrent use, and takes no lock.
+// Gate decides whether a copy may answer. It is safe for concurrent use, and takes a lock only for what is pending.
 type Gate struct {
 	views         []atomic.Pointer[View]
 	refusingUntil []atomic.Int64 // a replica.Instant for each view
+	pending       []pendingList  // by shard
 	skew          atomic.Int64
 	restoring     atomic.Bool
 }
 
 func newGate(shards int) *Gate {
 	g := &Gate{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
+	g.pending = make([]pendingList, shards)
 	g.skew.Store(inDoubt)
 	return g
 }
@@ -143,11 +145,11 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 		return refuse(wire.TooStale, "this copy has not caught up", Reply)
 	case ticket != 0 && v.Confirmed >= ticket:
 		reply.Role = wire.RoleQuorum
-	case v.InterimUntil != 0 && len(r.Query) > 0:
+	case v.InterimUntil != 0 && len(r.Query) > 0 && r.Mode != wire.PrimaryOnly:
 		reply.Role, interim = wire.RoleQuorum, true
-	case v.Leads || v.Standing && r.Mode == wire.Primary:
+	case v.Leads || v.Standing && r.Mode != wire.Quorum:
 		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
-	case r.Mode == wire.Primary || !v.Trusted || len(r.Query) == 0:
+	case r.Mode != wire.Quorum || !v.Trusted || len(r.Query) == 0:
 		return reply, Reply
 	case ticket == 0:
 		return reply, AskQuorum
@@ -157,13 +159,8 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 
 	now, streamsReached := Time{WallMs: clock.WallMs()}, v.Machine.Shard.StreamsReached()
 	var err error
-	switch {
-	case len(r.Query) == 0:
-		reply.Body = dst
-	case large:
-		reply.Body, reply.Position, err = v.Machine.Shard.Read(dst, r.Query, now.WallMs)
-	default:
-		reply.Body, reply.Position, err = v.Machine.Shard.ReadWithin(dst, r.Query, now.WallMs, SmallAnswerBytes)
+	if reply.Body = dst; len(r.Query) > 0 {
+		reply.Body, reply.Position, err = g.readShard(dst, r.Shard, v.Machine.Shard, r.Query, clock, now.WallMs, large)
 	}
 	// The process may have been paused at any point so far, so time is checked last.
 	now.Mono = clock.Mono()

@@ -153,7 +153,7 @@ func Open(config Config) (*Node, error) {
 	}, now())
 	n.gate = n.host.Gate()
 	n.meters = newMeters(n)
-	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards))
+	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), n.gate)
 	n.holder.init(n)
 	n.largeReader.init(n)
 	n.shortage.demand = pressure.NewDemand(config.MemoryBudget)

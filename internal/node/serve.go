@@ -96,6 +96,9 @@ func (v *server) serve(s *session, r *wire.Request) {
 		s.refuse(r.Tag, wire.Forbidden, "the token lacks the right")
 	case r.Kind == wire.KindRead:
 		v.queue(s, wire.Read{Tag: r.Tag, Shard: r.Shard, Mode: r.Mode, Query: v.keep(r.Body)})
+		if useOfEvent(r.Body) == codec.LeaveOutEvent {
+			v.answerQueued() // before its event, which comes next, can be applied
+		}
 	default:
 		v.write(s, r)
 	}
@@ -109,6 +112,8 @@ func rightFor(r *wire.Request) wire.Rights {
 		return wire.RightStream
 	case r.Kind == wire.KindRead && codec.IsInspection(r.Body):
 		return wire.RightAdmin // it lists keys
+	case r.Kind == wire.KindRead && useOfEvent(r.Body).CountsPending():
+		return wire.RightRead | wire.RightWrite // other checks will count its event
 	case r.Kind == wire.KindRead:
 		return wire.RightRead
 	case codec.KindOf(r.Body) == codec.KindLive:
@@ -117,6 +122,11 @@ func rightFor(r *wire.Request) wire.Rights {
 		return wire.RightStream
 	}
 	return wire.RightAdmin
+}
+
+func useOfEvent(query []byte) codec.EventUse {
+	_, _, event := codec.EventOfQuery(query)
+	return event.Use
 }
 
 func (v *server) keep(query []byte) []byte {

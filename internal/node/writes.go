@@ -131,10 +131,10 @@ func (n *Node) refuseAll(writes []pendingWrite, refusal func(tag uint64) wire.Re
 	replied.flush()
 }
 
-func (q *writeQueue) finish(at flow.Instant, p *proposal) {
+func (q *writeQueue) finish(at flow.Instant, p *proposal, applied bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.gatherer.Finish(at, (*flow.Entry[pendingWrite])(p))
+	q.gatherer.Finish(at, (*flow.Entry[pendingWrite])(p), applied)
 }
 
 func (q *writeQueue) inFlight() int {
@@ -168,7 +168,7 @@ func (p *proposal) done(n *Node, position replica.Position, outcomes []byte, rep
 			replied.note(w.out)
 		}
 	}
-	n.writes.finish(at, p)
+	n.writes.finish(at, p, true)
 }
 
 // answer adds the answer to a write's query, unless that would have to wait. The
@@ -193,7 +193,7 @@ func (p *proposal) fail(n *Node, reply wire.Reply) {
 		reply.Tag = tag
 		return reply
 	})
-	n.writes.finish(now().Mono, p)
+	n.writes.finish(now().Mono, p, false)
 }
 
 // spread returns one outcome for each update that the client sent.

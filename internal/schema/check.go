@@ -29,6 +29,8 @@ type CheckValue struct {
 	Ago    Millis   `json:"ago_ms,omitempty"`
 	Last   int      `json:"last,omitempty"`
 	Seen   api.Seen `json:"seen,omitempty"`
+
+	ExcludeEvent bool `json:"exclude_event,omitempty"`
 }
 
 // Check returns the check with this name, or nil.
@@ -49,7 +51,7 @@ func (c *Check) value(name string) *CheckValue {
 // Template returns the value's question without its key. Its member, if it has one, is a stand-in that every type takes.
 func (v *CheckValue) Template() api.Question {
 	q := api.Question{Entity: v.Entity, Object: v.Object, Window: time.Duration(v.Window) * time.Millisecond, Last: v.Last, Seen: v.Seen}
-	q.Ago = time.Duration(v.Ago) * time.Millisecond
+	q.Ago, q.ExcludeEvent = time.Duration(v.Ago)*time.Millisecond, v.ExcludeEvent
 	if v.Member != "" {
 		q.Member = api.IntValue(0)
 	}
@@ -85,7 +87,7 @@ func (s *Schema) parseCheckValue(entry setting) CheckValue {
 	if entry.name == "id" || entry.name == "time" {
 		entry.failf("a replay puts the event's id and time beside the values, so no value has either name")
 	}
-	options := entry.options("ask", "key", "window", "ago", "last", "member", "seen")
+	options := entry.options("ask", "key", "window", "ago", "last", "member", "seen", "exclude_event")
 	value := CheckValue{Name: entry.name}
 	value.Entity, value.Object, _ = strings.Cut(options["ask"].text(), ".")
 	if options["window"].given() {
@@ -102,6 +104,9 @@ func (s *Schema) parseCheckValue(entry setting) CheckValue {
 	}
 	if options["seen"].given() {
 		value.Seen = api.Seen(options["seen"].text())
+	}
+	if options["exclude_event"].given() {
+		value.ExcludeEvent = options["exclude_event"].value(Bool).Bool()
 	}
 
 	entity, object := s.asked(options["ask"], &value)
@@ -191,6 +196,9 @@ func (v *CheckValue) String() string {
 	}
 	if v.Seen != "" {
 		text += ", seen: " + string(v.Seen)
+	}
+	if v.ExcludeEvent {
+		text += ", exclude_event: true"
 	}
 	return text + "}"
 }

@@ -38,6 +38,8 @@ const (
 	Quorum
 	// Secondary accepts an answer of bounded staleness.
 	Secondary
+	// PrimaryOnly is Primary, but lets no copy stand in during a handover. It takes RulesV2.
+	PrimaryOnly
 )
 
 // Role says what kind of copy answered.
@@ -219,7 +221,7 @@ func ParseRequest(message []byte) (Request, error) {
 	switch option := message[1]; {
 	case d.Failed():
 		return Request{}, ErrMalformed
-	case r.Kind == KindRead && Mode(option) <= Secondary:
+	case r.Kind == KindRead && Mode(option) <= PrimaryOnly:
 		r.Mode = Mode(option)
 	case r.Kind == KindWrite && option <= writeUrgent:
 		r.Urgent = option == writeUrgent

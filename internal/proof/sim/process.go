@@ -51,11 +51,11 @@ type process struct {
 func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
 	p.applier = store.Applier{Store: s, Done: func(token any, at replica.Position, result []byte) { token.(waiter).done(p, at, result) }}
-	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards)
 	p.host = host.New(host.Config{
 		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,
 		Round: m.c.round,
 	}, m.time())
+	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards, p.host.Gate())
 	p.later(m.c.between(0, choreTime), p.chores)
 	return p
 }

@@ -78,7 +78,7 @@ func (e *gatheredEntry) done(p *process, at replica.Position, outcomes []byte) {
 		}
 		outcomes = outcomes[count:]
 	}
-	p.gatherer.Finish(p.Mono(), (*flow.Entry[gatheredWrite])(e))
+	p.gatherer.Finish(p.Mono(), (*flow.Entry[gatheredWrite])(e), true)
 }
 
 func (e *gatheredEntry) abandon(p *process) {
@@ -87,5 +87,5 @@ func (e *gatheredEntry) abandon(p *process) {
 			w.waiter.abandon(p)
 		}
 	}
-	p.gatherer.Finish(p.Mono(), (*flow.Entry[gatheredWrite])(e))
+	p.gatherer.Finish(p.Mono(), (*flow.Entry[gatheredWrite])(e), false)
 }

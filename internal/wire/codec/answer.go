@@ -42,6 +42,7 @@ const (
 	GapInexact
 	GapFirstSeen
 	GapStream
+	GapOwnEvent
 	Gaps
 )
 
@@ -61,6 +62,7 @@ var gapReasons = [Gaps]string{
 	GapLoss:       "an operator accepted a loss of writes inside the window",
 	GapRewind:     "a clock that ran ahead expired events inside the window",
 	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
+	GapOwnEvent:   "the check's event was saved before, so it can't be left out, and the value includes it",
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
 	GapRepairing:  "a repair of part of the window has begun and not ended, so the value may be too low or too high",
 	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",
@@ -102,6 +104,9 @@ func EndItems(dst []byte, start, count int) {
 // and keeps no reference to data. A question that failed by itself gets its Err.
 func (q *Query) Decode(data []byte, answers []api.Answer) *api.Error {
 	r := NewReader(data)
+	if q.Use != NoEvent {
+		q.Verdict = Verdict(r.Byte())
+	}
 	if q.pinned {
 		q.Now = r.Time()
 	}

@@ -34,9 +34,10 @@ type NamedCheck struct {
 
 // subject is an entity that a check asks about.
 type subject struct {
-	entity    schema.EntityID
-	key       []schema.FieldID
-	questions []encodedQuestion
+	entity        schema.EntityID
+	key           []schema.FieldID
+	excludesEvent bool
+	questions     []encodedQuestion
 }
 
 type encodedQuestion struct {
@@ -93,19 +94,19 @@ func (c *Codec) encodeCheck(definition *schema.Check) *NamedCheck {
 		if value.Member != "" {
 			question.member = c.schema.Field(value.Member).ID
 		}
-		about := check.subjectOf(entity.ID, c.schema.KeyFields(value))
+		about := check.subjectOf(entity.ID, c.schema.KeyFields(value), value.ExcludeEvent)
 		about.questions, check.Names = append(about.questions, question), append(check.Names, value.Name)
 	}
 	return check
 }
 
-func (k *NamedCheck) subjectOf(entity schema.EntityID, key []schema.FieldID) *subject {
+func (k *NamedCheck) subjectOf(entity schema.EntityID, key []schema.FieldID, excludesEvent bool) *subject {
 	for i := range k.subjects {
-		if s := &k.subjects[i]; s.entity == entity && slices.Equal(s.key, key) {
+		if s := &k.subjects[i]; s.entity == entity && slices.Equal(s.key, key) && s.excludesEvent == excludesEvent {
 			return s
 		}
 	}
-	k.subjects = append(k.subjects, subject{entity: entity, key: key})
+	k.subjects = append(k.subjects, subject{entity: entity, key: key, excludesEvent: excludesEvent})
 	return &k.subjects[len(k.subjects)-1]
 }
 
@@ -136,7 +137,7 @@ func (k *NamedCheck) PlanRow(p *Plan, row schema.Row, answers []api.Answer) {
 				continue
 			}
 			if query == nil {
-				query = k.codec.queryFor(p)
+				query = k.codec.queryFor(p, about.excludesEvent)
 				query.pin()
 			}
 			start := len(query.Data)

@@ -17,10 +17,15 @@ type Query struct {
 	Data      []byte
 	Questions []int // their indexes in the check
 	Now       int64 // of a named check's query, once it is decoded: the shard's clock when it answered
-	pinned    bool
-	slots     []*Slot
-	keyAt     int // Data[keyAt:keyEnd] is the key
-	keyEnd    int
+	// ExcludesEvent says that its questions leave out the check's event. The entity's others are in another query.
+	ExcludesEvent bool
+	Use           EventUse
+	Update        int     // with a Use: which of the event's updates is for its entity, or -1
+	Verdict       Verdict // with a Use, once it is decoded
+	pinned        bool
+	slots         []*Slot
+	keyAt         int // Data[keyAt:keyEnd] is the key
+	keyEnd        int
 }
 
 // Plan is a check's questions, validated and grouped. Reusing one avoids all allocation.
@@ -66,7 +71,7 @@ func (c *Codec) Plan(p *Plan, questions []api.Question) {
 			p.Refused = append(p.Refused, Refusal{i, err, (q.Window + q.Ago).Milliseconds() >= slot.Keep})
 			continue
 		}
-		query := c.queryFor(p)
+		query := c.queryFor(p, q.ExcludeEvent)
 		query.Data, query.Questions, query.slots = ask.appendTo(query.Data), append(query.Questions, i), append(query.slots, slot)
 	}
 }
@@ -84,9 +89,9 @@ func (c *Codec) setKey(p *Plan, entity *EntityLayout, q *api.Question) (err *api
 }
 
 // queryFor returns the query about p.key, which it adds if there is none.
-func (c *Codec) queryFor(p *Plan) *Query {
+func (c *Codec) queryFor(p *Plan, excludesEvent bool) *Query {
 	for i := len(p.Queries) - 1; i >= 0; i-- {
-		if q := &p.Queries[i]; bytes.Equal(q.Data[q.keyAt:q.keyEnd], p.key) {
+		if q := &p.Queries[i]; q.ExcludesEvent == excludesEvent && bytes.Equal(q.Key(), p.key) {
 			return q
 		}
 	}
@@ -97,7 +102,7 @@ func (c *Codec) queryFor(p *Plan) *Query {
 	}
 	q := &p.Queries[len(p.Queries)-1]
 	q.Shard, q.Questions, q.slots = c.ShardOfKey(p.key), q.Questions[:0], q.slots[:0]
-	q.Now, q.pinned = 0, false
+	q.Now, q.pinned, q.ExcludesEvent, q.Use, q.Verdict = 0, false, excludesEvent, NoEvent, 0
 	q.Data = AppendBytes(binary.AppendUvarint(q.Data[:0], uint64(c.schema.Version)), p.key)
 	q.keyAt, q.keyEnd = len(q.Data)-len(p.key), len(q.Data)
 	return q

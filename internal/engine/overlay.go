@@ -1,0 +1,243 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Overlay is the live updates of one entity that a shard may not have applied yet, in the order in which they came.
+// A read counts them as if it had, and changes nothing. The shard's memory of IDs tells which of them it holds
+// already, so it doesn't matter how a read and the applier interleave.
+//
+// An overlay keeps what it has worked out for as long as its shard stays the same, so each read of a hot entity pays
+// only for the updates that are new, and for a scan. It serves one read at a time. The zero value is ready to use.
+type Overlay struct {
+	updates []pendingUpdate
+
+	// The rest is about the first judged of the updates, and holds for one state of one shard.
+	shard   *Shard
+	changes uint64
+	judged  int
+	inputs  []pendingInput
+	byID    map[identity]int     // the update that counts for each ID
+	members map[setMember]int    // the last of the inputs for each
+	added   map[*object]int64    // how many members each set has gained
+	parsed  [maxInputs + 1]input // scratch space
+}
+
+const maxInputs = schema.MaxObjects
+
+type pendingUpdate struct {
+	body    []byte
+	time    int64
+	version uint32
+	// Set when it is judged:
+	outcome     codec.Outcome
+	inputsStart int
+}
+
+type identity [codec.IDHashBytes]byte
+
+type setMember struct {
+	set    *object
+	member uint64
+}
+
+// pendingInput is an input that a write would count.
+type pendingInput struct {
+	input
+	time int64
+	// Of a set's member:
+	lastBefore int64    // when it was last seen before this, or -1
+	seen       sighting // with this
+	keptOut    bool     // by max_members
+}
+
+// Add appends an update that was encoded for a version of the schema. The overlay keeps body until Reset.
+func (o *Overlay) Add(version uint32, time int64, body []byte) {
+	o.updates = append(o.updates, pendingUpdate{body: body, time: time, version: version})
+}
+
+// Len returns the number of updates.
+func (o *Overlay) Len() int { return len(o.updates) }
+
+// Reset empties the overlay.
+func (o *Overlay) Reset() {
+	o.forget()
+	clear(o.updates)
+	o.updates, o.shard = o.updates[:0], nil
+}
+
+func (o *Overlay) forget() {
+	// Clearing a map takes as long as it ever was large, which the next entity shouldn't pay for.
+	const smallMap = 8
+	if o.byID == nil || len(o.byID) > smallMap || len(o.members) > smallMap {
+		o.byID, o.members, o.added = map[identity]int{}, map[setMember]int{}, map[*object]int64{}
+	}
+	clear(o.byID)
+	clear(o.members)
+	clear(o.added)
+	o.judged, o.inputs = 0, o.inputs[:0]
+}
+
+// stampDoubt is how far an entry's stamp may be from the "now" of a read that counts its updates. Near the limits of
+// lateness an update gets the benefit of the doubt, so a read never calls an event rejected that is then saved.
+const stampDoubt = 1000
+
+// cover judges the new updates, points the view at those that it counts, and returns what will become of its own event.
+func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Outcome {
+	st := s.store
+	if o.shard != s || o.changes != s.changes {
+		o.forget()
+		o.shard, o.changes = s, s.changes
+	}
+	for ; o.judged < len(o.updates); o.judged++ {
+		o.judge(st, v, e, &o.updates[o.judged])
+	}
+	v.pending = o.inputs
+	if len(own.Body) == 0 {
+		return codec.Saved
+	}
+	if i, counted := o.byID[identity(own.Body)]; counted {
+		first := &o.updates[i]
+		if own.Use != codec.CountEvent {
+			v.pending = o.inputs[:first.inputsStart]
+		}
+		return ownOutcome(first.body, own.Body)
+	}
+	for _, u := range slices.Backward(o.updates) {
+		if u.time == own.Time && u.version == st.schema.Version && string(u.body) == string(own.Body) {
+			return u.outcome
+		}
+	}
+	return codec.Invalid // the caller has left it out of the overlay
+}
+
+func ownOutcome(counted, own []byte) codec.Outcome {
+	if [codec.IDBytes]byte(counted) != [codec.IDBytes]byte(own) {
+		return codec.IDConflict
+	}
+	return codec.Saved
+}
+
+func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
+	p.inputsStart = len(o.inputs)
+	if p.version != st.schema.Version {
+		p.outcome = codec.WrongSchema
+		return
+	}
+	n := e.parseInputs(p.body, o.parsed[:])
+	if n < 0 {
+		p.outcome = codec.Invalid
+		return
+	}
+	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: newEventID(p.body, st.boundHash(v.key)), entity: e.ordinal}
+	if p.outcome = st.foresee(&u, v.now); p.outcome != codec.Saved {
+		return
+	}
+	if _, repeated := o.byID[identity(p.body)]; repeated {
+		return
+	}
+	o.byID[identity(p.body)] = o.judged
+	if st.needsSifting(&u) {
+		st.sift(&u, lookInFill)
+	}
+	for _, in := range u.inputs {
+		pending := pendingInput{input: in, time: u.time}
+		if in.object.content == holdsMembers {
+			o.sight(st, v, &pending)
+		}
+		o.inputs = append(o.inputs, pending)
+	}
+}
+
+// foresee returns the outcome that a live update would get if it were applied about now.
+func (st *store) foresee(u *update, now int64) codec.Outcome {
+	if st.erased(u.key, u.time) {
+		return codec.Erased
+	}
+	return st.recognise(u, st.timeliness(u, now, stampDoubt))
+}
+
+// sight works out what addMember would do.
+func (o *Overlay) sight(st *store, v *view, in *pendingInput) {
+	set, at := in.object, in.time-in.time%in.object.unit
+	stored := view{record: v.record}
+	st.turn(&stored, set, set.horizon(v.now))
+
+	member := setMember{set, uint64(in.value)}
+	var before sighting
+	i, found := o.members[member]
+	if found {
+		before = o.inputs[i].seen
+	} else {
+		before, found = st.storedSighting(&stored, member.member)
+	}
+	switch {
+	case found:
+		in.lastBefore, in.seen = before.last, sighting{min(before.first, at), max(before.last, at)}
+	case st.hasMembers(&stored, int64(set.MaxMembers)-o.added[set]):
+		in.keptOut = true
+		return
+	default:
+		in.lastBefore, in.seen = -1, sighting{at, at}
+		o.added[set]++
+	}
+	o.members[member] = len(o.inputs)
+}
+
+// hasMembers reports whether a view's set holds at least so many.
+func (st *store) hasMembers(v *view, n int64) bool {
+	if v.isTree && st.treeAt(v.data, 0).rows < n {
+		return false
+	}
+	return st.storedMembers(v) >= n
+}
+
+// addPending folds the pending inputs of a view's counter into its sum.
+func (s *windowSum) addPending(v *view) {
+	for i := range v.pending {
+		in := &v.pending[i]
+		if in.object != v.object || in.time < v.start || in.time >= v.until {
+			continue
+		}
+		s.found = true
+		if s.fold == foldFloat {
+			s.floats.add(in.value, 1)
+		} else {
+			s.total = s.fold.combine(s.total, total{a: in.value})
+		}
+	}
+}
+
+// pendingMembers counts the members that only pending inputs bring into a set's window.
+func (v *view) pendingMembers() (n int64) {
+	for i := range v.pending {
+		if in := &v.pending[i]; in.object == v.object && in.time >= v.start && in.lastBefore < v.start && !in.keptOut {
+			n++
+		}
+	}
+	return n
+}
+
+// pendingSighting returns a member's sighting, if a pending input has the last word on it.
+func (v *view) pendingSighting(member uint64) (_ sighting, found bool) {
+	for i := len(v.pending) - 1; i >= 0; i-- {
+		if in := &v.pending[i]; in.object == v.object && uint64(in.value) == member && !in.keptOut {
+			return in.seen, true
+		}
+	}
+	return sighting{}, false
+}
+
+// pendingOverflow reports whether max_members keeps a pending input out of a set's window.
+func (v *view) pendingOverflow() bool {
+	for i := range v.pending {
+		if in := &v.pending[i]; in.keptOut && in.object == v.object && in.time >= v.start {
+			return true
+		}
+	}
+	return false
+}

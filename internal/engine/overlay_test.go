@@ -1,0 +1,196 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// waitingEvents are events that a primary has taken, with an overlay for each of their entities.
+type waitingEvents struct {
+	*rig
+	overlays map[string]*Overlay
+}
+
+func (r *rig) wait(events ...api.Event) *waitingEvents {
+	w := &waitingEvents{r, map[string]*Overlay{}}
+	w.add(events...)
+	return w
+}
+
+func (w *waitingEvents) overlayOf(key []byte) *Overlay {
+	if w.overlays[string(key)] == nil {
+		w.overlays[string(key)] = new(Overlay)
+	}
+	return w.overlays[string(key)]
+}
+
+func (r *rig) updatesOf(e api.Event) []codec.Update {
+	updates, _, _, err := r.codec.NewEncoder().Append(nil, nil, &e)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return updates
+}
+
+func (w *waitingEvents) add(events ...api.Event) {
+	for _, e := range events {
+		for _, u := range w.updatesOf(e) {
+			key, body, time := codec.SplitUpdate(u.Data)
+			w.overlayOf(key).Add(w.codec.Schema().Version, time, body)
+		}
+	}
+}
+
+// ask returns the answer to a check whose event is among those that wait, and the outcome that it foresees.
+func (w *waitingEvents) ask(q api.Question, own api.Event) (string, codec.Outcome) {
+	w.t.Helper()
+	var plan codec.Plan
+	w.codec.Plan(&plan, []api.Question{q})
+	w.codec.SaveAfter(&plan, w.updatesOf(own))
+	query, answers := &plan.Queries[0], make([]api.Answer, 1)
+	data, _, err := w.shard.ReadOver(nil, query.Data, w.overlayOf(query.Key()), w.now)
+	if err != nil {
+		w.t.Fatalf("%+v: %v", q, err)
+	}
+	if err := query.Decode(data, answers); err != nil {
+		w.t.Fatalf("%+v: %v", q, err)
+	}
+	return show(answers[0]), query.Verdict.Outcome()
+}
+
+// racingEvents returns new, repeated, conflicting, late and early events, none of them near a limit of lateness.
+func (w *world) racingEvents() (events []api.Event) {
+	sameTime := w.chance(8)
+	for range 1 + w.skewed(200) {
+		at := w.now
+		switch {
+		case sameTime:
+		case w.chance(20):
+			at += []int64{-6 * minute, 2 * minute}[w.random.IntN(2)]
+		case w.chance(4):
+			at -= w.random.Int64N(345*second) - 55*second
+		default:
+			at -= w.random.Int64N(second)
+		}
+		e := w.newEvent(at)
+		if old := len(w.sent) - 1 - w.skewed(3000); old >= 0 && w.chance(8) {
+			if e.ID = w.sent[old].ID; !w.chance(3) {
+				e.Fields = w.sent[old].Fields
+			}
+		}
+		w.sent, events = append(w.sent, sentEvent{Event: e}), append(events, e)
+	}
+	return events
+}
+
+func TestCountingPendingUpdatesEqualsApplyingThem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			w.onEntry = nil
+			w.must(codec.SetRules(codec.RulesV2))
+			for range 200 {
+				switch n := w.random.IntN(100); {
+				case n < 4:
+					w.evolve(randomSchema(w.random))
+				case n < 6:
+					w.erase("user", w.user())
+				}
+				w.now += int64(w.skewed(90_000))
+				w.race()
+			}
+		})
+	}
+}
+
+// race asks while some events wait, again once any number of them are applied, and last without an overlay.
+func (w *world) race() {
+	type asked struct {
+		question api.Question
+		object   schema.Object
+	}
+	events, questions := w.racingEvents(), make([]asked, 30)
+	for i := range questions {
+		questions[i].question, questions[i].object = w.anyQuestion()
+	}
+	w.apply()
+	before, own := w.shard.Digest(), events[0]
+	askAll := func(waiting *waitingEvents) (answers []string) {
+		for _, q := range questions {
+			answer, _ := waiting.ask(q.question, own)
+			answers = append(answers, answer)
+		}
+		return answers
+	}
+	split := 1 + w.random.IntN(len(events))
+	waiting := w.wait(events[:split]...)
+	askAll(waiting)
+	waiting.add(events[split:]...)
+	unapplied := askAll(waiting)
+	if w.shard.Digest() != before {
+		w.t.Fatal("a read changed the state")
+	}
+	_, foreseen := waiting.ask(question("user", own.Fields[0].Value.Text(), "all", minute), own)
+
+	outcomes := slices.Clone(w.apply(w.live(events[:split]...)))
+	if outcome := outcomes[len(w.updatesOf(own))-1]; outcome != foreseen {
+		w.t.Fatalf("entry %d: an event got %v, and %v was foreseen", w.index, outcome, foreseen)
+	}
+	halfApplied := askAll(waiting)
+	if split < len(events) {
+		w.apply(w.live(events[split:]...))
+	}
+	for i, q := range questions {
+		if want := show(w.ask(q.question)); !alike(&q.object, unapplied[i], want) || !alike(&q.object, halfApplied[i], want) {
+			w.t.Fatalf("entry %d: %+v got\n%s while all waited,\n%s while some did, and\n%s in the end", w.index, q.question, unapplied[i], halfApplied[i], want)
+		}
+	}
+}
+
+func TestLeavingOutTheChecksEvent(t *testing.T) {
+	r := tallowmere(t)
+	r.must(codec.SetRules(codec.RulesV2))
+	events := []api.Event{payment("saved", noon, "c1", "m1", 1), payment("ahead", noon, "c1", "m2", 20), payment("own", noon, "c1", "m3", 300), payment("behind", noon, "c1", "m4", 4000)}
+	r.must(r.live(events[0]))
+	waiting := r.wait(events...)
+	without := card("spend", hour)
+	without.ExcludeEvent = true
+	for _, c := range []struct {
+		question api.Question
+		own      api.Event
+		want     string
+		outcome  codec.Outcome
+	}{
+		{card("spend", hour), events[2], "4321", codec.Saved},
+		{without, events[2], "21", codec.Saved},
+		{without, events[1], "1", codec.Saved},
+		{without, events[0], "4321+", codec.Duplicate},
+		{card("spend", hour), payment("ahead", noon, "c1", "m2", 7), "4321", codec.IDConflict},
+	} {
+		if got, outcome := waiting.ask(c.question, c.own); got != c.want || outcome != c.outcome {
+			t.Errorf("%s, left out %v: got %s and %v, want %s and %v", c.own.ID, c.question.ExcludeEvent, got, outcome, c.want, c.outcome)
+		}
+	}
+}
+
+func TestAnEventNearALimitOfLatenessIsNotCalledRejected(t *testing.T) {
+	r := tallowmere(t)
+	r.must(codec.SetRules(codec.RulesV2))
+	for age, want := range map[int64]codec.Outcome{
+		5*minute + 10: codec.Saved, 5*minute + 2*second: codec.TooLate, -minute - 10: codec.Saved, -minute - 2*second: codec.TooEarly,
+	} {
+		own := payment("e", noon-age, "c1", "m1", 1)
+		if _, got := r.wait(own).ask(card("attempts", hour), own); got != want {
+			t.Errorf("an event that is %d ms old: %v, want %v", age, got, want)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// looseItem is an item that is in no run. Its cells use no names.
+type looseItem struct {
+	time  int64
+	cells []byte
+}
+
+// pendingItems appends the pending items of a view's sequence to dst, in the order in which they came.
+func (v *view) pendingItems(dst []looseItem) []looseItem {
+	for i := range v.pending {
+		if in := &v.pending[i]; in.object == v.object && in.time >= v.start {
+			dst = append(dst, looseItem{in.time, in.cells})
+		}
+	}
+	return dst
+}
+
+func sortByTime(items []looseItem) {
+	slices.SortStableFunc(items, func(a, b looseItem) int { return cmp.Compare(a.time, b.time) })
+}
+
+// eachStretch is eachRun with the pending items in their places. It visits a run's items from low up to high, or else
+// one loose item. Each visitor says whether it wants more.
+func (st *store) eachStretch(v *view, visitRun func(r run, low, high int) bool, visitLoose func(looseItem) bool) {
+	var space [8]looseItem
+	loose, moreStored, moreLoose := v.pendingItems(space[:0]), true, true
+	if len(loose) > 0 && v.isList() {
+		loose = st.relist(v, loose)
+		v.data, v.isTree = nil, false
+	}
+	sortByTime(loose)
+	st.eachRun(v, func(r run) bool {
+		high := r.count()
+		// Of equal times, the later saved comes first.
+		for ; moreStored && moreLoose && len(loose) > 0 && loose[len(loose)-1].time >= r.oldest(); loose = loose[:len(loose)-1] {
+			item := loose[len(loose)-1]
+			low := r.countBefore(item.time + 1)
+			moreStored = low == high || visitRun(r, low, high)
+			moreLoose, high = visitLoose(item), low
+		}
+		return moreStored && moreLoose && visitRun(r, 0, high)
+	})
+	for i := len(loose) - 1; moreLoose && i >= 0; i-- {
+		moreLoose = visitLoose(loose[i])
+	}
+}
+
+// relist returns all the items of a set's list as they would be after the pending ones, of equal times the later saved last.
+func (st *store) relist(v *view, pending []looseItem) []looseItem {
+	var runs []run
+	st.eachRun(v, func(r run) bool {
+		runs = append(runs, r)
+		return true
+	})
+	var items []looseItem
+	for _, r := range slices.Backward(runs) {
+		time := r.oldest()
+		for at := r.itemsAt(); at < len(r); {
+			gap, cellsAt, end := r.item(at)
+			if at > r.itemsAt() {
+				time += gap
+			}
+			if at = end; time >= v.from {
+				items = append(items, looseItem{time, r[cellsAt:end]})
+			}
+		}
+	}
+	items = append(items, pending...)
+	latest := make(map[string]int, len(items))
+	for i, item := range items {
+		if earlier, found := latest[string(item.cells)]; !found || items[earlier].time <= item.time {
+			latest[string(item.cells)] = i
+		}
+	}
+	kept := items[:0]
+	for i, item := range items {
+		if latest[string(item.cells)] == i {
+			kept = append(kept, item)
+		}
+	}
+	return kept
+}
+
+// block returns the item as a block of an answer, whose bytes it appends to space.
+func (item looseItem) block(space []byte) codec.Block {
+	return codec.Block{Newest: item.time, Items: codec.AppendItem(space, 0, item.cells)}
+}

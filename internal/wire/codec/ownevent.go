@@ -1,0 +1,119 @@
+package codec
+
+import (
+	"bytes"
+	"slices"
+)
+
+// eventMark may follow a query's header, where it can't be the head of a question. The check's own event follows:
+//
+//	eventMark | use u8 | length varint | time | body
+//
+// The answer then starts with a Verdict. Only a cluster with RulesV2 takes such a query.
+const eventMark = 0xfe
+
+// EventUse says what a query makes of its check's event, and of the entity's other updates that aren't applied yet.
+type EventUse byte
+
+// The uses of an event.
+const (
+	NoEvent       EventUse = iota // the answer shows only what is applied
+	CountEvent                    // it counts the event, and all the others
+	LeaveOutEvent                 // it counts only those that came before the event
+	UnsentEvent                   // it shows only what is applied, and is incomplete if that includes the event
+)
+
+// CountsPending reports whether the answer counts updates that aren't durable yet.
+func (u EventUse) CountsPending() bool { return u == CountEvent || u == LeaveOutEvent }
+
+// OwnEvent is what a check's event does to the entity of one query.
+type OwnEvent struct {
+	Use  EventUse
+	Time int64
+	Body []byte // empty if the event doesn't update the entity
+}
+
+// OwnEvent reads the event that may follow a query's header.
+func (r *Reader) OwnEvent() (e OwnEvent) {
+	if !r.More() || r.Rest()[0] != eventMark {
+		return e
+	}
+	r.Byte()
+	e.Use = EventUse(r.Byte())
+	update := r.Bytes()
+	switch {
+	case e.Use == NoEvent || e.Use > UnsentEvent || (len(update) > 0 && len(update) < TimeBytes+IDBytes):
+		r.Fail()
+		return OwnEvent{}
+	case len(update) > 0:
+		e.Time, e.Body = LoadTime(update), update[TimeBytes:]
+	}
+	return e
+}
+
+// EventOfQuery returns a query's header and event. An inspection has neither.
+func EventOfQuery(query []byte) (version uint32, key []byte, event OwnEvent) {
+	if IsInspection(query) {
+		return 0, nil, event
+	}
+	r := NewReader(query)
+	version, key = r.QueryHeader()
+	return version, key, r.OwnEvent()
+}
+
+// SameID reports whether the bodies of two updates of one entity have the same event ID.
+func SameID(a, b []byte) bool { return [IDHashBytes]byte(a) == [IDHashBytes]byte(b) }
+
+// Verdict is what a copy expects to become of a check's event at one entity.
+type Verdict byte
+
+// VerdictTaken marks an event that the primary has admitted, or that the shard holds already.
+const VerdictTaken Verdict = 0x80
+
+// Outcome is Saved for an event that is new, and also if the event doesn't update the entity.
+func (v Verdict) Outcome() Outcome { return Outcome(v &^ VerdictTaken) }
+
+// Taken reports whether v has VerdictTaken.
+func (v Verdict) Taken() bool { return v&VerdictTaken != 0 }
+
+// Key returns the encoded key of the query's entity.
+func (q *Query) Key() []byte { return q.Data[q.keyAt:q.keyEnd] }
+
+// SaveAfter makes the plan's queries count an event that isn't saved yet, given its updates. Each entity that it
+// updates gets a query that counts it, if need be one without questions, so that each gives its Verdict.
+func (c *Codec) SaveAfter(p *Plan, updates []Update) {
+	for i := range updates {
+		key, _, _ := SplitUpdate(updates[i].Data)
+		p.key = append(p.key[:0], key...)
+		c.queryFor(p, false)
+	}
+	for i := range p.Queries {
+		use := CountEvent
+		if p.Queries[i].ExcludesEvent {
+			use = LeaveOutEvent
+		}
+		p.Queries[i].bring(p, use, updates)
+	}
+}
+
+// SaveFirst readies the queries that exclude the event, which are asked before it is sent.
+func (c *Codec) SaveFirst(p *Plan, updates []Update) {
+	for i := range p.Queries {
+		if p.Queries[i].ExcludesEvent {
+			p.Queries[i].bring(p, UnsentEvent, updates)
+		}
+	}
+}
+
+func (q *Query) bring(p *Plan, use EventUse, updates []Update) {
+	var space [128]byte
+	update := space[:0]
+	q.Use, q.Update = use, -1
+	for i := range updates {
+		if key, body, time := SplitUpdate(updates[i].Data); bytes.Equal(key, q.Key()) {
+			q.Update, update = i, append(AppendTime(update, time), body...)
+		}
+	}
+	p.scratch = AppendBytes(append(p.scratch[:0], eventMark, byte(use)), update)
+	q.Data = slices.Insert(q.Data, q.keyEnd, p.scratch...)
+}
