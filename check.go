@@ -106,6 +106,11 @@ func (r *CheckResult) Get(name string) (Answer, error) {
 // If check.Event is set, it is saved first and the answers include it. Its
 // Result is returned also with an error. An invalid question saves nothing.
 //
+// With SaveAfter the answers don't wait for the disk. The Result is then Pending
+// if the event's primaries have taken it, Rejected with an error and no answers,
+// or else Unknown. Unless it is rejected, the client goes on saving the event,
+// and gives its final Result to check.OnResult.
+//
 // With check.Name, the questions are those of the schema's check of that name.
 // Read its values with [CheckResult.Get].
 //

@@ -65,7 +65,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 }
 
 // Close ends all unfinished calls, whose events become Unknown, and closes the
-// connections. Wait for the callbacks of RecordAsync first.
+// connections. Wait for the callbacks of RecordAsync first. The events of checks
+// with SaveAfter get up to 2 seconds to be saved.
 func (c *Client) Close() error { return publicError(c.transport.Close()) }
 
 // Refresh fetches changes to the cluster's nodes and schema now. The client
@@ -105,6 +106,7 @@ type Stats struct {
 	QuorumReads      uint64 // entities answered by a majority of copies in place of their primary
 	Silences         uint64 // times that a node went quiet and its requests were sent elsewhere
 	PushedBack       uint64 // requests and updates that a node refused as overloaded
+	AbandonedEvents  uint64 // events of checks with SaveAfter that were still Unknown after their last retry
 	Requests         uint64 // reads and batches of writes sent
 	Flushes          uint64 // socket writes that carried them
 	Connections      int    // open now

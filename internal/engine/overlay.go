@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"slices"
+	"bytes"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -21,13 +21,11 @@ type Overlay struct {
 	changes uint64
 	judged  int
 	inputs  []pendingInput
-	byID    map[identity]int     // the update that counts for each ID
-	members map[setMember]int    // the last of the inputs for each
-	added   map[*object]int64    // how many members each set has gained
-	parsed  [maxInputs + 1]input // scratch space
+	byID    map[identity]int             // the update that counts for each ID
+	members map[setMember]int            // the last of the inputs for each
+	added   map[*object]int64            // how many members each set has gained
+	parsed  [schema.MaxObjects + 1]input // scratch space
 }
-
-const maxInputs = schema.MaxObjects
 
 type pendingUpdate struct {
 	body    []byte
@@ -100,26 +98,15 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 	if len(own.Body) == 0 {
 		return codec.Saved
 	}
-	if i, counted := o.byID[identity(own.Body)]; counted {
-		first := &o.updates[i]
-		if own.Use != codec.CountEvent {
-			v.pending = o.inputs[:first.inputsStart]
-		}
-		return ownOutcome(first.body, own.Body)
+	if i, counted := o.byID[identity(own.Body)]; counted && own.Use != codec.CountEvent {
+		v.pending = o.inputs[:o.updates[i].inputsStart]
 	}
-	for _, u := range slices.Backward(o.updates) {
-		if u.time == own.Time && u.version == st.schema.Version && string(u.body) == string(own.Body) {
+	for i := len(o.updates) - 1; i >= 0; i-- {
+		if u := &o.updates[i]; u.time == own.Time && u.version == st.schema.Version && bytes.Equal(u.body, own.Body) {
 			return u.outcome
 		}
 	}
 	return codec.Invalid // the caller has left it out of the overlay
-}
-
-func ownOutcome(counted, own []byte) codec.Outcome {
-	if [codec.IDBytes]byte(counted) != [codec.IDBytes]byte(own) {
-		return codec.IDConflict
-	}
-	return codec.Saved
 }
 
 func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
@@ -134,13 +121,10 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 		return
 	}
 	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: newEventID(p.body, st.boundHash(v.key)), entity: e.ordinal}
-	if p.outcome = st.foresee(&u, v.now); p.outcome != codec.Saved {
+	var isNew bool
+	if p.outcome, isNew = o.admit(st, &u, p.body, v.now); !isNew {
 		return
 	}
-	if _, repeated := o.byID[identity(p.body)]; repeated {
-		return
-	}
-	o.byID[identity(p.body)] = o.judged
 	if st.needsSifting(&u) {
 		st.sift(&u, lookInFill)
 	}
@@ -153,12 +137,22 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 	}
 }
 
-// foresee returns the outcome that a live update would get if it were applied about now.
-func (st *store) foresee(u *update, now int64) codec.Outcome {
-	if st.erased(u.key, u.time) {
-		return codec.Erased
+// admit is what batchState.apply would decide about now. An update that repeats a pending one is Saved too, but isn't new.
+func (o *Overlay) admit(st *store, u *update, body []byte, now int64) (_ codec.Outcome, isNew bool) {
+	outcome := st.recognise(u, st.timeliness(u, now, stampDoubt))
+	first, repeats := o.byID[identity(body)]
+	switch {
+	case repeats && bytes.Equal(o.updates[first].body[:codec.IDBytes], body[:codec.IDBytes]):
+		outcome = codec.Saved
+	case repeats:
+		outcome = codec.IDConflict
+	case outcome == codec.Saved:
+		o.byID[identity(body)] = o.judged
 	}
-	return st.recognise(u, st.timeliness(u, now, stampDoubt))
+	if st.erased(u.key, u.time) {
+		return codec.Erased, false
+	}
+	return outcome, outcome == codec.Saved && !repeats
 }
 
 // sight works out what addMember would do.

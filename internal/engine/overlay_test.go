@@ -161,7 +161,8 @@ func TestLeavingOutTheChecksEvent(t *testing.T) {
 	r.must(codec.SetRules(codec.RulesV2))
 	events := []api.Event{payment("saved", noon, "c1", "m1", 1), payment("ahead", noon, "c1", "m2", 20), payment("own", noon, "c1", "m3", 300), payment("behind", noon, "c1", "m4", 4000)}
 	r.must(r.live(events[0]))
-	waiting := r.wait(events...)
+	conflicting := payment("ahead", noon, "c1", "m2", 7)
+	waiting := r.wait(append(events, conflicting)...)
 	without := card("spend", hour)
 	without.ExcludeEvent = true
 	for _, c := range []struct {
@@ -174,7 +175,7 @@ func TestLeavingOutTheChecksEvent(t *testing.T) {
 		{without, events[2], "21", codec.Saved},
 		{without, events[1], "1", codec.Saved},
 		{without, events[0], "4321+", codec.Duplicate},
-		{card("spend", hour), payment("ahead", noon, "c1", "m2", 7), "4321", codec.IDConflict},
+		{card("spend", hour), conflicting, "4321", codec.IDConflict},
 	} {
 		if got, outcome := waiting.ask(c.question, c.own); got != c.want || outcome != c.outcome {
 			t.Errorf("%s, left out %v: got %s and %v, want %s and %v", c.own.ID, c.question.ExcludeEvent, got, outcome, c.want, c.outcome)

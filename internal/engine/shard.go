@@ -66,7 +66,7 @@ type Shard struct {
 	mu      sync.RWMutex // held for changes that a reader could see
 	store   *store
 	index   uint64
-	changes uint64 // rises with each part of an entry that is applied
+	changes uint64       // rises with each part of an entry that is applied
 	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
 	restore *restore     // nil unless one is under way
 	loader  *loader      // nil unless Load has begun and FinishLoad hasn't succeeded

@@ -197,12 +197,12 @@ func TestASequenceOfAnySizeCanBeReadInParts(t *testing.T) {
 		r.must(r.live(event(fmt.Sprint(i), noon, api.String("k", "k"), api.String("a", text), api.String("b", text))))
 	}
 	q := api.Question{Entity: "e", Key: "k", Object: "log"}
-	if _, _, err := r.shard.Read(nil, r.query(q), nil, noon); !errors.Is(err, ErrTooLarge) {
+	if _, _, err := r.shard.Read(nil, r.query(q), noon); !errors.Is(err, ErrTooLarge) {
 		t.Fatalf("18 MB at once: %v", err)
 	}
 	next := items - 1
 	for q.Last = part; q.Skip < items; q.Skip += part {
-		_, _, err := r.shard.ReadWithin(nil, r.query(q), noon, smallAnswerBytes)
+		_, _, err := r.shard.ReadWithin(nil, r.query(q), nil, noon, smallAnswerBytes)
 		answer, _, _ := r.shard.Read(nil, r.query(q), noon)
 		if needed, _ := errors.AsType[NeedsRoom](err); int(needed) < len(answer) || int(needed) > len(answer)*101/100 {
 			t.Fatalf("%d bytes were measured as %v", len(answer), err)

@@ -38,7 +38,7 @@ func fill(g *Gatherer[int], now Instant, shards int) int {
 
 func finishAll(g *Gatherer[int], now Instant) {
 	for _, e := range g.Seal(now, FullRound, nil) {
-		g.Finish(now, e)
+		g.Finish(now, e, true)
 	}
 }
 
@@ -51,7 +51,7 @@ func TestRoundsAreSpacedByTheNodesOwnLoad(t *testing.T) {
 		"single writes from many clients":         {ms, 83, 84},
 		"a busy node":                             {10 * time.Microsecond, 83, 84},
 	} {
-		g, r, rounds := NewGatherer[int](1), Rounds{}, 0
+		g, r, rounds := NewGatherer[int](1, unwatched{}), Rounds{}, 0
 		for now := start; now < start+3*time.Second; now += c.gap {
 			g.Admit(now, live(0, 50))
 			if r.Begin(now, g.Waiting(now), false) != NoRound {
@@ -97,7 +97,7 @@ func TestKindsOfRound(t *testing.T) {
 }
 
 func TestAnUrgentRoundTakesItsShardsWholeAndNoOthers(t *testing.T) {
-	g := NewGatherer[int](2)
+	g := NewGatherer[int](2, unwatched{})
 	writes := []Write[int]{live(0, 10), live(1, 20), live(1, 30)}
 	writes[2].Urgent = true
 	for i, w := range writes {
@@ -112,7 +112,7 @@ func TestAnUrgentRoundTakesItsShardsWholeAndNoOthers(t *testing.T) {
 	if w := g.Waiting(start); w.Bytes != 10+writeOverhead || w.Urgent || !w.UrgentInFlight {
 		t.Errorf("after the round, %+v waits", w)
 	}
-	g.Finish(start, round[0])
+	g.Finish(start, round[0], true)
 	finishAll(g, start)
 	if left, _ := g.InFlight(); left != 0 || g.Waiting(start) != (Waiting{Quiet: true}) {
 		t.Errorf("at the end %d bytes are in flight, and %+v waits", left, g.Waiting(start))
@@ -125,7 +125,7 @@ func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
 	}
 	const shards = 100
 	for _, perSecond := range []int{1 << 20, 50 << 20, 200 << 20} {
-		g, now := NewGatherer[int](shards), start
+		g, now := NewGatherer[int](shards, unwatched{}), start
 		for ; now < start+3*Memory; now += ms {
 			for i := range perSecond / 1000 / 10_000 {
 				g.Admit(now, live(shardmap.ShardID(i%shards), 10_000))
@@ -140,7 +140,7 @@ func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
 }
 
 func TestASlowNodeTakesLessOnceItHasFallenBehind(t *testing.T) {
-	g := NewGatherer[int](100)
+	g := NewGatherer[int](100, unwatched{})
 	g.Review(start, Applying{Lag: 2 * MaxBacklog})
 	if got := fill(g, start, 100); got > minBacklogBytes/4 {
 		t.Errorf("a node that is behind took %d bytes", got)
@@ -151,11 +151,11 @@ func TestASlowNodeTakesLessOnceItHasFallenBehind(t *testing.T) {
 }
 
 func TestNoShardOrWriteShutsOutItsNeighbours(t *testing.T) {
-	g := NewGatherer[int](3)
+	g := NewGatherer[int](3, unwatched{})
 	if held := fill(g, start, 1); held > minBacklogBytes/2+2000 || !g.Admit(start, live(1, 1000)) {
 		t.Errorf("a stuck shard took %d bytes, or its neighbour was refused", held)
 	}
-	g = NewGatherer[int](3)
+	g = NewGatherer[int](3, unwatched{})
 	if !g.Admit(start, live(0, 30<<20)) || !g.Admit(start, live(0, 1000)) || !g.Admit(start, live(1, 1000)) {
 		t.Error("a large write or its neighbours were refused")
 	}
@@ -166,7 +166,7 @@ func TestNoShardOrWriteShutsOutItsNeighbours(t *testing.T) {
 
 // A larger entry would fit in no frame to a peer, and past the log's largest record would stop the node.
 func TestWritesAreNotMergedPastWhatAPeerTakes(t *testing.T) {
-	g := NewGatherer[int](1)
+	g := NewGatherer[int](1, unwatched{})
 	large := live(0, wire.MaxMessageBytes/2)
 	if !g.Admit(start, Write[int]{Command: command(codec.KindRestorePage, 30<<20)}) || g.Admit(start, large) {
 		t.Fatal("the first write was refused, or the second taken")
@@ -178,7 +178,7 @@ func TestWritesAreNotMergedPastWhatAPeerTakes(t *testing.T) {
 
 func TestImportsAreRefusedFirstAndThenHotEntities(t *testing.T) {
 	const shards = 100
-	g := NewGatherer[int](shards)
+	g := NewGatherer[int](shards, unwatched{})
 	importsUntil, hotUntil, all := 0, 0, 0
 	for ; g.Admit(start, live(shardmap.ShardID(all%shards), 1000)); all++ {
 		if g.backlog.takesImport(start, g.backlog.live*2) { // secondaries have twice as much to apply
@@ -195,7 +195,7 @@ func TestImportsAreRefusedFirstAndThenHotEntities(t *testing.T) {
 
 func TestImportsWaitForRoomWithinBounds(t *testing.T) {
 	const chunk = 64 << 10
-	g := NewGatherer[int](1)
+	g := NewGatherer[int](1, unwatched{})
 	g.Admit(start, live(0, 50))
 	finishAll(g, start)
 	g.Review(start, Applying{Bytes: maxBacklogBytes})
@@ -266,3 +266,8 @@ func TestAppliersTakeMoreCoresAsTheyFallBehind(t *testing.T) {
 		}
 	}
 }
+
+type unwatched struct{}
+
+func (unwatched) Taken(shardmap.ShardID, EntryNumber, []byte)           {}
+func (unwatched) Finished(Instant, shardmap.ShardID, EntryNumber, bool) {}

@@ -38,7 +38,8 @@ type Gate struct {
 	restoring     atomic.Bool
 }
 
-func newGate(shards int) *Gate {
+// NewGate returns the gate of a node that has no copies yet.
+func NewGate(shards int) *Gate {
 	g := &Gate{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
 	g.pending = make([]pendingList, shards)
 	g.skew.Store(inDoubt)

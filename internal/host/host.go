@@ -114,7 +114,7 @@ func New(config Config, now Time) *Host {
 	config.CheckpointAge = cmp.Or(config.CheckpointAge, DefaultCheckpointAge)
 	h := &Host{
 		config: config, self: config.Self, shards: config.Map, store: config.Store, now: now,
-		gate: newGate(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
+		gate: NewGate(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
 		nonce: config.Rand.Uint64(), incarnations: config.State.Incarnations, tickAt: now.Mono,
 	}
 	h.disk.synced, h.disk.asked, h.upkeep.floor = h.store.End(), h.store.End(), config.State.Floor

@@ -32,8 +32,8 @@ func newAdmitting(t *testing.T) *admitting {
 		t.Fatal(err)
 	}
 	n := &Node{config: Config{Self: 1, Map: &shardmap.Map{Schema: s, Shards: make([]shardmap.Shard, 1)}}}
-	n.gate = new(host.Gate)
-	n.meters, n.writes.gatherer = newMeters(n), flow.NewGatherer[pendingWrite](1)
+	n.gate = host.NewGate(1)
+	n.meters, n.writes.gatherer = newMeters(n), flow.NewGatherer[pendingWrite](1, n.gate)
 	return &admitting{t: t, node: n, codec: codec.New(s, [16]byte{1}, 1)}
 }
 

@@ -136,7 +136,7 @@ func (b *batch) failRefusedChecks(reply *wire.Reply, from *peer) {
 // ask sends along one of the check's queries for this shard, if it has any.
 func (b *batch) ask(c *writeCall) {
 	queries := c.check.plan.Queries
-	if i := slices.IndexFunc(queries, func(q codec.Query) bool { return q.Shard == int(b.shard) }); i >= 0 {
+	if i := slices.IndexFunc(queries, func(q codec.Query) bool { return q.Shard == int(b.shard) && !q.ExcludesEvent }); i >= 0 {
 		b.asker, b.planned, b.query = c, &queries[i], append(b.query[:0], queries[i].Data...)
 	}
 }

@@ -84,12 +84,19 @@ type callList struct {
 	awaitingMap []*call
 }
 
+func (l *lane) listOf(c *call) *callList {
+	if c.deadline == 0 {
+		return &l.untimed
+	}
+	return &l.calls
+}
+
 // enter makes c a waiting call of the lane. If the lane is closed, or the call's context
 // ended while it was encoding, it ends c instead and returns false.
 func (l *lane) enter(c *call) bool {
 	var reason *api.Error
 	if c.state == callNew {
-		l.calls.insert(c)
+		l.listOf(c).insert(c)
 		l.watchContext(c)
 		l.startTicking()
 	} else {
@@ -119,7 +126,7 @@ func (l *lane) watchContext(c *call) {
 
 // end schedules a waiting call's callback.
 func (l *lane) end(c *call) {
-	l.calls.remove(c)
+	l.listOf(c).remove(c)
 	c.state = callEnded
 	c.next, l.ended = l.ended, c
 }
@@ -156,7 +163,7 @@ func (s *callList) remove(c *call) {
 }
 
 func (l *lane) expireCalls(t instant) {
-	for c := l.calls.head; c != nil && c.deadline != 0 && c.deadline <= t; {
+	for c := l.calls.head; c != nil && c.deadline <= t; {
 		next := c.next
 		l.abortCall(c, errTimedOut)
 		c = next

@@ -18,6 +18,7 @@ import (
 //
 // If check.Event is set, it is saved first and the answers include it. Its
 // Result is returned also with an error. An invalid question saves nothing.
+// With SaveAfter the answers don't wait for it to be durable.
 //
 // A question that can't be answered fails the check, and never gets 0. With
 // check.Partial it gets its own Answer.Err instead.
@@ -46,7 +47,8 @@ func (c *Client) CheckWithin(ctx context.Context, check api.Check, holdAnswer fu
 }
 
 func (c *Client) startCheck(ctx context.Context, check api.Check, holdAnswer func(int) *api.Error, done Receiver[api.CheckResult]) {
-	k := &checkCall{lane: c.reads, check: check, done: done, holdAnswer: holdAnswer}
+	k := &checkCall{check: check, done: done, holdAnswer: holdAnswer}
+	k.chooseLane(c)
 	k.call, k.err = c.newCall(ctx, k)
 	if err := validate(&check); err != nil {
 		k.err = err
@@ -65,10 +67,10 @@ func validate(check *api.Check) *api.Error {
 	switch {
 	case len(check.Questions) > api.MaxQuestions:
 		return api.Errorf(api.CodeTooLarge, "questions: there are %d, and the limit is %d", len(check.Questions), api.MaxQuestions)
-	case check.Read > api.ReadSecondary:
-		return api.Errorf(api.CodeInvalid, "read: must be primary or secondary")
-	case check.Save > api.SaveNo:
-		return api.Errorf(api.CodeInvalid, "save: must be first or no")
+	case check.Read > api.ReadAnyFresh:
+		return api.Errorf(api.CodeInvalid, "read: must be primary, primary_only, any_fresh or secondary")
+	case check.Save > api.SaveAfter:
+		return api.Errorf(api.CodeInvalid, "save: must be first, after or no")
 	case check.Read == api.ReadSecondary && check.Saves():
 		return api.Errorf(api.CodeInvalid, "read: secondary can't go with an event that is saved, since the answers might lack it")
 	case check.Name != "" && len(check.Questions) > 0:
@@ -101,6 +103,11 @@ type checkCall struct {
 	planned    bool // at least once
 	stale      bool // a shard has another schema version
 
+	upgraded    bool       // the cluster has RulesV2
+	after       bool       // the event is saved behind the answers
+	save        *laterSave // which does that
+	beforeEvent bool       // it is asking the questions that exclude an event that is yet to be saved first
+
 	queryRoom [4]query
 }
 
@@ -125,6 +132,9 @@ func (k *checkCall) encodeAgain() {
 	} else {
 		v.codec.Plan(k.plan, k.check.Questions)
 	}
+	if unplanned == nil {
+		unplanned = k.bringEvent(v)
+	}
 	mustSave := k.mustSave()
 	if mustSave {
 		k.refuseSincePastKeep(v)
@@ -146,12 +156,16 @@ func (k *checkCall) encodeAgain() {
 	for _, refusal := range k.plan.Refused {
 		k.refuse(refusal.Question, refusal.Err, mustSave)
 	}
-	if k.err != nil || !mustSave {
+	if k.err != nil || !mustSave || k.after || k.beforeEvent {
 		k.ask()
 		return
 	}
+	k.saveFirst()
+}
+
+func (k *checkCall) saveFirst() {
 	// This call stays out of reach of its lane's timeouts: the write has the same ones.
-	w := &writeCall{writer: l.client.writes, events: []api.Event{*k.check.Event}, check: k, done: k}
+	w := &writeCall{writer: k.lane.client.writes, events: []api.Event{*k.check.Event}, check: k, done: k}
 	w.call = call{owner: w, ctx: k.ctx, deadline: k.deadline, only: k.only}
 	w.start(nil)
 }
@@ -216,7 +230,7 @@ func (k *checkCall) ask() {
 		k.queries = make([]query, 0, len(k.plan.Queries))
 	}
 	for i := range k.plan.Queries {
-		if planned := &k.plan.Queries[i]; k.err == nil && slices.ContainsFunc(planned.Questions, k.isOpen) {
+		if planned := &k.plan.Queries[i]; k.err == nil && k.isDue(planned) {
 			k.queries = k.queries[:len(k.queries)+1]
 			q := &k.queries[len(k.queries)-1]
 			q.call, q.planned = k, planned
@@ -231,8 +245,23 @@ func (k *checkCall) ask() {
 		return
 	}
 	k.unanswered = len(k.queries) + 1
+	if k.after && k.err == nil {
+		k.submitWithEvent()
+	} else {
+		k.submitQueries(true)
+		k.submitQueries(false)
+	}
+	k.settleOne()
+}
+
+// submitQueries sends those that exclude the event, or else the others.
+func (k *checkCall) submitQueries(excludingEvent bool) {
+	l := k.lane
 	for i := 0; i < len(k.queries) && k.state == callWaiting; i++ {
 		q := &k.queries[i]
+		if q.planned.ExcludesEvent != excludingEvent {
+			continue
+		}
 		if err := l.admit(q.planned.Shard); err != nil {
 			l.fail(q, err)
 			continue
@@ -240,7 +269,6 @@ func (k *checkCall) ask() {
 		l.charge(&q.trip, len(q.planned.Data)+len(q.planned.Questions)*bytesPerQuestion)
 		l.submit(q)
 	}
-	k.settleOne()
 }
 
 func (k *checkCall) settleOne() {
@@ -276,15 +304,19 @@ func (k *checkCall) abort(reason *api.Error) {
 }
 
 func (k *checkCall) finish() {
+	if k.beforeEvent && k.err == nil {
+		k.saveAfterExcluding()
+		return
+	}
+	savesLater := k.after && !k.mustSave()
+	if savesLater {
+		k.foreseeResult()
+	}
 	if k.err == nil && k.check.Name != "" {
 		k.stampNamed()
 	}
 	if k.plan != nil {
 		plans.Put(k.plan)
-	}
-	if k.err == nil {
-		k.done.Receive(k.result, nil)
-		return
 	}
 	result := k.result.Result
 	if k.mustSave() { // it was never sent
@@ -293,7 +325,13 @@ func (k *checkCall) finish() {
 			result.Status = api.Rejected
 		}
 	}
-	k.done.Receive(api.CheckResult{Result: result}, k.err)
+	if k.check.Save == api.SaveAfter && k.check.OnResult != nil && result != nil && !savesLater {
+		k.check.OnResult(*result)
+	}
+	if k.err != nil {
+		k.result = api.CheckResult{Result: result}
+	}
+	k.done.Receive(k.result, k.err)
 }
 
 func (q *query) wanted() bool { return q.call.state == callWaiting }
@@ -301,13 +339,7 @@ func (q *query) wanted() bool { return q.call.state == callWaiting }
 func (q *query) takesLate(*wire.Reply) bool { return true }
 
 func (q *query) appendFrame(dst []byte, tag uint64) []byte {
-	mode := wire.Primary
-	if q.secondary {
-		mode = wire.Secondary
-	} else if q.detoured && q.only == 0 {
-		mode = wire.Quorum
-	}
-	return wire.AppendRead(dst, wire.Read{Tag: tag, Shard: q.shard, Mode: mode, Query: q.planned.Data})
+	return wire.AppendRead(dst, wire.Read{Tag: tag, Shard: q.shard, Mode: q.mode(), Query: q.planned.Data})
 }
 
 func (q *query) refuseAll(reason *api.Error) { q.call.refuseAll(q.planned, reason) }

@@ -55,7 +55,10 @@ type Client struct {
 	directory *directory
 	dialer    wire.Dialer
 	reads     *lane
-	writes    *writer
+	// primaryReads has the checks that wait for a primary, where those of reads would ask other copies.
+	primaryReads *lane
+	writes       *writer
+	unsaved      atomic.Int64 // events of checks with SaveAfter that have no result yet
 	// readPipes holds the *pipe of each node that the reads are connected to.
 	readPipes sync.Map
 	counters  counters
@@ -95,6 +98,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.dialer = wire.Dialer{TLS: config.TLS, Token: config.Token, Cluster: dir.view().Cluster, DialContext: config.DialContext}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.reads = newLane(c, readHabits)
+	c.primaryReads = newLane(c, primaryReadHabits)
 	c.writes = newWriter(newLane(c, writeHabits))
 	go dir.run(c.life)
 	return c, nil
@@ -103,11 +107,14 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 var errClosed = &api.Error{Code: api.CodeUnavailable, Message: "the client is closed"}
 
 // Close ends all unfinished calls, whose events become Unknown, and closes the
-// connections. Wait for the callbacks of RecordAsync first.
+// connections. Wait for the callbacks of RecordAsync first. The events of checks
+// with SaveAfter get up to 2 seconds to be saved.
 func (c *Client) Close() error {
+	c.awaitLaterSaves()
 	c.stop()
 	c.writes.close()
 	c.reads.close()
+	c.primaryReads.close()
 	return nil
 }
 
@@ -151,14 +158,15 @@ type Stats struct {
 	QuorumReads      uint64 // entities answered by a majority of copies in place of their primary
 	Silences         uint64 // times that a node went quiet and its requests were sent elsewhere
 	PushedBack       uint64 // requests and updates that a node refused as overloaded
+	AbandonedEvents  uint64 // events of checks with SaveAfter that were still Unknown after their last retry
 	Requests         uint64 // reads and batches of writes sent
 	Flushes          uint64 // socket writes that carried them
 	Connections      int    // open now
 }
 
 type counters struct {
-	undeclaredFields, retries, quorumReads, silences, pushedBack, requests, flushes atomic.Uint64
-	connections                                                                     atomic.Int64
+	undeclaredFields, retries, quorumReads, silences, pushedBack, abandonedEvents, requests, flushes atomic.Uint64
+	connections                                                                                      atomic.Int64
 }
 
 // Stats returns the client's counts, for metrics.
@@ -170,6 +178,7 @@ func (c *Client) Stats() Stats {
 		QuorumReads:      n.quorumReads.Load(),
 		Silences:         n.silences.Load(),
 		PushedBack:       n.pushedBack.Load(),
+		AbandonedEvents:  n.abandonedEvents.Load(),
 		Requests:         n.requests.Load(),
 		Flushes:          n.flushes.Load(),
 		Connections:      int(n.connections.Load()),

@@ -9,8 +9,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// A lane carries either all of a client's reads or all of its writes, so that
-// no read queues behind bulk. Both work alike:
+// A lane carries a client's reads, those of its reads that wait for a primary, or
+// its writes, so that no read queues behind bulk or behind an election. All work alike:
 //
 //   - A call (call.go) becomes requests, each for one shard.
 //   - A request goes to the shard's primary, then to its other copies, and if
@@ -20,7 +20,7 @@ import (
 //     retries. No call has a goroutine or a timer of its own.
 //
 // One mutex guards a lane and everything in it. Encoding, system calls and
-// callbacks happen outside it. No goroutine holds both lanes' locks.
+// callbacks happen outside it. No goroutine holds two lanes' locks.
 type lane struct {
 	habits
 	client *Client
@@ -28,7 +28,8 @@ type lane struct {
 	mu      sync.Mutex
 	closed  bool
 	calls   callList
-	ended   *call // calls whose callbacks run once mu is released
+	untimed callList // those without a deadline
+	ended   *call    // calls whose callbacks run once mu is released
 	peers   map[shardmap.NodeID]*peer
 	links   []*link
 	gates   []gate // by shard
@@ -37,6 +38,9 @@ type lane struct {
 	pending int       // bytes that unfinished requests hold
 	sent    int       // requests on links, awaiting a reply
 	budget  flow.Budget
+	// While corking is set, the pipes that are given requests hold them back, and are listed in corked.
+	corking bool
+	corked  []*pipe
 
 	// clock advances with the ticks, and stands still while this process is
 	// paused: then the nodes weren't silent, it wasn't listening.
@@ -49,7 +53,7 @@ type lane struct {
 	progressed func()
 }
 
-// habits are what differs between the two lanes.
+// habits are what differs between the lanes.
 type habits struct {
 	tick time.Duration
 	// patience is how long a node may be wholly silent, with requests and a ping
@@ -62,6 +66,8 @@ type habits struct {
 var (
 	// A read sent twice costs little, and other copies can answer it at once.
 	readHabits = habits{tick: 2 * time.Millisecond, patience: 10 * time.Millisecond, hasty: true}
+	// A read that needs the primary gains as little elsewhere as a write does.
+	primaryReadHabits = habits{tick: 5 * time.Millisecond, patience: 250 * time.Millisecond}
 	// A write gains nothing elsewhere before an election, which takes 600 ms.
 	writeHabits = habits{tick: 5 * time.Millisecond, patience: 250 * time.Millisecond}
 )
@@ -120,7 +126,7 @@ func (l *lane) onTick() {
 	if l.progressed != nil {
 		l.progressed()
 	}
-	l.tickedAt, l.ticking = t, l.calls.head != nil || l.pending > 0 || l.sent > 0
+	l.tickedAt, l.ticking = t, l.calls.head != nil || l.untimed.head != nil || l.pending > 0 || l.sent > 0
 	if l.ticking {
 		l.timer.Reset(l.tick)
 	} else {
@@ -133,10 +139,12 @@ func (l *lane) close() {
 	defer l.unlock()
 	l.closed = true
 	l.timer.Stop()
-	for c := l.calls.head; c != nil; {
-		next := c.next
-		l.abortCall(c, errClosed)
-		c = next
+	for _, c := range []*call{l.calls.head, l.untimed.head} {
+		for c != nil {
+			next := c.next
+			l.abortCall(c, errClosed)
+			c = next
+		}
 	}
 	for len(l.links) > 0 {
 		l.drop(l.links[0], errClosed)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -128,7 +129,21 @@ func (l *lane) send(p *peer, r request) {
 	if k.piggybacked {
 		at = 0 // only reads keep a pipe worth sharing
 	}
+	if l.corking && !slices.Contains(l.corked, k.pipe) {
+		k.pipe.setCorked(true)
+		l.corked = append(l.corked, k.pipe)
+	}
 	k.pipe.add(r, k.wireTag(tag), at)
+}
+
+// cork makes the requests that are sent until uncork share their packets. The lane must stay locked meanwhile.
+func (l *lane) cork() { l.corking = true }
+
+func (l *lane) uncork() {
+	for _, p := range l.corked {
+		p.setCorked(false)
+	}
+	l.corking, l.corked = false, slices.Delete(l.corked, 0, len(l.corked))
 }
 
 func (l *lane) ping(k *link) {
@@ -192,14 +207,14 @@ func (l *lane) dial(k *link) net.Conn {
 		return nil
 	case err == nil:
 		k.pipe.open(conn)
-		k.connected, k.silence, p.down, p.redialGap = true, 0, nil, 0
+		k.connected, k.silence, p.down, p.redialGap, p.refusedDial = true, 0, nil, 0, false
 		c.counters.connections.Add(1)
 		return conn
 	}
 	failure := connectionError(p.name, err)
 	if !isAboutTheToken(failure) {
 		failure.Retryable = true
-		p.down = failure
+		p.down, p.refusedDial = failure, errors.Is(err, syscall.ECONNREFUSED)
 		p.redialGap = min(max(2*p.redialGap, minRedialGap), maxRedialGap)
 		p.redialAt = now() + p.redialGap
 		c.directory.suggestRefresh()

@@ -30,10 +30,11 @@ type peer struct {
 	link      *link // nil until needed
 	piggyback *link // the writer's share of the connection for reads, if it has one
 	// down says why the node is being avoided, until it is heard from again.
-	down      *api.Error
-	redialAt  instant
-	redialGap time.Duration
-	roundTrip time.Duration // smoothed
+	down        *api.Error
+	refusedDial bool // its machine refused the last connection
+	redialAt    instant
+	redialGap   time.Duration
+	roundTrip   time.Duration // smoothed
 	// Each recent silence doubles the patience. So a node that is merely slow soon stops looking dead, and a large
 	// batch gets through the slowest network at last. One is forgiven at each tidy, if the node has served anything.
 	silences    int

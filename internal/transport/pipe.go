@@ -35,6 +35,7 @@ type pipe struct {
 	closed    bool
 	out       []byte
 	sending   bool // the sender is awake, and will look at out again
+	corked    bool // out must wait
 	usedAt    instant
 	piggyback *link
 }
@@ -50,7 +51,18 @@ func (p *pipe) add(r framer, tag uint64, t instant) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.out, p.usedAt = r.appendFrame(p.out, tag), max(p.usedAt, t)
-	if !p.sending {
+	p.wakeSender()
+}
+
+func (p *pipe) setCorked(corked bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.corked = corked
+	p.wakeSender()
+}
+
+func (p *pipe) wakeSender() {
+	if !p.sending && !p.corked {
 		p.sending = true
 		signal(p.wake)
 	}
@@ -97,7 +109,9 @@ func (p *pipe) send(conn net.Conn, c *Client, node shardmap.NodeID) error {
 	var buffer []byte
 	for {
 		p.mu.Lock()
-		buffer, p.out = p.out, buffer[:0]
+		if buffer = buffer[:0]; !p.corked {
+			buffer, p.out = p.out, buffer
+		}
 		p.sending = len(buffer) > 0
 		closed := p.closed
 		p.mu.Unlock()

@@ -79,6 +79,7 @@ type encoding struct {
 	updates []codec.Update // those to send
 	indexes []int          // of each in the call's updates
 	bytes   []byte
+	builder codec.Builder
 }
 
 // maxCallBytes leaves room for a frame's and a command's headers, even if all
@@ -138,10 +139,14 @@ func (c *writeCall) encoder(e *encoding) (*codec.Encoder, *api.Error) {
 	if c.imported != nil {
 		return c.imported.encoder(c.codec)
 	}
-	if e.live == nil || e.live.Codec() != c.codec {
-		e.live = c.codec.NewEncoder()
+	return e.liveEncoder(c.codec), nil
+}
+
+func (e *encoding) liveEncoder(current *codec.Codec) *codec.Encoder {
+	if e.live == nil || e.live.Codec() != current {
+		e.live = current.NewEncoder()
 	}
-	return e.live, nil
+	return e.live
 }
 
 func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool) *api.Error {

@@ -79,6 +79,12 @@ const (
 	SaveAfter
 )
 
+// The modes by the names that they have in HTTP and on the command line.
+var (
+	SaveModes = map[string]SaveMode{"first": SaveFirst, "after": SaveAfter, "no": SaveNo}
+	ReadModes = map[string]ReadMode{"primary": ReadPrimary, "primary_only": ReadPrimaryOnly, "any_fresh": ReadAnyFresh, "secondary": ReadSecondary}
+)
+
 // CheckResult holds the answers, in the order of the questions.
 type CheckResult struct {
 	Answers []Answer

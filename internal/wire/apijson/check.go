@@ -45,13 +45,9 @@ func (room *Room) DecodeCheck(body []byte, name string) (CheckRequest, *api.Erro
 			check.Event = &room.checkEvent
 			*check.Event, request.EventErr = d.event()
 		case "save":
-			if o.choice("first", "no") == "no" {
-				check.Save = api.SaveNo
-			}
+			check.Save = api.SaveModes[o.choice("first", "after", "no")]
 		case "read":
-			if o.choice("primary", "secondary") == "secondary" {
-				check.Read = api.ReadSecondary
-			}
+			check.Read = api.ReadModes[o.choice("primary", "primary_only", "any_fresh", "secondary")]
 		case "partial":
 			check.Partial = o.flag()
 		case "timeout_ms":
@@ -120,7 +116,7 @@ func (d *decoder) questions(room *Room) []api.Question {
 var (
 	checkOptions      = []string{"questions", "event", "save", "read", "partial", "timeout_ms"}
 	namedCheckOptions = checkOptions[1:]
-	questionOptions   = []string{"entity", "key", "object", "window", "last", "member", "since", "until", "ago", "skip", "seen"}
+	questionOptions   = []string{"entity", "key", "object", "window", "last", "member", "since", "until", "ago", "skip", "seen", "exclude_event"}
 )
 
 func readQuestion(at option, q *api.Question) {
@@ -148,6 +144,8 @@ func readQuestion(at option, q *api.Question) {
 			q.Ago = o.duration()
 		case "skip":
 			q.Skip = int(max(min(o.as(schema.Int).Int(), math.MaxInt32), -1))
+		case "exclude_event":
+			q.ExcludeEvent = o.flag()
 		case "seen":
 			q.Seen = api.Seen(o.choice(string(api.SeenFirst), string(api.SeenLast)))
 		}

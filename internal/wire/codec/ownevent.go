@@ -61,9 +61,6 @@ func EventOfQuery(query []byte) (version uint32, key []byte, event OwnEvent) {
 	return version, key, r.OwnEvent()
 }
 
-// SameID reports whether the bodies of two updates of one entity have the same event ID.
-func SameID(a, b []byte) bool { return [IDHashBytes]byte(a) == [IDHashBytes]byte(b) }
-
 // Verdict is what a copy expects to become of a check's event at one entity.
 type Verdict byte
 
