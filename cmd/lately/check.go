@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -20,7 +21,7 @@ func newCheckCommand() *cobra.Command {
 		Short: "Run one of the schema's named checks",
 		Long: `Runs a named check for an event, which supplies its keys and members, and prints
 each value. The event is given as for "lately record". It is saved only with
---save first, so that looking at a rule changes no count.`,
+--save first or --save after, so that looking at a rule changes no count.`,
 		Example: `  lately check checkout card_id=c1 device_id=d1 account_id=a1
   lately check checkout --save first type=payment amount=1299 card_id=c1`,
 		Args: func(_ *cobra.Command, args []string) error {
@@ -31,7 +32,7 @@ each value. The event is given as for "lately record". It is saved only with
 		},
 	}
 	conn := addConnectionFlags(cmd)
-	save := cmd.Flags().String("save", "no", "whether to save the event before answering: `first|no`")
+	save := cmd.Flags().String("save", "no", "when to save the event: `first|after|no`")
 	secondary := cmd.Flags().Bool("secondary", false, "ask secondaries, which may be up to 2 s behind")
 	asJSON := cmd.Flags().Bool("json", false, "print what POST /v1/checks/NAME would return")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -54,7 +55,7 @@ each value. The event is given as for "lately record". It is saved only with
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), patience)
 		defer cancel()
-		result, err := client.Check(ctx, check)
+		result, err := checkAndSettle(ctx, client, check)
 		switch {
 		case err != nil && result.Result != nil:
 			return fmt.Errorf("%w (the event %s is %v)", err, printable(result.Result.ID), result.Result.Status)
@@ -72,10 +73,29 @@ each value. The event is given as for "lately record". It is saved only with
 	return cmd
 }
 
+// checkAndSettle also waits for the result of an event that is saved after the answers, since the program is about to end.
+func checkAndSettle(ctx context.Context, client *transport.Client, check api.Check) (api.CheckResult, error) {
+	final := make(chan api.Result, 1)
+	check.OnResult = func(result api.Result) { final <- result }
+	checked, err := client.Check(ctx, check)
+	if err != nil || check.Save != api.SaveAfter {
+		return checked, err
+	}
+	select {
+	case *checked.Result = <-final:
+	case <-ctx.Done():
+		return checked, context.Cause(ctx)
+	}
+	if !checked.Result.Status.OK() {
+		return checked, checked.Result.Err
+	}
+	return checked, nil
+}
+
 func namedCheck(name string, event []string, save string) (api.Check, error) {
-	mode, known := map[string]api.SaveMode{"first": api.SaveFirst, "no": api.SaveNo}[save]
+	mode, known := api.SaveModes[save]
 	if !known {
-		return api.Check{}, fmt.Errorf("--save: %s is neither first nor no", api.Quote(save))
+		return api.Check{}, fmt.Errorf("--save: %s is not first, after or no", api.Quote(save))
 	}
 	if name == "" {
 		return api.Check{}, errors.New("the check's name is empty")

@@ -20,7 +20,7 @@ func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64,
 	return s.ReadOver(dst, query, nil, now)
 }
 
-// ReadOver is Read for a query that may bring its check's event. pending must then include that event.
+// ReadOver is Read for a query that may count pending updates. Those must then include the query's own event.
 func (s *Shard) ReadOver(dst, query []byte, pending *Overlay, now int64) (answer []byte, index uint64, err error) {
 	answer, index, err = s.ReadWithin(dst, query, pending, now, smallAnswerBytes)
 	if needed, ok := errors.AsType[NeedsRoom](err); ok {
@@ -70,7 +70,7 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 	v.key, v.now, v.maxLength = key, min(max(now, st.stamp), api.MaxTimeMillis), start+room
 	own := r.OwnEvent()
 	switch {
-	case r.Failed() || (own.Use != codec.NoEvent && pending == nil):
+	case r.Failed() || (own.Use.CountsPending() && pending == nil):
 		return nil, ErrInvalid
 	case own.Use != codec.NoEvent && version != st.schema.Version:
 		return nil, ErrWrongSchema
@@ -91,7 +91,12 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		return nil, ErrInvalid
 	}
 	if own.Use != codec.NoEvent {
-		outcome := pending.cover(s, &v, e, own)
+		outcome := codec.Saved
+		if own.Use.CountsPending() {
+			outcome = pending.cover(s, &v, e, own)
+		} else if len(own.Body) > 0 {
+			outcome = st.recognise(&update{time: own.Time, id: newEventID(own.Body, st.boundHash(key))}, codec.Saved)
+		}
 		dst[start], v.holdsOwnEvent = byte(outcome), outcome == codec.Duplicate && own.Use != codec.CountEvent
 	}
 	for n := 0; r.More(); n++ {

@@ -224,20 +224,14 @@ func (g *Gate) readShard(dst []byte, id shardmap.ShardID, shard *engine.Shard, q
 		}
 	}
 	version, key, event := codec.EventOfQuery(query)
-	switch {
-	case event.Use == codec.NoEvent:
+	if !event.Use.CountsPending() {
 		read(nil)
-	case event.Use.CountsPending():
-		own := pendingUpdate{key: key, body: event.Body, time: event.Time, version: version}
-		taken := g.pending[id].read(clock.Mono(), own, read)
-		if err == nil && (taken || codec.Outcome(answer[len(dst)]) == codec.Duplicate) {
-			answer[len(dst)] |= byte(codec.VerdictTaken)
-		}
-	default:
-		o := overlays.Get().(*entityOverlay)
-		defer o.release()
-		o.Add(version, event.Time, event.Body)
-		read(&o.Overlay)
+		return answer, position, err
+	}
+	own := pendingUpdate{key: key, body: event.Body, time: event.Time, version: version}
+	taken := g.pending[id].read(clock.Mono(), own, read)
+	if err == nil && (taken || codec.Outcome(answer[len(dst)]) == codec.Duplicate) {
+		answer[len(dst)] |= byte(codec.VerdictTaken)
 	}
 	return answer, position, err
 }

@@ -63,7 +63,7 @@ func denied(err *api.Error) bool {
 
 func statusOf(result *api.Result) int {
 	switch {
-	case result.Status.OK():
+	case result.Status.OK(), result.Status == api.Pending:
 		return http.StatusOK
 	case result.Status == api.Rejected:
 		return http.StatusUnprocessableEntity
@@ -90,7 +90,7 @@ func (x *exchange) check() *api.Error {
 		checked.Result = &api.Result{ID: request.Check.Event.ID, Status: api.Rejected, Err: err}
 	} else {
 		var failure error
-		request.Check.Into = x.answers
+		request.Check.Into, request.Check.OnResult = x.answers, x.h.metrics.laterResult
 		checked, failure = x.client.CheckWithin(ctx, request.Check, x.holdAnswer)
 		x.answers = checked.Answers
 		err = asError(failure)
@@ -98,8 +98,11 @@ func (x *exchange) check() *api.Error {
 	if denied(err) && (checked.Result == nil || !checked.Result.Status.OK()) {
 		return err
 	}
-	if checked.Result != nil {
+	if checked.Result != nil && (request.Check.Save != api.SaveAfter || request.EventErr != nil) {
 		x.h.metrics.events(*checked.Result)
+	}
+	if err == nil && checked.Result != nil {
+		x.status = statusOf(checked.Result) // an event that is saved after the answers may be unknown beside them
 	}
 	switch {
 	case err != nil:

@@ -15,7 +15,9 @@ type metrics struct {
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
 	results  *prometheus.CounterVec
-	saved    prometheus.Counter
+	// laterResult counts the event of a check that saves it after the answers.
+	laterResult func(api.Result)
+	saved       prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, undeclaredFields func() uint64) *metrics {
@@ -46,6 +48,7 @@ func newMetrics(registerer prometheus.Registerer, undeclaredFields func() uint64
 		m.seconds.WithLabelValues(path)
 	}
 	m.saved = m.results.WithLabelValues(api.Saved.String(), "")
+	m.laterResult = func(result api.Result) { m.events(result) }
 	return m
 }
 

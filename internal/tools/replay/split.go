@@ -155,7 +155,7 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 		arrival = row.Values[s.arrival].Int()
 	}
 	s.updates, s.data = s.encoder.AppendBound(s.updates[:0], s.data[:0], row.Values, row.Event.Time.UnixMilli())
-	update, ask := stepUpdate, stepAsk
+	update := stepUpdate
 	if getsRow {
 		update = stepUpdateOfRow
 	}
@@ -169,16 +169,24 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 	if !getsRow {
 		return nil
 	}
-	if s.AskFirst {
-		ask = stepAskFirst
-	}
-	s.check.PlanRow(&s.plan, row.Values, s.answers)
+	s.planRow(&s.plan, row)
 	for i := range s.plan.Queries {
-		query := &s.plan.Queries[i]
+		query, ask := &s.plan.Queries[i], stepAsk
+		if s.AskFirst || query.ExcludesEvent {
+			ask = stepAskFirst
+		}
 		s.payload = append(binary.AppendUvarint(s.payload[:0], uint64(s.shapeOf(row, i))), query.Data...)
 		s.out.add(query.Shard, shardKey(arrival, at, ask), s.payload)
 	}
 	return nil
+}
+
+// planRow plans the check of the event that has just been split.
+func (s *splitter) planRow(plan *codec.Plan, row *ingest.Row) {
+	s.check.PlanRow(plan, row.Values, s.answers)
+	if !s.AskFirst {
+		s.codec.SaveFirst(plan, s.updates)
+	}
 }
 
 // shapeOf returns the number of the shape of one of the plan's queries.
@@ -187,7 +195,7 @@ func (s *splitter) shapeOf(row *ingest.Row, query int) int {
 		return shape
 	}
 	var kept codec.Plan // s.plan will be written over
-	s.check.PlanRow(&kept, row.Values, s.answers)
+	s.planRow(&kept, row)
 	s.knownShapes = s.shapes.add(&kept.Queries[query])
 	return indexOfShape(s.knownShapes, &kept.Queries[query])
 }

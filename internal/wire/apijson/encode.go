@@ -106,8 +106,16 @@ func (e *Encoder) Answers(questions []api.Question, checked api.CheckResult) {
 		e.answer(&questions[i], &checked.Answers[i])
 	}
 	e.raw("]")
-	if checked.Result != nil {
-		e.result(`,"result":`, checked.Result)
+	e.endCheck(checked.Result)
+}
+
+// endCheck ends a reply that has answers. The event of a check that saves it afterwards may be unknown beside them.
+func (e *Encoder) endCheck(result *api.Result) {
+	if result != nil {
+		e.result(`,"result":`, result)
+	}
+	if result != nil && result.Err != nil {
+		e.error(`,"error":`, result.Err)
 	}
 	e.raw("}\n")
 }

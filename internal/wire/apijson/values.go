@@ -30,10 +30,10 @@ func (e *Encoder) Values(checked *api.CheckResult) {
 	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.RefusingWrites }) {
 		e.raw(`,"refusing_writes":true`)
 	}
-	if checked.Result != nil {
-		e.result(`,"result":`, checked.Result)
+	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.Role == api.RoleQuorum }) {
+		e.text(`,"role":`, api.RoleQuorum)
 	}
-	e.raw("}\n")
+	e.endCheck(checked.Result)
 }
 
 func wasAnswered(answer *api.Answer) bool  { return answer.Err == nil }
