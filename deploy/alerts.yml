@@ -130,6 +130,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The newest event is {{ $value | humanizeDuration }} old. Check the producers."
+      - alert: LatelyStreamBehind
+        expr: max by (job, stream) (lately_stream_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The stream {{ $labels.stream }} is {{ $value | humanizeDuration }} behind, so answers lack its newest events. Check its consumers."
+      - alert: LatelyDeadLetters
+        expr: sum by (job) (rate(lately_consumer_dead_letters_total[5m])) / sum by (job) (rate(lately_consumer_records_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of a topic's records go to its dead-letter topic. Each one's headers say why."
       - alert: LatelyEventsRejected
         expr: sum by (job, outcome) (rate(lately_unsaved_updates_total{outcome!="duplicate"}[5m])) / on (job) group_left sum by (job) (rate(lately_updates_total[5m])) > 0.001
         for: 5m

@@ -4,6 +4,7 @@ package deploy_test
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,8 +14,10 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 func must[T any](value T, err error) T {
@@ -47,7 +50,12 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	event := `{"id":"e1","time":"` + time.Now().Format(time.RFC3339) + `","type":"payment","card_id":"secret-card"}`
 	call(0, http.MethodPost, "/v1/events", token, `{"events":[`+event+`,`+event+`,{}]}`)
 	call(0, http.MethodGet, "/metrics", "wrong", "")
-	exported := ""
+	data := must(transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Token: token, TLS: clientTLS}))
+	defer data.Close()
+	must(consume.Shards{Cluster: data}.Register(t.Context(), &consume.Topic{Partitions: make([]consume.Extent, 1)}, &consume.Settings{Name: "payments", Disjoint: true}))
+	consumer := httptest.NewRecorder()
+	new(consume.Counts).Handler().ServeHTTP(consumer, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	exported := consumer.Body.String()
 	for node := range 3 {
 		exported += call(node, http.MethodGet, "/metrics", token, "")
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -81,6 +82,12 @@ func printStatus(out io.Writer, status *admin.Status, shards bool) error {
 			safe = map[bool]string{true: "yes", false: "no"}[n.SafeToStop]
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", n.Name, n.Addr, cmp.Or(n.Zone, "-"), nodeState(n), n.Copies, figures, safe)
+	}
+	if len(status.Streams) > 0 {
+		fmt.Fprintln(table, "\nSTREAM\tPARTITIONS\tLAG\tSLOWEST")
+		for _, s := range status.Streams {
+			fmt.Fprintf(table, "%s\t%d\t%v\t%d\n", s.Name, s.Partitions, time.Duration(s.LagMs)*time.Millisecond, s.Slowest)
+		}
 	}
 	if shards {
 		fmt.Fprintln(table, "\nSHARD\tCONDITION\tPRIMARY\tNODES\tEPOCH\tPOSITION\tSIZE\tWHY")

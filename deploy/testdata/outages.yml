@@ -30,3 +30,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: lately, severity: page}
             exp_annotations: {summary: "4 shards, counting the catalog, have no primary among the nodes that answer. Run lately status."}
+
+  - name: a rebalance pages nobody, and a consumer that stays away does
+    interval: 15s
+    input_series:
+      - {series: 'lately_stream_lag_seconds{job="lately", instance="n1", stream="payments"}', values: 1x4 15 1x10 15+15x20}
+    alert_rule_test:
+      - {alertname: LatelyStreamBehind, eval_time: 4m, exp_alerts: []}
+      - alertname: LatelyStreamBehind
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: lately, stream: payments, severity: page}
+            exp_annotations: {summary: "The stream payments is 4m 0s behind, so answers lack its newest events. Check its consumers."}

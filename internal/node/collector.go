@@ -57,6 +57,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("lately_writes_in_flight_bytes", "Bytes admitted and not yet answered.", float64(n.writes.inFlight()))
 	c.collectCopies(s, status)
 	c.collectShards(s)
+	for _, stream := range n.streams() {
+		s.gauge("lately_stream_lag_seconds", "How far behind a stream is, on the shards that this node leads.", float64(stream.LagMs)/1000, "stream", stream.Name)
+	}
 }
 
 func (collector) collectCopies(s scrape, status host.Status) {

@@ -74,6 +74,12 @@ def test_a_bad_address_is_refused(addrs: list[str]) -> None:
         lately.Client(addrs)
 
 
+def test_a_streams_lag_is_reported(connect: Connect, scripted: Scripted) -> None:
+    client = connect([scripted(ANSWERED, (200, ANSWERED[1] | {"stream_lag_ms": 1500})).addr])
+    lags = [client.check("pay", EVENT, save="no").stream_lag for _ in range(2)]
+    assert [lag and lag.total_seconds() for lag in lags] == [None, 1.5]
+
+
 def test_a_shard_that_refuses_writes_is_reported(connect: Connect, scripted: Scripted) -> None:
     client = connect([scripted(ANSWERED, (200, ANSWERED[1] | {"refusing_writes": True})).addr])
     assert [client.check("pay", EVENT, save="no").refusing_writes for _ in range(2)] == [False, True]

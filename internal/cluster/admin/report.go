@@ -29,6 +29,8 @@ type Vitals struct {
 	Leaving bool `json:"leaving,omitempty"`
 
 	Hottest []HotEntity `json:"hottest,omitempty"`
+	// Streams are as the shards that the node leads have them.
+	Streams []StreamReport `json:"streams,omitempty"`
 }
 
 // HotEntity is one of the entities that get the most updates.

@@ -44,9 +44,10 @@ type Status struct {
 	// CopiesToMake is what remains of that plan.
 	CopiesToMake int `json:"copies_to_make"`
 
-	Nodes   []NodeStatus  `json:"nodes"`
-	Shards  []ShardStatus `json:"shards"`
-	Catalog ShardStatus   `json:"catalog"`
+	Nodes   []NodeStatus   `json:"nodes"`
+	Shards  []ShardStatus  `json:"shards"`
+	Catalog ShardStatus    `json:"catalog"`
+	Streams []StreamReport `json:"streams,omitempty"`
 }
 
 // NodeStatus describes a member. Its Vitals are zero unless it is Up.

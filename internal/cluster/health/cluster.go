@@ -61,6 +61,7 @@ func (s *Survey) Status() *admin.Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	s.sumUp(status)
+	noteStreams(status)
 	s.noteUpgrade(status)
 	return status
 }

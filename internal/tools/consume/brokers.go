@@ -43,7 +43,7 @@ var errNoTopicIDs = stop("the brokers don't give the topic's ID, without which a
 
 // describe returns the topic with its partitions' extents.
 func (b brokers) describe(ctx context.Context) (*Topic, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, patience/3)
 	defer cancel()
 	topic, err := b.identify(ctx)
 	if err != nil {

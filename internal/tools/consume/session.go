@@ -57,6 +57,11 @@ func (s *session) run(ctx context.Context) (err error) {
 	var workers sync.WaitGroup
 	workers.Go(func() { s.send(ctx) })
 	workers.Go(func() { s.fail(s.watch(ctx)) })
+	workers.Go(func() {
+		for sleep(ctx, beatGap) {
+			s.commit(ctx)
+		}
+	})
 	s.fail(s.poll(ctx))
 	workers.Wait()
 	s.drain(context.WithoutCancel(ctx))

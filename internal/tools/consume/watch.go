@@ -2,8 +2,8 @@ package consume
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -21,16 +21,10 @@ type watcher struct {
 	*session
 	beats    int
 	aligning bool
+	unheard  bool // the brokers didn't answer at the last beat
 }
 
 func (s *session) watch(ctx context.Context) error {
-	var committing sync.WaitGroup
-	defer committing.Wait()
-	committing.Go(func() {
-		for sleep(ctx, beatGap) {
-			s.commit(ctx)
-		}
-	})
 	w := watcher{session: s}
 	for gap := alignedBeatGap; sleep(ctx, gap); {
 		if err := w.beat(ctx); err != nil {
@@ -74,7 +68,10 @@ func (w *watcher) beat(ctx context.Context) error {
 	listed := w.brokers.ends(ctx)
 	// Only afterwards is it certain that those were this topic's.
 	topic, err := w.brokers.identify(ctx)
-	if err != nil {
+	if err != nil && !w.unheard && !errors.Is(err, context.Canceled) {
+		w.Log.Warn("the stream falls behind", "cause", err)
+	}
+	if w.unheard = err != nil; w.unheard {
 		return nil
 	}
 	if topic.ID != w.topic.ID || len(topic.Partitions) > len(w.topic.Partitions) {

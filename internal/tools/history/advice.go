@@ -164,6 +164,10 @@ func (r *repair) refuseUnsettled() error {
 	if r.period.To <= r.settled() {
 		return nil
 	}
+	if r.settled() < r.ledgers[0].Now-2*api.MaxLateness.Milliseconds() {
+		return refuse("a stream can still bring events from %s on, and they would count twice after a repair. Run this again once every stream "+
+			"has passed the period's end by 10 minutes (lately status shows their lag), or give --to %[1]s.", formatTime(r.settled()))
+	}
 	return refuse("late events from before %s can still arrive, and a repair would drop those that the files lack. "+
 		"Export the files after %s and run this then, or give --to %s.",
 		formatTime(r.period.To), formatTime(r.period.To+api.MaxLateness.Milliseconds()), formatTime(r.settled()))

@@ -55,12 +55,16 @@ type Position struct {
 }
 
 // Clock returns the time up to which every partition has been taken.
-func (s *Stream) Clock() int64 {
-	clock := int64(math.MaxInt64)
+func (s *Stream) Clock() int64 { return s.Partitions[s.Slowest()].Clock }
+
+// Slowest returns the partition whose clock is the earliest.
+func (s *Stream) Slowest() (slowest int) {
 	for i := range s.Partitions {
-		clock = min(clock, s.Partitions[i].Clock)
+		if s.Partitions[i].Clock < s.Partitions[slowest].Clock {
+			slowest = i
+		}
 	}
-	return clock
+	return slowest
 }
 
 func (p Position) appendTo(dst []byte) []byte {

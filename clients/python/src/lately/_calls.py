@@ -4,7 +4,7 @@ import json
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from dataclasses import replace
-from datetime import datetime
+from datetime import datetime, timedelta
 from decimal import Decimal
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
@@ -124,6 +124,7 @@ class Check(Call[CheckResult]):
                 schema_version=reply["schema_version"],
                 at=datetime.fromisoformat(reply["at"]),
                 refusing_writes=reply.get("refusing_writes", False),
+                stream_lag=timedelta(milliseconds=reply["stream_lag_ms"]) if "stream_lag_ms" in reply else None,
                 result=self._results[0] if self._results else None,
             )
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
 from decimal import Decimal
 from typing import Literal, TypeAlias
 
@@ -66,6 +66,8 @@ class CheckResult:
     """The cluster's clock when it answered."""
     refusing_writes: bool
     """A shard that answered is turning events away, so its counts may lack some that were sent."""
+    stream_lag: timedelta | None
+    """How far behind the slowest stream is, if the cluster consumes any."""
     result: Result | None
     """What became of the event, if it was to be saved."""
 

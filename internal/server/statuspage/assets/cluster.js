@@ -18,6 +18,8 @@ const whole = n => Math.round(n).toLocaleString('en-US');
 const sum = (list, of) => list.reduce((total, x) => total + of(x), 0);
 const worst = (list, of) => Math.max(0, ...list.map(of));
 const millis = ms => ms ? `${Number(ms.toPrecision(2))} ms` : '–';
+const lag = ms => ms < 120_000 ? `${(ms / 1000).toFixed(1)} s` : `${whole(ms / 60_000)} min`;
+const streamsOf = nodes => nodes.flatMap(n => n.streams ?? []);
 const number = text => el('td', {className: 'number'}, text);
 const byName = new Intl.Collator('en', {numeric: true}).compare;
 
@@ -48,10 +50,11 @@ const figures = [
   {name: 'Read p99, worst node', format: millis, of: nodes => worst(nodes, n => n.read_p99_ms)},
   {name: 'Write p99, worst node', format: millis, of: nodes => worst(nodes, n => n.write_p99_ms)},
   {name: 'Memory, all copies', format: bytes, of: nodes => sum(nodes, n => n.memory_used)},
+  {name: 'Stream lag, slowest', format: lag, of: nodes => worst(streamsOf(nodes), s => s.lag_ms), applies: nodes => streamsOf(nodes).length},
 ].map(figure => ({...figure, history: []}));
 
 function showFigures(nodes) {
-  update(byId('figures'), ...figures.map(({name, format, of, history}) => {
+  update(byId('figures'), ...figures.filter(({applies}) => !applies || applies(nodes)).map(({name, format, of, history}) => {
     history.push(of(nodes));
     history.splice(0, history.length - historyLength);
     return el('div', {className: 'figure'}, el('span', {className: 'quiet'}, name), el('strong', {}, format(history.at(-1))), sparkline(history));

@@ -2,6 +2,7 @@ package io.github.latelydb.lately;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class CheckResult {
     private final long schemaVersion;
     private final Instant at;
     private final boolean refusingWrites;
+    private final Optional<Duration> streamLag;
     private final Optional<Result> result;
 
     CheckResult(JsonNode reply, Optional<Result> result) {
@@ -35,6 +37,7 @@ public final class CheckResult {
         this.schemaVersion = reply.required("schema_version").asLong();
         this.at = Instant.parse(reply.required("at").asText());
         this.refusingWrites = reply.path("refusing_writes").asBoolean();
+        this.streamLag = Optional.ofNullable(reply.get("stream_lag_ms")).map(lag -> Duration.ofMillis(lag.asLong()));
         this.result = result;
     }
 
@@ -87,6 +90,11 @@ public final class CheckResult {
     /** Returns whether a shard that answered is turning events away, so that its counts may lack some. */
     public boolean refusingWrites() {
         return refusingWrites;
+    }
+
+    /** Returns how far behind the slowest stream is, if the cluster consumes any. */
+    public Optional<Duration> streamLag() {
+        return streamLag;
     }
 
     /** Returns what became of the event, if it was to be saved. */

@@ -105,6 +105,17 @@ class RetryTest {
     }
 
     @Test
+    void aStreamsLagIsReported() throws IOException {
+        String checked = ANSWERED + result("e1", "saved");
+        try (var node = new ScriptedNode(checked + "}", checked + ", 'stream_lag_ms': 1500}")) {
+            for (long millis : new long[] {0, 1500}) {
+                var lag = patientClientOf(node).check("pay", event("e1")).streamLag();
+                assertEquals(millis, lag.orElse(Duration.ZERO).toMillis());
+            }
+        }
+    }
+
+    @Test
     void aShardThatRefusesWritesIsReported() throws IOException {
         String checked = ANSWERED + result("e1", "saved");
         try (var node = new ScriptedNode(checked + "}", checked + ", 'refusing_writes': true}")) {

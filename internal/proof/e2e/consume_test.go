@@ -1,0 +1,414 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+const (
+	streamCards      = 20
+	streamPartitions = 4
+	// streamPatience allows for a group that waits for a killed member.
+	streamPatience = 3 * patience
+)
+
+// streamed is a cluster, a topic of payments, and what its cards must have spent.
+type streamed struct {
+	*cluster
+	brokers  *kafkatest.Brokers
+	producer *kgo.Client
+	serial   int64
+	spent    [streamCards]int64
+}
+
+func startStreamed(t *testing.T) *streamed {
+	t.Parallel()
+	s := &streamed{cluster: start(t, dev.Options{}), brokers: kafkatest.Start(t, streamPartitions, []string{"payments", "rejected"})}
+	s.producer = s.newProducer()
+	return s
+}
+
+func (s *streamed) newProducer(options ...kgo.Opt) *kgo.Client {
+	return s.brokers.Client(append(options, kgo.DefaultProduceTopic("payments"), kgo.RecordPartitioner(kgo.ManualPartitioner()))...)
+}
+
+func (s *streamed) consumeArgs(more ...string) []string {
+	return append([]string{"consume", "--brokers", s.brokers.Addrs(), "--topic", "payments"}, more...)
+}
+
+func (s *streamed) consume(more ...string) *kafkatest.Process {
+	return kafkatest.Spawn(s.t, s.command(s.consumeArgs(more...)...))
+}
+
+func paymentJSON(id, card string, amount int64, at time.Time) string {
+	return fmt.Sprintf(`{"id":%q,"time":%d,"type":"payment","outcome":"ok","amount":%d,"card_id":%q,"account_id":"a%[3]d"}`, id, at.UnixMilli(), amount, card)
+}
+
+// invent makes records that must count. Their amounts differ, so one that is lost can't hide one that is doubled.
+func (s *streamed) invent(n int, at time.Time) (records []*kgo.Record) {
+	for range n {
+		s.serial++
+		card := s.serial % streamCards
+		s.spent[card] += s.serial
+		value := paymentJSON(fmt.Sprint("s", s.serial), fmt.Sprint("c", card), s.serial, at)
+		records = append(records, &kgo.Record{Value: []byte(value), Timestamp: at, Partition: int32(s.serial / 7 % streamPartitions)})
+	}
+	return records
+}
+
+func (s *streamed) send(producer *kgo.Client, records ...*kgo.Record) {
+	s.t.Helper()
+	for _, r := range records {
+		producer.Produce(s.t.Context(), &kgo.Record{Value: r.Value, Timestamp: r.Timestamp, Partition: r.Partition}, func(_ *kgo.Record, err error) {
+			if err != nil {
+				s.t.Error(err)
+			}
+		})
+	}
+	must(s.t, producer.Flush(s.t.Context()))
+}
+
+func (s *streamed) produce(n int) { s.send(s.producer, s.invent(n, time.Now())...) }
+
+func (s *streamed) spendOf(card int) lately.Answer {
+	return ask(s.t, s.client, lately.Question{Entity: "card", Key: fmt.Sprint("c", card), Object: "spend", Window: 24 * time.Hour})
+}
+
+// wantAll waits only for the lag to say that all is in, and then wants exact answers.
+func (s *streamed) wantAll(complete bool) {
+	s.t.Helper()
+	produced := time.Now()
+	for card, want := range s.spent {
+		var got lately.Answer
+		eventually(s.t, "the stream to catch up", streamPatience, func() bool {
+			asked := time.Now()
+			got = s.spendOf(card)
+			return got.Served.StreamLag > 0 && asked.Add(-got.Served.StreamLag).After(produced)
+		})
+		if got.Value != want || got.Complete != complete {
+			s.t.Fatalf("card %d has spent %d (complete: %v %s), want %d (complete: %v)", card, got.Value, got.Complete, got.Reason, want, complete)
+		}
+	}
+}
+
+func (s *streamed) waitForLog(p *kafkatest.Process, text string) {
+	s.t.Helper()
+	eventually(s.t, "the consumer to say "+text, streamPatience, func() bool { return strings.Contains(p.Log(), text) })
+}
+
+func (s *streamed) interrupt(p *kafkatest.Process) {
+	s.t.Helper()
+	must(s.t, p.Process.Signal(os.Interrupt))
+	if <-p.Exited; !p.ProcessState.Success() {
+		s.t.Fatalf("the consumer ended with %v", p.ProcessState)
+	}
+}
+
+func (s *streamed) get(addr, path string) string {
+	s.t.Helper()
+	response, err := http.Get("http://" + addr + path)
+	must(s.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	must(s.t, err)
+	return string(body)
+}
+
+func TestAStreamCountsOnceThroughKillsRebalancesAndFailovers(t *testing.T) {
+	s := startStreamed(t)
+	if lag := s.spendOf(0).Served.StreamLag; lag != 0 {
+		t.Fatalf("a cluster without streams has a lag of %v", lag)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			records := s.invent(20, time.Now())
+			s.send(s.producer, records...)
+			records[3].Partition = (records[3].Partition + 1) % streamPartitions
+			s.send(s.producer, records[2:4]...) // a producer's resend
+		}
+	}()
+	defer func() { stop(); <-stopped }()
+
+	first := s.consume()
+	s.waitForLog(first, "partitions=\"[0 1 2 3]\"")
+	second := s.consume()
+	s.waitForLog(second, "partitions=\"[")
+	s.restart(s.primaryOf("c1"))
+	s.brokers.ShufflePartitionLeaders()
+
+	// The first wakes as a zombie, with records in hand whose partitions have gone to the second.
+	before := strings.Count(second.Log(), "partitions=\"[")
+	must(t, first.Process.Signal(syscall.SIGSTOP))
+	eventually(t, "a rebalance", streamPatience, func() bool { return strings.Count(second.Log(), "partitions=\"[") > before })
+	must(t, first.Process.Signal(syscall.SIGCONT))
+	s.restart(0, 1, 2)
+	second.Kill()
+	stop()
+	<-stopped
+	s.wantAll(true)
+}
+
+func TestAStreamCatchesUpOnADayAndIgnoresARewind(t *testing.T) {
+	s := startStreamed(t)
+	for age := 23 * time.Hour; age > 0; age -= 10 * time.Minute {
+		records := s.invent(200, time.Now().Add(-age))
+		s.send(s.producer, records...)
+		s.send(s.producer, records[:10]...)
+	}
+	// A check has saved this one, long before the stream gets that far.
+	saved := payment("checked", "c0", 1, time.Now())
+	s.record(saved)
+	s.spent[0]++
+	s.brokers.Kcat("payments", fmt.Sprintf(`{"id":"checked","time":%d,"type":"payment","outcome":"ok","amount":1,"card_id":"c0"}`, saved.Time.UnixMilli()))
+	var lines strings.Builder
+	for _, r := range s.invent(1000, time.Now()) {
+		fmt.Fprintf(&lines, "%s\n", r.Value)
+	}
+	s.brokers.Kcat("payments", lines.String(), "-z", "zstd", "-X", "enable.idempotence=true")
+
+	consumer := s.consume("--id-memory", "1MiB")
+	s.wantAll(true)
+	s.interrupt(consumer)
+	admin := s.brokers.Admin()
+	committed, err := admin.FetchOffsets(t.Context(), "lately-payments")
+	must(t, err)
+	ends, err := admin.ListEndOffsets(t.Context(), "payments")
+	must(t, err)
+	ends.Each(func(end kadm.ListedOffset) {
+		if got, _ := committed.Lookup("payments", end.Partition); got.At != end.Offset {
+			t.Errorf("partition %d is committed at %d of %d", end.Partition, got.At, end.Offset)
+		}
+	})
+
+	eventually(t, "the lag to grow", patience, func() bool { return s.spendOf(0).Served.StreamLag > 2*time.Second })
+	s.refused("a stream can still bring", "repair", "--from", "2020-01-01T00:00:00Z", "--to", strconv.FormatInt(time.Now().Add(-6*time.Minute).UnixMilli(), 10),
+		writeFile(t, "true.csv", historyOf(1, 1)))
+	if out := s.lately("status"); !strings.Contains(out, "payments") {
+		t.Errorf("the status has no stream:\n%s", out)
+	}
+	if metrics := s.get(s.Addrs()[s.primaryOf("c0")], "/metrics"); !strings.Contains(metrics, `lately_stream_lag_seconds{stream="payments"}`) {
+		t.Error("the metrics have no lag")
+	}
+
+	// One partition is set back, and another ahead of records that nobody has read.
+	s.produce(100)
+	ends, err = admin.ListEndOffsets(t.Context(), "payments")
+	must(t, err)
+	moved := ends.Offsets()
+	moved["payments"][0] = kadm.Offset{Topic: "payments", LeaderEpoch: -1}
+	must(t, admin.CommitAllOffsets(t.Context(), "lately-payments", moved))
+	consumer = s.consume()
+	s.wantAll(true)
+
+	s.interrupt(consumer)
+	s.lately("consume", "retire", "payments")
+	s.refused("no stream", "consume", "retire", "payments")
+	if lag := s.spendOf(0).Served.StreamLag; lag != 0 {
+		t.Errorf("a retired stream has a lag of %v", lag)
+	}
+	s.refused("can't tell", s.consumeArgs()...)
+	s.consume("--start", "now")
+	s.wantAll(true)
+}
+
+func TestAStreamCatchesUpAfterARestore(t *testing.T) {
+	s := startStreamed(t)
+	consumer := s.consume()
+	s.produce(500)
+	s.wantAll(true)
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.produce(5000)
+	s.lately("backup", dir)
+	s.lately("schema", "apply", withNewObject(t))
+	s.produce(500)
+	s.wantAll(true)
+	s.interrupt(consumer)
+	must(t, s.Destroy())
+
+	s.cluster = start(t, dev.Options{NoInit: true})
+	s.lately("restore", dir)
+	s.client = dial(t, s.Addrs())
+	s.consume()
+	s.wantAll(false)
+}
+
+func TestRejectedRecordsStopTheConsumerOrGoToTheDeadLetters(t *testing.T) {
+	s := startStreamed(t)
+	now := time.Now()
+	s.record(payment("taken", "other", 1, now))
+	bad := map[string]string{
+		"not JSON": "invalid",
+		paymentJSON("late", "c1", 1, now.Add(-6*time.Minute)): "too_late",
+		paymentJSON("early", "c1", 1, now.Add(time.Hour)):     "too_early",
+		paymentJSON("taken", "other", 2, now):                 "id_conflict",
+	}
+	for value := range bad {
+		s.produce(50)
+		s.send(s.producer, &kgo.Record{Value: []byte(value), Timestamp: now})
+	}
+	s.produce(50)
+	if out := s.lately(s.consumeArgs("--dry-run")...); !strings.Contains(out, `"card_id":"c`) || s.spendOf(0).Served.StreamLag != 0 {
+		t.Fatalf("the dry run printed %q", out)
+	}
+	s.refused("Nothing was skipped", s.consumeArgs()...)
+	s.refused("UNKNOWN_TOPIC", s.consumeArgs("--dead-letter", "missing")...)
+
+	s.consume("--dead-letter", "rejected")
+	s.wantAll(true)
+	s.want("other", "spend", 1, true)
+	letters := s.brokers.Client(kgo.ConsumeTopics("rejected"))
+	for len(bad) > 0 {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		fetches := letters.PollFetches(ctx)
+		cancel()
+		must(t, fetches.Err())
+		for letter := range fetches.RecordsAll() {
+			if code := letter.Headers[0]; code.Key != "lately-code" || string(code.Value) != bad[string(letter.Value)] {
+				t.Fatalf("%s has the headers %s", letter.Value, letter.Headers)
+			}
+			delete(bad, string(letter.Value))
+		}
+	}
+}
+
+func TestOnlyCommittedTransactionsCount(t *testing.T) {
+	s := startStreamed(t)
+	s.consume()
+	producer := s.newProducer(kgo.TransactionalID("payments"), kgo.TransactionTimeout(5*time.Minute))
+	for _, end := range []kgo.TransactionEndTry{kgo.TryAbort, kgo.TryCommit, kgo.TryAbort} {
+		before := s.spent
+		must(t, producer.BeginTransaction())
+		s.send(producer, s.invent(100, time.Now())...)
+		if end == kgo.TryAbort {
+			s.spent = before
+		} else {
+			eventually(t, "an open transaction to show as lag", patience, func() bool { return s.spendOf(0).Served.StreamLag > 3*time.Second })
+		}
+		must(t, producer.EndTransaction(t.Context(), end))
+		s.wantAll(true)
+	}
+	_, err := s.brokers.Admin().CreatePartitions(t.Context(), 1, "payments")
+	must(t, err)
+	records := s.invent(10, time.Now())
+	for _, r := range records {
+		r.Partition = streamPartitions
+	}
+	s.send(s.newProducer(), records...)
+	s.wantAll(true)
+}
+
+func TestRetentionThatPassesAStreamIsFlagged(t *testing.T) {
+	s := startStreamed(t)
+	consumer := s.consume()
+	s.produce(100)
+	s.wantAll(true)
+	s.interrupt(consumer)
+	before := s.spent
+	s.produce(100)
+	s.spent = before
+	admin := s.brokers.Admin()
+	ends, err := admin.ListEndOffsets(t.Context(), "payments")
+	must(t, err)
+	_, err = admin.DeleteRecords(t.Context(), ends.Offsets())
+	must(t, err)
+	s.produce(100)
+	s.waitForLog(s.consume(), "deleted records before they were read")
+	s.wantAll(false)
+}
+
+func TestATopicThatIsCreatedAgainIsReadFromItsStart(t *testing.T) {
+	s := startStreamed(t)
+	consumer := s.consume()
+	s.produce(100)
+	s.wantAll(true)
+	admin := s.brokers.Admin()
+	_, err := admin.DeleteTopic(t.Context(), "payments")
+	must(t, err)
+	_, err = admin.CreateTopic(t.Context(), streamPartitions, 1, nil, "payments")
+	must(t, err)
+	s.producer = s.newProducer()
+	s.produce(300)
+	s.waitForLog(consumer, "deleted and created again")
+	s.wantAll(false)
+}
+
+func TestALogThatWasCutShortStopsTheConsumer(t *testing.T) {
+	s := startStreamed(t)
+	consumer := s.consume()
+	s.produce(100)
+	s.wantAll(true)
+	s.interrupt(consumer)
+	// The brokers say that the epoch of those records ended at the first offset.
+	s.brokers.ControlKey(int16(kmsg.OffsetForLeaderEpoch), func(asked kmsg.Request) (kmsg.Response, error, bool) {
+		s.brokers.KeepControl()
+		response := asked.ResponseKind().(*kmsg.OffsetForLeaderEpochResponse)
+		response.Topics = []kmsg.OffsetForLeaderEpochResponseTopic{{Topic: "payments"}}
+		for _, p := range asked.(*kmsg.OffsetForLeaderEpochRequest).Topics[0].Partitions {
+			response.Topics[0].Partitions = append(response.Topics[0].Partitions, kmsg.OffsetForLeaderEpochResponseTopicPartition{Partition: p.Partition, EndOffset: 1})
+		}
+		return response, nil, true
+	})
+	s.refused("have lost records", s.consumeArgs()...)
+}
+
+func TestAConsumerWithTLSAndSASLAndItsOwnRight(t *testing.T) {
+	t.Parallel()
+	c, as := startSecured(t, false)
+	certs := t.TempDir()
+	_, err := security.Issue(certs, []string{"127.0.0.1"}, time.Hour)
+	must(t, err)
+	ca := filepath.Join(certs, security.CAFile)
+	pem := filepath.Join(certs, "node", "node.pem")
+	own, err := tls.LoadX509KeyPair(pem, pem)
+	must(t, err)
+	trusting, err := security.ClientTLS(ca)
+	must(t, err)
+	trusting.ServerName, trusting.NextProtos = "127.0.0.1", nil
+	brokers := kafkatest.Start(t, 1, []string{"payments"},
+		kfake.TLS(&tls.Config{Certificates: []tls.Certificate{own}}), kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-512", "lately", "sesame"))
+	producer := brokers.Client(kgo.DialTLSConfig(trusting), kgo.SASL(scram.Auth{User: "lately", Pass: "sesame"}.AsSha512Mechanism()))
+	must(t, producer.ProduceSync(t.Context(), &kgo.Record{Topic: "payments", Value: []byte(paymentJSON("p", "c1", 1, time.Now()))}).FirstErr())
+
+	fields := strings.Fields(c.lately(as("admin", "token", "create", "consumer", "--rights", "stream")...))
+	asConsumer := func(args ...string) []string { return append(as("read", args...), "--token", fields[len(fields)-1]) }
+	args := []string{"consume", "--brokers", brokers.Addrs(), "--topic", "payments", "--kafka-ca", ca, "--sasl", "scram-sha-512", "--sasl-user", "lately"}
+	run := func(password string, args []string) *kafkatest.Process {
+		cmd := c.command(args...)
+		cmd.Env = append(cmd.Env, "LATELY_SASL_PASSWORD="+password)
+		return kafkatest.Spawn(t, cmd)
+	}
+	for want, p := range map[string]*kafkatest.Process{"forbidden": run("sesame", as("write", args...)), "brokers": run("wrong", asConsumer(args...))} {
+		if <-p.Exited; p.ProcessState.Success() || !strings.Contains(p.Log(), want) {
+			t.Errorf("got %v and %q, want %q", p.ProcessState, p.Log(), want)
+		}
+	}
+	run("sesame", asConsumer(args...))
+	eventually(t, "the event", patience, func() bool { return c.lately(as("read", "ask", "card", "c1", "attempts")...) == "1" })
+	c.refused("forbidden", asConsumer("ask", "card", "c1", "attempts")...)
+	c.refused("forbidden", asConsumer("record", "card_id=c1")...)
+	c.refused("forbidden", asConsumer("consume", "retire", "payments")...)
+}
