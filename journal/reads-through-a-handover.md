@@ -48,6 +48,7 @@ was wrong: with the strict rule, 13 seeds of 1,000 failed, and they had three ca
 | Slow fsyncs outlasted the inherited lease, or the successor gave up its election after 300 ms and stood again | 4 in 1,000 | 47 to 141 ms | The old primary renews its promise in its heartbeats, as ordinary support for the next epoch. The successor keeps to its election while that lasts, and once elected it may answer under its own lease. |
 | The release was slow, so the old primary had stopped before the successor began | 9 in 1,000 | 5 to 10 ms | The old primary answers for 45 ms more. |
 | A new primary's urgent heartbeat was overtaken by an ordinary one, and dropped, so its first lease came a beat late | 10 in 6,000, seen once the others were gone | 55 to 68 ms | Urgency counts even in a heartbeat that is otherwise stale. |
+| With fast disks, the successor served before any heartbeat was answered, and had neither lease | 1 in 200 of another script | a round trip | The old primary's promise counts toward its successor's first lease. |
 
 For the second we weighed a release in two phases, in which the successor confirms before the old primary stops. It needs a new
 message, and adds a round trip to every handover. We also weighed the old primary answering for the rest of its lease, but then

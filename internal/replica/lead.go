@@ -78,6 +78,7 @@ func (c *Copy) promote(voters []NodeID, first []byte) {
 	for _, f := range c.lead.followers {
 		f.sent = inherited
 	}
+	c.countBequest()
 }
 
 // extend stamps an entry and adds it to the primary's log.

@@ -84,6 +84,14 @@ func (i *inheritance) renew(from NodeID, epoch Epoch, sentAt Instant) {
 	}
 }
 
+// countBequest has a successor that has just won count the old primary's promise toward its lease. It may
+// otherwise serve before any heartbeat is answered, and so have neither that lease nor the inherited one.
+func (c *Copy) countBequest() {
+	if i := c.inherited; i.epoch == c.ballot.Epoch {
+		c.OnSupport(i.from, i.epoch, i.until-LeaseTime+leaseMargin)
+	}
+}
+
 // endOverlap lets a successor commit once the old primary is seen in its epoch, and so has stopped answering.
 func (c *Copy) endOverlap(m *Message) {
 	if i := &c.inherited; i.commitsFrom != 0 && m.From == i.from && m.Epoch == i.epoch {

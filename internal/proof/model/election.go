@@ -76,7 +76,7 @@ func (r *run) countVote(n, voter node, t trust) {
 		r.fail("an epoch has two primaries")
 	}
 	r.won |= 1 << c.epoch
-	c.term = term{role: primary, heirOf: c.heirOf, inherited: c.inherited, overlap: c.overlap}
+	c.term = term{role: primary, support: c.heirOf, heirOf: c.heirOf, inherited: c.inherited, overlap: c.overlap}
 	c.becomeTrusted()
 	r.extend(n, voters)
 }

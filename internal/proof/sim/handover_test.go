@@ -95,6 +95,14 @@ func TestSuccessorAnswersUntilItsFirstCommit(t *testing.T) {
 	})
 }
 
+func TestSuccessorAnswersBeforeItsHeartbeatsAreAnswered(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		s.handOverToN2()
+		s.intercept(0, 2, heartbeats)
+		s.expectAnswers(150 * time.Millisecond)
+	})
+}
+
 func TestSuccessorWithAStalledDiskIsReplaced(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.handOverToN2()

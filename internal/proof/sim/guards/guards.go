@@ -149,7 +149,7 @@ var guards = []guard{
 
 	// Progress. Most of these were bugs once.
 	{"patient entries wait for the round", simulator, "host/disk.go",
-		" && (d.hurry || h.round.kind != flow.NoRound)", ""},
+		"h.round.kind != flow.NoRound)", "h.round.kind != flow.NoRound || true)"},
 	{"only patient entries wait for the round", simulator, "host/disk.go",
 		"(d.hurry || h.round.kind != flow.NoRound)", "h.round.kind != flow.NoRound"},
 	{"a node without writes of its own has rounds too", simulator, "flow/rounds.go",
@@ -196,6 +196,8 @@ var guards = []guard{
 		"if c.meetsEveryMajority(m.From) {", "if false {"},
 	{"a successor answers under its own lease", simulator, "replica/succession.go",
 		"max(i.until, c.lead.leaseUntil)", "i.until"},
+	{"a successor's lease begins with the old primary's promise", simulator, "replica/lead.go",
+		"\tc.countBequest()\n", ""},
 	{"a successor doesn't give up a slow election", simulator, "replica/lease.go",
 		", c.inheritedUntil())", ")"},
 	{"a successor that fails again rests for longer", simulator, "replica/handover.go",
