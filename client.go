@@ -35,7 +35,8 @@ type Config struct {
 	// Gather is the longest that a busy client holds an event back to fill a
 	// batch. The default is 10 ms, and a negative value turns gathering off. An
 	// idle client sends at once, as does one whose callers all wait for their
-	// events. Checks are never held back.
+	// events. A small batch is acknowledged within four times as long, so a higher
+	// value saves packets in both directions. Checks are never held back.
 	Gather time.Duration
 	// MaxPendingBytes bounds the memory of unfinished writes, and separately of
 	// unfinished checks. Past it, calls fail as overloaded. The default is 256 MiB.

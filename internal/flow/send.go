@@ -37,15 +37,17 @@ func (q *SendQueue) Due(gather time.Duration) Instant {
 }
 
 // Take empties the queue, and returns how long its node may hold the replies. Those to a large queue fill a packet anyway.
+// A client that gathers for longer than usual gives the node more time in proportion, so one setting trades packets for waits.
 func (q *SendQueue) Take(now Instant, gather time.Duration) (replyWithin time.Duration) {
 	switch {
 	case q.Backlogged:
 		replyWithin = MaxBacklog
 	case q.Small():
-		replyWithin = min(gather, Gather) + NodeTime - (now - q.since)
+		deadline := q.since + gather + gather*(NodeTime/Gather)
+		replyWithin = max(deadline-now, 0)
 	}
 	q.bytes = 0
-	return max(replyWithin, 0)
+	return replyWithin
 }
 
 // Callers tells callers that are blocked on their writes from a stream that only passes through. A stream gains from

@@ -117,6 +117,9 @@ type Read struct {
 	Query []byte
 }
 
+// MaxReplyWithin is the longest that a write can let its node hold the reply.
+const MaxReplyWithin = 100 * time.Millisecond
+
 // Write asks one shard's primary to log a command.
 type Write struct {
 	Tag     uint64
@@ -185,7 +188,7 @@ func AppendWrite(dst []byte, w Write) []byte {
 		option = writeThenAsk
 	} else if w.Urgent {
 		option = writeUrgent
-	} else if ms := min(w.ReplyWithin.Milliseconds(), math.MaxUint8); ms >= int64(writeWithin) {
+	} else if ms := min(w.ReplyWithin, MaxReplyWithin).Milliseconds(); ms >= int64(writeWithin) {
 		option = byte(ms)
 	}
 	dst, start := beginRequest(dst, KindWrite, option, w.Tag, w.Shard)
@@ -232,7 +235,7 @@ func ParseRequest(message []byte) (Request, error) {
 		}
 		r.Urgent = true
 	case r.Kind == KindWrite:
-		r.ReplyWithin = time.Duration(option) * time.Millisecond
+		r.ReplyWithin = min(time.Duration(option)*time.Millisecond, MaxReplyWithin)
 	case r.Kind == KindPing && option == 0:
 	default:
 		return Request{}, ErrMalformed
