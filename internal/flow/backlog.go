@@ -27,12 +27,17 @@ func (l load) total() int { return l.live + l.oversize + l.imported }
 // less than a fast one, and neither works for callers that have long gone.
 type backlog struct {
 	load
-	byShard  []int // of live writes
-	answered recent
+	byShard []int // of live writes
+	// answered rides out a stall, and justAnswered follows a sudden rise.
+	answered, justAnswered recent
 	// liveUntil is Memory after the last live write.
 	liveUntil Instant
 	// saturatedUntil is Memory after the appliers were last far behind. Until then, what was answered is all that could be.
 	saturatedUntil Instant
+}
+
+func newBacklog(shards int) backlog {
+	return backlog{byShard: make([]int, shards), justAnswered: recent{span: MaxBacklog}}
 }
 
 // limit is what the node can answer in MaxBacklog, at its recent speed.
@@ -41,7 +46,8 @@ func (b *backlog) limit(now Instant) int {
 	if now < b.saturatedUntil {
 		least = largeWriteBytes
 	}
-	return min(max(int(b.answered.value(now)*float64(MaxBacklog)/float64(Memory)), least), maxBacklogBytes)
+	possible := max(b.justAnswered.value(now), b.answered.value(now)*float64(MaxBacklog)/float64(Memory))
+	return min(max(int(possible), least), maxBacklogBytes)
 }
 
 // takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others.
@@ -76,4 +82,5 @@ func (b *backlog) finish(now Instant, shard shardmap.ShardID, size load) {
 	b.load.add(load{-size.live, -size.oversize, -size.imported})
 	b.byShard[shard] -= size.live
 	b.answered.add(now, float64(size.total()))
+	b.justAnswered.add(now, float64(size.total()))
 }

@@ -38,6 +38,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -48,17 +49,19 @@ type Instant = time.Duration
 // Never is later than any reading.
 const Never Instant = math.MaxInt64
 
-// recent is a sum whose terms fade over Memory, so it is about what was added in the last Memory.
+// recent is a sum whose terms fade over a span, so it is about what was added in the last span.
 type recent struct {
-	sum float64
-	at  Instant
+	// span is Memory unless it is set.
+	span time.Duration
+	sum  float64
+	at   Instant
 }
 
 func (r *recent) add(now Instant, amount float64) { r.sum = r.value(now) + amount }
 
 func (r *recent) value(now Instant) float64 {
 	if now > r.at {
-		r.sum *= math.Exp(-float64(now-r.at) / float64(Memory))
+		r.sum *= math.Exp(-float64(now-r.at) / float64(cmp.Or(r.span, Memory)))
 		r.at = now
 	}
 	return r.sum

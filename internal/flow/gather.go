@@ -73,7 +73,7 @@ type waitingImport[R any] struct {
 
 // NewGatherer returns a gatherer for a cluster of so many shards.
 func NewGatherer[R any](shards int, witness Witness) *Gatherer[R] {
-	return &Gatherer[R]{witness: witness, open: make([]openEntry[R], shards), backlog: backlog{byShard: make([]int, shards)}}
+	return &Gatherer[R]{witness: witness, open: make([]openEntry[R], shards), backlog: newBacklog(shards)}
 }
 
 // Admit copies a write into the next round, and reports whether there was room. Any command but live events,

@@ -43,7 +43,7 @@ const (
 	MaxBacklog = 100 * time.Millisecond
 	// A node with CPU to spare doesn't know its speed, and takes at least minBacklogBytes. None takes more than maxBacklogBytes.
 	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20
-	// backloggedGather is the Gather for a node that has calls waiting for it. They are late anyway, and fuller packets spare it work.
+	// backloggedGather is the Gather for an overloaded node. Its calls are late anyway, and fuller packets spare it work.
 	backloggedGather = MaxBacklog / 2
 	// MaxWait is how long a call or an import waits for room before it is refused.
 	MaxWait = time.Second
@@ -75,8 +75,9 @@ const (
 	applyBytes = 24 << 10
 	// Appliers that are behindBy late get more cores, all but one, and reads are answered in turns that are ReadTurn apart.
 	behindBy, ReadTurn = 8 * time.Millisecond, time.Millisecond
-	// SecondaryLag is how long entries that nobody waits for give way to those that clients do.
-	SecondaryLag = 100 * time.Millisecond
+	// SecondaryLag is how long entries that nobody waits for give way to those that clients do. It rides out a slow
+	// second. A node with CPU to spare applies them at once.
+	SecondaryLag = 400 * time.Millisecond
 )
 
 // These fail to compile if the numbers stop fitting together.

@@ -4,7 +4,7 @@ import "time"
 
 // SendQueue is the updates that a client has gathered for one node.
 type SendQueue struct {
-	// Backlogged says that calls wait for room in the node's Window. The queue then doesn't leave for being idle.
+	// Backlogged says that the node's Waitlist is late. The queue then doesn't leave for being idle.
 	Backlogged bool
 
 	since Instant

@@ -84,6 +84,9 @@ type waitingCall[T any] struct {
 // Empty reports whether no call waits.
 func (l *Waitlist[T]) Empty() bool { return len(l.calls) == 0 }
 
+// Late reports whether the wait is long, so that this is an overload and no passing stall.
+func (l *Waitlist[T]) Late(now Instant) bool { return !l.Empty() && now-l.calls[0].since >= MaxWait/2 }
+
 // Push adds a call.
 func (l *Waitlist[T]) Push(now Instant, call T, bytes int) {
 	l.calls, l.bytes = append(l.calls, waitingCall[T]{call, bytes, now}), l.bytes+bytes
@@ -91,7 +94,7 @@ func (l *Waitlist[T]) Push(now Instant, call T, bytes int) {
 
 // Next removes the call that should go next. There must be one.
 func (l *Waitlist[T]) Next(now Instant) T {
-	if now-l.calls[0].since < MaxWait/2 {
+	if !l.Late(now) {
 		return l.removeOldest()
 	}
 	last := len(l.calls) - 1

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
 )
@@ -22,6 +23,9 @@ const (
 	applyPause     = 10 * time.Millisecond
 	smallTaskBytes = 4 << 10
 )
+
+// This fails to compile if a secondary that gives way could become too stale to read.
+const _ = uint64(replica.MaxStaleness - 2*flow.SecondaryLag - 3*beatInterval)
 
 // group is a copy, with its state machine and what the node has in hand for it.
 type group struct {

@@ -92,8 +92,8 @@ func (w *writer) releaseWaiting(t instant) {
 				w.add(t, c.writeCall, c.encoded)
 			}
 		}
-		q.Backlogged = !q.waiting.Empty()
-		if !q.Backlogged && len(q.refused) == 0 {
+		q.Backlogged = q.waiting.Late(t)
+		if q.waiting.Empty() && len(q.refused) == 0 {
 			q.window.Relax(t)
 		}
 	}

@@ -161,8 +161,8 @@ func (l *crowdClient) progress() {
 		for !k.waiting.Empty() && k.window.Fullness() < 1 {
 			l.gather(k.waiting.Next(now))
 		}
-		k.queue.Backlogged = !k.waiting.Empty()
-		if !k.queue.Backlogged && len(k.refused) == 0 {
+		k.queue.Backlogged = k.waiting.Late(now)
+		if k.waiting.Empty() && len(k.refused) == 0 {
 			k.window.Relax(now)
 		}
 	}
