@@ -18,6 +18,8 @@ const (
 	// A backlog of many megabytes, as after a restart, gets turns in proportion to its
 	// size. With equal ones the busiest shard would finish long after the others, alone.
 	turnsPerBacklog, maxTaskBytes = 256, 256 << 10
+	// On a node that leads no shard nobody waits behind a turn, and long ones find more of their state in the cache.
+	turnsPerReplay, maxReplayBytes = 16, 2 << 20
 	// applyPause is the least time between a secondary's small tasks. Checks that
 	// save their events make an entry of nearly every update.
 	applyPause     = 10 * time.Millisecond
@@ -168,8 +170,15 @@ func (h *Host) wantsTask(g *group) bool {
 	return h.now.Mono >= g.applyAt || h.upkeep.next == g || g.copy.Awaited() || !g.copy.Follows(smallTaskBytes)
 }
 
+func (h *Host) leadsAShard() bool {
+	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.id != shardmap.Catalog && g.view != nil && g.view.Leads })
+}
+
 func (h *Host) startTask(g *group) {
 	t, limit := g.task, min(max(g.copy.Backlog()/turnsPerBacklog, taskBytes), maxTaskBytes)
+	if long := min(g.copy.Backlog()/turnsPerReplay, maxReplayBytes); long > limit && !h.leadsAShard() {
+		limit = long
+	}
 	t.Entries, t.Tokens, t.Cut = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
 	if h.upkeep.next == g {
 		_, applied, _, _ := g.copy.Indexes()

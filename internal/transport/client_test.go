@@ -54,6 +54,9 @@ func TestDialNeedsOnlyOneLiveAddress(t *testing.T) {
 }
 
 func TestConnectionsAreMadeOnDemandAndClosedWhenIdle(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 1000, shards: 1000})
 	client := f.dial(t, transport.Config{IdleTimeout: 200 * time.Millisecond})

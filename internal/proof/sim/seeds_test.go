@@ -72,6 +72,9 @@ func TestReplay(t *testing.T) {
 }
 
 func TestSeedReplaysAlike(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for seed := uint64(1); seed <= 2*storySeeds; seed++ {
 		first, second := sha256.New(), sha256.New()
 		_, firstErr := Run(seed, first)
