@@ -66,6 +66,21 @@ A second round, with one node on 6 cores and 3.0 GB of log, once each:
 With equal turns the busiest shards had run alone for the last 3 s. Of the rest, 1.6 s is opening the log on one core,
 and the engine takes about 560 ns an update with every core busy. So 8 cores would still need about 9 s. On three nodes, they took 9.5.
 
+A third round began with a profile of 2.4 GB: the engine took 74% of 38 s of CPU, with no function above 4%, reading entries back
+14%, and the sweeper 5%, because a replaying node writes no log and so looked idle. With the engine faster, mapping the segments had become
+worth building. The runs below restart one node, with 192 shards and 2.97 GB of log in the page cache, on 8 cores of a machine whose other cores
+were busy. They time `/readyz` from the process's start, three times each.
+
+| | ready after | of that, opening the log | CPU |
+| --- | --- | --- | --- |
+| before | 8.4 to 10.3 s | 1.2 to 1.6 s | 47 to 57 s |
+| segments mapped and verified side by side; no eager sweeping during a replay | 6.9 to 9.0 s | 0.7 to 0.8 s | 41 to 48 s |
+| and turns of up to 2 MiB while the node leads no shard | 6.1 to 6.7 s | 0.7 s | 40 to 43 s |
+
+The mapped log counts as resident memory until the node is ready, though the kernel can drop it. Turns of 8 MiB, tried on a far busier machine, saved
+little more CPU and took 450 MiB more memory. 5 s is still missed: 40 s of CPU can't take less on 8 cores. What is left to gain is in the engine, where
+sizing each shard's index of IDs once, from its backlog, would save about 5%.
+
 What bounds a restart in practice is the tail's default: half the size of the state, and at most 2 GiB. Copies take turns at
 checkpoints, so on average half of the tail is left to apply. The price is that checkpoints write up to twice the log's
 bytes.

@@ -62,9 +62,14 @@ func onSmallDisks(t *testing.T, options *dev.Options, mibs int) (disks []string)
 func (s *subject) keepFull(disks []string) (stop func()) {
 	ctx, cancel := context.WithCancel(s.Context())
 	var fillers sync.WaitGroup
+	// A disk that filled long before the others would rightly leave its node behind, so all but the end is taken first.
+	for _, root := range disks {
+		free, err := disk.OS.Free(root)
+		s.must(errors.Join(err, disk.OS.Allocate(filepath.Join(root, "runaway"), max(free-48*mib, 0))))
+	}
 	for _, root := range disks {
 		path := filepath.Join(root, "runaway")
-		file, err := os.Create(path)
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		s.must(err)
 		fillers.Go(func() {
 			for block := make([]byte, mib); ctx.Err() == nil; {
