@@ -60,6 +60,9 @@ const (
 	patience = 30 * time.Second
 )
 
+// Lately returns the default target, for another to build on.
+func Lately() Target { return latelyTarget{} }
+
 type latelyTarget struct{ overHTTP, named bool }
 
 func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workload, calls load.Calls) (load.Store, error) {

@@ -86,8 +86,7 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 		kgo.MetadataMinAge(beatGap / 2), kgo.RecordDeliveryTimeout(patience), kgo.ProducerLinger(0), kgo.ProducerBatchMaxBytes(largestBatch),
 	})...)
 	if err != nil {
-		s.cluster.Close()
-		return nil, err
+		return nil, errors.Join(err, s.cluster.Close())
 	}
 	defer func() {
 		if err != nil {
@@ -119,7 +118,7 @@ func (p pinned) Codec() *codec.Codec { return p.codec }
 
 func (s *session) close() {
 	s.brokers.client.Close()
-	s.cluster.Close()
+	_ = s.cluster.Close() // nothing is under way
 }
 
 func (s *session) register(ctx context.Context) (err error) {

@@ -335,8 +335,11 @@ func (s *stream) restoreAndWait() {
 	s.check(false)
 	s.pass(12 * minute)
 	s.catchUp()
-	if hasGap := s.hasLoss(codec.GapRestore); hasGap == s.settings.CarriesAll && (!hasGap || !(s.mayLose || hadGap)) {
-		s.t.Fatalf("the restore's gap is open: %v; the stream carries all events: %v", hasGap, s.settings.CarriesAll)
+	switch open := s.hasLoss(codec.GapRestore); {
+	case !open && !s.settings.CarriesAll:
+		s.t.Fatal("a stream that may lack events has closed the restore's gap")
+	case open && s.settings.CarriesAll && !s.mayLose && !hadGap:
+		s.t.Fatal("the restore's gap stays open")
 	}
 }
 
