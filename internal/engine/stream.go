@@ -29,6 +29,9 @@ type streams struct {
 // the rest is for records whose producers' timestamps are out of order.
 const maxStreamLateness = 2 * maxLateness
 
+// maxBacklogLead is how far ahead of the slowest partition the backlog takes IDs.
+const maxBacklogLead = 2 * maxLateness
+
 // StreamsReached returns the time up to which the shard has taken all its streams, or 0 if it has none.
 func (s *Shard) StreamsReached() int64 { return s.reached.Load() }
 
@@ -164,7 +167,8 @@ func (st *store) recoverByStreams() {
 
 func (st *store) describeStreams(now int64) *codec.Streams {
 	s := &st.streams
-	return &codec.Streams{Now: max(now, st.stamp), Forgotten: st.forgottenUpTo(), Crowded: s.backlog.len() > s.heldIDs/4, Streams: s.list}
+	crowded := st.ids.len()+s.backlog.len() > s.heldIDs/4
+	return &codec.Streams{Now: max(now, st.stamp), Forgotten: st.forgottenUpTo(), Crowded: crowded, Streams: s.list}
 }
 
 func (s *streams) rewind(stamp int64) {

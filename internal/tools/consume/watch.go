@@ -11,7 +11,7 @@ const (
 	// beatGap is how often every shard hears how far every partition has come, even with no event for it.
 	beatGap = time.Second
 	// While the shards are crowded with IDs, a partition that is catching up waits if it is maxLead, in milliseconds,
-	// ahead of its stream's slowest. Beats then come sooner, since each moves the slowest on by that much at most.
+	// ahead of its stream's slowest. Beats then come sooner, since they are what lets it go on.
 	maxLead        = 2 * 60_000
 	alignedBeatGap = beatGap / 10
 )

@@ -252,13 +252,7 @@ func (s *stream) catchUp() {
 		for number, log := range s.logs {
 			s.must(s.read(c, number, len(log.records)))
 		}
-		for shard := range s.copies {
-			for more := true; more; {
-				var err error
-				more, err = c.Flush(s.t.Context(), shard)
-				s.must(err)
-			}
-		}
+		s.flushAll(c)
 	}
 	s.t.Logf("%d: caught up", s.now)
 	s.behind = false

@@ -212,7 +212,7 @@ func (k Kind) FromConsumer() bool { return k == KindStream || k == KindAdvanceSt
 func IsCurrent(command []byte) bool {
 	var b Batch
 	kind := KindOf(command)
-	return kind == KindLive || kind == KindAdvanceStream || (kind == KindStream && b.Open(command) && len(b.Progress) > 0 && b.Progress[0]&flagBehind == 0)
+	return kind == KindLive || (kind == KindStream && b.Open(command) && len(b.Progress) > 0 && b.Progress[0]&flagBehind == 0)
 }
 
 // Streams is the answer to InspectStreams.
@@ -220,7 +220,7 @@ type Streams struct {
 	Now int64
 	// Forgotten is the latest event time at which the shard has taken an update whose ID it doesn't know.
 	Forgotten int64
-	// Crowded says that IDs are piling up because some partitions are read ahead of others.
+	// Crowded says that the shard has little room for the IDs of partitions that are read ahead of others.
 	Crowded bool
 	Streams []Stream
 }

@@ -1,0 +1,147 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func steadyStream(t *testing.T, heldIDs uint64) *stream {
+	w := newWorld(t, 2) // whose cards keep their count for 5 hours
+	w.unsteady = false
+	s := newStream(w, false, false)
+	s.settings.HeldIDs = heldIDs
+	s.catchUp()
+	return s
+}
+
+func (s *stream) mostIDs() (most int64) {
+	for _, copies := range s.copies {
+		most = max(most, copies[0].Stats().IDs)
+	}
+	return most
+}
+
+func (s *stream) flushAll(c *consumer) {
+	for shard := range s.copies {
+		for more := true; more; {
+			var err error
+			more, err = c.Flush(s.t.Context(), shard)
+			s.must(err)
+		}
+	}
+}
+
+func TestAnEventThatACheckSavedADayEarlierCountsOnce(t *testing.T) {
+	s := steadyStream(t, 1000)
+	p := payment{id: "checked", time: s.now, card: "c1"}
+	s.live(p)
+	s.produce(jsonOf(p), s.now)
+	s.pass(4 * hour)
+	s.want("c1", "count", 5*hour, 1)
+	s.pass(20 * hour)
+	s.catchUp() // which fails on a dead letter
+	if s.pass(second); s.mostIDs() != 0 {
+		t.Errorf("%d IDs are kept after the stream has passed them", s.mostIDs())
+	}
+}
+
+func TestPastItsBoundAStreamsEventsAreDeadLettersAndAnswersSaySo(t *testing.T) {
+	const bound = 20
+	s := steadyStream(t, bound)
+	for i := range 200 {
+		p := payment{id: fmt.Sprint(i), time: s.now, card: "c1"}
+		s.live(p)
+		s.produce(jsonOf(p), s.now)
+		if s.pass(minute); s.mostIDs() > bound+12 {
+			t.Fatalf("%d IDs are kept", s.mostIDs())
+		}
+	}
+	s.mayLose = true
+	s.catchUp()
+	s.want("c1", "count", 5*hour, "200?")
+	s.want("c1", "count", 15*minute, 15)
+	if len(s.buried) < 200-bound-12 {
+		t.Errorf("only %d dead letters", len(s.buried))
+	}
+}
+
+// A quiet partition is read to its end at once, while a busy one takes longer than IDs are remembered.
+func TestALongBacklogNeedsFewIDs(t *testing.T) {
+	const perMinute, minutes, bound = 60, 240, 1000
+	s := steadyStream(t, bound)
+	add := func(number int, id string) {
+		log := &s.logs[number]
+		value := jsonOf(payment{id: id, time: s.now, card: "c1"})
+		log.records = append(log.records, &kgo.Record{Value: []byte(value), Timestamp: time.UnixMilli(s.now), Offset: log.end})
+		log.end++
+	}
+	for m := range minutes {
+		add(1, fmt.Sprint("quiet", m))
+		for i := range perMinute {
+			add(0, fmt.Sprint(m, "/", i))
+			s.now += second
+		}
+		add(0, fmt.Sprint("quiet", m)) // a resend, a minute later and in another partition
+	}
+	s.now += 15 * minute
+	c := s.start()
+	s.must(s.read(c, 1, minutes))
+	for c.next[0] < s.logs[0].end {
+		s.must(s.read(c, 0, 2*perMinute))
+		s.flushAll(c)
+		if s.pass(20 * second); s.mostIDs() > 2*bound {
+			t.Fatalf("%d IDs are kept", s.mostIDs())
+		}
+	}
+	s.catchUp()
+	s.want("c1", "count", 5*hour, minutes*(perMinute+1))
+}
+
+func TestAStreamsCommandMustJoinWhatTheShardHas(t *testing.T) {
+	s := steadyStream(t, 1000)
+	id := s.copies[0][0].Streams()[0].ID
+	advance := func(stream uint64, partition int, from, to int64) codec.Outcome {
+		var b codec.Builder
+		stretch := codec.Stretch{Partition: partition, From: from, To: codec.Position{Offset: to, Clock: s.now + day}}
+		return s.apply(0, b.AppendStream(nil, &codec.Progress{Stream: stream, Stretches: []codec.Stretch{stretch}}))[0]
+	}
+	got := fmt.Sprint(advance(id, 0, 5, 9), advance(id+1, 0, 0, 9), advance(id, 2, 0, 9), advance(id, 0, 0, 5), advance(id, 0, 0, 2), advance(id, 0, 5, 9))
+	if want := "overtaken overtaken overtaken saved saved saved"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	if p := s.copies[0][0].Streams()[0].Partitions[0]; p.Offset != 9 || p.Clock != s.now {
+		t.Errorf("the partition is at %+v", p)
+	}
+}
+
+// Any change to one byte of a stream's commands must leave the copies alike, and able to load their own snapshots.
+func TestDamagedStreamCommandsDoNoHarm(t *testing.T) {
+	s := steadyStream(t, 1000)
+	held := s.copies[0][0].Streams()[0]
+	var b codec.Builder
+	b.ResetLive(s.codec)
+	progress := codec.Progress{Stream: held.ID, Stretches: []codec.Stretch{{To: codec.Position{Offset: 9}, Lost: codec.Period{From: s.now - hour, To: s.now}}}}
+	commands := [][]byte{b.AppendStream(nil, &progress), codec.OpenStream(&held, 0)}
+	for i := range int64(6) {
+		event := payment{id: fmt.Sprint(i), time: s.now - i*4*minute, card: fmt.Sprint("c", i)}.event()
+		updates, _, _, _ := s.codec.NewEncoder().Append(nil, nil, &event)
+		b.Add(updates[0].Data)
+		progress.Offsets, progress.Stretches[0].Updates = append(progress.Offsets, i), int(i+1)
+	}
+	for _, command := range append(commands, b.AppendStream(nil, &progress)) {
+		for i := 1; i < len(command); i++ {
+			for _, flipped := range []byte{1, 0x40, 0x80, 0xff} {
+				if command[i] ^= flipped; codec.Validate(command) == nil {
+					s.apply(0, command)
+					s.failOver(0)
+				}
+				command[i] ^= flipped
+			}
+		}
+	}
+}
