@@ -35,7 +35,7 @@ def query(source: str, with_sequence: bool) -> str:
     return f"""
         WITH events AS MATERIALIZED (FROM {source}),
         payment AS (
-            SELECT id, time,
+            SELECT id::VARCHAR AS id, time,
                 count(*) {window("card_id", MINUTE, SECOND)} AS attempts_1m,
                 count(*) {window("card_id", HOUR, SECOND)} AS attempts_1h,
                 coalesce(sum(amount) FILTER (outcome = 'ok') {window("card_id", 6 * HOUR, MINUTE)}, 0)::BIGINT AS spend_6h,

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/cpu"
 )
 
 // shuffle is an external sort into numbered partitions. Each writer fills a buffer, sorts it, and appends it to a file
@@ -85,6 +87,8 @@ type shuffleWriter struct {
 
 	entries []sortEntry
 	sorted  []byte
+
+	_ cpu.CacheLinePad // writers are made together, and used on different cores
 }
 
 type sortEntry struct {

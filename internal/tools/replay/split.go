@@ -17,9 +17,10 @@ import (
 )
 
 // groupRows is about how many output rows one core joins at a time, and so the size of a Parquet row group.
-const groupRows = 1 << 16
+const groupRows = 1 << 15
 
-// splitter turns events into the records of shards, on one core.
+// splitter turns one batch of events into the records of shards. Each batch makes its own, on the core that uses it:
+// made together, their small buffers would share cache lines.
 type splitter struct {
 	*Replay
 	out         *shuffleWriter
@@ -48,9 +49,9 @@ type badRow struct {
 
 // split is the first stage.
 func (r *Replay) split(ctx context.Context, byShard, byRow *shuffle) error {
-	idle := make(chan *splitter, r.workers)
+	idle := make(chan *shuffleWriter, r.workers)
 	for range r.workers {
-		idle <- &splitter{Replay: r, out: byShard.newWriter(), encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
+		idle <- byShard.newWriter()
 	}
 	rows := byRow.newWriter()
 	if err := r.readSources(ctx, idle, rows); err != nil {
@@ -67,12 +68,12 @@ func (r *Replay) split(ctx context.Context, byShard, byRow *shuffle) error {
 	var group errgroup.Group
 	group.Go(rows.flush)
 	for range r.workers {
-		group.Go((<-idle).out.flush)
+		group.Go((<-idle).flush)
 	}
 	return group.Wait()
 }
 
-func (r *Replay) readSources(ctx context.Context, idle chan *splitter, rows *shuffleWriter) error {
+func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows *shuffleWriter) error {
 	var before, total int64
 	for _, source := range r.Sources {
 		total += source.Size
@@ -87,8 +88,8 @@ func (r *Replay) readSources(ctx context.Context, idle chan *splitter, rows *shu
 		progress := func() Progress { return Progress{"reading", start + reader.BytesRead(), total} }
 		r.stage.Store(&progress)
 		err = ingest.Read(ctx, reader, func(batch []ingest.Row) splitBatch {
-			s := <-idle
-			defer func() { idle <- s }()
+			s := &splitter{Replay: r, out: <-idle, encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
+			defer func() { idle <- s.out }()
 			return s.splitRows(batch, firstBatch)
 		}, func(batch splitBatch) error { return r.take(source.Name, batch, rows) })
 		if err != nil {
