@@ -57,6 +57,7 @@ checks:
     shops_2s:   {ask: card.shops, window: 2s, last: 2}
     first_here: {ask: card.shops, member: shop, seen: first}
     first_seen: {ask: card, seen: first}
+    last_seen:  {ask: card, seen: last, exclude_event: true}
     recent_1s:  {ask: card.recent, window: 1s}
     last_3:     {ask: card.recent, last: 3}
     payee_2s:   {ask: card.count, key: payee, window: 2s}
@@ -96,6 +97,7 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 		if err != nil {
 			status = string(result.Result.Err.Code)
 		}
+		asSaved := result.Answers
 		// Each shard reads the clock for itself. Nothing else writes, so ask again until their windows fit one moment.
 		for err == nil && (result.At.Before(arrival.Truncate(time.Millisecond)) || !isOfOneMoment(client.Schema(), &result)) {
 			if result, err = client.Check(ctx, api.Check{Name: "checkout", Event: &s.event, Save: api.SaveNo}); err != nil {
@@ -104,6 +106,8 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 		}
 		if err == nil {
 			arrival = result.At
+			excluding := slices.Index(result.Names, "last_seen") // only the check that saved the event could leave it out
+			result.Answers[excluding] = asSaved[excluding]
 		}
 		s.arrival = arrival
 		if s.event.Fields[0].Value.Text() == "payment" {

@@ -1,0 +1,64 @@
+# Training data from the engine that serves
+
+**Today:** `lately replay` encodes events as a client would, sorts the updates and queries by shard and arrival on disk,
+runs the real engine over one shard at a time, and sorts the answers back into rows. The figures are in
+[docs/replay.md](../docs/replay.md#speed).
+
+## The problem
+
+A model must be trained on what the live check would have said. A second definition of the features drifts from the
+first: a careful copy of one counter in SQL differed from the served value in 61% of rows when a fifth of the events were
+late. The aims were no differing row, 2 million events a second on 8 cores, twice DuckDB's speed, and input larger than
+memory. The first and the last are met. The speed is missed by half, and DuckDB is beaten twice over only when the check
+has a list.
+
+## Options
+
+Only the last was built; the others were reasoned about.
+
+| option | why not |
+| --- | --- |
+| A special-purpose evaluator: sort by key and slide a window | Surely the fastest, and exactly the second definition that must not exist. Lateness, duplicates, `max_members` and the rounding of float sums would all be written twice. |
+| A local cluster with a fake clock | It pays for a log, sockets and replication, to get the same answers from the same engine. |
+| One sort by time, and all shards live in memory | One sort fewer, but memory is that of a whole copy of the cluster's state, and one goroutine must merge and deal out every event. |
+| **Sort by shard, replay a shard at a time, sort the answers by row** | Two sorts, but they are one piece of code. No stage has a serial merge. |
+
+The engine made this easy: it has no clock, and an entry's stamp is its "now". Each update is an entry of its own, stamped
+with its event's arrival. Ten times the events and accounts took 9.2 times as long, and 12% more memory.
+
+Rows come out in the input's order and not in that of time. A row's group is then known while the file is read, so the
+second sort needs no sampling, and the output lines up with its source.
+
+A rejected event keeps its row, without values and with a status. Dropping it would hide how many checks fail live.
+
+## The test against a live cluster
+
+The hard part is the clock. Each shard reads its own, so one check has up to three moments a fraction of a millisecond
+apart, and a bucket's edge can fall between them. Leaving such rows out would have excused real errors too. Instead the
+test asks again, without saving, until all the windows fit the moment that the reply gives, and takes that as the arrival.
+Nothing else writes meanwhile, so the answer is as good as the first. Buckets are 100 ms, so windows move on many times.
+
+The test stays minutes away from the limits of lateness, since only a shard knows an entry's stamp. A table test covers the
+limit of lateness to the millisecond.
+
+The benchmark is a second, independent check: DuckDB's window functions gave the same 7.5 million rows.
+
+## Where the time goes
+
+On one core, 5 million events took 26.7 s: 7.7 s to read and split, 9.6 s in the second stage, and 9.5 s to write. The
+profile is flat.
+
+- The second stage costs about 650 ns for each update or query. A node applies groups of 64 updates. Here every query ends
+  a group, and every update has its own stamp.
+- Writing is nearly all the list of 50 items, at up to 250 Parquet values a row, which the library takes one by one.
+  Encoding those pages by hand is the largest gain left. I kept the library.
+
+| tried | result |
+| --- | --- |
+| Binding each event once, 256 shards for 512, and no page statistics inside lists | kept; with the next line, CPU went from 45 to 36 s |
+| Each batch makes its own encoder | kept. Splitting took 13 s of CPU on 8 cores and 7.7 s on one. I suspected buffers that shared cache lines; 41 s became 36 s, which is near the noise |
+| Sort buffers of 2, 4, 8 and 16 MiB a core | no difference in time that the noise let me see; 414, 502, 492 and 672 MiB of memory, in runs that also varied the next line. 8 is kept, for longer runs |
+| zstd, dictionaries, smaller pages | files of 150, 178 and 244 MiB against 227, none of them faster. Snappy and plain values are kept |
+
+All of this was timed on a busy machine, where one binary varied by a factor of two from run to run. Only the comparison
+with DuckDB, which alternates the two, is fair to within about a tenth.
