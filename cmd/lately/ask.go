@@ -87,14 +87,16 @@ A key of several fields takes an argument for each.`,
 
 // splitKey takes an entity type and its key from the front of args.
 func splitKey(s *schema.Schema, args []string) (entity *schema.Entity, key, rest []string, err error) {
-	if entity = s.Entity(args[0]); entity == nil {
+	entity = s.Entity(args[0])
+	if entity == nil {
 		var names []string
 		for _, e := range s.Entities {
 			names = append(names, e.Name)
 		}
 		return nil, nil, nil, fmt.Errorf("the schema has no entity type %s; it has %s", api.Quote(args[0]), strings.Join(names, ", "))
 	}
-	if args = args[1:]; len(args) < len(entity.Key) {
+	args = args[1:]
+	if len(args) < len(entity.Key) {
 		return nil, nil, nil, fmt.Errorf("the key of a %s has %d parts: give each as an argument", entity.Name, len(entity.Key))
 	}
 	return entity, args[:len(entity.Key)], args[len(entity.Key):], nil
@@ -114,13 +116,15 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 		c.window = rest[1]
 	}
 	if c.window != "" {
-		if q.Window, err = api.ParseDuration(c.window); err != nil {
+		q.Window, err = api.ParseDuration(c.window)
+		if err != nil {
 			return check, false, fmt.Errorf("window: %w", err)
 		}
 	}
 	q.Since, q.Until = c.since, c.until
 	if c.ago != "" {
-		if q.Ago, err = api.ParseDuration(c.ago); err != nil {
+		q.Ago, err = api.ParseDuration(c.ago)
+		if err != nil {
 			return check, false, fmt.Errorf("--ago: %w", err)
 		}
 	}
@@ -147,7 +151,8 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 	for i := range entity.Objects {
 		object := &entity.Objects[i]
 		each := q
-		if each.Object = object.Name; q.Window == 0 || q.Window > keepOf(object) {
+		each.Object = object.Name
+		if q.Window == 0 || q.Window > keepOf(object) {
 			each.Window = keepOf(object) // the table shows each row's window
 		}
 		check.Questions = append(check.Questions, each)

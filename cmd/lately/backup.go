@@ -29,7 +29,8 @@ every write that was acknowledged before it began.`,
 		defer cluster.Close()
 		progress, line := showShards(cmd, "copying")
 		m, err := backup.Create(cmd.Context(), cluster, args[0], progress)
-		if line.stop(); err != nil {
+		line.stop()
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Backed up %s to %s in %.1fs.\n", describeBackup(m), args[0], m.Finished.Sub(m.Started).Seconds())
@@ -61,7 +62,8 @@ Events after the backup are missing, so every window that reaches them answers
 		}
 		progress, line := showShards(cmd, "checking")
 		m, err := backup.Check(ctx, dir, progress)
-		if line.stop(); err != nil {
+		line.stop()
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "%s is whole: %s, as of %s.\n", dir, describeBackup(m), m.Started.Format(time.RFC3339))
@@ -70,7 +72,8 @@ Events after the backup are missing, so every window that reaches them answers
 		}
 		progress, line = showShards(cmd, "loading")
 		err = backup.Restore(ctx, config, dir, m, progress)
-		if line.stop(); err != nil {
+		line.stop()
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "Restored to %s. Repeat any erasure, import or repair that was made after the backup began.\n", countOf(len(config.Addrs), "node"))

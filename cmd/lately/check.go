@@ -106,7 +106,8 @@ func namedCheck(name string, event []string, save string) (api.Check, error) {
 	}
 	// As a request's body, so that an event which isn't saved needs no id and time here either.
 	request, invalid := new(apijson.Room).DecodeCheck(fmt.Appendf(nil, `{"save": %q, "event": %s}`, save, event[0]), name)
-	if invalid = cmp.Or(invalid, request.EventErr); invalid != nil {
+	invalid = cmp.Or(invalid, request.EventErr)
+	if invalid != nil {
 		return api.Check{}, invalid
 	}
 	return request.Check, nil

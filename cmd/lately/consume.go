@@ -95,14 +95,17 @@ func (c *consumeCommand) configure() (err error) {
 	case c.start == "now":
 		config.Start = time.Now()
 	case c.start != "":
-		if config.Start, err = api.ParseTime(c.start); err != nil {
+		config.Start, err = api.ParseTime(c.start)
+		if err != nil {
 			return fmt.Errorf("--start: %w", err)
 		}
 	}
-	if config.IDMemory, err = humanize.ParseBytes(c.idMemory); err != nil || config.IDMemory < 1<<20 {
+	config.IDMemory, err = humanize.ParseBytes(c.idMemory)
+	if err != nil || config.IDMemory < 1<<20 {
 		return errors.New("--id-memory: must be a size of at least 1MiB")
 	}
-	if config.Kafka, err = c.kafka.options(); err != nil {
+	config.Kafka, err = c.kafka.options()
+	if err != nil {
 		return err
 	}
 	config.Registry, err = c.kafka.schemaRegistry()

@@ -45,7 +45,8 @@ them, and start it again with its argv.`,
 			var wanted *schema.Schema
 			if schemaPath != "" {
 				var err error
-				if wanted, options.Schema, err = loadSchema(schemaPath); err != nil {
+				wanted, options.Schema, err = loadSchema(schemaPath)
+				if err != nil {
 					return err
 				}
 			}

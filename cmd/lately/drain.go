@@ -47,7 +47,8 @@ this command is interrupted. A plain restart needs no drain.`,
 			fmt.Fprintf(out, "%s may hold copies again.\n", health.List(names))
 			return nil
 		}
-		if cluster, err = orderDrain(ctx, cluster, names); err != nil || noWait {
+		cluster, err = orderDrain(ctx, cluster, names)
+		if err != nil || noWait {
 			return err
 		}
 		if err := awaitDrained(ctx, out, cluster, names); err != nil {
@@ -115,7 +116,8 @@ func awaitDrained(ctx context.Context, out io.Writer, cluster *admin.Client, nam
 		held := 0
 		for _, name := range names {
 			n, _ := m.NodeNamed(name)
-			if held += m.Held(n.ID); n.State == shardmap.Active && time.Since(moved) > drainProgress {
+			held += m.Held(n.ID)
+			if n.State == shardmap.Active && time.Since(moved) > drainProgress {
 				return fmt.Errorf("the drain of %s was undone", name)
 			}
 		}

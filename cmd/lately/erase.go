@@ -91,7 +91,8 @@ func keysToErase(s *schema.Schema, args []string, path string) (*schema.Entity, 
 	file := os.Stdin
 	if path != "-" {
 		var err error
-		if file, err = os.Open(path); err != nil {
+		file, err = os.Open(path)
+		if err != nil {
 			return nil, nil, err
 		}
 		defer file.Close()

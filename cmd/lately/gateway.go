@@ -71,7 +71,8 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 		}
 		browsers := new(security.BrowserGuard)
 		if clusterTLS == nil && flags.certFile == "" {
-			if browsers, err = security.NewBrowserGuard(listener.Addr(), append(flags.allowedHosts, flags.listen)...); err != nil {
+			browsers, err = security.NewBrowserGuard(listener.Addr(), append(flags.allowedHosts, flags.listen)...)
+			if err != nil {
 				return err
 			}
 		}
@@ -94,7 +95,8 @@ func (f gatewayFlags) open(clusterIsSecure bool) (net.Listener, error) {
 	}
 	var config *tls.Config
 	if f.certFile != "" {
-		if config, err = security.GatewayTLS(f.certFile, f.keyFile); err != nil {
+		config, err = security.GatewayTLS(f.certFile, f.keyFile)
+		if err != nil {
 			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}

@@ -55,7 +55,8 @@ Nothing changes until you confirm. If this command is interrupted, run it again.
 			return errors.New("nothing was changed; --vouch goes ahead")
 		}
 
-		if plan, err = giveUp(true); err != nil {
+		plan, err = giveUp(true)
+		if err != nil {
 			return fmt.Errorf("%w; run it again", err)
 		}
 		if plan.Revived != nil {

@@ -42,7 +42,8 @@ node with a new disk. It logs JSON lines to standard error.`,
 			config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level, ReplaceAttr: spellDurations}))
 			if config.MemoryBudget == 0 {
 				var err error
-				if config.MemoryBudget, err = node.DefaultMemoryBudget(); err != nil {
+				config.MemoryBudget, err = node.DefaultMemoryBudget()
+				if err != nil {
 					return err
 				}
 			}

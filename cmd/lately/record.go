@@ -41,7 +41,8 @@ minutes old, use "lately import".`,
 		var events []api.Event
 		if !fromStdin {
 			var err error
-			if events, err = parseEvents(args); err != nil {
+			events, err = parseEvents(args)
+			if err != nil {
 				return err
 			}
 		}
@@ -91,7 +92,8 @@ func parseAssignments(args []string) (event api.Event, err error) {
 		case name == "id":
 			event.ID = value
 		case name == "time":
-			if event.Time, err = api.ParseTime(value); err != nil {
+			event.Time, err = api.ParseTime(value)
+			if err != nil {
 				return event, fmt.Errorf("time: %w", err)
 			}
 		default:

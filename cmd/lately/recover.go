@@ -110,7 +110,8 @@ func printRecoveries(out io.Writer, recoveries []admin.Recovery) {
 	if recoveries[len(recoveries)-1].Shard != shardmap.Catalog {
 		fmt.Fprintln(out, `In these shards, every window that begins before a minute from now will answer "complete": false.`)
 	}
-	if slices.Sort(givenUp); len(givenUp) > 0 {
+	slices.Sort(givenUp)
+	if len(givenUp) > 0 {
 		fmt.Fprintf(out, "This gives up the copies on %s. A node that can still come back loses nothing: wait for it.\n"+
 			"One that is running but cut off must be stopped first, or two primaries could serve one shard.\n", health.List(slices.Compact(givenUp)))
 	}

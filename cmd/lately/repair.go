@@ -46,7 +46,8 @@ interrupted, run it again.`,
 		}
 		return files.run(cmd, paths, "loaded", func(ctx context.Context, job *history.Job) (_ history.Report, err error) {
 			options.Written = files.written
-			if options.Keys, err = splitKeys(files.schema.Entity(options.Entity), keys); err != nil {
+			options.Keys, err = splitKeys(files.schema.Entity(options.Entity), keys)
+			if err != nil {
 				return history.Report{}, err
 			}
 			return job.Repair(ctx, options)
@@ -60,7 +61,8 @@ func splitKeys(entity *schema.Entity, keys []string) (split [][]string, err erro
 	for _, key := range keys {
 		parts := []string{key}
 		if entity != nil && len(entity.Key) > 1 {
-			if parts, err = csv.NewReader(strings.NewReader(key)).Read(); err != nil {
+			parts, err = csv.NewReader(strings.NewReader(key)).Read()
+			if err != nil {
 				return nil, fmt.Errorf("--key %q: %w", key, err)
 			}
 		}

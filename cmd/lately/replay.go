@@ -60,7 +60,8 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	if c.options.Schema, err = schema.Parse(text); err != nil {
+	c.options.Schema, err = schema.Parse(text)
+	if err != nil {
 		return fmt.Errorf("%s: %w", c.schemaPath, err)
 	}
 	if i := slices.IndexFunc(paths, c.isOutput); i >= 0 {

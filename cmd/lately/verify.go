@@ -119,7 +119,8 @@ func checkVerifyMode(cmd *cobra.Command) error {
 
 func watchCluster(cmd *cobra.Command, conn *connection, options verify.WatchOptions, path string) (report *judge.Report, err error) {
 	options.Addrs, options.Token = conn.addrs(), conn.token()
-	if options.TLS, err = conn.tlsConfig(); err != nil {
+	options.TLS, err = conn.tlsConfig()
+	if err != nil {
 		return nil, err
 	}
 	if path != "" {

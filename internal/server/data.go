@@ -66,7 +66,8 @@ func (m *member) openData(ctx context.Context) error {
 func (d *dataCalls) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.closed = true; d.client != nil {
+	d.closed = true
+	if d.client != nil {
 		_ = d.client.Close() // nobody is left to tell
 	}
 }

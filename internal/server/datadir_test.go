@@ -63,7 +63,8 @@ func TestOnlyOtherNodesGroupsGoUnsaved(t *testing.T) {
 	} {
 		next := old.Clone()
 		next.Version++
-		if change(next); concerns(1, old, next) == (name == "others") {
+		change(next)
+		if concerns(1, old, next) == (name == "others") {
 			t.Errorf("%s: saved is %v", name, concerns(1, old, next))
 		}
 	}

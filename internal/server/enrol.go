@@ -141,7 +141,8 @@ func (e *enrolment) search(ctx context.Context) (m *shardmap.Map, err error) {
 		if e.expectsNews() {
 			break
 		}
-		if m, err = e.fetchMap(ctx, e.peers.At(addr), nil, 0); err != nil {
+		m, err = e.fetchMap(ctx, e.peers.At(addr), nil, 0)
+		if err != nil {
 			continue
 		}
 		if _, known := m.NodeNamed(e.self.Name); known {

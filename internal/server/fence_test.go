@@ -36,7 +36,8 @@ func newFencedNode(t *testing.T) *fencedNode {
 	n := &fencedNode{rulesFence: newRulesFence(dir, slog.New(slog.DiscardHandler)), t: t}
 	n.addr = listen(t, func(w http.ResponseWriter, r *http.Request) {
 		hello, err := wire.ParseHello(r)
-		if err = errors.Join(err, n.accept(w, hello, echo)); err != nil {
+		err = errors.Join(err, n.accept(w, hello, echo))
+		if err != nil {
 			t.Error(err)
 		}
 	})

@@ -113,7 +113,8 @@ func TestShardsGoOnWithoutTheCatalog(t *testing.T) {
 		}
 		question := api.Question{Entity: "card", Key: card, Object: "attempts", Window: time.Hour}
 		result, err := newcomer.Check(c.ctx(), api.Check{Event: &event, Questions: []api.Question{question}})
-		if c.must(err); result.Answers[0].Value != c.rounds {
+		c.must(err)
+		if result.Answers[0].Value != c.rounds {
 			t.Errorf("without the catalog, %s has %d of %d events", card, result.Answers[0].Value, c.rounds)
 		}
 	}
@@ -148,7 +149,8 @@ func TestSchemaIsInForceWhenApplyReturns(t *testing.T) {
 	for i := range cards {
 		question := api.Question{Entity: "card", Key: fmt.Sprint("c", i), Object: "added", Window: time.Hour}
 		result, err := old.Check(c.ctx(), api.Check{Questions: []api.Question{question}})
-		if c.must(err); result.Answers[0].Value != 1 {
+		c.must(err)
+		if result.Answers[0].Value != 1 {
 			t.Errorf("the new object of card %d missed an event", i)
 		}
 	}

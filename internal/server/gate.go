@@ -58,10 +58,12 @@ func newGate(certsDir string, metrics prometheus.Registerer) (*gate, error) {
 		return g, nil
 	}
 	var err error
-	if g.credentials, err = security.Load(certsDir); err != nil {
+	g.credentials, err = security.Load(certsDir)
+	if err != nil {
 		return nil, fmt.Errorf("--certs: %w", err)
 	}
-	if g.firstTokens, err = g.credentials.FirstTokens(); err != nil {
+	g.firstTokens, err = g.credentials.FirstTokens()
+	if err != nil {
 		return nil, fmt.Errorf("--certs: %w", err)
 	}
 	g.setTokens(g.firstTokens)

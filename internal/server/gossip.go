@@ -101,7 +101,8 @@ func (m *member) clientMap(r *http.Request) (*shardmap.Delta, error) {
 	var since uint64
 	if text := r.URL.Query().Get("since"); text != "" {
 		var err error
-		if since, err = strconv.ParseUint(text, 10, 64); err != nil {
+		since, err = strconv.ParseUint(text, 10, 64)
+		if err != nil {
 			return nil, api.Errorf(api.CodeInvalid, "since: must be a version of the map")
 		}
 	}

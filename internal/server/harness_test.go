@@ -248,7 +248,8 @@ func (c *cluster) underLoad(change func()) {
 			if err == nil {
 				err = c.countsAreExact(ctx, client)
 			}
-			if cancel(); err != nil {
+			cancel()
+			if err != nil {
 				c.t.Errorf("under load: %v", err)
 				return
 			}

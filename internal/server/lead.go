@@ -86,7 +86,8 @@ func (m *member) peerSilence(_ *http.Request, r silenceReport) (struct{}, error)
 // lead runs a planner whenever this node is the catalog's primary.
 func (m *member) lead(ctx context.Context) {
 	for interval := planEvery; sleep(ctx, interval); {
-		if interval = planEvery; !m.latest.Load().Catalog.Holds(m.id) {
+		interval = planEvery
+		if !m.latest.Load().Catalog.Holds(m.id) {
 			interval = placement.ReportEvery
 		}
 		// An empty command gives a new catalog its map, and this node the catalog's.
@@ -155,7 +156,8 @@ func (m *member) surveyLoads(ctx context.Context) {
 		}
 		if n := nodes[turn%len(nodes)]; n.State != shardmap.Dead {
 			if answer := m.ask(ctx, n); answer != nil && !answer.Starting {
-				if every = loadEvery; answer.ReadsPerSecond+answer.UpdatesPerSecond == 0 {
+				every = loadEvery
+				if answer.ReadsPerSecond+answer.UpdatesPerSecond == 0 {
 					every = idleLoadEvery
 				}
 				m.leader.post(newsKey{n.ID, true}, func(p *placement.Planner) { p.ObserveLoad(n.ID, loadOf(answer)) })

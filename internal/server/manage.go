@@ -190,7 +190,8 @@ func (m *member) backup(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	stream := &patientWriter{ResponseWriter: w}
-	if err = m.node.Backup(r.Context(), shard, stream); err != nil && stream.started {
+	err = m.node.Backup(r.Context(), shard, stream)
+	if err != nil && stream.started {
 		m.log.Warn("a backup broke off", "shard", uint32(shard), "error", err)
 		panic(http.ErrAbortHandler)
 	}

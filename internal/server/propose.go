@@ -118,7 +118,8 @@ func (m *member) proposeHere(ctx context.Context, command catalog.Command) (cata
 	command.Seen = current.Version
 	reply, err := apply(command)
 	if err == nil && reply.Behind {
-		if _, err = apply(catalog.Command{Adopt: current}); err == nil {
+		_, err = apply(catalog.Command{Adopt: current})
+		if err == nil {
 			reply, err = apply(command)
 		}
 	}

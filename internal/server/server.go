@@ -109,7 +109,8 @@ func Run(ctx context.Context, config Config) error {
 	s.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	s.traffic = newCatalogTraffic(s.metrics)
 	var err error
-	if s.gate, err = newGate(config.CertsDir, s.metrics); err != nil {
+	s.gate, err = newGate(config.CertsDir, s.metrics)
+	if err != nil {
 		return err
 	}
 	listener, err := s.listen()
@@ -117,7 +118,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
-	if s.dir, err = openDataDir(config.Dir); err != nil {
+	s.dir, err = openDataDir(config.Dir)
+	if err != nil {
 		return err
 	}
 	defer s.dir.Close()
@@ -206,7 +208,8 @@ func (s *server) listen() (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if listener = (socket.Listener{Listener: listener}); credentials == nil {
+	listener = (socket.Listener{Listener: listener})
+	if credentials == nil {
 		return listener, nil
 	}
 	s.peerTLS = credentials.PeerTLS()
@@ -216,7 +219,8 @@ func (s *server) listen() (net.Listener, error) {
 // guard sets up the defences that need the node's names.
 func (s *server) guard(listening net.Addr) (err error) {
 	s.audit = audit.New(s.log)
-	if s.maxConnections, err = httpapi.MaxConnections(); err != nil {
+	s.maxConnections, err = httpapi.MaxConnections()
+	if err != nil {
 		return err
 	}
 	s.gate.connections = httpapi.NewConnections(s.maxConnections, s.log, s.metrics)
@@ -249,7 +253,8 @@ func (s *server) recall(listening net.Addr) (*identity, error) {
 	s.self = shardmap.Node{Name: c.Name, Addr: cmp.Or(c.Advertise, net.JoinHostPort(host, port)), Zone: c.Zone, Machine: c.Machine}
 	if saved != nil {
 		name := saved.Map.Name(saved.Self)
-		if s.self.Name = cmp.Or(c.Name, name); s.self.Name != name {
+		s.self.Name = cmp.Or(c.Name, name)
+		if s.self.Name != name {
 			return nil, fmt.Errorf("%s holds the data of node %s, not of %s", c.Dir, name, c.Name)
 		}
 		// A forgotten flag shouldn't set copies moving.

@@ -27,7 +27,8 @@ func (m *member) raiseRules(ctx context.Context) {
 		}
 		// A raised fence shows that a switch has begun, perhaps under an earlier primary.
 		if m.fence.required() < codec.NewestRules {
-			if holdout = m.findHoldout(ctx, holdout); holdout != 0 {
+			holdout = m.findHoldout(ctx, holdout)
+			if holdout != 0 {
 				continue
 			}
 		}

@@ -215,10 +215,12 @@ func ParseHello(r *http.Request) (Hello, error) {
 		return Hello{}, fmt.Errorf("%s must be 32 hexadecimal digits", headerCluster)
 	}
 	hello.Cluster = [16]byte(cluster)
-	if hello.From, err = nodeHeader(r, headerFrom); err != nil {
+	hello.From, err = nodeHeader(r, headerFrom)
+	if err != nil {
 		return Hello{}, err
 	}
-	if hello.To, err = nodeHeader(r, headerTo); err != nil {
+	hello.To, err = nodeHeader(r, headerTo)
+	if err != nil {
 		return Hello{}, err
 	}
 	return hello, nil

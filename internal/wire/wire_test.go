@@ -117,7 +117,8 @@ func FuzzMessages(f *testing.F) {
 			}
 			if q, err := ParseRequest(message); err == nil {
 				encoded, start := beginRequest(nil, q.Kind, message[1], q.Tag, q.Shard)
-				if encoded = EndFrame(append(encoded, q.Body...), start); q.Kind == KindWrite {
+				encoded = EndFrame(append(encoded, q.Body...), start)
+				if q.Kind == KindWrite {
 					encoded = AppendWrite(nil, Write{q.Tag, q.Shard, q.Urgent, q.Body, q.Query, q.ReplyWithin})
 				}
 				again, err := ParseRequest(encoded[PrefixBytes:])

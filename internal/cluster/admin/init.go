@@ -89,7 +89,8 @@ func (c *Client) Init(ctx context.Context, r InitRequest) (*shardmap.Map, error)
 	}
 	founders := make([]Identity, len(r.Addrs))
 	err := c.each(ctx, r.Addrs, func(ctx context.Context, i int, node *Client) (err error) {
-		if founders[i], err = node.awaitIdentity(ctx); err == nil && founders[i].Nonce == "" {
+		founders[i], err = node.awaitIdentity(ctx)
+		if err == nil && founders[i].Nonce == "" {
 			return ErrInitialised
 		}
 		return err

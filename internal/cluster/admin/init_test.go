@@ -42,7 +42,8 @@ func startFounders(t *testing.T, n, member int) *founders {
 				f.reserved.Add(1)
 			case "/v1/admin/init":
 				_, _ = io.Copy(io.Discard, r.Body)
-				if f.started.Add(1); f.reserved.Load() != int64(n) {
+				f.started.Add(1)
+				if f.reserved.Load() != int64(n) {
 					t.Errorf("node %d was started before all were reserved", i)
 				}
 			}

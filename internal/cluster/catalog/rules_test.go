@@ -27,7 +27,8 @@ func TestRulesOnlyRiseAndReachEveryMap(t *testing.T) {
 	// A recovery may bring a later version from a node that missed the switch.
 	missed := before.Clone()
 	missed.Version = h.Map().Version + 1
-	if h.run(Command{Adopt: missed}); h.Map().Version <= missed.Version || h.Map().Rules != codec.RulesV2 {
+	h.run(Command{Adopt: missed})
+	if h.Map().Version <= missed.Version || h.Map().Rules != codec.RulesV2 {
 		t.Errorf("after adopting it the map has version %d and rules %d", h.Map().Version, h.Map().Rules)
 	}
 }

@@ -55,7 +55,8 @@ func (s *State) Apply(command []byte, stamp int64) []byte {
 		reply.Jobs = s.jobs
 	default:
 		e := newEdit(s.current)
-		if reply.Err = e.apply(c); reply.Err == nil && e.changed {
+		reply.Err = e.apply(c)
+		if reply.Err == nil && e.changed {
 			s.current = e.Map
 		}
 	}
@@ -110,7 +111,8 @@ func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
 	if size > maxJobBytes {
 		return nil, api.Errorf(api.CodeTooLarge, "job: the catalog is full, with %d import jobs; send more chunks under one job", len(s.jobs))
 	}
-	if job.Recorded = time.UnixMilli(stamp).UTC(); job.Before.IsZero() {
+	job.Recorded = time.UnixMilli(stamp).UTC()
+	if job.Before.IsZero() {
 		job.Before = job.Recorded
 	}
 	job.Before = time.UnixMilli(job.Before.UnixMilli()).UTC()

@@ -93,7 +93,8 @@ func TestCatalogThatIsBehindTakesOnlyAMap(t *testing.T) {
 	newer := firstMap(t)
 	newer.Version = 9
 	c := join("d")
-	if c.Seen = newer.Version; !h.ignore(c).Behind {
+	c.Seen = newer.Version
+	if !h.ignore(c).Behind {
 		t.Error("a catalog that has lost changes took a command")
 	}
 	if version := h.accept(Command{Adopt: newer}).Version; version != 9+recoveryLeap || h.Map().Base != version {

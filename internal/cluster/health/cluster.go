@@ -191,7 +191,8 @@ func PlacementWarnings(m *shardmap.Map) []string {
 			places := make([]string, len(s.Want))
 			for i, id := range s.Want {
 				n, _ := m.Node(id)
-				if places[i] = domain.of(n); places[i] != "" && slices.Contains(places[:i], places[i]) {
+				places[i] = domain.of(n)
+				if places[i] != "" && slices.Contains(places[:i], places[i]) {
 					shared++
 					break
 				}

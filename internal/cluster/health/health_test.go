@@ -194,7 +194,8 @@ func TestHandoverIsNoOutage(t *testing.T) {
 	if got := len(survey.InDoubt()); got != 3 {
 		t.Errorf("%d nodes are to be asked again", got)
 	}
-	if survey.Amend(NewSurvey(after.m, after.answers, time.Unix(0, 0))); survey.Status().Condition != admin.Healthy {
+	survey.Amend(NewSurvey(after.m, after.answers, time.Unix(0, 0)))
+	if survey.Status().Condition != admin.Healthy {
 		t.Error(survey.Status().Notes)
 	}
 }

@@ -143,7 +143,8 @@ func (f *fleet) finishMoves(before *shardmap.Map) {
 		}
 		for _, to := range arriving {
 			f.copied++
-			if receiving[to]++; receiving[to] > maxTransfers {
+			receiving[to]++
+			if receiving[to] > maxTransfers {
 				f.t.Fatalf("node %d receives %d copies at once", to, receiving[to])
 			}
 		}
@@ -162,7 +163,8 @@ func (f *fleet) run(d time.Duration) {
 func (f *fleet) settle() int {
 	f.copied = 0
 	for quiet, steps := 0, 0; quiet < 10; steps++ {
-		if quiet++; f.step() {
+		quiet++
+		if f.step() {
 			quiet = 0
 		}
 		if steps > 2000 {

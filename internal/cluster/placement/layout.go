@@ -133,7 +133,8 @@ func (l *layout) share(s *site, peer, change int) {
 	l.cost -= l.peerCost(s)
 	s.peers += l.linkWeight[min(before+change, full)] - l.linkWeight[min(before, full)]
 	l.cost += l.peerCost(s)
-	if s.links[i].shards += change; s.links[i].shards == 0 {
+	s.links[i].shards += change
+	if s.links[i].shards == 0 {
 		s.links[i] = s.links[len(s.links)-1]
 		s.links = s.links[:len(s.links)-1]
 	}

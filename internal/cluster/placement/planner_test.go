@@ -96,7 +96,8 @@ func TestNewPlannerLeavesASettledFleetAlone(t *testing.T) {
 	f.settle()
 	version := f.state.Map().Version
 	f.newPlanner()
-	if f.settle(); f.state.Map().Version != version {
+	f.settle()
+	if f.state.Map().Version != version {
 		t.Errorf("the map went from version %d to %d", version, f.state.Map().Version)
 	}
 }
@@ -122,7 +123,8 @@ func TestDeadNodeIsReplacedAfterTheGracePeriod(t *testing.T) {
 	f := newFleet(t, 24, 192, inZones(3))
 	victim := f.state.Map().Catalog.Want[0]
 	f.kill(victim)
-	if f.run(grace - 2*tick); f.state.Map().Version != 1 {
+	f.run(grace - 2*tick)
+	if f.state.Map().Version != 1 {
 		t.Fatal("the map changed within the grace period")
 	}
 	before := f.state.Map()
@@ -194,7 +196,8 @@ func TestLostZoneStartsNoCopying(t *testing.T) {
 	for _, id := range zone[1:] {
 		delete(f.down, id)
 	}
-	if f.run(grace - 10*tick); f.state.Map().Version != 1 {
+	f.run(grace - 10*tick)
+	if f.state.Map().Version != 1 {
 		t.Fatal("the map changed during the outage, or right after it")
 	}
 	f.run(20 * tick)
@@ -228,7 +231,8 @@ func TestHotShardsNeighboursMoveAway(t *testing.T) {
 		f.planner.ObserveLoad(1, load)
 		f.settle()
 	}
-	if report(1500); f.state.Map().Version != 1 {
+	report(1500)
+	if f.state.Map().Version != 1 {
 		t.Fatal("noise moved a primary")
 	}
 	host := f.state.Map().Shards[5].Want[0]
@@ -257,7 +261,8 @@ func TestTrafficThatStartsAndStopsMakesNoShardHot(t *testing.T) {
 					load.Primaries = append(load.Primaries, ShardLoad{Shard: shardmap.ShardID(id), Rate: rate})
 				}
 			}
-			if f.planner.ObserveLoad(n.ID, load); f.step() {
+			f.planner.ObserveLoad(n.ID, load)
+			if f.step() {
 				t.Fatalf("the map changed when %s reported %v a second", n.Name, rate)
 			}
 		}

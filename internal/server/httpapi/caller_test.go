@@ -99,7 +99,8 @@ func (c caller) do(method, path, body string) reply {
 	}
 	defer response.Body.Close()
 	r := reply{t: c.t, status: response.StatusCode, header: response.Header}
-	if r.text, err = io.ReadAll(response.Body); err != nil {
+	r.text, err = io.ReadAll(response.Body)
+	if err != nil {
 		c.t.Fatal(err)
 	}
 	in := json.NewDecoder(bytes.NewReader(r.text))

@@ -86,7 +86,8 @@ func (x *exchange) check() *api.Error {
 	defer cancel()
 
 	var checked api.CheckResult
-	if err = request.EventErr; err != nil {
+	err = request.EventErr
+	if err != nil {
 		checked.Result = &api.Result{ID: request.Check.Event.ID, Status: api.Rejected, Err: err}
 	} else {
 		var failure error

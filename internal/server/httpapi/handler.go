@@ -166,10 +166,12 @@ func (x *exchange) serve(e endpoint) *api.Error {
 	}
 	defer giveBack()
 	x.client = client
-	if x.ctx, err = x.forwarding(); err != nil {
+	x.ctx, err = x.forwarding()
+	if err != nil {
 		return err
 	}
-	if err = e.serve(x); err != nil && err.Code == api.CodeForbidden && x.h.options.Authorize == nil {
+	err = e.serve(x)
+	if err != nil && err.Code == api.CodeForbidden && x.h.options.Authorize == nil {
 		return x.explainForbidden(err)
 	}
 	return err

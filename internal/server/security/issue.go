@@ -167,7 +167,8 @@ func sign(template *x509.Certificate, authority *tls.Certificate) (certificate, 
 	if err != nil {
 		return nil, nil, fmt.Errorf("sign the certificate: %w", err)
 	}
-	if key, err = x509.MarshalPKCS8PrivateKey(private); err != nil {
+	key, err = x509.MarshalPKCS8PrivateKey(private)
+	if err != nil {
 		return nil, nil, err
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),

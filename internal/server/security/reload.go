@@ -32,7 +32,8 @@ func (r *reloadable[T]) reload() (changed bool, err error) {
 	defer r.mu.Unlock()
 	texts := make([][]byte, len(r.paths))
 	for i, path := range r.paths {
-		if texts[i], err = os.ReadFile(path); err != nil {
+		texts[i], err = os.ReadFile(path)
+		if err != nil {
 			return false, err
 		}
 	}

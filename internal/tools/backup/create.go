@@ -38,7 +38,8 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 		return nil, errors.New("the cluster is still being restored")
 	}
 	m.Cluster, m.Secret, m.Shards = layout.Cluster, layout.Secret, len(layout.Shards)
-	if m.Jobs, err = listJobs(ctx, cluster); err != nil {
+	m.Jobs, err = listJobs(ctx, cluster)
+	if err != nil {
 		return nil, err
 	}
 	if err := prepareDir(dir); err != nil {
@@ -147,7 +148,8 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 			node, _ := layout.Node(id)
 			out := &fileWriter{file: file, total: &c.progress.Bytes}
 			err = download(ctx, c.cluster.At(node.Addr), layout.Cluster, shard, out)
-			if diskErr = out.err; err == nil || diskErr != nil {
+			diskErr = out.err
+			if err == nil || diskErr != nil {
 				diskErr = errors.Join(diskErr, file.Truncate(out.size))
 				return nil
 			}
@@ -159,7 +161,8 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 		layout = newestMap(ctx, c.cluster, layout)
 		return err
 	})
-	if err = errors.Join(err, diskErr); err != nil {
+	err = errors.Join(err, diskErr)
+	if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())

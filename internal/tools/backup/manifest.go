@@ -92,7 +92,8 @@ func writeManifest(dir string, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	if text, err = json.MarshalIndent(envelope{digest(text), text}, "", "  "); err != nil {
+	text, err = json.MarshalIndent(envelope{digest(text), text}, "", "  ")
+	if err != nil {
 		return err
 	}
 	// The shards' names must be durable before the manifest's is.

@@ -55,11 +55,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	s.line("%s: what has this card done lately?", s.paint(bold, "Lately"))
 	s.heading("1. Start a cluster")
 	began := time.Now()
-	if s.cluster, err = dev.Start(ctx, dev.Options{Binary: options.Binary}); err != nil {
+	s.cluster, err = dev.Start(ctx, dev.Options{Binary: options.Binary})
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.cluster.Destroy()) }()
-	if s.client, err = lately.Dial(ctx, lately.Config{Addrs: s.cluster.Addrs(), Timeout: 15 * time.Second}); err != nil {
+	s.client, err = lately.Dial(ctx, lately.Config{Addrs: s.cluster.Addrs(), Timeout: 15 * time.Second})
+	if err != nil {
 		return err
 	}
 	defer s.client.Close()
@@ -127,7 +129,8 @@ func (s *show) attack(ctx context.Context) (victim string, err error) {
 		}
 		s.pause(ctx, 1)
 		if attempt == killAfter {
-			if victim, err = s.killPrimary(ctx); err != nil {
+			victim, err = s.killPrimary(ctx)
+			if err != nil {
 				return "", err
 			}
 		}

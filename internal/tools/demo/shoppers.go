@@ -116,7 +116,8 @@ func (s *shoppers) tally() tally {
 	s.mu.Lock()
 	counts, waits := s.counts, slices.Clone(s.waits)
 	s.mu.Unlock()
-	if slices.Sort(waits); len(waits) > 0 {
+	slices.Sort(waits)
+	if len(waits) > 0 {
 		counts.answered, counts.p99 = int64(len(waits)), waits[len(waits)*99/100]
 	}
 	return counts

@@ -78,7 +78,8 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if options.Binary, err = absoluteBinary(options.Binary); err != nil {
+	options.Binary, err = absoluteBinary(options.Binary)
+	if err != nil {
 		return nil, err
 	}
 	dir, err := openDirectory(options.Dir)
@@ -144,7 +145,8 @@ func (c *Cluster) addMember(port int) (err error) {
 	case c.options.Port != 0:
 		port = c.options.Port + portStep*len(c.nodes)
 	default:
-		if port, err = freePort(); err != nil {
+		port, err = freePort()
+		if err != nil {
 			return err
 		}
 	}
@@ -202,7 +204,8 @@ func (c *Cluster) launch(i int) error {
 	m.child, m.PID = started, started.process.Pid
 	if c.options.OnExit != nil {
 		go func(p Process) {
-			if <-started.exited; !started.expected.Load() {
+			<-started.exited
+			if !started.expected.Load() {
 				c.options.OnExit(p, started.err)
 			}
 		}(m.Process)

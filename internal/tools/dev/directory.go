@@ -43,10 +43,12 @@ func openDirectory(path string) (*directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.path, err = filepath.Abs(path); err != nil {
+	d.path, err = filepath.Abs(path)
+	if err != nil {
 		return nil, err
 	}
-	if d.lock, err = os.Open(d.path); err != nil {
+	d.lock, err = os.Open(d.path)
+	if err != nil {
 		return nil, err
 	}
 	if err := d.claim(); err != nil {

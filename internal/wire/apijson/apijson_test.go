@@ -129,7 +129,8 @@ func FuzzDecode(f *testing.F) {
 				t.Fatalf("valid JSON: %v, error: %v", valid, err)
 			}
 			var out apijson.Encoder
-			if out.Results(events.Results(make([]api.Result, len(events.Events))), err); !json.Valid(out.Bytes()) {
+			out.Results(events.Results(make([]api.Result, len(events.Events))), err)
+			if !json.Valid(out.Bytes()) {
 				t.Fatalf("the reply is %s", out.Bytes())
 			}
 		}

@@ -133,7 +133,8 @@ func readQuestion(at option, q *api.Question) {
 		case "last":
 			q.Last = int(min(o.positive(), math.MaxInt32))
 		case "member":
-			if q.Member = o.d.value(); q.Member.IsAbsent() {
+			q.Member = o.d.value()
+			if q.Member.IsAbsent() {
 				o.invalidf("is empty; leave it out to count the members")
 			}
 		case "since":

@@ -38,7 +38,8 @@ func (d *decoder) reset(body []byte) {
 
 // finish refuses anything after the value that was read, and returns the first error.
 func (d *decoder) finish() *api.Error {
-	if d.peek(); d.at < len(d.text) {
+	d.peek()
+	if d.at < len(d.text) {
 		d.failf("the text goes on after the end of the JSON value")
 	}
 	return d.err

@@ -67,7 +67,8 @@ func (d *decoder) event() (api.Event, *api.Error) {
 	case when.IsAbsent():
 		return event, api.Errorf(api.CodeInvalid, "time: is missing")
 	}
-	if event.Time, err = api.ParseTime(when.String()); err != nil {
+	event.Time, err = api.ParseTime(when.String())
+	if err != nil {
 		return event, api.Errorf(api.CodeInvalid, "time: %v", err)
 	}
 	return event, nil

@@ -150,7 +150,8 @@ func (o option) key() (key string, parts []string) {
 	if o.d.peek() != '[' {
 		return o.text(), nil
 	}
-	if parts = o.texts(schema.MaxKeyFields); len(parts) == 1 {
+	parts = o.texts(schema.MaxKeyFields)
+	if len(parts) == 1 {
 		return parts[0], nil
 	}
 	return "", parts

@@ -89,7 +89,8 @@ func (room *Room) DecodeImport(body []byte) (ImportRequest, *api.Error) {
 			request.Import.Job = o.text()
 		case "chunk":
 			var err error
-			if request.Import.Chunk, err = strconv.ParseUint(o.text(), 10, 64); err != nil {
+			request.Import.Chunk, err = strconv.ParseUint(o.text(), 10, 64)
+			if err != nil {
 				o.failf("must be a whole number, 0 or more")
 			}
 			numbered = true
@@ -155,7 +156,8 @@ func DecodeErase(body []byte) (EraseRequest, *api.Error) {
 			request.Entity = o.text()
 		case "key":
 			var key string
-			if key, request.Key = o.key(); request.Key == nil {
+			key, request.Key = o.key()
+			if request.Key == nil {
 				request.Key = []string{key}
 			}
 		case "timeout_ms":

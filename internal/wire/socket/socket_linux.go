@@ -70,7 +70,8 @@ func (c *direct) Read(p []byte) (int, error) {
 	defer d.Unlock()
 	d.data = p
 	err := c.raw.Read(d.try)
-	switch d.data = nil; {
+	d.data = nil
+	switch {
 	case err != nil || d.errno != 0:
 		return 0, c.failure("read", err, d.errno)
 	case d.moved == 0:
@@ -86,7 +87,8 @@ func (c *direct) Write(p []byte) (written int, _ error) {
 	for ; written < len(p); written += int(d.moved) {
 		d.data = p[written:]
 		err := c.raw.Write(d.try)
-		if d.data = nil; err != nil || d.errno != 0 {
+		d.data = nil
+		if err != nil || d.errno != 0 {
 			return written, c.failure("write", err, d.errno)
 		}
 	}

@@ -18,10 +18,12 @@ func pair(t *testing.T) (near, far net.Conn) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if near, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+	near, err = net.Dial("tcp", listener.Addr().String())
+	if err != nil {
 		t.Fatal(err)
 	}
-	if far, err = (Listener{listener}).Accept(); err != nil {
+	far, err = (Listener{listener}).Accept()
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = near.Close(), far.Close() })

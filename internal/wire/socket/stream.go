@@ -84,7 +84,8 @@ func Detach(conn net.Conn) (*Stream, error) {
 	s.raw.sent.L = &s.raw.mu
 	var dupErr error
 	err = raw.Control(func(fd uintptr) { s.raw.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err = errors.Join(err, dupErr); err != nil {
+	err = errors.Join(err, dupErr)
+	if err != nil {
 		return nil, err
 	}
 	inner.io = &s.raw
@@ -98,7 +99,8 @@ func (r *rawStream) Read(p []byte) (int, error) {
 		return 0, ErrNotReady
 	}
 	n, err := read(r.fd, p)
-	if r.allowance -= n; n < len(p) {
+	r.allowance -= n
+	if n < len(p) {
 		r.allowance = 0
 	}
 	switch {
@@ -155,7 +157,8 @@ func (r *rawStream) sendRest() {
 		} else {
 			r.unsent = r.send(r.unsent)
 		}
-		if more = len(r.unsent) > 0; !more {
+		more = len(r.unsent) > 0
+		if !more {
 			r.unsent = nil
 			r.sent.Broadcast()
 		}
@@ -177,7 +180,8 @@ func (r *rawStream) await(event int16, deadline time.Time) error {
 	file := os.NewFile(uintptr(fd), "socket")
 	defer file.Close()
 	raw, err := file.SyscallConn()
-	if err = errors.Join(err, file.SetDeadline(deadline)); err != nil {
+	err = errors.Join(err, file.SetDeadline(deadline))
+	if err != nil {
 		return err
 	}
 	ready := func(fd uintptr) bool {

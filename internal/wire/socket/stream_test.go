@@ -66,7 +66,8 @@ func TestAStreamIsReadInBoundedTurnsAndLosesNothing(t *testing.T) {
 		for err := error(ErrNotReady); errors.Is(err, ErrNotReady); {
 			await()
 			var turn int64
-			if turn, err = io.CopyBuffer(struct{ io.Writer }{&got}, stream, make([]byte, 4096)); turn > 2*TurnBytes {
+			turn, err = io.CopyBuffer(struct{ io.Writer }{&got}, stream, make([]byte, 4096))
+			if turn > 2*TurnBytes {
 				t.Fatalf("one turn read %d bytes", turn)
 			}
 		}

@@ -93,7 +93,8 @@ func dependOnSource(root string) error {
 
 // Launch starts a cluster for a TestMain, which must destroy it.
 func Launch(ctx context.Context, options dev.Options) (cluster *dev.Cluster, err error) {
-	if options.Binary, err = build(); err != nil {
+	options.Binary, err = build()
+	if err != nil {
 		return nil, err
 	}
 	return dev.Start(ctx, options)
