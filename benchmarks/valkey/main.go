@@ -25,7 +25,7 @@ func main() {
 	var s settings
 	cmd := bench.Command(
 		func() (bench.Endpoint, error) { return bench.Endpoint{Addrs: strings.Split(addrs, ",")}, nil },
-		map[string]bench.Target{"valkey": &valkey{&s, 3}, "valkey-memory": &valkey{&s, 1}},
+		map[string]bench.Target{"valkey": &valkey{settings: &s, copies: 3}, "valkey-memory": &valkey{settings: &s, copies: 1}},
 	)
 	cmd.SilenceErrors, cmd.SilenceUsage = true, true
 	cmd.PersistentFlags().StringVar(&addrs, "addr", "", "a running Lately node's `HOST:PORT`")

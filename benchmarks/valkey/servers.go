@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/bench"
@@ -27,7 +28,8 @@ type settings struct {
 // valkey is a bench.Target: independent primaries, each with copies-1 replicas.
 type valkey struct {
 	*settings
-	copies int
+	copies   int
+	consumer atomic.Pointer[store] // the last client that was dialed for batches
 }
 
 type server struct {

@@ -39,6 +39,10 @@ type store struct {
 
 	mu       sync.Mutex
 	gathered []*load.Batch
+	// unsynced are checks whose events other clients have written, and that the next fsync will cover.
+	unsynced []*load.Check
+	// consumer, for the checks that save afterwards, is the client that sends this process's batches.
+	consumer *atomic.Pointer[store]
 }
 
 func (v *valkey) Dial(ctx context.Context, at bench.Endpoint, w *workload.Workload, calls load.Calls) (load.Store, error) {
@@ -48,7 +52,10 @@ func (v *valkey) Dial(ctx context.Context, at bench.Endpoint, w *workload.Worklo
 			return nil, errors.Join(err, s.Close())
 		}
 	}
-	s.asker = s.layout
+	s.asker, s.consumer = s.layout, &v.consumer
+	if !calls.Blocking {
+		v.consumer.Store(s)
+	}
 	return s, nil
 }
 
@@ -84,32 +91,58 @@ func (s *store) Close() error {
 
 func (s *store) Record(b *load.Batch) {
 	if s.calls.Blocking {
-		go s.record([]*load.Batch{b})
+		go s.record([]*load.Batch{b}, nil)
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.gathered = append(s.gathered, b); len(s.gathered) == 1 {
+	s.gathered = append(s.gathered, b)
+	s.scheduleFirst()
+}
+
+// syncLater acknowledges a check's event together with the next batches. A wait for replicas
+// on the check's own connection would block it, and one for each check would cost far more.
+func (s *store) syncLater(c *load.Check) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsynced = append(s.unsynced, c)
+	s.scheduleFirst()
+}
+
+func (s *store) scheduleFirst() {
+	if len(s.gathered)+len(s.unsynced) == 1 {
 		time.AfterFunc(gather, s.recordGathered)
 	}
 }
 
 func (s *store) recordGathered() {
 	s.mu.Lock()
-	batches := s.gathered
-	s.gathered = nil
+	batches, checks := s.gathered, s.unsynced
+	s.gathered, s.unsynced = nil, nil
 	s.mu.Unlock()
-	s.record(batches)
+	s.record(batches, checks)
 }
 
-func (s *store) record(batches []*load.Batch) {
+func (s *store) record(batches []*load.Batch, checks []*load.Check) {
 	l, pipelines, now := s.layout, make([]commands, len(s.reads)), time.Now()
 	for _, b := range batches {
 		for i := range b.Events {
 			l.write(pipelines, &b.Events[i], now, false)
 		}
 	}
+	for i := range pipelines {
+		if len(checks) > 0 && pipelines[i].count == 0 { // a wait covers what came before its own connection's last write
+			pipelines[i].start("INCR", 1).text("sync")
+		}
+	}
 	err := s.commit(pipelines, s.durable)
+	for _, c := range checks {
+		if err != nil {
+			c.Saved(err.Error())
+		} else {
+			c.Saved("")
+		}
+	}
 	for _, b := range batches {
 		if err != nil {
 			b.Fail(err.Error())
@@ -173,20 +206,31 @@ func (s *store) write(c *conn, writes *commands, durably bool) error {
 func (s *store) Check(c *load.Check) {
 	w, now := s.layout.workload, time.Now()
 	asked := make([]uint64, len(s.reads)) // for each primary, a bit for each of its questions
-	var waiting atomic.Int32
+	written := make([]int, len(s.reads))
+	if c.SaveAfter {
+		s.asker.write(s.questions, &c.Event, now, false)
+		for primary := range written {
+			written[primary] = s.questions[primary].count
+		}
+	}
 	for i, q := range w.Questions {
-		primary := s.asker.ask(s.questions, q, &c.Event, now)
-		if asked[primary] == 0 {
+		asked[s.asker.ask(s.questions, q, &c.Event, now)] |= 1 << i
+	}
+	var waiting atomic.Int32
+	for primary := range asked {
+		if s.questions[primary].count > 0 {
 			waiting.Add(1)
 		}
-		asked[primary] |= 1 << i
 	}
 	var failure atomic.Pointer[error]
 	for primary, questions := range asked {
-		if questions == 0 {
+		if s.questions[primary].count == 0 {
 			continue
 		}
 		s.reads[primary].send(s.questions[primary].bytes, func(r *replies) {
+			for range written[primary] {
+				r.skip()
+			}
 			for i, q := range w.Questions {
 				if o := &w.Objects[q.Object]; questions>>i&1 != 0 {
 					if a := answer(r, o, q, now, c.Event.Followed.Has(o.Key)); c.Answers != nil {
@@ -204,6 +248,12 @@ func (s *store) Check(c *load.Check) {
 				c.Failure = (*err).Error()
 			} else if time.Since(now) > s.calls.CheckTimeout {
 				c.Failure = "timed out"
+			}
+			switch {
+			case c.SaveAfter && failure.Load() != nil:
+				c.Saved(c.Failure)
+			case c.SaveAfter:
+				s.consumer.Load().syncLater(c)
 			}
 			c.Done()
 		})

@@ -230,7 +230,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 		}
 		config.Workload = scenario.bot(&p.traffic)
 		if !scenario.floods {
-			config.Shape, clientCount = load.Shapes[0], 1
+			config.Shape, clientCount = load.Bulk, 1
 		}
 		config.Plan.Length, config.Plan.ChecksPerSec, config.Plan.Peak = p.botLength(), workload.BotChecksPerSec, workload.Peak{}
 		config.Model = oracle.New(config.Workload)
@@ -253,6 +253,16 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 		return nil, err
 	}
 	defer clients.Close()
+	var store load.Store = clients
+	if config.Shape.SaveAfter {
+		calls.Blocking = false
+		consumer, err := p.target.Dial(ctx, p.endpoint, config.Workload, calls)
+		if err != nil {
+			return nil, err
+		}
+		defer consumer.Close()
+		store = load.Service{Clients: clients, Consumer: consumer}
+	}
 	for _, client := range clients {
 		if watcher, ok := client.(shardWatcher); ok && scenario.neighbours && !p.isBot {
 			if err := watcher.Watch(ctx, scenario.bot(&p.traffic)); err != nil {
@@ -293,7 +303,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	if watch {
 		watchers.Go(func() { usage = watchServers(ctx, servers, from, to, to.Sub(from)) })
 	}
-	part, err := load.Run(ctx, clients, config)
+	part, err := load.Run(ctx, store, config)
 	if err != nil {
 		return nil, err
 	}

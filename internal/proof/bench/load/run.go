@@ -69,7 +69,7 @@ func Run(ctx context.Context, store Store, config Config) (*report.Part, error) 
 	defer sleeper.Close()
 	stream := config.Workload.Stream(config.Plan, config.Worker)
 	r := &run{Config: config, store: store, part: report.NewPart(config.Workload, config.Plan, config.Worker)}
-	r.checks.New = func() any { return &Check{ended: r.endCheck} }
+	r.checks.New = func() any { return &Check{ended: r.endCheck, saved: r.endSave} }
 	r.batches.New = func() any { return &Batch{ended: r.endBatch} }
 	if config.Neighbours {
 		r.part.Neighbours = report.NewSeries(config.Plan.Length)
@@ -134,7 +134,7 @@ func (r *run) pace(ctx context.Context, stream *workload.Stream, sleeper *sleepe
 			handOverAt = max(now, 0) + handOverEvery
 		}
 
-		for ; more && !r.Shape.Pods && !next.Event.Checked && next.Due < handOverAt; more = stream.Next(&next) {
+		for ; more && !r.Shape.sendsSingly() && !next.Event.Checked && next.Due < handOverAt; more = stream.Next(&next) {
 			ahead = append(ahead, next)
 		}
 		wake := handOverAt
@@ -168,7 +168,7 @@ func (r *run) send(a *workload.Arrival, now time.Duration) {
 	if a.Event.Checked {
 		r.ask(a)
 	}
-	if !a.Event.Checked || !r.Shape.SaveFirst {
+	if !a.Event.Checked || !r.Shape.checksBringEvents() {
 		r.gather(a, false)
 	}
 	if a.Resent && a.Due+resendAfter < r.Plan.Length {
@@ -180,14 +180,19 @@ func (r *run) follows(e *workload.Event) bool { return e.Followed != 0 && r.judg
 
 func (r *run) ask(a *workload.Arrival) {
 	c := r.checks.Get().(*Check)
-	*c = Check{Event: a.Event, SaveFirst: r.Shape.SaveFirst, Scratch: c.Scratch, due: a.Due, ended: c.ended}
+	*c = Check{Event: a.Event, SaveFirst: r.Shape.SaveFirst, Scratch: c.Scratch, due: a.Due, ended: c.ended, saved: c.saved, ends: 1}
+	if c.SaveAfter = r.Shape.SaveAfter; c.SaveAfter {
+		c.ends++
+	}
 	if r.follows(&c.Event) {
 		c.Answers = make([]oracle.Answer, len(r.Workload.Questions))
-		c.judged = r.judge.Asked(&c.Event, c.SaveFirst)
+		c.judged = r.judge.Asked(&c.Event, r.Shape.checksBringEvents())
 	}
 	r.pending.Add(1)
 	if r.checksInFlight.Add(1) > maxInFlight {
-		c.Failure = unsent
+		if c.Failure = unsent; c.SaveAfter {
+			c.Saved(unsent)
+		}
 		c.Done()
 		return
 	}
@@ -217,6 +222,23 @@ func (r *run) endCheck(c *Check) {
 	} else if r.Neighbours && c.Neighbour {
 		r.part.Neighbours.At(c.due).Record(wait)
 	}
+	r.releaseCheck(c)
+}
+
+func (r *run) endSave(c *Check, failure string, told bool) {
+	if told && failure == "" && r.follows(&c.Event) {
+		r.judge.Acked(&c.Event)
+	}
+	if told {
+		r.count(r.part.Acks.At(c.due), time.Since(r.start)-c.due, "event", failure)
+	}
+	r.releaseCheck(c)
+}
+
+func (r *run) releaseCheck(c *Check) {
+	if atomic.AddInt32(&c.ends, -1) > 0 {
+		return
+	}
 	r.checks.Put(c)
 	r.checksInFlight.Add(-1)
 	r.pending.Done()
@@ -233,7 +255,7 @@ func (r *run) gather(a *workload.Arrival, resent bool) {
 		r.gathered = append(r.gathered, b)
 	}
 	b.Events, b.Failures, b.due = append(b.Events, a.Event), append(b.Failures, ""), append(b.due, a.Due)
-	if r.Shape.Pods {
+	if r.Shape.sendsSingly() {
 		r.gathered = r.gathered[:0]
 		if r.admit(b) {
 			r.store.Record(b)

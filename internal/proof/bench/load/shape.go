@@ -17,11 +17,24 @@ type Shape struct {
 	Pods bool
 	// SaveFirst means that a check brings its event, and waits until that is durable.
 	SaveFirst bool
+	// SaveAfter means that a check brings its event and doesn't wait for it. All other events then
+	// come in batches, from clients of their own, as from a stream's consumers.
+	SaveAfter bool
 }
+
+// Bulk is the shape that costs the load machines least.
+var Bulk = Shape{Name: "bulk", About: "a few clients, with callbacks; events go in batches"}
+
+// sendsSingly reports whether each event that no check brings has a call of its own.
+func (s Shape) sendsSingly() bool { return s.Pods && !s.SaveAfter }
+
+// checksBringEvents reports whether a check's event needs no other call.
+func (s Shape) checksBringEvents() bool { return s.SaveFirst || s.SaveAfter }
 
 // Shapes lists every shape, the default first.
 var Shapes = []Shape{
-	{Name: "bulk", About: "a few clients, with callbacks; events go in batches"},
+	{Name: "service", About: "many clients, whose checks bring their events (save: after); a few more send the rest in batches", Pods: true, SaveAfter: true},
+	Bulk,
 	{Name: "pods", About: "many clients, with one blocking call for each check and each event", Pods: true},
 	{Name: "save-first", About: "as bulk, but each check waits until its own event is durable", SaveFirst: true},
 }
@@ -53,6 +66,15 @@ func (c Clients) Check(check *Check) { c.of(&check.Event).Check(check) }
 func (c Clients) Import(ctx context.Context, h workload.History, chunk uint64, events []workload.Event) error {
 	return c[0].Import(ctx, h, chunk, events)
 }
+
+// Service is a Store whose checks and batches leave from different clients.
+type Service struct {
+	Clients
+	Consumer Store
+}
+
+// Record implements Store.
+func (s Service) Record(b *Batch) { s.Consumer.Record(b) }
 
 // Close closes every client.
 func (c Clients) Close() (err error) {

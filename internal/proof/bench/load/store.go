@@ -35,6 +35,7 @@ type Batch struct {
 type Check struct {
 	Event     workload.Event
 	SaveFirst bool // save Event in the same request
+	SaveAfter bool // the same, but answer at once; the store must call Saved or Unacknowledged, as well as Done
 
 	// Answers has a place for each question, if the event has followed entities.
 	// The store fills in at least the answers about those.
@@ -47,6 +48,8 @@ type Check struct {
 	due    time.Duration
 	judged *oracle.Check
 	ended  func(*Check)
+	saved  func(c *Check, failure string, told bool)
+	ends   int32 // how many of Done and Saved are yet to be called
 }
 
 // Done ends the batch. The store may not touch it afterwards.
@@ -62,6 +65,12 @@ func (b *Batch) Fail(cause string) {
 
 // Done ends the check. The store may not touch it afterwards.
 func (c *Check) Done() { c.ended(c) }
+
+// Saved ends the saving of a check's event, with why it isn't known to be durable, or with "".
+func (c *Check) Saved(failure string) { c.saved(c, failure, true) }
+
+// Unacknowledged is Saved for a store that is never told what became of the event.
+func (c *Check) Unacknowledged() { c.saved(c, "", false) }
 
 // SaveOne saves an event, alone or with its check, and reports whether that succeeded.
 // Unlike the store's own methods it waits. The store must have been dialed for blocking calls.

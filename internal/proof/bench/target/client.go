@@ -116,6 +116,7 @@ type checkCall struct {
 	questions []lately.Question
 	answers   []lately.Answer
 	done      func(lately.CheckResult, error)
+	saved     func(lately.Result)
 }
 
 // Check implements load.Store.
@@ -131,6 +132,13 @@ func (c *Client) Check(check *load.Check) {
 			}
 			check.Done()
 		}}
+		call.saved = func(result lately.Result) {
+			if result.Status.OK() {
+				check.Saved("")
+			} else {
+				check.Saved(string(result.Err.Code))
+			}
+		}
 		for _, q := range w.Questions {
 			o := &w.Objects[q.Object]
 			call.questions = append(call.questions, lately.Question{Entity: o.Entity, Object: o.Name, Window: q.Window, Last: o.Last()})
@@ -150,6 +158,9 @@ func (c *Client) Check(check *load.Check) {
 	request := lately.Check{Questions: call.questions, Into: call.answers}
 	if check.SaveFirst {
 		request.Event = event
+	}
+	if check.SaveAfter {
+		request.Event, request.Save, request.OnResult = event, lately.SaveAfter, call.saved
 	}
 	if !c.calls.Blocking {
 		c.client.CheckAsync(c.checkBy.next(), request, call.done)

@@ -123,12 +123,15 @@ func (h *HTTP) Check(c *load.Check) {
 
 // postCheck sends h.body, and decodes the reply only if it is to be judged.
 func (h *HTTP) postCheck(path string, c *load.Check, decode func(*load.Check, []byte) error, incomplete func([]byte) bool) {
+	if c.SaveAfter {
+		c.Unacknowledged()
+	}
 	h.pool.post(path, h.body, h.calls.CheckTimeout, func(status int, text []byte) {
 		defer c.Done()
 		switch {
 		case status == 0:
 			c.Failure = "no reply"
-		case status != http.StatusOK:
+		case status != http.StatusOK && !hasAnswers(text):
 			c.Failure = http.StatusText(status)
 		case c.Answers != nil && decode(c, text) != nil:
 			c.Failure = "malformed reply"
@@ -136,6 +139,11 @@ func (h *HTTP) postCheck(path string, c *load.Check, decode func(*load.Check, []
 			c.Incomplete = incomplete(text)
 		}
 	})
+}
+
+// hasAnswers reports whether a reply starts with answers, which one may do whose event is unknown.
+func hasAnswers(text []byte) bool {
+	return bytes.HasPrefix(text, []byte(`{"answers"`)) || bytes.HasPrefix(text, []byte(`{"values"`))
 }
 
 func (h *HTTP) appendCheck(body []byte, c *load.Check) []byte {
@@ -150,8 +158,11 @@ func (h *HTTP) appendCheck(body []byte, c *load.Check) []byte {
 		body = append(body, "},"...)
 	}
 	body[len(body)-1] = ']'
-	if c.SaveFirst {
+	if c.SaveFirst || c.SaveAfter {
 		body = w.AppendJSON(append(body, `,"event":`...), e)
+	}
+	if c.SaveAfter {
+		body = append(body, `,"save":"after"`...)
 	}
 	return append(body, '}')
 }

@@ -39,7 +39,9 @@ func NamedSchema(w *workload.Workload) []byte {
 // Check implements load.Store.
 func (n Named) Check(c *load.Check) {
 	n.body = n.workload.AppendJSON(append(n.body[:0], `{"event":`...), &c.Event)
-	if !c.SaveFirst {
+	if c.SaveAfter {
+		n.body = append(n.body, `,"save":"after"`...)
+	} else if !c.SaveFirst {
 		n.body = append(n.body, `,"save":"no"`...)
 	}
 	n.body = append(n.body, '}')
