@@ -254,7 +254,8 @@ func TestTheLargestEntityThatASchemaAllows(t *testing.T) {
 	q.Object, q.Last = "wide", 250
 	var times []int64
 	for item := range r.ask(q).Items.All() {
-		if times = append(times, item.Time.UnixMilli()); fmt.Sprint(item.Fields) != fmt.Sprint(fields) {
+		times = append(times, item.Time.UnixMilli())
+		if fmt.Sprint(item.Fields) != fmt.Sprint(fields) {
 			t.Fatal("an item came back changed")
 		}
 	}

@@ -220,7 +220,8 @@ func (st *store) shape() uint32 { return st.reshapes + st.ids.rebuilds }
 
 func (a *Applier) take(p *piece) {
 	job, st := p.job, p.store
-	if a.begin(job); p.opens {
+	a.begin(job)
+	if p.opens {
 		a.batch.open(job.Shard, &p.header, p.screened)
 	}
 	taken := len(job.Outcomes)
@@ -260,7 +261,8 @@ func (a *Applier) begin(job *Job) {
 func (j *Job) stamp() int64 { return min(max(j.Stamp, 0), api.MaxTimeMillis) }
 
 func (st *store) advance(stamp int64) {
-	if st.stamp = max(st.stamp, stamp); st.parsedSchema != nil {
+	st.stamp = max(st.stamp, stamp)
+	if st.parsedSchema != nil {
 		st.expireIDs()
 	}
 }

@@ -59,7 +59,8 @@ func BenchmarkHotCard(b *testing.B) {
 			for sent < members*9/10 {
 				send()
 			}
-			for n.cost = (cost{}); sent < members; {
+			n.cost = (cost{})
+			for sent < members {
 				before := n.applying
 				send()
 				applying = append(applying, n.applying-before)

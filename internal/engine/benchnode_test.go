@@ -91,7 +91,8 @@ func (n *benchNode) encode(encoder *codec.Encoder, events []api.Event) (jobs []J
 		n.builders[i].Reset(encoder)
 	}
 	for i := range events {
-		if updates, buf, _, err = encoder.Append(updates[:0], buf[:0], &events[i]); err != nil {
+		updates, buf, _, err = encoder.Append(updates[:0], buf[:0], &events[i])
+		if err != nil {
 			n.b.Fatal(err)
 		}
 		for _, u := range updates {
@@ -155,12 +156,15 @@ func (n *benchNode) draw(events int) round {
 	r, drawn := round{now: n.now}, make([]api.Event, events)
 	for i := range drawn {
 		e := workload.Event{ID: [2]uint64{n.random.Uint64(), n.random.Uint64()}, Time: n.now}
-		if n.w.Draw(n.random, &e); n.random.Float64() < n.w.LateShare {
+		n.w.Draw(n.random, &e)
+		if n.random.Float64() < n.w.LateShare {
 			e.Time -= n.random.Int64N(290 * second)
 		}
-		if drawn[i] = n.render(&e); e.Checked {
+		drawn[i] = n.render(&e)
+		if e.Checked {
 			var plan codec.Plan
-			if n.codec.Plan(&plan, n.questions(&e)); plan.Refused != nil {
+			n.codec.Plan(&plan, n.questions(&e))
+			if plan.Refused != nil {
 				n.b.Fatal(plan.Refused[0].Err)
 			}
 			r.queries = append(r.queries, plan.Queries...)
@@ -190,7 +194,8 @@ func (n *benchNode) run(rate, seconds int) {
 			started := time.Now()
 			for i := range r.queries {
 				var err error
-				if answer, _, err = n.shards[r.queries[i].Shard].Read(answer[:0], r.queries[i].Data, r.now); err != nil {
+				answer, _, err = n.shards[r.queries[i].Shard].Read(answer[:0], r.queries[i].Data, r.now)
+				if err != nil {
 					n.b.Fatal(err)
 				}
 			}
@@ -204,7 +209,8 @@ func (n *benchNode) questions(e *workload.Event) []api.Question {
 	questions := make([]api.Question, len(n.w.Questions))
 	for i, q := range n.w.Questions {
 		o := &n.w.Objects[q.Object]
-		if questions[i] = (api.Question{Entity: o.Entity, Key: n.text(e, o.Key), Object: o.Name, Window: q.Window}); q.Member {
+		questions[i] = (api.Question{Entity: o.Entity, Key: n.text(e, o.Key), Object: o.Name, Window: q.Window})
+		if q.Member {
 			questions[i].Member = api.StringValue(n.text(e, o.Input))
 		}
 	}

@@ -116,7 +116,8 @@ func (sp *span) resize(from, by int) arena.Mem {
 	sp.block = sp.block[:before+by]
 	sp.end += by
 	m := arena.MemOf(sp.block)
-	if m.SetUint16(0, before+by); sp.sized {
+	m.SetUint16(0, before+by)
+	if sp.sized {
 		m.SetUint16(sp.start-2, sp.end-sp.start)
 	}
 	if from < before && by != 0 {

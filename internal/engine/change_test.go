@@ -115,7 +115,8 @@ func TestARaisedKeepIsFilledWhetherOrNotItWasSwept(t *testing.T) {
 			r.must(r.live(history[i]))
 			r.pass(2 * second)
 		}
-		if r.pass(hour - 600*second); swept {
+		r.pass(hour - 600*second)
+		if swept {
 			sweepAll(r.shard)
 		}
 		r.evolve(counters("n 1d"))
@@ -200,7 +201,8 @@ func TestARewindKeepsWhatWasLostLost(t *testing.T) {
 		r := newRig(t, counters("short 10m", "long 1d"))
 		saved := r.live(hit("e", noon))
 		r.must(saved)
-		if r.pass(hour); swept {
+		r.pass(hour)
+		if swept {
 			sweepAll(r.shard)
 		}
 		r.now = noon + minute

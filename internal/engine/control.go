@@ -102,7 +102,8 @@ func (s *Shard) restorePage(number uint64, page []byte) codec.Outcome {
 	case number < r.pages:
 		return codec.Duplicate
 	}
-	if r.pages++; r.load(s.store, page) != nil || r.restore != nil {
+	r.pages++
+	if r.load(s.store, page) != nil || r.restore != nil {
 		r.failed, r.restore = true, nil
 		return codec.Invalid
 	}

@@ -46,7 +46,8 @@ func (s *Shard) Digest() uint64 {
 	}
 	d.addIDs(&st.ids.idTable)
 	for _, o := range st.allObjects() {
-		if d.add(uint64(st.history(o).completeFrom), uint64(st.history(o).fedFrom)); st.filling(o) {
+		d.add(uint64(st.history(o).completeFrom), uint64(st.history(o).fedFrom))
+		if st.filling(o) {
 			d.addIDs(st.history(o).fill)
 		}
 	}
@@ -122,9 +123,11 @@ func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64
 		if time < horizon || left > o.Limit+1 || (left > o.Limit && !st.retainsFrom(time)) {
 			continue
 		}
-		for d.add(uint64(time)); cell < end; {
+		d.add(uint64(time))
+		for cell < end {
 			form, number, next := r.cell(cell)
-			switch cell = next; form {
+			cell = next
+			switch form {
 			case codec.CellName:
 				d.add(names[number])
 			case codec.CellBytes:

@@ -43,7 +43,8 @@ func TestFillingNeverDoublesOrFallsShort(t *testing.T) {
 				r.evolve(counters("other 1h", fmt.Sprintf("n %dms", keep)))
 			case n < 17 && keep > 0 && len(history) > 0:
 				part := history[random.IntN(len(history))*(n-14)/2:]
-				if r.apply(r.chunk(only(fmt.Sprint(step), "n", part...))); n == 14 {
+				r.apply(r.chunk(only(fmt.Sprint(step), "n", part...)))
+				if n == 14 {
 					r.markFilled(time.Time{}, "e.n")
 				}
 			case n == 17:
@@ -58,7 +59,8 @@ func TestFillingNeverDoublesOrFallsShort(t *testing.T) {
 			for _, e := range history {
 				happened += int64(oneIf(!e.Time.Before(answer.From)))
 			}
-			if completeChecks += int(oneIf(answer.Complete)); answer.Value > happened || (answer.Complete && answer.Value < happened) {
+			completeChecks += int(oneIf(answer.Complete))
+			if answer.Value > happened || (answer.Complete && answer.Value < happened) {
 				t.Fatalf("seed %d, step %d: got %s of %d", seed, step, show(answer), happened)
 			}
 		}

@@ -88,7 +88,8 @@ func (b *fuzzBase) exercise(t *testing.T, s *Shard) {
 	}
 	s.Digest()
 	drain(s.Snapshot())
-	if s.Close(); b.pool.Used() != 0 {
+	s.Close()
+	if b.pool.Used() != 0 {
 		t.Fatalf("%d bytes leaked", b.pool.Used())
 	}
 }
@@ -99,7 +100,8 @@ func (b *fuzzBase) tryEntry(t *testing.T, entry []byte) {
 		want += codec.Count(command)
 	}
 	jobs := []Job{{Shard: s, Index: 100, Stamp: noon, Data: entry}}
-	if new(Applier).Apply(jobs); len(jobs[0].Outcomes) != want || s.Index() != 100 {
+	new(Applier).Apply(jobs)
+	if len(jobs[0].Outcomes) != want || s.Index() != 100 {
 		t.Fatalf("got %d outcomes, want %d", len(jobs[0].Outcomes), want)
 	}
 	loaded := load(t, b.pool, drain(s.Snapshot()))

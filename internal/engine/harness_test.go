@@ -50,7 +50,8 @@ func newRig(t testing.TB, schemaText string) *rig {
 	r := &rig{t: t, pool: NewSeededPool([32]byte{}), now: noon}
 	r.shard = NewShard(r.pool, testSecret, 0, 1)
 	t.Cleanup(func() {
-		if r.shard.Close(); r.pool.Used() != 0 && !t.Failed() {
+		r.shard.Close()
+		if r.pool.Used() != 0 && !t.Failed() {
 			t.Errorf("%d bytes leaked", r.pool.Used())
 		}
 	})
@@ -82,7 +83,8 @@ func (r *rig) apply(commands ...[]byte) []codec.Outcome {
 	for _, command := range commands {
 		jobs[0].Data = codec.AppendCommand(jobs[0].Data, command)
 	}
-	if r.applier.Apply(jobs); r.onEntry != nil {
+	r.applier.Apply(jobs)
+	if r.onEntry != nil {
 		r.onEntry(jobs[0])
 	}
 	return jobs[0].Outcomes
@@ -113,7 +115,8 @@ func (r *rig) encode(encoder *codec.Encoder, events []api.Event) []byte {
 	)
 	builder.Reset(encoder)
 	for i := range events {
-		if updates, buf, _, err = encoder.Append(updates[:0], buf[:0], &events[i]); err != nil {
+		updates, buf, _, err = encoder.Append(updates[:0], buf[:0], &events[i])
+		if err != nil {
 			r.t.Fatal(err)
 		}
 		for _, u := range updates {
@@ -165,7 +168,8 @@ func (r *rig) expect(want codec.Outcome, command []byte) {
 func (r *rig) askShard(shard *Shard, q api.Question) api.Answer {
 	r.t.Helper()
 	var plan codec.Plan
-	if r.codec.Plan(&plan, []api.Question{q}); len(plan.Refused) > 0 {
+	r.codec.Plan(&plan, []api.Question{q})
+	if len(plan.Refused) > 0 {
 		r.t.Fatalf("%+v: %v", q, plan.Refused[0].Err)
 	}
 	data, _, err := shard.Read(nil, plan.Queries[0].Data, r.now)

@@ -72,7 +72,8 @@ func (st *store) cutFor(o *object, b block) (horizon int64) {
 func (st *store) cutAt(o *object) (horizon int64) {
 	h := st.history(o)
 	if !st.filling(o) {
-		if h.fedFrom = 0; h.fill != nil {
+		h.fedFrom = 0
+		if h.fill != nil {
 			h.fill.forget()
 		}
 	}
@@ -83,7 +84,8 @@ func (st *store) cutAt(o *object) (horizon int64) {
 
 // lacks notes that the object is missing events before a time, and opens it to an import of them.
 func (st *store) lacks(o *object, h *history, before int64, gap codec.Gap) {
-	if st.wholeFrom = max(st.wholeFrom, before); before > h.completeFrom {
+	st.wholeFrom = max(st.wholeFrom, before)
+	if before > h.completeFrom {
 		h.completeFrom, h.gap = before, gap
 	}
 	if o.idempotent() {

@@ -152,7 +152,8 @@ func (t *idTable) add(id *eventID, line *idLine) bool {
 // extend returns room in the log for at least one, and up to n, more IDs.
 func (t *idTable) extend(n uint64) []byte {
 	if t.tail%idsPerPage == 0 || len(t.pages) == 0 {
-		if t.freePages(16); len(t.pages) == 0 {
+		t.freePages(16)
+		if len(t.pages) == 0 {
 			t.firstPage = t.tail / idsPerPage
 		}
 		t.lastPage = t.heap.alloc(idPageClass)

@@ -290,7 +290,8 @@ func (st *store) eachRecord(visit func(arena.Ref)) {
 	st.index.eachSegment(func(segment *segment) {
 		slots := st.slots(segment)
 		for i, s := range slots {
-			if st.prefetchAhead(slots, i); s != 0 {
+			st.prefetchAhead(slots, i)
+			if s != 0 {
 				visit(s.ref())
 			}
 		}
@@ -303,7 +304,8 @@ func (st *store) prefetchAhead(slots []slot, i int) {
 	if i%burst == 0 {
 		st.hintRecords(slots[min(i+min(i, burst), len(slots)):min(i+2*burst, len(slots))])
 	}
-	if i += distance; i < len(slots) {
+	i += distance
+	if i < len(slots) {
 		slots[i].prefetch(st.pool)
 	}
 }

@@ -28,7 +28,8 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		return l.list(&q, l.listRecord).AppendTo(dst), nil
 	case q.Kind == codec.InspectMentions:
 		l := &lister{store: st}
-		if l.mentions, err = codec.ParseMentions(q.Batch); err != nil {
+		l.mentions, err = codec.ParseMentions(q.Batch)
+		if err != nil {
 			return nil, ErrInvalid
 		}
 		return l.list(&q, l.listMentions).AppendTo(dst), nil
@@ -160,7 +161,8 @@ func (l *lister) listAll(visit func(block) bool) (done bool) {
 			}
 		}
 		l.hash, l.object, l.row = l.index.after(l.hash), 0, 0
-		if l.work++; l.hash == 0 || l.work > listWork {
+		l.work++
+		if l.hash == 0 || l.work > listWork {
 			return l.hash == 0
 		}
 	}
@@ -170,7 +172,8 @@ func (l *lister) listAll(visit func(block) bool) (done bool) {
 func (l *lister) listRecord(record block) (done bool) {
 	key, _ := record.key()
 	e := l.entityOf(key)
-	if l.work++; e == nil {
+	l.work++
+	if e == nil {
 		return true
 	}
 	for ; l.object < len(e.objects); l.object, l.row = l.object+1, 0 {
@@ -213,7 +216,8 @@ func (l *lister) listRows(key []byte, o *object, data []byte, isTree bool) (done
 			if r.key > last {
 				return true
 			}
-			if l.work++; l.work > listWork {
+			l.work++
+			if l.work > listWork {
 				l.row = r.key
 				return false
 			}

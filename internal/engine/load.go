@@ -83,7 +83,8 @@ func (l *loader) whole() bool {
 // nextItem returns the item at the start of data, and its whole size, which is more than len(data) if it is cut short.
 func nextItem(data []byte) (kind byte, body []byte, size int) {
 	length, n := binary.Uvarint(data[1:])
-	switch size = 1 + n + int(length); {
+	size = 1 + n + int(length)
+	switch {
 	case n < 0 || length > maxItemBytes:
 		return 0, nil, 1
 	case n == 0:
@@ -142,10 +143,12 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 		ok = r.Done()
 	case kind == itemState:
 		// Only an empty store may be given another schema.
-		if ok = st.parsedSchema == nil; ok {
+		ok = st.parsedSchema == nil
+		if ok {
 			records := r.Uvarint()
 			st.readState(&r, l.format)
-			if ok = r.Done(); ok && st.parsedSchema != nil {
+			ok = r.Done()
+			if ok && st.parsedSchema != nil {
 				st.reserve(records)
 			}
 		}
@@ -266,7 +269,8 @@ func (st *store) adoptSections(e *entity, record *span) bool {
 			s = record.block.sectionAt(s.head)
 			continue
 		}
-		if st.overflows = st.overflows || s.form() == formOverflow; s.form() == formTree {
+		st.overflows = st.overflows || s.form() == formOverflow
+		if s.form() == formTree {
 			record.block[2] |= hasTrees
 			for i, c := range o.contents() {
 				t := st.loadTree(o, binary.LittleEndian.Uint32(record.block[s.start+4*i:]), c)

@@ -34,7 +34,8 @@ func (l *Lookahead) Add(s *Shard, query []byte) {
 // Fetch acts on the queries, and forgets them. It waits for no lock, and changes nothing.
 func (l *Lookahead) Fetch() {
 	queries := l.queries[:l.count]
-	if l.count = 0; len(queries) > 1 {
+	l.count = 0
+	if len(queries) > 1 {
 		fetchRecords(queries)
 	}
 	clear(queries)
@@ -53,7 +54,8 @@ func fetchRecords(queries []foreseenQuery) {
 		if !q.shard.mu.TryRLock() {
 			continue
 		}
-		if q.store = q.shard.store; q.store.index.directory == nil {
+		q.store = q.shard.store
+		if q.store.index.directory == nil {
 			q.shard.mu.RUnlock()
 			continue
 		}
@@ -71,7 +73,8 @@ func fetchRecords(queries []foreseenQuery) {
 	arena.PrefetchAll(slots[:len(locked)], slotReach)
 	for i := range locked {
 		q := &locked[i]
-		if q.likely = *q.store.index.segmentOf(q.hash).likely(q.store.pool, q.hash); q.likely != 0 {
+		q.likely = *q.store.index.segmentOf(q.hash).likely(q.store.pool, q.hash)
+		if q.likely != 0 {
 			records[i] = arena.At[byte](q.store.pool, q.likely.ref())
 		}
 	}

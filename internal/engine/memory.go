@@ -70,7 +70,8 @@ func (m *idMemory) last() int64 {
 
 func (m *idMemory) expire(stamp, lifetime int64) {
 	for len(m.periods) > 0 && stamp-m.quiet > lifetime {
-		if m.quiet = m.periods[0].last; stamp-m.quiet <= lifetime {
+		m.quiet = m.periods[0].last
+		if stamp-m.quiet <= lifetime {
 			return
 		}
 		m.forgetOldest()

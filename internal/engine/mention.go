@@ -14,7 +14,8 @@ import (
 func (l *lister) listMentions(record block) (done bool) {
 	key, _ := record.key()
 	e := l.entityOf(key)
-	if l.work++; e == nil {
+	l.work++
+	if e == nil {
 		return true
 	}
 	if l.work > listWork {

@@ -179,7 +179,8 @@ func (m *model) add(key listKey, o *schema.Object, k kept) {
 			size++
 		}
 	}
-	if m.lists[key] = list; size >= o.MaxMembers {
+	m.lists[key] = list
+	if size >= o.MaxMembers {
 		m.overflow[key] = max(m.overflow[key], k.time)
 	} else {
 		m.lists[key] = append(list, k)

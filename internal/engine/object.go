@@ -136,7 +136,8 @@ func (st *store) hasExpired(o *object, c content, data []byte, horizon int64) bo
 		return run(data).oldest() < horizon || run(data).count() > st.retained(o)
 	}
 	var t table
-	if t.open(data); c == holdsMembers {
+	t.open(data)
+	if c == holdsMembers {
 		return t.base < uint64(horizon/o.unit)
 	}
 	return t.key(0) < uint64(horizon/o.Bucket)

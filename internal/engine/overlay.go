@@ -122,7 +122,8 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 	}
 	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: newEventID(p.body, st.boundHash(v.key)), entity: e.ordinal}
 	var isNew bool
-	if p.outcome, isNew = o.admit(st, &u, p.body, v.now); !isNew {
+	p.outcome, isNew = o.admit(st, &u, p.body, v.now)
+	if !isNew {
 		return
 	}
 	if st.needsSifting(&u) {

@@ -79,7 +79,8 @@ func (w *world) racingEvents() (events []api.Event) {
 		}
 		e := w.newEvent(at)
 		if old := len(w.sent) - 1 - w.skewed(3000); old >= 0 && w.chance(8) {
-			if e.ID = w.sent[old].ID; !w.chance(3) {
+			e.ID = w.sent[old].ID
+			if !w.chance(3) {
 				e.Fields = w.sent[old].Fields
 			}
 		}

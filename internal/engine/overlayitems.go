@@ -68,7 +68,8 @@ func (st *store) relist(v *view, pending []looseItem) []looseItem {
 			if at > r.itemsAt() {
 				time += gap
 			}
-			if at = end; time >= v.from {
+			at = end
+			if time >= v.from {
 				items = append(items, looseItem{time, r[cellsAt:end]})
 			}
 		}

@@ -98,7 +98,8 @@ func TestAListKeepsItsOrderThroughTiesAndRestarts(t *testing.T) {
 		for item := range r.ask(api.Question{Entity: "e", Key: "k", Object: "set", Last: 100}).Items.All() {
 			got = append(got, sighting{item.Get("m").Text(), item.Time.UnixMilli()})
 		}
-		if slices.Reverse(got); !slices.Equal(got, seen[max(len(seen)-100, 0):]) {
+		slices.Reverse(got)
+		if !slices.Equal(got, seen[max(len(seen)-100, 0):]) {
 			t.Fatalf("the list is wrong after %d events", i+1)
 		}
 	}

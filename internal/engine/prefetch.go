@@ -37,7 +37,8 @@ func (a *Applier) prefetch(pool *arena.Pool) {
 			s := u.segment.likely(pool, u.hash)
 			a.slots[i], likely = s, *s
 		}
-		if a.likely[i], all = likely, all|likely; likely != 0 {
+		a.likely[i], all = likely, all|likely
+		if likely != 0 {
 			a.hints.Add(pool, likely.ref())
 		}
 	}

@@ -261,7 +261,8 @@ func (w *world) disturb() {
 	switch {
 	case w.snapshot == nil && w.chance(5):
 		w.snapshot, w.pages, w.tail, w.digestAtCut = w.other.Snapshot(), nil, nil, w.shard.Digest()
-		if w.detached = w.chance(2); w.detached {
+		w.detached = w.chance(2)
+		if w.detached {
 			w.snapshot.DetachIDs(max(w.idsEnd, w.snapshot.IDs().First))
 		}
 	case w.snapshot == nil || !w.chance(3):
@@ -270,7 +271,8 @@ func (w *world) disturb() {
 		w.snapshot = nil
 	default:
 		page, done := w.snapshot.next(nil, 20_000+w.skewed(MaxPageBytes-20_000))
-		if w.pages = append(w.pages, page); done {
+		w.pages = append(w.pages, page)
+		if done {
 			w.restartOther()
 		}
 	}
@@ -393,7 +395,8 @@ func (w *world) finish() {
 	if stats := w.other.Stats(); stats.Entities != 0 || stats.IDBytes != 0 || w.other.Digest() != w.shard.Digest() {
 		w.t.Errorf("after everything expired: %+v", stats)
 	}
-	if w.other.Close(); w.otherPool.Used() != 0 {
+	w.other.Close()
+	if w.otherPool.Used() != 0 {
 		w.t.Errorf("%d bytes leaked", w.otherPool.Used())
 	}
 }

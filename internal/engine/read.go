@@ -45,7 +45,8 @@ func (s *Shard) ReadWithin(dst, query []byte, pending *Overlay, now int64, room 
 	if !s.serving() {
 		return dst, s.index, ErrUnavailable
 	}
-	if answer, err = s.read(dst, query, pending, now, room); err != nil {
+	answer, err = s.read(dst, query, pending, now, room)
+	if err != nil {
 		return dst, s.index, err
 	}
 	return answer, s.index, nil
@@ -84,7 +85,8 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		dst = codec.AppendTime(dst, v.now)
 	}
 	if slot := st.find(key, hash); slot != nil {
-		if v.record = st.block(slot.ref()); *slot&slotHasTrees != 0 {
+		v.record = st.block(slot.ref())
+		if *slot&slotHasTrees != 0 {
 			st.probeQuery(e, v.record, r, v.now)
 		}
 	} else if !st.owns(key) {
@@ -100,11 +102,13 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		dst[start], v.holdsOwnEvent = byte(outcome), outcome == codec.Duplicate && own.Use != codec.CountEvent
 	}
 	for n := 0; r.More(); n++ {
-		if r.Ask(&v.ask); r.Failed() || n == api.MaxQuestions {
+		r.Ask(&v.ask)
+		if r.Failed() || n == api.MaxQuestions {
 			return nil, ErrInvalid
 		}
 		// Objects keep their IDs and meanings, so a query for another version is good if what it names is here.
-		if v.object = e.object(v.ask.Object); v.object == nil || !v.answers(&v.ask) {
+		v.object = e.object(v.ask.Object)
+		if v.object == nil || !v.answers(&v.ask) {
 			if version != st.schema.Version {
 				return nil, ErrWrongSchema
 			}

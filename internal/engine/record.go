@@ -100,7 +100,8 @@ func (b block) findTag(want uint32) section {
 func smallUvarint(m arena.Mem, at int) (value, next int) {
 	for shift := uint(0); ; shift += 7 {
 		c := m.Byte(at)
-		if at++; c < 0x80 {
+		at++
+		if c < 0x80 {
 			return value | c<<(shift&63), at
 		}
 		value |= c & 0x7f << (shift & 63)
@@ -112,7 +113,8 @@ func uvarint(b []byte, at int) (value uint64, n int) {
 	for shift := uint(0); ; shift += 7 {
 		c := b[at+n]
 		n++
-		if value |= uint64(c&0x7f) << (shift & 63); c < 0x80 {
+		value |= uint64(c&0x7f) << (shift & 63)
+		if c < 0x80 {
 			return value, n
 		}
 	}

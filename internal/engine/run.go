@@ -72,7 +72,8 @@ func itemAt(m arena.Mem, at int) (gap int64, cellsAt, end int) {
 	length := bits.TrailingZeros64(last)>>3 + 1
 	word &= last ^ (last - 1)
 	head := int(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21) | word>>4&(0x7f<<28))
-	if cellsAt = at + length; length > 5 {
+	cellsAt = at + length
+	if length > 5 {
 		head, cellsAt = smallUvarint(m, at)
 	}
 	if size == 0 {
@@ -169,7 +170,8 @@ func (st *store) intern(o *object, sp *span, cells []byte) []byte {
 			if texts&1 != 0 && size >= minNameBytes && size <= maxNameBytes {
 				name = useName(sp, cells[end:end+size])
 			}
-			if end += size; name < 0 {
+			end += size
+			if name < 0 {
 				n += copy(to.Bytes(n, end-at), cells[at:end])
 			} else {
 				to.SetByte(n, name<<codec.CellFormBits|codec.CellName)
@@ -193,7 +195,8 @@ func useName(sp *span, text []byte) int {
 	end := sizes + 2*names
 	for i := sizes; i < sizes+names; i++ {
 		size := m.Byte(i)
-		if end += size; m.Uint16(end-2)<<8|size == wanted && string(m.Bytes(end-size, size)) == string(text) && m.Byte(i+names) < maxNameUses {
+		end += size
+		if m.Uint16(end-2)<<8|size == wanted && string(m.Bytes(end-size, size)) == string(text) && m.Byte(i+names) < maxNameUses {
 			m.SetByte(i+names, m.Byte(i+names)+1)
 			return i - sizes
 		}
@@ -233,7 +236,8 @@ func addName(sp *span, text []byte, at int) int {
 func releaseNames(m arena.Mem, at, end int) (unused bool) {
 	for uses := runSizesAt + m.Byte(runNamesAt); at < end; {
 		var head int
-		switch head, at = smallUvarint(m, at); head & codec.CellFormMask {
+		head, at = smallUvarint(m, at)
+		switch head & codec.CellFormMask {
 		case codec.CellName:
 			left := m.Byte(uses+head>>codec.CellFormBits) - 1
 			m.SetByte(uses+head>>codec.CellFormBits, left)
@@ -277,7 +281,8 @@ func dropItems(sp *span, keep int, horizon int64) {
 		var gap int64
 		unused, at = releaseNames(arena.MemOf(r), cellsAt, end) || unused, end
 		gap, cellsAt, end = r.item(at)
-		if oldest, tie = oldest+gap, tie+1; gap > 0 {
+		oldest, tie = oldest+gap, tie+1
+		if gap > 0 {
 			tie = 0
 		}
 	}
@@ -302,8 +307,11 @@ func (st *store) splitRun(sp *span) span {
 		gap, cellsAt, end := r.item(at)
 		if i >= kept {
 			releaseNames(arena.MemOf(r), cellsAt, end)
-		} else if cut = end; i > 0 {
-			newest += gap
+		} else {
+			cut = end
+			if i > 0 {
+				newest += gap
+			}
 		}
 		at = end
 	}

@@ -50,7 +50,8 @@ func TestASnapshotOfAHugeSetUnderWritesNeedsLittleMemory(t *testing.T) {
 		pages = append(pages, page)
 	}
 	sn.Close()
-	if r.restartFrom(pages); r.shard.Digest() != digest {
+	r.restartFrom(pages)
+	if r.shard.Digest() != digest {
 		t.Error("the snapshot isn't the state at its cut")
 	}
 	r.want(hits("set", hour), fmt.Sprint(members))
@@ -111,7 +112,8 @@ func TestReadersSeeWholeUpdatesWhileTheShardChanges(t *testing.T) {
 				if errors.Is(err, ErrUnavailable) {
 					return
 				}
-				if r.shard.Stats(); err != nil || plan.Queries[0].Decode(data, answers) != nil || answers[0].Value != answers[1].Value || answers[0].Value < seen {
+				r.shard.Stats()
+				if err != nil || plan.Queries[0].Decode(data, answers) != nil || answers[0].Value != answers[1].Value || answers[0].Value < seen {
 					t.Errorf("after %d, got %d attempts at %d merchants: %v", seen, answers[0].Value, answers[1].Value, err)
 					return
 				}
@@ -125,7 +127,8 @@ func TestReadersSeeWholeUpdatesWhileTheShardChanges(t *testing.T) {
 			sn = r.shard.Snapshot()
 		}
 		r.must(r.live(payment(fmt.Sprint(i), noon, "c1", fmt.Sprint("m", i), 1)))
-		if r.shard.Sweep(); sn != nil {
+		r.shard.Sweep()
+		if sn != nil {
 			drain(sn)
 			r.shard.Digest()
 		}

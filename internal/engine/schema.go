@@ -179,7 +179,8 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	case !st.canFollow(next):
 		return codec.Invalid
 	default:
-		if st.era++; !slices.Equal(next.schema.Fields, st.schema.Fields) {
+		st.era++
+		if !slices.Equal(next.schema.Fields, st.schema.Fields) {
 			st.ids.fieldsSince, st.streams.backlog.fieldsSince = st.ids.tail, st.streams.backlog.tail
 		}
 	}

@@ -30,7 +30,8 @@ func (st *store) addMember(o *object, sp *span, member uint64, time int64) (adde
 	}
 	var t table
 	horizon := o.horizon(st.stamp)
-	if t.open(sp.bytes()); t.rows > 0 && int64(t.base)*o.unit < horizon {
+	t.open(sp.bytes())
+	if t.rows > 0 && int64(t.base)*o.unit < horizon {
 		st.trimMembers(sp, horizon/o.unit)
 		t.open(sp.bytes())
 	}
@@ -65,13 +66,15 @@ func (st *store) addMemberToTree(o *object, members, counts *tree, member uint64
 	hasLeaf := st.seekMember(&p, o, members, member)
 	if hasLeaf {
 		t.open(st.block(p.leaf).body())
-		if i, found = t.search(member); found {
+		i, found = t.search(member)
+		if found {
 			old = t.row(i)
 		}
 	}
 	live := found && old.a*o.unit >= horizon
 	if live {
-		if r = o.seenAt(old, r.a); r == old {
+		r = o.seenAt(old, r.a)
+		if r == old {
 			return true
 		}
 	} else if members.rows >= int64(o.MaxMembers) && st.membersInTree(counts, uint64(horizon/o.Bucket)) >= int64(o.MaxMembers) {
@@ -188,7 +191,8 @@ func (st *store) membersInTree(counts *tree, from uint64) int64 {
 // membersSince counts the members of a table that were last seen at or after from.
 func membersSince(data []byte, from int64) int64 {
 	var t table
-	if t.open(data); from <= int64(t.base) {
+	t.open(data)
+	if from <= int64(t.base) {
 		return int64(t.rows)
 	}
 	var count int64

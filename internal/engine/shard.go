@@ -182,7 +182,8 @@ func (s *Shard) Close() {
 }
 
 func (st *store) abandon() {
-	if st.abandoned = true; st.snapshot != nil {
+	st.abandoned = true
+	if st.snapshot != nil {
 		return
 	}
 	st.eachRecord(func(ref arena.Ref) { st.free(ref, st.block(ref).class()) })

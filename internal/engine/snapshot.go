@@ -138,7 +138,8 @@ func appendUvarints(dst []byte, values ...uint64) []byte {
 func (sn *Snapshot) write(kind byte, prefix, data []byte) {
 	var space [1 + 5*binary.MaxVarintLen32]byte
 	header := append(binary.AppendUvarint(append(space[:0], kind), uint64(len(prefix)+len(data))), prefix...)
-	if sn.room -= len(header) + len(data); sn.room >= 0 {
+	sn.room -= len(header) + len(data)
+	if sn.room >= 0 {
 		sn.page = append(append(sn.page, header...), data...)
 		return
 	}
@@ -182,7 +183,8 @@ func (sn *Snapshot) walkSegment() (visits int) {
 	st := sn.store
 	slots := st.slots(st.index.segmentOf(sn.hash))
 	for i, s := range slots {
-		if st.prefetchAhead(slots, i); s != 0 {
+		st.prefetchAhead(slots, i)
+		if s != 0 {
 			if sn.room == 0 {
 				return 0 // the marks let the next call start the segment again
 			}
@@ -202,7 +204,8 @@ func (sn *Snapshot) walkTree() (visits int) {
 		for st.seek(&p, t, sn.leaf); ; st.step(&p, 1) {
 			st.preserveLeaf(t, st.block(p.leaf))
 			visits += 2
-			if sn.leaf, more = st.following(&p); !more || sn.room == 0 || visits == 2*leavesAtOnce {
+			sn.leaf, more = st.following(&p)
+			if !more || sn.room == 0 || visits == 2*leavesAtOnce {
 				break
 			}
 		}
@@ -236,7 +239,8 @@ func (sn *Snapshot) Close() {
 	}
 	st.ids.pinned = unpinned
 	sn.backlog.free()
-	if st.snapshot = nil; st.abandoned {
+	st.snapshot = nil
+	if st.abandoned {
 		st.abandon()
 	}
 }
@@ -273,7 +277,8 @@ func (b *backlog) read(dst []byte, limit int) []byte {
 		}
 		n := min(limit, end-b.head)
 		dst = append(dst, b.pool.Bytes(b.blocks[0], end)[b.head:][:n]...)
-		if b.head, limit = b.head+n, limit-n; b.head == end {
+		b.head, limit = b.head+n, limit-n
+		if b.head == end {
 			b.pool.Free(b.blocks[0], backlogClass)
 			b.blocks, b.head = b.blocks[1:], 0
 		}

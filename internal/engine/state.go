@@ -55,7 +55,8 @@ func (l *loader) readHead(st *store, r *codec.Reader) error {
 	if r.Uvarint() != st.secretCheck() {
 		return fmt.Errorf("%w: it is from a cluster with another secret", ErrCorrupt)
 	}
-	if l.index, l.stamp = r.Uvarint(), readTime(r); r.Int(1) == 1 {
+	l.index, l.stamp = r.Uvarint(), readTime(r)
+	if r.Int(1) == 1 {
 		inner := &restore{pages: r.Uvarint(), schemaVersion: uint32(r.Int(math.MaxUint32))}
 		inner.thorough, inner.items, inner.checksum = true, r.Uvarint(), uint32(r.Uvarint())
 		inner.stamp, inner.ended, inner.failed = readTime(r), r.Int(1) == 1, r.Int(1) == 1
@@ -116,7 +117,8 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		upgradedAt int64
 	)
 	if r.More() {
-		if parsed = st.shared.parseSchema(r.Bytes()); parsed == nil {
+		parsed = st.shared.parseSchema(r.Bytes())
+		if parsed == nil {
 			r.Fail()
 			return
 		}

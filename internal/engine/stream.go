@@ -88,7 +88,8 @@ func (st *store) expireIDs() {
 func (st *store) reviewStreams() {
 	s := &st.streams
 	st.streaming, st.backlogged = len(s.list) > 0, s.backlog.len() > 0
-	if s.reached, s.heldIDs = 0, 0; !st.streaming {
+	s.reached, s.heldIDs = 0, 0
+	if !st.streaming {
 		return
 	}
 	s.reached = math.MaxInt64
@@ -141,7 +142,8 @@ func (st *store) retireStream(name string) codec.Outcome {
 }
 
 func (st *store) loseStreamed(p codec.Period) {
-	if p.To = min(p.To, st.stamp+maxEarliness+1); !p.Empty() {
+	p.To = min(p.To, st.stamp+maxEarliness+1)
+	if !p.Empty() {
 		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapStream, Period: p}})
 	}
 }

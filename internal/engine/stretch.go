@@ -44,7 +44,8 @@ func (c *streamCommand) finishStretches(st *store) {
 			st.loseStreamed(s.Lost)
 			p.Position = codec.Position{Offset: s.To.Offset, Epoch: s.To.Epoch, Clock: max(p.Clock, min(s.To.Clock, st.stamp))}
 		}
-		if c.stretch++; c.stretch == len(c.Stretches) {
+		c.stretch++
+		if c.stretch == len(c.Stretches) {
 			st.reviewStreams()
 			st.recoverByStreams()
 			return

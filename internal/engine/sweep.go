@@ -31,7 +31,8 @@ func (s *Shard) Sweep() (more bool) {
 	if s.pool.arena.Tend() {
 		return true
 	}
-	if s.change(func() { more = s.serving() && s.store.sweepSlice() }); !more {
+	s.change(func() { more = s.serving() && s.store.sweepSlice() })
+	if !more {
 		s.pool.arena.DrainCaches()
 	}
 	return more
@@ -42,13 +43,17 @@ func (st *store) sweepSlice() (more bool) {
 	if !c.tablesDone && st.sweepIDs() {
 		return true
 	}
-	for c.tablesDone = true; !c.recordsDone && st.index.directory != nil; {
-		if budget = st.sweepSegment(budget); budget <= 0 {
+	c.tablesDone = true
+	for !c.recordsDone && st.index.directory != nil {
+		budget = st.sweepSegment(budget)
+		if budget <= 0 {
 			return true
 		}
 	}
-	for c.recordsDone = true; c.tree < st.trees.len(); {
-		if budget -= st.sweepTree(); budget <= 0 {
+	c.recordsDone = true
+	for c.tree < st.trees.len() {
+		budget -= st.sweepTree()
+		if budget <= 0 {
 			return true
 		}
 	}
@@ -66,7 +71,8 @@ func (st *store) sweepIDs() bool {
 	}
 	for len(st.retired) > 0 && st.snapshot == nil {
 		table := st.retired[0]
-		if table.forget(); table.sweep(new(int)) {
+		table.forget()
+		if table.sweep(new(int)) {
 			return true
 		}
 		st.retired = st.retired[1:]
@@ -92,10 +98,12 @@ func (st *store) sweepSegment(budget int) int {
 				return budget
 			}
 			record.open(&st.heap, s.ref())
-			if budget -= recordWork + len(record.block)*byteWork/4; st.awaits(record.block) {
+			budget -= recordWork + len(record.block)*byteWork/4
+			if st.awaits(record.block) {
 				break
 			}
-			if st.trimRecord(&record, true); record.block.firstSection().exists() {
+			st.trimRecord(&record, true)
+			if record.block.firstSection().exists() {
 				record.compact()
 				s.set(&record)
 				break
@@ -134,7 +142,8 @@ func (st *store) trimRecord(record *span, sweeping bool) {
 // trimSection reports whether anything is left.
 func (st *store) trimSection(o *object, record *span, s *section, sweeping bool) bool {
 	horizon, before := st.horizonFor(o, record.block), len(record.block)
-	switch record.enter(*s); s.form() {
+	record.enter(*s)
+	switch s.form() {
 	case formOverflow:
 		return codec.LoadTime(record.bytes()) >= horizon
 	case formTree:
@@ -214,12 +223,14 @@ func (st *store) sweepLeaf(o *object, t *tree) (work int, more bool) {
 	c := &st.sweep
 	st.seek(&p, t, c.leaf)
 	leaf, at := st.block(p.leaf), c.leaf
-	if c.leaf, more = st.following(&p); st.awaits(leaf) {
+	c.leaf, more = st.following(&p)
+	if st.awaits(leaf) {
 		return leafWork, more
 	}
 	horizon := o.horizon(st.stamp)
 	expired := st.hasExpired(o, t.content, leaf.body(), horizon)
-	switch work = leafWork; {
+	work = leafWork
+	switch {
 	case t.content == holdsMembers && (expired || leaf.era() != st.era):
 		work += 2 * len(leaf) * byteWork
 		st.trimMemberLeaf(o, &p)
@@ -230,7 +241,8 @@ func (st *store) sweepLeaf(o *object, t *tree) (work int, more bool) {
 	if t.root == 0 {
 		return work, false
 	}
-	if st.seek(&p, t, at); t.content == holdsMembers {
+	st.seek(&p, t, at)
+	if t.content == holdsMembers {
 		st.mergeMemberLeaf(o, &p)
 		st.seek(&p, t, at)
 	}
@@ -243,7 +255,8 @@ func (st *store) settlePath(p *path) {
 	var leaf span
 	leaf.open(&st.heap, p.leaf)
 	level := int(p.tree.height)
-	if leaf.compact(); leaf.ref != p.leaf {
+	leaf.compact()
+	if leaf.ref != p.leaf {
 		st.link(p, level, leaf.ref)
 	}
 	for level--; level >= 0 && p.at[level] == 0; level-- {

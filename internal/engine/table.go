@@ -73,7 +73,8 @@ func (t *table) open(data []byte) {
 	t.data, t.start, t.stride, t.rows = data, start, stride, int(uint32(len(data)-start)/uint32(stride))
 	t.keyWidth, t.aWidth, t.bWidth = keyWidth, aWidth, bWidth
 	t.keyMask, t.aMask, t.base = maskOf(keyWidth), maskOf(aWidth), word(data, 2)&maskOf(baseWidth)
-	if t.keyBase = t.base; keyWidth == memberKeyWidth {
+	t.keyBase = t.base
+	if keyWidth == memberKeyWidth {
 		t.keyBase = 0
 	}
 }

@@ -195,7 +195,8 @@ func (st *store) step(p *path, by int) bool {
 		}
 		p.at[level], p.leaf = uint8(i), branches[i].child
 		for level++; level < int(p.tree.height); level++ {
-			if branches, i = st.branches(p.leaf), 0; by < 0 {
+			branches, i = st.branches(p.leaf), 0
+			if by < 0 {
 				i = len(branches) - 1
 			}
 			p.nodes[level], p.at[level], p.leaf = p.leaf, uint8(i), branches[i].child
@@ -264,7 +265,8 @@ func (st *store) branchTo(t *tree, leaf arena.Ref) branch {
 	}
 	var rows table
 	rows.open(data)
-	if b.key = rows.key(0); t.fold.summarised() {
+	b.key = rows.key(0)
+	if t.fold.summarised() {
 		b.sum = t.fold.rows(t.fold.identity(), &rows, 0)
 	}
 	return b
@@ -340,7 +342,8 @@ func (st *store) graft(p *path, left, right branch) {
 		left = branch{child: st.newNode(t, height, lower), sum: t.fold.branches(lower)}
 		right = branch{upper[0].position, st.newNode(t, height, upper), t.fold.branches(upper)}
 	}
-	if t.root = left.child; split {
+	t.root = left.child
+	if split {
 		t.height++
 		t.root = st.newNode(t, t.height, []branch{left, right})
 	}

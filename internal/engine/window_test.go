@@ -116,7 +116,8 @@ func (r *rig) benchmarkRead(b *testing.B, questions ...api.Question) {
 		err    error
 	)
 	for query := r.query(questions...); b.Loop(); {
-		if answer, _, err = r.shard.Read(answer[:0], query, r.now); err != nil {
+		answer, _, err = r.shard.Read(answer[:0], query, r.now)
+		if err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -47,12 +47,14 @@ func (e *entity) parseInputs(body []byte, inputs []input) (n int) {
 			case o.takes == takesMember && at+8 <= len(body):
 				in.value, at = int64(binary.LittleEndian.Uint64(body[at:at+8])), at+8
 			case o.takes == takesItem && o.last:
-				if in.cells, at = body[at:], len(body); !o.validCells(in.cells) {
+				in.cells, at = body[at:], len(body)
+				if !o.validCells(in.cells) {
 					return -1
 				}
 			default:
 				r := codec.NewReader(body[at:])
-				if in.parse(&r); r.Failed() {
+				in.parse(&r)
+				if r.Failed() {
 					return -1
 				}
 				at = len(body) - len(r.Rest())
@@ -87,7 +89,8 @@ func (in *input) parse(r *codec.Reader) {
 			in.value = ordered(in.value)
 		}
 	case takesItem:
-		if in.cells = r.Bytes(); !o.validCells(in.cells) {
+		in.cells = r.Bytes()
+		if !o.validCells(in.cells) {
 			r.Fail()
 		}
 	default:
@@ -99,9 +102,11 @@ func (o *object) validCells(cells []byte) bool {
 	at := 0
 	for n := len(o.Columns); n > 0 && at < len(cells); n-- {
 		head := uint64(cells[at])
-		if at++; head >= 0x80 {
+		at++
+		if head >= 0x80 {
 			var size int
-			if head, size = binary.Uvarint(cells[at-1:]); size <= 0 {
+			head, size = binary.Uvarint(cells[at-1:])
+			if size <= 0 {
 				return false
 			}
 			at += size - 1
@@ -119,7 +124,8 @@ func (o *object) validCells(cells []byte) bool {
 // write counts an update in its objects, and returns how many of them were being filled and held it already.
 // s is the slot of its record, or nil.
 func (st *store) write(u *update, s *slot, mode fillMode) (held int) {
-	if st.newest = max(st.newest, u.time); st.needsSifting(u) {
+	st.newest = max(st.newest, u.time)
+	if st.needsSifting(u) {
 		held = st.sift(u, mode)
 	}
 	if len(u.inputs) == 0 {

@@ -66,7 +66,8 @@ func toString(v api.Value) api.Value {
 	case api.KindComposite:
 		return api.Value{}
 	case api.KindFloat:
-		if v = finite(v.Float()); v.IsAbsent() {
+		v = finite(v.Float())
+		if v.IsAbsent() {
 			return v
 		}
 	case api.KindNumber:

@@ -140,7 +140,8 @@ func (s *Schema) formatOperands(c Condition) string {
 		texts = append(texts, strconv.FormatBool(v))
 	}
 	slices.Sort(texts)
-	if texts = slices.Compact(texts); len(texts) == 1 {
+	texts = slices.Compact(texts)
+	if len(texts) == 1 {
 		return texts[0]
 	}
 	return "[" + strings.Join(texts, ", ") + "]"

@@ -28,7 +28,8 @@ func Parse(file []byte) (*Schema, error) {
 
 	s := &Schema{Version: 1, RememberIDs: api.MinRememberIDs.Milliseconds()}
 	if remember := options["remember_ids"]; remember.given() {
-		if s.RememberIDs = remember.duration(MaxRememberIDs); s.RememberIDs < api.MinRememberIDs.Milliseconds() {
+		s.RememberIDs = remember.duration(MaxRememberIDs)
+		if s.RememberIDs < api.MinRememberIDs.Milliseconds() {
 			remember.failf("must be at least %s, which retries rely on", api.FormatDuration(api.MinRememberIDs))
 		}
 	}
@@ -196,7 +197,8 @@ func (s *Schema) parseObject(entry setting) Object {
 		}
 		return object
 	}
-	if object.Bucket = bucket.duration(MaxKeep); object.Bucket > object.Keep {
+	object.Bucket = bucket.duration(MaxKeep)
+	if object.Bucket > object.Keep {
 		bucket.failf("is longer than keep (%s)", formatMillis(object.Keep))
 	} else if object.Bucket > 0 && object.Keep/object.Bucket > MaxBuckets {
 		bucket.failf("cuts keep into %d buckets, and the limit is %d: use longer ones", object.Keep/object.Bucket, MaxBuckets)

@@ -22,7 +22,8 @@ func (s *Schema) Bind(row Row, event *api.Event) (undeclared int, err *api.Error
 		return 0, api.Errorf(api.CodeInvalid, "time: %v", err)
 	}
 
-	if undeclared, err = s.BindFields(row, event.Fields); err != nil {
+	undeclared, err = s.BindFields(row, event.Fields)
+	if err != nil {
 		return undeclared, err
 	}
 	row[EventID] = api.StringValue(event.ID)

@@ -105,7 +105,8 @@ func (p *Pool) Alloc(class Class) Ref {
 		ref += Ref(int(s.fresh) * size)
 		s.fresh++
 	}
-	if s.used++; (int(s.used)+1)*size > slabBytes {
+	s.used++
+	if (int(s.used)+1)*size > slabBytes {
 		c.roomy.remove(number)
 	} else {
 		// The block that goes out next is cold, and will be read for its link and then written.
@@ -129,7 +130,8 @@ func (p *Pool) Free(ref Ref, class Class) {
 	s.freed = uint16(ref%slabBytes/grain) + 1
 	c.roomy.add(number)
 	c.blocks--
-	if s.used--; s.used == 0 {
+	s.used--
+	if s.used == 0 {
 		c.roomy.remove(number)
 		c.owned.remove(number)
 		p.supply.give(number)
@@ -145,7 +147,8 @@ func (p *Pool) Stranded(ref Ref, class Class) bool {
 		return true
 	}
 	c.mu.Lock()
-	if c.boundaryUses--; c.boundaryUses < 0 {
+	c.boundaryUses--
+	if c.boundaryUses < 0 {
 		perSlab := slabBytes / class.Size()
 		needed := (c.blocks + perSlab - 1) / perSlab
 		c.boundary, c.boundaryUses = c.owned.after(needed+needed/64), 256

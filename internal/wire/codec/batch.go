@@ -78,7 +78,8 @@ func (b *Builder) Size() int { return len(b.updates) }
 func (b *Builder) AppendTo(dst []byte) []byte { return append(b.header.appendTo(dst), b.updates...) }
 
 func (h *BatchHeader) appendTo(dst []byte) []byte {
-	if dst = append(dst, byte(h.Kind)); h.Kind == KindLive {
+	dst = append(dst, byte(h.Kind))
+	if h.Kind == KindLive {
 		dst = binary.LittleEndian.AppendUint16(dst, h.Salt)
 	}
 	dst = binary.AppendUvarint(dst, uint64(h.Count))
@@ -125,10 +126,12 @@ type Batch struct {
 func (b *Batch) Open(command []byte) bool {
 	b.updates = NewReader(command)
 	r := &b.updates
-	if b.Kind = Kind(r.Byte()); !b.Kind.HasUpdates() {
+	b.Kind = Kind(r.Byte())
+	if !b.Kind.HasUpdates() {
 		return false
 	}
-	if b.Salt = 0; b.Kind == KindLive {
+	b.Salt = 0
+	if b.Kind == KindLive {
 		b.Salt = uint16(r.Byte()) | uint16(r.Byte())<<8
 	}
 	b.Count = r.Int(len(command) / minUpdateBytes)

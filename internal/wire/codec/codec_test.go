@@ -50,7 +50,8 @@ func batchOf(t testing.TB, c *Codec, payments int) []byte {
 
 func describe(c *Codec, command []byte) (updates []string) {
 	var b Batch
-	for b.Open(command); len(updates) < b.Count; {
+	b.Open(command)
+	for len(updates) < b.Count {
 		key, body, at := b.Next()
 		entity, parts := DescribeKey(c.schema, key)
 		updates = append(updates, fmt.Sprintf("%s %s %v %x", entity, parts, noon.Sub(time.UnixMilli(at)), body))
@@ -86,7 +87,8 @@ func TestFilterKeepsTheChosenUpdates(t *testing.T) {
 		}
 		return i%3 == 1
 	})
-	if filtered = bytes.TrimPrefix(filtered, []byte("prefix")); Validate(filtered) != nil || !slices.Equal(describe(c, filtered), want) {
+	filtered = bytes.TrimPrefix(filtered, []byte("prefix"))
+	if Validate(filtered) != nil || !slices.Equal(describe(c, filtered), want) {
 		t.Errorf("got %q", describe(c, filtered))
 	}
 	if none := Filter(nil, command, func(int) bool { return false }); len(none) != 0 {

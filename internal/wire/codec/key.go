@@ -74,7 +74,8 @@ func (c *Codec) ShardOf(entity string, keyParts ...string) (int, *api.Error) {
 func EntityOf(key []byte) schema.EntityID {
 	var id schema.EntityID
 	for i, b := range key {
-		if id |= schema.EntityID(b&0x7f) << (7 * uint(i)); b < 0x80 {
+		id |= schema.EntityID(b&0x7f) << (7 * uint(i))
+		if b < 0x80 {
 			return id
 		}
 	}

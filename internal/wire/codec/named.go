@@ -86,7 +86,8 @@ func (c *Codec) encodeCheck(definition *schema.Check) *NamedCheck {
 		template := value.Template()
 		template.KeyParts = slices.Repeat([]string{"0"}, len(entity.Key))
 		var plan Plan
-		if c.Plan(&plan, []api.Question{template}); len(plan.Refused) > 0 {
+		c.Plan(&plan, []api.Question{template})
+		if len(plan.Refused) > 0 {
 			return nil
 		}
 		query := &plan.Queries[0]

@@ -51,7 +51,8 @@ func (c *Codec) Plan(p *Plan, questions []api.Question) {
 	for i := range questions {
 		q := &questions[i]
 		if entity == nil || q.KeyParts != nil || questions[i-1].KeyParts != nil || q.Key != questions[i-1].Key || q.Entity != entity.Name {
-			if entity = c.layout.entity(q.Entity); entity == nil {
+			entity = c.layout.entity(q.Entity)
+			if entity == nil {
 				p.Refused = append(p.Refused, Refusal{i, c.unknownEntity(q.Entity), true})
 				continue
 			}

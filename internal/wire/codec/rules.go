@@ -36,7 +36,8 @@ func RulesOfCommand(command []byte) Rules {
 
 // RulesOfSchema returns the rules that a cluster must have to take the schema, and names a feature that needs them.
 func RulesOfSchema(s *schema.Schema) (rules Rules, feature string) {
-	if feature = s.NewFeature(); feature != "" {
+	feature = s.NewFeature()
+	if feature != "" {
 		return RulesV2, feature
 	}
 	return RulesV1, ""

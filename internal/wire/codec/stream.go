@@ -185,7 +185,8 @@ func (p *Progress) Parse(data []byte, updates int) bool {
 		}
 		offset := s.From
 		for range s.Updates {
-			if offset += r.offset(); offset >= s.To.Offset || offset < 0 {
+			offset += r.offset()
+			if offset >= s.To.Offset || offset < 0 {
 				return false
 			}
 			p.Offsets = append(p.Offsets, offset)

@@ -27,7 +27,8 @@ func TestEveryCutOfAnEncodingIsRefused(t *testing.T) {
 
 func TestUnreadAndOversizedInputIsRefused(t *testing.T) {
 	unread := varint.NewReader([]byte{1, 2})
-	if unread.Uvarint(); unread.Err() == nil {
+	unread.Uvarint()
+	if unread.Err() == nil {
 		t.Error("a trailing byte went unnoticed")
 	}
 	huge := varint.NewReader(varint.Append(nil, 1<<40, 0))
