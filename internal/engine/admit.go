@@ -6,16 +6,16 @@ import (
 
 // batchState decides what becomes of the updates of the batch that is being applied.
 type batchState struct {
-	kind    codec.Kind
-	chunk   codec.ChunkHeader // of an import
-	stream  streamCommand
-	refused bool // all its updates get refusal
-	refusal codec.Outcome
-	again   bool // it is a chunk that the shard has taken before
+	kind     codec.Kind
+	chunk    codec.ChunkHeader // of an import
+	stream   streamCommand
+	refused  bool // all its updates get refusal
+	refusal  codec.Outcome
+	repeated bool // it is a chunk that the shard has taken before
 }
 
 func (b *batchState) open(shard *Shard, h *codec.BatchHeader, screened screening) {
-	b.kind, b.chunk, b.refused, b.again = h.Kind, h.Chunk, true, false
+	b.kind, b.chunk, b.refused, b.repeated = h.Kind, h.Chunk, true, false
 	switch st := shard.store; {
 	case !shard.serving(), b.kind == codec.KindImport && b.chunk.Rules() > st.rules:
 		b.refusal = codec.Unavailable
@@ -39,15 +39,15 @@ func (b *batchState) apply(st *store, u *update, s *slot, line *idLine) codec.Ou
 	if b.refused {
 		return b.refusal
 	}
-	sound := u.key != nil
-	if sound && (s == nil || *s == 0 || !hasKey(st.pool.Mem(s.ref()), u.key)) {
+	valid := u.key != nil
+	if valid && (s == nil || *s == 0 || !hasKey(st.pool.Mem(s.ref()), u.key)) {
 		s = st.find(u.key, u.hash)
-		sound = s != nil || st.owns(u.key)
+		valid = s != nil || st.owns(u.key)
 	}
 	switch {
 	case b.kind == codec.KindStream:
-		return b.stream.apply(st, u, sound, s, line)
-	case !sound:
+		return b.stream.apply(st, u, valid, s, line)
+	case !valid:
 		return codec.Invalid
 	case b.kind == codec.KindImport:
 		return b.applyImported(st, u, s, line)
@@ -71,7 +71,7 @@ func (st *store) admitLive(u *update, line *idLine) codec.Outcome {
 		return st.recognise(u, codec.Duplicate)
 	}
 	if st.rules >= codec.RulesV2 {
-		st.enter(u, 0, true)
+		st.addToLedger(u, 0, true)
 	}
 	return codec.Saved
 }
@@ -101,7 +101,9 @@ func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
 		return otherwise
 	}
 	held := ids.at(at).fingerprint
-	if held == u.id.fingerprint || at < ids.fieldsSince || (st.rules >= codec.RulesV2 && held == u.datedFingerprint()) {
+	fieldsChanged := at < ids.fieldsSince
+	sameAsImported := st.rules >= codec.RulesV2 && held == u.datedFingerprint()
+	if held == u.id.fingerprint || fieldsChanged || sameAsImported {
 		return codec.Duplicate
 	}
 	return codec.IDConflict

@@ -26,7 +26,7 @@ type Job struct {
 // updates are parsed into a group that spans entries and shards, and the whole group asks for each of those in turn
 // before any is applied. A command that is no batch ends the group, so a shard's schema is the same throughout one.
 type Applier struct {
-	pieces  []piece
+	slices  []batchSlice
 	updates [groupSize]update
 	inputs  [4*groupSize + schema.MaxObjects + 1]input
 	// For each update: its home slot and then its likely one, what that held, and its line of the ID index. Any may be
@@ -51,16 +51,16 @@ const (
 	jobsAhead    = 3
 )
 
-// piece is the part of a batch that is in the group, or a tick.
-type piece struct {
-	job      *Job
-	store    *store
-	header   codec.BatchHeader
-	screened screening
-	from, to int    // its updates
-	shape    uint32 // of its store when they were located
-	opens    bool   // its batch
-	closes   bool   // its job
+// batchSlice is the part of a batch that is in the group, or a tick.
+type batchSlice struct {
+	job         *Job
+	store       *store
+	header      codec.BatchHeader
+	screened    screening
+	from, to    int    // its updates
+	shape       uint32 // of its store when they were located
+	startsBatch bool   // its batch
+	endsJob     bool   // its job
 }
 
 // update is one update of a batch.
@@ -87,11 +87,11 @@ func (a *Applier) Apply(jobs []Job) {
 		job := &jobs[i]
 		job.Outcomes = job.Outcomes[:0]
 		if len(job.Data) == 0 {
-			a.addPiece(job).closes = true
+			a.addSlice(job).endsJob = true
 		}
 		for commands := codec.NewReader(job.Data); commands.More(); {
 			command := commands.Bytes()
-			a.gather(job, command, !commands.More())
+			a.addCommand(job, command, !commands.More())
 		}
 	}
 	a.flush()
@@ -102,19 +102,20 @@ func (a *Applier) full() bool {
 	return a.updateCount == groupSize || a.inputCount > len(a.inputs)-schema.MaxObjects-1
 }
 
-func (a *Applier) addPiece(job *Job) *piece {
-	if a.full() || len(a.pieces) == groupSize || (len(a.pieces) > 0 && a.pieces[0].job.Shard.pool != job.Shard.pool) {
+func (a *Applier) addSlice(job *Job) *batchSlice {
+	otherPool := len(a.slices) > 0 && a.slices[0].job.Shard.pool != job.Shard.pool
+	if a.full() || len(a.slices) == groupSize || otherPool {
 		a.flush()
 	}
 	// Only this goroutine changes the shard, so it may look without the lock.
-	a.pieces = append(a.pieces, piece{job: job, store: job.Shard.store, from: a.updateCount, to: a.updateCount})
-	return &a.pieces[len(a.pieces)-1]
+	a.slices = append(a.slices, batchSlice{job: job, store: job.Shard.store, from: a.updateCount, to: a.updateCount})
+	return &a.slices[len(a.slices)-1]
 }
 
-func (a *Applier) gather(job *Job, command []byte, last bool) {
+func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 	var batch codec.Batch
 	if !batch.Open(command) {
-		a.control(job, command, last)
+		a.applyControl(job, command, last)
 		return
 	}
 	var screened screening
@@ -123,8 +124,8 @@ func (a *Applier) gather(job *Job, command []byte, last bool) {
 		screened = st.screen(batch)
 	}
 	for left := batch.Count; left > 0; {
-		p := a.addPiece(job)
-		p.header, p.screened, p.opens = batch.BatchHeader, screened, left == batch.Count
+		p := a.addSlice(job)
+		p.header, p.screened, p.startsBatch = batch.BatchHeader, screened, left == batch.Count
 		st := p.store
 		for ; left > 0 && !a.full(); left-- {
 			u := &a.updates[a.updateCount%groupSize]
@@ -142,14 +143,14 @@ func (a *Applier) gather(job *Job, command []byte, last bool) {
 			u.entity = e.ordinal
 			u.key, u.inputs, u.time, u.hash, u.id = key, inputs[:n], time, st.hash(key), newEventID(body, st.boundHash(key))
 		}
-		p.to, p.closes = a.updateCount, last && left == 0
+		p.to, p.endsJob = a.updateCount, last && left == 0
 	}
 }
 
-func (a *Applier) control(job *Job, command []byte, last bool) {
+func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	a.flush()
 	shard := job.Shard
-	shard.pool.arena.Tend()
+	shard.pool.arena.Maintain()
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	shard.store.scratch = &a.scratch
@@ -163,29 +164,29 @@ func (a *Applier) control(job *Job, command []byte, last bool) {
 
 // flush applies the group.
 func (a *Applier) flush() {
-	if len(a.pieces) == 0 {
+	if len(a.slices) == 0 {
 		return
 	}
-	pool := a.pieces[0].job.Shard.pool
-	pool.arena.Tend()
+	pool := a.slices[0].job.Shard.pool
+	pool.arena.Maintain()
 	a.prefetch(pool.arena)
 	a.cache = pool.arena.BorrowCache(a.cache)
-	for i := 0; i < len(a.pieces); {
-		shard := a.pieces[i].job.Shard
+	for i := 0; i < len(a.slices); {
+		shard := a.slices[i].job.Shard
 		shard.mu.Lock()
 		shard.store.scratch, shard.store.cache = &a.scratch, a.cache
-		for ; i < len(a.pieces) && a.pieces[i].job.Shard == shard; i++ {
-			a.take(&a.pieces[i])
+		for ; i < len(a.slices) && a.slices[i].job.Shard == shard; i++ {
+			a.applySlice(&a.slices[i])
 		}
 		shard.store.cache = nil
 		shard.mu.Unlock()
 	}
 	a.cache.Return()
-	a.pieces, a.updateCount, a.inputCount = a.pieces[:0], 0, 0
+	a.slices, a.updateCount, a.inputCount = a.slices[:0], 0, 0
 }
 
-// locate finds where the searches of a piece's updates begin, from one of them on.
-func (a *Applier) locate(p *piece, from int) {
+// locate finds where the searches of a slice's updates begin, from one of them on.
+func (a *Applier) locate(p *batchSlice, from int) {
 	st, updates := p.store, a.updates[from:p.to]
 	slots, lines, pool := a.slots[from:][:len(updates)], a.lines[from:][:len(updates)], st.pool
 	p.shape = st.shape()
@@ -208,7 +209,7 @@ func (a *Applier) locate(p *piece, from int) {
 }
 
 // relocate is locate after a change of shape, which may have given the index another secret.
-func (a *Applier) relocate(p *piece, from int) {
+func (a *Applier) relocate(p *batchSlice, from int) {
 	for i := from; i < p.to; i++ {
 		a.updates[i].hash = p.store.hash(a.updates[i].key)
 	}
@@ -218,10 +219,10 @@ func (a *Applier) relocate(p *piece, from int) {
 // shape changes whenever a pointer to a slot or to an ID line may have gone stale.
 func (st *store) shape() uint32 { return st.reshapes + st.ids.rebuilds }
 
-func (a *Applier) take(p *piece) {
+func (a *Applier) applySlice(p *batchSlice) {
 	job, st := p.job, p.store
 	a.begin(job)
-	if p.opens {
+	if p.startsBatch {
 		a.batch.open(job.Shard, &p.header, p.screened)
 	}
 	taken := len(job.Outcomes)
@@ -240,7 +241,7 @@ func (a *Applier) take(p *piece) {
 	if p.header.Kind == codec.KindStream {
 		job.Shard.publishStreams()
 	}
-	if p.closes {
+	if p.endsJob {
 		job.Shard.index = job.Index
 	}
 }

@@ -25,7 +25,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Unavailable
 	case c.Kind == codec.KindRestoreBegin:
 		s.restore = &restore{loader: loader{thorough: true}, schemaVersion: s.schemaVersion()}
-		s.replaceStore().abandon()
+		s.replaceStore().release()
 		return codec.Saved
 	case c.Kind == codec.KindRestorePage:
 		return s.restorePage(c.Number, c.Data)
@@ -78,7 +78,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 		h, lostBefore := st.history(o), min(st.cutAt(o), st.newest+1, present)
 		h.completeFrom, h.fedFrom = min(h.completeFrom, present), min(h.fedFrom, present)
 		if st.newest > 0 && lostBefore > o.horizon(stamp) {
-			st.lacks(o, h, lostBefore, codec.GapRewind)
+			st.markIncomplete(o, h, lostBefore, codec.GapRewind)
 		}
 	}
 	for i := range st.losses {

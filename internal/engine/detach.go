@@ -12,7 +12,7 @@ import (
 // snapshot and then any run of such pages that covers its range, from this snapshot or from earlier ones, gives the
 // same shard.
 
-// IDRange is a stretch of positions in a shard's log of IDs.
+// IDRange is a range of positions in a shard's log of IDs.
 type IDRange struct {
 	// Log changes when a restore gives the positions other contents. It is 0 in a shard that was just loaded.
 	Log        uint64
@@ -29,19 +29,19 @@ func (sn *Snapshot) IDs() IDRange { return sn.ids }
 // their range on.
 func (sn *Snapshot) DetachIDs(from uint64) {
 	sn.detached, sn.logs = sn.logs[0], sn.logs[1:]
-	sn.detached.table.pinned = from
+	sn.detached.table.pinnedFrom = from
 }
 
 // NextIDs is Next for the IDs that were detached.
 func (sn *Snapshot) NextIDs(dst []byte) (page []byte, done bool) {
 	const mostIDs = (MaxPageBytes - 64) / eventIDBytes
 	table, start := sn.detached.table, len(dst)
-	end := min(sn.detached.end, table.pinned+mostIDs)
-	dst = binary.AppendUvarint(append(dst, itemDetachedIDs), 8+(end-table.pinned)*eventIDBytes+crc32.Size)
-	dst = binary.LittleEndian.AppendUint64(dst, table.pinned)
-	for table.pinned < end {
-		ids := table.stretch(table.pinned, end)
-		dst, table.pinned = append(dst, ids...), table.pinned+uint64(len(ids)/eventIDBytes)
+	end := min(sn.detached.end, table.pinnedFrom+mostIDs)
+	dst = binary.AppendUvarint(append(dst, itemDetachedIDs), 8+(end-table.pinnedFrom)*eventIDBytes+crc32.Size)
+	dst = binary.LittleEndian.AppendUint64(dst, table.pinnedFrom)
+	for table.pinnedFrom < end {
+		ids := table.bytesFrom(table.pinnedFrom, end)
+		dst, table.pinnedFrom = append(dst, ids...), table.pinnedFrom+uint64(len(ids)/eventIDBytes)
 	}
 	// Whatever comes before it ends with its own checksum, so the running one is known.
 	return binary.LittleEndian.AppendUint32(dst, crc32.Update(checksumResidue, castagnoli, dst[start:])), end == sn.detached.end

@@ -59,7 +59,7 @@ func (s *Shard) Digest() uint64 {
 
 func (d *digest) addIDs(t *idTable) {
 	for at := t.head; at < t.tail; {
-		for ids := t.stretch(at, t.tail); len(ids) > 0; ids, at = ids[eventIDBytes:], at+1 {
+		for ids := t.bytesFrom(at, t.tail); len(ids) > 0; ids, at = ids[eventIDBytes:], at+1 {
 			id := loadEventID(ids)
 			d.add(id.low, uint64(id.high)<<32|uint64(id.fingerprint))
 		}

@@ -34,21 +34,21 @@ func (st *store) doubtNote(key []byte, o *object) noteKey {
 func (st *store) doubt(key []byte, o *object, p codec.Period) {
 	note := st.doubtNote(key, o)
 	p = p.Hull(st.openDoubt(note, 0))
-	st.note(note, doubtFrom, p.From)
-	st.note(note, doubtTo, p.To)
-	st.note(note, doubtRevision, int64(st.repair.revision))
+	st.writeNote(note, doubtFrom, p.From)
+	st.writeNote(note, doubtTo, p.To)
+	st.writeNote(note, doubtRevision, int64(st.repair.revision))
 	st.doubtsBefore = max(st.doubtsBefore, p.To)
-	st.wholeFrom = max(st.wholeFrom, p.To)
+	st.allCompleteFrom = max(st.allCompleteFrom, p.To)
 }
 
 // openDoubt returns the part of a doubt from a time on, unless a later repair has covered that.
 func (st *store) openDoubt(note noteKey, from int64) codec.Period {
-	to, found := st.recall(note, doubtTo)
+	to, found := st.readNote(note, doubtTo)
 	if !found || to <= from {
 		return codec.Period{}
 	}
-	start, _ := st.recall(note, doubtFrom)
-	revision, _ := st.recall(note, doubtRevision)
+	start, _ := st.readNote(note, doubtFrom)
+	revision, _ := st.readNote(note, doubtRevision)
 	open := codec.Period{From: max(start, from), To: to}
 	if slices.ContainsFunc(st.repairs, func(r repairRecord) bool { return r.revision > uint64(revision) && r.Covers(open) }) {
 		return codec.Period{}

@@ -28,24 +28,24 @@ func (st *store) findAgain(u *update) *slot {
 
 // writeInput counts one input, however old it is.
 func (st *store) writeInput(key []byte, in *input, time int64) {
-	var record span
+	var record editor
 	hash := st.hash(key)
 	s := st.editRecord(&record, st.find(key, hash), key, hash)
 	st.writeObject(&record, in, time)
 	s.set(&record)
 }
 
-// editObject calls edit with a record that has entered an object's section, if the entity has one.
-func (st *store) editObject(key []byte, o *object, edit func(record *span, s section)) {
+// editObject calls edit with an editor that is narrowed to an object's section, if the entity has one.
+func (st *store) editObject(key []byte, o *object, edit func(record *editor, s section)) {
 	hash := st.hash(key)
 	slot := st.find(key, hash)
 	if slot == nil {
 		return
 	}
-	var record span
+	var record editor
 	st.editRecord(&record, slot, key, hash)
 	if s := record.block.find(o.ID); s.exists() {
-		record.enter(s)
+		record.narrowTo(s)
 		edit(&record, s)
 	}
 	slot.set(&record)
@@ -53,8 +53,8 @@ func (st *store) editObject(key []byte, o *object, edit func(record *span, s sec
 
 // replaceItems builds a sequence anew.
 func (st *store) replaceItems(key []byte, o *object, items []item) {
-	st.editObject(key, o, func(record *span, s section) {
-		st.disown(o, record.block, s)
+	st.editObject(key, o, func(record *editor, s section) {
+		st.releaseSection(o, record.block, s)
 		record.removeSection(s)
 	})
 	for _, it := range items {
@@ -64,7 +64,7 @@ func (st *store) replaceItems(key []byte, o *object, items []item) {
 
 // removeRow removes a counter's bucket or a set's member.
 func (st *store) removeRow(key []byte, o *object, rowKey uint64) {
-	st.editObject(key, o, func(record *span, s section) {
+	st.editObject(key, o, func(record *editor, s section) {
 		if s.form() == formInline {
 			before := len(record.block)
 			st.removeFromTable(record, rowKey)
@@ -78,16 +78,16 @@ func (st *store) removeRow(key []byte, o *object, rowKey uint64) {
 	})
 }
 
-func (st *store) removeFromTable(sp *span, key uint64) (removed row, found bool) {
+func (st *store) removeFromTable(ed *editor, key uint64) (removed row, found bool) {
 	var t table
-	t.open(sp.bytes())
+	t.open(ed.bytes())
 	i, found := t.search(key)
 	if !found {
 		return row{}, false
 	}
 	removed = t.row(i)
 	st.scratch.rows = slices.Delete(t.appendRows(st.scratch.rows[:0]), i, i+1)
-	sp.replace(st.encodeTable(st.scratch.rows, t.isSet()))
+	ed.replace(st.encodeTable(st.scratch.rows, t.isSet()))
 	return removed, true
 }
 
@@ -102,7 +102,7 @@ func (st *store) removeFromTree(o *object, t *tree, key uint64) (removed row, fo
 	)
 	st.seek(&p, t, latest(key))
 	leaf.open(st, &p)
-	removed, found = st.removeFromTable(&leaf.span, key)
+	removed, found = st.removeFromTable(&leaf.editor, key)
 	if t.fold.summarised() {
 		rest.open(leaf.bytes())
 		sum := t.fold.rows(t.fold.identity(), &rest, 0)
@@ -145,15 +145,15 @@ func (r run) appendItems(items []item, from int64) []item {
 			time += gap
 		}
 		if time >= from {
-			items = append(items, item{time, r.spellCells(cellsAt, end)})
+			items = append(items, item{time, r.expandCells(cellsAt, end)})
 		}
 		at = end
 	}
 	return items
 }
 
-// spellCells returns a copy of some cells, with each name spelt out.
-func (r run) spellCells(at, end int) []byte {
+// expandCells returns a copy of some cells, with each name spelt out.
+func (r run) expandCells(at, end int) []byte {
 	cells := make([]byte, 0, end-at)
 	for at < end {
 		form, number, next := r.cell(at)

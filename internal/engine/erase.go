@@ -17,7 +17,7 @@ func (st *store) erase(key []byte) codec.Outcome {
 	}
 	st.dropKey(key)
 	note := st.erasureNote(key)
-	upTo, _ := st.recall(note, 0)
+	upTo, _ := st.readNote(note, 0)
 	upTo = max(upTo, st.stamp)
 	if st.rules >= codec.RulesV2 {
 		upTo = max(upTo, st.ahead.newest(st.boundHash(key)))
@@ -26,7 +26,7 @@ func (st *store) erase(key []byte) codec.Outcome {
 	} else {
 		upTo = max(upTo, st.newest)
 	}
-	st.note(note, 0, upTo)
+	st.writeNote(note, 0, upTo)
 	st.erasures = true
 	return codec.Saved
 }
@@ -38,7 +38,7 @@ func (st *store) dropKey(key []byte) bool {
 	if s == nil {
 		return false
 	}
-	var record span
+	var record editor
 	record.open(&st.heap, s.ref())
 	st.preserveRecord(record.block)
 	st.dropRecord(&record)
@@ -56,7 +56,7 @@ func (st *store) erased(key []byte, time int64) bool {
 	if !st.erasures || (st.rules >= codec.RulesV2 && time > st.erasedUpTo) {
 		return false
 	}
-	upTo, found := st.recall(st.erasureNote(key), 0)
+	upTo, found := st.readNote(st.erasureNote(key), 0)
 	return found && time <= upTo
 }
 

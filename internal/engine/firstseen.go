@@ -54,7 +54,7 @@ func (st *store) backdate(u *update, extend bool) (changed bool) {
 // firstSeenGap says whether a sighting that would have led to a first one may be missing.
 func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
 	before := codec.Period{From: v.floor(first - v.Keep), To: first + 1}
-	if before.From >= st.wholeFrom {
+	if before.From >= st.allCompleteFrom {
 		return codec.GapNone
 	}
 	return st.periodGap(v, before, true)

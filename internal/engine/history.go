@@ -30,7 +30,7 @@ type cut struct {
 	horizon int64
 }
 
-// cutAll is the horizon of a cut that disowns all earlier data.
+// cutAll is the horizon of a cut that discards all earlier data.
 const cutAll = math.MaxInt64
 
 func (st *store) history(o *object) *history { return &st.histories[o.ordinal] }
@@ -82,9 +82,9 @@ func (st *store) cutAt(o *object) (horizon int64) {
 	return horizon
 }
 
-// lacks notes that the object is missing events before a time, and opens it to an import of them.
-func (st *store) lacks(o *object, h *history, before int64, gap codec.Gap) {
-	st.wholeFrom = max(st.wholeFrom, before)
+// markIncomplete notes that the object is missing events before a time, and opens it to an import of them.
+func (st *store) markIncomplete(o *object, h *history, before int64, gap codec.Gap) {
+	st.allCompleteFrom = max(st.allCompleteFrom, before)
 	if before > h.completeFrom {
 		h.completeFrom, h.gap = before, gap
 	}

@@ -211,7 +211,7 @@ func TestABackupThatRepeatsAnIDIsRefused(t *testing.T) {
 	r := newRig(t, hostileSchema)
 	r.must(codec.SetRules(codec.RulesV2))
 	r.must(r.forgeLive(2, func(i uint64) forgery { return forgery{key: []byte("\x01key"), time: noon, id: i} }))
-	ids := bytes.Clone(r.shard.store.ids.stretch(0, 2))
+	ids := bytes.Clone(r.shard.store.ids.bytesFrom(0, 2))
 	backup := bytes.Join(drain(r.shard.Snapshot()), nil)
 	forged := bytes.Replace(backup[:len(backup)-crc32.Size], ids, bytes.Repeat(ids[:eventIDBytes], 2), 1)
 	forged = binary.LittleEndian.AppendUint32(forged, crc32.Checksum(forged, castagnoli))

@@ -138,13 +138,13 @@ func (x *idIndex) build(pool *arena.Pool, ids []byte, at uint64) {
 			line[filled] = slot
 			line[idSlotsPerLine] += mask + 1
 		} else {
-			x.buildOn(pool, hash, slot)
+			x.buildOverflow(pool, hash, slot)
 		}
 	}
 }
 
-// buildOn places a slot whose own line is full.
-func (x *idIndex) buildOn(pool *arena.Pool, hash uint64, slot uint32) {
+// buildOverflow places a slot whose own line is full.
+func (x *idIndex) buildOverflow(pool *arena.Pool, hash uint64, slot uint32) {
 	for number := x.home(hash); ; number = x.after(number) {
 		line := x.line(pool, number)
 		if filled := bits.RotateLeft32(line[idSlotsPerLine], -int(x.tagBits)); filled < idSlotsPerLine {

@@ -50,11 +50,11 @@ type idTable struct {
 	pages      []arena.Ref
 	lastPage   arena.Ref // a copy of the last of pages, to save a miss
 	firstPage  uint64
-	pinned     uint64 // a snapshot still needs the log from here on
+	pinnedFrom uint64 // a snapshot still needs the log from here on
 
-	next  idIndex     // being built, if it has lines
-	spent []arena.Ref // full-size pages of old indexes, to be freed a few at a time
-	built uint64      // the position up to which it is
+	next     idIndex     // being built, if it has lines
+	oldPages []arena.Ref // full-size pages of old indexes, to be freed a few at a time
+	built    uint64      // the position up to which it is
 }
 
 const (
@@ -78,20 +78,20 @@ type idHeap struct {
 }
 
 func newIDTable(h *idHeap, start uint64) idTable {
-	return idTable{pool: h.pool, heap: h, head: start, tail: start, pinned: unpinned}
+	return idTable{pool: h.pool, heap: h, head: start, tail: start, pinnedFrom: unpinned}
 }
 
 func (t *idTable) len() uint64 { return t.tail - t.head }
 
-// stretch returns the log from a position up to end, or to the end of that page.
-func (t *idTable) stretch(from, end uint64) []byte {
+// bytesFrom returns the log from a position up to end, or to the end of that page.
+func (t *idTable) bytesFrom(from, end uint64) []byte {
 	page := t.pool.Bytes(t.pages[from/idsPerPage-t.firstPage], idsPerPage*eventIDBytes)
 	page = page[from%idsPerPage*eventIDBytes:]
 	return page[:min(uint64(len(page)), (end-from)*eventIDBytes)]
 }
 
 // at returns the ID at a position between head and tail.
-func (t *idTable) at(position uint64) eventID { return loadEventID(t.stretch(position, position+1)) }
+func (t *idTable) at(position uint64) eventID { return loadEventID(t.bytesFrom(position, position+1)) }
 
 // find returns the position of a remembered ID.
 func (t *idTable) find(id eventID) (at uint64, found bool) {
@@ -142,11 +142,18 @@ func (t *idTable) add(id *eventID, line *idLine) bool {
 	} else {
 		x.insert(t.pool, x.window(t), hash, t.tail-1)
 	}
-	building := t.next.lines != 0
-	if (building && t.tail%(buildSlice/buildPace) == 0) || (!building && (t.len() >= x.limit || x.crowded)) {
+	if t.resizeDue() {
 		t.resize(buildSlice)
 	}
 	return true
+}
+
+// resizeDue reports whether to begin a new index, or to build the next slice of one.
+func (t *idTable) resizeDue() bool {
+	if t.next.lines != 0 {
+		return t.tail%(buildSlice/buildPace) == 0
+	}
+	return t.len() >= t.index.limit || t.index.crowded
 }
 
 // extend returns room in the log for at least one, and up to n, more IDs.
@@ -167,11 +174,11 @@ func (t *idTable) extend(n uint64) []byte {
 
 // freePages frees up to limit pages of expired IDs and of old indexes, and returns how many.
 func (t *idTable) freePages(limit int) (freed int) {
-	for ; freed < limit && len(t.spent) > 0; freed++ {
-		t.heap.free(t.spent[0], idIndexPageClass)
-		t.spent = t.spent[1:]
+	for ; freed < limit && len(t.oldPages) > 0; freed++ {
+		t.heap.free(t.oldPages[0], idIndexPageClass)
+		t.oldPages = t.oldPages[1:]
 	}
-	needed := min(t.head, t.pinned)
+	needed := min(t.head, t.pinnedFrom)
 	for ; freed < limit && len(t.pages) > 0 && (t.firstPage < needed/idsPerPage || needed == t.tail); freed++ {
 		t.heap.free(t.pages[0], idPageClass)
 		t.pages, t.firstPage = t.pages[1:], t.firstPage+1
@@ -196,7 +203,7 @@ func (t *idTable) resize(budget uint64) (done bool) {
 	}
 	t.built = max(t.built, t.head)
 	for end := t.built + min(budget, t.tail-t.built); t.built < end; {
-		ids := t.stretch(t.built, min(end, t.built+buildBurst))
+		ids := t.bytesFrom(t.built, min(end, t.built+buildBurst))
 		x.build(pool, ids, t.built)
 		t.built += uint64(len(ids) / eventIDBytes)
 	}
@@ -213,7 +220,7 @@ func (t *idTable) discard(x *idIndex) {
 	if len(x.pages) == 1 {
 		t.heap.free(x.pages[0], x.pageClass())
 	} else {
-		t.spent = append(t.spent, x.pages...)
+		t.oldPages = append(t.oldPages, x.pages...)
 	}
 	*x = idIndex{}
 	t.freePages(16)
@@ -228,7 +235,7 @@ func (t *idTable) sweep(cursor *int) (more bool) {
 	case t.len() == 0:
 		t.discard(&t.index)
 		t.discard(&t.next)
-		return len(t.spent) > 0
+		return len(t.oldPages) > 0
 	case t.next.lines != 0 || t.index.tooLarge(t.len()):
 		t.resize(buildSlice)
 		return true
@@ -236,10 +243,10 @@ func (t *idTable) sweep(cursor *int) (more bool) {
 	for range moves {
 		switch i := *cursor; {
 		case i < len(t.index.pages):
-			t.index.pages[i] = t.heap.settle(t.index.pages[i], t.index.pageClass())
+			t.index.pages[i] = t.heap.defragment(t.index.pages[i], t.index.pageClass())
 		case i-len(t.index.pages) < len(t.pages):
 			page := &t.pages[i-len(t.index.pages)]
-			*page = t.heap.settle(*page, idPageClass)
+			*page = t.heap.defragment(*page, idPageClass)
 			t.lastPage = t.pages[len(t.pages)-1]
 		default:
 			return false
@@ -253,7 +260,7 @@ func (t *idTable) sweep(cursor *int) (more bool) {
 func (t *idTable) forget() { t.head = t.tail }
 
 func (t *idTable) free() {
-	t.head, t.pinned = t.tail, unpinned
+	t.head, t.pinnedFrom = t.tail, unpinned
 	t.discard(&t.index)
 	t.discard(&t.next)
 	t.freePages(math.MaxInt)
@@ -264,5 +271,5 @@ func (t *idTable) sizeSeed() uint64 {
 	if t.len() == 0 {
 		return 0
 	}
-	return loadEventID(t.stretch(t.head, t.tail)).low ^ t.tail
+	return loadEventID(t.bytesFrom(t.head, t.tail)).low ^ t.tail
 }

@@ -62,19 +62,19 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 		}
 	case codec.Numbered:
 		key, number := chunkNote(c)
-		digest, taken := st.recall(key, number)
+		digest, taken := st.readNote(key, number)
 		switch {
 		case taken && uint32(digest) != c.Digest:
 			return codec.IDConflict
 		case taken:
-			b.again = true
+			b.repeated = true
 			return codec.Saved
 		case screened.underRepair:
 			return codec.UnderRepair
 		case screened.overlaps && screened.firstID <= st.ids.head && !vouched(c):
 			return codec.Forgotten
 		}
-		st.note(key, number, int64(int32(c.Digest)))
+		st.writeNote(key, number, int64(int32(c.Digest)))
 	}
 	if c.Unique && st.rules >= codec.RulesV2 {
 		st.revision++
@@ -84,7 +84,7 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 
 func (b *batchState) applyImported(st *store, u *update, s *slot, line *idLine) codec.Outcome {
 	c := &b.chunk
-	if b.again {
+	if b.repeated {
 		return st.outcomeAgain(c, u)
 	}
 	var outcome codec.Outcome
@@ -94,14 +94,14 @@ func (b *batchState) applyImported(st *store, u *update, s *slot, line *idLine) 
 		outcome = st.saveImportedV1(c, u, s, line)
 	}
 	if c.Road == codec.Numbered && !outcome.OK() && outcome != codec.Erased {
-		st.note(rejectionNote(c, u), 0, int64(outcome))
+		st.writeNote(rejectionNote(c, u), 0, int64(outcome))
 	}
 	return outcome
 }
 
 // outcomeAgain answers for an update of a chunk that the shard has taken before.
 func (st *store) outcomeAgain(c *codec.ChunkHeader, u *update) codec.Outcome {
-	if outcome, found := st.recall(rejectionNote(c, u), 0); found {
+	if outcome, found := st.readNote(rejectionNote(c, u), 0); found {
 		return codec.Outcome(outcome)
 	}
 	if st.rules >= codec.RulesV2 && st.erased(u.key, u.time) {
@@ -158,7 +158,7 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) co
 			return st.recogniseImported(u)
 		}
 	}
-	st.enter(u, writerOf(c), remember)
+	st.addToLedger(u, writerOf(c), remember)
 	return codec.Saved
 }
 

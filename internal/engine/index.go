@@ -69,8 +69,8 @@ func (x *index) entryOf(hash keyHash) int { return int(hash >> 1 >> (^x.depth & 
 // segmentOf needs an index that isn't empty.
 func (x *index) segmentOf(hash keyHash) *segment { return &x.directory[x.entryOf(hash)] }
 
-// run returns the directory entries of the segment that holds hash.
-func (x *index) run(hash keyHash) []segment {
+// entriesOf returns the directory entries of the segment that holds hash.
+func (x *index) entriesOf(hash keyHash) []segment {
 	entry := x.entryOf(hash)
 	length := 1 << (x.depth - x.directory[entry].depth)
 	return x.directory[entry&^(length-1):][:length]
@@ -99,7 +99,7 @@ func (st *store) find(key []byte, hash keyHash) *slot {
 }
 
 // insert adds a record whose key isn't in the index.
-func (st *store) insert(hash keyHash, record *span) *slot {
+func (st *store) insert(hash keyHash, record *editor) *slot {
 	var s slot
 	s.set(record)
 	return st.insertSlot(hash, s)
@@ -110,11 +110,11 @@ func (st *store) insertSlot(hash keyHash, s slot) *slot {
 	if x.directory == nil {
 		x.directory = []segment{st.newSegment(0, 0)}
 	}
-	for run := x.run(hash); run[0].full(); run = x.run(hash) {
+	for run := x.entriesOf(hash); run[0].full(); run = x.entriesOf(hash) {
 		st.reshapes++
 		switch {
 		case run[0].size < maxSegmentSlots:
-			fill(run, st.joinSegments(run[0].depth, run[0]))
+			setEntries(run, st.joinSegments(run[0].depth, run[0]))
 		case len(run) > 1 || int64(len(x.directory)) < x.records/minRecordsPerEntry:
 			st.splitSegment(hash)
 		default:
@@ -123,7 +123,7 @@ func (st *store) insertSlot(hash keyHash, s slot) *slot {
 		}
 	}
 	x.records++
-	return st.place(&x.run(hash)[0], s&^slotHashMask|slot(hash&slotHashMask))
+	return st.place(&x.entriesOf(hash)[0], s&^slotHashMask|slot(hash&slotHashMask))
 }
 
 func (st *store) hashOfRecord(s slot) keyHash {
@@ -175,7 +175,7 @@ func (st *store) place(segment *segment, s slot) *slot {
 
 // remove empties a slot of the segment that holds hash, and closes the gap with later slots.
 func (st *store) remove(hash keyHash, s *slot) {
-	segment := &st.index.run(hash)[0]
+	segment := &st.index.entriesOf(hash)[0]
 	slots, gap, size := st.slots(segment), segment.home(uint64(*s)), uint(segment.size)
 	for &slots[gap] != s {
 		gap = segment.after(gap)
@@ -216,7 +216,7 @@ func (st *store) joinSegments(depth uint8, parts ...segment) segment {
 	return joined
 }
 
-func fill(run []segment, s segment) {
+func setEntries(run []segment, s segment) {
 	for i := range run {
 		run[i] = s
 	}
@@ -224,14 +224,14 @@ func fill(run []segment, s segment) {
 
 func (st *store) splitSegment(hash keyHash) {
 	x := &st.index
-	if len(x.run(hash)) == 1 {
+	if len(x.entriesOf(hash)) == 1 {
 		doubled := make([]segment, 2*len(x.directory))
 		for i := range doubled {
 			doubled[i] = x.directory[i/2]
 		}
 		x.directory, x.depth = doubled, x.depth+1
 	}
-	run := x.run(hash)
+	run := x.entriesOf(hash)
 	old := run[0]
 	slots := st.slots(&old)
 	st.hintRecords(slots[:maxSegmentSlots/2])
@@ -250,7 +250,7 @@ func (st *store) splitSegment(hash keyHash) {
 		for _, s := range held {
 			st.place(&half, s)
 		}
-		fill(run[i*len(run)/2:][:len(run)/2], half)
+		setEntries(run[i*len(run)/2:][:len(run)/2], half)
 	}
 }
 
@@ -258,23 +258,23 @@ func (st *store) splitSegment(hash keyHash) {
 // it is due.
 func (st *store) compactSegment(hash keyHash) {
 	x := &st.index
-	for own := x.run(hash)[0]; own.depth > 0; own = x.run(hash)[0] {
-		twinRun := x.run(hash ^ 1<<(64-own.depth))
+	for own := x.entriesOf(hash)[0]; own.depth > 0; own = x.entriesOf(hash)[0] {
+		twinRun := x.entriesOf(hash ^ 1<<(64-own.depth))
 		twin := twinRun[0]
 		if twin.depth != own.depth || twin.records+own.records >= mergeBelow {
 			break
 		}
 		merged := st.joinSegments(own.depth-1, own, twin)
-		fill(x.run(hash), merged)
-		fill(twinRun, merged)
+		setEntries(x.entriesOf(hash), merged)
+		setEntries(twinRun, merged)
 	}
-	run := x.run(hash)
+	run := x.entriesOf(hash)
 	switch own := run[0]; {
 	case x.records == 0 && own.depth == 0:
 		st.free(own.ref, own.class())
 		*x = index{rebuilds: x.rebuilds}
 	case slotsToHold(int(own.records)) < int(own.size)*7/8 || st.pool.Stranded(own.ref, own.class()):
-		fill(run, st.joinSegments(own.depth, own))
+		setEntries(run, st.joinSegments(own.depth, own))
 	}
 }
 

@@ -74,13 +74,13 @@ func (st *store) appendItems(dst []byte, v *view, gap codec.Gap, from int64) []b
 			v.unwritten += block.Size()
 		}
 	}
-	st.eachStretch(v, func(r run, low, high int) bool {
+	st.eachRange(v, func(r run, low, high int) bool {
 		first, end, more := w.pick(r, low, high)
 		if first < end {
 			write(r.slice(first, end))
 		}
 		return more
-	}, func(item looseItem) bool {
+	}, func(item pendingItem) bool {
 		first, end, more := w.pickOf(1, 0, int(oneIf(item.time < w.until)))
 		if first < end {
 			var space [64]byte

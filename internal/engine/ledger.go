@@ -64,8 +64,8 @@ func (l *ledger) overlaps(p codec.Period) bool {
 	return !p.Empty() && i < len(l.spans) && l.spans[i].First < p.To
 }
 
-// enter adds an update to its ledger. remembered says whether its ID has just been added to the ID log.
-func (st *store) enter(u *update, writer uint32, remembered bool) {
+// addToLedger adds an update to its ledger. remembered says whether its ID has just been added to the ID log.
+func (st *store) addToLedger(u *update, writer uint32, remembered bool) {
 	s := st.spanFor(u, writer)
 	s.Add(u.event, u.id.fingerprint, u.time)
 	if !remembered {
@@ -116,11 +116,11 @@ func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 
 // adjoin reports whether two times, in order, belong in one span from the start.
 func (st *store) adjoin(earlier, later int64) bool {
-	return uint64(earlier)/spanMillis == uint64(later)/spanMillis && !st.parts(earlier, later)
+	return uint64(earlier)/spanMillis == uint64(later)/spanMillis && !st.separates(earlier, later)
 }
 
-// parts reports whether two times, in order, lie on either side of a line that a fill or a repair will compare by.
-func (st *store) parts(earlier, later int64) bool {
+// separates reports whether two times, in order, lie on either side of a line that a fill or a repair will compare by.
+func (st *store) separates(earlier, later int64) bool {
 	between := codec.Period{From: earlier + 1, To: later + 1}
 	r := &st.repair
 	return between.Contains(st.changedAt) || r.active && (between.Contains(r.period.From) || between.Contains(r.period.To))
@@ -133,7 +133,7 @@ func (st *store) mergeSpans(l *ledger) {
 	for i := range costs {
 		first, second := &l.spans[i], &l.spans[i+1]
 		costs[i] = float64(second.Last-first.First) / float64(max(st.stamp-second.Last, 0)+spanMillis)
-		if st.parts(first.Last, second.First) {
+		if st.separates(first.Last, second.First) {
 			costs[i] = math.Inf(1)
 		} else if first.writer != second.writer {
 			costs[i] = maxSpans * (costs[i] + 1.0/maxSpans) // as a last resort

@@ -13,9 +13,9 @@ import (
 
 func (o *object) isList() bool { return o.hidden && o.content == holdsItems }
 
-// unlist removes a member's item from the list that record has entered, and reports whether to add the new one: not if
-// the member has a later.
-func (st *store) unlist(o *object, record *span, s section, cell []byte, time int64) (add bool) {
+// removeFromList removes a member's item from the list that record is narrowed to. It reports whether to add the new
+// item, which is so unless the member has a later one.
+func (st *store) removeFromList(o *object, record *editor, s section, cell []byte, time int64) (add bool) {
 	if cell[0] == 0 {
 		return true // it stands for a member whose value was erased, and there may be several
 	}
@@ -37,7 +37,7 @@ func (st *store) unlist(o *object, record *span, s section, cell []byte, time in
 		if i >= 0 && seen <= time {
 			var leaf leafEdit
 			leaf.open(st, &p)
-			removeItem(&leaf.span, i)
+			removeItem(&leaf.editor, i)
 			st.closeLeaf(o, &p, &leaf)
 		}
 		if i >= 0 || !st.step(&p, 1) {
@@ -66,11 +66,11 @@ func (r run) indexOf(cells []byte) (index int, time int64) {
 	return -1, 0
 }
 
-// removeItem removes the i-th item of the run in sp, which has no names.
-func removeItem(sp *span, i int) {
-	r := run(sp.bytes())
+// removeItem removes the i-th item of the run in ed, which has no names.
+func removeItem(ed *editor, i int) {
+	r := run(ed.bytes())
 	if i == 0 {
-		dropItems(sp, r.count()-1, 0)
+		dropItems(ed, r.count()-1, 0)
 		return
 	}
 	start, end, time := r.locate(i)
@@ -78,12 +78,12 @@ func removeItem(sp *span, i int) {
 	r.setCount(r.count() - 1)
 	if end == len(r) {
 		r.setNewest(time - gap)
-		sp.splice(start, end-start, 0)
+		ed.splice(start, end-start, 0)
 		return
 	}
 	// The item that follows takes over its gap.
 	var space [binary.MaxVarintLen64]byte
 	next, size := uvarint(r, end)
 	head := binary.AppendUvarint(space[:0], next+uint64(gap)<<codec.ItemSizeBits)
-	copy(sp.splice(start, end+size-start, len(head))[start:], head)
+	copy(ed.splice(start, end+size-start, len(head))[start:], head)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// loader reads a snapshot's pages into a store. Between items the store is sound enough to be written out or freed.
+// loader reads a snapshot's pages into a store. Between items the store is valid enough to be written out or freed.
 //
 // Its own snapshots a shard takes on their checksum, which FinishLoad tests before anything reads inside a table or a
 // run. A backup comes from a client, who could make the checksum fit, so each of those is checked too. That takes
@@ -38,7 +38,7 @@ const maxItemBytes = 64 << 20
 // Load reads the next page of a snapshot into a new shard. It keeps no reference to the page. After an error the
 // shard is good only for closing.
 func (s *Shard) Load(page []byte) (err error) {
-	s.pool.arena.Tend()
+	s.pool.arena.Maintain()
 	s.change(func() {
 		if s.loader == nil {
 			if s.closed || s.index > 0 || s.store.parsedSchema != nil || s.restore != nil {
@@ -172,10 +172,10 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 }
 
 // loadBlock makes a block from its era and body.
-func (st *store) loadBlock(saved []byte) span {
-	sp := st.newBlock(saved[2:], 0)
-	sp.block.setEra(binary.LittleEndian.Uint16(saved))
-	return sp
+func (st *store) loadBlock(saved []byte) editor {
+	ed := st.newBlock(saved[2:], 0)
+	ed.block.setEra(binary.LittleEndian.Uint16(saved))
+	return ed
 }
 
 func (st *store) loadRecord(saved []byte, thorough bool) bool {
@@ -261,7 +261,7 @@ func (c content) valid(data []byte) bool {
 }
 
 // adoptSections claims a loaded record's trees, and removes the sections of dropped objects.
-func (st *store) adoptSections(e *entity, record *span) bool {
+func (st *store) adoptSections(e *entity, record *editor) bool {
 	for s := record.block.firstSection(); s.exists(); {
 		o := st.owner(e, record.block, s)
 		if o == nil {
@@ -274,10 +274,10 @@ func (st *store) adoptSections(e *entity, record *span) bool {
 			record.block[2] |= hasTrees
 			for i, c := range o.contents() {
 				t := st.loadTree(o, binary.LittleEndian.Uint32(record.block[s.start+4*i:]), c)
-				if t == nil || t.claimed {
+				if t == nil || t.referenced {
 					return false
 				}
-				t.claimed = true
+				t.referenced = true
 			}
 		}
 		st.sizes[o.ordinal] += int64(s.end - s.head)
@@ -291,7 +291,7 @@ func (st *store) loadTree(o *object, number uint32, c content) *tree {
 	if number >= maxTrees {
 		return nil
 	}
-	t := st.trees.reach(number)
+	t := st.trees.ensure(number)
 	if t.state == treeFree {
 		*t = o.emptyTree(number, c)
 	}
@@ -361,7 +361,7 @@ func (t *idTable) load(ids []byte, strict bool) bool {
 // finishLoad checks what spans items, and builds the ID indexes.
 func (st *store) finishLoad() error {
 	for t := range st.trees.all {
-		if !t.claimed || !st.inOrder(t) {
+		if !t.referenced || !st.inOrder(t) {
 			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, t.number)
 		}
 	}
@@ -374,7 +374,7 @@ func (st *store) finishLoad() error {
 }
 
 // check tests that the periods describe the IDs that were loaded.
-func (m *idMemory) check() error {
+func (m *recentIDs) check() error {
 	end := m.head
 	for _, p := range m.periods {
 		if p.end < end {

@@ -12,10 +12,10 @@ const LookaheadQueries = 16
 // entry, a slot and a record in turn; several can wait for each together. The zero value is ready to use.
 type Lookahead struct {
 	count   int
-	queries [LookaheadQueries]foreseenQuery
+	queries [LookaheadQueries]queuedQuery
 }
 
-type foreseenQuery struct {
+type queuedQuery struct {
 	shard  *Shard
 	data   []byte
 	store  *store
@@ -26,7 +26,7 @@ type foreseenQuery struct {
 // Add notes a query, unless there are too many.
 func (l *Lookahead) Add(s *Shard, query []byte) {
 	if l.count < len(l.queries) {
-		l.queries[l.count] = foreseenQuery{shard: s, data: query}
+		l.queries[l.count] = queuedQuery{shard: s, data: query}
 		l.count++
 	}
 }
@@ -41,7 +41,7 @@ func (l *Lookahead) Fetch() {
 	clear(queries)
 }
 
-func fetchRecords(queries []foreseenQuery) {
+func fetchRecords(queries []queuedQuery) {
 	var (
 		slots   [LookaheadQueries]*slot
 		records [LookaheadQueries]*byte

@@ -29,7 +29,7 @@ func (st *store) lose(gap codec.Gap, since int64) {
 }
 
 func (st *store) addLoss(added loss) {
-	st.wholeFrom = max(st.wholeFrom, added.To)
+	st.allCompleteFrom = max(st.allCompleteFrom, added.To)
 	for i := range st.losses {
 		if l := &st.losses[i]; l.Gap == added.Gap && l.entity == added.entity && l.Overlaps(added.Period) {
 			l.Period = l.Hull(added.Period)

@@ -32,20 +32,20 @@ func magnitude(n int64) uint64 { return uint64((n ^ n>>63) - n>>63) }
 // statistic answers a question to a mean or a standard deviation. It leaves v on one of the object's parts.
 func (st *store) statistic(v *view, from int64) (codec.Form, int64) {
 	o := v.object
-	count, _ := st.sumWindow(st.turn(v, &o.parts[partCount], from), nil)
+	count, _ := st.sumWindow(st.selectObject(v, &o.parts[partCount], from), nil)
 	if count.a < 1 || (count.a < 2 && o.Kind == schema.Stddev) {
 		return codec.FormNone, 0
 	}
 	if o.fold == foldFloat {
 		return floatAnswer(st.floatStatistic(v, o, from, count.a))
 	}
-	sum, _ := st.sumWindow(st.turn(v, o, from), nil)
+	sum, _ := st.sumWindow(st.selectObject(v, o, from), nil)
 	scale := math.Pow10(int(o.InputType.Places()))
 	if o.Kind == schema.Mean {
 		return floatAnswer(intMean(count.a, sum, scale))
 	}
-	low, _ := st.sumWindow(st.turn(v, &o.parts[partLowSquares], from), nil)
-	high, _ := st.sumWindow(st.turn(v, &o.parts[partHighSquares], from), nil)
+	low, _ := st.sumWindow(st.selectObject(v, &o.parts[partLowSquares], from), nil)
+	high, _ := st.sumWindow(st.selectObject(v, &o.parts[partHighSquares], from), nil)
 	return floatAnswer(math.Sqrt(intSpread(count.a, sum, low, high)/pairs(count.a)) / scale)
 }
 
@@ -75,15 +75,15 @@ func intSpread(n int64, sum, low, high total) float64 {
 
 func (st *store) floatStatistic(v *view, o *object, from, n int64) float64 {
 	var sum, squares floatSum
-	st.sumWindow(st.turn(v, o, from), &sum)
+	st.sumWindow(st.selectObject(v, o, from), &sum)
 	if sum.infinities != 0 {
 		return math.Inf(1)
 	}
 	if o.Kind == schema.Mean {
 		return quotient(sum.bigInt(), floatShift, big.NewInt(n))
 	}
-	st.sumWindow(st.turn(v, &o.parts[partLowSquares], from), &squares)
-	st.sumWindow(st.turn(v, &o.parts[partHighSquares], from), &squares)
+	st.sumWindow(st.selectObject(v, &o.parts[partLowSquares], from), &squares)
+	st.sumWindow(st.selectObject(v, &o.parts[partHighSquares], from), &squares)
 	if spoiled := squares; math.IsInf(spoiled.round(), 0) {
 		return math.Inf(1)
 	}

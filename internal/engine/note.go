@@ -37,16 +37,16 @@ func rejectionNote(chunk *codec.ChunkHeader, u *update) noteKey {
 	return newNoteKey(noteRejection, chunk.Job^mix(chunk.Number), u.id.low^mix(uint64(u.time)<<24|uint64(u.id.fingerprint)))
 }
 
-func (st *store) note(key noteKey, number uint64, value int64) {
+func (st *store) writeNote(key noteKey, number uint64, value int64) {
 	hash := st.hash(key[:])
-	var record span
+	var record editor
 	s := st.editRecord(&record, st.find(key[:], hash), key[:], hash)
 	section := record.block.firstSection()
 	if !section.exists() {
 		section = record.addSection(0, formInline)
 		st.notes++
 	}
-	record.enter(section)
+	record.narrowTo(section)
 	var t table
 	t.open(record.bytes())
 	i, found := t.search(number)
@@ -54,7 +54,7 @@ func (st *store) note(key noteKey, number uint64, value int64) {
 	s.set(&record)
 }
 
-func (st *store) recall(key noteKey, number uint64) (value int64, found bool) {
+func (st *store) readNote(key noteKey, number uint64) (value int64, found bool) {
 	s := st.find(key[:], st.hash(key[:]))
 	if s == nil {
 		return 0, false

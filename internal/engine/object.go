@@ -18,15 +18,15 @@ type entity struct {
 // object is one of an entity type's objects.
 type object struct {
 	*codec.Slot
-	entity  schema.EntityID
-	fold    fold
-	takes   takes
-	content content  // of its inline section
-	last    bool     // no later object takes bytes from an update
-	ordinal int      // among all of the schema's objects
-	parts   []object // the hidden objects that it takes to answer for this one
-	hidden  bool
-	unit    int64 // of the times in its rows, in ms
+	entity    schema.EntityID
+	fold      fold
+	inputKind inputKind
+	content   content  // of its inline section
+	last      bool     // no later object takes bytes from an update
+	ordinal   int      // among all of the schema's objects
+	parts     []object // the hidden objects that it takes to answer for this one
+	hidden    bool
+	unit      int64 // of the times in its rows, in ms
 
 	// These save each write a few loads.
 	keep        int64
@@ -35,32 +35,32 @@ type object struct {
 	textColumns uint32 // a bit for each of a sequence's fields that is a string
 }
 
-// takes is what an update carries for an object.
-type takes uint8
+// inputKind is what an update carries for an object.
+type inputKind uint8
 
 const (
-	takesNothing takes = iota
-	takesOne           // nothing either, but it counts as 1
-	takesInt
-	takesFloat
-	takesMember
-	takesItem
+	inputNone inputKind = iota
+	inputOne            // nothing either, but it counts as 1
+	inputInt
+	inputFloat
+	inputMember
+	inputItem
 )
 
-func takesOf(slot *codec.Slot) takes {
+func inputKindOf(slot *codec.Slot) inputKind {
 	switch {
 	case slot.ID == codec.SeenObject:
-		return takesNothing
+		return inputNone
 	case slot.Kind == schema.Count:
-		return takesOne
+		return inputOne
 	case slot.Kind == schema.Distinct:
-		return takesMember
+		return inputMember
 	case slot.Kind == schema.Sequence:
-		return takesItem
+		return inputItem
 	case slot.InputType == schema.Float:
-		return takesFloat
+		return inputFloat
 	default:
-		return takesInt
+		return inputInt
 	}
 }
 
@@ -77,7 +77,7 @@ func (e *entity) object(id schema.ObjectID) *object {
 }
 
 func newObject(entity schema.EntityID, slot *codec.Slot) object {
-	o := object{Slot: slot, entity: entity, takes: takesOf(slot), unit: slot.Bucket}
+	o := object{Slot: slot, entity: entity, inputKind: inputKindOf(slot), unit: slot.Bucket}
 	switch {
 	case slot.Kind == schema.Sequence || slot.FirstSeen:
 		o.unit = 1
@@ -85,7 +85,7 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 		o.fold = foldMin
 	case slot.Kind == schema.Max:
 		o.fold = foldMax
-	case o.takes == takesFloat:
+	case o.inputKind == inputFloat:
 		o.fold = foldFloat
 	case slot.Kind != schema.Distinct:
 		o.fold = foldAdd
@@ -123,9 +123,9 @@ func (o *object) floor(time int64) int64 {
 // horizon returns the earliest time that a question can reach at this stamp.
 func (o *object) horizon(stamp int64) int64 { return o.floor(stamp - o.Keep) }
 
-// overdue is the time before which a write trims what it finds. Waiting an eighth longer than needed lets one trim
+// trimThreshold is the time before which a write trims what it finds. Waiting an eighth longer than needed lets one trim
 // serve many writes, and questions ignore what has expired anyway.
-func (o *object) overdue(stamp int64) int64 { return stamp - o.keep - o.keep>>3 - o.unit }
+func (o *object) trimThreshold(stamp int64) int64 { return stamp - o.keep - o.keep>>3 - o.unit }
 
 // hasExpired reports whether a table or run may hold something before horizon.
 func (st *store) hasExpired(o *object, c content, data []byte, horizon int64) bool {
@@ -143,13 +143,13 @@ func (st *store) hasExpired(o *object, c content, data []byte, horizon int64) bo
 	return t.key(0) < uint64(horizon/o.Bucket)
 }
 
-func (st *store) trim(o *object, c content, sp *span, horizon int64) {
+func (st *store) trim(o *object, c content, ed *editor, horizon int64) {
 	switch c {
 	case holdsBuckets:
-		trimBuckets(sp, uint64(horizon/o.Bucket))
+		trimBuckets(ed, uint64(horizon/o.Bucket))
 	case holdsMembers:
-		st.trimMembers(sp, horizon/o.unit)
+		st.trimMembers(ed, horizon/o.unit)
 	case holdsItems:
-		dropItems(sp, st.retained(o), horizon)
+		dropItems(ed, st.retained(o), horizon)
 	}
 }

@@ -126,8 +126,8 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 	if !isNew {
 		return
 	}
-	if st.needsSifting(&u) {
-		st.sift(&u, lookInFill)
+	if st.mayHaveStaleInputs(&u) {
+		st.dropStaleInputs(&u, lookInFill)
 	}
 	for _, in := range u.inputs {
 		pending := pendingInput{input: in, time: u.time}
@@ -160,7 +160,7 @@ func (o *Overlay) admit(st *store, u *update, body []byte, now int64) (_ codec.O
 func (o *Overlay) sight(st *store, v *view, in *pendingInput) {
 	set, at := in.object, in.time-in.time%in.object.unit
 	stored := view{record: v.record}
-	st.turn(&stored, set, set.horizon(v.now))
+	st.selectObject(&stored, set, set.horizon(v.now))
 
 	member := setMember{set, uint64(in.value)}
 	var before sighting

@@ -7,30 +7,30 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// looseItem is an item that is in no run. Its cells use no names.
-type looseItem struct {
+// pendingItem is an item that is in no run. Its cells use no names.
+type pendingItem struct {
 	time  int64
 	cells []byte
 }
 
 // pendingItems appends the pending items of a view's sequence to dst, in the order in which they came.
-func (v *view) pendingItems(dst []looseItem) []looseItem {
+func (v *view) pendingItems(dst []pendingItem) []pendingItem {
 	for i := range v.pending {
 		if in := &v.pending[i]; in.object == v.object && in.time >= v.start {
-			dst = append(dst, looseItem{in.time, in.cells})
+			dst = append(dst, pendingItem{in.time, in.cells})
 		}
 	}
 	return dst
 }
 
-func sortByTime(items []looseItem) {
-	slices.SortStableFunc(items, func(a, b looseItem) int { return cmp.Compare(a.time, b.time) })
+func sortByTime(items []pendingItem) {
+	slices.SortStableFunc(items, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
 }
 
-// eachStretch is eachRun with the pending items in their places. It visits a run's items from low up to high, or else
+// eachRange is eachRun with the pending items in their places. It visits a run's items from low up to high, or else
 // one loose item. Each visitor says whether it wants more.
-func (st *store) eachStretch(v *view, visitRun func(r run, low, high int) bool, visitLoose func(looseItem) bool) {
-	var space [8]looseItem
+func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, visitLoose func(pendingItem) bool) {
+	var space [8]pendingItem
 	loose, moreStored, moreLoose := v.pendingItems(space[:0]), true, true
 	if len(loose) > 0 && v.isList() {
 		loose = st.relist(v, loose)
@@ -54,13 +54,13 @@ func (st *store) eachStretch(v *view, visitRun func(r run, low, high int) bool, 
 }
 
 // relist returns all the items of a set's list as they would be after the pending ones, of equal times the later saved last.
-func (st *store) relist(v *view, pending []looseItem) []looseItem {
+func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
 	var runs []run
 	st.eachRun(v, func(r run) bool {
 		runs = append(runs, r)
 		return true
 	})
-	var items []looseItem
+	var items []pendingItem
 	for _, r := range slices.Backward(runs) {
 		time := r.oldest()
 		for at := r.itemsAt(); at < len(r); {
@@ -70,7 +70,7 @@ func (st *store) relist(v *view, pending []looseItem) []looseItem {
 			}
 			at = end
 			if time >= v.from {
-				items = append(items, looseItem{time, r[cellsAt:end]})
+				items = append(items, pendingItem{time, r[cellsAt:end]})
 			}
 		}
 	}
@@ -91,6 +91,6 @@ func (st *store) relist(v *view, pending []looseItem) []looseItem {
 }
 
 // block returns the item as a block of an answer, whose bytes it appends to space.
-func (item looseItem) block(space []byte) codec.Block {
+func (item pendingItem) block(space []byte) codec.Block {
 	return codec.Block{Newest: item.time, Items: codec.AppendItem(space, 0, item.cells)}
 }

@@ -16,7 +16,7 @@ type packed struct {
 	start, widths int
 }
 
-func packedIn(sp *span) packed { return packedAt(arena.MemOf(sp.block), sp.start) }
+func packedIn(ed *editor) packed { return packedAt(arena.MemOf(ed.block), ed.start) }
 
 func packedAt(m arena.Mem, start int) packed { return packed{m, start, m.Uint16(start)} }
 
@@ -48,33 +48,33 @@ func setBefore(m arena.Mem, end, width int, v uint64) {
 }
 
 // startTable gives an empty counter its first row.
-func (sp *span) startTable(r row) {
+func (ed *editor) startTable(r row) {
 	a := codec.Zigzag(r.a)
 	baseWidth, aWidth := widthOf(r.key|1), widthOf(a|1)
-	m := sp.resize(sp.end, 2+baseWidth+1+aWidth)
-	m.SetUint16(sp.start, 1|aWidth<<4|baseWidth<<12)
-	setBefore(m, sp.start+2+baseWidth, baseWidth, r.key)
-	m.SetByte(sp.start+2+baseWidth, 0)
-	setBefore(m, sp.end, aWidth, a)
+	m := ed.resize(ed.end, 2+baseWidth+1+aWidth)
+	m.SetUint16(ed.start, 1|aWidth<<4|baseWidth<<12)
+	setBefore(m, ed.start+2+baseWidth, baseWidth, r.key)
+	m.SetByte(ed.start+2+baseWidth, 0)
+	setBefore(m, ed.end, aWidth, a)
 }
 
-// addInPlace adds a value to a bucket of the table in sp, if the result fits.
-func addInPlace(sp *span, bucket uint64, value int64) bool {
-	if sp.start == sp.end {
+// addInPlace adds a value to a bucket of the table in ed, if the result fits.
+func addInPlace(ed *editor, bucket uint64, value int64) bool {
+	if ed.start == ed.end {
 		return false
 	}
-	t := packedIn(sp)
+	t := packedIn(ed)
 	key, stride, shift := bucket-t.base(), t.stride(), uint(8*t.keyWidth())&63
 	if t.hasB() || stride > 8 || key > maskOf(t.widths) {
 		return false
 	}
-	at := sp.end - stride
+	at := ed.end - stride
 	if last := t.key(at); key > last {
-		at = sp.end
+		at = ed.end
 	} else if key < last {
-		at = t.seek(key, sp.end)
+		at = t.seek(key, ed.end)
 	}
-	found := at < sp.end && t.key(at) == key
+	found := at < ed.end && t.key(at) == key
 	if found {
 		// A sum that wraps is too large to fit.
 		value += codec.Unzigzag(t.Word(at) >> shift & maskOf(t.aWidth()))
@@ -84,32 +84,32 @@ func addInPlace(sp *span, bucket uint64, value int64) bool {
 		return false
 	}
 	if !found {
-		m = sp.resize(at, stride)
+		m = ed.resize(at, stride)
 	}
 	setBefore(m, at+stride, stride, key|a<<shift)
 	return true
 }
 
-// seeInPlace notes a sighting in the inline set in sp, which keeps no first times. It declines if that doesn't fit, or
-// if the set is full or may have members from before overdue.
-func seeInPlace(sp *span, o *object, member uint64, time, overdue int64) bool {
-	if sp.start == sp.end {
+// addMemberInPlace notes a sighting in the inline set in ed, which keeps no first times. It declines if that
+// doesn't fit, or if the set is full or may have members from before trimBefore.
+func addMemberInPlace(ed *editor, o *object, member uint64, time, trimBefore int64) bool {
+	if ed.start == ed.end {
 		return false
 	}
-	t := packedIn(sp)
+	t := packedIn(ed)
 	base, width := t.base(), t.aWidth()
 	a := uint64(time)/uint64(o.unit) - base
-	if t.hasB() || a > maskOf(width) || int64(base)*o.unit < overdue {
+	if t.hasB() || a > maskOf(width) || int64(base)*o.unit < trimBefore {
 		return false
 	}
-	at, m, stride := t.seek(member, sp.end), t.Mem, memberKeyWidth+width
+	at, m, stride := t.seek(member, ed.end), t.Mem, memberKeyWidth+width
 	switch {
-	case at < sp.end && t.Word(at) == member:
+	case at < ed.end && t.Word(at) == member:
 		a = max(a, t.Word(at+memberKeyWidth)&maskOf(width))
-	case sp.end-t.first() >= o.MaxMembers*stride:
+	case ed.end-t.first() >= o.MaxMembers*stride:
 		return false
 	default:
-		m = sp.resize(at, stride)
+		m = ed.resize(at, stride)
 		m.SetWord(at, member)
 	}
 	setBefore(m, at+stride, width, a)

@@ -13,13 +13,13 @@ func (j *Job) prefetch() {
 
 // prefetch asks for what the group needs, in rounds of which each uses what the last one brought.
 func (a *Applier) prefetch(pool *arena.Pool) {
-	for i := range a.pieces {
-		a.hintShard(&a.pieces[i])
+	for i := range a.slices {
+		a.hintShard(&a.slices[i])
 	}
 	a.hints.Flush()
-	for i := range a.pieces {
-		a.locate(&a.pieces[i], a.pieces[i].from)
-		a.hintSpans(&a.pieces[i])
+	for i := range a.slices {
+		a.locate(&a.slices[i], a.slices[i].from)
+		a.hintSpans(&a.slices[i])
 	}
 	n := a.updateCount
 	arena.PrefetchAll(a.lines[:n], 0)
@@ -59,7 +59,7 @@ func (s slot) prefetch(pool *arena.Pool) {
 }
 
 // hintSpans asks for the newest span of each update's ledger, where it most likely belongs.
-func (a *Applier) hintSpans(p *piece) {
+func (a *Applier) hintSpans(p *batchSlice) {
 	var hinted uint64
 	for i := p.from; i < p.to; i++ {
 		entity := a.updates[i].entity
@@ -75,7 +75,7 @@ func (a *Applier) hintSpans(p *piece) {
 
 // hintShard asks for the parts of a shard that lie outside its struct. A malformed update keeps an earlier one's hash
 // and ID, which do as well as any, here and in locate.
-func (a *Applier) hintShard(p *piece) {
+func (a *Applier) hintShard(p *batchSlice) {
 	st, hints, updates := p.store, &a.hints, a.updates[p.from:p.to]
 	if cap(p.job.Outcomes) > 0 {
 		arena.HintValue(hints, &p.job.Outcomes[:1][0])
@@ -126,8 +126,8 @@ func (a *Applier) probe(pool *arena.Pool) {
 		}
 	}
 	a.probes = a.probes[:0]
-	for i := range a.pieces {
-		p := &a.pieces[i]
+	for i := range a.slices {
+		p := &a.slices[i]
 		for j := p.from; j < p.to; j++ {
 			if s := a.likely[j]; s&slotHasTrees != 0 && a.updates[j].key != nil && p.job.Shard.serving() {
 				a.probes = p.store.probeUpdate(a.probes, p.store.block(s.ref()), &a.updates[j])

@@ -22,9 +22,9 @@ const (
 )
 
 const (
-	// Past roomyRecordBytes, any section over tinySectionBytes that is written to becomes a tree. That keeps a record
+	// Past largeRecordBytes, any section over tinySectionBytes that is written to becomes a tree. That keeps a record
 	// within maxRecordBytes whatever the schema.
-	roomyRecordBytes = 32 << 10
+	largeRecordBytes = 32 << 10
 	tinySectionBytes = 64
 	maxRecordBytes   = 48 << 10
 )
@@ -96,56 +96,32 @@ func (b block) findTag(want uint32) section {
 	return section{}
 }
 
-// smallUvarint reads a sound varint that is likely to be one byte, and returns the offset after it.
-func smallUvarint(m arena.Mem, at int) (value, next int) {
-	for shift := uint(0); ; shift += 7 {
-		c := m.Byte(at)
-		at++
-		if c < 0x80 {
-			return value | c<<(shift&63), at
-		}
-		value |= c & 0x7f << (shift & 63)
-	}
-}
+// narrowTo narrows a record's editor to a section's bytes.
+func (ed *editor) narrowTo(s section) { ed.start, ed.end, ed.hasLength = s.start, s.end, true }
 
-// uvarint reads a varint that is known to be sound.
-func uvarint(b []byte, at int) (value uint64, n int) {
-	for shift := uint(0); ; shift += 7 {
-		c := b[at+n]
-		n++
-		value |= uint64(c&0x7f) << (shift & 63)
-		if c < 0x80 {
-			return value, n
-		}
-	}
-}
-
-// enter narrows a record's span to a section's bytes.
-func (sp *span) enter(s section) { sp.start, sp.end, sp.sized = s.start, s.end, true }
-
-// leave widens a span to its whole block.
-func (sp *span) leave() { sp.start, sp.end, sp.sized = 0, len(sp.block), false }
+// widen widens an editor to its whole block.
+func (ed *editor) widen() { ed.start, ed.end, ed.hasLength = 0, len(ed.block), false }
 
 // addSection appends an empty section to a record.
-func (sp *span) addSection(object schema.ObjectID, f form) section {
+func (ed *editor) addSection(object schema.ObjectID, f form) section {
 	var space [binary.MaxVarintLen32 + 2]byte
 	header := append(binary.AppendUvarint(space[:0], uint64(tagOf(object, f))), 0, 0)
-	at := len(sp.block)
-	sp.leave()
-	copy(sp.splice(at, 0, len(header))[at:], header)
+	at := len(ed.block)
+	ed.widen()
+	copy(ed.splice(at, 0, len(header))[at:], header)
 	return section{tagOf(object, f), at, at + len(header), at + len(header)}
 }
 
-func (sp *span) removeSection(s section) {
-	sp.leave()
-	sp.splice(s.head, s.end-s.head, 0)
+func (ed *editor) removeSection(s section) {
+	ed.widen()
+	ed.splice(s.head, s.end-s.head, 0)
 }
 
-// reform gives the section that sp has entered another form and other bytes.
-func (sp *span) reform(s *section, f form, data []byte) {
-	sp.block[s.head] = sp.block[s.head]&^formMask | byte(f)
-	sp.replace(data)
-	s.tag, s.end = tagOf(s.object(), f), sp.end
+// setForm gives the section that ed is narrowed to another form and other bytes.
+func (ed *editor) setForm(s *section, f form, data []byte) {
+	ed.block[s.head] = ed.block[s.head]&^formMask | byte(f)
+	ed.replace(data)
+	s.tag, s.end = tagOf(s.object(), f), ed.end
 }
 
 // treeAt returns the i-th tree that a section of formTree names.
@@ -153,8 +129,8 @@ func (st *store) treeAt(sectionBytes []byte, i int) *tree {
 	return st.trees.at(binary.LittleEndian.Uint32(sectionBytes[4*i:]))
 }
 
-// editRecord opens the record in slot s for a change, or adds one if s is nil. Set the slot from the span afterwards.
-func (st *store) editRecord(record *span, s *slot, key []byte, hash keyHash) *slot {
+// editRecord opens the record in slot s for a change, or adds one if s is nil. Set the slot from the editor afterwards.
+func (st *store) editRecord(record *editor, s *slot, key []byte, hash keyHash) *slot {
 	if s != nil {
 		record.open(&st.heap, s.ref())
 		if st.snapshot != nil {
@@ -172,23 +148,23 @@ func (st *store) editRecord(record *span, s *slot, key []byte, hash keyHash) *sl
 }
 
 // dropRecord frees a record, which must have been preserved, and all that it owns.
-func (st *store) dropRecord(record *span) {
+func (st *store) dropRecord(record *editor) {
 	key, _ := record.block.key()
 	entity := st.entityOf(key)
 	for s := record.block.firstSection(); s.exists(); s = record.block.sectionAt(s.end) {
-		st.disown(st.owner(entity, record.block, s), record.block, s)
+		st.releaseSection(st.owner(entity, record.block, s), record.block, s)
 	}
 	record.free()
 }
 
-// disown settles the accounts for a section that is about to go. o is nil if the object was dropped.
-func (st *store) disown(o *object, record block, s section) {
+// releaseSection subtracts the size, and gives up the trees, of a section that is about to go. o is nil if the object was dropped.
+func (st *store) releaseSection(o *object, record block, s section) {
 	if o != nil {
 		st.sizes[o.ordinal] -= int64(s.end - s.head)
 	}
 	if s.form() == formTree {
 		for i := range (s.end - s.start) / 4 {
-			st.kill(st.treeAt(record[s.start:], i), o)
+			st.markDead(st.treeAt(record[s.start:], i), o)
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	if !st.repair.period.Contains(u.time) || !st.inRepair(u.key) {
 		return codec.Invalid
 	}
-	st.enter(u, uint32(st.repair.run)|1, false)
+	st.addToLedger(u, uint32(st.repair.run)|1, false)
 	if st.repair.entity != 0 {
 		st.ledgers[u.entity].find(u.time).Unverifiable = true // other entities may hold other events of this time
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -93,20 +92,20 @@ func (r run) cell(at int) (form uint64, number, end int) {
 }
 
 // addItem inserts an item after all that are no later. cells come from a command, and have been checked.
-func (st *store) addItem(o *object, sp *span, time int64, cells []byte) {
-	if sp.start == sp.end {
-		r := run(sp.splice(0, 0, runSizesAt))
+func (st *store) addItem(o *object, ed *editor, time int64, cells []byte) {
+	if ed.start == ed.end {
+		r := run(ed.splice(0, 0, runSizesAt))
 		clear(r)
 		r.setItemsAt(runSizesAt)
 		r.setOldest(time)
 		r.setNewest(time)
 	}
-	stored := st.intern(o, sp, cells)
-	m, start := arena.MemOf(sp.block), sp.start
+	stored := st.intern(o, ed, cells)
+	m, start := arena.MemOf(ed.block), ed.start
 	m.SetUint16(start, m.Uint16(start)+1)
 	gap := time - timeAt(m, start+runNewestAt)
 	if gap < 0 {
-		st.insertItem(sp, time, stored)
+		st.insertItem(ed, time, stored)
 		return
 	}
 	setBefore(m, start+runNewestAt+codec.TimeBytes, codec.TimeBytes, uint64(time))
@@ -114,28 +113,21 @@ func (st *store) addItem(o *object, sp *span, time int64, cells []byte) {
 		// The usual item fits a word.
 		head, size := spreadUvarint(uint64(gap)<<codec.ItemSizeBits | uint64(n))
 		bytes := uint64(stored[0]) | uint64(stored[min(1, n-1)])<<8 | uint64(stored[n-1])<<16
-		m = sp.resize(sp.end, size+n)
-		setBefore(m, sp.end, size+n, head|bytes<<(8*uint(size)&63))
+		m = ed.resize(ed.end, size+n)
+		setBefore(m, ed.end, size+n, head|bytes<<(8*uint(size)&63))
 		return
 	}
 	item := codec.AppendItem(st.scratch.bytes[:0], gap, stored)
 	st.scratch.bytes = item
-	m = sp.resize(sp.end, len(item))
-	copy(m.Bytes(sp.end-len(item), len(item)), item)
+	m = ed.resize(ed.end, len(item))
+	copy(m.Bytes(ed.end-len(item), len(item)), item)
 }
 
 func timeAt(m arena.Mem, at int) int64 { return int64(m.Word(at) & (1<<(8*codec.TimeBytes) - 1)) }
 
-// spreadUvarint returns the varint of a number from 1 to 2^35-1, and its size, without a branch.
-func spreadUvarint(v uint64) (word uint64, size int) {
-	size = int(uint(bits.Len64(v)+6) * 37 >> 8) // divided by 7
-	word = v&0x7f | v<<1&(0x7f<<8) | v<<2&(0x7f<<16) | v<<3&(0x7f<<24) | v<<4&(0x7f<<32)
-	return word | 0x80808080&maskOf(size-1), size
-}
-
 // insertItem places an item that is before the newest.
-func (st *store) insertItem(sp *span, time int64, stored []byte) {
-	r := run(sp.bytes())
+func (st *store) insertItem(ed *editor, time int64, stored []byte) {
+	r := run(ed.bytes())
 	m, at := arena.MemOf(r), r.itemsAt()
 	previous, next := time, r.oldest()
 	if time < next {
@@ -153,126 +145,18 @@ func (st *store) insertItem(sp *span, time int64, stored []byte) {
 	item := codec.AppendItem(st.scratch.bytes[:0], time-previous, stored)
 	item = binary.AppendUvarint(item, uint64(next-time)<<codec.ItemSizeBits|head&codec.ItemSizeMask)
 	st.scratch.bytes = item
-	copy(sp.splice(at, replaced, len(item))[at:], item)
+	copy(ed.splice(at, replaced, len(item))[at:], item)
 }
 
-// intern returns cells as the run in sp stores them, and counts their uses of its names.
-func (st *store) intern(o *object, sp *span, cells []byte) []byte {
-	if len(st.scratch.cells) <= len(cells) {
-		st.scratch.cells = make([]byte, 2*len(cells)+1)
-	}
-	from, to, n := arena.MemOf(cells), arena.MemOf(st.scratch.cells), 0
-	for at, texts := 0, o.textColumns; at < len(cells); texts >>= 1 {
-		head, end := smallUvarint(from, at)
-		if head&codec.CellFormMask == codec.CellBytes {
-			size, name := head>>codec.CellFormBits, -1
-			// Floats rarely repeat, and a name costs two moves of the items.
-			if texts&1 != 0 && size >= minNameBytes && size <= maxNameBytes {
-				name = useName(sp, cells[end:end+size])
-			}
-			end += size
-			if name < 0 {
-				n += copy(to.Bytes(n, end-at), cells[at:end])
-			} else {
-				to.SetByte(n, name<<codec.CellFormBits|codec.CellName)
-				n++
-			}
-			at = end
-		}
-		for ; at < end; at, n = at+1, n+1 {
-			to.SetByte(n, from.Byte(at))
-		}
-	}
-	return to.Bytes(0, n)
-}
-
-// useName counts a use of text as a name of the run in sp, and returns its index, or -1 if there are too many.
-func useName(sp *span, text []byte) int {
-	m, sizes := arena.MemOf(sp.block), sp.start+runSizesAt
-	names := m.Byte(sizes - 1)
-	// Strings of one field often start alike, so their ends tell them apart sooner.
-	wanted := arena.MemOf(text).Uint16(len(text)-2)<<8 | len(text)
-	end := sizes + 2*names
-	for i := sizes; i < sizes+names; i++ {
-		size := m.Byte(i)
-		end += size
-		if m.Uint16(end-2)<<8|size == wanted && string(m.Bytes(end-size, size)) == string(text) && m.Byte(i+names) < maxNameUses {
-			m.SetByte(i+names, m.Byte(i+names)+1)
-			return i - sizes
-		}
-	}
-	return addName(sp, text, end-sp.start)
-}
-
-// addName is useName for a new name. at is where the names end.
-func addName(sp *span, text []byte, at int) int {
-	r := run(sp.bytes())
-	names := r.names()
-	i := bytes.IndexByte(r.uses(), 0)
-	if i < 0 {
-		i = names
-	}
-	if i == codec.MaxNames {
-		return -1
-	}
-	if i < names {
-		at = r.nameAt(i)
-		r = sp.splice(at, 0, len(text))
-	} else {
-		r = sp.splice(at, 0, 2+len(text))
-		copy(r[runSizesAt+2*names+2:], r[runSizesAt+2*names:at])
-		copy(r[runSizesAt+names+1:], r[runSizesAt+names:runSizesAt+2*names])
-		r[runNamesAt]++
-		r.setItemsAt(at + 2)
-		at += 2
-	}
-	copy(r[at:], text)
-	r.setItemsAt(r.itemsAt() + len(text))
-	r.sizes()[i], r.uses()[i] = byte(len(text)), 1
-	return i
-}
-
-// releaseNames takes back the uses of a run's cells from at to end, and reports whether a name lost its last.
-func releaseNames(m arena.Mem, at, end int) (unused bool) {
-	for uses := runSizesAt + m.Byte(runNamesAt); at < end; {
-		var head int
-		head, at = smallUvarint(m, at)
-		switch head & codec.CellFormMask {
-		case codec.CellName:
-			left := m.Byte(uses+head>>codec.CellFormBits) - 1
-			m.SetByte(uses+head>>codec.CellFormBits, left)
-			unused = unused || left == 0
-		case codec.CellBytes:
-			at += head >> codec.CellFormBits
-		}
-	}
-	return unused
-}
-
-func dropUnusedNames(sp *span) {
-	r := run(sp.bytes())
-	at := runSizesAt + 2*r.names()
-	sizes, uses := r.sizes(), r.uses() // shrinking doesn't move the block
-	for i, size := range sizes {
-		if uses[i] > 0 {
-			at += int(size)
-		} else if size > 0 {
-			sizes[i] = 0
-			r.setItemsAt(r.itemsAt() - int(size))
-			sp.splice(at, int(size), 0)
-		}
-	}
-}
-
-// dropItems drops the oldest items of the run in sp until at most keep are left, none of them before horizon.
-func dropItems(sp *span, keep int, horizon int64) {
-	r := run(sp.bytes())
+// dropItems drops the oldest items of the run in ed until at most keep are left, none of them before horizon.
+func dropItems(ed *editor, keep int, horizon int64) {
+	r := run(ed.bytes())
 	count := r.count()
 	if count == 0 || (count <= keep && r.oldest() >= horizon) {
 		return
 	}
 	if keep == 0 || r.newest() < horizon {
-		sp.replace(nil)
+		ed.replace(nil)
 		return
 	}
 	start, oldest, tie, unused := r.itemsAt(), r.oldest(), r.tie(), false
@@ -289,15 +173,15 @@ func dropItems(sp *span, keep int, horizon int64) {
 	r.setCount(count)
 	r.setOldest(oldest)
 	r.setTie(tie)
-	sp.splice(start, at-start, 0)
+	ed.splice(start, at-start, 0)
 	if unused {
-		dropUnusedNames(sp)
+		dropUnusedNames(ed)
 	}
 }
 
 // splitRun moves the newer half of a run's items, of which it has at least two, to a new block.
-func (st *store) splitRun(sp *span) span {
-	r := run(sp.bytes())
+func (st *store) splitRun(ed *editor) editor {
+	r := run(ed.bytes())
 	count, kept := r.count(), r.count()/2
 	upper := st.newBlock(r, 0)
 	dropItems(&upper, count-kept, 0)
@@ -317,8 +201,8 @@ func (st *store) splitRun(sp *span) span {
 	}
 	r.setCount(kept)
 	r.setNewest(newest)
-	sp.splice(cut, len(r)-cut, 0)
-	dropUnusedNames(sp)
+	ed.splice(cut, len(r)-cut, 0)
+	dropUnusedNames(ed)
 	return upper
 }
 
@@ -362,49 +246,4 @@ func (r run) slice(first, end int) codec.Block {
 	}
 	b.Items = r[start:stop]
 	return b
-}
-
-// validRun reports whether untrusted bytes are a run that the code here could have made.
-func validRun(r run) bool {
-	if len(r) == 0 {
-		return true
-	}
-	if len(r) < runSizesAt || r.names() > codec.MaxNames || len(r) < runSizesAt+2*r.names() || r.itemsAt() >= len(r) ||
-		r.itemsAt() != r.nameAt(r.names()) {
-		return false
-	}
-	var uses [codec.MaxNames]int
-	count, time := 0, r.oldest()
-	for items := codec.NewReader(r[r.itemsAt():]); items.More(); count++ {
-		gap, cells := items.Item()
-		if items.Failed() || gap >= 1<<(8*codec.TimeBytes) || !countNames(cells, &uses) {
-			return false
-		}
-		if count > 0 {
-			time += int64(gap)
-		}
-	}
-	for i, n := range uses {
-		if i < r.names() && n == int(r.uses()[i]) && (n == 0) == (r.sizes()[i] == 0) {
-			continue
-		}
-		if i < r.names() || n > 0 {
-			return false
-		}
-	}
-	return count == r.count() && time == r.newest()
-}
-
-// countNames adds the uses of names in untrusted cells, and reports whether they are sound.
-func countNames(data []byte, uses *[codec.MaxNames]int) bool {
-	cells := codec.NewReader(data)
-	for cells.More() {
-		if form, name, _ := cells.Cell(); form == codec.CellName {
-			if name >= codec.MaxNames {
-				return false
-			}
-			uses[name]++
-		}
-	}
-	return cells.Done()
 }

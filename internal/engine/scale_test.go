@@ -42,7 +42,7 @@ func TestASnapshotOfAHugeSetUnderWritesNeedsLittleMemory(t *testing.T) {
 	for n, done := members, false; !done; n += 100 {
 		r.must(r.bot(n, 100))
 		r.shard.Sweep()
-		if backlog := len(sn.backlog.blocks) * backlogBlockBytes; backlog > MaxPageBytes {
+		if backlog := len(sn.queued.blocks) * queueBlockBytes; backlog > MaxPageBytes {
 			t.Fatalf("the backlog has %d bytes", backlog)
 		}
 		var page []byte

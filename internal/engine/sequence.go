@@ -27,14 +27,14 @@ func (st *store) cutOff(o *object, items int, from int64) bool {
 	return items > o.Limit || (items == o.Limit && !st.retainsFrom(from))
 }
 
-// addToRun adds an item to the inline sequence in sp. That may hold an eighth more than it retains, so that one drop
+// addToRun adds an item to the inline sequence in ed. That may hold an eighth more than it retains, so that one drop
 // serves several writes. The surplus is always its oldest items, and no answer or digest includes them.
-func (st *store) addToRun(o *object, sp *span, cells []byte, time int64) {
+func (st *store) addToRun(o *object, ed *editor, cells []byte, time int64) {
 	keep := st.retained(o)
-	if sp.start < sp.end && arena.MemOf(sp.block).Uint16(sp.start) >= keep+(keep+7)>>3 {
-		dropItems(sp, keep, o.horizon(st.stamp))
+	if ed.start < ed.end && arena.MemOf(ed.block).Uint16(ed.start) >= keep+(keep+7)>>3 {
+		dropItems(ed, keep, o.horizon(st.stamp))
 	}
-	st.addItem(o, sp, time, cells)
+	st.addItem(o, ed, time, cells)
 }
 
 // addToRuns is addToRun for a tree.
@@ -45,7 +45,7 @@ func (st *store) addToRuns(o *object, t *tree, in *input, time int64) {
 		st.seek(&p, t, position{})
 		var leaf leafEdit
 		leaf.open(st, &p)
-		dropItems(&leaf.span, leaf.rowsBefore-1, 0)
+		dropItems(&leaf.editor, leaf.rowsBefore-1, 0)
 		st.closeLeaf(o, &p, &leaf)
 	}
 }
@@ -65,7 +65,7 @@ func (st *store) placeItem(o *object, t *tree, in *input, time int64) {
 			var leaf leafEdit
 			leaf.open(st, &p)
 			oldest := time < r.oldest()
-			st.addItem(o, &leaf.span, time, in.cells)
+			st.addItem(o, &leaf.editor, time, in.cells)
 			if oldest {
 				run(leaf.bytes()).setTie(tie)
 			}

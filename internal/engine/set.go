@@ -23,17 +23,17 @@ func (o *object) seenAt(r row, at int64) row {
 	return r
 }
 
-// addMember notes a sighting in the inline set in sp, unless the set is full.
-func (st *store) addMember(o *object, sp *span, member uint64, time int64) (added bool) {
-	if !o.FirstSeen && seeInPlace(sp, o, member, time, o.overdue(st.stamp)) {
+// addMember notes a sighting in the inline set in ed, unless the set is full.
+func (st *store) addMember(o *object, ed *editor, member uint64, time int64) (added bool) {
+	if !o.FirstSeen && addMemberInPlace(ed, o, member, time, o.trimThreshold(st.stamp)) {
 		return true
 	}
 	var t table
 	horizon := o.horizon(st.stamp)
-	t.open(sp.bytes())
+	t.open(ed.bytes())
 	if t.rows > 0 && int64(t.base)*o.unit < horizon {
-		st.trimMembers(sp, horizon/o.unit)
-		t.open(sp.bytes())
+		st.trimMembers(ed, horizon/o.unit)
+		t.open(ed.bytes())
 	}
 	r := row{member, total{a: time / o.unit}}
 	i, found := t.search(member)
@@ -42,15 +42,15 @@ func (st *store) addMember(o *object, sp *span, member uint64, time int64) (adde
 	} else if t.rows >= o.MaxMembers {
 		return false
 	}
-	st.put(sp, &t, i, found, r, true)
+	st.put(ed, &t, i, found, r, true)
 	return true
 }
 
-func (st *store) trimMembers(sp *span, horizon int64) {
+func (st *store) trimMembers(ed *editor, horizon int64) {
 	var t table
-	t.open(sp.bytes())
+	t.open(ed.bytes())
 	st.scratch.rows = slices.DeleteFunc(t.appendRows(st.scratch.rows[:0]), func(r row) bool { return r.a < horizon })
-	sp.replace(st.encodeTable(st.scratch.rows, true))
+	ed.replace(st.encodeTable(st.scratch.rows, true))
 }
 
 // addMemberToTree is addMember for a large set.
@@ -93,9 +93,9 @@ func (st *store) addMemberToTree(o *object, members, counts *tree, member uint64
 	}
 	var leaf leafEdit
 	leaf.open(st, &p)
-	st.put(&leaf.span, &t, i, found, r, true)
+	st.put(&leaf.editor, &t, i, found, r, true)
 	if len(leaf.bytes()) > holdsMembers.leafBytes() && st.hasExpired(o, holdsMembers, leaf.bytes(), horizon) {
-		st.trimMembers(&leaf.span, horizon/o.unit)
+		st.trimMembers(&leaf.editor, horizon/o.unit)
 	}
 	st.closeLeaf(o, &p, &leaf)
 	if len(leaf.bytes()) > holdsMembers.leafBytes() {
@@ -126,7 +126,7 @@ func (o *object) bucketOf(member row) uint64 {
 func (st *store) trimMemberLeaf(o *object, p *path) (kept bool) {
 	var leaf leafEdit
 	leaf.open(st, p)
-	st.trimMembers(&leaf.span, st.horizonFor(o, leaf.block)/o.unit)
+	st.trimMembers(&leaf.editor, st.horizonFor(o, leaf.block)/o.unit)
 	leaf.block.setEra(st.era)
 	kept = len(leaf.bytes()) > 0
 	st.closeLeaf(o, p, &leaf)
@@ -168,7 +168,7 @@ func (st *store) mergeMemberLeaf(o *object, p *path) {
 }
 
 // noteOverflow records that max_members kept out a member seen at this time.
-func (st *store) noteOverflow(o *object, record *span, time int64) {
+func (st *store) noteOverflow(o *object, record *editor, time int64) {
 	st.overflows = true
 	s := record.block.overflow(o.ID)
 	if s.exists() {
@@ -177,7 +177,7 @@ func (st *store) noteOverflow(o *object, record *span, time int64) {
 		s = record.addSection(o.ID, formOverflow)
 	}
 	var space [codec.TimeBytes]byte
-	record.enter(s)
+	record.narrowTo(s)
 	record.replace(codec.AppendTime(space[:0], time))
 }
 

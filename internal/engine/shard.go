@@ -8,11 +8,8 @@
 package engine
 
 import (
-	"cmp"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -28,35 +25,6 @@ var (
 	ErrTooLarge    = fmt.Errorf("%w: its answers exceed 16 MiB, or go through too many items; read a long sequence in parts, with last and skip", ErrInvalid)
 	ErrCorrupt     = errors.New("malformed snapshot")
 )
-
-// Pool is the memory that a node's shards share. It is safe for concurrent use.
-type Pool struct {
-	arena   *arena.Pool
-	schema  atomic.Pointer[parsedSchema] // the last one parsed, which the next shard will likely want too
-	scratch sync.Pool
-	secrets secrets
-}
-
-// NewPool returns an empty pool.
-func NewPool() *Pool {
-	var seed [32]byte
-	cryptorand.Read(seed[:])
-	return NewSeededPool(seed)
-}
-
-// NewSeededPool returns a pool whose shards lay themselves out alike in every run, for simulations.
-func NewSeededPool(seed [32]byte) *Pool {
-	return &Pool{
-		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(scratch) }},
-		secrets: secrets{source: rand.NewChaCha8(seed)},
-	}
-}
-
-// Used returns how many bytes the pool's shards and snapshots take, with the free space among them.
-func (p *Pool) Used() int64 { return p.arena.Used() }
-
-// Resident is Used plus the spare memory that the pool holds.
-func (p *Pool) Resident() int64 { return p.arena.Resident() }
 
 // Shard is one copy of one shard.
 //
@@ -88,16 +56,16 @@ type store struct {
 	keyHasher
 	heap
 	stamp int64
-	// wholeFrom is no earlier than any object's completeFrom or fedFrom, or any loss. Most events and windows are
+	// allCompleteFrom is no earlier than any object's completeFrom or fedFrom, or any loss. Most events and windows are
 	// later, and need no look at those.
-	wholeFrom int64
-	index     index
-	reshapes  uint32 // counts the moves of segments while entries are applied, which leave pointers to slots stale
-	era       uint16 // counts the changes that blocks must catch up with
-	overflows bool   // some set has, or once had, a section of formOverflow
-	rules     codec.Rules
+	allCompleteFrom int64
+	index           index
+	reshapes        uint32 // counts the moves of segments while entries are applied, which leave pointers to slots stale
+	era             uint16 // counts the changes that blocks must catch up with
+	overflows       bool   // some set has, or once had, a section of formOverflow
+	rules           codec.Rules
 	*parsedSchema
-	trees forest
+	trees treeTable
 
 	binder   keyHasher
 	newest   int64     // event time
@@ -105,7 +73,7 @@ type store struct {
 	snapshot *Snapshot // the one under way
 	serial   uint64    // of the latest snapshot
 	sizes    []int64   // of the objects, by ordinal
-	ids      idMemory
+	ids      recentIDs
 	past
 	// streaming says that there are streams, and backlogged that their backlog has IDs.
 	streaming, backlogged bool
@@ -120,7 +88,7 @@ type store struct {
 	retired    []*idTable // for the sweep to free
 	sweep      sweepCursor
 	completed  uint64 // serial of the latest snapshot that ran to its end
-	abandoned  bool   // the snapshot under way is the last user
+	released   bool   // the snapshot under way is the last user
 	shared     *Pool
 	streams    streams
 }
@@ -174,15 +142,15 @@ func (s *Shard) Close() {
 	old := s.replaceStore()
 	s.closed, s.restore, s.loader = true, nil, nil
 	s.mu.Unlock()
-	old.abandon()
+	old.release()
 	s.pool.arena.DrainCaches()
 	for worked := true; worked; {
-		worked = s.pool.arena.Tend()
+		worked = s.pool.arena.Maintain()
 	}
 }
 
-func (st *store) abandon() {
-	st.abandoned = true
+func (st *store) release() {
+	st.released = true
 	if st.snapshot != nil {
 		return
 	}
@@ -237,37 +205,4 @@ func (s *Shard) schemaVersion() uint32 {
 	default:
 		return s.store.schema.Version
 	}
-}
-
-// Stats describes a shard's contents. Expired data counts until it is swept.
-type Stats struct {
-	Bytes    int64 // of all its blocks, IDBytes included
-	IDBytes  int64
-	IDs      int64
-	Entities int64
-	Newest   int64 // the latest event time, or 0
-	Objects  []ObjectStats
-}
-
-// ObjectStats is the size of one object over all of a shard's entities, without keys, indexes and rounding.
-type ObjectStats struct {
-	Entity, Object string // Object is "(seen)" for the entity's own first and last times
-	Bytes          int64
-}
-
-// Stats takes time in proportion to the schema only.
-func (s *Shard) Stats() Stats {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	st := s.store
-	stats := Stats{
-		Bytes: st.bytes + st.idHeap.bytes, IDBytes: st.idHeap.bytes, IDs: int64(st.ids.len() + st.streams.backlog.len()),
-		Entities: st.index.records - st.notes, Newest: st.newest,
-	}
-	for _, o := range st.allObjects() {
-		if !o.hidden {
-			stats.Objects = append(stats.Objects, ObjectStats{st.entity(o.entity).Name, cmp.Or(o.Name, "(seen)"), st.sizeOf(o)})
-		}
-	}
-	return stats
 }

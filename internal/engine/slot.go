@@ -24,7 +24,7 @@ func (s slot) mayHold(hash keyHash) bool { return (uint64(s)^uint64(hash))&slotH
 func (s slot) bytes() int { return int(s>>slotHashBits%(1<<slotSizeBits)+1) * slotSizeUnit }
 
 // set points the slot at a record that may have moved or grown.
-func (s *slot) set(record *span) {
+func (s *slot) set(record *editor) {
 	size := min(slot(len(record.block)-1)/slotSizeUnit, 1<<slotSizeBits-1)
 	trees := slot(arena.MemOf(record.block).Byte(2)&hasTrees) * (slotHasTrees / hasTrees)
 	*s = slot(record.ref)<<(slotRefAt-arena.RefAlignBits) | trees | size<<slotHashBits | *s&slotHashMask

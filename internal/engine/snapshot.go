@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
-
-	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // MaxPageBytes is the most that Snapshot.Next appends.
@@ -35,11 +33,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Snapshot is an exact cut of a shard, written out while the shard goes on changing.
 //
 // It walks the records and the trees, and marks each block that it has written. A change to a block that isn't marked
-// first writes it to a backlog, which the next pages carry. So every block is written once, as it was at the cut, and
+// first writes it to a queue, which the next pages carry. So every block is written once, as it was at the cut, and
 // the extra memory is what changes between two calls of Next.
 type Snapshot struct {
 	store    *store
-	backlog  backlog
+	queued   byteQueue
 	checksum uint32
 	page     []byte // being filled by Next
 	room     int    // in page
@@ -73,18 +71,18 @@ func (s *Shard) Snapshot() *Snapshot {
 	}
 	if st.serial-st.completed == math.MaxUint16-1 {
 		// So many were given up that a block's 16-bit mark could look current. Run one to its end.
-		sn := s.cut()
+		sn := s.beginSnapshot()
 		for page, done := []byte(nil), false; !done; {
 			page, done = sn.Next(page[:0])
 		}
 		sn.Close()
 	}
-	return s.cut()
+	return s.beginSnapshot()
 }
 
-func (s *Shard) cut() *Snapshot {
+func (s *Shard) beginSnapshot() *Snapshot {
 	st := s.store
-	sn := &Snapshot{store: st, backlog: backlog{pool: st.pool}}
+	sn := &Snapshot{store: st, queued: byteQueue{pool: st.pool}}
 	st.snapshot = sn
 	st.serial++
 	sn.write(itemHead, nil, s.appendHead(nil))
@@ -101,19 +99,21 @@ func (s *Shard) cut() *Snapshot {
 }
 
 func (sn *Snapshot) pin(table *idTable, number uint64) {
-	table.pinned = table.head
+	table.pinnedFrom = table.head
 	sn.logs = append(sn.logs, pinnedLog{table, number, table.tail})
 }
 
-// awaits reports whether a snapshot has yet to write the block.
-func (st *store) awaits(b block) bool { return st.snapshot != nil && b.snapshot() != uint16(st.serial) }
+// snapshotNeeds reports whether a snapshot has yet to write the block.
+func (st *store) snapshotNeeds(b block) bool {
+	return st.snapshot != nil && b.snapshot() != uint16(st.serial)
+}
 
 // blockSavedAt is where the part of a block that a snapshot holds begins: its era and body.
 const blockSavedAt = 5
 
 // preserveRecord must precede any change to a record.
 func (st *store) preserveRecord(b block) {
-	if st.awaits(b) {
+	if st.snapshotNeeds(b) {
 		st.snapshot.write(itemRecord, nil, b[blockSavedAt:])
 		b.setSnapshot(uint16(st.serial))
 	}
@@ -121,18 +121,11 @@ func (st *store) preserveRecord(b block) {
 
 // preserveLeaf must precede any change to a leaf.
 func (st *store) preserveLeaf(t *tree, b block) {
-	if st.awaits(b) {
+	if st.snapshotNeeds(b) {
 		var space [4 * binary.MaxVarintLen32]byte
 		st.snapshot.write(itemLeaf, appendUvarints(space[:0], uint64(t.number), uint64(t.entity), uint64(t.object), uint64(t.content)), b[blockSavedAt:])
 		b.setSnapshot(uint16(st.serial))
 	}
-}
-
-func appendUvarints(dst []byte, values ...uint64) []byte {
-	for _, v := range values {
-		dst = binary.AppendUvarint(dst, v)
-	}
-	return dst
 }
 
 func (sn *Snapshot) write(kind byte, prefix, data []byte) {
@@ -144,8 +137,8 @@ func (sn *Snapshot) write(kind byte, prefix, data []byte) {
 		return
 	}
 	sn.room = 0
-	sn.backlog.write(header)
-	sn.backlog.write(data)
+	sn.queued.write(header)
+	sn.queued.write(data)
 }
 
 // Next appends the next page, which may be empty, in about 100 µs. done comes with the last. It takes no lock, since
@@ -153,7 +146,7 @@ func (sn *Snapshot) write(kind byte, prefix, data []byte) {
 func (sn *Snapshot) Next(dst []byte) (page []byte, done bool) { return sn.next(dst, MaxPageBytes) }
 
 func (sn *Snapshot) next(dst []byte, limit int) (page []byte, done bool) {
-	sn.page = sn.backlog.read(dst, limit)
+	sn.page = sn.queued.read(dst, limit)
 	sn.room = limit - (len(sn.page) - len(dst))
 	const visitsPerPage = 1024
 	for visits := visitsPerPage; sn.room > 0 && visits > 0 && !sn.ended; {
@@ -218,14 +211,14 @@ func (sn *Snapshot) walkTree() (visits int) {
 
 func (sn *Snapshot) walkLog() {
 	log := &sn.logs[0]
-	if log.table.pinned >= log.end { // a restore's first page unpins the empty table that it replaces
-		log.table.pinned, sn.logs = unpinned, sn.logs[1:]
+	if log.table.pinnedFrom >= log.end { // a restore's first page unpins the empty table that it replaces
+		log.table.pinnedFrom, sn.logs = unpinned, sn.logs[1:]
 		return
 	}
 	var space [binary.MaxVarintLen32]byte
-	ids := log.table.stretch(log.table.pinned, log.end)
+	ids := log.table.bytesFrom(log.table.pinnedFrom, log.end)
 	sn.write(itemIDs, binary.AppendUvarint(space[:0], log.number), ids)
-	log.table.pinned += uint64(len(ids) / eventIDBytes)
+	log.table.pinnedFrom += uint64(len(ids) / eventIDBytes)
 }
 
 // Close ends the snapshot, finished or not. Calling it again does nothing.
@@ -235,60 +228,12 @@ func (sn *Snapshot) Close() {
 		return
 	}
 	for _, log := range sn.logs {
-		log.table.pinned = unpinned
+		log.table.pinnedFrom = unpinned
 	}
-	st.ids.pinned = unpinned
-	sn.backlog.free()
+	st.ids.pinnedFrom = unpinned
+	sn.queued.free()
 	st.snapshot = nil
-	if st.abandoned {
-		st.abandon()
+	if st.released {
+		st.release()
 	}
-}
-
-// backlog is a queue of bytes in pool memory, so that it counts toward a node's budget.
-type backlog struct {
-	pool       *arena.Pool
-	blocks     []arena.Ref
-	head, tail int // offsets in the first block and in the last
-}
-
-const backlogBlockBytes = 16 << 10
-
-var backlogClass = arena.ClassOf(backlogBlockBytes)
-
-func (b *backlog) empty() bool { return len(b.blocks) == 0 }
-
-func (b *backlog) write(data []byte) {
-	for len(data) > 0 {
-		if b.empty() || b.tail == backlogBlockBytes {
-			b.blocks, b.tail = append(b.blocks, b.pool.Alloc(backlogClass)), 0
-		}
-		n := copy(b.pool.Bytes(b.blocks[len(b.blocks)-1], backlogBlockBytes)[b.tail:], data)
-		b.tail, data = b.tail+n, data[n:]
-	}
-}
-
-// read moves up to limit bytes to dst.
-func (b *backlog) read(dst []byte, limit int) []byte {
-	for limit > 0 && !b.empty() {
-		end := backlogBlockBytes
-		if len(b.blocks) == 1 {
-			end = b.tail
-		}
-		n := min(limit, end-b.head)
-		dst = append(dst, b.pool.Bytes(b.blocks[0], end)[b.head:][:n]...)
-		b.head, limit = b.head+n, limit-n
-		if b.head == end {
-			b.pool.Free(b.blocks[0], backlogClass)
-			b.blocks, b.head = b.blocks[1:], 0
-		}
-	}
-	return dst
-}
-
-func (b *backlog) free() {
-	for _, ref := range b.blocks {
-		b.pool.Free(ref, backlogClass)
-	}
-	b.blocks = nil
 }

@@ -98,7 +98,7 @@ func (st *store) appendState(dst []byte) []byte {
 	return dst
 }
 
-// readState changes nothing unless the whole item is sound.
+// readState changes nothing unless the whole item is valid.
 func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	newest, era := readTime(r), uint16(r.Int(math.MaxUint16))
 	losses := make([]loss, r.Int(maxLosses))
@@ -109,7 +109,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			l.From, l.entity = readTime(r), r.Uvarint()
 		}
 	}
-	ids, streamed := st.readIDMemory(r), st.streams
+	ids, streamed := st.readRecentIDs(r), st.streams
 	var (
 		earlier    past
 		parsed     *parsedSchema
@@ -138,17 +138,17 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	}
 	st.newest, st.era, st.losses, st.ids = newest, era, losses, ids
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
-	st.upgradedAt, st.past, st.wholeFrom = upgradedAt, earlier, earlier.doubtsBefore
+	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
 	st.streams = streamed
 	st.reviewStreams()
 	if format < st.rules {
 		st.upgrade()
 	}
 	for _, h := range histories {
-		st.wholeFrom = max(st.wholeFrom, h.completeFrom, h.fedFrom)
+		st.allCompleteFrom = max(st.allCompleteFrom, h.completeFrom, h.fedFrom)
 	}
 	for _, l := range losses {
-		st.wholeFrom = max(st.wholeFrom, l.To)
+		st.allCompleteFrom = max(st.allCompleteFrom, l.To)
 	}
 }
 

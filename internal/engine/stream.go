@@ -20,7 +20,7 @@ type streams struct {
 	passed int64
 	// backlog has the IDs of streamed events that were old when they came, timed by the events. Behind those of other
 	// roads, in one log, none of them could expire until the streams had caught up.
-	backlog idMemory
+	backlog recentIDs
 	// unremembered is the latest event time among the updates that left no ID.
 	unremembered int64
 }
@@ -189,5 +189,5 @@ func (s *streams) appendTo(dst []byte) []byte {
 }
 
 func (st *store) readStreams(r *codec.Reader) streams {
-	return streams{list: r.Streams(), passed: readTime(r), unremembered: readTime(r), backlog: st.readIDMemory(r)}
+	return streams{list: r.Streams(), passed: readTime(r), unremembered: readTime(r), backlog: st.readRecentIDs(r)}
 }

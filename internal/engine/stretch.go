@@ -55,14 +55,14 @@ func (c *streamCommand) finishStretches(st *store) {
 }
 
 // apply is told whether the update is well formed, and the shard's own.
-func (c *streamCommand) apply(st *store, u *update, sound bool, s *slot, line *idLine) codec.Outcome {
+func (c *streamCommand) apply(st *store, u *update, valid bool, s *slot, line *idLine) codec.Outcome {
 	stretch, offset := &c.Stretches[c.stretch], c.Offsets[c.update]
 	p := &c.partitions[stretch.Partition]
 	outcome := codec.Invalid
 	switch {
 	case offset < p.Offset:
 		outcome = codec.Duplicate
-	case sound:
+	case valid:
 		outcome = c.save(st, u, p.Clock, s, line)
 	}
 	if !c.halted && !outcome.OK() && outcome != codec.Erased {
@@ -128,14 +128,14 @@ func (st *store) admitStreamed(u *update, line *idLine) bool {
 		if !st.remember(u, line) {
 			return false
 		}
-		st.enter(u, 0, true)
+		st.addToLedger(u, 0, true)
 		return true
 	}
 	backlog := &st.streams.backlog
 	if _, found := st.ids.find(u.id); found || !backlog.add(&u.id, nil) {
 		return false
 	}
-	backlog.date(max(u.time, backlog.last()), u.time, st.rememberIDs, true)
+	backlog.stampNewest(max(u.time, backlog.last()), u.time, st.rememberIDs, true)
 	// To an import this is an update without an ID, since the backlog keeps another pace than the log that it goes by.
 	st.backlogged, st.revision = true, st.revision+1
 	span := st.spanFor(u, 0)

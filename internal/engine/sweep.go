@@ -28,7 +28,7 @@ const (
 // Sweep does about 100 µs of upkeep: it trims what has expired, frees what was dropped, and moves blocks so that the
 // pool can give memory back. It changes no answer. It returns false at the end of each pass over the shard.
 func (s *Shard) Sweep() (more bool) {
-	if s.pool.arena.Tend() {
+	if s.pool.arena.Maintain() {
 		return true
 	}
 	s.change(func() { more = s.serving() && s.store.sweepSlice() })
@@ -90,7 +90,7 @@ func (st *store) sweepIDs() bool {
 func (st *store) sweepSegment(budget int) int {
 	c := &st.sweep
 	slots := st.slots(st.index.segmentOf(c.hash))
-	var record span
+	var record editor
 	for ; c.slot < len(slots); c.slot++ {
 		st.prefetchAhead(slots, c.slot)
 		for s := &slots[c.slot]; *s != 0; {
@@ -99,7 +99,7 @@ func (st *store) sweepSegment(budget int) int {
 			}
 			record.open(&st.heap, s.ref())
 			budget -= recordWork + len(record.block)*byteWork/4
-			if st.awaits(record.block) {
+			if st.snapshotNeeds(record.block) {
 				break
 			}
 			st.trimRecord(&record, true)
@@ -120,7 +120,7 @@ func (st *store) sweepSegment(budget int) int {
 
 // trimRecord drops a record's expired and dropped contents, and brings it into the present era. The sweep also turns
 // shrunken trees back into sections.
-func (st *store) trimRecord(record *span, sweeping bool) {
+func (st *store) trimRecord(record *editor, sweeping bool) {
 	if key, _ := record.block.key(); !isNote(key) {
 		e := st.entityOf(key)
 		for s := record.block.firstSection(); s.exists(); {
@@ -129,7 +129,7 @@ func (st *store) trimRecord(record *span, sweeping bool) {
 				s = record.block.sectionAt(s.end)
 				continue
 			}
-			st.disown(o, record.block, s)
+			st.releaseSection(o, record.block, s)
 			record.removeSection(s)
 			s = record.block.sectionAt(s.head)
 		}
@@ -140,15 +140,15 @@ func (st *store) trimRecord(record *span, sweeping bool) {
 }
 
 // trimSection reports whether anything is left.
-func (st *store) trimSection(o *object, record *span, s *section, sweeping bool) bool {
+func (st *store) trimSection(o *object, record *editor, s *section, sweeping bool) bool {
 	horizon, before := st.horizonFor(o, record.block), len(record.block)
-	record.enter(*s)
+	record.narrowTo(*s)
 	switch s.form() {
 	case formOverflow:
 		return codec.LoadTime(record.bytes()) >= horizon
 	case formTree:
 		timeline := st.treeAt(record.bytes(), len(record.bytes())/4-1)
-		if !st.reaches(o, timeline, horizon) {
+		if !st.hasDataFrom(o, timeline, horizon) {
 			return false
 		}
 		if horizon > o.horizon(st.stamp) {
@@ -167,8 +167,8 @@ func (st *store) trimSection(o *object, record *span, s *section, sweeping bool)
 	return s.end > s.start
 }
 
-// reaches reports whether a tree of buckets or items has any at or after horizon.
-func (st *store) reaches(o *object, t *tree, horizon int64) bool {
+// hasDataFrom reports whether a tree of buckets or items has any at or after horizon.
+func (st *store) hasDataFrom(o *object, t *tree, horizon int64) bool {
 	if t.root == 0 {
 		return false
 	}
@@ -190,7 +190,7 @@ func (st *store) sweepTree() (work int) {
 	case t == nil:
 		work = 4
 	case t.state == treeDead:
-		work, more = leafWork, st.reap(t)
+		work, more = leafWork, st.freeDeadLeaf(t)
 	default:
 		if o := st.entity(t.entity).object(t.object); o != nil && t.root != 0 {
 			work, more = st.sweepLeaf(o, t)
@@ -202,8 +202,8 @@ func (st *store) sweepTree() (work int) {
 	return work
 }
 
-// reap frees one leaf of a dead tree, and reports whether to go on.
-func (st *store) reap(t *tree) (more bool) {
+// freeDeadLeaf frees one leaf of a dead tree, and reports whether to go on.
+func (st *store) freeDeadLeaf(t *tree) (more bool) {
 	switch {
 	case st.snapshot != nil && t.diedIn == st.serial:
 		return false // it was alive at the cut
@@ -224,7 +224,7 @@ func (st *store) sweepLeaf(o *object, t *tree) (work int, more bool) {
 	st.seek(&p, t, c.leaf)
 	leaf, at := st.block(p.leaf), c.leaf
 	c.leaf, more = st.following(&p)
-	if st.awaits(leaf) {
+	if st.snapshotNeeds(leaf) {
 		return leafWork, more
 	}
 	horizon := o.horizon(st.stamp)
@@ -246,13 +246,13 @@ func (st *store) sweepLeaf(o *object, t *tree) (work int, more bool) {
 		st.mergeMemberLeaf(o, &p)
 		st.seek(&p, t, at)
 	}
-	st.settlePath(&p)
+	st.defragmentPath(&p)
 	return work, more
 }
 
-// settlePath moves a leaf, and the nodes of which it is the first, if they are due. That changes no contents.
-func (st *store) settlePath(p *path) {
-	var leaf span
+// defragmentPath moves a leaf, and the nodes of which it is the first, if they are due. That changes no contents.
+func (st *store) defragmentPath(p *path) {
+	var leaf editor
 	leaf.open(&st.heap, p.leaf)
 	level := int(p.tree.height)
 	leaf.compact()
@@ -260,7 +260,7 @@ func (st *store) settlePath(p *path) {
 		st.link(p, level, leaf.ref)
 	}
 	for level--; level >= 0 && p.at[level] == 0; level-- {
-		if moved := st.settleNode(p.nodes[level]); moved != p.nodes[level] {
+		if moved := st.defragmentNode(p.nodes[level]); moved != p.nodes[level] {
 			st.link(p, level, moved)
 		}
 	}

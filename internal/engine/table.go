@@ -187,12 +187,12 @@ func (st *store) encodeTable(rows []row, set bool) []byte {
 	return data
 }
 
-// put replaces row i of t, which views sp, or inserts a row before it. t is stale afterwards.
-func (st *store) put(sp *span, t *table, i int, replace bool, r row, set bool) {
+// put replaces row i of t, which views ed, or inserts a row before it. t is stale afterwards.
+func (st *store) put(ed *editor, t *table, i int, replace bool, r row, set bool) {
 	if key, a, b := t.columns(r); t.rows > 0 && key <= t.keyMask && a <= t.aMask && b <= maskOf(t.bWidth) {
 		data, at := t.data, t.start+i*t.stride
 		if !replace {
-			data = sp.splice(at, 0, t.stride)
+			data = ed.splice(at, 0, t.stride)
 		}
 		t.write(data[at:], key, a, b)
 		return
@@ -203,46 +203,16 @@ func (st *store) put(sp *span, t *table, i int, replace bool, r row, set bool) {
 		copy(rows[i+1:], rows[i:])
 	}
 	rows[i], st.scratch.rows = r, rows
-	sp.replace(st.encodeTable(rows, set))
+	ed.replace(st.encodeTable(rows, set))
 }
 
 // splitTable moves the upper half of a table's rows to a new block.
-func (st *store) splitTable(sp *span) span {
+func (st *store) splitTable(ed *editor) editor {
 	var t table
-	t.open(sp.bytes())
+	t.open(ed.bytes())
 	rows := t.appendRows(st.scratch.rows[:0])
 	st.scratch.rows = rows
 	upper := st.newBlock(st.encodeTable(rows[len(rows)/2:], t.isSet()), 0)
-	sp.replace(st.encodeTable(rows[:len(rows)/2], t.isSet()))
+	ed.replace(st.encodeTable(rows[:len(rows)/2], t.isSet()))
 	return upper
-}
-
-// validTable reports whether untrusted bytes are a table that the code here could have made.
-func validTable(data []byte, set bool) bool {
-	if len(data) == 0 {
-		return true
-	}
-	if len(data) < 2 {
-		return false
-	}
-	keyWidth, aWidth, bWidth, baseWidth := data[0]&15, data[0]>>4, data[1]&15, data[1]>>4
-	timeWidth := keyWidth
-	if set {
-		timeWidth = aWidth
-	}
-	if (keyWidth == memberKeyWidth) != set || keyWidth == 0 || aWidth == 0 || max(aWidth, bWidth) > 8 ||
-		max(timeWidth, baseWidth) > codec.TimeBytes || len(data) <= 2+int(baseWidth) {
-		return false
-	}
-	var t table
-	t.open(data)
-	if t.rows > maxTableRows || t.start+t.rows*t.stride != len(data) {
-		return false
-	}
-	for i := 1; i < t.rows; i++ {
-		if t.key(i-1) >= t.key(i) {
-			return false
-		}
-	}
-	return true
 }

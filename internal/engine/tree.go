@@ -89,13 +89,13 @@ func (st *store) freeNode(node arena.Ref) {
 	st.free(node, nodeClass(header.branches()))
 }
 
-// settleNode is settle for a node.
-func (st *store) settleNode(node arena.Ref) arena.Ref {
+// defragmentNode is defragment for a node.
+func (st *store) defragmentNode(node arena.Ref) arena.Ref {
 	header := st.header(node)
 	if header.sum() != 0 {
-		*header = newNodeHeader(header.branches(), st.settle(header.sum(), floatSumClass))
+		*header = newNodeHeader(header.branches(), st.defragment(header.sum(), floatSumClass))
 	}
-	return st.settle(node, nodeClass(header.branches()))
+	return st.defragment(node, nodeClass(header.branches()))
 }
 
 // inlineBytes is the size past which a section becomes a tree.
@@ -221,12 +221,12 @@ func (st *store) link(p *path, level int, ref arena.Ref) {
 
 // leafEdit is a leaf that is open for a change.
 type leafEdit struct {
-	span
+	editor
 	bytesBefore, rowsBefore int
 }
 
 func (leaf *leafEdit) open(st *store, p *path) {
-	leaf.span.open(&st.heap, p.leaf)
+	leaf.editor.open(&st.heap, p.leaf)
 	st.preserveLeaf(p.tree, leaf.block)
 	leaf.bytesBefore, leaf.rowsBefore = len(leaf.block), p.tree.content.rowsIn(leaf.bytes())
 	st.trackLeaf(p, leaf.bytes(), -1)
@@ -274,13 +274,13 @@ func (st *store) branchTo(t *tree, leaf arena.Ref) branch {
 
 // splitLeaf halves the path's leaf, which must have two rows or more.
 func (st *store) splitLeaf(o *object, p *path) {
-	var upper span
+	var upper editor
 	var leaf leafEdit
 	leaf.open(st, p)
 	if p.tree.content == holdsItems {
-		upper = st.splitRun(&leaf.span)
+		upper = st.splitRun(&leaf.editor)
 	} else {
-		upper = st.splitTable(&leaf.span)
+		upper = st.splitTable(&leaf.editor)
 	}
 	upper.block.setEra(leaf.block.era())
 	upper.compact()
@@ -288,17 +288,17 @@ func (st *store) splitLeaf(o *object, p *path) {
 	st.closeLeaf(o, p, &leaf)
 	st.countLeaf(o, p.tree, &upper)
 	st.trackLeaf(p, upper.bytes(), 1)
-	st.graft(p, st.branchTo(p.tree, p.leaf), st.branchTo(p.tree, upper.ref))
+	st.replaceLeafWithTwo(p, st.branchTo(p.tree, p.leaf), st.branchTo(p.tree, upper.ref))
 }
 
-func (st *store) countLeaf(o *object, t *tree, leaf *span) {
+func (st *store) countLeaf(o *object, t *tree, leaf *editor) {
 	t.rows += int64(t.content.rowsIn(leaf.bytes()))
 	t.bytes += int64(len(leaf.block))
 	st.sizes[o.ordinal] += int64(len(leaf.block))
 }
 
 // addLeaf adds a leaf whose rows all lie between those of its neighbours.
-func (st *store) addLeaf(o *object, t *tree, leaf *span) {
+func (st *store) addLeaf(o *object, t *tree, leaf *editor) {
 	st.countLeaf(o, t, leaf)
 	if t.root == 0 {
 		t.root = leaf.ref
@@ -313,14 +313,14 @@ func (st *store) addLeaf(o *object, t *tree, leaf *span) {
 	st.seek(&p, t, target)
 	st.trackLeaf(&p, leaf.bytes(), 1)
 	if found := st.branchTo(t, p.leaf); added.before(found.position) {
-		st.graft(&p, added, found)
+		st.replaceLeafWithTwo(&p, added, found)
 	} else {
-		st.graft(&p, found, added)
+		st.replaceLeafWithTwo(&p, found, added)
 	}
 }
 
-// graft puts two leaves in the place of the path's leaf, and splits nodes upward as needed.
-func (st *store) graft(p *path, left, right branch) {
+// replaceLeafWithTwo puts two leaves in the place of the path's leaf, and splits nodes upward as needed.
+func (st *store) replaceLeafWithTwo(p *path, left, right branch) {
 	t, split := p.tree, true
 	for level := int(t.height) - 1; level >= 0; level-- {
 		node, at, height := p.nodes[level], int(p.at[level]), t.height-uint8(level)
@@ -417,7 +417,7 @@ func (st *store) trimFront(o *object, t *tree, horizon int64, limit int) (change
 		}
 		var leaf leafEdit
 		leaf.open(st, &p)
-		st.trim(o, t.content, &leaf.span, horizon)
+		st.trim(o, t.content, &leaf.editor, horizon)
 		st.closeLeaf(o, &p, &leaf)
 	}
 	return changed

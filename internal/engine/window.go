@@ -103,7 +103,7 @@ func (st *store) count(v *view) (codec.Form, int64) {
 		return codec.FormInt, sum.a
 	case !found:
 		return codec.FormNone, 0
-	case v.takes == takesFloat:
+	case v.inputKind == inputFloat:
 		return codec.FormFloat, ordered(sum.a)
 	default:
 		return codec.FormInt, sum.a

@@ -48,10 +48,10 @@ type slab struct {
 }
 
 type sizeClass struct {
-	mu     sync.Mutex
-	roomy  bitset // slabs with a free block
-	owned  bitset
-	blocks int
+	mu      sync.Mutex
+	partial bitset // slabs with a free block
+	owned   bitset
+	blocks  int
 	// Were the class packed, with a little slack, its slabs from boundary up would be empty. It is worked out again
 	// after many uses.
 	boundary     int
@@ -88,12 +88,12 @@ func At[T any](p *Pool, ref Ref) *T { return (*T)(p.address(ref)) }
 func (p *Pool) Alloc(class Class) Ref {
 	c, size := &p.classes[class], class.Size()
 	c.mu.Lock()
-	number := c.roomy.lowest()
+	number := c.partial.lowest()
 	if number == 0 || number >= p.supply.boundary() {
 		if lower := p.supply.take(p, number); lower != 0 {
 			number = lower
 			*p.slab(number) = slab{}
-			c.roomy.add(number)
+			c.partial.add(number)
 			c.owned.add(number)
 		}
 	}
@@ -107,7 +107,7 @@ func (p *Pool) Alloc(class Class) Ref {
 	}
 	s.used++
 	if (int(s.used)+1)*size > slabBytes {
-		c.roomy.remove(number)
+		c.partial.remove(number)
 	} else {
 		// The block that goes out next is cold, and will be read for its link and then written.
 		next := Ref(int(s.fresh) * size)
@@ -128,11 +128,11 @@ func (p *Pool) Free(ref Ref, class Class) {
 	s := p.slab(number)
 	binary.LittleEndian.PutUint16(p.Bytes(ref, 2), s.freed)
 	s.freed = uint16(ref%slabBytes/grain) + 1
-	c.roomy.add(number)
+	c.partial.add(number)
 	c.blocks--
 	s.used--
 	if s.used == 0 {
-		c.roomy.remove(number)
+		c.partial.remove(number)
 		c.owned.remove(number)
 		p.supply.give(number)
 	}
@@ -153,7 +153,7 @@ func (p *Pool) Stranded(ref Ref, class Class) bool {
 		needed := (c.blocks + perSlab - 1) / perSlab
 		c.boundary, c.boundaryUses = c.owned.after(needed+needed/64), 256
 	}
-	lowest := c.roomy.lowest()
+	lowest := c.partial.lowest()
 	stranded := number >= c.boundary && lowest != 0 && lowest < number
 	c.mu.Unlock()
 	return stranded

@@ -54,7 +54,7 @@ func TestBlocksNeverOverlap(t *testing.T) {
 					slot.release(t, p)
 				}
 				*slot = hold(p, ClassOf(1+random.IntN(1<<random.IntN(17))), byte(random.Uint32()))
-				p.Tend()
+				p.Maintain()
 			}
 			for _, h := range blocks {
 				h.release(t, p)
@@ -90,7 +90,7 @@ func TestMovingStrandedBlocksReturnsMemory(t *testing.T) {
 				kept[i] = hold(p, h.class, h.fill)
 				h.release(t, p)
 			}
-			p.Tend()
+			p.Maintain()
 		}
 	}
 	if p.Used() > live*5/4 || p.Resident() > p.Used()+4*chunkBytes {
@@ -121,10 +121,10 @@ func fragmented(chunks int) (p *Pool, pins []Ref) {
 func TestTendTakesNoLockUntilAChunkCanGoBack(t *testing.T) {
 	p, pins := fragmented(8)
 	p.supply.mu.Lock()
-	worked := p.Tend()
+	worked := p.Maintain()
 	p.supply.mu.Unlock()
 	p.Free(pins[3], ClassOf(MaxBlock))
-	if worked || !p.Tend() || p.Tend() || p.Resident() != 7*chunkBytes {
+	if worked || !p.Maintain() || p.Maintain() || p.Resident() != 7*chunkBytes {
 		t.Fatalf("%d chunks are resident, want 7", p.Resident()/chunkBytes)
 	}
 }
@@ -132,6 +132,6 @@ func TestTendTakesNoLockUntilAChunkCanGoBack(t *testing.T) {
 func BenchmarkTendWhileFragmented(b *testing.B) {
 	p, _ := fragmented(512)
 	for b.Loop() {
-		p.Tend()
+		p.Maintain()
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"unsafe"
 )
 
-// Tend keeps the resident free slabs between these bounds. A large pool has a little more, so that several goroutines
+// Maintain keeps the resident free slabs between these bounds. A large pool has a little more, so that several goroutines
 // can go on filling it while they take turns to wait for the kernel.
 const (
 	minSpareSlabs = slabsPerChunk
@@ -22,7 +22,7 @@ type supply struct {
 	used       atomic.Int64 // slabs that classes own
 	resident   atomic.Int64 // chunks
 	releasing  atomic.Bool
-	idleChunks atomic.Int64 // the size of idle, which lets Tend see without the lock that there is nothing to release
+	idleChunks atomic.Int64 // the size of idle, which lets Maintain see without the lock that there is nothing to release
 
 	mu     sync.Mutex
 	free   bitset
@@ -119,9 +119,9 @@ func (s *supply) setState(chunk int, state chunkState) {
 	}
 }
 
-// Tend faults in a spare chunk, or gives a surplus one back, if either is due, and reports whether it did.
+// Maintain faults in a spare chunk, or gives a surplus one back, if either is due, and reports whether it did.
 // Each takes the kernel up to a few milliseconds, so call it often, and while holding no lock that a reader wants.
-func (p *Pool) Tend() (worked bool) {
+func (p *Pool) Maintain() (worked bool) {
 	s := &p.supply
 	used := s.used.Load()
 	spare := s.resident.Load()*slabsPerChunk - used

@@ -122,7 +122,7 @@ type Batch struct {
 	updates Reader
 }
 
-// Open starts on a command, and reports whether it is a batch with a sound header.
+// Open starts on a command, and reports whether it is a batch with a valid header.
 func (b *Batch) Open(command []byte) bool {
 	b.updates = NewReader(command)
 	r := &b.updates

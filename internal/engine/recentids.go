@@ -8,11 +8,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// idMemory is the table of the IDs that a shard has saved lately, and knows when each may go.
-type idMemory struct {
+// recentIDs is the table of the IDs that a shard has saved lately, and knows when each may go.
+type recentIDs struct {
 	idTable
-	periods []idPeriod
-	quiet   int64 // no later than the first period's last stamp; it saves a look at that
+	periods     []idPeriod
+	oldestStamp int64 // no later than the first period's last stamp; it saves a look at that
 	// fieldsSince is the position from which fingerprints cover the present schema's fields.
 	fieldsSince uint64
 	// forgotten is the latest event time among expired IDs. It is recent only after a rewind, and then keeps a retry
@@ -41,13 +41,13 @@ func (st *store) remember(u *update, line *idLine) bool {
 	if !m.add(&u.id, line) {
 		return false
 	}
-	m.date(st.stamp, u.time, st.rememberIDs, st.streaming)
+	m.stampNewest(st.stamp, u.time, st.rememberIDs, st.streaming)
 	return true
 }
 
-// date notes when the last ID was added. If IDs may be held past their lifetime, periods grow with the oldest one's
+// stampNewest notes when the last ID was added. If IDs may be held past their lifetime, periods grow with the oldest one's
 // age, so that there are never many.
-func (m *idMemory) date(now, eventTime, lifetime int64, mayBeHeld bool) {
+func (m *recentIDs) stampNewest(now, eventTime, lifetime int64, mayBeHeld bool) {
 	if n := len(m.periods); n > 0 {
 		if mayBeHeld {
 			lifetime = max(lifetime, now-m.periods[0].last)
@@ -57,21 +57,21 @@ func (m *idMemory) date(now, eventTime, lifetime int64, mayBeHeld bool) {
 			return
 		}
 	}
-	m.periods, m.quiet = append(m.periods, idPeriod{m.tail, now, now, eventTime}), min(m.quiet, now)
+	m.periods, m.oldestStamp = append(m.periods, idPeriod{m.tail, now, now, eventTime}), min(m.oldestStamp, now)
 }
 
 // last returns the date of the newest ID, or 0.
-func (m *idMemory) last() int64 {
+func (m *recentIDs) last() int64 {
 	if len(m.periods) == 0 {
 		return 0
 	}
 	return m.periods[len(m.periods)-1].last
 }
 
-func (m *idMemory) expire(stamp, lifetime int64) {
-	for len(m.periods) > 0 && stamp-m.quiet > lifetime {
-		m.quiet = m.periods[0].last
-		if stamp-m.quiet <= lifetime {
+func (m *recentIDs) expire(stamp, lifetime int64) {
+	for len(m.periods) > 0 && stamp-m.oldestStamp > lifetime {
+		m.oldestStamp = m.periods[0].last
+		if stamp-m.oldestStamp <= lifetime {
 			return
 		}
 		m.forgetOldest()
@@ -79,7 +79,7 @@ func (m *idMemory) expire(stamp, lifetime int64) {
 }
 
 // limitOverdue forgets the oldest IDs, until no more than limit are past their lifetime.
-func (m *idMemory) limitOverdue(stamp, lifetime int64, limit uint64) {
+func (m *recentIDs) limitOverdue(stamp, lifetime int64, limit uint64) {
 	if m.len() <= limit {
 		return
 	}
@@ -89,13 +89,13 @@ func (m *idMemory) limitOverdue(stamp, lifetime int64, limit uint64) {
 	}
 }
 
-func (m *idMemory) forgetOldest() {
+func (m *recentIDs) forgetOldest() {
 	m.head, m.forgotten = m.periods[0].end, max(m.forgotten, m.periods[0].newest)
 	m.periods = m.periods[1:]
 }
 
 // appendTo appends all but the IDs themselves.
-func (m *idMemory) appendTo(dst []byte) []byte {
+func (m *recentIDs) appendTo(dst []byte) []byte {
 	dst = appendUvarints(dst, m.head, m.fieldsSince, uint64(m.forgotten), uint64(len(m.periods)))
 	for _, p := range m.periods {
 		dst = appendUvarints(dst, p.end, uint64(p.opened), uint64(p.last), uint64(p.newest))
@@ -103,8 +103,8 @@ func (m *idMemory) appendTo(dst []byte) []byte {
 	return dst
 }
 
-func (st *store) readIDMemory(r *codec.Reader) idMemory {
-	m := idMemory{idTable: newIDTable(&st.idHeap, readPosition(r)), fieldsSince: readPosition(r), forgotten: readTime(r)}
+func (st *store) readRecentIDs(r *codec.Reader) recentIDs {
+	m := recentIDs{idTable: newIDTable(&st.idHeap, readPosition(r)), fieldsSince: readPosition(r), forgotten: readTime(r)}
 	m.periods = make([]idPeriod, r.Int(len(r.Rest())))
 	for i := range m.periods {
 		m.periods[i] = idPeriod{readPosition(r), readTime(r), readTime(r), readTime(r)}
@@ -112,8 +112,8 @@ func (st *store) readIDMemory(r *codec.Reader) idMemory {
 	return m
 }
 
-func (m *idMemory) rewind(stamp int64) {
-	m.forgotten, m.quiet = min(m.forgotten, stamp), 0
+func (m *recentIDs) rewind(stamp int64) {
+	m.forgotten, m.oldestStamp = min(m.forgotten, stamp), 0
 	for i := range m.periods {
 		p := &m.periods[i]
 		p.opened, p.last, p.newest = min(p.opened, stamp), min(p.last, stamp), min(p.newest, stamp+maxEarliness)

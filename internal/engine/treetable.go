@@ -27,18 +27,18 @@ const (
 // tree is an object that has outgrown its record. Records name trees by number, so that a snapshot or a sweep can
 // pause inside one, and so that dropping one takes no time.
 type tree struct {
-	root    arena.Ref // 0 if empty
-	rows    int64     // or items, expired ones included
-	bytes   int64     // of the leaves
-	diedIn  uint64    // the snapshot serial number when it died
-	number  uint32
-	entity  schema.EntityID
-	object  schema.ObjectID
-	height  uint8 // levels above the leaves
-	content content
-	fold    fold
-	state   treeState
-	claimed bool // a record names it; false only while loading
+	root       arena.Ref // 0 if empty
+	rows       int64     // or items, expired ones included
+	bytes      int64     // of the leaves
+	diedIn     uint64    // the snapshot serial number when it died
+	number     uint32
+	entity     schema.EntityID
+	object     schema.ObjectID
+	height     uint8 // levels above the leaves
+	content    content
+	fold       fold
+	state      treeState
+	referenced bool // a record names it; false only while loading
 }
 
 const (
@@ -46,19 +46,21 @@ const (
 	maxTrees     = 1 << 26
 )
 
-// forest numbers a shard's trees.
-type forest struct {
+// treeTable numbers a shard's trees.
+type treeTable struct {
 	pages   [][]tree // a page may be nil after a load
 	freed   []uint32
 	scanned uint32 // every free number below this is in freed
 }
 
-func (f *forest) len() uint32 { return uint32(len(f.pages)) * treesPerPage }
+func (f *treeTable) len() uint32 { return uint32(len(f.pages)) * treesPerPage }
 
-func (f *forest) at(number uint32) *tree { return &f.pages[number/treesPerPage][number%treesPerPage] }
+func (f *treeTable) at(number uint32) *tree {
+	return &f.pages[number/treesPerPage][number%treesPerPage]
+}
 
 // inUse returns a tree that is live or dead, or nil.
-func (f *forest) inUse(number uint32) *tree {
+func (f *treeTable) inUse(number uint32) *tree {
 	if f.pages[number/treesPerPage] == nil || f.at(number).state == treeFree {
 		return nil
 	}
@@ -66,7 +68,7 @@ func (f *forest) inUse(number uint32) *tree {
 }
 
 // all yields the trees that are in use.
-func (f *forest) all(yield func(*tree) bool) {
+func (f *treeTable) all(yield func(*tree) bool) {
 	for _, page := range f.pages {
 		for i := range page {
 			if page[i].state != treeFree && !yield(&page[i]) {
@@ -76,8 +78,8 @@ func (f *forest) all(yield func(*tree) bool) {
 	}
 }
 
-// reach is at for a number that may be new.
-func (f *forest) reach(number uint32) *tree {
+// ensure is at for a number that may be new.
+func (f *treeTable) ensure(number uint32) *tree {
 	page := int(number / treesPerPage)
 	if page >= len(f.pages) {
 		f.pages = append(f.pages, make([][]tree, page+1-len(f.pages))...)
@@ -88,20 +90,20 @@ func (f *forest) reach(number uint32) *tree {
 	return f.at(number)
 }
 
-func (f *forest) unusedNumber() uint32 {
+func (f *treeTable) unusedNumber() uint32 {
 	if last := len(f.freed) - 1; last >= 0 {
 		number := f.freed[last]
 		f.freed = f.freed[:last]
 		return number
 	}
-	for f.reach(f.scanned).state != treeFree {
+	for f.ensure(f.scanned).state != treeFree {
 		f.scanned++
 	}
 	f.scanned++
 	return f.scanned - 1
 }
 
-func (f *forest) release(t *tree) {
+func (f *treeTable) release(t *tree) {
 	if t.number < f.scanned {
 		f.freed = append(f.freed, t.number)
 	}
@@ -128,8 +130,8 @@ func (o *object) emptyTree(number uint32, c content) tree {
 	return t
 }
 
-// promote turns the inline section that record has entered into a tree.
-func (st *store) promote(o *object, record *span, s section) {
+// promote turns the inline section that record is narrowed to into a tree.
+func (st *store) promote(o *object, record *editor, s section) {
 	if o.content == holdsItems {
 		dropItems(record, st.retained(o), 0)
 	}
@@ -139,7 +141,7 @@ func (st *store) promote(o *object, record *span, s section) {
 		number := st.trees.unusedNumber()
 		t := st.trees.at(number)
 		*t = o.emptyTree(number, c)
-		t.claimed = true
+		t.referenced = true
 		numbers = binary.LittleEndian.AppendUint32(numbers, number)
 	}
 	if len(record.bytes()) > 0 {
@@ -149,14 +151,14 @@ func (st *store) promote(o *object, record *span, s section) {
 			st.countMembers(o, st.treeAt(numbers, 1), leaf.bytes())
 		}
 	}
-	record.reform(&s, formTree, numbers)
+	record.setForm(&s, formTree, numbers)
 	record.block[2] |= hasTrees
 }
 
-// demote turns the tree section that record has entered back into an inline one, if it has shrunk well enough.
-func (st *store) demote(o *object, record *span, s *section) {
+// demote turns the tree section that record is narrowed to back into an inline one, if it has shrunk well enough.
+func (st *store) demote(o *object, record *editor, s *section) {
 	t := st.treeAt(record.bytes(), 0)
-	if t.height > 0 || t.root == 0 || int(t.bytes) > t.content.leafBytes()/2 || len(record.block) > roomyRecordBytes/2 {
+	if t.height > 0 || t.root == 0 || int(t.bytes) > t.content.leafBytes()/2 || len(record.block) > largeRecordBytes/2 {
 		return
 	}
 	leaf := st.block(t.root)
@@ -164,13 +166,13 @@ func (st *store) demote(o *object, record *span, s *section) {
 		return // it has yet to be trimmed
 	}
 	for i := range o.contents() {
-		st.kill(st.treeAt(record.bytes(), i), o)
+		st.markDead(st.treeAt(record.bytes(), i), o)
 	}
-	record.reform(s, formInline, leaf.body())
+	record.setForm(s, formInline, leaf.body())
 }
 
-// kill leaves a tree to the sweep. o is nil if its object was dropped.
-func (st *store) kill(t *tree, o *object) {
+// markDead leaves a tree to the sweep. o is nil if its object was dropped.
+func (st *store) markDead(t *tree, o *object) {
 	t.state, t.diedIn = treeDead, st.serial
 	if o != nil {
 		st.sizes[o.ordinal] -= t.bytes

@@ -1,0 +1,51 @@
+package engine
+
+import "github.com/latelydb/lately/internal/engine/arena"
+
+// byteQueue is a queue of bytes in pool memory, so that it counts toward a node's budget.
+type byteQueue struct {
+	pool       *arena.Pool
+	blocks     []arena.Ref
+	head, tail int // offsets in the first block and in the last
+}
+
+const queueBlockBytes = 16 << 10
+
+var queueBlockClass = arena.ClassOf(queueBlockBytes)
+
+func (b *byteQueue) empty() bool { return len(b.blocks) == 0 }
+
+func (b *byteQueue) write(data []byte) {
+	for len(data) > 0 {
+		if b.empty() || b.tail == queueBlockBytes {
+			b.blocks, b.tail = append(b.blocks, b.pool.Alloc(queueBlockClass)), 0
+		}
+		n := copy(b.pool.Bytes(b.blocks[len(b.blocks)-1], queueBlockBytes)[b.tail:], data)
+		b.tail, data = b.tail+n, data[n:]
+	}
+}
+
+// read moves up to limit bytes to dst.
+func (b *byteQueue) read(dst []byte, limit int) []byte {
+	for limit > 0 && !b.empty() {
+		end := queueBlockBytes
+		if len(b.blocks) == 1 {
+			end = b.tail
+		}
+		n := min(limit, end-b.head)
+		dst = append(dst, b.pool.Bytes(b.blocks[0], end)[b.head:][:n]...)
+		b.head, limit = b.head+n, limit-n
+		if b.head == end {
+			b.pool.Free(b.blocks[0], queueBlockClass)
+			b.blocks, b.head = b.blocks[1:], 0
+		}
+	}
+	return dst
+}
+
+func (b *byteQueue) free() {
+	for _, ref := range b.blocks {
+		b.pool.Free(ref, queueBlockClass)
+	}
+	b.blocks = nil
+}

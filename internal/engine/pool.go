@@ -1,0 +1,39 @@
+package engine
+
+import (
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/engine/arena"
+)
+
+// Pool is the memory that a node's shards share. It is safe for concurrent use.
+type Pool struct {
+	arena   *arena.Pool
+	schema  atomic.Pointer[parsedSchema] // the last one parsed, which the next shard will likely want too
+	scratch sync.Pool
+	secrets secrets
+}
+
+// NewPool returns an empty pool.
+func NewPool() *Pool {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return NewSeededPool(seed)
+}
+
+// NewSeededPool returns a pool whose shards lay themselves out alike in every run, for simulations.
+func NewSeededPool(seed [32]byte) *Pool {
+	return &Pool{
+		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(scratch) }},
+		secrets: secrets{source: rand.NewChaCha8(seed)},
+	}
+}
+
+// Used returns how many bytes the pool's shards and snapshots take, with the free space among them.
+func (p *Pool) Used() int64 { return p.arena.Used() }
+
+// Resident is Used plus the spare memory that the pool holds.
+func (p *Pool) Resident() int64 { return p.arena.Resident() }

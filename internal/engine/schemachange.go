@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// canFollow reports whether the stored bytes keep their meaning under the next schema.
+func (st *store) canFollow(next *parsedSchema) bool {
+	if st.era == math.MaxUint16 || next.schema.LastObject < st.schema.LastObject {
+		return false
+	}
+	return !slices.ContainsFunc(next.objects, func(o *object) bool {
+		old := st.entity(o.entity).object(o.ID)
+		if old == nil {
+			return o.ID != codec.SeenObject && o.ID <= st.schema.LastObject
+		}
+		return old.inputKind != o.inputKind || old.fold != o.fold || old.Bucket != o.Bucket || old.unit != o.unit || old.Limit != o.Limit
+	})
+}
+
+func (st *store) setSchema(text []byte) codec.Outcome {
+	next := st.shared.parseSchema(text)
+	switch {
+	case next == nil:
+		return codec.Invalid
+	case st.parsedSchema == nil:
+	case next.schema.Version <= st.schema.Version:
+		return codec.Duplicate
+	case !st.canFollow(next):
+		return codec.Invalid
+	default:
+		st.era++
+		if !slices.Equal(next.schema.Fields, st.schema.Fields) {
+			st.ids.fieldsSince, st.streams.backlog.fieldsSince = st.ids.tail, st.streams.backlog.tail
+		}
+	}
+	histories, sizes := make([]history, len(next.objects)), make([]int64, len(next.objects))
+	for i, o := range next.objects {
+		e := st.predecessor(next.entity(o.entity))
+		old := e.object(o.ID)
+		if old != nil && old.AddedIn != o.AddedIn && st.rules >= codec.RulesV2 {
+			old = nil // it was dropped and added again, in versions that the shard has skipped
+		}
+		histories[i] = st.inherit(o, e, old)
+		if old != nil {
+			sizes[i] = st.sizes[old.ordinal]
+		}
+	}
+	ledgers := make([]ledger, len(next.entities))
+	for i := range next.entities {
+		if e := st.predecessor(&next.entities[i]); e != nil {
+			ledgers[i] = st.ledgers[e.ordinal]
+		} else {
+			ledgers[i].startID = st.ids.tail
+		}
+	}
+	for _, dropped := range st.histories {
+		if dropped.fill != nil {
+			st.retired = append(st.retired, dropped.fill)
+		}
+	}
+	st.parsedSchema, st.histories, st.sizes, st.ledgers = next, histories, sizes, ledgers
+	return codec.Saved
+}
+
+// predecessor returns the present version of an entity type of the next schema, or nil if it is new to the shard.
+func (st *store) predecessor(next *entity) *entity {
+	e := st.entity(next.id)
+	if e != nil && e.AddedIn != next.AddedIn && st.rules >= codec.RulesV2 {
+		return nil
+	}
+	return e
+}
+
+// inherit returns the history of an object of the next schema. e and old are nil if its entity type, or it, is new to
+// the shard.
+func (st *store) inherit(o *object, e *entity, old *object) (h history) {
+	if old == nil {
+		if o.ID == codec.SeenObject && st.parsedSchema != nil {
+			h.cuts = []cut{{st.era, cutAll}} // its ID is the one that is used again
+		}
+		// An event that was saved already may be stamped ahead. For a new type of entity, it went to other shards.
+		newest := st.newest
+		if e == nil {
+			newest = st.stamp + maxEarliness
+		}
+		if o.AddedIn > 1 {
+			st.markIncomplete(o, &h, max(st.stamp, newest+1), codec.GapAdded)
+			st.changedAt = max(st.changedAt, h.completeFrom)
+		}
+		return h
+	}
+	earlier := st.history(old)
+	if o.Keep > old.Keep {
+		st.markIncomplete(o, earlier, st.cutAt(old), codec.GapKeepRaised)
+		st.changedAt = max(st.changedAt, earlier.completeFrom)
+	}
+	h, *earlier = *earlier, history{}
+	return h
+}
+
+func (st *store) markFilled(c *codec.Control) codec.Outcome {
+	// Under another version, the import may have been for a shorter keep.
+	if c.Version != st.schema.Version {
+		return codec.WrongSchema
+	}
+	if slices.ContainsFunc(c.Objects, func(ref codec.ObjectRef) bool { return st.entity(ref.Entity).object(ref.Object) == nil }) {
+		return codec.Invalid
+	}
+	for _, ref := range c.Objects {
+		o := st.entity(ref.Entity).object(ref.Object)
+		st.completeSince(o, c.Since)
+		for i := range o.parts {
+			st.completeSince(&o.parts[i], c.Since)
+		}
+	}
+	return codec.Saved
+}

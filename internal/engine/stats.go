@@ -1,0 +1,36 @@
+package engine
+
+import "cmp"
+
+// Stats describes a shard's contents. Expired data counts until it is swept.
+type Stats struct {
+	Bytes    int64 // of all its blocks, IDBytes included
+	IDBytes  int64
+	IDs      int64
+	Entities int64
+	Newest   int64 // the latest event time, or 0
+	Objects  []ObjectStats
+}
+
+// ObjectStats is the size of one object over all of a shard's entities, without keys, indexes and rounding.
+type ObjectStats struct {
+	Entity, Object string // Object is "(seen)" for the entity's own first and last times
+	Bytes          int64
+}
+
+// Stats takes time in proportion to the schema only.
+func (s *Shard) Stats() Stats {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	st := s.store
+	stats := Stats{
+		Bytes: st.bytes + st.idHeap.bytes, IDBytes: st.idHeap.bytes, IDs: int64(st.ids.len() + st.streams.backlog.len()),
+		Entities: st.index.records - st.notes, Newest: st.newest,
+	}
+	for _, o := range st.allObjects() {
+		if !o.hidden {
+			stats.Objects = append(stats.Objects, ObjectStats{st.entity(o.entity).Name, cmp.Or(o.Name, "(seen)"), st.sizeOf(o)})
+		}
+	}
+	return stats
+}
