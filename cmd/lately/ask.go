@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
-
-const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 type askCommand struct {
 	window, ago, member, seen string
@@ -66,7 +63,7 @@ A key of several fields takes an argument for each.`,
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+		ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
 		defer cancel()
 		result, err := client.Check(ctx, check)
 		switch out := cmd.OutOrStdout(); {
@@ -74,11 +71,11 @@ A key of several fields takes an argument for each.`,
 		case c.asJSON:
 			var encoder apijson.Encoder
 			encoder.Answers(check.Questions, result)
-			err = printEncodedJSON(out, encoder.Bytes())
+			err = display.EncodedJSON(out, encoder.Bytes())
 		case single:
-			err = printAnswer(out, cmd.ErrOrStderr(), result.Answers[0])
+			err = display.Answer(out, cmd.ErrOrStderr(), result.Answers[0])
 		default:
-			err = printAnswers(out, check.Questions, result.Answers)
+			err = display.Answers(out, check.Questions, result.Answers)
 		}
 		return err
 	}
@@ -167,66 +164,4 @@ func (c *askCommand) check(s *schema.Schema, args []string) (check api.Check, si
 
 func keepOf(object *schema.Object) time.Duration {
 	return time.Duration(object.Keep) * time.Millisecond
-}
-
-// printAnswer prints a bare value or a line for each item, for scripts to use.
-func printAnswer(out, notes io.Writer, answer api.Answer) error {
-	if !answer.Complete {
-		fmt.Fprintln(notes, "incomplete:", answer.Reason)
-	}
-	if answer.Kind != api.AnswerItems {
-		_, err := fmt.Fprintln(out, answerText(answer))
-		return err
-	}
-	return printItems(out, "", answer.Items)
-}
-
-func printAnswers(out io.Writer, questions []api.Question, answers []api.Answer) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	for i, answer := range answers {
-		q := questions[i]
-		label := q.Object + "\tin " + api.FormatDuration(q.Window)
-		if q.Seen != "" {
-			label = string(q.Seen) + " seen\t"
-		}
-		if err := printRow(table, label, answer); err != nil {
-			return err
-		}
-	}
-	return table.Flush()
-}
-
-func printRow(table io.Writer, label string, answer api.Answer) error {
-	fmt.Fprintf(table, "%s\t%s", label, answerText(answer))
-	if !answer.Complete {
-		fmt.Fprintf(table, "  (incomplete: %s)", answer.Reason)
-	}
-	fmt.Fprintln(table)
-	return printItems(table, "  ", answer.Items)
-}
-
-func answerText(answer api.Answer) string {
-	switch answer.Kind {
-	case api.AnswerItems:
-		return countOf(answer.Items.Len(), "event")
-	case api.AnswerTime:
-		return answer.Time.UTC().Format(timeLayout)
-	case api.AnswerNone:
-		return "none"
-	default:
-		return answer.Number().String()
-	}
-}
-
-func printItems(out io.Writer, indent string, items api.Items) error {
-	for item := range items.All() {
-		line := indent + item.Time.UTC().Format(timeLayout)
-		for _, field := range item.Fields {
-			line += "  " + field.Name + "=" + printable(field.Value.String())
-		}
-		if _, err := fmt.Fprintln(out, line); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -8,8 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/tools/backup"
+	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/words"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -22,14 +24,14 @@ every write that was acknowledged before it began.`,
 	}
 	conn := addConnectionFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := conn.adminOfAll(cmd.Context())
+		cluster, err := conn.adminWithFailover(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer cluster.Close()
 		progress, line := showShards(cmd, "copying")
 		m, err := backup.Create(cmd.Context(), cluster, args[0], progress)
-		line.stop()
+		line.Stop()
 		if err != nil {
 			return err
 		}
@@ -62,7 +64,7 @@ Events after the backup are missing, so every window that reaches them answers
 		}
 		progress, line := showShards(cmd, "checking")
 		m, err := backup.Check(ctx, dir, progress)
-		line.stop()
+		line.Stop()
 		if err != nil {
 			return err
 		}
@@ -72,11 +74,11 @@ Events after the backup are missing, so every window that reaches them answers
 		}
 		progress, line = showShards(cmd, "loading")
 		err = backup.Restore(ctx, config, dir, m, progress)
-		line.stop()
+		line.Stop()
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "Restored to %s. Repeat any erasure, import or repair that was made after the backup began.\n", countOf(len(config.Addrs), "node"))
+		fmt.Fprintf(out, "Restored to %s. Repeat any erasure, import or repair that was made after the backup began.\n", words.Count(len(config.Addrs), "node"))
 		return printGap(cmd, conn)
 	}
 	return cmd
@@ -99,13 +101,13 @@ func printGap(cmd *cobra.Command, conn *connection) error {
 	return err
 }
 
-func showShards(cmd *cobra.Command, verb string) (*backup.Progress, *progressLine) {
+func showShards(cmd *cobra.Command, verb string) (*backup.Progress, *display.ProgressLine) {
 	var p backup.Progress
-	return &p, showProgress(cmd.ErrOrStderr(), func() string {
-		return fmt.Sprintf("%s %s  %s", verb, progressBar(p.Done.Load(), p.Shards.Load()), humanize.IBytes(uint64(p.Bytes.Load())))
+	return &p, display.ShowProgress(cmd.ErrOrStderr(), func() string {
+		return fmt.Sprintf("%s %s  %s", verb, display.ProgressBar(p.Done.Load(), p.Shards.Load()), humanize.IBytes(uint64(p.Bytes.Load())))
 	})
 }
 
 func describeBackup(m *backup.Manifest) string {
-	return fmt.Sprintf("%s (%s)", countOf(m.Shards, "shard"), humanize.IBytes(uint64(m.Bytes)))
+	return fmt.Sprintf("%s (%s)", words.Count(m.Shards, "shard"), humanize.IBytes(uint64(m.Bytes)))
 }

@@ -1,9 +1,6 @@
 package main
 
 import (
-	"cmp"
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/proof/bench"
@@ -13,7 +10,7 @@ func newBenchCommand() *cobra.Command {
 	var conn *connection
 	cmd := bench.Command(func() (bench.Endpoint, error) {
 		config, err := conn.tlsConfig()
-		return bench.Endpoint{Addrs: conn.addrs(), Token: conn.token(), CAFile: cmp.Or(conn.caFlag, os.Getenv("LATELY_CA")), TLS: config}, err
+		return bench.Endpoint{Addrs: conn.addrs(), Token: conn.token(), CAFile: conn.caFile(), TLS: config}, err
 	}, nil)
 	conn = addConnectionFlags(cmd)
 	cmd.Flag("addr").Usage = "any node's `HOST:PORT`, or several with commas (default: start a cluster)"

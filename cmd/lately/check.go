@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
@@ -50,15 +49,15 @@ each value. The event is given as for "lately record". It is saved only with
 		defer client.Close()
 		for _, field := range check.Event.Fields {
 			if client.Schema().Field(field.Name) == nil {
-				noteUndeclared(cmd.ErrOrStderr(), field.Name)
+				display.UndeclaredField(cmd.ErrOrStderr(), field.Name)
 			}
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+		ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
 		defer cancel()
-		result, err := checkAndSettle(ctx, client, check)
+		result, err := checkAndAwaitSave(ctx, client, check)
 		switch {
 		case err != nil && result.Result != nil:
-			return fmt.Errorf("%w (the event %s is %v)", err, printable(result.Result.ID), result.Result.Status)
+			return fmt.Errorf("%w (the event %s is %v)", err, display.Printable(result.Result.ID), result.Result.Status)
 		case err != nil:
 			return err
 		case *asJSON:
@@ -67,14 +66,14 @@ each value. The event is given as for "lately record". It is saved only with
 			_, err = cmd.OutOrStdout().Write(encoder.Bytes())
 			return err
 		default:
-			return printValues(cmd.OutOrStdout(), &result)
+			return display.NamedValues(cmd.OutOrStdout(), &result)
 		}
 	}
 	return cmd
 }
 
-// checkAndSettle also waits for the result of an event that is saved after the answers, since the program is about to end.
-func checkAndSettle(ctx context.Context, client *transport.Client, check api.Check) (api.CheckResult, error) {
+// checkAndAwaitSave also waits for the result of an event that is saved after the answers, since the program is about to end.
+func checkAndAwaitSave(ctx context.Context, client *transport.Client, check api.Check) (api.CheckResult, error) {
 	final := make(chan api.Result, 1)
 	check.OnResult = func(result api.Result) { final <- result }
 	checked, err := client.Check(ctx, check)
@@ -105,25 +104,10 @@ func namedCheck(name string, event []string, save string) (api.Check, error) {
 		return api.Check{Name: name, Event: &parsed, Save: mode}, err
 	}
 	// As a request's body, so that an event which isn't saved needs no id and time here either.
-	request, invalid := new(apijson.Room).DecodeCheck(fmt.Appendf(nil, `{"save": %q, "event": %s}`, save, event[0]), name)
+	request, invalid := new(apijson.Buffers).DecodeCheck(fmt.Appendf(nil, `{"save": %q, "event": %s}`, save, event[0]), name)
 	invalid = cmp.Or(invalid, request.EventErr)
 	if invalid != nil {
 		return api.Check{}, invalid
 	}
 	return request.Check, nil
-}
-
-func printValues(out io.Writer, result *api.CheckResult) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	for i, answer := range result.Answers {
-		if err := printRow(table, result.Names[i], answer); err != nil {
-			return err
-		}
-	}
-	fmt.Fprintf(table, "\nby schema version %d, at %s", result.SchemaVersion, result.At.Format(timeLayout))
-	if result.Result != nil {
-		fmt.Fprintf(table, "; %v %s", result.Result.Status, printable(result.Result.ID))
-	}
-	fmt.Fprintln(table)
-	return table.Flush()
 }

@@ -24,8 +24,8 @@ const (
 	defaultAddr = "127.0.0.1:" + defaultPort
 )
 
-// patience is how long a command waits for one reply: longer than any failover takes.
-const patience = 15 * time.Second
+// callTimeout is how long a command waits for one reply. It outlasts any failover.
+const callTimeout = 15 * time.Second
 
 // connection holds the flags that say how to reach a cluster. A flag wins over
 // its environment variable, which is read late so that help never shows a token.
@@ -68,6 +68,8 @@ func splitAddrs(list string) []string {
 	return addrs
 }
 
+func (c *connection) caFile() string { return cmp.Or(c.caFlag, os.Getenv("LATELY_CA")) }
+
 func (c *connection) addrList() string { return cmp.Or(c.addrFlag, os.Getenv("LATELY_ADDR")) }
 
 func (c *connection) token() string {
@@ -76,7 +78,7 @@ func (c *connection) token() string {
 
 // tlsConfig returns nil for a cluster without TLS.
 func (c *connection) tlsConfig() (*tls.Config, error) {
-	path := cmp.Or(c.caFlag, os.Getenv("LATELY_CA"))
+	path := c.caFile()
 	if path == "" {
 		if strings.Contains(c.addrList(), "https://") {
 			return nil, errors.New("an https address needs --ca, the cluster's ca.crt")
@@ -106,13 +108,13 @@ func (c *connection) withAdmin(ctx context.Context, call func(context.Context, *
 		return err
 	}
 	defer cluster.Close()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return call(ctx, cluster)
 }
 
-// adminOfAll is admin for a long task: it goes on to other nodes if those at --addr die.
-func (c *connection) adminOfAll(ctx context.Context) (all *admin.Client, err error) {
+// adminWithFailover is admin for a long task: it goes on to other nodes if those at --addr die.
+func (c *connection) adminWithFailover(ctx context.Context) (all *admin.Client, err error) {
 	err = c.withAdmin(ctx, func(ctx context.Context, cluster *admin.Client) error {
 		m, err := cluster.Map(ctx)
 		if err != nil {

@@ -74,7 +74,7 @@ func (c *consumeCommand) run(cmd *cobra.Command) error {
 		if err != nil {
 			return fmt.Errorf("--metrics: %w", err)
 		}
-		server := &http.Server{Handler: c.config.Counts.Handler(), ReadHeaderTimeout: patience}
+		server := &http.Server{Handler: c.config.Counts.Handler(), ReadHeaderTimeout: callTimeout}
 		go func() { _ = server.Serve(listener) }() // it ends with Close
 		defer server.Close()
 	}
@@ -127,7 +127,7 @@ waits for it.`,
 				return err
 			}
 			defer client.Close()
-			ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+			ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
 			defer cancel()
 			known, err := consume.Shards{Cluster: client}.Retire(ctx, args[0])
 			if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/tools/demo"
+	"github.com/latelydb/lately/internal/tools/display"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -18,9 +19,9 @@ checks every count, takes about 15 seconds, and leaves nothing behind.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
-			ctx, stop := asParent(cmd.Context())
+			ctx, stop := handleParentSignals(cmd.Context())
 			defer stop()
-			return demo.Run(ctx, demo.Options{Out: out, Color: isTerminal(out) && os.Getenv("NO_COLOR") == ""})
+			return demo.Run(ctx, demo.Options{Out: out, Color: display.IsTerminal(out) && os.Getenv("NO_COLOR") == ""})
 		},
 	}
 }

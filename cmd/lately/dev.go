@@ -57,7 +57,7 @@ them, and start it again with its argv.`,
 				options.Port = 0
 			}
 			options.NodeArgs = func(int) []string { return nodeArgs }
-			ctx, stop := asParent(cmd.Context())
+			ctx, stop := handleParentSignals(cmd.Context())
 			defer stop()
 			return runDev(ctx, cmd.OutOrStdout(), options, wanted)
 		},
@@ -72,8 +72,9 @@ them, and start it again with its argv.`,
 	return cmd
 }
 
-// asParent lets a command that owns a cluster clean up when its terminal closes, and carry on when nobody reads its output.
-func asParent(ctx context.Context) (context.Context, context.CancelFunc) {
+// handleParentSignals sets signals up for a command that has started nodes and must live to stop them. The context ends
+// when the terminal closes, and a reader of the output that goes away doesn't end the process.
+func handleParentSignals(ctx context.Context) (context.Context, context.CancelFunc) {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	if signal.Ignored(syscall.SIGHUP) { // under nohup
 		return ctx, func() {}

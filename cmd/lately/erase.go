@@ -14,8 +14,10 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/words"
 )
 
 func newEraseCommand() *cobra.Command {
@@ -48,25 +50,25 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		}
 		searches := history.Mentioned(client.Codec(), entity)
 		job := history.NewJob(client, nil, nil, history.Options{})
-		line := showProgress(cmd.ErrOrStderr(), func() string { return describeProgress(job) })
+		line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return display.JobProgress(job) })
 		err = job.Erase(cmd.Context(), entity.Name, keys)
 		var reached history.Erasure
 		if err == nil && searches && client.Map().Rules >= codec.RulesV2 {
 			reached, err = job.EraseMentions(cmd.Context())
 		}
-		line.stop()
+		line.Stop()
 		if err != nil {
 			return fmt.Errorf("%w; run the same command again", err)
 		}
 		out := cmd.OutOrStdout()
 		if *path == "" {
-			fmt.Fprintln(out, "erased", entity.Name, printable(strings.Join(keys[0], ",")))
+			fmt.Fprintln(out, "erased", entity.Name, display.Printable(strings.Join(keys[0], ",")))
 		} else {
-			fmt.Fprintf(out, "erased %s of %s\n", countOf(len(keys), "key"), entity.Name)
+			fmt.Fprintf(out, "erased %s of %s\n", words.Count(len(keys), "key"), entity.Name)
 		}
 		if reached != (history.Erasure{}) {
 			fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
-				countOf(int(reached.Entities), "longer key"), countOf(int(reached.Sequences), "mention"))
+				words.Count(int(reached.Entities), "longer key"), words.Count(int(reached.Sequences), "mention"))
 		}
 		if searches && client.Map().Rules < codec.RulesV2 {
 			fmt.Fprintln(out, "Other entities may still hold the key: run this again once every node is upgraded.")

@@ -5,20 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/words"
 )
 
 // shownBadRows keeps a file in the wrong form from flooding a terminal.
@@ -31,8 +29,8 @@ type fileCommand struct {
 	rejectTo string
 
 	schema  *schema.Schema
-	written time.Time // when the newest file was
-	line    *progressLine
+	written time.Time // when the newest file was last written
+	line    *display.ProgressLine
 	rejects *bufio.Writer
 	header  string // the last one written to rejects
 	bad     int
@@ -65,7 +63,7 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 	if client.Map().Rules < codec.RulesV2 {
 		return errors.New("some nodes still run an earlier release, which can't tell what it has taken; finish the upgrade first (lately status says for whom it waits)")
 	}
-	catalog, err := c.conn.adminOfAll(ctx)
+	catalog, err := c.conn.adminWithFailover(ctx)
 	if err != nil {
 		return err
 	}
@@ -81,20 +79,20 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 
 	c.schema = client.Schema()
 	c.options.OnBadRow = c.reportBadRow
-	c.options.OnNote = func(file, note string) { c.line.printf("%s: note: %s\n", file, note) }
+	c.options.OnNote = func(file, note string) { c.line.Printf("%s: note: %s\n", file, note) }
 	c.options.OnEvent = func(event string) { fmt.Fprintln(cmd.OutOrStdout(), event) }
 	job, started := history.NewJob(client, catalog, sources, c.options), time.Now()
-	c.line = showProgress(cmd.ErrOrStderr(), func() string { return describeProgress(job) })
+	c.line = display.ShowProgress(cmd.ErrOrStderr(), func() string { return display.JobProgress(job) })
 	report, err := work(ctx, job)
-	c.line.stop()
+	c.line.Stop()
 	if ctx.Err() != nil {
 		return errors.New("interrupted: run the same command again to finish; nothing will count twice")
 	}
 	if err == nil || len(report.Advice) > 0 {
-		c.printReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started))
+		display.JobReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started), c.options.DryRun)
 	}
 	if err == nil && report.Bad > 0 && !c.options.SkipBadRows {
-		return fmt.Errorf("%s changed while the job ran, and left out", countOf(report.Bad, "row"))
+		return fmt.Errorf("%s changed while the job ran, and left out", words.Count(report.Bad, "row"))
 	}
 	return err
 }
@@ -111,8 +109,11 @@ func openSources(paths []string) (sources []ingest.Source, written time.Time, re
 		file := os.Stdin
 		if path == "-" {
 			path = "stdin"
-		} else if file, err = os.Open(path); err != nil {
-			return nil, written, release, err
+		} else {
+			file, err = os.Open(path)
+			if err != nil {
+				return nil, written, release, err
+			}
 		}
 		closers = append(closers, func() { _ = file.Close() }) // it was only read
 		source, releaseSource, err := ingest.Open(path, file)
@@ -135,9 +136,9 @@ func (c *fileCommand) reportBadRow(row history.BadRow) {
 	c.bad++
 	switch {
 	case c.bad <= shownBadRows:
-		c.line.printf("%s: line %d: %s\n", row.File, row.Line, row.Cause)
+		c.line.Printf("%s: line %d: %s\n", row.File, row.Line, row.Cause)
 	case c.bad == shownBadRows+1:
-		c.line.printf("%s: further bad rows are only counted; --rejects FILE keeps them all\n", row.File)
+		c.line.Printf("%s: further bad rows are only counted; --rejects FILE keeps them all\n", row.File)
 	}
 	if c.rejects == nil {
 		return
@@ -147,66 +148,4 @@ func (c *fileCommand) reportBadRow(row history.BadRow) {
 		fmt.Fprint(c.rejects, row.Header)
 	}
 	fmt.Fprintln(c.rejects, strings.TrimRight(row.Text, "\r\n")) // Flush reports a failure
-}
-
-func describeProgress(job *history.Job) string {
-	stage, done, total := job.Progress()
-	switch stage {
-	case history.Reading:
-		return fmt.Sprintf("reading   %s  of %s", progressBar(done, total), humanize.IBytes(uint64(total)))
-	case history.Comparing:
-		return "comparing " + progressBar(done, total)
-	case history.Searching:
-		return "searching " + progressBar(done, total)
-	default:
-		return "sending   " + progressBar(done, total)
-	}
-}
-
-func (c *fileCommand) printReport(out io.Writer, sources []ingest.Source, r history.Report, verb string, took time.Duration) {
-	parts := []string{fmt.Sprintf("%s %s in %.1fs", countOf(r.Saved, "event"), verb, took.Seconds())}
-	if c.options.DryRun {
-		parts[0] = countOf(r.Saved, "event") + " to send"
-	}
-	for _, part := range []struct {
-		count int
-		what  string
-	}{
-		{r.Earlier, "already saved"}, {r.Erased, "of an erased entity, for which they don't count"}, {r.TooOld, "older than any object keeps"},
-		{r.Repeated, "repeated in the file"}, {r.Outside, "left out by the flags"}, {r.Bad, "bad"},
-	} {
-		if part.count > 0 {
-			parts = append(parts, humanize.Comma(int64(part.count))+" "+part.what)
-		}
-	}
-	name := sources[0].Name
-	if len(sources) > 1 {
-		name = countOf(len(sources), "file")
-	}
-	fmt.Fprintf(out, "%s: %s.\n", name, strings.Join(parts, ", "))
-	for _, line := range r.Advice {
-		fmt.Fprintln(out, line)
-	}
-}
-
-// timeFlag is a flag that takes a time as an event has it.
-type timeFlag struct{ *time.Time }
-
-func (f timeFlag) Type() string { return "TIME" }
-
-func (f timeFlag) String() string {
-	if f.IsZero() {
-		return ""
-	}
-	return f.Format(time.RFC3339Nano)
-}
-
-func (f timeFlag) Set(text string) (err error) {
-	*f.Time, err = api.ParseTime(text)
-	return err
-}
-
-// countOf gives "1 event" or "12,000 events".
-func countOf(n int, noun string) string {
-	return humanize.Comma(int64(n)) + " " + english.PluralWord(n, noun, "")
 }

@@ -1,19 +1,13 @@
 package main
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"net/http"
 	"runtime"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/node/headroom"
@@ -58,7 +52,8 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 		}
 		if flags.cores < 1 {
 			return errors.New("--cores must be at least 1")
-		} else if flags.cores < runtime.GOMAXPROCS(0) {
+		}
+		if flags.cores < runtime.GOMAXPROCS(0) {
 			runtime.GOMAXPROCS(flags.cores)
 		}
 		clusterTLS, err := conn.tlsConfig()
@@ -79,7 +74,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
 		go headroom.Keep(cmd.Context(), 8*time.Second, 768<<20)
 		fmt.Fprintf(cmd.OutOrStdout(), "listening on %s\n", listener.Addr())
-		return serveGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers)
+		return httpapi.ServeGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers)
 	}
 	return cmd
 }
@@ -109,49 +104,4 @@ func (f gatewayFlags) open(clusterIsSecure bool) (net.Listener, error) {
 		return listener, nil
 	}
 	return tls.NewListener(listener, config), nil
-}
-
-// serveGateway serves until ctx ends, and then finishes the requests in progress.
-func serveGateway(ctx context.Context, listener net.Listener, cluster transport.Config, browsers *security.BrowserGuard) error {
-	limit, err := httpapi.MaxConnections()
-	if err != nil {
-		return err
-	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	connections := httpapi.NewConnections(limit, slog.Default(), registry)
-	gateway := httpapi.NewGateway(cluster, httpapi.Options{Browsers: browsers, Metrics: registry}, connections, slog.Default())
-	defer gateway.Close()
-
-	mux := http.NewServeMux()
-	mux.Handle("/", gateway)
-	mux.Handle("GET /metrics", gateway.ForReaders(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := gateway.Ready(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
-	server := &http.Server{
-		Handler:           mux,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    32 << 10,
-		ConnState:         connections.Track,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
-
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
-		defer cancel()
-		return server.Shutdown(grace)
-	}
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/tools/display"
+	"github.com/latelydb/lately/internal/tools/drain"
+	"github.com/latelydb/lately/internal/words"
 )
 
 func newGiveUpCommand() *cobra.Command {
@@ -38,7 +40,7 @@ Nothing changes until you confirm. If this command is interrupted, run it again.
 		defer cluster.Close()
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
 		giveUp := func(vouch bool) (admin.GiveUpPlan, error) {
-			ctx, cancel := context.WithTimeout(ctx, recoveryPatience)
+			ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 			defer cancel()
 			return cluster.GiveUp(ctx, admin.GiveUpRequest{Nodes: names, Vouch: vouch})
 		}
@@ -50,8 +52,8 @@ Nothing changes until you confirm. If this command is interrupted, run it again.
 		if plan.Revived == nil && plan.Refused != nil {
 			return refusedGroups(names, plan)
 		}
-		printGiveUp(out, names, plan)
-		if !vouch && (!isTerminal(cmd.InOrStdin()) || !agrees(cmd, "Is that so, and shall it go ahead?")) {
+		display.GiveUpPlan(out, names, plan)
+		if !vouch && !agreesToRisk(cmd, "Is that so, and shall it go ahead?") {
 			return errors.New("nothing was changed; --vouch goes ahead")
 		}
 
@@ -65,29 +67,16 @@ Nothing changes until you confirm. If this command is interrupted, run it again.
 		if plan.Refused != nil {
 			return refusedGroups(names, plan)
 		}
-		if err := awaitDrained(ctx, out, cluster, names); err != nil {
+		if err := drain.Remove(ctx, out, cluster, names); err != nil {
 			return err
 		}
-		if err := forEachNode(ctx, names, cluster.Remove); err != nil {
-			return err
-		}
-		fmt.Fprintf(out, "Gave up %s for good. A new node may take a lost one's name, on an empty directory.\n", health.List(names))
+		fmt.Fprintf(out, "Gave up %s for good. A new node may take a lost one's name, on an empty directory.\n", words.List(names))
 		return nil
 	}
 	return cmd
 }
 
-func printGiveUp(out io.Writer, names []string, plan admin.GiveUpPlan) {
-	if plan.Revived != nil {
-		fmt.Fprintf(out, "%s can go on from the disks of %s, with nothing lost.\n", health.Sentence(health.Groups(plan.Revived)), health.List(plan.Disks))
-	}
-	if plan.Refused == nil {
-		fmt.Fprintf(out, "This takes %s out of the cluster. A disk that is given up never counts again.\n", health.List(names))
-	}
-	fmt.Fprintln(out, "You vouch that no other node's disk was restored from a snapshot. If one was, saved events may be lost without a sign.")
-}
-
 func refusedGroups(names []string, plan admin.GiveUpPlan) error {
 	return fmt.Errorf(`refused %s, where a second copy is down or has lost data, so the disk of %s is not barred. `+
-		`Bring a copy back, or accept a loss with "lately recover"; then run this again`, health.Groups(plan.Refused), health.List(names))
+		`Bring a copy back, or accept a loss with "lately recover"; then run this again`, health.Groups(plan.Refused), words.List(names))
 }

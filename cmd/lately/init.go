@@ -13,6 +13,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/retry"
+	"github.com/latelydb/lately/internal/words"
 )
 
 func newInitCommand() *cobra.Command {
@@ -47,12 +48,12 @@ directories, and wait until every shard takes writes.`,
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 		defer cancel()
 		out, start := cmd.OutOrStdout(), time.Now()
-		fmt.Fprintf(out, "Calling %s.\n", health.Count(len(conn.addrs()), "node", "nodes"))
+		fmt.Fprintf(out, "Calling %s.\n", words.Count(len(conn.addrs()), "node"))
 		m, err := cluster.Init(ctx, admin.InitRequest{Schema: first, Shards: shards})
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "Created cluster %x: %d shards, %s of each.\n", m.Cluster, len(m.Shards), health.Count(m.Copies(), "copy", "copies"))
+		fmt.Fprintf(out, "Created cluster %x: %d shards, %s of each.\n", m.Cluster, len(m.Shards), words.Count(m.Copies(), "copy"))
 		for _, warning := range health.PlacementWarnings(m) {
 			fmt.Fprintln(out, warning)
 		}

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/node"
@@ -39,7 +37,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 				return errors.New("--replace-after and --erase-within must be positive")
 			}
 			config.Join, config.Version = splitAddrs(strings.Join(config.Join, ",")), version()
-			config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level, ReplaceAttr: spellDurations}))
+			config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level, ReplaceAttr: formatDurations}))
 			if config.MemoryBudget == 0 {
 				var err error
 				config.MemoryBudget, err = node.DefaultMemoryBudget()
@@ -73,27 +71,10 @@ node with a new disk. It logs JSON lines to standard error.`,
 	return cmd
 }
 
-func addAllowHostFlag(cmd *cobra.Command, hosts *[]string) {
-	cmd.Flags().StringSliceVar(hosts, "allow-host", nil, "without TLS, other public `NAMES` by which callers reach it, such as a load balancer's")
-}
-
-// spellDurations logs 1.5s, and not 1500000000.
-func spellDurations(_ []string, attr slog.Attr) slog.Attr {
+// formatDurations logs 1.5s, and not 1500000000.
+func formatDurations(_ []string, attr slog.Attr) slog.Attr {
 	if attr.Value.Kind() == slog.KindDuration {
 		return slog.String(attr.Key, attr.Value.String())
 	}
 	return attr
 }
-
-// byteSize is a flag that takes 1500000, 1.5MB or 2GiB.
-type byteSize int64
-
-func (b *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	*b = byteSize(min(size, math.MaxInt64))
-	return err
-}
-
-func (b *byteSize) String() string { return fmt.Sprint(int64(*b)) }
-
-func (*byteSize) Type() string { return "SIZE" }

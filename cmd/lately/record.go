@@ -1,22 +1,18 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
-	"context"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
-	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/tools/display"
+	"github.com/latelydb/lately/internal/tools/record"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -35,7 +31,7 @@ minutes old, use "lately import".`,
 	conn := addConnectionFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		fromStdin := len(args) == 0 || slices.Equal(args, []string{"-"})
-		if len(args) == 0 && isTerminal(cmd.InOrStdin()) {
+		if len(args) == 0 && display.IsTerminal(cmd.InOrStdin()) {
 			return errors.New("give an event, as in: lately record type=payment card_id=c1")
 		}
 		var events []api.Event
@@ -51,16 +47,13 @@ minutes old, use "lately import".`,
 			return err
 		}
 		defer client.Close()
-		r := &recorder{client: client, out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(), undeclared: map[string]bool{}}
+		r := record.New(client, callTimeout, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		if fromStdin {
-			err = r.recordLines(cmd.Context(), cmd.InOrStdin())
+			err = r.Lines(cmd.Context(), cmd.InOrStdin())
 		} else {
-			err = r.record(cmd.Context(), events)
+			err = r.Events(cmd.Context(), events)
 		}
-		if err == nil && r.failed > 0 {
-			err = fmt.Errorf("%s not saved", countOf(r.failed, "event"))
-		}
-		return err
+		return cmp.Or(err, r.Err())
 	}
 	return cmd
 }
@@ -101,87 +94,4 @@ func parseAssignments(args []string) (event api.Event, err error) {
 		}
 	}
 	return event, nil
-}
-
-// recorder saves events, and prints a line for each.
-type recorder struct {
-	client     *transport.Client
-	out, notes io.Writer
-	undeclared map[string]bool // the names that have been pointed out
-	failed     int
-}
-
-func (r *recorder) record(ctx context.Context, events []api.Event) error {
-	const mostNotes = 20
-	for _, event := range events {
-		for _, field := range event.Fields {
-			if r.client.Schema().Field(field.Name) == nil && !r.undeclared[field.Name] && len(r.undeclared) < mostNotes {
-				r.undeclared[field.Name] = true
-				noteUndeclared(r.notes, field.Name)
-			}
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	results, err := r.client.Record(ctx, events...)
-	if results == nil {
-		return err
-	}
-	out := bufio.NewWriter(r.out)
-	for _, result := range results {
-		fmt.Fprint(out, result.Status, " ", printable(result.ID))
-		if !result.Status.OK() {
-			r.failed++
-			fmt.Fprint(out, ": ", result.Err)
-		}
-		if len(result.SavedFor) > 0 {
-			fmt.Fprintf(out, " (saved for: %s)", strings.Join(result.SavedFor, ", "))
-		}
-		fmt.Fprintln(out)
-	}
-	return out.Flush()
-}
-
-func noteUndeclared(notes io.Writer, field string) {
-	fmt.Fprintf(notes, "note: the schema has no field %s, so it is ignored\n", api.Quote(field))
-}
-
-// recordLines sends whatever has arrived as one batch, so that neither a trickle nor a flood waits.
-func (r *recorder) recordLines(ctx context.Context, in io.Reader) error {
-	const batchEvents = 1000
-	scanner := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-	scanner.Buffer(nil, api.MaxRequestBytes)
-	lines := make(chan []byte, batchEvents)
-	go func() {
-		defer close(lines)
-		for scanner.Scan() && ctx.Err() == nil {
-			lines <- bytes.Clone(bytes.TrimSpace(scanner.Bytes()))
-		}
-	}()
-	var batch []api.Event
-	for number := 1; ; number++ {
-		select {
-		case <-ctx.Done():
-			return errors.New("interrupted")
-		case line, more := <-lines:
-			if !more {
-				if err := scanner.Err(); err != nil {
-					return fmt.Errorf("line %d: %w", number, err)
-				}
-				return nil
-			}
-			if event, invalid := apijson.DecodeEvent(line); invalid == nil {
-				batch = append(batch, event)
-			} else if len(line) > 0 {
-				r.failed++
-				fmt.Fprintf(r.notes, "line %d: %s\n", number, invalid.Message)
-			}
-		}
-		if len(batch) == batchEvents || (len(batch) > 0 && len(lines) == 0) {
-			if err := r.record(ctx, batch); err != nil {
-				return err
-			}
-			batch = batch[:0]
-		}
-	}
 }

@@ -4,19 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/cluster/health"
-	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/tools/display"
+	"github.com/latelydb/lately/internal/words"
 )
 
-// recoveryPatience allows for two surveys of a large fleet with many silent nodes.
-const recoveryPatience = 3 * time.Minute
+// recoveryTimeout allows for two surveys of a large fleet with many silent nodes.
+const recoveryTimeout = 3 * time.Minute
 
 func newRecoverCommand() *cobra.Command {
 	var only []string
@@ -44,83 +43,41 @@ or in the minute after it, since a lost event may have been stamped that far ahe
 		}
 		defer cluster.Close()
 		out := cmd.OutOrStdout()
-		ctx, cancel := context.WithTimeout(cmd.Context(), recoveryPatience)
+		ctx, cancel := context.WithTimeout(cmd.Context(), recoveryTimeout)
 		defer cancel()
 		plan, err := cluster.PlanRecovery(ctx)
 		if err != nil {
 			return err
 		}
 		if only != nil {
-			plan.Recoveries = slices.DeleteFunc(plan.Recoveries, func(r admin.Recovery) bool { return !slices.Contains(only, shardLabel(r.Shard)) })
+			plan.Recoveries = slices.DeleteFunc(plan.Recoveries, func(r admin.Recovery) bool { return !slices.Contains(only, display.ShardLabel(r.Shard)) })
 		}
 		if len(plan.Recoveries) == 0 {
 			fmt.Fprintln(out, `Nothing needs recovery. If a shard waits, "lately status" says for what.`)
 			return nil
 		}
-		printRecoveries(out, plan.Recoveries)
-		if avoidable := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return !r.Avoidable }); len(avoidable) > 0 {
-			fmt.Fprintf(out, "Unless a disk was restored from a snapshot, %s need lose nothing: run \"lately give-up\" first.\n", groupsOf(avoidable))
+		display.Recoveries(out, plan.Recoveries)
+		avoidable := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return !r.Avoidable })
+		if len(avoidable) > 0 {
+			fmt.Fprintf(out, "Unless a disk was restored from a snapshot, %s need lose nothing: run \"lately give-up\" first.\n", display.RecoveryGroups(avoidable))
 		}
-		if !accept && (!isTerminal(cmd.InOrStdin()) || !agrees(cmd, "Accept this loss?")) {
+		if !accept && !agreesToRisk(cmd, "Accept this loss?") {
 			return errors.New("nothing was changed; --accept-loss goes ahead")
 		}
 
-		ctx, cancel = context.WithTimeout(cmd.Context(), recoveryPatience)
+		ctx, cancel = context.WithTimeout(cmd.Context(), recoveryTimeout)
 		defer cancel()
 		done, err := cluster.Recover(ctx, plan)
 		if err != nil {
 			return fmt.Errorf("%w; run it again for what is left", err)
 		}
 		if len(done.Recoveries) > 0 {
-			fmt.Fprintf(out, "Recovered %s. A shard takes writes once it has a second copy; see \"lately status\".\n", groupsOf(done.Recoveries))
+			fmt.Fprintf(out, "Recovered %s. A shard takes writes once it has a second copy; see \"lately status\".\n", display.RecoveryGroups(done.Recoveries))
 		}
 		if skipped := len(plan.Recoveries) - len(done.Recoveries); skipped > 0 {
-			return fmt.Errorf("%s changed meanwhile, and left alone; run it again", health.Count(skipped, "group has", "groups have"))
+			return fmt.Errorf("left %s alone, which changed meanwhile; run it again", words.Count(skipped, "group"))
 		}
 		return nil
 	}
 	return cmd
-}
-
-// printRecoveries gives one paragraph to all the groups that are recovered alike.
-func printRecoveries(out io.Writer, recoveries []admin.Recovery) {
-	var givenUp []string
-	for rest := slices.Clone(recoveries); len(rest) > 0; {
-		first := rest[0]
-		var alike []admin.Recovery
-		rest = slices.DeleteFunc(rest, func(r admin.Recovery) bool {
-			same := r.Remedy == first.Remedy && r.Node == first.Node && r.Loss == first.Loss
-			if same {
-				alike, givenUp = append(alike, r), append(givenUp, r.GivenUp...)
-			}
-			return same
-		})
-		byStamp := func(a, b admin.Recovery) int { return a.Stamp.Compare(b.Stamp) }
-		fmt.Fprintf(out, "%s: ", health.Sentence(groupsOf(alike)))
-		switch first.Remedy {
-		case admin.Promote:
-			fmt.Fprintf(out, "go on from the copy on %s, whose last entry is of %s or later.", first.Node, slices.MinFunc(alike, byStamp).Stamp.Format(time.RFC3339))
-		case admin.Restart:
-			fmt.Fprintf(out, "start anew on %s.", first.Node)
-		case admin.Rewind:
-			fmt.Fprintf(out, "set the time back from %s to the clock of %s.", slices.MaxFunc(alike, byStamp).Stamp.Format(time.RFC3339), first.Node)
-		}
-		fmt.Fprintf(out, "\n  %s\n", first.Loss)
-	}
-	if recoveries[len(recoveries)-1].Shard != shardmap.Catalog {
-		fmt.Fprintln(out, `In these shards, every window that begins before a minute from now will answer "complete": false.`)
-	}
-	slices.Sort(givenUp)
-	if len(givenUp) > 0 {
-		fmt.Fprintf(out, "This gives up the copies on %s. A node that can still come back loses nothing: wait for it.\n"+
-			"One that is running but cut off must be stopped first, or two primaries could serve one shard.\n", health.List(slices.Compact(givenUp)))
-	}
-}
-
-func groupsOf(recoveries []admin.Recovery) string {
-	ids := make([]shardmap.ShardID, len(recoveries))
-	for i, r := range recoveries {
-		ids[i] = r.Shard
-	}
-	return health.Groups(ids)
 }

@@ -3,9 +3,9 @@ package main
 import (
 	"fmt"
 
+	"github.com/latelydb/lately/internal/tools/drain"
+	"github.com/latelydb/lately/internal/words"
 	"github.com/spf13/cobra"
-
-	"github.com/latelydb/lately/internal/cluster/health"
 )
 
 func newRemoveCommand() *cobra.Command {
@@ -25,17 +25,14 @@ run it again.`,
 		}
 		defer first.Close()
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
-		cluster, err := orderDrain(ctx, first, names)
+		cluster, err := drain.Start(ctx, first, names)
 		if err != nil {
 			return err
 		}
-		if err := awaitDrained(ctx, out, cluster, names); err != nil {
+		if err := drain.Remove(ctx, out, cluster, names); err != nil {
 			return err
 		}
-		if err := forEachNode(ctx, names, cluster.Remove); err != nil {
-			return err
-		}
-		fmt.Fprintf(out, "Removed %s.\n", health.List(names))
+		fmt.Fprintf(out, "Removed %s.\n", words.List(names))
 		return nil
 	}
 	return cmd

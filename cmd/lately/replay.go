@@ -3,17 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"os"
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/replay"
+	"github.com/latelydb/lately/internal/words"
 )
 
 type replayCommand struct {
@@ -56,14 +54,11 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 		return errors.New("--save must be first, after or no")
 	}
 	c.options.AskFirst = c.save == "no"
-	text, err := os.ReadFile(c.schemaPath)
+	parsed, _, err := loadSchema(c.schemaPath)
 	if err != nil {
 		return err
 	}
-	c.options.Schema, err = schema.Parse(text)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.schemaPath, err)
-	}
+	c.options.Schema = parsed
 	if i := slices.IndexFunc(paths, c.isOutput); i >= 0 {
 		return fmt.Errorf("%s is both an input and the output", paths[i])
 	}
@@ -74,13 +69,13 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 	}
 	c.options.Sources = sources
 
-	var line *progressLine
+	var line *display.ProgressLine
 	bad := 0
-	c.options.OnNote = func(source, note string) { line.printf("%s: note: %s\n", source, note) }
+	c.options.OnNote = func(source, note string) { line.Printf("%s: note: %s\n", source, note) }
 	c.options.OnBadRow = func(source string, number int, cause error) {
 		bad++
 		if bad <= shownBadRows {
-			line.printf("%s: line %d: %v\n", source, number, cause)
+			line.Printf("%s: line %d: %v\n", source, number, cause)
 		}
 	}
 	job, err := replay.New(c.options)
@@ -88,21 +83,21 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 		return err
 	}
 	started := time.Now()
-	line = showProgress(cmd.ErrOrStderr(), func() string {
+	line = display.ShowProgress(cmd.ErrOrStderr(), func() string {
 		p := job.Progress()
-		return fmt.Sprintf("%-9s %s", p.Stage, progressBar(p.Done, p.Total))
+		return fmt.Sprintf("%-9s %s", p.Stage, display.ProgressBar(p.Done, p.Total))
 	})
 	summary, err := job.Run(cmd.Context())
-	line.stop()
+	line.Stop()
 	switch {
 	case cmd.Context().Err() != nil && err != nil:
 		return errors.New("interrupted: nothing was written")
 	case err != nil && summary.Bad > 0:
-		return fmt.Errorf("%s; %w", countOf(summary.Bad, "bad row"), err)
+		return fmt.Errorf("%s; %w", words.Count(summary.Bad, "bad row"), err)
 	case err != nil:
 		return err
 	}
-	printReplaySummary(cmd.OutOrStdout(), c.options.Output, summary, time.Since(started))
+	display.ReplaySummary(cmd.OutOrStdout(), c.options.Output, summary, time.Since(started))
 	return nil
 }
 
@@ -110,20 +105,4 @@ func (c *replayCommand) isOutput(path string) bool {
 	input, inputErr := os.Stat(path)
 	output, outputErr := os.Stat(c.options.Output)
 	return inputErr == nil && outputErr == nil && os.SameFile(input, output)
-}
-
-func printReplaySummary(out io.Writer, path string, s replay.Summary, took time.Duration) {
-	fmt.Fprintf(out, "%s: %s from %s in %.1fs", path, countOf(s.Rows, "row"), countOf(s.Events, "event"), took.Seconds())
-	for _, status := range slices.Sorted(maps.Keys(s.Statuses)) {
-		if status != "saved" {
-			fmt.Fprintf(out, ", %s %s", humanize.Comma(int64(s.Statuses[status])), status)
-		}
-	}
-	if s.Incomplete > 0 {
-		fmt.Fprintf(out, ", %s with an incomplete value", humanize.Comma(int64(s.Incomplete)))
-	}
-	if s.Bad > 0 {
-		fmt.Fprintf(out, "; %s left out", countOf(s.Bad, "bad row"))
-	}
-	fmt.Fprintln(out, ".")
 }

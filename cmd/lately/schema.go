@@ -1,18 +1,16 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/words"
 )
 
 func newSchemaCommand() *cobra.Command {
@@ -100,7 +98,7 @@ add one under a new name.`,
 			case err != nil:
 				return err
 			case dryRun:
-				fmt.Fprintf(out, "%s, not applied: the schema stays at version %d.\n", countOf(len(changes), "change"), running.Version)
+				fmt.Fprintf(out, "%s, not applied: the schema stays at version %d.\n", words.Count(len(changes), "change"), running.Version)
 				return nil
 			case len(changes) > 0 && !yes && !agrees(cmd, "Apply these changes?"):
 				return errors.New("nothing was applied")
@@ -124,26 +122,4 @@ add one under a new name.`,
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show the difference")
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
 	return cmd
-}
-
-// agrees asks a person at a terminal. A script has already decided, by running the command.
-func agrees(cmd *cobra.Command, question string) bool {
-	in := cmd.InOrStdin()
-	if !isTerminal(in) {
-		return true
-	}
-	fmt.Fprint(cmd.ErrOrStderr(), question, " [y/N] ")
-	answer := make(chan string, 1)
-	go func() { answer <- readLine(in) }()
-	select {
-	case line := <-answer:
-		return strings.EqualFold(line, "y") || strings.EqualFold(line, "yes")
-	case <-cmd.Context().Done():
-		return false
-	}
-}
-
-func readLine(in io.Reader) string {
-	line, _ := bufio.NewReader(in).ReadString('\n')
-	return strings.TrimSpace(line)
 }

@@ -20,7 +20,7 @@ import (
 
 func newVerifyCommand() *cobra.Command {
 	var (
-		own               verify.Options
+		options           verify.Options
 		watch             verify.WatchOptions
 		record, judgeOnly string
 		asJSON            bool
@@ -47,15 +47,15 @@ is breaking. That cluster must have the example schema, and is sent test events.
 	// Test events must never reach a cluster just because $LATELY_ADDR names it.
 	cmd.Flag("addr").Usage = "record against the cluster at `HOST:PORT`, instead of starting any"
 	flags := cmd.Flags()
-	flags.IntVar(&own.Faults, "faults", 2*len(faults.Names()), "how many faults to cause, in all")
-	flags.StringSliceVar(&own.Kinds, "kinds", nil, "cause only these `KINDS` of fault")
-	flags.IntSliceVar(&own.Nodes, "nodes", []int{3, 5}, "the `SIZES` of the clusters, in turn; copies move on 5 nodes or more")
+	flags.IntVar(&options.Faults, "faults", 2*len(faults.Names()), "how many faults to cause, in all")
+	flags.StringSliceVar(&options.Kinds, "kinds", nil, "cause only these `KINDS` of fault")
+	flags.IntSliceVar(&options.Nodes, "nodes", []int{3, 5}, "the `SIZES` of the clusters, in turn; copies move on 5 nodes or more")
 	// Only a shard that remembers 40,000 IDs keeps them apart from its checkpoint, so some clusters need few.
-	flags.IntSliceVar(&own.Shards, "shards", []int{48, 48, 4}, "the clusters' `NUMBERS` of shards, in turn")
-	flags.IntVar(&own.Parallel, "parallel", min(max(runtime.NumCPU()/2, 1), 8), "clusters at a time")
-	flags.StringVar(&own.Dir, "data", "", "the `DIR` for the clusters, and for the evidence of a failure (default: the temporary directory)")
-	flags.IntVar(&own.Rate, "rate", 1000, "calls a second, on each cluster")
-	flags.Uint64Var(&own.Seed, "seed", 0, "seed of the faults and the traffic (default: a new one)")
+	flags.IntSliceVar(&options.Shards, "shards", []int{48, 48, 4}, "the clusters' `NUMBERS` of shards, in turn")
+	flags.IntVar(&options.Parallel, "parallel", min(max(runtime.NumCPU()/2, 1), 8), "clusters at a time")
+	flags.StringVar(&options.Dir, "data", "", "the `DIR` for the clusters, and for the evidence of a failure (default: the temporary directory)")
+	flags.IntVar(&options.Rate, "rate", 1000, "calls a second, on each cluster")
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and the traffic (default: a new one)")
 	flags.DurationVar(&watch.Duration, "duration", time.Minute, "with --addr: how long to send; an interrupt ends it early")
 	flags.DurationVar(&watch.RefusalLimit, "refusal-limit", verify.RefusalLimit,
 		"with --addr: how long a shard may refuse writes; 0 if it may lose its majority")
@@ -76,14 +76,14 @@ is breaking. That cluster must have the example schema, and is sent test events.
 			return judge.Judge(h), nil
 		}
 		if !flags.Changed("seed") {
-			own.Seed = rand.Uint64N(1e9)
+			options.Seed = rand.Uint64N(1e9)
 		}
-		fmt.Fprintln(cmd.ErrOrStderr(), "seed", own.Seed)
+		fmt.Fprintln(cmd.ErrOrStderr(), "seed", options.Seed)
 		if !flags.Changed("addr") {
-			own.Progress = cmd.ErrOrStderr()
-			return verify.Run(cmd.Context(), own)
+			options.Progress = cmd.ErrOrStderr()
+			return verify.Run(cmd.Context(), options)
 		}
-		watch.Rate, watch.Seed = own.Rate, own.Seed
+		watch.Rate, watch.Seed = options.Rate, options.Seed
 		return watchCluster(cmd, conn, watch, record)
 	}
 	cmd.RunE = func(*cobra.Command, []string) error {

@@ -206,7 +206,7 @@ type patientWriter struct {
 
 func (w *patientWriter) Write(data []byte) (int, error) {
 	w.started = true
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferPatience)); err != nil {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return 0, err
 	}
 	return w.ResponseWriter.Write(data)

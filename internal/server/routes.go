@@ -18,8 +18,8 @@ import (
 const (
 	// maxBodyBytes leaves room for the map of the largest cluster.
 	maxBodyBytes = 16 << 20
-	// transferPatience bounds the reading of a request's body, and the writing of a reply.
-	transferPatience = 30 * time.Second
+	// transferTimeout bounds the reading of a request's body, and the writing of a reply.
+	transferTimeout = 30 * time.Second
 )
 
 var errNotMember = api.Errorf(api.CodeUnavailable, "this node is starting, or waits for \"lately init\" or its cluster")
@@ -134,7 +134,7 @@ func get[Reply any](serve func(*http.Request) (Reply, error)) handler {
 func post[Request, Reply any](serve func(*http.Request, Request) (Reply, error)) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		deadlines := http.NewResponseController(w)
-		_ = deadlines.SetReadDeadline(time.Now().Add(transferPatience)) // a dead connection fails the read
+		_ = deadlines.SetReadDeadline(time.Now().Add(transferTimeout)) // a dead connection fails the read
 		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
 		// A person's misspelling is an error; a newer node's extra field is not.
 		if r.Header.Get("Lately-From-Addr") == "" {
@@ -191,7 +191,7 @@ func writeJSON(w http.ResponseWriter, status int, body any) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	// These fail only if the caller has gone. The server clears the deadline for the next request.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferPatience))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(body)
 }

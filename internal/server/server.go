@@ -140,14 +140,7 @@ func Run(ctx context.Context, config Config) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer end()
-	web := &http.Server{
-		Handler:           s.routes(),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    32 << 10,
-		ConnState:         s.gate.connections.Track,
-		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
-	}
+	web := httpapi.NewServer(s.routes(), s.gate.connections, s.log)
 	defer web.Close()
 	served := make(chan error, 1)
 	background.Go(func() { served <- web.Serve(listener) })

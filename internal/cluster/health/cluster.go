@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/words"
 )
 
 // Status judges the cluster.
@@ -87,7 +88,7 @@ func (s *Survey) sumUp(status *admin.Status) {
 		status.Condition, status.Summary = admin.Degraded, "Every shard serves, but the catalog lacks copies."
 	case toMove > 0 || status.CopiesToMake > 0:
 		status.Condition = admin.Moving
-		status.Summary = fmt.Sprintf("Every shard serves, with %s still to move.", Count(max(toMove, status.CopiesToMake), "copy", "copies"))
+		status.Summary = fmt.Sprintf("Every shard serves, with %s still to move.", words.Count(max(toMove, status.CopiesToMake), "copy"))
 	case counts[admin.Moving] > 0:
 		status.Condition, status.Summary = admin.Moving, "Every shard serves, while primaries move."
 	default:
@@ -128,10 +129,10 @@ func groupNotes(groups []admin.ShardStatus, condition admin.Condition, one, many
 		if len(affected[why]) == 1 {
 			verb = one
 		}
-		if i == listed {
-			return append(notes, fmt.Sprintf(`More shards %s, for %s; see "lately status --shards".`, many, Count(len(reasons)-i, "other reason", "other reasons")))
+		if i == words.MaxListed {
+			return append(notes, fmt.Sprintf(`More shards %s, for %s; see "lately status --shards".`, many, words.Count(len(reasons)-i, "other reason")))
 		}
-		notes = append(notes, Sentence(fmt.Sprintf("%s %s: %s.", Groups(affected[why]), verb, why)))
+		notes = append(notes, words.Capitalize(fmt.Sprintf("%s %s: %s.", Groups(affected[why]), verb, why)))
 	}
 	return notes
 }
@@ -177,7 +178,7 @@ func PlacementWarnings(m *shardmap.Map) []string {
 	var warnings []string
 	if m.Copies() < placement.Copies {
 		warnings = append(warnings, fmt.Sprintf("With %s of each shard, losing a node stops the cluster. Add nodes, to at least %d.",
-			Count(m.Copies(), "copy", "copies"), placement.Copies))
+			words.Count(m.Copies(), "copy"), placement.Copies))
 	}
 	for _, domain := range []struct {
 		name string

@@ -13,7 +13,7 @@ import (
 )
 
 func (x *exchange) events() *api.Error {
-	request, err := x.room.DecodeEvents(x.body)
+	request, err := x.buffers.DecodeEvents(x.body)
 	if err != nil {
 		return err
 	}
@@ -24,7 +24,7 @@ func (x *exchange) events() *api.Error {
 }
 
 func (x *exchange) importChunk() *api.Error {
-	request, err := x.room.DecodeImport(x.body)
+	request, err := x.buffers.DecodeImport(x.body)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func statusOf(result *api.Result) int {
 }
 
 func (x *exchange) check() *api.Error {
-	request, err := x.room.DecodeCheck(x.body, x.checkName)
+	request, err := x.buffers.DecodeCheck(x.body, x.checkName)
 	if err != nil {
 		return err
 	}

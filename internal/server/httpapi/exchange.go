@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// transferPatience is how long a caller may take to send a body, and again to take a reply.
-	transferPatience = 30 * time.Second
-	firstReadBytes   = 4096
+	// transferTimeout is how long a caller may take to send a body, and again to take a reply.
+	transferTimeout = 30 * time.Second
+	firstReadBytes  = 4096
 	// smallBytes is the largest check that may use the budget's reserve.
 	smallBytes = 256 << 10
 	// pooledBytes is the largest body whose buffers are kept for another request.
@@ -47,7 +47,7 @@ type exchange struct {
 	read        bool // the body is read to its end
 
 	body    []byte
-	room    apijson.Room
+	buffers apijson.Buffers
 	answers []api.Answer
 	out     apijson.Encoder
 }
@@ -72,11 +72,11 @@ func newExchange(h *Handler, w http.ResponseWriter, r *http.Request) *exchange {
 func (x *exchange) release() {
 	x.giveBackMemory()
 	if len(x.body) > pooledBytes {
-		x.body, x.room = nil, apijson.Room{}
+		x.body, x.buffers = nil, apijson.Buffers{}
 	}
-	x.room.Clear()
+	x.buffers.Clear()
 	clear(x.answers) // their items may be large
-	*x = exchange{pool: x.pool, body: x.body[:0], room: x.room, answers: x.answers, out: x.out}
+	*x = exchange{pool: x.pool, body: x.body[:0], buffers: x.buffers, answers: x.answers, out: x.out}
 	x.pool.Put(x)
 }
 
@@ -135,7 +135,7 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 func (x *exchange) discardBody() {
 	const mostDiscarded = 4 * api.MaxRequestBytes
 	x.giveBackMemory()
-	x.body, x.room = nil, apijson.Room{}
+	x.body, x.buffers = nil, apijson.Buffers{}
 	connection := http.NewResponseController(x.w)
 	_ = connection.SetReadDeadline(x.start.Add(x.h.patience))
 	if connection.Flush() == nil {

@@ -82,7 +82,7 @@ func newHandler(clients clientSource, options Options) *Handler {
 		clients:  clients,
 		budget:   budget{limit: limit},
 		arriving: budget{limit: limit * 2 / 5},
-		patience: transferPatience,
+		patience: transferTimeout,
 		metrics:  newMetrics(options.Metrics, clients.undeclaredFields),
 	}
 }

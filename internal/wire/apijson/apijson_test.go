@@ -36,7 +36,7 @@ func TestDecodeEvent(t *testing.T) {
 }
 
 func TestUnreadableEventsKeepTheirPlaces(t *testing.T) {
-	request, err := new(apijson.Room).DecodeEvents([]byte(`{"events":[7, {"id":"a","time":1799143200250}, {"id":"b"}, {"id":[]},
+	request, err := new(apijson.Buffers).DecodeEvents([]byte(`{"events":[7, {"id":"a","time":1799143200250}, {"id":"b"}, {"id":[]},
 		{"id":"c","time":1799143200250}, {"id":"d","time":1799143200250,"time":1799143200251}]}`))
 	if err != nil || len(request.Events) != 2 {
 		t.Fatalf("got %+v, %v", request, err)
@@ -51,14 +51,14 @@ func TestUnreadableEventsKeepTheirPlaces(t *testing.T) {
 }
 
 func TestDeepNestingGetsAShortRefusal(t *testing.T) {
-	_, err := new(apijson.Room).DecodeEvents([]byte(`{"events":[{"a":` + strings.Repeat("[", 1<<20)))
+	_, err := new(apijson.Buffers).DecodeEvents([]byte(`{"events":[{"a":` + strings.Repeat("[", 1<<20)))
 	if err == nil || len(err.Message) > 100 || !strings.Contains(err.Message, "depth") {
 		t.Errorf("got %.200v", err)
 	}
 }
 
 func TestDecodeCheck(t *testing.T) {
-	got, err := new(apijson.Room).DecodeCheck([]byte(`{"read":"secondary","partial":true,"timeout_ms":50,"event":null,"questions":[
+	got, err := new(apijson.Buffers).DecodeCheck([]byte(`{"read":"secondary","partial":true,"timeout_ms":50,"event":null,"questions":[
 		{"entity":"pair","key":["c1",7],"object":"o","window":"30d","last":null,"member":12},
 		{"entity":"card","key":9007199254740993,"seen":"first","since":"2027-01-05T10:00:00.250Z","last":3}]}`), "")
 	want := apijson.CheckRequest{Timeout: 50 * time.Millisecond, Check: api.Check{Read: api.ReadSecondary, Partial: true, Questions: []api.Question{
@@ -117,9 +117,9 @@ func FuzzDecode(f *testing.F) {
 		f.Add([]byte(body))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		events, eventsErr := new(apijson.Room).DecodeEvents(body)
-		_, checkErr := new(apijson.Room).DecodeCheck(body, "")
-		_, importErr := new(apijson.Room).DecodeImport(body)
+		events, eventsErr := new(apijson.Buffers).DecodeEvents(body)
+		_, checkErr := new(apijson.Buffers).DecodeCheck(body, "")
+		_, importErr := new(apijson.Buffers).DecodeImport(body)
 		_, eraseErr := apijson.DecodeErase(body)
 		_, filledErr := apijson.DecodeFilled(body)
 		_, eventErr := apijson.DecodeEvent(body)
@@ -181,9 +181,9 @@ func BenchmarkDecode20Events(b *testing.B) {
 	body := []byte(`{"events":[` + strings.Repeat(payment+",", 19) + payment + `]}`)
 	b.ReportAllocs()
 	b.SetBytes(int64(len(body)))
-	var room apijson.Room
+	var buffers apijson.Buffers
 	for b.Loop() {
-		if _, err := room.DecodeEvents(body); err != nil {
+		if _, err := buffers.DecodeEvents(body); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -208,9 +208,9 @@ func BenchmarkDecode12Questions(b *testing.B) {
 	const question = `{"entity":"card","key":"c123456789012345","object":"merchants","window":"24h"}`
 	body := []byte(`{"questions":[` + strings.Repeat(question+",", 11) + question + `]}`)
 	b.ReportAllocs()
-	var room apijson.Room
+	var buffers apijson.Buffers
 	for b.Loop() {
-		if _, err := room.DecodeCheck(body, ""); err != nil {
+		if _, err := buffers.DecodeCheck(body, ""); err != nil {
 			b.Fatal(err)
 		}
 	}

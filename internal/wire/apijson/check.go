@@ -27,7 +27,7 @@ type badQuestion struct {
 }
 
 // DecodeCheck reads the body of POST /v1/check, or with a name that of POST /v1/checks/NAME.
-func (room *Room) DecodeCheck(body []byte, name string) (CheckRequest, *api.Error) {
+func (buffers *Buffers) DecodeCheck(body []byte, name string) (CheckRequest, *api.Error) {
 	var d decoder
 	d.reset(body)
 	request := CheckRequest{Check: api.Check{Name: name}, Timeout: api.DefaultTimeout}
@@ -39,10 +39,10 @@ func (room *Room) DecodeCheck(body []byte, name string) (CheckRequest, *api.Erro
 	for o := range d.request(known...).each {
 		switch o.name {
 		case "questions":
-			check.Questions = d.questions(room)
+			check.Questions = d.questions(buffers)
 		case "event":
-			d.fields, eventIsObject = reserve(&room.fields, 16), d.peek() == '{'
-			check.Event = &room.checkEvent
+			d.fields, eventIsObject = reserve(&buffers.fields, 16), d.peek() == '{'
+			check.Event = &buffers.checkEvent
 			*check.Event, request.EventErr = d.event()
 		case "save":
 			check.Save = api.SaveModes[o.choice("first", "after", "no")]
@@ -96,12 +96,12 @@ func (r *CheckRequest) Answers(answers []api.Answer) ([]api.Question, []api.Answ
 	return r.questions, answers
 }
 
-func (d *decoder) questions(room *Room) []api.Question {
+func (d *decoder) questions(buffers *Buffers) []api.Question {
 	if d.peek() != '[' {
 		d.failf("questions: must be a list")
 		return nil
 	}
-	questions := reserve(&room.questions, min(bytes.Count(d.body, []byte("{")), api.MaxQuestions))
+	questions := reserve(&buffers.questions, min(bytes.Count(d.body, []byte("{")), api.MaxQuestions))
 	for i := range d.elements {
 		if i == api.MaxQuestions {
 			d.fail(api.Errorf(api.CodeTooLarge, "questions: a check holds at most %d", api.MaxQuestions))

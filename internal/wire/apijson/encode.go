@@ -188,7 +188,7 @@ func (e *Encoder) value(answer *api.Answer) {
 	case api.AnswerDecimal:
 		e.w.Buf = api.AppendUnits(e.w.Buf, answer.Value, int(answer.Places))
 	case api.AnswerItems:
-		e.items(answer.Items)
+		e.Items(answer.Items)
 	case api.AnswerTime:
 		e.time("", answer.Time)
 	case api.AnswerNone:
@@ -228,7 +228,8 @@ func (e *Encoder) staleness(d time.Duration) {
 	e.number(`,"staleness_ms":`, uint64((d+time.Millisecond-1)/time.Millisecond))
 }
 
-func (e *Encoder) items(items api.Items) {
+// Items writes a list of items as a reply has it.
+func (e *Encoder) Items(items api.Items) {
 	e.raw("[")
 	index := 0
 	items.Scan(func(item api.Item) bool {

@@ -85,14 +85,14 @@ type unreadable struct {
 	result api.Result
 }
 
-func (d *decoder) batch(room *Room) Batch {
+func (d *decoder) batch(buffers *Buffers) Batch {
 	var b Batch
 	if d.peek() != '[' {
 		d.failf("events: must be a list")
 		return b
 	}
-	d.fields = reserve(&room.fields, mostFields(d.body))
-	b.Events = reserve(&room.events, min(bytes.Count(d.body, []byte("{")), api.MaxEvents))
+	d.fields = reserve(&buffers.fields, mostFields(d.body))
+	b.Events = reserve(&buffers.events, min(bytes.Count(d.body, []byte("{")), api.MaxEvents))
 	for i := range d.elements {
 		if i == api.MaxEvents {
 			d.fail(api.Errorf(api.CodeTooLarge, "events: a request holds at most %d", api.MaxEvents))

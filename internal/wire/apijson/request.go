@@ -16,8 +16,8 @@ func DecodedSize(body []byte) int {
 	return copies*len(body) + mostFields(body)*perField + min(len(body)/2, api.MaxEvents, 1+bytes.Count(body, []byte(",")))*perEvent
 }
 
-// Room holds the lists of a decoded request, which is valid until the Room is used again.
-type Room struct {
+// Buffers holds the lists of a decoded request, which is valid until they are used again.
+type Buffers struct {
 	questions  []api.Question
 	events     []api.Event
 	fields     []api.Field
@@ -25,11 +25,11 @@ type Room struct {
 }
 
 // Clear lets go of the last request's text.
-func (room *Room) Clear() {
-	clear(room.questions)
-	clear(room.events)
-	clear(room.fields)
-	*room = Room{questions: room.questions[:0], events: room.events[:0], fields: room.fields[:0]}
+func (buffers *Buffers) Clear() {
+	clear(buffers.questions)
+	clear(buffers.events)
+	clear(buffers.fields)
+	*buffers = Buffers{questions: buffers.questions[:0], events: buffers.events[:0], fields: buffers.fields[:0]}
 }
 
 // reserve returns an empty list, never nil, that can hold n entries.
@@ -48,13 +48,13 @@ type EventsRequest struct {
 }
 
 // DecodeEvents reads the body of POST /v1/events. Like the other decoders, it keeps no reference to body.
-func (room *Room) DecodeEvents(body []byte) (EventsRequest, *api.Error) {
+func (buffers *Buffers) DecodeEvents(body []byte) (EventsRequest, *api.Error) {
 	var d decoder
 	d.reset(body)
 	request := EventsRequest{Timeout: api.DefaultTimeout}
 	for o := range d.request("events", "timeout_ms").each {
 		if o.name == "events" {
-			request.Batch = d.batch(room)
+			request.Batch = d.batch(buffers)
 		} else {
 			request.Timeout = o.timeout()
 		}
@@ -76,14 +76,14 @@ type ImportRequest struct {
 }
 
 // DecodeImport reads the body of POST /v1/import.
-func (room *Room) DecodeImport(body []byte) (ImportRequest, *api.Error) {
+func (buffers *Buffers) DecodeImport(body []byte) (ImportRequest, *api.Error) {
 	var d decoder
 	d.reset(body)
 	request, numbered := ImportRequest{Timeout: ImportTimeout}, false
 	for o := range d.request("events", "job", "chunk", "before", "only", "unique_ids", "disjoint", "timeout_ms").each {
 		switch o.name {
 		case "events":
-			request.Batch = d.batch(room)
+			request.Batch = d.batch(buffers)
 			request.Import.Events = request.Events
 		case "job":
 			request.Import.Job = o.text()

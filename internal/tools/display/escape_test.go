@@ -1,4 +1,4 @@
-package main
+package display
 
 import (
 	"encoding/json"
@@ -9,7 +9,7 @@ import (
 func TestPrintedJSONKeepsItsValueAndSaysNothingToTheTerminal(t *testing.T) {
 	const key = "é\x1b\x7f\u009b2J\u202e\U000e0001\\"
 	var out strings.Builder
-	if err := printJSON(&out, key); err != nil {
+	if err := JSON(&out, key); err != nil {
 		t.Fatal(err)
 	}
 	if want := `"é\u001b\u007f\u009b2J\u202e\udb40\udc01\\"` + "\n"; out.String() != want {

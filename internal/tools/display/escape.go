@@ -1,4 +1,7 @@
-package main
+// Package display writes answers, reports and progress for the person at a terminal.
+//
+// Keys and values are chosen by whoever sends an event, so none is printed in a way that a terminal would act on.
+package display
 
 import (
 	"encoding/json"
@@ -10,10 +13,8 @@ import (
 	"unicode/utf16"
 )
 
-// Keys and values are chosen by whoever sends an event, so none is printed in a way that a terminal would act on.
-
-// printable quotes text that would break a line up, or talk to the terminal.
-func printable(text string) string {
+// Printable quotes text that would break a line up, or talk to the terminal.
+func Printable(text string) string {
 	if strings.ContainsFunc(text, func(r rune) bool {
 		return r == ' ' || r == '"' || r == unicode.ReplacementChar || !unicode.IsPrint(r)
 	}) {
@@ -22,18 +23,18 @@ func printable(text string) string {
 	return text
 }
 
-// printJSON prints a value on one line.
-func printJSON(out io.Writer, value any) error {
+// JSON prints a value on one line.
+func JSON(out io.Writer, value any) error {
 	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return printEncodedJSON(out, encoded)
+	return EncodedJSON(out, encoded)
 }
 
-// printEncodedJSON escapes the unprintable characters that JSON allows raw, such as U+009B, which starts a terminal's
+// EncodedJSON escapes the unprintable characters that JSON allows raw, such as U+009B, which starts a terminal's
 // command, and U+202E, which reverses the text. They can only be inside strings, so the value stays the same.
-func printEncodedJSON(out io.Writer, encoded []byte) error {
+func EncodedJSON(out io.Writer, encoded []byte) error {
 	var line strings.Builder
 	for _, r := range strings.TrimSpace(string(encoded)) {
 		if r < ' ' || unicode.IsPrint(r) {

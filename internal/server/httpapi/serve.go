@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/transport"
+)
+
+// NewServer returns the HTTP server of a node or a gateway, with limits on what a slow or idle caller can hold.
+func NewServer(handler http.Handler, connections *Connections, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		ConnState:         connections.Track,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+}
+
+// ServeGateway runs a gateway until ctx ends, and then finishes the requests in progress.
+func ServeGateway(ctx context.Context, listener net.Listener, cluster transport.Config, browsers *security.BrowserGuard) error {
+	limit, err := MaxConnections()
+	if err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	connections := NewConnections(limit, slog.Default(), registry)
+	gateway := NewGateway(cluster, Options{Browsers: browsers, Metrics: registry}, connections, slog.Default())
+	defer gateway.Close()
+
+	mux := http.NewServeMux()
+	mux.Handle("/", gateway)
+	mux.Handle("GET /metrics", gateway.ForReaders(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := gateway.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	server := NewServer(mux, connections, slog.Default())
+	server.ReadTimeout = transferTimeout
+
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+		defer cancel()
+		return server.Shutdown(grace)
+	}
+}

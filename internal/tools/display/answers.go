@@ -1,0 +1,96 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/words"
+)
+
+const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// Answer prints a bare value or a line for each item, for scripts to use.
+func Answer(out, notes io.Writer, answer api.Answer) error {
+	if !answer.Complete {
+		fmt.Fprintln(notes, "incomplete:", answer.Reason)
+	}
+	if answer.Kind != api.AnswerItems {
+		_, err := fmt.Fprintln(out, answerText(answer))
+		return err
+	}
+	return printItems(out, "", answer.Items)
+}
+
+// Answers prints a table with a row for each question.
+func Answers(out io.Writer, questions []api.Question, answers []api.Answer) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for i, answer := range answers {
+		q := questions[i]
+		label := q.Object + "\tin " + api.FormatDuration(q.Window)
+		if q.Seen != "" {
+			label = string(q.Seen) + " seen\t"
+		}
+		if err := printRow(table, label, answer); err != nil {
+			return err
+		}
+	}
+	return table.Flush()
+}
+
+// NamedValues prints a table with a row for each value of a named check.
+func NamedValues(out io.Writer, result *api.CheckResult) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for i, answer := range result.Answers {
+		if err := printRow(table, result.Names[i], answer); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(table, "\nby schema version %d, at %s", result.SchemaVersion, result.At.Format(timeLayout))
+	if result.Result != nil {
+		fmt.Fprintf(table, "; %v %s", result.Result.Status, Printable(result.Result.ID))
+	}
+	fmt.Fprintln(table)
+	return table.Flush()
+}
+
+func printRow(table io.Writer, label string, answer api.Answer) error {
+	fmt.Fprintf(table, "%s\t%s", label, answerText(answer))
+	if !answer.Complete {
+		fmt.Fprintf(table, "  (incomplete: %s)", answer.Reason)
+	}
+	fmt.Fprintln(table)
+	return printItems(table, "  ", answer.Items)
+}
+
+func answerText(answer api.Answer) string {
+	switch answer.Kind {
+	case api.AnswerItems:
+		return words.Count(answer.Items.Len(), "event")
+	case api.AnswerTime:
+		return answer.Time.UTC().Format(timeLayout)
+	case api.AnswerNone:
+		return "none"
+	default:
+		return answer.Number().String()
+	}
+}
+
+func printItems(out io.Writer, indent string, items api.Items) error {
+	for item := range items.All() {
+		line := indent + item.Time.UTC().Format(timeLayout)
+		for _, field := range item.Fields {
+			line += "  " + field.Name + "=" + Printable(field.Value.String())
+		}
+		if _, err := fmt.Fprintln(out, line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// UndeclaredField points out a field of an event that the schema doesn't declare.
+func UndeclaredField(notes io.Writer, field string) {
+	fmt.Fprintf(notes, "note: the schema has no field %s, so it is ignored\n", api.Quote(field))
+}

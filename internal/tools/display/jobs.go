@@ -1,0 +1,76 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/tools/replay"
+	"github.com/latelydb/lately/internal/words"
+)
+
+// JobProgress gives the text of the progress line of an import, a repair or an erasure.
+func JobProgress(job *history.Job) string {
+	stage, done, total := job.Progress()
+	switch stage {
+	case history.Reading:
+		return fmt.Sprintf("reading   %s  of %s", ProgressBar(done, total), humanize.IBytes(uint64(total)))
+	case history.Comparing:
+		return "comparing " + ProgressBar(done, total)
+	case history.Searching:
+		return "searching " + ProgressBar(done, total)
+	default:
+		return "sending   " + ProgressBar(done, total)
+	}
+}
+
+// JobReport sums up an import or a repair. verb says what became of the events that were sent.
+func JobReport(out io.Writer, sources []ingest.Source, r history.Report, verb string, took time.Duration, dryRun bool) {
+	parts := []string{fmt.Sprintf("%s %s in %.1fs", words.Count(r.Saved, "event"), verb, took.Seconds())}
+	if dryRun {
+		parts[0] = words.Count(r.Saved, "event") + " to send"
+	}
+	for _, part := range []struct {
+		count int
+		what  string
+	}{
+		{r.Earlier, "already saved"}, {r.Erased, "of an erased entity, for which they don't count"}, {r.TooOld, "older than any object keeps"},
+		{r.Repeated, "repeated in the file"}, {r.Outside, "left out by the flags"}, {r.Bad, "bad"},
+	} {
+		if part.count > 0 {
+			parts = append(parts, humanize.Comma(int64(part.count))+" "+part.what)
+		}
+	}
+	name := sources[0].Name
+	if len(sources) > 1 {
+		name = words.Count(len(sources), "file")
+	}
+	fmt.Fprintf(out, "%s: %s.\n", name, strings.Join(parts, ", "))
+	for _, line := range r.Advice {
+		fmt.Fprintln(out, line)
+	}
+}
+
+// ReplaySummary says what a replay wrote to path.
+func ReplaySummary(out io.Writer, path string, s replay.Summary, took time.Duration) {
+	fmt.Fprintf(out, "%s: %s from %s in %.1fs", path, words.Count(s.Rows, "row"), words.Count(s.Events, "event"), took.Seconds())
+	for _, status := range slices.Sorted(maps.Keys(s.Statuses)) {
+		if status != "saved" {
+			fmt.Fprintf(out, ", %s %s", humanize.Comma(int64(s.Statuses[status])), status)
+		}
+	}
+	if s.Incomplete > 0 {
+		fmt.Fprintf(out, ", %s with an incomplete value", humanize.Comma(int64(s.Incomplete)))
+	}
+	if s.Bad > 0 {
+		fmt.Fprintf(out, "; %s left out", words.Count(s.Bad, "bad row"))
+	}
+	fmt.Fprintln(out, ".")
+}

@@ -1,0 +1,132 @@
+// Package drain takes nodes out of service: it orders their copies moved, watches the moves, and removes the nodes.
+package drain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/words"
+)
+
+const (
+	// callTimeout bounds one call to the cluster, and outlasts any failover.
+	callTimeout  = 15 * time.Second
+	pollInterval = 250 * time.Millisecond
+	// reportInterval is the least time between two lines of progress.
+	reportInterval = 5 * time.Second
+	// stallAfter is how long no copy may move before the cluster's status is shown.
+	stallAfter = 20 * time.Second
+)
+
+// Start checks the whole request before it drains any node. It gives a
+// client that falls back on the nodes that stay, as --addr may be one that leaves.
+func Start(ctx context.Context, cluster *admin.Client, names []string) (*admin.Client, error) {
+	first, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	m, err := cluster.Map(first)
+	if err != nil {
+		return nil, err
+	}
+	leaving := map[string]bool{}
+	for _, name := range names {
+		if _, ok := m.NodeNamed(name); !ok {
+			return nil, fmt.Errorf("the cluster has no node named %q", name)
+		}
+		leaving[name] = true
+	}
+	var staying []string
+	for _, n := range m.Nodes {
+		if n.State == shardmap.Active && !leaving[n.Name] {
+			staying = append(staying, n.Addr)
+		}
+	}
+	if len(staying) < m.Copies() {
+		return nil, fmt.Errorf("that would leave %s for %s of each shard; add nodes first",
+			words.Count(len(staying), "active node"), words.Count(m.Copies(), "copy"))
+	}
+	return cluster.Then(staying[:min(len(staying), 3)]...), forEachNode(ctx, names, cluster.Drain)
+}
+
+// Undo lets the nodes hold copies again.
+func Undo(ctx context.Context, cluster *admin.Client, names []string) error {
+	return forEachNode(ctx, names, cluster.Undrain)
+}
+
+// Remove waits until draining nodes hold no copy, and then takes them out of the cluster for good.
+func Remove(ctx context.Context, out io.Writer, cluster *admin.Client, names []string) error {
+	if err := Await(ctx, out, cluster, names); err != nil {
+		return err
+	}
+	return forEachNode(ctx, names, cluster.Remove)
+}
+
+// Await returns once draining nodes hold no copy. It writes its progress to out.
+func Await(ctx context.Context, out io.Writer, cluster *admin.Client, names []string) error {
+	var m *shardmap.Map
+	var lastHeld int
+	var shown time.Time
+	moved := time.Now()
+	for {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		next, err := cluster.Refresh(call, m)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("the moves go on, but can't be watched: %w", err)
+		}
+		m = next
+		held := 0
+		for _, name := range names {
+			n, _ := m.NodeNamed(name)
+			held += m.Held(n.ID)
+			if n.State == shardmap.Active && time.Since(moved) > reportInterval {
+				return fmt.Errorf("the drain of %s was undone", name)
+			}
+		}
+		switch {
+		case held == 0:
+			return nil
+		case held != lastHeld:
+			lastHeld, moved = held, time.Now()
+			if time.Since(shown) > reportInterval {
+				shown = moved
+				fmt.Fprintf(out, "%s to move.\n", words.Count(held, "copy"))
+			}
+		case time.Since(moved) > stallAfter && time.Since(shown) > stallAfter:
+			shown = time.Now()
+			explainStall(ctx, out, cluster)
+		}
+		select {
+		case <-ctx.Done():
+			return errors.New("interrupted; the moves go on, unless you run \"lately drain --undo\"")
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func explainStall(ctx context.Context, out io.Writer, cluster *admin.Client) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	fmt.Fprintln(out, "No copy has moved for a while. A move needs its shard's other nodes up, and a node with free memory.")
+	if status, err := cluster.Status(ctx); err == nil {
+		for _, note := range status.Notes {
+			fmt.Fprintln(out, "-", note)
+		}
+	}
+}
+
+func forEachNode(ctx context.Context, names []string, call func(context.Context, string) error) error {
+	for _, name := range names {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		err := call(ctx, name)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
