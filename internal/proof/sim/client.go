@@ -69,6 +69,10 @@ func (l *clients) request() {
 	shard := shardID(c.rand.IntN(c.shards))
 	if n := c.rand.IntN(10); n < 4 {
 		age := pick(c.rand, 0, 0, 0, 0, 0, time.Minute, lateness-time.Second, lateness+10*time.Second)
+		if n == 0 && c.planner.latest.Rules >= codec.RulesV2 {
+			l.sendBurst(shard, age)
+			return
+		}
 		w := l.newWrite(shard, 1+c.rand.IntN(2), age)
 		w.awaited = c.round > 0 && c.chance(0.1)
 		w.keepTrying(1 + c.rand.IntN(12))
@@ -116,6 +120,8 @@ type attempt struct {
 	// newestEpoch is the highest that had a primary when the write arrived.
 	newestEpoch replica.Epoch
 	finished    bool
+	// heldBy is the process that has gathered it, if any has.
+	heldBy *process
 }
 
 func (l *clients) newWrite(shard shardID, events int, age time.Duration) *write {
@@ -125,7 +131,7 @@ func (l *clients) newWrite(shard shardID, events int, age time.Duration) *write 
 	batch.Reset(l.encoder)
 	for range events {
 		e := w.key.newEvent(c.trueMs() - age.Milliseconds())
-		w.events = append(w.events, e)
+		w.events, e.lateFromTheStart = append(w.events, e), age > lateness+5*time.Second
 		batch.Add(l.encode(e.String(), e.timeMs, api.String("key", w.key.name), api.Int("amount", int64(e.bit))))
 	}
 	w.entry = codec.AppendCommand(nil, batch.AppendTo(nil))
@@ -212,4 +218,9 @@ func (a *attempt) finish() {
 		a.c.fail("once", "the write of %v was answered twice", a.events)
 	}
 	a.finished = true
+	if a.heldBy != nil {
+		for _, e := range a.events {
+			a.heldBy.inHand[e]--
+		}
+	}
 }

@@ -49,7 +49,8 @@ type event struct {
 	// ackedAt is when it was first called saved or a duplicate, and shownAt when a primary first counted it.
 	ackedAt, shownAt time.Duration
 	// seen is set once any copy has counted it.
-	seen, rejected bool
+	seen, rejected   bool
+	lateFromTheStart bool
 }
 
 func (e *event) String() string { return fmt.Sprintf("%s/%d", e.key.name, bits.TrailingZeros64(e.bit)) }
@@ -73,13 +74,17 @@ func (l *ledger) keyWithRoom(shard shardID, events int) *key {
 		return keys[n-1]
 	}
 	k := &key{name: l.nameIn(shard, fmt.Sprintf("k%d.%d", shard, len(keys))), shard: shard}
-	var plan codec.Plan
-	l.c.codec.Plan(&plan, []api.Question{
-		{Entity: "card", Key: k.name, Object: "count", Window: window},
-		{Entity: "card", Key: k.name, Object: "sum", Window: window},
-	})
-	k.query, l.keys[shard] = plan.Queries[0], append(keys, k)
+	k.query, l.keys[shard] = l.plan(k.name).Queries[0], append(keys, k)
 	return k
+}
+
+func (l *ledger) plan(key string) *codec.Plan {
+	plan := new(codec.Plan)
+	l.c.codec.Plan(plan, []api.Question{
+		{Entity: "card", Key: key, Object: "count", Window: window},
+		{Entity: "card", Key: key, Object: "sum", Window: window},
+	})
+	return plan
 }
 
 // anyKey is mostly the key that is being written.
@@ -149,7 +154,7 @@ func (l *ledger) answered(a *attempt, at replica.Position, outcomes []codec.Outc
 }
 
 // shown judges an answer. newestEpoch is the highest that had a primary when the node began to read.
-func (l *ledger) shown(r *read, newestEpoch replica.Epoch) {
+func (l *ledger) shown(p *process, r *read, newestEpoch replica.Epoch) {
 	c, role, epoch := l.c, r.reply.Role, replica.Epoch(r.reply.Epoch)
 	c.stats[fmt.Sprint("reads: ", role)]++
 	complete := l.decode(r)
@@ -157,6 +162,13 @@ func (l *ledger) shown(r *read, newestEpoch replica.Epoch) {
 		complete = false // see answered
 	} else if role == wire.RolePrimary && epoch < newestEpoch {
 		c.fail("fenced", "the primary of epoch %d answered after epoch %d began", epoch, newestEpoch)
+	}
+
+	if r.mode == wire.PrimaryOnly && role != wire.RolePrimary {
+		c.fail("fresh", "a read for the primary alone was answered as %v", role)
+	}
+	if r.saves != nil {
+		l.shownPending(p, r, complete)
 	}
 
 	since := r.arrivedAt
@@ -168,6 +180,7 @@ func (l *ledger) shown(r *read, newestEpoch replica.Epoch) {
 	}
 	for _, e := range r.key.events {
 		switch shown := r.shown&e.bit != 0; {
+		case shown && r.saves != nil:
 		case shown && e.logged == 0:
 			c.fail("durable", "%v was counted, though no primary took it", e)
 		case shown && e.rejected && complete:
@@ -189,7 +202,7 @@ func (l *ledger) shown(r *read, newestEpoch replica.Epoch) {
 func (l *ledger) decode(r *read) (complete bool) {
 	c := l.c
 	var answers [2]api.Answer
-	if err := r.key.query.Decode(r.reply.Body, answers[:]); err != nil {
+	if err := r.encoded().Decode(r.reply.Body, answers[:]); err != nil {
 		c.fail("crash", "decoding an answer: %v", err)
 	}
 	count, sum := answers[0], answers[1]

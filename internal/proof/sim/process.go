@@ -45,11 +45,15 @@ type process struct {
 	synced           replica.Address
 	tendedAt         replica.Address
 	held             []*read
-	incarnation      uint64
+	// inHand counts the gathered writes of each event that have no outcome yet, and checked is when its check was answered.
+	inHand      map[*event]int
+	checked     map[*event]time.Duration
+	incarnation uint64
 }
 
 func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
+	p.inHand, p.checked = map[*event]int{}, map[*event]time.Duration{}
 	p.applier = store.Applier{Store: s, Done: func(token any, at replica.Position, result []byte) { token.(waiter).done(p, at, result) }}
 	p.host = host.New(host.Config{
 		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,

@@ -1,17 +1,22 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // read asks for a key's count and sum.
 type read struct {
 	key  *key
 	mode wire.Mode
+	// A check that saves an event after it has answered has that write, and a query of its own.
+	saves *write
+	query *codec.Query
 
 	arrivedAt time.Duration
 	ticket    replica.Ticket
@@ -21,6 +26,8 @@ type read struct {
 }
 
 func (r *read) answered() bool { return r.done && r.reply.Status == wire.OK }
+
+func (r *read) encoded() *codec.Query { return cmp.Or(r.query, &r.key.query) }
 
 // send delivers the read once, since a lost or repeated read shows nothing new.
 func (r *read) send(c *cluster, to *machine) {
@@ -34,6 +41,9 @@ func (r *read) send(c *cluster, to *machine) {
 
 func (p *process) serveRead(r *read) {
 	c := p.c
+	if r.saves != nil {
+		p.serveWrite(r.saves)
+	}
 	var clock host.Clock = p.machine
 	if stumbles := c.clients.stumbles; stumbles > 0 && c.chance(stumbles) {
 		clock = stumblingClock{p.machine, c.between(0, 1500*time.Millisecond)}
@@ -43,7 +53,7 @@ func (p *process) serveRead(r *read) {
 
 func (p *process) readWith(r *read, clock host.Clock) {
 	c := p.c
-	request := wire.Read{Shard: r.key.shard, Mode: r.mode, Query: r.key.query.Data}
+	request := wire.Read{Shard: r.key.shard, Mode: r.mode, Query: r.encoded().Data}
 	newestEpoch := c.audit.newestEpoch[r.key.shard]
 	reply, next := p.host.Gate().Read(nil, request, r.ticket, clock)
 	switch {
@@ -54,7 +64,7 @@ func (p *process) readWith(r *read, clock host.Clock) {
 			c.logf("%v reads %s in mode %v: %v, role %v, epoch %d, position %d", p, r.key.name, r.mode, reply.Status, reply.Role, reply.Epoch, reply.Position)
 		}
 		if reply.Status == wire.OK {
-			c.ledger.shown(r, newestEpoch)
+			c.ledger.shown(p, r, newestEpoch)
 		}
 	default:
 		if next == host.AskQuorum {

@@ -32,12 +32,18 @@ func (p *process) serveWrite(w *write) {
 	if v := p.view(w.key.shard); v == nil || v.Writes != host.Accepted {
 		return
 	}
-	var first waiter = &attempt{write: w, newestEpoch: p.c.audit.newestEpoch[w.key.shard]}
+	a := &attempt{write: w, newestEpoch: p.c.audit.newestEpoch[w.key.shard]}
+	var first waiter = a
 	for command := range codec.Commands(w.entry) {
 		if !p.gather(w.key.shard, command, w.awaited, first) {
 			break
 		}
-		first = nil
+		first, a.heldBy = nil, p
+	}
+	if a.heldBy != nil {
+		for _, e := range w.events {
+			p.inHand[e]++
+		}
 	}
 	p.step(func() {})
 }

@@ -67,6 +67,28 @@ var guards = []guard{
 	{"a quorum read waits for its own fsync", simulator, "replica/quorum.go",
 		" || c.stored < q.level", ""},
 
+	// Checks that save after.
+	{"a check counts other callers' pending updates", simulator, "flow/gather.go",
+		"g.witness.Taken(w.Shard, g.open[w.Shard].number, w.Command)", ""},
+	{"an update is pending until its own entry is applied", simulator, "host/pending.go",
+		"if u.entry != entry {", "if u.entry == 0 {"},
+	{"a check's event is counted on though it wasn't taken", simulator, "host/pending.go",
+		"own.forgetAt = now + flow.UntakenFor", "own.forgetAt = now"},
+	{"a check's event is counted on though its write failed", simulator, "host/pending.go",
+		"return applied", "return true"},
+	{"only a write counts as taken", simulator, "host/pending.go",
+		"\tp.untaken++\n\treturn false", "\tp.untaken++\n\treturn true"},
+	{"a pending update that is applied counts once", simulator, "engine/overlay.go",
+		"st.recognise(u, st.timeliness(u, now, stampDoubt))", "st.timeliness(u, now, stampDoubt)"},
+	{"a pending update that is repeated counts once", simulator, "engine/overlay.go",
+		"outcome == codec.Saved && !repeats", "outcome == codec.Saved"},
+	{"a late pending update is left out", simulator, "engine/overlay.go",
+		"st.timeliness(u, now, stampDoubt)", "codec.Saved"},
+	{"an overlay is judged anew when its shard changes", simulator, "engine/overlay.go",
+		" || o.changes != s.changes", ""},
+	{"no copy stands in for a read that needs the primary", simulator, "host/gate.go",
+		" && r.Mode != wire.PrimaryOnly", ""},
+
 	// Disks that go back.
 	{"the disk mark", simulator, "store/judge.go",
 		"case last.Log != found.ID || uint64(found.End) < last.Synced&^setAside:", "case false:"},

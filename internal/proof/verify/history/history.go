@@ -117,9 +117,11 @@ type Call struct {
 	Purpose Purpose `json:"purpose,omitempty"`
 	Via     string  `json:"via"` // "go" or "http"
 	// Only names the node that was told to answer from its own copies alone.
-	Only      string  `json:"only,omitempty"`
-	Named     bool    `json:"named,omitempty"` // its questions were those of a named check
-	Secondary bool    `json:"secondary,omitempty"`
+	Only      string `json:"only,omitempty"`
+	Named     bool   `json:"named,omitempty"` // its questions were those of a named check
+	Secondary bool   `json:"secondary,omitempty"`
+	// SaveAfter marks a check that didn't wait for its event. If the event's result came later, that is a call of its own.
+	SaveAfter bool    `json:"save_after,omitempty"`
 	Start     Instant `json:"start"`
 	End       Instant `json:"end"`
 	Writes    []Write `json:"writes,omitempty"`
@@ -149,6 +151,7 @@ const (
 	Duplicate Status = "duplicate"
 	Rejected  Status = "rejected"
 	Unknown   Status = "unknown"
+	Pending   Status = "pending"
 )
 
 // Write is one try at saving an event.
@@ -162,6 +165,9 @@ type Write struct {
 
 // Acknowledged reports whether the write is durable for all its entities.
 func (w *Write) Acknowledged() bool { return w.Status == Saved || w.Status == Duplicate }
+
+// Open reports whether the write may yet be saved, or may have been.
+func (w *Write) Open() bool { return w.Status == Unknown || w.Status == Pending }
 
 // Question asks one object of one entity.
 type Question struct {

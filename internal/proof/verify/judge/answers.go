@@ -24,14 +24,15 @@ func (j *judge) judgeAnswers(l *ledger) {
 		spec, readings := specOf(l.entity, name), byObject[name]
 		j.judgeBounds(l, spec, readings)
 		if spec.Kind == workload.Sequence {
-			j.judgeTies(l, readings)
+			j.judgeTies(l, withoutProvisional(readings))
 			continue
 		}
 		totals := l.wholeTotals(readings)
 		j.judgeShown(totals)
-		j.judgePositions(totals)
+		j.judgePositions(withoutProvisional(totals))
 		if name == "attempts" {
-			j.judgeRacingChecks(l, spec, totals)
+			j.judgeRacingChecks(l, spec, withoutProvisional(totals))
+			j.judgeRacingAfter(l, spec, totals)
 		}
 	}
 }
@@ -58,7 +59,7 @@ func (j *judge) judgeAudited(l *ledger) {
 
 // judgeBounds replays an object's updates and readings to the oracle, once for each bound.
 func (j *judge) judgeBounds(l *ledger, spec *workload.Object, readings []reading) {
-	for r, object := range l.replay(oracle.Acknowledged, spec, readings) {
+	for r, object := range l.replay(oracle.Acknowledged, acknowledgedAt, spec, readings) {
 		var own *workload.Event
 		if u := l.ownUpdate(r); u != nil && u.acked >= r.owed() {
 			own = u.restated
@@ -66,11 +67,19 @@ func (j *judge) judgeBounds(l *ledger, spec *workload.Object, readings []reading
 		q := j.restate(r, spec)
 		j.expectNil(r.shortfall(), r, object.AtLeast(q.Question, own, q.answer))
 	}
-	for r, object := range l.replay(oracle.Sent, spec, readings) {
-		q := j.restate(r, spec)
-		j.expectNil(Once, r, object.AtMost(q.Question, q.widest))
+	atMost := func(added func(*update) history.Instant, readings []reading) {
+		for r, object := range l.replay(oracle.Sent, added, spec, readings) {
+			q := j.restate(r, spec)
+			j.expectNil(Once, r, object.AtMost(q.Question, q.widest))
+		}
 	}
+	atMost(sentAt, withoutProvisional(readings))
+	atMost(offeredAt, slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return !r.provisional() }))
 }
+
+func acknowledgedAt(u *update) history.Instant { return u.acked }
+func sentAt(u *update) history.Instant         { return u.sent }
+func offeredAt(u *update) history.Instant      { return u.offered }
 
 func (j *judge) expectNil(p Promise, r reading, err error) {
 	j.expect(p, err == nil, func() string { return fmt.Sprintf("%s: %v", j.describe(r), err) })
@@ -78,10 +87,10 @@ func (j *judge) expectNil(p Promise, r reading, err error) {
 
 // replay yields each reading with the object as one bound stood for it: what had been
 // acknowledged when its writes fell due, or what had been sent when its answer came.
-func (l *ledger) replay(bound oracle.Bound, spec *workload.Object, readings []reading) iter.Seq2[reading, *oracle.Object] {
-	added, cut := func(u *update) history.Instant { return u.acked }, reading.owed
+func (l *ledger) replay(bound oracle.Bound, added func(*update) history.Instant, spec *workload.Object, readings []reading) iter.Seq2[reading, *oracle.Object] {
+	cut := reading.owed
 	if bound == oracle.Sent {
-		added, cut = func(u *update) history.Instant { return u.sent }, func(r reading) history.Instant { return r.call.End }
+		cut = func(r reading) history.Instant { return r.call.End }
 	}
 	return func(yield func(reading, *oracle.Object) bool) {
 		updates := slices.SortedFunc(slices.Values(l.updates), func(a, b *update) int { return cmp.Compare(added(a), added(b)) })
@@ -97,7 +106,7 @@ func (l *ledger) replay(bound oracle.Bound, spec *workload.Object, readings []re
 	}
 }
 
-// ownUpdate returns the update that the reading's call saved first, or nil.
+// ownUpdate returns the update that the reading's call brought, or nil.
 func (l *ledger) ownUpdate(r reading) *update {
 	if len(r.call.Writes) != 1 {
 		return nil
@@ -116,7 +125,7 @@ func (l *ledger) ownUpdate(r reading) *update {
 func (l *ledger) wholeTotals(readings []reading) []reading {
 	oldest := int64(math.MaxInt64)
 	for _, u := range l.updates {
-		if u.sent != never {
+		if u.offered != never || u.sent != never {
 			oldest = min(oldest, u.TimeMs)
 		}
 	}
@@ -132,6 +141,9 @@ func (j *judge) judgeShown(totals []reading) {
 	for _, r := range byStart {
 		for ; len(byEnd) > 0 && byEnd[0].call.End < r.call.Start; byEnd = byEnd[1:] {
 			earlier := &byEnd[0]
+			if earlier.provisional() {
+				continue
+			}
 			if highest == nil || earlier.Value > highest.Value {
 				highest = earlier
 			}

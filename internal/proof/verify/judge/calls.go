@@ -34,6 +34,9 @@ func (j *judge) judgeCalls() {
 			if r.labelled() {
 				j.Seen["answers as "+r.Role]++
 			}
+			if call.SaveAfter {
+				j.Seen["answers to checks that save after"]++
+			}
 			if call.Named {
 				j.Seen["answers to named checks"]++
 			}

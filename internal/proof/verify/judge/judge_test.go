@@ -98,6 +98,12 @@ func newStory() *story {
 	s.call("sequence", history.Call{Reads: []history.Read{actions, member}})
 	s.call("named", history.Call{Named: true, Reads: []history.Read{server{}.answer("card", "c", "attempts", 2)}})
 	s.at("named").Reads[0].FromMs, s.at("named").Reads[0].AtMs = 0, s.WallMs(s.now)
+	s.Events = append(s.Events, history.Event{TimeMs: t0, Card: "burst", Amount: 104}, history.Event{TimeMs: t0, Card: "burst", Amount: 105})
+	for i, name := range []string{"after 1", "after 2"} { // neither event is ever saved
+		seen := successor.answer("card", "burst", "attempts", int64(i+1))
+		s.call(name, history.Call{SaveAfter: true, Writes: wrote(9+i, history.Pending, ""), Reads: []history.Read{seen}})
+	}
+	s.call("read after both", history.Call{Reads: []history.Read{successor.answer("card", "burst", "attempts", 0)}})
 	s.now += 20 * time.Second
 	s.call("audit", history.Call{Purpose: history.Audit, Reads: append(successor.traced(3, 7),
 		successor.answer("card", "c", "attempts", 2), successor.answer("card", "c", "merchants", 1), actions,
@@ -162,6 +168,9 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"racing checks see the same count", func(s *story) {
 			s.at("race 2").Start, s.at("race 2").Reads[0].Value = s.at("race 1").Start, 1
 		}, Fresh, "2 checks each saved"},
+		{"check that saves after lacks its own event", func(s *story) { s.at("after 1").Reads[0].Value = 0 }, Fresh, "is short"},
+		{"checks that save after miss each other", func(s *story) { s.at("after 2").Reads[0].Value = 1 }, Fresh, "raced it"},
+		{"check that saves after counts its event twice", func(s *story) { s.at("after 1").Reads[0].Value = 2 }, Once, "too high"},
 		{"secondary over 2 s behind", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 2001 }, Fresh, "behind"},
 		{"secondary staler than it says", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 900 }, Fresh, "is short"},
 		{"secondary answers a primary read", func(s *story) { s.at("later read").Reads[0].Role = history.RoleSecondary }, Fresh, "from a primary"},

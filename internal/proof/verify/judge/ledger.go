@@ -22,6 +22,7 @@ type update struct {
 	restated *workload.Event
 	index    int
 	sent     history.Instant // when the first try left; never, if it was refused for good
+	offered  history.Instant // as sent, but never only if it was plainly out of time
 	acked    history.Instant // when the first acknowledgement arrived, or never
 }
 
@@ -42,10 +43,10 @@ func (r reading) owed() history.Instant {
 // labelled reports whether the answer says who gave it, and from when.
 func (r reading) labelled() bool { return r.AtMs == 0 }
 
-// saves reports whether the reading's own call saved the update, which the
+// saves reports whether the reading's own call brought the update, which the
 // answer must then include.
 func (r reading) saves(u *update) bool {
-	return len(r.call.Writes) == 1 && r.call.Writes[0].Event == u.index && r.call.Writes[0].Acknowledged()
+	return len(r.call.Writes) == 1 && r.call.Writes[0].Event == u.index && (r.call.Writes[0].Acknowledged() || r.provisional())
 }
 
 // shortfall is the promise that a reading breaks if it lacks a write.

@@ -48,6 +48,7 @@ func (j *judge) judgeTraced(l *ledger) {
 		}
 	}
 
+	sets = withoutProvisional(sets)
 	// A write is never undone, so all sets that any copy shows form one chain.
 	slices.SortFunc(sets, func(a, b reading) int { return int(a.Value - b.Value) })
 	for i := 1; i < len(sets); i++ {
@@ -68,6 +69,7 @@ func (j *judge) judgeMembers(l *ledger, r reading) {
 	for _, u := range l.updates {
 		held := r.Value&u.Amount != 0
 		switch {
+		case u.sent == never && r.provisional() && u.offered != never:
 		case u.sent == never:
 			j.expect(Late, !held, func() string {
 				return fmt.Sprintf("%s counts event %d, which was rejected", j.describe(r), u.index)

@@ -60,7 +60,7 @@ func (j *judge) describeTry(t try) string {
 // judgeRetry checks a try that left after its event had been acknowledged.
 func (j *judge) judgeRetry(t try) {
 	switch {
-	case t.Status == history.Unknown:
+	case t.Open():
 	case t.Variant == history.OtherAmount:
 		j.expect(Once, t.Status == history.Rejected && t.Code == "id_conflict", func() string {
 			return j.describeTry(t) + ", though its ID was already saved with another amount"
@@ -80,7 +80,7 @@ func (j *judge) judgeCredit(tries []try) {
 			continue
 		}
 		credited := slices.ContainsFunc(tries, func(other try) bool {
-			return other.call.Start <= t.call.End && (other.Status == history.Saved || other.Status == history.Unknown || len(other.SavedFor) > 0)
+			return other.call.Start <= t.call.End && (other.Status == history.Saved || other.Open() || len(other.SavedFor) > 0)
 		})
 		j.expect(Once, credited, func() string { return j.describeTry(t) + ", though no try before it was saved or unknown" })
 	}
@@ -112,7 +112,7 @@ func (j *judge) judgeLateness(e *history.Event, tries []try) {
 		youngest, oldest := age(first)-clockTolerance, age(t.call.End)+clockTolerance
 		var allowed bool
 		switch {
-		case t.Status == history.Unknown:
+		case t.Open():
 			continue
 		case t.Acknowledged():
 			allowed = youngest <= lateLimit && oldest >= -earlyLimit
@@ -142,7 +142,7 @@ func (j *judge) enter(index int, tries []try) {
 		if key == "" {
 			continue
 		}
-		u := &update{Event: e, restated: restated, index: index, sent: never, acked: never}
+		u := &update{Event: e, restated: restated, index: index, sent: never, offered: never, acked: never}
 		var refusal *try
 		for i, t := range tries {
 			u.sent = min(u.sent, t.call.Start)
@@ -151,6 +151,9 @@ func (j *judge) enter(index int, tries []try) {
 			} else if t.Status == history.Rejected {
 				refusal = &tries[i]
 			}
+		}
+		if refusal == nil || j.perhapsOnTime(u) {
+			u.offered = u.sent
 		}
 		if refusal != nil {
 			j.expect(Late, u.acked == never, func() string {

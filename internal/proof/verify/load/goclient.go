@@ -40,6 +40,12 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		if r.secondary {
 			check.Read = lately.ReadSecondary
 		}
+		if r.saveAfter {
+			check.Save, check.OnResult = lately.SaveAfter, l.awaitResult(call)
+		}
+		if r.anyFresh {
+			check.Read = lately.ReadAnyFresh
+		}
 		var reply lately.CheckResult
 		reply, err = l.client.Check(ctx, check)
 		if answers = reply.Answers; reply.Result != nil {
@@ -57,14 +63,14 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		if result.ID != events[i].ID {
 			call.Malformed = "results are out of order"
 		}
-		w.Status, w.SavedFor = history.Status(result.Status.String()), result.SavedFor
-		if result.Err != nil {
-			w.Code = string(result.Err.Code)
+		noteResult(w, result)
+		if r.saveAfter && result.MayCount {
+			w.Status = history.Unknown // it was rejected before all its entities had decided
 		}
 	}
 	var failure *lately.Error
 	switch {
-	case !allAcknowledged(call.Writes):
+	case !allAcknowledged(call.Writes) && (!r.saveAfter || results[0].Status == lately.Rejected):
 		if err == nil {
 			call.Malformed = "no error, though an event is not saved"
 		}
@@ -76,6 +82,27 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		for i := range answers {
 			call.Reads = append(call.Reads, goRead(r.questions[i], &answers[i]))
 		}
+	}
+}
+
+func noteResult(w *history.Write, result lately.Result) {
+	w.Status, w.SavedFor = history.Status(result.Status.String()), result.SavedFor
+	if result.Err != nil {
+		w.Code = string(result.Err.Code)
+	}
+}
+
+// awaitResult returns the callback that records the final result of a check's event, as a call that began with the check.
+func (l *Load) awaitResult(check *history.Call) func(lately.Result) {
+	call := history.Call{Via: check.Via, Only: check.Only, Start: check.Start, Writes: slices.Clone(check.Writes)}
+	l.running.Add(1)
+	return func(result lately.Result) {
+		defer l.running.Done()
+		call.End = l.Now()
+		noteResult(&call.Writes[0], result)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.calls = append(l.calls, call)
 	}
 }
 

@@ -44,6 +44,7 @@ type (
 		Status   history.Status
 		Error    httpError
 		SavedFor []string `json:"saved_for"`
+		MayCount bool     `json:"may_count"`
 	}
 	httpItem struct {
 		Time   time.Time
@@ -119,6 +120,12 @@ func encodeRequest(r *request) (path string, body httpRequest) {
 	if r.secondary {
 		body.Read = "secondary"
 	}
+	if r.saveAfter {
+		body.Save = "after"
+	}
+	if r.anyFresh {
+		body.Read = "any_fresh"
+	}
 	if r.named != nil {
 		if body.Event == nil {
 			body.Event, body.Save = httpEvent(r.named), "no"
@@ -176,23 +183,28 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 		w.Status, w.Code, w.SavedFor = result.Status, result.Error.Code, result.SavedFor
 		if w.Status == history.Unknown {
 			want = http.StatusServiceUnavailable
-		} else if !w.Acknowledged() && want == http.StatusOK {
+		} else if w.Status == history.Rejected && want == http.StatusOK {
 			want = http.StatusUnprocessableEntity
 		}
+		if r.saveAfter && result.MayCount {
+			w.Status = history.Unknown // it was rejected before all its entities had decided
+		}
 	}
+	// A check that saves after has answers beside an event that is unknown.
+	answered := status == http.StatusOK || r.saveAfter && status == http.StatusServiceUnavailable && len(reply.Answers)+len(reply.Values) > 0
 	switch {
 	case want == http.StatusOK && status != want && len(r.questions) > 0 && reply.Error.Code != "":
 		call.Failure = reply.Error.Code // the event is saved, but the questions failed
 		return nil
 	case status != want:
 		return fmt.Errorf("the results call for status %d", want)
-	case status != http.StatusOK && len(reply.Answers)+len(reply.Values) > 0:
+	case !answered && len(reply.Answers)+len(reply.Values) > 0:
 		return errors.New("answers in a failed check")
-	case status == http.StatusOK && r.named != nil:
+	case answered && r.named != nil:
 		var err error
 		call.Reads, err = reply.reads(r.questions)
 		return err
-	case status == http.StatusOK && len(reply.Answers) != len(r.questions):
+	case answered && len(reply.Answers) != len(r.questions):
 		return fmt.Errorf("%d answers for %d questions", len(reply.Answers), len(r.questions))
 	}
 	for i, a := range reply.Answers {

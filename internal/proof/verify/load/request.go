@@ -17,6 +17,8 @@ type request struct {
 	http      bool
 	only      bool // the node must not forward
 	secondary bool
+	saveAfter bool
+	anyFresh  bool // with saveAfter, other copies may answer for a slow primary
 	timeout   time.Duration
 	writes    []history.Write
 	events    []event // what writes stand for
@@ -59,7 +61,7 @@ func (l *Load) send(r *request) history.Call {
 	if r.named != nil && len(r.events) > 0 {
 		r.named = &r.events[0]
 	}
-	call := history.Call{Purpose: r.purpose, Via: r.via(), Secondary: r.secondary, Named: r.named != nil, Writes: slices.Clone(r.writes)}
+	call := history.Call{Purpose: r.purpose, Via: r.via(), Secondary: r.secondary, SaveAfter: r.saveAfter, Named: r.named != nil, Writes: slices.Clone(r.writes)}
 	if r.only {
 		call.Only = r.node.Name
 	}

@@ -79,11 +79,35 @@ func (l *Load) draw(nodes []Node) {
 	case n < 42:
 		r.writes = []history.Write{l.newWrite(traced, r.only)}
 		l.ask(r, l.events[r.writes[0].Event])
+	case n < 48:
+		r.writes = []history.Write{l.newWrite(traced, r.only)}
+		l.askAndSaveAfter(r)
+		if n == 42 && !traced {
+			l.race(nodes, l.events[r.writes[0].Event].Card)
+		}
 	default:
 		r.secondary = n >= 80
 		l.ask(r, subject)
 	}
 	l.launch(r)
+}
+
+func (l *Load) askAndSaveAfter(r *request) {
+	r.saveAfter, r.anyFresh = true, l.rand.IntN(3) == 0
+	l.ask(r, l.events[r.writes[0].Event])
+}
+
+// race starts a burst of checks that bring payments with one card, each on a route of its own.
+func (l *Load) race(nodes []Node, card string) {
+	const burst = 4
+	for range burst {
+		r, e := l.route(nodes), l.population.payment()
+		if e.Card = card; l.inFlight[r.lane()] < maxInFlight {
+			r.writes = []history.Write{l.addEvent(e, 0)}
+			l.askAndSaveAfter(r)
+			l.launch(r)
+		}
+	}
 }
 
 // ask gives a request its questions about an event's entities. A third of those about a whole payment go by name.

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// stillCountedFor is how long a node must go on counting the event of a check that it has answered, with room for a fast clock.
+const stillCountedFor = flow.UntakenFor * 4 / 5
+
+// newCheck returns a check that saves a new event after it has answered.
+func (l *clients) newCheck(shard shardID, mode wire.Mode, age time.Duration) *read {
+	w := l.newWrite(shard, 1, age)
+	e := w.events[0]
+	plan := l.c.ledger.plan(w.key.name)
+	l.c.codec.SaveAfter(plan, []codec.Update{{Data: l.encode(e.String(), e.timeMs, api.String("key", w.key.name), api.Int("amount", int64(e.bit)))}})
+	return &read{key: w.key, mode: mode, saves: w, query: &plan.Queries[0]}
+}
+
+// sendBurst sends a few checks that race. Each event is tried again later, as its client would.
+func (l *clients) sendBurst(shard shardID, age time.Duration) {
+	c := l.c
+	mode := pick(c.rand, wire.PrimaryOnly, wire.PrimaryOnly, wire.Quorum)
+	to := l.guess(shard, mode == wire.PrimaryOnly)
+	for range 1 + c.rand.IntN(3) {
+		r := l.newCheck(shard, mode, age)
+		r.send(c, to)
+		c.after(writeTimeout, func() {
+			if r.saves.outcomes == nil {
+				r.saves.keepTrying(1 + c.rand.IntN(6))
+			}
+		})
+	}
+}
+
+// shownPending judges what an answer makes of the events that aren't committed. They owe nothing to later reads.
+func (l *ledger) shownPending(p *process, r *read, complete bool) {
+	c, own := l.c, r.saves.events[0]
+	c.stats["checks that save after"]++
+	for _, e := range r.key.events {
+		age := time.Duration(l.nowMs()-e.timeMs) * time.Millisecond
+		checkedAt, checked := p.checked[e]
+		switch shown := r.shown&e.bit != 0; {
+		case shown && e.lateFromTheStart && l.shiftMs == 0:
+			c.fail("late", "%v was counted, though it was late from the start", e)
+		case shown && e.logged == 0:
+			c.stats["events counted before they were logged"]++
+		case shown, !complete, age > lateness-5*time.Second:
+		case e == own:
+			c.fail("fresh", "a check lacks its own event %v", e)
+		case p.inHand[e] > 0:
+			c.fail("fresh", "a check lacks %v, which its node has taken", e)
+		case checked && c.now-checkedAt < stillCountedFor:
+			c.fail("fresh", "a check lacks %v, which its node counted at %v", e, checkedAt)
+		}
+	}
+	if taken := r.query.Verdict.Taken(); taken && own.logged == 0 && p.inHand[own] == 0 {
+		c.fail("durable", "%v was called taken, though its node has no such write", own)
+	}
+	if outcome := r.query.Verdict.Outcome(); !outcome.OK() && l.nowMs()-own.timeMs < lateness.Milliseconds()-clockErrorMs {
+		c.fail("late", "%v was foreseen to be %v", own, outcome)
+	}
+	p.checked[own] = c.now
+}

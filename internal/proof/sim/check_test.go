@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"math/bits"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+var withRounds = threeNodes.with(func(s *shape) { s.round = 12 * time.Millisecond })
+
+// race sends checks that save after to one node, a millisecond apart, and returns how many events each saw.
+func (s *story) race(m *machine, mode wire.Mode, checks int) (seen []int) {
+	var reads []*read
+	for range checks {
+		r := s.clients.newCheck(0, mode, 0)
+		r.send(s.cluster, m)
+		reads = append(reads, r)
+		s.run(time.Millisecond)
+	}
+	s.run(100 * time.Millisecond)
+	for _, r := range reads {
+		if r.answered() {
+			seen = append(seen, bits.OnesCount64(r.shown))
+		}
+	}
+	return seen
+}
+
+func (s *story) expectAtMostWithin(limit int, seen []int) {
+	within := 0
+	for _, n := range seen {
+		if n <= limit {
+			within++
+		}
+	}
+	s.expect(len(seen) > limit && within <= limit, "with a limit of %d, the checks saw %v", limit, seen)
+}
+
+func TestRacingChecksSeeEachOtherWhileNothingCommits(t *testing.T) {
+	tell(t, withRounds, func(s *story) {
+		s.intercept(1, 0, replica.Append)
+		other := s.offer(s.n1)
+		s.expectAtMostWithin(10, s.race(s.n1, wire.PrimaryOnly, 50))
+		plain := s.ask(s.n1, wire.Primary)
+		s.expect(plain.answered() && plain.shown < other.events[0].bit, "a plain check showed %b", plain.shown)
+	})
+}
+
+func TestRacingChecksCountEachEventOnceWhileTheyCommit(t *testing.T) {
+	tell(t, withRounds, func(s *story) { s.expectAtMostWithin(10, s.race(s.n1, wire.PrimaryOnly, 50)) })
+}
+
+func TestRacingChecksSeeEachOtherThoughTheirEventsAreRefused(t *testing.T) {
+	tell(t, withRounds, func(s *story) {
+		for _, m := range s.machines {
+			m.setFull(true)
+		}
+		s.until("a refusal", func() bool { s.offer(s.primary(0)); return s.primary(0).view(0).Writes.Lasting() })
+		s.expectAtMostWithin(5, s.race(s.primary(0), wire.PrimaryOnly, 20))
+	})
+}
+
+func TestRacingChecksSeeEachOtherOnACopyThatStandsIn(t *testing.T) {
+	tell(t, withRounds, func(s *story) {
+		s.n1.kill()
+		s.expectAtMostWithin(10, s.race(s.n2, wire.Quorum, 50))
+	})
+}
+
+// The primary gives its epoch up, and the writes with it. As a secondary it still counts their checks' events.
+func TestEventsOfChecksOutlastTheirAbandonedWrites(t *testing.T) {
+	tell(t, withRounds, func(s *story) {
+		lost := s.intercept(1, 0, replica.Append)
+		s.race(s.n1, wire.PrimaryOnly, 5)
+		s.until("the end of the epoch", func() bool { return !s.leads(s.n1) })
+		s.until("an election", func() bool { return s.leads(s.n2) || s.leads(s.n3) || s.leads(s.n1) })
+		lost.lift()
+		s.until("an answer", func() bool {
+			return len(s.race(s.n1, wire.Quorum, 1)) > 0 || len(s.race(s.primary(0), wire.Quorum, 1)) > 0
+		})
+	})
+}
+
+func TestOnlyAPrimaryAnswersACheckThatAsksForOne(t *testing.T) {
+	tell(t, threeNodes.with(func(s *shape) { s.syncTime = 30 * time.Millisecond }), func(s *story) {
+		s.planner.want(0, 2, 1, 3)
+		for end := s.now + 3*time.Second; s.now < end; s.run(time.Millisecond) {
+			s.ask(s.n1, wire.PrimaryOnly)
+			s.ask(s.n2, wire.PrimaryOnly)
+		}
+		s.expect(s.leads(s.n2), "there was no handover")
+	})
+}
