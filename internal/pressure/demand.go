@@ -20,16 +20,16 @@ type Class struct {
 
 const (
 	halfLife = time.Second
-	// A class floods if it would use up the reserve within floodHorizon, and asks for at least 1/rivalShare
+	// A class floods if it would use up the reserve within floodHorizon, and asks for at least 1/floodRatio
 	// of what the largest class does. One bot often floods several: a new card and a new device with each payment.
 	floodHorizon = time.Hour
-	rivalShare   = 4
+	floodRatio   = 4
 )
 
 // Demand counts the bytes that each class has lately asked a node to take. Refused updates count
 // too, or a refusal would end its own cause. It is not safe for concurrent use.
 type Demand struct {
-	floodBytes          int64 // in a halfLife
+	floodBytes          int64 // the demand in one halfLife that would use up the reserve within floodHorizon
 	bytes               map[Class]int64
 	largest, largestNew int64
 	halvedAt            time.Duration
@@ -73,7 +73,7 @@ func (d *Demand) Refuses(level Level, class Class) bool {
 	case None:
 		return false
 	case Moderate:
-		// Known entities' traffic is no rival here: it is large, and adds little.
+		// New entities are compared only with each other, since known ones bring much traffic and little growth.
 		return class.Kind == New && d.floods(class, d.largestNew)
 	case Severe:
 		return class.Kind == New || d.floods(class, d.largest)
@@ -83,5 +83,5 @@ func (d *Demand) Refuses(level Level, class Class) bool {
 }
 
 func (d *Demand) floods(class Class, largest int64) bool {
-	return d.bytes[class] > d.floodBytes && d.bytes[class]*rivalShare >= largest
+	return d.bytes[class] > d.floodBytes && d.bytes[class]*floodRatio >= largest
 }

@@ -21,17 +21,17 @@ const (
 )
 
 const (
-	// The reserve is 1/reserveShare of the budget. A small budget keeps leastReserve, if that is at most a quarter of it,
+	// The reserve is 1/reserveShare of the budget. A small budget keeps minReserve, if that is at most a quarter of it,
 	// because a flood takes about half of that much before the primaries have heard of it.
 	reserveShare = 8
-	leastReserve = 32 << 20
+	minReserve   = 32 << 20
 
 	// PackingGain is more than the sweep wins back by packing the slabs that were last in use. It is not a share of
 	// the budget, since writes wait until that much has expired.
 	PackingGain = 8 << 20
 )
 
-func reserveOf(budget int64) int64 { return max(budget/reserveShare, min(leastReserve, budget/4)) }
+func reserveOf(budget int64) int64 { return max(budget/reserveShare, min(minReserve, budget/4)) }
 
 // Next returns the level of a node that was at l. A level is left only once there is real
 // room, or else it would come and go with every slab that the sweep frees.

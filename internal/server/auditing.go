@@ -13,7 +13,7 @@ import (
 // Whatever needs the admin right is logged by one of the two functions here, so a new call or command needs no code
 // of its own to be audited.
 
-// commandAuditor gives the function that logs the commands of a client's stream. The node has taken each for its log,
+// commandAuditor gives the function that logs the commands of a client's connection. The node has taken each for its log,
 // and doesn't know yet whether it will commit.
 func (s *server) commandAuditor(r *http.Request) func(command []byte) {
 	act := s.actBy(r)
@@ -33,7 +33,7 @@ func (s *server) audited(serve http.HandlerFunc) http.HandlerFunc {
 		act.What, act.Outcome = r.Pattern, "broke off"
 		defer func() {
 			if act.Token == "" { // the call itself may have made the node look a new token up
-				act.Token = s.gate.callerName(r)
+				act.Token = s.auth.callerName(r)
 			}
 			if act.Token != "" {
 				s.audit.Record(act)
@@ -46,7 +46,7 @@ func (s *server) audited(serve http.HandlerFunc) http.HandlerFunc {
 
 func (s *server) actBy(r *http.Request) audit.Act {
 	from, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return audit.Act{Token: s.gate.callerName(r), From: from}
+	return audit.Act{Token: s.auth.callerName(r), From: from}
 }
 
 type auditKey struct{}

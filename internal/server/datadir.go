@@ -56,7 +56,7 @@ func openDataDir(path string) (*dataDir, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := whileTaken(unix.EWOULDBLOCK, func() error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
+	if err := retryWhileInUse(unix.EWOULDBLOCK, func() error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
 		_ = lock.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			return nil, fmt.Errorf("another node is running on %s", path)
@@ -162,9 +162,11 @@ func decodeIdentity(data []byte) (*identity, error) {
 		return nil, disk.ErrDamaged
 	}
 	body, sum := data[disk.PreambleBytes:len(data)-sumBytes], data[len(data)-sumBytes:]
+	if disk.Checksum(0, body) != binary.LittleEndian.Uint32(sum) {
+		return nil, disk.ErrDamaged
+	}
 	var saved identity
-	if disk.Checksum(0, body) != binary.LittleEndian.Uint32(sum) ||
-		json.Unmarshal(body, &saved) != nil || saved.Map == nil || saved.Map.Validate() != nil {
+	if json.Unmarshal(body, &saved) != nil || saved.Map == nil || saved.Map.Validate() != nil {
 		return nil, disk.ErrDamaged
 	}
 	return &saved, nil

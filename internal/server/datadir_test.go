@@ -64,8 +64,8 @@ func TestOnlyOtherNodesGroupsGoUnsaved(t *testing.T) {
 		next := old.Clone()
 		next.Version++
 		change(next)
-		if concerns(1, old, next) == (name == "others") {
-			t.Errorf("%s: saved is %v", name, concerns(1, old, next))
+		if affectsNode(1, old, next) == (name == "others") {
+			t.Errorf("%s: saved is %v", name, affectsNode(1, old, next))
 		}
 	}
 }

@@ -17,9 +17,9 @@ import (
 
 // rulesFence keeps log entries from releases that don't know their rules.
 //
-// A node requires some version of the rules. Its directory says so, and older releases refuse to open it. A stream
+// A node requires some version of the rules. Its directory says so, and older releases refuse to open it. A connection
 // joins only two nodes that require the same: in the handshake the one that is behind raises its fence, if it can,
-// and that ends its other streams. A node raises its fence before it proposes anything under later rules. So such an
+// and that ends its other connections. A node raises its fence before it proposes anything under later rules. So such an
 // entry only ever reaches nodes, and disks, that are closed to older releases.
 type rulesFence struct {
 	dir *dataDir
@@ -27,12 +27,12 @@ type rulesFence struct {
 
 	rules atomic.Uint32 // changes under mu
 	mu    sync.Mutex
-	// streams are those that the next raise will end.
-	streams map[net.Conn]struct{}
+	// connections are those that the next raise will end.
+	connections map[net.Conn]struct{}
 }
 
 func newRulesFence(dir *dataDir, log *slog.Logger) *rulesFence {
-	f := &rulesFence{dir: dir, log: log, streams: map[net.Conn]struct{}{}}
+	f := &rulesFence{dir: dir, log: log, connections: map[net.Conn]struct{}{}}
 	f.rules.Store(uint32(dir.rules))
 	return f
 }
@@ -53,17 +53,17 @@ func (f *rulesFence) raise(rules codec.Rules) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if rules > f.required() {
-		for conn := range f.streams {
+		for conn := range f.connections {
 			_ = conn.Close() // its ends dial again
 		}
-		clear(f.streams)
+		clear(f.connections)
 		f.rules.Store(uint32(rules))
 		f.log.Info("switching to new rules; older releases can no longer run this node", "rules", rules)
 	}
 	return nil
 }
 
-// dial opens a stream to a peer.
+// dial opens a connection to a peer.
 func (f *rulesFence) dial(ctx context.Context, dialer *wire.Dialer, addr string, to shardmap.NodeID, purpose wire.Purpose) (net.Conn, error) {
 	conn, theirs, err := dialer.DialRequiring(ctx, addr, to, purpose, f.required())
 	if err != nil {
@@ -72,7 +72,7 @@ func (f *rulesFence) dial(ctx context.Context, dialer *wire.Dialer, addr string,
 	return f.admit(conn, theirs)
 }
 
-// accept serves a stream from a peer that knows the rules which this node requires.
+// accept serves a connection from a peer that knows the rules which this node requires.
 func (f *rulesFence) accept(w http.ResponseWriter, hello wire.Hello, serve func(net.Conn)) error {
 	if err := f.raise(hello.Rules); err != nil {
 		return err
@@ -88,7 +88,7 @@ func (f *rulesFence) accept(w http.ResponseWriter, hello wire.Hello, serve func(
 	return nil // the connection has left HTTP, and can carry no error
 }
 
-// admit takes a new stream whose other end requires these rules, or closes it.
+// admit takes a new connection whose other end requires these rules, or closes it.
 func (f *rulesFence) admit(conn net.Conn, rules codec.Rules) (net.Conn, error) {
 	err := f.raise(rules)
 	f.mu.Lock()
@@ -103,29 +103,29 @@ func (f *rulesFence) admit(conn net.Conn, rules codec.Rules) (net.Conn, error) {
 	case rules == codec.NewestRules:
 		return conn, nil
 	}
-	s := &fencedStream{conn, f}
-	f.streams[s.NetConn()] = struct{}{}
+	s := &fencedConn{conn, f}
+	f.connections[s.NetConn()] = struct{}{}
 	return s, nil
 }
 
-// fencedStream is a stream that the fence knows of until it is closed.
-type fencedStream struct {
+// fencedConn is a connection that the fence knows of until it is closed.
+type fencedConn struct {
 	net.Conn
 	fence *rulesFence
 }
 
 // NetConn gives the socket, whose Close never waits for the peer.
-func (s *fencedStream) NetConn() net.Conn {
+func (s *fencedConn) NetConn() net.Conn {
 	if secure, ok := s.Conn.(*tls.Conn); ok {
 		return secure.NetConn()
 	}
 	return s.Conn
 }
 
-func (s *fencedStream) Close() error {
+func (s *fencedConn) Close() error {
 	err := s.Conn.Close()
 	s.fence.mu.Lock()
 	defer s.fence.mu.Unlock()
-	delete(s.fence.streams, s.NetConn())
+	delete(s.fence.connections, s.NetConn())
 	return err
 }

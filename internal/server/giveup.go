@@ -46,7 +46,7 @@ func (m *member) giveUp(r *http.Request, request admin.GiveUpRequest) (admin.Giv
 		return plan.GiveUpPlan, nil
 	}
 	if err := m.vouchEverywhere(ctx, plan.Vouched, lost); err != nil || plan.Refused != nil {
-		return plan.GiveUpPlan, err // a lost node's disk is the last hope of the refused groups, so it isn't barred
+		return plan.GiveUpPlan, err // the refused groups may yet need a lost node's disk, so the node stays a member
 	}
 	_, err = m.propose(ctx, catalog.Command{GiveUp: lost})
 	return plan.GiveUpPlan, err
@@ -71,7 +71,7 @@ func nodesToGiveUp(current *shardmap.Map, names []string) ([]shardmap.NodeID, er
 }
 
 func (m *member) vouchEverywhere(ctx context.Context, vouched map[shardmap.NodeID][]shardmap.ShardID, lost []shardmap.NodeID) error {
-	ctx, cancel := context.WithTimeout(ctx, proposalPatience)
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(fanOut)

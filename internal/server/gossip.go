@@ -24,10 +24,8 @@ const (
 	pollWhileAlone = time.Second
 	pollOtherwise  = 15 * time.Second
 
-	// peerPatience bounds a call that a node answers from memory.
-	peerPatience = 2 * time.Second
-	// fanOut is how many nodes are called at once.
-	fanOut = 128
+	// peerTimeout bounds a call that a node answers from memory.
+	peerTimeout = 2 * time.Second
 )
 
 // mapRequest asks a peer for the changes to its map, tokens included.
@@ -41,7 +39,7 @@ type mapRequest struct {
 
 // fetchMap gives the newer of known, which may be nil, and the map of a node.
 func (s *server) fetchMap(ctx context.Context, from *admin.Client, known *shardmap.Map, self shardmap.NodeID) (*shardmap.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	request := mapRequest{From: self, Addr: s.self.Addr}
 	if known != nil {
@@ -70,18 +68,6 @@ func (s *server) newestMap(ctx context.Context, known *shardmap.Map, nodes []sha
 	return newest
 }
 
-func eachNode(nodes []shardmap.Node, visit func(int, shardmap.Node)) {
-	var group errgroup.Group
-	group.SetLimit(fanOut)
-	for i, n := range nodes {
-		group.Go(func() error {
-			visit(i, n)
-			return nil
-		})
-	}
-	_ = group.Wait() // no visit fails
-}
-
 func (m *member) peerMap(_ *http.Request, r mapRequest) (*shardmap.Delta, error) {
 	current := m.latest.Load()
 	if r.Cluster != m.cluster && r.Cluster != [16]byte{} {
@@ -91,7 +77,7 @@ func (m *member) peerMap(_ *http.Request, r mapRequest) (*shardmap.Delta, error)
 		m.addresses.note(peer, r.Addr)
 	}
 	if r.Since > current.Version {
-		offer(m.newerAt, r.Addr)
+		trySend(m.newerAt, r.Addr)
 	}
 	return current.Since(r.Since), nil
 }
@@ -111,47 +97,48 @@ func (m *member) clientMap(r *http.Request) (*shardmap.Delta, error) {
 	return delta, nil
 }
 
-// learn takes up a map if it is the newest yet. It doesn't block.
-func (m *member) learn(next *shardmap.Map) {
-	m.learning.Lock()
-	defer m.learning.Unlock()
+// updateMap makes a map the node's latest, unless it has a newer one. It doesn't block.
+func (m *member) updateMap(next *shardmap.Map) {
+	m.updatingMap.Lock()
+	defer m.updatingMap.Unlock()
 	old := m.latest.Load()
 	if next == nil || next.Version <= old.Version {
 		return
 	}
 	if next.TokensChanged != old.TokensChanged || next.Base != old.Base {
-		m.gate.setTokens(next.Tokens)
+		m.auth.setTokens(next.Tokens)
 	}
 	m.latest.Store(next)
-	offer(m.unsaved, struct{}{})
+	trySend(m.unsaved, struct{}{})
 }
 
-// catchUp learns the map of a node, and reports whether it answered.
-func (m *member) catchUp(ctx context.Context, from *admin.Client) bool {
+// syncMap fetches the map of a node, and reports whether it answered.
+func (m *member) syncMap(ctx context.Context, from *admin.Client) bool {
 	next, err := m.fetchMap(ctx, from, m.latest.Load(), m.id)
 	if err != nil {
 		m.log.Debug("fetching the map failed", "error", err)
 		return false
 	}
-	m.learn(next)
+	m.updateMap(next)
 	return true
 }
 
 // saveMaps gives the data plane each new map only once its part of it is durable: a
 // node that restarted with an older one would drop the copies that it has taken on since.
 func (m *member) saveMaps(ctx context.Context) {
-	for saved := m.opened; ; {
+	saved := m.opened
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.unsaved:
 		}
 		next := m.latest.Load()
-		if concerns(m.id, saved, next) {
+		if affectsNode(m.id, saved, next) {
 			if err := errors.Join(m.fence.raise(next.Rules), m.dir.save(identity{m.id, next})); err != nil {
 				m.log.Error("saving the map failed; carrying on with the old one", "error", err)
 				sleep(ctx, time.Second)
-				offer(m.unsaved, struct{}{})
+				trySend(m.unsaved, struct{}{})
 				continue
 			}
 			saved = next
@@ -162,27 +149,29 @@ func (m *member) saveMaps(ctx context.Context) {
 		}
 		m.node.SetMap(next)
 		m.installed.Store(next.Version)
-		offer(m.newMap, struct{}{})
+		trySend(m.newMap, struct{}{})
 	}
 }
 
-// concerns reports whether two maps differ in more than other nodes' groups. In a
-// large fleet nearly all changes are of those, and aren't worth a write on every disk.
-func concerns(id shardmap.NodeID, old, next *shardmap.Map) bool {
+// affectsNode reports whether two maps differ in anything but groups that the node has no part in. In a
+// large fleet nearly all changes are of such groups, and aren't worth a write on every disk.
+func affectsNode(id shardmap.NodeID, old, next *shardmap.Map) bool {
 	d := next.Since(old.Version)
-	return d.From == 0 || d.Schema != nil || d.Nodes != nil || d.Removed != nil ||
-		d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring || d.Rules != old.Rules ||
-		slices.ContainsFunc(d.Groups, func(g shardmap.GroupChange) bool {
-			return g.ID == shardmap.Catalog || g.Holds(id) || old.Group(g.ID).Holds(id)
-		})
+	isWholeMap := d.From == 0
+	membersChanged := d.Nodes != nil || d.Removed != nil
+	settingsChanged := d.Schema != nil || d.TokensChanged != old.TokensChanged || d.Restoring != old.Restoring || d.Rules != old.Rules
+	ownGroupChanged := slices.ContainsFunc(d.Groups, func(g shardmap.GroupChange) bool {
+		return g.ID == shardmap.Catalog || g.Holds(id) || old.Group(g.ID).Holds(id)
+	})
+	return isWholeMap || membersChanged || settingsChanged || ownGroupChanged
 }
 
-// gossip fetches the maps that peers show.
+// gossip fetches the map from each peer whose heartbeat shows a newer one.
 func (m *member) gossip(ctx context.Context) {
 	// Peers are few and changes come in bursts, so these connections are worth keeping.
-	neighbours := m.peers.Lingering(time.Minute)
+	neighbours := m.peers.WithIdleTimeout(time.Minute)
 	defer neighbours.Close()
-	// A frozen node holds up one fetch, and not the news from the others.
+	// A frozen node holds up one fetch, and not those from the others.
 	var fetches errgroup.Group
 	fetches.SetLimit(4)
 	defer func() { _ = fetches.Wait() }()
@@ -192,7 +181,7 @@ func (m *member) gossip(ctx context.Context) {
 			return
 		case addr := <-m.newerAt:
 			fetches.TryGo(func() error {
-				m.catchUp(ctx, neighbours.At(addr))
+				m.syncMap(ctx, neighbours.At(addr))
 				return nil
 			})
 		}
@@ -209,15 +198,17 @@ func (m *member) gossip(ctx context.Context) {
 // are asked only when the map's addresses may be out of date.
 func (m *member) poll(ctx context.Context) {
 	recorded, _ := m.opened.Node(m.id)
-	for started := time.Now(); ; {
+	started := time.Now()
+	for {
 		// If this node has moved, others may have too, and may be starting just now.
 		moved := recorded.Addr != m.self.Addr && time.Since(started) < pollOtherwise
 		current := m.latest.Load()
 		alone := !m.node.Ready() || !hasVote(current, m.id)
 		other := current.Nodes[rand.N(len(current.Nodes))]
-		reached := other.ID == m.id || m.catchUp(ctx, m.peers.At(m.addresses.of(other)))
-		if seeds := m.config.Join; len(seeds) > 0 && (moved || alone && !reached) {
-			m.catchUp(ctx, m.peers.At(seeds[rand.N(len(seeds))]))
+		reached := other.ID == m.id || m.syncMap(ctx, m.peers.At(m.addresses.of(other)))
+		addressesInDoubt := moved || (alone && !reached)
+		if seeds := m.config.Join; len(seeds) > 0 && addressesInDoubt {
+			m.syncMap(ctx, m.peers.At(seeds[rand.N(len(seeds))]))
 		}
 		interval := pollOtherwise
 		if alone || moved {

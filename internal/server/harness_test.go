@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// patience is for a busy test machine; nothing here measures speed.
-	patience = time.Minute
-	shards   = 12
+	// testTimeout is for a busy test machine; nothing here measures speed.
+	testTimeout = time.Minute
+	shards      = 12
 	// cards is enough for every shard to hold several.
 	cards = 100
 )
@@ -86,7 +86,7 @@ func (c *cluster) runNode(flags ...string) string {
 }
 
 func (c *cluster) ctx() context.Context {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	c.t.Cleanup(cancel)
 	return ctx
 }
@@ -243,7 +243,7 @@ func (c *cluster) underLoad(change func()) {
 				last = true
 			case <-time.After(20 * time.Millisecond):
 			}
-			ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+			ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 			_, err := client.Record(ctx, c.nextRound()...)
 			if err == nil {
 				err = c.countsAreExact(ctx, client)

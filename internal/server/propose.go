@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// proposalPatience is how long a change waits for the catalog: longer than an election takes.
-	proposalPatience = 5 * time.Second
-	proposalRetry    = 100 * time.Millisecond
+	// proposalTimeout is how long a change waits for the catalog: longer than an election takes.
+	proposalTimeout = 5 * time.Second
+	proposalRetry   = 100 * time.Millisecond
 )
 
 var errNotCatalogPrimary = api.Errorf(api.CodeNotPrimary, "this node doesn't lead the catalog")
@@ -28,7 +28,7 @@ type proposal struct {
 
 // propose has the catalog apply a command. When it succeeds, this node's map shows the change.
 func (m *member) propose(ctx context.Context, command catalog.Command) (catalog.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, proposalPatience)
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
 	var reply catalog.Reply
 	for delay := proposalRetry; ; delay *= 2 {
@@ -39,7 +39,7 @@ func (m *member) propose(ctx context.Context, command catalog.Command) (catalog.
 			}
 			err = m.peers.At(addr).Call(ctx, http.MethodPost, "/v1/peer/propose", proposal{m.cluster, command}, &reply)
 			if err == nil && reply.Version > m.latest.Load().Version {
-				m.catchUp(ctx, m.peers.At(addr))
+				m.syncMap(ctx, m.peers.At(addr))
 			}
 			return err
 		})
@@ -73,7 +73,7 @@ func (m *member) atCatalogPrimary(ctx context.Context, call func(ctx context.Con
 		if id == m.id {
 			addr = ""
 		}
-		attempt, cancel := context.WithTimeout(ctx, peerPatience)
+		attempt, cancel := context.WithTimeout(ctx, peerTimeout)
 		err = call(attempt, addr)
 		cancel()
 		if err == nil {
@@ -117,26 +117,31 @@ func (m *member) proposeHere(ctx context.Context, command catalog.Command) (cata
 	}
 	command.Seen = current.Version
 	reply, err := apply(command)
-	if err == nil && reply.Behind {
-		_, err = apply(catalog.Command{Adopt: current})
-		if err == nil {
-			reply, err = apply(command)
-		}
+	if err != nil || !reply.Behind {
+		return reply, err
 	}
+	if _, err := apply(catalog.Command{Adopt: current}); err != nil {
+		return reply, err
+	}
+	reply, err = apply(command)
 	if err == nil && reply.Behind {
 		err = errors.New("the catalog refused this node's map")
 	}
 	return reply, err
 }
 
-// join adds the calling process to the cluster, or records its new address, and gives the whole map.
-func (m *member) join(r *http.Request, joiner shardmap.Node) (*shardmap.Delta, error) {
-	if _, err := m.propose(r.Context(), catalog.Command{Join: &joiner}); err != nil {
-		return nil, err
-	}
-	current := m.latest.Load()
-	if _, ok := current.NodeNamed(joiner.Name); !ok {
-		return nil, api.Errorf(api.CodeUnavailable, "the new map hasn't reached %s yet", m.self.Name)
-	}
-	return current.Since(0), nil
+// changed is the reply to a call that changes the map.
+type changed struct {
+	MapVersion uint64 `json:"map_version"`
+}
+
+func (m *member) change(r *http.Request, command catalog.Command) (changed, error) {
+	reply, err := m.propose(r.Context(), command)
+	return changed{reply.Version}, err
+}
+
+// confirmedMap gives a map with every change that the catalog has acknowledged.
+func (m *member) confirmedMap(ctx context.Context) (*shardmap.Map, error) {
+	_, err := m.propose(ctx, catalog.Command{})
+	return m.latest.Load(), err
 }

@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// lapseGrace is how long a copy may wait before that counts against its node. It outlasts a failover.
-	lapseGrace = 5 * time.Second
-	// cutOffAfter is a silence that no load explains.
+	// unreadyAfter is how long a copy may be behind or without a primary before that counts against its node. It outlasts a failover.
+	unreadyAfter = 5 * time.Second
+	// cutOffAfter is how long a peer must be silent before that can't be put down to load.
 	cutOffAfter = 2 * replica.LeaseTime
-	// lapseCheck is short enough that a copy which keeps catching up is seen to.
-	lapseCheck = lapseGrace / 20
+	// readinessInterval is short enough to see the progress of a copy that is catching up.
+	readinessInterval = unreadyAfter / 20
 )
 
 func (m *member) ready(*http.Request) (string, error) {
@@ -37,15 +37,15 @@ func (m *member) assess() (admin.Report, bool) {
 	m.readiness.mu.Lock()
 	defer m.readiness.mu.Unlock()
 	caughtUp, report := m.node.Ready(), m.node.Status()
-	return report, m.readiness.judge(time.Now(), caughtUp, &report)
+	return report, m.readiness.update(time.Now(), caughtUp, &report)
 }
 
-// watchLapses keeps the history between callers' questions.
-func (m *member) watchLapses(ctx context.Context) {
-	every(ctx, lapseCheck, func() { m.assess() })
+// watchReadiness keeps the copies' history current while nobody asks whether the node is ready.
+func (m *member) watchReadiness(ctx context.Context) {
+	every(ctx, readinessInterval, func() { m.assess() })
 }
 
-// readiness tells a passing lapse from trouble. On a busy node some copy or other is often a moment behind, as all
+// readiness tells a passing delay from trouble. On a busy node some copy or other is often a moment behind, as all
 // are after a handover, and a load balancer that dropped the node for it would do so at the peak. So a node is first
 // ready when all its copies have caught up at once, and stays so until one of them has been stuck for the whole grace,
 // or has lost its majority.
@@ -63,37 +63,37 @@ type readiness struct {
 type copyHistory struct {
 	epoch, applied uint64
 	voters         []shardmap.NodeID
-	// changed is when the epoch or the voters last changed, and well when the copy last did its part, or had none.
-	changed, well time.Time
+	changedAt      time.Time // when the epoch or the voters last changed
+	healthyAt      time.Time // when the copy last did its part, or had none to do
 }
 
-// judge notes a report, marks its copies that are Settling, and reports whether the node is ready.
-func (r *readiness) judge(now time.Time, caughtUp bool, report *admin.Report) bool {
+// update notes a report, marks its copies that are Settling, and reports whether the node is ready.
+func (r *readiness) update(now time.Time, caughtUp bool, report *admin.Report) bool {
 	r.wasReady = r.wasReady || caughtUp
 	if !report.ClockInDoubt {
 		r.clockAgreed = now
 	}
-	ready := r.wasReady && !report.Leaving && now.Sub(r.clockAgreed) < lapseGrace
+	ready := r.wasReady && !report.Leaving && now.Sub(r.clockAgreed) < unreadyAfter
 	copies := make(map[shardmap.ShardID]copyHistory, len(report.Copies))
 	for i := range report.Copies {
 		c := &report.Copies[i]
 		history, known := r.copies[c.Shard]
 		if history.epoch != c.Epoch || !slices.Equal(history.voters, c.Voters) {
-			history.epoch, history.voters, history.changed = c.Epoch, c.Voters, now
+			history.epoch, history.voters, history.changedAt = c.Epoch, c.Voters, now
 		}
-		// A copy that is being made for a move is in no majority. One that the node started with was missed from then on.
+		// No majority needs a copy that is being made for a move. One that the node had before its restart is needed at once.
 		beingMade := !known || !slices.Contains(c.Voters, r.self)
 		restarting := !r.wasReady && slices.Contains(r.opened.Group(c.Shard).Have, r.self)
-		// Under enough load a secondary stays behind for as long as the load lasts. It is well if it keeps applying.
-		keepsApplying := c.Wait == string(replica.WaitForCatchUp) && c.Applied > history.applied && now.Sub(history.well) < lapseGrace
+		// Under enough load a secondary stays behind for as long as the load lasts. It is healthy if it keeps applying.
+		keepsApplying := c.Wait == string(replica.WaitForCatchUp) && c.Applied > history.applied && now.Sub(history.healthyAt) < unreadyAfter
 		history.applied = c.Applied
-		if c.Wait == "" || keepsApplying || beingMade && !restarting {
-			history.well = now
+		if c.Wait == "" || keepsApplying || (beingMade && !restarting) {
+			history.healthyAt = now
 		}
 		copies[c.Shard] = history
-		passing := now.Sub(history.well) < lapseGrace && !cutOff(c, report.Peers)
-		c.Settling = passing && !restarting && now.Sub(history.changed) < lapseGrace
-		ready = ready && passing
+		withinGrace := now.Sub(history.healthyAt) < unreadyAfter && !cutOff(c, report.Peers)
+		c.Settling = withinGrace && !restarting && now.Sub(history.changedAt) < unreadyAfter
+		ready = ready && withinGrace
 	}
 	r.copies = copies
 	return ready

@@ -23,7 +23,7 @@ func TestOnlyALastingWaitMakesANodeUnready(t *testing.T) {
 		got := false
 		for range seconds {
 			now = now.Add(time.Second)
-			got = r.judge(now, first.Wait == "" && second.Wait == "", &report)
+			got = r.update(now, first.Wait == "" && second.Wait == "", &report)
 		}
 		if got != ready || report.Copies[0].Settling != settling {
 			t.Errorf("%s: ready %v, and the first copy settling %v", what, got, report.Copies[0].Settling)

@@ -19,8 +19,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// recoveryPatience bounds the recovery of one group, whose copy may have a log to replay.
-const recoveryPatience = 30 * time.Second
+// recoveryTimeout bounds the recovery of one group, whose copy may have a log to replay.
+const recoveryTimeout = 30 * time.Second
 
 // recoveryOrder has one node carry out a remedy on its own copy.
 type recoveryOrder struct {
@@ -35,7 +35,7 @@ type recoveryOrder struct {
 // surveyForRecovery starts from the newest map, as this node's may be old while the catalog is down.
 func (m *member) surveyForRecovery(ctx context.Context) *health.Survey {
 	current := m.latest.Load()
-	m.learn(m.newestMap(ctx, current, current.Nodes))
+	m.updateMap(m.newestMap(ctx, current, current.Nodes))
 	return m.survey(ctx)
 }
 
@@ -93,7 +93,7 @@ func (m *member) recoverGroups(r *http.Request, approved admin.RecoveryPlan) (ad
 }
 
 func (m *member) recoverGroup(ctx context.Context, r admin.Recovery, aboveEpoch uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryPatience)
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	current := m.latest.Load()
 	target, _ := current.NodeNamed(r.Node)
@@ -101,7 +101,7 @@ func (m *member) recoverGroup(ctx context.Context, r admin.Recovery, aboveEpoch 
 		want := append([]shardmap.NodeID{target.ID}, group.Want[1:]...)
 		if r.Shard == shardmap.Catalog {
 			// No catalog is left to place itself, so this one map is made without it.
-			m.learn(catalog.Refound(current, want))
+			m.updateMap(catalog.Relocate(current, want))
 		} else if _, err := m.propose(ctx, catalog.Command{Place: []catalog.Placement{{Shard: r.Shard, Want: want, PlannedOn: current.Version}}}); err != nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (m *member) recoverHere(r *http.Request, order recoveryOrder) (struct{}, er
 		m.log.Warn("an operator sets a shard's time back", "group", order.Shard.String())
 		return struct{}{}, m.node.Rewind(ctx, order.Shard)
 	}
-	m.catchUp(ctx, m.peers.At(order.MapAt))
+	m.syncMap(ctx, m.peers.At(order.MapAt))
 	for version := m.latest.Load().Version; m.installed.Load() < version; {
 		if !sleep(ctx, 10*time.Millisecond) {
 			return struct{}{}, errors.New("the node can't save the map")
@@ -137,13 +137,4 @@ func (m *member) recoverHere(r *http.Request, order recoveryOrder) (struct{}, er
 			return struct{}{}, err
 		}
 	}
-}
-
-func (m *member) digest(r *http.Request) (admin.Digest, error) {
-	shard, err := m.shardInQuery(r)
-	if err != nil {
-		return admin.Digest{}, err
-	}
-	index, digest, err := m.node.Digest(r.Context(), shard)
-	return admin.Digest{Index: index, Digest: digest}, err
 }

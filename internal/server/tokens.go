@@ -2,11 +2,18 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const (
@@ -23,12 +30,12 @@ type tokenLookUps struct {
 	upToDate bool
 }
 
-// lookUpToken fetches the maps of the catalog's holders, unless the token is known by then. It reports whether the node's list is to be believed.
-func (m *member) lookUpToken(known func() bool) bool {
+// lookUpToken is a member's tokenLookUp. It fetches the maps of the nodes that hold the catalog.
+func (m *member) lookUpToken(found func() bool) bool {
 	t := &m.tokens
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if known() || time.Now().Before(t.nextAt) {
+	if found() || time.Now().Before(t.nextAt) {
 		return t.upToDate
 	}
 	current := m.latest.Load()
@@ -41,21 +48,47 @@ func (m *member) lookUpToken(known func() bool) bool {
 	defer cancel()
 	var answers atomic.Int64
 	eachNode(holders, func(_ int, holder shardmap.Node) {
-		if holder.ID == m.id || m.catchUp(ctx, m.peers.At(m.addresses.of(holder))) {
+		if holder.ID == m.id || m.syncMap(ctx, m.peers.At(m.addresses.of(holder))) {
 			answers.Add(1)
 		}
-		if known() {
+		if found() {
 			cancel()
 		}
 	})
-	heard := 2*int(answers.Load()) > len(holders)
-	t.upToDate = t.upToDate || heard
+	majorityAnswered := 2*int(answers.Load()) > len(holders)
+	t.upToDate = t.upToDate || majorityAnswered
 	switch {
-	case known():
-	case heard:
+	case found():
+	case majorityAnswered:
 		t.nextAt = time.Now().Add(lookUpPause)
 	default:
 		t.nextAt = time.Now().Add(failedLookUpPause)
 	}
 	return t.upToDate
+}
+
+func (m *member) listTokens(*http.Request) (admin.TokenList, error) {
+	list := admin.TokenList{Tokens: []shardmap.Token{}}
+	for _, t := range m.latest.Load().Tokens {
+		list.Tokens = append(list.Tokens, shardmap.Token{Name: t.Name, Rights: t.Rights})
+	}
+	return list, nil
+}
+
+func (m *member) addToken(r *http.Request, token shardmap.Token) (changed, error) {
+	if err := security.ValidateToken(token); err != nil {
+		return changed{}, api.Errorf(api.CodeInvalid, "%v", err)
+	}
+	token.Hash = strings.ToLower(token.Hash)
+	auditTarget(r, fmt.Sprintf("%s (%s)", token.Name, strings.Join(token.Rights, ", ")))
+	return m.change(r, catalog.Command{AddToken: &token})
+}
+
+func (m *member) revokeToken(r *http.Request) (changed, error) {
+	reply, err := m.change(r, catalog.Command{RevokeToken: r.PathValue("name")})
+	if err == nil {
+		// Only now is it known to be a name, and not a token pasted in its place.
+		auditTarget(r, r.PathValue("name"))
+	}
+	return reply, err
 }

@@ -14,13 +14,13 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-const upgradeCheck = time.Second
+const upgradeInterval = time.Second
 
 // raiseRules ends an upgrade. Whenever this node leads the catalog, it switches the cluster to this release's rules
 // as soon as every node knows them. Nodes are asked directly, as an older catalog couldn't record their answers.
 func (m *member) raiseRules(ctx context.Context) {
 	var holdout shardmap.NodeID
-	for m.latest.Load().Rules < codec.NewestRules && sleep(ctx, upgradeCheck) {
+	for m.latest.Load().Rules < codec.NewestRules && sleep(ctx, upgradeInterval) {
 		// A shard takes no rules in the midst of a restore.
 		if !m.node.Leads(shardmap.Catalog) || m.latest.Load().Restoring {
 			continue
@@ -32,7 +32,7 @@ func (m *member) raiseRules(ctx context.Context) {
 				continue
 			}
 		}
-		if m.carryOut(ctx, catalog.Command{Rules: codec.NewestRules}) {
+		if m.proposeAsLeader(ctx, catalog.Command{Rules: codec.NewestRules}) {
 			m.log.Info("the upgrade is complete", "rules", codec.NewestRules)
 		}
 	}
@@ -42,12 +42,12 @@ func (m *member) raiseRules(ctx context.Context) {
 // others aren't asked.
 func (m *member) findHoldout(ctx context.Context, last shardmap.NodeID) shardmap.NodeID {
 	asked := m.latest.Load()
-	if n, ok := asked.Node(last); ok && !health.ReadyForNewestRules(m.ask(ctx, n)) {
+	if n, ok := asked.Node(last); ok && !health.ReadyForNewestRules(m.fetchAnswer(ctx, n)) {
 		return last
 	}
 	ready := make([]shardmap.NodeID, len(asked.Nodes))
 	eachNode(asked.Nodes, func(i int, n shardmap.Node) {
-		if health.ReadyForNewestRules(m.ask(ctx, n)) {
+		if health.ReadyForNewestRules(m.fetchAnswer(ctx, n)) {
 			ready[i] = n.ID
 		}
 	})
@@ -78,7 +78,7 @@ func (m *member) checkRelease(r *http.Request) error {
 	if known < required {
 		// An old release on an empty directory keeps the refusal to itself.
 		if minute := time.Now().Unix() / 60; m.oldReleaseWarned.Swap(minute) != minute {
-			m.log.Warn("refusing a node that runs an older release; upgrade it", "addr", r.Header.Get("Lately-From-Addr"))
+			m.log.Warn("refusing a node that runs an older release; upgrade it", "addr", r.Header.Get(wire.HeaderFromAddr))
 		}
 		return api.Errorf(api.CodeForbidden,
 			"the cluster has switched to rules %d, and the calling node's release of Lately knows those up to %d; upgrade it", required, known)

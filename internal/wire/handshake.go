@@ -28,13 +28,14 @@ const (
 	// Protocol is the value of the Upgrade header. It carries the version.
 	Protocol = "lately/1"
 
-	headerCluster  = "Lately-Cluster"
-	headerFrom     = "Lately-From"
-	headerFromAddr = "Lately-From-Addr"
-	headerTo       = "Lately-To"
-	headerPurpose  = "Lately-Purpose"
-	headerRules    = "Lately-Rules"
+	headerCluster = "Lately-Cluster"
+	headerFrom    = "Lately-From"
+	headerTo      = "Lately-To"
+	headerPurpose = "Lately-Purpose"
+	headerRules   = "Lately-Rules"
 
+	// HeaderFromAddr, in a node's request, is the address at which that node listens.
+	HeaderFromAddr = "Lately-From-Addr"
 	// HeaderNewestRules, in a node's request, names the newest rules that its release knows.
 	HeaderNewestRules = "Lately-Newest-Rules"
 
@@ -145,7 +146,7 @@ func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, p
 	header.Set(headerTo, strconv.FormatUint(uint64(to), 10))
 	header.Set(headerPurpose, string(purpose))
 	if d.FromAddr != "" {
-		header.Set(headerFromAddr, d.FromAddr)
+		header.Set(HeaderFromAddr, d.FromAddr)
 	}
 	if d.Token != "" {
 		header.Set("Authorization", "Bearer "+d.Token)
@@ -159,13 +160,15 @@ func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
 	}
 	// A byte at a time, so that no buffer swallows the start of the stream.
 	var head []byte
-	for b := make([]byte, 1); !bytes.HasSuffix(head, []byte("\r\n\r\n")); head = append(head, b[0]) {
+	next := make([]byte, 1)
+	for !bytes.HasSuffix(head, []byte("\r\n\r\n")) {
 		if len(head) == maxResponseBytes {
 			return 0, errors.New("the reply is not HTTP")
 		}
-		if _, err := io.ReadFull(conn, b); err != nil {
+		if _, err := io.ReadFull(conn, next); err != nil {
 			return 0, err
 		}
+		head = append(head, next[0])
 	}
 	rest := io.LimitReader(conn, maxResponseBytes)
 	response, err := http.ReadResponse(bufio.NewReader(io.MultiReader(bytes.NewReader(head), rest)), request)
@@ -190,7 +193,7 @@ func RulesIn(header http.Header, name string) codec.Rules {
 
 // Refusal reads the message of a failed HTTP request.
 func Refusal(response *http.Response) *RefusedError {
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)) // the status is the news; a cut message will do
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)) // the status matters most, so a part of the message will do
 	var failure struct{ Error *api.Error }
 	if json.Unmarshal(body, &failure) != nil || failure.Error == nil {
 		return &RefusedError{StatusCode: response.StatusCode, Message: strings.TrimSpace(string(body))}
@@ -203,7 +206,7 @@ func ParseHello(r *http.Request) (Hello, error) {
 	if got := r.Header.Get("Upgrade"); got != Protocol {
 		return Hello{}, fmt.Errorf("the Upgrade header is %q, and this node speaks %q", got, Protocol)
 	}
-	hello := Hello{FromAddr: r.Header.Get(headerFromAddr), Purpose: Purpose(r.Header.Get(headerPurpose))}
+	hello := Hello{FromAddr: r.Header.Get(HeaderFromAddr), Purpose: Purpose(r.Header.Get(headerPurpose))}
 	hello.Rules = RulesIn(r.Header, headerRules)
 	switch hello.Purpose {
 	case Client, Log, Heartbeat, Pages:
@@ -246,7 +249,10 @@ func AcceptRequiring(w http.ResponseWriter, ours codec.Rules) (net.Conn, error) 
 	}
 	if buffered.Reader.Buffered() > 0 {
 		err = errors.New("the peer sent data before the upgrade was accepted")
-	} else if err = conn.SetDeadline(time.Time{}); err == nil {
+	} else {
+		err = conn.SetDeadline(time.Time{})
+	}
+	if err == nil {
 		_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n",
 			Protocol, headerRules, ours)
 	}

@@ -52,18 +52,18 @@ func (c *Client) As(token string) *Client {
 // Then gives a client that also tries these addresses, after its own.
 func (c *Client) Then(addrs ...string) *Client { return c.At(slices.Concat(c.addrs, addrs)...) }
 
-// Lingering gives a client with connections of its own, which stay open for this long when idle.
-func (c *Client) Lingering(idle time.Duration) *Client {
+// WithIdleTimeout gives a client with connections of its own, which stay open for this long when idle.
+func (c *Client) WithIdleTimeout(idle time.Duration) *Client {
 	other := *c
-	other.http = c.http.Lingering(idle)
+	other.http = c.http.WithIdleTimeout(idle)
 	return &other
 }
 
-// From gives a client whose calls say which node makes them, as a node's streams do.
+// From gives a client whose calls say which node makes them, as its connections of the binary protocol do.
 func (c *Client) From(addr string) *Client {
 	other := *c
 	other.http.Header = http.Header{}
-	other.http.Header.Set("Lately-From-Addr", addr)
+	other.http.Header.Set(wire.HeaderFromAddr, addr)
 	other.http.Header.Set(wire.HeaderNewestRules, strconv.Itoa(int(codec.NewestRules)))
 	return &other
 }

@@ -95,51 +95,6 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return call[*Status](ctx, c, http.MethodGet, "/v1/admin/status", nil)
 }
 
-// Remedy is what a Recovery does.
-type Remedy string
-
-// The remedies.
-const (
-	// Promote makes the best surviving copy the whole group. What it lacks is lost.
-	Promote Remedy = "promote"
-	// Restart begins the group anew, as no copy survives.
-	Restart Remedy = "restart"
-	// Rewind sets a stamp that was left in the future back to the clock.
-	Rewind Remedy = "rewind"
-)
-
-// Recovery is an operator's way out for one group that can't help itself.
-type Recovery struct {
-	Shard  shardmap.ShardID `json:"shard"`
-	Remedy Remedy           `json:"remedy"`
-	// Node is where it is carried out.
-	Node string `json:"node"`
-	// GivenUp names the voters that don't answer, and whose copies will never count again.
-	GivenUp []string `json:"given_up,omitempty"`
-	// Avoidable says that giving those up instead would lose nothing, if no other disk was restored.
-	Avoidable bool `json:"avoidable,omitempty"`
-	// Stamp is the time of the last entry that is kept.
-	Stamp time.Time `json:"stamp,omitzero"`
-	// Loss says, in plain words, what may be lost.
-	Loss string `json:"loss"`
-}
-
-// RecoveryPlan lists recoveries, the catalog's first.
-type RecoveryPlan struct {
-	Recoveries []Recovery `json:"recoveries"`
-}
-
-// PlanRecovery lists what Recover would do for each group that needs it, and changes nothing.
-func (c *Client) PlanRecovery(ctx context.Context) (RecoveryPlan, error) {
-	return call[RecoveryPlan](ctx, c, http.MethodGet, "/v1/admin/recovery", nil)
-}
-
-// Recover carries out those recoveries of a plan that are still needed and would
-// still be done the same way, and gives them.
-func (c *Client) Recover(ctx context.Context, plan RecoveryPlan) (RecoveryPlan, error) {
-	return call[RecoveryPlan](ctx, c, http.MethodPost, "/v1/admin/recovery", plan)
-}
-
 // Digest is a hash of one copy's live contents. Copies at one index have the same.
 type Digest struct {
 	Index  uint64 `json:"index"`

@@ -89,7 +89,7 @@ func (e *edit) setState(c StateChange) *api.Error {
 		return api.Errorf(api.CodeNotFound, "the cluster has no node %d", c.Node)
 	case c.To != shardmap.Active && c.To != shardmap.Draining && c.To != shardmap.Dead:
 		return invalid("%q is no state of a node", c.To)
-	case c.From != "" && c.From != n.State || c.To == n.State:
+	case (c.From != "" && c.From != n.State) || c.To == n.State:
 		return nil
 	}
 	if c.To == shardmap.Draining {

@@ -28,7 +28,8 @@ func (e *edit) giveUp(lost []shardmap.NodeID) *api.Error {
 	}
 	for id, s := range e.Groups() {
 		staying := slices.DeleteFunc(slices.Clone(s.Want), func(n shardmap.NodeID) bool { return slices.Contains(lost, n) })
-		if active < len(s.Want) && 0 < len(staying) && len(staying) < len(s.Want) {
+		losesSome := 0 < len(staying) && len(staying) < len(s.Want)
+		if losesSome && active < len(s.Want) {
 			s.Want = staying
 			e.setGroup(id, s)
 		}

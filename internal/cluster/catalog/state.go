@@ -20,9 +20,9 @@ const (
 	// maxJobBytes bounds all job records together, as they are never forgotten.
 	maxJobBytes = 32 << 20
 
-	// recoveryLeap lifts a recovered map above every version that the lost
+	// recoveryVersionGap lifts a recovered map above every version that the lost
 	// catalog may have published to a node that is now out of reach.
-	recoveryLeap = 1_000_000
+	recoveryVersionGap = 1_000_000
 )
 
 // State is the catalog's contents. Calls to it must not overlap.
@@ -76,7 +76,7 @@ func (s *State) adopt(m *shardmap.Map) *api.Error {
 	case s.current != nil && (m.Version < s.current.Version || m.Version == 1):
 		return nil
 	case m.Version > 1:
-		m.Version += recoveryLeap
+		m.Version += recoveryVersionGap
 		m.Base = m.Version
 	}
 	if s.current != nil {
@@ -86,11 +86,11 @@ func (s *State) adopt(m *shardmap.Map) *api.Error {
 	return nil
 }
 
-// Refound gives a successor of the map that wants the catalog on other nodes. It
+// Relocate gives a successor of the map that wants the catalog on other nodes. It
 // is the only map not made by the catalog, for when no copy of that is left.
-func Refound(m *shardmap.Map, want []shardmap.NodeID) *shardmap.Map {
+func Relocate(m *shardmap.Map, want []shardmap.NodeID) *shardmap.Map {
 	next := m.Clone()
-	next.Version += recoveryLeap
+	next.Version += recoveryVersionGap
 	next.Base, next.Catalog.Want, next.Catalog.Changed = next.Version, want, next.Version
 	return next
 }

@@ -97,7 +97,7 @@ func TestCatalogThatIsBehindTakesOnlyAMap(t *testing.T) {
 	if !h.ignore(c).Behind {
 		t.Error("a catalog that has lost changes took a command")
 	}
-	if version := h.accept(Command{Adopt: newer}).Version; version != 9+recoveryLeap || h.Map().Base != version {
+	if version := h.accept(Command{Adopt: newer}).Version; version != 9+recoveryVersionGap || h.Map().Base != version {
 		t.Errorf("the recovered map has version %d and base %d", version, h.Map().Base)
 	}
 	h.accept(c)

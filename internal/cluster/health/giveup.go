@@ -64,8 +64,8 @@ func (g *group) starting() []shardmap.NodeID {
 	return g.votersThat(func(id shardmap.NodeID, _ *admin.CopyReport) bool { return g.answers[id] != nil && !g.Up(id) })
 }
 
-// wayOut is the one piece of advice for all the groups that can't help themselves, the lossless step first. It is empty if there are none.
-func (s *Survey) wayOut() string {
+// recoveryAdvice is the one piece of advice for all the groups that can't help themselves, the lossless step first. It is empty if there are none.
+func (s *Survey) recoveryAdvice() string {
 	var lost []shardmap.NodeID
 	var whole, damaged []shardmap.ShardID
 	for id := range s.m.Groups() {

@@ -191,7 +191,7 @@ func TestHandoverIsNoOutage(t *testing.T) {
 	during, after := newScene(), newScene()
 	during.copyOn(1).Serving = false
 	survey := NewSurvey(during.m, during.answers, time.Unix(0, 0))
-	if got := len(survey.InDoubt()); got != 3 {
+	if got := len(survey.NodesToAskAgain()); got != 3 {
 		t.Errorf("%d nodes are to be asked again", got)
 	}
 	survey.Amend(NewSurvey(after.m, after.answers, time.Unix(0, 0)))
@@ -204,8 +204,8 @@ func TestACopyThatHadJustMovedIsNotMissing(t *testing.T) {
 	during, after := newScene(), newScene()
 	during.answers[2].Copies = nil
 	survey := NewSurvey(during.m, during.answers, time.Unix(0, 0))
-	if !survey.InDoubt()[3] || survey.Status().Condition != admin.Degraded {
-		t.Errorf("at first %v are in doubt, and the cluster is %s", survey.InDoubt(), survey.Status().Condition)
+	if !survey.NodesToAskAgain()[3] || survey.Status().Condition != admin.Degraded {
+		t.Errorf("at first %v are in doubt, and the cluster is %s", survey.NodesToAskAgain(), survey.Status().Condition)
 	}
 	survey.Amend(NewSurvey(after.m, after.answers, time.Unix(0, 0)))
 	if status := survey.Status(); status.Condition != admin.Healthy {

@@ -42,7 +42,7 @@ func (g *group) judge() (admin.Condition, string) {
 	short := g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && g.answers[id].MemoryShort })
 	switch {
 	case g.lacksCopy():
-		causes := g.troubles()
+		causes := g.voterProblems()
 		if causes == nil {
 			causes = []string{"a missing copy is being made"}
 		}
@@ -82,12 +82,12 @@ func (g *group) whyNoWrites() []string {
 }
 
 func (g *group) whyNoPrimary() string {
-	if wentBack := g.wentBack(); wentBack != nil {
-		return g.clause(wentBack, "has an old or empty disk", "have old or empty disks")[0] +
+	if rolledBack := g.rolledBack(); rolledBack != nil {
+		return g.clause(rolledBack, "has an old or empty disk", "have old or empty disks")[0] +
 			`, so no copy is sure to have every saved write. ` +
 			`If the right disks exist, stop the nodes, put the disks back and reboot before starting them`
 	}
-	causes := strings.Join(g.troubles(), "; ")
+	causes := strings.Join(g.voterProblems(), "; ")
 	absent := g.absent()
 	switch {
 	case g.needsOperator() && len(absent) == 1:
@@ -100,9 +100,9 @@ func (g *group) whyNoPrimary() string {
 	return causes + "; no primary serves yet"
 }
 
-// troubles says what keeps each voter from doing its part.
-func (g *group) troubles() []string {
-	var starting, unproven, stalled, full, doubted, leaving, cutOff, behind []shardmap.NodeID
+// voterProblems says what keeps each voter from doing its part.
+func (g *group) voterProblems() []string {
+	var starting, unproven, stalled, full, clockInDoubt, leaving, cutOff, behind []shardmap.NodeID
 	for _, id := range g.voters {
 		a, c := g.answers[id], g.copyOn(id)
 		switch {
@@ -118,7 +118,7 @@ func (g *group) troubles() []string {
 		case c == nil || !c.Trusted:
 			unproven = append(unproven, id)
 		case a.ClockInDoubt && g.primary == nil:
-			doubted = append(doubted, id)
+			clockInDoubt = append(clockInDoubt, id)
 		case c.Wait == string(replica.WaitForPrimary) && g.primary != nil:
 			cutOff = append(cutOff, id)
 		case c.Wait == string(replica.WaitForPages) || c.Wait == string(replica.WaitForCatchUp):
@@ -133,13 +133,13 @@ func (g *group) troubles() []string {
 		g.clause(leaving, "is stopping", "are stopping"),
 		g.clause(unproven, "has rebooted or lost data, and can't vote until the other copies show what it missed",
 			"have rebooted or lost data, and can't vote until the other copies show what they missed"),
-		g.clause(doubted, "doubts its clock", "doubt their clocks"),
+		g.clause(clockInDoubt, "doubts its clock", "doubt their clocks"),
 		g.clause(cutOff, "doesn't hear the primary", "don't hear the primary"),
 		g.clause(behind, "is catching up", "are catching up"))
 }
 
-// wentBack gives the voters that are known to have lost state, if they are too many to be repaired.
-func (g *group) wentBack() []shardmap.NodeID {
+// rolledBack gives the voters that are known to have lost state, if they are too many to be repaired.
+func (g *group) rolledBack() []shardmap.NodeID {
 	for _, c := range g.held {
 		if c.Wait == string(replica.WaitForOperator) && len(c.WaitsFor) > 0 {
 			return c.WaitsFor
@@ -154,5 +154,5 @@ func (g *group) needsOperator() bool {
 		return false
 	}
 	trusted := g.votersThat(func(_ shardmap.NodeID, c *admin.CopyReport) bool { return c != nil && c.Trusted })
-	return !g.isMajority(len(trusted)) && (len(g.absent()) > 0 || g.wentBack() != nil)
+	return !g.isMajority(len(trusted)) && (len(g.absent()) > 0 || g.rolledBack() != nil)
 }

@@ -62,14 +62,15 @@ func NewSurvey(m *shardmap.Map, answers []*Answer, now time.Time) *Survey {
 // Up reports whether a node answered with its copies.
 func (s *Survey) Up(id shardmap.NodeID) bool { return s.answers[id] != nil && !s.answers[id].Starting }
 
-// InDoubt lists the running nodes of the groups that deserve a second look. Nodes answer at different moments, so a
+// NodesToAskAgain lists the running nodes of the groups that deserve a second look. Nodes answer at different moments, so a
 // handover can look like a group without a primary, and a move like one that lacks a copy.
-func (s *Survey) InDoubt() map[shardmap.NodeID]bool {
+func (s *Survey) NodesToAskAgain() map[shardmap.NodeID]bool {
 	nodes := map[shardmap.NodeID]bool{}
 	for id := range s.m.Groups() {
 		g := s.group(id)
 		electing := g.primary == nil && !g.needsOperator()
-		if electing || g.primary != nil && g.lacksCopy() && len(g.absent()) == 0 {
+		perhapsMoving := g.primary != nil && g.lacksCopy() && len(g.absent()) == 0
+		if electing || perhapsMoving {
 			for _, c := range g.held {
 				nodes[c.node] = true
 			}
@@ -81,12 +82,13 @@ func (s *Survey) InDoubt() map[shardmap.NodeID]bool {
 	return nodes
 }
 
-// Amend takes a later survey's copies for each group that has a primary, or all its copies, only there.
+// Amend takes a later survey's view of each group that has gained a primary, or its missing copy, in between.
 func (s *Survey) Amend(later *Survey) {
 	for id := range s.m.Groups() {
 		before, after := s.group(id), later.group(id)
 		gainedPrimary := before.primary == nil && (after.primary != nil || after.handingOver())
-		if gainedPrimary || after.primary != nil && before.lacksCopy() && !after.lacksCopy() {
+		gainedCopy := after.primary != nil && before.lacksCopy() && !after.lacksCopy()
+		if gainedPrimary || gainedCopy {
 			s.copies[id] = later.copies[id]
 		}
 	}
@@ -102,85 +104,3 @@ func (s *Survey) LackingSchema(version uint32) []shardmap.ShardID {
 	}
 	return lacking
 }
-
-// group is what the survey shows of one shard or of the catalog.
-type group struct {
-	*Survey
-	shardmap.Shard
-	id      shardmap.ShardID
-	held    []copyAt
-	primary *copyAt // nil unless one serves
-	voters  []shardmap.NodeID
-}
-
-func (s *Survey) group(id shardmap.ShardID) *group {
-	g := &group{Survey: s, Shard: s.m.Group(id), id: id, held: s.copies[id]}
-	g.voters = g.Have
-	for i, c := range g.held {
-		if c.Serving && (g.primary == nil || c.Epoch > g.primary.Epoch) {
-			g.primary, g.voters = &g.held[i], c.Voters
-		}
-	}
-	// The map misses changes made while the catalog was down.
-	if best, ok := g.furthest(); ok && g.primary == nil && len(best.Voters) > 0 &&
-		(best.EndEpoch > g.HaveEpoch || best.EndEpoch == g.HaveEpoch && best.EndIndex >= g.HaveIndex) {
-		g.voters = best.Voters
-	}
-	return g
-}
-
-// furthest gives the copy whose log ends last, and of equals a trusted one.
-func (g *group) furthest() (copyAt, bool) {
-	if len(g.held) == 0 {
-		return copyAt{}, false
-	}
-	rank := func(c copyAt) []uint64 {
-		if c.Trusted {
-			return []uint64{c.EndEpoch, c.EndIndex, 1}
-		}
-		return []uint64{c.EndEpoch, c.EndIndex, 0}
-	}
-	return slices.MaxFunc(g.held, func(a, b copyAt) int { return slices.Compare(rank(a), rank(b)) }), true
-}
-
-func (g *group) copyOn(node shardmap.NodeID) *admin.CopyReport {
-	for _, c := range g.held {
-		if c.node == node {
-			return c.CopyReport
-		}
-	}
-	return nil
-}
-
-// votersThat gives the voters whose copy, which is nil if none was reported, passes the test.
-func (g *group) votersThat(test func(shardmap.NodeID, *admin.CopyReport) bool) []shardmap.NodeID {
-	return slices.DeleteFunc(slices.Clone(g.voters), func(id shardmap.NodeID) bool { return !test(id, g.copyOn(id)) })
-}
-
-// working gives the voters that do their part.
-func (g *group) working() []shardmap.NodeID {
-	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
-		return c != nil && c.Trusted && c.Wait == "" && g.answers[id].fit()
-	})
-}
-
-// settling gives the voters that are expected to do their part in a moment, after a planned change.
-func (g *group) settling() []shardmap.NodeID {
-	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {
-		return c != nil && c.Settling && (!c.Trusted || c.Wait != "") && g.answers[id].fit()
-	})
-}
-
-// lacksCopy is false while the catalog grows past the usual number of copies with its cluster.
-func (g *group) lacksCopy() bool { return len(g.working())+len(g.settling()) < g.copiesNeeded() }
-
-func (g *group) copiesNeeded() int { return min(len(g.Want), max(len(g.voters), placement.Copies)) }
-
-func (a *Answer) fit() bool { return a != nil && !a.DiskStalled && !a.DiskFull && !a.Leaving }
-
-// absent gives the voters whose nodes gave no answer at all.
-func (g *group) absent() []shardmap.NodeID {
-	return g.votersThat(func(id shardmap.NodeID, _ *admin.CopyReport) bool { return g.answers[id] == nil })
-}
-
-func (g *group) isMajority(n int) bool { return 2*n > len(g.voters) }

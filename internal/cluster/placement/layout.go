@@ -2,7 +2,7 @@
 // they get there. It is pure: a map and what is known of the nodes go in, and
 // placements for the catalog come out.
 //
-// Four wishes pull against each other: no two copies in one zone or on one
+// Four goals pull against each other: no two copies in one zone or on one
 // machine, equal load, about eight peers a node, and little copying. They are
 // terms of one cost, counted in copies moved, which a seeded search lowers.
 package placement
@@ -30,8 +30,8 @@ const (
 	balanceWeight = 12.0
 	// peerWeight prices the square of a node's excess peers, as a share of its load.
 	peerWeight = 0.03
-	// thinLink is the part of a peer that a single shared shard already counts for.
-	thinLink = 0.6
+	// minLinkWeight is how much of a whole peer a node counts as, once it shares a single shard.
+	minLinkWeight = 0.6
 )
 
 // conflict prices two copies of one group on these nodes.
@@ -49,8 +49,8 @@ func conflict(a, b *shardmap.Node) float64 {
 // link counts the shards that a node shares with one peer.
 type link struct{ peer, shards int }
 
-// site is one node's part of a layout.
-type site struct {
+// nodeLayout is one node's part of a layout.
+type nodeLayout struct {
 	shardmap.Node
 	shards []int
 	links  []link
@@ -59,11 +59,11 @@ type site struct {
 	peers float64
 }
 
-// layout is a placement under search, with its cost kept current. Nodes are
-// indexes into sites, and shards are indexes into sets.
+// layout is a placement under search, with its cost kept current. Here a node
+// is an index into nodes, and a shard an index into sets.
 type layout struct {
-	sites  []site
-	active []int   // the sites that may be given copies
+	nodes  []nodeLayout
+	active []int   // the nodes that may be given copies
 	sets   [][]int // each shard's nodes
 	origin [][]int // where its copies are now; nil when nothing needs copying
 	cost   float64
@@ -73,9 +73,9 @@ type layout struct {
 }
 
 func newLayout(nodes []shardmap.Node, shards int) *layout {
-	l := &layout{sites: make([]site, len(nodes)), sets: make([][]int, shards)}
+	l := &layout{nodes: make([]nodeLayout, len(nodes)), sets: make([][]int, shards)}
 	for i, n := range nodes {
-		l.sites[i].Node = n
+		l.nodes[i].Node = n
 		if n.State == shardmap.Active {
 			l.active = append(l.active, i)
 		}
@@ -84,7 +84,7 @@ func newLayout(nodes []shardmap.Node, shards int) *layout {
 	full := math.Ceil(l.meanLoad * (Copies - 1) / targetPeers)
 	l.linkWeight = make([]float64, int(full)+1)
 	for shared := 1; shared < len(l.linkWeight); shared++ {
-		l.linkWeight[shared] = thinLink + (1-thinLink)*math.Sqrt(float64(shared)/full)
+		l.linkWeight[shared] = minLinkWeight + (1-minLinkWeight)*math.Sqrt(float64(shared)/full)
 	}
 	return l
 }
@@ -92,13 +92,13 @@ func newLayout(nodes []shardmap.Node, shards int) *layout {
 func (l *layout) add(shard, node int) {
 	l.account(shard, node, +1)
 	l.sets[shard] = append(l.sets[shard], node)
-	l.sites[node].shards = append(l.sites[node].shards, shard)
+	l.nodes[node].shards = append(l.nodes[node].shards, shard)
 }
 
 func (l *layout) remove(shard, node int) {
 	l.sets[shard] = without(l.sets[shard], node)
 	l.account(shard, node, -1)
-	l.sites[node].shards = without(l.sites[node].shards, shard)
+	l.nodes[node].shards = without(l.nodes[node].shards, shard)
 }
 
 func (l *layout) move(shard, from, to int) {
@@ -108,20 +108,20 @@ func (l *layout) move(shard, from, to int) {
 
 // account updates the cost for a copy that joins (+1) or leaves (-1) the shard's other copies.
 func (l *layout) account(shard, node, sign int) {
-	s := &l.sites[node]
+	s := &l.nodes[node]
 	l.cost += balanceWeight * float64(2*len(s.shards)*sign+1) / l.meanLoad
 	if l.origin != nil && !slices.Contains(l.origin[shard], node) {
 		l.cost += float64(sign)
 	}
 	for _, other := range l.sets[shard] {
-		l.cost += float64(sign) * conflict(&s.Node, &l.sites[other].Node)
+		l.cost += float64(sign) * conflict(&s.Node, &l.nodes[other].Node)
 		l.share(s, other, sign)
-		l.share(&l.sites[other], node, sign)
+		l.share(&l.nodes[other], node, sign)
 	}
 }
 
-// share changes the number of shards that a site shares with a peer.
-func (l *layout) share(s *site, peer, change int) {
+// share changes the number of shards that a node shares with a peer.
+func (l *layout) share(s *nodeLayout, peer, change int) {
 	i := 0
 	for i < len(s.links) && s.links[i].peer != peer {
 		i++
@@ -140,7 +140,7 @@ func (l *layout) share(s *site, peer, change int) {
 	}
 }
 
-func (l *layout) peerCost(s *site) float64 {
+func (l *layout) peerCost(s *nodeLayout) float64 {
 	excess := max(0, s.peers-targetPeers)
 	return peerWeight * l.meanLoad * excess * excess
 }
@@ -150,18 +150,18 @@ func (l *layout) conflicts(node int, others []int) float64 {
 	cost := 0.0
 	for _, other := range others {
 		if other != node {
-			cost += conflict(&l.sites[node].Node, &l.sites[other].Node)
+			cost += conflict(&l.nodes[node].Node, &l.nodes[other].Node)
 		}
 	}
 	return cost
 }
 
 func (l *layout) linked(a, b int) bool {
-	return slices.ContainsFunc(l.sites[a].links, func(k link) bool { return k.peer == b })
+	return slices.ContainsFunc(l.nodes[a].links, func(k link) bool { return k.peer == b })
 }
 
 func (l *layout) canTake(shard, node int) bool {
-	return l.sites[node].State == shardmap.Active && !slices.Contains(l.sets[shard], node)
+	return l.nodes[node].State == shardmap.Active && !slices.Contains(l.sets[shard], node)
 }
 
 // ids gives each shard's nodes by their IDs.
@@ -169,7 +169,7 @@ func (l *layout) ids() [][]shardmap.NodeID {
 	sets := make([][]shardmap.NodeID, len(l.sets))
 	for shard, set := range l.sets {
 		for _, node := range set {
-			sets[shard] = append(sets[shard], l.sites[node].ID)
+			sets[shard] = append(sets[shard], l.nodes[node].ID)
 		}
 	}
 	return sets

@@ -10,8 +10,8 @@ import (
 const (
 	// ReportEvery is how often a node repeats a report of silent peers.
 	ReportEvery = 2 * time.Second
-	// reportLife is how long a report counts.
-	reportLife = 3 * ReportEvery
+	// reportTTL is how long a report counts.
+	reportTTL = 3 * ReportEvery
 )
 
 // Silence says for how long a node has heard nothing from a peer.
@@ -29,34 +29,34 @@ type silenceReport struct {
 	silent []Silence
 }
 
-// witnesses holds each node's latest report. Healthy nodes send none.
-type witnesses map[shardmap.NodeID]silenceReport
+// silenceReports holds each node's latest report. Healthy nodes send none.
+type silenceReports map[shardmap.NodeID]silenceReport
 
 // silent gives the nodes that most of their living peers can't hear, and for
-// how long that has been so. One broken link condemns neither of its ends.
-func (w witnesses) silent(m *shardmap.Map, now time.Time) map[shardmap.NodeID]time.Duration {
-	accusers := map[shardmap.NodeID]map[shardmap.NodeID]time.Duration{}
-	for from, report := range w {
-		if now.Sub(report.at) > reportLife {
-			delete(w, from)
+// how long that has been so. One broken link makes neither of its ends count as silent.
+func (reports silenceReports) silent(m *shardmap.Map, now time.Time) map[shardmap.NodeID]time.Duration {
+	reporters := map[shardmap.NodeID]map[shardmap.NodeID]time.Duration{}
+	for from, report := range reports {
+		if now.Sub(report.at) > reportTTL {
+			delete(reports, from)
 			continue
 		}
 		for _, s := range report.silent {
-			if accusers[s.Node] == nil {
-				accusers[s.Node] = map[shardmap.NodeID]time.Duration{}
+			if reporters[s.Node] == nil {
+				reporters[s.Node] = map[shardmap.NodeID]time.Duration{}
 			}
-			accusers[s.Node][from] = s.For
+			reporters[s.Node][from] = s.For
 		}
 	}
 	silent := map[shardmap.NodeID]time.Duration{}
-	for node, by := range accusers {
+	for node, by := range reporters {
 		var durations []time.Duration
 		living := 0
 		for _, peer := range m.Peers(node) {
-			if d, accuses := by[peer]; accuses {
+			if d, reported := by[peer]; reported {
 				durations = append(durations, d)
 				living++
-			} else if accusers[peer] == nil {
+			} else if reporters[peer] == nil {
 				living++
 			}
 		}

@@ -30,9 +30,9 @@ type ShardLoad struct {
 
 // loads holds the latest survey of nodes and shards.
 type loads struct {
-	room   map[shardmap.NodeID]int64
+	room   map[shardmap.NodeID]int64 // the bytes that each node can still take
 	shards map[shardmap.ShardID]ShardLoad
-	// weights holds each shard's last two rates, the older first, in medians of their time.
+	// weights holds each shard's last two rates, the older first, each as a multiple of the median rate at its time.
 	weights map[shardmap.ShardID][2]float64
 }
 
@@ -65,7 +65,7 @@ func (l *loads) reserve(node shardmap.NodeID, shard shardmap.ShardID) bool {
 	return true
 }
 
-// heats gives each shard's load beyond the median shard's, in medians. A value
+// heats gives each shard's load beyond the median shard's, as a multiple of that. A value
 // changes only when two surveys in a row find it far off. One alone may be noise,
 // or may have seen traffic start before the other shards' surveys did.
 func (l *loads) heats(m *shardmap.Map) []int {

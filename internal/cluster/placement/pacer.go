@@ -23,7 +23,7 @@ type pacer struct {
 	m      *shardmap.Map
 	silent map[shardmap.NodeID]time.Duration
 
-	receiving, sending, handing map[shardmap.NodeID]int
+	receiving, sending, handingOver map[shardmap.NodeID]int
 }
 
 func newPacer(planner *Planner, m *shardmap.Map, silent map[shardmap.NodeID]time.Duration) *pacer {
@@ -31,7 +31,7 @@ func newPacer(planner *Planner, m *shardmap.Map, silent map[shardmap.NodeID]time
 	for _, s := range m.Groups() {
 		for _, to := range missing(s.Want, s.Have) {
 			// A move that can't go on holds up no other.
-			if p.hasMajority(s) && p.heard(to) {
+			if p.hasMajority(s) && p.isUp(to) {
 				p.receiving[to]++
 				p.sending[p.source(s)]++
 			}
@@ -46,7 +46,7 @@ func (p *pacer) release() []catalog.Placement {
 	for id, s := range p.m.Groups() {
 		urgency := Copies
 		if slices.ContainsFunc(s.Want, p.lost) {
-			urgency = min(p.votersHeard(s), Copies-1)
+			urgency = min(p.votersUp(s), Copies-1)
 		}
 		byUrgency[urgency] = append(byUrgency[urgency], id)
 	}
@@ -77,7 +77,7 @@ func (p *pacer) next(id shardmap.ShardID, s shardmap.Shard) []shardmap.NodeID {
 	}
 	if lost := slices.IndexFunc(leaving, p.lost); lost >= 0 {
 		leaving = leaving[lost : lost+1]
-	} else if !p.allHeard(s.Want) {
+	} else if !p.allUp(s.Want) {
 		return s.Want // a group that is a copy short can't spare the effort
 	}
 	switch {
@@ -87,8 +87,8 @@ func (p *pacer) next(id shardmap.ShardID, s shardmap.Shard) []shardmap.NodeID {
 		return p.move(id, s, leaving, arriving)
 	case len(leaving) > 0:
 		return p.ordered(id, missing(s.Want, leaving[:1]))
-	case id != shardmap.Catalog && p.primaries[id] != s.Want[0] && p.handing[s.Want[0]] < maxHandovers:
-		p.handing[s.Want[0]]++
+	case id != shardmap.Catalog && p.primaries[id] != s.Want[0] && p.handingOver[s.Want[0]] < maxHandovers:
+		p.handingOver[s.Want[0]]++
 		return p.ordered(id, s.Want)
 	}
 	return s.Want
@@ -109,10 +109,13 @@ func (p *pacer) move(id shardmap.ShardID, s shardmap.Shard, leaving, arriving []
 			return cmp.Compare(Conflicts(p.m, append(slices.Clip(a), to)), Conflicts(p.m, append(slices.Clip(b), to)))
 		})
 		want := append(slices.Clip(staying), to)
-		if len(arriving) > 1 && len(leaving) > 1 && Conflicts(p.m, want) > max(Conflicts(p.m, s.Want), Conflicts(p.m, p.target.group(id))) {
+		hasChoice := len(arriving) > 1 && len(leaving) > 1
+		addsConflict := Conflicts(p.m, want) > max(Conflicts(p.m, s.Want), Conflicts(p.m, p.target.group(id)))
+		if hasChoice && addsConflict {
 			continue
 		}
-		if p.heard(to) && p.receiving[to] < maxTransfers && p.sending[from] < maxTransfers && p.loads.reserve(to, id) {
+		withinLimits := p.receiving[to] < maxTransfers && p.sending[from] < maxTransfers
+		if p.isUp(to) && withinLimits && p.loads.reserve(to, id) {
 			p.receiving[to]++
 			p.sending[from]++
 			return p.ordered(id, want)
@@ -132,37 +135,37 @@ func (p *pacer) ordered(id shardmap.ShardID, nodes []shardmap.NodeID) []shardmap
 // source guesses the group's primary, which sends the pages.
 func (p *pacer) source(s shardmap.Shard) shardmap.NodeID {
 	for _, id := range s.Holders() {
-		if p.heard(id) && slices.Contains(s.Have, id) {
+		if p.isUp(id) && slices.Contains(s.Have, id) {
 			return id
 		}
 	}
 	return 0
 }
 
-func (p *pacer) heard(id shardmap.NodeID) bool {
+func (p *pacer) isUp(id shardmap.NodeID) bool {
 	_, silent := p.silent[id]
 	n, _ := p.m.Node(id)
 	return !silent && n.State != shardmap.Dead
 }
 
-func (p *pacer) allHeard(nodes []shardmap.NodeID) bool {
-	return !slices.ContainsFunc(nodes, func(id shardmap.NodeID) bool { return !p.heard(id) })
+func (p *pacer) allUp(nodes []shardmap.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(id shardmap.NodeID) bool { return !p.isUp(id) })
 }
 
 // lost reports whether a node is both silent and given up, by the planner or by an operator.
 func (p *pacer) lost(id shardmap.NodeID) bool {
 	n, _ := p.m.Node(id)
-	return n.State != shardmap.Active && !p.heard(id)
+	return n.State != shardmap.Active && !p.isUp(id)
 }
 
-func (p *pacer) hasMajority(s shardmap.Shard) bool { return 2*p.votersHeard(s) > len(s.Have) }
+func (p *pacer) hasMajority(s shardmap.Shard) bool { return 2*p.votersUp(s) > len(s.Have) }
 
-func (p *pacer) votersHeard(s shardmap.Shard) int {
-	heard := 0
+func (p *pacer) votersUp(s shardmap.Shard) int {
+	up := 0
 	for _, id := range s.Have {
-		if p.heard(id) {
-			heard++
+		if p.isUp(id) {
+			up++
 		}
 	}
-	return heard
+	return up
 }

@@ -44,7 +44,7 @@ func Conflicts(m *shardmap.Map, nodes []shardmap.NodeID) float64 {
 func First(m *shardmap.Map, shards int) {
 	s := &search{layout: newLayout(m.Nodes, shards), rng: rand.New(rand.NewPCG(1, uint64(shards))), pause: func() {}}
 	s.seed()
-	s.anneal(endTemperature) // with nothing to copy, warmth would only scramble the copysets
+	s.anneal(endTemperature) // with nothing to copy, a higher temperature would only scramble the copysets
 	s.connect()
 	m.Shards = make([]shardmap.Shard, shards)
 	for i, set := range s.ids() {
@@ -115,7 +115,7 @@ func (s *search) leastUsed(shard int) int {
 		if !s.canTake(shard, node) {
 			continue
 		}
-		cost := s.conflicts(node, set) + 4*float64(len(s.sites[node].shards)) + s.rng.Float64()
+		cost := s.conflicts(node, set) + 4*float64(len(s.nodes[node].shards)) + s.rng.Float64()
 		if slices.ContainsFunc(set, func(other int) bool { return s.linked(node, other) }) {
 			cost += 2
 		}
@@ -129,8 +129,8 @@ func (s *search) leastUsed(shard int) int {
 // placeCatalog spreads the catalog's copies over zones and machines, keeping those it can.
 func (l *layout) placeCatalog(present []int) []shardmap.NodeID {
 	var candidates []int
-	for node, s := range l.sites {
-		if s.State == shardmap.Active || s.State == shardmap.Dead && slices.Contains(present, node) {
+	for node, s := range l.nodes {
+		if s.State == shardmap.Active || (s.State == shardmap.Dead && slices.Contains(present, node)) {
 			candidates = append(candidates, node)
 		}
 	}
@@ -140,26 +140,26 @@ func (l *layout) placeCatalog(present []int) []shardmap.NodeID {
 	}
 	var chosen []int
 	rank := func(node int) []float64 {
-		strangers := 0.0
+		newPeers := 0.0
 		for _, other := range chosen {
-			strangers += unless(l.linked(node, other))
+			newPeers += penaltyUnless(l.linked(node, other))
 		}
 		return []float64{
-			unless(l.sites[node].State == shardmap.Active), l.conflicts(node, chosen),
-			unless(slices.Contains(present, node)), strangers,
+			penaltyUnless(l.nodes[node].State == shardmap.Active), l.conflicts(node, chosen),
+			penaltyUnless(slices.Contains(present, node)), newPeers,
 		}
 	}
 	ids := make([]shardmap.NodeID, size)
 	for i := range ids {
 		best := slices.MinFunc(candidates, func(a, b int) int { return cmp.Or(slices.Compare(rank(a), rank(b)), a-b) })
 		candidates = without(candidates, best)
-		chosen, ids[i] = append(chosen, best), l.sites[best].ID
+		chosen, ids[i] = append(chosen, best), l.nodes[best].ID
 	}
 	return ids
 }
 
-// unless is a penalty of 1 unless the condition holds.
-func unless(condition bool) float64 {
+// penaltyUnless gives 1 unless the condition holds.
+func penaltyUnless(condition bool) float64 {
 	if condition {
 		return 0
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
-// gatherJoins is how long the members must stay the same before a plan is made
+// joinWait is how long the members must stay the same before a plan is made
 // for them, so that nodes started together are planned for together.
-const gatherJoins = time.Second
+const joinWait = time.Second
 
 // Planner runs beside the catalog's primary and steers the map toward a Target,
 // a few copies at a time. All that it remembers can be learnt again, so a new
@@ -19,10 +19,10 @@ type Planner struct {
 	replaceAfter time.Duration
 	pause        func()
 
-	// patientUntil holds off replacements while the reports may be incomplete.
-	patientUntil time.Time
-	witnesses    witnesses
-	loads        loads
+	// noReplacementsUntil holds off replacements while the reports may be incomplete.
+	noReplacementsUntil time.Time
+	silenceReports      silenceReports
+	loads               loads
 
 	members      []shardmap.Node // those of the target, or of the one to be made
 	membersSince time.Time
@@ -35,7 +35,7 @@ type Planner struct {
 // replaceAfter. A search calls pause about twice a millisecond, to leave the processor to others.
 func NewPlanner(replaceAfter time.Duration, now time.Time, pause func()) *Planner {
 	return &Planner{
-		replaceAfter: replaceAfter, pause: pause, patientUntil: now.Add(reportLife), witnesses: witnesses{},
+		replaceAfter: replaceAfter, pause: pause, noReplacementsUntil: now.Add(reportTTL), silenceReports: silenceReports{},
 		loads: loads{
 			room: map[shardmap.NodeID]int64{}, shards: map[shardmap.ShardID]ShardLoad{}, weights: map[shardmap.ShardID][2]float64{},
 		},
@@ -44,7 +44,7 @@ func NewPlanner(replaceAfter time.Duration, now time.Time, pause func()) *Planne
 
 // ObserveSilence notes which of its peers a node can't hear, in place of its last report.
 func (p *Planner) ObserveSilence(from shardmap.NodeID, silent []Silence, now time.Time) {
-	p.witnesses[from] = silenceReport{now, silent}
+	p.silenceReports[from] = silenceReport{now, silent}
 }
 
 // ObserveLoad notes a node's memory and the load of the shards that it leads.
@@ -52,11 +52,11 @@ func (p *Planner) ObserveLoad(node shardmap.NodeID, load Load) { p.loads.observe
 
 // Step gives the commands that take the map one step further, often none.
 func (p *Planner) Step(m *shardmap.Map, now time.Time) []catalog.Command {
-	silent := p.witnesses.silent(m, now)
-	if deaths := p.deaths(m, silent, now); deaths != nil {
+	silent := p.silenceReports.silent(m, now)
+	if deaths := p.declareDead(m, silent, now); deaths != nil {
 		return deaths
 	}
-	if !p.aim(m, now) {
+	if !p.updateTarget(m, now) {
 		return nil
 	}
 	if placements := newPacer(p, m, silent).release(); placements != nil {
@@ -85,12 +85,13 @@ func (p *Planner) Remaining(m *shardmap.Map) (work Work, known bool) {
 	return work, true
 }
 
-func (p *Planner) deaths(m *shardmap.Map, silent map[shardmap.NodeID]time.Duration, now time.Time) []catalog.Command {
+// declareDead gives a command for each active node that has been silent for the whole grace period.
+func (p *Planner) declareDead(m *shardmap.Map, silent map[shardmap.NodeID]time.Duration, now time.Time) []catalog.Command {
 	if MassOutage(len(silent), len(m.Nodes)) {
 		// As the outage ends, the last nodes to return get the whole grace period too.
-		p.patientUntil = now.Add(p.replaceAfter)
+		p.noReplacementsUntil = now.Add(p.replaceAfter)
 	}
-	if now.Before(p.patientUntil) {
+	if now.Before(p.noReplacementsUntil) {
 		return nil
 	}
 	var commands []catalog.Command
@@ -104,13 +105,13 @@ func (p *Planner) deaths(m *shardmap.Map, silent map[shardmap.NodeID]time.Durati
 	return commands
 }
 
-// aim brings the target and its primaries up to date, and reports whether there is one.
-func (p *Planner) aim(m *shardmap.Map, now time.Time) bool {
+// updateTarget brings the target and its primaries up to date, and reports whether there is one.
+func (p *Planner) updateTarget(m *shardmap.Map, now time.Time) bool {
 	if !slices.Equal(p.members, m.Nodes) {
 		p.members, p.membersSince, p.target, p.heats = m.Nodes, now, nil, nil
 	}
 	if p.target == nil {
-		if now.Sub(p.membersSince) < gatherJoins {
+		if now.Sub(p.membersSince) < joinWait {
 			return false
 		}
 		p.target = new(Plan(m, p.pause))

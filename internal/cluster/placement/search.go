@@ -13,8 +13,8 @@ const (
 	maxSteps         = 1_000_000
 	startTemperature = 0.5
 	stepsPerPause    = 500
-	// worthwhileGain is the least gain, in a node's loads, for which anything moves by choice.
-	// Without it every new planner would find a little to polish.
+	// worthwhileGain is the least gain, as a share of a node's mean load, for which anything moves by choice.
+	// Without it every new planner would find some small move to make.
 	worthwhileGain = 0.5
 	endTemperature = 0.05
 )
@@ -26,7 +26,7 @@ type search struct {
 	*layout
 	rng    *rand.Rand
 	pause  func()
-	byLoad []int      // the active sites, emptiest first as of the last pause
+	byLoad []int      // the active nodes, emptiest first as of the last pause
 	trial  []transfer // the step under judgement, for undoing it
 }
 
@@ -69,7 +69,7 @@ func (s *search) addCheapest(shard int) bool {
 	return best >= 0
 }
 
-func (s *search) anneal(warmth float64) {
+func (s *search) anneal(initialTemperature float64) {
 	if len(s.active) <= Copies {
 		return
 	}
@@ -79,11 +79,11 @@ func (s *search) anneal(warmth float64) {
 		start[shard] = slices.Clone(set)
 	}
 	s.byLoad = slices.Clone(s.active)
-	cooling := math.Pow(endTemperature/warmth, 1/float64(steps))
-	for step, temperature := 0, warmth; step < steps; step, temperature = step+1, temperature*cooling {
+	cooling := math.Pow(endTemperature/initialTemperature, 1/float64(steps))
+	for step, temperature := 0, initialTemperature; step < steps; step, temperature = step+1, temperature*cooling {
 		if step%stepsPerPause == 0 {
 			s.pause()
-			slices.SortFunc(s.byLoad, func(a, b int) int { return len(s.sites[a].shards) - len(s.sites[b].shards) })
+			slices.SortFunc(s.byLoad, func(a, b int) int { return len(s.nodes[a].shards) - len(s.nodes[b].shards) })
 		}
 		// The cost restarts at 0, as conflicts that can't be avoided would swamp its precision.
 		s.cost, s.trial = 0, s.trial[:0]
@@ -95,7 +95,8 @@ func (s *search) anneal(warmth float64) {
 		}
 		gain -= s.cost
 	}
-	if s.origin != nil && gain < worthwhileGain*s.meanLoad || gain < 0 {
+	notWorthCopying := s.origin != nil && gain < worthwhileGain*s.meanLoad
+	if notWorthCopying || gain < 0 {
 		s.restore(start)
 	}
 }
@@ -123,15 +124,15 @@ func (s *search) propose() {
 	switch s.rng.IntN(4) {
 	case 0:
 		peer := pick(s.rng, s.sets[shard])
-		for i := len(s.sites[from].shards) - 1; i >= 0; i-- {
-			if other := s.sites[from].shards[i]; slices.Contains(s.sets[other], peer) {
+		for i := len(s.nodes[from].shards) - 1; i >= 0; i-- {
+			if other := s.nodes[from].shards[i]; slices.Contains(s.sets[other], peer) {
 				s.try(other, from, to)
 			}
 		}
 	case 1:
-		s.try(pick(s.rng, s.sites[to].shards), to, from)
+		s.try(pick(s.rng, s.nodes[to].shards), to, from)
 	case 2:
-		other := pick(s.rng, s.sites[to].shards)
+		other := pick(s.rng, s.nodes[to].shards)
 		s.try(other, to, s.destination(other))
 	}
 }
@@ -144,7 +145,7 @@ func (s *search) destination(shard int) int {
 			return pick(s.rng, s.origin[shard])
 		}
 	case 1, 2:
-		if links := s.sites[pick(s.rng, s.sets[shard])].links; len(links) > 0 {
+		if links := s.nodes[pick(s.rng, s.sets[shard])].links; len(links) > 0 {
 			return pick(s.rng, links).peer
 		}
 	}
@@ -155,8 +156,11 @@ func (s *search) destination(shard int) int {
 // try moves a copy, unless that is impossible or adds a conflict.
 func (s *search) try(shard, from, to int) bool {
 	set := s.sets[shard]
-	if !s.canTake(shard, to) ||
-		s.conflicts(to, set)-conflict(&s.sites[to].Node, &s.sites[from].Node) > s.conflicts(from, set) {
+	if !s.canTake(shard, to) {
+		return false
+	}
+	conflictsAfter := s.conflicts(to, set) - conflict(&s.nodes[to].Node, &s.nodes[from].Node)
+	if conflictsAfter > s.conflicts(from, set) {
 		return false
 	}
 	s.move(shard, from, to)
@@ -183,10 +187,10 @@ func (s *search) connect() {
 
 // reach marks the nodes that a path of peers leads to.
 func (l *layout) reach(start int) []bool {
-	reached := make([]bool, len(l.sites))
+	reached := make([]bool, len(l.nodes))
 	reached[start] = true
 	for queue := []int{start}; len(queue) > 0; queue = queue[1:] {
-		for _, k := range l.sites[queue[0]].links {
+		for _, k := range l.nodes[queue[0]].links {
 			if !reached[k.peer] {
 				reached[k.peer] = true
 				queue = append(queue, k.peer)

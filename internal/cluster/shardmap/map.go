@@ -21,8 +21,8 @@ type Map struct {
 	Base uint64 `json:"base,omitempty"`
 	// Restoring is set while a backup is being loaded into a new cluster.
 	Restoring bool `json:"restoring,omitempty"`
-	// Rules are those that every shard has, or is about to take. They rise once every node knows later ones, and
-	// are zero in a cluster that began with RulesV1 and still has them.
+	// Rules is the version of the rules by which every shard applies its log, or is about to. It rises once every
+	// node knows a later one, and is zero in a cluster that began with RulesV1 and still has it.
 	Rules codec.Rules `json:"rules,omitempty"`
 
 	Schema        *schema.Schema `json:"schema"`
@@ -90,7 +90,7 @@ type Token struct {
 	Name string `json:"name"`
 	// Hash is the SHA-256 of the token, in hex.
 	Hash string `json:"hash"`
-	// Rights holds "read", "write" and "admin", as granted.
+	// Rights holds "read", "write", "stream" and "admin", as granted.
 	Rights []string `json:"rights"`
 }
 

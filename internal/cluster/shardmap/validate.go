@@ -41,7 +41,7 @@ func (m *Map) Validate() error {
 		return errors.New("the map lacks a version, a schema or shards")
 	}
 	for i, n := range m.Nodes {
-		if n.ID == 0 || i > 0 && n.ID <= m.Nodes[i-1].ID {
+		if n.ID == 0 || (i > 0 && n.ID <= m.Nodes[i-1].ID) {
 			return fmt.Errorf("the map's node %q has a zero or misplaced ID", n.Name)
 		}
 	}

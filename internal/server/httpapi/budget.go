@@ -6,10 +6,10 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// The memory of all requests in progress, in a gateway or a large node, and in a small node.
+// The bounds on the memory of all requests in progress. A gateway has the most, and a node a share of its own budget.
 const (
-	mostBudgetBytes  = 320 << 20
-	leastBudgetBytes = 64 << 20
+	maxBudgetBytes = 320 << 20
+	minBudgetBytes = 64 << 20
 )
 
 var errOverloaded = api.Errorf(api.CodeOverloaded, "too many requests are in progress here; nothing of this one was done")
@@ -38,13 +38,13 @@ func (b *budget) take(bytes int64, urgent bool) bool {
 	}
 }
 
-func (b *budget) give(bytes int64) { b.used.Add(-bytes) }
+func (b *budget) release(bytes int64) { b.used.Add(-bytes) }
 
 // mayFit reports whether a body of the announced size could be served now. It spares the garbage of reading
 // most of one that would then be refused. It reserves nothing, since the caller may never send that much.
 func (h *Handler) mayFit(bodyBytes int64) bool {
-	const leastCost = 4 // of decoding, for each byte
-	if h.isOversized(leastCost*bodyBytes) && h.oversized.Load() {
+	const minCost = 4 // bytes of memory to decode one byte of a body
+	if h.isOversized(minCost*bodyBytes) && h.oversized.Load() {
 		return false
 	}
 	return h.arriving.used.Load()+bodyBytes <= h.arriving.limit
@@ -52,7 +52,7 @@ func (h *Handler) mayFit(bodyBytes int64) bool {
 
 func (h *Handler) isOversized(cost int64) bool { return cost > h.budget.limit/2 }
 
-// hold pays for memory that the request keeps until it ends.
+// hold charges the budget for memory that the request keeps until it ends.
 func (x *exchange) hold(bytes int, urgent bool) *api.Error {
 	if !x.h.budget.take(int64(bytes), urgent) {
 		return errOverloaded
@@ -61,7 +61,7 @@ func (x *exchange) hold(bytes int, urgent bool) *api.Error {
 	return nil
 }
 
-// holdDecoded pays for decoding a whole body. The costliest legal request takes more than a small
+// holdDecoded charges for decoding a whole body. The costliest legal request takes more than a small
 // budget has, so requests that would take much of the budget go outside it, one at a time.
 func (x *exchange) holdDecoded(bytes int, urgent bool) *api.Error {
 	if !x.h.isOversized(int64(bytes)) {
@@ -74,7 +74,7 @@ func (x *exchange) holdDecoded(bytes int, urgent bool) *api.Error {
 	return nil
 }
 
-// holdAnswer pays for an answer as it comes from a node. Its items are copied once more on their way to JSON.
+// holdAnswer charges for an answer as it comes from a node. Its items are copied once more on their way to JSON.
 // Small answers are part of requestOverhead.
 func (x *exchange) holdAnswer(bytes int) *api.Error {
 	x.answerBytes += bytes
@@ -87,8 +87,8 @@ func (x *exchange) holdAnswer(bytes int) *api.Error {
 	return x.hold(2*bytes, x.answerBytes < smallBytes)
 }
 
-func (x *exchange) giveBackMemory() {
-	x.h.budget.give(x.held)
+func (x *exchange) releaseMemory() {
+	x.h.budget.release(x.held)
 	x.held = 0
 	if x.oversized {
 		x.oversized = false

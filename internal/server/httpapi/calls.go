@@ -86,8 +86,8 @@ func (x *exchange) check() *api.Error {
 	defer cancel()
 
 	var checked api.CheckResult
-	err = request.EventErr
-	if err != nil {
+	if request.EventErr != nil {
+		err = request.EventErr
 		checked.Result = &api.Result{ID: request.Check.Event.ID, Status: api.Rejected, Err: err}
 	} else {
 		var failure error
@@ -99,7 +99,8 @@ func (x *exchange) check() *api.Error {
 	if denied(err) && (checked.Result == nil || !checked.Result.Status.OK()) {
 		return err
 	}
-	if checked.Result != nil && (request.Check.Save != api.SaveAfter || request.EventErr != nil) {
+	countedLater := request.Check.Save == api.SaveAfter && request.EventErr == nil // by laterResult
+	if checked.Result != nil && !countedLater {
 		x.h.metrics.events(*checked.Result)
 	}
 	if err == nil && checked.Result != nil {

@@ -18,8 +18,8 @@ const (
 	// maxConnections bounds the memory that idle callers can take.
 	maxConnections = 16384
 	// One in newcomersShare of the places is never kept for known callers, so that a newcomer has time to show its token.
-	newcomersShare = 8
-	warningGap     = time.Minute
+	newcomersShare  = 8
+	warningInterval = time.Minute
 )
 
 // MaxConnections gives how many HTTP connections a process may hold, and as many streams of the binary protocol. That
@@ -105,7 +105,7 @@ func (c *Connections) evict() {
 	}
 	oldest := from.Front().Value.(*connection)
 	c.evicted.Inc()
-	if time.Since(c.warned) > warningGap {
+	if time.Since(c.warned) > warningInterval {
 		c.warned = time.Now()
 		c.log.Warn("too many HTTP connections; closing old ones to let new ones in",
 			"limit", c.limit, "without_credentials", c.anonymous.Len(), "closed", oldest.remoteAddr)

@@ -70,7 +70,7 @@ func newExchange(h *Handler, w http.ResponseWriter, r *http.Request) *exchange {
 }
 
 func (x *exchange) release() {
-	x.giveBackMemory()
+	x.releaseMemory()
 	if len(x.body) > pooledBytes {
 		x.body, x.buffers = nil, apijson.Buffers{}
 	}
@@ -80,41 +80,43 @@ func (x *exchange) release() {
 	x.pool.Put(x)
 }
 
-// readBody reads the body within the budget. It pays for bytes as they arrive, so a caller that announces a large
+// readBody reads the body within the budget. It is charged for bytes as they arrive, so a caller that announces a large
 // body and then stalls holds little.
 func (x *exchange) readBody(urgent bool) *api.Error {
 	// Deadlines fail only on a writer that has no connection to wait for.
 	connection := http.NewResponseController(x.w)
-	_ = connection.SetReadDeadline(x.start.Add(x.h.patience))
+	_ = connection.SetReadDeadline(x.start.Add(x.h.transferTimeout))
 	if encoding := x.r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return api.Errorf(api.CodeInvalid, "Content-Encoding: %s is not supported; send plain JSON", api.Quote(encoding))
 	}
-	if x.r.ContentLength > smallBytes && x.r.ContentLength <= api.MaxRequestBytes && !x.h.mayFit(x.r.ContentLength) {
+	isLarge := x.r.ContentLength > smallBytes && x.r.ContentLength <= api.MaxRequestBytes
+	if isLarge && !x.h.mayFit(x.r.ContentLength) {
 		return errOverloaded
 	}
-	paid := 0
-	defer func() { x.h.arriving.give(int64(paid)) }()
+	charged := 0
+	defer func() { x.h.arriving.release(int64(charged)) }()
 	for {
 		if max(int64(len(x.body)), x.r.ContentLength) > api.MaxRequestBytes {
 			return api.Errorf(api.CodeTooLarge, "the body is over the limit of %d MiB", api.MaxRequestBytes>>20)
 		}
-		if len(x.body) == paid {
+		if len(x.body) == charged {
+			mayUseReserve := urgent && len(x.body) < smallBytes
 			more := min(max(len(x.body), firstReadBytes), api.MaxRequestBytes+1-len(x.body))
 			if x.r.ContentLength > int64(len(x.body)) {
 				more = min(more, int(x.r.ContentLength)+1-len(x.body)) // one more, to find its end
 			}
-			if err := x.hold(more, urgent && len(x.body) < smallBytes); err != nil {
+			if err := x.hold(more, mayUseReserve); err != nil {
 				return err
 			}
-			if !x.h.arriving.take(int64(more), urgent && len(x.body) < smallBytes) {
+			if !x.h.arriving.take(int64(more), mayUseReserve) {
 				return errOverloaded
 			}
-			paid += more
-			if paid > cap(x.body) {
-				x.body = append(make([]byte, 0, paid), x.body...) // no larger than was paid for
+			charged += more
+			if charged > cap(x.body) {
+				x.body = append(make([]byte, 0, charged), x.body...) // no larger than was charged for
 			}
 		}
-		n, err := x.r.Body.Read(x.body[len(x.body):paid])
+		n, err := x.r.Body.Read(x.body[len(x.body):charged])
 		x.body = x.body[:len(x.body)+n]
 		switch {
 		case err == nil || len(x.body) > api.MaxRequestBytes:
@@ -123,7 +125,7 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 			_ = connection.SetReadDeadline(time.Time{}) // or its passing would cancel a long call
 			return x.holdDecoded(requestOverhead+apijson.DecodedSize(x.body), urgent && len(x.body) < smallBytes)
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return api.Errorf(api.CodeUnavailable, "the body did not arrive within %v", x.h.patience)
+			return api.Errorf(api.CodeUnavailable, "the body did not arrive within %v", x.h.transferTimeout)
 		default:
 			return api.Errorf(api.CodeInvalid, "the body could not be read: %v", err)
 		}
@@ -133,13 +135,13 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 // discardBody reads away a body that was refused, after the reply. Many HTTP clients read no reply until they have
 // sent everything, and would otherwise see a reset connection in place of the refusal.
 func (x *exchange) discardBody() {
-	const mostDiscarded = 4 * api.MaxRequestBytes
-	x.giveBackMemory()
+	const maxDiscarded = 4 * api.MaxRequestBytes
+	x.releaseMemory()
 	x.body, x.buffers = nil, apijson.Buffers{}
 	connection := http.NewResponseController(x.w)
-	_ = connection.SetReadDeadline(x.start.Add(x.h.patience))
+	_ = connection.SetReadDeadline(x.start.Add(x.h.transferTimeout))
 	if connection.Flush() == nil {
-		_, _ = io.CopyN(io.Discard, x.r.Body, mostDiscarded)
+		_, _ = io.CopyN(io.Discard, x.r.Body, maxDiscarded)
 	}
 }
 
@@ -183,7 +185,7 @@ func (x *exchange) Write(part []byte) (int, error) {
 		case http.StatusUnauthorized:
 			header["Www-Authenticate"] = bearer
 		}
-		_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(x.h.patience))
+		_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(x.h.transferTimeout))
 		x.w.WriteHeader(x.status)
 	}
 	return x.w.Write(part)

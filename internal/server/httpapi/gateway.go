@@ -188,13 +188,13 @@ func (g *Gateway) connect(c *tokenClient) {
 	if err != nil {
 		delete(g.byToken, c.token)
 	} else if len(g.byToken) > maxIdleClients {
-		g.retireIdlest()
+		g.retireLeastRecent()
 	}
 	g.dials--
 	close(c.dialled)
 }
 
-func (g *Gateway) retireIdlest() {
+func (g *Gateway) retireLeastRecent() {
 	var oldest *tokenClient
 	for _, c := range g.byToken {
 		if c.users == 0 && (oldest == nil || c.lastUsed.Before(oldest.lastUsed)) {

@@ -37,13 +37,13 @@ type Options struct {
 
 // Handler serves Paths.
 type Handler struct {
-	options   Options
-	clients   clientSource
-	budget    budget
-	arriving  budget      // the bodies that aren't yet whole, which callers can hold for a long time
-	oversized atomic.Bool // a request is being served outside the budget
-	patience  time.Duration
-	metrics   *metrics
+	options         Options
+	clients         clientSource
+	budget          budget
+	arriving        budget      // the bodies that aren't yet whole, which callers can hold for a long time
+	oversized       atomic.Bool // a request is being served outside the budget
+	transferTimeout time.Duration
+	metrics         *metrics
 }
 
 // clientSource lends the client that acts for a request's sender.
@@ -76,14 +76,14 @@ func New(client *transport.Client, options Options) *Handler {
 
 func newHandler(clients clientSource, options Options) *Handler {
 	options.Browsers = cmp.Or(options.Browsers, new(security.BrowserGuard))
-	limit := min(max(cmp.Or(options.BudgetBytes, mostBudgetBytes), leastBudgetBytes), mostBudgetBytes)
+	limit := min(max(cmp.Or(options.BudgetBytes, maxBudgetBytes), minBudgetBytes), maxBudgetBytes)
 	return &Handler{
-		options:  options,
-		clients:  clients,
-		budget:   budget{limit: limit},
-		arriving: budget{limit: limit * 2 / 5},
-		patience: transferTimeout,
-		metrics:  newMetrics(options.Metrics, clients.undeclaredFields),
+		options:         options,
+		clients:         clients,
+		budget:          budget{limit: limit},
+		arriving:        budget{limit: limit * 2 / 5},
+		transferTimeout: transferTimeout,
+		metrics:         newMetrics(options.Metrics, clients.undeclaredFields),
 	}
 }
 

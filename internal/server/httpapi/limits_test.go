@@ -26,9 +26,9 @@ func TestLimits(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
-	serve := func(t *testing.T, limit int64, patience time.Duration) (*Handler, string) {
+	serve := func(t *testing.T, limit int64, transferTimeout time.Duration) (*Handler, string) {
 		h := New(client, Options{})
-		h.budget.limit, h.patience = limit, patience
+		h.budget.limit, h.transferTimeout = limit, transferTimeout
 		server := httptest.NewServer(h)
 		t.Cleanup(server.Close)
 		return h, server.Listener.Addr().String()
@@ -49,7 +49,7 @@ func TestLimits(t *testing.T) {
 			await(t, func() bool { return h.budget.used.Load() >= before+int64(size*3/4) })
 		}
 		for h.budget.take(4096, false) {
-			defer h.budget.give(4096)
+			defer h.budget.release(4096)
 		}
 		if status := statusFrom(t, send(t, addr, "/v1/events", 13, `{"events":[]}`)); status != http.StatusTooManyRequests {
 			t.Errorf("with the budget spent, a write got %d", status)
@@ -64,7 +64,7 @@ func TestLimits(t *testing.T) {
 	})
 
 	t.Run("a body that never arrives is given up", func(t *testing.T) {
-		h, addr := serve(t, mostBudgetBytes, 200*time.Millisecond)
+		h, addr := serve(t, maxBudgetBytes, 200*time.Millisecond)
 		if status := statusFrom(t, send(t, addr, "/v1/events", 1<<20, strings.Repeat(" ", 1<<19))); status != http.StatusServiceUnavailable {
 			t.Errorf("got %d", status)
 		}
@@ -81,7 +81,7 @@ func TestLimits(t *testing.T) {
 		if _, err := client.Record(t.Context(), events...); err != nil {
 			t.Fatal(err)
 		}
-		h, addr := serve(t, mostBudgetBytes, 500*time.Millisecond)
+		h, addr := serve(t, maxBudgetBytes, 500*time.Millisecond)
 		body := `{"questions":[` + strings.Repeat(`,{"entity":"account","key":"wordy","object":"actions"}`, 200)[1:] + `]}`
 		if status := statusFrom(t, send(t, addr, "/v1/check", len(body), body)); status != http.StatusOK { // of 60 MB
 			t.Errorf("got %d", status)
@@ -89,7 +89,7 @@ func TestLimits(t *testing.T) {
 		await(t, func() bool { return h.budget.used.Load() == 0 })
 
 		// One that is read arrives whole, in parts, and leaves the connection fit for the next.
-		_, addr = serve(t, mostBudgetBytes, time.Minute)
+		_, addr = serve(t, maxBudgetBytes, time.Minute)
 		body = `{"questions":[{"entity":"account","key":"wordy","object":"actions"}]}`
 		conn := send(t, addr, "/v1/check", len(body), body)
 		in := bufio.NewReader(conn)
@@ -101,7 +101,7 @@ func TestLimits(t *testing.T) {
 	})
 
 	t.Run("a caller that sends everything before it reads gets its refusal", func(t *testing.T) {
-		_, addr := serve(t, mostBudgetBytes, time.Minute)
+		_, addr := serve(t, maxBudgetBytes, time.Minute)
 		const size = api.MaxRequestBytes + 1<<20
 		if status := statusFrom(t, send(t, addr, "/v1/events", size, strings.Repeat(" ", size))); status != http.StatusRequestEntityTooLarge {
 			t.Errorf("got %d", status)
@@ -120,7 +120,7 @@ func TestLimits(t *testing.T) {
 
 func TestTheCostliestRequestsAreServedOneAtATime(t *testing.T) {
 	body := strings.Repeat(`"":0,`, api.MaxRequestBytes/5)
-	for _, wanted := range []int64{1, mostBudgetBytes} {
+	for _, wanted := range []int64{1, maxBudgetBytes} {
 		h := newHandler(oneClient{}, Options{BudgetBytes: wanted})
 		read := func() (*exchange, *api.Error) {
 			x := newExchange(h, httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/events", strings.NewReader(body)))
@@ -142,7 +142,7 @@ func TestTheCostliestRequestsAreServedOneAtATime(t *testing.T) {
 }
 
 func TestAnswersArePaidFor(t *testing.T) {
-	h := newHandler(oneClient{}, Options{BudgetBytes: leastBudgetBytes})
+	h := newHandler(oneClient{}, Options{BudgetBytes: minBudgetBytes})
 	hold := func(sizes ...int) (err *api.Error) {
 		x := newExchange(h, httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/check", nil))
 		t.Cleanup(x.release)

@@ -26,7 +26,7 @@ func loadFiles[T any](parse func(texts ...[]byte) (*T, error), paths ...string) 
 	return r, nil
 }
 
-// reload takes up the files if they have changed. If they are unusable, the old value stays.
+// reload reads the files again if they have changed. If they are unusable, the old value stays.
 func (r *reloadable[T]) reload() (changed bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -161,7 +161,7 @@ func expiry(chains [][]*x509.Certificate) time.Time {
 	return slices.MaxFunc(ends, time.Time.Compare)
 }
 
-// Reload takes up the files if they have changed. If they are unusable, the old ones stay in force.
+// Reload reads the files again if they have changed. If they are unusable, the old ones stay in force.
 func (c *Credentials) Reload() (changed bool, err error) { return c.files.reload() }
 
 func (c *Credentials) current() *loaded { return c.files.value.Load() }

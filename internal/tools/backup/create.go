@@ -30,14 +30,14 @@ const (
 // Create backs a running cluster up into dir, which must be new, empty, or left by a backup that didn't finish.
 func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Progress) (*Manifest, error) {
 	m := &Manifest{Started: time.Now().UTC()}
-	layout, err := cluster.Map(ctx)
+	clusterMap, err := cluster.Map(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if layout.Restoring {
+	if clusterMap.Restoring {
 		return nil, errors.New("the cluster is still being restored")
 	}
-	m.Cluster, m.Secret, m.Shards = layout.Cluster, layout.Secret, len(layout.Shards)
+	m.Cluster, m.Secret, m.Shards = clusterMap.Cluster, clusterMap.Secret, len(clusterMap.Shards)
 	m.Jobs, err = listJobs(ctx, cluster)
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 		return nil, err
 	}
 
-	c := &copier{cluster: cluster, layout: layout, dir: dir, progress: progress}
+	c := &copier{cluster: cluster, clusterMap: clusterMap, dir: dir, progress: progress}
 	if err := eachShard(ctx, m.Shards, shardsAtOnce, progress, c.saveShard); err != nil {
 		return nil, err
 	}
@@ -60,14 +60,14 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 		job.Done = false
 		m.Jobs = append(m.Jobs, job)
 	}
-	newest := newestMap(ctx, cluster, layout)
+	newest := newestMap(ctx, cluster, clusterMap)
 	m.Schema, m.Format = newest.Schema, newest.Rules.OrFirst()
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
 	return m, writeManifest(dir, m)
 }
 
 func listJobs(ctx context.Context, cluster *admin.Client) (jobs []admin.Job, err error) {
-	err = retry.Within(ctx, patience, func(ctx context.Context) error {
+	err = retry.Within(ctx, retryTimeout, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 		defer cancel()
 		jobs, err = cluster.Jobs(ctx)
@@ -113,11 +113,11 @@ func prepareDir(dir string) error {
 }
 
 type copier struct {
-	cluster  *admin.Client
-	layout   *shardmap.Map
-	dir      string
-	progress *Progress
-	silent   sync.Map // the IDs of nodes that have failed to answer
+	cluster    *admin.Client
+	clusterMap *shardmap.Map
+	dir        string
+	progress   *Progress
+	silent     sync.Map // the IDs of nodes that have failed to answer
 }
 
 // holders lists a shard's nodes with the silent ones last, so that a frozen node costs one wait and not one a shard.
@@ -140,14 +140,14 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 		return err
 	}
 	defer file.Close()
-	layout := c.layout
+	clusterMap := c.clusterMap
 	var diskErr error
 	// The limit only ends the retries: a copy that is making progress may take as long as it needs.
-	err = retry.Within(ctx, patience, func(context.Context) (err error) {
-		for _, id := range c.holders(layout.Shards[shard]) {
-			node, _ := layout.Node(id)
+	err = retry.Within(ctx, retryTimeout, func(context.Context) (err error) {
+		for _, id := range c.holders(clusterMap.Shards[shard]) {
+			node, _ := clusterMap.Node(id)
 			out := &fileWriter{file: file, total: &c.progress.Bytes}
-			err = download(ctx, c.cluster.At(node.Addr), layout.Cluster, shard, out)
+			err = download(ctx, c.cluster.At(node.Addr), clusterMap.Cluster, shard, out)
 			diskErr = out.err
 			if err == nil || diskErr != nil {
 				diskErr = errors.Join(diskErr, file.Truncate(out.size))
@@ -158,11 +158,10 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 				c.silent.Store(id, nil)
 			}
 		}
-		layout = newestMap(ctx, c.cluster, layout)
+		clusterMap = newestMap(ctx, c.cluster, clusterMap)
 		return err
 	})
-	err = errors.Join(err, diskErr)
-	if err != nil {
+	if err := errors.Join(err, diskErr); err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())

@@ -5,28 +5,20 @@
 package backup
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -34,8 +26,8 @@ import (
 const (
 	manifestFile = "manifest.json"
 	bufferBytes  = 1 << 20
-	// patience is how long a step may fail before the command gives up: several failovers' worth.
-	patience = 30 * time.Second
+	// retryTimeout is how long a step may fail before the command gives up: several failovers' worth.
+	retryTimeout = 30 * time.Second
 )
 
 // Manifest describes a whole backup.
@@ -51,15 +43,6 @@ type Manifest struct {
 	Shards  int            `json:"shards"`
 	Schema  *schema.Schema `json:"schema"`
 	Jobs    []admin.Job    `json:"jobs,omitempty"`
-}
-
-// Progress counts a backup's, a check's or a restore's work. It may be read while that runs.
-type Progress struct {
-	Shards, Done, Bytes atomic.Int64
-}
-
-func shardFile(dir string, shard int) string {
-	return filepath.Join(dir, fmt.Sprintf("shard-%05d.checkpoint", shard))
 }
 
 func readManifest(dir string) (*Manifest, error) {
@@ -117,68 +100,4 @@ func digest(text json.RawMessage) string {
 	var compact bytes.Buffer
 	_ = json.Compact(&compact, text) // text that isn't JSON matches no checksum
 	return fmt.Sprintf("%x", sha256.Sum256(compact.Bytes()))
-}
-
-// Check reads a whole backup, and verifies every checksum.
-func Check(ctx context.Context, dir string, progress *Progress) (*Manifest, error) {
-	m, err := readManifest(dir)
-	if err != nil {
-		return nil, err
-	}
-	return m, eachShard(ctx, m.Shards, runtime.GOMAXPROCS(0), progress, func(ctx context.Context, shard int) error {
-		return readShard(dir, m, shard, func(page []byte) error {
-			progress.Bytes.Add(int64(len(page)))
-			return ctx.Err()
-		})
-	})
-}
-
-func eachShard(ctx context.Context, shards, atOnce int, progress *Progress, work func(context.Context, int) error) error {
-	progress.Shards.Store(int64(shards))
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for shard := 0; shard < shards && groupCtx.Err() == nil; shard++ {
-		group.Go(func() error {
-			if err := work(groupCtx, shard); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			progress.Done.Add(1)
-			return nil
-		})
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
-}
-
-func readShard(dir string, m *Manifest, shard int, visit func(page []byte) error) error {
-	file, err := os.Open(shardFile(dir, shard))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := readPages(bufio.NewReaderSize(file, bufferBytes), m.Cluster, shard, visit); err != nil {
-		return fmt.Errorf("%s: %w", file.Name(), err)
-	}
-	return nil
-}
-
-// readPages succeeds only if in holds a whole checkpoint of the shard.
-func readPages(in io.Reader, cluster [16]byte, shard int, visit func(page []byte) error) error {
-	pages, err := checkpoint.NewStreamReader(in, cluster)
-	if err != nil {
-		return err
-	}
-	if got := pages.Ref().Group; got != uint32(shard) {
-		return fmt.Errorf("it holds shard %d", got)
-	}
-	for {
-		page, err := pages.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := visit(page); err != nil {
-			return err
-		}
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -20,10 +21,10 @@ const loadsAtOnce = 32
 func Restore(ctx context.Context, config transport.Config, dir string, m *Manifest, progress *Progress) error {
 	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
 	defer cluster.Close()
-	if err := found(ctx, cluster, m); err != nil {
+	if err := createCluster(ctx, cluster, m); err != nil {
 		return err
 	}
-	config.Timeout = patience
+	config.Timeout = retryTimeout
 	client, err := transport.Dial(ctx, config)
 	if err != nil {
 		return err
@@ -36,30 +37,35 @@ func Restore(ctx context.Context, config transport.Config, dir string, m *Manife
 		return err
 	}
 	for _, job := range m.Jobs {
-		if err := retry.Within(ctx, patience, func(ctx context.Context) error {
+		if err := retry.Within(ctx, retryTimeout, func(ctx context.Context) error {
 			_, err := cluster.Job(ctx, job)
 			return err
 		}); err != nil {
 			return fmt.Errorf("restoring the record of the import %s: %w", job.Name, err)
 		}
 	}
-	return retry.Within(ctx, patience, cluster.FinishRestore)
+	return retry.Within(ctx, retryTimeout, cluster.FinishRestore)
 }
 
-// found creates the cluster, or accepts one that an interrupted restore of the same cluster's backup created.
-func found(ctx context.Context, cluster *admin.Client, m *Manifest) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// createCluster creates the cluster, or accepts one that an interrupted restore of the same cluster's backup created.
+func createCluster(ctx context.Context, cluster *admin.Client, m *Manifest) error {
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	_, err := cluster.Init(ctx, admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, Needs: m.Format})
 	if !errors.Is(err, admin.ErrInitialised) {
 		return err
 	}
 	existing, mapErr := cluster.Map(ctx)
-	if mapErr != nil || !existing.Restoring || existing.Secret != m.Secret || len(existing.Shards) != m.Shards ||
-		!bytes.Equal(codec.SetSchema(existing.Schema), codec.SetSchema(m.Schema)) {
+	if mapErr != nil || !isRestoring(existing, m) {
 		return fmt.Errorf("%w; a backup is restored into new nodes, with empty directories and no lately init", err)
 	}
 	return nil
+}
+
+// isRestoring reports whether a cluster was created for this backup, and has not finished loading it.
+func isRestoring(cluster *shardmap.Map, m *Manifest) bool {
+	sameSchema := bytes.Equal(codec.SetSchema(cluster.Schema), codec.SetSchema(m.Schema))
+	return cluster.Restoring && cluster.Secret == m.Secret && len(cluster.Shards) == m.Shards && sameSchema
 }
 
 func loadShard(ctx context.Context, client *transport.Client, dir string, m *Manifest, shard int, progress *Progress) error {

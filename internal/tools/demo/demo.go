@@ -160,7 +160,9 @@ func (s *show) heal(ctx context.Context, victim string) error {
 	}
 	s.line("   It replayed its log and caught up in %s.", short(time.Since(began)))
 	// It may be a secondary still, or have been handed its shards again.
-	for mode := lately.ReadPrimary; ; mode = lately.ReadPrimary + lately.ReadSecondary - mode {
+	modes := []lately.ReadMode{lately.ReadPrimary, lately.ReadSecondary}
+	for try := 0; ; try++ {
+		mode := modes[try%len(modes)]
 		result, err := s.client.Check(lately.WithOnlyNode(ctx, victim), lately.Check{Questions: []lately.Question{botQuestion()}, Read: mode})
 		if err != nil && ctx.Err() == nil {
 			time.Sleep(20 * time.Millisecond)

@@ -95,7 +95,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := c.startNodes(); err != nil {
 		return nil, err
 	}
-	if err := whileRunning(ctx, c.members(), func(ctx context.Context) error { return c.form(ctx, first) }); err != nil {
+	if err := whileRunning(ctx, c.members(), func(ctx context.Context) error { return c.initialize(ctx, first) }); err != nil {
 		return nil, err
 	}
 	c.mu.Lock()

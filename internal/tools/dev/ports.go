@@ -30,7 +30,7 @@ func checkFree(port int) error {
 	return listener.Close()
 }
 
-// claims holds the UDP twin of each picked port until this process ends. The kernel gives
+// claims holds the UDP port with the number of each picked one, until this process ends. The kernel gives
 // that to one process only, so no other cluster picks the port of a starting or killed node.
 var claims sync.Map
 
@@ -46,9 +46,9 @@ func freePort() (int, error) {
 }
 
 func claim(port int) bool {
-	twin, err := net.ListenPacket("udp", loopback(port))
+	udp, err := net.ListenPacket("udp", loopback(port))
 	if err == nil {
-		claims.Store(port, twin)
+		claims.Store(port, udp)
 	}
 	return err == nil
 }

@@ -56,7 +56,8 @@ func spawn(p Process, env []string, cpus []int) (*child, error) {
 			err = cmd.Start()
 		}
 		c.process = cmd.Process
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			c.err = cmd.Wait()
 			c.state = cmd.ProcessState
 			close(c.exited)

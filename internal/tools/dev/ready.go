@@ -14,8 +14,8 @@ import (
 
 const pollTimeout = 2 * time.Second
 
-// form creates the cluster unless some node remembers one, and waits until it serves.
-func (c *Cluster) form(ctx context.Context, first *schema.Schema) error {
+// initialize creates the cluster unless some node remembers one, and waits until it serves.
+func (c *Cluster) initialize(ctx context.Context, first *schema.Schema) error {
 	for _, p := range c.Processes() {
 		err := poll(ctx, p.Name+" to listen", func(ctx context.Context) error {
 			identity, err := c.admin.At(p.HTTP).Identity(ctx)
@@ -87,7 +87,7 @@ func (c *Cluster) members() []member {
 	return nodes
 }
 
-// whileRunning cuts a wait short when one of the nodes exits, and shows that node's last words.
+// whileRunning cuts a wait short when one of the nodes exits, and shows the end of that node's log.
 func whileRunning(ctx context.Context, nodes []member, wait func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

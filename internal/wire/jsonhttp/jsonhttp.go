@@ -51,8 +51,8 @@ func New(token string, tlsConfig *tls.Config, dial func(ctx context.Context, net
 	return c
 }
 
-// Lingering returns a client with connections of its own, which stay open for this long when idle.
-func (c Client) Lingering(idle time.Duration) Client {
+// WithIdleTimeout returns a client with connections of its own, which stay open for this long when idle.
+func (c Client) WithIdleTimeout(idle time.Duration) Client {
 	c.transport = c.transport.Clone()
 	c.transport.IdleConnTimeout = idle
 	return c

@@ -84,8 +84,7 @@ func Detach(conn net.Conn) (*Stream, error) {
 	s.raw.sent.L = &s.raw.mu
 	var dupErr error
 	err = raw.Control(func(fd uintptr) { s.raw.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	err = errors.Join(err, dupErr)
-	if err != nil {
+	if err := errors.Join(err, dupErr); err != nil {
 		return nil, err
 	}
 	inner.io = &s.raw
@@ -180,8 +179,7 @@ func (r *rawStream) await(event int16, deadline time.Time) error {
 	file := os.NewFile(uintptr(fd), "socket")
 	defer file.Close()
 	raw, err := file.SyscallConn()
-	err = errors.Join(err, file.SetDeadline(deadline))
-	if err != nil {
+	if err := errors.Join(err, file.SetDeadline(deadline)); err != nil {
 		return err
 	}
 	ready := func(fd uintptr) bool {

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/latelydb/lately/internal/wire"
 )
 
 // client is the end of a link that is not a node.
@@ -151,7 +153,7 @@ func (n *Network) serve(near net.Conn, node int, listen string) {
 	request, err := http.ReadRequest(bufio.NewReader(io.TeeReader(near, &head)))
 	n.mu.Lock()
 	if err == nil {
-		if from, isNode := n.nodeAt[request.Header.Get("Lately-From-Addr")]; isNode {
+		if from, isNode := n.nodeAt[request.Header.Get(wire.HeaderFromAddr)]; isNode {
 			c.from = from
 		}
 	}

@@ -22,23 +22,26 @@ const (
 	// with the fleet, and each at most once in loadRound.
 	loadEvery = 250 * time.Millisecond
 	loadRound = 5 * time.Second
-	// After an idle node it asks less often: each call costs a TLS handshake, and idle nodes have no news.
+	// After an idle node it asks less often: each call costs a TLS handshake, and an idle node has nothing to report.
 	idleLoadEvery = time.Second
 	// searchPause parks the planner's search between slices, so that reads get the core.
-	// On a machine so busy that the pauses add up to searchPatience, a repair can't wait longer.
-	searchPause    = 200 * time.Microsecond
-	searchPatience = 2 * time.Second
+	// On a machine so busy that the pauses add up to searchPauseLimit they end, since a lost copy may be waiting for the plan.
+	searchPause      = 200 * time.Microsecond
+	searchPauseLimit = 2 * time.Second
 )
 
-// leader passes news to the planner, which only its own goroutine touches, and its progress back.
-type leader struct {
+// plannerMailbox passes observations to the planner, which only its own goroutine touches, and its progress back.
+type plannerMailbox struct {
 	mu       sync.Mutex
-	news     map[newsKey]func(*placement.Planner) // nil unless this node plans
+	pending  map[observationKey]observation // nil unless this node plans
 	progress atomic.Pointer[progress]
 }
 
-// newsKey keeps only the latest news of each kind from each node.
-type newsKey struct {
+// An observation tells the planner of one node's load, or of the peers that it can't hear.
+type observation func(*placement.Planner)
+
+// observationKey keeps only the latest observation of each kind from each node.
+type observationKey struct {
 	from   shardmap.NodeID
 	isLoad bool
 }
@@ -48,26 +51,27 @@ type progress struct {
 	work  placement.Work
 }
 
-func (l *leader) post(key newsKey, news func(*placement.Planner)) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.news != nil {
-		l.news[key] = news
+// post reports false unless this node runs the planner.
+func (b *plannerMailbox) post(key observationKey, observe observation) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.pending != nil {
+		b.pending[key] = observe
 	}
-	return l.news != nil
+	return b.pending != nil
 }
 
-func (l *leader) swapNews(next map[newsKey]func(*placement.Planner)) map[newsKey]func(*placement.Planner) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	old := l.news
-	l.news = next
+func (b *plannerMailbox) swapPending(next map[observationKey]observation) map[observationKey]observation {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old := b.pending
+	b.pending = next
 	return old
 }
 
 // remaining is nil unless this node has a plan for the map's nodes.
-func (l *leader) remaining(current *shardmap.Map) *placement.Work {
-	if p := l.progress.Load(); p != nil && slices.Equal(p.nodes, current.Nodes) {
+func (b *plannerMailbox) remaining(current *shardmap.Map) *placement.Work {
+	if p := b.progress.Load(); p != nil && slices.Equal(p.nodes, current.Nodes) {
 		return &p.work
 	}
 	return nil
@@ -76,27 +80,28 @@ func (l *leader) remaining(current *shardmap.Map) *placement.Work {
 func (m *member) peerSilence(_ *http.Request, r silenceReport) (struct{}, error) {
 	now := time.Now()
 	_, known := m.latest.Load().Node(r.From)
-	if r.Cluster != m.cluster || !known ||
-		!m.leader.post(newsKey{from: r.From}, func(p *placement.Planner) { p.ObserveSilence(r.From, r.Silent, now) }) {
+	observe := func(p *placement.Planner) { p.ObserveSilence(r.From, r.Silent, now) }
+	if r.Cluster != m.cluster || !known || !m.planner.post(observationKey{from: r.From}, observe) {
 		return struct{}{}, errNotCatalogPrimary
 	}
 	return struct{}{}, nil
 }
 
-// lead runs a planner whenever this node is the catalog's primary.
-func (m *member) lead(ctx context.Context) {
+// planWhileLeading runs a planner whenever this node is the catalog's primary.
+func (m *member) planWhileLeading(ctx context.Context) {
 	for interval := planEvery; sleep(ctx, interval); {
 		interval = planEvery
 		if !m.latest.Load().Catalog.Holds(m.id) {
 			interval = placement.ReportEvery
 		}
 		// An empty command gives a new catalog its map, and this node the catalog's.
-		if m.node.Leads(shardmap.Catalog) && m.carryOut(ctx, catalog.Command{}) {
+		if m.node.Leads(shardmap.Catalog) && m.proposeAsLeader(ctx, catalog.Command{}) {
 			m.plan(ctx)
 		}
 	}
 }
 
+// plan runs one planner, for as long as this node stays the catalog's primary.
 func (m *member) plan(ctx context.Context) {
 	m.log.Info("leading the catalog")
 	ctx, cancel := context.WithCancel(ctx)
@@ -105,30 +110,30 @@ func (m *member) plan(ctx context.Context) {
 	defer func() {
 		cancel()
 		surveyor.Wait()
-		m.leader.swapNews(nil)
-		m.leader.progress.Store(nil)
+		m.planner.swapPending(nil)
+		m.planner.progress.Store(nil)
 	}()
 
 	var now time.Time
 	planner := placement.NewPlanner(m.config.ReplaceAfter, time.Now(), func() {
-		if time.Since(now) < searchPatience {
+		if time.Since(now) < searchPauseLimit {
 			sleep(ctx, searchPause)
 		}
 	})
 	// A lease that lapses for a moment is no reason to forget the plan.
 	for m.node.Primary(shardmap.Catalog) == m.id && ctx.Err() == nil {
 		now = time.Now()
-		for _, news := range m.leader.swapNews(map[newsKey]func(*placement.Planner){}) {
-			news(planner)
+		for _, observe := range m.planner.swapPending(map[observationKey]observation{}) {
+			observe(planner)
 		}
 		current := m.latest.Load()
 		for _, command := range planner.Step(current, now) {
-			if m.carryOut(ctx, command) && command.SetState != nil {
+			if m.proposeAsLeader(ctx, command) && command.SetState != nil {
 				m.log.Warn("a node has been silent past the grace period; rebuilding its copies", "target", current.Name(command.SetState.Node))
 			}
 		}
 		if work, known := planner.Remaining(current); known {
-			m.leader.progress.Store(&progress{current.Nodes, work})
+			m.planner.progress.Store(&progress{current.Nodes, work})
 		}
 		sleep(ctx, planEvery)
 		for m.latest.Load() == current && time.Since(now) < restingPlanEvery && ctx.Err() == nil {
@@ -137,9 +142,10 @@ func (m *member) plan(ctx context.Context) {
 	}
 }
 
-// carryOut never forwards a command, as a deposed planner's view is out of date.
-func (m *member) carryOut(ctx context.Context, command catalog.Command) bool {
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+// proposeAsLeader reports whether the catalog applied a command. Unlike propose it never forwards one to another primary,
+// since the view of a deposed planner is out of date.
+func (m *member) proposeAsLeader(ctx context.Context, command catalog.Command) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	reply, err := m.proposeHere(ctx, command)
 	if reply.Err != nil {
@@ -148,21 +154,27 @@ func (m *member) carryOut(ctx context.Context, command catalog.Command) bool {
 	return err == nil && reply.Err == nil
 }
 
+// surveyLoads asks the nodes for their load, one after another, until the context ends.
 func (m *member) surveyLoads(ctx context.Context) {
-	for turn, every := 0, loadEvery; ; turn++ {
+	interval := loadEvery
+	for turn := 0; ; turn++ {
 		nodes := m.latest.Load().Nodes
-		if !sleep(ctx, max(every, loadRound/time.Duration(len(nodes)))) {
+		if !sleep(ctx, max(interval, loadRound/time.Duration(len(nodes)))) {
 			return
 		}
-		if n := nodes[turn%len(nodes)]; n.State != shardmap.Dead {
-			if answer := m.ask(ctx, n); answer != nil && !answer.Starting {
-				every = loadEvery
-				if answer.ReadsPerSecond+answer.UpdatesPerSecond == 0 {
-					every = idleLoadEvery
-				}
-				m.leader.post(newsKey{n.ID, true}, func(p *placement.Planner) { p.ObserveLoad(n.ID, loadOf(answer)) })
-			}
+		n := nodes[turn%len(nodes)]
+		if n.State == shardmap.Dead {
+			continue
 		}
+		answer := m.fetchAnswer(ctx, n)
+		if answer == nil || answer.Starting {
+			continue
+		}
+		interval = loadEvery
+		if answer.ReadsPerSecond+answer.UpdatesPerSecond == 0 {
+			interval = idleLoadEvery
+		}
+		m.planner.post(observationKey{from: n.ID, isLoad: true}, func(p *placement.Planner) { p.ObserveLoad(n.ID, loadOf(answer)) })
 	}
 }
 

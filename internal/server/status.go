@@ -12,10 +12,10 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// statusLife is how long a status is reused, so that many watchers cost no more than one.
-const statusLife = 500 * time.Millisecond
+// statusTTL is how long a status is reused, so that many watchers cost no more than one.
+const statusTTL = 500 * time.Millisecond
 
-// handoverTime is long for a planned change of primary.
+// handoverTime is more than a planned change of primary takes.
 const handoverTime = 100 * time.Millisecond
 
 // statusCache holds the last status of the cluster.
@@ -34,7 +34,7 @@ func (m *member) clusterStatus(r *http.Request) (*admin.Status, error) {
 		c.status = m.survey(context.WithoutCancel(r.Context())).Status()
 		c.status.SeenFrom = m.self.Name
 		// Asking a large fleet is costly, so its status is kept longer.
-		c.until = time.Now().Add(max(statusLife, time.Duration(len(c.status.Nodes))*5*time.Millisecond))
+		c.until = time.Now().Add(max(statusTTL, time.Duration(len(c.status.Nodes))*5*time.Millisecond))
 	}
 	return c.status, nil
 }
@@ -46,25 +46,25 @@ func (m *member) survey(ctx context.Context) *health.Survey {
 		answers := make([]*health.Answer, len(current.Nodes))
 		eachNode(current.Nodes, func(i int, n shardmap.Node) {
 			if wanted(n.ID) {
-				answers[i] = m.ask(ctx, n)
+				answers[i] = m.fetchAnswer(ctx, n)
 			}
 		})
 		return health.NewSurvey(current, answers, time.Now())
 	}
 	survey := ask(func(shardmap.NodeID) bool { return true })
-	inDoubt := survey.InDoubt()
-	if len(inDoubt) > 0 && sleep(ctx, handoverTime) {
-		survey.Amend(ask(func(id shardmap.NodeID) bool { return inDoubt[id] }))
+	askAgain := survey.NodesToAskAgain()
+	if len(askAgain) > 0 && sleep(ctx, handoverTime) {
+		survey.Amend(ask(func(id shardmap.NodeID) bool { return askAgain[id] }))
 	}
 	return survey
 }
 
-// ask gives a node's answer, or nil.
-func (m *member) ask(ctx context.Context, n shardmap.Node) *health.Answer {
+// fetchAnswer gives a node's answer to a survey, or nil if it gives none.
+func (m *member) fetchAnswer(ctx context.Context, n shardmap.Node) *health.Answer {
 	if n.ID == m.id {
-		return m.answer()
+		return m.ownAnswer()
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	var answer health.Answer
 	err := m.peers.At(m.addresses.of(n)).Call(ctx, http.MethodGet, "/v1/peer/report", nil, &answer)
@@ -76,18 +76,27 @@ func (m *member) ask(ctx context.Context, n shardmap.Node) *health.Answer {
 
 func (s *server) report(*http.Request) (*health.Answer, error) {
 	if m := s.member.Load(); m != nil {
-		return m.answer(), nil
+		return m.ownAnswer(), nil
 	}
-	if saved := s.enrolment.saved; saved != nil {
+	if saved := s.bootstrap.saved; saved != nil {
 		return &health.Answer{Cluster: saved.Map.Cluster, Node: saved.Self, Version: s.config.Version, Starting: true}, nil
 	}
 	return nil, errNotMember
 }
 
-func (m *member) answer() *health.Answer {
+func (m *member) ownAnswer() *health.Answer {
 	report, ready := m.assess()
 	return &health.Answer{
 		Cluster: m.cluster, Node: m.id, Version: m.config.Version, NewestRules: codec.NewestRules, Ready: ready,
-		Remaining: m.leader.remaining(m.latest.Load()), Unproven: m.node.Unproven(), Report: report,
+		Remaining: m.planner.remaining(m.latest.Load()), Unproven: m.node.Unproven(), Report: report,
 	}
+}
+
+func (m *member) digest(r *http.Request) (admin.Digest, error) {
+	shard, err := m.shardInQuery(r)
+	if err != nil {
+		return admin.Digest{}, err
+	}
+	index, digest, err := m.node.Digest(r.Context(), shard)
+	return admin.Digest{Index: index, Digest: digest}, err
 }

@@ -17,8 +17,8 @@ import (
 // address gives another. It then drops its clients, and is as if it had been restarted.
 
 const (
-	// probeGap is how long the result of a probe is reused.
-	probeGap = 500 * time.Millisecond
+	// probeInterval is how long the result of a probe is reused.
+	probeInterval = 500 * time.Millisecond
 	// nodesAsked is how many of the cluster's nodes a question goes to, besides the configured ones.
 	nodesAsked = 3
 )
@@ -40,7 +40,7 @@ func (g *Gateway) noteUnavailable() {
 }
 
 func (g *Gateway) probeIfDue() error {
-	if time.Since(g.probedAt) > probeGap {
+	if time.Since(g.probedAt) > probeInterval {
 		g.probeErr = g.probe()
 		g.probedAt = time.Now()
 	}
@@ -56,22 +56,22 @@ func (g *Gateway) probe() error {
 	defer g.giveBack(c)
 	ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
 	defer cancel()
-	stale := asError(c.client.Refresh(ctx))
-	if stale == nil {
+	refreshErr := asError(c.client.Refresh(ctx))
+	if refreshErr == nil {
 		return nil
 	}
-	if denied(stale) { // it was revoked, or the new cluster never had it
+	if denied(refreshErr) { // it was revoked, or the new cluster never had it
 		g.retireIf(func(other *tokenClient) bool { return other == c })
 		return nil
 	}
 
-	ctx, cancel = context.WithTimeout(context.Background(), probeGap)
+	ctx, cancel = context.WithTimeout(context.Background(), probeInterval)
 	defer cancel()
 	config := g.config
 	config.Token = c.token
 	successor, err := transport.Dial(ctx, config)
 	if err != nil {
-		return stale
+		return refreshErr
 	}
 	defer successor.Close()
 	if successor.Cluster() != c.client.Cluster() {

@@ -10,9 +10,9 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
-// A node speaks to the catalog only when it has news, so a quiet fleet of any size sends it nothing.
+// A node speaks to the catalog only when it has something to report, so a quiet fleet of any size sends it nothing.
 const (
-	membershipCheck = 100 * time.Millisecond
+	membershipInterval = 100 * time.Millisecond
 	// reportedSilence is longer than a failover, and than most restarts take to send a heartbeat.
 	reportedSilence = 3 * time.Second
 )
@@ -30,7 +30,7 @@ func (m *member) reportMembership(ctx context.Context) {
 		// A group's voters change when the map moves it, and otherwise only in a recovery.
 		interval := placement.ReportEvery
 		if isMoving(m.latest.Load(), m.id) {
-			interval = membershipCheck
+			interval = membershipInterval
 		}
 		select {
 		case <-ctx.Done():
@@ -43,7 +43,7 @@ func (m *member) reportMembership(ctx context.Context) {
 			command.Settle = append(command.Settle, catalog.Membership{Shard: p.Shard, Voters: p.Voters, Epoch: p.Epoch, Index: p.Index})
 		}
 		if command.Settle != nil {
-			m.tell(ctx, command)
+			m.proposeReport(ctx, command)
 		}
 	}
 }
@@ -58,8 +58,8 @@ func isMoving(current *shardmap.Map, id shardmap.NodeID) bool {
 	return false
 }
 
-// tell proposes a command that its sender will repeat for as long as it is needed.
-func (m *member) tell(ctx context.Context, command catalog.Command) {
+// proposeReport proposes a command that its sender will repeat for as long as it is needed.
+func (m *member) proposeReport(ctx context.Context, command catalog.Command) {
 	if _, err := m.propose(ctx, command); err != nil {
 		m.log.Debug("the catalog didn't take a report", "error", err)
 	}
@@ -67,7 +67,7 @@ func (m *member) tell(ctx context.Context, command catalog.Command) {
 
 // reportNodes tells the planner of silent peers, and the catalog of what it has wrong about this node.
 func (m *member) reportNodes(ctx context.Context) {
-	accusing := false
+	namedSome := false
 	for ok := true; ok; ok = sleep(ctx, placement.ReportEvery) {
 		peers := m.node.Status().Peers
 		report := silenceReport{Cluster: m.cluster, From: m.id}
@@ -76,12 +76,13 @@ func (m *member) reportNodes(ctx context.Context) {
 				report.Silent = append(report.Silent, placement.Silence{Node: peer.ID, For: silence})
 			}
 		}
-		if accusing || report.Silent != nil {
-			accusing = report.Silent != nil
+		// One empty report follows the last that named a peer, to withdraw it.
+		if namedSome || report.Silent != nil {
+			namedSome = report.Silent != nil
 			m.sendSilence(ctx, report)
 		}
-		// A node that most of its peers still can't hear would only be given up again.
-		m.correctRecord(ctx, 2*len(report.Silent) <= len(peers))
+		hearsMostPeers := 2*len(report.Silent) <= len(peers)
+		m.correctRecord(ctx, hearsMostPeers)
 	}
 }
 
@@ -100,7 +101,9 @@ func (m *member) sendSilence(ctx context.Context, report silenceReport) {
 	}
 }
 
-func (m *member) correctRecord(ctx context.Context, connected bool) {
+// correctRecord brings the map's record of this node up to date: its address, its place, and that it isn't dead. A node
+// that is still cut off from most of its peers stays dead, since it would only be declared so again.
+func (m *member) correctRecord(ctx context.Context, hearsMostPeers bool) {
 	recorded, ok := m.latest.Load().Node(m.id)
 	if !ok {
 		return
@@ -110,12 +113,12 @@ func (m *member) correctRecord(ctx context.Context, connected bool) {
 	if actual != recorded {
 		if _, err := m.propose(ctx, catalog.Command{Join: &actual}); err != nil && len(m.config.Join) > 0 {
 			// The catalog's nodes may have moved too, and another node may know where.
-			call, cancel := context.WithTimeout(ctx, proposalPatience)
+			call, cancel := context.WithTimeout(ctx, proposalTimeout)
 			_ = m.peers.At(m.config.Join...).Call(call, http.MethodPost, "/v1/peer/join", actual, nil) // tried again soon
 			cancel()
 		}
 	}
-	if recorded.State == shardmap.Dead && connected {
-		m.tell(ctx, catalog.Command{SetState: &catalog.StateChange{Node: m.id, From: shardmap.Dead, To: shardmap.Active}})
+	if recorded.State == shardmap.Dead && hearsMostPeers {
+		m.proposeReport(ctx, catalog.Command{SetState: &catalog.StateChange{Node: m.id, From: shardmap.Dead, To: shardmap.Active}})
 	}
 }

@@ -41,7 +41,7 @@ func (m *member) openData(ctx context.Context) error {
 	if d.client != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	client, err := transport.Dial(ctx, transport.Config{
 		Addrs: []string{m.self.Addr}, TLS: m.peerTLS,
@@ -57,7 +57,7 @@ func (m *member) openData(ctx context.Context) error {
 	}
 	d.client = client
 	d.handler.Store(httpapi.New(client, httpapi.Options{
-		Self: m.self.Name, Authorize: m.gate.authorize, Browsers: m.gate.browsers, Metrics: m.metrics,
+		Self: m.self.Name, Authorize: m.auth.authorize, Browsers: m.auth.browsers, Metrics: m.metrics,
 		BudgetBytes: m.config.MemoryBudget / 16,
 	}))
 	return nil

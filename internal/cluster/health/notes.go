@@ -1,0 +1,74 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/placement"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/words"
+)
+
+// groupNotes gives one note for all the groups that are in a condition for one reason.
+func groupNotes(groups []admin.ShardStatus, condition admin.Condition, one, many string) []string {
+	var reasons []string
+	affected := map[string][]shardmap.ShardID{}
+	for _, g := range groups {
+		if g.Condition == condition {
+			if affected[g.Why] == nil {
+				reasons = append(reasons, g.Why)
+			}
+			affected[g.Why] = append(affected[g.Why], g.ID)
+		}
+	}
+	var notes []string
+	for i, why := range reasons {
+		verb := many
+		if len(affected[why]) == 1 {
+			verb = one
+		}
+		if i == words.MaxListed {
+			return append(notes, fmt.Sprintf(`More shards %s, for %s; see "lately status --shards".`, many, words.Count(len(reasons)-i, "other reason")))
+		}
+		notes = append(notes, words.Capitalize(fmt.Sprintf("%s %s: %s.", Groups(affected[why]), verb, why)))
+	}
+	return notes
+}
+
+// nodeNotes lists the nodes that need attention. advise is false while groups wait for an operator, since the advice
+// for those would contradict what is said here about absent nodes.
+func (s *Survey) nodeNotes(advise bool) []string {
+	var silent, dead, drained, clockInDoubt []shardmap.NodeID
+	for _, n := range s.m.Nodes {
+		switch a := s.answers[n.ID]; {
+		case n.State == shardmap.Draining && s.m.Held(n.ID) == 0:
+			drained = append(drained, n.ID)
+		case a == nil && n.State == shardmap.Dead:
+			dead = append(dead, n.ID)
+		case a == nil && n.State == shardmap.Active:
+			silent = append(silent, n.ID)
+		case a != nil && a.ClockInDoubt && len(a.Peers) > 0:
+			clockInDoubt = append(clockInDoubt, n.ID)
+		}
+	}
+	fate := "Copies are rebuilt on other nodes, if there are any, after the grace period."
+	if placement.MassOutage(len(silent), len(s.m.Nodes)) {
+		fate = `That is too many to replace unasked; "lately remove" replaces those that are lost for good.`
+	}
+	var notes []string
+	note := func(clause []string, advice string) {
+		for _, c := range clause {
+			notes = append(notes, strings.TrimSpace(c+". "+advice))
+		}
+	}
+	deadFate := `A node that returns gets copies again; "lately remove" forgets it.`
+	if !advise {
+		fate, deadFate = "", ""
+	}
+	note(s.clause(silent, "doesn't answer", "don't answer"), fate)
+	note(s.clause(clockInDoubt, "can't confirm its clock with its peers", "can't confirm their clocks with their peers"), "A node leads no shard until it can.")
+	note(s.clause(dead, "was given up for dead", "were given up for dead"), deadFate)
+	note(s.clause(drained, "is drained", "are drained"), `Use "lately remove", or "lately drain --undo".`)
+	return notes
+}

@@ -1,0 +1,273 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/store/disk"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const (
+	// A node that waits for its cluster asks quickly at first, then seldom.
+	firstSearchDelay = 50 * time.Millisecond
+	lastSearchDelay  = 2 * time.Second
+	// initWait is how long a node that "init" has reserved doesn't ask the --join nodes, which a whole new fleet would swamp.
+	initWait = 10 * time.Second
+)
+
+// bootstrap takes a process from its start to membership. A node on an empty
+// directory never starts a cluster by itself. Its empty disk is trusted only if
+// "init" reserved this very process before any node of the cluster ran. Otherwise
+// it may have voted before and been wiped, so its copies must catch up first.
+type bootstrap struct {
+	*server
+	saved   *identity
+	founded chan *shardmap.Map // the first map, from "init"
+	callers chan wire.Hello    // nodes that took this address for a member's
+	joined  chan struct{}      // closed once the process is a member
+
+	mu         sync.Mutex
+	nonce      string // empty if the process may not found a cluster
+	reserved   [16]byte
+	reservedAt time.Time
+}
+
+func newBootstrap(s *server, saved *identity) *bootstrap {
+	b := &bootstrap{
+		server: s, saved: saved,
+		founded: make(chan *shardmap.Map, 1), callers: make(chan wire.Hello, 1), joined: make(chan struct{}),
+	}
+	if saved != nil {
+		s.auth.setTokens(saved.Map.Tokens)
+		s.auth.lookUp.Store(new(tokenLookUp(func(func() bool) bool { return false })))
+	} else if !s.dir.used() {
+		b.nonce = rand.Text()
+	}
+	return b
+}
+
+func (b *bootstrap) currentNonce() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.nonce
+}
+
+func (b *bootstrap) reserve(_ *http.Request, r admin.Reservation) (struct{}, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.nonce == "" || r.Nonce != b.nonce || r.Cluster == [16]byte{} {
+		return struct{}{}, api.Errorf(api.CodeInvalid, "the node has restarted or joined a cluster since, or another init is running")
+	}
+	b.nonce, b.reserved, b.reservedAt = rand.Text(), r.Cluster, time.Now()
+	return struct{}{}, nil
+}
+
+func (b *bootstrap) init(r *http.Request, first *shardmap.Map) (struct{}, error) {
+	b.mu.Lock()
+	reserved := b.reserved
+	b.mu.Unlock()
+	if first == nil || first.Validate() != nil || reserved == [16]byte{} || first.Cluster != reserved {
+		return struct{}{}, api.Errorf(api.CodeInvalid, "the node is not reserved for this cluster")
+	}
+	trySend(b.founded, first)
+	select {
+	case <-b.joined:
+	case <-r.Context().Done():
+		return struct{}{}, r.Context().Err()
+	}
+	if b.member.Load().cluster != first.Cluster {
+		return struct{}{}, api.Errorf(api.CodeInvalid, "the node has joined another cluster meanwhile")
+	}
+	return struct{}{}, nil
+}
+
+// await gives the member that the process becomes, or nil if it can't or the context ends.
+func (b *bootstrap) await(ctx context.Context) (*member, error) {
+	if b.saved != nil {
+		if b.saved.Map.WasRemoved(b.saved.Self) {
+			return nil, fmt.Errorf("%s was removed from its cluster; to join again, start it on an empty directory", b.self.Name)
+		}
+		if err := b.checkNotRunningElsewhere(ctx, b.saved.Map); err != nil {
+			return nil, err
+		}
+		return openMember(b.server, *b.saved, false)
+	}
+	b.log.Info("waiting for \"lately init\", or to find a cluster", "join", b.config.Join)
+	var lastErr string
+	for delay := firstSearchDelay; ; delay = min(2*delay, lastSearchDelay) {
+		var found *shardmap.Map
+		var err error
+		select {
+		case <-ctx.Done():
+			return nil, nil
+		case found = <-b.founded:
+		case caller := <-b.callers:
+			found, err = b.mapOfCaller(ctx, caller)
+		case <-time.After(delay):
+			found, err = b.search(ctx)
+		}
+		if found != nil {
+			return b.enter(ctx, found)
+		}
+		if refusal, ok := errors.AsType[*api.Error](err); ok && !refusal.Retryable {
+			return nil, fmt.Errorf("join the cluster: %w", err)
+		}
+		isNewFailure := err != nil && err.Error() != lastErr
+		if isNewFailure && delay == lastSearchDelay {
+			lastErr = err.Error()
+			b.log.Info("no cluster found yet", "error", err)
+		}
+	}
+}
+
+// mapOfCaller fetches the map of a node that dialled this one. It gives nil unless that map has this process's name
+// for the node that was dialled.
+func (b *bootstrap) mapOfCaller(ctx context.Context, caller wire.Hello) (*shardmap.Map, error) {
+	m, err := b.fetchMap(ctx, b.peers.At(caller.FromAddr), nil, 0)
+	if err != nil || m.Name(caller.To) != b.self.Name || m.WasRemoved(caller.To) {
+		return nil, nil //nolint:nilerr // a stranger's call is no reason to stop waiting
+	}
+	return m, nil
+}
+
+// search looks for a cluster at the --join addresses, and asks to be added if it doesn't know this name.
+func (b *bootstrap) search(ctx context.Context) (m *shardmap.Map, err error) {
+	for _, addr := range b.config.Join {
+		if b.expectsMap() {
+			break
+		}
+		m, err = b.fetchMap(ctx, b.peers.At(addr), nil, 0)
+		if err != nil {
+			continue
+		}
+		if _, known := m.NodeNamed(b.self.Name); known {
+			return m, nil
+		}
+		if b.dir.used() {
+			return nil, api.Errorf(api.CodeInvalid, "%s holds another node's data; a new node needs an empty directory", b.config.Dir)
+		}
+		call, cancel := context.WithTimeout(ctx, 2*proposalTimeout)
+		var whole shardmap.Delta
+		err = b.peers.At(addr).Call(call, http.MethodPost, "/v1/peer/join", b.self, &whole)
+		cancel()
+		if err == nil {
+			return (*shardmap.Map)(nil).Merge(&whole)
+		}
+	}
+	return nil, err
+}
+
+// expectsMap reports whether a map has come, or is about to come from "init", so that a search would be wasted.
+func (b *bootstrap) expectsMap() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.founded)+len(b.callers) > 0 || time.Since(b.reservedAt) < initWait
+}
+
+// enter makes the process the member of the map that has its name.
+func (b *bootstrap) enter(ctx context.Context, m *shardmap.Map) (*member, error) {
+	b.mu.Lock()
+	b.nonce = ""
+	fresh := b.reserved == m.Cluster
+	b.mu.Unlock()
+	self, known := m.NodeNamed(b.self.Name)
+	if !known {
+		return nil, fmt.Errorf("the cluster's map has no node named %s", b.self.Name)
+	}
+	if !fresh {
+		if err := b.checkNotRunningElsewhere(ctx, m); err != nil {
+			return nil, err
+		}
+	}
+	if b.dir.used() {
+		// Under an older map than the lost one, the node would drop copies that it must keep.
+		m = b.newestMap(ctx, m, m.Nodes)
+	}
+	if err := b.dir.save(identity{self.ID, m}); err != nil {
+		return nil, fmt.Errorf("save the map: %w", err)
+	}
+	b.log.Info("entering the cluster", "id", self.ID, "founder", fresh, "nodes", len(m.Nodes), "shards", len(m.Shards))
+	return openMember(b.server, identity{self.ID, m}, fresh)
+}
+
+// checkNotRunningElsewhere refuses a new address for a member that still runs at its old one.
+func (b *bootstrap) checkNotRunningElsewhere(ctx context.Context, m *shardmap.Map) error {
+	known, _ := m.NodeNamed(b.self.Name)
+	if known.Addr == b.self.Addr {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	other, err := b.peers.At(known.Addr).Identity(ctx)
+	isSameNode := err == nil && other.Cluster == m.Cluster && other.Node.ID == known.ID
+	if isSameNode && other.Process != b.process {
+		return fmt.Errorf("a node named %s is running at %s; a new node needs its own --name and an empty directory", known.Name, known.Addr)
+	}
+	return nil
+}
+
+// loadIdentity loads the saved identity, which is nil for a new node, and works out the node's name, address, zone and machine.
+func (s *server) loadIdentity(listening net.Addr) (*identity, error) {
+	saved, loadErr := s.dir.load()
+	if loadErr != nil && !errors.Is(loadErr, disk.ErrDamaged) {
+		return nil, loadErr
+	}
+	hostname, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	host, port, _ := net.SplitHostPort(listening.String())
+	s.local = listening.String()
+	if net.ParseIP(host).IsUnspecified() {
+		host, s.local = hostname, net.JoinHostPort("localhost", port)
+	} else if named, _, _ := net.SplitHostPort(s.config.Listen); named != "" {
+		host = named
+	}
+	c := s.config
+	s.self = shardmap.Node{Name: c.Name, Addr: cmp.Or(c.Advertise, net.JoinHostPort(host, port)), Zone: c.Zone, Machine: c.Machine}
+	if saved != nil {
+		name := saved.Map.Name(saved.Self)
+		s.self.Name = cmp.Or(c.Name, name)
+		if s.self.Name != name {
+			return nil, fmt.Errorf("%s holds the data of node %s, not of %s", c.Dir, name, c.Name)
+		}
+		// A forgotten flag shouldn't set copies moving.
+		known, _ := saved.Map.Node(saved.Self)
+		s.self.Zone = cmp.Or(c.Zone, known.Zone)
+	}
+	s.self.Name = cmp.Or(s.self.Name, strings.NewReplacer("[", "ip6-", "]", "").Replace(s.self.Addr))
+	s.self.Machine = cmp.Or(c.Machine, hostname)
+	if err := s.self.Validate(); err != nil {
+		return nil, err
+	}
+	s.log = cmp.Or(c.Logger, slog.Default()).With("node", s.self.Name)
+	if loadErr != nil {
+		s.log.Warn("the saved map is damaged; fetching another from a peer", "error", loadErr)
+	}
+	return saved, nil
+}
+
+func (s *server) identity(*http.Request) (admin.Identity, error) {
+	identity := admin.Identity{Node: s.self, Process: s.process, NewestRules: codec.NewestRules}
+	if m := s.member.Load(); m != nil {
+		identity.Node.ID, identity.Cluster = m.id, m.cluster
+	} else {
+		identity.Nonce, identity.FirstTokens = s.bootstrap.currentNonce(), s.auth.firstTokens
+	}
+	return identity, nil
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"golang.org/x/sync/errgroup"
+)
+
+// every calls step at intervals until the context ends.
+func every(ctx context.Context, interval time.Duration, step func()) {
+	for sleep(ctx, interval) {
+		step()
+	}
+}
+
+// sleep reports whether the whole time passed before the context ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// trySend sends a value unless the channel is full.
+func trySend[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+// fanOut is how many nodes are called at once.
+const fanOut = 128
+
+// eachNode visits the nodes in parallel, and returns once all visits have.
+func eachNode(nodes []shardmap.Node, visit func(int, shardmap.Node)) {
+	var group errgroup.Group
+	group.SetLimit(fanOut)
+	for i, n := range nodes {
+		group.Go(func() error {
+			visit(i, n)
+			return nil
+		})
+	}
+	_ = group.Wait() // no visit fails
+}

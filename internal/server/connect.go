@@ -1,0 +1,67 @@
+package server
+
+import (
+	"net"
+	"net/http"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// acceptConnection turns an HTTP request into a client's or a peer's connection of the binary protocol.
+func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error {
+	hello, err := wire.ParseHello(r)
+	if err != nil {
+		return api.Errorf(api.CodeInvalid, "%v", err)
+	}
+	need := anyToken
+	if hello.Purpose != wire.Client {
+		need = nodesOnly
+	}
+	if err := s.admit(r, need); err != nil {
+		return err
+	}
+	m := s.member.Load()
+	switch {
+	case m == nil:
+		if hello.Purpose != wire.Client && hello.FromAddr != "" {
+			trySend(s.bootstrap.callers, hello)
+		}
+		return errNotMember
+	case hello.Cluster != m.cluster:
+		return api.Errorf(api.CodeUnavailable, "%s belongs to another cluster", s.self.Name)
+	case hello.To != m.id:
+		return api.Errorf(api.CodeUnavailable, "this is node %d (%s), not node %d", m.id, s.self.Name, hello.To)
+	case hello.Purpose == wire.Client:
+		return m.serveClient(w, r)
+	}
+	return m.servePeer(w, r, hello)
+}
+
+func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
+	defer m.clients.Add(-1)
+	if m.clients.Add(1) > int64(m.maxConnections) {
+		return api.Errorf(api.CodeOverloaded, "%s has %d clients already", m.self.Name, m.maxConnections)
+	}
+	if conn, err := wire.Accept(w); err == nil {
+		m.node.ServeClient(conn, wire.RulesIn(r.Header, wire.HeaderNewestRules), m.auth.rights(r), m.commandAuditor(r))
+	}
+	return nil
+}
+
+func (m *member) servePeer(w http.ResponseWriter, r *http.Request, hello wire.Hello) error {
+	if err := m.checkRelease(r); err != nil {
+		return err
+	}
+	current := m.latest.Load()
+	peer, known := current.Node(hello.From)
+	if !known {
+		if current.WasRemoved(hello.From) {
+			return api.Errorf(api.CodeForbidden, "node %d was removed from the cluster", hello.From)
+		}
+		trySend(m.newerAt, hello.FromAddr)
+		return api.Errorf(api.CodeUnavailable, "%s hasn't heard of node %d yet", m.self.Name, hello.From)
+	}
+	m.addresses.note(peer, hello.FromAddr)
+	return m.fence.accept(w, hello, func(conn net.Conn) { m.node.ServePeer(conn, hello.From, hello.Purpose) })
+}
