@@ -120,7 +120,7 @@ func (r *run) learnCommit(n node, index uint8) {
 	c := &r.copies[n]
 	before := c.commit
 	r.commit(n, index)
-	if !r.QuorumReads {
+	if !r.QuorumReads && !r.PairReads {
 		c.commit = before
 	}
 }

@@ -1,12 +1,12 @@
 package model
 
-// Guard is a set of the protocol's rules.
-type Guard uint64
+// Guard is one of the protocol's rules.
+type Guard uint8
 
 // The rules. Taking out any one of them breaks a promise.
 const (
 	// SyncBeforeAck: an entry counts only where it is fsynced.
-	SyncBeforeAck Guard = 1 << iota
+	SyncBeforeAck Guard = iota + 1
 	// CommitOwnEpoch: a primary counts copies only for entries of its own epoch.
 	CommitOwnEpoch
 	// CutDifferingTail: a secondary replaces entries that differ from the primary's.
@@ -121,6 +121,27 @@ const (
 	QuorumSync
 	// QuorumIsMajority: the two are a majority of the voters.
 	QuorumIsMajority
+
+	// NoticeAfterSync: a primary gives notice only of entries that it has fsynced.
+	NoticeAfterSync
+	// NoticeOwnSync: a secondary commits on that notice only what it has fsynced too.
+	NoticeOwnSync
+	// NoticeOwnEpoch: and only up to an entry of their epoch.
+	NoticeOwnEpoch
+	// NoticeTrusted: and only if it is trusted.
+	NoticeTrusted
+	// NoticeIsMajority: and only if the two are a majority of the voters.
+	NoticeIsMajority
+	// PairAppliesStored: a copy answers half of a pair read once it has applied as much as it had fsynced.
+	PairAppliesStored
+	// PairTrusted: it is trusted.
+	PairTrusted
+	// PairAreVoters: it is a voter, as of what it has applied.
+	PairAreVoters
+	// PairIsMajority: two of those voters are a majority.
+	PairIsMajority
+	// PairSameVoters: both halves name the same membership.
+	PairSameVoters
 
 	endOfGuards
 )

@@ -27,9 +27,11 @@ type Bounds struct {
 	QuorumReads bool
 	// OnlyStoppedDisk keeps the states few: a receipt is left before anything else happens, and its disk is the only old one.
 	OnlyStoppedDisk bool
+	// PairReads adds reads of two copies by a client, and secondaries that commit on the primary's notice of its fsync.
+	PairReads bool
 	// Vouching lets an operator speak for disks.
 	Vouching bool
-	// Without holds the rules that are taken out.
+	// Without is the rule that is taken out, if any.
 	Without Guard
 }
 
@@ -63,6 +65,8 @@ var actions = []struct {
 	{true, (*run).dismiss},
 	{false, (*run).deleteCopy},
 	{true, (*run).askQuorum},
+	{true, (*run).tellSynced},
+	{false, (*run).answerHalf},
 	{false, (*run).deliverDelayed},
 }
 
@@ -83,7 +87,7 @@ type run struct {
 
 type choice struct{ taken, of int }
 
-func (r *run) without(g Guard) bool { return r.Without&g != 0 }
+func (r *run) without(g Guard) bool { return r.Without == g }
 
 func (r *run) fail(violation string) {
 	if r.violation == "" {
