@@ -52,11 +52,15 @@ func (h *Host) Synced(at replica.Address) {
 func (h *Host) releaseDurable() {
 	d, n := &h.disk, 0
 	for ; n < len(d.held) && d.held[n].until <= d.synced; n++ {
-		if m := d.held[n].message; m.To != h.self {
+		m := d.held[n].message
+		g := h.group(m.Group)
+		if m.To != h.self {
 			h.send(m)
-		} else if g := h.group(m.Group); g != nil {
+		} else if g != nil {
 			g.copy.Step(&m)
-			h.touch(g)
+		}
+		if g != nil {
+			h.touch(g) // pair reads must learn of the fsync before any peer does
 		}
 	}
 	if n > 0 {

@@ -27,13 +27,16 @@ type View struct {
 	StampAhead bool
 	// Rules are those that the shard has applied, as far as the map has called for them.
 	Rules codec.Rules
+	// Membership is set if the copy may answer half of a pair read.
+	Membership uint64
 }
 
 // Gate decides whether a copy may answer. It is safe for concurrent use, and takes a lock only for what is pending.
 type Gate struct {
 	views         []atomic.Pointer[View]
-	refusingUntil []atomic.Int64 // a replica.Instant for each view
-	pending       []pendingList  // by shard
+	refusingUntil []atomic.Int64  // a replica.Instant for each view
+	pending       []pendingList   // by shard
+	settled       []atomic.Uint64 // each view's Membership, while the copy has applied all that it has fsynced
 	skew          atomic.Int64
 	restoring     atomic.Bool
 }
@@ -42,6 +45,7 @@ type Gate struct {
 func NewGate(shards int) *Gate {
 	g := &Gate{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
 	g.pending = make([]pendingList, shards)
+	g.settled = make([]atomic.Uint64, shards+1)
 	g.skew.Store(inDoubt)
 	return g
 }
@@ -65,7 +69,7 @@ func (g *Gate) View(id shardmap.ShardID) *View {
 func (h *Host) publish(g *group) {
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
-	v.Room = h.roomOf(g)
+	v.Room, v.Membership = h.roomOf(g), h.pairMembership(g)
 	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {
 		return
@@ -100,8 +104,8 @@ const (
 	Reply Next = iota
 	// Hold tries again when the view changes. The reply is for when patience runs out.
 	Hold
-	// AskQuorum calls Host.AskQuorum, and then holds the read with that ticket.
-	AskQuorum
+	// AskTicket calls Host.TicketFor, and then holds the read with that ticket.
+	AskTicket
 	// Large calls Gate.ReadLarge, where its time and memory delay no other read.
 	Large
 )
@@ -129,6 +133,7 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 	}
 	// Freshness and tickets speak of what was applied when the view was
 	// published, so the view is loaded before the state is read.
+	settled := g.settledUnder(r)
 	v := g.View(r.Shard)
 	if v == nil || v.Machine.Shard == nil {
 		return reply, Reply
@@ -144,6 +149,14 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 		reply.Role = wire.RoleSecondary
 	case r.Mode == wire.Secondary:
 		return refuse(wire.TooStale, "this copy has not caught up", Reply)
+	case r.Mode == wire.Half && v.Membership == 0:
+		return refuse(wire.Unavailable, "this copy is not one of three voters that are caught up", Reply)
+	case r.Mode == wire.Half && (settled == v.Membership || ticket != 0 && v.Reached >= ticket):
+		reply.Role, reply.Membership = wire.RoleHalf, v.Membership
+	case r.Mode == wire.Half && ticket == 0:
+		return reply, AskTicket
+	case r.Mode == wire.Half:
+		return refuse(wire.Unavailable, "this copy has entries that it doesn't know to be committed", Hold)
 	case ticket != 0 && v.Confirmed >= ticket:
 		reply.Role = wire.RoleQuorum
 	case v.InterimUntil != 0 && len(r.Query) > 0 && r.Mode != wire.PrimaryOnly:
@@ -153,7 +166,7 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 	case r.Mode != wire.Quorum || !v.Trusted || len(r.Query) == 0:
 		return reply, Reply
 	case ticket == 0:
-		return reply, AskQuorum
+		return reply, AskTicket
 	default:
 		return refuse(wire.Unavailable, "neither the primary nor a majority of copies can be reached", Hold)
 	}
@@ -181,7 +194,7 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
 	case errors.Is(err, engine.ErrWrongSchema):
 		return refuse(wire.WrongSchema, err.Error(), Reply)
-	case err != nil && errors.As(err, new(engine.NeedsRoom)):
+	case err != nil && r.Mode != wire.Half && errors.As(err, new(engine.NeedsRoom)): // no hedge is worth a large answer
 		return refuse(wire.Overloaded, "the answer is large", Large)
 	case errors.Is(err, engine.ErrInvalid):
 		return refuse(wire.Invalid, err.Error(), Reply)
@@ -198,13 +211,16 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 	return reply, Reply
 }
 
-// AskQuorum starts a round for a read that has arrived. The ticket is zero if the copy is gone.
-func (h *Host) AskQuorum(id shardmap.ShardID) replica.Ticket {
+// TicketFor starts what a read that has arrived must wait for. The ticket is zero if the copy is gone.
+func (h *Host) TicketFor(id shardmap.ShardID, mode wire.Mode) replica.Ticket {
 	g := h.group(id)
 	if g == nil {
 		return 0
 	}
 	h.touch(g)
+	if mode == wire.Half {
+		return g.copy.AwaitSynced()
+	}
 	h.tickSoon()
 	return g.copy.AskQuorum()
 }

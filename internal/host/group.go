@@ -47,6 +47,7 @@ type group struct {
 	schemaEpoch   replica.Epoch
 	schemaVersion uint64
 	rules         shardRules
+	pairing       pairing
 
 	checkpoint store.Checkpoint
 	// cutWanted asks for a checkpoint out of turn; unreadable, for the log before it to be forgotten.
@@ -120,6 +121,7 @@ func (h *Host) drop(g *group) {
 	h.disk.held = slices.DeleteFunc(h.disk.held, func(m heldMessage) bool { return m.message.Group == g.id })
 	slot, _ := h.gate.slot(g.id)
 	h.byID[slot], h.groups = nil, slices.Delete(h.groups, h.findGroup(g.id), h.findGroup(g.id)+1)
+	h.gate.settled[slot].Store(0)
 	h.gate.views[slot].Store(nil)
 	h.out.Changed = append(h.out.Changed, g.id)
 }
@@ -150,6 +152,7 @@ func (h *Host) flushGroup(g *group) {
 	}
 	g.copy.Evict()
 	h.publish(g)
+	h.publishSettled(g)
 	if len(g.proposals) > 0 && (!g.view.Leads || g.view.Epoch != g.proposals[0].at.Epoch) {
 		g.abandon(g.view.Epoch)
 	}

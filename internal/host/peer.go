@@ -137,7 +137,7 @@ func (h *Host) deliver(m *replica.Message) {
 	g = h.inLineage(g, m.Epoch)
 	g.copy.Step(m)
 	h.touch(g)
-	if m.Kind != replica.Append && m.Kind != replica.Ack {
+	if m.Kind != replica.Append && m.Kind != replica.Ack && m.Kind != replica.Notice {
 		h.tickSoon()
 		h.hurry()
 	}

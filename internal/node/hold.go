@@ -20,7 +20,7 @@ const (
 	heldOverhead = 128
 )
 
-// heldRead waits for an election to end, a lease to be renewed or a quorum round.
+// heldRead waits for an election to end, a lease to be renewed, a quorum round, or entries to be applied.
 type heldRead struct {
 	wire.Read
 	out    *outbox
@@ -119,7 +119,7 @@ func (h *holder) retry() {
 				h.answer = reply.Body
 				continue
 			}
-			if next == host.AskQuorum {
+			if next == host.AskTicket {
 				asking = append(asking, kept)
 			}
 		}
@@ -129,10 +129,13 @@ func (h *holder) retry() {
 	h.reads = slices.Delete(h.reads, kept, len(h.reads))
 	h.replied.flush()
 	if len(asking) > 0 {
-		h.node.meters.quorumReads.Add(float64(len(asking)))
 		h.node.step(func(host *host.Host) {
 			for _, i := range asking {
-				h.reads[i].ticket = host.AskQuorum(h.reads[i].Shard)
+				r := &h.reads[i]
+				r.ticket = host.TicketFor(r.Shard, r.Mode)
+				if r.Mode == wire.Quorum {
+					h.node.meters.quorumReads.Inc()
+				}
 			}
 		})
 	}

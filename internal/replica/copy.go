@@ -45,13 +45,14 @@ type Copy struct {
 	inherited inheritance
 	handed    handover
 
-	lead     *leadership // nil unless primary
-	recovery *recovery   // nil once trusted
-	deposit  deposit
-	held     heldReceipt
-	removal  removal
-	election election
-	quorum   quorumReads
+	lead      *leadership // nil unless primary
+	recovery  *recovery   // nil once trusted
+	deposit   deposit
+	held      heldReceipt
+	removal   removal
+	election  election
+	quorum    quorumReads
+	pairReads pairReads
 }
 
 // New starts a copy as a secondary.
@@ -138,6 +139,8 @@ func (c *Copy) stepInEpoch(m *Message) {
 		c.onLevel(m)
 	case LevelReply:
 		c.onLevelReply(m)
+	case Notice:
+		c.onNotice(m)
 	}
 }
 
@@ -229,6 +232,9 @@ func (c *Copy) onStored(end Position) {
 	c.stored = max(c.stored, end.Index)
 	if c.lead != nil {
 		c.advanceCommit()
+		c.giveNotice()
+	} else {
+		c.commitNoticed()
 	}
 	c.tryTrust()
 	c.commitLevelled()

@@ -40,13 +40,15 @@ const (
 	// Deposit leaves the receipt Token, for the voters that were named at Prev. DepositReply echoes Token.
 	Deposit
 	DepositReply
+	// Notice says that the primary's log is fsynced up to End.
+	Notice
 	// Stored is a copy's note to itself that its log is fsynced up to End.
 	Stored
 )
 
 var kindNames = [...]string{
 	"no kind", "Append", "Ack", "Poll", "PollReply", "Vote", "VoteReply", "Release", "Offer", "Probe", "ProbeReply", "Level", "LevelReply",
-	"Leave", "Dismiss", "Deposit", "DepositReply", "Stored",
+	"Leave", "Dismiss", "Deposit", "DepositReply", "Notice", "Stored",
 }
 
 func (k Kind) String() string { return kindNames[k] }

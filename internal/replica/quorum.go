@@ -1,6 +1,6 @@
 package replica
 
-// Ticket numbers the rounds of a copy's quorum reads.
+// Ticket is what a held read waits for: a round of quorum reads, or the index that half of a pair read needs.
 type Ticket uint64
 
 // quorumReads lets a secondary answer with every acknowledged write while the
@@ -145,13 +145,8 @@ func (c *Copy) onLevelReply(m *Message) {
 		}
 		return
 	}
-	if !c.takeTail(m) || m.End.Index == 0 {
+	if !c.takeTail(m) || m.End.Index == 0 || !c.isMajorityWith(m.From) {
 		return
-	}
-	for _, r := range c.log.rostersFrom(c.commit) {
-		if !r.has(c.self) || !r.has(m.From) || r.majority() > 2 {
-			return
-		}
 	}
 	q.level = m.End.Index
 	c.commitLevelled()

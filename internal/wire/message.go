@@ -40,6 +40,8 @@ const (
 	Secondary
 	// PrimaryOnly is Primary, but lets no copy stand in during a handover. It takes RulesV2.
 	PrimaryOnly
+	// Half asks for all that the copy has fsynced. Two such answers make one (see JoinHalves). It takes RulesV2.
+	Half
 )
 
 // Role says what kind of copy answered.
@@ -50,6 +52,8 @@ const (
 	RolePrimary Role = iota
 	RoleQuorum
 	RoleSecondary
+	// RoleHalf answers only a read of mode Half, and is no answer by itself.
+	RoleHalf
 )
 
 // These share the role's byte.
@@ -60,7 +64,7 @@ const (
 	roleBits = streamLagBit - 1
 )
 
-var roleNames = [...]string{"primary", "quorum", "secondary"}
+var roleNames = [...]string{"primary", "quorum", "secondary", "half"}
 
 func (r Role) String() string { return name(roleNames[:], "role", byte(r)) }
 
@@ -172,7 +176,9 @@ type Reply struct {
 	// StreamLagMs, of an answer, is how far behind the shard's slowest stream is. It is 0 only if there is none, and
 	// is never sent to a client of the first release.
 	StreamLagMs uint64
-	Body        []byte // if OK, the answer or one outcome an update; else a message for people
+	// Membership, with RoleHalf, stands for the voters as the copy knows them.
+	Membership uint64
+	Body       []byte // if OK, the answer or one outcome an update; else a message for people
 }
 
 // AppendRead appends a whole frame.
@@ -224,7 +230,7 @@ func ParseRequest(message []byte) (Request, error) {
 	switch option := message[1]; {
 	case d.Failed():
 		return Request{}, ErrMalformed
-	case r.Kind == KindRead && Mode(option) <= PrimaryOnly:
+	case r.Kind == KindRead && Mode(option) <= Half:
 		r.Mode = Mode(option)
 	case r.Kind == KindWrite && option <= writeUrgent:
 		r.Urgent = option == writeUrgent
@@ -266,12 +272,15 @@ func AppendReply(dst []byte, r Reply) []byte {
 	if r.StreamLagMs != 0 {
 		dst = binary.AppendUvarint(dst, r.StreamLagMs)
 	}
+	if r.Role == RoleHalf {
+		dst = binary.AppendUvarint(dst, r.Membership)
+	}
 	return EndFrame(append(dst, r.Body...), start)
 }
 
 // ParseReply decodes a message from Reader.Next. Body is a view of it.
 func ParseReply(message []byte) (Reply, error) {
-	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&roleBits) > RoleSecondary {
+	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&roleBits) > RoleHalf {
 		return Reply{}, ErrMalformed
 	}
 	d := varint.NewReader(message[2:])
@@ -287,6 +296,9 @@ func ParseReply(message []byte) (Reply, error) {
 	}
 	if message[1]&streamLagBit != 0 {
 		r.StreamLagMs = d.Uvarint()
+	}
+	if r.Role == RoleHalf {
+		r.Membership = d.Uvarint()
 	}
 	if d.Failed() {
 		return Reply{}, ErrMalformed
