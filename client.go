@@ -46,6 +46,9 @@ type Config struct {
 	IdleTimeout time.Duration
 	// DialContext replaces net.Dialer's, if set.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
+	// DisableHedging stops the client from also sending a slow read to the shard's
+	// other two copies. They still answer for a primary that is down or silent.
+	DisableHedging bool
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -105,6 +108,8 @@ type Stats struct {
 	UndeclaredFields uint64 // fields of events that the schema doesn't declare, and that were ignored
 	Retries          uint64 // requests sent again, to the same node or another
 	QuorumReads      uint64 // entities answered by a majority of copies in place of their primary
+	Hedges           uint64 // reads that were also sent to the other copies, since their primary was slow
+	HedgesWon        uint64 // those of them that the other copies answered first
 	Silences         uint64 // times that a node went quiet and its requests were sent elsewhere
 	PushedBack       uint64 // requests and updates that a node refused as overloaded
 	AbandonedEvents  uint64 // events of checks with SaveAfter that were still Unknown after their last retry

@@ -9,7 +9,8 @@
 // at once. A node takes only as much as it can answer soon, and refuses imports
 // first, then hot entities, then the rest. A client that is refused keeps less
 // in flight, and fails the calls that then wait too long before sending any
-// part of them. Whatever is sent again comes out of a budget.
+// part of them. Whatever is sent again comes out of a budget, and that includes
+// a slow read that is also sent to the other copies ([Hedging]).
 //
 // # The way of a write
 //

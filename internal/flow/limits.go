@@ -69,6 +69,23 @@ const (
 	MaxUntaken = 2048
 )
 
+// Hedged reads. journal/hedged-reads.md has the measurements.
+const (
+	// wastedHedges is the share of reads that may be hedged in vain, at two requests each.
+	wastedHedges = 0.03
+	// maxHedgeMedians bounds the delay, in median round trips. A delay that had grown as long as a slow node's
+	// round trip would otherwise stay there, since no hedge would win.
+	maxHedgeMedians = 4
+	// quantileStep is the most of itself that an estimate moves by, for one sample.
+	quantileStep = 0.03
+	// firstHedgeDelay holds until a client has measured its round trips.
+	firstHedgeDelay = 10 * time.Millisecond
+	// minHedgeDelay is the resolution of an idle process's timers.
+	minHedgeDelay = time.Millisecond
+	// HedgesPerDelay bounds how often a busy client wakes to send hedges.
+	HedgesPerDelay = 4
+)
+
 // Applying.
 const (
 	// applyBytes is a few hundred microseconds of applying, after which an applier lets reads have its core.

@@ -13,7 +13,7 @@ import (
 )
 
 // Check answers questions, each in one hop to its entity's primary. While a
-// primary is down, the shard's other copies answer together, with the same
+// primary is slow or down, the shard's other copies answer together, with the same
 // guarantee. It tries until ctx ends.
 //
 // If check.Event is set, it is saved first and the answers include it. Its
@@ -116,6 +116,9 @@ type query struct {
 	trip
 	call    *checkCall
 	planned *codec.Query
+	// watchedAt is when it was sent, if it may be hedged.
+	watchedAt instant
+	hedged    bool
 }
 
 // bytesPerQuestion estimates what an unanswered question keeps alive.
@@ -268,6 +271,7 @@ func (k *checkCall) submitQueries(excludingEvent bool) {
 		}
 		l.charge(&q.trip, len(q.planned.Data)+len(q.planned.Questions)*bytesPerQuestion)
 		l.submit(q)
+		l.watch(q)
 	}
 }
 
@@ -360,6 +364,7 @@ func (q *query) failed(reason *api.Error) {
 func (q *query) answered(reply *wire.Reply, from *peer) {
 	k, l := q.call, q.call.lane
 	l.retire(&q.trip)
+	l.unwatch(q, reply)
 	if !q.wanted() {
 		return
 	}

@@ -72,6 +72,7 @@ type fakeOptions struct {
 	nodes, shards int
 	token         string
 	tls           bool
+	rules         codec.Rules
 }
 
 func newFakeCluster(o fakeOptions) *fakeCluster {
@@ -79,7 +80,7 @@ func newFakeCluster(o fakeOptions) *fakeCluster {
 	if err != nil {
 		panic(err)
 	}
-	m := &shardmap.Map{Cluster: [16]byte{1}, Secret: [16]byte{2}, Version: 1, Schema: s, SchemaChanged: 1}
+	m := &shardmap.Map{Cluster: [16]byte{1}, Secret: [16]byte{2}, Version: 1, Schema: s, SchemaChanged: 1, Rules: o.rules}
 	f := &fakeCluster{token: o.token, shardMap: m, jobs: map[string]catalog.Job{}}
 	for i := range o.nodes {
 		n := &fakeNode{id: shardmap.NodeID(i + 1), cluster: f, conns: map[net.Conn]bool{}}

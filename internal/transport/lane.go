@@ -14,7 +14,8 @@ import (
 //
 //   - A call (call.go) becomes requests, each for one shard.
 //   - A request goes to the shard's primary, then to its other copies, and if
-//     all refuse it waits at the shard's gate (route.go).
+//     all refuse it waits at the shard's gate (route.go). A slow read goes to
+//     the other copies at once (hedge.go).
 //   - A link to each node sends whatever is ready in one write (link.go, pipe.go).
 //   - One timer notices timeouts, silent nodes and due
 //     retries. No call has a goroutine or a timer of its own.
@@ -41,6 +42,7 @@ type lane struct {
 	// While corking is set, the pipes that are given requests hold them back, and are listed in corked.
 	corking bool
 	corked  []*pipe
+	hedger  hedger
 
 	// clock advances with the ticks, and stands still while this process is
 	// paused: then the nodes weren't silent, it wasn't listening.

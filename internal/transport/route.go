@@ -35,6 +35,7 @@ type trip struct {
 	alone     bool            // it needs the primary itself, so it would block reads that a quorum can answer
 	detoured  bool            // it has left the straight way to the primary
 	inDoubt   bool            // some try got no reply, or Unknown, and so may take effect
+	once      bool            // any reply settles it
 	retired   bool
 	small     bool  // it is a batch that may share a connection with reads
 	resent    bool  // the budget has paid for a try of it
@@ -199,6 +200,10 @@ func (l *lane) usable(v *view, t *trip, node shardmap.NodeID) *peer {
 // handle acts on the reply to a request.
 func (l *lane) handle(r request, reply *wire.Reply, from *peer) {
 	t := r.travels()
+	if t.once {
+		r.answered(reply, from)
+		return
+	}
 	switch reply.Status {
 	case wire.Unknown:
 		t.inDoubt = true

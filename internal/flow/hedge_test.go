@@ -1,0 +1,69 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// hedgeReads plays 10,000 reads a second. It returns, of the later half, the share that was hedged and the p99.
+func hedgeReads(primary, secondary func() time.Duration) (hedged float64, p99 time.Duration) {
+	const reads = 40_000
+	var (
+		h    Hedging
+		took []time.Duration
+	)
+	for i := range reads {
+		now, roundTrip := Instant(i)*100*time.Microsecond, primary()
+		answered := roundTrip
+		sent := roundTrip > h.Delay() && h.Spend(now)
+		if sent {
+			answered = min(roundTrip, h.Delay()+max(secondary(), secondary()))
+		}
+		if answered < roundTrip {
+			h.Won(now)
+		} else {
+			h.PrimaryAnswered(now, roundTrip)
+		}
+		if i < reads/2 {
+			continue
+		}
+		if took = append(took, answered); sent {
+			hedged += 2.0 / reads
+		}
+	}
+	slices.Sort(took)
+	return hedged, took[len(took)*99/100]
+}
+
+func TestHedging(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	about := func(usual time.Duration) func() time.Duration {
+		return func() time.Duration { return usual/2 + time.Duration(random.ExpFloat64()*float64(usual/2)) }
+	}
+	t.Run("one slow node of three is bypassed", func(t *testing.T) {
+		fast := about(500 * time.Microsecond)
+		primary := func() time.Duration { return fast() + 8*time.Millisecond*time.Duration(random.IntN(3)/2) }
+		if hedged, p99 := hedgeReads(primary, fast); p99 > 4*time.Millisecond || hedged > 0.4 {
+			t.Errorf("%.2f of the reads were hedged, for a p99 of %v", hedged, p99)
+		}
+	})
+	t.Run("a cluster that is slow everywhere gets few hedges", func(t *testing.T) {
+		for _, usual := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond, 200 * time.Millisecond} {
+			if hedged, _ := hedgeReads(about(usual), about(usual)); hedged > 1.5*wastedHedges || hedged < wastedHedges/2 {
+				t.Errorf("with round trips of %v, %.3f of the reads were hedged", usual, hedged)
+			}
+		}
+	})
+	t.Run("hedges that never win run out", func(t *testing.T) {
+		var h Hedging
+		sent := 0
+		for h.Spend(time.Second) && sent <= retryReserve {
+			sent++
+		}
+		if sent != retryReserve/2 {
+			t.Errorf("%d hedges were sent", sent)
+		}
+	})
+}
