@@ -71,7 +71,7 @@ func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workloa
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	client, err := target.Dial(ctx, lately.Config{Addrs: at.Addrs, Token: at.Token, TLS: at.TLS}, w, calls)
+	client, err := target.Dial(ctx, lately.Config{Addrs: at.Addrs, Token: at.Token, TLS: at.TLS, DisableHedging: calls.DisableHedging}, w, calls)
 	if err != nil {
 		return nil, err
 	}

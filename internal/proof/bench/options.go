@@ -42,6 +42,8 @@ type traffic struct {
 	Callers      string
 	Clients      int
 	EventTimeout time.Duration
+	Hedge        bool
+	AnyFresh     bool
 
 	Scenario     string
 	ChecksPerSec float64
@@ -60,7 +62,7 @@ type traffic struct {
 func defaultTraffic() traffic {
 	return traffic{
 		Target: "lately", Workload: "tallowmere", Size: "small", Nodes: 3, History: 100,
-		Callers: load.Shapes[0].Name, EventTimeout: load.DefaultCalls.RecordTimeout,
+		Callers: load.Shapes[0].Name, EventTimeout: load.DefaultCalls.RecordTimeout, Hedge: true,
 		Scenario: "steady", ChecksPerSec: 5000, Duration: 30 * time.Second, Warmup: 3 * time.Second,
 		ClockSlack: time.Second, BotRate: 20_000, BotAfter: 30 * time.Second,
 		PeakFactor: 1, PeakAfter: 5 * time.Second, PeakFor: 5 * time.Second,
@@ -81,6 +83,8 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&t.Callers, "callers", t.Callers, "who sends the traffic; see above")
 	flags.IntVar(&t.Clients, "clients", t.Clients, "separate clients in all (default: for pods, 10 for each node and at least 200; otherwise one for each load process)")
 	flags.DurationVar(&t.EventTimeout, "event-timeout", t.EventTimeout, "how long a caller waits for an acknowledgement")
+	flags.BoolVar(&t.Hedge, "hedge", t.Hedge, "Go clients also send a slow read to the shard's other copies")
+	flags.BoolVar(&t.AnyFresh, "any-fresh", t.AnyFresh, "checks say read: any_fresh, so that those which save afterwards are hedged too")
 	flags.StringVar(&t.Scenario, "scenario", t.Scenario, "what happens during the run; see above")
 	flags.Float64Var(&t.ChecksPerSec, "checks-per-s", t.ChecksPerSec, "of all load processes together; 20 events go with every 3 checks")
 	flags.DurationVar(&t.Duration, "duration", t.Duration, "measured time, in whole seconds")

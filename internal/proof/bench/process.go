@@ -248,6 +248,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 
 	calls := load.Calls{Blocking: config.Shape.Pods, CheckTimeout: load.DefaultCalls.CheckTimeout, RecordTimeout: p.EventTimeout}
+	calls.AnyFresh, calls.DisableHedging = p.AnyFresh, !p.Hedge
 	clients, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, clientCount)
 	if err != nil {
 		return nil, err
@@ -310,6 +311,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	watchers.Wait()
 	part.Target, part.Scenario, part.Warmup, part.ClientCPU = p.Target, p.Scenario, warmup, cpu
 	part.Callers, part.Clients = config.Shape.Name, clientCount
+	part.Hedges = countHedges(clients)
 	if watch {
 		part.Servers, part.Floors = &usage, &servers.floors
 	}
@@ -322,6 +324,15 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 // shardWatcher is a store that can tell which checks share a shard with an attack.
 type shardWatcher interface {
 	Watch(ctx context.Context, attack *workload.Workload) error
+}
+
+func countHedges(clients load.Clients) (total report.Hedges) {
+	for _, client := range clients {
+		if hedging, ok := client.(interface{ Hedges() report.Hedges }); ok {
+			total.Include(hedging.Hedges())
+		}
+	}
+	return total
 }
 
 // steadyHeap keeps this process's collector and page faults out of the waits.

@@ -45,6 +45,9 @@ type Calls struct {
 	// handler has. Nothing is gathered on the caller's side.
 	Blocking                    bool
 	CheckTimeout, RecordTimeout time.Duration
+	// AnyFresh lets other copies answer a check that saves afterwards while its primary is merely slow.
+	AnyFresh       bool
+	DisableHedging bool
 }
 
 // DefaultCalls lets a write outlast the longest refusal that a failover may cause.

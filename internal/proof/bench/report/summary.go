@@ -57,6 +57,7 @@ type Traffic struct {
 	Failures         map[string]uint64 `json:"failures,omitempty"`
 	ClientCPUPerCall float64           `json:"client_cpu_us_per_check"` // with its share of events, the generator and the model
 	oracle.Verdict
+	Hedges
 }
 
 // Cost is what the servers spent. CPU for a check includes its share of events.
@@ -180,6 +181,7 @@ func (p *Part) traffic() Traffic {
 		Failures:         p.Failures,
 		ClientCPUPerCall: Ratio(float64(p.ClientCPU.Microseconds()), float64(checks.Succeeded())),
 		Verdict:          p.Verdict,
+		Hedges:           p.Hedges,
 	}
 	t.Failed = t.FailedChecks + t.FailedEvents
 	return t

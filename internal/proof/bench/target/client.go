@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/bench/load"
+	"github.com/latelydb/lately/internal/proof/bench/report"
 	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/proof/workload"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -52,6 +53,12 @@ func (c *Client) Watch(ctx context.Context, attack *workload.Workload) error {
 		c.watched = append(c.watched, location.Shard)
 	}
 	return nil
+}
+
+// Hedges returns the client's counts since it was dialed.
+func (c *Client) Hedges() report.Hedges {
+	stats := c.client.Stats()
+	return report.Hedges{Sent: stats.Hedges, Won: stats.HedgesWon}
 }
 
 // Close closes the connections.
@@ -161,6 +168,9 @@ func (c *Client) Check(check *load.Check) {
 	}
 	if check.SaveAfter {
 		request.Event, request.Save, request.OnResult = event, lately.SaveAfter, call.saved
+	}
+	if c.calls.AnyFresh {
+		request.Read = lately.ReadAnyFresh
 	}
 	if !c.calls.Blocking {
 		c.client.CheckAsync(c.checkBy.next(), request, call.done)

@@ -126,6 +126,9 @@ func (h *HTTP) postCheck(path string, c *load.Check, decode func(*load.Check, []
 	if c.SaveAfter {
 		c.Unacknowledged()
 	}
+	if h.calls.AnyFresh {
+		h.body = append(h.body[:len(h.body)-len("}")], `,"read":"any_fresh"}`...)
+	}
 	h.pool.post(path, h.body, h.calls.CheckTimeout, func(status int, text []byte) {
 		defer c.Done()
 		switch {
