@@ -36,9 +36,13 @@ func (c *Copy) onNotice(m *Message) {
 	}
 }
 
-// commitNoticed counts the primary's disk and this one, just as the primary would.
+// commitNoticed counts the primary's disk and this one, just as the primary would. A copy that is still applying waits
+// for the primary's word unless a read needs more, or an overloaded node would take on work sooner than its primary does.
 func (c *Copy) commitNoticed() {
 	p := &c.pairReads
+	if c.applied < c.commit && p.awaited <= c.commit {
+		return
+	}
 	shared := min(c.stored, p.primaryStored.Index)
 	if shared <= c.commit || !c.trusted() || p.primaryStored.Epoch != c.ballot.Epoch {
 		return
@@ -79,5 +83,6 @@ func (c *Copy) PairRoster() (Roster, bool) {
 // that has arrived may be answered as half of a pair.
 func (c *Copy) AwaitSynced() Ticket {
 	c.pairReads.awaited = max(c.pairReads.awaited, c.Synced())
+	c.commitNoticed()
 	return Ticket(c.Synced())
 }
