@@ -12,6 +12,7 @@ import (
 func TestHandoverStopsReadsFirst(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.clients.start(5 * time.Millisecond)
+		s.run(time.Second) // no shard is handed to a node that started less than a second ago
 		for _, want := range [][]nodeID{{2, 1, 3}, {3, 1, 2}, {1, 2, 3}} {
 			s.planner.want(0, want...)
 			s.pester(time.Second)
