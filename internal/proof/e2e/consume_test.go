@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -21,6 +22,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
@@ -44,7 +46,7 @@ type streamed struct {
 
 func startStreamed(t *testing.T) *streamed {
 	t.Parallel()
-	s := &streamed{cluster: start(t, dev.Options{}), brokers: kafkatest.Start(t, streamPartitions, []string{"payments", "rejected"})}
+	s := &streamed{cluster: start(t, dev.Options{Schema: slices.Concat(examples.Tallowmere, examples.Checkout)}), brokers: kafkatest.Start(t, streamPartitions, []string{"payments", "rejected"})}
 	s.producer = s.newProducer()
 	return s
 }
