@@ -34,10 +34,10 @@ type producedBatch struct {
 	at time.Time
 }
 
-func (t throughKafka) Dial(ctx context.Context, at bench.Endpoint, w *workload.Workload, calls load.Calls) (load.Store, error) {
+func (t *throughKafka) Dial(ctx context.Context, at bench.Endpoint, w *workload.Workload, calls load.Calls) (load.Store, error) {
 	direct, err := t.lately.Dial(ctx, at, w, calls)
-	if err != nil {
-		return nil, err
+	if err != nil || calls.Blocking { // only batches go through the topic
+		return direct, err
 	}
 	const buffered = 1 << 21 // more than the benchmark has in flight, so that Record never blocks
 	s := &store{Store: direct, workload: w, cluster: admin.NewClient(at.Addrs, at.Token, at.TLS)}
@@ -57,7 +57,8 @@ func (s *store) Record(b *load.Batch) {
 		if err != nil {
 			b.Failures[0] = "not produced"
 		}
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.produced = append(s.produced, producedBatch{b, time.Now()})

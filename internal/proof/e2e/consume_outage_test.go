@@ -49,16 +49,16 @@ func (s *streamed) lagsOfChecks() (payments []string, lags map[string]time.Durat
 			lags[kind+", "+save] = checked.Answers[0].Served.StreamLag
 		}
 		type lag struct {
-			Ms time.Duration `json:"stream_lag_ms"`
+			Ms int64 `json:"stream_lag_ms"`
 		}
 		var plain struct{ Answers []struct{ Served lag } }
 		_, event := next()
 		s.post("/v1/check", fmt.Sprintf(`{"save":%q,"event":%s,"questions":[{"entity":"card","key":"c0","object":"attempts","window":"1m"}]}`, save, event), &plain)
-		lags["HTTP, "+save] = plain.Answers[0].Served.Ms * time.Millisecond
+		lags["HTTP, "+save] = time.Duration(plain.Answers[0].Served.Ms) * time.Millisecond
 		var named lag
 		_, event = next()
 		s.post("/v1/checks/checkout", fmt.Sprintf(`{"save":%q,"event":%s}`, save, event), &named)
-		lags["HTTP by name, "+save] = named.Ms * time.Millisecond
+		lags["HTTP by name, "+save] = time.Duration(named.Ms) * time.Millisecond
 	}
 	checked, err := s.client.Check(s.t.Context(), lately.Check{Questions: questions, Read: lately.ReadSecondary})
 	must(s.t, err)

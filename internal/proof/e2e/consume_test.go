@@ -122,7 +122,8 @@ func (s *streamed) waitForLog(p *kafkatest.Process, text string) {
 func (s *streamed) interrupt(p *kafkatest.Process) {
 	s.t.Helper()
 	must(s.t, p.Process.Signal(os.Interrupt))
-	if <-p.Exited; !p.ProcessState.Success() {
+	<-p.Exited
+	if !p.ProcessState.Success() {
 		s.t.Fatalf("the consumer ended with %v", p.ProcessState)
 	}
 }
@@ -404,7 +405,8 @@ func TestAConsumerWithTLSAndSASLAndItsOwnRight(t *testing.T) {
 		return kafkatest.Spawn(t, cmd)
 	}
 	for want, p := range map[string]*kafkatest.Process{"forbidden": run("sesame", as("write", args...)), "brokers": run("wrong", asConsumer(args...))} {
-		if <-p.Exited; p.ProcessState.Success() || !strings.Contains(p.Log(), want) {
+		<-p.Exited
+		if p.ProcessState.Success() || !strings.Contains(p.Log(), want) {
 			t.Errorf("got %v and %q, want %q", p.ProcessState, p.Log(), want)
 		}
 	}

@@ -43,7 +43,7 @@ var errNoTopicIDs = stop("the brokers don't give the topic's ID, without which a
 
 // describe returns the topic with its partitions' extents.
 func (b brokers) describe(ctx context.Context) (*Topic, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience/3)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout/3)
 	defer cancel()
 	topic, err := b.identify(ctx)
 	if err != nil {
@@ -69,6 +69,23 @@ func (b brokers) describe(ctx context.Context) (*Topic, error) {
 		topic.Partitions[i] = Extent{First: firsts[i].Offset, End: ends[i].Offset, FirstTime: oldest[i].Timestamp}
 	}
 	return topic, nil
+}
+
+// configs returns the topic's settings, by name.
+func (b brokers) configs(ctx context.Context) (map[string]string, error) {
+	described, err := kadm.NewClient(b.client).DescribeTopicConfigs(ctx, b.topic)
+	if err != nil {
+		return nil, err
+	}
+	topic, err := described.On(b.topic, nil)
+	if err != nil {
+		return nil, err
+	}
+	values := map[string]string{}
+	for _, config := range topic.Configs {
+		values[config.Key] = config.MaybeValue()
+	}
+	return values, topic.Err
 }
 
 // offsetsFrom returns each partition's first offset at or after a time.
@@ -125,10 +142,11 @@ func (b brokers) byPartition(listed kadm.ListedOffsets, err error, count int) ([
 	}
 	offsets := make([]kadm.ListedOffset, count)
 	for i := range offsets {
-		var found bool
-		if offsets[i], found = listed.Lookup(b.topic, int32(i)); !found || offsets[i].Offset < 0 {
+		offset, found := listed.Lookup(b.topic, int32(i))
+		if !found || offset.Offset < 0 {
 			return nil, fmt.Errorf("the brokers gave no offset for partition %d of %s", i, b.topic)
 		}
+		offsets[i] = offset
 	}
 	return offsets, nil
 }

@@ -19,7 +19,7 @@ type Feed struct {
 	codec    *codec.Codec
 	settings *Settings
 	stream   uint64
-	lanes    []lane
+	senders  []sender
 
 	// DeadLetter must have kept the rejections for good when it returns nil. If it is nil, a rejection stops the feed.
 	DeadLetter func(context.Context, []Rejection) error
@@ -35,16 +35,15 @@ type Feed struct {
 
 // partition is the part of a feed that concerns one.
 type partition struct {
-	number int
-	// buriedBefore is an offset up to which an earlier run has dealt with the records that can't be read.
-	buriedBefore int64
-	clock        recordClock
+	number   int
+	furthest int64 // the highest offset of any shard, when the partition was assigned
+	clock    recordClock
 
-	mu      sync.Mutex
-	read    codec.Position // the queues have all that comes before it
-	queues  []queue        // by shard
-	mark    mark
-	revoked bool
+	mu        sync.Mutex
+	read      codec.Position // the queues have all that comes before it
+	queues    []queue        // by shard
+	watermark watermark
+	revoked   bool
 }
 
 // queue is what one shard has yet to take of a partition.
@@ -54,13 +53,13 @@ type queue struct {
 	lost    codec.Period
 }
 
-// mark says that a partition ended at an offset at some time. Reaching it moves the clock of a quiet partition.
-type mark struct{ end, time int64 }
+// watermark says that a partition ended at an offset at some time. Reaching it moves the clock of a quiet partition.
+type watermark struct{ end, time int64 }
 
 // NewFeed returns a feed of a stream that is registered.
 func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 	f := &Feed{shards: shards, codec: shards.Codec(), settings: settings, stream: streamID(settings.Name, topic), Counts: new(Counts)}
-	f.lanes = make([]lane, f.codec.Shards())
+	f.senders = make([]sender, f.codec.Shards())
 	return f
 }
 
@@ -96,7 +95,7 @@ func (f *Feed) Assign(ctx context.Context, numbers []int, describe func(context.
 			places = append(places, stream.Partitions[number].Position)
 		}
 		added[number], assignments[number] = resumePartition(number, places, topic.Partitions[number], held[0].Now)
-		if added[number].buriedBefore > topic.Partitions[number].End {
+		if added[number].furthest > topic.Partitions[number].End {
 			return nil, errTruncated(f.settings.Name, number)
 		}
 	}
@@ -127,7 +126,7 @@ func resumePartition(number int, places []codec.Position, extent Extent, now int
 		if place.Offset < p.read.Offset {
 			p.read = place
 		}
-		p.queues, p.buriedBefore = append(p.queues, q), max(p.buriedBefore, place.Offset)
+		p.queues, p.furthest = append(p.queues, q), max(p.furthest, place.Offset)
 	}
 	expired := max(extent.First-p.read.Offset, 0)
 	if expired > 0 {
@@ -169,27 +168,27 @@ func (f *Feed) partition(number int) *partition {
 	return nil
 }
 
-// Beat is told where the partitions ended at or after a time of the cluster's clock, if that is known. It gives every
+// Heartbeat is told where the partitions ended at or after a time of the cluster's clock, if that is known. It gives every
 // shard's next command the place of every partition, even of those that have nothing for it.
-func (f *Feed) Beat(now int64, ends map[int]int64) {
+func (f *Feed) Heartbeat(now int64, ends map[int]int64) {
 	f.now.Store(max(now, f.now.Load()))
 	for _, p := range f.assigned() {
 		p.mu.Lock()
-		if end, known := ends[p.number]; known && p.mark.time == 0 {
-			p.mark = mark{end, now}
-			p.passMark()
+		if end, known := ends[p.number]; known && p.watermark.time == 0 {
+			p.watermark = watermark{end, now}
+			p.passWatermark()
 		}
 		p.mu.Unlock()
 	}
-	for shard := range f.lanes {
-		f.lanes[shard].beat.Store(true)
-		f.lanes[shard].due.Store(true)
+	for shard := range f.senders {
+		f.senders[shard].heartbeat.Store(true)
+		f.senders[shard].due.Store(true)
 	}
 }
 
-func (p *partition) passMark() {
-	if p.mark.time != 0 && p.read.Offset >= p.mark.end {
-		p.read.Clock, p.mark = max(p.read.Clock, p.mark.time), mark{}
+func (p *partition) passWatermark() {
+	if p.watermark.time != 0 && p.read.Offset >= p.watermark.end {
+		p.read.Clock, p.watermark = max(p.read.Clock, p.watermark.time), watermark{}
 	}
 }
 

@@ -9,11 +9,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// lane is the way to one shard. It has one command under way at a time, so its commands join each other.
-type lane struct {
-	due  atomic.Bool // there may be something to send
-	beat atomic.Bool // send the place of every partition
-	busy atomic.Bool
+// sender builds one shard's commands. It has one in flight at a time, so each starts where the last one ended.
+type sender struct {
+	due       atomic.Bool // there may be something to send
+	heartbeat atomic.Bool // send the place of every partition
+	busy      atomic.Bool
 
 	turn     int // the partition that goes first
 	builder  codec.Builder
@@ -32,69 +32,70 @@ const currentWithin = 5000
 
 // Flush sends a shard one command, if there is anything to send, and reports whether there is more.
 func (f *Feed) Flush(ctx context.Context, shard int) (more bool, err error) {
-	l := &f.lanes[shard]
-	l.due.Store(false)
-	beat := l.beat.Swap(false)
-	if more = f.fill(l, shard, beat); len(l.sent) == 0 {
+	out := &f.senders[shard]
+	out.due.Store(false)
+	heartbeat := out.heartbeat.Swap(false)
+	more = f.fill(out, shard, heartbeat)
+	if len(out.sent) == 0 {
 		return false, nil
 	}
-	if more && beat {
-		l.beat.Store(true)
+	if more && heartbeat {
+		out.heartbeat.Store(true)
 	}
-	l.command = l.builder.AppendStream(l.command[:0], &l.progress)
-	outcomes, err := submit(ctx, f.shards, shard, l.command)
+	out.command = out.builder.AppendStream(out.command[:0], &out.progress)
+	outcomes, err := submit(ctx, f.shards, shard, out.command)
 	if err != nil {
 		return false, err
 	}
-	rejections, err := f.judge(l, outcomes)
+	rejections, err := f.judge(out, outcomes)
 	if err == nil {
 		err = f.reject(ctx, rejections)
 	}
 	if err != nil {
 		return false, err
 	}
-	for i, sent := range l.sent {
-		f.settle(sent, &l.progress.Stretches[i], shard, outcomes[:len(sent.updates)])
+	for i, sent := range out.sent {
+		f.settle(sent, &out.progress.Stretches[i], shard, outcomes[:len(sent.updates)])
 		outcomes = outcomes[len(sent.updates):]
 	}
 	if len(rejections) > 0 {
-		l.beat.Store(true) // a stretch may have nothing left but its end
+		out.heartbeat.Store(true) // a stretch may have nothing left but its end
 	}
 	return more || len(rejections) > 0, nil
 }
 
-// fill makes a lane's next command, and reports whether it had to leave something out.
-func (f *Feed) fill(l *lane, shard int, beat bool) (full bool) {
-	clear(l.sent)
-	l.builder.ResetLive(f.codec)
-	l.sent, l.progress = l.sent[:0], codec.Progress{
-		Stream: f.stream, Disjoint: f.settings.Disjoint, Stretches: l.progress.Stretches[:0], Offsets: l.progress.Offsets[:0],
+// fill makes a sender's next command, and reports whether it had to leave something out.
+func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
+	clear(out.sent)
+	out.builder.ResetLive(f.codec)
+	out.sent, out.progress = out.sent[:0], codec.Progress{
+		Stream: f.stream, Disjoint: f.settings.Disjoint, Stretches: out.progress.Stretches[:0], Offsets: out.progress.Offsets[:0],
 	}
 	partitions := f.assigned()
-	l.turn++
+	out.turn++
 	for i := 0; i < len(partitions) && !full; i++ {
-		p := partitions[(l.turn+i)%len(partitions)]
+		p := partitions[(out.turn+i)%len(partitions)]
 		p.mu.Lock()
 		q := &p.queues[shard]
 		waiting, stretch := q.updates, codec.Stretch{Partition: p.number, From: q.taken, To: p.read, Lost: q.lost}
-		skip := p.revoked || stretch.To.Offset < q.taken || (len(waiting) == 0 && !beat)
+		skip := p.revoked || stretch.To.Offset < q.taken || (len(waiting) == 0 && !heartbeat)
 		p.mu.Unlock()
 		if skip {
 			continue
 		}
 		for n, u := range waiting {
 			// An event's updates stay together, since they share an offset.
-			if full = n > 0 && l.builder.Size() >= flow.FullBytes && u.event != waiting[n-1].event; full {
+			if n > 0 && out.builder.Size() >= flow.FullBytes && u.event != waiting[n-1].event {
 				stretch.To = codec.Position{Offset: u.Offset, Epoch: -1, Clock: u.clock}
 				break
 			}
-			l.builder.Add(u.data)
-			l.progress.Offsets = append(l.progress.Offsets, u.Offset)
+			out.builder.Add(u.data)
+			out.progress.Offsets = append(out.progress.Offsets, u.Offset)
 			stretch.Updates++
 		}
-		full = full || l.builder.Size() >= flow.FullBytes
-		l.progress.Behind = l.progress.Behind || (stretch.Updates > 0 && stretch.To.Clock < f.now.Load()-currentWithin)
-		l.progress.Stretches, l.sent = append(l.progress.Stretches, stretch), append(l.sent, sentStretch{p, waiting[:stretch.Updates]})
+		full = out.builder.Size() >= flow.FullBytes
+		out.progress.Behind = out.progress.Behind || (stretch.Updates > 0 && stretch.To.Clock < f.now.Load()-currentWithin)
+		out.progress.Stretches, out.sent = append(out.progress.Stretches, stretch), append(out.sent, sentStretch{p, waiting[:stretch.Updates]})
 	}
 	return full
 }
@@ -104,12 +105,12 @@ func isRejection(outcome codec.Outcome) bool {
 }
 
 // judge returns the rejections among a command's outcomes, unless the shard has refused it whole.
-func (f *Feed) judge(l *lane, outcomes []codec.Outcome) (rejections []Rejection, err error) {
+func (f *Feed) judge(out *sender, outcomes []codec.Outcome) (rejections []Rejection, err error) {
 	// An update is Overtaken by itself only after a rejection.
 	if outcomes[0] == codec.Overtaken || outcomes[0].Retryable() {
 		return nil, ErrMoved
 	}
-	for _, sent := range l.sent {
+	for _, sent := range out.sent {
 		for i, u := range sent.updates {
 			if isRejection(outcomes[i]) {
 				rejections = append(rejections, rejectionOf(u.event, outcomes[i]))

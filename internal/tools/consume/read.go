@@ -3,7 +3,6 @@ package consume
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -16,8 +15,8 @@ import (
 // event is a record whose updates are queued.
 type event struct {
 	*kgo.Record
-	clock  int64 // its partition's, before it
-	buried bool  // it is in the dead-letter topic; under Feed.rejecting
+	clock        int64 // its partition's, before it
+	deadLettered bool  // it is in the dead-letter topic; under Feed.rejecting
 }
 
 type update struct {
@@ -33,27 +32,6 @@ func weigh(updates []update) (bytes int64) {
 		bytes += int64(len(u.data) + len(u.Value) + updateOverhead)
 	}
 	return bytes
-}
-
-// recordClock follows a partition's timestamps. It takes the earliest of each few, so that one producer whose clock is
-// ahead doesn't make the others' events late.
-type recordClock struct {
-	count    int
-	earliest int64
-}
-
-const recordsPerTick = 32
-
-// tick returns 0 unless it has a new reading.
-func (c *recordClock) tick(timestamp int64) int64 {
-	if c.count == 0 {
-		c.earliest = math.MaxInt64
-	}
-	c.count, c.earliest = (c.count+1)%recordsPerTick, min(c.earliest, timestamp)
-	if c.count > 0 {
-		return 0
-	}
-	return c.earliest
 }
 
 // Reader turns records into updates. It is for one goroutine.
@@ -134,6 +112,7 @@ func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Re
 	p.mu.Unlock()
 
 	var (
+		now        = f.now.Load()
 		events     = make([]event, len(records))
 		rejections []Rejection
 		stopped    error
@@ -151,8 +130,9 @@ func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Re
 		if err != nil {
 			return err
 		}
-		if rejected != nil && record.Offset >= p.buriedBefore {
-			rejection := Rejection{Record: record, Err: rejected, event: e}
+		if rejected != nil {
+			// A shard that is past the record may have taken it, by an earlier schema or mapping.
+			rejection := Rejection{Record: record, Err: rejected, MayCount: record.Offset < p.furthest, event: e}
 			if f.DeadLetter == nil {
 				stopped = rejection.stop()
 				break
@@ -163,7 +143,7 @@ func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Re
 			r.byShard[u.Shard] = append(r.byShard[u.Shard], update{e, u.Data})
 		}
 		if len(r.updates) > 0 {
-			read.Clock = max(read.Clock, p.clock.tick(record.Timestamp.UnixMilli()))
+			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 		}
 		read.Offset, read.Epoch = record.Offset+1, max(record.LeaderEpoch, -1)
 	}
@@ -186,12 +166,12 @@ func (f *Feed) enqueue(p *partition, read codec.Position, byShard [][]update) {
 		q := &p.queues[shard]
 		if first := slices.IndexFunc(updates, func(u update) bool { return u.Offset >= q.taken }); first >= 0 {
 			q.updates, bytes = append(q.updates, updates[first:]...), bytes+weigh(updates[first:])
-			f.lanes[shard].due.Store(true)
+			f.senders[shard].due.Store(true)
 		}
 		clear(updates)
 	}
 	f.queued.Add(bytes)
 	read.Clock = max(read.Clock, p.read.Clock)
 	p.read = read
-	p.passMark()
+	p.passWatermark()
 }

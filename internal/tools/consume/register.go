@@ -63,8 +63,8 @@ func (s *Stop) Error() string { return s.Message }
 func stop(format string, args ...any) error { return &Stop{fmt.Sprintf(format, args...)} }
 
 const (
-	// patience is how long one request may take before the consumer starts again, with new connections.
-	patience = 30 * time.Second
+	// requestTimeout is how long one request may take before the consumer starts again, with new connections.
+	requestTimeout = 30 * time.Second
 
 	maxLateness  = int64(api.MaxLateness / time.Millisecond)
 	maxEarliness = int64(api.MaxEarliness / time.Millisecond)
@@ -72,7 +72,7 @@ const (
 
 func inspect(ctx context.Context, cluster Cluster, shard int) (*codec.Streams, error) {
 	var answer []byte
-	err := retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+	err := retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		answer, err = cluster.Query(ctx, shard, codec.Inspection{Kind: codec.InspectStreams}.Query())
 		return err
 	})
@@ -83,7 +83,7 @@ func inspect(ctx context.Context, cluster Cluster, shard int) (*codec.Streams, e
 }
 
 func submit(ctx context.Context, cluster Cluster, shard int, command []byte) (outcomes []codec.Outcome, err error) {
-	err = retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		outcomes, err = cluster.Submit(ctx, shard, command)
 		return err
 	})
@@ -190,7 +190,8 @@ func propose(held []*codec.Streams, topic *Topic, settings *Settings) (*codec.St
 	for _, shard := range held {
 		forgotten = max(forgotten, shard.Forgotten)
 		old := shard.Named(settings.Name)
-		switch isNew = isNew && old == nil; {
+		isNew = isNew && old == nil
+		switch {
 		case old == nil:
 		case old.Source != stream.Source:
 			return nil, stop("the stream %s is a topic of another Kafka cluster; give this one another name with --stream", api.Quote(settings.Name))

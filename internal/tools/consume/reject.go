@@ -49,7 +49,7 @@ func (f *Feed) reject(ctx context.Context, rejections []Rejection) error {
 	}
 	f.rejecting.Lock()
 	defer f.rejecting.Unlock()
-	rejections = slices.DeleteFunc(slices.Clone(rejections), func(r Rejection) bool { return r.event.buried })
+	rejections = slices.DeleteFunc(slices.Clone(rejections), func(r Rejection) bool { return r.event.deadLettered })
 	rejections = slices.CompactFunc(rejections, func(a, b Rejection) bool { return a.event == b.event })
 	if len(rejections) == 0 {
 		return nil
@@ -58,7 +58,7 @@ func (f *Feed) reject(ctx context.Context, rejections []Rejection) error {
 		return err
 	}
 	for _, r := range rejections {
-		r.event.buried = true
+		r.event.deadLettered = true
 	}
 	f.Counts.Rejected.Add(int64(len(rejections)))
 	return nil

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -29,6 +30,8 @@ type Config struct {
 	Group string
 	// DeadLetters is the topic for rejected records. Without one, the first stops the consumer.
 	DeadLetters string
+	// UniqueKeys is the operator's word that compaction removes no event.
+	UniqueKeys bool
 	// IDMemory is how many bytes each node may spend on IDs for a stream that is behind. It sets Settings.HeldIDs.
 	IDMemory uint64
 	Mapping  ingest.Mapping
@@ -44,13 +47,8 @@ type Config struct {
 func Run(ctx context.Context, config *Config) error {
 	const pause = time.Second
 	for started := false; ; {
-		s, err := connect(ctx, config)
-		if err == nil {
-			if err = s.register(ctx); err == nil {
-				started, err = true, s.run(ctx)
-			}
-			s.close()
-		}
+		registered, err := runSession(ctx, config)
+		started = started || registered
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -66,6 +64,18 @@ func Run(ctx context.Context, config *Config) error {
 	}
 }
 
+func runSession(ctx context.Context, config *Config) (registered bool, err error) {
+	s, err := connect(ctx, config)
+	if err != nil {
+		return false, err
+	}
+	defer s.close()
+	if err := s.register(ctx); err != nil {
+		return false, err
+	}
+	return true, s.run(ctx)
+}
+
 func isFinal(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal.Code == api.CodeForbidden || refusal.Code == api.CodeUnauthenticated
@@ -77,13 +87,14 @@ func isFinal(err error) bool {
 // connect returns a session that has yet to register its stream.
 func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	s := &session{Config: config, brokers: brokers{topic: config.Topic}}
-	if s.cluster, err = config.Dial(ctx); err != nil {
+	s.cluster, err = config.Dial(ctx)
+	if err != nil {
 		return nil, err
 	}
 	// A dead letter is a record that the brokers have taken once already, so only they should judge its size.
 	const largestBatch = 64 << 20
 	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, []kgo.Opt{
-		kgo.MetadataMinAge(beatGap / 2), kgo.RecordDeliveryTimeout(patience), kgo.ProducerLinger(0), kgo.ProducerBatchMaxBytes(largestBatch),
+		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.RecordDeliveryTimeout(requestTimeout), kgo.ProducerLinger(0), kgo.ProducerBatchMaxBytes(largestBatch),
 	})...)
 	if err != nil {
 		return nil, errors.Join(err, s.cluster.Close())
@@ -122,13 +133,17 @@ func (s *session) close() {
 }
 
 func (s *session) register(ctx context.Context) (err error) {
+	if err := s.checkConfigs(ctx); err != nil {
+		return err
+	}
 	if s.DeadLetters != "" {
 		if _, err := (brokers{s.brokers.client, s.DeadLetters}).identify(ctx); err != nil {
 			return fmt.Errorf("--dead-letter: %w", err)
 		}
 	}
 	if !s.Start.IsZero() {
-		if s.StartOffsets, err = s.brokers.offsetsFrom(ctx, s.Start, len(s.topic.Partitions)); err != nil {
+		s.StartOffsets, err = s.brokers.offsetsFrom(ctx, s.Start, len(s.topic.Partitions))
+		if err != nil {
 			return err
 		}
 	}
@@ -138,6 +153,28 @@ func (s *session) register(ctx context.Context) (err error) {
 		s.Log.Warn("the topic was deleted and created again; what was unread of the old one is lost, so windows that reach that time are incomplete until a repair")
 	}
 	return err
+}
+
+// checkConfigs refuses a topic that can lose records without a trace, and says whose clock lateness is judged by.
+func (s *session) checkConfigs(ctx context.Context) error {
+	configs, err := s.brokers.configs(ctx)
+	switch {
+	case errors.Is(err, kerr.TopicAuthorizationFailed) && s.UniqueKeys:
+		return nil
+	case errors.Is(err, kerr.TopicAuthorizationFailed):
+		return stop("the brokers won't say whether %s is compacted. Grant DescribeConfigs on the topic, or give --unique-keys if compaction removes no event.", s.Topic)
+	case err != nil:
+		return fmt.Errorf("asking for the settings of %s: %w", s.Topic, err)
+	case strings.Contains(configs["cleanup.policy"], "compact") && !s.UniqueKeys:
+		return stop("the topic %s is compacted, so a later record with the same key can remove an event unread, and nothing would show it. "+
+			"Set its cleanup.policy to delete, or give --unique-keys if no two events share a key.", s.Topic)
+	}
+	clock := "the producers'"
+	if configs["message.timestamp.type"] == "LogAppendTime" {
+		clock = "the brokers'"
+	}
+	s.Log.Info("lateness is judged by "+clock+" timestamps", "topic", s.Topic)
+	return nil
 }
 
 // heldIDs spreads a node's memory for IDs over its copies of shards.

@@ -32,8 +32,8 @@ type session struct {
 }
 
 const (
-	// sendGap is the time between a busy lane's commands. It is a round of the nodes', with the time to reply.
-	sendGap = flow.Gather + flow.Round
+	// sendInterval is the time between a busy shard's commands. It is a round of the nodes', with the time to reply.
+	sendInterval = flow.Gather + flow.Round
 	// maxQueuedBytes is how much the consumer reads ahead of the slowest shard.
 	maxQueuedBytes = 64 << 20
 	recordsPerPoll = 8192
@@ -46,10 +46,12 @@ func (s *session) run(ctx context.Context) (err error) {
 	ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	s.feed = NewFeed(s.shards, s.topic, &s.Settings)
-	if s.feed.Counts = &s.Counts; s.DeadLetters != "" {
+	s.feed.Counts = &s.Counts
+	if s.DeadLetters != "" {
 		s.feed.DeadLetter = s.deadLetter
 	}
-	if s.group, err = kgo.NewClient(slices.Concat(s.Kafka, s.groupOptions())...); err != nil {
+	s.group, err = kgo.NewClient(slices.Concat(s.Kafka, s.groupOptions())...)
+	if err != nil {
 		return stop("%v", err)
 	}
 	defer s.group.CloseAllowingRebalance()
@@ -58,7 +60,7 @@ func (s *session) run(ctx context.Context) (err error) {
 	workers.Go(func() { s.send(ctx) })
 	workers.Go(func() { s.fail(s.watch(ctx)) })
 	workers.Go(func() {
-		for sleep(ctx, beatGap) {
+		for sleep(ctx, heartbeatInterval) {
 			s.commit(ctx)
 		}
 	})
@@ -80,7 +82,7 @@ func (s *session) groupOptions() []kgo.Opt {
 	}
 	return []kgo.Opt{
 		kgo.ConsumerGroup(s.Group), kgo.ConsumeTopics(s.Topic), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
-		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(beatGap), kgo.FetchMaxWait(beatGap / 2),
+		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval), kgo.FetchMaxWait(heartbeatInterval / 2),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
 		kgo.AdjustFetchOffsetsFn(s.assign), kgo.OnPartitionsRevoked(revoke), kgo.OnPartitionsLost(revoke),
 	}
@@ -121,7 +123,8 @@ func (s *session) poll(ctx context.Context) error {
 			continue
 		}
 		err := s.read(ctx, s.group.PollRecords(ctx, recordsPerPoll))
-		if s.group.AllowRebalance(); err != nil {
+		s.group.AllowRebalance()
+		if err != nil {
 			return err
 		}
 	}
@@ -186,18 +189,18 @@ func (s *session) check(topic *kgo.FetchTopic, p *kgo.FetchPartition, places map
 	return nil
 }
 
-// send starts the lanes that have something to send, all at once, so that their commands share packets.
+// send starts the senders that have something to send, all at once, so that their commands share packets.
 func (s *session) send(ctx context.Context) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	ticker := time.NewTicker(sendGap)
+	ticker := time.NewTicker(sendInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		<-ticker.C
-		for shard := range s.feed.lanes {
-			if l := &s.feed.lanes[shard]; l.due.Load() && l.busy.CompareAndSwap(false, true) {
+		for shard := range s.feed.senders {
+			if out := &s.feed.senders[shard]; out.due.Load() && out.busy.CompareAndSwap(false, true) {
 				sending.Go(func() {
-					defer l.busy.Store(false)
+					defer out.busy.Store(false)
 					if err := s.flush(ctx, shard); err != nil {
 						s.fail(err)
 					}
@@ -218,9 +221,9 @@ func (s *session) flush(ctx context.Context, shard int) (err error) {
 func (s *session) drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, drainTime)
 	defer cancel()
-	s.feed.Beat(0, nil)
+	s.feed.Heartbeat(0, nil)
 	var sending sync.WaitGroup
-	for shard := range s.feed.lanes {
+	for shard := range s.feed.senders {
 		sending.Go(func() { _ = s.flush(ctx, shard) })
 	}
 	sending.Wait()

@@ -8,30 +8,31 @@ import (
 )
 
 const (
-	// beatGap is how often every shard hears how far every partition has come, even with no event for it.
-	beatGap = time.Second
+	// heartbeatInterval is how often every shard hears how far every partition has come, even with no event for it.
+	heartbeatInterval = time.Second
 	// While the shards are crowded with IDs, a partition that is catching up waits if it is maxLead, in milliseconds,
-	// ahead of its stream's slowest. Beats then come sooner, since they are what lets it go on.
-	maxLead        = 2 * 60_000
-	alignedBeatGap = beatGap / 10
+	// ahead of its stream's slowest. Heartbeats then come sooner, since they are what lets it go on.
+	maxLead                  = 2 * 60_000
+	alignedHeartbeatInterval = heartbeatInterval / 10
 )
 
 // watcher follows the brokers and the shards for a session.
 type watcher struct {
 	*session
-	beats    int
-	aligning bool
-	unheard  bool // the brokers didn't answer at the last beat
+	heartbeats    int
+	aligning      bool
+	brokersSilent bool // the brokers didn't answer at the last heartbeat
 }
 
 func (s *session) watch(ctx context.Context) error {
 	w := watcher{session: s}
-	for gap := alignedBeatGap; sleep(ctx, gap); {
-		if err := w.beat(ctx); err != nil {
+	for gap := alignedHeartbeatInterval; sleep(ctx, gap); {
+		if err := w.heartbeat(ctx); err != nil {
 			return err
 		}
-		if gap = beatGap; w.aligning {
-			gap = alignedBeatGap
+		gap = heartbeatInterval
+		if w.aligning {
+			gap = alignedHeartbeatInterval
 		}
 	}
 	return nil
@@ -46,19 +47,19 @@ func sleep(ctx context.Context, d time.Duration) (slept bool) {
 	}
 }
 
-// beat tells the feed what the brokers held at a time of the cluster's clock. If either is silent, quiet partitions
+// heartbeat tells the feed what the brokers held at a time of the cluster's clock. If either is silent, quiet partitions
 // fall behind, as they should.
-func (w *watcher) beat(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*beatGap)
+func (w *watcher) heartbeat(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
 	defer cancel()
 	var (
 		now  int64
 		ends map[int]int64
 	)
-	defer func() { w.feed.Beat(now, ends) }()
+	defer func() { w.feed.Heartbeat(now, ends) }()
 
-	w.beats++
-	held, err := inspect(ctx, w.shards, w.beats%len(w.feed.lanes))
+	w.heartbeats++
+	held, err := inspect(ctx, w.shards, w.heartbeats%len(w.feed.senders))
 	if err != nil {
 		return nil
 	}
@@ -68,10 +69,11 @@ func (w *watcher) beat(ctx context.Context) error {
 	listed := w.brokers.ends(ctx)
 	// Only afterwards is it certain that those were this topic's.
 	topic, err := w.brokers.identify(ctx)
-	if err != nil && !w.unheard && !errors.Is(err, context.Canceled) {
+	if err != nil && !w.brokersSilent && !errors.Is(err, context.Canceled) {
 		w.Log.Warn("the stream falls behind", "cause", err)
 	}
-	if w.unheard = err != nil; w.unheard {
+	w.brokersSilent = err != nil
+	if w.brokersSilent {
 		return nil
 	}
 	if topic.ID != w.topic.ID || len(topic.Partitions) > len(w.topic.Partitions) {

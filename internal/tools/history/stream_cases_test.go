@@ -45,7 +45,8 @@ func TestAnEventThatACheckSavedADayEarlierCountsOnce(t *testing.T) {
 	s.want("c1", "count", 5*hour, 1)
 	s.pass(20 * hour)
 	s.catchUp() // which fails on a dead letter
-	if s.pass(second); s.mostIDs() != 0 {
+	s.pass(second)
+	if s.mostIDs() != 0 {
 		t.Errorf("%d IDs are kept after the stream has passed them", s.mostIDs())
 	}
 }
@@ -57,7 +58,8 @@ func TestPastItsBoundAStreamsEventsAreDeadLettersAndAnswersSaySo(t *testing.T) {
 		p := payment{id: fmt.Sprint(i), time: s.now, card: "c1"}
 		s.live(p)
 		s.produce(jsonOf(p), s.now)
-		if s.pass(minute); s.mostIDs() > bound+12 {
+		s.pass(minute)
+		if s.mostIDs() > bound+12 {
 			t.Fatalf("%d IDs are kept", s.mostIDs())
 		}
 	}
@@ -65,8 +67,8 @@ func TestPastItsBoundAStreamsEventsAreDeadLettersAndAnswersSaySo(t *testing.T) {
 	s.catchUp()
 	s.want("c1", "count", 5*hour, "200?")
 	s.want("c1", "count", 15*minute, 15)
-	if len(s.buried) < 200-bound-12 {
-		t.Errorf("only %d dead letters", len(s.buried))
+	if len(s.deadLettered) < 200-bound-12 {
+		t.Errorf("only %d dead letters", len(s.deadLettered))
 	}
 }
 
@@ -75,10 +77,7 @@ func TestALongBacklogNeedsFewIDs(t *testing.T) {
 	const perMinute, minutes, bound = 60, 240, 1000
 	s := steadyStream(t, bound)
 	add := func(number int, id string) {
-		log := &s.logs[number]
-		value := jsonOf(payment{id: id, time: s.now, card: "c1"})
-		log.records = append(log.records, &kgo.Record{Value: []byte(value), Timestamp: time.UnixMilli(s.now), Offset: log.end})
-		log.end++
+		s.appendRecord(number, jsonOf(payment{id: id, time: s.now, card: "c1"}), s.now)
 	}
 	for m := range minutes {
 		add(1, fmt.Sprint("quiet", m))
@@ -94,7 +93,8 @@ func TestALongBacklogNeedsFewIDs(t *testing.T) {
 	for c.next[0] < s.logs[0].end {
 		s.must(s.read(c, 0, 2*perMinute))
 		s.flushAll(c)
-		if s.pass(20 * second); s.mostIDs() > 2*bound {
+		s.pass(20 * second)
+		if s.mostIDs() > 2*bound {
 			t.Fatalf("%d IDs are kept", s.mostIDs())
 		}
 	}
@@ -136,7 +136,8 @@ func TestDamagedStreamCommandsDoNoHarm(t *testing.T) {
 	for _, command := range append(commands, b.AppendStream(nil, &progress)) {
 		for i := 1; i < len(command); i++ {
 			for _, flipped := range []byte{1, 0x40, 0x80, 0xff} {
-				if command[i] ^= flipped; codec.Validate(command) == nil {
+				command[i] ^= flipped
+				if codec.Validate(command) == nil {
 					s.apply(0, command)
 					s.failOver(0)
 				}
@@ -144,4 +145,68 @@ func TestDamagedStreamCommandsDoNoHarm(t *testing.T) {
 			}
 		}
 	}
+}
+
+func (s *stream) appendRecord(partition int, value string, timestamp int64) {
+	log := &s.logs[partition]
+	log.records = append(log.records, &kgo.Record{Value: []byte(value), Timestamp: time.UnixMilli(timestamp), Partition: int32(partition), Offset: log.end})
+	log.end++
+}
+
+// appendBatch is a producer's batch of payments with one card, by a clock that is ahead by so much.
+func (s *stream) appendBatch(partition int, card string, ahead int64) {
+	for range 200 {
+		s.serial++
+		s.appendRecord(partition, jsonOf(payment{id: fmt.Sprint("batched", s.serial), time: s.now + ahead, card: card}), s.now+ahead)
+	}
+}
+
+func TestAProducersClockThatIsAheadHidesNoLag(t *testing.T) {
+	s := steadyStream(t, 1000)
+	s.mayLose = true // its events are too early
+	c := s.start()
+	for partition := range s.logs {
+		for range 50 {
+			s.appendBatch(partition, "c1", day)
+		}
+		s.must(s.read(c, partition, len(s.logs[partition].records)))
+	}
+	s.flushAll(c)
+	heard := s.now
+	s.pass(hour)
+	c.Heartbeat(s.now, nil) // the brokers are silent
+	s.flushAll(c)
+	if reached := s.copies[0][0].StreamsReached(); reached != heard {
+		t.Errorf("the stream claims %d ms after the brokers were last heard", reached-heard)
+	}
+}
+
+func TestAProducersClockThatIsAheadMakesNoBacklogLate(t *testing.T) {
+	s := steadyStream(t, 10_000)
+	s.appendBatch(0, "c2", hour)
+	s.now += minute
+	s.appendBatch(0, "c1", 0)
+	s.pass(2 * hour)
+	c := s.start()
+	for c.next[0] < s.logs[0].end {
+		s.must(s.read(c, 0, 100))
+		s.flushAll(c)
+	}
+	s.catchUp()
+	s.want("c1", "count", 5*hour, 200)
+}
+
+// A change of the schema or the mapping can make a record invalid that only some shards have passed.
+func TestARecordThatSomeShardsHavePassedIsNotSkippedSilently(t *testing.T) {
+	s := steadyStream(t, 1000)
+	s.appendRecord(0, jsonOf(payment{id: "valid", time: s.now, card: "c1"}), s.now)
+	c := s.start()
+	s.must(s.read(c, 0, 1))
+	key, _ := s.codec.Key("card", []string{"c1"})
+	_, err := c.Flush(t.Context(), (s.codec.ShardOfKey(key)+1)%len(s.copies))
+	s.must(err)
+
+	s.logs[0].records[0].Value = []byte("invalid now")
+	s.due["invalid now"] = true
+	s.catchUp() // which wants its dead letter
 }

@@ -54,11 +54,11 @@ type stream struct {
 	logs      [2]partitionLog
 	consumers []*consumer // the last is the present one, and the others are zombies
 
-	arrived map[string]int64 // when each event that has come by no other road reached the topic
-	behind  bool
-	mayLose bool            // some event may be missing for good
-	due     map[string]bool // values that must reach the dead letters
-	buried  map[string]bool
+	arrived      map[string]int64 // when each event that has come by no other road reached the topic
+	behind       bool
+	mayLose      bool            // some event may be missing for good
+	due          map[string]bool // values that must reach the dead letters
+	deadLettered map[string]bool
 }
 
 type partitionLog struct {
@@ -74,7 +74,7 @@ type consumer struct {
 }
 
 func newStream(w *world, carriesAll, holdsFew bool) *stream {
-	s := &stream{world: w, arrived: map[string]int64{}, due: map[string]bool{}, buried: map[string]bool{}, mayLose: holdsFew}
+	s := &stream{world: w, arrived: map[string]int64{}, due: map[string]bool{}, deadLettered: map[string]bool{}, mayLose: holdsFew}
 	s.settings = consume.Settings{Name: "payments", HeldIDs: 1 << 20, CarriesAll: carriesAll}
 	if holdsFew {
 		s.settings.HeldIDs = 3
@@ -176,7 +176,7 @@ func (s *stream) start() *consumer {
 	_, err := shards.Register(ctx, topic, &s.settings)
 	s.must(err)
 	c := &consumer{Feed: consume.NewFeed(shards, topic, &s.settings), topic: s.topicID}
-	c.DeadLetter = s.bury
+	c.DeadLetter = s.deadLetter
 	c.reader, err = consume.NewReader(s.codec, new(ingest.Mapping), nil)
 	s.must(err)
 	assignments, err := c.Assign(ctx, []int{0, 1}, s.describe)
@@ -186,7 +186,7 @@ func (s *stream) start() *consumer {
 	return c
 }
 
-func (s *stream) bury(_ context.Context, rejections []consume.Rejection) error {
+func (s *stream) deadLetter(_ context.Context, rejections []consume.Rejection) error {
 	if s.lives > 0 && s.chance(2) {
 		return errKilled
 	}
@@ -195,7 +195,7 @@ func (s *stream) bury(_ context.Context, rejections []consume.Rejection) error {
 		if _, bad := s.due[value]; !bad && !s.mayLose {
 			s.t.Fatalf("%d: %s was rejected: %v", s.now, value, r.Err)
 		}
-		s.buried[value] = true
+		s.deadLettered[value] = true
 	}
 	return nil
 }
@@ -207,10 +207,11 @@ func (s *stream) read(c *consumer, number, most int) error {
 		return consume.ErrMoved
 	}
 	records := slices.DeleteFunc(slices.Clone(log.records), func(r *kgo.Record) bool { return r.Offset < c.next[number] })
-	if records = records[:min(most, len(records))]; len(records) > 0 {
+	records = records[:min(most, len(records))]
+	if len(records) > 0 {
 		c.next[number] = records[len(records)-1].Offset + 1
 	}
-	c.Beat(s.now, map[int]int64{number: log.end})
+	c.Heartbeat(s.now, map[int]int64{number: log.end})
 	return c.Add(s.t.Context(), c.reader, number, records)
 }
 
@@ -232,7 +233,8 @@ func (s *stream) consumeSome() {
 		}
 	}
 	s.t.Logf("%d: consumer %d of %d: %v", s.now, i, len(s.consumers), err)
-	if s.lives = 0; err != nil {
+	s.lives = 0
+	if err != nil {
 		s.consumers = slices.Delete(s.consumers, i, i+1)
 		if !errors.Is(err, errKilled) && !errors.Is(err, consume.ErrMoved) {
 			s.t.Fatal(err)
@@ -248,7 +250,7 @@ func (s *stream) catchUp() {
 	s.onSubmit = nil
 	defer func() { s.onSubmit = onSubmit }()
 	c := s.start()
-	for range 2 { // the second beat finds the ends passed
+	for range 2 { // the second heartbeat finds the ends passed
 		for number, log := range s.logs {
 			s.must(s.read(c, number, len(log.records)))
 		}
@@ -258,7 +260,7 @@ func (s *stream) catchUp() {
 	s.behind = false
 	clear(s.arrived)
 	for value, due := range s.due {
-		if due && !s.buried[value] && !s.mayLose {
+		if due && !s.deadLettered[value] && !s.mayLose {
 			s.t.Fatalf("%s was skipped without a dead letter", value)
 		}
 	}
@@ -358,7 +360,8 @@ func (s *stream) checkLag() {
 		var least, most int64
 		for _, p := range s.events {
 			if p.card == card && p.time >= answer.From.UnixMilli() && p.time > s.erased[card] {
-				if most++; s.arrived[p.id] < reached {
+				most++
+				if s.arrived[p.id] < reached {
 					least++
 				}
 			}

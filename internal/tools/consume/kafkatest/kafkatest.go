@@ -82,7 +82,8 @@ func Spawn(t testing.TB, cmd *exec.Cmd) *Process {
 		close(p.Exited)
 	}()
 	t.Cleanup(func() {
-		if p.Kill(); t.Failed() {
+		p.Kill()
+		if t.Failed() {
 			t.Logf("%s wrote:\n%s", strings.Join(cmd.Args[1:], " "), p.Log())
 		}
 	})
