@@ -103,6 +103,9 @@ func (h *Host) Propose(id shardmap.ShardID, data []byte, token any) Refusal {
 	if r := g.view.Writes; r != Accepted && !r.OnlyEvents() {
 		return r
 	}
+	if id != shardmap.Catalog && !h.store.Fits(replica.Entry{Data: data}) {
+		return DiskExhausted
+	}
 	h.logRules(g)
 	return h.propose(g, data, token, false)
 }

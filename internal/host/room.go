@@ -44,18 +44,24 @@ func (h *Host) shouldYieldForRoom(g *group, id shardmap.NodeID) bool {
 	return withRoomSuffice
 }
 
-// hasRoomFor keeps commands out of the last of the disk, which the log needs in order to be trimmed; the primary sends
-// them again. It takes those that the group can't commit without this copy. They are few, as events are refused by
-// then, and a new primary answers nothing until they have committed.
+// hasRoomFor reports whether to take a message's commands. The primary sends them again otherwise.
+//
+// A copy never takes the last of the log's room, since a trim must be recorded before it frees any. Short of that, a
+// copy on an exhausted disk leaves commands to the others while they have room. If they have none, the group refuses
+// events and few commands remain. The copy takes those, as a new primary answers nothing until they have committed,
+// but doesn't spend its last segment on any that have committed without it.
 func (h *Host) hasRoomFor(m *replica.Message) bool {
-	if !h.store.Space().Exhausted || !slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return len(e.Data) > 0 }) {
+	if m.Group == shardmap.Catalog || !slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return len(e.Data) > 0 }) {
 		return true
 	}
-	g := h.group(m.Group)
-	if g == nil || g.id == shardmap.Catalog {
+	if !h.store.Fits(m.Entries...) {
+		return false
+	}
+	g, space := h.group(m.Group), h.store.Space()
+	if g == nil || !space.Exhausted {
 		return true
 	}
 	aliveSuffice, withRoomSuffice := h.others(g, h.self)
 	committed := m.Entries[len(m.Entries)-1].Index <= m.Commit
-	return !withRoomSuffice && (!aliveSuffice || !committed)
+	return !withRoomSuffice && (!aliveSuffice || !committed || !space.OnLastSegment)
 }

@@ -201,7 +201,7 @@ func (h *Host) unpin(g *group) {
 	}
 	addresses, err := h.store.SaveAgain(g.id, entries)
 	if err != nil {
-		g.unpinAt = h.now.Mono + checkpointRetry // only applying them can settle what to do about the damage
+		g.unpinAt = h.now.Mono + checkpointRetry // a trim may make room, and applying them settles any damage
 		return
 	}
 	g.unpinAt = math.MaxInt64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/wal"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
@@ -52,6 +53,9 @@ func (s *Store) saveEntry(kind recordKind, group shardmap.ShardID, e *replica.En
 func (s *Store) SaveAgain(group shardmap.ShardID, entries []replica.Entry) ([]replica.Address, error) {
 	if _, err := s.Fill(group, entries, nil); err != nil {
 		return nil, err
+	}
+	if !s.Fits(entries...) {
+		return nil, disk.ErrFull
 	}
 	addresses := make([]replica.Address, len(entries))
 	for i := range entries {

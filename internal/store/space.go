@@ -27,11 +27,16 @@ type Space struct {
 	Full bool
 	// Exhausted says that what is left must be kept for votes, ticks and checkpoints.
 	Exhausted bool
+	// OnLastSegment says that the log can begin at most one more.
+	OnLastSegment bool
 	// LogTail is the most log that should gather before checkpoints trim it.
 	LogTail replica.Address
+
+	// commandLimit is the address that commands must not pass. The records that permit a trim have to fit after it.
+	commandLimit replica.Address
 }
 
-var unmeasured = Space{Free: math.MaxInt64, LogTail: math.MaxUint32}
+var unmeasured = Space{Free: math.MaxInt64, LogTail: math.MaxUint32, commandLimit: math.MaxUint64}
 
 // Space returns the verdict of the last Tend. It never waits.
 func (s *Store) Space() *Space {
@@ -40,6 +45,22 @@ func (s *Store) Space() *Space {
 	}
 	return &unmeasured
 }
+
+// Fits reports whether the log can take the entries and still be trimmed. Unlike the verdicts in Space, it counts what
+// has been saved since the last Tend, so no burst can outrun it.
+func (s *Store) Fits(entries ...replica.Entry) bool {
+	var bytes, largest int
+	for i := range entries {
+		size := entryOverheadBytes + len(entries[i].Data)
+		bytes += size
+		largest = max(largest, size)
+	}
+	// A record that begins a new segment wastes the end of the last, which is less than its own size.
+	return s.End()+replica.Address(bytes+largest) <= s.Space().commandLimit
+}
+
+// entryOverheadBytes is a generous figure for what a record adds to a command.
+const entryOverheadBytes = 32
 
 type ballast struct {
 	mu    sync.Mutex
@@ -61,13 +82,16 @@ func (s *Store) Tend(machines []*Machine) error {
 	}
 	segment, ready := s.log.SegmentBytes(), s.log.Ready()
 	surplus := int64(ready-wal.WantedReady) * segment // of the log's files; negative once it has drawn on its reserves
-	afterCheckpoints := min(free, math.MaxInt64/2) + s.ballast.bytes - owed
+	afterCheckpoints := min(free, math.MaxInt64/4) + s.ballast.bytes - owed
 	// One segment is for the events that are in flight when refusals begin, and one for what they add to checkpoints.
 	usable := afterCheckpoints + surplus - 2*segment
 	logBytes := int64(s.log.End() - s.log.Start())
+	capacity := int64(s.log.Capacity(min(free, afterCheckpoints)))
 	space := &Space{
-		Free: free, Full: usable < 0,
-		Exhausted: usable < 0 && (ready <= 1 || afterCheckpoints+max(surplus, 0) < 0),
+		Free: free, Full: usable < 0, OnLastSegment: ready <= 1,
+		commandLimit: replica.Address(max(capacity-segment/4, 0)),
+		// Disks that fill together are noticed moments apart, and no copy should fall behind in those moments.
+		Exhausted: usable < 0 && (ready <= 1 || surplus < 0 && afterCheckpoints < 0),
 		// A follower that is behind may hold three tails of log.
 		LogTail: replica.Address(min(max((logBytes+usable)/3, segment), math.MaxUint32)),
 	}

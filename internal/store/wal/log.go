@@ -76,6 +76,7 @@ type Log struct {
 	id          [16]byte
 	end, synced LSN
 	room        int64 // bytes left in the segment that takes appends
+	opened      int   // segments that appends have started, of which Sync has begun files.begun
 	pending     []batch
 	buffers     [][]byte   // written batches' memory, for reuse
 	segments    []*segment // oldest first
@@ -125,6 +126,7 @@ func (l *Log) startBatch(opens bool) {
 	l.pending = append(l.pending, next)
 	if opens {
 		l.room = l.files.segmentBytes
+		l.opened++
 		l.extend(zeros[:openingBytes])
 	} else {
 		l.extend(zeros[:barrierBytes])

@@ -41,6 +41,21 @@ func (l *Log) Ready() int {
 	return ready
 }
 
+// Capacity returns the place up to which the log can be written, if the disk gives it no more than so many bytes.
+// It lies before End if what has been appended doesn't fit.
+func (l *Log) Capacity(diskBytes int64) LSN {
+	f := l.files
+	f.mu.Lock()
+	begun := f.begun
+	f.mu.Unlock()
+	// A segment that begins between these readings is missed, and never counted twice.
+	files := int64(begun+l.Ready()) + max(diskBytes-f.segmentBytes/4, 0)/f.fileBytes()
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return LSN(max(int64(l.end)+l.room+(files-int64(l.opened))*f.segmentBytes, 0))
+}
+
 // Shed deletes one of the files that are kept for reuse, unless the log needs them all, and reports whether it did.
 func (l *Log) Shed() (bool, error) {
 	l.files.upkeep.Lock()
