@@ -28,10 +28,13 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
+// python is Debian's, which sees the libraries that Debian installs.
+const python = "/usr/bin/python3"
+
 func TestPython(t *testing.T) {
 	b := setUp(t, "python")
-	b.run("python3", "-m", "build", "--wheel", "--no-isolation", "--outdir", "dist", "source")
-	b.run("python3", "-m", "venv", "--system-site-packages", "venv") // which has the dependencies
+	b.run(python, "-m", "build", "--wheel", "--no-isolation", "--outdir", "dist", "source")
+	b.run(python, "-m", "venv", "--system-site-packages", "venv") // which has the dependencies
 	b.run("venv/bin/python", "-m", "pip", "install", "--no-index", "--find-links", "dist", "latelydb[asyncio]")
 	b.run("venv/bin/python", "-m", "pytest", "-q", "source/tests")
 	b.run("venv/bin/python", "-m", "mypy", "--strict", "source/tests") // against the installed types

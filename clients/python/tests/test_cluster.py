@@ -90,6 +90,8 @@ def test_ca_checks_the_name_that_all_nodes_share(connect: Connect) -> None:
     certs, addrs = Path(os.environ["LATELY_CERTS"]), [os.environ["LATELY_UNLISTED_ADDR"]]
     token, ca = (certs / "write.token").read_text(), certs / "ca.crt"
     assert connect(addrs, token=token, ca=ca, timeout=30).check("pay", payment(str(uuid4())))["tries"] == 1
-    for trust in {"tls": ssl.create_default_context(cafile=ca)}, {"ca": os.environ["LATELY_OTHER_CA"]}:
+    by_address: dict[str, Any] = {"tls": ssl.create_default_context(cafile=ca)}
+    other_authority: dict[str, Any] = {"ca": os.environ["LATELY_OTHER_CA"]}
+    for trust in by_address, other_authority:
         with pytest.raises(lately.Error, match="certificate verify failed"):
             connect(addrs, token=token, timeout=30, **trust).check("pay", payment("c1"))

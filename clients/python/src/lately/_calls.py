@@ -29,13 +29,16 @@ class Call(ABC, Generic[T]):
         self._tries = 0
 
     @abstractmethod
-    def _request(self) -> Json: ...
+    def _request(self) -> Json:
+        ...
 
     @abstractmethod
-    def _take(self, reply: Json) -> None: ...
+    def _take(self, reply: Json) -> None:
+        ...
 
     @abstractmethod
-    def _value(self) -> T: ...
+    def _value(self) -> T:
+        ...
 
     def body(self, attempt: Attempt) -> bytes:
         self._tries += 1

@@ -7,6 +7,7 @@ import ssl
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import Any
 from urllib.parse import urlsplit
 
 NODE_NAME = "node.lately.internal"
@@ -36,6 +37,19 @@ class Attempt:
     timeout: float
 
 
+class _ClusterContext(ssl.SSLContext):
+    """Checks NODE_NAME on asyncio's connections. Before 3.9, aiohttp can only ask for the name in the address."""
+
+    def wrap_bio(self, incoming: ssl.MemoryBIO, outgoing: ssl.MemoryBIO, *_: Any, **__: Any) -> ssl.SSLObject:
+        return super().wrap_bio(incoming, outgoing, server_hostname=NODE_NAME)
+
+
+def _cluster_context(ca: str | os.PathLike[str]) -> ssl.SSLContext:
+    context = _ClusterContext(ssl.PROTOCOL_TLS_CLIENT)  # which requires a certificate, and checks its name
+    context.load_verify_locations(ca)
+    return context
+
+
 class Nodes:
     """A client's settings, and its opinion of each node. Threads may race here, at the cost of one try."""
 
@@ -47,7 +61,7 @@ class Nodes:
         if tls and ca:
             raise ValueError("give either tls or ca")
         self.all = [_parse(addr) for addr in ([addrs] if isinstance(addrs, str) else addrs)]
-        self.tls = ssl.create_default_context(cafile=ca) if ca else tls
+        self.tls = _cluster_context(ca) if ca else tls
         self.server_name = NODE_NAME if ca else None
         self.headers = {"Content-Type": "application/json"}
         if token:

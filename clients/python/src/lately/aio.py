@@ -87,9 +87,9 @@ class Client:
         return call.outcome()
 
     async def _post(self, attempt: Attempt, path: str, body: bytes) -> tuple[int, bytes]:
-        url, name = f"{self._scheme}://{attempt.node.addr}{path}", self._nodes.server_name
+        url = f"{self._scheme}://{attempt.node.addr}{path}"
         async with (
             asyncio.timeout(attempt.timeout),
-            self._session.post(url, data=body, server_hostname=name, allow_redirects=False) as reply,
+            self._session.post(url, data=body, allow_redirects=False) as reply,
         ):
             return reply.status, await reply.read()
