@@ -72,7 +72,8 @@ func (h *Host) scheduleCheckpoint() {
 	if u.next != nil || u.running != nil || h.now.Mono < u.retryAt {
 		return
 	}
-	if u.next = h.dueForCheckpoint(); u.next != nil {
+	u.next = h.dueForCheckpoint()
+	if u.next != nil {
 		h.touch(u.next)
 	}
 }

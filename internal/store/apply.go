@@ -27,7 +27,8 @@ type Task struct {
 // Bytes is about how much work the task is.
 func (t *Task) Bytes() (n int) {
 	for i := range t.Entries {
-		if n += len(t.Entries[i].Data); t.Entries[i].Evicted {
+		n += len(t.Entries[i].Data)
+		if t.Entries[i].Evicted {
 			n += 1 << 10
 		}
 	}

@@ -62,11 +62,13 @@ func (c *Cut) take(m *Machine) {
 
 // Step writes one slice. When it is done without an error, the files are durable.
 func (c *Cut) Step() (done bool, err error) {
-	if done, err = c.step(); !done && err == nil {
+	done, err = c.step()
+	if !done && err == nil {
 		return false, nil
 	}
 	c.Machine.mu.Lock()
-	if c.Machine.endSnapshot(); err == nil {
+	c.Machine.endSnapshot()
+	if err == nil {
 		c.Machine.savedIDs = c.ids
 	}
 	c.Machine.mu.Unlock()
@@ -76,7 +78,8 @@ func (c *Cut) Step() (done bool, err error) {
 			c.Written += w.Size()
 		}
 	}
-	if c.Bytes = c.Written + c.keptBytes; err != nil {
+	c.Bytes = c.Written + c.keptBytes
+	if err != nil {
 		// A failed commit may leave a whole file, which no record will name.
 		_ = c.store.Remove(c.Checkpoint) // the next start takes what this leaves
 	} else {

@@ -98,7 +98,8 @@ func (f *idFiles) release(serial uint64) (unused []idFile) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, file := range f.needs[serial] {
-		if f.users[file.serial]--; f.users[file.serial] == 0 {
+		f.users[file.serial]--
+		if f.users[file.serial] == 0 {
 			delete(f.users, file.serial)
 			delete(f.damaged, file.serial)
 			unused = append(unused, file)

@@ -86,7 +86,8 @@ func (b *busyShard) rounds(n int) (written int64) {
 	b.t.Helper()
 	for range n {
 		var err error
-		if written, err = b.tryRound(); err != nil {
+		written, err = b.tryRound()
+		if err != nil {
 			b.t.Fatal(err)
 		}
 	}
@@ -146,7 +147,8 @@ func TestIDsOfADiscardedCheckpointAreWrittenAgain(t *testing.T) {
 	b := newBusyShard(t, 1)
 	b.rounds(2)
 	cut, err := b.cut()
-	if err = errors.Join(err, b.store.Remove(cut.Checkpoint)); err != nil {
+	err = errors.Join(err, b.store.Remove(cut.Checkpoint))
+	if err != nil {
 		t.Fatal(err)
 	}
 	b.rounds(1)
@@ -166,7 +168,8 @@ func TestIDsFromBeforeARestoreAreNotTakenForItsOwn(t *testing.T) {
 	for _, command := range [][]byte{codec.RestoreBegin(), codec.RestorePage(0, page), codec.RestoreEnd()} {
 		b.apply(command)
 	}
-	if b.rounds(1); b.machine.Shard.Stats().IDs != 4000 {
+	b.rounds(1)
+	if b.machine.Shard.Stats().IDs != 4000 {
 		t.Fatal("the restore failed")
 	}
 	b.mustRestartWhole()

@@ -101,7 +101,8 @@ func (m *Machine) load(page []byte) (err error) {
 	if m.Shard != nil {
 		return m.Shard.Load(page)
 	}
-	if m.catalog, err = catalog.Unmarshal(page); err == nil {
+	m.catalog, err = catalog.Unmarshal(page)
+	if err == nil {
 		m.published.Store(m.catalog.Map())
 	}
 	return err

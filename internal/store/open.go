@@ -158,9 +158,11 @@ func (s *Store) loadCopies(p *replay, files []checkpoint.Ref, incarnation uint64
 func (s *Store) loadCopy(g *replayedGroup, newestSerial uint64) (Copy, error) {
 	c := Copy{Checkpoint: g.checkpoint, Saved: replica.Saved{Ballot: g.ballot, Commit: g.commit, Newborn: s.config.Newborn}}
 	var err error
-	if c.Machine, err = s.loadFile(&c.Checkpoint); err == nil {
+	c.Machine, err = s.loadFile(&c.Checkpoint)
+	if err == nil {
 		var whole bool
-		if c.Saved.Log, whole = g.entries.Finish(c.Checkpoint.Base); whole {
+		c.Saved.Log, whole = g.entries.Finish(c.Checkpoint.Base)
+		if whole {
 			return c, nil
 		}
 		err = fmt.Errorf("entries after the checkpoint are missing: %w", disk.ErrDamaged)

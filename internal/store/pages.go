@@ -109,7 +109,8 @@ func (s *Store) load(c Checkpoint, from source, also func(page []byte) error) (*
 		return nil, err
 	}
 	m.noteSaved(bytes, m.Bytes())
-	if m.savedIDs.files = from.idFiles; from.idFiles != nil {
+	m.savedIDs.files = from.idFiles
+	if from.idFiles != nil {
 		s.idFiles.holdLoaded(c.Serial, from.idFiles)
 	}
 	return m, nil

@@ -23,7 +23,8 @@ func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 			}
 			job.Data = codec.AppendCommand(job.Data, append(header, make([]byte, 60)...))
 		}
-		if receipts.Review(&job); !slices.Equal(job.Outcomes, want) {
+		receipts.Review(&job)
+		if !slices.Equal(job.Outcomes, want) {
 			t.Fatalf("salts %v at %d gave %v, want %v", salts, stamp, job.Outcomes, want)
 		}
 	}

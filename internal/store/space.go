@@ -160,10 +160,12 @@ func (s *Store) holdBallast(owed int64) error {
 // freeUp deletes files that are only kept for reuse until so many bytes are free, and returns how many are.
 func (s *Store) freeUp(wanted int64) (free int64, err error) {
 	for shed := true; ; {
-		if free, err = s.config.FS.Free(s.config.Dir); err != nil || free >= wanted || !shed {
+		free, err = s.config.FS.Free(s.config.Dir)
+		if err != nil || free >= wanted || !shed {
 			return free, err
 		}
-		if shed, err = s.log.Shed(); err == nil && !shed {
+		shed, err = s.log.Shed()
+		if err == nil && !shed {
 			err = errors.Join(checkpoint.Scrub(s.config.FS, s.checkpointDir()), checkpoint.Scrub(s.config.FS, s.idDir()))
 		}
 		if err != nil {

@@ -97,7 +97,8 @@ func TestTrimmedEntryIsAnErrorUnlessItsMachineIsRetired(t *testing.T) {
 	task := &Task{Machine: s.NewMachine(0), Entries: entries}
 	defer task.Machine.Close()
 	for _, want := range []error{wal.ErrTrimmed, ErrRetired} {
-		if (&Applier{Store: s}).Run([]*Task{task}); !errors.Is(task.Err, want) {
+		(&Applier{Store: s}).Run([]*Task{task})
+		if !errors.Is(task.Err, want) {
 			t.Fatalf("got %v, want %v", task.Err, want)
 		}
 		task.Machine.Retire()
@@ -129,7 +130,8 @@ func FuzzRecords(f *testing.F) {
 			}
 			var state State
 			var err error
-			if s, state, err = Open(config); err != nil && round > 0 {
+			s, state, err = Open(config)
+			if err != nil && round > 0 {
 				t.Fatalf("the second Open failed: %v", err)
 			} else if err != nil {
 				return

@@ -57,7 +57,8 @@ func startLoadOf(c *cluster, prefix string, pay payer) *load {
 				l.paused.RLock()
 				began := time.Now()
 				err := pay(fmt.Sprint(prefix, card), l.acked[card].Load()+1)
-				if l.paused.RUnlock(); err != nil {
+				l.paused.RUnlock()
+				if err != nil {
 					c.t.Errorf("%s%d: %v", prefix, card, err)
 					return
 				}

@@ -92,7 +92,8 @@ func (c *cluster) wantEqualCopies() {
 			digests = nil
 			for _, addr := range c.Addrs() {
 				d, err := c.Admin().At(addr).Digest(c.t.Context(), shard)
-				if digests = append(digests, d); err != nil || d.Index != digests[0].Index {
+				digests = append(digests, d)
+				if err != nil || d.Index != digests[0].Index {
 					return false
 				}
 			}

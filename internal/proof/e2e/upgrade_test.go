@@ -170,7 +170,8 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 	c.record(payment("before", "c1", 1, time.Now()))
 	node, oldDisk := c.Processes()[2], filepath.Join(t.TempDir(), "old")
 	for i := range 3 {
-		if c.stopGently(i); i == 2 {
+		c.stopGently(i)
+		if i == 2 {
 			// A node that is down might come back with the old release, so it holds the switch up.
 			time.Sleep(2500 * time.Millisecond)
 			if status := c.status(); status.Rules != codec.RulesV1 {

@@ -40,7 +40,8 @@ func save(files disk.FS, dir string, serial uint64, pages [][]byte) error {
 func readPages(r *Reader, err error) (pages [][]byte, _ error) {
 	for err == nil {
 		var page []byte
-		if page, err = r.Next(); err == nil {
+		page, err = r.Next()
+		if err == nil {
 			pages = append(pages, slices.Clone(page))
 		} else if errors.Is(err, io.EOF) {
 			return pages, r.Close()

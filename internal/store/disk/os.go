@@ -43,7 +43,8 @@ func (osFS) Allocate(path string, size int64) error {
 		return errors.Join(err, file.Close())
 	}
 	if size > before {
-		if err = noteFull(file.allocate(before, size-before)); err != nil {
+		err = noteFull(file.allocate(before, size-before))
+		if err != nil {
 			size = before // it may have got some of the blocks
 		}
 	}
@@ -128,7 +129,8 @@ func (f osFile) call(name string, systemCall func(fd int) error) error {
 			err = systemCall(int(fd))
 		}
 	})
-	if err = errors.Join(closed, err); err != nil {
+	err = errors.Join(closed, err)
+	if err != nil {
 		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
 	}
 	return nil

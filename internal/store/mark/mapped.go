@@ -100,7 +100,8 @@ func (m *mapped) attach(cluster [16]byte, boot string) error {
 			return err
 		}
 	}
-	if m.memory, err = unix.Mmap(fd, 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	m.memory, err = unix.Mmap(fd, 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
 		return err
 	}
 	for parity := range uint64(2) {

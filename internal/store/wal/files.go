@@ -218,7 +218,8 @@ func (f *files) writeHeader(s *segment, free uint64) error {
 // cut could bring back a segment without its successor.
 func (f *files) retire(s *segment) error {
 	size, err := s.file.Size()
-	if err = errors.Join(err, s.file.Evict(), s.file.Close()); err != nil {
+	err = errors.Join(err, s.file.Evict(), s.file.Close())
+	if err != nil {
 		return err
 	}
 	f.mu.Lock()

@@ -162,7 +162,8 @@ func (r *recoverer) readHead(s *segment) (opened bool, err error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return false, err
 	}
-	if s.salt, err = decodeHeader(head[:n], r.files.cluster, s.number); err != nil {
+	s.salt, err = decodeHeader(head[:n], r.files.cluster, s.number)
+	if err != nil {
 		return false, err
 	}
 	o, opened := decodeOpening(head[bodyOffset:max(n, bodyOffset)], s.salt)

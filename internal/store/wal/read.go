@@ -57,7 +57,8 @@ func (s *segment) read(at LSN, limit int, dst []byte) ([]byte, error) {
 		return nil, disk.ErrDamaged
 	}
 	if f.size > have {
-		if dst, err = s.appendRange(dst, at+LSN(have), f.size-have); err != nil {
+		dst, err = s.appendRange(dst, at+LSN(have), f.size-have)
+		if err != nil {
 			return nil, err
 		}
 	}

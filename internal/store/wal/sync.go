@@ -32,7 +32,8 @@ func (l *Log) Sync() (LSN, error) {
 		b := &l.flushing[0]
 		err := l.flush(b)
 		if errors.Is(err, ErrFull) && b.into != nil {
-			if err = l.files.growFromReserve(b.into, b.into.offset(b.start)+int64(len(b.data))); err == nil {
+			err = l.files.growFromReserve(b.into, b.into.offset(b.start)+int64(len(b.data)))
+			if err == nil {
 				err = l.flush(b)
 			}
 		}
