@@ -58,6 +58,6 @@ func (e *env) PrefersPages(backlog uint64) bool {
 }
 
 func (e *env) RequestCheckpoint() {
-	e.cutWanted = true
+	e.checkpointWanted = true
 	e.host.tickSoon()
 }

@@ -50,10 +50,10 @@ type group struct {
 	pairing       pairing
 
 	checkpoint store.Checkpoint
-	// cutWanted asks for a checkpoint out of turn; unreadable, for the log before it to be forgotten.
-	cutWanted, unreadable bool
-	fetching              bool
-	fetchAt, unpinAt      replica.Instant
+	// checkpointWanted asks for a checkpoint out of turn; unreadable, for the log before it to be forgotten.
+	checkpointWanted, unreadable bool
+	fetching                     bool
+	fetchAt, unpinAt             replica.Instant
 }
 
 type proposal struct {
@@ -182,12 +182,12 @@ func (h *Host) startTask(g *group) {
 	if long := min(g.copy.Backlog()/turnsPerReplay, maxReplayBytes); long > limit && !h.leadsAShard() {
 		limit = long
 	}
-	t.Entries, t.Tokens, t.Cut = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
+	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
 	if h.upkeep.next == g {
 		_, applied, _, _ := g.copy.Indexes()
-		t.Cut = h.startCut(g, applied+replica.Index(len(t.Entries)))
+		t.Snapshot = h.startSnapshot(g, applied+replica.Index(len(t.Entries)))
 	}
-	if len(t.Entries) == 0 && t.Cut == nil {
+	if len(t.Entries) == 0 && t.Snapshot == nil {
 		return
 	}
 	taken := 0

@@ -19,12 +19,12 @@ func (h *Host) diskOf(id shardmap.NodeID) (full, hasRoom bool) {
 	return h.peers[i].last.Room.DiskFull, !h.peers[i].last.Room.DiskFull
 }
 
-// others says whether the group's voters, but for one, are a majority by themselves: those alive, and those with room.
-func (h *Host) others(g *group, but shardmap.NodeID) (aliveSuffice, withRoomSuffice bool) {
+// othersAreMajority says whether the group's voters, except one, are a majority by themselves: those alive, and those with room.
+func (h *Host) othersAreMajority(g *group, except shardmap.NodeID) (aliveSuffice, withRoomSuffice bool) {
 	voters, alive, withRoom := g.copy.Voters(), 0, 0
 	for _, id := range voters {
 		switch full, hasRoom := h.diskOf(id); {
-		case id == but:
+		case id == except:
 		case hasRoom:
 			alive, withRoom = alive+1, withRoom+1
 		case full:
@@ -40,7 +40,7 @@ func (h *Host) shouldYieldForRoom(g *group, id shardmap.NodeID) bool {
 	if full, _ := h.diskOf(id); !full || g.view == nil || !g.view.Leads {
 		return false
 	}
-	_, withRoomSuffice := h.others(g, id)
+	_, withRoomSuffice := h.othersAreMajority(g, id)
 	return withRoomSuffice
 }
 
@@ -61,7 +61,7 @@ func (h *Host) hasRoomFor(m *replica.Message) bool {
 	if g == nil || !space.Exhausted {
 		return true
 	}
-	aliveSuffice, withRoomSuffice := h.others(g, h.self)
+	aliveSuffice, withRoomSuffice := h.othersAreMajority(g, h.self)
 	committed := m.Entries[len(m.Entries)-1].Index <= m.Commit
 	return !withRoomSuffice && (!aliveSuffice || !committed || !space.OnLastSegment)
 }

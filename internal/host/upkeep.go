@@ -25,11 +25,11 @@ const (
 
 // upkeep takes checkpoints one copy at a time, oldest first, and trims the log behind them.
 type upkeep struct {
-	// next is the copy whose next task takes a cut; running is a cut being written.
+	// next is the copy whose next task takes a snapshot; running is a snapshot being written.
 	next    *group
-	running *store.Cut
-	// cutAt is where the log ended at the last cut.
-	cutAt            replica.Address
+	running *store.Snapshot
+	// snapshotAt is where the log ended at the last snapshot.
+	snapshotAt       replica.Address
 	retryAt, floorAt replica.Instant
 	floor            replica.Address
 }
@@ -53,7 +53,7 @@ func (h *Host) wantedLogTail() replica.Address {
 // RequestCheckpoint asks for a checkpoint of the copy out of turn.
 func (h *Host) RequestCheckpoint(id shardmap.ShardID) {
 	if g := h.group(id); g != nil {
-		g.cutWanted = true
+		g.checkpointWanted = true
 		h.scheduleCheckpoint()
 	}
 }
@@ -87,7 +87,7 @@ func (h *Host) dueForCheckpoint() *group {
 	for _, g := range h.groups {
 		checkpoint, applied, _, _ := g.copy.Indexes()
 		// After an operator's recovery, the other copies take no checkpoint from before it.
-		if g.cutWanted || g.machine.Shrunk() || g.copy.BaseAt(applied).Epoch.Lineage() > g.checkpoint.Base.Epoch.Lineage() {
+		if g.checkpointWanted || g.machine.Shrunk() || g.copy.BaseAt(applied).Epoch.Lineage() > g.checkpoint.Base.Epoch.Lineage() {
 			return g
 		}
 		// A copy that is replaying would only be due again at once.
@@ -99,43 +99,43 @@ func (h *Host) dueForCheckpoint() *group {
 		return nil
 	}
 	end, tail := h.store.End(), h.logTail()
-	// Spacing the cuts evenly along the log keeps them from coming in a wave.
-	spaced := end-h.upkeep.cutAt >= tail/replica.Address(len(h.groups))
-	if lag := end - oldestAt; lag > tail && spaced || lag > tail+tail/2 || h.aged(oldestStamp) {
+	// Spacing the snapshots evenly along the log keeps them from coming in a wave.
+	spaced := end-h.upkeep.snapshotAt >= tail/replica.Address(len(h.groups))
+	if lag := end - oldestAt; lag > tail && spaced || lag > tail+tail/2 || h.overAge(oldestStamp) {
 		return oldest
 	}
 	return nil
 }
 
-func (h *Host) aged(stamp int64) bool {
+func (h *Host) overAge(stamp int64) bool {
 	return h.now.WallMs-stamp > h.config.CheckpointAge.Milliseconds()
 }
 
-func (h *Host) startCut(g *group, at replica.Index) *store.Cut {
+func (h *Host) startSnapshot(g *group, at replica.Index) *store.Snapshot {
 	u := &h.upkeep
-	u.next, u.cutAt, g.cutWanted = nil, h.store.End(), false
-	u.running = h.store.NewCut(g.id, g.machine, g.copy.BaseAt(at))
+	u.next, u.snapshotAt, g.checkpointWanted = nil, h.store.End(), false
+	u.running = h.store.NewSnapshot(g.id, g.machine, g.copy.BaseAt(at))
 	u.running.Urgent = g.view != nil && g.view.Leads && g.view.LeaseUntil == 0
 	return u.running
 }
 
-// Checkpointed takes a cut that has been stepped to its end.
-func (h *Host) Checkpointed(cut *store.Cut, err error) {
+// Checkpointed takes a snapshot that has been stepped to its end.
+func (h *Host) Checkpointed(snapshot *store.Snapshot, err error) {
 	h.upkeep.running = nil
-	switch g := h.group(cut.Group); {
+	switch g := h.group(snapshot.Group); {
 	case err != nil:
 		h.upkeep.retryAt = h.now.Mono + checkpointRetry
 		for _, g := range h.groups {
 			g.copy.CheckpointFailed()
 		}
-	case g == nil || g.machine != cut.Machine:
-		h.out.Obsolete = append(h.out.Obsolete, cut.Checkpoint)
+	case g == nil || g.machine != snapshot.Machine:
+		h.out.Obsolete = append(h.out.Obsolete, snapshot.Checkpoint)
 	default:
 		h.counters.Checkpoints++
-		h.publishCheckpoint(g, cut.Checkpoint, false)
-		g.copy.Checkpointed(cut.Base.Index)
+		h.publishCheckpoint(g, snapshot.Checkpoint, false)
+		g.copy.Checkpointed(snapshot.Base.Index)
 		h.touch(g)
-		if g.unreadable && !g.cutWanted {
+		if g.unreadable && !g.checkpointWanted {
 			g.unreadable = false
 			g.copy.Trim(math.MaxUint64)
 		}
@@ -165,7 +165,7 @@ func (h *Host) trim() {
 	for _, g := range h.groups {
 		if at, stamp, ok := g.copy.Pin(); ok {
 			floor = min(floor, at)
-			if end-at > 2*tail || overdue && h.aged(stamp) {
+			if end-at > 2*tail || overdue && h.overAge(stamp) {
 				h.unpin(g)
 			}
 		}

@@ -52,8 +52,8 @@ func (q *taskQueue) runApplier() {
 
 func (n *Node) finishTasks(batch []*store.Task) {
 	for _, t := range batch {
-		if t.Cut != nil {
-			n.cuts <- t.Cut // there is only ever one
+		if t.Snapshot != nil {
+			n.snapshots <- t.Snapshot // there is only ever one
 		}
 		if t.Err != nil && !errors.Is(t.Err, store.ErrRetired) {
 			n.log.Error("a copy's log can't be read back", "group", t.Group.String(), "error", t.Err)

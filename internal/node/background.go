@@ -32,34 +32,34 @@ func (n *Node) runBackground() {
 		select {
 		case <-n.ctx.Done():
 			return
-		case cut := <-n.cuts:
-			n.writeCheckpoint(cut)
+		case snapshot := <-n.snapshots:
+			n.writeCheckpoint(snapshot)
 		case <-turn.C:
 			turn.Reset(sweeper.turn())
 		}
 	}
 }
 
-func (n *Node) writeCheckpoint(cut *store.Cut) {
+func (n *Node) writeCheckpoint(snapshot *store.Snapshot) {
 	var (
 		done bool
 		err  error
 		pace *pacer
 	)
-	if !cut.Urgent {
+	if !snapshot.Urgent {
 		pace = n.bulk.newPacer()
 	}
 	for ; !done && n.ctx.Err() == nil; pace.rest() {
-		done, err = cut.Step()
+		done, err = snapshot.Step()
 	}
 	if !done {
 		return
 	}
 	if err != nil && !errors.Is(err, store.ErrRetired) {
-		n.log.Error("writing a checkpoint failed", "group", cut.Group.String(), "error", err)
+		n.log.Error("writing a checkpoint failed", "group", snapshot.Group.String(), "error", err)
 	}
-	n.meters.checkpointBytes.Add(float64(cut.Written))
-	n.step(func(h *host.Host) { h.Checkpointed(cut, err) })
+	n.meters.checkpointBytes.Add(float64(snapshot.Written))
+	n.step(func(h *host.Host) { h.Checkpointed(snapshot, err) })
 }
 
 // sweeper visits each shard in turn, to free what has expired.

@@ -95,7 +95,7 @@ type Node struct {
 	pressure pressure.Level
 
 	stepDue, syncDue, upkeepDue signal
-	cuts                        chan *store.Cut
+	snapshots                   chan *store.Snapshot
 	bulk                        bulkTurns
 	litter                      litter
 	tasks                       taskQueue
@@ -130,7 +130,7 @@ func Open(config Config) (*Node, error) {
 	config.EraseWithin = cmp.Or(config.EraseWithin, DefaultEraseWithin)
 	n := &Node{
 		config: config, log: config.Logger, pool: engine.NewPool(), links: map[linkKey]*link{},
-		stepDue: newSignal(), syncDue: newSignal(), upkeepDue: newSignal(), cuts: make(chan *store.Cut, 1),
+		stepDue: newSignal(), syncDue: newSignal(), upkeepDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
 		largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
 	n.shards.Store(config.Map)
@@ -178,7 +178,7 @@ func (n *Node) openStore() (state store.State, err error) {
 	}
 	n.store, state, err = store.Open(store.Config{
 		FS: disk.OS, Dir: c.Dir, Mark: n.mark, Pool: n.pool, Self: c.Self, Map: c.Map,
-		Newborn: c.Fresh, WallMs: time.Now().UnixMilli(), Each: sideBySide,
+		Bootstrap: c.Fresh, WallMs: time.Now().UnixMilli(), Each: sideBySide,
 	})
 	if err != nil {
 		return state, errors.Join(err, n.mark.Close())

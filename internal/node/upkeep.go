@@ -138,7 +138,7 @@ func (n *Node) tendDisk() error {
 	var machines []*store.Machine
 	n.eachView(func(_ shardmap.ShardID, v *host.View) { machines = append(machines, v.Machine) })
 	before := n.store.Space()
-	err := n.store.Tend(machines)
+	err := n.store.ManageSpace(machines)
 	if space := n.store.Space(); space.Full != before.Full {
 		n.tick() // peers hear of it at once
 		if space.Full {

@@ -9,8 +9,8 @@ type Saved struct {
 	Log *Log
 	// Commit is an index known to be committed. It may be too low.
 	Commit Index
-	// Newborn says that the cluster was created just now, so no lease can be running.
-	Newborn bool
+	// Bootstrap says that the cluster was created just now, so no lease can be running.
+	Bootstrap bool
 }
 
 // Copy is one node's part in one group. After any calls that may change it,
@@ -64,7 +64,7 @@ func New(env Env, self NodeID, group shardmap.ShardID, place shardmap.Shard, sav
 		commit: min(max(saved.Commit, log.base), log.last()),
 	}
 	c.quorum.nonce = env.Random()
-	if !saved.Newborn {
+	if !saved.Bootstrap {
 		c.holdUntil = env.Now() + LeaseTime
 	}
 	c.deferStanding(0)

@@ -17,8 +17,8 @@ type Task struct {
 	Tokens []any
 	// Awaited says that acknowledgements or answers wait for it.
 	Awaited bool
-	// Cut, if set, asks for a checkpoint of the state after the last entry.
-	Cut *Cut
+	// Snapshot, if set, asks for a checkpoint of the state after the last entry.
+	Snapshot *Snapshot
 
 	// Err is set by the Applier if none of the entries was applied.
 	Err error
@@ -92,7 +92,7 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 		a.result, m.index = a.result[:0], e.Index
 		switch {
 		case m.Shard != nil:
-			m.receipts.Review(&jobs[0])
+			m.recent.Review(&jobs[0])
 			if t.Tokens[i] != nil {
 				for _, outcome := range jobs[0].Outcomes {
 					a.result = append(a.result, byte(outcome))
@@ -107,8 +107,8 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 			a.Done(t.Tokens[i], e.Position, a.result)
 		}
 	}
-	if t.Cut != nil {
-		t.Cut.take(m)
+	if t.Snapshot != nil {
+		t.Snapshot.take(m)
 	}
 	return jobs
 }

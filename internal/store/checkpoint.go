@@ -19,9 +19,9 @@ type Checkpoint struct {
 	Bytes  int64
 }
 
-// Cut is a checkpoint in the making. A task takes it; then Step writes it out
+// Snapshot is a checkpoint in the making. A task takes it; then Step writes it out
 // while the machine goes on applying.
-type Cut struct {
+type Snapshot struct {
 	Checkpoint
 	Machine *Machine
 	// Urgent says that commits wait for a follower to load it, so it isn't paced.
@@ -41,12 +41,12 @@ type Cut struct {
 
 var pages = sync.Pool{New: func() any { return new([engine.MaxPageBytes]byte) }}
 
-// NewCut prepares a checkpoint of the machine as it will be at the base.
-func (s *Store) NewCut(group shardmap.ShardID, m *Machine, base replica.Base) *Cut {
-	return &Cut{Checkpoint: Checkpoint{Group: group, Serial: s.serial.Add(1), Base: base}, Machine: m, store: s}
+// NewSnapshot prepares a checkpoint of the machine as it will be at the base.
+func (s *Store) NewSnapshot(group shardmap.ShardID, m *Machine, base replica.Base) *Snapshot {
+	return &Snapshot{Checkpoint: Checkpoint{Group: group, Serial: s.serial.Add(1), Base: base}, Machine: m, store: s}
 }
 
-func (c *Cut) take(m *Machine) {
+func (c *Snapshot) take(m *Machine) {
 	c.taken, c.takenFrom = true, m.Bytes()
 	if m.Shard == nil {
 		c.catalog = m.catalog.Marshal()
@@ -61,7 +61,7 @@ func (c *Cut) take(m *Machine) {
 }
 
 // Step writes one slice. When it is done without an error, the files are durable.
-func (c *Cut) Step() (done bool, err error) {
+func (c *Snapshot) Step() (done bool, err error) {
 	done, err = c.step()
 	if !done && err == nil {
 		return false, nil
@@ -88,7 +88,7 @@ func (c *Cut) Step() (done bool, err error) {
 	return true, err
 }
 
-func (c *Cut) step() (done bool, err error) {
+func (c *Snapshot) step() (done bool, err error) {
 	space := pages.Get().(*[engine.MaxPageBytes]byte)
 	defer pages.Put(space)
 	page, last, err := c.nextPage(space[:0])
@@ -120,7 +120,7 @@ func (c *Cut) step() (done bool, err error) {
 }
 
 // nextPage also reports whether the page is the last of its file.
-func (c *Cut) nextPage(dst []byte) (page []byte, last bool, err error) {
+func (c *Snapshot) nextPage(dst []byte) (page []byte, last bool, err error) {
 	m := c.Machine
 	m.mu.Lock()
 	defer m.mu.Unlock()

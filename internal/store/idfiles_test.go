@@ -37,7 +37,7 @@ func newBusyShard(t *testing.T, seed uint64) *busyShard {
 		t.Fatal(err)
 	}
 	b := &busyShard{t: t, files: disk.NewMem(seed), now: 1_700_000_000_000}
-	b.store, b.config = newborn(t, b.files)
+	b.store, b.config = bootstrap(t, b.files)
 	b.config.MinIDFileBytes, b.store.config.MinIDFileBytes = 1, 1
 	b.machine, b.codec = b.store.NewMachine(0), codec.New(parsed, b.config.Map.Secret, 1)
 	t.Cleanup(func() { b.machine.Close() })
@@ -49,7 +49,7 @@ func (b *busyShard) apply(command []byte) {
 	new(engine.Applier).Apply([]engine.Job{{Shard: b.machine.Shard, Stamp: b.now, Data: codec.AppendCommand(nil, command)}})
 }
 
-func (b *busyShard) cut() (*Cut, error) {
+func (b *busyShard) snapshot() (*Snapshot, error) {
 	b.now += 2 * time.Minute.Milliseconds()
 	var batch codec.Builder
 	batch.ResetLive(b.codec)
@@ -59,27 +59,27 @@ func (b *busyShard) cut() (*Cut, error) {
 		batch.Add(updates[0].Data)
 	}
 	b.apply(batch.AppendTo(nil))
-	cut := b.store.NewCut(0, b.machine, replica.Base{})
-	cut.take(b.machine)
+	snapshot := b.store.NewSnapshot(0, b.machine, replica.Base{})
+	snapshot.take(b.machine)
 	for {
-		if done, err := cut.Step(); done {
-			return cut, err
+		if done, err := snapshot.Step(); done {
+			return snapshot, err
 		}
 	}
 }
 
 func (b *busyShard) tryRound() (written int64, err error) {
-	cut, err := b.cut()
+	snapshot, err := b.snapshot()
 	if err != nil {
 		return 0, err
 	}
-	b.store.SaveCheckpoint(cut.Checkpoint, false)
+	b.store.SaveCheckpoint(snapshot.Checkpoint, false)
 	if _, err := b.store.Sync(); err != nil {
 		return 0, err
 	}
 	old := b.last
-	b.last, b.digest = cut.Checkpoint, b.machine.Shard.Digest()
-	return cut.Written, b.store.Remove(old)
+	b.last, b.digest = snapshot.Checkpoint, b.machine.Shard.Digest()
+	return snapshot.Written, b.store.Remove(old)
 }
 
 func (b *busyShard) rounds(n int) (written int64) {
@@ -135,7 +135,7 @@ func TestEachIDIsWrittenOnceAndItsFileGoesWhenItExpires(t *testing.T) {
 	if err := b.store.Send(b.last, &stream); err != nil {
 		t.Fatal(err)
 	}
-	other, _ := newborn(t, disk.NewMem(2))
+	other, _ := bootstrap(t, disk.NewMem(2))
 	_, received, err := other.Receive(0, &stream)
 	if err != nil || received.Shard.Digest() != b.digest {
 		t.Fatalf("a peer got another shard: %v", err)
@@ -146,8 +146,8 @@ func TestEachIDIsWrittenOnceAndItsFileGoesWhenItExpires(t *testing.T) {
 func TestIDsOfADiscardedCheckpointAreWrittenAgain(t *testing.T) {
 	b := newBusyShard(t, 1)
 	b.rounds(2)
-	cut, err := b.cut()
-	err = errors.Join(err, b.store.Remove(cut.Checkpoint))
+	snapshot, err := b.snapshot()
+	err = errors.Join(err, b.store.Remove(snapshot.Checkpoint))
 	if err != nil {
 		t.Fatal(err)
 	}

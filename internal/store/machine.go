@@ -29,7 +29,7 @@ type Machine struct {
 	mu        sync.Mutex
 	closed    bool
 	index     replica.Index
-	receipts  Receipts
+	recent    RecentBatches
 	snapshot  *engine.Snapshot
 	savedIDs  idChain // of its last checkpoint
 	catalog   *catalog.State

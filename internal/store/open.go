@@ -33,7 +33,7 @@ type Copy struct {
 }
 
 // Open verifies the log, loads the checkpoints, and decides how far each copy
-// can be trusted. That verdict is durable before the mark moves.
+// can be trusted. That decision is durable before the mark moves.
 func Open(config Config) (*Store, State, error) {
 	salt, err := drawIncarnationSalt(config.Rand)
 	if err != nil {
@@ -71,13 +71,13 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 	state.Incarnations = p.incarnations
 	s.incarnation.Store(p.incarnations[s.config.Self])
 	incarnation := s.IncarnationAbove(p.incarnations[s.config.Self])
-	trust, doubt := s.judge(p, found)
+	trust, doubt := s.assessTrust(p, found)
 	s.setMarkAside(p, found, trust)
 	switch {
-	case s.config.Newborn && !found.Empty:
+	case s.config.Bootstrap && !found.Empty:
 		return state, errors.New("a new cluster needs an empty data directory, and this one holds a log")
-	case s.config.Newborn:
-		s.saveNewborn(p, incarnation)
+	case s.config.Bootstrap:
+		s.saveBootstrap(p, incarnation)
 	case trust != replica.Trusted:
 		state.Doubts = append(state.Doubts, doubt)
 		s.SaveDoubt(trust, incarnation)
@@ -110,7 +110,7 @@ func (s *Store) recover(p *replay, found wal.Recovery) (state State, err error) 
 	return state, s.removeUnpublished(files, state.Copies)
 }
 
-func (s *Store) saveNewborn(p *replay, incarnation uint64) {
+func (s *Store) saveBootstrap(p *replay, incarnation uint64) {
 	p.incarnations[s.config.Self] = incarnation
 	s.SaveIncarnation(s.config.Self, incarnation)
 	for id, place := range s.config.Map.Groups() {
@@ -156,7 +156,7 @@ func (s *Store) loadCopies(p *replay, files []checkpoint.Ref, incarnation uint64
 // loadCopy always returns a copy. With an error, it is one that went back, to
 // the newest checkpoint that can be read or else to nothing.
 func (s *Store) loadCopy(g *replayedGroup, newestSerial uint64) (Copy, error) {
-	c := Copy{Checkpoint: g.checkpoint, Saved: replica.Saved{Ballot: g.ballot, Commit: g.commit, Newborn: s.config.Newborn}}
+	c := Copy{Checkpoint: g.checkpoint, Saved: replica.Saved{Ballot: g.ballot, Commit: g.commit, Bootstrap: s.config.Bootstrap}}
 	var err error
 	c.Machine, err = s.loadFile(&c.Checkpoint)
 	if err == nil {

@@ -19,7 +19,7 @@ import (
 
 const ballastFile = "ballast"
 
-// Space is the verdict of the last Tend.
+// Space is what ManageSpace last found.
 type Space struct {
 	// Free is what the file system has left.
 	Free int64
@@ -38,7 +38,7 @@ type Space struct {
 
 var unmeasured = Space{Free: math.MaxInt64, LogTail: math.MaxUint32, commandLimit: math.MaxUint64}
 
-// Space returns the verdict of the last Tend. It never waits.
+// Space returns what ManageSpace last found. It never waits.
 func (s *Store) Space() *Space {
 	if space := s.space.Load(); space != nil {
 		return space
@@ -46,8 +46,8 @@ func (s *Store) Space() *Space {
 	return &unmeasured
 }
 
-// Fits reports whether the log can take the entries and still be trimmed. Unlike the verdicts in Space, it counts what
-// has been saved since the last Tend, so no burst can outrun it.
+// Fits reports whether the log can take the entries and still be trimmed. Unlike the flags in Space, it counts what
+// has been saved since the last ManageSpace, so no burst can outrun it.
 func (s *Store) Fits(entries ...replica.Entry) bool {
 	var bytes, largest int
 	for i := range entries {
@@ -68,11 +68,11 @@ type ballast struct {
 	bytes int64
 }
 
-// Tend prepares the log's next files, holds room for checkpoints of these machines, and judges the disk. Call it
+// ManageSpace prepares the log's next files, holds room for checkpoints of these machines, and measures the disk. Call it
 // every second, and after every quarter of a segment.
-func (s *Store) Tend(machines []*Machine) error {
-	owed := s.checkpointDebt(machines)
-	err := errors.Join(s.holdBallast(owed), s.log.Prepare())
+func (s *Store) ManageSpace(machines []*Machine) error {
+	needed := s.checkpointRoomNeeded(machines)
+	err := errors.Join(s.holdBallast(needed), s.log.Prepare())
 
 	s.ballast.mu.Lock()
 	defer s.ballast.mu.Unlock()
@@ -82,7 +82,7 @@ func (s *Store) Tend(machines []*Machine) error {
 	}
 	segment, ready := s.log.SegmentBytes(), s.log.Ready()
 	surplus := int64(ready-wal.WantedReady) * segment // of the log's files; negative once it has drawn on its reserves
-	afterCheckpoints := min(free, math.MaxInt64/4) + s.ballast.bytes - owed
+	afterCheckpoints := min(free, math.MaxInt64/4) + s.ballast.bytes - needed
 	// One segment is for the events that are in flight when refusals begin, and one for what they add to checkpoints.
 	usable := afterCheckpoints + surplus - 2*segment
 	logBytes := int64(s.log.End() - s.log.Start())
@@ -102,8 +102,8 @@ func (s *Store) Tend(machines []*Machine) error {
 	return err
 }
 
-// checkpointDebt is the most room that new checkpoints of all the machines could take, one at a time.
-func (s *Store) checkpointDebt(machines []*Machine) int64 {
+// checkpointRoomNeeded is the most room that new checkpoints of all the machines could take, one at a time.
+func (s *Store) checkpointRoomNeeded(machines []*Machine) int64 {
 	var growth, largest int64
 	for _, m := range machines {
 		bytes := m.Bytes()
@@ -131,19 +131,19 @@ func (m *Machine) noteSaved(bytes, from int64) {
 	m.shrunk.Store(false)
 }
 
-// holdBallast keeps the ballast a little above the debt, and changes it seldom.
-func (s *Store) holdBallast(owed int64) error {
+// holdBallast keeps the ballast a little above what checkpoints need, and changes it seldom.
+func (s *Store) holdBallast(needed int64) error {
 	b, segment := &s.ballast, s.log.SegmentBytes()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := s.findBallast(); err != nil {
 		return err
 	}
-	wanted := owed + segment
+	wanted := needed + segment
 	switch {
 	case b.bytes > 2*wanted:
 		return s.resizeBallast(wanted)
-	case b.bytes >= owed+segment/2:
+	case b.bytes >= needed+segment/2:
 		wanted = b.bytes
 	}
 	// The log's reserves come first, and a few blocks stay free for the node's map.
@@ -159,13 +159,13 @@ func (s *Store) holdBallast(owed int64) error {
 
 // freeUp deletes files that are only kept for reuse until so many bytes are free, and returns how many are.
 func (s *Store) freeUp(wanted int64) (free int64, err error) {
-	for shed := true; ; {
+	for deleted := true; ; {
 		free, err = s.config.FS.Free(s.config.Dir)
-		if err != nil || free >= wanted || !shed {
+		if err != nil || free >= wanted || !deleted {
 			return free, err
 		}
-		shed, err = s.log.Shed()
-		if err == nil && !shed {
+		deleted, err = s.log.DeleteFreeFile()
+		if err == nil && !deleted {
 			err = errors.Join(checkpoint.Scrub(s.config.FS, s.checkpointDir()), checkpoint.Scrub(s.config.FS, s.idDir()))
 		}
 		if err != nil {

@@ -31,9 +31,9 @@ type Config struct {
 	Pool *engine.Pool
 	Self shardmap.NodeID
 	Map  *shardmap.Map
-	// Newborn starts the copies that the map wants here as empty and trusted. It
+	// Bootstrap starts the copies that the map wants here as empty and trusted. It
 	// is only safe for a cluster ID that was drawn a moment ago.
-	Newborn bool
+	Bootstrap bool
 	// WallMs seeds a new incarnation number, so that it is most likely the highest yet.
 	WallMs int64
 

@@ -18,16 +18,16 @@ import (
 
 var testPool = engine.NewPool()
 
-func newborn(t testing.TB, files disk.FS) (*Store, Config) {
+func bootstrap(t testing.TB, files disk.FS) (*Store, Config) {
 	config := Config{
-		FS: files, Dir: "/data", Mark: &mark.Mem{}, Pool: testPool, Self: 1, Newborn: true, SegmentBytes: 200,
+		FS: files, Dir: "/data", Mark: &mark.Mem{}, Pool: testPool, Self: 1, Bootstrap: true, SegmentBytes: 200,
 		Map: &shardmap.Map{Shards: []shardmap.Shard{{Want: []shardmap.NodeID{1, 2, 3}}}},
 	}
 	s, _, err := Open(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.Newborn = false
+	config.Bootstrap = false
 	return s, config
 }
 
@@ -52,7 +52,7 @@ func entriesOf(t *testing.T, s *Store, c Copy) (data []string) {
 func TestCrashWhileEntriesAreSavedAgainLosesNone(t *testing.T) {
 	for crashAt, done := 1, false; !done; crashAt++ {
 		files := disk.NewMem(uint64(crashAt))
-		s, config := newborn(t, files)
+		s, config := bootstrap(t, files)
 		var entries []replica.Entry
 		var want []string
 		for i := range replica.Index(8) {
@@ -84,7 +84,7 @@ func TestCrashWhileEntriesAreSavedAgainLosesNone(t *testing.T) {
 }
 
 func TestTrimmedEntryIsAnErrorUnlessItsMachineIsRetired(t *testing.T) {
-	s, _ := newborn(t, disk.NewMem(1))
+	s, _ := bootstrap(t, disk.NewMem(1))
 	var entries []replica.Entry
 	for i := range replica.Index(8) {
 		e := replica.Entry{Position: replica.Position{Epoch: 1, Index: i + 1}, Data: make([]byte, 60)}
@@ -106,8 +106,8 @@ func TestTrimmedEntryIsAnErrorUnlessItsMachineIsRetired(t *testing.T) {
 }
 
 func TestNewClusterRefusesAUsedDirectory(t *testing.T) {
-	_, config := newborn(t, disk.NewMem(1))
-	config.Newborn = true
+	_, config := bootstrap(t, disk.NewMem(1))
+	config.Bootstrap = true
 	if _, _, err := Open(config); err == nil {
 		t.Fatal("a second cluster was started on the first one's log")
 	}
@@ -120,7 +120,7 @@ func FuzzRecords(f *testing.F) {
 	f.Add([]byte{byte(movingRecord), 0, 1, 5, 5, 9, 1, 4}, []byte{byte(movedRecord), 0, 3}, []byte{byte(dropRecord), 7})
 	f.Add([]byte{byte(checkpointRecord), 0, 3, 1, 1, 1, 1, 0, 0, 0}, []byte{byte(doubtRecord), 1, 1}, []byte{byte(incarnationRecord), 2, 2})
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
-		s, config := newborn(t, disk.NewMem(1))
+		s, config := bootstrap(t, disk.NewMem(1))
 		for _, record := range [][]byte{a, b, c} {
 			s.Log().Append(record)
 		}

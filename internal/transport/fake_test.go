@@ -46,7 +46,7 @@ type fakeCluster struct {
 
 type fakeShard struct {
 	engine       *engine.Shard
-	receipts     store.Receipts
+	recent       store.RecentBatches
 	primary      shardmap.NodeID
 	epoch, index uint64
 }
@@ -210,7 +210,7 @@ func (f *fakeCluster) apply(s *fakeShard, command []byte) (outcomes []byte) {
 	s.index++
 	jobs := []engine.Job{{Shard: s.engine, Index: s.index, Stamp: f.now(), Data: codec.AppendCommand(nil, command)}}
 	f.applier.Apply(jobs)
-	s.receipts.Review(&jobs[0])
+	s.recent.Review(&jobs[0])
 	for _, outcome := range jobs[0].Outcomes {
 		outcomes = append(outcomes, byte(outcome))
 	}

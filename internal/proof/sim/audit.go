@@ -123,7 +123,7 @@ func (a *audit) applied(p *process, t *store.Task, lineage uint64) {
 		return
 	}
 	a.rules(p, t)
-	compare := t.Cut != nil
+	compare := t.Snapshot != nil
 	for _, e := range t.Entries {
 		at, got := place{t.Group, lineage, e.Index}, entrySummary{e.Epoch, e.Stamp, disk.Checksum(0, e.Data)}
 		if first, ok := a.entries[at]; ok && first != got {

@@ -88,11 +88,11 @@ func (m *machine) start() {
 	}
 }
 
-func (m *machine) open(newborn bool) {
+func (m *machine) open(bootstrap bool) {
 	c := m.c
 	s, state, err := store.Open(store.Config{
 		MinIDFileBytes: 100, // so that a few events are enough to take both forms of checkpoint
-		FS:             m.disk, Dir: "/data", Mark: m.mark, Pool: c.pool, Self: m.id, Map: m.shards, Newborn: newborn,
+		FS:             m.disk, Dir: "/data", Mark: m.mark, Pool: c.pool, Self: m.id, Map: m.shards, Bootstrap: bootstrap,
 		WallMs: m.WallMs(), SegmentBytes: c.segmentBytes, Rand: c.source,
 	})
 	if errors.Is(err, disk.ErrFull) && !m.disk.Crashed() {

@@ -238,8 +238,8 @@ func (p *process) apply(tasks []*store.Task) {
 		p.applier.Run(tasks)
 		for i, t := range tasks {
 			p.c.audit.applied(p, t, lineages[i])
-			if t.Cut != nil {
-				p.writeCut(t.Cut)
+			if t.Snapshot != nil {
+				p.writeSnapshot(t.Snapshot)
 			}
 		}
 		p.later(p.c.about(applyTime/4), func() {
@@ -252,18 +252,18 @@ func (p *process) apply(tasks []*store.Task) {
 	})
 }
 
-func (p *process) writeCut(cut *store.Cut) {
+func (p *process) writeSnapshot(snapshot *store.Snapshot) {
 	p.later(p.c.about(5*time.Millisecond), func() {
 		p.onDisk(func() {
-			done, err := cut.Step()
+			done, err := snapshot.Step()
 			if !done {
-				p.writeCut(cut)
+				p.writeSnapshot(snapshot)
 				return
 			}
 			if p.c.stats["checkpoints"]++; p.c.trace != nil {
-				p.c.logf("%v checkpoint of %v at %v: %v", p, cut.Group, cut.Base.Position, err)
+				p.c.logf("%v checkpoint of %v at %v: %v", p, snapshot.Group, snapshot.Base.Position, err)
 			}
-			p.step(func() { p.host.Checkpointed(cut, err) })
+			p.step(func() { p.host.Checkpointed(snapshot, err) })
 		})
 	})
 }
@@ -324,6 +324,6 @@ func (p *process) tend() {
 			machines = append(machines, v.Machine)
 		}
 	}
-	p.check("tending the disk", p.store.Tend(machines))
+	p.check("tending the disk", p.store.ManageSpace(machines))
 	p.tendedAt = p.synced
 }

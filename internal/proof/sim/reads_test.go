@@ -159,6 +159,9 @@ func TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost(t *testing.T) {
 		}
 		s.expect(stalled < 5*time.Second, "writes waited for %v in a minute", stalled)
 		lost.lift()
+		// Only the next try can show that the node is well. If one has just failed, that is three times 45 s away.
+		s.clients.gap = 0
+		s.expect(s.runUntil(140*time.Second, func() bool { return s.leads(s.n1) }), "n1 was never tried again")
 	})
 }
 

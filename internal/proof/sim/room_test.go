@@ -89,3 +89,26 @@ func TestOneFullDiskNeverJamsItsLog(t *testing.T) {
 		s.expect(s.stats["syncs on a full disk"] == 0, "n1 took entries that it had no room for")
 	})
 }
+
+// A burst is logged before anyone has measured the disks again, or has heard how full they are.
+func TestABurstNeverJamsALog(t *testing.T) {
+	for name, small := range map[string][]int{"of the primary": {0}, "of both secondaries": {1, 2}, "of every copy": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, roomySegments, func(s *story) {
+				w := s.clients.newWrite(0, 20, 0)
+				s.resend(w, codec.Saved)
+				s.run(time.Second)
+				for _, i := range small {
+					s.machines[i].disk.SetFree(128 << 10)
+				}
+				s.run(time.Second)
+				for range 1000 {
+					w.send(s.n1)
+				}
+				s.run(5 * time.Second)
+				s.expect(s.stats["syncs on a full disk"] == 0, "a log took entries that it had no room for")
+				s.save()
+			})
+		})
+	}
+}

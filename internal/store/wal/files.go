@@ -45,16 +45,16 @@ type files struct {
 	// naming keeps spares in the order of their numbers. Sync waits for it only when there is no spare.
 	naming sync.Mutex
 
-	mu       sync.Mutex // never held across disk access
-	rand     io.Reader
-	last     uint64 // the highest number that any file has had
-	spare    *segment
-	free     []uint64
-	starters []uint64
-	reserves []uint64
-	begun    int      // segments, by this process
-	void     []uint64 // segments past damage, which stay until an opening voids them
-	closed   bool
+	mu           sync.Mutex // never held across disk access
+	rand         io.Reader
+	last         uint64 // the highest number that any file has had
+	spare        *segment
+	free         []uint64
+	startupFiles []uint64
+	reserves     []uint64
+	begun        int      // segments, by this process
+	void         []uint64 // segments past damage, which stay until an opening voids them
+	closed       bool
 }
 
 func (f *files) path(number uint64, suffix string) string {
@@ -132,7 +132,7 @@ func (f *files) takeSpare() (*segment, error) {
 	if spare := f.swapSpare(nil); spare != nil {
 		return spare, nil
 	}
-	free, err := f.freeFile(f.createOrDraw)
+	free, err := f.freeFile(f.createOrTakeReserve)
 	if err != nil {
 		return nil, err
 	}

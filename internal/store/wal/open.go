@@ -74,7 +74,7 @@ type recoverer struct {
 }
 
 func (r *recoverer) run() error {
-	for _, step := range []func() error{r.survey, r.replay, r.tidy} {
+	for _, step := range []func() error{r.scan, r.replay, r.removeUnused} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -87,8 +87,8 @@ func (r *recoverer) run() error {
 	return nil
 }
 
-// survey reads every segment's header and opening, and works out which ones form the log.
-func (r *recoverer) survey() error {
+// scan reads every segment's header and opening, and works out which ones form the log.
+func (r *recoverer) scan() error {
 	fs, dir := r.files.fs, r.files.dir
 	if err := fs.MkdirAll(dir); err != nil {
 		return err
@@ -111,8 +111,8 @@ func (r *recoverer) survey() error {
 		switch suffix {
 		case freeSuffix:
 			r.free = append(r.free, number)
-		case starterSuffix:
-			r.files.starters = append(r.files.starters, number)
+		case startupSuffix:
+			r.files.startupFiles = append(r.files.startupFiles, number)
 		case reserveSuffix:
 			r.files.reserves = append(r.files.reserves, number)
 		case segmentSuffix:
@@ -179,10 +179,10 @@ func (s *segment) withBody(use func(body []byte) error) error {
 
 // replay delivers the chain's records, up to the first damage.
 func (r *recoverer) replay() error {
-	if err := r.settleLast(); err != nil {
+	if err := r.syncLastSegment(); err != nil {
 		return err
 	}
-	verdicts := r.verifyAll()
+	results := r.verifyAll()
 	for i, s := range r.chain {
 		switch {
 		case s.start == 0:
@@ -190,7 +190,7 @@ func (r *recoverer) replay() error {
 		case i > 0 && (s.previous != r.chain[i-1].number || s.start != r.log.end):
 			r.damaged(s, "does not follow from the segment before it")
 		default:
-			if err := r.deliver(s, verdicts[i]); err != nil {
+			if err := r.deliver(s, results[i]); err != nil {
 				return err
 			}
 		}
@@ -201,10 +201,10 @@ func (r *recoverer) replay() error {
 	return nil
 }
 
-// settleLast makes the last segment durable, as a killed process may not have,
+// syncLastSegment makes the last segment durable, as a killed process may not have,
 // and drops it from the cache, where a failed sync may have left bytes that the
 // device never got. If that takes its opening away, it was never part of the log.
-func (r *recoverer) settleLast() error {
+func (r *recoverer) syncLastSegment() error {
 	if len(r.chain) == 0 || r.chain[len(r.chain)-1].start == 0 {
 		return nil
 	}
@@ -221,12 +221,12 @@ func (r *recoverer) settleLast() error {
 			return err
 		}
 	}
-	r.opened, r.chain, r.unused, r.free, r.files.starters, r.files.reserves = nil, nil, nil, nil, nil, nil
-	return r.survey()
+	r.opened, r.chain, r.unused, r.free, r.files.startupFiles, r.files.reserves = nil, nil, nil, nil, nil, nil
+	return r.scan()
 }
 
-// verdict is what the checksums say of one segment.
-type verdict struct {
+// verification is what the checksums say of one segment.
+type verification struct {
 	// records are the offsets of the valid ones, and end is where the valid frames stop.
 	records []uint32
 	end     int
@@ -236,10 +236,10 @@ type verdict struct {
 }
 
 // verifyAll does most of the work of opening a long log, and no segment's depends on another's.
-func (r *recoverer) verifyAll() []verdict {
-	verdicts := make([]verdict, len(r.chain))
+func (r *recoverer) verifyAll() []verification {
+	results := make([]verification, len(r.chain))
 	work := func(i int) {
-		if s, v := r.chain[i], &verdicts[i]; s.start != 0 {
+		if s, v := r.chain[i], &results[i]; s.start != 0 {
 			v.err = s.withBody(func(body []byte) error {
 				*v = s.verify(body, r.chain[i+1:])
 				return nil
@@ -247,16 +247,16 @@ func (r *recoverer) verifyAll() []verdict {
 		}
 	}
 	if r.each != nil {
-		r.each(len(verdicts), work)
-		return verdicts
+		r.each(len(results), work)
+		return results
 	}
-	for i := range verdicts {
+	for i := range results {
 		work(i)
 	}
-	return verdicts
+	return results
 }
 
-func (s *segment) verify(body []byte, later []*segment) (v verdict) {
+func (s *segment) verify(body []byte, later []*segment) (v verification) {
 	sealed := len(later) > 0 && later[0].previous == s.number && later[0].start >= s.start+openingBytes
 	if sealed {
 		body = body[:min(LSN(len(body)), later[0].start-s.start)]
@@ -278,7 +278,7 @@ func (s *segment) verify(body []byte, later []*segment) (v verdict) {
 }
 
 // deliver visits a verified segment's records, and adds it to the log.
-func (r *recoverer) deliver(s *segment, v verdict) error {
+func (r *recoverer) deliver(s *segment, v verification) error {
 	if v.err != nil {
 		return v.err
 	}
@@ -312,9 +312,9 @@ func (r *recoverer) damaged(s *segment, how string) {
 	r.damage = r.files.path(s.number, segmentSuffix) + " " + how
 }
 
-// tidy disposes of the files that are not part of the log. A spare is not used
+// removeUnused disposes of the files that are not part of the log. A spare is not used
 // again as it is, because a torn first batch may have left valid frames in it.
-func (r *recoverer) tidy() error {
+func (r *recoverer) removeUnused() error {
 	// A free file may have been half made, so only whole segments are reused.
 	if len(r.free) > 0 {
 		if err := r.files.remove(r.free, freeSuffix); err != nil {

@@ -10,17 +10,17 @@ import (
 // whatever filled the disk can't take it.
 //
 // Reserves are of full size. They take what is in flight when the disk fills, and then votes and ticks, so that the
-// node goes on leading and answering. Starters are small, since a process must begin segments of its own before it
+// node goes on leading and answering. Startup files are small, since a process must begin segments of its own before it
 // can record anything, even that it has restarted, and a few restarts shouldn't use the reserves up.
 const (
 	reserveSuffix = ".room"
 	reserveFiles  = 3
 
-	starterSuffix = ".reserve"
-	starterBytes  = 256 << 10
+	startupSuffix    = ".reserve"
+	startupFileBytes = 256 << 10
 	// A start begins a segment, and another if the log takes a new ID.
 	segmentsPerStart = 2
-	starterFiles     = 3 * segmentsPerStart
+	startupFileCount = 3 * segmentsPerStart
 
 	// WantedReady is what Ready gives after a Prepare that found room: the spare and the reserves.
 	WantedReady = 1 + reserveFiles
@@ -56,8 +56,8 @@ func (l *Log) Capacity(diskBytes int64) LSN {
 	return LSN(max(int64(l.end)+l.room+(files-int64(l.opened))*f.segmentBytes, 0))
 }
 
-// Shed deletes one of the files that are kept for reuse, unless the log needs them all, and reports whether it did.
-func (l *Log) Shed() (bool, error) {
+// DeleteFreeFile deletes one of the files that are kept for reuse, unless the log needs them all, and reports whether it did.
+func (l *Log) DeleteFreeFile() (bool, error) {
 	l.files.upkeep.Lock()
 	defer l.files.upkeep.Unlock()
 	if l.Ready() <= WantedReady {
@@ -97,18 +97,18 @@ func (f *files) allocate(suffix string, size int64) (uint64, error) {
 	return number, nil
 }
 
-func (f *files) fillStarters() error {
-	return f.fill(&f.starters, starterFiles, starterSuffix, bodyOffset+min(f.segmentBytes, starterBytes))
+func (f *files) fillStartupFiles() error {
+	return f.fill(&f.startupFiles, startupFileCount, startupSuffix, bodyOffset+min(f.segmentBytes, startupFileBytes))
 }
 
 func (f *files) fillReserves() error {
 	return f.fill(&f.reserves, reserveFiles, reserveSuffix, f.fileBytes())
 }
 
-// fill makes the files that a stock lacks.
-func (f *files) fill(stock *[]uint64, wanted int, suffix string, size int64) error {
+// fill makes the files that a pool lacks.
+func (f *files) fill(pool *[]uint64, wanted int, suffix string, size int64) error {
 	f.mu.Lock()
-	missing, closed := wanted-len(*stock), f.closed
+	missing, closed := wanted-len(*pool), f.closed
 	f.mu.Unlock()
 	if missing <= 0 || closed {
 		return nil
@@ -130,17 +130,17 @@ func (f *files) fill(stock *[]uint64, wanted int, suffix string, size int64) err
 			return err
 		}
 		f.mu.Lock()
-		*stock = append(*stock, number)
+		*pool = append(*pool, number)
 		f.mu.Unlock()
 	}
 	return f.fs.SyncDir(f.dir)
 }
 
-// draw takes a file out of a stock by calling use, which renames or deletes it. An empty stock gives ErrFull.
-// Only the writer of the log draws.
-func (f *files) draw(stock *[]uint64, use func(number uint64) error) (uint64, error) {
+// takeFrom takes a file out of a pool by calling use, which renames or deletes it. An empty pool gives ErrFull.
+// Only the writer of the log calls it.
+func (f *files) takeFrom(pool *[]uint64, use func(number uint64) error) (uint64, error) {
 	f.mu.Lock()
-	held := *stock
+	held := *pool
 	f.mu.Unlock()
 	if len(held) == 0 {
 		return 0, ErrFull
@@ -150,12 +150,12 @@ func (f *files) draw(stock *[]uint64, use func(number uint64) error) (uint64, er
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	*stock = (*stock)[1:]
+	*pool = (*pool)[1:]
 	return held[0], nil
 }
 
-// createOrDraw gives a free file for a segment that is needed now.
-func (f *files) createOrDraw() (uint64, error) {
+// createOrTakeReserve gives a free file for a segment that is needed now.
+func (f *files) createOrTakeReserve() (uint64, error) {
 	renameFrom := func(suffix string) func(uint64) error {
 		return func(number uint64) error { return f.fs.Rename(f.path(number, suffix), f.path(number, freeSuffix)) }
 	}
@@ -164,10 +164,10 @@ func (f *files) createOrDraw() (uint64, error) {
 	f.mu.Unlock()
 	number, err := f.allocate(freeSuffix, f.fileBytes())
 	if errors.Is(err, ErrFull) && starting {
-		number, err = f.draw(&f.starters, renameFrom(starterSuffix))
+		number, err = f.takeFrom(&f.startupFiles, renameFrom(startupSuffix))
 	}
 	if errors.Is(err, ErrFull) {
-		number, err = f.draw(&f.reserves, renameFrom(reserveSuffix))
+		number, err = f.takeFrom(&f.reserves, renameFrom(reserveSuffix))
 	}
 	if errors.Is(err, ErrFull) {
 		return f.create(0) // it grows into what little is left
@@ -175,12 +175,12 @@ func (f *files) createOrDraw() (uint64, error) {
 	return number, err
 }
 
-// growFromReserve gives a reserve's blocks to a segment that must reach an offset and can't: one that was a starter,
-// or was cut by Scrub, or takes a record larger than itself.
+// growFromReserve gives a reserve's blocks to a segment that must reach an offset and can't: one that was a startup file,
+// or was truncated by Scrub, or takes a record larger than itself.
 func (f *files) growFromReserve(s *segment, offset int64) error {
 	size := max(offset+disk.BlockBytes, f.fileBytes())
 	for {
-		_, err := f.draw(&f.reserves, func(number uint64) error { return f.remove([]uint64{number}, reserveSuffix) })
+		_, err := f.takeFrom(&f.reserves, func(number uint64) error { return f.remove([]uint64{number}, reserveSuffix) })
 		if err != nil {
 			return err
 		}

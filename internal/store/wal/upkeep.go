@@ -11,7 +11,7 @@ import (
 func (l *Log) Prepare() error {
 	l.files.upkeep.Lock()
 	defer l.files.upkeep.Unlock()
-	for _, step := range []func() error{l.files.fillStarters, l.files.prepare, l.files.fillReserves} {
+	for _, step := range []func() error{l.files.fillStartupFiles, l.files.prepare, l.files.fillReserves} {
 		if err := step(); err != nil && !errors.Is(err, ErrFull) {
 			return err
 		}
@@ -60,28 +60,28 @@ func (l *Log) Scrub() error {
 	l.mu.Lock()
 	segments := slices.Clone(l.segments)
 	l.mu.Unlock()
-	err := l.cutNewest(segments)
+	err := l.truncateNewest(segments)
 	l.writing.Unlock()
 	for i := 0; err == nil && i < len(segments)-1; i++ {
-		err = segments[i].cutAt(segments[i].offset(segments[i].end))
+		err = segments[i].truncate(segments[i].offset(segments[i].end))
 	}
 	return err
 }
 
-// cutNewest cuts the segments that Sync may write to.
-func (l *Log) cutNewest(segments []*segment) error {
+// truncateNewest truncates the segments that Sync may write to.
+func (l *Log) truncateNewest(segments []*segment) error {
 	if l.failure != nil || l.repair || len(segments) == 0 {
 		return l.failure
 	}
 	newest := segments[len(segments)-1]
-	l.failure = newest.cutAt(newest.offset(newest.end))
+	l.failure = newest.truncate(newest.offset(newest.end))
 	if l.failure == nil && len(l.flushing) > 0 && l.flushing[0].opens && l.flushing[0].into != nil {
-		l.failure = l.flushing[0].into.cutAt(bodyOffset)
+		l.failure = l.flushing[0].into.truncate(bodyOffset)
 	}
 	return l.failure
 }
 
-func (s *segment) cutAt(offset int64) error {
+func (s *segment) truncate(offset int64) error {
 	size, err := s.file.Size()
 	if err != nil || size <= offset {
 		return err

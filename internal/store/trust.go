@@ -12,8 +12,8 @@ import (
 // copy votes or is trusted.
 const setAside = 1 << 63
 
-// judge compares the log with the mark. Without one, a restored snapshot can't be told from a reboot.
-func (s *Store) judge(p *replay, found wal.Recovery) (replica.Trust, string) {
+// assessTrust compares the log with the mark. Without one, a restored snapshot can't be told from a reboot.
+func (s *Store) assessTrust(p *replay, found wal.Recovery) (replica.Trust, string) {
 	last, marked := s.config.Mark.Get()
 	switch {
 	case found.Damaged:
@@ -50,7 +50,7 @@ func predates(last mark.Value, incarnation uint64, found wal.Recovery) bool {
 func (s *Store) setMarkAside(p *replay, found wal.Recovery, trust replica.Trust) {
 	last, marked := s.config.Mark.Get()
 	standsIn := last.Synced&setAside != 0 && (last.Log != found.ID || trust == replica.WentBack)
-	if marked && !s.config.Newborn && (!p.hasFloor || standsIn) {
+	if marked && !s.config.Bootstrap && (!p.hasFloor || standsIn) {
 		last.Synced |= setAside
 		s.config.Mark.Set(last)
 		s.keepsMark.Store(true)

@@ -11,7 +11,7 @@ import (
 func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 	const saved, duplicate, repeated = codec.Saved, codec.Duplicate, codec.Repeated
 	type outcomes = []codec.Outcome
-	var receipts Receipts
+	var recent RecentBatches
 	// apply reviews an entry with a batch of two updates for each salt. At even stamps they are marked as resent.
 	apply := func(stamp int64, salts []uint16, got, want outcomes) {
 		t.Helper()
@@ -23,7 +23,7 @@ func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 			}
 			job.Data = codec.AppendCommand(job.Data, append(header, make([]byte, 60)...))
 		}
-		receipts.Review(&job)
+		recent.Review(&job)
 		if !slices.Equal(job.Outcomes, want) {
 			t.Fatalf("salts %v at %d gave %v, want %v", salts, stamp, job.Outcomes, want)
 		}
@@ -38,17 +38,17 @@ func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 	// An outage of any length ends one generation only.
 	apply(60_000, []uint16{4}, fresh, fresh)
 	apply(60_002, []uint16{1}, known, own)
-	apply(60_000+receiptsMs, []uint16{5}, fresh, fresh)
-	apply(60_000+receiptsMs, []uint16{1, 4}, slices.Repeat(known, 2), slices.Concat(known, own))
+	apply(60_000+generationMs, []uint16{5}, fresh, fresh)
+	apply(60_000+generationMs, []uint16{1, 4}, slices.Repeat(known, 2), slices.Concat(known, own))
 
-	for salt := range uint16(2 * receiptsCount) {
-		apply(60_000+receiptsMs, []uint16{100 + salt}, fresh, fresh)
+	for salt := range uint16(2 * generationSize) {
+		apply(60_000+generationMs, []uint16{100 + salt}, fresh, fresh)
 	}
-	apply(60_000+receiptsMs, []uint16{5, 100 + receiptsCount}, slices.Repeat(known, 2), slices.Concat(known, own))
+	apply(60_000+generationMs, []uint16{5, 100 + generationSize}, slices.Repeat(known, 2), slices.Concat(known, own))
 }
 
 func TestALargeBatchDoesNotLengthenLaterSearches(t *testing.T) {
-	var r Receipts
+	var r RecentBatches
 	r.add(1, 0, append(slices.Repeat([]codec.Outcome{codec.Duplicate}, 100_000), codec.Saved))
 	if searched := len(r.newer.hashes) + len(r.older.hashes); searched != 1 {
 		t.Fatalf("a search goes through %d hashes", searched)

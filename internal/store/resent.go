@@ -9,19 +9,19 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A generation of receipts ends at whichever comes first. The one before it is kept too.
+// A generation of batches ends at whichever comes first. The one before it is kept too.
 const (
-	receiptsMs    = 5000
-	receiptsCount = 4096
+	generationMs   = 5000
+	generationSize = 4096
 )
 
-// Receipts remembers the batches that a shard has applied lately. A client whose
+// RecentBatches remembers the batches that a shard has applied lately. A client whose
 // reply was lost sends the same bytes again, and can't tell by itself whether the
 // duplicates that it then hears of are its own work or another caller's.
 //
 // Every copy keeps them, so they outlast a failover. They decide only what is
 // said, never what is counted, and so checkpoints leave them out.
-type Receipts struct {
+type RecentBatches struct {
 	opened       int64 // the stamp at which newer began
 	newer, older generation
 }
@@ -42,7 +42,7 @@ func (g *generation) duplicatesOf(batch int) []int32 {
 
 // Review notes an applied entry's batches. In one that was resent, it changes to
 // Repeated each Duplicate that wasn't one when the batch first came.
-func (r *Receipts) Review(job *engine.Job) {
+func (r *RecentBatches) Review(job *engine.Job) {
 	// Without duplicates no batch needs to be opened.
 	anyDuplicate, rest := slices.Contains(job.Outcomes, codec.Duplicate), job.Outcomes
 	for command := range codec.Commands(job.Data) {
@@ -59,7 +59,7 @@ func (r *Receipts) Review(job *engine.Job) {
 	}
 }
 
-func (r *Receipts) recognise(hash uint64, outcomes []codec.Outcome) bool {
+func (r *RecentBatches) recognise(hash uint64, outcomes []codec.Outcome) bool {
 	for _, g := range [...]*generation{&r.older, &r.newer} {
 		at := slices.Index(g.hashes, hash)
 		if at < 0 {
@@ -78,11 +78,11 @@ func (r *Receipts) recognise(hash uint64, outcomes []codec.Outcome) bool {
 	return false
 }
 
-func (r *Receipts) add(hash uint64, stamp int64, outcomes []codec.Outcome) {
+func (r *RecentBatches) add(hash uint64, stamp int64, outcomes []codec.Outcome) {
 	if len(outcomes) > 0 && !slices.Contains(outcomes, codec.Saved) {
 		return // it has nothing to claim
 	}
-	if stamp-r.opened >= receiptsMs || len(r.newer.hashes)+len(r.newer.duplicates) >= receiptsCount {
+	if stamp-r.opened >= generationMs || len(r.newer.hashes)+len(r.newer.duplicates) >= generationSize {
 		emptied := generation{hashes: r.older.hashes[:0], starts: r.older.starts[:0]}
 		r.opened, r.older, r.newer = stamp, r.newer, emptied
 	}
