@@ -43,7 +43,8 @@ func (q *SendQueue) Take(now Instant, gather time.Duration) (replyWithin time.Du
 	case q.Backlogged:
 		replyWithin = MaxBacklog
 	case q.Small():
-		deadline := q.since + gather + gather*(NodeTime/Gather)
+		const nodeTimePerGather = int64(NodeTime / Gather)
+		deadline := q.since + gather + gather*time.Duration(nodeTimePerGather)
 		replyWithin = max(deadline-now, 0)
 	}
 	q.bytes = 0
