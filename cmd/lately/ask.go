@@ -27,8 +27,9 @@ func newAskCommand() *cobra.Command {
 		Use:   "ask ENTITY KEY... [OBJECT [WINDOW]]",
 		Short: "Ask about one entity",
 		Long: `Asks about one object of an entity, and prints the bare answer. Without an object,
-it shows all of them. The window is the object's whole keep unless you give one.
-A key of several fields takes an argument for each.`,
+it shows all of them. Unless you give a window, it is all that the object keeps.
+A key of several fields takes an argument for each. A TIME is RFC 3339, such as
+2027-01-05T10:00:00Z, or Unix milliseconds.`,
 		Example: `  lately ask card c1
   lately ask card c1 attempts 1m
   lately ask device d1 accounts 24h --member a1
@@ -68,6 +69,7 @@ A key of several fields takes an argument for each.`,
 		result, err := client.Check(ctx, check)
 		switch out := cmd.OutOrStdout(); {
 		case err != nil:
+			err = withoutQuestionIndex(err)
 		case c.asJSON:
 			var encoder apijson.Encoder
 			encoder.Answers(check.Questions, result)
@@ -80,6 +82,14 @@ A key of several fields takes an argument for each.`,
 		return err
 	}
 	return cmd
+}
+
+// withoutQuestionIndex drops the "questions[0]: " of a refusal, since the user gave no list of questions.
+func withoutQuestionIndex(err error) error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return api.Errorf(refusal.Code, "%s", strings.TrimPrefix(refusal.Message, "questions[0]: "))
+	}
+	return err
 }
 
 // splitKey takes an entity type and its key from the front of args.

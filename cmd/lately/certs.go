@@ -16,7 +16,7 @@ func newCertsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "certs DIR",
 		Short: "Make a cluster's certificates and first tokens, or renew the certificates",
-		Long: `Make a cluster's authority, its nodes' certificate and its first tokens in DIR.
+		Long: `Makes a cluster's authority, its nodes' certificate and its first tokens in DIR.
 
 Run again on the same DIR, it renews only the nodes' certificate. Copy the new
 DIR/node/node.pem over each node's own; a running node takes it up by itself.`,
@@ -45,6 +45,6 @@ DIR/node/node.pem over each node's own; a running node takes it up by itself.`,
 		},
 	}
 	cmd.Flags().StringSliceVar(&hosts, "hosts", nil, "`NAMES` or addresses by which curl and browsers reach the nodes; lately itself needs none")
-	cmd.Flags().Uint16Var(&days, "days", 365, "how long the nodes' certificate is valid")
+	cmd.Flags().Uint16Var(&days, "days", 365, "the nodes' certificate is valid for `N` days")
 	return cmd
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/server/security"
@@ -36,10 +37,11 @@ type connection struct {
 // addConnectionFlags gives cmd and its subcommands --addr, --token and --ca.
 func addConnectionFlags(cmd *cobra.Command) *connection {
 	var c connection
-	flags := cmd.PersistentFlags()
-	flags.StringVar(&c.addrFlag, "addr", "", "any node's `HOST:PORT`, or several with commas (default $LATELY_ADDR, else "+defaultAddr+")")
-	flags.StringVar(&c.tokenFlag, "token", "", "access `TOKEN` (default $LATELY_TOKEN)")
-	flags.StringVar(&c.caFlag, "ca", "", "the cluster's CA certificate `FILE`; turns TLS on (default $LATELY_CA)")
+	addSection(cmd.PersistentFlags(), connectionSection, func(flags *pflag.FlagSet) {
+		flags.StringVar(&c.addrFlag, "addr", "", "any node's `HOST:PORT`, or several with commas (default $LATELY_ADDR, else "+defaultAddr+")")
+		flags.StringVar(&c.tokenFlag, "token", "", "access `TOKEN` (default $LATELY_TOKEN)")
+		flags.StringVar(&c.caFlag, "ca", "", "the cluster's CA certificate `FILE`; turns TLS on (default $LATELY_CA)")
+	})
 	return &c
 }
 

@@ -54,8 +54,8 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.StringVar(&c.idMemory, "id-memory", "512MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")
 	flags.StringVar(&c.metrics, "metrics", "", "serve /metrics at this `HOST:PORT`")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "show the first few events as they would be saved, and change nothing")
-	c.kafka.addFlags(flags)
-	config.Mapping.AddFlags(flags)
+	addSection(flags, kafkaSection, c.kafka.addFlags)
+	addSection(flags, mappingSection, config.Mapping.AddFlags)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return c.run(cmd) }
 	cmd.AddCommand(newRetireCommand(conn))
 	return cmd

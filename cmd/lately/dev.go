@@ -9,12 +9,14 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
@@ -65,7 +67,7 @@ them, and start it again with its argv.`,
 	flags := cmd.Flags()
 	flags.IntVar(&options.Nodes, "nodes", 0, "how many nodes (default 3, or as many as --data holds)")
 	flags.StringVar(&options.Dir, "data", "", "keep the cluster in `DIR` (default: a temporary one, deleted at the end)")
-	flags.StringVar(&schemaPath, "schema", "", "a new cluster's schema `FILE` (default: the Tallowmere example)")
+	flags.StringVar(&schemaPath, "schema", "", "a new cluster's schema `FILE` (default: the Tallowmere example, with its check)")
 	flags.IntVar(&options.Port, "port", 7400, "the first node's port; each next one is 10 higher; 0 picks free ports")
 	flags.IntVar(&options.Shards, "shards", 0, "how many shards a new cluster has (default: as for lately init)")
 	flags.BoolVar(&options.NoInit, "no-init", false, "leave the nodes empty, for lately restore or lately init")
@@ -89,6 +91,9 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, wanted *sch
 			fmt.Fprintf(out, "%s (pid %d) has exited (%v). Its argv in %s starts it again.\n", p.Name, p.PID, cmp.Or[any](err, "stopped"), dev.ClusterFile)
 		}
 	}
+	if options.Schema == nil {
+		options.Schema = slices.Concat(examples.Tallowmere, examples.Checkout)
+	}
 	cluster, err := dev.Start(ctx, options)
 	if ctx.Err() != nil && err != nil {
 		return nil // interrupted
@@ -96,7 +101,7 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, wanted *sch
 		return err
 	}
 	up.Store(true)
-	describeDev(out, cluster, options)
+	describeDev(out, cluster, options, wanted == nil)
 	if cluster.Resumed() && wanted != nil {
 		if running, err := cluster.Admin().Schema(ctx); err == nil {
 			if _, changes, _ := schema.Evolve(running, wanted, true); len(changes) > 0 {
@@ -109,7 +114,7 @@ func runDev(ctx context.Context, out io.Writer, options dev.Options, wanted *sch
 	return cluster.Stop()
 }
 
-func describeDev(out io.Writer, cluster *dev.Cluster, options dev.Options) {
+func describeDev(out io.Writer, cluster *dev.Cluster, options dev.Options, hasExampleSchema bool) {
 	switch {
 	case cluster.Resumed():
 		fmt.Fprintf(out, "Resumed the cluster in %s.\n\n", cluster.Dir())
@@ -129,8 +134,9 @@ func describeDev(out io.Writer, cluster *dev.Cluster, options dev.Options) {
 	if first := cluster.Addrs()[0]; first != defaultAddr || os.Getenv("LATELY_ADDR") != "" {
 		addr = " --addr " + first
 	}
-	if options.Schema == nil && !options.NoInit && !cluster.Resumed() {
+	if hasExampleSchema && !options.NoInit && !cluster.Resumed() {
 		fmt.Fprintf(out, "\nOpen an address in a browser, or try:\n\n  lately record%s type=payment outcome=ok amount=1299 card_id=c1\n  lately ask%[1]s card c1\n", addr)
+		fmt.Fprintf(out, "  lately check%s checkout card_id=c1\n", addr)
 	}
 	fmt.Fprintln(out, "\nCtrl-C stops it.")
 }

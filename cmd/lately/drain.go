@@ -13,7 +13,7 @@ func newDrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain NODE...",
 		Short: "Move every copy off nodes, which stay members",
-		Long: `Move every copy off the nodes, and wait until that is done. The moves go on if
+		Long: `Moves every copy off the nodes, and waits until that is done. The moves go on if
 this command is interrupted. A plain restart needs no drain.`,
 		Args: cobra.MinimumNArgs(1),
 	}

@@ -39,7 +39,7 @@ type fileCommand struct {
 func addFileFlags(cmd *cobra.Command) *fileCommand {
 	c := &fileCommand{conn: addConnectionFlags(cmd)}
 	flags := cmd.Flags()
-	c.options.Mapping.AddFlags(flags)
+	addSection(flags, mappingSection, c.options.Mapping.AddFlags)
 	flags.BoolVar(&c.options.SkipBadRows, "skip-bad-rows", false, "load the good rows although others are bad")
 	flags.StringVar(&c.rejectTo, "rejects", "", "copy the bad rows to this new `FILE`")
 	flags.BoolVar(&c.options.DryRun, "dry-run", false, "check the rows, show the first few as they would be saved, and change nothing")

@@ -29,7 +29,7 @@ func newGatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "gateway",
 		Short: "Serve the HTTP interface beside a caller",
-		Long: `Serve the HTTP interface alone. Run it on the caller's machine, and a check takes
+		Long: `Serves the HTTP interface alone. Run it on the caller's machine, and a check takes
 one network hop, straight to the nodes that own its keys.
 
 The gateway keeps no data and has no credentials: it passes on each caller's token.`,

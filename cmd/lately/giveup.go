@@ -19,8 +19,8 @@ func newGiveUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "give-up NODE...",
 		Short: "Go on without machines that won't return, losing nothing",
-		Long: `Bring back the shards that wait for a lost machine, as they do after a power
-cut, and take its node out of the cluster for good.
+		Long: `Brings back the shards that wait for a lost machine, as they do after a power
+cut, and takes its node out of the cluster for good.
 
 A rebooted node can't tell its own disk from an old snapshot, so it waits for the
 other copies. Here you vouch that no other node's disk was restored from a snapshot.

@@ -23,8 +23,8 @@ func newInitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init --addr HOST:PORT,... --schema FILE",
 		Short: "Create a cluster out of running nodes, once",
-		Long: `Create a cluster out of the nodes in --addr, which must be running on empty
-directories, and wait until every shard takes writes.`,
+		Long: `Creates a cluster out of the nodes in --addr, which must be running on empty
+directories, and waits until every shard takes writes.`,
 		Example: `  lately init --addr n1:7400,n2:7400,n3:7400 --schema tallowmere.yaml --ca certs/ca.crt`,
 		Args:    cobra.NoArgs,
 	}

@@ -22,7 +22,7 @@ func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node --data DIR",
 		Short: "Run one node",
-		Long: `Run one node, until it is interrupted; it then hands its primaries over.
+		Long: `Runs one node, until it is interrupted; it then hands its primaries over.
 
 On an empty directory it waits for "lately init", or joins the cluster that it
 finds through --join: as a new node or, if the cluster knows its name, as that

@@ -23,7 +23,7 @@ func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Bring back shards that have lost their majority for good, accepting a loss",
-		Long: `Find the shards, and the catalog, that can't come back by themselves, and say
+		Long: `Finds the shards, and the catalog, that can't come back by themselves, and says
 what recovering them may lose. Nothing changes until you confirm it.
 If only one machine is lost, "lately give-up" loses nothing: try that first.
 

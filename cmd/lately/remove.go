@@ -12,7 +12,7 @@ func newRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove NODE...",
 		Short: "Take nodes out of the cluster for good",
-		Long: `Drain the nodes, running or dead, and then take them out of the cluster for good.
+		Long: `Drains the nodes, running or dead, and then takes them out of the cluster for good.
 A removed node that is running stops by itself. If this command is interrupted,
 run it again.`,
 		Args: cobra.MinimumNArgs(1),

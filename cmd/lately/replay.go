@@ -42,7 +42,7 @@ given it. The files need not be sorted, nor fit in memory.`,
 	flags.StringVar(&c.save, "save", "first", "the live check's `MODE`: with first or after an event counts in its own values, and with no it doesn't")
 	flags.BoolVar(&c.options.SkipBad, "skip-bad-rows", false, "leave out the rows that can't be read, instead of failing")
 	flags.StringVar(&c.options.TempDir, "temp-dir", "", "sort in this `DIR` (default: that of the output)")
-	c.options.Mapping.AddFlags(flags)
+	addSection(flags, mappingSection, c.options.Mapping.AddFlags)
 	for _, name := range []string{"schema", "check", "output"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

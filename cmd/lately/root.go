@@ -38,6 +38,7 @@ New here? Run "lately demo".`,
 
 	root.AddCommand(newVersionCommand())
 	explainArgs(root)
+	listFlagsBySection(root)
 	return root
 }
 

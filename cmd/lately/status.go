@@ -18,8 +18,8 @@ func newStatusCommand() *cobra.Command {
 	var stopping string
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Say whether every shard serves, what the others wait for, and which nodes are safe to stop",
-		Long: `Ask every node how it is, and say whether every shard serves, what the others
+		Short: "Say whether every shard serves, and which nodes are safe to stop",
+		Long: `Asks every node how it is, and says whether every shard serves, what the others
 wait for, and which nodes are safe to stop. It exits with 1 if a shard waits.`,
 		Example: `  lately status
   lately status --safe-to-stop n3 && ssh n3 systemctl restart lately`,

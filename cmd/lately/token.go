@@ -13,7 +13,13 @@ import (
 )
 
 func newTokenCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "token", Short: "Create, list and revoke access tokens"}
+	cmd := &cobra.Command{
+		Use:   "token",
+		Short: "Create, list and revoke access tokens",
+		// Without these two, a misspelt subcommand would print the help and succeed.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
 	conn := addConnectionFlags(cmd)
 	withAdmin := func(run func(context.Context, *admin.Client, []string) error) func(*cobra.Command, []string) error {
 		return func(cmd *cobra.Command, args []string) error {
@@ -35,7 +41,7 @@ func newTokenCommand() *cobra.Command {
 			return err
 		}),
 	}
-	create.Flags().StringSliceVar(&rights, "rights", nil, "any of read, write, stream and admin; admin includes the others")
+	create.Flags().StringSliceVar(&rights, "rights", nil, "the token's `RIGHTS`: any of read, write, stream and admin; admin includes the others")
 
 	list := &cobra.Command{
 		Use: "list", Short: "List the tokens' names and rights", Args: cobra.NoArgs,

@@ -10,7 +10,7 @@ func newTopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "top",
 		Short: "Watch live rates, waits and the hottest entities",
-		Long: `Show what the status page shows, in a terminal, until interrupted: rates and p99
+		Long: `Shows what the status page shows, in a terminal, until interrupted: rates and p99
 by node, the hottest entities, and why any shard waits. Into a pipe it prints once.`,
 		Args: cobra.NoArgs,
 	}

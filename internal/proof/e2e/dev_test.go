@@ -80,8 +80,12 @@ func TestDevNodesRestartFromTheirArgvAndDevResumes(t *testing.T) {
 		byHand = byHand[:len(byHand)-1]
 	}
 
-	// n1 comes back on its own directory, then on an old copy of it; n2 on an empty one.
 	pay()
+	if out, err := command(t, nil, "check", "checkout", "card_id=c1", "--json", "--addr", processes[0].HTTP).Output(); err != nil || !strings.Contains(string(out), `"attempts_1h":1,`) {
+		t.Errorf("the example's check gave %v: %s", err, out)
+	}
+
+	// n1 comes back on its own directory, then on an old copy of it; n2 on an empty one.
 	kill(processes[0])
 	old := filepath.Join(dir, "..", "old")
 	must(t, os.Rename(processes[0].Data, old))

@@ -149,10 +149,19 @@ func drawHottest(table io.Writer, hottest []admin.HotEntity) {
 		}
 		parts := make([]string, len(e.Key))
 		for i, part := range e.Key {
-			parts[i] = Printable(part)
+			parts[i] = shorten(Printable(part))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", e.Entity, rate, e.Shard, strings.Join(parts, " "))
 	}
+}
+
+// shorten keeps a key of a thousand bytes from filling the screen.
+func shorten(key string) string {
+	const maxRunes = 80
+	if runes := []rune(key); len(runes) > maxRunes {
+		return string(runes[:maxRunes]) + "…"
+	}
+	return key
 }
 
 func formatRate(perSecond float64) string { return humanize.Comma(int64(perSecond + 0.5)) }

@@ -44,3 +44,11 @@ pair     200                  3      "c 1" m1
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
 }
+
+func TestTopShortensALongKey(t *testing.T) {
+	var out strings.Builder
+	drawHottest(&out, []admin.HotEntity{{Entity: "card", Key: []string{strings.Repeat("é", 500), "m1"}}})
+	if want := "\t" + strings.Repeat("é", 80) + "… m1\n"; !strings.HasSuffix(out.String(), want) {
+		t.Errorf("got %q, want it to end in %q", &out, want)
+	}
+}

@@ -1,7 +1,7 @@
 // The box that asks one question. Its choices come from the schema.
 
 import {showChecks} from './check.js';
-import {byId, call, el, offer, pasteExactly, spell, tableOf, unspell, update} from './common.js';
+import {byId, call, el, setChoices, pasteExactly, quoteIfNeeded, tableOf, unquote, update} from './common.js';
 
 let schema;
 let schemaOf; // the cluster and version that it came from
@@ -18,9 +18,9 @@ export async function followSchema(cluster, version) {
   if (schemaOf?.cluster !== cluster) forgetAnswer();
   schemaOf = {cluster, version: schema.version};
   showChecks(schema);
-  if (offer('entity', schema.entities.map(e => new Option(e.name, e.name)))) {
+  if (setChoices('entity', schema.entities.map(e => new Option(e.name, e.name)))) {
     showKeys();
-    if (offerObjects()) offerMember();
+    if (showObjectChoices()) showOptionalFields();
     else showObject();
   } else {
     showEntity();
@@ -34,7 +34,7 @@ export function askAbout(name, key) {
     byId('entity').value = name;
     showEntity();
   }
-  keyInputs().forEach((input, i) => input.value = spell(key[i]));
+  keyInputs().forEach((input, i) => input.value = quoteIfNeeded(key[i]));
   byId('ask').requestSubmit();
 }
 
@@ -42,7 +42,7 @@ function showEntity() {
   byId('keys').replaceChildren();
   byId('object').replaceChildren();
   showKeys();
-  offerObjects();
+  showObjectChoices();
   showObject();
 }
 
@@ -51,9 +51,9 @@ function showKeys() {
   update(byId('keys'), ...entity().key.map(id => el('label', {}, fieldName(id), el('input', {required: true, size: 16}))));
 }
 
-function offerObjects() {
+function showObjectChoices() {
   const {objects, seen_keep_ms: seen} = entity();
-  return offer('object', [
+  return setChoices('object', [
     ...(objects ?? []).map(o => new Option(o.name, o.name)),
     ...(seen ? ['first', 'last'].map(moment => new Option(`(${moment} seen)`, `seen ${moment}`)) : []),
   ]);
@@ -64,11 +64,11 @@ function showObject() {
   const [unit, size] = Object.entries({d: 864e5, h: 36e5, m: 6e4, s: 1e3, ms: 1}).find(([, size]) => keep % size === 0);
   byId('window').value = keep / size + unit;
   byId('member').value = byId('ago').value = '';
-  offerMember();
+  showOptionalFields();
   forgetAnswer();
 }
 
-function offerMember() {
+function showOptionalFields() {
   byId('member-label').hidden = object()?.kind !== 'distinct';
   if (byId('member-label').hidden) byId('member').value = '';
   byId('ago-label').hidden = !object() || object().kind === 'distinct';
@@ -100,10 +100,10 @@ async function ask(event) {
 function typedQuestion() {
   return {
     entity: entity().name,
-    key: keyInputs().map(input => unspell(input.value)),
+    key: keyInputs().map(input => unquote(input.value)),
     window: byId('window').value.trim() || undefined,
     ago: byId('ago').value.trim() || undefined,
-    member: unspell(byId('member').value) || undefined,
+    member: unquote(byId('member').value) || undefined,
     ...(object() ? {object: object().name} : {seen: byId('object').value.split(' ')[1]}),
   };
 }

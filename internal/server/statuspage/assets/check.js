@@ -1,6 +1,6 @@
 // The box that runs a named check. It never saves the event.
 
-import {byId, call, el, identified, offer, pasteExactly, tableOf, unspell, update} from './common.js';
+import {byId, call, el, withId, setChoices, pasteExactly, tableOf, unquote, update} from './common.js';
 
 let schema;
 let asked = 0;
@@ -11,7 +11,7 @@ const check = () => schema.checks?.find(c => c.name === byId('check-name').value
 export function showChecks(next) {
   schema = next;
   byId('check-section').hidden = !schema.checks;
-  offer('check-name', (schema.checks ?? []).map(c => new Option(c.name, c.name)));
+  setChoices('check-name', (schema.checks ?? []).map(c => new Option(c.name, c.name)));
   showFields();
 }
 
@@ -20,7 +20,7 @@ function showFields() {
   const ownKey = name => schema.entities.find(e => e.name === name).key.map(id => schema.fields.find(f => f.id === id).name);
   const fields = new Set((check()?.values ?? []).flatMap(value => [...value.key ?? ownKey(value.entity), value.member]));
   fields.delete(undefined);
-  const field = name => identified(name, el('label', {}, name, el('input', {size: 16})));
+  const field = name => withId(name, el('label', {}, name, el('input', {size: 16})));
   update(byId('check-fields'), ...[...fields].map(field));
   forgetValues();
 }
@@ -37,7 +37,7 @@ async function run(event) {
   let shown;
   try {
     const labels = [...byId('check-fields').children];
-    const fields = Object.fromEntries(labels.map(label => [label.firstChild.data, unspell(label.control.value)]));
+    const fields = Object.fromEntries(labels.map(label => [label.firstChild.data, unquote(label.control.value)]));
     shown = describe(await call(`v1/checks/${encodeURIComponent(check().name)}`, {event: fields, save: 'no', partial: true}));
   } catch (error) {
     shown = [el('p', {className: 'bad'}, `${error.message}.`)];

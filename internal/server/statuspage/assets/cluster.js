@@ -1,7 +1,7 @@
 // Draws a cluster's status.
 
 import {askAbout} from './ask.js';
-import {byId, el, identified, spell, update} from './common.js';
+import {byId, el, withId, quoteIfNeeded, update} from './common.js';
 
 const tones = {healthy: 'good', moving: 'accent', degraded: 'warn', waiting: 'bad'};
 const catalogName = 'catalog';
@@ -80,7 +80,7 @@ function showShards() {
   const grid = byId('shards');
   if (grid.children.length !== groups.length) grid.replaceChildren(...groups.map(() => el('span', {})));
   groups.forEach((group, i) => grid.children[i].className = `shard ${tones[group.condition]}`);
-  // Among healthy shards the busier are darker, so that a hot one stands out.
+  // Among healthy shards the busier have a stronger colour, so that a hot one stands out.
   const load = g => g.reads_per_s + g.updates_per_s, most = worst(groups, load);
   groups.forEach((g, i) => grid.children[i].style.opacity = g.condition === 'healthy' && most ? 0.4 + 0.6 * Math.sqrt(load(g) / most) : 1);
   update(byId('legend'), ...Object.entries(tones).map(([condition, tone]) => el('span', {},
@@ -88,20 +88,20 @@ function showShards() {
 }
 
 function showShardDetail() {
-  const hint = 'Point at a shard for its copies. Busier ones are darker, and the last cell is the catalog.';
+  const hint = 'Point at a shard for its copies. Busier ones have a stronger colour, and the last cell is the catalog.';
   update(byId('shard-detail'), groups[pointedAt] ? describeShard(groups[pointedAt]) : hint);
 }
 
 function describeShard(s) {
   return `${s.id === catalogName ? 'The catalog' : `Shard ${s.id}`} is ${s.condition}, on ${s.nodes.join(', ')}; ` +
-    `primary ${s.primary ?? 'none'}, epoch ${s.epoch}, ${bytes(s.bytes)}, ${whole(s.reads_per_s)} reads/s, ${whole(s.updates_per_s)} updates/s.` +
+    `${s.primary ? `primary ${s.primary}, epoch ${s.epoch}` : 'no primary'}, ${bytes(s.bytes)}, ${whole(s.reads_per_s)} reads/s, ${whole(s.updates_per_s)} updates/s.` +
     (s.why ? ` Why: ${s.why}.` : '');
 }
 
 function showNodes(nodes) {
   const urgency = n => ['bad', 'warn', 'good'].indexOf(stateOf(n).tone);
   const sorted = nodes.toSorted((a, b) => urgency(a) - urgency(b) || byName(a.zone ?? '', b.zone ?? '') || byName(a.name, b.name));
-  update(byId('nodes'), ...sorted.map(n => identified(n.name, el('tr', {},
+  update(byId('nodes'), ...sorted.map(n => withId(n.name, el('tr', {},
     el('td', {className: 'quiet'}, n.zone ?? '–'),
     el('td', {}, n.name),
     el('td', {className: 'quiet'}, n.addr),
@@ -137,17 +137,17 @@ function showHottest(nodes) {
   let rows = hottest.map(hotRow);
   const aiming = list.matches(':active') || Date.now() - aimedAt < aimingMs;
   if (aiming && list.querySelector('button')) {
-    rows = [...list.rows].map(old => rows.find(row => row.dataset.id === old.dataset.id) ?? cooled(old));
+    rows = [...list.rows].map(old => rows.find(row => row.dataset.id === old.dataset.id) ?? withoutRate(old));
   }
   update(list, ...rows.length ? rows : [el('tr', {}, el('td', {className: 'quiet', colSpan: 4}, 'None stands out.'))]);
 }
 
 function hotRow(e) {
-  const key = e.key.map(spell).join(' · ');
+  const key = e.key.map(quoteIfNeeded).join(' · ');
   // The Go client can send bytes that JSON can't carry. Asking about what is left of them would give 0.
   const disabled = key.includes('\ufffd');
   const title = disabled ? 'This key is not valid UTF-8. Ask about it through the Go client.' : `Ask about ${key}`;
-  return identified([e.entity, e.key], el('tr', {},
+  return withId([e.entity, e.key], el('tr', {},
     el('td', {}, e.entity),
     el('td', {}, el('button', {className: 'key', title, disabled, onclick: () => askAbout(e.entity, e.key)}, key),
       el('span', {className: 'warn'}, e.pushed_back ? ' pushed back' : '')),
@@ -156,7 +156,8 @@ function hotRow(e) {
   ));
 }
 
-function cooled(row) {
+// withoutRate keeps the row of an entity that has left the list.
+function withoutRate(row) {
   const copy = row.cloneNode(true);
   copy.lastChild.textContent = '–';
   return copy;

@@ -17,7 +17,7 @@ export function update(parent, ...wanted) {
   const children = wanted.map(node => node instanceof Node ? node : new Text(node)).map((node, i) => {
     const old = present.get(identity(node, i));
     present.delete(identity(node, i));
-    return old ? makeLike(old, node) : node;
+    return old ? patch(old, node) : node;
   });
   const kept = new Set(children);
   [...parent.childNodes].filter(node => !kept.has(node)).forEach(node => node.remove());
@@ -33,7 +33,7 @@ export function update(parent, ...wanted) {
   });
 }
 
-function makeLike(old, model) {
+function patch(old, model) {
   if (old instanceof Text) {
     if (old.data !== model.data) old.data = model.data;
     return old;
@@ -48,20 +48,20 @@ function makeLike(old, model) {
   return old;
 }
 
-// identified gives an element the identity by which update follows it.
-export function identified(id, element) {
+// withId gives an element the identity by which update follows it.
+export function withId(id, element) {
   element.dataset.id = JSON.stringify(id);
   return element;
 }
 
 // Text that would be invisible, or that an input field would drop, is written as a JSON string, here and when typed.
-export function spell(text) {
+export function quoteIfNeeded(text) {
   if (!/[\p{C}\p{Zl}\p{Zp}]|^["\s]|\s$/u.test(text)) return text;
   const escape = character => character.split('').map(unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`).join('');
   return JSON.stringify(text).replace(/[\p{C}\p{Zl}\p{Zp}]/gu, escape);
 }
 
-export function unspell(typed) {
+export function unquote(typed) {
   if (!typed.startsWith('"')) return typed;
   try {
     return JSON.parse(typed);
@@ -75,20 +75,20 @@ export function pasteExactly(event) {
   const pasted = event.clipboardData.getData('text');
   if (!/[\r\n]/.test(pasted) || !event.target.matches('input')) return;
   event.preventDefault();
-  event.target.value = spell(pasted);
+  event.target.value = quoteIfNeeded(pasted);
   event.target.dispatchEvent(new Event('input', {bubbles: true}));
 }
 
 export function tableOf(items) {
   const columns = [...new Set(items.flatMap(Object.keys))];
-  const cell = (item, name) => el('td', {className: 'key'}, Object.hasOwn(item, name) ? spell(String(item[name])) : '');
+  const cell = (item, name) => el('td', {className: 'key'}, Object.hasOwn(item, name) ? quoteIfNeeded(String(item[name])) : '');
   return el('table', {},
     el('tr', {}, ...columns.map(name => el('th', {}, name))),
     ...items.map(item => el('tr', {}, ...columns.map(name => cell(item, name)))));
 }
 
-// offer sets a list's choices, and reports whether the chosen one is still among them.
-export function offer(id, options) {
+// setChoices sets a list's choices, and reports whether the chosen one is still among them.
+export function setChoices(id, options) {
   const list = byId(id), chosen = list.value, kept = options.some(option => option.value === chosen);
   list.replaceChildren(...options);
   if (kept) list.value = chosen;
@@ -103,12 +103,12 @@ export const token = {
 };
 
 // A 64-bit or decimal sum may not fit a JavaScript number, so an answer's numbers keep their digits as text.
-function exactly(_, value, context) {
+function keepDigits(_, value, context) {
   if (typeof value !== 'number') return value;
   return context?.source ?? (Number.isSafeInteger(value) ? value : `about ${value}`);
 }
 
-const patienceMs = 10_000;
+const timeoutMs = 10_000;
 
 // call returns the reply. Its errors are fit to show, and have a code if the node refused.
 export async function call(path, body) {
@@ -118,7 +118,7 @@ export async function call(path, body) {
       method: body ? 'POST' : 'GET',
       body: body && JSON.stringify(body),
       headers: token.get() ? {Authorization: `Bearer ${token.get()}`} : {},
-      signal: AbortSignal.timeout(patienceMs),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     text = await response.text();
   } catch {
@@ -126,7 +126,7 @@ export async function call(path, body) {
   }
   let reply;
   try {
-    reply = JSON.parse(text, body ? exactly : undefined);
+    reply = JSON.parse(text, body ? keepDigits : undefined);
   } catch {
     reply = {};
   }

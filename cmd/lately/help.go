@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// Flags that several commands share are listed under headings of their own, so that they don't bury a command's own.
+const (
+	sectionAnnotation = "section"
+
+	kafkaSection      = "Flags for reaching Kafka"
+	mappingSection    = "Flags for reading events"
+	connectionSection = "Flags for reaching the cluster"
+)
+
+// addSection adds to flags whatever define adds, under a heading in the help text.
+func addSection(flags *pflag.FlagSet, heading string, define func(*pflag.FlagSet)) {
+	section := pflag.NewFlagSet(heading, pflag.ContinueOnError)
+	define(section)
+	section.VisitAll(func(flag *pflag.Flag) { flag.Annotations = map[string][]string{sectionAnnotation: {heading}} })
+	flags.AddFlagSet(section)
+}
+
+func sectionOf(flag *pflag.Flag) string { return strings.Join(flag.Annotations[sectionAnnotation], "") }
+
+// listFlagsBySection makes the help of root and of all its commands show the sections.
+func listFlagsBySection(root *cobra.Command) {
+	cobra.AddTemplateFunc("flagsBySection", flagsBySection)
+	root.SetUsageTemplate(strings.Replace(root.UsageTemplate(), ".LocalFlags.FlagUsages", "flagsBySection .LocalFlags", 1))
+}
+
+func flagsBySection(flags *pflag.FlagSet) string {
+	var text strings.Builder
+	for _, heading := range []string{"", kafkaSection, mappingSection, connectionSection} {
+		section := pflag.NewFlagSet(heading, pflag.ContinueOnError)
+		section.SortFlags = flags.SortFlags
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if sectionOf(flag) == heading {
+				section.AddFlag(flag)
+			}
+		})
+		if heading != "" && section.HasAvailableFlags() {
+			fmt.Fprintf(&text, "\n%s:\n", heading)
+		}
+		text.WriteString(strings.ReplaceAll(section.FlagUsages(), " (default [])", ""))
+	}
+	return text.String()
+}
