@@ -1,5 +1,11 @@
 # A backup is the shards' own checkpoints
 
+**Decision.** A backup is a fresh checkpoint of each shard, streamed from its primary, and a manifest that is written last. A
+restore sends those pages through the logs of a new cluster, which has the same number of shards and the same hash key but
+any number of nodes. Windows that reach past the backup are incomplete until [a repair](repair.md) fills the gap.
+
+## The problem
+
 A backup must come from a running cluster, and go into a new one of another size, which must never claim to be
 complete for the time that it missed. These options were reasoned about; only the chosen one was built.
 

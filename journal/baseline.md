@@ -1,7 +1,9 @@
 # The baseline
 
-The first version that ran the whole workload is commit `867b6a86dafcafb18628a7b81e7d5a42482bc9f5`, tagged `baseline`.
-Later versions are measured against it.
+**Decision.** The first version that ran the whole workload is kept as a fixed point to compare later ones with. The figures
+here are its own, from one run with a few busy clients. Today's are in [performance](../docs/performance.md).
+
+That version is commit `867b6a86dafcafb18628a7b81e7d5a42482bc9f5`.
 
     lately bench --nodes 3 --size small --server-cpus 22-27 --client-cpus 28-31 --checks-per-s 10000 --duration 60s
 

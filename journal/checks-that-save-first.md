@@ -1,5 +1,10 @@
 # A check that saves its event first
 
+**Decision.** A check that saves first sends its questions with its write, and gets the answers in the write's reply. Such
+writes are urgent: each starts a round at once, unless an earlier one is still unanswered. The waits that this page tuned
+have since been replaced by one set of rules in [the flow package](../internal/flow/flow.go), and a check that can't wait for
+the disk uses `save: after`.
+
 ## The problem
 
 At 24,000 checks a second, plain checks had a p99 of 2.6 ms, and those that save their event first 33 ms, against a target of

@@ -1,8 +1,8 @@
 # Indexes are placed by secrets that clients never learn
 
-**Decision.** The key index and every ID index hash with numbers drawn in the process. If one gets crowded all the same,
-it is rebuilt under new numbers. What decides outcomes, the hash that binds an ID to its key, stays as the first release
-has it, and places nothing. Sizes that no honest client reaches are refused before they are logged.
+**Decision.** The key index and every ID index hash with numbers drawn in the process, and are rebuilt under new ones if they
+get crowded all the same. The hash that binds an ID to its key decides outcomes, so it stays as the first release has it, and
+places nothing. Sizes that no honest client reaches are refused before they are logged.
 
 ## The problem
 

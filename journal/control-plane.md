@@ -1,5 +1,11 @@
 # A control plane whose cost doesn't grow with the fleet, and that can't lose data
 
+**Decision.** The catalog is one more replicated group, and no read, write or failover needs it. Its map spreads from peer to
+peer by the version in heartbeats, and nodes report to it only when something has changed. Only a process that `lately init`
+reserved may trust an empty disk.
+
+## The problem
+
 The catalog must not be in the data path, a node's connections must not grow with the fleet, and no step of starting or
 joining may let an empty disk pass for a full one. The alternatives below were reasoned about and not built, unless a figure is given.
 

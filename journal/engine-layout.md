@@ -1,5 +1,12 @@
 # One packed record, until an object becomes a tree
 
+**Decision.** An entity is one packed record, in which each object is a sorted run of rows. A run that outgrows the record
+becomes the leaves of a B+tree, so counters, sets and sequences share the code for growth, expiry and snapshots. What this
+page says of import notes and of filling an object came before [the ledger](history-ledger.md), which now decides what an
+import may count.
+
+## The problem
+
 Most entities hold a few dozen bytes, and a few hold millions of members. The aims were 900 bytes an account after 100
 events, and no step that takes time in proportion to a size.
 

@@ -1,8 +1,8 @@
 # Guarding the port
 
-**Decision.** Without TLS, the `Host` must be one that a stranger can't own. At the connection limit an old connection makes
-room for the new one. Whatever needs the admin right is logged in one of two places, with repeats counted. A gateway has a
-node judge every token, and follows a cluster that replaces its own.
+**Decision.** Without TLS, the `Host` must be one that a stranger can't own, and at the connection limit an old connection
+makes room for the new one. Whatever needs the admin right is logged in one of two places, with repeats counted. A gateway
+has a node judge every token, and follows a cluster that replaces its own.
 
 ## Web pages
 

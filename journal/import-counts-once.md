@@ -1,6 +1,10 @@
 # Importing a file twice, after it has changed
 
-**Replaced** by [the ledger](history-ledger.md). The section on CSV still holds.
+**Decision.** This design has been replaced by [the ledger](history-ledger.md), in which each shard records what it has
+taken. Notes in the catalog knew only of files, so an event that had come live could count twice. The section on CSV still
+holds.
+
+## The problem
 
 A shard remembers an event's ID for 10 minutes, and an import's chunk (job and number) for good. That is enough for
 "killed and run again" if the job's name and the chunks follow from the file. But the importer itself asks for

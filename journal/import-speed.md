@@ -1,5 +1,12 @@
 # A million events a second, beside live traffic
 
+**Decision.** A node queues imports behind live writes, and admits fewer as its appliers fall behind. The aim of a million
+events a second beside live checks was missed, since three copies must apply every update. The importer that was timed here
+has since been rewritten around [the ledger](history-ledger.md), and the limits on admission have moved to
+[the flow package](../internal/flow/flow.go).
+
+## The problem
+
 The aim was 1 million events a second from `lately import` into 3 nodes on 6 cores, with live checks within 8 ms. It
 reached 0.3 to 0.4 million, and acknowledgements of live events waited up to 168 ms.
 

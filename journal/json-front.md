@@ -3,6 +3,8 @@
 **Decision.** JSON is read and written by hand over `go-faster/jx`, and served by plain `net/http`. A loop of our own that
 took connections over from it [was deleted](#deleting-the-loop).
 
+## The problem
+
 The aim was 3,000 checks a second for each core through `lately gateway`, its own cores counted. That is 333 µs for a
 check and its 6.7 events, nodes included. A check is about 1 KB of request and 5.5 KB of reply.
 

@@ -83,8 +83,8 @@ when it was due the seconds of a timeout would be credited to the flood.
 
 ## What the scenarios found
 
-They first ran at `bb4e8e8`, just after the `baseline` tag, with 20 events of history an account.
-Every answer was right, and nearly every target was missed. The tag itself was measured only for capacity.
+They first ran at `bb4e8e8`, just after [the baseline](baseline.md), with 20 events of history an account.
+Every answer was right, and nearly every target was missed. The baseline itself was measured only for capacity.
 
 | scenario | then |
 | --- | --- |

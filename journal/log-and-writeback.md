@@ -1,5 +1,11 @@
 # The log's fsync, and keeping checkpoints out of its way
 
+**Decision.** A node has one buffered log, whose segments are written in advance and reused. Checkpoints are written in paced
+windows over the files of earlier ones, so they don't delay the log's fsync. A salted barrier at the start of each batch
+tells a torn tail from damage.
+
+## The problem
+
 Every acknowledgement waits for an fdatasync of the log, on a device that also takes hundreds of MB/s of checkpoints.
 
 Measured with `go run ./experiments/writeback DIR`: a 16 KiB write and fdatasync about once a millisecond for 3 s,

@@ -1,5 +1,9 @@
 # Modelling the protocol
 
+**Decision.** The protocol's rules are restated as a small model in Go, which `go test` searches exhaustively within bounds
+on faults and delayed messages. Each rule has a stored counterexample, which shows what breaks without it. The real code is
+left to [the simulator](simulation.md).
+
 ## The problem
 
 The rules for suspect disks had been checked for three fixed copies. Membership changes, deleted copies and quorum reads each

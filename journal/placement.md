@@ -1,5 +1,11 @@
 # Placing copies: few peers, even load and little copying, together
 
+**Decision.** A new cluster starts from copysets, and each later change is a simulated annealing of one cost: shared zones
+and machines, uneven load, too many peers, and copies moved. The search runs beside the catalog's primary, which records only
+its next few steps. Primaries are balanced by a weight that changes only when two surveys agree.
+
+## The problem
+
 A placement has to keep a shard's copies in different zones, load nodes evenly, give each node about 8 peers, and change
 little when a node comes or goes. The last three conflict. A new node evens the load best by taking a little from every
 node in its zone, but that makes all their peers its own.

@@ -1,5 +1,11 @@
 # Prior art: what Lately takes from where
 
+**Decision.** The core of the protocol is Raft's, with leases that rest on support between pairs of nodes. A node that can't
+prove that its disk is current recovers from its peers before it counts, as in Viewstamped Replication. The proof is the disk
+mark, which is Lately's own.
+
+## The sources
+
 Lately is a log, checkpoints of its effect, and epochs that fence old primaries. None of that is new, and most ways
 to get it wrong have been published. This entry was written before the replication code ran. The last column says how
 much of each source was read; no code was copied or run.

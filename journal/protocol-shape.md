@@ -1,5 +1,9 @@
 # The shape of the replication code
 
+**Decision.** Replication is a pure state machine of our own, in the shape of etcd's raft, so the simulator runs the code
+that nodes do. All of a node's copies share one lock, one log and one heartbeat to each peer. Reads take no part in that
+lock, and check a published view of the copy before and after.
+
 ## The problem
 
 A three-node cluster holds 384 copies on each node, and each gets a handful of updates every few milliseconds. Anything

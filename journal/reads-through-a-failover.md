@@ -1,5 +1,12 @@
 # Reads through a failover
 
+**Decision.** While a primary is silent, a client asks the shard's two secondaries, which answer together with the primary's
+guarantee. A returning node catches up one group at a time, and is handed no shard until it has been current for a while.
+This page rejects hedging every slow read, which the client now does, within a budget
+([hedged reads](../internal/flow/hedge.go)).
+
+## The problem
+
 An election takes about 600 ms, because the old lease must run out first. Checks can't wait that long, and on three
 nodes four checks in five touch the node that failed. The two secondaries can answer together, with the primary's
 guarantee. This is how the client decides to ask them, and what went wrong on the way.

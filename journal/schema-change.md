@@ -1,5 +1,11 @@
 # What a schema may change, and when a change has happened
 
+**Decision.** An object's meaning never changes in place, so a changed rule is a new object under a new name. A change has
+happened once every shard has logged it, and `lately schema apply` waits for that. A window that may lack events from before
+the change is flagged incomplete.
+
+## The problem
+
 A fraud team changes its rules weekly, on a cluster that can't stop. The danger is a number that mixes two meanings:
 edit a `where`, and for the next `keep` a counter holds some of each, and says `"complete": true`.
 

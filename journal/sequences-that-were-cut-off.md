@@ -1,7 +1,7 @@
 # A sequence keeps one item more than it shows
 
-**Decision.** The item past the limit is kept for its time. A question for all of a window is incomplete if that item
-is inside the window. A question with `last` is whole once it has that many. Large sequences are read in parts with
+**Decision.** The item past a sequence's limit is kept for its time, and a question for all of a window is incomplete if that
+item is inside the window. A question with `last` is whole once it has that many. Large sequences are read in parts with
 `skip`, and a set's list is a sequence with one item for each member.
 
 ## The problem

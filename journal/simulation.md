@@ -1,5 +1,11 @@
 # What the simulator found
 
+**Decision.** One goroutine drives the real `host` package through simulated networks, disks and clocks, so any failure
+replays from its seed. Each bug that it finds gets a scripted test, and a guard removal that shows the test failing without
+the cure. Whatever decides when to send or fsync must live in code that the simulator runs.
+
+## The question
+
 The protocol had been reviewed line by line and checked by a model before the first seed ran. The question was whether
 a simulator would still find anything. It found ten bugs, and one of them lost acknowledged writes.
 

@@ -1,5 +1,11 @@
 # A snapshot writes every record, once, as it was at the cut
 
+**Decision.** A checkpoint writes every record once, as it was at the cut, while writes go on. There are no deltas, since
+nearly every record changes between two checkpoints. Event IDs, which never change, are written once, to files of their own
+that later checkpoints name.
+
+## The problem
+
 A checkpoint must be an exact cut, made without fork or pause, of a shard that may hold a set of 16 million members
 under 20,000 writes a second. The open question was whether to write only what changed.
 

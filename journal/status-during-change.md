@@ -1,8 +1,8 @@
 # Status and readiness while things move
 
-**Decision.** A node remembers, for each copy, when it last did its part and when its epoch or voters last changed. A wait of
-under five seconds doesn't make the node unready, nor does a longer one in which the copy keeps applying. If it follows such a change, the shard is `moving`. "Safe to stop" ignores all
-this, and goes by the present moment.
+**Decision.** A copy's wait of under five seconds doesn't make its node unready, nor does a longer one in which the copy
+keeps applying. If the wait follows a change of epoch or voters, the shard is `moving`. "Safe to stop" ignores all this, and
+goes by the present moment.
 
 ## The problem
 

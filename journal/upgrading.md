@@ -1,7 +1,7 @@
 # Upgrading a running cluster
 
-A shard changes its rules only at an entry of its own log. The catalog's primary asks every node whether it knows the new rules,
-and then raises them in the map. Before a node can get such an entry it closes its directory and its connections to older
+**Decision.** A shard changes its rules only at an entry of its own log, once the catalog's primary has heard from every node
+that it knows the new ones. Before a node can get such an entry it closes its directory and its connections to older
 releases, and that spreads through the handshake. So no old release ever sees an entry that it would apply differently.
 
 ## The problem

@@ -1,5 +1,8 @@
 # Valkey as a peer
 
+**Decision.** Lately is compared with Valkey on sorted sets, with three copies and an fsync before each acknowledgement. Both
+get the same generator and the same judge of answers. Valkey was tuned first, and every open choice went its way.
+
 ## The problem
 
 A speed claim needs something to stand beside, and the usual way to count velocity features is sorted sets in Valkey or

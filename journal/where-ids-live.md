@@ -1,5 +1,10 @@
 # Event IDs live in a log, with an index that is never saved
 
+**Decision.** A shard appends each event's ID to a log in memory, with a hash index that points into it and is never saved.
+Expiry only moves the head of that log. For events whose IDs have expired, [the ledger](history-ledger.md) takes over.
+
+## The problem
+
 Every update remembers its event's ID for ten minutes. At 66,667 events a second that is 93 million IDs on a node,
 ten times the size of 200,000 accounts. So IDs decide the memory, the size of a checkpoint and much of the time of an
 update. The budget was 45 bytes an event, which is 19.4 for each of its 2.32 updates, at any rate and so with a table's

@@ -1,5 +1,9 @@
 # Whose duplicate is it?
 
+**Decision.** A batch carries a small salt, and every copy keeps the hashes of recent batches in memory. So a shard can tell
+a client's own resend, which gets `saved`, from another caller's retry, which gets `duplicate`. The count is always right,
+but `saved` is not exact enough to guard an action that must happen once.
+
 ## The problem
 
 Two rules meet after a lost reply. A retry of a saved event gets `duplicate`; and of an event's copies, one says `saved`.

@@ -1,5 +1,9 @@
 # The window edge
 
+**Decision.** Nothing happens at the moment when data expires. A question ignores what lies before its window, and a sweep
+frees it later at a steady pace. The sweep hurries only when memory is short, or on a quiet node
+([engine layout](engine-layout.md#the-last-bytes-at-node-share)).
+
 ## The problem
 
 Millions of buckets, set members and event IDs can expire in the same second, after a burst or after a long stop. Anything

@@ -1,0 +1,97 @@
+# The journal
+
+Each page records one design decision. It begins with the decision as it stands today, and then gives the problem, the options
+that were tried with their numbers, and the wrong guesses. Read the page for a part before you redesign that part.
+
+Below its first paragraph a page is history: its figures, file names and constants are those of its time. The
+[manual](../README.md) describes the product as it is, and has the current figures. To begin, read
+[prior art](prior-art.md), [the shape of the replication code](protocol-shape.md) and [the engine's layout](engine-layout.md).
+
+## Replication and failures
+
+| page | the question that it settles |
+| --- | --- |
+| [Prior art](prior-art.md) | What does Lately take from Raft, Viewstamped Replication, Kafka and others? |
+| [The shape of the replication code](protocol-shape.md) | Why a state machine of our own, with one lock and one log for a node? |
+| [Reads through a failover](reads-through-a-failover.md) | How are checks answered while a primary is silent, and when it returns? |
+| [Reads through a handover](reads-through-a-handover.md) | How does a primary move without a gap in reads? |
+| [A clean stop without a mark](a-clean-stop-without-a-mark.md) | How can a node reboot while one of its peers is down? |
+| [A machine that never returns](a-machine-that-never-returns.md) | How do shards go on after a power cut that destroyed one machine? |
+| [The long tail](long-tail.md) | What happens when a node dies with gigabytes of log to replay? |
+
+## Running a cluster
+
+| page | the question that it settles |
+| --- | --- |
+| [The control plane](control-plane.md) | How does a cluster start, spread its map and decide that a node is dead? |
+| [Placement](placement.md) | Where do copies and primaries go? |
+| [Status during change](status-during-change.md) | When is a node ready, and a shard healthy, while things move? |
+| [Upgrading](upgrading.md) | How do two releases share a cluster without ever applying an entry differently? |
+| [Schema changes](schema-change.md) | What may a schema change, and when has a change happened? |
+| [Backup and restore](backup-and-restore.md) | What is in a backup, and how does it get into a new cluster? |
+
+## The engine and its files
+
+| page | the question that it settles |
+| --- | --- |
+| [The engine's layout](engine-layout.md) | How is an entity stored, from a few bytes to millions of members? |
+| [The engine's speed](engine-speed.md) | Where does the time of an update go? |
+| [Where IDs live](where-ids-live.md) | How are event IDs remembered in little memory? |
+| [The window edge](window-edge.md) | What happens when millions of items expire together? |
+| [Exact numbers](exact-numbers.md) | How do decimals, float sums and statistics come out the same on every copy? |
+| [Sequences that were cut off](sequences-that-were-cut-off.md) | How does a sequence know that its limit has dropped something? |
+| [Snapshots](snapshots.md) | How is a shard written out while it keeps changing? |
+| [The log and writeback](log-and-writeback.md) | How is the log's fsync kept fast beside checkpoints? |
+
+## Writes, reads and load
+
+| page | the question that it settles |
+| --- | --- |
+| [Gathering in the client](client-gathering.md) | How long does a client hold a write back? |
+| [Threads and gathering](threads-and-gathering.md) | Which goroutine runs a read, and how long does a node gather writes? |
+| [Checks that save first](checks-that-save-first.md) | What does it cost to make an event durable before its check is answered? |
+| [Whose duplicate is it?](whose-duplicate.md) | After a lost reply, does a retry get `saved` or `duplicate`? |
+| [The fleet](fleet.md) | What did separate machines show that one machine didn't? |
+| [The hot card](hot-card.md) | How is one flooded entity kept from hurting its neighbours? |
+| [The list of hot entities](hot-list.md) | How does a node find its busiest entities, and their true rates? |
+
+## Limits and attacks
+
+| page | the question that it settles |
+| --- | --- |
+| [Memory under attack](memory-under-attack.md) | What does a node refuse first as its memory runs out? |
+| [Running out of room](running-out-of-room.md) | How does a node keep working, and recover, on a full disk? |
+| [Chosen hashes](chosen-hashes.md) | What stops a client from choosing keys or IDs that collide? |
+| [Guarding the port](guarding-the-port.md) | How are web pages and idle connections kept out, and administrative acts logged? |
+
+## History, files and streams
+
+| page | the question that it settles |
+| --- | --- |
+| [The ledger](history-ledger.md) | How does an old event count once, after its ID is forgotten? |
+| [Importing a file twice](import-counts-once.md) | How did the first release answer that, before the ledger? |
+| [The speed of an import](import-speed.md) | What limits an import beside live traffic? |
+| [Reading files](reading-files.md) | How are real exports read without guessing? |
+| [Repair](repair.md) | How are wrong events taken out of a running cluster? |
+| [Erasing mentions](erasing-mentions.md) | How is a key erased where other entities hold it? |
+| [Replay](replay.md) | How does training data get the values that live checks gave? |
+
+## Clients and interfaces
+
+| page | the question that it settles |
+| --- | --- |
+| [Named checks](named-checks.md) | Who plans a named check, and when does a change to one take effect? |
+| [JSON in front of the client](json-front.md) | How is HTTP served, and what does it cost? |
+| [The public types](public-types.md) | Why does the Go client declare twins of internal types? |
+| [The Python and Java clients](thin-clients.md) | Why do they speak HTTP, and what logic do they keep? |
+
+## Proof and measurement
+
+| page | the question that it settles |
+| --- | --- |
+| [Modelling the protocol](modelling-the-protocol.md) | How are the rules checked exhaustively, and what did that find? |
+| [The simulator](simulation.md) | How is the real code run under seeded faults, and what did that find? |
+| [Judging the promises](judging-the-promises.md) | How does `lately verify` find one short answer among millions? |
+| [Judging a benchmark](judging-a-benchmark.md) | How are answers checked at full load, from many machines? |
+| [Valkey as a peer](valkey-as-a-peer.md) | How is the comparison with Valkey kept fair? |
+| [The baseline](baseline.md) | Which version are later ones measured against? |
