@@ -57,6 +57,18 @@ span is prefetched with the update. What is left is 5% of applying a live update
 entity's own buckets can't tell either, since a bucket may be an hour long. A table of 256 slots now remembers who has events
 ahead of the present.
 
+**Trusting each command alone.** A review by hand found six sequences that the property test had not drawn, because its
+files were always true, only short:
+
+| sequence | result | now |
+| --- | --- | --- |
+| a repair removes an event, and an import brings it back within ten minutes | "already saved", since the ID outlived the event | IDs from before a repair prove nothing in its period |
+| a fill from a wrong file fails, and one from the right file follows | complete, with the wrong values: the first had sent its rows | a fill is proven before it sends, and sends only what is proven or vouched for |
+| a fill brings rows that the cluster never had, and an import brings them again | twice in the filled object | a fill leaves a note, as an import does |
+| an export rounds the times of sparse live events | twice, since the rows lay just beside their spans | a span claims the times to which its events round |
+| a repair from files that lack a column | the sums were 0, and complete | refused if the period holds anything that needs the column |
+| a fill of a new entity type, from an export that lacks events of a later or a dropped type | short, and complete | every type is a witness, and a dropped one takes `--since` |
+
 ## First sightings
 
 A first sighting outlives `keep`, but an expired event can't be stored: copies sweep at different moments, and must agree. It can

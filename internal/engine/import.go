@@ -163,9 +163,11 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) co
 }
 
 // recogniseImported is for a remembered ID. If the shard has taken nothing at the update's time, the ID came with another.
+// Nor is the update a duplicate if a repair may have removed it.
 func (st *store) recogniseImported(u *update) codec.Outcome {
 	l := &st.ledgers[u.entity]
-	if at, _ := st.ids.find(u.id); at >= l.startID && l.find(u.time) == nil {
+	at, _ := st.ids.find(u.id)
+	if at >= l.startID && (l.find(u.time) == nil || at < st.repairedIDs && st.repaired.Contains(u.time)) {
 		return codec.IDConflict
 	}
 	return st.recognise(u, codec.Duplicate)

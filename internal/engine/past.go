@@ -20,9 +20,16 @@ type past struct {
 	lastUnique   uint64 // names the checked command that last raised revision
 	doubtsBefore int64  // no doubt ends later
 	repairs      []repairRecord
+	droppedUpTo  int64 // the end of the ledgers that were dropped with their entity types
+
+	// A repair removes events, and leaves their IDs. Those that stand before repairedIDs in the ID log therefore don't
+	// show that the shard has an event of the period repaired, which spans the repairs since the oldest of them.
+	repaired    codec.Period
+	repairedIDs uint64
 }
 
-// beginPast starts the record of a shard that has contents from RulesV1. All their time counts as taken.
+// beginPast starts the record of a shard that has contents from RulesV1. All time until now counts as taken, since an
+// event that they hold may come again with its time corrected.
 func (p *past) beginPast(entities int, stamp, newest int64) {
 	*p = past{ledgers: make([]ledger, entities), wroteAt: max(newest-maxEarliness, 0), erasedUpTo: max(stamp, newest)}
 	if newest == 0 {
@@ -30,7 +37,11 @@ func (p *past) beginPast(entities int, stamp, newest int64) {
 	}
 	p.ahead.assume(newest)
 	for i := range p.ledgers {
-		p.ledgers[i].spans = []ledgerSpan{{Span: codec.Span{Last: newest, Unverifiable: true}}}
+		l := &p.ledgers[i]
+		l.spans = []ledgerSpan{{Span: codec.Span{Last: newest, Unverifiable: true}}}
+		if stamp > newest { // a fill needs no rows of this part
+			l.spans = append(l.spans, ledgerSpan{Span: codec.Span{First: newest + 1, Last: stamp}})
+		}
 	}
 }
 
@@ -39,6 +50,7 @@ func (p *past) appendPast(dst []byte, stamp int64) []byte {
 		dst = p.ledgers[i].appendTo(dst)
 	}
 	dst = appendUvarints(dst, uint64(p.wroteAt), uint64(p.erasedUpTo), uint64(p.changedAt), uint64(p.doubtsBefore), p.revision, p.lastUnique)
+	dst = appendUvarints(p.repaired.AppendTo(dst), p.repairedIDs, uint64(p.droppedUpTo))
 	dst = p.ahead.appendTo(dst, stamp)
 	r := &p.repair
 	dst = appendUvarints(r.period.AppendTo(dst), r.run, r.nextStep, oneIf(r.active), r.entity, r.revision)
@@ -55,6 +67,7 @@ func (p *past) readPast(r *codec.Reader) {
 	}
 	p.wroteAt, p.erasedUpTo, p.changedAt = readTime(r), readTime(r), readTime(r)
 	p.doubtsBefore, p.revision, p.lastUnique = int64(r.Int(math.MaxInt64)), r.Uvarint(), r.Uvarint()
+	p.repaired, p.repairedIDs, p.droppedUpTo = r.Period(), r.Uvarint(), readTime(r)
 	p.ahead.read(r)
 	p.repair = repairState{period: r.Period(), run: r.Uvarint(), nextStep: r.Uvarint(), active: r.Int(1) == 1, entity: r.Uvarint(), revision: r.Uvarint()}
 	p.repair.left = codec.Inexact{CutBuckets: r.Uvarint(), Displaced: r.Uvarint()}

@@ -82,6 +82,10 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.TooEarly
 	}
 	st.revision++
+	if st.repairedIDs <= st.ids.head {
+		st.repaired = codec.Period{}
+	}
+	st.repaired, st.repairedIDs = st.repaired.Hull(p), st.ids.tail
 	st.repair = repairState{run: step.Run, nextStep: 1, revision: st.revision, active: true, period: p, entity: st.lossKey(step.Key)}
 	st.addLoss(loss{codec.Loss{Gap: codec.GapRepairing, Period: p}, st.repair.entity})
 	if e != nil {

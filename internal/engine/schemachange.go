@@ -57,6 +57,11 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 			ledgers[i].startID = st.ids.tail
 		}
 	}
+	for i, l := range st.ledgers {
+		if kept := next.entity(st.entities[i].id); len(l.spans) > 0 && (kept == nil || st.predecessor(kept) == nil) {
+			st.droppedUpTo = max(st.droppedUpTo, l.spans[len(l.spans)-1].Last)
+		}
+	}
 	for _, dropped := range st.histories {
 		if dropped.fill != nil {
 			st.retired = append(st.retired, dropped.fill)

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // edit is the next version of the map, published only if a command changed it.
@@ -168,6 +169,9 @@ func (e *edit) setTokens(tokens []shardmap.Token) {
 	e.Tokens, e.TokensChanged, e.changed = tokens, e.Version, true
 }
 
+// maxTokens bounds the map, which is copied at each change and sent to every node.
+const maxTokens = 4096
+
 func (e *edit) addToken(t shardmap.Token) *api.Error {
 	if err := shardmap.ValidateName("name", t.Name); err != nil {
 		return invalid("%v", err)
@@ -179,6 +183,9 @@ func (e *edit) addToken(t shardmap.Token) *api.Error {
 		case old.Name == t.Name || old.Hash == t.Hash:
 			return invalid("a token named %q exists; choose another name, or revoke it first", old.Name)
 		}
+	}
+	if len(e.Tokens) >= maxTokens && e.Rules >= codec.RulesV2 {
+		return api.Errorf(api.CodeTooLarge, "the cluster has %d tokens, which is the limit; revoke one first", len(e.Tokens))
 	}
 	e.setTokens(append(slices.Clone(e.Tokens), t))
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -30,5 +31,17 @@ func TestRulesOnlyRiseAndReachEveryMap(t *testing.T) {
 	h.run(Command{Adopt: missed})
 	if h.Map().Version <= missed.Version || h.Map().Rules != codec.RulesV2 {
 		t.Errorf("after adopting it the map has version %d and rules %d", h.Map().Version, h.Map().Rules)
+	}
+}
+
+func TestTokensAreCappedOnceTheFirstReleaseIsGone(t *testing.T) {
+	e := newEdit(start(t).Map())
+	e.Tokens = make([]shardmap.Token, maxTokens)
+	if err := e.addToken(shardmap.Token{Name: "old", Hash: "1"}); err != nil {
+		t.Errorf("the first release takes any number, and this one says %v", err)
+	}
+	e.Rules = codec.RulesV2
+	if e.addToken(shardmap.Token{Name: "new", Hash: "2"}) == nil {
+		t.Error("a token past the limit was taken")
 	}
 }

@@ -2,10 +2,10 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -68,10 +68,15 @@ func (j *Job) repairCommand(p codec.Period) string {
 
 const withAllEvents = "with files that hold all the true events of that period:"
 
-func (j *Job) refuseBadRows(count int) error {
+func (j *Job) refuseBadRows(count int, moved codec.Period) error {
 	message := english.Plural(count, "row is", "rows are") + " bad. Correct the file, or give --skip-bad-rows to load the others."
 	if j.rows.any(differs) {
-		return j.refuseForRepair(j.rows.period, "%s\nTo replace what was saved, run a repair %s", message, withAllEvents)
+		p := j.rows.period
+		p.To = j.rows.precision.unrounded(p.To - 1).To
+		if j.rows.any(beside) {
+			p.From = j.rows.precision.unrounded(p.From).From
+		}
+		return j.refuseForRepair(p.Hull(moved), "%s\nTo replace what was saved, run a repair %s", message, withAllEvents)
 	}
 	return refuse("%s", message)
 }
@@ -125,7 +130,7 @@ func (j *Job) refuseMidway() error {
 
 func (j *Job) refuseAbsent(targets []*target) error {
 	for _, t := range targets {
-		for _, id := range t.fields() {
+		for _, id := range append(decidingFields(t.entity, t.Slot), t.Fields...) {
 			field := j.codec.Schema().FieldByID(id)
 			if file, absent := j.absent[field.Name]; absent && !j.options.Force {
 				return refuse("%s has no column for %s, which %s needs. Name the column with --rename COLUMN=%s; if no event has that field, give --force.",
@@ -136,9 +141,9 @@ func (j *Job) refuseAbsent(targets []*target) error {
 	return nil
 }
 
-// refuseUnproven fails a fill that has left a window incomplete which the caller wanted complete.
+// refuseUnproven refuses a fill that would leave a window incomplete which the caller wanted complete.
 func (j *Job) refuseUnproven(targets []*target, options Fill) error {
-	var problems []error
+	var problems []string
 	for _, t := range targets {
 		if t.provenSince <= max(j.neededFrom(t), millisOf(options.Since)) {
 			continue
@@ -147,17 +152,28 @@ func (j *Job) refuseUnproven(targets []*target, options Fill) error {
 		problem := "the files have other events or values there than the cluster has taken. If they are right, and whole from some time on, give that as --since"
 		switch {
 		case span.Unverifiable && options.Since.IsZero():
-			problem = "the cluster has no count of its events there, which is so after an upgrade or a repair. If the files are whole from some time on, give that as --since"
+			problem = "the cluster has no count of its events there, which is so after an upgrade or a repair, or if an entity type was dropped. If the files are whole from some time on, give that as --since"
 		case span.Unverifiable || uint64(len(span.indexes)) < span.Count:
 			problem = "the files lack events that the cluster has taken there. Export them all, up to the present, and run this again; " +
 				"if the missing ones mean nothing to this object, give --force"
+			if t.provenSince < t.lacksBefore {
+				problem += "; to fill only the later windows, give --since " + formatTime(t.provenSince)
+			}
 		case !options.Since.IsZero():
 			problem = "the files have other events there than the cluster has taken. If they are right, give --force"
 		}
-		problems = append(problems, fmt.Errorf("%s stays incomplete for windows that start before %s. From %s to %s, %s",
+		problems = append(problems, fmt.Sprintf("%s can't be filled for windows that start before %s. From %s to %s, %s.",
 			t.name, formatTime(t.provenSince), formatTime(span.First), formatTime(span.Last), problem))
 	}
-	return errors.Join(problems...)
+	if len(problems) == 0 {
+		return nil
+	}
+	return refuse("%s", strings.Join(problems, "\n"))
+}
+
+func refuseUncovered(field, object string) error {
+	return refuse("the files have no column for %s, so the repair would leave %s without the events of the period. "+
+		"Name the column with --rename COLUMN=%[1]s; if no true event has that field, give --absent %[1]s.", field, object)
 }
 
 func (r *repair) refuseUnsettled() error {
@@ -239,7 +255,8 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 // Advise returns what a cluster flags for all entities, and the repairs that would cure it.
 func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {
 	j := NewJob(cluster, nil, nil, Options{})
-	if j.ledgers, err = j.readLedgers(ctx); err != nil {
+	j.ledgers, err = j.readLedgers(ctx)
+	if err != nil {
 		return nil, err
 	}
 	return j.describeLosses(j.ledgers), nil

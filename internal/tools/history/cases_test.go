@@ -142,7 +142,8 @@ func TestTheGapAfterARestore(t *testing.T) {
 	c.restore(b)
 	c.want("c1", "n", day, "50?")
 	advice, err := Advise(t.Context(), c)
-	if c.must(err); len(advice) != 1 || !strings.Contains(advice[0], "--from 2027-01-05T11:56:00Z --to 2027-01-05T12:24:00Z") {
+	c.must(err)
+	if len(advice) != 1 || !strings.Contains(advice[0], "--from 2027-01-05T11:56:00Z --to 2027-01-05T12:24:00Z") {
 		t.Fatalf("the advice is %q", advice)
 	}
 	gap := codec.Period{From: noon - 4*minute, To: noon + 24*minute}
@@ -196,7 +197,8 @@ func TestBadRowsLoadNothingUnlessSkipped(t *testing.T) {
 	var lines []int
 	options := Options{OnBadRow: func(row BadRow) { lines = append(lines, row.Line) }}
 	c.refused("2 rows are bad", func() (Report, error) { return c.jobOn(text, options).Import(t.Context(), Import{}) })
-	if slices.Sort(lines); !slices.Equal(lines, []int{4, 6}) {
+	slices.Sort(lines)
+	if !slices.Equal(lines, []int{4, 6}) {
 		t.Errorf("lines %v were reported", lines)
 	}
 	report, err := c.jobOn(text, Options{SkipBadRows: true}).Import(t.Context(), Import{})
@@ -311,7 +313,8 @@ func TestAFillStopsWhenTheSchemaChanges(t *testing.T) {
 	c.evolve(cards(strings.Replace(extra, "24h", "6h", 1)))
 	submitted := 0
 	c.onSubmit = func() {
-		if submitted++; submitted == 2 {
+		submitted++
+		if submitted == 2 {
 			c.evolve(cards(extra))
 		}
 	}

@@ -175,7 +175,8 @@ func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.
 		c.onSubmit()
 	}
 	outcomes := c.apply(shard, command)
-	if c.lives--; c.lives == 0 {
+	c.lives--
+	if c.lives == 0 {
 		c.lives = 1
 		return nil, errKilled
 	}

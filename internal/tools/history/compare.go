@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -98,18 +100,25 @@ const (
 	isHeld            // or its row is bad, or erased: there is nothing to send
 	isUnknown         // the shard has forgotten the IDs of its time, and has other events then than the files
 	isChanged         // the shard has the same events then as the files, and some have other values
+	isRounded         // it may be an event of a span beside it, with its time rounded
 )
 
 // judge returns the verdict on each of a shard's updates, and marks the rows that it finds erased or differing.
 func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update) ([]verdict, error) {
-	verdicts := make([]verdict, len(sorted))
-	var asked []int
-	for _, overlaps := range findOverlaps(ledger, sorted) {
+	verdicts, toAsk := make([]verdict, len(sorted)), make([]bool, len(sorted))
+	for entity, overlaps := range findOverlaps(ledger, sorted) {
+		for _, o := range overlaps {
+			if !o.sameEvents() {
+				s.job.markRounded(ledger, entity, o.Span, sorted, verdicts, toAsk)
+			}
+		}
 		for _, o := range overlaps {
 			for n, i := range o.indexes {
 				switch {
 				case !o.sameEvents():
 					verdicts[i] = isUnknown
+				case uint64(n) >= o.Count && (s.job.revised.Contains(sorted[i].time) || sorted[o.indexes[o.Count-1]].time < o.Last):
+					verdicts[i] = isUnknown // a span doesn't count what only a fill has brought
 				case uint64(n) >= o.Count:
 					continue
 				case o.sameValues():
@@ -117,10 +126,15 @@ func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update
 				default:
 					verdicts[i] = isChanged
 				}
-				if verdicts[i] != isHeld || sorted[i].time <= ledger.ErasedUpTo {
-					asked = append(asked, i)
-				}
+				toAsk[i] = verdicts[i] != isHeld || sorted[i].time <= ledger.ErasedUpTo
 			}
+		}
+	}
+	var asked []int
+	for i := range sorted {
+		// The shard may still remember the ID of an event that a repair has removed, and would not take it.
+		if toAsk[i] || verdicts[i] == isNew && s.job.revised.Contains(sorted[i].time) {
+			asked = append(asked, i)
 		}
 	}
 	for indexes := range slices.Chunk(asked, codec.MaxInspectedUpdates) {
@@ -129,6 +143,25 @@ func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update
 		}
 	}
 	return verdicts, nil
+}
+
+// markRounded marks the updates beside a span that may be its events. Their IDs tell, as long as the shard has those.
+func (j *Job) markRounded(ledger *codec.Ledger, entity schema.EntityID, span codec.Span, sorted []update, verdicts []verdict, toAsk []bool) {
+	remembered := span.First-api.MaxEarliness.Milliseconds() > ledger.Now-j.codec.Schema().RememberIDs
+	rounded := j.rows.precision.rounded(span)
+	for _, edge := range []codec.Period{{From: rounded.From, To: span.First}, {From: span.Last + 1, To: rounded.To}} {
+		i := sort.Search(len(sorted), func(i int) bool { return sorted[i].time >= edge.From })
+		for ; i < len(sorted) && sorted[i].time < edge.To; i++ {
+			if codec.EntityOf(sorted[i].key()) != entity {
+				continue
+			}
+			toAsk[i] = true
+			j.rows.mark(sorted[i].row, beside)
+			if !remembered {
+				verdicts[i] = isRounded
+			}
+		}
+	}
 }
 
 // askIDs settles the verdicts on some updates where the shard remembers enough.
@@ -152,7 +185,7 @@ func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verd
 			verdicts[i] = isHeld
 		case outcome == codec.Duplicate:
 			verdicts[i] = isHeld
-		default:
+		case verdicts[i] != isRounded:
 			verdicts[i] = isNew
 		}
 	}

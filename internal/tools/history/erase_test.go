@@ -36,7 +36,8 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 	job := c.job(nil)
 	c.must(job.Erase(t.Context(), "shop", [][]string{{gone}, {alsoGone}}))
 	reached, err := job.EraseMentions(t.Context())
-	if c.must(err); reached.Entities != 502 {
+	c.must(err)
+	if reached.Entities != 502 {
 		t.Errorf("reached %+v", reached)
 	}
 

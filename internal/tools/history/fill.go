@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,11 +39,12 @@ type target struct {
 
 func (t *target) ref() codec.ObjectRef { return codec.ObjectRef{Entity: t.entity.ID, Object: t.ID} }
 
-// Fill gives objects the events that they lack. It marks each complete only as far back as the files are shown to have
-// every event that the cluster has taken, and fails if that isn't its whole keep.
+// Fill gives objects the events that they lack. It changes nothing unless the files are shown to have every event that
+// the cluster has taken in the objects' keep, or from Since on: a wrong row, once taken, would keep the right one out.
 func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
-	if j.ledgers, err = j.readLedgers(ctx); err != nil {
+	j.ledgers, err = j.readLedgers(ctx)
+	if err != nil {
 		return report, err
 	}
 	targets, err := j.findTargets(options.Objects, &report)
@@ -67,6 +69,9 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 		}
 	}
 	err = j.survey(ctx, book, reset, func(ctx context.Context, s *shard, sorted []update) error {
+		for i := range sorted {
+			book.recognise(&sorted[i], codec.Period{})
+		}
 		return s.prove(ctx, sorted, targets, options.Since)
 	})
 	if err != nil {
@@ -75,9 +80,18 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err := j.refuseUnderRepair(j.rows.period); err != nil {
 		return report, err
 	}
+	if err := j.refuseUnproven(targets, options); err != nil {
+		return report, err
+	}
+	if !book.moved.Empty() && !j.options.Force {
+		return report, j.refuseMoved(book, j.rows.period)
+	}
 	if j.options.DryRun {
 		j.rows.markAll(fresh)
-		return report, j.refuseUnproven(targets, options)
+		return report, nil
+	}
+	if err := j.saveNote(ctx, book.finish(noteFill), false); err != nil {
+		return report, err
 	}
 	if err := j.eachLoadedShard(ctx, Sending, func(ctx context.Context, s *shard, updates []update) error {
 		return s.sendFill(ctx, updates, targets)
@@ -89,7 +103,7 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 		return report, err
 	}
 	report.Advice = append(append(report.Advice, j.describeFilled(targets, len(losses) > 0)...), losses...)
-	return report, j.refuseUnproven(targets, options)
+	return report, nil
 }
 
 func millisOf(t time.Time) int64 {
@@ -125,10 +139,10 @@ func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ 
 // neededFrom returns the start of the target's longest window.
 func (j *Job) neededFrom(t *target) int64 { return horizon(&t.Object, j.ledgers[0].Now) }
 
-// fields returns the fields on which it depends what the target makes of an event.
-func (t *target) fields() []schema.FieldID {
-	fields := slices.Concat(t.entity.Key, t.Fields, []schema.FieldID{t.Input})
-	for _, condition := range t.Where {
+// decidingFields returns the fields without which an object takes nothing from an event.
+func decidingFields(entity *codec.EntityLayout, object *codec.Slot) []schema.FieldID {
+	fields := append(slices.Clone(entity.Key), object.Input)
+	for _, condition := range object.Where {
 		fields = append(fields, condition.Field)
 	}
 	return fields
@@ -146,10 +160,12 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 	overlaps := findOverlaps(ledger, sorted)
 	for _, t := range targets {
 		lacksBefore := ledger.Lacking[t.ref()]
+		if t.entity.AddedIn > 1 && ledger.DroppedUpTo > 0 && since.IsZero() {
+			t.disprove(&overlap{Span: codec.Span{Last: ledger.DroppedUpTo, Unverifiable: true}}, min(ledger.DroppedUpTo+1, lacksBefore))
+		}
 		for _, witness := range s.job.codec.Schema().Entities {
-			// The ledger of an entity type that was added has only what came since. The first ones speak for it.
-			own := witness.ID == t.entity.ID
-			if !own && (t.entity.AddedIn == 1 || witness.AddedIn > 1) {
+			// The ledger of an entity type that was added has only what came since. The others speak for it.
+			if witness.ID != t.entity.ID && t.entity.AddedIn == 1 {
 				continue
 			}
 			for _, o := range overlaps[witness.ID] {
@@ -196,7 +212,12 @@ func (t *target) disprove(o *overlap, before int64) {
 
 func (s *shard) sendFill(ctx context.Context, updates []update, targets []*target) error {
 	reader := engine.NewUpdateReader(s.job.codec.Schema())
+	proven := slices.MinFunc(targets, func(a, b *target) int { return cmp.Compare(a.provenSince, b.provenSince) }).provenSince
 	updates = slices.DeleteFunc(updates, func(u update) bool {
+		if u.time < proven {
+			s.job.rows.mark(u.row, outside)
+			return true
+		}
 		key, body, _ := codec.SplitUpdate(u.data)
 		unused := true
 		reader.Inputs(key, body, func(*codec.Slot, uint64) { unused = false })

@@ -105,12 +105,16 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	var own doubts
 	for i, v := range verdicts {
 		u := &sorted[i]
-		if v == isHeld {
+		if v == isHeld && !s.job.rows.has(u.row, differs) {
 			own.held = own.held || !s.job.rows.has(u.row, erased|bad)
 			continue
 		}
 		sameTime, moment := book.recognise(u, codec.Period{}), codec.Period{From: u.time, To: u.time + 1}
+		if v == isRounded {
+			moment = s.job.rows.precision.unrounded(u.time)
+		}
 		switch v {
+		case isHeld: // its row is bad, and the refusal needs only to know of an earlier time
 		case isNew:
 			s.job.rows.mark(u.row, fresh)
 		case isChanged:
@@ -192,7 +196,7 @@ func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []upda
 	if err != nil {
 		return nil, err
 	}
-	if !endedBefore && (slices.Contains(verdicts, isUnknown) || slices.Contains(verdicts, isChanged)) {
+	if !endedBefore && slices.ContainsFunc(verdicts, func(v verdict) bool { return v != isNew && v != isHeld }) {
 		return nil, s.job.refuseMidway()
 	}
 	unsent := make([]update, 0, len(sorted))

@@ -82,10 +82,12 @@ type Job struct {
 	atOnce  int // shards; tests set 1, so that a seed decides their order
 
 	ledgers  []*codec.Ledger // by shard, from before the files were read
+	revised  codec.Period    // spans the earlier fills and repairs
 	spool    *spool
 	rows     rowTable
 	erasures erasures
 	absent   map[string]string // fields for which a file has no column, and that file's name
+	given    map[string]bool   // fields for which some file has one
 
 	stage       atomic.Int32
 	done, total atomic.Int64

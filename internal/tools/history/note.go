@@ -34,7 +34,10 @@ const (
 	noteVouchedImport
 	notePeriodRepair
 	noteEntityRepair
+	noteFill
 )
+
+func (k noteKind) isImport() bool { return k == noteImport || k == noteVouchedImport }
 
 type note struct {
 	admin.Job
@@ -108,6 +111,9 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 			b.known[s.name] = knownEvent{s.time, n}
 		}
 		b.earlier = append(b.earlier, n)
+		if !n.kind.isImport() {
+			j.revised = j.revised.Hull(n.period)
+		}
 	}
 	return b, nil
 }
@@ -167,7 +173,7 @@ func (b *notebook) same() *note {
 		switch {
 		case isRepair && n.period.Overlaps(b.draft.period):
 			return nil
-		case !isRepair && n.content == b.draft.content:
+		case n.kind.isImport() && n.content == b.draft.content:
 			return n
 		}
 	}

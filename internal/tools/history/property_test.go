@@ -350,7 +350,7 @@ func (w *world) fill() {
 		return err
 	})
 	w.t.Logf("%d: fill %+v with %d rows: %v", w.now, options, len(payments), err)
-	if _, refused := errors.AsType[*Refusal](err); err != nil && !refused && !strings.Contains(err.Error(), "stays incomplete") {
+	if _, refused := errors.AsType[*Refusal](err); err != nil && !refused {
 		w.t.Fatal(err)
 	}
 }
@@ -407,7 +407,8 @@ func (w *world) repairPeriod() {
 	// Live events go on meanwhile. An answer that is complete by then must be right already, once its shard has begun.
 	begun := 0
 	w.onSubmit = func() {
-		if begun++; begun > 4*len(w.copies) && w.lives <= 0 && w.chance(6) {
+		begun++
+		if begun > 4*len(w.copies) && w.lives <= 0 && w.chance(6) {
 			w.sendLive()
 		}
 	}

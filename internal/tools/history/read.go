@@ -23,14 +23,15 @@ type selection struct {
 
 // encoded is a batch of rows, encoded for the shards.
 type encoded struct {
-	fates   []fate
-	updates []codec.Update
-	ends    []int // of each row's updates
-	bytes   []byte
-	period  codec.Period
-	newest  int64
-	bad     []BadRow
-	shown   []string
+	fates     []fate
+	updates   []codec.Update
+	ends      []int // of each row's updates
+	bytes     []byte
+	period    codec.Period
+	newest    int64
+	precision precision
+	bad       []BadRow
+	shown     []string
 }
 
 var encodedPool = sync.Pool{New: func() any { return new(encoded) }}
@@ -45,7 +46,7 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 		size += source.Size
 	}
 	j.enter(Reading, size)
-	j.spool, j.absent = newSpool(j.codec.Shards()), map[string]string{}
+	j.spool, j.absent, j.given = newSpool(j.codec.Shards()), map[string]string{}, map[string]bool{}
 	if _, err := j.codec.NewHistoryEncoder(selected.only); err != nil {
 		return err
 	}
@@ -84,8 +85,13 @@ func (j *Job) readFile(ctx context.Context, source ingest.Source, selected *sele
 	for _, note := range reader.Notes() {
 		j.note(source.Name, "%s", note)
 	}
-	for _, field := range reader.Absent() {
-		j.absent[field] = source.Name
+	absent := reader.Absent()
+	for _, field := range j.codec.Schema().Fields {
+		if slices.Contains(absent, field.Name) {
+			j.absent[field.Name] = source.Name
+		} else {
+			j.given[field.Name] = true
+		}
 	}
 	return err
 }
@@ -98,6 +104,7 @@ func (j *Job) keep(batch *encoded) error {
 	j.rows.fates = append(j.rows.fates, batch.fates...)
 	j.rows.period = j.rows.period.Hull(batch.period)
 	j.rows.newest = max(j.rows.newest, batch.newest)
+	j.rows.precision = max(j.rows.precision, batch.precision)
 	for i, end := range batch.ends {
 		for _, u := range batch.updates[start:end] {
 			if err := j.spool.add(u.Shard, uint32(first+i), u.Data); err != nil {
@@ -122,6 +129,7 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 			b.bad = append(b.bad, BadRow{Line: row.Line, Text: row.Text, Cause: err.Error()})
 		} else {
 			b.newest = max(b.newest, row.Event.Time.UnixMilli())
+			b.precision = max(b.precision, precisionOf(row.Event.Time.UnixMilli()))
 		}
 		if f == 0 {
 			time, added := row.Event.Time.UnixMilli(), b.updates[b.lastEnd():]

@@ -42,10 +42,12 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 	defer func() { report.Summary = j.end() }()
 	r := &repair{Job: j, period: codec.Period{From: millisOf(options.From), To: periodBefore(options.To).To}}
 	selected := selection{period: r.period}
-	if selected.keys, err = r.encodeKeys(options); err != nil {
+	selected.keys, err = r.encodeKeys(options)
+	if err != nil {
 		return report, err
 	}
-	if j.ledgers, err = j.readLedgers(ctx); err != nil {
+	j.ledgers, err = j.readLedgers(ctx)
+	if err != nil {
 		return report, err
 	}
 	if !options.To.IsZero() {
@@ -105,7 +107,7 @@ func (r *repair) settled() int64 {
 	return settled
 }
 
-// check changes nothing. It refuses files whose events the cluster also has outside the period.
+// check changes nothing. It refuses files whose events the cluster also has outside the period, or that lack a column.
 func (r *repair) check(ctx context.Context, book *notebook) error {
 	err := r.survey(ctx, book, func() {}, func(_ context.Context, _ *shard, sorted []update) error {
 		for i := range sorted {
@@ -117,10 +119,13 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 		}
 		return nil
 	})
-	if err == nil && !book.moved.Empty() && !r.options.Force {
+	switch {
+	case err != nil || r.options.Force:
+		return err
+	case !book.moved.Empty():
 		return r.refuseMoved(book, r.period)
 	}
-	return err
+	return r.checkColumns(ctx)
 }
 
 func (r *repair) run(ctx context.Context, book *notebook) error {

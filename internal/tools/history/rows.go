@@ -22,6 +22,7 @@ const (
 	erased                    // one of its entities was erased after it
 	fresh                     // some entity didn't have it
 	doubtful                  // some entity may or may not have it
+	beside                    // a span of other events, which may be so only because its time is rounded
 	reported                  // as bad
 
 	bad     = invalid | reusesID | differs
@@ -32,16 +33,17 @@ func causeOf(f fate) string {
 	if f&reusesID != 0 {
 		return "id: an earlier row has the same id and key, with another time or other values; if they are different events, give each an ID of its own with --id-from or --make-ids"
 	}
-	return "id: was saved before with another time or other values, which only lately repair can replace"
+	return "id: was saved before with another time or other values, or before a repair of its time; only lately repair can replace it"
 }
 
 // rowTable has the fate of every row of a job's files, numbered through.
 type rowTable struct {
 	fates []fate
 	// skipped has a bit for each row that was spooled and is left out. Every load reads it, and unlike fates it stays in the cache.
-	skipped []uint64
-	period  codec.Period // from the oldest to the newest row that is neither invalid nor outside
-	newest  int64        // of all valid rows
+	skipped   []uint64
+	period    codec.Period // from the oldest to the newest row that is neither invalid nor outside
+	newest    int64        // of all valid rows
+	precision precision    // likewise
 }
 
 func (t *rowTable) mark(row uint32, f fate) {

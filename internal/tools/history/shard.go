@@ -54,7 +54,8 @@ func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
 		if err != nil {
 			return err
 		}
-		if ledger, err = codec.ParseLedger(answer); err != nil {
+		ledger, err = codec.ParseLedger(answer)
+		if err != nil {
 			return err
 		}
 		switch version := s.job.codec.Schema().Version; {

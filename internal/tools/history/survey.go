@@ -7,11 +7,13 @@ import (
 // prepare reads the cluster's ledgers and notes, and then the files.
 func (j *Job) prepare(ctx context.Context, selected selection) (book *notebook, err error) {
 	if j.ledgers == nil {
-		if j.ledgers, err = j.readLedgers(ctx); err != nil {
+		j.ledgers, err = j.readLedgers(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if book, err = j.readNotes(ctx); err != nil {
+	book, err = j.readNotes(ctx)
+	if err != nil {
 		return nil, err
 	}
 	return book, j.read(ctx, selected)
@@ -51,7 +53,7 @@ func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare 
 			return err
 		}
 		if bad > 0 && !j.options.SkipBadRows {
-			return j.refuseBadRows(bad)
+			return j.refuseBadRows(bad, book.moved)
 		}
 		return nil
 	}

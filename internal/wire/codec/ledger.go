@@ -121,7 +121,9 @@ type Ledger struct {
 	Now        int64
 	Settled    int64 // no live event from before this time can still be saved
 	ErasedUpTo int64 // no later update is for an erased entity
-	Spans      map[schema.EntityID][]Span
+	// DroppedUpTo is the time of the newest update of an entity type that was dropped, and whose spans are gone.
+	DroppedUpTo int64
+	Spans       map[schema.EntityID][]Span
 	// Lacking has the objects whose windows are incomplete if they start before a time.
 	Lacking    map[ObjectRef]int64
 	Losses     []Loss
@@ -143,7 +145,7 @@ type Loss struct {
 // AppendTo appends the answer to InspectLedger.
 func (l *Ledger) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(l.appendTo(dst), uint64(l.Version))
-	dst = AppendTime(AppendTime(AppendTime(dst, l.Now), l.Settled), l.ErasedUpTo)
+	dst = AppendTime(AppendTime(AppendTime(AppendTime(dst, l.Now), l.Settled), l.ErasedUpTo), l.DroppedUpTo)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, l.LastRepair.CutBuckets), l.LastRepair.Displaced)
 	dst = binary.AppendUvarint(dst, uint64(len(l.Spans)))
 	for entity, spans := range l.Spans {
@@ -165,7 +167,7 @@ func (l *Ledger) AppendTo(dst []byte) []byte {
 // ParseLedger parses the answer to InspectLedger.
 func ParseLedger(answer []byte) (*Ledger, error) {
 	r := NewReader(answer)
-	l := &Ledger{Basis: r.basis(), Version: uint32(r.Int(maxVersion)), Now: r.Time(), Settled: r.Time(), ErasedUpTo: r.Time()}
+	l := &Ledger{Basis: r.basis(), Version: uint32(r.Int(maxVersion)), Now: r.Time(), Settled: r.Time(), ErasedUpTo: r.Time(), DroppedUpTo: r.Time()}
 	l.LastRepair = Inexact{r.Uvarint(), r.Uvarint()}
 	l.Spans, l.Lacking = map[schema.EntityID][]Span{}, map[ObjectRef]int64{}
 	for range r.Int(schema.MaxEntities) {

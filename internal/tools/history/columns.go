@@ -1,0 +1,56 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// checkColumns refuses a repair that would empty an object, or call an empty one complete, because the files have no
+// column for a field that it needs.
+func (r *repair) checkColumns(ctx context.Context) error {
+	refusals := r.uncoveredObjects()
+	if len(refusals) == 0 || r.rows.period.Empty() {
+		return nil
+	}
+	return r.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		listed := func(part codec.Part) error {
+			return refusals[codec.ObjectRef{Entity: codec.EntityOf(part.Key), Object: part.Object}]
+		}
+		contents := codec.Inspection{Kind: codec.InspectContents, Period: r.period}
+		if r.keys != nil {
+			for _, key := range r.keys[s.number] {
+				contents.Key = key
+				if err := s.list(ctx, contents, listed); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		for object, before := range r.ledgers[s.number].Lacking {
+			if refusals[object] != nil && r.period.From < before && before <= r.period.To {
+				return refusals[object]
+			}
+		}
+		return s.list(ctx, contents, listed)
+	})
+}
+
+// uncoveredObjects returns a refusal for each object to which the files can give nothing.
+func (r *repair) uncoveredObjects() map[codec.ObjectRef]error {
+	refusals := map[codec.ObjectRef]error{}
+	for _, entity := range r.codec.Layout().Entities {
+		for _, slot := range entity.Slots {
+			for _, id := range decidingFields(&entity, &slot) {
+				field := r.codec.Schema().FieldByID(id).Name
+				if _, absent := r.absent[field]; absent && !r.given[field] && !slices.Contains(r.options.Mapping.Absent, field) {
+					name := strings.TrimSuffix(entity.Name+"."+slot.Name, ".")
+					refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] = refuseUncovered(field, name)
+				}
+			}
+		}
+	}
+	return refusals
+}

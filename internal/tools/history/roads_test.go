@@ -1,0 +1,170 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// These are cases in which one command could mislead the next.
+
+func changed(payments []payment, change func(*payment)) []payment {
+	payments = slices.Clone(payments)
+	for i := range payments {
+		change(&payments[i])
+	}
+	return payments
+}
+
+func TestWhatARepairRemovedIsNotAlreadySaved(t *testing.T) {
+	period := codec.Period{From: noon - hour, To: noon + second}
+	for _, live := range []bool{false, true} {
+		for removed := range 3 {
+			for _, options := range []Import{{}, {Disjoint: true}, {UniqueIDs: true}} {
+				c := start(t)
+				file := series("e", 3, second, noon)
+				if live {
+					c.live(file...)
+				} else {
+					c.load(file, Import{})
+				}
+				c.pass(6 * minute)
+				c.repair(period, slices.Delete(slices.Clone(file), removed, removed+1))
+				c.failOver(c.shardOf("c1"))
+				c.wantOutcomes(c.chunk(api.Import{Job: "api", Disjoint: true}, file[removed]), codec.IDConflict)
+				c.repair(c.importRefused("lately repair", file, options), file)
+				c.want("c1", "n", day, 3)
+			}
+		}
+	}
+}
+
+func (c *cluster) shardOf(card string) int {
+	key, err := c.codec.Key("card", []string{card})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return c.codec.ShardOfKey(key)
+}
+
+func TestAFillFromAWrongFileLeavesNothingBehind(t *testing.T) {
+	const total = "      total: {counter: {sum: amount}, keep: 24h, bucket: 1s}"
+	file, fill := series("e", 3, hour, noon-10*hour), Fill{Objects: []string{"card.total"}}
+	for because, wrong := range map[string][]payment{
+		"other events or values": changed(file, func(p *payment) { p.amount /= 10 }),
+		"lack events":            changed(file, func(p *payment) { p.time += 8 * hour }),
+	} {
+		c := start(t)
+		c.chunk(api.Import{Job: "api"}, file...)
+		c.evolve(cards(total))
+		c.refused(because, func() (Report, error) { return c.job(wrong).Fill(t.Context(), fill) })
+		c.must(c.fill(file, fill))
+		c.want("c1", "total", day, 30)
+		c.want("c1", "total", 9*hour, 0)
+	}
+}
+
+func TestAFillTakesOnlyTheRowsThatAreVouchedFor(t *testing.T) {
+	const total = "      total: {counter: {sum: amount}, keep: 24h, bucket: 1s}"
+	c := start(t)
+	file, fill := series("e", 3, hour, noon-hour), Fill{Objects: []string{"card.total"}}
+	c.load(file, Import{})
+	c.evolve(cards(total))
+	c.refused("--since 2027-01-05T09:00:00.001Z", func() (Report, error) { return c.job(file[1:]).Fill(t.Context(), fill) })
+	wrongAtFirst := slices.Clone(file)
+	wrongAtFirst[0].amount = 1
+	c.must(c.fill(wrongAtFirst, Fill{Objects: fill.Objects, Since: time.UnixMilli(file[0].time + 1)}))
+	c.want("c1", "total", 150*minute, 20)
+	c.want("c1", "total", day, "20?")
+	c.must(c.fill(file, fill))
+	c.want("c1", "total", day, 30)
+}
+
+func TestARowThatOnlyAFillBroughtCountsOnce(t *testing.T) {
+	c := start(t)
+	file := series("e", 2, 0, noon-hour)
+	c.load(file[:1], Import{})
+	c.evolve(cards(extra))
+	c.must(c.fill(file, Fill{Objects: []string{"card.extra"}}))
+	c.pass(11 * minute)
+	c.importRefused("--disjoint is wrong", file[1:], Import{Disjoint: true})
+	c.repair(c.importRefused("can't tell", file, Import{}), file)
+	c.want("c1", "extra", day, 2)
+	c.want("c1", "n", day, 2)
+}
+
+func TestAFillOfANewTypeNeedsWhatAnyTypeHasTaken(t *testing.T) {
+	const shopType = "  shop: {key: shop, objects: {n: {counter: {}, keep: 24h, bucket: 1s}}}"
+	file, fill := changed(series("e", 3, hour, noon-hour), func(p *payment) { p.card, p.device = "", "d1" }), Fill{Objects: []string{"shop.n"}}
+	for because, schemas := range map[string][]string{
+		"lack events": {cards(devices, shopType)},
+		"--since":     {cards(), cards(shopType)},
+	} {
+		c := start(t)
+		c.evolve(cards(devices))
+		c.load(file, Import{})
+		for _, text := range schemas {
+			c.evolve(text)
+		}
+		c.failOver(0)
+		c.refused(because, func() (Report, error) { return c.job(file[1:]).Fill(t.Context(), fill) })
+		c.must(c.fill(file, Fill{Objects: fill.Objects, Since: time.UnixMilli(noon - 2*day)}))
+		c.wantOf(api.Question{Entity: "shop", Key: "s1", Object: "n", Window: 24 * time.Hour}, 3)
+	}
+}
+
+func TestARepairNeedsTheColumnsOfWhatItReplaces(t *testing.T) {
+	period := repairOf(codec.Period{From: noon - 2*hour, To: noon - minute*30})
+	withoutShop := fmt.Sprintf("id,time,card,amount\ne0,%d,c1,10\n", noon-hour)
+	withoutAmount := fmt.Sprintf("id,time,card,shop\ne0,%d,c1,s1\n", noon-hour)
+
+	c := start(t, devices)
+	c.load(series("e", 1, 0, noon-hour), Import{})
+	c.refused("no column for amount", func() (Report, error) { return c.jobOn(withoutAmount, Options{}).Repair(t.Context(), period) })
+	c.refused("no column for amount", func() (Report, error) {
+		return c.jobOn(withoutAmount, Options{}).Repair(t.Context(), Repair{Entity: "card", Keys: [][]string{{"c1"}}, To: period.To})
+	})
+	_, err := c.jobOn(withoutShop, Options{}).Repair(t.Context(), period) // the cluster has no devices either
+	c.must(err)
+	c.want("c1", "spend", day, 10)
+
+	c.evolve(cards(shops, devices))
+	period.To = time.UnixMilli(noon + minute)
+	c.pass(11 * minute)
+	c.refused("no column for shop", func() (Report, error) { return c.jobOn(withoutShop, Options{}).Repair(t.Context(), period) })
+	var options Options
+	options.Mapping.Absent = []string{"shop"}
+	_, err = c.jobOn(withoutShop, options).Repair(t.Context(), period)
+	c.must(err)
+}
+
+func TestAnExportWithRoundedTimes(t *testing.T) {
+	for _, unit := range []int64{second, minute} {
+		for _, half := range []int64{0, unit / 2} {
+			for _, wait := range []int64{7 * minute, 20 * minute} {
+				c := newCluster(t, 1, codec.RulesV2, strings.Replace(cards(), "bucket: 1m", "bucket: 1s", 1))
+				sent := series("e", 2, minute, noon-minute-unit/4)
+				c.live(sent...)
+				c.pass(wait)
+				file := changed(sent, func(p *payment) { p.time = (p.time + half) / unit * unit })
+				c.repair(c.importRefused("lately repair", file, Import{}), file)
+				c.want("c1", "n", day, 2)
+			}
+		}
+	}
+}
+
+func TestAFileOfTheFirstReleaseComesAgainInAnotherZone(t *testing.T) {
+	c := newCluster(t, 1, codec.RulesV1, cards())
+	file := series("e", 2, hour, noon-10*hour)
+	c.chunk(api.Import{Job: "first release"}, file...)
+	c.pass(11 * minute)
+	c.everywhere(codec.SetRules(codec.RulesV2))
+	moved := changed(file, func(p *payment) { p.time += 8 * hour })
+	c.importRefused("can't tell", moved, Import{})
+}
