@@ -69,8 +69,10 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 }
 
 // Close ends all unfinished calls, whose events become Unknown, and closes the
-// connections. Wait for the callbacks of RecordAsync first. The events of checks
-// with SaveAfter get up to 2 seconds to be saved.
+// connections. Wait for the callbacks of RecordAsync first.
+//
+// Before that it waits up to 10 seconds for the events of checks with SaveAfter,
+// and returns an error if it has to give any of them up.
 func (c *Client) Close() error { return publicError(c.transport.Close()) }
 
 // Refresh fetches changes to the cluster's nodes and schema now. The client

@@ -38,7 +38,7 @@ paths:
   /v1/check:
     post:
       operationId: check
-      summary: Ask questions, after saving an event if there is one
+      summary: Ask questions, and save an event if there is one
       description: Needs the read right, and to save an event the write right too.
       parameters: [{$ref: "#/components/parameters/Forward"}]
       requestBody:
@@ -59,15 +59,12 @@ paths:
       responses:
         "200":
           description: The answers, in the order of the questions.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answers"}}}
+        "503":
+          description: The check failed, or its event is unknown. With save after, such an event may have answers beside it.
           content:
             application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [answers]
-                properties:
-                  answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
-                  result: {$ref: "#/components/schemas/Result"}
+              schema: {anyOf: [{$ref: "#/components/schemas/Failure"}, {$ref: "#/components/schemas/Answers"}]}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/checks/{name}:
@@ -96,6 +93,11 @@ paths:
         "200":
           description: The check's values.
           content: {application/json: {schema: {$ref: "#/components/schemas/Values"}}}
+        "503":
+          description: The check failed, or its event is unknown. With save after, such an event may have values beside it.
+          content:
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/Failure"}, {$ref: "#/components/schemas/Values"}]}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/import:
@@ -339,10 +341,13 @@ components:
       required: [id, status]
       properties:
         id: {type: string}
-        status: {type: string, enum: [saved, duplicate, rejected, unknown]}
+        status:
+          type: string
+          enum: [saved, duplicate, pending, rejected, unknown]
+          description: Only a check with save after gives pending. Its primaries have taken the event, which is not yet durable.
         error: {$ref: "#/components/schemas/Error"}
         saved_for: {type: array, items: {type: string}, description: The entity types that do hold a rejected event.}
-        may_count: {type: boolean, description: An earlier try of a rejected event may have been saved and forgotten. Left out when false.}
+        may_count: {type: boolean, description: "A rejected event may count all the same, by an earlier try or for another entity. Left out when false."}
     Results:
       type: object
       additionalProperties: false
@@ -357,15 +362,27 @@ components:
       additionalProperties: {nullable: true}
     Save:
       type: string
-      enum: [first, "no"]
-      description: By default first, so that the answers include the event. With no, it only supplies a named check's keys.
+      enum: [first, after, "no"]
+      description: >
+        By default first, so that the event is durable and the answers include it. With after, the answers count it and the
+        events that race with it, and don't wait for the disk. With no, it only supplies a named check's keys.
     Read:
       type: string
-      enum: [primary, secondary]
-      description: By default primary. A secondary is at most 2 s behind, and can't go with an event that is saved.
+      enum: [primary, primary_only, any_fresh, secondary]
+      description: >
+        By default primary. With primary_only, no other copy stands in. With any_fresh, other copies answer for a slow
+        primary even with save after. A secondary is at most 2 s behind, and can't go with an event that is saved.
     Partial:
       type: boolean
       description: A question that is invalid or can't be answered gets an error of its own, and the others are answered.
+    Answers:
+      type: object
+      additionalProperties: false
+      required: [answers]
+      properties:
+        answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+        result: {$ref: "#/components/schemas/Result"}
+        error: {$ref: "#/components/schemas/Error"}
     Values:
       type: object
       additionalProperties: false
@@ -390,7 +407,9 @@ components:
         staleness_ms: {type: integer, minimum: 1, maximum: 2000, description: The most of any secondary that answered.}
         stream_lag_ms: {type: integer, description: How far behind the slowest stream is. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while any shard that answered is turning events away.}
+        role: {type: string, enum: [quorum], description: Present if other copies answered in place of any primary.}
         result: {$ref: "#/components/schemas/Result"}
+        error: {$ref: "#/components/schemas/Error"}
     Question:
       type: object
       additionalProperties: false
@@ -407,6 +426,7 @@ components:
         skip: {type: integer, minimum: 0, description: How many of a sequence's newest items to leave out.}
         member: {$ref: "#/components/schemas/Scalar"}
         seen: {type: string, enum: [first, last]}
+        exclude_event: {type: boolean, description: Leaves the check's own event out of the answer.}
     Answer:
       type: object
       description: Has one of value, items and time; or, in a partial check, only an error.

@@ -35,6 +35,7 @@ type view struct {
 
 	// For the whole query:
 	pending       []pendingInput // of all the entity's objects
+	lacksPending  bool           // the entity has more pending updates than a read counts
 	holdsOwnEvent bool           // the state has the event that the query is to leave out
 	maxLength     int            // of the buffer that takes its answers
 	unwritten     int            // bytes of items that didn't fit
@@ -114,6 +115,8 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 	switch {
 	case v.inputKind == inputMember && v.pendingOverflow():
 		return codec.GapMaxMembers
+	case v.lacksPending:
+		return codec.GapPending
 	case v.holdsOwnEvent:
 		return codec.GapOwnEvent
 	}

@@ -15,6 +15,8 @@ import (
 // only for the updates that are new, and for a scan. It serves one read at a time. The zero value is ready to use.
 type Overlay struct {
 	updates []pendingUpdate
+	// truncated says that the entity has more than MaxPending updates, and these are the first.
+	truncated bool
 
 	// The rest is about the first judged of the updates, and holds for one state of one shard.
 	shard   *Shard
@@ -32,8 +34,10 @@ type pendingUpdate struct {
 	time    int64
 	version uint32
 	// Set when it is judged:
-	outcome     codec.Outcome
+	verdict     codec.Verdict
 	inputsStart int
+	// transient marks one that no later update is judged against.
+	transient bool
 }
 
 type identity [codec.IDHashBytes]byte
@@ -53,9 +57,18 @@ type pendingInput struct {
 	keptOut    bool     // by max_members
 }
 
-// Add appends an update that was encoded for a version of the schema. The overlay keeps body until Reset.
-func (o *Overlay) Add(version uint32, time int64, body []byte) {
+// MaxPending bounds the work that a read does under its shard's lock. It is 200 ms of an entity with 20,000 events a second.
+const MaxPending = 4096
+
+// Add appends an update that was encoded for a version of the schema, and keeps body until Reset. Once the overlay is
+// full it reports false. Reads then count their own event beside the updates that fit, and say that they are incomplete.
+func (o *Overlay) Add(version uint32, time int64, body []byte) bool {
+	if len(o.updates) == MaxPending {
+		o.truncated = true
+		return false
+	}
 	o.updates = append(o.updates, pendingUpdate{body: body, time: time, version: version})
+	return true
 }
 
 // Len returns the number of updates.
@@ -63,16 +76,22 @@ func (o *Overlay) Len() int { return len(o.updates) }
 
 // Reset empties the overlay.
 func (o *Overlay) Reset() {
-	o.forget()
-	clear(o.updates)
-	o.updates, o.shard = o.updates[:0], nil
-}
-
-func (o *Overlay) forget() {
 	// Clearing a map takes as long as it ever was large, which the next entity shouldn't pay for.
 	const smallMap = 8
-	if o.byID == nil || len(o.byID) > smallMap || len(o.members) > smallMap {
-		o.byID, o.members, o.added = map[identity]int{}, map[setMember]int{}, map[*object]int64{}
+	if len(o.updates) > smallMap || len(o.members) > smallMap {
+		o.byID, o.members = nil, nil
+	}
+	clear(o.updates)
+	o.updates, o.truncated, o.shard = o.updates[:0], false, nil
+}
+
+// forget discards what was worked out for another state.
+func (o *Overlay) forget() {
+	if o.byID == nil {
+		o.byID, o.members = make(map[identity]int, len(o.updates)), make(map[setMember]int, len(o.updates))
+	}
+	if o.added == nil {
+		o.added = map[*object]int64{}
 	}
 	clear(o.byID)
 	clear(o.members)
@@ -85,7 +104,7 @@ func (o *Overlay) forget() {
 const stampDoubt = 1000
 
 // cover judges the new updates, points the view at those that it counts, and returns what will become of its own event.
-func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Outcome {
+func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
 	st := s.store
 	if o.shard != s || o.changes != s.changes {
 		o.forget()
@@ -94,35 +113,44 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 	for ; o.judged < len(o.updates); o.judged++ {
 		o.judge(st, v, e, &o.updates[o.judged])
 	}
-	v.pending = o.inputs
+	v.pending, v.lacksPending = o.inputs, o.truncated
 	if len(own.Body) == 0 {
-		return codec.Saved
+		return codec.Verdict(codec.Saved)
 	}
-	if i, counted := o.byID[identity(own.Body)]; counted && own.Use != codec.CountEvent {
-		v.pending = o.inputs[:o.updates[i].inputsStart]
+	if own.Use != codec.CountEvent {
+		if i, counted := o.byID[identity(own.Body)]; counted {
+			v.pending = o.inputs[:o.updates[i].inputsStart]
+		}
 	}
 	for i := len(o.updates) - 1; i >= 0; i-- {
 		if u := &o.updates[i]; u.time == own.Time && u.version == st.schema.Version && bytes.Equal(u.body, own.Body) {
-			return u.outcome
+			return u.verdict
 		}
 	}
-	return codec.Invalid // the caller has left it out of the overlay
+	// The event didn't fit, so it is judged for this read alone.
+	last := pendingUpdate{body: own.Body, time: own.Time, version: st.schema.Version, transient: true}
+	o.judge(st, v, e, &last)
+	if own.Use == codec.CountEvent {
+		v.pending = o.inputs
+	}
+	o.inputs = o.inputs[:last.inputsStart]
+	return last.verdict
 }
 
 func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 	p.inputsStart = len(o.inputs)
 	if p.version != st.schema.Version {
-		p.outcome = codec.WrongSchema
+		p.verdict = codec.Verdict(codec.WrongSchema)
 		return
 	}
 	n := e.parseInputs(p.body, o.parsed[:])
 	if n < 0 {
-		p.outcome = codec.Invalid
+		p.verdict = codec.Verdict(codec.Invalid)
 		return
 	}
 	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: newEventID(p.body, st.boundHash(v.key)), entity: e.ordinal}
 	var isNew bool
-	p.outcome, isNew = o.admit(st, &u, p.body, v.now)
+	p.verdict, isNew = o.admit(st, &u, p, v.now)
 	if !isNew {
 		return
 	}
@@ -132,32 +160,32 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 	for _, in := range u.inputs {
 		pending := pendingInput{input: in, time: u.time}
 		if in.object.content == holdsMembers {
-			o.sight(st, v, &pending)
+			o.sight(st, v, &pending, p.transient)
 		}
 		o.inputs = append(o.inputs, pending)
 	}
 }
 
 // admit is what batchState.apply would decide about now. An update that repeats a pending one is Saved too, but isn't new.
-func (o *Overlay) admit(st *store, u *update, body []byte, now int64) (_ codec.Outcome, isNew bool) {
+func (o *Overlay) admit(st *store, u *update, p *pendingUpdate, now int64) (_ codec.Verdict, isNew bool) {
 	outcome := st.recognise(u, st.timeliness(u, now, stampDoubt))
-	first, repeats := o.byID[identity(body)]
+	first, repeats := o.byID[identity(p.body)]
+	if outcome == codec.Saved && !repeats && !p.transient {
+		o.byID[identity(p.body)] = o.judged
+	}
 	switch {
-	case repeats && bytes.Equal(o.updates[first].body[:codec.IDBytes], body[:codec.IDBytes]):
-		outcome = codec.Saved
-	case repeats:
-		outcome = codec.IDConflict
-	case outcome == codec.Saved:
-		o.byID[identity(body)] = o.judged
+	case st.erased(u.key, u.time):
+		return codec.Verdict(codec.Erased), false
+	case !repeats:
+		return codec.Verdict(outcome), outcome == codec.Saved
+	case bytes.Equal(o.updates[first].body[:codec.IDBytes], p.body[:codec.IDBytes]):
+		return codec.Verdict(codec.Saved), false
 	}
-	if st.erased(u.key, u.time) {
-		return codec.Erased, false
-	}
-	return outcome, outcome == codec.Saved && !repeats
+	return codec.Verdict(codec.IDConflict) | codec.VerdictTentative, false
 }
 
 // sight works out what addMember would do.
-func (o *Overlay) sight(st *store, v *view, in *pendingInput) {
+func (o *Overlay) sight(st *store, v *view, in *pendingInput, transient bool) {
 	set, at := in.object, in.time-in.time%in.object.unit
 	stored := view{record: v.record}
 	st.selectObject(&stored, set, set.horizon(v.now))
@@ -178,6 +206,11 @@ func (o *Overlay) sight(st *store, v *view, in *pendingInput) {
 		return
 	default:
 		in.lastBefore, in.seen = -1, sighting{at, at}
+	}
+	if transient {
+		return
+	}
+	if !found {
 		o.added[set]++
 	}
 	o.members[member] = len(o.inputs)

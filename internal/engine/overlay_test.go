@@ -49,6 +49,12 @@ func (w *waitingEvents) add(events ...api.Event) {
 // ask returns the answer to a check whose event is among those that wait, and the outcome that it foresees.
 func (w *waitingEvents) ask(q api.Question, own api.Event) (string, codec.Outcome) {
 	w.t.Helper()
+	answer, verdict := w.verdict(q, own)
+	return answer, verdict.Outcome()
+}
+
+func (w *waitingEvents) verdict(q api.Question, own api.Event) (answer string, _ codec.Verdict) {
+	w.t.Helper()
 	var plan codec.Plan
 	w.codec.Plan(&plan, []api.Question{q})
 	w.codec.SaveAfter(&plan, w.updatesOf(own))
@@ -60,7 +66,7 @@ func (w *waitingEvents) ask(q api.Question, own api.Event) (string, codec.Outcom
 	if err := query.Decode(data, answers); err != nil {
 		w.t.Fatalf("%+v: %v", q, err)
 	}
-	return show(answers[0]), query.Verdict.Outcome()
+	return show(answers[0]), query.Verdict
 }
 
 // racingEvents returns new, repeated, conflicting, late and early events, none of them near a limit of lateness.
@@ -193,6 +199,82 @@ func TestAnEventNearALimitOfLatenessIsNotCalledRejected(t *testing.T) {
 		own := payment("e", noon-age, "c1", "m1", 1)
 		if _, got := r.wait(own).ask(card("attempts", hour), own); got != want {
 			t.Errorf("an event that is %d ms old: %v, want %v", age, got, want)
+		}
+	}
+}
+
+func TestAConflictWithAPendingEventIsTentative(t *testing.T) {
+	r := tallowmere(t)
+	r.must(codec.SetRules(codec.RulesV2))
+	first, second := payment("e", noon, "c1", "m1", 1), payment("e", noon, "c1", "m1", 2)
+	waiting := r.wait(first, second)
+	if _, got := waiting.verdict(card("attempts", hour), second); got.Outcome() != codec.IDConflict || !got.MayCount() {
+		t.Errorf("while the first waited, the verdict was %#x", got)
+	}
+	r.must(r.live(first))
+	if _, got := waiting.verdict(card("attempts", hour), second); got.Outcome() != codec.IDConflict || got.MayCount() {
+		t.Errorf("once the first was saved, the verdict was %#x", got)
+	}
+}
+
+func TestAFullOverlayCountsTheChecksEventAndSaysThatItIsIncomplete(t *testing.T) {
+	r := tallowmere(t)
+	r.must(codec.SetRules(codec.RulesV2))
+	attempt := func(n int) api.Event { return payment(fmt.Sprint("e", n), noon, "c1", fmt.Sprint("m", n), 1) }
+	waiting := r.wait()
+	for n := range MaxPending {
+		waiting.add(attempt(n))
+	}
+	expect := func(q api.Question, own int, want string) {
+		t.Helper()
+		if got, outcome := waiting.ask(q, attempt(own)); got != want || outcome != codec.Saved {
+			t.Errorf("%s with event %d: got %s and %v, want %s", q.Object, own, got, outcome, want)
+		}
+	}
+	expect(card("attempts", hour), MaxPending-1, fmt.Sprint(MaxPending))
+
+	waiting.add(attempt(MaxPending), attempt(MaxPending+1))
+	for _, object := range []string{"attempts", "merchants"} {
+		q := card(object, hour)
+		expect(q, MaxPending, fmt.Sprint(MaxPending+1, "+"))
+		expect(q, MaxPending+1, fmt.Sprint(MaxPending+1, "+"))
+		expect(q, MaxPending, fmt.Sprint(MaxPending+1, "+"))
+		expect(q, 0, fmt.Sprint(MaxPending, "+"))
+		q.ExcludeEvent = true
+		expect(q, MaxPending, fmt.Sprint(MaxPending, "+"))
+	}
+}
+
+// BenchmarkReadOverPending asks five questions of a card that has so many pending payments, each at another merchant.
+// After the shard has changed, the overlay judges them all again.
+func BenchmarkReadOverPending(b *testing.B) {
+	for _, pending := range []int{1, 600, MaxPending, 25 * MaxPending} {
+		for _, changed := range []bool{false, true} {
+			b.Run(fmt.Sprintf("pending=%d/changed=%v", pending, changed), func(b *testing.B) {
+				r := tallowmere(b)
+				r.must(codec.SetRules(codec.RulesV2))
+				waiting := r.wait()
+				var own api.Event
+				for n := range pending {
+					own = payment(fmt.Sprint("e", n), noon, "c1", fmt.Sprint("m", n), 1)
+					waiting.add(own)
+				}
+				var plan codec.Plan
+				r.codec.Plan(&plan, []api.Question{
+					card("attempts", minute), card("attempts", hour), card("spend", hour), card("declines", hour), card("merchants", hour),
+				})
+				r.codec.SaveAfter(&plan, r.updatesOf(own))
+				query := &plan.Queries[0]
+				overlay, room := waiting.overlayOf(query.Key()), make([]byte, 0, 256)
+				for b.Loop() {
+					if changed {
+						r.shard.changes++
+					}
+					if _, _, err := r.shard.ReadOver(room, query.Data, overlay, r.now); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
 		}
 	}
 }

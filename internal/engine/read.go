@@ -18,7 +18,7 @@ func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64,
 	return s.ReadOver(dst, query, nil, now)
 }
 
-// ReadOver is Read for a query that may count pending updates. Those must then include the query's own event.
+// ReadOver is Read for a query that may count pending updates.
 func (s *Shard) ReadOver(dst, query []byte, pending *Overlay, now int64) (answer []byte, index uint64, err error) {
 	answer, index, err = s.ReadWithin(dst, query, pending, now, smallAnswerBytes)
 	if needed, ok := errors.AsType[NeedsRoom](err); ok {
@@ -91,13 +91,13 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		return nil, ErrInvalid
 	}
 	if own.Use != codec.NoEvent {
-		outcome := codec.Saved
+		verdict := codec.Verdict(codec.Saved)
 		if own.Use.CountsPending() {
-			outcome = pending.cover(s, &v, e, own)
+			verdict = pending.cover(s, &v, e, own)
 		} else if len(own.Body) > 0 {
-			outcome = st.recognise(&update{time: own.Time, id: newEventID(own.Body, st.boundHash(key))}, codec.Saved)
+			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: newEventID(own.Body, st.boundHash(key))}, codec.Saved))
 		}
-		dst[start], v.holdsOwnEvent = byte(outcome), outcome == codec.Duplicate && own.Use != codec.CountEvent
+		dst[start], v.holdsOwnEvent = byte(verdict), verdict.Outcome() == codec.Duplicate && own.Use != codec.CountEvent
 	}
 	for n := 0; r.More(); n++ {
 		r.Ask(&v.ask)

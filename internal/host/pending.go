@@ -179,8 +179,8 @@ func (p *pendingList) read(now flow.Instant, own pendingUpdate, read func(*engin
 		if p.hashes[o.scanned] != hash {
 			continue
 		}
-		if u := &p.updates[o.scanned]; bytes.Equal(u.key, own.key) {
-			o.Add(u.version, u.time, u.body)
+		if u := &p.updates[o.scanned]; bytes.Equal(u.key, own.key) && !o.Add(u.version, u.time, u.body) {
+			break
 		}
 	}
 	read(&o.Overlay)

@@ -63,11 +63,12 @@ func (m *member) openData(ctx context.Context) error {
 	return nil
 }
 
-func (d *dataCalls) close() {
+func (d *dataCalls) close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.closed = true
-	if d.client != nil {
-		_ = d.client.Close() // nobody is left to tell
+	if d.client == nil {
+		return nil
 	}
+	return d.client.Close()
 }

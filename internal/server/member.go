@@ -93,6 +93,8 @@ func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
 }
 
 func (m *member) close() error {
-	m.data.close()
+	if err := m.data.close(); err != nil {
+		m.log.Warn("closing the client of the HTTP interface", "error", err)
+	}
 	return m.node.Close()
 }

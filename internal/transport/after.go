@@ -120,7 +120,7 @@ func (k *checkCall) foreseeResult() {
 				r.Status = api.Unknown
 			}
 		default:
-			r.MayCount = r.MayCount || outcome.MayCount()
+			r.MayCount = r.MayCount || q.Verdict.MayCount()
 			if rejection == nil || rejection.Code == api.CodeErased {
 				rejection = outcome.Err()
 			}

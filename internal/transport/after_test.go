@@ -229,3 +229,44 @@ func TestABurstOfAttemptsStopsAtTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseWaitsForTheEventsOfChecks(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{Shards: 12})
+	signalAll := func(signal syscall.Signal) {
+		for node := range cluster.Addrs() {
+			if err := cluster.Signal(node, signal); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	// checkAndClose closes a client whose check has timed out on a frozen cluster.
+	checkAndClose := func(card string, thawAfter time.Duration) (api.Result, error) {
+		client := dialReal(t, cluster)
+		wantAttempts(t, client, card, 0)
+		signalAll(syscall.SIGSTOP)
+		defer signalAll(syscall.SIGCONT)
+		time.Sleep(100 * time.Millisecond) // for every thread to stop
+		thaw := time.AfterFunc(thawAfter, func() { signalAll(syscall.SIGCONT) })
+		defer thaw.Stop()
+
+		check, results := savingAfter(attempt("e1", card), card)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := client.Check(ctx, check)
+		wantCode(t, err, api.CodeUnavailable)
+		err = client.Close()
+		if len(results) != 1 {
+			t.Fatalf("when Close returned, OnResult had been called %d times", len(results))
+		}
+		return <-results, err
+	}
+
+	result, err := checkAndClose("outlasts a failure", 3*time.Second)
+	if err != nil || result.Status != api.Saved {
+		t.Errorf("the event is %+v, and Close returned %v", result, err)
+	}
+	result, err = checkAndClose("is given up", time.Minute)
+	if err == nil || !strings.Contains(err.Error(), "may be lost") || result.Status != api.Unknown {
+		t.Errorf("the event is %+v, and Close returned %v", result, err)
+	}
+}

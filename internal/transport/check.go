@@ -50,6 +50,9 @@ func (c *Client) startCheck(ctx context.Context, check api.Check, holdAnswer fun
 	k := &checkCall{check: check, done: done, holdAnswer: holdAnswer}
 	k.chooseLane(c)
 	k.call, k.err = c.newCall(ctx, k)
+	if k.after && c.closing.Load() {
+		k.err = errClosed
+	}
 	if err := validate(&check); err != nil {
 		k.err = err
 	}

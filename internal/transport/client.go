@@ -63,6 +63,7 @@ type Client struct {
 	primaryReads *lane
 	writes       *writer
 	unsaved      atomic.Int64 // events of checks with SaveAfter that have no result yet
+	closing      atomic.Bool  // Close has been called, and may be waiting for those
 	// readPipes holds the *pipe of each node that the reads are connected to.
 	readPipes sync.Map
 	counters  counters
@@ -111,15 +112,17 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 var errClosed = &api.Error{Code: api.CodeUnavailable, Message: "the client is closed"}
 
 // Close ends all unfinished calls, whose events become Unknown, and closes the
-// connections. Wait for the callbacks of RecordAsync first. The events of checks
-// with SaveAfter get up to 2 seconds to be saved.
+// connections. Wait for the callbacks of RecordAsync first.
+//
+// Before that it waits up to 10 seconds for the events of checks with SaveAfter,
+// and returns an error if it has to give any of them up.
 func (c *Client) Close() error {
-	c.awaitLaterSaves()
+	err := c.awaitLaterSaves()
 	c.stop()
 	c.writes.close()
 	c.reads.close()
 	c.primaryReads.close()
-	return nil
+	return err
 }
 
 // Schema returns the newest schema that the client knows. It must not be changed.

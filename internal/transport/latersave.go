@@ -15,8 +15,8 @@ import (
 const (
 	// laterSaveTimeout bounds the retries of an event whose check has ended. A shard may refuse writes for 10 s.
 	laterSaveTimeout = 30 * time.Second
-	// closeTimeout is how long Close waits for such events.
-	closeTimeout = 2 * time.Second
+	// closeTimeout is how long Close waits for such events, so that it loses none to a single failure.
+	closeTimeout = 10 * time.Second
 )
 
 // laterSave saves the event of a check with SaveAfter, and outlives that check. Its first try goes in the check's lane,
@@ -205,9 +205,14 @@ func (s *laterSave) Receive(results []api.Result, _ *api.Error) {
 	c.unsaved.Add(-1)
 }
 
-// awaitLaterSaves gives the events of checks that have returned a moment to be saved.
-func (c *Client) awaitLaterSaves() {
+// awaitLaterSaves lets no further save begin, and waits for the results of those that have.
+func (c *Client) awaitLaterSaves() error {
+	c.closing.Store(true)
 	for deadline := now() + closeTimeout; c.unsaved.Load() > 0 && now() < deadline; {
 		time.Sleep(time.Millisecond)
 	}
+	if left := c.unsaved.Load(); left > 0 {
+		return api.Errorf(api.CodeUnavailable, "%d events of checks with SaveAfter had no result after %v, and may be lost", left, closeTimeout)
+	}
+	return nil
 }

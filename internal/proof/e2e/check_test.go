@@ -22,6 +22,8 @@ func TestNamedCheckCommand(t *testing.T) {
 		{[]string{"check", "checkout", "type=payment", "card_id=c1"}, "attempts_1m        1\n"},
 		{[]string{"check", "checkout", `{"card_id": "c1"}`}, "known_device       none\n"},
 		{[]string{"check", "checkout", "card_id=c1", "--json"}, `{"values":{"attempts_1m":1,`},
+		{[]string{"check", "checkout", "--save", "after", "id=e2", "type=payment", "card_id=c1"}, "; saved e2"},
+		{[]string{"check", "checkout", "--save", "after", "id=e2", "type=payment", "card_id=c1"}, "attempts_1m        2\n"},
 	} {
 		if got := c.lately(step.args...); !strings.Contains(got, step.want) {
 			t.Errorf("lately %q printed %q, want %q", step.args, got, step.want)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/bits"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,14 +74,25 @@ func TestRacingChecksSeeEachOtherOnACopyThatStandsIn(t *testing.T) {
 // The primary gives its epoch up, and the writes with it. As a secondary it still counts their checks' events.
 func TestEventsOfChecksOutlastTheirAbandonedWrites(t *testing.T) {
 	tell(t, withRounds, func(s *story) {
-		lost := s.intercept(1, 0, replica.Append)
-		s.race(s.n1, wire.PrimaryOnly, 5)
+		mend := s.isolate(s.n1)
+		before := s.race(s.n1, wire.PrimaryOnly, 5)
+		s.until("an election", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
+		mend()
 		s.until("the end of the epoch", func() bool { return !s.leads(s.n1) })
-		s.until("an election", func() bool { return s.leads(s.n2) || s.leads(s.n3) || s.leads(s.n1) })
-		lost.lift()
-		s.until("an answer", func() bool {
-			return len(s.race(s.n1, wire.Quorum, 1)) > 0 || len(s.race(s.primary(0), wire.Quorum, 1)) > 0
-		})
+		s.run(100 * time.Millisecond)
+		after := s.race(s.n1, wire.Quorum, 1)
+		s.expect(len(before) == 5 && len(after) == 1 && after[0] == slices.Max(before)+1, "the checks saw %v, and then %v", before, after)
+	})
+}
+
+func TestAPendingEventThatIsSentAgainCountsOnce(t *testing.T) {
+	tell(t, withRounds, func(s *story) {
+		s.intercept(1, 0, replica.Append)
+		repeated := s.offer(s.n1)
+		repeated.send(s.n1)
+		s.run(10 * time.Millisecond)
+		seen := s.race(s.n1, wire.PrimaryOnly, 1)
+		s.expect(slices.Equal(seen, []int{3}), "beside a saved event and a pending one, the check saw %v", seen)
 	})
 }
 

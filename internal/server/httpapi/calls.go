@@ -124,7 +124,8 @@ func (x *exchange) check() *api.Error {
 // The client also calls an event rejected when there is no such check, or when a question is invalid, and then its
 // message names the question.
 func checkStatus(err *api.Error, result *api.Result) int {
-	if result == nil || result.Status.OK() || err.Code == api.CodeNotFound || strings.HasPrefix(err.Message, "questions[") {
+	aboutQuestions := err.Code == api.CodeNotFound || err.Code == api.CodeOverflow || strings.HasPrefix(err.Message, "questions[")
+	if result == nil || result.Status.OK() || aboutQuestions {
 		return err.Code.HTTPStatus()
 	}
 	return statusOf(result)

@@ -36,6 +36,7 @@ type Gateway struct {
 	dials             int
 	lastAddrs         []string // of the last client to be retired
 	retiredUndeclared uint64
+	closing           sync.WaitGroup // of retired clients
 
 	// scrapers holds the tokens that had the read right when a node was last asked.
 	scrapers sync.Map
@@ -70,6 +71,7 @@ func NewGateway(config transport.Config, options Options, connections *Connectio
 // Close closes the clients. Call it once the HTTP server has stopped.
 func (g *Gateway) Close() {
 	g.retireIf(func(*tokenClient) bool { return true })
+	g.closing.Wait()
 	g.nodes.Close()
 }
 
@@ -165,13 +167,19 @@ func (g *Gateway) giveBack(c *tokenClient) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	c.users--
-	c.closeIfDone()
+	g.closeIfDone(c)
 }
 
-func (c *tokenClient) closeIfDone() {
-	if c.retired && c.users == 0 {
-		_ = c.client.Close() // nothing is in flight
+// closeIfDone doesn't wait, since the client may still be saving the events of checks that it has answered.
+func (g *Gateway) closeIfDone(c *tokenClient) {
+	if !c.retired || c.users > 0 {
+		return
 	}
+	g.closing.Go(func() {
+		if err := c.client.Close(); err != nil {
+			g.log.Warn("closing a client", "error", err)
+		}
+	})
 }
 
 func (g *Gateway) connect(c *tokenClient) {
@@ -221,7 +229,7 @@ func (g *Gateway) retire(c *tokenClient) {
 	g.retiredUndeclared += c.client.Stats().UndeclaredFields
 	g.lastAddrs = c.client.Addrs()
 	c.retired = true
-	c.closeIfDone()
+	g.closeIfDone(c)
 }
 
 func (g *Gateway) undeclaredFields() uint64 {

@@ -43,6 +43,7 @@ const (
 	GapFirstSeen
 	GapStream
 	GapOwnEvent
+	GapPending
 	Gaps
 )
 
@@ -63,6 +64,7 @@ var gapReasons = [Gaps]string{
 	GapRewind:     "a clock that ran ahead expired events inside the window",
 	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
 	GapOwnEvent:   "the check's event was saved before, so it can't be left out, and the value includes it",
+	GapPending:    "more of the entity's events are waiting to be saved than a check counts",
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
 	GapRepairing:  "a repair of part of the window has begun and not ended, so the value may be too low or too high",
 	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",

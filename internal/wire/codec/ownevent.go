@@ -64,11 +64,19 @@ func EventOfQuery(query []byte) (version uint32, key []byte, event OwnEvent) {
 // Verdict is what a copy expects to become of a check's event at one entity.
 type Verdict byte
 
-// VerdictTaken marks an event that the primary has admitted, or that the shard holds already.
-const VerdictTaken Verdict = 0x80
+// The flags that may be added to a verdict's Outcome.
+const (
+	// VerdictTaken marks an event that the primary has admitted, or that the shard holds already.
+	VerdictTaken Verdict = 0x80
+	// VerdictTentative marks a conflict with an event that is only pending. If that one is lost, this one may be saved.
+	VerdictTentative Verdict = 0x40
+)
 
 // Outcome is Saved for an event that is new, and also if the event doesn't update the entity.
-func (v Verdict) Outcome() Outcome { return Outcome(v &^ VerdictTaken) }
+func (v Verdict) Outcome() Outcome { return Outcome(v &^ (VerdictTaken | VerdictTentative)) }
+
+// MayCount reports whether an event that the verdict rejects may count all the same.
+func (v Verdict) MayCount() bool { return v&VerdictTentative != 0 || v.Outcome().MayCount() }
 
 // Taken reports whether v has VerdictTaken.
 func (v Verdict) Taken() bool { return v&VerdictTaken != 0 }

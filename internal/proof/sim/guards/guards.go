@@ -119,7 +119,7 @@ var guards = []guard{
 	{"a pending update that is applied counts once", simulator, "engine/overlay.go",
 		"st.recognise(u, st.timeliness(u, now, stampDoubt))", "st.timeliness(u, now, stampDoubt)"},
 	{"a pending update that is repeated counts once", simulator, "engine/overlay.go",
-		"outcome == codec.Saved && !repeats", "outcome == codec.Saved"},
+		"return codec.Verdict(codec.Saved), false", "return codec.Verdict(codec.Saved), true"},
 	{"a late pending update is left out", simulator, "engine/overlay.go",
 		"st.timeliness(u, now, stampDoubt)", "codec.Saved"},
 	{"an overlay is judged anew when its shard changes", simulator, "engine/overlay.go",

@@ -4,6 +4,7 @@ package stress
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -29,6 +30,7 @@ func TestOverload(t *testing.T) {
 	options.Env = []string{"GOMAXPROCS=2"}
 	s := start(t, options)
 
+	client := s.dialClient()
 	until := time.Now().Add(duration)
 	var clients sync.WaitGroup
 	var taken, refused atomic.Int64
@@ -68,6 +70,10 @@ func TestOverload(t *testing.T) {
 				f.send(2000, 0)
 			}
 		})
+	}
+	for n := 0; time.Until(until) > 0; n++ {
+		s.burst(client, fmt.Sprint("card", n))
+		time.Sleep(100 * time.Millisecond)
 	}
 	clients.Wait()
 	t.Logf("by the binary protocol, %d updates were taken and %d commands refused", taken.Load(), refused.Load())

@@ -330,6 +330,10 @@ func TestABotCannotSwitchOffKnownCards(t *testing.T) {
 		t.Errorf("a check that saves a new card got %+v, %v after %v", result.Result, err, time.Since(asked))
 	}
 
+	if untaken := s.burst(client, "tested"); untaken == 0 {
+		t.Error("a burst on a new card was taken")
+	}
+
 	stopBot()
 	budgets[2] = large
 	s.must(s.cluster.Restart(2))

@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+)
+
+// payAndSaveAfter makes each payment with a check, which must count exactly that payment and the earlier ones.
+func (c *cluster) payAndSaveAfter(card string, from int64) error {
+	results := make(chan lately.Result, eventsAtOnce)
+	for i, event := range paymentsOf(card, from, eventsAtOnce) {
+		checked, err := c.client.Check(c.t.Context(), lately.Check{
+			Event: &event, Save: lately.SaveAfter, OnResult: func(result lately.Result) { results <- result },
+			Questions: []lately.Question{{Entity: "card", Key: card, Object: "spend", Window: time.Hour}},
+		})
+		if err != nil {
+			return err
+		}
+		if n, got := from+int64(i), checked.Answers[0]; got.Value != n*(n+1)/2 || !got.Complete {
+			return fmt.Errorf("with payment %d the check got %+v", n, got)
+		}
+		if result := <-results; !result.Status.OK() {
+			return fmt.Errorf("%s is %v: %w", result.ID, result.Status, result.Err)
+		}
+	}
+	return nil
+}
+
+func TestChecksThatSaveAfterGoOnThroughAnUpgrade(t *testing.T) {
+	first, present := released(t), devtest.Binary(t)
+	c := startReleased(t, first, dev.Options{}).using(present)
+	payments := startLoadOf(c, "after", c.payAndSaveAfter)
+	statusOf := func(id string) lately.Status {
+		event := payment(id, "probe", 1, time.Now())
+		checked, err := c.client.Check(t.Context(), lately.Check{Event: &event, Save: lately.SaveAfter})
+		must(t, err)
+		return checked.Result.Status
+	}
+	for i := range 3 {
+		payments.advance(t)
+		if status := statusOf(fmt.Sprint("mixed", i)); status != lately.Saved {
+			t.Errorf("with %d nodes upgraded the event was %v, and not saved first", i, status)
+		}
+		c.stopGently(i)
+		c.run(i, present)
+		c.awaitReady()
+	}
+	c.awaitNewestRules()
+	tries := 0
+	eventually(t, "the client to save after", patience, func() bool {
+		tries++
+		return statusOf(fmt.Sprint("upgraded", tries)) == lately.Pending
+	})
+	payments.advance(t)
+	payments.finish(c)
+	c.wantEqualCopies()
+}
+
+func TestANodeThatStopsSavesItsPendingEventsFirst(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		c := start(t, dev.Options{Nodes: nodes})
+		const callers = 8
+		var paying sync.WaitGroup
+		var pending [callers]int64
+		for caller := range callers {
+			paying.Go(func() {
+				for {
+					body := fmt.Sprintf(`{"save": "after", "questions": [], "event": {"id": "e%d", "time": %d, "type": "payment", "card_id": "c%d"}}`,
+						pending[caller], time.Now().UnixMilli(), caller)
+					status, _, err := postOnce(t.Context(), "http://"+c.Addrs()[0]+"/v1/check", []byte(body))
+					if err != nil || status != http.StatusOK && status != http.StatusServiceUnavailable {
+						return
+					}
+					if status == http.StatusOK {
+						pending[caller]++
+					}
+				}
+			})
+		}
+		attempts := func(caller int) int64 {
+			return ask(t, c.client, lately.Question{Entity: "card", Key: fmt.Sprint("c", caller), Object: "attempts", Window: time.Hour}).Value
+		}
+		eventually(t, "payments", patience, func() bool { return attempts(0) > 100 })
+		must(t, c.Signal(0, syscall.SIGTERM))
+		must(t, c.awaitExit(0))
+		paying.Wait()
+		c.restart(0)
+		for caller, want := range pending {
+			if got := attempts(caller); got < want {
+				t.Errorf("with %d nodes, %d events of a card were pending and %d are saved", nodes, want, got)
+			}
+		}
+	}
+}

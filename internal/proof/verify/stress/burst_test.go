@@ -1,0 +1,66 @@
+//go:build linux
+
+package stress
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately"
+)
+
+// burst races 50 checks that save after on a new card, and fails if one primary approves more than a limit of 10 lets it.
+// It returns how many of their events the primary didn't take.
+func (s *subject) burst(client *lately.Client, card string) (untaken int) {
+	const attempts, limit = 50, 10
+	var (
+		callers  sync.WaitGroup
+		mu       sync.Mutex
+		answered int
+		approved = map[lately.Served]int{}
+	)
+	began := time.Now()
+	for i := range attempts {
+		callers.Go(func() {
+			event := lately.Event{ID: fmt.Sprint(card, "-", i), Time: time.Now(), Fields: []lately.Field{
+				lately.String("type", "payment"), lately.String("card_id", card),
+			}}
+			checked, err := client.Check(s.Context(), lately.Check{
+				Event: &event, Save: lately.SaveAfter,
+				Questions: []lately.Question{{Entity: "card", Key: card, Object: "attempts", Window: time.Hour}},
+			})
+			// A primary counts an event that it refused for 2 s, so later answers are not bound by it.
+			if err != nil || time.Since(began) > 2*time.Second {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answered++
+			if checked.Result.Status == lately.Unknown {
+				untaken++
+			}
+			if a := checked.Answers[0]; a.Value <= limit {
+				approved[lately.Served{Node: a.Served.Node, Epoch: a.Served.Epoch}]++
+			}
+		})
+	}
+	callers.Wait()
+	total := 0
+	for by, n := range approved {
+		total += n
+		if n > limit {
+			s.Errorf("%s approved %d attempts on %s in epoch %d", by.Node, n, card, by.Epoch)
+		}
+	}
+	s.Logf("a burst on %s: %d answered, %d not taken, %d approved", card, answered, untaken, total)
+	return untaken
+}
+
+// dialClient returns a Go client, until the test ends.
+func (s *subject) dialClient() *lately.Client {
+	client, err := lately.Dial(s.Context(), lately.Config{Addrs: s.cluster.Addrs(), Timeout: patience})
+	s.must(err)
+	s.Cleanup(func() { _ = client.Close() }) // it may give up events that were refused
+	return client
+}
