@@ -60,6 +60,8 @@ func TestRacingChecksSeeEachOtherThoughTheirEventsAreRefused(t *testing.T) {
 			m.setFull(true)
 		}
 		s.until("a refusal", func() bool { s.offer(s.primary(0)); return s.primary(0).view(0).Writes.Lasting() })
+		s.run(100 * time.Millisecond) // a primary whose disk fills first hands its shard over
+		s.expect(s.primary(0).view(0).Writes.Lasting(), "the refusals have ended")
 		s.expectAtMostWithin(5, s.race(s.primary(0), wire.PrimaryOnly, 20))
 	})
 }
