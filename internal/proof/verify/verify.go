@@ -45,7 +45,8 @@ type Options struct {
 	Parallel int    // clusters at a time
 	Faults   int    // in all
 	Kinds    []string
-	Rate     int // calls a second, on each cluster
+	Brokers  []string // if given, some events go through a topic there
+	Rate     int      // calls a second, on each cluster
 	Seed     uint64
 	Progress io.Writer // gets a line for each fault
 }
@@ -153,7 +154,7 @@ func (r *run) runCluster(ctx context.Context, number int) (err error) {
 		}
 	}()
 
-	record, err := r.breakUnderLoad(ctx, number, cluster, network)
+	record, err := r.breakUnderLoad(ctx, number, dir, cluster, network)
 	if err != nil || len(record.Faults) == 0 {
 		return err
 	}
@@ -169,16 +170,31 @@ func (r *run) runCluster(ctx context.Context, number int) (err error) {
 	return record.Save(filepath.Join(dir, "record.jsonl.gz"))
 }
 
-func (r *run) breakUnderLoad(ctx context.Context, number int, cluster *dev.Cluster, network *faults.Network) (*history.History, error) {
+func (r *run) breakUnderLoad(ctx context.Context, number int, dir string, cluster *dev.Cluster, network *faults.Network) (_ *history.History, err error) {
 	seed := r.Seed + uint64(number) - 1
 	m, err := cluster.Admin().Map(ctx)
 	if err != nil {
 		return nil, err
 	}
 	injector := faults.NewInjector(cluster, m.Cluster, network, seed, r.Kinds)
-	traffic, err := load.Start(ctx, load.Options{
-		Map: m, Seed: seed, Rate: r.Rate, Nodes: func() []load.Node { return Nodes(injector.Members()) },
-	})
+	options := load.Options{Map: m, Seed: seed, Rate: r.Rate, Nodes: func() []load.Node { return Nodes(injector.Members()) }}
+	var (
+		breaking       sync.WaitGroup
+		consumerFaults int
+	)
+	faulty, endFaults := context.WithCancel(ctx)
+	defer endFaults()
+	if len(r.Brokers) > 0 {
+		var stream *topic
+		stream, err = startTopic(ctx, r.Brokers, dir, cluster, injector.Members)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, stream.close(ctx)) }()
+		options.Topic = stream
+		breaking.Go(func() { consumerFaults = stream.breakConsumers(faulty, seed) })
+	}
+	traffic, err := load.Start(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -194,10 +210,13 @@ func (r *run) breakUnderLoad(ctx context.Context, number int, cluster *dev.Clust
 			r.say("%d/%d cluster %d at %.1fs: %s (%s) %s", count, r.Faults, number, fault.Start.Seconds(), fault.Kind, fault.Detail, fault.Stuck)
 		}
 	}
+	endFaults()
+	breaking.Wait()
 	auditing, cancel := context.WithTimeout(ctx, auditPatience)
 	defer cancel()
 	record := traffic.Finish(auditing)
 	record.Cluster, record.Faults, record.RefusalLimit = fmt.Sprintf("%d nodes", len(injector.Members())), injected, RefusalLimit
+	record.ConsumerFaults = consumerFaults
 	return record, errors.Join(ctx.Err(), network.Err())
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	"github.com/latelydb/lately/internal/proof/verify/judge"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
@@ -36,6 +37,23 @@ func TestShortRun(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestAShareOfTheEventsThroughATopic breaks consumers as well as nodes.
+func TestAShareOfTheEventsThroughATopic(t *testing.T) {
+	t.Parallel()
+	kinds := []string{"kill", "kill-all", "pause", "isolate", "old-disk"}
+	report, err := Run(t.Context(), Options{
+		Binary: devtest.Binary(t), Nodes: []int{3}, Shards: []int{12}, Parallel: 1, Faults: 2 * len(kinds), Kinds: kinds,
+		Brokers: kafkatest.Start(t, 1, nil).ListenAddrs(), Rate: 300, Seed: 1, Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := report.Err(); err != nil || report.Seen["writes streamed"] == 0 || report.Seen["faults of consumers"] == 0 {
+		t.Fatalf("%v\n%s", err, report)
+	}
+	t.Log(report)
 }
 
 // TestWatch records a healthy cluster, and judges the saved record as it is and

@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -113,6 +114,15 @@ func (p Process) LogTail() string {
 	}
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	return strings.Join(lines[max(0, len(lines)-20):], "\n")
+}
+
+// Command prepares a run of the cluster's program that takes no address or credentials from the environment. Like a
+// node, it ends with this process.
+func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, c.options.Binary, args...)
+	cmd.Env = append(os.Environ(), "LATELY_ADDR=", "LATELY_TOKEN=", "LATELY_CA=")
+	cmd.SysProcAttr = childAttributes()
+	return cmd
 }
 
 func absoluteBinary(name string) (string, error) {

@@ -9,7 +9,7 @@ import (
 	"os"
 )
 
-// Format is the version of the record file. Version 2 lacks checks that save after, and version 1 has payments alone.
+// Format is the version of the record file. Version 2 lacks checks that save after and streams, and version 1 has payments alone.
 const Format = 3
 
 // line is one line of a record file after the header. Exactly one field is set.

@@ -31,6 +31,8 @@ type Header struct {
 	// RefusalLimit is how long a shard may refuse writes outside faults that
 	// take its majority. Zero means that refusals are measured but not judged.
 	RefusalLimit time.Duration `json:"refusal_limit"`
+	// ConsumerFaults is how often a consumer of the topic was killed, stopped or paused.
+	ConsumerFaults int `json:"consumer_faults,omitempty"`
 }
 
 // WallMs returns the recorder's wall clock at an instant, in Unix milliseconds.
@@ -115,7 +117,7 @@ const (
 // Call is one request and its reply.
 type Call struct {
 	Purpose Purpose `json:"purpose,omitempty"`
-	Via     string  `json:"via"` // "go" or "http"
+	Via     string  `json:"via"` // "go", "http" or "kafka"
 	// Only names the node that was told to answer from its own copies alone.
 	Only      string `json:"only,omitempty"`
 	Named     bool   `json:"named,omitempty"` // its questions were those of a named check
@@ -152,6 +154,8 @@ const (
 	Rejected  Status = "rejected"
 	Unknown   Status = "unknown"
 	Pending   Status = "pending"
+	// Streamed is no status of the API: the event is in a topic, and every shard's lag has passed it.
+	Streamed Status = "streamed"
 )
 
 // Write is one try at saving an event.
@@ -164,7 +168,9 @@ type Write struct {
 }
 
 // Acknowledged reports whether the write is durable for all its entities.
-func (w *Write) Acknowledged() bool { return w.Status == Saved || w.Status == Duplicate }
+func (w *Write) Acknowledged() bool {
+	return w.Status == Saved || w.Status == Duplicate || w.Status == Streamed
+}
 
 // Open reports whether the write may yet be saved, or may have been.
 func (w *Write) Open() bool { return w.Status == Unknown || w.Status == Pending }

@@ -22,6 +22,9 @@ func (j *judge) judgeRefusals() {
 			return fmt.Sprintf("after %s (%s) at %s: %s", f.Kind, f.Detail, seconds(f.Start), f.Stuck)
 		})
 	}
+	if j.ConsumerFaults > 0 {
+		j.Seen["faults of consumers"] += j.ConsumerFaults
+	}
 	probes := map[string][]try{} // by card; there is one on each shard
 	for c := range j.Calls {
 		if call := &j.Calls[c]; call.Purpose == history.Probe {

@@ -60,7 +60,7 @@ func (j *judge) describeTry(t try) string {
 // judgeRetry checks a try that left after its event had been acknowledged.
 func (j *judge) judgeRetry(t try) {
 	switch {
-	case t.Open():
+	case t.Open(), t.Status == history.Streamed:
 	case t.Variant == history.OtherAmount:
 		j.expect(Once, t.Status == history.Rejected && t.Code == "id_conflict", func() string {
 			return j.describeTry(t) + ", though its ID was already saved with another amount"
@@ -80,7 +80,7 @@ func (j *judge) judgeCredit(tries []try) {
 			continue
 		}
 		credited := slices.ContainsFunc(tries, func(other try) bool {
-			return other.call.Start <= t.call.End && (other.Status == history.Saved || other.Open() || len(other.SavedFor) > 0)
+			return other.call.Start <= t.call.End && (other.Status == history.Saved || other.Status == history.Streamed || other.Open() || len(other.SavedFor) > 0)
 		})
 		j.expect(Once, credited, func() string { return j.describeTry(t) + ", though no try before it was saved or unknown" })
 	}

@@ -27,6 +27,7 @@ type Options struct {
 	Nodes func() []Node // asked for every call, since nodes may join
 	Token string
 	TLS   *tls.Config
+	Topic Topic // nil if every event goes straight to the cluster
 	Seed  uint64
 	Rate  int // calls a second, apart from probes and retries
 }
@@ -50,6 +51,7 @@ type Load struct {
 	events     []history.Event
 	calls      []history.Call
 	retries    []retry
+	produced   []history.Call  // in the topic, and not yet known to be saved; in the order of their End
 	inFlight   map[string]int  // by route and node
 	lastFull   history.Instant // when the latest probe that every shard took left
 }
@@ -85,6 +87,9 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
 	l.running.Go(func() { l.pace(ctx) })
 	l.running.Go(func() { l.probe(ctx) })
+	if options.Topic != nil {
+		l.running.Go(func() { l.followStream(ctx) })
+	}
 	return l, nil
 }
 
@@ -123,6 +128,7 @@ func (l *Load) Now() history.Instant { return time.Since(l.start) }
 func (l *Load) Finish(ctx context.Context) *history.History {
 	l.stop()
 	l.running.Wait()
+	l.awaitStream(ctx)
 	l.resend(ctx)
 	l.audit(ctx)
 	l.close()

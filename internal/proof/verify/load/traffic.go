@@ -89,7 +89,10 @@ func (l *Load) draw(nodes []Node) {
 		r.secondary = n >= 80
 		l.ask(r, subject)
 	}
-	l.launch(r)
+	l.divert(r)
+	if len(r.writes)+len(r.questions) > 0 {
+		l.launch(r)
+	}
 }
 
 func (l *Load) askAndSaveAfter(r *request) {
