@@ -51,7 +51,7 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.BoolVar(&config.Disjoint, "disjoint", false, "vouch that the topic's events reach the cluster by no other road")
 	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "vouch that every event is in some stream, so that answers are complete again after a restore")
 	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted; vouch that this removes no event")
-	flags.StringVar(&c.idMemory, "id-memory", "512MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")
+	flags.StringVar(&c.idMemory, "id-memory", "640MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")
 	flags.StringVar(&c.metrics, "metrics", "", "serve /metrics at this `HOST:PORT`")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "show the first few events as they would be saved, and change nothing")
 	addSection(flags, kafkaSection, c.kafka.addFlags)

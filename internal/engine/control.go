@@ -51,7 +51,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	case c.Kind == codec.KindOpenStream:
 		return st.openStream(&c.Stream, c.Number)
 	case c.Kind == codec.KindRetireStream:
-		return st.retireStream(string(c.Data))
+		return st.retireStream(c.Stream.Name)
 	case c.Kind == codec.KindAdvanceStream:
 		return new(streamCommand).open(st, c.Data, 0)
 	case c.Kind == codec.KindRedact:

@@ -177,10 +177,13 @@ func (s *session) checkConfigs(ctx context.Context) error {
 	return nil
 }
 
+// BytesPerHeldID is what a shard spends on an ID at the worst moment, when it has both an old index and a new one.
+const BytesPerHeldID = 25
+
 // heldIDs spreads a node's memory for IDs over its copies of shards.
 func heldIDs(nodeBytes uint64, m *shardmap.Map) uint64 {
-	const bytesPerID, copies = 20, 3
-	return nodeBytes / bytesPerID * uint64(max(len(m.Nodes), copies)) / uint64(copies*len(m.Shards))
+	const copies = 3
+	return nodeBytes / BytesPerHeldID * uint64(max(len(m.Nodes), copies)) / uint64(copies*len(m.Shards))
 }
 
 // Preview shows what would become of the first records that the brokers hold, and changes nothing.

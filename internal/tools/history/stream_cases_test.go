@@ -7,6 +7,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -69,6 +71,30 @@ func TestPastItsBoundAStreamsEventsAreDeadLettersAndAnswersSaySo(t *testing.T) {
 	s.want("c1", "count", 15*minute, 15)
 	if len(s.deadLettered) < 200-bound-12 {
 		t.Errorf("only %d dead letters", len(s.deadLettered))
+	}
+}
+
+func TestTheMemoryOfHeldIDsStaysBoundedForADay(t *testing.T) {
+	const bound, perMinute = 100_000, 300
+	s := steadyStream(t, bound)
+	var most engine.Stats
+	for range 24 * 60 {
+		batch := make([]payment, perMinute)
+		for i := range batch {
+			s.serial++
+			batch[i] = payment{id: fmt.Sprint(s.serial), time: s.now, card: "c1"}
+		}
+		s.live(batch...)
+		s.pass(minute)
+		for _, copies := range s.copies {
+			if stats := copies[0].Stats(); stats.IDBytes > most.IDBytes {
+				most = stats
+			}
+		}
+	}
+	t.Logf("at most %d bytes, for %d IDs", most.IDBytes, most.IDs)
+	if most.IDs < bound/2 || most.IDBytes > bound*consume.BytesPerHeldID {
+		t.Errorf("%d IDs took %d bytes, with a bound of %d", most.IDs, most.IDBytes, bound)
 	}
 }
 

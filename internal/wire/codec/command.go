@@ -189,8 +189,10 @@ func ParseControl(command []byte) (Control, error) {
 	case KindRestorePage:
 		c.Number = r.Uvarint()
 		fallthrough
-	case KindErase, KindSetSchema, KindAdvanceStream, KindRetireStream:
+	case KindErase, KindSetSchema, KindAdvanceStream:
 		c.Data = r.Take(uint64(len(r.Rest())))
+	case KindRetireStream:
+		c.Stream.Name = r.streamName()
 	case KindOpenStream:
 		c.Number, c.Stream = r.Uint64(), r.stream(MaxPartitions)
 	case KindRedact:

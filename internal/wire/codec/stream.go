@@ -106,13 +106,21 @@ func (r *Reader) Streams() (streams []Stream) {
 	return streams
 }
 
+func (r *Reader) streamName() string {
+	name := string(r.Take(uint64(r.Int(MaxStreamNameBytes))))
+	if !ValidStreamName(name) {
+		r.Fail()
+	}
+	return name
+}
+
 func (r *Reader) stream(maxPartitions int) Stream {
-	s := Stream{Name: string(r.Take(uint64(r.Int(MaxStreamNameBytes)))), ID: r.Uint64(), Source: r.Uint64(), Since: r.Time()}
+	s := Stream{Name: r.streamName(), ID: r.Uint64(), Source: r.Uint64(), Since: r.Time()}
 	s.HeldIDs, s.CarriesAll = uint64(r.Int(MaxHeldIDs)), r.Int(1) == 1
 	for range r.Int(maxPartitions) {
 		s.Partitions = append(s.Partitions, Partition{r.offset(), r.position()})
 	}
-	if !ValidStreamName(s.Name) || len(s.Partitions) == 0 {
+	if len(s.Partitions) == 0 {
 		r.Fail()
 	}
 	return s
@@ -126,7 +134,9 @@ func OpenStream(s *Stream, replaces uint64) []byte {
 }
 
 // RetireStream returns the command that makes a shard forget a stream. A name that it doesn't know is a Duplicate.
-func RetireStream(name string) []byte { return append([]byte{byte(KindRetireStream)}, name...) }
+func RetireStream(name string) []byte {
+	return AppendBytes([]byte{byte(KindRetireStream)}, []byte(name))
+}
 
 // Stretch says that a command has all that one shard needs of a partition, from an offset up to a position.
 type Stretch struct {
