@@ -72,6 +72,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Importing a file twice](import-counts-once.md) | How did the first release answer that, before the ledger? |
 | [The speed of an import](import-speed.md) | What limits an import beside live traffic? |
 | [Reading files](reading-files.md) | How are real exports read without guessing? |
+| [Streams](streams.md) | How does each event of a Kafka topic count once, at any lag? |
 | [Repair](repair.md) | How are wrong events taken out of a running cluster? |
 | [Erasing mentions](erasing-mentions.md) | How is a key erased where other entities hold it? |
 | [Replay](replay.md) | How does training data get the values that live checks gave? |

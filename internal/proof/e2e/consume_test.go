@@ -404,7 +404,7 @@ func TestAConsumerWithTLSAndSASLAndItsOwnRight(t *testing.T) {
 		cmd.Env = append(cmd.Env, "LATELY_SASL_PASSWORD="+password)
 		return kafkatest.Spawn(t, cmd)
 	}
-	for want, p := range map[string]*kafkatest.Process{"forbidden": run("sesame", as("write", args...)), "brokers": run("wrong", asConsumer(args...))} {
+	for want, p := range map[string]*kafkatest.Process{"forbidden": run("sesame", as("write", args...)), "SASL flags and password": run("wrong", asConsumer(args...))} {
 		<-p.Exited
 		if p.ProcessState.Success() || !strings.Contains(p.Log(), want) {
 			t.Errorf("got %v and %q, want %q", p.ProcessState, p.Log(), want)

@@ -75,6 +75,7 @@ func TestAvroWaitsForItsRegistry(t *testing.T) {
 		record.Value = encoded
 	}
 	s.send(s.producer, records...)
+	s.refused("give --schema-registry", s.consumeArgs()...)
 	s.waitForLog(s.consume("--schema-registry", registry.URL(), "--dead-letter", "rejected"), "the schema registry")
 	serving.Store(true)
 	s.wantAll(true)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -16,6 +18,22 @@ import (
 type brokers struct {
 	client *kgo.Client
 	topic  string
+	last   *lastConnection
+}
+
+// lastConnection keeps why the last connection to a broker failed. The client retries, and reports only its deadline.
+type lastConnection struct{ err atomic.Pointer[error] }
+
+// OnBrokerConnect implements kgo.HookBrokerConnect.
+func (c *lastConnection) OnBrokerConnect(_ kgo.BrokerMetadata, _ time.Duration, _ net.Conn, err error) {
+	c.err.Store(&err)
+}
+
+func (c *lastConnection) explain(err error) error {
+	if cause := c.err.Load(); cause != nil && *cause != nil {
+		err = fmt.Errorf("%w; %w", *cause, err)
+	}
+	return fmt.Errorf("the brokers don't answer (check --brokers, the TLS flags, and the SASL flags and password): %w", err)
 }
 
 // identify returns a topic whose partitions are yet to be filled in. It bypasses the client's cache.
@@ -24,7 +42,7 @@ func (b brokers) identify(ctx context.Context) (*Topic, error) {
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &b.topic}}
 	response, err := request.RequestWith(ctx, b.client)
 	if err != nil {
-		return nil, fmt.Errorf("asking the brokers: %w", err)
+		return nil, b.last.explain(err)
 	}
 	if len(response.Topics) != 1 {
 		return nil, errors.New("the brokers sent malformed metadata")

@@ -59,8 +59,13 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, registry *ingest.Registr
 // only if the record could not be judged.
 func (r *Reader) Event(ctx context.Context, record *kgo.Record) (event api.Event, rejected *api.Error, err error) {
 	value := record.Value
-	if r.registry != nil {
+	switch {
+	case len(value) == 0:
+		err = errors.New("the record has no value")
+	case r.registry != nil:
 		value, err = r.registry.JSON(ctx, value)
+	case value[0] == 0:
+		err = errors.New("the record begins with a zero byte, as Avro from a schema registry does; give --schema-registry")
 	}
 	if errors.Is(err, ingest.ErrRegistry) {
 		return event, nil, err

@@ -86,7 +86,7 @@ func isFinal(err error) bool {
 
 // connect returns a session that has yet to register its stream.
 func connect(ctx context.Context, config *Config) (_ *session, err error) {
-	s := &session{Config: config, brokers: brokers{topic: config.Topic}}
+	s := &session{Config: config, brokers: brokers{topic: config.Topic, last: new(lastConnection)}}
 	s.cluster, err = config.Dial(ctx)
 	if err != nil {
 		return nil, err
@@ -95,6 +95,7 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	const largestBatch = 64 << 20
 	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, []kgo.Opt{
 		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.RecordDeliveryTimeout(requestTimeout), kgo.ProducerLinger(0), kgo.ProducerBatchMaxBytes(largestBatch),
+		kgo.WithHooks(s.brokers.last),
 	})...)
 	if err != nil {
 		return nil, errors.Join(err, s.cluster.Close())
@@ -137,7 +138,7 @@ func (s *session) register(ctx context.Context) (err error) {
 		return err
 	}
 	if s.DeadLetters != "" {
-		if _, err := (brokers{s.brokers.client, s.DeadLetters}).identify(ctx); err != nil {
+		if _, err := (brokers{s.brokers.client, s.DeadLetters, s.brokers.last}).identify(ctx); err != nil {
 			return fmt.Errorf("--dead-letter: %w", err)
 		}
 	}
