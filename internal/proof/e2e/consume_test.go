@@ -259,6 +259,29 @@ func TestAStreamCatchesUpAfterARestore(t *testing.T) {
 	s.wantAll(false)
 }
 
+func TestARunningConsumerFollowsARestoreAtTheSameAddresses(t *testing.T) {
+	s := startStreamed(t)
+	consumer := s.consume()
+	s.produce(500)
+	s.wantAll(true)
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.lately("backup", dir)
+	s.produce(500)
+	s.wantAll(true)
+	for i, node := range s.Processes() {
+		must(t, s.Kill(i))
+		must(t, os.RemoveAll(node.Data))
+	}
+	s.produce(500)
+	for i := range s.Processes() {
+		must(t, s.Restart(i))
+	}
+	s.waitForLog(consumer, "starting again")
+	s.lately("restore", dir)
+	s.client = dial(t, s.Addrs())
+	s.wantAll(false)
+}
+
 func TestRejectedRecordsStopTheConsumerOrGoToTheDeadLetters(t *testing.T) {
 	s := startStreamed(t)
 	now := time.Now()
