@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -23,20 +24,38 @@ func (u *update) name() uint64 {
 
 // dropRepeats marks and drops each of a shard's updates whose ID an earlier one has brought to the same entity.
 func (t *rowTable) dropRepeats(updates []update) []update {
-	firsts, kept := make(map[uint64]int, len(updates)), updates[:0]
+	firsts, kept := newNameTable(len(updates)), updates[:0]
 	for _, u := range updates {
-		name := u.name()
-		first, found := firsts[name]
+		first := firsts.find(u.name())
 		switch {
-		case !found || !bytes.Equal(kept[first].key(), u.key()):
-			firsts[name], kept = len(kept), append(kept, u)
-		case bytes.Equal(kept[first].data, u.data):
+		case *first == 0 || !bytes.Equal(kept[*first-1].key(), u.key()):
+			kept = append(kept, u)
+			*first = len(kept)
+		case bytes.Equal(kept[*first-1].data, u.data):
 			t.mark(u.row, repeated)
 		default:
 			t.mark(u.row, reusesID)
 		}
 	}
 	return kept
+}
+
+// nameTable maps names to positions, which count from 1. Names are hashes already, so it takes a third of a map's time.
+type nameTable []struct {
+	name     uint64
+	position int
+}
+
+func newNameTable(names int) nameTable { return make(nameTable, 1<<bits.Len(uint(names+names/4))) }
+
+// find returns the place for a name's position, which is 0 until it is set.
+func (t nameTable) find(name uint64) *int {
+	for i := name; ; i++ {
+		if entry := &t[i&uint64(len(t)-1)]; entry.position == 0 || entry.name == name {
+			entry.name = name
+			return &entry.position
+		}
+	}
 }
 
 // sortByTime keeps the files' order among equal times, as a sequence must.

@@ -24,14 +24,16 @@ type selection struct {
 // encoded is a batch of rows, encoded for the shards.
 type encoded struct {
 	fates     []fate
-	updates   []codec.Update
-	ends      []int // of each row's updates
-	bytes     []byte
+	runs      []spoolRun // by shard
 	period    codec.Period
 	newest    int64
 	precision precision
 	bad       []BadRow
 	shown     []string
+
+	// Of the current row:
+	updates []codec.Update
+	bytes   []byte
 }
 
 var encodedPool = sync.Pool{New: func() any { return new(encoded) }}
@@ -97,7 +99,7 @@ func (j *Job) readFile(ctx context.Context, source ingest.Source, selected *sele
 }
 
 func (j *Job) keep(batch *encoded) error {
-	first, start := len(j.rows.fates), 0
+	first := len(j.rows.fates)
 	if int64(first+len(batch.fates)) > math.MaxUint32 {
 		return fmt.Errorf("there are more than %d rows: give fewer files at a time", uint32(math.MaxUint32))
 	}
@@ -105,13 +107,10 @@ func (j *Job) keep(batch *encoded) error {
 	j.rows.period = j.rows.period.Hull(batch.period)
 	j.rows.newest = max(j.rows.newest, batch.newest)
 	j.rows.precision = max(j.rows.precision, batch.precision)
-	for i, end := range batch.ends {
-		for _, u := range batch.updates[start:end] {
-			if err := j.spool.add(u.Shard, uint32(first+i), u.Data); err != nil {
-				return fmt.Errorf("writing a temporary file in %s, which TMPDIR can change: %w", os.TempDir(), err)
-			}
+	for shard := range batch.runs {
+		if err := j.spool.add(shard, first, &batch.runs[shard]); err != nil {
+			return fmt.Errorf("writing a temporary file in %s, which TMPDIR can change: %w", os.TempDir(), err)
 		}
-		start = end
 	}
 	return nil
 }
@@ -119,7 +118,7 @@ func (j *Job) keep(batch *encoded) error {
 // encode runs on many goroutines at once.
 func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 	b := encodedPool.Get().(*encoded)
-	*b = encoded{fates: b.fates[:0], updates: b.updates[:0], ends: b.ends[:0], bytes: b.bytes[:0]}
+	b.reset(j.codec.Shards())
 	encoder, _ := j.codec.NewHistoryEncoder(selected.only) // read has seen that it works
 	horizons := j.horizons()
 	for i := range rows {
@@ -132,28 +131,31 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 			b.precision = max(b.precision, precisionOf(row.Event.Time.UnixMilli()))
 		}
 		if f == 0 {
-			time, added := row.Event.Time.UnixMilli(), b.updates[b.lastEnd():]
+			time := row.Event.Time.UnixMilli()
 			b.period = b.period.Hull(codec.Period{From: time, To: time + 1})
-			if !slices.ContainsFunc(added, func(u codec.Update) bool { return time >= horizons[u.Entity] }) {
+			for _, u := range b.updates {
+				b.runs[u.Shard].add(i, u.Data)
+			}
+			if !slices.ContainsFunc(b.updates, func(u codec.Update) bool { return time >= horizons[u.Entity] }) {
 				f = tooOld
 			}
 			if j.options.DryRun && j.options.OnEvent != nil && len(b.shown) < shownEvents {
 				b.shown = append(b.shown, ingest.Show(j.codec.Schema(), row.Event))
 			}
 		}
-		b.fates, b.ends = append(b.fates, f), append(b.ends, len(b.updates))
+		b.fates = append(b.fates, f)
 	}
 	return b
 }
 
-func (b *encoded) lastEnd() int {
-	if len(b.ends) == 0 {
-		return 0
+func (b *encoded) reset(shards int) {
+	*b = encoded{fates: b.fates[:0], runs: slices.Grow(b.runs[:0], shards)[:shards], updates: b.updates, bytes: b.bytes}
+	for i := range b.runs {
+		b.runs[i] = spoolRun{records: b.runs[i].records[:0]}
 	}
-	return b.ends[len(b.ends)-1]
 }
 
-// encodeRow appends a row's selected updates to b, or says why it has none.
+// encodeRow sets b's updates to a row's selected ones, or says why it has none.
 func (j *Job) encodeRow(b *encoded, encoder *codec.Encoder, row *ingest.Row, selected *selection) (fate, error) {
 	time := row.Event.Time.UnixMilli()
 	switch {
@@ -164,16 +166,14 @@ func (j *Job) encodeRow(b *encoded, encoder *codec.Encoder, row *ingest.Row, sel
 	case time > j.ledgers[0].Now+api.MaxEarliness.Milliseconds():
 		return invalid, fmt.Errorf("time: %s is in the future; check its time zone and its unit", formatTime(time))
 	}
-	first := len(b.updates)
-	b.updates, b.bytes = encoder.AppendBound(b.updates, b.bytes, row.Values, time)
+	b.updates, b.bytes = encoder.AppendBound(b.updates[:0], b.bytes[:0], row.Values, time)
 	if selected.keys != nil {
-		kept := slices.DeleteFunc(b.updates[first:], func(u codec.Update) bool {
+		b.updates = slices.DeleteFunc(b.updates, func(u codec.Update) bool {
 			key, _, _ := codec.SplitUpdate(u.Data)
 			return !selected.keys[string(key)]
 		})
-		b.updates = b.updates[:first+len(kept)]
 	}
-	if len(b.updates) == first {
+	if len(b.updates) == 0 {
 		return outside, nil
 	}
 	return 0, nil

@@ -35,7 +35,7 @@ type spool struct {
 	end    int64
 }
 
-// spooled holds records of the form: row u32 | update as bytes.
+// spooled holds a run for each batch: the batch's first row | its records as bytes.
 type spooled struct {
 	extents []extent
 	buffer  []byte
@@ -46,12 +46,29 @@ type extent struct{ at, length int64 }
 
 const spoolBufferBytes = 128 << 10
 
+var errDamagedSpool = errors.New("it is damaged")
+
 func newSpool(shards int) *spool { return &spool{shards: make([]spooled, shards)} }
 
-func (s *spool) add(shard int, row uint32, data []byte) error {
+// spoolRun is a batch's updates for one shard, as records of the form: row within the batch | update as bytes. Runs are made on
+// every core, which leaves little to the one goroutine that adds them in order.
+type spoolRun struct {
+	records []byte
+	count   int
+}
+
+func (r *spoolRun) add(row int, data []byte) {
+	r.records = codec.AppendBytes(binary.AppendUvarint(r.records, uint64(row)), data)
+	r.count++
+}
+
+func (s *spool) add(shard, firstRow int, r *spoolRun) error {
+	if r.count == 0 {
+		return nil
+	}
 	part := &s.shards[shard]
-	part.buffer = codec.AppendBytes(binary.LittleEndian.AppendUint32(part.buffer, row), data)
-	part.count++
+	part.buffer = codec.AppendBytes(binary.AppendUvarint(part.buffer, uint64(firstRow)), r.records)
+	part.count += r.count
 	if len(part.buffer) < spoolBufferBytes {
 		return nil
 	}
@@ -94,15 +111,23 @@ func (s *spool) load(shard int, rows *rowTable) ([]update, error) {
 	copy(data[at:], part.buffer)
 
 	updates := make([]update, 0, part.count)
-	for r := codec.NewReader(data); r.More(); {
-		row, encoded := r.Take(4), r.Bytes()
-		if r.Failed() {
-			return nil, errors.New("it is damaged")
+	runs := codec.NewReader(data)
+	for runs.More() {
+		firstRow, records := runs.Uvarint(), codec.NewReader(runs.Bytes())
+		for records.More() {
+			row, encoded := uint32(firstRow+records.Uvarint()), records.Bytes()
+			if records.Failed() {
+				return nil, errDamagedSpool
+			}
+			if !rows.skips(row) {
+				updates = append(updates, update{})
+				u := &updates[len(updates)-1] // filled in place, which saves a slow copy
+				u.data, u.time, u.row = encoded, codec.LoadTime(encoded), row
+			}
 		}
-		u := update{data: encoded, time: codec.LoadTime(encoded), row: binary.LittleEndian.Uint32(row)}
-		if !rows.skips(u.row) {
-			updates = append(updates, u)
-		}
+	}
+	if runs.Failed() {
+		return nil, errDamagedSpool
 	}
 	return updates, nil
 }
