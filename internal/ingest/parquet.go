@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,13 +23,13 @@ const (
 	parquetChunkRows = 4096
 )
 
-// parquetReader reads only the columns that are used, each on a goroutine of its own.
+// parquetReader unpacks only the columns that are used, each on a goroutine of its own. A chunk is a slice of their pages.
 type parquetReader struct {
 	*columns
 	file       *parquet.File
 	converters []converter // by column
 	read       *atomic.Int64
-	spare      sync.Pool // of the inputs of chunks that are done
+	spare      sync.Pool // of *parquetRows
 
 	groups  []parquet.RowGroup // those not begun
 	cursors []*parquetCursor   // by column, in the current group
@@ -60,6 +61,9 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 		}
 	}
 	r.watched = slices.DeleteFunc(slices.Clone(r.watched), func(column int) bool { return r.converters[column] == nil })
+	r.spare.New = func() any {
+		return &parquetRows{inputs: make([][]input, len(names)), values: make([]parquet.Value, parquetChunkRows)}
+	}
 	return &file{next: r.next, columns: r.columns}, r.check(p)
 }
 
@@ -82,38 +86,85 @@ func (r *parquetReader) next() (chunk, error) {
 		}
 		r.cursors = make([]*parquetCursor, len(r.all))
 		for i, column := range r.groups[0].ColumnChunks() {
-			r.cursors[i] = &parquetCursor{chunk: column, convert: r.converters[i]}
+			r.cursors[i] = &parquetCursor{chunk: column}
 		}
 		r.left, r.groups = r.groups[0].NumRows(), r.groups[1:]
 	}
 
 	rows, first := int(min(r.left, parquetChunkRows)), int(r.done)+1
-	inputs, _ := r.spare.Get().([][]input)
-	if inputs == nil {
-		inputs = make([][]input, len(r.all))
-	}
-	var group errgroup.Group
-	for i, cursor := range r.cursors {
-		inputs[i] = inputs[i][:0]
-		if slices.Contains(r.source, i) || (first == 1 && slices.Contains(r.watched, i)) {
-			group.Go(func() (err error) {
-				defer recoverDamage(&err)
-				inputs[i], err = cursor.read(inputs[i], rows)
-				return err
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
+	pages, err := r.slicePages(rows, first == 1)
+	if err != nil {
 		return nil, err
 	}
 	r.left, r.done = r.left-int64(rows), r.done+int64(rows)
 	r.read.Store(int64(float64(r.file.Size()) * float64(r.done) / float64(max(r.file.NumRows(), r.done))))
 	return func(w *worker) {
-		for i := range rows {
-			r.readRow(w, inputs, i, first+i)
+		decoded := r.spare.Get().(*parquetRows)
+		defer r.spare.Put(decoded)
+		w.fatal = decoded.decode(pages, r.converters, rows)
+		for i := 0; i < rows && w.fatal == nil; i++ {
+			r.readRow(w, decoded.inputs, i, first+i)
 		}
-		r.spare.Put(inputs) //nolint:staticcheck // one small allocation for thousands of rows
 	}, nil
+}
+
+// slicePages takes the next rows of the columns that are used, and at the top of the file also of those that are watched.
+func (r *parquetReader) slicePages(rows int, isTop bool) (pages [][]parquet.Page, err error) {
+	pages = make([][]parquet.Page, len(r.cursors))
+	var group errgroup.Group
+	for i, cursor := range r.cursors {
+		take := func() (err error) {
+			defer recoverDamage(&err)
+			pages[i], err = cursor.take(int64(rows))
+			return err
+		}
+		switch isWanted := slices.Contains(r.source, i) || (isTop && slices.Contains(r.watched, i)); {
+		case !isWanted:
+		case cursor.left < int64(rows):
+			group.Go(take)
+		default: // nothing needs unpacking, and a goroutine would wait for a core
+			err = cmp.Or(err, take())
+		}
+	}
+	return pages, cmp.Or(group.Wait(), err)
+}
+
+// parquetRows is a chunk's values.
+type parquetRows struct {
+	inputs [][]input // by column; none of one that wasn't read
+	values []parquet.Value
+}
+
+// decode releases the pages.
+func (p *parquetRows) decode(pages [][]parquet.Page, converters []converter, rows int) (err error) {
+	defer recoverDamage(&err)
+	for column := range pages {
+		p.inputs[column] = p.inputs[column][:0]
+		for _, page := range pages[column] {
+			if err := p.decodePage(column, page, converters[column]); err != nil {
+				return errDamaged(err)
+			}
+			parquet.Release(page)
+		}
+		if len(pages[column]) > 0 && len(p.inputs[column]) != rows {
+			return errDamaged("a column has the wrong number of values")
+		}
+	}
+	return nil
+}
+
+func (p *parquetRows) decodePage(column int, page parquet.Page, convert converter) error {
+	for values := page.Values(); ; {
+		n, err := values.ReadValues(p.values)
+		have := len(p.inputs[column])
+		p.inputs[column] = slices.Grow(p.inputs[column], n)[:have+n]
+		convert(p.inputs[column][have:], p.values[:n])
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 func (r *parquetReader) readRow(w *worker, inputs [][]input, index, number int) {
@@ -156,35 +207,30 @@ func (r *parquetReader) asJSON(inputs [][]input, index int) string {
 
 // parquetCursor reads one column of one row group.
 type parquetCursor struct {
-	chunk   parquet.ColumnChunk
-	convert converter
-	pages   parquet.Pages
-	page    parquet.Page
-	values  parquet.ValueReader
-	buffer  []parquet.Value
+	chunk parquet.ColumnChunk
+	pages parquet.Pages
+	page  parquet.Page
+	left  int64 // rows of the page
 }
 
-func (c *parquetCursor) read(inputs []input, rows int) ([]input, error) {
+// take returns slices of pages that hold the next rows.
+func (c *parquetCursor) take(rows int64) (taken []parquet.Page, err error) {
 	if c.pages == nil {
-		c.pages, c.buffer = c.chunk.Pages(), make([]parquet.Value, rows)
+		c.pages = c.chunk.Pages()
 	}
-	inputs = slices.Grow(inputs, rows)
-	for len(inputs) < rows {
-		if c.page == nil {
-			var err error
+	for rows > 0 {
+		if c.left == 0 {
 			if c.page, err = c.pages.ReadPage(); err != nil {
 				return nil, errDamaged(err)
 			}
-			c.values = c.page.Values()
+			c.left = c.page.NumRows()
 		}
-		n, err := c.values.ReadValues(c.buffer[:min(len(c.buffer), rows-len(inputs))])
-		inputs = c.convert(inputs, c.buffer[:n])
-		if errors.Is(err, io.EOF) {
+		start, count := c.page.NumRows()-c.left, min(rows, c.left)
+		taken = append(taken, c.page.Slice(start, start+count))
+		rows, c.left = rows-count, c.left-count
+		if c.left == 0 {
 			parquet.Release(c.page)
-			c.page = nil
-		} else if err != nil {
-			return nil, errDamaged(err)
 		}
 	}
-	return inputs, nil
+	return taken, nil
 }

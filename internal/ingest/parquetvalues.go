@@ -15,8 +15,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// converter appends the inputs for some values of one Parquet column. They don't refer to the values' memory.
-type converter func(dst []input, values []parquet.Value) []input
+// converter sets an input for each of some values of one Parquet column. They don't refer to the values' memory.
+type converter func(dst []input, values []parquet.Value)
 
 func converterFor(t parquet.Type) converter {
 	var logical format.LogicalTypeValue
@@ -76,20 +76,19 @@ func converterForKind(kind parquet.Kind) converter {
 	case parquet.Double:
 		return each(typed, func(v parquet.Value) api.Value { return floatOrMissing(v.Double()) })
 	default:
-		return appendStrings
+		return convertStrings
 	}
 }
 
 func each(from origin, convert func(parquet.Value) api.Value) converter {
-	return func(dst []input, values []parquet.Value) []input {
-		for _, v := range values {
-			if v.IsNull() {
-				dst = append(dst, input{})
+	return func(dst []input, values []parquet.Value) {
+		for i := range values {
+			if values[i].IsNull() {
+				dst[i] = input{}
 			} else {
-				dst = append(dst, input{convert(v), from})
+				dst[i].Value, dst[i].origin = convert(values[i]), from
 			}
 		}
-		return dst
 	}
 }
 
@@ -97,25 +96,31 @@ func eachAsText(convert func(parquet.Value) string) converter {
 	return each(typed, func(v parquet.Value) api.Value { return api.StringValue(convert(v)) })
 }
 
-// appendStrings copies all the strings in one allocation.
-func appendStrings(dst []input, values []parquet.Value) []input {
+// convertStrings copies all the strings in one allocation.
+func convertStrings(dst []input, values []parquet.Value) {
 	size := 0
-	for _, v := range values {
-		size += len(v.ByteArray())
+	for i := range values {
+		size += len(values[i].ByteArray())
 	}
-	var all strings.Builder
-	all.Grow(size)
-	for _, v := range values {
-		start := all.Len()
-		all.Write(v.ByteArray())
-		if text := all.String()[start:]; utf8.ValidString(text) {
-			dst = append(dst, input{Value: api.StringValue(text)})
-		} else {
-			dst = append(dst, input{Value: api.MalformedValue()})
+	var joined strings.Builder
+	joined.Grow(size)
+	for i := range values {
+		joined.Write(values[i].ByteArray())
+	}
+	rest := joined.String()
+	allValid := utf8.ValidString(rest)
+	for i := range values {
+		text := rest[:len(values[i].ByteArray())]
+		rest = rest[len(text):]
+		dst[i].Value, dst[i].origin = api.StringValue(text), typed
+		// A part of valid text is valid, unless it is cut inside a character.
+		if (!allValid || !startsWithCharacter(text) || !startsWithCharacter(rest)) && !utf8.ValidString(text) {
+			dst[i].Value = api.MalformedValue()
 		}
 	}
-	return dst
 }
+
+func startsWithCharacter(text string) bool { return text == "" || utf8.RuneStart(text[0]) }
 
 // floatOrMissing takes NaN as data frames mean it.
 func floatOrMissing(f float64) api.Value {
