@@ -1,55 +1,52 @@
 package replay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
-	"slices"
-	"sync"
 
-	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
+const parquetMagic = "PAR1"
+
 // parquetTable has an optional column for each value. A list is one of groups, whose members are optional too.
+//
+// The library encodes the metadata and the levels. Its writer is not used: it takes values one by one, and with a list
+// in the check that was a third of a whole replay.
 type parquetTable struct {
+	out     io.Writer
+	written int64
 	columns []column
-	mu      sync.Mutex // guards file
-	file    *parquet.GenericWriter[any]
+	footer  format.FileMetaData
 }
 
 func newParquetTable(out io.Writer, columns []column, _ string) table {
-	root := parquet.NewSchema("replay", groupOf(columns))
-	options := []parquet.WriterOption{root, parquet.Compression(&parquet.Snappy)}
-	for _, path := range root.Columns() {
-		if len(path) > 1 { // readers don't skip pages by what is inside lists
-			options = append(options, parquet.SkipPageBounds(path...))
-		}
+	t := &parquetTable{out: out, columns: columns, footer: format.FileMetaData{Version: 1, CreatedBy: "lately replay"}}
+	t.footer.Schema = appendElements([]format.SchemaElement{{Name: "replay", NumChildren: thrift.New(int32(len(columns)))}}, columns)
+	for range newLeaves(columns) {
+		t.footer.ColumnOrders = append(t.footer.ColumnOrders, format.ColumnOrder{Value: &format.TypeDefinedOrder{}})
 	}
-	return &parquetTable{columns: columns, file: parquet.NewGenericWriter[any](out, options...)}
+	return t
 }
 
-func (t *parquetTable) close() error { return t.file.Close() }
-
-// orderedGroup keeps its fields in their order. The library's own group is a map, and sorts them by name.
-type orderedGroup struct {
-	parquet.Group
-	fields []parquet.Field
+func (t *parquetTable) write(data []byte) error {
+	n, err := t.out.Write(data)
+	t.written += int64(n)
+	return err
 }
 
-func (g orderedGroup) Fields() []parquet.Field { return g.fields }
-
-func groupOf(columns []column) parquet.Node {
-	g := orderedGroup{Group: parquet.Group{}}
-	for _, c := range columns {
-		g.Group[c.name] = parquet.Optional(nodeOf(c))
+func (t *parquetTable) close() error {
+	footer, err := thrift.Marshal(new(thrift.CompactProtocol), &t.footer)
+	if err != nil {
+		return err
 	}
-	sorted := g.Group.Fields()
-	for _, c := range columns {
-		g.fields = append(g.fields, sorted[slices.IndexFunc(sorted, func(f parquet.Field) bool { return f.Name() == c.name })])
-	}
-	return g
+	return t.write(append(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), parquetMagic...))
 }
 
 // A decimal's units can have 19 digits, which is one more than Parquet allows in 64 bits.
@@ -58,141 +55,140 @@ const (
 	decimalDigits = 38
 )
 
-func nodeOf(c column) parquet.Node {
+// appendElements describes columns, depth first.
+func appendElements(elements []format.SchemaElement, columns []column) []format.SchemaElement {
+	for _, c := range columns {
+		elements = append(elements, elementOf(c))
+		if c.kind == listKind {
+			elements = appendElements(append(elements,
+				format.SchemaElement{Name: "list", RepetitionType: thrift.New(format.Repeated), NumChildren: thrift.New[int32](1)},
+				format.SchemaElement{Name: "element", RepetitionType: thrift.New(format.Required), NumChildren: thrift.New(int32(len(c.item)))},
+			), c.item)
+		}
+	}
+	return elements
+}
+
+func elementOf(c column) format.SchemaElement {
+	e := format.SchemaElement{Name: c.name, RepetitionType: thrift.New(format.Optional)}
 	switch c.kind {
 	case listKind:
-		return parquet.List(groupOf(c.item))
+		e.NumChildren, e.ConvertedType, e.LogicalType.Value = thrift.New[int32](1), thrift.New(deprecated.List), &format.ListType{}
 	case timeKind:
-		return parquet.Timestamp(parquet.Millisecond)
+		e.Type, e.ConvertedType = thrift.New(format.Int64), thrift.New(deprecated.TimestampMillis)
+		e.LogicalType.Value = &format.TimestampType{IsAdjustedToUTC: true, Unit: format.TimeUnit{Value: &format.MilliSeconds{}}}
 	case schema.String:
-		return parquet.Encoded(parquet.String(), &parquet.Plain)
+		e.Type, e.ConvertedType, e.LogicalType.Value = thrift.New(format.ByteArray), thrift.New(deprecated.UTF8), &format.StringType{}
 	case schema.Int:
-		return parquet.Int(64)
+		e.Type, e.ConvertedType = thrift.New(format.Int64), thrift.New(deprecated.Int64)
+		e.LogicalType.Value = &format.IntType{BitWidth: 64, IsSigned: true}
 	case schema.Float:
-		return parquet.Leaf(parquet.DoubleType)
+		e.Type = thrift.New(format.Double)
 	case schema.Bool:
-		return parquet.Leaf(parquet.BooleanType)
+		e.Type = thrift.New(format.Boolean)
 	default:
-		return parquet.Decimal(int(c.kind.Places()), decimalDigits, parquet.FixedLenByteArrayType(decimalBytes))
+		scale := int32(c.kind.Places())
+		e.Type, e.TypeLength = thrift.New(format.FixedLenByteArray), thrift.New[int32](decimalBytes)
+		e.ConvertedType, e.Scale, e.Precision = thrift.New(deprecated.Decimal), thrift.New(scale), thrift.New[int32](decimalDigits)
+		e.LogicalType.Value = &format.DecimalType{Scale: scale, Precision: decimalDigits}
 	}
+	return e
 }
 
-// parquetWriter gathers some rows' values by leaf column, and hands those to the library together.
+func newLeaves(columns []column) (leaves []leaf) {
+	for _, c := range columns {
+		if c.kind != listKind {
+			leaves = append(leaves, newLeaf(c, c.name))
+		}
+		for _, member := range c.item {
+			leaves = append(leaves, newLeaf(member, c.name, "list", "element", member.name))
+		}
+	}
+	return leaves
+}
+
+// parquetWriter makes a row group of each group.
 type parquetWriter struct {
 	*parquetTable
-	group    *parquet.ConcurrentRowGroupWriter
-	leaves   [][]parquet.Value
-	gathered int
-	bytes    []byte // that the values refer to
+	leaves []leaf
+	rows   int64
+	pages  pageEncoder
 }
 
-// gatherValues is few enough to stay in a core's cache.
-const gatherValues = 4096
-
-// Definition levels: how much of the path to a value exists.
-const (
-	levelNull    = 0
-	levelPresent = 1 // a plain value, or a list that is empty
-	levelItem    = 2 // an item that lacks the field
-)
-
 func (t *parquetTable) newWriter() (groupWriter, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	group := t.file.BeginRowGroup()
-	return &parquetWriter{parquetTable: t, group: group, leaves: make([][]parquet.Value, len(group.ColumnWriters()))}, nil
+	return &parquetWriter{parquetTable: t, leaves: newLeaves(t.columns)}, nil
 }
 
 func (w *parquetWriter) add(row []cell) error {
-	leaf := 0
+	leaves := w.leaves
 	for i := range row {
 		if c := &w.columns[i]; c.kind == listKind {
-			w.addList(leaf, c.item, row[i].items)
-			leaf += len(c.item)
+			addList(leaves[:len(c.item)], row[i].items)
+			leaves = leaves[len(c.item):]
 		} else {
-			w.addValue(leaf, row[i].value, 0, levelNull)
-			leaf++
+			leaves[0].add(row[i].value, levelNull)
+			leaves = leaves[1:]
 		}
 	}
-	if w.gathered < gatherValues {
-		return nil
-	}
-	return w.handOver()
+	w.rows++
+	return w.endPages(pageBytes)
 }
 
-func (w *parquetWriter) addList(firstLeaf int, members []column, items *api.Items) {
-	if items == nil || items.Len() == 0 {
-		level := levelNull
-		if items != nil {
-			level = levelPresent
-		}
-		for i := range members {
-			w.addValue(firstLeaf+i, api.Value{}, 0, level)
-		}
-		return
-	}
-	repetition := 0
-	items.Scan(func(item api.Item) bool {
-		w.addValue(firstLeaf, api.IntValue(item.Time.UnixMilli()), repetition, levelItem)
-		fields := item.Fields // in the members' order, less the absent ones
-		for i := 1; i < len(members); i++ {
-			var value api.Value
-			if len(fields) > 0 && fields[0].Name == members[i].name {
-				value, fields = fields[0].Value, fields[1:]
+func addList(members []leaf, items *api.Items) {
+	count, level := 0, byte(levelNull)
+	if items != nil {
+		level = levelPresent
+		items.Scan(func(item api.Item) bool {
+			members[0].add(api.IntValue(item.Time.UnixMilli()), levelItem)
+			fields := item.Fields // in the members' order, less the absent ones
+			for i := 1; i < len(members); i++ {
+				if len(fields) > 0 && fields[0].Name == members[i].name {
+					members[i].add(fields[0].Value, levelItem)
+					fields = fields[1:]
+				} else {
+					members[i].addNull(levelItem)
+				}
 			}
-			w.addValue(firstLeaf+i, value, repetition, levelItem)
+			count++
+			return true
+		})
+	}
+	for i := range members {
+		if count == 0 {
+			members[i].addNull(level)
 		}
-		repetition = 1
-		return true
-	})
+		members[i].endList()
+	}
 }
 
-// addValue takes the definition level that an absent value has. That of any other is one more.
-func (w *parquetWriter) addValue(leaf int, v api.Value, repetition, absentLevel int) {
-	var value parquet.Value
-	level, start := absentLevel+1, len(w.bytes)
-	switch v.Kind() {
-	case api.KindString:
-		w.bytes = append(w.bytes, v.Text()...)
-		value = parquet.ByteArrayValue(w.bytes[start:])
-	case api.KindInt:
-		value = parquet.Int64Value(v.Int())
-	case api.KindFloat:
-		value = parquet.DoubleValue(v.Float())
-	case api.KindBool:
-		value = parquet.BooleanValue(v.Bool())
-	case api.KindDecimal:
-		w.bytes = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.bytes, uint64(v.Int()>>63)), uint64(v.Int()))
-		value = parquet.FixedLenByteArrayValue(w.bytes[start:])
-	default:
-		level = absentLevel
-	}
-	w.leaves[leaf] = append(w.leaves[leaf], value.Level(repetition, level, leaf))
-	w.gathered++
-}
-
-func (w *parquetWriter) handOver() error {
-	for i, column := range w.group.ColumnWriters() {
-		if _, err := column.WriteRowValues(w.leaves[i]); err != nil {
-			return err
+// endPages ends each page that has reached a size. Pages end between rows.
+func (w *parquetWriter) endPages(size int) error {
+	for i := range w.leaves {
+		if l := &w.leaves[i]; l.pageSize() >= size {
+			if err := l.endPage(&w.pages); err != nil {
+				return err
+			}
 		}
-		w.leaves[i] = w.leaves[i][:0]
 	}
-	w.gathered, w.bytes = 0, w.bytes[:0]
 	return nil
 }
 
-func (w *parquetWriter) finish() error {
-	if err := w.handOver(); err != nil {
-		return err
-	}
-	return w.group.Flush()
-}
+func (w *parquetWriter) finish() error { return w.endPages(1) }
 
-func (w *parquetWriter) commit() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	_, err := w.group.Commit()
+func (w *parquetWriter) commit() (err error) {
+	if w.written == 0 {
+		err = w.write([]byte(parquetMagic))
+	}
+	group := format.RowGroup{NumRows: w.rows, FileOffset: w.written, Ordinal: int16(len(w.footer.RowGroups))}
+	for i := range w.leaves {
+		pages, metadata := w.leaves[i].takeChunk()
+		metadata.DataPageOffset = w.written
+		group.Columns = append(group.Columns, format.ColumnChunk{MetaData: metadata})
+		group.TotalByteSize += metadata.TotalUncompressedSize
+		group.TotalCompressedSize += metadata.TotalCompressedSize
+		err = cmp.Or(err, w.write(pages))
+	}
+	w.footer.RowGroups, w.footer.NumRows, w.rows = append(w.footer.RowGroups, group), w.footer.NumRows+w.rows, 0
 	return err
 }
 
