@@ -43,6 +43,17 @@ def test_a_check_gives_typed_values(as_role: Connect) -> None:
     assert (looked["tries"], looked.result) == (2, None)
 
 
+def test_a_check_that_saves_afterwards_counts_its_event_once(as_role: Connect) -> None:
+    client, event = as_role("write"), payment(str(uuid4()))
+    checked = client.check("pay", event, save="after")
+    assert (checked["tries"], checked.result) == (1, lately.Result(event["id"], "pending"))
+    assert client.record([event])[0].ok
+    reads: list[lately.Read] = ["primary", "primary_only", "any_fresh"]
+    assert [client.check("pay", event, save="after", read=read)["tries"] for read in reads] == [1, 1, 1]
+    with pytest.raises(lately.Error, match="too_late"):
+        client.check("pay", payment(event["card"], time=datetime.now(UTC) - timedelta(hours=1)), save="after")
+
+
 def test_a_value_that_fails_is_never_none(as_role: Connect) -> None:
     client, card = as_role("write"), str(uuid4())
     client.record(payment(card, amount=2**62) for _ in range(2))

@@ -83,3 +83,15 @@ def test_a_streams_lag_is_reported(connect: Connect, scripted: Scripted) -> None
 def test_a_shard_that_refuses_writes_is_reported(connect: Connect, scripted: Scripted) -> None:
     client = connect([scripted(ANSWERED, (200, ANSWERED[1] | {"refusing_writes": True})).addr])
     assert [client.check("pay", EVENT, save="no").refusing_writes for _ in range(2)] == [False, True]
+
+
+def test_saving_afterwards_does_not_wait_for_an_unknown_event(connect: Connect, scripted: Scripted) -> None:
+    node = scripted((503, ANSWERED[1] | {"result": {"id": "e1", "status": "unknown", "error": BUSY}, "error": BUSY}))
+    checked = connect([node.addr], timeout=30).check("pay", EVENT, save="after")
+    assert (checked["n"], checked.result and checked.result.status, len(node.requests)) == (1, "unknown", 1)
+
+
+def test_who_answered_is_reported(connect: Connect, scripted: Scripted) -> None:
+    client = connect([scripted(ANSWERED, (200, ANSWERED[1] | {"staleness_ms": 250, "role": "quorum"})).addr])
+    checks = [client.check("pay", EVENT, save="no") for _ in range(2)]
+    assert [(c.staleness.total_seconds(), c.by_quorum) for c in checks] == [(0, False), (0.25, True)]

@@ -7,6 +7,6 @@
 """
 
 from ._blocking import Client
-from ._types import CheckResult, Error, Event, Item, Result, Value
+from ._types import CheckResult, Error, Event, Item, Read, Result, Save, Value
 
-__all__ = ["CheckResult", "Client", "Error", "Event", "Item", "Result", "Value"]
+__all__ = ["CheckResult", "Client", "Error", "Event", "Item", "Read", "Result", "Save", "Value"]

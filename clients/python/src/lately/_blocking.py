@@ -4,13 +4,13 @@ import os
 import ssl
 import time
 from collections.abc import Iterable, Sequence
-from typing import Literal, Self, TypeVar
+from typing import Self, TypeVar
 
 import urllib3
 
 from ._calls import Call, Check, Record
 from ._nodes import Node, Nodes
-from ._types import CheckResult, Event, Result
+from ._types import CheckResult, Event, Read, Result, Save
 
 T = TypeVar("T")
 
@@ -46,15 +46,15 @@ class Client:
         name: str,
         event: Event,
         *,
-        save: Literal["first", "no"] = "first",
-        read: Literal["primary", "secondary"] = "primary",
+        save: Save = "first",
+        read: Read = "primary",
         partial: bool = False,
         timeout: float | None = None,
     ) -> CheckResult:
         """Runs the schema's check of this name, about the keys in the event.
 
-        The event is saved first, and the values include it, unless save is "no". A value that can't be answered
-        raises Error, or with partial goes in the result's errors. A secondary may be up to 2 seconds behind.
+        By default the event is saved first, and the values include it. A value that can't be answered raises Error,
+        or with partial goes in the result's errors.
         """
         return self._run(Check(name, event, save, read, partial), timeout)
 

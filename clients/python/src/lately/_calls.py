@@ -10,7 +10,7 @@ from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
 from ._nodes import Attempt
-from ._types import CheckResult, Error, Event, Result, Value
+from ._types import CheckResult, Error, Event, Read, Result, Save, Value
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -66,14 +66,14 @@ class Call(ABC, Generic[T]):
 
     def outcome(self) -> T:
         """Returns the call's value, or raises its Error."""
-        error = self._error or next((result.error for result in self._results if not result.ok), None)
+        error = self._error or next((result.error for result in self._results if result.status == "rejected"), None)
         if error is None:
             return self._value()
         results = [r if r.ok or r.error else replace(r, error=error) for r in self._results]
         raise Error(error.code, error.message, error.retryable, results)
 
     def _settle(self, index: int, reply: Json) -> None:
-        if self._results[index].status != "unknown":
+        if self._results[index].status not in ("unknown", "pending"):
             return
         self._results[index] = Result(
             id=reply["id"],
@@ -109,7 +109,7 @@ class Record(Call[list[Result]]):
 class Check(Call[CheckResult]):
     """Runs a named check."""
 
-    def __init__(self, name: str, event: Event, save: str, read: str, partial: bool) -> None:
+    def __init__(self, name: str, event: Event, save: Save, read: Read, partial: bool) -> None:
         super().__init__("/v1/checks/" + quote(name, safe=""), [] if save == "no" else [event])
         self._options = {"event": dict(event), "save": save, "read": read, "partial": partial}
 
@@ -119,6 +119,8 @@ class Check(Call[CheckResult]):
     def _take(self, reply: Json) -> None:
         if "result" in reply:
             self._settle(0, reply["result"])
+        if "values" in reply:  # with save="after" they come even if the event is unknown, and don't wait for it
+            self._error = None
         if self._error is None:
             self._checked = CheckResult(
                 values={name: _value(value) for name, value in reply["values"].items()},
@@ -126,6 +128,8 @@ class Check(Call[CheckResult]):
                 errors={name: _error(error) for name, error in reply.get("errors", {}).items()},
                 schema_version=reply["schema_version"],
                 at=datetime.fromisoformat(reply["at"]),
+                staleness=timedelta(milliseconds=reply.get("staleness_ms", 0)),
+                by_quorum=reply.get("role") == "quorum",
                 refusing_writes=reply.get("refusing_writes", False),
                 stream_lag=timedelta(milliseconds=reply["stream_lag_ms"]) if "stream_lag_ms" in reply else None,
                 result=self._results[0] if self._results else None,

@@ -15,6 +15,12 @@ Item: TypeAlias = Mapping[str, str | int | Decimal | datetime]
 Value: TypeAlias = int | Decimal | datetime | list[Item] | None
 """A value of a check. A number with a fraction is a Decimal, so that no digit is lost."""
 
+Save: TypeAlias = Literal["first", "after", "no"]
+"""When a check saves its event. With "after" the values count it, and the call doesn't wait for it to be durable."""
+
+Read: TypeAlias = Literal["primary", "primary_only", "any_fresh", "secondary"]
+"""Which copies may answer, as in the HTTP interface. A secondary may be up to 2 seconds behind."""
+
 
 class Error(Exception):
     """A refusal or a failure. The codes are those of the HTTP interface."""
@@ -33,10 +39,14 @@ class Error(Exception):
 
 @dataclass(frozen=True, slots=True)
 class Result:
-    """What became of one event. One that is "unknown" may count, and is safe to send again with the same ID."""
+    """What became of one event.
+
+    One that is "unknown" may count. One that is "pending" was taken by a check with save="after", and isn't durable
+    yet. Either is settled by sending it again with the same ID.
+    """
 
     id: str
-    status: Literal["saved", "duplicate", "rejected", "unknown"]
+    status: Literal["saved", "duplicate", "pending", "rejected", "unknown"]
     error: Error | None = None
     saved_for: Sequence[str] = ()
     """The entity types that do hold a rejected event."""
@@ -64,6 +74,10 @@ class CheckResult:
     schema_version: int
     at: datetime
     """The cluster's clock when it answered."""
+    staleness: timedelta
+    """How far behind any value may be. It is zero unless secondaries answered."""
+    by_quorum: bool
+    """A majority of some shard's copies answered in place of its primary."""
     refusing_writes: bool
     """A shard that answered is turning events away, so its counts may lack some that were sent."""
     stream_lag: timedelta | None

@@ -4,13 +4,13 @@ import asyncio
 import os
 import ssl
 from collections.abc import Iterable, Sequence
-from typing import Literal, Self, TypeVar
+from typing import Self, TypeVar
 
 import aiohttp
 
 from ._calls import Call, Check, Record
 from ._nodes import Attempt, Nodes
-from ._types import CheckResult, Event, Result
+from ._types import CheckResult, Event, Read, Result, Save
 
 __all__ = ["Client"]
 
@@ -49,8 +49,8 @@ class Client:
         name: str,
         event: Event,
         *,
-        save: Literal["first", "no"] = "first",
-        read: Literal["primary", "secondary"] = "primary",
+        save: Save = "first",
+        read: Read = "primary",
         partial: bool = False,
         timeout: float | None = None,
     ) -> CheckResult:

@@ -69,7 +69,11 @@ abstract class Call<T> {
     T outcome() {
         Failure cause = failure != null
                 ? failure
-                : results.stream().filter(r -> !r.ok()).map(Result::failure).findFirst().orElse(null);
+                : results.stream()
+                        .filter(r -> r.status() == Result.Status.REJECTED)
+                        .map(Result::failure)
+                        .findFirst()
+                        .orElse(null);
         if (cause == null) {
             return value();
         }
@@ -78,7 +82,8 @@ abstract class Call<T> {
     }
 
     void settle(int index, JsonNode result) {
-        if (results.get(index).status() == Result.Status.UNKNOWN) {
+        Result.Status status = results.get(index).status();
+        if (status == Result.Status.UNKNOWN || status == Result.Status.PENDING) {
             results.set(index, Json.result(result, tries > 1));
         }
     }
@@ -132,11 +137,8 @@ abstract class Call<T> {
             super(
                     "/v1/checks/" + URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20"),
                     options.contains(CheckOption.NO_SAVE) ? List.of() : List.of(event));
-            request = Map.of(
-                    "event", event.members(),
-                    "save", results.isEmpty() ? "no" : "first",
-                    "read", options.contains(CheckOption.SECONDARY) ? "secondary" : "primary",
-                    "partial", options.contains(CheckOption.PARTIAL));
+            request = CheckOption.members(options);
+            request.put("event", event.members());
         }
 
         @Override
@@ -148,6 +150,9 @@ abstract class Call<T> {
         void take(JsonNode reply) {
             if (!results.isEmpty() && (failure == null || reply.has("result"))) {
                 settle(0, reply.required("result"));
+            }
+            if (reply.has("values")) { // SAVE_AFTER gives them even if the event is unknown, and doesn't wait for it
+                failure = null;
             }
             if (failure == null) {
                 checked = new CheckResult(reply, results.stream().findFirst());

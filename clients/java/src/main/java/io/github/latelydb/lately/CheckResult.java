@@ -26,6 +26,8 @@ public final class CheckResult {
     private final Map<String, Failure> failures;
     private final long schemaVersion;
     private final Instant at;
+    private final Duration staleness;
+    private final boolean byQuorum;
     private final boolean refusingWrites;
     private final Optional<Duration> streamLag;
     private final Optional<Result> result;
@@ -36,6 +38,8 @@ public final class CheckResult {
         this.failures = Json.members(reply.path("errors"), Json::failure);
         this.schemaVersion = reply.required("schema_version").asLong();
         this.at = Instant.parse(reply.required("at").asText());
+        this.staleness = Duration.ofMillis(reply.path("staleness_ms").asLong());
+        this.byQuorum = reply.path("role").asText().equals("quorum");
         this.refusingWrites = reply.path("refusing_writes").asBoolean();
         this.streamLag = Optional.ofNullable(reply.get("stream_lag_ms")).map(lag -> Duration.ofMillis(lag.asLong()));
         this.result = result;
@@ -85,6 +89,16 @@ public final class CheckResult {
     /** Returns the cluster's clock when it answered. */
     public Instant at() {
         return at;
+    }
+
+    /** Returns how far behind any value may be. It is zero unless secondaries answered. */
+    public Duration staleness() {
+        return staleness;
+    }
+
+    /** Returns whether a majority of some shard's copies answered in place of its primary. */
+    public boolean byQuorum() {
+        return byQuorum;
     }
 
     /** Returns whether a shard that answered is turning events away, so that its counts may lack some. */

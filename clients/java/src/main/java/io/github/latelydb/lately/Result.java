@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * What became of one event.
  *
- * @param failure why it is rejected or unknown; null if it is {@link #ok}
+ * @param failure why it is rejected or unknown; otherwise null
  * @param savedFor the entity types that do hold a rejected event
  * @param mayCount whether an earlier try of a rejected event may have been saved
  */
@@ -19,6 +19,8 @@ public record Result(String id, Status status, Failure failure, List<String> sav
         SAVED,
         /** The same, and all of it was saved before. */
         DUPLICATE,
+        /** A check with {@link CheckOption#SAVE_AFTER} has handed it over, and it isn't durable yet. */
+        PENDING,
         /** It is not saved, and sending it again won't help. */
         REJECTED,
         /** It may count for none, some or all of its entities. Send it again with the same ID. */

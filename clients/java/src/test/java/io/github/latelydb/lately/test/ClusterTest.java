@@ -67,6 +67,24 @@ class ClusterTest {
     }
 
     @Test
+    void aCheckThatSavesAfterwardsCountsItsEventOnce() {
+        Event event = payment(now);
+        CheckResult checked = client.check("pay", event, CheckOption.SAVE_AFTER);
+        assertEquals(OptionalLong.of(1), checked.getLong("tries"));
+        assertEquals(Status.PENDING, checked.result().orElseThrow().status());
+        client.record(List.of(event));
+        for (CheckOption read : List.of(CheckOption.PRIMARY_ONLY, CheckOption.ANY_FRESH)) {
+            assertEquals(OptionalLong.of(1), client.check("pay", event, CheckOption.SAVE_AFTER, read).getLong("tries"));
+        }
+        Event late = payment(now.minusSeconds(3600));
+        var failed = assertThrows(LatelyException.class, () -> client.check("pay", late, CheckOption.SAVE_AFTER));
+        assertEquals("too_late", failed.failure().code());
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> client.check("pay", event, CheckOption.SAVE_AFTER, CheckOption.NO_SAVE));
+    }
+
+    @Test
     void aValueThatFailsIsNeverEmpty() {
         client.record(List.of(payment(now).with("amount", 1L << 62), payment(now).with("amount", 1L << 62)));
         var failed = assertThrows(LatelyException.class, () -> client.check("pay", payment(now)));

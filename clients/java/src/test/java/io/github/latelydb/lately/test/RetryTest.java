@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.github.latelydb.lately.CheckOption;
 import io.github.latelydb.lately.Event;
 import io.github.latelydb.lately.LatelyClient;
 import io.github.latelydb.lately.LatelyException;
@@ -66,6 +67,18 @@ class RetryTest {
                     List.of(Status.SAVED, Status.DUPLICATE, Status.REJECTED),
                     results.stream().map(Result::status).toList());
             assertTrue(results.get(2).mayCount());
+        }
+    }
+
+    @Test
+    void savingAfterwardsDoesNotWaitForAnUnknownEvent() throws IOException {
+        String reply = ANSWERED.replace("200", "503") + result("e1", "unknown", BUSY) + ", " + BUSY;
+        try (var node = new ScriptedNode(reply + ", 'staleness_ms': 250, 'role': 'quorum'}")) {
+            var checked = patientClientOf(node).check("pay", event("e1"), CheckOption.SAVE_AFTER);
+            assertEquals(1, checked.getLong("n").orElseThrow());
+            assertEquals(Status.UNKNOWN, checked.result().orElseThrow().status());
+            assertEquals(List.of(Duration.ofMillis(250), true), List.of(checked.staleness(), checked.byQuorum()));
+            assertEquals(1, node.requests.size());
         }
     }
 
