@@ -1,18 +1,13 @@
 package main
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
@@ -38,13 +33,16 @@ One search serves thousands of keys, so give many at once, with --file.`,
 	}
 	conn := addConnectionFlags(cmd)
 	path := cmd.Flags().String("file", "", "erase the keys in this CSV `FILE`, one to a line; \"-\" is standard input")
+	var list ingest.KeyList
+	cmd.Flags().StringVar(&list.Encoding, "encoding", "", "the `NAME` of the file's encoding, such as windows-1252 (default UTF-8)")
+	cmd.Flags().BoolVar(&list.Verbatim, "verbatim", false, "take the file's keys as they are, even 4021.0 or with spaces")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		entity, keys, err := keysToErase(client.Schema(), args, *path)
+		entity, keys, err := keysToErase(client.Schema(), args, *path, list)
 		if err != nil {
 			return err
 		}
@@ -78,7 +76,7 @@ One search serves thousands of keys, so give many at once, with --file.`,
 	return cmd
 }
 
-func keysToErase(s *schema.Schema, args []string, path string) (*schema.Entity, [][]string, error) {
+func keysToErase(s *schema.Schema, args []string, path string, list ingest.KeyList) (*schema.Entity, [][]string, error) {
 	entity := s.Entity(args[0])
 	if path == "" || entity == nil {
 		entity, key, rest, err := splitKey(s, args)
@@ -90,40 +88,18 @@ func keysToErase(s *schema.Schema, args []string, path string) (*schema.Entity, 
 	if len(args) > 1 {
 		return nil, nil, errors.New("give a key or --file, and not both")
 	}
-	file := os.Stdin
-	if path != "-" {
-		var err error
-		file, err = os.Open(path)
-		if err != nil {
-			return nil, nil, err
-		}
-		defer file.Close()
+	sources, _, release, err := openSources([]string{path})
+	defer release()
+	if err != nil {
+		return nil, nil, err
 	}
-	keys, err := readKeys(file, s, entity)
+	list.Entity = entity.Name
+	for _, field := range entity.Key {
+		list.Fields = append(list.Fields, s.FieldByID(field).Name)
+	}
+	keys, err := list.Read(sources[0])
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return entity, keys, nil
-}
-
-// readKeys refuses what looks like a key only by accident, since erasing that would succeed and reach nothing.
-func readKeys(in io.Reader, s *schema.Schema, entity *schema.Entity) (keys [][]string, _ error) {
-	reader := csv.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-	reader.FieldsPerRecord = len(entity.Key)
-	for {
-		parts, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return keys, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("%w; each line must have one key of %s, and nothing else", err, entity.Name)
-		}
-		line, _ := reader.FieldPos(0)
-		if slices.ContainsFunc(parts, func(part string) bool { return part != strings.TrimSpace(part) || strings.ContainsAny(part, "\t\r;") }) {
-			return nil, fmt.Errorf("line %d has a tab or a semicolon, or spaces around a key; if the key really does, erase it by itself", line)
-		}
-		isHeader := line == 1 && strings.EqualFold(parts[0], s.FieldByID(entity.Key[0]).Name)
-		if !isHeader {
-			keys = append(keys, parts)
-		}
-	}
 }

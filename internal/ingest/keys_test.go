@@ -1,0 +1,39 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestKeyLists(t *testing.T) {
+	card, pair := KeyList{Fields: []string{"card_id"}}, KeyList{Fields: []string{"card_id", "shop"}}
+	for _, c := range []struct {
+		list       KeyList
+		file, want string // the keys, or a part of the error
+	}{
+		{card, "\uFEFFCard ID\r\n0042\r\n \r\n\"a,b\"\r\n", "[[0042] [a,b]]"},
+		{pair, "c1,s1\n", "[[c1 s1]]"},
+		{pair, "shop,cardId\ns1,c1\n", "[[c1 s1]]"},
+		{pair, "c1\n", "(card_id, shop), and nothing else"},
+		{pair, "c1,s1\n,\nc2,\n", "line 3 must have one key"},
+		{card, "card_id\n", "no keys"},
+		{card, "Caf\xe9\n", "--encoding"},
+		{KeyList{Fields: card.Fields, Encoding: "windows-1252"}, "Caf\xe9\n", "[[Café]]"},
+		{card, "c1\n4021.0\n", `line 2: card_id: "4021.0" looks like a number`},
+		{KeyList{Fields: card.Fields, Verbatim: true}, "4021.0\n c1\n", "[[4021.0] [ c1]]"},
+		{card, "4.00012E+15\n", "rounded"},
+		{card, "'0042\n", "quotes"},
+		{card, "'c1'\n", "quotes"},
+		{card, `"=""0042"""`, "quotes"},
+		{card, "c1 \n", "spaces"},
+		{card, "c1\n\uFEFFc2\n", "byte-order mark"},
+		{card, "c1;2026-12-01\n", "several values"},
+		{card, "c1\rc2\r", "several values"},
+	} {
+		keys, err := c.list.Read(Source{Data: strings.NewReader(c.file), Size: int64(len(c.file))})
+		if err != nil && !strings.Contains(err.Error(), c.want) || err == nil && fmt.Sprint(keys) != c.want {
+			t.Errorf("%q gave %q and %v, want %s", c.file, keys, err, c.want)
+		}
+	}
+}
