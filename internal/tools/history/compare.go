@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,7 +25,9 @@ func (u *update) name() uint64 {
 
 // dropRepeats marks and drops each of a shard's updates whose ID an earlier one has brought to the same entity.
 func (t *rowTable) dropRepeats(updates []update) []update {
-	firsts, kept := newNameTable(len(updates)), updates[:0]
+	firsts, kept := nameTables.Get().(*nameTable), updates[:0]
+	defer nameTables.Put(firsts)
+	firsts.reset(len(updates))
 	for _, u := range updates {
 		first := firsts.find(u.name())
 		switch {
@@ -40,18 +43,27 @@ func (t *rowTable) dropRepeats(updates []update) []update {
 	return kept
 }
 
-// nameTable maps names to positions, which count from 1. Names are hashes already, so it takes a third of a map's time.
-type nameTable []struct {
+// nameTable maps names, which are hashes already, to positions that count from 1.
+type nameTable struct{ entries []nameEntry }
+
+type nameEntry struct {
 	name     uint64
 	position int
 }
 
-func newNameTable(names int) nameTable { return make(nameTable, 1<<bits.Len(uint(names+names/4))) }
+// nameTables are recycled, since filling fresh memory took longer than the search.
+var nameTables = sync.Pool{New: func() any { return new(nameTable) }}
+
+func (t *nameTable) reset(names int) {
+	size := 1 << bits.Len(uint(names+names/4))
+	t.entries = slices.Grow(t.entries[:0], size)[:size]
+	clear(t.entries)
+}
 
 // find returns the place for a name's position, which is 0 until it is set.
-func (t nameTable) find(name uint64) *int {
+func (t *nameTable) find(name uint64) *int {
 	for i := name; ; i++ {
-		if entry := &t[i&uint64(len(t)-1)]; entry.position == 0 || entry.name == name {
+		if entry := &t.entries[i&uint64(len(t.entries)-1)]; entry.position == 0 || entry.name == name {
 			entry.name = name
 			return &entry.position
 		}
