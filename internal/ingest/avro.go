@@ -116,7 +116,8 @@ func (r *Registry) withReferences(ctx context.Context, schema sr.Schema, seen ma
 		if seen[reference] {
 			continue
 		}
-		if seen[reference] = true; len(seen) > maxReferences {
+		seen[reference] = true
+		if len(seen) > maxReferences {
 			return nil, fmt.Errorf("a schema refers to more than %d others", maxReferences)
 		}
 		found, err := r.client.SchemaByVersion(ctx, reference.Subject, reference.Version)

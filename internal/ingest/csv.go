@@ -56,7 +56,8 @@ func (d dialect) splitStrictly(text string, cells []cell) (row []cell, size int,
 	text = text[:min(len(text), lineSize+maxQuotedBytes)]
 	for at := 0; ; at++ {
 		var c cell
-		if c, at, err = d.cell(text, at); err != nil {
+		c, at, err = d.cell(text, at)
+		if err != nil {
 			return cells, lineSize, err
 		}
 		cells = append(cells, c)

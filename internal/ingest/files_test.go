@@ -132,7 +132,10 @@ func TestAFileInAnotherFormIsRefusedWhole(t *testing.T) {
 		`{"uuid":"e","time":1799100000000}`: `no "id" column (unused are "uuid")`,
 		"one word\n":                        "found neither",
 		header + payment(1) + "id,time,type,card_id,amount\n": "line 3 is a header with other columns",
-		"PK\x03\x04":                                         "spreadsheet",
+		"PK\x03\x04":            "spreadsheet",
+		"BZh91AY&SY;\x00;":      "bzip2",
+		"e1,1799100000000,c1\n": "needs a header line",
+		`{"Records": [{"id": "e1", "time": 1799100000000}]}`: "in an array inside it",
 		"event,when\n1,2\n":                                  "--rename",
 		"id,time,card_id,card_id\n":                          "both mean",
 		gzipped(csvFile(payments(0, 900)))[:2000]:            "cut short",
@@ -142,6 +145,11 @@ func TestAFileInAnotherFormIsRefusedWhole(t *testing.T) {
 			t.Errorf("%.30q: got error %v, want %q", text, o.err, cause)
 		}
 	}
+}
+
+func TestObjectsWithNoLineBreaks(t *testing.T) {
+	events := []string{`{"id":"e}{1","time":"2027-01-04T22:00:00Z","card_id":"c1"}`, `{"id":"e2","time":"2027-01-04T22:00:00Z","card_id":"c1"}`}
+	load(t, strings.Join(events, ""), Mapping{}).want(t, events...)
 }
 
 func TestOdditiesAreNoted(t *testing.T) {

@@ -55,17 +55,36 @@ var (
 	startOfPretty  = regexp.MustCompile(`^\s*\{[ \t]*[\r\n]`)
 )
 
+// otherFormats are those that exports come in, and that aren't read.
+var otherFormats = []struct{ magic, advice string }{
+	{"PK\x03\x04", "a spreadsheet or a zip archive: save it as CSV, or unpack it"},
+	{"\xD0\xCF\x11\xE0", "a spreadsheet: save it as CSV"},
+	{parquetMagic, "a Parquet file inside a compressed one: unpack it"},
+	{"BZh9", "packed with bzip2: unpack it"},
+	{"\xFD7zXZ", "packed with xz: unpack it"},
+	{"\x04\x22\x4D\x18", "packed with lz4: unpack it"},
+	{"Obj\x01", "an Avro file: convert it to Parquet or JSON"},
+	{"ARROW1\x00", "an Arrow file: convert it to Parquet"},
+}
+
+// hasJoinedObjects spots objects with no line breaks between them, as streams deliver them to a bucket.
+func hasJoinedObjects(head string) bool {
+	size, whole := nextInSequence(head)
+	return whole && head[0] == '{' && strings.HasPrefix(head[size:], "{") && !strings.ContainsAny(head[:size], "\r\n")
+}
+
 // detectFormat tells blocks how to cut the text, and moves it past whatever comes before the first record.
 func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
 	blocks.newline = "\n" // which covers "\r\n"
 	if i := strings.IndexAny(head, "\r\n"); i >= 0 && head[i] == '\r' && !strings.HasPrefix(strings.TrimLeft(head[i:], "\r"), "\n") {
 		blocks.newline = "\r"
 	}
+	for _, other := range otherFormats {
+		if strings.HasPrefix(head, other.magic) {
+			return errors.New("this is " + other.advice)
+		}
+	}
 	switch {
-	case strings.HasPrefix(head, "PK\x03\x04") || strings.HasPrefix(head, "\xD0\xCF\x11\xE0"):
-		return errors.New("this is a spreadsheet or a zip archive: save it as CSV, or unpack it")
-	case strings.HasPrefix(head, parquetMagic):
-		return errors.New("this is a Parquet file inside a compressed one: unpack it")
 	case len(head) > 1 && (head[0] == 0) != (head[1] == 0):
 		return errors.New("this looks like UTF-16 without a byte-order mark: give --encoding utf-16le or --encoding utf-16be")
 	case startOfArray.MatchString(head):
@@ -75,7 +94,7 @@ func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
 		blocks.format, blocks.ending = jsonSequence{}, "]}"
 		blocks.skip(len(startOfRequest.FindString(head)))
 		return nil
-	case startOfPretty.MatchString(head):
+	case startOfPretty.MatchString(head), hasJoinedObjects(head):
 		blocks.format = jsonSequence{}
 		return nil
 	}
@@ -106,6 +125,9 @@ func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
 	var lacking error
 	if likeliest != nil {
 		lacking = likeliest.check(p)
+	}
+	if lacking != nil && likeliest.found() == 0 {
+		lacking = fmt.Errorf("%w. If those are values, the file needs a header line", lacking)
 	}
 	first, _, _ := strings.Cut(strings.TrimSpace(head), blocks.newline)
 	return cmp.Or(lacking, fmt.Errorf("found neither JSON, Parquet, nor a CSV header that names a field; the file begins %s", api.Quote(first)))

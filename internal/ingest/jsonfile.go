@@ -14,7 +14,8 @@ func (f jsonLines) readRecord(w *worker, text string, line int) int {
 	record, rest, _ := strings.Cut(text, f.newline)
 	text = text[:len(text)-len(rest)]
 	// Files that were joined with cat have byte-order marks inside.
-	if record = strings.TrimSpace(strings.TrimPrefix(record, byteOrderMark)); record != "" {
+	record = strings.TrimSpace(strings.TrimPrefix(record, byteOrderMark))
+	if record != "" {
 		w.addJSON(line, text, record)
 	}
 	return len(text)

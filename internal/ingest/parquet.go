@@ -220,7 +220,8 @@ func (c *parquetCursor) take(rows int64) (taken []parquet.Page, err error) {
 	}
 	for rows > 0 {
 		if c.left == 0 {
-			if c.page, err = c.pages.ReadPage(); err != nil {
+			c.page, err = c.pages.ReadPage()
+			if err != nil {
 				return nil, errDamaged(err)
 			}
 			c.left = c.page.NumRows()

@@ -94,3 +94,10 @@ func TestDamageInsideParquetPagesIsAnError(t *testing.T) {
 		t.Errorf("only %d of 200 damaged files were refused", refused)
 	}
 }
+
+func TestParquetTextThatIsCutInsideACharacter(t *testing.T) {
+	halves := []parquetPayment{{"e1", 1799100000000, "payment", nil, "c\xc3"}, {"e2", 1799100000000, "payment", nil, "\xa9c"}}
+	if o := load(t, parquetFile(t, halves...), flags(t, "--rename", "amt=amount")); o.err != nil || len(o.bad) != 2 {
+		t.Errorf("got bad rows %q and error %v, want both rows bad", o.bad, o.err)
+	}
+}

@@ -48,7 +48,8 @@ func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
 		return nil, err
 	}
 	var err error
-	if p.times, err = newTimeRules(p.TimeFormat, p.TimeZone); err != nil {
+	p.times, err = newTimeRules(p.TimeFormat, p.TimeZone)
+	if err != nil {
 		return nil, err
 	}
 	for i := range s.Fields {
@@ -58,7 +59,8 @@ func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
 		slot.isTime = slices.Contains(p.TimeFields, field.Name)
 		slot.expected = !slices.Contains(p.Absent, field.Name) && p.need(field.ID, nil) != notNeeded
 		if text, isSet := p.Set[field.Name]; isSet {
-			if slot.constant, err = field.Type.Convert(api.StringValue(text)); err != nil {
+			slot.constant, err = field.Type.Convert(api.StringValue(text))
+			if err != nil {
 				return nil, fmt.Errorf("--set %s: %w", field.Name, err)
 			}
 		}

@@ -9,6 +9,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
 	"slices"
@@ -65,7 +66,8 @@ func NewReader(source Source, s *schema.Schema, m *Mapping) (*Reader, error) {
 	if p.MakeIDs {
 		r.ids = newIDMaker(s)
 	}
-	if r.file, err = openFile(source, p, &r.read); err != nil {
+	r.file, err = openFile(source, p, &r.read)
+	if err != nil {
 		return nil, err
 	}
 	if r.file.columns != nil {
@@ -164,7 +166,9 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 	if err := group.Wait(); err != nil || r.file.columns != nil || r.survey.records == 0 {
 		return err
 	}
-	if err := r.survey.checkNamed(r.plan); err != nil {
+	if err := r.survey.checkNamed(r.plan); err != nil && r.survey.records == 1 {
+		return fmt.Errorf("%w. The file is one JSON object: if the events are in an array inside it, take them out, as with jq -c '.NAME[]'", err)
+	} else if err != nil {
 		return err
 	}
 	return r.survey.checkIgnored(r.plan, false)

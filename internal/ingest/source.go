@@ -42,7 +42,8 @@ func Open(name string, file *os.File) (source Source, release func(), err error)
 	release = func() { _ = spool.Close() }
 	unlinkErr := os.Remove(spool.Name()) // at once, so that not even a kill leaves it behind
 	size, err := io.Copy(spool, file)
-	if err = errors.Join(err, unlinkErr); err != nil {
+	err = errors.Join(err, unlinkErr)
+	if err != nil {
 		release()
 		return Source{}, nil, fmt.Errorf("copying %s to a temporary file: %w", name, err)
 	}

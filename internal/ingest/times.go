@@ -100,7 +100,8 @@ func newTimeRules(format, zone string) (*timeRules, error) {
 	r := &timeRules{format: format, layouts: certainLayouts()}
 	var err error
 	if zone != "" {
-		if r.zone, err = time.LoadLocation(zone); err != nil {
+		r.zone, err = time.LoadLocation(zone)
+		if err != nil {
 			return nil, fmt.Errorf("--time-zone: %w", err)
 		}
 	}
@@ -108,7 +109,8 @@ func newTimeRules(format, zone string) (*timeRules, error) {
 	case unit >= 0:
 		r.unit = &timeUnits[unit]
 	case strings.Contains(format, "%"):
-		if r.layouts, err = translate(format); err != nil {
+		r.layouts, err = translate(format)
+		if err != nil {
 			return nil, fmt.Errorf("--time-format: %w", err)
 		}
 		// A format that loses part of a date would put every event into one month or year.
@@ -153,7 +155,8 @@ func (p *timeParser) parseAnyYear(in *input) (at, written int64, err error) {
 	case in.origin == utcTimestamp:
 		return in.Int(), in.Int(), nil
 	case in.origin == localTimestamp:
-		if at, err = p.place(time.UnixMilli(in.Int()).UTC(), ""); err != nil {
+		at, err = p.place(time.UnixMilli(in.Int()).UTC(), "")
+		if err != nil {
 			err = fmt.Errorf("%s %w", api.Quote(in.text()), err)
 		}
 		return at, in.Int(), err
@@ -173,7 +176,8 @@ func (p *timeParser) parseAnyYear(in *input) (at, written int64, err error) {
 		at, err = p.parseNumber(text, n)
 		return at, at, err
 	}
-	if at, written, err = p.parseText(text); err != nil {
+	at, written, err = p.parseText(text)
+	if err != nil {
 		err = fmt.Errorf("%s %w", api.Quote(text), err)
 	}
 	return at, written, err

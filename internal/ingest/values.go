@@ -116,7 +116,7 @@ func unguard(text string) string {
 func marksMissing(text string) bool {
 	switch text {
 	case "NA", "N/A", "n/a", "#N/A", "#NA", "<NA>", "NaN", "nan", "NAN", "NaT", "None", "Null", "(null)", "<null>", "[NULL]", "nil", "<nil>", "undefined",
-		"#NULL!", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!":
+		`\\N`, "#NULL!", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!":
 		return true
 	}
 	return false

@@ -62,6 +62,7 @@ func TestValuesAsExportsWriteThem(t *testing.T) {
 func TestADoubtfulValueIsRefusedWithTheFlagThatSettlesIt(t *testing.T) {
 	for _, c := range []struct{ separator, field, text, args, want string }{
 		{",", "country", "NA", "", "--null-values NA; if it is a value, --verbatim country"},
+		{",", "card_id", `\\N`, "", `--null-values '\\N'`},
 		{",", "card_id", "nan", "", "--null-values nan"},
 		{",", "card_id", `"#N/A"`, "", "--null-values '#N/A'"},
 		{",", "amount", "None", "", "--null-values None"},

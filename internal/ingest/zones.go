@@ -18,7 +18,8 @@ import (
 func cutZone(text string) (clock, zone string) {
 	// Java, JavaScript and Go add a name after the offset.
 	if open := strings.IndexAny(text, "[("); open > 0 && strings.ContainsAny(text[len(text)-1:], "])") {
-		if clock, zone = cutZone(strings.TrimSpace(text[:open])); zone != "" {
+		clock, zone = cutZone(strings.TrimSpace(text[:open]))
+		if zone != "" {
 			return clock, zone
 		}
 	}
