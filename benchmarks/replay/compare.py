@@ -16,7 +16,7 @@ from pathlib import Path
 import duckdb
 
 CORES = len(os.sched_getaffinity(0))
-MEMORY_LIMIT = "24GB"  # of DuckDB, which otherwise takes most of the machine
+MEMORY_LIMIT = "12GB"  # of DuckDB, which otherwise takes most of the machine
 SECOND, MINUTE, HOUR = 1000, 60_000, 3_600_000
 
 

@@ -157,7 +157,8 @@ func (p *player) answer(arrival int64, at position, payload []byte) error {
 	}
 	_, shapeBytes := binary.Uvarint(payload)
 	var err error
-	if p.payload, _, err = p.shard.Read(append(p.payload[:0], payload[:shapeBytes]...), payload[shapeBytes:], arrival); err != nil {
+	p.payload, _, err = p.shard.Read(append(p.payload[:0], payload[:shapeBytes]...), payload[shapeBytes:], arrival)
+	if err != nil {
 		return fmt.Errorf("the check failed: %w", err)
 	}
 	p.out.add(p.groupOf[at.batch()], rowKey(at, partAnswer, 0), p.payload)

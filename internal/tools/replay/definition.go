@@ -42,7 +42,8 @@ func define(o *Options) (*definition, error) {
 	input.Fields = slices.Clone(input.Fields)
 	d := &definition{codec: codec.New(served, [16]byte{}, shards), input: &input, mapping: o.Mapping}
 	var unknown *api.Error
-	if d.check, unknown = d.codec.Check(o.Check); unknown != nil {
+	d.check, unknown = d.codec.Check(o.Check)
+	if unknown != nil {
 		return nil, errors.New(unknown.Message)
 	}
 	if err := d.addArrival(o.Arrival); err != nil {

@@ -52,7 +52,8 @@ type outcome struct {
 func run(t testing.TB, schemaText string, options Options, files ...string) (o outcome) {
 	t.Helper()
 	var err error
-	if options.Schema, err = schema.Parse([]byte(schemaText)); err != nil {
+	options.Schema, err = schema.Parse([]byte(schemaText))
+	if err != nil {
 		t.Fatal(err)
 	}
 	for i, text := range files {

@@ -100,7 +100,8 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 		asSaved := result.Answers
 		// Each shard reads the clock for itself. Nothing else writes, so ask again until their windows fit one moment.
 		for err == nil && (result.At.Before(arrival.Truncate(time.Millisecond)) || !isOfOneMoment(client.Schema(), &result)) {
-			if result, err = client.Check(ctx, api.Check{Name: "checkout", Event: &s.event, Save: api.SaveNo}); err != nil {
+			result, err = client.Check(ctx, api.Check{Name: "checkout", Event: &s.event, Save: api.SaveNo})
+			if err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/latelydb/lately/internal/engine/arena"
 )
 
 // shuffle is an external sort into numbered partitions. Each writer fills a buffer, sorts it, and appends it to a file
@@ -98,6 +100,10 @@ type sortEntry struct {
 
 func (s *shuffle) newWriter() *shuffleWriter { return &shuffleWriter{shuffle: s} }
 
+// aheadBytes of a partition's buffer are fetched for its next record. There are too many buffers for the processor to
+// follow by itself.
+const aheadBytes = 128
+
 func (w *shuffleWriter) add(partition int, key sortKey, payload []byte) {
 	for partition >= len(w.partitions) {
 		w.partitions = append(w.partitions, nil)
@@ -105,7 +111,11 @@ func (w *shuffleWriter) add(partition int, key sortKey, payload []byte) {
 	buffer := binary.LittleEndian.AppendUint64(w.partitions[partition], key.major)
 	buffer = binary.LittleEndian.AppendUint64(buffer, key.minor)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
-	w.partitions[partition] = append(buffer, payload...)
+	buffer = append(buffer, payload...)
+	w.partitions[partition] = buffer
+	if free := buffer[len(buffer):cap(buffer)]; len(free) > aheadBytes {
+		arena.PrefetchValue(&free[0], aheadBytes)
+	}
 	w.buffered += headerBytes + len(payload)
 	if w.buffered >= w.bufferBytes {
 		w.spill()
