@@ -33,7 +33,8 @@ const python = "/usr/bin/python3"
 
 func TestPython(t *testing.T) {
 	b := setUp(t, "python")
-	b.run(python, "-m", "build", "--wheel", "--no-isolation", "--outdir", "dist", "source")
+	// Debian lacks a dependency of hatchling that only editable installs need.
+	b.run(python, "-m", "build", "--wheel", "--no-isolation", "--skip-dependency-check", "--outdir", "dist", "source")
 	b.run(python, "-m", "venv", "--system-site-packages", "venv") // which has the dependencies
 	b.run("venv/bin/python", "-m", "pip", "install", "--no-index", "--find-links", "dist", "latelydb[asyncio]")
 	b.run("venv/bin/python", "-m", "pytest", "-q", "source/tests")
