@@ -1,6 +1,7 @@
 """The blocking client."""
 
 import os
+import socket
 import ssl
 import time
 from collections.abc import Iterable, Sequence
@@ -13,6 +14,19 @@ from ._nodes import Node, Nodes
 from ._types import CheckResult, Event, Read, Result, Save
 
 T = TypeVar("T")
+
+
+class _NamedContext:
+    """Has a context check one name. By itself, urllib3 1.26 gives it none if the host is an IP address."""
+
+    def __init__(self, context: ssl.SSLContext, name: str) -> None:
+        self._context, self._name = context, name
+
+    def __getattr__(self, attribute: str) -> object:
+        return getattr(self._context, attribute)
+
+    def wrap_socket(self, connection: socket.socket, **_: object) -> ssl.SSLSocket:
+        return self._context.wrap_socket(connection, server_hostname=self._name)
 
 
 class Client:
@@ -85,8 +99,7 @@ class Client:
             node.port,
             maxsize=size,
             headers=nodes.headers,
-            ssl_context=nodes.tls,
-            server_hostname=nodes.server_name,
+            ssl_context=_NamedContext(nodes.tls, nodes.server_name or node.host),
         )
 
     def _run(self, call: Call[T], timeout: float | None) -> T:
