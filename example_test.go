@@ -38,7 +38,7 @@ func Example() {
 	// Output: 1299 cents at 1 merchant
 }
 
-// A check that saves its event first enforces a limit even when callers race.
+// A check that brings its event enforces a limit even when callers race. With SaveAfter it doesn't wait for the disk.
 func ExampleClient_Check() {
 	client := dial()
 	defer client.Close()
@@ -48,6 +48,7 @@ func ExampleClient_Check() {
 			Event: &lately.Event{ID: fmt.Sprint("attempt-", i), Time: time.Now(), Fields: []lately.Field{
 				lately.String("type", "payment"), lately.String("card_id", "c2"),
 			}},
+			Save:      lately.SaveAfter,
 			Questions: []lately.Question{{Entity: "card", Key: "c2", Object: "attempts", Window: time.Minute}},
 		})
 		if err != nil {

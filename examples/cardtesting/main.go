@@ -1,5 +1,5 @@
-// Cardtesting stops a bot that tries stolen cards. Each payment is saved and judged in one round trip, so attempts
-// that race each other can't all slip under a limit.
+// Cardtesting stops a bot that tries stolen cards. Each check brings its payment, so attempts that race each other
+// can't all slip under a limit. The payment is saved after the answers, so the customer doesn't wait for a disk.
 //
 //	lately dev --data /tmp/cardtesting --schema examples/cardtesting/schema.yaml
 //	go run ./examples/cardtesting
@@ -23,7 +23,7 @@ type payment struct {
 	cents                  int64
 }
 
-// judge saves the payment, and returns "allow" or the reason to block it.
+// judge counts the payment, and returns "allow" or the reason to block it.
 func judge(ctx context.Context, client *lately.Client, p payment) (string, error) {
 	checked, err := client.Check(ctx, lately.Check{
 		Event: &lately.Event{ID: rand.Text(), Time: time.Now(), Fields: []lately.Field{
@@ -32,6 +32,12 @@ func judge(ctx context.Context, client *lately.Client, p payment) (string, error
 			lately.String("merchant_id", p.merchant),
 			lately.Int("amount", p.cents),
 		}},
+		Save: lately.SaveAfter,
+		OnResult: func(result lately.Result) {
+			if !result.Status.OK() {
+				log.Printf("payment %s is %v: %v", result.ID, result.Status, result.Err)
+			}
+		},
 		Questions: []lately.Question{
 			{Entity: "device", Key: p.device, Object: "small_payment_cards", Window: 10 * time.Minute},
 			{Entity: "card_at_merchant", KeyParts: []string{p.card, p.merchant}, Object: "attempts", Window: time.Minute},
@@ -54,7 +60,7 @@ func run(ctx context.Context, addr string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer client.Close() // waits for the last payments to be saved
 
 	for _, p := range []payment{
 		{"card-1", "bot", "charity", 100},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"testing"
@@ -59,9 +60,16 @@ func TestRacingChecksSeeEachOtherThoughTheirEventsAreRefused(t *testing.T) {
 		for _, m := range s.machines {
 			m.setFull(true)
 		}
-		s.until("a refusal", func() bool { s.offer(s.primary(0)); return s.primary(0).view(0).Writes.Lasting() })
-		s.run(100 * time.Millisecond) // a primary whose disk fills first hands its shard over
-		s.expect(s.primary(0).view(0).Writes.Lasting(), "the refusals have ended")
+		// A primary whose disk fills before the others' hands the shard over, so this waits for one that stays.
+		for refusals := 0; refusals < 10; {
+			primary := s.primary(0)
+			s.offer(cmp.Or(primary, s.n1))
+			refusals++
+			if primary == nil || !primary.view(0).Writes.Lasting() {
+				refusals = 0
+			}
+			s.expect(s.now < patience, "no primary went on refusing writes")
+		}
 		s.expectAtMostWithin(5, s.race(s.primary(0), wire.PrimaryOnly, 20))
 	})
 }
