@@ -50,6 +50,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Gathering in the client](client-gathering.md) | How long does a client hold a write back? |
 | [Threads and gathering](threads-and-gathering.md) | Which goroutine runs a read, and how long does a node gather writes? |
 | [Checks that save first](checks-that-save-first.md) | What does it cost to make an event durable before its check is answered? |
+| [Checks that save after](save-after.md) | How does a check count its own event, and those that race with it, without waiting for the disk? |
 | [Whose duplicate is it?](whose-duplicate.md) | After a lost reply, does a retry get `saved` or `duplicate`? |
 | [The fleet](fleet.md) | What did separate machines show that one machine didn't? |
 | [The hot card](hot-card.md) | How is one flooded entity kept from hurting its neighbours? |

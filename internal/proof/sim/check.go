@@ -14,14 +14,19 @@ const stillCountedFor = flow.UntakenFor * 4 / 5
 
 // newCheck returns a check that saves a new event after it has answered.
 func (l *clients) newCheck(shard shardID, mode wire.Mode, age time.Duration) *read {
-	w := l.newWrite(shard, 1, age)
+	return l.checkOf(l.newWrite(shard, 1, age), mode)
+}
+
+// checkOf returns a check that brings a write of one event, which may have been sent before.
+func (l *clients) checkOf(w *write, mode wire.Mode) *read {
 	e := w.events[0]
 	plan := l.c.ledger.plan(w.key.name)
 	l.c.codec.SaveAfter(plan, []codec.Update{{Data: l.encode(e.String(), e.timeMs, api.String("key", w.key.name), api.Int("amount", int64(e.bit)))}})
 	return &read{key: w.key, mode: mode, saves: w, query: &plan.Queries[0]}
 }
 
-// sendBurst sends a few checks that race. Each event is tried again later, as its client would.
+// sendBurst sends a few checks that race. Each event is tried again later, as its client would, and some checks
+// are repeated, as by a caller that lost the reply.
 func (l *clients) sendBurst(shard shardID, age time.Duration) {
 	c := l.c
 	mode := pick(c.rand, wire.PrimaryOnly, wire.PrimaryOnly, wire.Quorum)
@@ -29,6 +34,9 @@ func (l *clients) sendBurst(shard shardID, age time.Duration) {
 	for range 1 + c.rand.IntN(3) {
 		r := l.newCheck(shard, mode, age)
 		r.send(c, to)
+		if c.chance(0.2) {
+			c.after(c.between(0, 2*writeTimeout), func() { l.checkOf(r.saves, mode).send(c, l.guess(shard, mode == wire.PrimaryOnly)) })
+		}
 		c.after(writeTimeout, func() {
 			if r.saves.outcomes == nil {
 				r.saves.keepTrying(1 + c.rand.IntN(6))
@@ -41,6 +49,9 @@ func (l *clients) sendBurst(shard shardID, age time.Duration) {
 func (l *ledger) shownPending(p *process, r *read, complete bool) {
 	c, own := l.c, r.saves.events[0]
 	c.stats["checks that save after"]++
+	if own.ackedAt != never {
+		c.stats["checks that bring a saved event"]++
+	}
 	for _, e := range r.key.events {
 		age := time.Duration(l.nowMs()-e.timeMs) * time.Millisecond
 		checkedAt, checked := p.checked[e]

@@ -104,6 +104,8 @@ func newStory() *story {
 		s.call(name, history.Call{SaveAfter: true, Writes: wrote(9+i, history.Pending, ""), Reads: []history.Read{seen}})
 	}
 	s.call("read after both", history.Call{Reads: []history.Read{successor.answer("card", "burst", "attempts", 0)}})
+	s.call("retry after", history.Call{SaveAfter: true, Writes: slices.Clone(s.at("race 1").Writes), Reads: []history.Read{successor.answer("card", "c", "attempts", 2)}})
+	s.at("retry after").Writes[0].Status = history.Pending
 	s.now += 20 * time.Second
 	s.call("audit", history.Call{Purpose: history.Audit, Reads: append(successor.traced(3, 7),
 		successor.answer("card", "c", "attempts", 2), successor.answer("card", "c", "merchants", 1), actions,
@@ -171,6 +173,8 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"check that saves after lacks its own event", func(s *story) { s.at("after 1").Reads[0].Value = 0 }, Fresh, "is short"},
 		{"checks that save after miss each other", func(s *story) { s.at("after 2").Reads[0].Value = 1 }, Fresh, "raced it"},
 		{"check that saves after counts its event twice", func(s *story) { s.at("after 1").Reads[0].Value = 2 }, Once, "too high"},
+		{"check that saves after counts a saved event again", func(s *story) { s.at("retry after").Reads[0].Value = 3 }, Once, "too high"},
+		{"check that saves after lacks an acknowledged event", func(s *story) { s.at("retry after").Reads[0].Value = 1 }, Fresh, "is short"},
 		{"secondary over 2 s behind", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 2001 }, Fresh, "behind"},
 		{"secondary staler than it says", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 900 }, Fresh, "is short"},
 		{"secondary answers a primary read", func(s *story) { s.at("later read").Reads[0].Role = history.RoleSecondary }, Fresh, "from a primary"},

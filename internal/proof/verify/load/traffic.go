@@ -21,6 +21,7 @@ const (
 type retry struct {
 	due history.Instant
 	history.Write
+	byCheck bool // it goes with a check that saves after
 }
 
 // pace starts calls on a schedule, without waiting for earlier ones.
@@ -115,7 +116,7 @@ func (l *Load) race(nodes []Node, card string) {
 
 // ask gives a request its questions about an event's entities. A third of those about a whole payment go by name.
 func (l *Load) ask(r *request, about history.Event) {
-	if l.named && about.Account != "" && l.rand.IntN(3) == 0 {
+	if l.named && about.Account != "" && about.Merchant != "" && l.rand.IntN(3) == 0 {
 		r.named, r.questions = &event{Event: about}, l.population.namedQuestions(about)
 	} else {
 		r.questions = l.population.questions(about)
@@ -168,7 +169,7 @@ func (l *Load) launch(r *request) {
 }
 
 // planRetry sends most unknown writes again, and abandons the rest, which may
-// then count or not. Some acknowledged ones are sent again too, a few altered.
+// then count or not. Some acknowledged ones are sent again too: a few altered, and a few with a check.
 func (l *Load) planRetry(w history.Write) {
 	n := l.rand.IntN(100)
 	next := retry{due: l.Now(), Write: history.Write{Event: w.Event}}
@@ -182,6 +183,7 @@ func (l *Load) planRetry(w history.Write) {
 		if w.Acknowledged() && n < 4 {
 			next.Variant = []history.Variant{history.OtherTime, history.OtherAmount}[n%2]
 		}
+		next.byCheck = w.Acknowledged() && n >= 8 && l.events[w.Event].Card != ""
 	default:
 		return
 	}
@@ -195,11 +197,18 @@ func (l *Load) sendRetries(nodes []Node) {
 	}
 	now := l.Now()
 	l.retries = slices.DeleteFunc(l.retries, func(next retry) bool {
-		due := next.due <= now && len(r.writes) < 100
-		if due {
-			r.writes = append(r.writes, next.Write)
+		if next.due > now || len(r.writes) == 100 {
+			return false
 		}
-		return due
+		if !next.byCheck {
+			r.writes = append(r.writes, next.Write)
+			return true
+		}
+		check := l.route(nodes)
+		check.writes = []history.Write{next.Write}
+		l.askAndSaveAfter(check)
+		l.launch(check)
+		return true
 	})
 	if len(r.writes) > 0 {
 		l.launch(r)
