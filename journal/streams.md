@@ -80,5 +80,6 @@ records in a row from one of them are normal. Two tests showed what followed.
 ## Judging it
 
 `lately verify` needed no broker of its own: it takes an address, and only its test links `kfake`. An event in a topic has no
-acknowledgement, so the load makes one from the lag. That tests the lag's promise with the same judge as all else. The benchmark
-does the same, which is why its waits for acknowledgements are no measure of the consumer.
+acknowledgement, so the load makes one from the lag. That caught a consumer that was made to drop records, but not a shard
+that was made to understate its lag, since the slowest shard hides the others. So traced cards are also held to each answer's own lag. The benchmark
+takes its acknowledgements from the lag too, which is why its waits for acknowledgements are no measure of the consumer.

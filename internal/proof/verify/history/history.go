@@ -128,6 +128,8 @@ type Call struct {
 	End       Instant `json:"end"`
 	Writes    []Write `json:"writes,omitempty"`
 	Reads     []Read  `json:"reads,omitempty"` // only those that were answered
+	// Produced is when the brokers had the event, if it went through a topic.
+	Produced Instant `json:"produced,omitempty"`
 	// Failure is the error code of a failed call; "transport" if no reply came.
 	Failure string `json:"failure,omitempty"`
 	// Malformed describes a reply that breaks the API's own rules.
@@ -200,6 +202,7 @@ type Read struct {
 	Epoch       uint64 `json:"epoch"`
 	Position    uint64 `json:"position"`
 	StalenessMs int64  `json:"staleness_ms,omitempty"`
+	StreamLagMs int64  `json:"stream_lag_ms,omitempty"` // recorded only from the Go client
 }
 
 // The roles in which a copy answers.

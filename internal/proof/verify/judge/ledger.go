@@ -23,6 +23,7 @@ type update struct {
 	index    int
 	sent     history.Instant // when the first try left; never, if it was refused for good
 	offered  history.Instant // as sent, but never only if it was plainly out of time
+	produced history.Instant // when it first reached a topic, or never
 	acked    history.Instant // when the first acknowledgement arrived, or never
 }
 
@@ -38,6 +39,14 @@ func (r reading) owed() history.Instant {
 		return r.call.Start - time.Duration(r.StalenessMs)*time.Millisecond
 	}
 	return r.call.Start
+}
+
+// streamedBefore returns the instant before which every event of a topic must show, by the answer's own lag.
+func (r reading) streamedBefore() history.Instant {
+	if r.StreamLagMs == 0 {
+		return 0
+	}
+	return r.call.Start - time.Duration(r.StreamLagMs+1)*time.Millisecond
 }
 
 // labelled reports whether the answer says who gave it, and from when.

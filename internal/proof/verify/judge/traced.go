@@ -78,6 +78,11 @@ func (j *judge) judgeMembers(l *ledger, r reading) {
 			j.expect(r.shortfall(), held, func() string {
 				return fmt.Sprintf("%s lacks event %d, acknowledged at %s", j.describe(r), u.index, seconds(u.acked))
 			})
+		case u.produced < r.streamedBefore():
+			j.Seen["events owed by an answer's lag alone"]++
+			j.expect(Fresh, held, func() string {
+				return fmt.Sprintf("%s lacks event %d, produced at %s, with a lag of %d ms", j.describe(r), u.index, seconds(u.produced), r.StreamLagMs)
+			})
 		}
 	}
 }

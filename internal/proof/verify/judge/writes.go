@@ -142,10 +142,13 @@ func (j *judge) enter(index int, tries []try) {
 		if key == "" {
 			continue
 		}
-		u := &update{Event: e, restated: restated, index: index, sent: never, offered: never, acked: never}
+		u := &update{Event: e, restated: restated, index: index, sent: never, offered: never, produced: never, acked: never}
 		var refusal *try
 		for i, t := range tries {
 			u.sent = min(u.sent, t.call.Start)
+			if t.call.Produced != 0 {
+				u.produced = min(u.produced, t.call.Produced)
+			}
 			if t.holds(entity) {
 				u.acked = min(u.acked, t.call.End)
 			} else if t.Status == history.Rejected {

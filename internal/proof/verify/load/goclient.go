@@ -132,7 +132,7 @@ func goRead(q history.Question, a *lately.Answer) history.Read {
 	read := history.Read{
 		Question: q, Value: a.Value, FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
 		Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
-		Position: a.Served.Position, StalenessMs: a.Served.Staleness.Milliseconds(),
+		Position: a.Served.Position, StalenessMs: a.Served.Staleness.Milliseconds(), StreamLagMs: a.Served.StreamLag.Milliseconds(),
 	}
 	for item := range a.Items.All() {
 		read.Items = append(read.Items, history.Item{TimeMs: item.Time.UnixMilli(), Amount: item.Get("amount").Int()})

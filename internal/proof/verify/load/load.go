@@ -51,7 +51,7 @@ type Load struct {
 	events     []history.Event
 	calls      []history.Call
 	retries    []retry
-	produced   []history.Call  // in the topic, and not yet known to be saved; in the order of their End
+	produced   []history.Call  // in the topic, and not yet known to be saved; oldest first
 	inFlight   map[string]int  // by route and node
 	lastFull   history.Instant // when the latest probe that every shard took left
 }

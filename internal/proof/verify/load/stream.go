@@ -10,8 +10,8 @@ import (
 	"github.com/latelydb/lately/internal/proof/verify/history"
 )
 
-// A write through the topic is a call that ends when every shard's lag says that it has been taken. So the judge holds
-// the lag to its promise, as it does any acknowledgement.
+// A write through the topic is a call that ends when every shard's lag says that it has been taken. From then on the
+// judge takes it for any other acknowledged write.
 
 // Topic takes events that the cluster's consumers will save.
 type Topic interface {
@@ -64,6 +64,7 @@ func (l *Load) produce(w history.Write) {
 			l.calls = append(l.calls, call)
 			return
 		}
+		call.Produced = call.End
 		l.produced = append(l.produced, call)
 	})
 }
@@ -85,7 +86,7 @@ func (l *Load) acknowledgeStreamed(ctx context.Context) {
 	reached := asked - lag - time.Millisecond // the lag is in whole milliseconds
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.produced) > 0 && l.produced[0].End < reached {
+	for len(l.produced) > 0 && l.produced[0].Produced < reached {
 		call := l.produced[0]
 		call.End, call.Writes[0].Status = l.Now(), history.Streamed
 		l.calls, l.produced = append(l.calls, call), l.produced[1:]
