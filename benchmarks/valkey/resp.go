@@ -60,7 +60,8 @@ func (r *replies) header() (kind byte, n int64) {
 	case line[0] == '-':
 		r.err = errors.New(string(line[1 : len(line)-2]))
 	case line[0] != '+':
-		if n, r.err = strconv.ParseInt(string(line[1:len(line)-2]), 10, 64); r.err == nil {
+		n, r.err = strconv.ParseInt(string(line[1:len(line)-2]), 10, 64)
+		if r.err == nil {
 			return line[0], n
 		}
 	}
@@ -81,7 +82,8 @@ func (r *replies) body(size int64) []byte {
 		return nil
 	}
 	var b []byte
-	if b, r.err = r.in.Peek(int(min(size, maxReplyBytes)) + 2); r.err != nil {
+	b, r.err = r.in.Peek(int(min(size, maxReplyBytes)) + 2)
+	if r.err != nil {
 		return nil
 	}
 	_, r.err = r.in.Discard(len(b))

@@ -13,7 +13,8 @@ func TestRepliesStayInStep(t *testing.T) {
 	if null, seven, hi := r.bulk(), r.integer(), string(r.bulk()); null != nil || seven != 7 || hi != "hi" || r.err != nil {
 		t.Fatalf("got %q, %d, %q, %v", null, seven, hi, r.err)
 	}
-	if r.skip(); r.integer() != 0 || r.err == nil || r.err.Error() != "ERR no" {
+	r.skip()
+	if r.integer() != 0 || r.err == nil || r.err.Error() != "ERR no" {
 		t.Errorf("after an error reply, got %v", r.err)
 	}
 }

@@ -81,7 +81,8 @@ func (c *cluster) start(ctx context.Context, program, dir string, cpus probe.CPU
 	}
 	cmd := exec.Command(program, append([]string{"--bind", "127.0.0.1", "--port", port, "--dir", dir, "--logfile", "log"}, args...)...)
 	cmd.Stderr = os.Stderr
-	if s.ended, err = cpus.Start(cmd); err != nil {
+	s.ended, err = cpus.Start(cmd)
+	if err != nil {
 		return err
 	}
 	s.process, c.servers = cmd.Process, append(c.servers, s)
@@ -92,9 +93,9 @@ func (c *cluster) start(ctx context.Context, program, dir string, cpus probe.CPU
 }
 
 // poll tries until it succeeds, or returns the last error.
-func poll(ctx context.Context, patience time.Duration, try func() error) error {
+func poll(ctx context.Context, timeout time.Duration, try func() error) error {
 	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if err := try(); err == nil || ctx.Err() != nil || time.Since(start) > patience {
+		if err := try(); err == nil || ctx.Err() != nil || time.Since(start) > timeout {
 			return err
 		}
 	}

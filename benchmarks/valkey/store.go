@@ -18,9 +18,9 @@ import (
 const (
 	// gather is how long writes wait for each other, and so share an fsync.
 	gather = 15 * time.Millisecond
-	// writeLanes connections to each primary let a batch leave before the last one's fsync.
-	writeLanes   = 8
-	syncedCopies = 2
+	// writeConnections connections to each primary let a batch leave before the last one's fsync.
+	writeConnections = 8
+	syncedCopies     = 2
 )
 
 // store shards by itself, which spares the servers the cost of cluster mode.
@@ -60,7 +60,7 @@ func (v *valkey) Dial(ctx context.Context, at bench.Endpoint, w *workload.Worklo
 }
 
 func (s *store) connect(ctx context.Context, addr string) error {
-	idle := make(chan *conn, 1+writeLanes)
+	idle := make(chan *conn, 1+writeConnections)
 	for range cap(idle) {
 		c, err := dial(ctx, addr)
 		if err != nil {
@@ -177,11 +177,11 @@ func (s *store) commit(pipelines []commands, durably bool) error {
 
 // write never pipelines behind a blocking command: Valkey 9.1 sometimes leaves such a command unread.
 func (s *store) write(c *conn, writes *commands, durably bool) error {
-	replicas, patience := syncedCopies-s.localSyncs, s.calls.RecordTimeout.Milliseconds()
+	replicas, timeout := syncedCopies-s.localSyncs, s.calls.RecordTimeout.Milliseconds()
 	if durably {
 		// A replica answers a request for its offsets before it fsyncs what came with
 		// it, and by itself reports only once a second. So WAIT asks a first time.
-		writes.start("WAIT", 2).number(replicas).number(patience)
+		writes.start("WAIT", 2).number(replicas).number(timeout)
 	}
 	err := c.call(writes, func(r *replies) {
 		for range writes.count {
@@ -192,7 +192,7 @@ func (s *store) write(c *conn, writes *commands, durably bool) error {
 		return err
 	}
 	var synced int64
-	err = c.call(new(commands).start("WAITAOF", 3).number(s.localSyncs).number(replicas).number(patience), func(r *replies) {
+	err = c.call(new(commands).start("WAITAOF", 3).number(s.localSyncs).number(replicas).number(timeout), func(r *replies) {
 		for range r.integer() {
 			synced += r.integer()
 		}

@@ -81,7 +81,7 @@ type worker struct {
 	threads int
 }
 
-func (c *conductor) planWorkers() []worker {
+func (c *runner) planWorkers() []worker {
 	switch {
 	case c.scenario.bot == nil:
 		return workersOn(c.ClientCPUs, c.processes(), 0)

@@ -50,7 +50,7 @@ func search(rate float64, try func(rate float64) (held bool, err error)) (float6
 
 // capacity tries loads on one cluster, each for --duration, and reports the
 // highest that was held.
-func capacity(ctx context.Context, c *conductor) (*report.Summary, error) {
+func capacity(ctx context.Context, c *runner) (*report.Summary, error) {
 	var best, last *report.Summary
 	var steps []report.Step
 	var beforeSearch report.Cost

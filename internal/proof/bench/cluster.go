@@ -56,8 +56,8 @@ type Cluster interface {
 
 const (
 	latelyCopies = 3
-	// patience bounds connecting to a cluster.
-	patience = 30 * time.Second
+	// connectTimeout bounds connecting to a cluster.
+	connectTimeout = 30 * time.Second
 )
 
 // Lately returns the default target, for another to build on.
@@ -69,7 +69,7 @@ func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workloa
 	if t.overHTTP && at.Gateway == "" {
 		return nil, errors.New("--target http needs --gateway")
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	client, err := target.Dial(ctx, lately.Config{Addrs: at.Addrs, Token: at.Token, TLS: at.TLS, DisableHedging: calls.DisableHedging}, w, calls)
 	if err != nil {
@@ -104,7 +104,8 @@ func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err er
 	args := setup.NodeArgs
 	if setup.TLS {
 		certs := filepath.Join(setup.Dir, "certs")
-		if c.endpoint, err = issueCredentials(certs); err != nil {
+		c.endpoint, err = issueCredentials(certs)
+		if err != nil {
 			return nil, err
 		}
 		args = append([]string{"--certs", filepath.Join(certs, "node")}, args...)
@@ -124,7 +125,8 @@ func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err er
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
-	if c.Cluster, err = dev.Start(ctx, options); err != nil {
+	c.Cluster, err = dev.Start(ctx, options)
+	if err != nil {
 		return nil, err
 	}
 	if setup.Proxied && c.network.Err() != nil {
@@ -238,7 +240,7 @@ type remoteCluster struct {
 }
 
 func joinCluster(ctx context.Context, at Endpoint) (*remoteCluster, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	client := admin.NewClient(at.Addrs, at.Token, at.TLS)
 	defer client.Close()

@@ -91,7 +91,7 @@ func (p *program) runRounds(cmd *cobra.Command, o options) error {
 			return err
 		}
 		for _, round.Target = range names {
-			summary, err := p.conduct(cmd, round)
+			summary, err := p.runScenario(cmd, round)
 			if err != nil {
 				return err
 			}

@@ -28,7 +28,7 @@ func expiredDefaults(o *options, given func(string) bool) {
 }
 
 // loadEdge imports events that all leave their 24-hour windows at the time it returns.
-func (c *conductor) loadEdge(ctx context.Context) (time.Time, error) {
+func (c *runner) loadEdge(ctx context.Context) (time.Time, error) {
 	// A window's start is rounded down to the minute, so it passes a bucket as a minute begins.
 	edge := time.Now().Add(c.EdgeAfter + time.Minute).Truncate(time.Minute)
 	burst := workload.History{
@@ -48,7 +48,7 @@ func (c *conductor) loadEdge(ctx context.Context) (time.Time, error) {
 }
 
 // windowEdge ignores --duration: the load runs until afterEdge past the edge.
-func windowEdge(ctx context.Context, c *conductor) (*report.Summary, error) {
+func windowEdge(ctx context.Context, c *runner) (*report.Summary, error) {
 	edge, err := c.loadEdge(ctx)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func windowEdge(ctx context.Context, c *conductor) (*report.Summary, error) {
 }
 
 // restartAfterEdge keeps every node down while all that they hold expires.
-func restartAfterEdge(ctx context.Context, c *conductor) (*report.Summary, error) {
+func restartAfterEdge(ctx context.Context, c *runner) (*report.Summary, error) {
 	cluster := c.cluster.(*localCluster)
 	edge, err := c.loadEdge(ctx)
 	if err != nil {

@@ -49,8 +49,8 @@ var (
 )
 
 // failover has the node fail after a fifth of the run, and return after half.
-func failover(f fault) func(context.Context, *conductor) (*report.Summary, error) {
-	return func(ctx context.Context, c *conductor) (*report.Summary, error) {
+func failover(f fault) func(context.Context, *runner) (*report.Summary, error) {
+	return func(ctx context.Context, c *runner) (*report.Summary, error) {
 		cluster := c.cluster.(*localCluster)
 		failAt, returnAt := c.Duration/5, c.Duration/2
 		run, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
@@ -70,15 +70,15 @@ func failover(f fault) func(context.Context, *conductor) (*report.Summary, error
 }
 
 // describeOutage gives the figures of the time in which a node was away. No write
-// fails within the client's patience, so the longest wait is the time for which they were refused.
-func (c *conductor) describeOutage(part *report.Part, from, to time.Duration) {
+// fails within the client's timeout, so the longest wait is the time for which they were refused.
+func (c *runner) describeOutage(part *report.Part, from, to time.Duration) {
 	first, end := int(from/time.Second)-1, int(to/time.Second)
 	c.figures["writes_resume_ms"] = float64(part.Measured(part.Acks).Slice(first, end).Worst(1))
 	c.figures["outage_worst_second_p99_ms"] = float64(part.Measured(part.Checks).Slice(first, end).Worst(0.99))
 }
 
 // timeReturn brings a node back, and notes how long it took to catch up.
-func (c *conductor) timeReturn(ctx context.Context, p *phase, node int, bringBack func(*localCluster) error) error {
+func (c *runner) timeReturn(ctx context.Context, p *phase, node int, bringBack func(*localCluster) error) error {
 	cluster := c.cluster.(*localCluster)
 	start := time.Now()
 	if err := bringBack(cluster); err != nil {
@@ -89,7 +89,8 @@ func (c *conductor) timeReturn(ctx context.Context, p *phase, node int, bringBac
 		if !cluster.Running(node) || time.Since(start) > 5*time.Minute {
 			return fmt.Errorf("%s didn't come back:\n%s", process.Name, process.LogTail())
 		}
-		if probe.SleepUntil(ctx, time.Now().Add(20*time.Millisecond)); ctx.Err() != nil {
+		probe.SleepUntil(ctx, time.Now().Add(20*time.Millisecond))
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -99,7 +100,7 @@ func (c *conductor) timeReturn(ctx context.Context, p *phase, node int, bringBac
 }
 
 // plannedRestarts spreads the restarts over the run. Each waits for the one before.
-func plannedRestarts(ctx context.Context, c *conductor) (*report.Summary, error) {
+func plannedRestarts(ctx context.Context, c *runner) (*report.Summary, error) {
 	cluster := c.cluster.(*localCluster)
 	_, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
 		for node, process := range cluster.Processes() {

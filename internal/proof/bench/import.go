@@ -15,7 +15,7 @@ import (
 )
 
 // importBeside runs "lately import" on the load's CPUs, with the history of a second population.
-func importBeside(ctx context.Context, c *conductor) (*report.Summary, error) {
+func importBeside(ctx context.Context, c *runner) (*report.Summary, error) {
 	other := c.traffic
 	other.Keyspace++
 	history := other.history(time.Now())
@@ -40,7 +40,8 @@ func importBeside(ctx context.Context, c *conductor) (*report.Summary, error) {
 				return fmt.Errorf("lately import: %w\n%s", err, log.String())
 			}
 			p.mark("import ends")
-			if took = time.Since(p.from) - start; start+took > c.Duration {
+			took = time.Since(p.from) - start
+			if start+took > c.Duration {
 				return fmt.Errorf("the import took %v and outlasted the load: raise --duration", took.Round(time.Second))
 			}
 			return nil

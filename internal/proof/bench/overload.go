@@ -27,7 +27,7 @@ func peakDefaults(o *options, given func(string) bool) {
 }
 
 // peak reports on the stretch in which the load is multiplied, and on what follows it.
-func peak(ctx context.Context, c *conductor) (*report.Summary, error) {
+func peak(ctx context.Context, c *runner) (*report.Summary, error) {
 	run, summary, err := c.measure(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func peak(ctx context.Context, c *conductor) (*report.Summary, error) {
 	summary.Marks = append(summary.Marks,
 		report.Mark{At: c.PeakAfter.Seconds(), What: "the peak starts"},
 		report.Mark{At: (c.PeakAfter + c.PeakFor).Seconds(), What: "the peak ends"})
-	c.describeStrain("peak", run.Main, c.PeakAfter, c.PeakAfter+c.PeakFor)
+	c.describeOverload("peak", run.Main, c.PeakAfter, c.PeakAfter+c.PeakFor)
 	return summary, nil
 }
 
@@ -59,11 +59,12 @@ func overloadDefaults(o *options, given func(string) bool) {
 
 // overload sends a multiple of the capacity in writes, from callers of their own.
 // The ordinary traffic goes on beside it, and shows what the neighbours see.
-func overload(ctx context.Context, c *conductor) (*report.Summary, error) {
+func overload(ctx context.Context, c *runner) (*report.Summary, error) {
 	capacity := c.WriteCapacity
 	if capacity == 0 {
 		var err error
-		if capacity, err = c.findWriteCapacity(ctx); err != nil {
+		capacity, err = c.findWriteCapacity(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -81,13 +82,13 @@ func overload(ctx context.Context, c *conductor) (*report.Summary, error) {
 	for i := range saved {
 		summary.Series.BotSaved = append(summary.Series.BotSaved, saved[i].Succeeded())
 	}
-	c.describeStrain("overload", run.Main, c.BotAfter, c.BotAfter+c.botLength())
+	c.describeOverload("overload", run.Main, c.BotAfter, c.BotAfter+c.botLength())
 	return summary, nil
 }
 
 // findWriteCapacity searches from --bot-rate for the most events a second that
 // are all acknowledged without a growing backlog, beside the ordinary traffic.
-func (c *conductor) findWriteCapacity(ctx context.Context) (float64, error) {
+func (c *runner) findWriteCapacity(ctx context.Context) (float64, error) {
 	defer func(t traffic) { c.traffic = t }(c.traffic)
 	c.BotAfter, c.BotFor, c.Duration = 0, 0, writeSearchStep
 	capacity, err := search(c.BotRate, func(rate float64) (bool, error) {
@@ -111,8 +112,8 @@ func (c *conductor) findWriteCapacity(ctx context.Context) (float64, error) {
 	return math.Ceil(capacity), err
 }
 
-// describeStrain gives the ordinary traffic's figures for a stretch of too much load, and after it.
-func (c *conductor) describeStrain(name string, part *report.Part, from, to time.Duration) {
+// describeOverload gives the ordinary traffic's figures for a stretch of too much load, and after it.
+func (c *runner) describeOverload(name string, part *report.Part, from, to time.Duration) {
 	first, end := int(from/time.Second), int(to/time.Second)
 	checks, acks := part.Measured(part.Checks), part.Measured(part.Acks)
 	for kind, series := range map[string]report.Series{"check": checks, "ack": acks} {

@@ -25,7 +25,7 @@ import (
 
 const (
 	botWorker = "bot"
-	// readyLine tells a conductor that this process now waits for its start time.
+	// readyLine tells the runner that this process now waits for its start time.
 	readyLine = "ready\n"
 )
 
@@ -54,10 +54,12 @@ func (p *program) processCommand(cmd *cobra.Command, run func(*process, *cobra.C
 		if err := pr.settle(); err != nil {
 			return err
 		}
-		if pr.target, err = p.target(pr.Target); err != nil {
+		pr.target, err = p.target(pr.Target)
+		if err != nil {
 			return err
 		}
-		if pr.endpoint, err = p.endpoint(); err != nil {
+		pr.endpoint, err = p.endpoint()
+		if err != nil {
 			return err
 		}
 		pr.endpoint.Gateway = pr.Gateway
@@ -91,7 +93,7 @@ func (p *process) settle() error {
 	return nil
 }
 
-// startTime reads --start-at. For "-" it tells the conductor that it is ready, and reads the answer.
+// startTime reads --start-at. For "-" it tells the runner that it is ready, and reads the answer.
 func (p *process) startTime(cmd *cobra.Command) (time.Time, error) {
 	text := p.startFlag
 	switch text {
@@ -199,7 +201,7 @@ It causes no faults itself.`,
 			return err
 		}
 		if p.startFlag == "-" {
-			return nil // the conductor reports
+			return nil // the runner reports
 		}
 		checks := part.Measured(part.Checks).Total()
 		fmt.Fprintf(cmd.OutOrStdout(), "worker %s: %d checks, p99 %v, %d failed; %d judged, %d wrong\n", p.workerFlag,
@@ -242,7 +244,8 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	keepsLedger := p.worker == 0 && p.Ledger != ""
 	var err error
 	if keepsLedger {
-		if config.Model, err = oracle.Open(p.Ledger, config.Workload); err != nil {
+		config.Model, err = oracle.Open(p.Ledger, config.Workload)
+		if err != nil {
 			return nil, fmt.Errorf(`--ledger must be the file that "bench load" wrote: %w`, err)
 		}
 	}
@@ -274,7 +277,8 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 	var servers *remoteCluster
 	if watch {
-		if servers, err = joinCluster(ctx, p.endpoint); err != nil {
+		servers, err = joinCluster(ctx, p.endpoint)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -19,7 +19,7 @@ func idleDefaults(o *options, given func(string) bool) {
 }
 
 // idle measures what the nodes spend on no traffic at all, and then on a little.
-func idle(ctx context.Context, c *conductor) (*report.Summary, error) {
+func idle(ctx context.Context, c *runner) (*report.Summary, error) {
 	// The history leaves checkpoints and packing to be done.
 	from, length := time.Now().Add(c.Warmup), c.Duration/3
 	usage := probe.Watch(ctx, c.cluster.Read, from, from.Add(length), length)
@@ -31,7 +31,7 @@ func idle(ctx context.Context, c *conductor) (*report.Summary, error) {
 // blocking times callers that each wait for one payment to be saved before they
 // send the next. This loop is closed, so a longer wait shows as fewer events.
 // Each kind of loop runs for a quarter of --duration. The answers aren't judged.
-func blocking(ctx context.Context, c *conductor) (*report.Summary, error) {
+func blocking(ctx context.Context, c *runner) (*report.Summary, error) {
 	const lonePause = 100 * time.Millisecond // long enough for every queue to empty
 	other := c.traffic
 	other.Keyspace++

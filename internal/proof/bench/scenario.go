@@ -15,7 +15,7 @@ import (
 type scenario struct {
 	name, about string
 	defaults    func(o *options, given func(flag string) bool)
-	run         func(context.Context, *conductor) (*report.Summary, error)
+	run         func(context.Context, *runner) (*report.Summary, error)
 
 	bot        func(*traffic) *workload.Workload // one more load process
 	neighbours bool                              // time the checks that share the bot's shards
@@ -75,7 +75,7 @@ func describeScenarios() string {
 	return strings.Join(lines, "\n")
 }
 
-func steady(ctx context.Context, c *conductor) (*report.Summary, error) {
+func steady(ctx context.Context, c *runner) (*report.Summary, error) {
 	_, summary, err := c.measure(ctx, nil)
 	return summary, err
 }

@@ -13,10 +13,10 @@ func (c *localCluster) Settle(ctx context.Context) error {
 	const (
 		smallest = 256 << 20 // less has nothing to pack
 		interval = 4 * time.Second
-		patience = 2 * time.Minute
+		timeout  = 2 * time.Minute
 	)
 	before := c.Read(ctx).Levels()
-	for end := time.Now().Add(patience); before.StateBytes > smallest && ctx.Err() == nil && time.Now().Before(end); {
+	for end := time.Now().Add(timeout); before.StateBytes > smallest && ctx.Err() == nil && time.Now().Before(end); {
 		probe.SleepUntil(ctx, time.Now().Add(interval))
 		now := c.Read(ctx).Levels()
 		if math.Abs(now.StateBytes-before.StateBytes)+math.Abs(now.Resident-before.Resident) < now.Resident/300 {

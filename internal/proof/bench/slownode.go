@@ -9,7 +9,7 @@ import (
 
 // slowNode delays all that one node sends, from a third of the run on. The figures
 // tell the first half of that time from the second, when the cluster may have adapted.
-func slowNode(ctx context.Context, c *conductor) (*report.Summary, error) {
+func slowNode(ctx context.Context, c *runner) (*report.Summary, error) {
 	network, seconds := c.cluster.(*localCluster).network, int(c.Duration/time.Second)
 	run, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
 		return p.at(ctx, time.Duration(seconds/3)*time.Second, "n1 is slowed", func() error {

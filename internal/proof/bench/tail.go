@@ -20,7 +20,7 @@ func tailDefaults(o *options, given func(string) bool) {
 }
 
 // fillTail sends judged traffic until the victim has --tail-mb of log since its last checkpoint.
-func (c *conductor) fillTail(ctx context.Context) error {
+func (c *runner) fillTail(ctx context.Context) error {
 	defer func(t traffic) { c.traffic = t }(c.traffic)
 	c.ChecksPerSec, c.Warmup, c.Duration = c.FillRate, 0, 2*time.Second
 	addr, wanted := c.cluster.Endpoint().Addrs[victim], c.TailMB*1e6
@@ -30,7 +30,8 @@ func (c *conductor) fillTail(ctx context.Context) error {
 		}
 		reading := c.cluster.Read(ctx)[addr]
 		perSecond := (reading.LogTailBytes - tail) / c.Duration.Seconds()
-		if tail = reading.LogTailBytes; perSecond <= 0 {
+		tail = reading.LogTailBytes
+		if perSecond <= 0 {
 			return fmt.Errorf("the log's tail stopped growing at %.0f MB, after %.0f checkpoints", tail/1e6, reading.Checkpoints)
 		}
 		fmt.Fprintf(c.out, "the log's tail is %.0f MB\n", tail/1e6)
@@ -41,7 +42,7 @@ func (c *conductor) fillTail(ctx context.Context) error {
 }
 
 // afterTail runs the usual load, and acts a fifth into it.
-func (c *conductor) afterTail(ctx context.Context, what string, act func(context.Context, *phase) error) (*report.Summary, error) {
+func (c *runner) afterTail(ctx context.Context, what string, act func(context.Context, *phase) error) (*report.Summary, error) {
 	run, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
 		return p.at(ctx, c.Duration/5, what, func() error { return act(ctx, p) })
 	})
@@ -51,7 +52,7 @@ func (c *conductor) afterTail(ctx context.Context, what string, act func(context
 	return summary, err
 }
 
-func longTail(ctx context.Context, c *conductor) (*report.Summary, error) {
+func longTail(ctx context.Context, c *runner) (*report.Summary, error) {
 	if err := c.fillTail(ctx); err != nil {
 		return nil, err
 	}
@@ -60,24 +61,24 @@ func longTail(ctx context.Context, c *conductor) (*report.Summary, error) {
 
 // longTailLagging freezes a node while the tail is written, and thaws it as the
 // victim dies. Nothing commits until it has the whole tail.
-func longTailLagging(ctx context.Context, c *conductor) (*report.Summary, error) {
-	const laggard = 2
+func longTailLagging(ctx context.Context, c *runner) (*report.Summary, error) {
+	const lagging = 2
 	cluster := c.cluster.(*localCluster)
 	if c.Nodes != latelyCopies {
 		return nil, errors.New("long-tail-lagging needs --nodes 3, so that every shard has a copy on the lagging node")
 	}
-	if err := cluster.Signal(laggard, syscall.SIGSTOP); err != nil {
+	if err := cluster.Signal(lagging, syscall.SIGSTOP); err != nil {
 		return nil, err
 	}
 	if err := c.fillTail(ctx); err != nil {
 		return nil, err
 	}
 	return c.afterTail(ctx, "n1 killed, n3 thawed", func(context.Context, *phase) error {
-		return errors.Join(cluster.Kill(victim), cluster.Signal(laggard, syscall.SIGCONT))
+		return errors.Join(cluster.Kill(victim), cluster.Signal(lagging, syscall.SIGCONT))
 	})
 }
 
-func longTailRestart(ctx context.Context, c *conductor) (*report.Summary, error) {
+func longTailRestart(ctx context.Context, c *runner) (*report.Summary, error) {
 	if err := c.fillTail(ctx); err != nil {
 		return nil, err
 	}

@@ -39,7 +39,8 @@ func (s *story) answer(c *Check, a Answer) {
 }
 
 func wrong(spec workload.Object, play func(*story)) bool {
-	if spec.Keep = window; spec.Kind != workload.Sequence {
+	spec.Keep = window
+	if spec.Kind != workload.Sequence {
 		spec.Bucket = time.Minute
 	}
 	w := &workload.Workload{Fields: make([]workload.Field, 2), Objects: []workload.Object{spec}, Questions: []workload.Question{{Window: window}}}

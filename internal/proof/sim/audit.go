@@ -83,7 +83,8 @@ func (a *audit) sent(from *machine, f *host.Frame) {
 	if second := a.c.now / time.Second; second != a.second {
 		a.second, a.frames = second, 0
 	}
-	if a.frames++; a.frames > maxFramesPerSecond {
+	a.frames++
+	if a.frames > maxFramesPerSecond {
 		a.c.fail("flood", "more than %d frames in one second", maxFramesPerSecond)
 	}
 	for i := range f.Messages {
@@ -146,7 +147,8 @@ func (a *audit) digest(m *machine, id shardID, lineage uint64, state *store.Mach
 	if ok && first != digest {
 		a.c.fail("digest", "%v has the digest %x at %+v, where another copy had %x", m, digest, at, first)
 	}
-	if a.digests[at] = digest; ok {
+	a.digests[at] = digest
+	if ok {
 		a.c.stats["digests compared"]++
 	}
 }
@@ -154,7 +156,8 @@ func (a *audit) digest(m *machine, id shardID, lineage uint64, state *store.Mach
 // expectDamage fails the run unless a fault explains why the node can't read its own disk.
 func (a *audit) expectDamage(p *process, err error) {
 	a.c.logf("%v can't read its disk: %v", p, err)
-	if a.c.stats["damage met while running"]++; !p.disk.Crashed() && p.loss.kind == nothingLost {
+	a.c.stats["damage met while running"]++
+	if !p.disk.Crashed() && p.loss.kind == nothingLost {
 		a.c.fail("crash", "%v can't read its undamaged disk: %v", p, err)
 	}
 }

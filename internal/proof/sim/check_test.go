@@ -68,7 +68,7 @@ func TestRacingChecksSeeEachOtherThoughTheirEventsAreRefused(t *testing.T) {
 			if primary == nil || !primary.view(0).Writes.Lasting() {
 				refusals = 0
 			}
-			s.expect(s.now < patience, "no primary went on refusing writes")
+			s.expect(s.now < refusalLimit, "no primary went on refusing writes")
 		}
 		s.expectAtMostWithin(5, s.race(s.primary(0), wire.PrimaryOnly, 20))
 	})
@@ -84,10 +84,10 @@ func TestRacingChecksSeeEachOtherOnACopyThatStandsIn(t *testing.T) {
 // The primary gives its epoch up, and the writes with it. As a secondary it still counts their checks' events.
 func TestEventsOfChecksOutlastTheirAbandonedWrites(t *testing.T) {
 	tell(t, withRounds, func(s *story) {
-		mend := s.isolate(s.n1)
+		reconnect := s.isolate(s.n1)
 		before := s.race(s.n1, wire.PrimaryOnly, 5)
 		s.until("an election", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
-		mend()
+		reconnect()
 		s.until("the end of the epoch", func() bool { return !s.leads(s.n1) })
 		s.run(100 * time.Millisecond)
 		after := s.race(s.n1, wire.Quorum, 1)

@@ -36,8 +36,8 @@ entities:
 const (
 	window       = time.Hour
 	writeTimeout = 300 * time.Millisecond
-	// readPatience is how long a node holds a read that it can't answer yet.
-	readPatience = 250 * time.Millisecond
+	// holdLimit is how long a node holds a read that it can't answer yet.
+	holdLimit = 250 * time.Millisecond
 )
 
 // clients send writes and reads. They reach every node, whatever is cut between the nodes.
@@ -48,8 +48,8 @@ type clients struct {
 	gap time.Duration
 	// bulky is the share of writes that are large enough to fill a follower's window.
 	bulky float64
-	// stumbles is the share of reads whose goroutine is put to sleep halfway.
-	stumbles float64
+	// readStalls is the share of reads whose goroutine is put to sleep halfway.
+	readStalls float64
 }
 
 func (l *clients) init(c *cluster) { l.c, l.encoder = c, c.codec.NewEncoder() }

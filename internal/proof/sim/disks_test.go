@@ -19,9 +19,9 @@ func (m *machine) files(suffix string) []string {
 }
 
 // n2 shared the last writes only with the primary, which is dead. It must not elect n3, which lacks them.
-func TestSpoiltDiskNeverOutvotesAGoodOne(t *testing.T) {
+func TestBadDiskNeverOutvotesAGoodOne(t *testing.T) {
 	last := func(paths []string) string { return paths[len(paths)-1] }
-	for name, spoil := range map[string]func(m *machine, old snapshot){
+	for name, damage := range map[string]func(m *machine, old snapshot){
 		"empty":                func(m *machine, _ snapshot) { m.wipe() },
 		"old":                  func(m *machine, old snapshot) { m.restore(old) },
 		"flipped bit":          func(m *machine, _ snapshot) { m.disk.FlipBit(m.files(".log")[0], 8*(disk.BlockBytes+600)) },
@@ -37,18 +37,18 @@ func TestSpoiltDiskNeverOutvotesAGoodOne(t *testing.T) {
 			t.Run(name+"/"+boot, func(t *testing.T) {
 				tell(t, threeNodes, func(s *story) {
 					old := s.n2.snapshot()
-					mend := s.isolate(s.n3)
+					reconnect := s.isolate(s.n3)
 					s.saveMany(20)
 					s.checkpoint(s.n2)
 					s.saveMany(20)
 					s.n1.kill()
 					stop(s.n2)
-					spoil(s.n2, old)
+					damage(s.n2, old)
 					s.n2.start()
 					if s.chance(0.5) {
 						s.restart(s.n2) // which must not wash the doubt away
 					}
-					mend()
+					reconnect()
 					s.expectWait()
 					s.restart(s.n2) // nor may one after it has heard from n3
 					s.expectWait()
@@ -80,10 +80,10 @@ func TestSuspectCountsTowardNoCommitAndNoLease(t *testing.T) {
 func TestSuspectHearsFromAllBeforeItFollows(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		old := s.n3.snapshot()
-		mend := s.isolate(s.n1)
+		reconnect := s.isolate(s.n1)
 		s.n1.process.pause()
 		s.save()
-		mend()
+		reconnect()
 		s.part(s.n2, s.n1)
 		s.part(s.n2, s.n3)
 		s.n3.restore(old)
@@ -112,12 +112,12 @@ func TestTwoEmptyDisksWaitForAnOperator(t *testing.T) {
 	for _, shape := range []shape{threeNodes, shortTail} {
 		tell(t, shape, func(s *story) {
 			s.saveMany(50)
-			mend := s.isolate(s.n3)
+			reconnect := s.isolate(s.n3)
 			s.save()
 			for _, m := range s.machines[:2] {
 				m.wipe()
 			}
-			mend()
+			reconnect()
 			s.heal()
 			s.expectWait()
 			// With the short tail, the others must then load a checkpoint of the new lineage.
@@ -254,7 +254,7 @@ func TestPowerCutAtEachStepOfACheckpoint(t *testing.T) {
 func TestNothingPinsTheLog(t *testing.T) {
 	// n3 holds shard 0 with n1 and n2, and shard 1 with n4 and n5.
 	twoShards := shortTail.with(func(s *shape) { s.nodes, s.shards = 5, 2 })
-	for name, strike := range map[string]func(s *story){
+	for name, inject := range map[string]func(s *story){
 		"an idle shard":   func(*story) {},
 		"a dead follower": func(s *story) { s.n2.kill() },
 		"uncommitted entries": func(s *story) {
@@ -269,7 +269,7 @@ func TestNothingPinsTheLog(t *testing.T) {
 			tell(t, twoShards, func(s *story) {
 				s.planner.want(1, 3, 4, 5)
 				s.expectRest()
-				strike(s)
+				inject(s)
 				for range 300 {
 					s.offer(s.n1)
 				}
@@ -329,7 +329,7 @@ func TestClonedDiskRunsTwice(t *testing.T) {
 		tell(t, threeNodes, func(s *story) {
 			s.clients.start(5 * time.Millisecond)
 			s.node(id).cloneFor(2 * time.Second)
-			s.pester(3 * time.Second)
+			s.readEverywhere(3 * time.Second)
 			s.expect(s.node(id).process.host.Counters().Superseded > 0, "the original never learned of its clone")
 		})
 	}
@@ -356,7 +356,7 @@ func TestCloneThatStartsInTheSameMillisecondIsNoticed(t *testing.T) {
 		clone.offsetMs = s.n1.offsetMs
 		s.n1.start()
 		clone.start()
-		s.pester(2 * time.Second)
+		s.readEverywhere(2 * time.Second)
 		superseded := s.n1.process.host.Counters().Superseded + clone.process.host.Counters().Superseded
 		s.expect(superseded > 0, "neither learned of the other")
 		clone.kill()

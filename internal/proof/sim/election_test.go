@@ -30,10 +30,10 @@ func TestWriteWaitsForTwoFsyncs(t *testing.T) {
 
 func TestCopyThatLacksAWriteIsNotElected(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		mend := s.isolate(s.n2)
+		reconnect := s.isolate(s.n2)
 		s.save()
 		s.n1.kill()
-		mend()
+		reconnect()
 		s.keepFromStanding(s.n3)
 		s.neverLeads(s.n2, 3*time.Second)
 	})
@@ -57,7 +57,7 @@ func TestVoteComparesLogsAgain(t *testing.T) {
 
 func TestLongerLogOfAnOlderEpochLoses(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		mend := s.isolate(s.n1)
+		reconnect := s.isolate(s.n1)
 		for range 10 {
 			s.offer(s.n1)
 		}
@@ -65,7 +65,7 @@ func TestLongerLogOfAnOlderEpochLoses(t *testing.T) {
 		s.save()
 		s.expect(s.state(s.n1).End.Index > s.state(s.n3).End.Index, "n1's log is not the longer one")
 		s.n2.kill()
-		mend()
+		reconnect()
 		s.keepFromStanding(s.n3)
 		s.neverLeads(s.n1, 3*time.Second)
 	})
@@ -73,7 +73,7 @@ func TestLongerLogOfAnOlderEpochLoses(t *testing.T) {
 
 func TestCheckpointWithoutLogKeepsItsPosition(t *testing.T) {
 	tell(t, shortTail, func(s *story) {
-		mend := s.isolate(s.n2)
+		reconnect := s.isolate(s.n2)
 		s.saveMany(40)
 		s.run(300 * time.Millisecond)
 		s.checkpoint(s.n3)
@@ -81,7 +81,7 @@ func TestCheckpointWithoutLogKeepsItsPosition(t *testing.T) {
 		end := s.state(s.n3).End
 		s.n1.kill()
 		s.restart(s.n3)
-		mend()
+		reconnect()
 		s.keepFromStanding(s.n3)
 		s.neverLeads(s.n2, 3*time.Second)
 		now := s.state(s.n3)
@@ -92,7 +92,7 @@ func TestCheckpointWithoutLogKeepsItsPosition(t *testing.T) {
 // Figure 8 of the Raft paper.
 func TestOldEntryOnAMajorityIsNotCommitted(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		mend := s.isolate(s.n1)
+		reconnect := s.isolate(s.n1)
 		w := s.offer(s.n1)
 		old := s.state(s.n1).End
 		s.keepFromStanding(s.n3)
@@ -109,7 +109,7 @@ func TestOldEntryOnAMajorityIsNotCommitted(t *testing.T) {
 				}
 			}
 		})
-		mend()
+		reconnect()
 		s.until("n3 taking the old entry", func() bool { return s.state(s.n3).End == old })
 		s.run(200 * time.Millisecond)
 		s.n1.kill()
@@ -125,12 +125,12 @@ func TestFailoversBackToBack(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		for round := range 12 {
 			m, epoch := s.primary(0), s.audit.newestEpoch[0]
-			mend := s.isolate(m)
+			reconnect := s.isolate(m)
 			if round%3 == 0 {
 				s.offer(m) // so that it comes back ahead of the winner
 			}
 			s.until("a failover", func() bool { return s.audit.newestEpoch[0] > epoch })
-			mend()
+			reconnect()
 			if round%4 == 0 {
 				s.save()
 			}
@@ -188,7 +188,7 @@ func TestTwoCandidatesShareOneVote(t *testing.T) {
 func TestCrashWhileCuttingATail(t *testing.T) {
 	for step := 1; step <= 8; step++ {
 		tell(t, threeNodes, func(s *story) {
-			mend := s.isolate(s.n1)
+			reconnect := s.isolate(s.n1)
 			var cut *write
 			for range 5 {
 				cut = s.offer(s.n1)
@@ -199,7 +199,7 @@ func TestCrashWhileCuttingATail(t *testing.T) {
 				s.n1.cutPower()
 				s.n1.start()
 			}
-			mend()
+			reconnect()
 			s.run(time.Second)
 			s.heal()
 			s.expectRest()
@@ -214,7 +214,7 @@ func TestStaleMessagesChangeNothing(t *testing.T) {
 		s.watch(func(f *host.Frame) { tape = append(tape, s.network.seal(f)) })
 		s.n1.kill()
 		s.save()
-		s.pester(50 * time.Millisecond)
+		s.readEverywhere(50 * time.Millisecond)
 		s.n1.start()
 		s.planner.want(0, 4, 2, 3)
 		s.expectRest()
@@ -236,12 +236,12 @@ func TestStaleMessagesChangeNothing(t *testing.T) {
 
 func TestWriteIsNotAcknowledgedForAnotherAtItsIndex(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		mend := s.isolate(s.n1)
+		reconnect := s.isolate(s.n1)
 		s.offer(s.n1)
 		w := s.offer(s.n1)
 		s.n1.process.pause()
 		s.saveMany(3)
-		mend()
+		reconnect()
 		s.n1.process.resume()
 		s.expectRest()
 		s.expect(w.outcomes == nil && !s.counts(w), "the overwritten write got %v", w.outcomes)
@@ -249,7 +249,7 @@ func TestWriteIsNotAcknowledgedForAnotherAtItsIndex(t *testing.T) {
 }
 
 func TestCandidateFailsAtEachStep(t *testing.T) {
-	for name, strike := range map[string]func(*machine){
+	for name, inject := range map[string]func(*machine){
 		"killed": func(m *machine) { m.kill(); m.start() },
 		"hangs":  func(m *machine) { m.process.pause() },
 	} {
@@ -262,7 +262,7 @@ func TestCandidateFailsAtEachStep(t *testing.T) {
 					s.until("a poll", func() bool { return polled })
 					left := 3 * events
 					s.until("the step", func() bool { left--; return left < 0 })
-					strike(s.n2)
+					inject(s.n2)
 					s.save()
 				})
 			}
@@ -271,9 +271,9 @@ func TestCandidateFailsAtEachStep(t *testing.T) {
 }
 
 func TestDeadOrSlowSecondaryAddsNoLatency(t *testing.T) {
-	for _, strike := range []func(*machine){(*machine).kill, func(m *machine) { m.diskStalled = true }} {
+	for _, inject := range []func(*machine){(*machine).kill, func(m *machine) { m.diskStalled = true }} {
 		tell(t, threeNodes, func(s *story) {
-			strike(s.n3)
+			inject(s.n3)
 			for range 100 {
 				w := s.offer(s.n1)
 				s.run(30 * time.Millisecond)

@@ -7,54 +7,54 @@ import (
 
 type fault struct {
 	name   string
-	inject func(s *storm, m *machine)
+	inject func(s *injector, m *machine)
 }
 
 var allFaults = []fault{
-	{"kill", (*storm).kill},
-	{"power cut", (*storm).powerCut},
-	{"another host", (*storm).changeHost},
-	{"power cut on all", (*storm).blackout},
-	{"crash inside a disk call", (*storm).crashOnDisk},
-	{"failed fsync", (*storm).failSync},
-	{"planned restart", (*storm).leave},
-	{"planned restart beside a dead node", (*storm).leaveBesideADeadNode},
-	{"pause", (*storm).pause},
-	{"slow replay", (*storm).slowReplay},
-	{"node cut off", (*storm).isolate},
-	{"partition", (*storm).partition},
-	{"one-way cut", (*storm).cutLink},
-	{"stalled stream", (*storm).stallStream},
-	{"loss, delay and duplication", (*storm).badWeather},
-	{"stalled disk", (*storm).stallDisk},
-	{"full disk", (*storm).fillDisk},
-	{"full memory", (*storm).fillMemory},
-	{"old disk", (*storm).oldDisk},
-	{"empty disk", (*storm).emptyDisk},
-	{"damaged disk", (*storm).damageDisk},
-	{"cloned disk", (*storm).cloneDisk},
-	{"clock jump", (*storm).jumpClock},
-	{"handover", (*storm).handOver},
-	{"move", (*storm).move},
-	{"catalog down", (*storm).stopCatalog},
+	{"kill", (*injector).kill},
+	{"power cut", (*injector).powerCut},
+	{"another host", (*injector).changeHost},
+	{"power cut on all", (*injector).blackout},
+	{"crash inside a disk call", (*injector).crashOnDisk},
+	{"failed fsync", (*injector).failSync},
+	{"planned restart", (*injector).leave},
+	{"planned restart beside a dead node", (*injector).leaveBesideADeadNode},
+	{"pause", (*injector).pause},
+	{"slow replay", (*injector).slowReplay},
+	{"node cut off", (*injector).isolate},
+	{"partition", (*injector).partition},
+	{"one-way cut", (*injector).cutLink},
+	{"stalled stream", (*injector).stallStream},
+	{"loss, delay and duplication", (*injector).degradeNetwork},
+	{"stalled disk", (*injector).stallDisk},
+	{"full disk", (*injector).fillDisk},
+	{"full memory", (*injector).fillMemory},
+	{"old disk", (*injector).oldDisk},
+	{"empty disk", (*injector).emptyDisk},
+	{"damaged disk", (*injector).damageDisk},
+	{"cloned disk", (*injector).cloneDisk},
+	{"clock jump", (*injector).jumpClock},
+	{"handover", (*injector).handOver},
+	{"move", (*injector).move},
+	{"catalog down", (*injector).stopCatalog},
 }
 
-func (s *storm) kill(m *machine) {
+func (s *injector) kill(m *machine) {
 	m.kill()
 	s.lasts("kill", m.start)
 }
 
-func (s *storm) powerCut(m *machine) {
+func (s *injector) powerCut(m *machine) {
 	m.cutPower()
 	s.lasts("power cut", m.start)
 }
 
-func (s *storm) changeHost(m *machine) {
+func (s *injector) changeHost(m *machine) {
 	m.changeHost(len(m.marksLeft) > 0 && s.chance(0.7))
 	s.lasts("another host", m.start)
 }
 
-func (s *storm) blackout(*machine) {
+func (s *injector) blackout(*machine) {
 	s.stats["fault: power cut on all"]++
 	for _, m := range s.machines[:s.nodes] {
 		s.powerCut(m)
@@ -62,17 +62,17 @@ func (s *storm) blackout(*machine) {
 }
 
 // crashOnDisk strikes a few disk calls from now, which on a node that is down means during recovery.
-func (s *storm) crashOnDisk(m *machine) {
+func (s *injector) crashOnDisk(m *machine) {
 	m.disk.CrashAt(1 + s.rand.IntN(30))
 	m.onCrash = func() { pick(s.rand, s.kill, s.powerCut)(m) }
 }
 
-func (s *storm) failSync(m *machine) {
+func (s *injector) failSync(m *machine) {
 	m.disk.FailSync(true)
 	m.onCrash = func() { s.lasts("failed fsync", m.start) }
 }
 
-func (s *storm) leave(m *machine) {
+func (s *injector) leave(m *machine) {
 	if p := m.process; p != nil {
 		p.perform(func() { p.step(p.host.Leave) })
 		s.lasts("planned restart", func() {
@@ -85,7 +85,7 @@ func (s *storm) leave(m *machine) {
 }
 
 // stop ends a planned restart. The disk as it is then is the one old disk that may hold a receipt.
-func (s *storm) stop(m *machine, p *process) {
+func (s *injector) stop(m *machine, p *process) {
 	if m.process != p {
 		return
 	}
@@ -97,31 +97,31 @@ func (s *storm) stop(m *machine, p *process) {
 }
 
 // leaveBesideADeadNode is the case for which there are receipts.
-func (s *storm) leaveBesideADeadNode(m *machine) {
+func (s *injector) leaveBesideADeadNode(m *machine) {
 	pick(s.rand, s.kill, s.isolate)(s.anyNode())
 	s.leave(m)
 }
 
-func (s *storm) pause(m *machine) {
+func (s *injector) pause(m *machine) {
 	if p := m.process; p != nil && !p.paused {
 		p.pause()
 		s.lasts("pause", p.resume)
 	}
 }
 
-func (s *storm) slowReplay(m *machine) {
+func (s *injector) slowReplay(m *machine) {
 	if p := m.process; p != nil {
 		p.applyStalled = true
 		s.lasts("slow replay", func() { p.applyStalled = false })
 	}
 }
 
-func (s *storm) isolate(m *machine) {
+func (s *injector) isolate(m *machine) {
 	way := s.rand.IntN(4)
 	s.lasts("node cut off", s.network.cut(s.network.around(m.id, way != 0, way != 1)...))
 }
 
-func (s *storm) partition(*machine) {
+func (s *injector) partition(*machine) {
 	var links []link
 	side := s.rand.Uint32()
 	for _, m := range s.machines[:s.nodes] {
@@ -132,12 +132,12 @@ func (s *storm) partition(*machine) {
 	s.lasts("partition", s.network.cut(links...))
 }
 
-func (s *storm) cutLink(m *machine) {
+func (s *injector) cutLink(m *machine) {
 	s.lasts("one-way cut", s.network.cut(pick(s.rand, s.network.around(m.id, true, true)...)))
 }
 
 // stallStream holds up one of the two connections from a node, and then delivers all that waited.
-func (s *storm) stallStream(m *machine) {
+func (s *injector) stallStream(m *machine) {
 	links := s.network.around(m.id, true, false)
 	if s.chance(0.5) {
 		links = []link{pick(s.rand, s.network.around(m.id, true, true)...)}
@@ -148,29 +148,29 @@ func (s *storm) stallStream(m *machine) {
 	}
 }
 
-func (s *storm) badWeather(*machine) {
+func (s *injector) degradeNetwork(*machine) {
 	share := func() float64 { return pick(s.rand, 0, 0.02, 0.1, 0.4) }
-	s.network.weather = weather{share(), share(), share(), pick(s.rand, 50*time.Millisecond, 700*time.Millisecond, 4*time.Second)}
-	s.lasts("loss, delay and duplication", func() { s.network.weather = s.climate })
+	s.network.conditions = conditions{share(), share(), share(), pick(s.rand, 50*time.Millisecond, 700*time.Millisecond, 4*time.Second)}
+	s.lasts("loss, delay and duplication", func() { s.network.conditions = s.baseConditions })
 }
 
-func (s *storm) stallDisk(m *machine) {
+func (s *injector) stallDisk(m *machine) {
 	m.diskStalled = true
 	s.lasts("stalled disk", func() { m.diskStalled = false })
 }
 
-func (s *storm) fillDisk(m *machine) {
+func (s *injector) fillDisk(m *machine) {
 	m.setFull(true)
 	s.lasts("full disk", func() { m.setFull(false) })
 }
 
-func (s *storm) fillMemory(m *machine) {
+func (s *injector) fillMemory(m *machine) {
 	m.memoryFull = true
 	s.lasts("full memory", func() { m.memoryFull = false })
 }
 
 // rebootOrNot leaves the mark in place half of the time.
-func (s *storm) rebootOrNot(name string, m *machine) {
+func (s *injector) rebootOrNot(name string, m *machine) {
 	if s.chance(0.5) {
 		m.cutPower()
 	} else {
@@ -179,7 +179,7 @@ func (s *storm) rebootOrNot(name string, m *machine) {
 	s.lasts(name, m.start)
 }
 
-func (s *storm) oldDisk(m *machine) {
+func (s *injector) oldDisk(m *machine) {
 	if old, ok := s.snapshots[m.id]; ok && m.mayLose(subtleLoss, false) {
 		m.lose(subtleLoss)
 		m.restore(old)
@@ -188,7 +188,7 @@ func (s *storm) oldDisk(m *machine) {
 	}
 }
 
-func (s *storm) emptyDisk(m *machine) {
+func (s *injector) emptyDisk(m *machine) {
 	if m.mayLose(evidentLoss, s.reckless) {
 		m.lose(evidentLoss)
 		m.wipe()
@@ -196,7 +196,7 @@ func (s *storm) emptyDisk(m *machine) {
 	}
 }
 
-func (s *storm) damageDisk(m *machine) {
+func (s *injector) damageDisk(m *machine) {
 	if m.mayLose(subtleLoss, false) {
 		m.lose(subtleLoss)
 		m.damage()
@@ -212,7 +212,7 @@ func (s *storm) damageDisk(m *machine) {
 	}
 }
 
-func (s *storm) cloneDisk(m *machine) {
+func (s *injector) cloneDisk(m *machine) {
 	if m.mayLose(subtleLoss, false) {
 		s.stats["fault: cloned disk"]++
 		unnoticed := m.loss.kind != nothingLost && !m.loss.noticed
@@ -223,7 +223,7 @@ func (s *storm) cloneDisk(m *machine) {
 }
 
 // jumpClock keeps to one node at a time: a majority of equally wrong clocks can't be told from the truth.
-func (s *storm) jumpClock(m *machine) {
+func (s *injector) jumpClock(m *machine) {
 	if s.now < s.clocksRightAt {
 		return
 	}
@@ -235,7 +235,7 @@ func (s *storm) jumpClock(m *machine) {
 	s.lasts("clock jump", func() { m.jumpMs, s.clocksRightAt = 0, s.now+500*time.Millisecond })
 }
 
-func (s *storm) anyGroup() (shardID, []nodeID) {
+func (s *injector) anyGroup() (shardID, []nodeID) {
 	id := shardID(s.rand.IntN(s.shards))
 	if s.catalog && s.chance(0.3) {
 		id = catalogID
@@ -243,7 +243,7 @@ func (s *storm) anyGroup() (shardID, []nodeID) {
 	return id, slices.Clone(s.planner.latest.Group(id).Want)
 }
 
-func (s *storm) handOver(*machine) {
+func (s *injector) handOver(*machine) {
 	id, want := s.anyGroup()
 	s.rand.Shuffle(len(want), func(i, j int) { want[i], want[j] = want[j], want[i] })
 	s.stats["fault: handover"]++
@@ -251,7 +251,7 @@ func (s *storm) handOver(*machine) {
 }
 
 // move replaces one copy or several, and may change their number, whether or not an earlier move is finished.
-func (s *storm) move(*machine) {
+func (s *injector) move(*machine) {
 	id, want := s.anyGroup()
 	if to := s.anyNode().id; s.chance(0.1) && len(want) > 3 {
 		want = want[1:]
@@ -267,7 +267,7 @@ func (s *storm) move(*machine) {
 	s.planner.want(id, want...)
 }
 
-func (s *storm) stopCatalog(*machine) {
+func (s *injector) stopCatalog(*machine) {
 	s.planner.down = true
 	s.lasts("catalog down", func() { s.planner.down = false })
 }

@@ -10,12 +10,12 @@ import (
 
 // The last write is only on n1, which never returns, and on n2.
 func (s *story) cutPowerAfterAWriteThatN3Lacks() *write {
-	mend := s.isolate(s.n3)
+	reconnect := s.isolate(s.n3)
 	w := s.save()
 	for _, m := range s.machines {
 		m.cutPower()
 	}
-	mend()
+	reconnect()
 	return w
 }
 
@@ -96,7 +96,7 @@ func TestSuspectHearsFromAThirdVoterThatIsBeingRemoved(t *testing.T) {
 		old := s.n2.snapshot()
 		s.planner.down = true
 		s.planner.want(0, 1, 2)
-		mend := s.isolate(s.n1)
+		reconnect := s.isolate(s.n1)
 		s.tellOnly(s.n1)
 		s.until("the removal", func() bool { return s.state(s.n1).End.Index > s.state(s.n2).End.Index })
 		s.save()
@@ -104,7 +104,7 @@ func TestSuspectHearsFromAThirdVoterThatIsBeingRemoved(t *testing.T) {
 		s.n2.restore(old)
 		s.n2.cutPower()
 		s.n2.start()
-		mend()
+		reconnect()
 		s.expectWait()
 		// Once n2 has heard from n3 it may vote, but n1's log must not win without n3.
 		s.intercept(3, 0, replica.Poll, replica.Level, replica.LevelReply)

@@ -15,7 +15,7 @@ func TestHandoverStopsReadsFirst(t *testing.T) {
 		s.run(time.Second) // no shard is handed to a node that started less than a second ago
 		for _, want := range [][]nodeID{{2, 1, 3}, {3, 1, 2}, {1, 2, 3}} {
 			s.planner.want(0, want...)
-			s.pester(time.Second)
+			s.readEverywhere(time.Second)
 			s.expect(s.leads(s.node(want[0])), "n%d did not take over", want[0])
 		}
 		s.expect(s.stats["writes of unknown outcome"] == 0, "a planned handover left writes in doubt")
@@ -46,7 +46,7 @@ func TestSuccessorStopsAnsweringBeforeAnotherIsElected(t *testing.T) {
 		s.until("the release", func() bool { return s.n2.view(0).Standing })
 		s.isolate(s.n2)
 		s.clients.start(2 * time.Millisecond)
-		s.expect(s.pester(2 * time.Second)[wire.RoleQuorum] > 0, "the successor answered nothing")
+		s.expect(s.readEverywhere(2 * time.Second)[wire.RoleQuorum] > 0, "the successor answered nothing")
 	})
 }
 
@@ -119,7 +119,7 @@ func TestSuccessorCommitsNothingWhileTheOldPrimaryAnswers(t *testing.T) {
 		s.network.cut(s.network.around(1, false, true)...)
 		s.untilLeads(s.n2)
 		s.clients.start(time.Millisecond)
-		s.pester(100 * time.Millisecond)
+		s.readEverywhere(100 * time.Millisecond)
 	})
 }
 
@@ -170,6 +170,6 @@ func TestRenewedPromiseIsKept(t *testing.T) {
 		s.part(s.n2, s.n3)
 		s.intercept(2, 1, allMessages()...)
 		s.clients.start(2 * time.Millisecond)
-		s.pester(2 * time.Second)
+		s.readEverywhere(2 * time.Second)
 	})
 }

@@ -106,7 +106,8 @@ func (l *ledger) nowMs() int64 { return l.c.trueMs() + l.shiftMs }
 
 func (l *ledger) logged(w *write) {
 	for _, e := range w.events {
-		if e.logged++; e.logged == 1 {
+		e.logged++
+		if e.logged == 1 {
 			e.firstLoggedMs = l.nowMs()
 		}
 	}
@@ -174,7 +175,8 @@ func (l *ledger) shown(p *process, r *read, newestEpoch replica.Epoch) {
 	since := r.arrivedAt
 	if role == wire.RoleSecondary {
 		staleness := time.Duration(r.reply.StalenessMs) * time.Millisecond
-		if since -= staleness; staleness > maxStaleness || r.mode != wire.Secondary {
+		since -= staleness
+		if staleness > maxStaleness || r.mode != wire.Secondary {
 			c.fail("fresh", "a secondary that was %v behind answered a read of mode %v", staleness, r.mode)
 		}
 	}
@@ -186,7 +188,8 @@ func (l *ledger) shown(p *process, r *read, newestEpoch replica.Epoch) {
 		case shown && e.rejected && complete:
 			c.fail("late", "%v was rejected, and is counted", e)
 		case shown:
-			if e.seen = true; role == wire.RolePrimary {
+			e.seen = true
+			if role == wire.RolePrimary {
 				e.shownAt = min(e.shownAt, c.now)
 			}
 		case !complete:

@@ -77,9 +77,9 @@ func (c *cluster) expectRepairs() {
 	}
 	// Damage that a running node hasn't met yet is no loss to it.
 	unrepaired := func(m *machine) bool { return !m.clone && m.loss.kind != nothingLost && m.loss.noticed }
-	if !c.runUntil(patience, func() bool { return !slices.ContainsFunc(c.machines, unrepaired) }) {
+	if !c.runUntil(refusalLimit, func() bool { return !slices.ContainsFunc(c.machines, unrepaired) }) {
 		m := c.machines[slices.IndexFunc(c.machines, unrepaired)]
-		c.fail("progress", "%v was not repaired in %v", m, patience)
+		c.fail("progress", "%v was not repaired in %v", m, refusalLimit)
 	}
 }
 
@@ -91,7 +91,7 @@ func (c *cluster) countsOn(m *machine, id shardID) bool {
 	})
 }
 
-// damage spoils one file. Most of a segment is zeros, so it aims at bytes that are in use.
+// damage corrupts one file. Most of a segment is zeros, so it aims at bytes that are in use.
 func (m *machine) damage() {
 	c, paths := m.c, m.disk.Paths()
 	if len(paths) == 0 {

@@ -98,7 +98,7 @@ func (m *machine) open(bootstrap bool) {
 	if errors.Is(err, disk.ErrFull) && !m.disk.Crashed() {
 		c.stats["starts refused by a full disk"]++
 		m.kill()
-		c.after(choreTime, m.start)
+		c.after(housekeepingInterval, m.start)
 		return
 	}
 	if err != nil {
@@ -183,7 +183,8 @@ func (m *machine) wipe() {
 
 func (m *machine) setFull(full bool) {
 	m.c.logf("%v disk full: %v", m, full)
-	if m.full = full; full {
+	m.full = full
+	if full {
 		m.disk.SetFree(0)
 	} else {
 		m.disk.SetFree(-1)

@@ -49,13 +49,13 @@ func TestMarkFromANodesOwnPastProvesNoDisk(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.runElsewhere(s.n2)
 		old := s.n2.snapshot()
-		mend := s.isolate(s.n3)
+		reconnect := s.isolate(s.n3)
 		s.save()
 		s.n1.kill()
 		s.n2.restore(old)
 		s.n2.changeHost(true)
 		s.n2.start()
-		mend()
+		reconnect()
 		s.expectWait()
 	})
 }

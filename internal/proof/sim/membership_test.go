@@ -25,7 +25,7 @@ func TestLearnerIsWipedAroundItsPromotion(t *testing.T) {
 				s.node(4).start()
 				s.run(20 * time.Millisecond)
 				s.n1.kill()
-				s.pester(2 * time.Second)
+				s.readEverywhere(2 * time.Second)
 			})
 		})
 	}
@@ -59,7 +59,7 @@ func TestIsolatedPrimaryCannotChangeItsWayOut(t *testing.T) {
 			s.part(s.n3, m)
 		}
 		s.clients.start(10 * time.Millisecond)
-		s.pester(3 * time.Second)
+		s.readEverywhere(3 * time.Second)
 	})
 }
 
@@ -72,7 +72,7 @@ func TestRemovedCopyReturns(t *testing.T) {
 		epoch := s.state(s.n1).Epoch
 		s.planner.down = true
 		s.n3.start()
-		s.pester(3 * time.Second)
+		s.readEverywhere(3 * time.Second)
 		s.expect(s.leads(s.n1) && s.state(s.n1).Epoch == epoch, "n3 disturbed the group")
 	})
 }
@@ -141,7 +141,7 @@ func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
 					s.expectRest()
 				}
 				old := s.n3.snapshot()
-				mend := s.isolate(s.n2)
+				reconnect := s.isolate(s.n2)
 				s.n2.process.pause()
 				s.planner.want(0, 3, 2, 4)
 				s.until("n1's deletion", func() bool { return s.n1.view(0) == nil })
@@ -154,7 +154,7 @@ func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
 				s.n3.start()
 				s.planner.want(0, 2, 1, 3)
 				s.tellOnly(s.n1)
-				mend()
+				reconnect()
 				s.run(time.Second)
 				s.n2.process.resume()
 				s.clients.start(5 * time.Millisecond)
@@ -168,7 +168,7 @@ func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
 func TestNewCopyDoesNotStandOnAnOldMembership(t *testing.T) {
 	tell(t, spareNodes, func(s *story) {
 		old, end := s.n3.snapshot(), s.state(s.n3).End
-		mend := s.isolate(s.n2)
+		reconnect := s.isolate(s.n2)
 		s.n2.process.pause()
 		s.planner.want(0, 3, 2, 4)
 		s.until("n1's deletion", func() bool { return s.n1.view(0) == nil })
@@ -194,7 +194,7 @@ func TestNewCopyDoesNotStandOnAnOldMembership(t *testing.T) {
 		s.rules = nil
 		s.watch(func(*host.Frame) {})
 		s.n3.start()
-		mend()
+		reconnect()
 		s.n2.process.resume()
 		s.expectWait()
 	})

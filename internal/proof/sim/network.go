@@ -7,8 +7,8 @@ import (
 	"github.com/latelydb/lately/internal/host"
 )
 
-// weather is how badly the network treats any one packet.
-type weather struct {
+// conditions say how badly the network treats any one packet.
+type conditions struct {
 	loss, duplication float64
 	// late is the share of packets that take up to maxDelay.
 	late     float64
@@ -19,7 +19,7 @@ type weather struct {
 // reorders, repeats, and delivers to a process what was sent to an earlier one.
 type network struct {
 	c *cluster
-	weather
+	conditions
 	// cuts counts the faults that block each direction.
 	cuts map[link]int
 	// stalled holds the frames that wait in each stalled stream.
@@ -54,17 +54,18 @@ func (n *network) stall(s stream) (release func()) {
 	}
 }
 
-// cut blocks the links, and returns the function that mends them.
-func (n *network) cut(links ...link) (mend func()) {
+// cut blocks the links, and returns the function that reconnects them.
+func (n *network) cut(links ...link) (reconnect func()) {
 	n.c.logf("links %v are cut", links)
 	cuts := n.cuts
 	for _, l := range links {
 		cuts[l]++
 	}
 	return func() {
-		n.c.logf("links %v are mended", links)
+		n.c.logf("links %v are reconnected", links)
 		for _, l := range links {
-			if cuts[l]--; cuts[l] == 0 {
+			cuts[l]--
+			if cuts[l] == 0 {
 				delete(cuts, l)
 			}
 		}

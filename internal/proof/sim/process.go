@@ -17,8 +17,8 @@ import (
 
 const (
 	applyTime = 200 * time.Microsecond
-	// choreTime is the pace of the shell's own work: spare segments, sweeps and room.
-	choreTime = 250 * time.Millisecond
+	// housekeepingInterval is the pace of the shell's own work: spare segments, sweeps and room.
+	housekeepingInterval = 250 * time.Millisecond
 )
 
 // process is one life of a node. It does what package node does, with an event
@@ -43,7 +43,7 @@ type process struct {
 	// syncDue says that another fsync was asked for while one was under way.
 	syncing, syncDue bool
 	synced           replica.Address
-	tendedAt         replica.Address
+	spaceManagedAt   replica.Address
 	held             []*read
 	// inHand counts the gathered writes of each event that have no outcome yet, and checked is when its check was answered.
 	inHand      map[*event]int
@@ -60,7 +60,7 @@ func newProcess(m *machine, s *store.Store, state store.State) *process {
 		Round: m.c.round,
 	}, m.time())
 	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards, p.host.Gate())
-	p.later(m.c.between(0, choreTime), p.chores)
+	p.later(m.c.between(0, housekeepingInterval), p.housekeep)
 	return p
 }
 
@@ -88,7 +88,8 @@ func (p *process) perform(run func()) {
 	case p.paused:
 		p.backlog = append(p.backlog, run)
 	default:
-		if run(); !p.dead && p.disk.Crashed() {
+		run()
+		if !p.dead && p.disk.Crashed() {
 			p.crashed()
 		}
 	}
@@ -217,8 +218,8 @@ func (p *process) sync() {
 		p.later(wait, func() {
 			p.syncing, p.synced = false, synced
 			p.step(func() { p.host.Synced(synced) })
-			if int64(synced-p.tendedAt) > p.c.segmentBytes/4 {
-				p.onDisk(func() { p.tend(); p.reportRoom() })
+			if int64(synced-p.spaceManagedAt) > p.c.segmentBytes/4 {
+				p.onDisk(func() { p.manageSpace(); p.reportRoom() })
 			}
 			if p.syncDue && !p.syncing && p.store.End() > synced {
 				p.sync()
@@ -260,7 +261,8 @@ func (p *process) writeSnapshot(snapshot *store.Snapshot) {
 				p.writeSnapshot(snapshot)
 				return
 			}
-			if p.c.stats["checkpoints"]++; p.c.trace != nil {
+			p.c.stats["checkpoints"]++
+			if p.c.trace != nil {
 				p.c.logf("%v checkpoint of %v at %v: %v", p, snapshot.Group, snapshot.Base.Position, err)
 			}
 			p.step(func() { p.host.Checkpointed(snapshot, err) })
@@ -296,15 +298,15 @@ func (p *process) fetch(f host.Fetch) {
 	})
 }
 
-func (p *process) chores() {
-	p.later(choreTime, p.chores)
+func (p *process) housekeep() {
+	p.later(housekeepingInterval, p.housekeep)
 	if v := p.view(shardID(p.c.rand.IntN(p.c.shards))); v != nil {
 		v.Machine.Sweep()
 	}
 	if !p.diskStalled && p.c.checkpointAge != 0 && p.c.chance(0.2) {
 		p.check("scrubbing", p.store.Scrub())
 	} else if !p.diskStalled {
-		p.tend()
+		p.manageSpace()
 	}
 	p.reportRoom()
 }
@@ -317,13 +319,13 @@ func (p *process) reportRoom() {
 	p.step(func() { p.host.SetRoom(room) })
 }
 
-func (p *process) tend() {
+func (p *process) manageSpace() {
 	var machines []*store.Machine
 	for id := range p.shards.Groups() {
 		if v := p.view(id); v != nil {
 			machines = append(machines, v.Machine)
 		}
 	}
-	p.check("tending the disk", p.store.ManageSpace(machines))
-	p.tendedAt = p.synced
+	p.check("managing the disk", p.store.ManageSpace(machines))
+	p.spaceManagedAt = p.synced
 }

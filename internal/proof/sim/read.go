@@ -47,8 +47,8 @@ func (p *process) serveRead(r *read) {
 		p.serveWrite(r.saves)
 	}
 	var clock host.Clock = p.machine
-	if stumbles := c.clients.stumbles; stumbles > 0 && c.chance(stumbles) {
-		clock = stumblingClock{p.machine, c.between(0, 1500*time.Millisecond)}
+	if readStalls := c.clients.readStalls; readStalls > 0 && c.chance(readStalls) {
+		clock = stallingClock{p.machine, c.between(0, 1500*time.Millisecond)}
 	}
 	p.readWith(r, clock)
 }
@@ -60,7 +60,7 @@ func (p *process) readWith(r *read, clock host.Clock) {
 	reply, next := p.host.Gate().Read(nil, request, r.ticket, clock)
 	switch {
 	case p.dead:
-	case next == host.Reply || c.now-r.arrivedAt >= readPatience:
+	case next == host.Reply || c.now-r.arrivedAt >= holdLimit:
 		r.reply, r.done = reply, true
 		if c.trace != nil {
 			c.logf("%v reads %s in mode %v: %v, role %v, epoch %d, position %d", p, r.key.name, r.mode, reply.Status, reply.Role, reply.Epoch, reply.Position)
@@ -74,8 +74,9 @@ func (p *process) readWith(r *read, clock host.Clock) {
 		if next == host.AskTicket {
 			p.later(0, func() { p.step(func() { r.ticket = p.host.TicketFor(r.key.shard, r.mode) }) })
 		}
-		if p.held = append(p.held, r); len(p.held) == 1 {
-			p.later(readPatience, p.retryReads)
+		p.held = append(p.held, r)
+		if len(p.held) == 1 {
+			p.later(holdLimit, p.retryReads)
 		}
 	}
 }
@@ -88,18 +89,18 @@ func (p *process) retryReads() {
 	}
 }
 
-// stumblingClock lets the world move on between a reader's look at the view and its read of the state.
-type stumblingClock struct {
+// stallingClock lets the world move on between a reader's look at the view and its read of the state.
+type stallingClock struct {
 	*machine
 	sleep time.Duration
 }
 
-func (s stumblingClock) WallMs() int64 {
+func (s stallingClock) WallMs() int64 {
 	c, wallMs := s.c, s.machine.WallMs()
-	stumbles := c.clients.stumbles
-	c.clients.stumbles = 0
+	readStalls := c.clients.readStalls
+	c.clients.readStalls = 0
 	c.stats["reads put to sleep halfway"]++
 	c.run(s.sleep)
-	c.clients.stumbles = stumbles
+	c.clients.readStalls = readStalls
 	return wallMs
 }

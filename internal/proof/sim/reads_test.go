@@ -16,7 +16,7 @@ func TestNewPrimaryReplaysBeforeItAnswers(t *testing.T) {
 		s.keepFromStanding(s.n3)
 		s.n1.kill()
 		s.untilLeads(s.n2)
-		roles := s.pester(time.Second)
+		roles := s.readEverywhere(time.Second)
 		s.expect(roles[wire.RolePrimary] == 0, "n2 answered before it had replayed")
 	})
 }
@@ -27,10 +27,10 @@ func TestNoShortAnswerWhileStartingOrLoading(t *testing.T) {
 		for _, m := range s.machines {
 			s.restart(m)
 		}
-		s.pester(2 * time.Second)
+		s.readEverywhere(2 * time.Second)
 		s.n2.wipe()
 		s.n2.start()
-		s.pester(2 * time.Second)
+		s.readEverywhere(2 * time.Second)
 		s.expect(s.stats["checkpoints fetched"] > 0, "n2 loaded no checkpoint")
 	})
 }
@@ -47,7 +47,7 @@ func TestReaderPausedBetweenTheCheckAndTheRead(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.isolate(s.n1)
 		r := &read{key: s.ledger.anyKey(0), arrivedAt: s.now}
-		s.n1.process.readWith(r, stumblingClock{s.n1, 2 * time.Second})
+		s.n1.process.readWith(r, stallingClock{s.n1, 2 * time.Second})
 		s.expect(s.leads(s.n2) && !r.answered(), "n1 answered on a lease that ended during the read")
 	})
 }
@@ -72,7 +72,7 @@ func TestSecondaryHonoursTheLease(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.part(s.n1, s.n3)
 		s.intercept(3, 2, replica.Level)
-		s.pester(2 * time.Second)
+		s.readEverywhere(2 * time.Second)
 		s.expect(s.leads(s.n1) && !s.leads(s.n3), "n2 backed n3 while it supported n1")
 	})
 }
@@ -83,7 +83,7 @@ func TestRestartedSecondaryHonoursTheLease(t *testing.T) {
 		s.run(time.Second)
 		s.part(s.n1, s.n2)
 		s.restart(s.n2)
-		s.pester(time.Second)
+		s.readEverywhere(time.Second)
 	})
 }
 
@@ -96,7 +96,7 @@ func TestLeaseOutlastsDrift(t *testing.T) {
 		// n1 must go on hearing its peers, so that its last heartbeat is answered.
 		s.network.cut(s.network.around(1, true, false)...)
 		s.intercept(0, 1, replica.Vote, replica.Append)
-		s.pester(1500 * time.Millisecond)
+		s.readEverywhere(1500 * time.Millisecond)
 	})
 }
 
@@ -106,7 +106,7 @@ func TestCutOffSecondaryRefusesAfterTwoSeconds(t *testing.T) {
 		s.isolate(s.n3)
 		s.save()
 		s.expect(s.ask(s.n3, wire.Secondary).answered(), "n3 refused at once")
-		s.pester(maxStaleness)
+		s.readEverywhere(maxStaleness)
 		r := s.ask(s.n3, wire.Secondary)
 		s.expect(r.done && r.reply.Status == wire.TooStale, "n3 replied %v", r.reply.Status)
 	})
@@ -119,7 +119,7 @@ func TestSecondaryOfADeposedPrimaryRefuses(t *testing.T) {
 			s.part(s.n2, m)
 		}
 		s.clients.start(10 * time.Millisecond)
-		s.pester(3 * time.Second)
+		s.readEverywhere(3 * time.Second)
 		s.expect(!s.ask(s.n2, wire.Secondary).answered(), "n2 answered")
 	})
 }
@@ -128,7 +128,7 @@ func TestSecondaryIsNoFresherThanItsReplay(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.n3.process.applyStalled = true
 		s.save()
-		s.pester(2500 * time.Millisecond)
+		s.readEverywhere(2500 * time.Millisecond)
 		s.expect(!s.ask(s.n3, wire.Secondary).answered(), "n3 answered")
 	})
 }
@@ -166,7 +166,7 @@ func TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost(t *testing.T) {
 }
 
 func TestHalfFailedPrimaryIsReplaced(t *testing.T) {
-	for name, strike := range map[string]func(s *story){
+	for name, inject := range map[string]func(s *story){
 		"it can't send":            func(s *story) { s.network.cut(s.network.around(1, true, false)...) },
 		"it can't hear":            func(s *story) { s.network.cut(s.network.around(1, false, true)...) },
 		"it reaches only clients":  func(s *story) { s.isolate(s.n1) },
@@ -177,7 +177,7 @@ func TestHalfFailedPrimaryIsReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, threeNodes, func(s *story) {
-				strike(s)
+				inject(s)
 				s.clients.start(5 * time.Millisecond)
 				s.until("a failover", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
 				s.save()
@@ -243,7 +243,7 @@ func TestQuorumReadNeedsATrustedMajority(t *testing.T) {
 				s.part(s.n3, m)
 			}
 			s.save()
-			s.pester(time.Second)
+			s.readEverywhere(time.Second)
 		})
 	})
 }
@@ -260,6 +260,6 @@ func TestRefusedLevellingIsNotRepeatedAtOnce(t *testing.T) {
 		s.restart(s.n1)
 		s.untilLeads(s.n1)
 		s.network.duplication = 0.3
-		s.pester(time.Second)
+		s.readEverywhere(time.Second)
 	})
 }

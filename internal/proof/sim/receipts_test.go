@@ -40,7 +40,7 @@ func (s *story) startN2WithoutAnElection() {
 
 // saveBehindN1sBack has n2 and n3 save an event, and then takes n3 away and gives n2 an old disk after a reboot.
 func (s *story) saveBehindN1sBack(old snapshot) {
-	mend := s.isolate(s.n1)
+	reconnect := s.isolate(s.n1)
 	s.n3.start()
 	s.save()
 	s.n3.kill()
@@ -48,7 +48,7 @@ func (s *story) saveBehindN1sBack(old snapshot) {
 	s.n2.boot()
 	s.n2.start()
 	s.rules = nil
-	mend()
+	reconnect()
 }
 
 func TestCleanlyStoppedNodesServeWithoutMarksWhileAThirdIsDown(t *testing.T) {

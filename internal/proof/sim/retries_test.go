@@ -89,10 +89,11 @@ func TestOneClockJumps(t *testing.T) {
 		for _, restart := range []bool{false, true} {
 			tell(t, threeNodes, func(s *story) {
 				s.clients.start(10 * time.Millisecond)
-				if s.n1.jumpMs = jump.Milliseconds(); restart {
+				s.n1.jumpMs = jump.Milliseconds()
+				if restart {
 					s.restart(s.n1)
 				}
-				s.pester(2 * time.Second)
+				s.readEverywhere(2 * time.Second)
 				s.save()
 				s.expect(!s.leads(s.n1), "n1 still leads")
 				s.n1.jumpMs = 0
@@ -128,7 +129,7 @@ func TestAllClocksWereWrongTogether(t *testing.T) {
 		s.putAllClocksWrongAndRight()
 		s.rewind()
 		s.save()
-		s.readUntil(s.now+patience, s.ledger.anyKey(0), wire.Primary, nil)
+		s.readUntil(s.now+refusalLimit, s.ledger.anyKey(0), wire.Primary, nil)
 	})
 }
 
@@ -140,7 +141,7 @@ func TestNoAnswerUntilARewindIsApplied(t *testing.T) {
 			m.process.applyStalled = true
 		}
 		s.rewind()
-		s.pester(200 * time.Millisecond)
+		s.readEverywhere(200 * time.Millisecond)
 	})
 }
 
@@ -153,7 +154,7 @@ func TestOldReadingVouchesForNoJump(t *testing.T) {
 		s.part(s.n1, s.n2)
 		s.run(50 * time.Millisecond)
 		s.n1.jumpMs, s.n2.jumpMs = s.n2.jumpMs, 0
-		s.pester(2 * time.Second)
+		s.readEverywhere(2 * time.Second)
 		s.n1.jumpMs = 0
 	})
 }

@@ -7,9 +7,10 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// withRulesOf has one seed in four keep the first rules, and one switch from them in the midst of its storm.
+// withRulesOf has one seed in four keep the first rules, and one switch from them in the midst of its faults.
 func (s shape) withRulesOf(seed uint64) shape {
-	if s.firstRules = seed%4 < 2; seed%4 == 1 {
+	s.firstRules = seed%4 < 2
+	if seed%4 == 1 {
 		s.upgradeAt = time.Duration(1+seed/4%100) * 50 * time.Millisecond
 	}
 	return s

@@ -27,7 +27,7 @@ func TestTheRulesComeBeforeTheNextWrite(t *testing.T) {
 func TestRulesThatWereLostWithAnEpochAreLoggedAgain(t *testing.T) {
 	tell(t, beforeUpgrade, func(s *story) {
 		s.planner.down = true
-		mend := s.isolate(s.n1)
+		reconnect := s.isolate(s.n1)
 		s.planner.raiseRules()
 		s.tellOnly(s.n1)
 		s.until("an entry that can't commit", func() bool { return s.state(s.n1).End.Index > s.state(s.n1).Commit })
@@ -36,7 +36,7 @@ func TestRulesThatWereLostWithAnEpochAreLoggedAgain(t *testing.T) {
 		s.expect(s.rulesAt(s.n2) == codec.RulesV1, "n2 has rules that only n1 was told of")
 
 		// Only n1 knows of the switch when it gets the shard back.
-		mend()
+		reconnect()
 		s.run(time.Second)
 		s.untilLeads(s.n1)
 		s.save()

@@ -14,18 +14,18 @@ import (
 
 const (
 	catalogID = shardmap.Catalog
-	// patience is how long writes and reads may be refused.
-	patience = 10 * time.Second
+	// refusalLimit is how long writes and reads may be refused.
+	refusalLimit = 10 * time.Second
 )
 
-// Run simulates one seed: a storm of faults under load, recovery, and then one
+// Run simulates one seed: random faults under load, recovery, and then one
 // fault that lasts, the loss of a majority, or a power cut from which one machine doesn't return. It writes every step to trace, unless that is nil. The error
 // is a *Violation.
 func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 	source := newSource(seed)
 	c := newCluster(source, randomShape(rand.New(source)).withRulesOf(seed), trace)
 	return c.stats, c.catch(func() {
-		c.endureStorm()
+		c.endureRandomFaults()
 		switch c.rand.IntN(10) {
 		case 0:
 			c.endureLostMajority()
@@ -70,25 +70,25 @@ func (c *cluster) catch(run func()) (err error) {
 	return nil
 }
 
-func (c *cluster) endureStorm() {
-	s := newStorm(c)
+func (c *cluster) endureRandomFaults() {
+	s := newInjector(c)
 	if c.chance(0.3) {
-		s.climate = weather{0.01, 0.03, 0.02, c.between(0, 2*time.Second)}
+		s.baseConditions = conditions{0.01, 0.03, 0.02, c.between(0, 2*time.Second)}
 	}
-	c.network.weather = s.climate
-	c.clients.bulky, c.clients.stumbles = pick(c.rand, 0, 0, 0, 0, 0, 0, 0, 0.15), pick(c.rand, 0, 0, 0.01)
+	c.network.conditions = s.baseConditions
+	c.clients.bulky, c.clients.readStalls = pick(c.rand, 0, 0, 0, 0, 0, 0, 0, 0.15), pick(c.rand, 0, 0, 0.01)
 	c.clients.start(pick(c.rand, 10*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond))
-	c.after(c.between(0, time.Second), s.rage)
+	c.after(c.between(0, time.Second), s.injectAtRandom)
 	c.run(c.between(3*time.Second, 10*time.Second))
 
-	s.climate, c.network.weather, c.clients.bulky, c.clients.stumbles = weather{}, weather{}, 0, 0
+	s.baseConditions, c.network.conditions, c.clients.bulky, c.clients.readStalls = conditions{}, conditions{}, 0, 0
 	s.end()
 	if s.reckless {
 		c.playOperator()
 	}
 	c.expectService()
 	c.expectRest()
-	// A dead clone's late frame makes its original suspect, so the storm isn't over until the last has arrived.
+	// A dead clone's late frame makes its original suspect, so the faults aren't over until the last has arrived.
 	if c.now < c.network.lateUntil {
 		c.run(c.network.lateUntil - c.now)
 		c.expectRest()
@@ -97,7 +97,7 @@ func (c *cluster) endureStorm() {
 
 // endureLastingFault checks that one failure, of any kind, refuses no write for long.
 func (c *cluster) endureLastingFault() {
-	s := &storm{cluster: c, over: true}
+	s := &injector{cluster: c, over: true}
 	m := c.node(c.planner.latest.Shards[0].Want[pick(c.rand, 0, 0, 1)])
 	c.clients.start(100 * time.Millisecond)
 	c.logf("a lasting fault strikes %v", m)
@@ -108,7 +108,7 @@ func (c *cluster) endureLastingFault() {
 
 // expectService waits for every shard to take a write and to answer for all its keys.
 func (c *cluster) expectService() {
-	deadline := c.now + patience
+	deadline := c.now + refusalLimit
 	for shard := range shardID(c.shards) {
 		// Whatever any copy has shown is committed, and so comes before the next write.
 		keys, seen := c.ledger.keys[shard], []uint64{}
@@ -116,9 +116,9 @@ func (c *cluster) expectService() {
 			seen = append(seen, k.seenEvents())
 		}
 		w := c.clients.newWrite(shard, 1, 0)
-		w.keepTrying(int(patience / writeTimeout))
+		w.keepTrying(int(refusalLimit / writeTimeout))
 		if !c.runUntil(deadline-c.now, func() bool { return w.outcomes != nil }) {
-			c.fail("progress", "%v took no write for %v", shard, patience)
+			c.fail("progress", "%v took no write for %v", shard, refusalLimit)
 		}
 		for i, k := range keys {
 			r := c.readUntil(deadline, k, wire.Primary, nil)
@@ -143,7 +143,7 @@ func (c *cluster) primary(id shardID) *machine {
 func (c *cluster) readOnce(m *machine, k *key, mode wire.Mode) *read {
 	r := &read{key: k, mode: mode}
 	r.send(c, m)
-	c.runUntil(2*readPatience, func() bool { return r.done })
+	c.runUntil(2*holdLimit, func() bool { return r.done })
 	return r
 }
 
@@ -158,7 +158,7 @@ func (c *cluster) readUntil(deadline time.Duration, k *key, mode wire.Mode, m *m
 			return r
 		}
 	}
-	c.fail("progress", "%v answered no read of mode %v for %v", k.shard, mode, patience)
+	c.fail("progress", "%v answered no read of mode %v for %v", k.shard, mode, refusalLimit)
 	return nil
 }
 
@@ -166,8 +166,8 @@ func (c *cluster) readUntil(deadline time.Duration, k *key, mode wire.Mode, m *m
 // trusted, level with its primary, equal to it and answering.
 func (c *cluster) expectRest() {
 	c.clients.gap = 0
-	if !c.await(2*patience, c.atRest) {
-		c.fail("progress", "the cluster did not come to rest in %v", 2*patience)
+	if !c.await(2*refusalLimit, c.atRest) {
+		c.fail("progress", "the cluster did not come to rest in %v", 2*refusalLimit)
 	}
 	c.expectRepairs()
 	for id, place := range c.planner.latest.Groups() {
@@ -176,7 +176,7 @@ func (c *cluster) expectRest() {
 			v := m.view(id)
 			c.audit.digest(m, id, v.Epoch.Lineage(), v.Machine)
 			if id != catalogID && !v.Leads {
-				c.readUntil(c.now+patience, c.ledger.anyKey(id), wire.Secondary, m)
+				c.readUntil(c.now+refusalLimit, c.ledger.anyKey(id), wire.Secondary, m)
 			}
 		}
 	}

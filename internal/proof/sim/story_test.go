@@ -74,7 +74,7 @@ func tellTimes(t *testing.T, shape shape, count uint64, script func(s *story)) {
 }
 
 func (s *story) heal() {
-	s.rules, s.network.cuts, s.network.weather, s.planner.down = nil, map[link]int{}, weather{}, false
+	s.rules, s.network.cuts, s.network.conditions, s.planner.down = nil, map[link]int{}, conditions{}, false
 	for _, m := range s.machines {
 		m.diskStalled, m.onCrash = false, nil
 		m.disk.CrashAt(0)
@@ -84,7 +84,8 @@ func (s *story) heal() {
 			continue
 		}
 		m.start()
-		if m.process.applyStalled = false; m.process.paused {
+		m.process.applyStalled = false
+		if m.process.paused {
 			m.process.resume()
 		}
 	}
@@ -98,7 +99,7 @@ func (s *story) expect(ok bool, format string, args ...any) {
 
 // until waits for something that the script needs.
 func (s *story) until(what string, done func() bool) {
-	s.expect(s.runUntil(patience, done), "%s never happened", what)
+	s.expect(s.runUntil(refusalLimit, done), "%s never happened", what)
 }
 
 func (s *story) leads(m *machine) bool { return m.view(0) != nil && m.view(0).Leads }
@@ -117,11 +118,11 @@ func (s *story) state(m *machine) host.CopyStatus {
 	return status
 }
 
-func (s *story) isolate(m *machine) (mend func()) {
+func (s *story) isolate(m *machine) (reconnect func()) {
 	return s.network.cut(s.network.around(m.id, true, true)...)
 }
 
-func (s *story) part(a, b *machine) (mend func()) {
+func (s *story) part(a, b *machine) (reconnect func()) {
 	return s.network.cut(link{a.id, b.id}, link{b.id, a.id})
 }
 
@@ -153,7 +154,7 @@ func (s *story) saveMany(n int) {
 
 // resend sends a write until it has an outcome, which must be one of these.
 func (s *story) resend(w *write, want ...codec.Outcome) {
-	w.keepTrying(int(patience / writeTimeout))
+	w.keepTrying(int(refusalLimit / writeTimeout))
 	s.until("a reply", func() bool { return w.outcomes != nil })
 	s.expect(slices.Contains(want, w.outcomes[0]), "%v got %v, want %v", w.events, w.outcomes, want)
 }
@@ -167,8 +168,8 @@ func (s *story) ask(m *machine, mode wire.Mode) *read {
 	return r
 }
 
-// pester reads from every node in every mode, every few milliseconds, and counts the answers by role.
-func (s *story) pester(span time.Duration) map[wire.Role]int {
+// readEverywhere reads from every node in every mode, every few milliseconds, and counts the answers by role.
+func (s *story) readEverywhere(span time.Duration) map[wire.Role]int {
 	var reads []*read
 	for end := s.now + span; s.now < end; s.run(4 * time.Millisecond) {
 		for _, m := range s.machines {
@@ -189,13 +190,13 @@ func (s *story) pester(span time.Duration) map[wire.Role]int {
 func (s *story) expectWait() {
 	w := s.clients.newWrite(0, 1, 0)
 	w.keepTrying(10)
-	roles := s.pester(3 * time.Second)
+	roles := s.readEverywhere(3 * time.Second)
 	s.expect(w.outcomes == nil && roles[wire.RolePrimary]+roles[wire.RoleQuorum] == 0, "the shard served: %v, %v", w.outcomes, roles)
 }
 
 // counts reports whether the primary counts the write's event.
 func (s *story) counts(w *write) bool {
-	return s.readUntil(s.now+patience, w.key, wire.Primary, nil).shown&w.events[0].bit != 0
+	return s.readUntil(s.now+refusalLimit, w.key, wire.Primary, nil).shown&w.events[0].bit != 0
 }
 
 // checkpoint has the node take a checkpoint, and waits until it is published.

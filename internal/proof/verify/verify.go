@@ -28,8 +28,8 @@ import (
 const (
 	// RefusalLimit is how long a single failure may keep a shard from taking writes.
 	RefusalLimit = 10 * time.Second
-	// auditPatience is how long the cluster gets to give every entity back.
-	auditPatience = 2 * time.Minute
+	// auditTimeout is how long the cluster gets to give every entity back.
+	auditTimeout = 2 * time.Minute
 	// faultsPerCluster bounds a record, and so the memory that a long run takes.
 	faultsPerCluster = 60
 	// logTail is small, so that checkpoints, trimming and page copies happen under faults.
@@ -162,7 +162,8 @@ func (r *run) runCluster(ctx context.Context, number int) (err error) {
 	r.mu.Lock()
 	r.report.Merge(fmt.Sprintf("cluster %d: ", number), report)
 	r.mu.Unlock()
-	if failed = report.Violations() > 0; !failed {
+	failed = report.Violations() > 0
+	if !failed {
 		return nil
 	}
 	r.broken.Store(true)
@@ -212,7 +213,7 @@ func (r *run) breakUnderLoad(ctx context.Context, number int, dir string, cluste
 	}
 	endFaults()
 	breaking.Wait()
-	auditing, cancel := context.WithTimeout(ctx, auditPatience)
+	auditing, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	record := traffic.Finish(auditing)
 	record.Cluster, record.Faults, record.RefusalLimit = fmt.Sprintf("%d nodes", len(injector.Members())), injected, RefusalLimit

@@ -70,7 +70,8 @@ func TestWatch(t *testing.T) {
 	if err := record.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	if record, err = history.Load(path); err != nil {
+	record, err = history.Load(path)
+	if err != nil {
 		t.Fatal(err)
 	}
 	if report := judge.Judge(record); report.Err() != nil {

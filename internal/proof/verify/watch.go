@@ -52,7 +52,7 @@ func Watch(ctx context.Context, options WatchOptions) (*history.History, error) 
 	case <-ctx.Done():
 	case <-time.After(options.Duration):
 	}
-	auditing, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditPatience)
+	auditing, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditTimeout)
 	defer cancel()
 	record := traffic.Finish(auditing)
 	record.Cluster, record.RefusalLimit = strings.Join(options.Addrs, ","), options.RefusalLimit

@@ -15,7 +15,8 @@ func (w *Workload) CSVHeader() string {
 func (w *Workload) AppendCSV(dst []byte, e *Event) []byte {
 	dst = strconv.AppendInt(append(e.AppendID(dst), ','), e.Time, 10)
 	for i := range w.Fields {
-		if dst = append(dst, ','); e.Carries.Has(i) {
+		dst = append(dst, ',')
+		if e.Carries.Has(i) {
 			dst = w.Fields[i].AppendText(dst, e.Values[i])
 		}
 	}

@@ -89,7 +89,8 @@ func (w *Workload) estimateFollowedShare() float64 {
 	var events, checks float64
 	for range draws {
 		var e Event
-		if w.Draw(r, &e); e.Followed != 0 {
+		w.Draw(r, &e)
+		if e.Followed != 0 {
 			events++
 			if e.Checked {
 				checks++

@@ -107,15 +107,15 @@ var tallowmereQuestions = []Question{
 // marketplace computes the population instead of storing it. Account a usually
 // uses device a mod devices and card a; an even account also has card accounts + a/2.
 type marketplace struct {
-	habits
+	behaviour
 	keys                      keyspace
 	accounts, cards, devices  uint64
 	accountRank, merchantRank *zipf
 	households, shops         sample // of devices with their accounts and cards; of merchants
 }
 
-// habits are how a marketplace's customers behave.
-type habits struct {
+// behaviour is how a marketplace's customers behave.
+type behaviour struct {
 	accountSkew, merchantSkew float64 // exponents of Zipf's law
 	accountsPerMerchant       uint64
 	strayOneIn                uint64 // events that use a random card or device
@@ -124,19 +124,19 @@ type habits struct {
 
 // Tallowmere returns the traffic of a payments marketplace.
 func Tallowmere(accounts, space uint64) *Workload {
-	return newMarketplace(accounts, space, habits{accountSkew: 0.8, merchantSkew: 1, accountsPerMerchant: 30, strayOneIn: 20, declinedShare: 0.08})
+	return newMarketplace(accounts, space, behaviour{accountSkew: 0.8, merchantSkew: 1, accountsPerMerchant: 30, strayOneIn: 20, declinedShare: 0.08})
 }
 
 // Contended is Tallowmere for finding races: the hottest entity of each type gets about
 // an eighth of the events or more, many others get hardly any, and every kind of set grows large.
 func Contended(space uint64) *Workload {
-	return newMarketplace(5000, space, habits{accountSkew: 1.35, merchantSkew: 1.05, accountsPerMerchant: 1, strayOneIn: 2, declinedShare: 0.25})
+	return newMarketplace(5000, space, behaviour{accountSkew: 1.35, merchantSkew: 1.05, accountsPerMerchant: 1, strayOneIn: 2, declinedShare: 0.25})
 }
 
-func newMarketplace(accounts, space uint64, h habits) *Workload {
+func newMarketplace(accounts, space uint64, h behaviour) *Workload {
 	devices, merchants := max(accounts*2/3, 1), max(accounts/h.accountsPerMerchant, 1)
 	m := &marketplace{
-		habits:       h,
+		behaviour:    h,
 		keys:         keyspace(space),
 		accounts:     accounts,
 		cards:        accounts + (accounts+1)/2,

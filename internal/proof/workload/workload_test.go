@@ -76,7 +76,8 @@ func TestContendedTrafficHasHotEntitiesAndColdOnes(t *testing.T) {
 	counts := map[int]map[uint64]int{FieldCard: {}, FieldDevice: {}, FieldAccount: {}, FieldMerchant: {}}
 	for drawn := 0; drawn < payments; {
 		var e Event
-		if w.Draw(r, &e); isPayment(&e) {
+		w.Draw(r, &e)
+		if isPayment(&e) {
 			drawn++
 			for field, byKey := range counts {
 				byKey[e.Values[field]]++

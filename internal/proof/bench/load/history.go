@@ -40,13 +40,13 @@ func Import(ctx context.Context, store Store, w *workload.Workload, h workload.H
 // Learn adds all of h to m as saved, whichever processes import it.
 func Learn(ctx context.Context, m *oracle.Model, w *workload.Workload, h workload.History) error {
 	// Chunks are generated in parallel and entered in turn, which keeps them in order of time.
-	lanes := make([]chan []workload.Event, runtime.GOMAXPROCS(0))
-	for i := range lanes {
-		lanes[i] = make(chan []workload.Event, 4)
+	queues := make([]chan []workload.Event, runtime.GOMAXPROCS(0))
+	for i := range queues {
+		queues[i] = make(chan []workload.Event, 4)
 		go func() {
-			defer close(lanes[i])
+			defer close(queues[i])
 			var events []workload.Event
-			for chunk := uint64(i); chunk < h.Chunks() && ctx.Err() == nil; chunk += uint64(len(lanes)) {
+			for chunk := uint64(i); chunk < h.Chunks() && ctx.Err() == nil; chunk += uint64(len(queues)) {
 				events = w.AppendChunk(events[:0], h, chunk)
 				var followed []workload.Event
 				for k := range events {
@@ -55,14 +55,14 @@ func Learn(ctx context.Context, m *oracle.Model, w *workload.Workload, h workloa
 					}
 				}
 				select {
-				case lanes[i] <- followed:
+				case queues[i] <- followed:
 				case <-ctx.Done():
 				}
 			}
 		}()
 	}
 	for chunk := uint64(0); chunk < h.Chunks() && ctx.Err() == nil; chunk++ {
-		followed := <-lanes[chunk%uint64(len(lanes))]
+		followed := <-queues[chunk%uint64(len(queues))]
 		for k := range followed {
 			m.Saved(&followed[k], h.End)
 		}

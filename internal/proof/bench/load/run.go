@@ -181,7 +181,8 @@ func (r *run) follows(e *workload.Event) bool { return e.Followed != 0 && r.judg
 func (r *run) ask(a *workload.Arrival) {
 	c := r.checks.Get().(*Check)
 	*c = Check{Event: a.Event, SaveFirst: r.Shape.SaveFirst, Scratch: c.Scratch, due: a.Due, ended: c.ended, saved: c.saved, ends: 1}
-	if c.SaveAfter = r.Shape.SaveAfter; c.SaveAfter {
+	c.SaveAfter = r.Shape.SaveAfter
+	if c.SaveAfter {
 		c.ends++
 	}
 	if r.follows(&c.Event) {
@@ -190,7 +191,8 @@ func (r *run) ask(a *workload.Arrival) {
 	}
 	r.pending.Add(1)
 	if r.checksInFlight.Add(1) > maxInFlight {
-		if c.Failure = unsent; c.SaveAfter {
+		c.Failure = unsent
+		if c.SaveAfter {
 			c.Saved(unsent)
 		}
 		c.Done()

@@ -148,16 +148,19 @@ func drive(t *testing.T, store *listStore, config Config) *report.Summary {
 	for worker := range parts {
 		wg.Go(func() {
 			config := config
-			if config.Worker = worker; worker > 0 {
+			config.Worker = worker
+			if worker > 0 {
 				config.Model = nil
 			}
 			var err error
-			if parts[worker], err = Run(t.Context(), store, config); err != nil {
+			parts[worker], err = Run(t.Context(), store, config)
+			if err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	if wg.Wait(); t.Failed() {
+	wg.Wait()
+	if t.Failed() {
 		t.FailNow()
 	}
 	run, err := report.Merge(parts)

@@ -38,7 +38,8 @@ func (c CPUs) Start(cmd *exec.Cmd) (<-chan error, error) {
 		if err == nil {
 			err = cmd.Start()
 		}
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			ended <- cmd.Wait()
 		}
 	}()

@@ -79,7 +79,8 @@ func (h *Histogram) Quantile(q float64) Millis {
 		return 0
 	}
 	for i := range h.counts {
-		if left -= int64(h.counts[i].Load()); left <= 0 {
+		left -= int64(h.counts[i].Load())
+		if left <= 0 {
 			return Millis(min(binEnd(i), h.maxUs.Load())) / 1000
 		}
 	}

@@ -110,7 +110,8 @@ func MergeFiles(paths []string) (*Run, error) {
 	parts := make([]*Part, len(paths))
 	for i, path := range paths {
 		var err error
-		if parts[i], err = ReadPart(path); err != nil {
+		parts[i], err = ReadPart(path)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -133,7 +134,8 @@ func Merge(parts []*Part) (*Run, error) {
 	}
 	var run Run
 	var err error
-	if run.Main, err = sum(main); err == nil && len(attack) > 0 {
+	run.Main, err = sum(main)
+	if err == nil && len(attack) > 0 {
 		run.Attack, err = sum(attack)
 	}
 	return &run, err

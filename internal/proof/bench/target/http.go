@@ -61,7 +61,8 @@ func (h *HTTP) Record(b *load.Batch) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.gathered = append(h.gathered, b); len(h.gathered) == 1 {
+	h.gathered = append(h.gathered, b)
+	if len(h.gathered) == 1 {
 		time.AfterFunc(httpGather, h.recordGathered)
 	}
 }
@@ -178,7 +179,8 @@ func (h *HTTP) decodeAnswers(c *load.Check, text []byte) error {
 			return d.Skip()
 		}
 		return d.Arr(func(d *jx.Decoder) error {
-			if n++; n > len(w.Questions) || !c.Event.Followed.Has(w.Objects[w.Questions[n-1].Object].Key) {
+			n++
+			if n > len(w.Questions) || !c.Event.Followed.Has(w.Objects[w.Questions[n-1].Object].Key) {
 				return d.Skip()
 			}
 			return h.decodeAnswer(d, &c.Answers[n-1])

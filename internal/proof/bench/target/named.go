@@ -65,7 +65,8 @@ func (n Named) decodeValues(c *load.Check, text []byte) error {
 		switch string(name) {
 		case "values":
 			return each(d, func(a *oracle.Answer) (err error) {
-				if values++; d.Next() == jx.Array {
+				values++
+				if d.Next() == jx.Array {
 					a.Items, err = n.decodeItems(d)
 				} else {
 					a.Value, err = d.Int64()

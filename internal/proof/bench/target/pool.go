@@ -74,7 +74,8 @@ func (c *connection) send(r *request) {
 func (p *pool) run(first *request) {
 	c := &connection{current: first}
 	var err error
-	if c.Conn, err = (&net.Dialer{Deadline: first.deadline}).Dial("tcp", p.addr); err == nil {
+	c.Conn, err = (&net.Dialer{Deadline: first.deadline}).Dial("tcp", p.addr)
+	if err == nil {
 		c.send(first)
 		p.readReplies(c)
 		_ = c.Close() // it has failed, or been asked to
@@ -114,8 +115,10 @@ func (p *pool) readReplies(c *connection) {
 		_ = c.SetDeadline(time.Time{}) // as in send
 		p.mu.Lock()
 		answered := c.current
-		if c.current = nil; answered != nil && !response.Close {
-			if c.current = p.next(); c.current == nil {
+		c.current = nil
+		if answered != nil && !response.Close {
+			c.current = p.next()
+			if c.current == nil {
 				p.idle = append(p.idle, c)
 			}
 		}
@@ -127,7 +130,8 @@ func (p *pool) readReplies(c *connection) {
 		if next != nil {
 			c.send(next)
 		}
-		if answered.done(response.StatusCode, body.Bytes()); response.Close {
+		answered.done(response.StatusCode, body.Bytes())
+		if response.Close {
 			return
 		}
 	}

@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// failoverPatience is how long a single failure is left in place while writes
+	// failoverTimeout is how long a single failure is left in place while writes
 	// are refused. It passes the promised 10 s, so that a slow failover shows.
-	failoverPatience = 12 * time.Second
-	// recoveryPatience is how long a cluster gets to become whole, or to finish a move.
-	recoveryPatience = 90 * time.Second
+	failoverTimeout = 12 * time.Second
+	// recoveryTimeout is how long a cluster gets to become whole, or to finish a move.
+	recoveryTimeout = 90 * time.Second
 )
 
 // Traffic is the load on the cluster.
@@ -137,9 +137,9 @@ func (in *Injector) sleep(least, most time.Duration) {
 	})
 }
 
-// await polls until try succeeds, and returns its last error once patience is up.
-func (in *Injector) await(patience time.Duration, try func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(in.ctx, patience)
+// await polls until try succeeds, and returns its last error once the time is up.
+func (in *Injector) await(timeout time.Duration, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(in.ctx, timeout)
 	defer cancel()
 	for {
 		err := try(ctx)
@@ -148,15 +148,15 @@ func (in *Injector) await(patience time.Duration, try func(context.Context) erro
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("after %s, %w", patience, err)
+			return fmt.Errorf("after %s, %w", timeout, err)
 		case <-time.After(25 * time.Millisecond):
 		}
 	}
 }
 
-func (in *Injector) awaitWrites(patience time.Duration) error {
+func (in *Injector) awaitWrites(timeout time.Duration) error {
 	from := in.traffic.Now()
-	return in.await(patience, func(context.Context) error {
+	return in.await(timeout, func(context.Context) error {
 		if !in.traffic.WritableSince(from) {
 			return errors.New("some shard takes no writes")
 		}
@@ -168,7 +168,7 @@ func (in *Injector) awaitWrites(patience time.Duration) error {
 // enough for a cut-off secondary to go stale now and then.
 func (in *Injector) hold() {
 	in.do(func() error {
-		_ = in.awaitWrites(failoverPatience) // the judge times the refusal
+		_ = in.awaitWrites(failoverTimeout) // the judge times the refusal
 		return nil
 	})
 	in.sleep(200*time.Millisecond, 2500*time.Millisecond)
@@ -176,7 +176,7 @@ func (in *Injector) hold() {
 
 func (in *Injector) awaitWhole() {
 	in.do(func() error {
-		ctx, cancel := context.WithTimeout(in.ctx, recoveryPatience)
+		ctx, cancel := context.WithTimeout(in.ctx, recoveryTimeout)
 		defer cancel()
 		return in.cluster.WaitReady(ctx)
 	})
@@ -185,5 +185,5 @@ func (in *Injector) awaitWhole() {
 			in.err = fmt.Errorf("%s exited by itself; its log ends:\n%s", in.name(node), in.process(node).LogTail())
 		}
 	}
-	in.do(func() error { return in.awaitWrites(recoveryPatience) })
+	in.do(func() error { return in.awaitWrites(recoveryTimeout) })
 }

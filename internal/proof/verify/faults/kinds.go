@@ -43,8 +43,8 @@ var kinds = slices.Concat(failures, []kind{
 	{name: "kill-all-lost-marks", inject: (*Injector).killAllLosingMarks, majority: true},
 	{name: "split-all", inject: (*Injector).splitAll, majority: true},
 	{name: "churn", inject: (*Injector).churn, majority: true},
-	{name: "kill-lagging-peer", inject: (*Injector).killBesideLaggard, majority: true},
-	{name: "lost-disk-lagging-peer", inject: (*Injector).lostDiskBesideLaggard, majority: true},
+	{name: "kill-lagging-peer", inject: (*Injector).killBesideLaggingPeer, majority: true},
+	{name: "lost-disk-lagging-peer", inject: (*Injector).lostDiskBesideLaggingPeer, majority: true},
 	{name: "drain", inject: (*Injector).drain, moves: true},
 	{name: "replace", inject: (*Injector).replace, moves: true},
 })
@@ -99,7 +99,7 @@ func (in *Injector) plannedStop(nodes []int) {
 	in.note("stop %s", in.name(nodes[0]))
 	in.signal(nodes[0], syscall.SIGTERM)
 	in.do(func() error {
-		ctx, cancel := context.WithTimeout(in.ctx, recoveryPatience)
+		ctx, cancel := context.WithTimeout(in.ctx, recoveryTimeout)
 		defer cancel()
 		if err := in.cluster.Wait(ctx, nodes[0]); err != nil {
 			return fmt.Errorf("%s didn't stop cleanly: %w", in.name(nodes[0]), err)
@@ -256,9 +256,9 @@ func (in *Injector) churn(nodes []int) {
 	}
 }
 
-// killBesideLaggard kills a node, and brings back a copy that has missed writes
+// killBesideLaggingPeer kills a node, and brings back a copy that has missed writes
 // in time for the election, which it must not win.
-func (in *Injector) killBesideLaggard(nodes []int) {
+func (in *Injector) killBesideLaggingPeer(nodes []int) {
 	in.cut(nodes[0], nodes[1:], true, true)
 	in.hold()
 	in.kill(nodes[1])
@@ -269,25 +269,25 @@ func (in *Injector) killBesideLaggard(nodes []int) {
 	in.start(nodes[1])
 }
 
-// lostDiskBesideLaggard leaves writes on one dead node alone: their second copy
+// lostDiskBesideLaggingPeer leaves writes on one dead node alone: their second copy
 // loses its disk, and the third never got them. Those two are a majority, and
 // must not act as one.
-func (in *Injector) lostDiskBesideLaggard(nodes []int) {
-	laggard, forgetful, holder := nodes[0], nodes[1], nodes[2]
-	in.haveOldDisk(forgetful)
-	in.cut(laggard, nodes[1:], true, true)
+func (in *Injector) lostDiskBesideLaggingPeer(nodes []int) {
+	lagging, emptied, holder := nodes[0], nodes[1], nodes[2]
+	in.haveOldDisk(emptied)
+	in.cut(lagging, nodes[1:], true, true)
 	in.hold()
-	in.kill(forgetful, holder)
+	in.kill(emptied, holder)
 	if in.either() {
-		in.emptyDisk(forgetful)
+		in.emptyDisk(emptied)
 	} else {
-		in.restoreOldDisk(forgetful)
+		in.restoreOldDisk(emptied)
 	}
 	if in.either() {
-		in.loseMark(forgetful)
+		in.loseMark(emptied)
 	}
 	in.network.Heal(true)
-	in.start(forgetful)
+	in.start(emptied)
 	in.sleep(2*time.Second, 4*time.Second)
 	in.start(holder)
 }

@@ -63,7 +63,7 @@ func (in *Injector) moveAway(node int) {
 
 // ask repeats an operator's request until it is taken.
 func (in *Injector) ask(request func(context.Context) error) {
-	in.do(func() error { return in.await(recoveryPatience, request) })
+	in.do(func() error { return in.await(recoveryTimeout, request) })
 }
 
 // goal is the end of a move. It returns what is still missing.

@@ -9,14 +9,14 @@ import (
 	"github.com/latelydb/lately/internal/proof/verify/history"
 )
 
-// reign is the span in which answers prove that one node led a shard in one epoch.
-type reign struct {
+// term is the span in which answers prove that one node led a shard in one epoch.
+type term struct {
 	first reading // the answer that came back first
 	last  reading // the answer whose question left last
 }
 
-// covers reports whether the reign began before a call left and outlasted it.
-func (r reign) covers(c *history.Call) bool {
+// covers reports whether the term began before a call left and outlasted it.
+func (r term) covers(c *history.Call) bool {
 	return r.first.call.End < c.Start && c.End < r.last.call.Start
 }
 
@@ -31,31 +31,31 @@ func (j *judge) judgeFencing() {
 			}
 		}
 	}
-	reigns := map[int][]reign{}
+	terms := map[int][]term{}
 	for _, shard := range slices.Sorted(maps.Keys(answers)) {
-		reigns[shard] = j.judgeSuccession(answers[shard])
-		j.Seen["changes of primary seen"] += len(reigns[shard]) - 1
+		terms[shard] = j.judgeSuccession(answers[shard])
+		j.Seen["changes of primary seen"] += len(terms[shard]) - 1
 	}
 	for c := range j.Calls {
 		if call := &j.Calls[c]; call.Only != "" {
 			for w := range call.Writes {
-				j.judgeAimedWrite(try{&call.Writes[w], call}, reigns)
+				j.judgeAimedWrite(try{&call.Writes[w], call}, terms)
 			}
 		}
 	}
 }
 
-// judgeSuccession checks one shard's primary answers, and returns its reigns.
-func (j *judge) judgeSuccession(answers []reading) []reign {
+// judgeSuccession checks one shard's primary answers, and returns its terms.
+func (j *judge) judgeSuccession(answers []reading) []term {
 	slices.SortFunc(answers, func(a, b reading) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.call.End, b.call.End))
 	})
-	var reigns []reign
+	var terms []term
 	for _, r := range answers {
-		if len(reigns) == 0 || reigns[len(reigns)-1].first.Epoch != r.Epoch {
-			reigns = append(reigns, reign{first: r, last: r})
+		if len(terms) == 0 || terms[len(terms)-1].first.Epoch != r.Epoch {
+			terms = append(terms, term{first: r, last: r})
 		}
-		current := &reigns[len(reigns)-1]
+		current := &terms[len(terms)-1]
 		j.expect(Fenced, r.Node == current.first.Node, func() string {
 			return fmt.Sprintf("two primaries in one epoch: %s and %s", j.describe(current.first), j.describe(r))
 		})
@@ -63,20 +63,20 @@ func (j *judge) judgeSuccession(answers []reading) []reign {
 			current.last = r
 		}
 	}
-	for i, old := range reigns {
-		for _, successor := range reigns[i+1:] {
+	for i, old := range terms {
+		for _, successor := range terms[i+1:] {
 			j.expect(Fenced, old.last.call.Start <= successor.first.call.End, func() string {
 				return fmt.Sprintf("%s was asked after its successor answered %s", j.describe(old.last), j.describe(successor.first))
 			})
 		}
 	}
-	return reigns
+	return terms
 }
 
 // judgeAimedWrite checks a write that one node had to take or refuse by itself.
 // If another node led the shard from before the write until after it, this one
 // must have refused.
-func (j *judge) judgeAimedWrite(t try, reigns map[int][]reign) {
+func (j *judge) judgeAimedWrite(t try, terms map[int][]term) {
 	l := j.byKey[entityKey{history.Card, j.Events[t.Event].Card}]
 	if l == nil {
 		return
@@ -86,7 +86,7 @@ func (j *judge) judgeAimedWrite(t try, reigns map[int][]reign) {
 		return
 	}
 	led := false
-	for _, r := range reigns[l.readings[located].Shard] {
+	for _, r := range terms[l.readings[located].Shard] {
 		if r.first.Node == t.call.Only {
 			led = true
 		} else if r.covers(t.call) {

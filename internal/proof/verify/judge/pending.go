@@ -62,7 +62,8 @@ func (j *judge) judgeRacingAfter(l *ledger, spec *workload.Object, totals []read
 			if r.Epoch != first.Epoch || r.call.Start < start || r.call.End > start+raceSpan || r.own.acked < start {
 				continue
 			}
-			if least++; r.own != first.own {
+			least++
+			if r.own != first.own {
 				j.Seen["races of checks that save after"]++
 			}
 			j.expect(Fresh, r.Value >= least, func() string {

@@ -48,7 +48,8 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 		}
 		var reply lately.CheckResult
 		reply, err = l.client.Check(ctx, check)
-		if answers = reply.Answers; reply.Result != nil {
+		answers = reply.Answers
+		if reply.Result != nil {
 			results = append(results, *reply.Result)
 		}
 	}

@@ -166,7 +166,8 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 		reply.Results = append(reply.Results, *reply.Result)
 	}
 	if len(reply.Results) == 0 && status != http.StatusOK {
-		if call.Failure = reply.Error.Code; call.Failure == "" {
+		call.Failure = reply.Error.Code
+		if call.Failure == "" {
 			return errors.New("a failure without a code")
 		}
 		return nil

@@ -101,7 +101,8 @@ func (l *Load) prepare(ctx context.Context) error {
 		return fmt.Errorf("the cluster must be serving the example schema: %w", err)
 	}
 	var err error
-	if l.named, err = hasExampleCheck(l.options.Map.Schema); err != nil {
+	l.named, err = hasExampleCheck(l.options.Map.Schema)
+	if err != nil {
 		return err
 	}
 	keys := codec.New(l.options.Map.Schema, l.options.Map.Secret, len(l.options.Map.Shards))

@@ -40,7 +40,7 @@ func (r *request) via() string {
 	return "go"
 }
 
-func (r *request) lane() string { return r.via() + r.node.Name }
+func (r *request) routeKey() string { return r.via() + r.node.Name }
 
 // attachEvents spells out the request's writes. It needs l.mu.
 func (l *Load) attachEvents(r *request) {

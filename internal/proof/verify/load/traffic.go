@@ -47,7 +47,7 @@ func (l *Load) pace(ctx context.Context) {
 // draw starts one random call. Like the other methods that draw, it needs l.mu.
 func (l *Load) draw(nodes []Node) {
 	r := l.route(nodes)
-	if l.inFlight[r.lane()] >= maxInFlight {
+	if l.inFlight[r.routeKey()] >= maxInFlight {
 		return
 	}
 	traced := l.rand.IntN(2) == 0
@@ -106,7 +106,8 @@ func (l *Load) race(nodes []Node, card string) {
 	const burst = 4
 	for range burst {
 		r, e := l.route(nodes), l.population.payment()
-		if e.Card = card; l.inFlight[r.lane()] < maxInFlight {
+		e.Card = card
+		if l.inFlight[r.routeKey()] < maxInFlight {
 			r.writes = []history.Write{l.addEvent(e, 0)}
 			l.askAndSaveAfter(r)
 			l.launch(r)
@@ -156,12 +157,12 @@ func (l *Load) addEvent(e history.Event, age time.Duration) history.Write {
 // launch sends a request in the background, and plans retries from its outcome.
 func (l *Load) launch(r *request) {
 	l.attachEvents(r)
-	l.inFlight[r.lane()]++
+	l.inFlight[r.routeKey()]++
 	l.running.Go(func() {
 		call := l.send(r)
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.inFlight[r.lane()]--
+		l.inFlight[r.routeKey()]--
 		for _, w := range call.Writes {
 			l.planRetry(w)
 		}
@@ -192,7 +193,7 @@ func (l *Load) planRetry(w history.Write) {
 
 func (l *Load) sendRetries(nodes []Node) {
 	r := l.route(nodes)
-	if l.inFlight[r.lane()] >= maxInFlight {
+	if l.inFlight[r.routeKey()] >= maxInFlight {
 		return
 	}
 	now := l.Now()

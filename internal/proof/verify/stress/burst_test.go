@@ -59,7 +59,7 @@ func (s *subject) burst(client *lately.Client, card string) (untaken int) {
 
 // dialClient returns a Go client, until the test ends.
 func (s *subject) dialClient() *lately.Client {
-	client, err := lately.Dial(s.Context(), lately.Config{Addrs: s.cluster.Addrs(), Timeout: patience})
+	client, err := lately.Dial(s.Context(), lately.Config{Addrs: s.cluster.Addrs(), Timeout: timeLimit})
 	s.must(err)
 	s.Cleanup(func() { _ = client.Close() }) // it may give up events that were refused
 	return client

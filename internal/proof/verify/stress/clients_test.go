@@ -34,7 +34,7 @@ func TestGarbage(t *testing.T) {
 	}
 	// The node must answer or hang up, once it has all that is coming.
 	throw := func(conn tcpConn, data []byte) {
-		_ = conn.SetDeadline(time.Now().Add(patience))
+		_ = conn.SetDeadline(time.Now().Add(timeLimit))
 		_, _ = conn.Write(data) // it may hang up early
 		_ = conn.CloseWrite()
 		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
@@ -61,14 +61,15 @@ func TestGarbage(t *testing.T) {
 	// Well-formed requests with garbage inside reach every copy of every shard.
 	for node := range s.shards.Nodes {
 		conn := s.upgrade(node)
-		s.must(conn.SetDeadline(time.Now().Add(patience)))
+		s.must(conn.SetDeadline(time.Now().Add(timeLimit)))
 		replies := wire.NewReader(conn, wire.MaxMessageBytes)
 		for i := range 1000 {
 			shard := shardmap.ShardID(random.IntN(len(s.shards.Shards) + 2))
 			request := wire.AppendRead(nil, wire.Read{Shard: shard, Query: garbage()})
 			var command []byte
 			if i%2 == 0 {
-				if command = garbage(); i%8 > 0 {
+				command = garbage()
+				if i%8 > 0 {
 					command[0] %= 16 // so that every kind gets its share
 				}
 				request = wire.AppendWrite(nil, wire.Write{Shard: shard, Urgent: true, Command: command})
@@ -121,7 +122,7 @@ func TestManyStalledConnections(t *testing.T) {
 	unfinishedFrame := append(binary.LittleEndian.AppendUint32(nil, held+1), make([]byte, held)...)
 	for range clients {
 		conn := s.upgrade(0)
-		s.must(conn.SetDeadline(time.Now().Add(patience)))
+		s.must(conn.SetDeadline(time.Now().Add(timeLimit)))
 		_, _ = conn.Write(unfinishedFrame) // the node may hang up
 	}
 	s.awaitWrites("beside stalled clients")

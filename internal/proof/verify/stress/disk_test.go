@@ -91,8 +91,8 @@ func (s *subject) await(what string, holds func() bool) {
 	s.Helper()
 	began := time.Now()
 	for ; !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > 2*patience {
-			s.Fatalf("waited %s for %s", 2*patience, what)
+		if time.Since(began) > 2*timeLimit {
+			s.Fatalf("waited %s for %s", 2*timeLimit, what)
 		}
 	}
 	s.Logf("waited %s for %s", time.Since(began).Round(time.Millisecond), what)
@@ -100,7 +100,7 @@ func (s *subject) await(what string, holds func() bool) {
 
 func (s *subject) awaitReady() {
 	s.Helper()
-	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.Context(), timeLimit)
 	defer cancel()
 	s.must(s.cluster.WaitReady(ctx))
 }
@@ -115,7 +115,7 @@ func (f *flood) burst(stop func() bool) {
 	var callers sync.WaitGroup
 	for range 6 {
 		callers.Go(func() {
-			for until := time.Now().Add(patience); !stop() && time.Now().Before(until); {
+			for until := time.Now().Add(timeLimit); !stop() && time.Now().Before(until); {
 				f.send(2000, 900)
 			}
 		})

@@ -83,7 +83,7 @@ func (f *flood) send(events, keyBytes int) outcome {
 }
 
 func (f *flood) post(node int, path string, body []byte, reply any) error {
-	ctx, cancel := context.WithTimeout(f.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.Context(), timeLimit)
 	defer cancel()
 	addrs := f.cluster.Addrs()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addrs[node%len(addrs)]+path, bytes.NewReader(body))
@@ -93,7 +93,7 @@ func (f *flood) post(node int, path string, body []byte, reply any) error {
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		if ctx.Err() != nil {
-			f.Errorf("no reply to %s in %s", path, patience)
+			f.Errorf("no reply to %s in %s", path, timeLimit)
 		}
 		return err
 	}

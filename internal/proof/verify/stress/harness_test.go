@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	mib      = 1 << 20
-	patience = time.Minute
+	mib       = 1 << 20
+	timeLimit = time.Minute
 )
 
 // workingMemory is what docs/operations.md allows a node beside its entities and IDs, under any one kind of abuse.
@@ -81,7 +81,7 @@ func (s *subject) finish() {
 			s.Fatalf("%s has exited", p.Name)
 		}
 	}
-	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.Context(), timeLimit)
 	defer cancel()
 	s.must(s.cluster.WaitReady(ctx))
 	s.awaitWrites("afterwards")

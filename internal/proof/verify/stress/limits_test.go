@@ -118,7 +118,8 @@ func TestMemoryBudget(t *testing.T) {
 	f := s.newFlood()
 	const events, keyBytes = 2000, 900
 	for sent := 0; !f.refusedFor("memory"); sent += events * keyBytes {
-		if f.send(events, keyBytes); sent > 3*small {
+		f.send(events, keyBytes)
+		if sent > 3*small {
 			t.Fatalf("%d MiB of keys were sent, and the refusals were %v", sent/mib, f.refusals)
 		}
 	}
@@ -168,7 +169,7 @@ func TestFullDisk(t *testing.T) {
 
 	s.fill(ballast[1])
 	s.fill(ballast[2])
-	for until := time.Now().Add(patience); !f.refusedFor("disk"); f.send(events, keyBytes) {
+	for until := time.Now().Add(timeLimit); !f.refusedFor("disk"); f.send(events, keyBytes) {
 		if time.Now().After(until) {
 			t.Fatalf("with every disk full, the refusals were %v", f.refusals)
 		}

@@ -35,7 +35,7 @@ const (
 
 func (s *subject) client() *lately.Client {
 	s.Helper()
-	client, err := lately.Dial(s.Context(), lately.Config{Addrs: s.cluster.Addrs(), Timeout: patience})
+	client, err := lately.Dial(s.Context(), lately.Config{Addrs: s.cluster.Addrs(), Timeout: timeLimit})
 	s.must(err)
 	s.Cleanup(func() { _ = client.Close() })
 	return client
@@ -74,7 +74,8 @@ func (s *subject) watchNeighbour() (stop func()) {
 	return func() {
 		stopped.Store(true)
 		watcher.Wait()
-		if slices.Sort(waits); len(waits) > 0 {
+		slices.Sort(waits)
+		if len(waits) > 0 {
 			s.Logf("a neighbour's %d checks: p99 %v, longest %v", len(waits), waits[len(waits)*99/100], waits[len(waits)-1])
 		}
 	}
@@ -138,7 +139,8 @@ func TestLargeAnswers(t *testing.T) {
 			}
 			readers.Wait()
 			stopWatching()
-			if t.Logf("%d answers came whole", whole.Load()); whole.Load() == 0 {
+			t.Logf("%d answers came whole", whole.Load())
+			if whole.Load() == 0 {
 				t.Error("every read was refused")
 			}
 			s.checkPeakMemory(diaryPages*1000*3 + workingMemory(budget))
@@ -184,7 +186,7 @@ func TestLargePosts(t *testing.T) {
 				body = append(body[:len(body)-1], "]}"...)
 				senders.Go(func() {
 					status, text := s.postStatus(0, "/v1/events", body)
-					for until := time.Now().Add(patience); status == http.StatusTooManyRequests && time.Now().Before(until); {
+					for until := time.Now().Add(timeLimit); status == http.StatusTooManyRequests && time.Now().Before(until); {
 						time.Sleep(100 * time.Millisecond)
 						status, text = s.postStatus(0, "/v1/events", body)
 					}
@@ -289,7 +291,8 @@ func TestABotCannotSwitchOffKnownCards(t *testing.T) {
 		}
 	}
 	for offered*len(padding) < 3*small || refused == 0 {
-		if flood(); offered*len(padding) > 30*small {
+		flood()
+		if offered*len(padding) > 30*small {
 			t.Fatal("the bot was never refused")
 		}
 	}
@@ -326,7 +329,7 @@ func TestABotCannotSwitchOffKnownCards(t *testing.T) {
 	check.Event = &event
 	asked := time.Now()
 	result, err := client.Check(t.Context(), check)
-	if !isOverloaded(err) || result.Result.Status != lately.Unknown || !strings.Contains(err.Error(), "memory") || time.Since(asked) > patience/2 {
+	if !isOverloaded(err) || result.Result.Status != lately.Unknown || !strings.Contains(err.Error(), "memory") || time.Since(asked) > timeLimit/2 {
 		t.Errorf("a check that saves a new card got %+v, %v after %v", result.Result, err, time.Since(asked))
 	}
 

@@ -8,16 +8,16 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// storm injects random faults, each of which undoes itself after a while.
-type storm struct {
+// injector injects random faults, each of which undoes itself after a while.
+type injector struct {
 	*cluster
 	faults []fault
 	gap    time.Duration
-	// longest bounds a fault. opportunism is the chance of a fault at a delicate moment.
-	longest, calmUntil time.Duration
-	opportunism        float64
-	// climate is the weather between faults.
-	climate weather
+	// longest bounds a fault. aimedChance is the chance of a fault at a critical moment.
+	longest, nextAimedAt time.Duration
+	aimedChance          float64
+	// baseConditions are those of the network between faults.
+	baseConditions conditions
 	// reckless lets several nodes have empty disks at once, which may need an operator.
 	reckless  bool
 	snapshots map[nodeID]snapshot
@@ -27,29 +27,29 @@ type storm struct {
 	clocksRightAt time.Duration
 }
 
-// newStorm takes a random subset of the faults. A few kinds, often repeated,
+// newInjector takes a random subset of the faults. A few kinds, often repeated,
 // reach deeper states than all kinds mixed, which mostly keep the cluster down.
-func newStorm(c *cluster) *storm {
-	s := &storm{cluster: c, snapshots: map[nodeID]snapshot{}, reckless: c.chance(0.15)}
+func newInjector(c *cluster) *injector {
+	s := &injector{cluster: c, snapshots: map[nodeID]snapshot{}, reckless: c.chance(0.15)}
 	s.gap = pick(c.rand, 150*time.Millisecond, 400*time.Millisecond, time.Second)
 	for _, i := range c.rand.Perm(len(allFaults))[:pick(c.rand, 2, 4, 8, len(allFaults))] {
 		s.faults = append(s.faults, allFaults[i])
 	}
 	if c.nodes > c.copies && c.chance(0.5) {
-		s.faults = append(s.faults, fault{"move", (*storm).move})
+		s.faults = append(s.faults, fault{"move", (*injector).move})
 	}
-	s.opportunism = pick(c.rand, 0, 0.03, 0.15)
+	s.aimedChance = pick(c.rand, 0, 0.03, 0.15)
 	s.longest = pick(c.rand, time.Second, 3*time.Second, 8*time.Second)
 	c.network.filter = s.watch
 	return s
 }
 
-// rage strikes at random times until the storm is over.
-func (s *storm) rage() {
+// injectAtRandom injects faults at random times, until end is called.
+func (s *injector) injectAtRandom() {
 	if s.over {
 		return
 	}
-	s.after(s.between(0, 2*s.gap), s.rage)
+	s.after(s.between(0, 2*s.gap), s.injectAtRandom)
 	if m := s.anyNode(); s.chance(0.3) || s.snapshots[m.id].disk == nil {
 		// A snapshot from before a repair would bring the loss back unannounced.
 		if m.loss.kind != subtleLoss {
@@ -57,13 +57,13 @@ func (s *storm) rage() {
 		}
 	}
 	if s.chance(0.4) {
-		s.strike(s.clients.guess(shardID(s.rand.IntN(s.shards)), true).id)
+		s.inject(s.clients.guess(shardID(s.rand.IntN(s.shards)), true).id)
 	} else {
-		s.strike(s.anyNode().id)
+		s.inject(s.anyNode().id)
 	}
 }
 
-func (s *storm) strike(id nodeID) {
+func (s *injector) inject(id nodeID) {
 	if !s.over {
 		f := pick(s.rand, s.faults...)
 		s.logf("fault: %s, n%d", f.name, id)
@@ -73,16 +73,16 @@ func (s *storm) strike(id nodeID) {
 
 // watch aims faults at the few milliseconds in which epochs, voters or trust
 // change hands, which faults at random times would rarely hit.
-func (s *storm) watch(f *host.Frame) bool {
-	if s.opportunism > 0 && s.now >= s.calmUntil && slices.ContainsFunc(f.Messages, delicate) && s.chance(s.opportunism) {
-		s.calmUntil = s.now + s.gap/2
+func (s *injector) watch(f *host.Frame) bool {
+	if s.aimedChance > 0 && s.now >= s.nextAimedAt && slices.ContainsFunc(f.Messages, isCritical) && s.chance(s.aimedChance) {
+		s.nextAimedAt = s.now + s.gap/2
 		target := pick(s.rand, f.From, f.To)
-		s.after(s.between(0, 2*(s.latency+s.syncTime)), func() { s.strike(target) })
+		s.after(s.between(0, 2*(s.latency+s.syncTime)), func() { s.inject(target) })
 	}
 	return true
 }
 
-func delicate(m replica.Message) bool {
+func isCritical(m replica.Message) bool {
 	switch m.Kind {
 	case replica.Vote, replica.VoteReply, replica.Release, replica.ProbeReply, replica.Offer, replica.Dismiss:
 		return true
@@ -90,15 +90,15 @@ func delicate(m replica.Message) bool {
 	return slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return e.Voters != nil })
 }
 
-func (s *storm) anyNode() *machine { return s.machines[s.rand.IntN(s.nodes)] }
+func (s *injector) anyNode() *machine { return s.machines[s.rand.IntN(s.nodes)] }
 
 // span is a fault's length: around a message, a heartbeat, a lease, or several.
-func (s *storm) span() time.Duration {
+func (s *injector) span() time.Duration {
 	return s.between(0, pick(s.rand, 20*time.Millisecond, 300*time.Millisecond, time.Second, s.longest))
 }
 
-// lasts counts a fault, and undoes it after a span or at the storm's end.
-func (s *storm) lasts(name string, undo func()) {
+// lasts counts a fault, and undoes it after a span or when all faults end.
+func (s *injector) lasts(name string, undo func()) {
 	s.stats["fault: "+name]++
 	done := false
 	once := func() {
@@ -114,13 +114,14 @@ func (s *storm) lasts(name string, undo func()) {
 }
 
 // end undoes every fault.
-func (s *storm) end() {
+func (s *injector) end() {
 	s.logf("the faults end")
 	s.over = true
 	for _, m := range s.machines {
 		m.disk.CrashAt(0)
 		m.disk.FailSync(false)
-		if m.onCrash = nil; m.clone {
+		m.onCrash = nil
+		if m.clone {
 			m.kill()
 		}
 	}

@@ -22,8 +22,8 @@ import (
 	"github.com/latelydb/lately/internal/proof/oracle"
 )
 
-// conductor carries out one scenario on one cluster, with load processes on this machine.
-type conductor struct {
+// runner carries out one scenario on one cluster, with load processes on this machine.
+type runner struct {
 	options
 	scenario scenario
 	out      io.Writer
@@ -54,7 +54,7 @@ func (o *options) chooseCPUs() error {
 	return o.ClientCPUs.PinSelf()
 }
 
-func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err error) {
+func (p *program) runScenario(cmd *cobra.Command, o options) (_ *report.Summary, err error) {
 	ctx := cmd.Context()
 	self, err := os.Executable()
 	if err != nil {
@@ -63,7 +63,7 @@ func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err
 	if o.Binary == "" {
 		o.Binary = self
 	}
-	c := &conductor{
+	c := &runner{
 		options: o, out: cmd.OutOrStdout(), target: p.targets[o.Target], figures: map[string]float64{},
 		self: append([]string{self}, strings.Fields(cmd.CommandPath())[1:]...),
 	}
@@ -82,7 +82,8 @@ func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err
 	case o.Keep != "" && (remote || !isLately || o.TLS):
 		return nil, errors.New("--keep is for a Lately cluster of its own, without --tls")
 	}
-	if c.dir, err = os.MkdirTemp(o.Dir, "lately-bench-"); err != nil {
+	c.dir, err = os.MkdirTemp(o.Dir, "lately-bench-")
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(c.dir)) }()
@@ -113,7 +114,7 @@ func (p *program) conduct(cmd *cobra.Command, o options) (_ *report.Summary, err
 	return summary, nil
 }
 
-func (c *conductor) join(ctx context.Context, endpoint func() (Endpoint, error)) error {
+func (c *runner) join(ctx context.Context, endpoint func() (Endpoint, error)) error {
 	at, err := endpoint()
 	if err != nil {
 		return err
@@ -127,7 +128,7 @@ func (c *conductor) join(ctx context.Context, endpoint func() (Endpoint, error))
 	return nil
 }
 
-func (c *conductor) start(ctx context.Context) (err error) {
+func (c *runner) start(ctx context.Context) (err error) {
 	if err := errors.Join(c.floors.TimeLoopback(), c.floors.TimeFsync(c.dir)); err != nil {
 		return err
 	}
@@ -141,7 +142,7 @@ func (c *conductor) start(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *conductor) loadHistory(ctx context.Context) error {
+func (c *runner) loadHistory(ctx context.Context) error {
 	c.Ledger = cmp.Or(c.Ledger, filepath.Join(cmp.Or(c.Keep, c.dir), "ledger"))
 	if _, err := os.Stat(c.Ledger); err == nil {
 		fmt.Fprintf(c.out, "the history is loaded, says %s\n", c.Ledger)
@@ -174,7 +175,8 @@ type phase struct {
 
 // at waits until the given time into the phase, and then does something.
 func (p *phase) at(ctx context.Context, offset time.Duration, what string, do func() error) error {
-	if probe.SleepUntil(ctx, p.from.Add(offset)); ctx.Err() != nil {
+	probe.SleepUntil(ctx, p.from.Add(offset))
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	p.mark(what)
@@ -186,7 +188,7 @@ func (p *phase) mark(what string) {
 }
 
 // measure runs the load that the options describe now, and act beside it.
-func (c *conductor) measure(ctx context.Context, act func(context.Context, *phase) error) (*report.Run, *report.Summary, error) {
+func (c *runner) measure(ctx context.Context, act func(context.Context, *phase) error) (*report.Run, *report.Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -242,7 +244,7 @@ type child struct {
 	out *bufio.Reader
 }
 
-func (c *conductor) spawn(ctx context.Context, group *errgroup.Group, worker worker, result string) (*child, error) {
+func (c *runner) spawn(ctx context.Context, group *errgroup.Group, worker worker, result string) (*child, error) {
 	t := c.traffic
 	if worker.isBot {
 		t.Ledger = c.botLedger
