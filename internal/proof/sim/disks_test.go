@@ -211,11 +211,18 @@ func TestFullDisksLoseNothing(t *testing.T) {
 	tell(t, shortTail, func(s *story) {
 		s.clients.bulky = 0.15 // such entries are larger than all the reserves
 		s.clients.start(2 * time.Millisecond)
-		for _, m := range s.machines {
-			m.setFull(true)
-			s.run(time.Second)
+		// A node may notice its full disk before a large entry comes, and then the disks fill once more.
+		for tries := 0; s.stats["syncs on a full disk"] == 0; tries++ {
+			s.expect(tries < 10, "no log ran out of room")
+			if tries > 0 {
+				s.heal()
+				s.run(2 * time.Second)
+			}
+			for _, m := range s.machines {
+				m.setFull(true)
+				s.run(time.Second)
+			}
 		}
-		s.expect(s.stats["syncs on a full disk"] > 0, "no log ran out of room")
 	})
 }
 
