@@ -70,8 +70,11 @@ func (s *listStore) Check(c *Check) {
 		if s.stall != nil {
 			s.stall()
 		}
-		if c.SaveFirst {
+		if c.SaveFirst || c.SaveAfter {
 			s.save(&c.Event, true)
+		}
+		if c.SaveAfter {
+			c.Saved("")
 		}
 		for i := range c.Answers {
 			c.Answers[i] = s.answer(s.workload.Questions[i], &c.Event)
