@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -80,7 +81,8 @@ func newFakeCluster(o fakeOptions) *fakeCluster {
 	if err != nil {
 		panic(err)
 	}
-	m := &shardmap.Map{Cluster: [16]byte{1}, Secret: [16]byte{2}, Version: 1, Schema: s, SchemaChanged: 1, Rules: o.rules}
+	m := &shardmap.Map{Secret: [16]byte{2}, Version: 1, Schema: s, SchemaChanged: 1, Rules: o.rules}
+	_, _ = rand.Read(m.Cluster[:]) // another test's node may take a dead node's port, and must not answer for it
 	f := &fakeCluster{token: o.token, shardMap: m, jobs: map[string]catalog.Job{}}
 	for i := range o.nodes {
 		n := &fakeNode{id: shardmap.NodeID(i + 1), cluster: f, conns: map[net.Conn]bool{}}
