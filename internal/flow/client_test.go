@@ -106,13 +106,27 @@ func TestAWaitlistServesTheNewestOnceItIsLate(t *testing.T) {
 	for _, bound := range []struct {
 		now   Instant
 		bytes int
-	}{{start, 40}, {start, 30}, {start + MaxWait + 2*ms + 1, 40}, {start + MaxWait + 2*ms + 1, 40}} {
+	}{{start, 40}, {start, 30}, {start + sheddingWait + 2*ms + 1, 40}, {start + sheddingWait + 2*ms + 1, 40}} {
 		if call, ok := l.Expired(bound.now, bound.bytes); ok {
 			got = append(got, call)
 		}
 	}
 	if want := []int{0, 5, 1, 2}; !slices.Equal(got, want) {
 		t.Errorf("calls left in the order %v, want %v", got, want)
+	}
+}
+
+func TestCallsExpireSoonerOnlyWhileOthersDo(t *testing.T) {
+	var l Waitlist[int]
+	at := start
+	for i, c := range []struct{ pause, wait time.Duration }{{0, MaxWait}, {0, sheddingWait}, {Memory, MaxWait}} {
+		at += c.pause
+		l.Push(at, i, 0)
+		at += c.wait + 1
+		_, early := l.Expired(at-1, 0)
+		if _, expired := l.Expired(at, 0); early || !expired {
+			t.Fatalf("call %d didn't expire after exactly %v", i, c.wait)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ const (
 	backloggedGather = MaxBacklog / 2
 	// MaxWait is how long a call or an import waits for room before it is refused.
 	MaxWait = time.Second
+	// sheddingWait replaces MaxWait for calls while others are expiring.
+	sheddingWait = 2 * MaxBacklog
 	// A node that has refused a client nothing for calmAfter is taken to have room again.
 	calmAfter = MaxWait / 4
 	// An entity with more than hotShare of a node's bytes is hot.

@@ -16,6 +16,7 @@ type Tasks[T any] struct {
 	// awaited holds the tasks that clients wait for, and others the rest.
 	awaited, others []queuedTask[T]
 	bytes, running  int
+	overloadedUntil Instant
 }
 
 type queuedTask[T any] struct {
@@ -78,7 +79,7 @@ func (q *Tasks[T]) Take(now Instant, batch []T) (_ []T, more bool) {
 	}
 	q.running++
 	queue := &q.awaited
-	if len(q.awaited) == 0 || len(q.others) > 0 && q.awaited[0].since-q.others[0].since > SecondaryLag {
+	if len(q.awaited) == 0 || q.othersOverdue(now) {
 		queue = &q.others
 	}
 	count, bytes := 0, 0
@@ -87,6 +88,20 @@ func (q *Tasks[T]) Take(now Instant, batch []T) (_ []T, more bool) {
 	}
 	*queue, q.bytes = slices.Delete(*queue, 0, count), q.bytes-bytes
 	return batch, len(*queue) > 0
+}
+
+// othersOverdue reports whether the tasks that nobody waits for have given way for long enough. If they had to once, this
+// is an overload and no slow second. Giving way then only hides the node's true speed from admission, so they do less of it.
+func (q *Tasks[T]) othersOverdue(now Instant) bool {
+	limit := SecondaryLag
+	if now < q.overloadedUntil {
+		limit = MaxBacklog
+	}
+	overdue := len(q.others) > 0 && q.awaited[0].since-q.others[0].since > limit
+	if overdue {
+		q.overloadedUntil = now + Memory
+	}
+	return overdue
 }
 
 // Done notes that an applier has finished its batch.

@@ -69,10 +69,21 @@ func (w *Window) Relax(now Instant) {
 func Backoff(last time.Duration) time.Duration { return min(max(2*last, Round), maxBackoff) }
 
 // Waitlist holds the calls that wait for room in a Window. While the wait is short they go in order. Once it is long
-// the newest go first, since their callers are the likeliest to be still waiting, and the oldest expire.
+// the newest go first, since their callers are the likeliest to be still waiting, and the oldest expire. From then on
+// calls expire sooner, as in CoDel, so that little is left to work off when the overload ends.
 type Waitlist[T any] struct {
 	calls []waitingCall[T]
 	bytes int
+	// sheddingUntil is Memory after a call last expired.
+	sheddingUntil Instant
+}
+
+// maxWait is how long a call may wait now.
+func (l *Waitlist[T]) maxWait(now Instant) time.Duration {
+	if now < l.sheddingUntil {
+		return sheddingWait
+	}
+	return MaxWait
 }
 
 type waitingCall[T any] struct {
@@ -85,7 +96,9 @@ type waitingCall[T any] struct {
 func (l *Waitlist[T]) Empty() bool { return len(l.calls) == 0 }
 
 // Late reports whether the wait is long, so that this is an overload and no passing stall.
-func (l *Waitlist[T]) Late(now Instant) bool { return !l.Empty() && now-l.calls[0].since >= MaxWait/2 }
+func (l *Waitlist[T]) Late(now Instant) bool {
+	return !l.Empty() && now-l.calls[0].since >= l.maxWait(now)/2
+}
 
 // Push adds a call.
 func (l *Waitlist[T]) Push(now Instant, call T, bytes int) {
@@ -106,9 +119,10 @@ func (l *Waitlist[T]) Next(now Instant) T {
 
 // Expired removes the oldest call, if it has waited too long or the list holds more than maxBytes.
 func (l *Waitlist[T]) Expired(now Instant, maxBytes int) (call T, ok bool) {
-	if l.Empty() || now-l.calls[0].since <= MaxWait && l.bytes <= maxBytes {
+	if l.Empty() || now-l.calls[0].since <= l.maxWait(now) && l.bytes <= maxBytes {
 		return call, false
 	}
+	l.sheddingUntil = now + Memory
 	return l.removeOldest(), true
 }
 
