@@ -80,6 +80,8 @@ type Node struct {
 	store  *store.Store
 	gate   *host.Gate
 	shards atomic.Pointer[shardmap.Map]
+	// nodesChanged is the map's NodesChanged, which every turn of a session looks at.
+	nodesChanged atomic.Uint64
 
 	ctx        context.Context
 	stop       context.CancelCauseFunc
@@ -133,7 +135,7 @@ func Open(config Config) (*Node, error) {
 		stepDue: newSignal(), syncDue: newSignal(), upkeepDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
 		largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
-	n.shards.Store(config.Map)
+	n.storeMap(config.Map)
 	started := time.Now()
 	state, err := n.openStore()
 	if err != nil {
@@ -198,9 +200,14 @@ func sideBySide(n int, work func(int)) {
 // SetMap takes a newer map, which the caller has made durable.
 func (n *Node) SetMap(m *shardmap.Map) {
 	n.step(func(h *host.Host) {
-		n.shards.Store(m)
+		n.storeMap(m)
 		h.SetMap(m)
 	})
+}
+
+func (n *Node) storeMap(m *shardmap.Map) {
+	n.shards.Store(m)
+	n.nodesChanged.Store(m.NodesChanged())
 }
 
 // Done is closed once the node has failed or been closed.

@@ -64,6 +64,7 @@ func (v *server) turn(sessions []*session) flow.Instant {
 func (v *server) receive(s *session) {
 	s.rights, s.admitted, s.read, s.replied = s.currentRights(), 0, false, false
 	s.heavy = s.stream.Unsent() > 0
+	s.announceNodes()
 	for _, r := range s.deferred {
 		v.queue(s, r)
 	}

@@ -27,6 +27,8 @@ type session struct {
 	buffers       connBuffers
 	currentRights func() wire.Rights
 	audit         func(command []byte)
+	// nodesChanged is the last change to the cluster's nodes that the client needs no word of.
+	nodesChanged uint64
 
 	// alone says that its own goroutine serves it, and may wait.
 	alone    bool
@@ -60,7 +62,7 @@ func (n *Node) ServeClient(conn net.Conn, rules codec.Rules, rights func() wire.
 	defer context.AfterFunc(n.ctx, stream.Shutdown)()
 	s := &session{
 		node: n, stream: stream, in: wire.NewReader(stream, wire.MaxMessageBytes), buffers: connBuffers{conn: stream},
-		currentRights: rights, audit: audit, returned: newSignal(),
+		currentRights: rights, audit: audit, nodesChanged: n.nodesChanged.Load(), returned: newSignal(),
 	}
 	s.out = &outbox{stream: stream, firstRelease: rules < codec.RulesV2, sent: func() { n.countBuffers(&s.buffers) }}
 	defer n.buffers.forget(&s.buffers)
@@ -134,6 +136,14 @@ func (s *session) countRequestBuffer() {
 	if bytes > 0 || s.buffers.requestBytes.Load() > 0 {
 		s.buffers.requestBytes.Store(int64(bytes))
 		s.node.countBuffers(&s.buffers)
+	}
+}
+
+// announceNodes has the next reply bring word of new nodes, so that the client can connect before it needs them.
+func (s *session) announceNodes() {
+	if version := s.node.nodesChanged.Load(); version > s.nodesChanged && !s.out.firstRelease {
+		s.nodesChanged = version
+		s.out.add(wire.Reply{Tag: wire.TagNodesChanged, Position: version})
 	}
 }
 

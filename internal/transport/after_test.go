@@ -13,7 +13,9 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const schemaWithSeen = `
@@ -269,4 +271,30 @@ func TestCloseWaitsForTheEventsOfChecks(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "may be lost") || result.Status != api.Unknown {
 		t.Errorf("the event is %+v, and Close returned %v", result, err)
 	}
+}
+
+func TestAWriteThatWaitsForItsCommitDrawsNoPings(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, fakeOptions{nodes: 3, shards: 3, rules: codec.RulesV2})
+	client := f.dial(t, transport.Config{})
+	f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
+	check, _ := savingAfter(attempt("e1", "c1"), "c1")
+	check.Read = api.ReadAnyFresh
+	if _, err := client.Check(t.Context(), check); err != nil {
+		t.Fatal(err)
+	}
+	_, primary := f.cardShard("c1")
+	pings := func() (count int) {
+		f.locked(func() { count = primary.pings })
+		return count
+	}
+	before, began := pings(), time.Now()
+	time.Sleep(100 * time.Millisecond)
+	// A write's node is pinged after 125 ms of silence, and a read's after 5.
+	if sent, due := pings()-before, 1+int(time.Since(began)/(125*time.Millisecond)); sent > due {
+		t.Errorf("%d pings went in %v", sent, time.Since(began))
+	}
+	f.setScript(nil)
+	primary.kill() // which settles the event, so that Close needn't wait
+	f.depose(primary)
 }

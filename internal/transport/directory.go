@@ -90,6 +90,13 @@ func (d *directory) suggestRefresh() {
 	}
 }
 
+// suggestVersion notes that the map has reached a version.
+func (d *directory) suggestVersion(version uint64) {
+	if version > d.view().Version {
+		d.suggestRefresh()
+	}
+}
+
 // beforeRefresh asks for a refresh soon. It calls f before that begins, and
 // f's result once it has succeeded or failed.
 func (d *directory) beforeRefresh(f func() (after func())) {

@@ -58,6 +58,7 @@ type fakeNode struct {
 	server  *httptest.Server
 	thaw    chan struct{} // non-nil while frozen
 	dead    bool
+	pings   int
 	conns   map[net.Conn]bool
 }
 
@@ -290,6 +291,7 @@ func (n *fakeNode) serve(conn net.Conn) {
 	defer f.locked(func() { delete(n.conns, conn) })
 	defer conn.Close()
 	var out []byte
+	var announced uint64
 	for reader := wire.NewReader(conn, wire.MaxMessageBytes); ; {
 		message, err := reader.Next()
 		if err != nil {
@@ -305,8 +307,12 @@ func (n *fakeNode) serve(conn net.Conn) {
 			x.hangUp = true
 		case x.Kind == wire.KindPing:
 			x.reply = &wire.Reply{Tag: x.Tag}
+			n.pings++
 		case f.script == nil || !f.script(&x):
 			x.serve()
+		}
+		if changed := f.shardMap.NodesChanged(); changed > announced {
+			announced, out = changed, wire.AppendReply(out, wire.Reply{Tag: wire.TagNodesChanged, Position: changed})
 		}
 		f.mu.Unlock()
 		if x.hangUp {
@@ -352,7 +358,7 @@ func (x *exchange) serve() {
 		x.reply.Role = wire.RoleQuorum
 	}
 	var err error
-	if x.reply.Body, _, err = s.engine.Read(nil, x.Body, f.now()); err != nil {
+	if x.reply.Body, _, err = s.engine.ReadOver(nil, x.Body, new(engine.Overlay), f.now()); err != nil {
 		x.reply.Status = wire.WrongSchema
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -39,6 +40,9 @@ type lane struct {
 	pending int       // bytes that unfinished requests hold
 	sent    int       // requests on links, awaiting a reply
 	budget  flow.Budget
+	// used says that the lane has sent on a connection of its own since the last tidy, which saw mapVersion.
+	used       bool
+	mapVersion uint64
 	// While corking is set, the pipes that are given requests hold them back, and are listed in corked.
 	corking bool
 	corked  []*pipe
@@ -81,7 +85,10 @@ func newLane(c *Client, h habits) *lane {
 		habits: h, client: c,
 		peers: map[shardmap.NodeID]*peer{},
 		gates: make([]gate, c.Shards()),
+
+		mapVersion: c.Map().Version,
 	}
+	l.tidiedAt = now() - rand.N(l.idleTick())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.timer = time.AfterFunc(l.idleTick(), l.onTick)

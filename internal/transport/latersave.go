@@ -69,7 +69,7 @@ func newLaterSave(k *checkCall, current *codec.Codec, e *encoding, undeclared in
 		start := len(commands)
 		commands = e.builder.AppendTo(commands)
 		t := &s.tries[i]
-		t.shard, t.only, t.alone = shardmap.ShardID(u.Shard), k.only, true
+		t.shard, t.only, t.alone, t.commits = shardmap.ShardID(u.Shard), k.only, true, true
 		t.save, t.update, t.command = s, &w.updates[i], commands[start:]
 		t.update.entity = u.Entity
 	}

@@ -36,7 +36,8 @@ type link struct {
 
 	slots []slot // by tag
 	free  []uint32
-	live  int // slots that hold a request that wasn't abandoned
+	// live counts the slots whose request wasn't abandoned, and commits those among them that wait for a commit.
+	live, commits int
 	// Requests are numbered as they are sent. If fewer have a reply than the
 	// latest number that has one, the node has set some aside.
 	serial, replies, latestReplied uint64
@@ -119,12 +120,14 @@ func (l *lane) send(p *peer, r request) {
 	}
 	k.serial++
 	k.slots[tag] = slot{request: r, serial: k.serial, sentAt: l.clock}
-	k.live++
-	l.sent++
+	if !r.travels().commits && k.live == k.commits && !k.pinged {
+		k.silence = 0 // the node owed no prompt reply until now
+	}
+	l.countLive(k, r.travels(), 1)
 	if k.timedSince == 0 && k.connected {
 		k.timedTag, k.timedSince = tag, at
 	}
-	k.used = true
+	k.used, l.used = true, l.used || !k.piggybacked
 	l.client.counters.requests.Add(1)
 	if k.piggybacked {
 		at = 0 // only reads keep a pipe worth sharing
@@ -134,6 +137,14 @@ func (l *lane) send(p *peer, r request) {
 		l.corked = append(l.corked, k.pipe)
 	}
 	k.pipe.add(r, k.wireTag(tag), at)
+}
+
+func (l *lane) countLive(k *link, t *trip, change int) {
+	k.live += change
+	l.sent += change
+	if t.commits {
+		k.commits += change
+	}
 }
 
 // cork makes the requests that are sent until uncork share their packets. The lane must stay locked meanwhile.
@@ -208,6 +219,7 @@ func (l *lane) dial(k *link) net.Conn {
 	case err == nil:
 		k.pipe.open(conn)
 		k.connected, k.silence, p.down, p.redialGap, p.refusedDial = true, 0, nil, 0, false
+		p.predial = false
 		c.counters.connections.Add(1)
 		return conn
 	}
@@ -217,9 +229,12 @@ func (l *lane) dial(k *link) net.Conn {
 		p.down, p.refusedDial = failure, errors.Is(err, syscall.ECONNREFUSED)
 		p.redialGap = min(max(2*p.redialGap, minRedialGap), maxRedialGap)
 		p.redialAt = now() + p.redialGap
-		c.directory.suggestRefresh()
+		p.predial = true
+		if k.serial > 0 { // a request needed it
+			c.directory.suggestRefresh()
+		}
 	} else {
-		p.down = nil
+		p.down, p.predial = nil, false
 	}
 	l.drop(k, failure)
 	return nil
@@ -257,6 +272,10 @@ func (l *lane) receive(k *link, conn net.Conn) error {
 			reply, err := wire.ParseReply(message)
 			if err != nil {
 				return err
+			}
+			if reply.Tag == wire.TagNodesChanged {
+				l.client.directory.suggestVersion(reply.Position)
+				continue
 			}
 			bit := reply.Tag & 1
 			reply.Tag >>= 1
@@ -320,8 +339,7 @@ func (l *lane) take(k *link, reply *wire.Reply) error {
 	}
 	k.replies, k.latestReplied = k.replies+1, max(k.latestReplied, s.serial)
 	if !s.abandoned {
-		k.live--
-		l.sent--
+		l.countLive(k, s.request.travels(), -1)
 		p.served = true
 	}
 
@@ -344,6 +362,9 @@ func (l *lane) take(k *link, reply *wire.Reply) error {
 func (l *lane) broken(k *link, err error) {
 	reason := connectionError(k.peer.name, err)
 	l.mu.Lock()
+	if !k.dropped {
+		k.peer.predial = true
+	}
 	l.drop(k, reason)
 	l.unlock()
 	if piggyback := k.pipe.currentPiggyback(); piggyback != nil {

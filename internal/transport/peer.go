@@ -32,6 +32,7 @@ type peer struct {
 	// down says why the node is being avoided, until it is heard from again.
 	down        *api.Error
 	refusedDial bool // its machine refused the last connection
+	predial     bool // it is to be dialed before any request needs it
 	redialAt    instant
 	redialGap   time.Duration
 	roundTrip   time.Duration // smoothed
@@ -89,7 +90,11 @@ func (p *peer) refusal(reply *wire.Reply) *api.Error {
 // round trip, which earns it more time: its peers are likely as busy, and
 // the extra work of hedges would slow them all.
 func (l *lane) patienceWith(k *link) time.Duration {
-	patience := max(l.patience<<k.peer.silences, 4*k.peer.roundTrip) + time.Duration(k.bytesBeforePing)*patiencePerByte
+	base := l.patience
+	if k.live > 0 && k.live == k.commits {
+		base = writeHabits.patience
+	}
+	patience := max(base<<k.peer.silences, 4*k.peer.roundTrip) + time.Duration(k.bytesBeforePing)*patiencePerByte
 	if !k.connected {
 		patience = max(patience, dialPatience)
 	}
@@ -123,6 +128,7 @@ func (l *lane) listen(t instant, elapsed time.Duration) {
 		k.silence += elapsed
 		switch patience := l.patienceWith(k); {
 		case k.silence > patience+hangUpAfter && k.connected:
+			k.peer.predial = true
 			l.drop(k, api.Errorf(api.CodeUnavailable, "%s is silent", k.peer.name))
 		case k.pinged && (k.silence > patience || k.peer.down != nil):
 			l.abandon(t, k)
@@ -185,8 +191,7 @@ func (l *lane) abandonSlot(at instant, k *link, tag uint32, reason *api.Error) b
 		return false
 	}
 	s.abandoned = true
-	k.live--
-	l.sent--
+	l.countLive(k, t, -1)
 	t.inDoubt = true
 	if !t.retired {
 		l.retry(s.request, reason)
@@ -194,8 +199,10 @@ func (l *lane) abandonSlot(at instant, k *link, tag uint32, reason *api.Error) b
 	return true
 }
 
-// tidy closes links that are idle or stuck, and forgets nodes that have left.
+// tidy closes links that are idle or stuck, forgets nodes that have left, and dials those that have come.
 func (l *lane) tidy(t instant) {
+	inUse := l.used
+	l.used = false
 	for _, k := range slices.Clone(l.links) {
 		if k.used || k.live > 0 {
 			k.used, k.lastUsed = false, t
@@ -213,5 +220,9 @@ func (l *lane) tidy(t instant) {
 		if _, member := v.Node(id); !member && p.link == nil && p.piggyback == nil {
 			delete(l.peers, id)
 		}
+	}
+	l.noteNewNodes(v)
+	if inUse {
+		l.predial()
 	}
 }

@@ -36,6 +36,7 @@ type trip struct {
 	detoured  bool            // it has left the straight way to the primary
 	inDoubt   bool            // some try got no reply, or Unknown, and so may take effect
 	once      bool            // any reply settles it
+	commits   bool            // it is a write among reads, and its reply takes longer than theirs
 	retired   bool
 	small     bool  // it is a batch that may share a connection with reads
 	resent    bool  // the budget has paid for a try of it

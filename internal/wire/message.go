@@ -26,6 +26,10 @@ const (
 	KindPing
 )
 
+// TagNodesChanged marks a reply to no request. It says that the cluster's nodes changed in the version of the map that
+// is its Position. It is never sent to a client of the first release.
+const TagNodesChanged = 1 << 33
+
 // Mode says which copy may answer a read.
 type Mode byte
 

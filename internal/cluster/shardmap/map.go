@@ -70,6 +70,14 @@ type Node struct {
 	Changed uint64 `json:"changed"`
 }
 
+// NodesChanged returns the version that last added a node, or changed the record of one.
+func (m *Map) NodesChanged() (version uint64) {
+	for i := range m.Nodes {
+		version = max(version, m.Nodes[i].Changed)
+	}
+	return version
+}
+
 // Shard says where one group's copies should be, and where they last were.
 type Shard struct {
 	// Want lists the nodes that should hold copies; Want[0] is the preferred primary.
