@@ -72,8 +72,8 @@ type SaveMode uint8
 const (
 	SaveFirst SaveMode = iota // it is durable before the questions are answered
 	SaveNo                    // it only supplies the keys and members of a named check, and needs no ID or Time
-	// SaveAfter answers without waiting for the disk. The answers count the event, and the entity's
-	// others that its primary has taken, though one of these may then never be saved.
+	// SaveAfter answers without waiting for the disk. The answers count the event. They also count the entity's
+	// other events that its primary has taken and not yet made durable, though one of these may never be saved.
 	SaveAfter
 )
 

@@ -1,6 +1,13 @@
 // Package lately is the Go client of Lately, a store for windowed questions
 // about one entity: what has this card done lately?
 //
+// An event, such as a payment, updates entities, such as its card and its device.
+// The cluster's schema says which objects each entity keeps: counters, distinct
+// sets and sequences. A check asks questions about them, each over a window of time.
+//
+// Entities are spread over shards. A shard has three copies on different nodes:
+// a primary, which takes its writes, and two secondaries.
+//
 // A [Client] learns where each shard lives and talks straight to its primary.
 // It batches by itself, keeps answering checks while a primary is down, and
 // retries an event with the same ID until the call's context ends. Make one for

@@ -14,7 +14,7 @@ type Import struct {
 	Before    time.Time // the job takes only earlier events; zero means the job's start
 	Only      []string  // objects to fill, as "card.merchants"; empty means all
 	UniqueIDs bool      // the caller vouches that no ID repeats, so the IDs aren't remembered
-	Disjoint  bool      // the caller vouches that no event came before by another chunk or road, though its period is taken
+	Disjoint  bool      // the caller vouches that the cluster has none of these events, though it has others of their period
 	Events    []Event
 }
 

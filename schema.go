@@ -31,7 +31,7 @@ type Entity struct {
 type Object struct {
 	Name      string
 	Kind      string        // such as "count", "sum", "distinct" or "sequence"
-	MaxWindow time.Duration // the longest window that it answers: its keep
+	MaxWindow time.Duration // the longest window that it answers, which the schema calls keep
 	Limit     int           // of a sequence: the most items that it holds
 }
 

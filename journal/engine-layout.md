@@ -1,9 +1,8 @@
 # One packed record, until an object becomes a tree
 
 **Decision.** An entity is one packed record, in which each object is a sorted run of rows. A run that outgrows the record
-becomes the leaves of a B+tree, so counters, sets and sequences share the code for growth, expiry and snapshots. What this
-page says of import notes and of filling an object came before [the ledger](history-ledger.md), which now decides what an
-import may count.
+becomes the leaves of a B+tree, so counters, sets and sequences share the code for growth, expiry and snapshots. Whether a
+fill is complete is now decided by [the ledger](history-ledger.md), which came after this page.
 
 ## The problem
 

@@ -103,6 +103,18 @@ func (c *connection) admin() (*admin.Client, error) {
 	return admin.NewClient(c.addrs(), c.token(), config), nil
 }
 
+// runAdmin gives a command's RunE, which calls run with an admin client and then closes it.
+func (c *connection) runAdmin(run func(*cobra.Command, *admin.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		cluster, err := c.admin()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return run(cmd, cluster, args)
+	}
+}
+
 // withAdmin makes a few short admin calls, and gives up on a cluster that doesn't answer.
 func (c *connection) withAdmin(ctx context.Context, call func(context.Context, *admin.Client) error) error {
 	cluster, err := c.admin()

@@ -48,7 +48,7 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.StringVar(&config.Group, "group", "", "the consumer group's `NAME` (default: lately- and the stream's)")
 	flags.StringVar(&config.DeadLetters, "dead-letter", "", "keep rejected records in this `TOPIC`, and go on")
 	flags.StringVar(&c.start, "start", "", "read a new stream from this `TIME`, or from now (default: all that the topic holds)")
-	flags.BoolVar(&config.Disjoint, "disjoint", false, "vouch that the topic's events reach the cluster by no other road")
+	flags.BoolVar(&config.Disjoint, "disjoint", false, "vouch that the topic's events reach the cluster in no other way")
 	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "vouch that every event is in some stream, so that answers are complete again after a restore")
 	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted; vouch that this removes no event")
 	flags.StringVar(&c.idMemory, "id-memory", "640MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")

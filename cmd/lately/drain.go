@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/drain"
 	"github.com/latelydb/lately/internal/words"
 	"github.com/spf13/cobra"
@@ -20,12 +21,7 @@ this command is interrupted. A plain restart needs no drain.`,
 	conn := addConnectionFlags(cmd)
 	cmd.Flags().BoolVar(&undo, "undo", false, "let the nodes hold copies again")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the moves are ordered")
-	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		cluster, err := conn.admin()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, cluster *admin.Client, names []string) error {
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
 		if undo {
 			if err := drain.Undo(ctx, cluster, names); err != nil {
@@ -34,7 +30,7 @@ this command is interrupted. A plain restart needs no drain.`,
 			fmt.Fprintf(out, "%s may hold copies again.\n", words.List(names))
 			return nil
 		}
-		cluster, err = drain.Start(ctx, cluster, names)
+		cluster, err := drain.Start(ctx, cluster, names)
 		if err != nil || noWait {
 			return err
 		}
@@ -43,6 +39,6 @@ this command is interrupted. A plain restart needs no drain.`,
 		}
 		fmt.Fprintf(out, "Drained %s.\n", words.List(names))
 		return nil
-	}
+	})
 	return cmd
 }

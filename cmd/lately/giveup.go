@@ -32,12 +32,7 @@ Nothing changes until you confirm. If this command is interrupted, run it again.
 	}
 	conn := addConnectionFlags(cmd)
 	cmd.Flags().BoolVar(&vouch, "vouch", false, "vouch for the other disks without being asked")
-	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		cluster, err := conn.admin()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, cluster *admin.Client, names []string) error {
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
 		giveUp := func(vouch bool) (admin.GiveUpPlan, error) {
 			ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
@@ -72,7 +67,7 @@ Nothing changes until you confirm. If this command is interrupted, run it again.
 		}
 		fmt.Fprintf(out, "Gave up %s for good. A new node may take a lost one's name, on an empty directory.\n", words.List(names))
 		return nil
-	}
+	})
 	return cmd
 }
 

@@ -36,12 +36,7 @@ or in the minute after it, since a lost event may have been stamped that far ahe
 	conn := addConnectionFlags(cmd)
 	cmd.Flags().StringSliceVar(&only, "shard", nil, "recover only these `SHARDS`: numbers, or \"catalog\"")
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "don't ask before acting")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cluster, err := conn.admin()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, cluster *admin.Client, _ []string) error {
 		out := cmd.OutOrStdout()
 		ctx, cancel := context.WithTimeout(cmd.Context(), recoveryTimeout)
 		defer cancel()
@@ -78,6 +73,6 @@ or in the minute after it, since a lost event may have been stamped that far ahe
 			return fmt.Errorf("left %s alone, which changed meanwhile; run it again", words.Count(skipped, "group"))
 		}
 		return nil
-	}
+	})
 	return cmd
 }

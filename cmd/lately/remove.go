@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/drain"
 	"github.com/latelydb/lately/internal/words"
 	"github.com/spf13/cobra"
@@ -18,12 +19,7 @@ run it again.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	conn := addConnectionFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		first, err := conn.admin()
-		if err != nil {
-			return err
-		}
-		defer first.Close()
+	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, first *admin.Client, names []string) error {
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
 		cluster, err := drain.Start(ctx, first, names)
 		if err != nil {
@@ -34,6 +30,6 @@ run it again.`,
 		}
 		fmt.Fprintf(out, "Removed %s.\n", words.List(names))
 		return nil
-	}
+	})
 	return cmd
 }

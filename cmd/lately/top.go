@@ -1,6 +1,7 @@
 package main
 
 import (
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/spf13/cobra"
 )
@@ -16,13 +17,8 @@ by node, the hottest entities, and why any shard waits. Into a pipe it prints on
 	}
 	conn := addConnectionFlags(cmd)
 	cmd.Flags().BoolVar(&once, "once", false, "print once, and exit")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cluster, err := conn.admin()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, cluster *admin.Client, _ []string) error {
 		return display.Top(cmd.Context(), cmd.OutOrStdout(), cluster, once)
-	}
+	})
 	return cmd
 }

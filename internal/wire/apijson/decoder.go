@@ -94,14 +94,16 @@ func (d *decoder) members(yield func(string) bool) {
 
 // elements yields the indexes of the elements of the array that is next. The loop must read each one.
 func (d *decoder) elements(yield func(int) bool) {
-	for i, more := 0, d.open('[', ']'); more && yield(i); i, more = i+1, d.more(']') {
+	more := d.open('[', ']')
+	for i := 0; more && yield(i); i++ {
+		more = d.more(']')
 	}
 }
 
 // open reports whether an object or array has a first entry.
 func (d *decoder) open(first, last byte) bool { return d.take(first) && !d.take(last) }
 
-// more reports whether it has another.
+// more reports whether an object or array has another entry.
 func (d *decoder) more(last byte) bool {
 	if d.take(',') {
 		return true
@@ -132,7 +134,7 @@ func (d *decoder) plainString() (text string, ok bool) {
 	rest := d.text[d.at+1:]
 	end := 0
 	for ; end+8 <= len(rest); end += 8 {
-		if found := unusual(word(rest[end:])); found != 0 {
+		if found := specialBytes(loadUint64(rest[end:])); found != 0 {
 			end += bits.TrailingZeros64(found) / 8
 			break
 		}
@@ -148,15 +150,16 @@ func (d *decoder) plainString() (text string, ok bool) {
 	return "", false
 }
 
-func word(s string) uint64 {
+// loadUint64 reads the first eight bytes, little-endian.
+func loadUint64(s string) uint64 {
 	_ = s[7]
 	return uint64(s[0]) | uint64(s[1])<<8 | uint64(s[2])<<16 | uint64(s[3])<<24 |
 		uint64(s[4])<<32 | uint64(s[5])<<40 | uint64(s[6])<<48 | uint64(s[7])<<56
 }
 
-// unusual sets the top bit of the first of eight bytes that is a quote, a backslash, a control character or not
+// specialBytes sets the top bit of the first of eight bytes that is a quote, a backslash, a control character or not
 // ASCII. It may set those of later bytes too.
-func unusual(w uint64) uint64 {
+func specialBytes(w uint64) uint64 {
 	const each = 0x0101010101010101
 	return (w | (w - each*' ') | ((w ^ each*'"') - each) | ((w ^ each*'\\') - each)) & (each * 0x80)
 }

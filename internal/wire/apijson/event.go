@@ -13,13 +13,13 @@ import (
 func DecodeEvent(text []byte) (api.Event, *api.Error) {
 	var d decoder
 	d.reset(text)
-	d.fields = make([]api.Field, 0, mostFields(text))
+	d.fields = make([]api.Field, 0, maxFields(text))
 	event, err := d.event()
 	return event, cmp.Or(d.finish(), err)
 }
 
-// mostFields bounds the number of members in a body: each has a colon, and the shortest is `"":0,`.
-func mostFields(body []byte) int { return min(bytes.Count(body, []byte(":")), len(body)/5) }
+// maxFields bounds the number of members in a body: each has a colon, and the shortest is `"":0,`.
+func maxFields(body []byte) int { return min(bytes.Count(body, []byte(":")), len(body)/5) }
 
 // event reads an event. A fault in it is returned, and doesn't stop the decoder; whether its fields are right is for
 // the schema to say.
@@ -34,20 +34,21 @@ func (d *decoder) event() (api.Event, *api.Error) {
 		first    = len(d.fields)
 	)
 	for name := range d.members {
-		value, once := d.value(), &id
+		value := d.value()
+		slot := &id // of a member that an event may have only once
 		switch {
 		case value.IsAbsent():
 			continue
 		case name == "time":
-			once = &when
+			slot = &when
 		case name != "id":
 			d.fields = append(d.fields, api.Field{Name: name, Value: value})
 			continue
 		}
-		if !once.IsAbsent() && *once != value {
+		if !slot.IsAbsent() && *slot != value {
 			twice = name
 		}
-		*once = value
+		*slot = value
 	}
 
 	event := api.Event{Fields: d.fields[first:len(d.fields):len(d.fields)]}
@@ -91,7 +92,7 @@ func (d *decoder) batch(buffers *Buffers) Batch {
 		d.failf("events: must be a list")
 		return b
 	}
-	d.fields = reserve(&buffers.fields, mostFields(d.body))
+	d.fields = reserve(&buffers.fields, maxFields(d.body))
 	b.Events = reserve(&buffers.events, min(bytes.Count(d.body, []byte("{")), api.MaxEvents))
 	for i := range d.elements {
 		if i == api.MaxEvents {

@@ -13,7 +13,7 @@ import (
 func DecodedSize(body []byte) int {
 	// Its strings are copied as text, as updates, as commands and as frames.
 	const copies, perField, perEvent = 4, 48, 512
-	return copies*len(body) + mostFields(body)*perField + min(len(body)/2, api.MaxEvents, 1+bytes.Count(body, []byte(",")))*perEvent
+	return copies*len(body) + maxFields(body)*perField + min(len(body)/2, api.MaxEvents, 1+bytes.Count(body, []byte(",")))*perEvent
 }
 
 // Buffers holds the lists of a decoded request, which is valid until they are used again.
