@@ -2,7 +2,7 @@
 
 A node holds everything that it needs on a full disk as files. Its log has three segments in reserve, which it takes by renaming.
 Its checkpoints have a ballast as large as they could grow. Neither can take the other's room, and events are refused while both
-are still whole. A node whose memory is full stays so until it is 8 MiB below its budget.
+are still whole. No command may take the last quarter of a segment, which is kept for the record that permits a trim. A node whose memory is full stays so until it is 8 MiB below its budget.
 
 ## Disks that fill
 
@@ -38,6 +38,28 @@ Three things that we hadn't foreseen:
 | --- | --- | --- |
 | A runaway program fills all three disks under a burst; then each node is killed and restarted in turn | the first node never became ready in 60 s | every check answered; failovers took 0.4 to 0.5 s |
 | A burst of new keys, kept for 10 s, runs until the disks refuse it | no write in the 2 minutes that we waited | writes were back as soon as it stopped, and a third of each disk was free 26 s later |
+
+## A burst that outran the measurement
+
+With 200 seeds in place of four, two of the simulator's stories failed. In one, all three copies waited for good with a
+checkpoint of everything committed and a log that they couldn't trim: the record that permits a trim had no room.
+
+The disk is measured after every quarter of a segment, and heartbeats tell the primary. The trace showed three segments
+logged between two measurements, and the secondaries then taking three more, because the group couldn't commit without them.
+That exception had no bound.
+
+| option | verdict |
+| --- | --- |
+| Move the thresholds, and stop saving uncommitted entries again on a small disk | Built first. One of the two seeds still failed. It would also have let a shard without a majority fill a small disk. |
+| Let a jammed log take the ballast | Reasoned about only. Up to 64 MiB may be waiting to be synced, and the ballast can be smaller. |
+| **A limit on the log's address** | Chosen. Each measurement says how far the log can be written, less a quarter of a segment. Every command is compared with that before it is saved, on the primary and on each secondary, so the speed of a burst doesn't matter. |
+
+The limit counts the disk's free space, or a slow measurement would throttle a healthy node. So another program can still
+take room that the limit has promised, and the reserves are what meets that. The four stories of full disks then passed 1,200
+seeds each. The limit does cost something: a secondary at its limit takes no command, so its shard's writes wait for its next trim.
+
+The other seed was a secondary that had dropped committed entries while its disk was full, and was needed after a failover. Once its
+group refuses events, it now catches up until it is on its last segment.
 
 ## A full node that opened again
 

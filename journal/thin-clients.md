@@ -15,5 +15,7 @@ copies of the codec that must agree to the bit. A gateway on the caller's machin
 - **A misspelt or failed value raises.** A map that gives `null` for it would approve the payment.
 - **Python's two forms share everything but the loop** that sends a try. The blocking one uses urllib3 and the other aiohttp.
   httpx could serve both, and was not measured.
+- **Python supports Debian 12's libraries**, urllib3 1.26 and aiohttp 3.8, so that the whole gate needs only Go and `apt-get`. Neither
+  checks the nodes' shared name the way later versions do, so each form wraps the TLS context. The gate tests only these versions.
 - **Java uses the JDK's `HttpClient`,** which left two gaps. It checks only the name in the address, while nodes share one
   name, so `ClusterTrust` checks that. And its timeout ends at the reply's head, so `TimedBody` bounds the rest.
