@@ -86,6 +86,9 @@ func TestHedgeGivesNoAnswer(t *testing.T) {
 		"to a check that saves afterwards": {rules: codec.RulesV2, half: both, after: &event},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.after != nil && testing.Short() {
+				t.Skip("slow: Close waits for the event")
+			}
 			t.Parallel()
 			check := attemptsOf("c1")
 			if check.Read = c.read; c.after != nil {

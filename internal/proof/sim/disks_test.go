@@ -209,20 +209,17 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 
 func TestFullDisksLoseNothing(t *testing.T) {
 	tell(t, shortTail, func(s *story) {
-		s.clients.bulky = 0.15 // such entries are larger than all the reserves
+		// These entries are larger than all the reserves, and the first comes before n1 can notice its full disk.
+		s.clients.bulky = 1
+		s.n1.setFull(true)
+		s.n1.process.serveWrite(s.clients.newWrite(0, 1, 0))
+		s.clients.bulky = 0.15
 		s.clients.start(2 * time.Millisecond)
-		// A node may notice its full disk before a large entry comes, and then the disks fill once more.
-		for tries := 0; s.stats["syncs on a full disk"] == 0; tries++ {
-			s.expect(tries < 10, "no log ran out of room")
-			if tries > 0 {
-				s.heal()
-				s.run(2 * time.Second)
-			}
-			for _, m := range s.machines {
-				m.setFull(true)
-				s.run(time.Second)
-			}
+		for _, m := range s.machines {
+			m.setFull(true)
+			s.run(time.Second)
 		}
+		s.expect(s.stats["syncs on a full disk"] > 0, "no log ran out of room")
 	})
 }
 

@@ -22,14 +22,17 @@ var (
 	seeds     = flag.Uint64("seeds", 40, "how many seeds to run")
 )
 
+// shortSeeds is how many seeds run under -short, which also skips every fourth for its large objects.
+const shortSeeds = 10
+
 // TestAnyRoadGivesTheRightNumber draws live events, retries, imports, fills, repairs, restores and erasures, among
 // schema changes, failovers, kills and jumps of the clock. After each, every complete answer must equal what a plain
 // list of the events gives. It follows each refusal's advice, and at the end one repair must make everything complete.
 func TestAnyRoadGivesTheRightNumber(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && seed%4 == 3 {
-				t.Skip("this seed's objects are large")
+			if testing.Short() && (seed%4 == 3 || seed >= *firstSeed+shortSeeds) {
+				t.Skip("slow")
 			}
 			t.Parallel()
 			w := newWorld(t, seed)

@@ -22,8 +22,8 @@ import (
 func TestAStreamGivesTheRightNumberToo(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && seed%4 == 3 {
-				t.Skip("this seed's objects are large")
+			if testing.Short() && (seed%4 == 3 || seed >= *firstSeed+shortSeeds) {
+				t.Skip("slow")
 			}
 			t.Parallel()
 			w := newWorld(t, seed)
