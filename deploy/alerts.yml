@@ -116,6 +116,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "An fsync on {{ $labels.instance }} does not return."
+      - alert: LatelyNodeSlow
+        expr: lately_slow == 1
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} answers much later than its peers, which lead its shards for it."
       - alert: LatelyCheckpointsStopped
         expr: delta(lately_log_tail_bytes[30m]) > 2^30 and increase(lately_checkpoints_total[30m]) == 0
         labels: {severity: warn}

@@ -39,13 +39,12 @@ type clockGuard struct {
 	skew int64
 }
 
-func (h *Host) sampleClock(p *peer, b *Heartbeat) {
-	roundTrip := max(0, h.now.Mono-b.EchoAt-b.Held)
+func (h *Host) sampleClock(p *peer, wallMs int64, roundTrip time.Duration) {
 	if roundTrip > maxRoundTrip {
 		return
 	}
 	h.noticeStep()
-	low := Time{h.now.Mono, b.WallMs}.skew()
+	low := Time{h.now.Mono, wallMs}.skew()
 	p.clock = clockSample{low, low + roundTrip.Milliseconds(), h.now.Mono}
 	h.judgeClock()
 }

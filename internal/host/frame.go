@@ -54,10 +54,10 @@ func (f *Frame) Decode(data []byte) error {
 }
 
 func (b *Heartbeat) append(dst []byte) []byte {
-	// The first release knows only the first of the memory's flags, and ignores the others.
+	// The first release ignores the flags after DiskFull.
 	memory := b.Room.Memory
 	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
-		memory == pressure.Moderate, memory == pressure.Severe)
+		memory == pressure.Moderate, memory == pressure.Severe, b.Slow, b.FindsYouSlow)
 	dst = varint.Append(dst, flags, b.Nonce, uint64(b.SentAt), uint64(b.WallMs),
 		b.EchoNonce, uint64(b.EchoAt), uint64(b.Held), b.MapVersion, b.Yours, uint64(len(b.Supports)))
 	for _, s := range b.Supports {
@@ -73,7 +73,7 @@ func (b *Heartbeat) append(dst []byte) []byte {
 func readHeartbeat(r *varint.Reader) *Heartbeat {
 	b := &Heartbeat{}
 	var moderate, severe, full bool
-	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe)
+	r.Flags(&b.Needed, &b.Urgent, &b.Fit, &b.CaughtUp, &full, &b.Room.DiskFull, &moderate, &severe, &b.Slow, &b.FindsYouSlow)
 	switch {
 	case full:
 		b.Room.Memory = pressure.Full

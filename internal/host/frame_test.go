@@ -25,7 +25,7 @@ func fullFrame() *Frame {
 		Heartbeat: &Heartbeat{
 			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
-			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true,
+			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, FindsYouSlow: true,
 		},
 		Messages: []replica.Message{{
 			Group: 17, Kind: replica.Append, Trust: replica.Unproven, Refused: true, Leads: true, Successor: 18, Epoch: 30,

@@ -33,6 +33,8 @@ type Heartbeat struct {
 	// Needed asks for heartbeats to go on, and Urgent for one at once.
 	Needed, Urgent bool
 	Fit, CaughtUp  bool
+	// Slow is about the sender. FindsYouSlow says that the receiver is much slower than the sender's other peers.
+	Slow, FindsYouSlow bool
 }
 
 // Support is a trusted copy's promise to honour the lease of an epoch.
@@ -73,6 +75,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 		EchoNonce: p.last.Nonce, EchoAt: p.last.SentAt, Held: h.now.Mono - p.lastAt, Supports: p.supports,
 		MapVersion: h.shards.Version, Yours: h.incarnations[p.id], Room: h.room,
 		Needed: p.neededAt != 0 && h.now.Mono-p.neededAt < peerLinger, Urgent: p.urgent, Fit: h.fit(), CaughtUp: h.caughtUp,
+		Slow: h.slow(), FindsYouSlow: h.standsOut(p, p.roundTrips.shortest()),
 	}
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {
@@ -105,7 +108,9 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 	var askedAt replica.Instant
 	if b.EchoNonce == h.nonce {
 		askedAt = b.EchoAt
-		h.sampleClock(p, b)
+		roundTrip := max(0, h.now.Mono-b.EchoAt-b.Held)
+		h.timeRoundTrip(p, b.EchoAt, roundTrip)
+		h.sampleClock(p, b.WallMs, roundTrip)
 		for _, s := range b.Supports {
 			if g := h.group(s.Group); g != nil {
 				g.copy.OnSupport(p.id, s.Epoch, askedAt)

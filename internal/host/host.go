@@ -99,6 +99,7 @@ type Host struct {
 	upkeep     upkeep
 	catchUp    catchUp
 	clock      clockGuard
+	slowSpell  slowSpell
 	room       Room
 	leaving    bool
 	caughtUp   bool
@@ -160,6 +161,7 @@ func (h *Host) Tick() {
 	}
 	h.starvation.Woke(h.now.Mono - h.tickAt)
 	h.judgeClock()
+	h.judgeSpeed()
 	restless := false
 	for _, g := range h.groups {
 		restless = g.copy.Tick() || restless

@@ -30,8 +30,9 @@ type peer struct {
 	lastAt   replica.Instant
 	supports []Support
 	// behindAt is when it last restarted, broke a silence or said that it had a backlog.
-	behindAt replica.Instant
-	clock    clockSample
+	behindAt   replica.Instant
+	clock      clockSample
+	roundTrips roundTrips
 	// beatDue sends a heartbeat with this step; urgent asks for one back.
 	beatDue, urgent bool
 	outbox          []replica.Message
@@ -56,11 +57,11 @@ func (h *Host) alive(p *peer) bool {
 
 func (h *Host) health(id shardmap.NodeID) replica.Health {
 	if id == h.self {
-		return replica.Health{Alive: true, Fit: h.fit(), CaughtUp: h.caughtUp}
+		return replica.Health{Alive: true, Fit: h.fit(), Slow: h.slow(), CaughtUp: h.caughtUp}
 	}
 	if i, known := h.findPeer(id); known && h.alive(h.peers[i]) {
 		p := h.peers[i]
-		return replica.Health{Alive: true, Fit: p.last.Fit, CaughtUp: h.now.Mono-p.behindAt > settleTime}
+		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.last.Slow, CaughtUp: h.now.Mono-p.behindAt > settleTime}
 	}
 	return replica.Health{}
 }

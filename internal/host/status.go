@@ -23,7 +23,7 @@ type Status struct {
 	// LogTail is how much log a restart would read.
 	LogTail                  uint64
 	ClockAgrees, DiskStalled bool
-	Leaving                  bool
+	Leaving, Slow            bool
 	Room                     Room
 }
 
@@ -56,7 +56,7 @@ func (h *Host) Counters() Counters { return h.counters }
 // Status describes the host as of its last Flush.
 func (h *Host) Status() Status {
 	s := Status{
-		Counters: h.counters, LogTail: uint64(h.store.End() - h.upkeep.floor), Room: h.room, Leaving: h.leaving,
+		Counters: h.counters, LogTail: uint64(h.store.End() - h.upkeep.floor), Room: h.room, Leaving: h.leaving, Slow: h.slow(),
 		ClockAgrees: h.gate.clockAgrees(h.now), DiskStalled: h.diskStalled(),
 	}
 	for _, g := range h.groups {

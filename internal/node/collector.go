@@ -51,6 +51,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("lately_log_tail_bytes", "Bytes of log that a restart would read.", float64(status.LogTail))
 	s.gauge("lately_clock_agrees", "Whether the clock is within a second of most peers'.", oneIf(status.ClockAgrees))
 	s.gauge("lately_disk_stalled", "Whether an fsync is overdue.", oneIf(status.DiskStalled))
+	s.gauge("lately_slow", "Whether the node leaves its primaries to faster peers.", oneIf(status.Slow))
 	s.gauge("lately_disk_free_bytes", "Free bytes on the data directory's disk.", float64(n.store.Space().Free))
 	s.gauge("lately_memory_used_bytes", "Bytes that the copies hold, remembered IDs included.", float64(n.pool.Used()))
 	s.gauge("lately_memory_budget_bytes", "Bytes at which events are refused.", float64(n.config.MemoryBudget))

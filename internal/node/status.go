@@ -31,7 +31,7 @@ func (n *Node) Status() admin.Report {
 		ReadP99Ms: rates.readP99.Seconds() * 1000, WriteP99Ms: rates.writeP99.Seconds() * 1000,
 		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail),
 		MemoryShort: from.Room.Memory > pressure.None, MemoryFull: from.Room.Memory == pressure.Full, DiskFull: from.Room.DiskFull,
-		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Leaving: from.Leaving, Streams: n.streams(),
+		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),
 	}}
 	for _, c := range from.Copies {
 		report := n.describe(c)

@@ -38,7 +38,7 @@ func (h *handover) note(epoch Epoch, successor NodeID, trust Trust, now Instant)
 }
 
 // HandOver starts to pass the group to a voter that can take it at once: the
-// preferred one, or any if this node is unfit or unwanted. It reports whether a
+// preferred one, or any if this node is unfit, slow or unwanted. It reports whether a
 // handover is under way.
 func (c *Copy) HandOver() bool {
 	l, now := c.lead, c.env.Now()
@@ -55,20 +55,42 @@ func (c *Copy) HandOver() bool {
 	return true
 }
 
+// candidates returns the nodes that should lead in this one's place, the best first.
+func (c *Copy) candidates() []NodeID {
+	want, self := c.place.Want, c.env.Health(c.self)
+	var fast, slow []NodeID
+	add := func(ids []NodeID) {
+		for _, id := range ids {
+			if c.env.Health(id).Slow {
+				slow = append(slow, id)
+			} else {
+				fast = append(fast, id)
+			}
+		}
+	}
+	switch {
+	case !self.Fit:
+		add(want)
+		add(c.log.roster().Voters)
+		return append(fast, slow...)
+	case !slices.Contains(want, c.self):
+		add(want)
+		return append(fast, slow...)
+	case self.Slow:
+		add(want)
+		if len(fast) > 0 && c.env.Random()%2 == 0 { // so that its shards spread over the others
+			slices.Reverse(fast)
+		}
+	case want[0] != c.self:
+		add(want[:1])
+	}
+	return fast
+}
+
 func (c *Copy) chooseSuccessor() NodeID {
-	want := c.place.Want
 	unfit := !c.env.Health(c.self).Fit
-	if !unfit && (len(want) == 0 || want[0] == c.self) {
-		return 0
-	}
-	candidates := want[:min(1, len(want))]
-	if unfit {
-		candidates = slices.Concat(want, c.log.roster().Voters)
-	} else if !slices.Contains(want, c.self) {
-		candidates = want
-	}
 	var fallback NodeID
-	for _, id := range candidates {
+	for _, id := range c.candidates() {
 		f, health := c.lead.follower(id), c.env.Health(id)
 		if f == nil || !c.log.roster().has(id) || !c.keepsUp(f) || !c.answers(f) || !health.Fit {
 			continue

@@ -118,6 +118,8 @@ type Health struct {
 	// Fit is false for a node that should lead nothing: it is stopping, its
 	// disk is stalled, or its clock disagrees.
 	Fit bool
+	// Slow is true for a node that should lead only what no other can: it answers much later than its peers.
+	Slow bool
 	// CaughtUp is false while the node replays or fetches a backlog.
 	CaughtUp bool
 }

@@ -25,6 +25,8 @@ type Vitals struct {
 	DiskFull     bool `json:"disk_full,omitempty"`
 	DiskStalled  bool `json:"disk_stalled,omitempty"`
 	ClockInDoubt bool `json:"clock_in_doubt,omitempty"`
+	// Slow is set while the node leaves its primaries to others, since it answers much later than they do.
+	Slow bool `json:"slow,omitempty"`
 	// Leaving is set while the node hands its primaries over to stop.
 	Leaving bool `json:"leaving,omitempty"`
 

@@ -39,7 +39,7 @@ func groupNotes(groups []admin.ShardStatus, condition admin.Condition, one, many
 // nodeNotes lists the nodes that need attention. advise is false while groups wait for an operator, since the advice
 // for those would contradict what is said here about absent nodes.
 func (s *Survey) nodeNotes(advise bool) []string {
-	var silent, dead, drained, clockInDoubt []shardmap.NodeID
+	var silent, dead, drained, clockInDoubt, slow []shardmap.NodeID
 	for _, n := range s.m.Nodes {
 		switch a := s.answers[n.ID]; {
 		case n.State == shardmap.Draining && s.m.Held(n.ID) == 0:
@@ -50,6 +50,8 @@ func (s *Survey) nodeNotes(advise bool) []string {
 			silent = append(silent, n.ID)
 		case a != nil && a.ClockInDoubt && len(a.Peers) > 0:
 			clockInDoubt = append(clockInDoubt, n.ID)
+		case a != nil && a.Slow:
+			slow = append(slow, n.ID)
 		}
 	}
 	fate := "Copies are rebuilt on other nodes, if there are any, after the grace period."
@@ -68,6 +70,7 @@ func (s *Survey) nodeNotes(advise bool) []string {
 	}
 	note(s.clause(silent, "doesn't answer", "don't answer"), fate)
 	note(s.clause(clockInDoubt, "can't confirm its clock with its peers", "can't confirm their clocks with their peers"), "A node leads no shard until it can.")
+	note(s.clause(slow, "has answered much later than its peers", "have answered much later than their peers"), "Others lead the shards until that has passed.")
 	note(s.clause(dead, "was given up for dead", "were given up for dead"), deadFate)
 	note(s.clause(drained, "is drained", "are drained"), `Use "lately remove", or "lately drain --undo".`)
 	return notes

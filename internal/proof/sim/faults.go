@@ -20,6 +20,7 @@ var allFaults = []fault{
 	{"planned restart", (*injector).leave},
 	{"planned restart beside a dead node", (*injector).leaveBesideADeadNode},
 	{"pause", (*injector).pause},
+	{"slow node", (*injector).slowNode},
 	{"slow replay", (*injector).slowReplay},
 	{"node cut off", (*injector).isolate},
 	{"partition", (*injector).partition},
@@ -107,6 +108,10 @@ func (s *injector) pause(m *machine) {
 		p.pause()
 		s.lasts("pause", p.resume)
 	}
+}
+
+func (s *injector) slowNode(m *machine) {
+	s.lasts("slow node", s.network.delay(8*time.Millisecond+4*s.latency, s.network.around(m.id, true, false)...))
 }
 
 func (s *injector) slowReplay(m *machine) {

@@ -22,6 +22,8 @@ type network struct {
 	conditions
 	// cuts counts the faults that block each direction.
 	cuts map[link]int
+	// delays holds what is added to each frame on a link.
+	delays map[link]time.Duration
 	// stalled holds the frames that wait in each stalled stream.
 	stalled map[stream][]func()
 	// filter, if set, sees each frame first, may change it, and says whether it is sent.
@@ -39,7 +41,23 @@ type stream struct {
 	heartbeats bool
 }
 
-func (n *network) init(c *cluster) { n.c, n.cuts, n.stalled = c, map[link]int{}, map[stream][]func(){} }
+func (n *network) init(c *cluster) {
+	n.c, n.cuts, n.delays, n.stalled = c, map[link]int{}, map[link]time.Duration{}, map[stream][]func(){}
+}
+
+// delay slows the links, and returns the function that ends that.
+func (n *network) delay(by time.Duration, links ...link) (end func()) {
+	n.c.logf("links %v are delayed by %v", links, by)
+	for _, l := range links {
+		n.delays[l] += by
+	}
+	return func() {
+		n.c.logf("links %v are no longer delayed by %v", links, by)
+		for _, l := range links {
+			n.delays[l] -= by
+		}
+	}
+}
 
 // stall holds up a stream, and returns the function that lets it flow again.
 func (n *network) stall(s stream) (release func()) {
@@ -129,7 +147,12 @@ func (n *network) send(from *machine, f *host.Frame) {
 		n.stalled[s] = append(n.stalled[s], n.seal(f))
 		return
 	}
-	n.carry(n.seal(f))
+	arrive := n.seal(f)
+	if delay := n.delays[link{f.From, f.To}]; delay > 0 {
+		n.c.after(delay, func() { n.carry(arrive) })
+		return
+	}
+	n.carry(arrive)
 }
 
 // seal encodes a frame, and returns the function that delivers it.

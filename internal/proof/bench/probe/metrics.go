@@ -70,6 +70,7 @@ func (r *Reading) parse(text io.Reader) error {
 		"lately_checkpoint_written_bytes_total": &r.CheckpointBytes,
 		"lately_checkpoints_total":              &r.Checkpoints,
 		"lately_log_sync_seconds":               &r.Fsyncs,
+		"lately_handovers_total":                &r.Handovers,
 		"lately_elections_total":                &r.Elections,
 	} {
 		for _, m := range families[name].GetMetric() {

@@ -15,7 +15,7 @@ type Levels struct {
 
 // Counters only rise while a process lives.
 type Counters struct {
-	CPUSeconds, LogBytes, CheckpointBytes, Checkpoints, Elections, Fsyncs float64
+	CPUSeconds, LogBytes, CheckpointBytes, Checkpoints, Elections, Handovers, Fsyncs float64
 
 	GatewayCPUSeconds float64 // part of CPUSeconds
 }
@@ -88,6 +88,7 @@ func (c *Counters) addRise(from, to Counters) {
 	c.CheckpointBytes += to.CheckpointBytes - from.CheckpointBytes
 	c.Checkpoints += to.Checkpoints - from.Checkpoints
 	c.Fsyncs += to.Fsyncs - from.Fsyncs
+	c.Handovers += to.Handovers - from.Handovers
 	c.Elections += to.Elections - from.Elections
 }
 

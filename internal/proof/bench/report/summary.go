@@ -78,6 +78,7 @@ type Cost struct {
 	Checkpoints             float64 `json:"checkpoints"`
 	FsyncsPerSec            float64 `json:"fsyncs_per_s"` // of all nodes
 	Elections               float64 `json:"elections"`
+	Handovers               float64 `json:"handovers"`
 }
 
 // Mark is something that a scenario did, in seconds from the end of the warm-up.
@@ -212,6 +213,7 @@ func (r *Run) cost(checksPerSec float64) Cost {
 		Checkpoints:             u.During.Checkpoints,
 		FsyncsPerSec:            Ratio(u.During.Fsyncs, (p.Plan.Length - p.Warmup).Seconds()),
 		Elections:               u.During.Elections,
+		Handovers:               u.During.Handovers,
 	}
 	// IDs left by an earlier run would be charged to this one's events.
 	if u.Before.IDs < u.After.IDs/100 {

@@ -25,8 +25,8 @@ func (s *Summary) WriteText(out io.Writer) error {
 		}
 		fmt.Fprintf(w, "\nmemory\t%.0f B an account before the run, %.0f B after; %.1f B a remembered event; %.0f MiB in all\n",
 			s.BytesPerAccount, s.BytesPerAccountAfter, s.BytesPerRememberedEvent, s.ResidentBytes/(1<<20))
-		fmt.Fprintf(w, "disk\t%.1f B of log and %.1f B of checkpoints an event; %.0f fsyncs/s, %.0f checkpoints, %.0f elections\n",
-			s.LogBytesPerEvent, s.CheckpointBytesPerEvent, s.FsyncsPerSec, s.Checkpoints, s.Elections)
+		fmt.Fprintf(w, "disk\t%.1f B of log and %.1f B of checkpoints an event; %.0f fsyncs/s, %.0f checkpoints, %.0f elections, %.0f handovers\n",
+			s.LogBytesPerEvent, s.CheckpointBytesPerEvent, s.FsyncsPerSec, s.Checkpoints, s.Elections, s.Handovers)
 	}
 	if f := s.Floors; f != nil {
 		fmt.Fprintf(w, "floors\tround trip p50 %.2f ms, p99 %.2f ms; fsync p50 %.2f ms, p99 %.2f ms\n", f.RoundTripP50, f.RoundTripP99, f.FsyncP50, f.FsyncP99)

@@ -122,6 +122,7 @@ function stateOf(n) {
     [n.memory_full, 'bad', 'memory full'],
     [n.clock_in_doubt, 'bad', 'clock in doubt'],
     [n.memory_short, 'warn', 'memory short'],
+    [n.slow, 'warn', 'slow'],
     [n.leaving, 'warn', 'stopping'],
     [n.state === 'draining', 'warn', 'draining'],
     [!n.ready, 'warn', 'not ready'],

@@ -1,0 +1,105 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A node that is alive but slow hands its shards over, and takes them back once it has recovered.
+//
+// A round trip can't tell which of its two ends is slow. So each node compares its peers with one another, and tells
+// one that stands out. A node is slow if most of its peers say so. One bad link, or a cluster that is slow
+// everywhere, makes no node slow. journal/slow-nodes.md has the measurements behind the numbers.
+const (
+	// A peer stands out if each of its last slowSamples round trips took slowFactor times as long as is usual for
+	// the other peers, and slowMargin more.
+	slowSamples, slowFactor, slowMargin = 5, 2, 2 * time.Millisecond
+	// A node stays slow for a probation after its peers last said so. That doubles with each relapse, which is a
+	// new spell within maxProbation of the last one's end.
+	minProbation, maxProbation = 5 * time.Second, 5 * time.Minute
+)
+
+// roundTrips are those of the heartbeats to one peer.
+type roundTrips struct {
+	last    [slowSamples]time.Duration
+	count   int
+	average time.Duration
+	// sentAt is when the heartbeat of the last one left.
+	sentAt replica.Instant
+}
+
+// add skips heartbeats that left close together, since one short stall would delay them all.
+func (r *roundTrips) add(sentAt replica.Instant, roundTrip time.Duration) {
+	if sentAt < r.sentAt+beatInterval/2 {
+		return
+	}
+	r.last[r.count%slowSamples], r.sentAt = roundTrip, sentAt
+	r.count++
+	r.average += (roundTrip - r.average) / time.Duration(min(r.count, 2*slowSamples))
+}
+
+// shortest is zero until there are enough samples.
+func (r *roundTrips) shortest() time.Duration { return slices.Min(r.last[:]) }
+
+// usual errs on the long side, both when the round trips vary and when they have just risen.
+func (r *roundTrips) usual() time.Duration { return max(r.average, r.shortest()) }
+
+// timeRoundTrip takes the round trip of a heartbeat. If it is long, the next is to be answered at once: the peer
+// measured how long it held this one, and a clock that is being slewed is off by milliseconds in that time.
+func (h *Host) timeRoundTrip(p *peer, sentAt replica.Instant, roundTrip time.Duration) {
+	p.roundTrips.add(sentAt, roundTrip)
+	p.urgent = p.urgent || h.standsOut(p, roundTrip)
+}
+
+// standsOut reports whether a round trip to a peer is much longer than is usual for at least half of the others.
+func (h *Host) standsOut(p *peer, roundTrip time.Duration) bool {
+	others, faster := 0, 0
+	for _, other := range h.peers {
+		if other == p || !h.alive(other) || other.roundTrips.count < slowSamples {
+			continue
+		}
+		others++
+		if roundTrip > slowFactor*other.roundTrips.usual()+slowMargin {
+			faster++
+		}
+	}
+	return faster > 0 && 2*faster >= others
+}
+
+// slowSpell is the last time that the node counted as slow.
+type slowSpell struct {
+	until     replica.Instant
+	probation time.Duration
+}
+
+func (h *Host) slow() bool { return h.now.Mono < h.slowSpell.until }
+
+// judgeSpeed takes the peers' latest word. A node of the first release would hand the shards straight back, so
+// nothing is done during an upgrade.
+func (h *Host) judgeSpeed() {
+	alive, findSlow := 0, 0
+	for _, p := range h.peers {
+		if !h.alive(p) {
+			continue
+		}
+		alive++
+		if p.last.FindsYouSlow {
+			findSlow++
+		}
+	}
+	if findSlow < 2 || 2*findSlow <= alive || h.shards.Rules < codec.RulesV2 {
+		return
+	}
+	s := &h.slowSpell
+	switch {
+	case h.slow():
+	case s.until != 0 && h.now.Mono-s.until < maxProbation:
+		s.probation = min(2*s.probation, maxProbation)
+	default:
+		s.probation = minProbation
+	}
+	s.until = h.now.Mono + s.probation
+}

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// nearby has a data centre's network, and a few shards for each node.
+var nearby = threeNodes.with(func(s *shape) { s.shards, s.latency = 24, 300*time.Microsecond })
+
+func (s *story) slowDown(m *machine) (end func()) {
+	return s.network.delay(8*time.Millisecond, s.network.around(m.id, true, false)...)
+}
+
+func (s *story) shardsLedBy(m *machine) (led int) {
+	for id := range shardID(s.shards) {
+		if v := m.view(id); v != nil && v.Leads {
+			led++
+		}
+	}
+	return led
+}
+
+// epochs grows by one with each handover or election.
+func (s *story) epochs() (sum int) {
+	for id := range shardID(s.shards) {
+		sum += int(s.audit.newestEpoch[id])
+	}
+	return sum
+}
+
+// warmUp lets nodes measure their round trips, under load.
+func (s *story) warmUp() {
+	s.clients.start(10 * time.Millisecond)
+	s.run(2 * time.Second)
+}
+
+func TestSlowNodeLosesItsPrimariesAndGetsThemBack(t *testing.T) {
+	for _, nodes := range []int{3, 6} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			tell(t, nearby.with(func(s *shape) { s.nodes = nodes }), func(s *story) {
+				s.warmUp()
+				share, before := s.shardsLedBy(s.n1), s.epochs()
+				end := s.slowDown(s.n1)
+				s.run(time.Second)
+				s.expect(s.shardsLedBy(s.n1) == 0, "after a second n1 leads %d shards", s.shardsLedBy(s.n1))
+				s.run(12 * time.Second)
+				end()
+				s.run(4 * time.Second)
+				s.expect(s.shardsLedBy(s.n1) == 0, "n1 had no probation")
+				s.run(2 * time.Second)
+				s.expect(s.shardsLedBy(s.n1) == share, "n1 leads %d of its %d shards", s.shardsLedBy(s.n1), share)
+				s.expect(s.epochs()-before == 2*share, "its %d shards took %d epochs", share, s.epochs()-before)
+				s.expect(s.stats["writes of unknown outcome"] == 0, "writes were left in doubt")
+			})
+		})
+	}
+}
+
+func TestNodeThatIsSlowNowAndThenIsLeftOutForLonger(t *testing.T) {
+	tellOnce(t, nearby.with(func(s *shape) { s.shards = 1 }), func(s *story) {
+		s.run(2 * time.Second)
+		before := s.epochs()
+		for range 8 {
+			end := s.slowDown(s.n1)
+			s.run(time.Second)
+			end()
+			s.run(7 * time.Second)
+		}
+		s.expect(s.epochs()-before == 3, "eight slow spells took %d epochs", s.epochs()-before)
+	})
+}
+
+func TestNoPrimaryMovesUnlessOneNodeIsSlow(t *testing.T) {
+	slowAll := func(s *story, by time.Duration) {
+		for _, m := range s.machines {
+			s.network.delay(by, s.network.around(m.id, true, false)...)
+		}
+	}
+	for name, fault := range map[string]func(*story){
+		"all are slow":      func(s *story) { slowAll(s, 8*time.Millisecond) },
+		"all are very slow": func(s *story) { slowAll(s, 100*time.Millisecond) },
+		"all are busy":      func(s *story) { s.network.conditions = conditions{late: 0.7, maxDelay: 40 * time.Millisecond} },
+		"one link is slow":  func(s *story) { s.network.delay(8*time.Millisecond, link{1, 2}) },
+		"one stalls briefly": func(s *story) {
+			s.n1.process.pause()
+			s.after(250*time.Millisecond, s.n1.process.resume)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tell(t, nearby.with(func(s *shape) { s.shards = 3 }), func(s *story) {
+				s.warmUp()
+				before := s.epochs()
+				fault(s)
+				s.run(20 * time.Second)
+				s.expect(s.epochs() == before, "%d epochs began", s.epochs()-before)
+			})
+		})
+	}
+}
+
+func TestSlowNodeLeadsWhatNoOtherCan(t *testing.T) {
+	tell(t, nearby.with(func(s *shape) { s.shards = 1 }), func(s *story) {
+		s.warmUp()
+		s.slowDown(s.n1)
+		s.until("the handover", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
+		for _, m := range []*machine{s.n2, s.n3} {
+			m.process.step(m.process.host.Leave)
+		}
+		s.expect(s.runUntil(time.Second, func() bool { return s.leads(s.n1) }), "the stopping nodes kept the shard")
+		s.n2.kill()
+		s.n3.kill()
+	})
+}
+
+func TestSlowNodeKeepsItsPrimariesDuringAnUpgrade(t *testing.T) {
+	tell(t, nearby.with(func(s *shape) { s.shards, s.firstRules = 1, true }), func(s *story) {
+		s.warmUp()
+		s.slowDown(s.n1)
+		s.run(2 * time.Second)
+		s.expect(s.leads(s.n1), "n1 handed over")
+	})
+}
