@@ -20,7 +20,14 @@ type Hedging struct {
 func (h *Hedging) Delay() time.Duration { return cmp.Or(h.delay, firstHedgeDelay) }
 
 // Spend reports whether the budget has room for a hedge's two requests, and counts them if so.
-func (h *Hedging) Spend(now Instant) bool { return h.budget.Spend(now) && h.budget.Spend(now) }
+func (h *Hedging) Spend(now Instant) bool {
+	for range 2 {
+		if !h.budget.Spend(now) {
+			return false
+		}
+	}
+	return true
+}
 
 // Won notes a hedge that was answered before its primary.
 func (h *Hedging) Won(now Instant) { h.budget.Served(now, true) }

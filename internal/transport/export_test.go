@@ -1,5 +1,7 @@
 package transport
 
+import "github.com/latelydb/lately/internal/cluster/shardmap"
+
 // PendingBytes returns what unfinished requests are charged, for leak checks.
 func (c *Client) PendingBytes() (bytes int) {
 	for _, l := range []*lane{c.reads, c.writes.lane} {
@@ -8,4 +10,9 @@ func (c *Client) PendingBytes() (bytes int) {
 		l.mu.Unlock()
 	}
 	return bytes
+}
+
+// GuessPrimary returns the node that the client would ask first.
+func (c *Client) GuessPrimary(shard shardmap.ShardID) shardmap.NodeID {
+	return c.directory.primary(c.directory.view(), shard)
 }

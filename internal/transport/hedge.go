@@ -28,7 +28,7 @@ func (q *query) mayHedge() bool {
 	if c.config.DisableHedging || !k.upgraded || k.lane != c.reads {
 		return false
 	}
-	return q.only == 0 && !q.secondary && !(k.after && q.planned.ExcludesEvent)
+	return q.only == 0 && !q.secondary && (!k.after || !q.planned.ExcludesEvent)
 }
 
 // watch takes a query that has just been submitted.
@@ -113,9 +113,8 @@ func (l *lane) hedge(at instant, q *query) {
 	both := &pair{query: q}
 	for i, p := range others {
 		h := &both.halves[i]
-		h.pair, h.shard, h.only, h.once = both, q.shard, p.id, true
-		h.tried[0], h.asked = p.id, 1
-		l.send(p, h)
+		h.pair, h.shard = both, q.shard
+		l.sendOnce(p, h)
 	}
 }
 

@@ -351,7 +351,12 @@ func (l *lane) take(k *link, reply *wire.Reply) error {
 			l.gates[t.shard].shunned = 0
 		}
 	}
-	l.client.directory.learn(t.shard, primary, reply.Epoch)
+	d := l.client.directory
+	moved := reply.Status == wire.NotPrimary && primary != 0 && !t.once && d.primary(d.view(), t.shard) == p.id
+	d.learn(t.shard, primary, reply.Epoch)
+	if moved {
+		l.recheck(p)
+	}
 	if !t.retired && (!s.abandoned || reply.Status == wire.OK && s.request.takesLate(reply)) {
 		l.handle(s.request, reply, p)
 	}

@@ -45,6 +45,7 @@ type peer struct {
 		body   string
 		err    *api.Error
 	}
+	recheckAt instant // when it may next be asked which shards it still leads
 }
 
 // peer returns nil for a node that the map doesn't have.

@@ -137,6 +137,13 @@ func (l *lane) dispatch(r request) {
 	g.waiting = append(g.waiting, r)
 }
 
+// sendOnce sends a request to one node, whose reply settles it whatever it says.
+func (l *lane) sendOnce(p *peer, r request) {
+	t := r.travels()
+	t.only, t.once, t.tried[0], t.asked = p.id, true, p.id, 1
+	l.send(p, r)
+}
+
 var errNoCopy = api.Errorf(api.CodeUnavailable, "no copy could serve it")
 
 func (l *lane) choose(t *trip) *peer {

@@ -1,0 +1,48 @@
+package transport_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+func TestOneRedirectFindsAllThatANodeGaveUp(t *testing.T) {
+	t.Parallel()
+	const shards = 30
+	f := startFake(t, fakeOptions{nodes: 3, shards: shards})
+	client := f.dial(t, transport.Config{})
+	old := f.nodes[0]
+	var cards []string
+	for i := 0; len(cards) < 50; i++ {
+		if _, primary := f.cardShard(fmt.Sprint("c", i)); primary == old {
+			cards = append(cards, fmt.Sprint("c", i))
+		}
+	}
+	f.depose(old)
+	var misled atomic.Int32
+	f.setScript(func(x *exchange) bool {
+		if x.node == old && x.Kind == wire.KindRead && len(x.Body) > 0 {
+			misled.Add(1)
+		}
+		return false
+	})
+
+	ask(t, client, cards[0])
+	eventually(t, "the client knows every primary", func() bool {
+		for _, card := range cards {
+			if shard, primary := f.cardShard(card); client.GuessPrimary(shard) != primary.id {
+				return false
+			}
+		}
+		return true
+	})
+	for _, card := range cards {
+		ask(t, client, card)
+	}
+	if misled.Load() != 1 {
+		t.Errorf("%d checks went to the old primary", misled.Load())
+	}
+}
