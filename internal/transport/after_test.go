@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/verify/faults"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
@@ -168,7 +169,9 @@ func approvals(answers []api.Answer) (total int, byCopy map[api.Served]int) {
 }
 
 func TestABurstOfAttemptsStopsAtTheLimit(t *testing.T) {
-	cluster := devtest.Start(t, dev.Options{Shards: 12})
+	network := faults.NewNetwork()
+	t.Cleanup(network.Close)
+	cluster := devtest.Start(t, dev.Options{Shards: 12, Advertise: network.Add})
 	clients := []*transport.Client{dialReal(t, cluster), dialReal(t, cluster), dialReal(t, cluster), dialReal(t, cluster)}
 	primaryOf := func(card string) int {
 		location, err := clients[0].Locate(t.Context(), "card", card)
@@ -195,11 +198,15 @@ func TestABurstOfAttemptsStopsAtTheLimit(t *testing.T) {
 	}
 
 	for _, read := range []string{"primary", "primary_only", "any_fresh"} {
-		for _, fault := range []string{"slow", "frozen", "killed"} {
+		for _, fault := range []string{"delayed", "slow", "frozen", "killed"} {
 			card := read + " " + fault
 			node := primaryOf(card)
 			var resumed sync.WaitGroup
 			answers := burst(t, clients, card, api.ReadModes[read], time.Millisecond, func() {
+				if fault == "delayed" {
+					network.Delay(node, 30*time.Millisecond)
+					return
+				}
 				if fault == "killed" {
 					signal(node, syscall.SIGKILL)
 					return
@@ -211,6 +218,7 @@ func TestABurstOfAttemptsStopsAtTheLimit(t *testing.T) {
 				})
 			})
 			resumed.Wait()
+			network.Delay(node, 0)
 			total, byCopy := approvals(answers)
 			t.Logf("read %s, a primary that is %s: %d approved, by %+v", read, fault, total, byCopy)
 			for copy, approved := range byCopy {

@@ -39,6 +39,22 @@ func TestShortRun(t *testing.T) {
 	}
 }
 
+func TestHedgedReads(t *testing.T) {
+	t.Parallel()
+	kinds := []string{"slow-lagging-peer", "slow"}
+	report, err := Run(t.Context(), Options{
+		Binary: devtest.Binary(t), Nodes: []int{3}, Shards: []int{12}, Parallel: 1,
+		Faults: 2 * len(kinds), Kinds: kinds, Rate: 300, Seed: 1, Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := report.Err(); err != nil || report.Seen["answers to hedged reads"] == 0 {
+		t.Fatalf("%v\n%s", err, report)
+	}
+	t.Log(report)
+}
+
 // TestAShareOfTheEventsThroughATopic breaks consumers as well as nodes.
 func TestAShareOfTheEventsThroughATopic(t *testing.T) {
 	t.Parallel()

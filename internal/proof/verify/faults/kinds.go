@@ -25,6 +25,7 @@ var failures = []kind{
 	{name: "planned-stop", inject: (*Injector).plannedStop},
 	{name: "pause", inject: (*Injector).pause},
 	{name: "short-pauses", inject: (*Injector).shortPauses},
+	{name: "slow", inject: (*Injector).slow},
 	{name: "isolate", inject: cutting(true, true, false)},
 	{name: "cut-off", inject: cutting(true, true, true)},
 	{name: "one-way-out", inject: cutting(true, false, false)},
@@ -44,6 +45,7 @@ var kinds = slices.Concat(failures, []kind{
 	{name: "split-all", inject: (*Injector).splitAll, majority: true},
 	{name: "churn", inject: (*Injector).churn, majority: true},
 	{name: "kill-lagging-peer", inject: (*Injector).killBesideLaggingPeer, majority: true},
+	{name: "slow-lagging-peer", inject: (*Injector).slowBesideLaggingPeer, majority: true},
 	{name: "lost-disk-lagging-peer", inject: (*Injector).lostDiskBesideLaggingPeer, majority: true},
 	{name: "drain", inject: (*Injector).drain, moves: true},
 	{name: "replace", inject: (*Injector).replace, moves: true},
@@ -115,6 +117,21 @@ func (in *Injector) pause(nodes []int) {
 	in.signal(nodes[0], syscall.SIGSTOP)
 	in.hold()
 	in.signal(nodes[0], syscall.SIGCONT)
+}
+
+// slow makes clients hedge their reads, and then the node hand its shards over.
+func (in *Injector) slow(nodes []int) {
+	in.note("slow %s down", in.name(nodes[0]))
+	in.network.Delay(nodes[0], 30*time.Millisecond)
+	in.hold()
+	in.network.Delay(nodes[0], 0)
+}
+
+// slowBesideLaggingPeer makes one of the two copies that answer a hedge lack acknowledged writes.
+func (in *Injector) slowBesideLaggingPeer(nodes []int) {
+	in.cut(nodes[0], nodes[1:2], true, true)
+	in.slow(nodes)
+	in.heal()
 }
 
 // shortPauses wake a primary just as its lease ends and its successor is chosen.

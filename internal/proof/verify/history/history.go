@@ -33,6 +33,8 @@ type Header struct {
 	RefusalLimit time.Duration `json:"refusal_limit"`
 	// ConsumerFaults is how often a consumer of the topic was killed, stopped or paused.
 	ConsumerFaults int `json:"consumer_faults,omitempty"`
+	// HedgesWon is how many of the Go client's reads the other copies answered before a slow primary did.
+	HedgesWon int `json:"hedges_won,omitempty"`
 }
 
 // WallMs returns the recorder's wall clock at an instant, in Unix milliseconds.

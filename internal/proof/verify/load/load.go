@@ -134,7 +134,7 @@ func (l *Load) Finish(ctx context.Context) *history.History {
 	l.audit(ctx)
 	l.close()
 	return &history.History{
-		Header: history.Header{Format: history.Format, Seed: l.options.Seed, Start: l.start},
+		Header: history.Header{Format: history.Format, Seed: l.options.Seed, Start: l.start, HedgesWon: int(l.client.Stats().HedgesWon)},
 		Events: l.events,
 		Calls:  l.calls,
 	}
