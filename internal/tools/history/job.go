@@ -132,7 +132,8 @@ func (j *Job) eachShard(ctx context.Context, work func(context.Context, *shard) 
 	return group.Wait()
 }
 
-// eachLoadedShard is eachShard for a stage that needs the shard's updates, in the order of the files.
+// eachLoadedShard is eachShard for a stage that needs the shard's updates, in the order of the files. They are valid
+// until work returns.
 func (j *Job) eachLoadedShard(ctx context.Context, stage Stage, work func(context.Context, *shard, []update) error) error {
 	j.enter(stage, int64(j.codec.Shards()))
 	memory := semaphore.NewWeighted(loadedBytes)
@@ -143,7 +144,9 @@ func (j *Job) eachLoadedShard(ctx context.Context, stage Stage, work func(contex
 		}
 		defer memory.Release(weight)
 		defer j.done.Add(1)
-		updates, err := j.spool.load(s.number, &j.rows)
+		buffer := loadBuffers.Get().(*loadBuffer)
+		defer loadBuffers.Put(buffer)
+		updates, err := j.spool.load(s.number, &j.rows, buffer)
 		if err != nil {
 			return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
 		}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -98,10 +100,20 @@ func (s *spool) size(shard int) int64 {
 	return size
 }
 
+// loadBuffer is the memory for one shard's updates.
+type loadBuffer struct {
+	data    []byte
+	updates []update
+}
+
+var loadBuffers = sync.Pool{New: func() any { return new(loadBuffer) }}
+
 // load returns a shard's updates in the order in which they were added, less those of rows that are left out.
-func (s *spool) load(shard int, rows *rowTable) ([]update, error) {
+func (s *spool) load(shard int, rows *rowTable, into *loadBuffer) ([]update, error) {
 	part := &s.shards[shard]
-	data, at := make([]byte, s.size(shard)), int64(0)
+	size := int(s.size(shard))
+	into.data, into.updates = slices.Grow(into.data[:0], size), slices.Grow(into.updates[:0], part.count)
+	data, updates, at := into.data[:size], into.updates, int64(0)
 	for _, e := range part.extents {
 		if _, err := s.file.ReadAt(data[at:at+e.length], e.at); err != nil {
 			return nil, err
@@ -110,7 +122,6 @@ func (s *spool) load(shard int, rows *rowTable) ([]update, error) {
 	}
 	copy(data[at:], part.buffer)
 
-	updates := make([]update, 0, part.count)
 	runs := codec.NewReader(data)
 	for runs.More() {
 		firstRow, records := runs.Uvarint(), codec.NewReader(runs.Bytes())
