@@ -108,6 +108,9 @@ func (r *Reader) Absent() []string {
 	return absent
 }
 
+// batchesAhead, for each core, keeps the cores busy while a large Parquet page is unpacked.
+const batchesAhead = 4
+
 // Read hands the file's rows to parse, in batches and on every core, and the results to consume in the file's order.
 // The rows, with their Fields and Values, are valid only until parse returns, but their strings stay valid. A file
 // always gives the same batches.
@@ -120,7 +123,7 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 		err    error
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	inOrder := make(chan chan result, 2*runtime.GOMAXPROCS(0))
+	inOrder := make(chan chan result, batchesAhead*runtime.GOMAXPROCS(0))
 	group.Go(func() error {
 		defer close(inOrder)
 		turn := firstTurn()

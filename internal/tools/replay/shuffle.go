@@ -63,10 +63,13 @@ func createTemp(dir string) (*os.File, error) {
 	return file, nil
 }
 
+// close frees the files together, since the system takes a while over each.
 func (s *shuffle) close() {
+	var group sync.WaitGroup
 	for _, file := range s.files {
-		_ = file.Close() // its contents are of no more use
+		group.Go(func() { _ = file.Close() }) // its contents are of no more use
 	}
+	group.Wait()
 	s.files = nil
 }
 
