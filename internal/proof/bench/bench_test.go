@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -78,6 +79,13 @@ func TestScenariosGiveTheirFigures(t *testing.T) {
 		if s.Figures[figure] <= 0 {
 			t.Errorf("%s gave no %s:\n%s", args, figure, out)
 		}
+	}
+}
+
+func TestAnImportBesideLoadedHistory(t *testing.T) {
+	out, s := summarized(t, slices.Concat(tiny, strings.Fields("--scenario import --import-events 500 --duration 10s --shards 12"))...)
+	if s.Figures["import_events_per_s"] <= 0 {
+		t.Errorf("there is no rate:\n%s", out)
 	}
 }
 

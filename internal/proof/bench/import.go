@@ -29,7 +29,8 @@ func importBeside(ctx context.Context, c *runner) (*report.Summary, error) {
 	var took time.Duration
 	run, summary, err := c.measure(ctx, func(ctx context.Context, p *phase) error {
 		return p.at(ctx, start, "import starts", func() error {
-			importer := c.cluster.Endpoint().command(ctx, c.Binary, append([]string{"import", path}, c.ImportArgs...)...)
+			// The file has other entities than the history that was loaded, but the same period.
+			importer := c.cluster.Endpoint().command(ctx, c.Binary, append([]string{"import", "--disjoint", path}, c.ImportArgs...)...)
 			var log strings.Builder
 			importer.Stderr = &log
 			ended, err := c.ClientCPUs.Start(importer)
