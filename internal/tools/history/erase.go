@@ -35,7 +35,7 @@ func (j *Job) Erase(ctx context.Context, entityName string, keys [][]string) err
 	}
 	j.enter(Sending, int64(len(erased)))
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(erasuresAtOnce)
+	group.SetLimit(j.erasingAtOnce)
 	for key := range erased {
 		group.Go(func() error {
 			defer j.done.Add(1)

@@ -74,12 +74,13 @@ const (
 
 // Job is one import, fill or repair. Call one of those methods, once.
 type Job struct {
-	cluster Cluster
-	catalog Catalog
-	codec   *codec.Codec // the whole job keeps to one version of the schema
-	sources []ingest.Source
-	options Options
-	atOnce  int // shards; tests set 1, so that a seed decides their order
+	cluster       Cluster
+	catalog       Catalog
+	codec         *codec.Codec // the whole job keeps to one version of the schema
+	sources       []ingest.Source
+	options       Options
+	atOnce        int // shards; tests set 1, so that a seed decides their order
+	erasingAtOnce int // keys; likewise
 
 	ledgers  []*codec.Ledger // by shard, from before the files were read
 	revised  codec.Period    // spans the earlier fills and repairs
@@ -95,7 +96,10 @@ type Job struct {
 
 // NewJob prepares a job on some files, which count as one.
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
-	return &Job{cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options, atOnce: shardsAtOnce, erasures: erasures{keys: erasedKeys{}}}
+	return &Job{
+		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
+		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{keys: erasedKeys{}},
+	}
 }
 
 // Progress may be called while the job runs.
