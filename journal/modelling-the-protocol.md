@@ -34,7 +34,7 @@ Each was in the code at the time, and each needs at most one lost disk. The stor
 | `wait-outlasts-release` | reading; confirmed in 12 steps | A late release of an old epoch lifted the wait after a restart, which was covering a promise to a newer one. A stale read. |
 | `votes-tell-incarnations` | the model | A vote told of new incarnations only for the granting copy's own voters. A lagging copy doesn't know the fourth voter, so the candidate kept a vote that had been forgotten. |
 | `map-bars-standing` | the model | A node that had deleted its copy refused to vote for a log older than its map, but stood with one itself, once it was given a copy again. |
-| `pair-commits-its-third`, `pair-elects-together` | the model, when it was first given two voters | Two voters became three, and one of them committed with the newcomer alone. On an old disk it then heard from "all" voters, its unaware partner, and they elected without the newcomer. Such a change now waits for both. We mended only the commit at first, and the model then showed the same hole in the election. Shards pass through two voters after `recover` and `give-up`, and in a cluster that grows from two nodes. |
+| `two-voters-commits-its-third`, `two-voters-elects-together` | the model, when it was first given two voters | Two voters became three, and one of them committed with the newcomer alone. On an old disk it then heard from "all" voters, its unaware partner, and they elected without the newcomer. Such a change now waits for both. We mended only the commit at first, and the model then showed the same hole in the election. Shards pass through two voters after `recover` and `give-up`, and in a cluster that grows from two nodes. |
 | `hear-all-three`, `all-three-elect` | the same search, with one more epoch | A deposed primary logged the removal of a third voter. A suspect took those two for all the voters, and forgot the epoch that it had shared with the third. Again our first cure missed the election, as the model and a script showed within a minute of each other. |
 
 ## Wrong guesses

@@ -75,18 +75,18 @@ func (h *Host) judgeClock() {
 	}
 	switch {
 	case 2*against > reachable:
-		h.gate.skew.Store(inDoubt)
+		h.readPath.skew.Store(inDoubt)
 	case reachable > 0 || len(h.shards.Nodes) == 1:
-		h.gate.skew.Store(skew)
+		h.readPath.skew.Store(skew)
 	}
-	if h.gate.clockAgrees(h.now) {
+	if h.readPath.clockAgrees(h.now) {
 		h.clock.doubtedSince = 0
 	} else if h.clock.doubtedSince == 0 {
 		h.clock.doubtedSince = h.now.Mono
 	}
 }
 
-func (g *Gate) clockAgrees(now Time) bool {
-	step := now.skew() - g.skew.Load()
+func (rp *ReadPath) clockAgrees(now Time) bool {
+	step := now.skew() - rp.skew.Load()
 	return -clockToleranceMs <= step && step <= clockToleranceMs
 }

@@ -25,9 +25,9 @@ type diskState struct {
 	waitingSince replica.Instant
 	held         []heldMessage
 	actions      []heldAction
-	// hurry says that this step has made something wait for an fsync, which then doesn't wait for a round.
-	// Entries don't set it while patient is set: in a small round, and during an Append from a peer's.
-	hurry, patient bool
+	// syncNow says that this step has made something wait for an fsync, which then doesn't wait for a round.
+	// Entries don't set it while deferSync is set: in a small round, and during an Append from a peer's.
+	syncNow, deferSync bool
 }
 
 type heldMessage struct {
@@ -72,10 +72,10 @@ func (h *Host) releaseDurable() {
 	}
 }
 
-func (h *Host) hurry() { h.disk.hurry = h.disk.hurry || !h.disk.patient }
+func (h *Host) requestSync() { h.disk.syncNow = h.disk.syncNow || !h.disk.deferSync }
 
 func (h *Host) onceDurable(run func()) {
-	h.hurry()
+	h.requestSync()
 	h.disk.actions = append(h.disk.actions, heldAction{h.store.End(), run})
 }
 
@@ -87,7 +87,7 @@ func (h *Host) removeOnceDurable(c store.Checkpoint) {
 
 func (h *Host) flushDisk() {
 	d := &h.disk
-	if h.awaitsRound() && (d.hurry || h.round.kind != flow.NoRound) {
+	if h.awaitsRound() && (d.syncNow || h.round.kind != flow.NoRound) {
 		h.out.Sync, d.asked = true, h.store.End()
 	}
 	if d.asked > d.synced && d.waitingSince == 0 {

@@ -13,7 +13,9 @@ type env group
 func (e *env) Now() replica.Instant { return e.host.now.Mono }
 func (e *env) Random() uint64       { return e.host.config.Rand.Uint64() }
 
-func (e *env) Stamp() (int64, bool) { return e.host.now.WallMs, e.host.gate.clockAgrees(e.host.now) }
+func (e *env) Stamp() (int64, bool) {
+	return e.host.now.WallMs, e.host.readPath.clockAgrees(e.host.now)
+}
 
 func (e *env) Health(id replica.NodeID) replica.Health {
 	health := e.host.health(id)
@@ -29,19 +31,19 @@ func (e *env) Send(m replica.Message) { e.host.send(m) }
 
 func (e *env) SendDurable(m replica.Message) {
 	if m.Kind != replica.Stored { // SaveEntry has decided for that
-		e.host.hurry()
+		e.host.requestSync()
 	}
 	d := &e.host.disk
 	d.held = append(d.held, heldMessage{e.host.store.End(), m})
 }
 
 func (e *env) SaveBallot(b replica.Ballot) {
-	e.host.hurry()
+	e.host.requestSync()
 	e.host.store.SaveBallot(e.id, b)
 }
 
 func (e *env) SaveEntry(entry replica.Entry, commit replica.Index) replica.Address {
-	e.host.hurry()
+	e.host.requestSync()
 	return e.host.store.SaveEntry(e.id, &entry, commit)
 }
 

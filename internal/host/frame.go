@@ -14,8 +14,8 @@ type Frame struct {
 	Known       []Known
 	Heartbeat   *Heartbeat
 	Messages    []replica.Message
-	// Patient lets the receiver put off the fsync for these entries until its own next round.
-	Patient bool
+	// DeferSync lets the receiver put off the fsync for these entries until its own next round.
+	DeferSync bool
 
 	entries []replica.Entry
 }
@@ -23,7 +23,7 @@ type Frame struct {
 // AppendHead encodes all but the messages, which follow it to the end of the
 // frame. From and To are known from the connection.
 func (f *Frame) AppendHead(dst []byte) []byte {
-	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.Patient), uint64(len(f.Known)))
+	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.DeferSync), uint64(len(f.Known)))
 	for _, k := range f.Known {
 		dst = varint.Append(dst, uint64(k.Node), k.Incarnation)
 	}
@@ -38,7 +38,7 @@ func (f *Frame) Decode(data []byte) error {
 	var hasHeartbeat bool
 	r := varint.NewReader(data)
 	f.Incarnation = r.Uvarint()
-	r.Flags(&hasHeartbeat, &f.Patient)
+	r.Flags(&hasHeartbeat, &f.DeferSync)
 	f.Known, f.Heartbeat, f.Messages, f.entries = f.Known[:0], nil, emptied(f.Messages), emptied(f.entries)
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})

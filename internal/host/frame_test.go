@@ -21,7 +21,7 @@ func encode(f *Frame) []byte {
 // fullFrame gives every field a value of its own.
 func fullFrame() *Frame {
 	return &Frame{
-		Incarnation: 1, Known: []Known{{2, 3}}, Patient: true,
+		Incarnation: 1, Known: []Known{{2, 3}}, DeferSync: true,
 		Heartbeat: &Heartbeat{
 			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
@@ -30,7 +30,7 @@ func fullFrame() *Frame {
 		Messages: []replica.Message{{
 			Group: 17, Kind: replica.Append, Trust: replica.Unproven, Refused: true, Leads: true, Successor: 18, Epoch: 30,
 			Prev: replica.Position{Epoch: 19, Index: 20}, End: replica.Position{Epoch: 21, Index: 22}, Commit: 23, Nonce: 24,
-			Roster: &replica.Roster{Since: replica.Position{Epoch: 25, Index: 26}, Voters: []shardmap.NodeID{27, 28}},
+			Membership: &replica.Membership{Since: replica.Position{Epoch: 25, Index: 26}, Voters: []shardmap.NodeID{27, 28}},
 			Entries: []replica.Entry{
 				{Position: replica.Position{Epoch: 29, Index: 21}, Stamp: 31, Data: []byte("commands"), Voters: []shardmap.NodeID{32}},
 			},
@@ -43,7 +43,8 @@ func TestFrameRoundTrip(t *testing.T) {
 	if err := got.Decode(encode(want)); err != nil {
 		t.Fatal(err)
 	}
-	if got.entries = nil; !reflect.DeepEqual(got, want) {
+	got.entries = nil
+	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}
 }

@@ -62,7 +62,7 @@ type proposal struct {
 }
 
 func (h *Host) group(id shardmap.ShardID) *group {
-	if slot, ok := h.gate.slot(id); ok {
+	if slot, ok := h.readPath.slot(id); ok {
 		return h.byID[slot]
 	}
 	return nil
@@ -84,7 +84,7 @@ func (h *Host) addGroup(c store.Copy) *group {
 	g := &group{host: h, id: c.Checkpoint.Group, checkpoint: c.Checkpoint}
 	g.setMachine(c.Machine)
 	g.copy = replica.New((*env)(g), h.self, g.id, h.shards.Group(g.id), c.Saved)
-	slot, _ := h.gate.slot(g.id)
+	slot, _ := h.readPath.slot(g.id)
 	h.byID[slot], h.groups = g, slices.Insert(h.groups, h.findGroup(g.id), g)
 	h.touch(g)
 	return g
@@ -119,10 +119,10 @@ func (h *Host) drop(g *group) {
 	h.store.SaveDrop(g.id)
 	h.removeOnceDurable(g.checkpoint)
 	h.disk.held = slices.DeleteFunc(h.disk.held, func(m heldMessage) bool { return m.message.Group == g.id })
-	slot, _ := h.gate.slot(g.id)
+	slot, _ := h.readPath.slot(g.id)
 	h.byID[slot], h.groups = nil, slices.Delete(h.groups, h.findGroup(g.id), h.findGroup(g.id)+1)
-	h.gate.settled[slot].Store(0)
-	h.gate.views[slot].Store(nil)
+	h.readPath.settled[slot].Store(0)
+	h.readPath.views[slot].Store(nil)
 	h.out.Changed = append(h.out.Changed, g.id)
 }
 

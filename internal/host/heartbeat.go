@@ -128,7 +128,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		}
 	}
 	for _, g := range h.groups {
-		if epoch, ok := g.copy.RenewBequest(p.id); ok {
+		if epoch, ok := g.copy.RenewHandoverPromise(p.id); ok {
 			p.supports = append(p.supports, Support{g.id, epoch})
 		}
 	}

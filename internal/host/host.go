@@ -10,7 +10,7 @@
 //  3. BeginRound, and Propose for each of that round's entries.
 //  4. Flush, and then what the [Output] asks for.
 //
-// Readers don't take that lock. They go through the [Gate].
+// Readers don't take that lock. They go through the [ReadPath].
 package host
 
 import (
@@ -79,16 +79,16 @@ type Output struct {
 
 // Host is the protocol state of one node.
 type Host struct {
-	config Config
-	self   shardmap.NodeID
-	shards *shardmap.Map
-	store  *store.Store
-	gate   *Gate
-	now    Time
+	config   Config
+	self     shardmap.NodeID
+	shards   *shardmap.Map
+	store    *store.Store
+	readPath *ReadPath
+	now      Time
 	// nonce tells this process's heartbeats from those of an earlier one.
 	nonce uint64
 
-	// groups is sorted, and byID is indexed by Gate.slot.
+	// groups is sorted, and byID is indexed by ReadPath.slot.
 	groups, byID, dirty []*group
 	peers               []*peer
 	incarnations        map[shardmap.NodeID]uint64
@@ -115,7 +115,7 @@ func New(config Config, now Time) *Host {
 	config.CheckpointAge = cmp.Or(config.CheckpointAge, DefaultCheckpointAge)
 	h := &Host{
 		config: config, self: config.Self, shards: config.Map, store: config.Store, now: now,
-		gate: NewGate(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
+		readPath: NewReadPath(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
 		nonce: config.Rand.Uint64(), incarnations: config.State.Incarnations, tickAt: now.Mono,
 	}
 	h.disk.synced, h.disk.asked, h.upkeep.floor = h.store.End(), h.store.End(), config.State.Floor
@@ -128,8 +128,8 @@ func New(config Config, now Time) *Host {
 	return h
 }
 
-// Gate returns the readers' way in.
-func (h *Host) Gate() *Gate { return h.gate }
+// ReadPath returns the readers' way in.
+func (h *Host) ReadPath() *ReadPath { return h.readPath }
 
 // Advance sets the time for the calls that follow.
 func (h *Host) Advance(now Time) { h.now = now }
@@ -137,7 +137,7 @@ func (h *Host) Advance(now Time) { h.now = now }
 // SetMap takes a newer map. A copy that it places here starts empty and suspect.
 func (h *Host) SetMap(m *shardmap.Map) {
 	h.shards = m
-	h.gate.restoring.Store(m.Restoring)
+	h.readPath.restoring.Store(m.Restoring)
 	for id, place := range m.Groups() {
 		if g := h.group(id); g != nil {
 			g.copy.Place(place)
@@ -151,8 +151,8 @@ func (h *Host) SetMap(m *shardmap.Map) {
 // Leave makes the node hand over what it leads, and stand for nothing more.
 func (h *Host) Leave() { h.leaving, h.tickAt, h.beatAt = true, h.now.Mono, h.now.Mono }
 
-// restlessTick is the pace of ticks during an election, a handover or a recovery.
-const restlessTick = 10 * time.Millisecond
+// fastTick is the pace of ticks during an election, a handover or a recovery.
+const fastTick = 10 * time.Millisecond
 
 // Tick does all that is due by the clock.
 func (h *Host) Tick() {
@@ -162,34 +162,35 @@ func (h *Host) Tick() {
 	h.starvation.Woke(h.now.Mono - h.tickAt)
 	h.judgeClock()
 	h.judgeSpeed()
-	restless := false
+	needsFastTick := false
 	for _, g := range h.groups {
-		restless = g.copy.Tick() || restless
+		needsFastTick = g.copy.Tick() || needsFastTick
 		h.touch(g)
 	}
-	restless = h.handOver() || restless
+	needsFastTick = h.handOver() || needsFastTick
 	if h.now.Mono >= h.beatAt {
 		h.dropUnwanted()
-		h.logDuties()
+		h.logHousekeeping()
 		h.beat()
 	}
 	h.startFetches()
 	h.scheduleCheckpoint()
 	h.trim()
 	h.tickAt = h.beatAt
-	if restless {
+	if needsFastTick {
 		h.tickSoon()
 	}
 }
 
-func (h *Host) tickSoon() { h.tickAt = min(h.tickAt, h.now.Mono+restlessTick) }
+func (h *Host) tickSoon() { h.tickAt = min(h.tickAt, h.now.Mono+fastTick) }
 
 // Flush ends a step. Views are published before it returns, so a primary has
 // stopped answering before any message says that it has.
 func (h *Host) Flush() *Output {
 	for h.releaseDurable(); len(h.dirty) > 0; h.releaseDurable() {
 		for _, g := range h.dirty {
-			if g.dirty = false; h.group(g.id) == g {
+			g.dirty = false
+			if h.group(g.id) == g {
 				h.flushGroup(g)
 			}
 		}
@@ -199,7 +200,7 @@ func (h *Host) Flush() *Output {
 	h.flushPeers()
 
 	h.out.TickAt = min(h.tickAt, h.flushRound())
-	h.disk.hurry, h.disk.patient = false, false
+	h.disk.syncNow, h.disk.deferSync = false, false
 	h.out, h.flushed = h.flushed, h.out
 	o := &h.out
 	*o = Output{

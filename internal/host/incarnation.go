@@ -55,10 +55,10 @@ func (h *Host) supersede(incarnation uint64) {
 // one of the candidate's other voters then tells it.
 func (h *Host) incarnationsBehind(messages []replica.Message) (known []Known) {
 	for i := range messages {
-		if messages[i].Roster == nil {
+		if messages[i].Membership == nil {
 			continue
 		}
-		for _, id := range messages[i].Roster.Voters {
+		for _, id := range messages[i].Membership.Voters {
 			if k := (Known{id, h.incarnations[id]}); !slices.Contains(known, k) {
 				known = append(known, k)
 			}

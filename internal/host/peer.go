@@ -66,7 +66,7 @@ func (h *Host) health(id shardmap.NodeID) replica.Health {
 	return replica.Health{}
 }
 
-func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.gate.clockAgrees(h.now) }
+func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.clockAgrees(h.now) }
 
 func (h *Host) send(m replica.Message) {
 	p := h.peer(m.To)
@@ -121,9 +121,9 @@ func (h *Host) Receive(f *Frame) {
 	for i := range f.Messages {
 		if m := &f.Messages[i]; !backlogged && h.hasRoomFor(m) || m.Kind == replica.Ack || m.Kind == replica.Release {
 			m.From, m.To = f.From, h.self
-			h.disk.patient = f.Patient && m.Kind == replica.Append
+			h.disk.deferSync = f.DeferSync && m.Kind == replica.Append
 			h.deliver(m)
-			h.disk.patient = false
+			h.disk.deferSync = false
 		}
 	}
 }
@@ -131,7 +131,8 @@ func (h *Host) Receive(f *Frame) {
 func (h *Host) deliver(m *replica.Message) {
 	g := h.group(m.Group)
 	if g == nil {
-		if g = h.deliverToNoCopy(m); g == nil {
+		g = h.deliverToNoCopy(m)
+		if g == nil {
 			return
 		}
 	}
@@ -140,7 +141,7 @@ func (h *Host) deliver(m *replica.Message) {
 	h.touch(g)
 	if m.Kind != replica.Append && m.Kind != replica.Ack && m.Kind != replica.Notice {
 		h.tickSoon()
-		h.hurry()
+		h.requestSync()
 	}
 }
 
@@ -156,7 +157,7 @@ func (h *Host) deliverToNoCopy(m *replica.Message) *group {
 	case m.Kind == replica.Probe:
 		// Having no copy is an answer too: this node went back to nothing.
 		h.disk.held = append(h.disk.held, heldMessage{h.store.End(), replica.Message{
-			Kind: replica.ProbeReply, Group: m.Group, From: h.self, To: m.From, Epoch: reported.Epoch, Nonce: m.Nonce, Roster: &replica.Roster{},
+			Kind: replica.ProbeReply, Group: m.Group, From: h.self, To: m.From, Epoch: reported.Epoch, Nonce: m.Nonce, Membership: &replica.Membership{},
 		}})
 	}
 	return nil

@@ -59,8 +59,8 @@ func (o *entityOverlay) release() {
 }
 
 // Taken implements flow.Witness.
-func (g *Gate) Taken(shard shardmap.ShardID, entry flow.EntryNumber, command []byte) {
-	p := &g.pending[shard]
+func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, command []byte) {
+	p := &rp.pending[shard]
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var batch codec.Batch
@@ -115,11 +115,11 @@ func (u *pendingUpdate) equals(other *pendingUpdate) bool {
 }
 
 // Finished implements flow.Witness.
-func (g *Gate) Finished(now flow.Instant, shard shardmap.ShardID, entry flow.EntryNumber, applied bool) {
-	p := &g.pending[shard]
+func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flow.EntryNumber, applied bool) {
+	p := &rp.pending[shard]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.tidy(now, func(u *pendingUpdate) bool {
+	p.prune(now, func(u *pendingUpdate) bool {
 		if u.entry != entry {
 			return false
 		}
@@ -128,8 +128,8 @@ func (g *Gate) Finished(now flow.Instant, shard shardmap.ShardID, entry flow.Ent
 	})
 }
 
-// tidy drops the updates that are done, and the untaken ones that no check brought or that have been kept long enough.
-func (p *pendingList) tidy(now flow.Instant, done func(*pendingUpdate) bool) {
+// prune drops the updates that are done, and the untaken ones that no check brought or that have been kept long enough.
+func (p *pendingList) prune(now flow.Instant, done func(*pendingUpdate) bool) {
 	kept, surplus := 0, 0
 	if p.untaken > flow.MaxUntaken {
 		surplus = p.untaken - flow.MaxUntaken/2
@@ -166,7 +166,7 @@ func (p *pendingList) read(now flow.Instant, own pendingUpdate, read func(*engin
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.untaken > flow.MaxUntaken || p.untaken > 0 && now >= p.forgetAt {
-		p.tidy(now, func(*pendingUpdate) bool { return false })
+		p.prune(now, func(*pendingUpdate) bool { return false })
 	}
 	hash := maphash.Bytes(keySeed, own.key)
 	taken = len(own.body) == 0 || p.noteCheck(now, hash, own)
@@ -215,7 +215,7 @@ func (p *pendingList) noteCheck(now flow.Instant, hash uint64, own pendingUpdate
 }
 
 // readShard answers a query from a copy's state, and from what is pending if the query asks for that.
-func (g *Gate) readShard(dst []byte, id shardmap.ShardID, shard *engine.Shard, query []byte, clock Clock, wallMs int64, large bool) (answer []byte, position uint64, err error) {
+func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, shard *engine.Shard, query []byte, clock Clock, wallMs int64, large bool) (answer []byte, position uint64, err error) {
 	read := func(pending *engine.Overlay) {
 		if large {
 			answer, position, err = shard.ReadOver(dst, query, pending, wallMs)
@@ -229,7 +229,7 @@ func (g *Gate) readShard(dst []byte, id shardmap.ShardID, shard *engine.Shard, q
 		return answer, position, err
 	}
 	own := pendingUpdate{key: key, body: event.Body, time: event.Time, version: version}
-	taken := g.pending[id].read(clock.Mono(), own, read)
+	taken := rp.pending[id].read(clock.Mono(), own, read)
 	if err == nil && (taken || codec.Outcome(answer[len(dst)]) == codec.Duplicate) {
 		answer[len(dst)] |= byte(codec.VerdictTaken)
 	}

@@ -60,7 +60,7 @@ func (r Refusal) Status() wire.Status { return refusals[r].status }
 // OnlyEvents reports whether commands other than events may still be proposed.
 func (r Refusal) OnlyEvents() bool { return r > TooFewCopies }
 
-// Lasting reports whether the refusal is likely to outlast a caller's patience.
+// Lasting reports whether the refusal is likely to outlast a caller's timeout.
 func (r Refusal) Lasting() bool { return r >= TooFewCopies || r == DiskExhausted }
 
 func (h *Host) refusal(g *group, v *View) Refusal {
@@ -69,7 +69,7 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 	}
 	voters := g.copy.Voters()
 	switch {
-	case !h.gate.clockAgrees(h.now):
+	case !h.readPath.clockAgrees(h.now):
 		return ClockInDoubt
 	case v.StampAhead:
 		return StampAhead
@@ -128,7 +128,7 @@ func (h *Host) Rewind(id shardmap.ShardID, token any) Refusal {
 	switch {
 	case g == nil || id == shardmap.Catalog:
 		return NotPrimary
-	case !h.gate.clockAgrees(h.now):
+	case !h.readPath.clockAgrees(h.now):
 		return ClockInDoubt
 	}
 	return h.propose(g, codec.AppendCommand(nil, codec.Rewind()), token, true)
@@ -142,9 +142,9 @@ func (h *Host) Recover(id shardmap.ShardID, above replica.Epoch) Refusal {
 	}
 	// With every peer gone there is no clock to compare with, and the operator's word stands.
 	if h.reachablePeers() == 0 {
-		h.gate.skew.Store(h.now.skew())
+		h.readPath.skew.Store(h.now.skew())
 	}
-	if !h.gate.clockAgrees(h.now) {
+	if !h.readPath.clockAgrees(h.now) {
 		return ClockInDoubt
 	}
 	var loss []byte
@@ -168,11 +168,11 @@ func (h *Host) reachablePeers() (n int) {
 // idleTick is how often an idle shard logs the time, so that its data can expire.
 const idleTick = 10 * time.Second
 
-// logDuties logs what a primary owes its shard without being asked: the rules, the schema, and the time.
-func (h *Host) logDuties() {
+// logHousekeeping logs what a primary owes its shard without being asked: the rules, the schema, and the time.
+func (h *Host) logHousekeeping() {
 	period := idleTick.Milliseconds()
 	for _, g := range h.groups {
-		if g.id != shardmap.Catalog && g.view != nil && g.view.LeaseUntil != 0 && h.gate.clockAgrees(h.now) {
+		if g.id != shardmap.Catalog && g.view != nil && g.view.LeaseUntil != 0 && h.readPath.clockAgrees(h.now) {
 			h.logRules(g)
 			h.logSchema(g)
 			// All shards tick in the same step, and so share one fsync.

@@ -28,7 +28,7 @@ func (h *Host) BeginRound(w flow.Waiting) flow.RoundKind {
 	case flow.UrgentRound:
 		r.waiting = flow.Waiting{Bytes: w.Bytes}
 	case flow.SmallRound:
-		h.disk.patient = true
+		h.disk.deferSync = true
 	}
 	return r.kind
 }
@@ -39,17 +39,18 @@ func (h *Host) awaitsRound() bool { return h.store.End() > h.disk.asked }
 // flushRound holds or releases frames, and returns when the shell must step again for a round's sake.
 func (h *Host) flushRound() replica.Instant {
 	r, frames := &h.round, h.out.Frames
-	if r.kind == flow.SmallRound && !h.disk.hurry {
+	if r.kind == flow.SmallRound && !h.disk.syncNow {
 		r.heldFor, r.heldUntil = h.store.End(), h.now.Mono+flow.Brief
 		for _, f := range frames {
-			f.Patient = true
+			f.DeferSync = true
 		}
 	}
 	r.kind = flow.NoRound
 	due := r.Due(r.waiting, h.awaitsRound())
 
-	if h.disk.hurry || h.disk.synced >= r.heldFor || h.now.Mono >= r.heldUntil {
-		if r.heldFor = 0; len(r.held) > 0 {
+	if h.disk.syncNow || h.disk.synced >= r.heldFor || h.now.Mono >= r.heldUntil {
+		r.heldFor = 0
+		if len(r.held) > 0 {
 			h.out.Frames, r.held = append(r.held, frames...), emptied(frames)
 		}
 		return due

@@ -56,15 +56,15 @@ func (h *Host) roomOf(g *group) (shard Room) {
 
 // NoteRefusal makes the shard's answers say, for a while, that it turns events away.
 // It is for refusals that the View doesn't show.
-func (g *Gate) NoteRefusal(id shardmap.ShardID, now replica.Instant) {
-	if slot, ok := g.slot(id); ok {
-		g.refusingUntil[slot].Store(int64(now + refusalShows))
+func (rp *ReadPath) NoteRefusal(id shardmap.ShardID, now replica.Instant) {
+	if slot, ok := rp.slot(id); ok {
+		rp.refusingUntil[slot].Store(int64(now + refusalShows))
 	}
 }
 
 // refusesWrites reports whether a shard is turning events away. Only its primary knows whether
 // a shortage of memory has led to that, so another copy assumes that it has.
-func (g *Gate) refusesWrites(id shardmap.ShardID, v *View, now replica.Instant) bool {
-	slot, _ := g.slot(id)
-	return v.Writes.Lasting() || int64(now) < g.refusingUntil[slot].Load() || !v.Leads && v.Room != Room{}
+func (rp *ReadPath) refusesWrites(id shardmap.ShardID, v *View, now replica.Instant) bool {
+	slot, _ := rp.slot(id)
+	return v.Writes.Lasting() || int64(now) < rp.refusingUntil[slot].Load() || !v.Leads && v.Room != Room{}
 }

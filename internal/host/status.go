@@ -39,7 +39,7 @@ type CopyStatus struct {
 	Wait                        replica.Wait
 	WaitsFor                    []shardmap.NodeID
 	// Unreported, if set, is a committed membership that this primary should report to the catalog.
-	Unreported *replica.Roster
+	Unreported *replica.Membership
 }
 
 // PeerStatus describes a node that this one shares a group with.
@@ -57,7 +57,7 @@ func (h *Host) Counters() Counters { return h.counters }
 func (h *Host) Status() Status {
 	s := Status{
 		Counters: h.counters, LogTail: uint64(h.store.End() - h.upkeep.floor), Room: h.room, Leaving: h.leaving, Slow: h.slow(),
-		ClockAgrees: h.gate.clockAgrees(h.now), DiskStalled: h.diskStalled(),
+		ClockAgrees: h.readPath.clockAgrees(h.now), DiskStalled: h.diskStalled(),
 	}
 	for _, g := range h.groups {
 		if g.view != nil {
@@ -89,8 +89,8 @@ func (g *group) status() CopyStatus {
 	c := CopyStatus{Group: g.id, View: g.view, Trust: g.copy.Ballot().Trust, Voters: g.copy.NeededVoters(), LastStamp: g.copy.LastStamp()}
 	c.Checkpoint, c.Applied, c.Commit, c.End = g.copy.Indexes()
 	c.Wait, c.WaitsFor = g.copy.Waiting()
-	if roster, ok := g.copy.Unreported(); ok {
-		c.Unreported = &roster
+	if membership, ok := g.copy.Unreported(); ok {
+		c.Unreported = &membership
 	}
 	return c
 }

@@ -72,13 +72,13 @@ func (n *Node) Rewind(ctx context.Context, shard shardmap.ShardID) error {
 
 // Leads reports whether this node is the group's serving primary.
 func (n *Node) Leads(group shardmap.ShardID) bool {
-	v := n.gate.View(group)
+	v := n.readPath.View(group)
 	return v != nil && systemClock{}.Mono() < v.LeaseUntil
 }
 
 // Primary returns the node that this node's copy takes for the group's primary, or zero.
 func (n *Node) Primary(group shardmap.ShardID) shardmap.NodeID {
-	if v := n.gate.View(group); v != nil {
+	if v := n.readPath.View(group); v != nil {
 		return v.Primary
 	}
 	return 0
@@ -151,7 +151,7 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 
 // Digest hashes a copy's live contents. Copies at one position have one digest.
 func (n *Node) Digest(_ context.Context, group shardmap.ShardID) (position, digest uint64, err error) {
-	v := n.gate.View(group)
+	v := n.readPath.View(group)
 	if v == nil {
 		return 0, 0, fmt.Errorf("this node has no copy of %v", group)
 	}

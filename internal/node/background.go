@@ -106,7 +106,7 @@ func (s *sweeper) turn() time.Duration {
 		return time.Second
 	}
 	for time.Since(started) < sweepTurn {
-		if v := n.gate.View(s.next); v != nil && v.Machine.Sweep() {
+		if v := n.readPath.View(s.next); v != nil && v.Machine.Sweep() {
 			continue
 		}
 		if s.next++; int(s.next) == len(n.config.Map.Shards) {

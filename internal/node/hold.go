@@ -101,9 +101,9 @@ func (h *holder) retry() {
 	var asking []int
 	for _, r := range h.reads {
 		expired := !now.Before(r.until)
-		if view := h.node.gate.View(r.Shard); view != r.seen || view == nil || expired {
+		if view := h.node.readPath.View(r.Shard); view != r.seen || view == nil || expired {
 			r.seen = view
-			reply, next := h.node.gate.Read(h.answer[:0], r.Read, r.ticket, systemClock{})
+			reply, next := h.node.readPath.Read(h.answer[:0], r.Read, r.ticket, systemClock{})
 			if next == host.Large {
 				h.node.largeReader.add(r.out, r.Read, r.ticket)
 				h.bytes.Add(-r.size())

@@ -115,7 +115,7 @@ func (l *largeReader) next() (r largeRead, found, othersWait bool) {
 
 // answer passes a refusal on even if a small read would have been held, and the client asks again.
 func (l *largeReader) answer(r largeRead) {
-	reply := l.node.gate.ReadLarge(r.Read, r.ticket, systemClock{})
+	reply := l.node.readPath.ReadLarge(r.Read, r.ticket, systemClock{})
 	l.node.meters.countRead(r.Shard, reply.Status)
 	r.out.add(reply)
 	r.out.flush()

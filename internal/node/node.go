@@ -73,13 +73,13 @@ var ErrClosed = errors.New("the node has stopped")
 
 // Node runs one node's copies.
 type Node struct {
-	config Config
-	log    *slog.Logger
-	mark   mark.Mark
-	pool   *engine.Pool
-	store  *store.Store
-	gate   *host.Gate
-	shards atomic.Pointer[shardmap.Map]
+	config   Config
+	log      *slog.Logger
+	mark     mark.Mark
+	pool     *engine.Pool
+	store    *store.Store
+	readPath *host.ReadPath
+	shards   atomic.Pointer[shardmap.Map]
 	// nodesChanged is the map's NodesChanged, which every turn of a session looks at.
 	nodesChanged atomic.Uint64
 
@@ -153,9 +153,9 @@ func Open(config Config) (*Node, error) {
 		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		LogTail: uint64(config.LogTail), CheckpointAge: config.EraseWithin / 2,
 	}, now())
-	n.gate = n.host.Gate()
+	n.readPath = n.host.ReadPath()
 	n.meters = newMeters(n)
-	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), n.gate)
+	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), n.readPath)
 	n.holder.init(n)
 	n.largeReader.init(n)
 	n.shortage.demand = pressure.NewDemand(config.MemoryBudget)
@@ -167,7 +167,7 @@ func Open(config Config) (*Node, error) {
 	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runTimer, n.runUpkeep, n.runBackground, n.holder.run, n.largeReader.run} {
 		n.goroutines.Go(run)
 	}
-	if v := n.gate.View(shardmap.Catalog); v != nil {
+	if v := n.readPath.View(shardmap.Catalog); v != nil {
 		n.announceCatalog(v.Machine)
 	}
 	return n, nil
@@ -233,7 +233,7 @@ func (n *Node) Close() error {
 
 func (n *Node) eachView(use func(shardmap.ShardID, *host.View)) {
 	for id := range n.config.Map.Groups() {
-		if v := n.gate.View(id); v != nil {
+		if v := n.readPath.View(id); v != nil {
 			use(id, v)
 		}
 	}

@@ -152,7 +152,7 @@ func (v *server) queue(s *session, r wire.Read) {
 func (v *server) answerQueued() {
 	for i := range v.queued {
 		r := &v.queued[i]
-		if view := v.node.gate.View(r.Shard); view != nil && view.Machine.Shard != nil {
+		if view := v.node.readPath.View(r.Shard); view != nil && view.Machine.Shard != nil {
 			v.lookahead.Add(view.Machine.Shard, r.Query)
 		}
 	}
@@ -169,7 +169,7 @@ func (v *server) answerQueued() {
 }
 
 func (v *server) read(s *session, r wire.Read) {
-	reply, next := v.node.gate.Read(v.answer[:0], r, 0, systemClock{})
+	reply, next := v.node.readPath.Read(v.answer[:0], r, 0, systemClock{})
 	if next == host.Large {
 		s.heavy = true // no loop should wait while the answer is copied to its socket
 		v.node.largeReader.add(s.out, r, 0)
@@ -205,7 +205,7 @@ func (v *server) write(s *session, r *wire.Request) {
 		return
 	}
 	refusal := host.NotPrimary
-	if view := n.gate.View(r.Shard); view != nil {
+	if view := n.readPath.View(r.Shard); view != nil {
 		refusal = view.RefusalOf(r.Body)
 	}
 	if refusal != host.Accepted && (!refusal.OnlyEvents() || kind.HasUpdates()) {

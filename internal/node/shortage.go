@@ -20,7 +20,7 @@ type shortage struct {
 
 // refusedForMemory marks the updates of a live command that there is no memory for. It returns nil if there are none.
 func (n *Node) refusedForMemory(shard shardmap.ShardID, command []byte) []bool {
-	view := n.gate.View(shard)
+	view := n.readPath.View(shard)
 	if view == nil || view.Memory == pressure.None {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (n *Node) refusedForMemory(shard shardmap.ShardID, command []byte) []bool {
 		return nil
 	}
 	n.meters.refuse("memory_short_updates", count)
-	n.gate.NoteRefusal(shard, at)
+	n.readPath.NoteRefusal(shard, at)
 	return refused
 }
 

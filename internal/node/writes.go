@@ -63,7 +63,7 @@ func (n *Node) admit(at flow.Instant, out *outbox, r *wire.Request) (reply wire.
 		w.Command, w.Reply.pushedBack = n.hot.pushBack(r.Shard, r.Body)
 	}
 	if len(w.Command) == 0 {
-		n.gate.NoteRefusal(r.Shard, at)
+		n.readPath.NoteRefusal(r.Shard, at)
 		n.meters.refuse("hot_entity", len(w.Reply.pushedBack))
 		return wire.Reply{Tag: r.Tag, Primary: n.config.Self, Body: w.Reply.spread(nil)}, false
 	}
@@ -71,12 +71,12 @@ func (n *Node) admit(at flow.Instant, out *outbox, r *wire.Request) (reply wire.
 	switch {
 	case q.gatherer.Admit(at, w):
 		if w.Reply.pushedBack != nil && !w.Reply.shortOfMemory {
-			n.gate.NoteRefusal(r.Shard, at)
+			n.readPath.NoteRefusal(r.Shard, at)
 			n.meters.refuse("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
 		}
 		return reply, true
 	case live:
-		n.gate.NoteRefusal(r.Shard, at)
+		n.readPath.NoteRefusal(r.Shard, at)
 		n.meters.refuse("write_backlog", 1)
 		return wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Congested: true, Primary: n.config.Self, Body: tooManyWrites}, false
 	}
@@ -178,7 +178,7 @@ func (p *proposal) answer(n *Node, w *pendingWrite, saved wire.Reply, replied *r
 		return saved
 	}
 	read := wire.Read{Tag: w.tag, Shard: p.Shard, Query: w.query}
-	reply, _ := n.gate.Read(append(replied.scratch[:0], saved.Body...), read, 0, systemClock{})
+	reply, _ := n.readPath.Read(append(replied.scratch[:0], saved.Body...), read, 0, systemClock{})
 	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {
 		return saved
 	}
@@ -213,7 +213,7 @@ func (w *pendingWrite) spread(outcomes []byte) []byte {
 func (n *Node) refusalReply(shard shardmap.ShardID, refusal host.Refusal) wire.Reply {
 	n.meters.refuse(refusal.Label(), 1)
 	reply := wire.Reply{Status: refusal.Status(), RefusingWrites: refusal.Lasting(), Body: []byte(refusal.String())}
-	if v := n.gate.View(shard); v != nil {
+	if v := n.readPath.View(shard); v != nil {
 		reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
 		if v.Successor != 0 {
 			reply.Primary = v.Successor

@@ -32,8 +32,8 @@ func newAdmitting(t *testing.T) *admitting {
 		t.Fatal(err)
 	}
 	n := &Node{config: Config{Self: 1, Map: &shardmap.Map{Schema: s, Shards: make([]shardmap.Shard, 1)}}}
-	n.gate = host.NewGate(1)
-	n.meters, n.writes.gatherer = newMeters(n), flow.NewGatherer[pendingWrite](1, n.gate)
+	n.readPath = host.NewReadPath(1)
+	n.meters, n.writes.gatherer = newMeters(n), flow.NewGatherer[pendingWrite](1, n.readPath)
 	return &admitting{t: t, node: n, codec: codec.New(s, [16]byte{1}, 1)}
 }
 

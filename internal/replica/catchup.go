@@ -12,13 +12,13 @@ func (c *Copy) paced(f *follower) bool {
 	if f.sent >= c.log.lastEvicted() || f.id == c.lead.successor {
 		return false
 	}
-	roster, without := c.log.roster(), 1
+	membership, without := c.log.membership(), 1
 	for _, other := range c.lead.followers {
-		if other != f && roster.has(other.id) && c.keepsUp(other) && other.sent >= c.log.lastEvicted() {
+		if other != f && membership.has(other.id) && c.keepsUp(other) && other.sent >= c.log.lastEvicted() {
 			without++
 		}
 	}
-	return without >= roster.majority()
+	return without >= membership.majority()
 }
 
 // stream sends a follower what it lacks, as far as its window and pace allow.
@@ -40,9 +40,9 @@ func (c *Copy) stream(f *follower) {
 	}
 }
 
-// shortcut switches a follower that lacks many applied entries from the log to a
+// switchToCheckpoint switches a follower that lacks many applied entries from the log to a
 // checkpoint, a fresh one if need be: loading state is much faster than building it.
-func (c *Copy) shortcut(f *follower) {
+func (c *Copy) switchToCheckpoint(f *follower) {
 	if f.pace != streaming || f.sent >= c.log.lastEvicted() || !c.env.PrefersPages(c.log.weight(f.sent, c.applied)) {
 		return
 	}

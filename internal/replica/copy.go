@@ -41,8 +41,8 @@ type Copy struct {
 	fresh     freshness
 	// pagesFrom is a node that has offered a checkpoint which this copy needs.
 	pagesFrom NodeID
-	bequest   bequest
-	inherited inheritance
+	outgoing  outgoingHandover
+	incoming  incomingHandover
 	handed    handover
 
 	lead      *leadership // nil unless primary
@@ -103,7 +103,7 @@ func (c *Copy) Step(m *Message) {
 		c.removal.dismissed = true
 		return
 	case Vote:
-		if c.bound() && !m.Released {
+		if c.hasPromised() && !m.Released {
 			return
 		}
 	}
@@ -146,7 +146,7 @@ func (c *Copy) stepInEpoch(m *Message) {
 
 // Tick lets time pass. It reports whether the copy is waiting for something,
 // and so wants ticks more often than heartbeats.
-func (c *Copy) Tick() (restless bool) {
+func (c *Copy) Tick() (needsFastTick bool) {
 	if c.lead != nil {
 		return c.tickPrimary()
 	}

@@ -37,14 +37,14 @@ func (t tally) hasAll(voters []NodeID) bool {
 // elects needs a majority of trusted voters, or else every voter: a suspect may
 // have lost entries, but then the copy that shared them is asked too.
 func (c *Copy) elects(t tally) bool {
-	roster, trusted := c.log.roster(), 0
-	for _, id := range roster.Voters {
+	membership, trusted := c.log.membership(), 0
+	for _, id := range membership.Voters {
 		if trust, granted := t[id]; granted && trust == Trusted {
 			trusted++
 		}
 	}
-	pair, _ := c.growingPair()
-	return t.hasAll(pair) && (trusted >= roster.majority() || t.hasAll(c.rosterToHear().Voters))
+	pair, _ := c.twoBecomingThree()
+	return t.hasAll(pair) && (trusted >= membership.majority() || t.hasAll(c.membershipToHear().Voters))
 }
 
 // deferStanding sets the next poll. Copies go in the catalog's order of
@@ -74,7 +74,7 @@ func (c *Copy) awaitElection() {
 }
 
 func (c *Copy) mayStand() bool {
-	return c.Replayed() && c.mayVote() && !c.bound() && c.log.roster().has(c.self) && !c.log.end().Before(c.reported()) && c.env.Health(c.self).Fit
+	return c.Replayed() && c.mayVote() && !c.hasPromised() && c.log.membership().has(c.self) && !c.log.end().Before(c.reported()) && c.env.Health(c.self).Fit
 }
 
 func (c *Copy) tickElection() {
@@ -88,7 +88,7 @@ func (c *Copy) tickElection() {
 		return
 	}
 	e.polls = tally{c.self: c.ballot.Trust}
-	for _, id := range c.rosterToHear().Voters {
+	for _, id := range c.membershipToHear().Voters {
 		if id != c.self {
 			c.send(id, &Message{Kind: Poll, End: c.log.end()})
 		}
@@ -101,13 +101,13 @@ func (c *Copy) wouldBack(m *Message) bool {
 }
 
 func (c *Copy) onPoll(m *Message) {
-	yes := m.Epoch >= c.ballot.Epoch && !c.bound() && c.wouldBack(m)
+	yes := m.Epoch >= c.ballot.Epoch && !c.hasPromised() && c.wouldBack(m)
 	if yes && c.lead == nil && m.From < c.self {
 		// Of two copies that poll at once, one gives way.
 		c.election.polls = nil
 	}
 	c.send(m.From, &Message{Kind: PollReply, Refused: !yes, Nonce: uint64(m.Epoch)})
-	if !yes && !c.bound() && !c.mayStand() && m.Epoch == c.ballot.Epoch && m.End.Before(c.log.end()) {
+	if !yes && !c.hasPromised() && !c.mayStand() && m.Epoch == c.ballot.Epoch && m.End.Before(c.log.end()) {
 		// This copy is in the way and can't stand itself, so it gives its tail.
 		c.sendTail(m.From, m.End.Index, 0)
 	}
@@ -129,7 +129,7 @@ func (c *Copy) countPolls() {
 // stand asks for the next epoch. The requests wait for the fsync, so that any
 // epoch that a suspect may have voted in is on some other disk.
 func (c *Copy) stand(released bool) {
-	if !c.log.roster().has(c.self) {
+	if !c.log.membership().has(c.self) {
 		return
 	}
 	c.enter(Ballot{Epoch: c.ballot.Epoch + 1, Vote: c.self, Trust: c.ballot.Trust})
@@ -137,10 +137,10 @@ func (c *Copy) stand(released bool) {
 	c.election.stoodAt = c.env.Now()
 	c.awaitElection()
 	c.sendDurable(c.self, &Message{Kind: VoteReply})
-	roster := c.rosterToHear()
-	for _, id := range roster.Voters {
+	membership := c.membershipToHear()
+	for _, id := range membership.Voters {
 		if id != c.self {
-			c.sendDurable(id, &Message{Kind: Vote, End: c.log.end(), Released: released, Roster: &roster})
+			c.sendDurable(id, &Message{Kind: Vote, End: c.log.end(), Released: released, Membership: &membership})
 		}
 	}
 }
@@ -156,17 +156,17 @@ func (c *Copy) onVote(m *Message) {
 	}
 	// The node adds what it knows of these voters' incarnations. They are the
 	// candidate's, as this copy may not have heard of all whose votes it counts.
-	c.sendDurable(m.From, &Message{Kind: VoteReply, Roster: m.Roster})
+	c.sendDurable(m.From, &Message{Kind: VoteReply, Membership: m.Membership})
 }
 
 func (c *Copy) onVoteReply(m *Message) {
-	votes, roster := c.election.votes, c.log.roster()
+	votes, membership := c.election.votes, c.log.membership()
 	if votes == nil {
 		return
 	}
 	votes[m.From] = m.Trust
 	if _, durable := votes[c.self]; durable && c.elects(votes) {
-		c.promote(slices.Clone(roster.Voters), nil)
+		c.promote(slices.Clone(membership.Voters), nil)
 	}
 }
 

@@ -41,25 +41,27 @@ func ReadVoters(r *varint.Reader) (voters []NodeID) {
 	return voters
 }
 
-func (r Roster) append(dst []byte) []byte { return AppendVoters(r.Since.Append(dst), r.Voters) }
-func readRoster(r *varint.Reader) Roster  { return Roster{ReadPosition(r), ReadVoters(r)} }
+func (r Membership) append(dst []byte) []byte    { return AppendVoters(r.Since.Append(dst), r.Voters) }
+func readMembership(r *varint.Reader) Membership { return Membership{ReadPosition(r), ReadVoters(r)} }
 
 // Append encodes the base.
 func (b Base) Append(dst []byte) []byte {
-	return b.Roster.append(varint.Append(b.Position.Append(dst), uint64(b.Stamp)))
+	return b.Membership.append(varint.Append(b.Position.Append(dst), uint64(b.Stamp)))
 }
 
 // ReadBase decodes a base.
-func ReadBase(r *varint.Reader) Base { return Base{ReadPosition(r), int64(r.Uvarint()), readRoster(r)} }
+func ReadBase(r *varint.Reader) Base {
+	return Base{ReadPosition(r), int64(r.Uvarint()), readMembership(r)}
+}
 
 // Append encodes the message without its sender and receiver. No entry may be evicted.
 func (m *Message) Append(dst []byte) []byte {
-	flags := varint.Flags(m.Refused, m.Released, m.Leads, m.Roster != nil, m.Token != 0)
+	flags := varint.Flags(m.Refused, m.Released, m.Leads, m.Membership != nil, m.Token != 0)
 	dst = varint.Append(dst, uint64(m.Kind), uint64(m.Group), flags, uint64(m.Trust), uint64(m.Successor),
 		uint64(m.Epoch), uint64(m.Commit), m.Nonce, uint64(len(m.Entries)))
 	dst = m.End.Append(m.Prev.Append(dst))
-	if m.Roster != nil {
-		dst = m.Roster.append(dst)
+	if m.Membership != nil {
+		dst = m.Membership.append(dst)
 	}
 	if m.Token != 0 {
 		dst = varint.Append(dst, m.Token)
@@ -75,16 +77,16 @@ func (m *Message) Append(dst []byte) []byte {
 // Read decodes a message. Its entries are appended to pool, which it returns,
 // and their data are views of the input.
 func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
-	var hasRoster, hasToken bool
+	var hasMembership, hasToken bool
 	m.Kind, m.Group = Kind(r.AtMost(uint64(Stored-1))), ReadGroup(r)
-	r.Flags(&m.Refused, &m.Released, &m.Leads, &hasRoster, &hasToken)
+	r.Flags(&m.Refused, &m.Released, &m.Leads, &hasMembership, &hasToken)
 	m.Trust, m.Successor = Trust(r.AtMost(uint64(Trusted))), ReadNodeID(r)
 	m.Epoch, m.Commit, m.Nonce = Epoch(r.Uvarint()), Index(r.Uvarint()), r.Uvarint()
 	count := r.Count()
 	m.Prev, m.End = ReadPosition(r), ReadPosition(r)
-	if hasRoster {
-		roster := readRoster(r)
-		m.Roster = &roster
+	if hasMembership {
+		membership := readMembership(r)
+		m.Membership = &membership
 	}
 	if hasToken {
 		m.Token = r.Uvarint()
@@ -94,7 +96,8 @@ func (m *Message) Read(r *varint.Reader, pool []Entry) []Entry {
 		position := Position{Epoch(r.AtMost(uint64(m.Epoch))), m.Prev.Index + 1 + Index(i)}
 		pool = append(pool, Entry{Position: position, Stamp: int64(r.Uvarint()), Data: slices.Clip(r.Bytes()), Voters: ReadVoters(r)})
 	}
-	if m.Entries = pool[first:]; len(m.Entries) != count {
+	m.Entries = pool[first:]
+	if len(m.Entries) != count {
 		r.Fail()
 	}
 	return pool

@@ -48,7 +48,8 @@ func (c *Copy) HandOver() bool {
 	if now < l.nextHandoverFrom {
 		return false
 	}
-	if l.successor = c.chooseSuccessor(); l.successor == 0 {
+	l.successor = c.chooseSuccessor()
+	if l.successor == 0 {
 		return false
 	}
 	l.handoverUntil = now + handoverWait
@@ -71,7 +72,7 @@ func (c *Copy) candidates() []NodeID {
 	switch {
 	case !self.Fit:
 		add(want)
-		add(c.log.roster().Voters)
+		add(c.log.membership().Voters)
 		return append(fast, slow...)
 	case !slices.Contains(want, c.self):
 		add(want)
@@ -92,7 +93,7 @@ func (c *Copy) chooseSuccessor() NodeID {
 	var fallback NodeID
 	for _, id := range c.candidates() {
 		f, health := c.lead.follower(id), c.env.Health(id)
-		if f == nil || !c.log.roster().has(id) || !c.keepsUp(f) || !c.answers(f) || !health.Fit {
+		if f == nil || !c.log.membership().has(id) || !c.keepsUp(f) || !c.answers(f) || !health.Fit {
 			continue
 		}
 		if health.CaughtUp && (unfit || !c.failedHandover(id)) {
@@ -147,7 +148,7 @@ func (c *Copy) resign(successor NodeID) {
 	c.lead = nil
 	c.release(successor, c.ballot.Trust)
 	if successor != 0 {
-		c.bequeath(l, l.follower(successor))
+		c.beginOverlap(l, l.follower(successor))
 	}
 	c.deferStanding(LeaseTime)
 }

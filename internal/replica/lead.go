@@ -37,9 +37,9 @@ type follower struct {
 	match, sent Index
 	// loadsTo is how far a checkpoint must reach to be worth offering, while loading.
 	loadsTo Index
-	// vouched is the part of match that it acknowledged while trusted. Only that counts.
-	vouched Index
-	trusted bool
+	// trustedMatch is the part of match that it acknowledged while trusted. Only that counts.
+	trustedMatch Index
+	trusted      bool
 	// nonce is that of its last probe. A new one means that it has started over.
 	nonce                          uint64
 	probedAt, resendAt, advancedAt Instant
@@ -48,7 +48,7 @@ type follower struct {
 }
 
 func (f *follower) restart(last Index) {
-	f.pace, f.match, f.vouched, f.sent, f.trusted, f.resendAt = searching, 0, 0, last, false, 0
+	f.pace, f.match, f.trustedMatch, f.sent, f.trusted, f.resendAt = searching, 0, 0, last, false, 0
 }
 
 func (l *leadership) follower(id NodeID) *follower {
@@ -65,7 +65,7 @@ func (l *leadership) follower(id NodeID) *follower {
 // promote makes the copy primary. An epoch's first entries name its voters, and
 // commit those of earlier epochs with them.
 func (c *Copy) promote(voters []NodeID, first []byte) {
-	now, inherited := c.env.Now(), c.log.last()
+	now, earlierEnd := c.env.Now(), c.log.last()
 	c.lead = &leadership{electedAt: now, movedAt: now}
 	c.primary, c.election.polls, c.election.votes = c.self, nil, nil
 	c.becomeTrusted()
@@ -74,11 +74,11 @@ func (c *Copy) promote(voters []NodeID, first []byte) {
 	}
 	c.extend(Entry{Voters: voters}, false)
 	c.lead.servesAt = c.log.last()
-	c.enlist()
+	c.updateFollowers()
 	for _, f := range c.lead.followers {
-		f.sent = inherited
+		f.sent = earlierEnd
 	}
-	c.countBequest()
+	c.countHandoverPromise()
 }
 
 // extend stamps an entry and adds it to the primary's log.
@@ -107,13 +107,13 @@ func (c *Copy) replicate() {
 	now := c.env.Now()
 	for _, f := range c.lead.followers {
 		// A dead node is sent nothing, so that it costs no memory or disk reads.
-		if f.vouched == c.log.last() && f.pace == streaming || !c.env.Health(f.id).Alive {
+		if f.trustedMatch == c.log.last() && f.pace == streaming || !c.env.Health(f.id).Alive {
 			continue
 		}
 		if f.sent < c.log.base && f.pace != loading {
 			f.pace, f.loadsTo, f.resendAt = loading, c.log.base, 0
 		}
-		c.shortcut(f)
+		c.switchToCheckpoint(f)
 		c.stream(f)
 		if f.pace == loading && f.loadsTo > c.checkpoint {
 			f.advancedAt = now // the wait is for this node's checkpoint
@@ -156,7 +156,7 @@ func (c *Copy) onAck(m *Message) {
 		}
 		if f.pace == streaming || f.pace == searching && m.Prev.Index == f.sent {
 			f.sent = min(m.End.Index, c.log.last())
-			f.pace, f.match, f.vouched, f.resendAt = searching, min(f.match, f.sent), min(f.vouched, f.sent), 0
+			f.pace, f.match, f.trustedMatch, f.resendAt = searching, min(f.match, f.sent), min(f.trustedMatch, f.sent), 0
 		}
 		return
 	}
@@ -165,7 +165,7 @@ func (c *Copy) onAck(m *Message) {
 		return
 	}
 	if m.Trust == Trusted {
-		f.trusted, f.vouched = true, max(f.vouched, m.End.Index)
+		f.trusted, f.trustedMatch = true, max(f.trustedMatch, m.End.Index)
 	}
 	if m.End.Index > f.match {
 		f.match, f.advancedAt = m.End.Index, c.env.Now()
@@ -181,10 +181,10 @@ func (c *Copy) onAck(m *Message) {
 }
 
 func (c *Copy) advanceCommit() {
-	if c.env.Now() < c.inherited.commitsFrom || c.awaitsPair() {
+	if c.env.Now() < c.incoming.commitsFrom || c.awaitsBothVoters() {
 		return
 	}
-	i := majorityValue(c, c.stored, func(f *follower) Index { return f.vouched })
+	i := majorityValue(c, c.stored, func(f *follower) Index { return f.trustedMatch })
 	if i > c.commit && c.log.slot(i).epoch == c.ballot.Epoch {
 		c.commit, c.lead.movedAt = i, c.env.Now()
 	}
@@ -192,8 +192,8 @@ func (c *Copy) advanceCommit() {
 
 // majorityValue returns the highest value that a majority of voters has reached.
 func majorityValue[T Index | Instant](c *Copy, own T, of func(*follower) T) T {
-	roster, values := c.log.roster(), make([]T, 0, 8)
-	for _, id := range roster.Voters {
+	membership, values := c.log.membership(), make([]T, 0, 8)
+	for _, id := range membership.Voters {
 		if id == c.self {
 			values = append(values, own)
 		} else {
@@ -201,15 +201,15 @@ func majorityValue[T Index | Instant](c *Copy, own T, of func(*follower) T) T {
 		}
 	}
 	slices.Sort(values)
-	return values[len(values)-roster.majority()]
+	return values[len(values)-membership.majority()]
 }
 
-func (c *Copy) tickPrimary() (restless bool) {
+func (c *Copy) tickPrimary() (needsFastTick bool) {
 	c.advanceCommit() // which may have waited for the old primary's last answers
 	l, now := c.lead, c.env.Now()
 	grace := c.env.Grace()
 	leaseless := now-leaselessGrace-grace > max(l.leaseUntil, l.electedAt+LeaseTime)
-	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitPatience()+grace
+	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitTimeout()+grace
 	if (leaseless || stalled) && !c.awaitsCatchUp() {
 		c.resign(0)
 		return true
@@ -217,14 +217,14 @@ func (c *Copy) tickPrimary() (restless bool) {
 	if l.successor != 0 && now > l.handoverUntil {
 		l.successor, l.nextHandoverFrom = 0, now+stallLimit
 	}
-	c.enlist()
+	c.updateFollowers()
 	c.changeVoters()
-	return l.successor != 0 || now > l.leaseUntil || now < c.inherited.commitsFrom
+	return l.successor != 0 || now > l.leaseUntil || now < c.incoming.commitsFrom
 }
 
-// commitPatience is how long the primary waits for a commit before it gives up. A successor's first
+// commitTimeout is how long the primary waits for a commit before it gives up. A successor's first
 // needs no more than its election did, and the node that it relieved can take the group back.
-func (c *Copy) commitPatience() Instant {
+func (c *Copy) commitTimeout() Instant {
 	if c.Invited() && c.commit < c.lead.servesAt {
 		return min(LeaseTime+2*(c.lead.electedAt-c.election.stoodAt), stallLimit)
 	}
@@ -234,9 +234,9 @@ func (c *Copy) commitPatience() Instant {
 // awaitsCatchUp reports whether a majority is alive, and part of it is working
 // through a backlog. Another primary would have to wait just as long.
 func (c *Copy) awaitsCatchUp() bool {
-	roster, alive, behind := c.log.roster(), 1, false
+	membership, alive, behind := c.log.membership(), 1, false
 	for _, f := range c.lead.followers {
-		if roster.has(f.id) && c.env.Health(f.id).Alive {
+		if membership.has(f.id) && c.env.Health(f.id).Alive {
 			alive++
 			advancing := f.match < c.log.last() && c.env.Now()-f.advancedAt < stallLimit
 			// A suspect that has the whole log and is still not trusted waits for something else.
@@ -244,5 +244,5 @@ func (c *Copy) awaitsCatchUp() bool {
 			behind = behind || advancing || recovering
 		}
 	}
-	return behind && alive >= roster.majority()
+	return behind && alive >= membership.majority()
 }

@@ -2,12 +2,12 @@ package replica
 
 import "math"
 
-// bound reports whether the copy may not back a new epoch: it holds a lease, or
+// hasPromised reports whether the copy may not back a new epoch: it holds a lease, or
 // has promised to honour one. A successor's inherited lease counts too, so that
 // slow disks don't cost it the election.
-func (c *Copy) bound() bool {
+func (c *Copy) hasPromised() bool {
 	now := c.env.Now()
-	return now < max(c.promisedUntil, c.holdUntil, c.inheritedUntil()) || c.lead != nil && now < c.lead.leaseUntil
+	return now < max(c.promisedUntil, c.holdUntil, c.incomingUntil()) || c.lead != nil && now < c.lead.leaseUntil
 }
 
 // serving reports whether the copy is a primary that has replayed all earlier epochs.
@@ -46,7 +46,7 @@ func (c *Copy) OnClaim(from NodeID, claim Claim, askedAt Instant) bool {
 // OnSupport extends the lease from when the supported heartbeat was sent, so an
 // answer that was long on its way renews nothing.
 func (c *Copy) OnSupport(from NodeID, epoch Epoch, sentAt Instant) {
-	c.inherited.renew(from, epoch, sentAt)
+	c.incoming.renew(from, epoch, sentAt)
 	if f := c.lead.follower(from); f != nil && epoch == c.ballot.Epoch && sentAt > f.supportedAt {
 		f.supportedAt = sentAt
 		c.renewLease()

@@ -26,20 +26,20 @@ type Log struct {
 	slots []slot
 	// cached holds the data of the last len(cached) entries.
 	cached [][]byte
-	// rosters[0] is in force at the base; the others follow in log order.
-	rosters []Roster
+	// memberships[0] is in force at the base; the others follow in log order.
+	memberships []Membership
 }
 
 // NewLog returns a log that holds nothing after the base.
 func NewLog(b Base) *Log {
-	return &Log{base: b.Index, slots: []slot{{epoch: b.Epoch, stamp: b.Stamp}}, rosters: []Roster{b.Roster}}
+	return &Log{base: b.Index, slots: []slot{{epoch: b.Epoch, stamp: b.Stamp}}, memberships: []Membership{b.Membership}}
 }
 
 func (l *Log) slot(i Index) *slot        { return &l.slots[i-l.base] }
 func (l *Log) last() Index               { return l.base + Index(len(l.slots)-1) }
 func (l *Log) position(i Index) Position { return Position{l.slot(i).epoch, i} }
 func (l *Log) end() Position             { return l.position(l.last()) }
-func (l *Log) roster() Roster            { return l.rosters[len(l.rosters)-1] }
+func (l *Log) membership() Membership    { return l.memberships[len(l.memberships)-1] }
 
 func (l *Log) has(p Position) bool {
 	return p.Index >= l.base && p.Index <= l.last() && l.slot(p.Index).epoch == p.Epoch
@@ -54,17 +54,17 @@ func (l *Log) weight(after, through Index) uint64 {
 	return l.slot(through).through - l.slot(after).through
 }
 
-// rostersFrom returns the roster in force at i, and all later ones.
-func (l *Log) rostersFrom(i Index) []Roster {
-	k := len(l.rosters) - 1
-	for k > 0 && l.rosters[k].Since.Index > i {
+// membershipsFrom returns the membership in force at i, and all later ones.
+func (l *Log) membershipsFrom(i Index) []Membership {
+	k := len(l.memberships) - 1
+	for k > 0 && l.memberships[k].Since.Index > i {
 		k--
 	}
-	return l.rosters[k:]
+	return l.memberships[k:]
 }
 
 func (l *Log) baseAt(i Index) Base {
-	return Base{Position: l.position(i), Stamp: l.slot(i).stamp, Roster: l.rostersFrom(i)[0]}
+	return Base{Position: l.position(i), Stamp: l.slot(i).stamp, Membership: l.membershipsFrom(i)[0]}
 }
 
 // put makes e the last entry, cutting any at or after its index.
@@ -72,7 +72,7 @@ func (l *Log) put(e *Entry, size int) {
 	if cut := int(l.last() + 1 - e.Index); cut > 0 {
 		l.slots = l.slots[:len(l.slots)-cut]
 		l.cached = slices.Delete(l.cached, max(0, len(l.cached)-cut), len(l.cached))
-		l.rosters = l.rosters[:len(l.rosters)-len(l.rostersFrom(e.Index-1))+1]
+		l.memberships = l.memberships[:len(l.memberships)-len(l.membershipsFrom(e.Index-1))+1]
 	}
 	through := l.slot(l.last()).through + uint64(size) + entryOverhead
 	l.slots = append(l.slots, slot{e.Epoch, e.Stamp, e.At, through})
@@ -80,7 +80,7 @@ func (l *Log) put(e *Entry, size int) {
 		l.cached = append(l.cached, e.Data)
 	}
 	if e.Voters != nil {
-		l.rosters = append(l.rosters, Roster{e.Position, e.Voters})
+		l.memberships = append(l.memberships, Membership{e.Position, e.Voters})
 	}
 }
 
@@ -90,7 +90,7 @@ func (l *Log) appendEntries(dst []Entry, after, through Index, limit uint64) []E
 	for i := after + 1; i <= through && l.weight(after, i-1) < limit; i++ {
 		s := l.slot(i)
 		e := Entry{Position: Position{s.epoch, i}, Stamp: s.stamp, At: s.at}
-		switch r := l.rostersFrom(i)[0]; {
+		switch r := l.membershipsFrom(i)[0]; {
 		case r.Since.Index == i:
 			e.Voters = r.Voters
 		case i > uncached:
@@ -119,7 +119,7 @@ func (l *Log) compact(i Index) {
 		return
 	}
 	l.evict(i)
-	l.rosters = l.rostersFrom(i)
+	l.memberships = l.membershipsFrom(i)
 	l.slots, l.base = l.slots[i-l.base:], i
 }
 
@@ -152,6 +152,6 @@ func (b *LogBuilder) Finish(base Base) (log *Log, whole bool) {
 		return NewLog(base), false
 	}
 	l.compact(base.Index)
-	l.slots[0].epoch, l.slots[0].stamp, l.rosters[0] = base.Epoch, base.Stamp, base.Roster
+	l.slots[0].epoch, l.slots[0].stamp, l.memberships[0] = base.Epoch, base.Stamp, base.Membership
 	return l, true
 }

@@ -17,9 +17,9 @@ const (
 	Poll
 	// PollReply echoes the polled epoch in Nonce.
 	PollReply
-	// Vote asks for Epoch, for a log that ends at End and names Roster.
+	// Vote asks for Epoch, for a log that ends at End and names Membership.
 	Vote
-	// VoteReply grants it, and echoes Roster.
+	// VoteReply grants it, and echoes Membership.
 	VoteReply
 	// Release gives up Epoch and its lease. Successor, if set, should stand at once,
 	// and then Commit is the end of the log.
@@ -28,12 +28,12 @@ const (
 	Offer
 	// Probe is a suspect's request for the state of another copy. Token is its receipt, if any.
 	Probe
-	// ProbeReply has Nonce, Trust, End, Commit, Roster and Leads, and the Token that the probe redeemed.
+	// ProbeReply has Nonce, Trust, End, Commit, Membership and Leads, and the Token that the probe redeemed.
 	ProbeReply
 	// Level and LevelReply trade log tails between two copies, for a quorum read.
 	Level
 	LevelReply
-	// Leave asks the primary whether the sender, whose newest roster begins at Prev, may be deleted.
+	// Leave asks the primary whether the sender, whose newest membership begins at Prev, may be deleted.
 	Leave
 	// Dismiss says that it may.
 	Dismiss
@@ -67,14 +67,14 @@ type Message struct {
 	Leads     bool
 	Successor NodeID
 
-	Epoch   Epoch
-	Prev    Position
-	End     Position
-	Commit  Index
-	Nonce   uint64
-	Token   uint64
-	Entries []Entry
-	Roster  *Roster
+	Epoch      Epoch
+	Prev       Position
+	End        Position
+	Commit     Index
+	Nonce      uint64
+	Token      uint64
+	Entries    []Entry
+	Membership *Membership
 }
 
 // Claim is a primary's line in its node's heartbeat.

@@ -18,12 +18,12 @@ type pairReads struct {
 
 // giveNotice tells the other voters how far the primary has fsynced.
 func (c *Copy) giveNotice() {
-	roster := c.log.roster()
-	if !c.env.Upgraded() || roster.majority() > 2 || c.stored <= c.applied {
+	membership := c.log.membership()
+	if !c.env.Upgraded() || membership.majority() > 2 || c.stored <= c.applied {
 		return
 	}
 	for _, f := range c.lead.followers {
-		if f.pace == streaming && roster.has(f.id) && c.env.Health(f.id).Alive {
+		if f.pace == streaming && membership.has(f.id) && c.env.Health(f.id).Alive {
 			c.send(f.id, &Message{Kind: Notice, End: c.log.position(c.stored)})
 		}
 	}
@@ -54,7 +54,7 @@ func (c *Copy) commitNoticed() {
 
 // isMajorityWith reports whether this copy and the other are a majority of every membership that may be in force.
 func (c *Copy) isMajorityWith(other NodeID) bool {
-	for _, r := range c.log.rostersFrom(c.commit) {
+	for _, r := range c.log.membershipsFrom(c.commit) {
 		if !r.has(c.self) || !r.has(other) || r.majority() > 2 {
 			return false
 		}
@@ -72,11 +72,11 @@ func (c *Copy) Synced() Index {
 	return i
 }
 
-// PairRoster returns the voters as of the applied entries, if this copy and any other of them can answer a pair read.
+// PairMembership returns the voters as of the applied entries, if this copy and any other of them can answer a pair read.
 // A later change would be fsynced on one of the two, which would then apply it and name other voters.
-func (c *Copy) PairRoster() (Roster, bool) {
-	roster := c.log.rostersFrom(c.applied)[0]
-	return roster, c.trusted() && roster.has(c.self) && roster.majority() <= 2 && c.Replayed()
+func (c *Copy) PairMembership() (Membership, bool) {
+	membership := c.log.membershipsFrom(c.applied)[0]
+	return membership, c.trusted() && membership.has(c.self) && membership.majority() <= 2 && c.Replayed()
 }
 
 // AwaitSynced returns the ticket that View.Reached must reach before a read

@@ -116,7 +116,7 @@ func (c *Copy) AppliedStamp() int64 { return c.log.slot(c.applied).stamp }
 func (c *Copy) Ballot() Ballot { return c.ballot }
 
 // Voters returns the newest membership that the copy knows of.
-func (c *Copy) Voters() []NodeID { return c.newestRoster().Voters }
+func (c *Copy) Voters() []NodeID { return c.newestMembership().Voters }
 
 // Indexes returns how far the copy has come.
 func (c *Copy) Indexes() (checkpoint, applied, commit Index, end Position) {

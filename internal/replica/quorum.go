@@ -34,7 +34,7 @@ func (q *quorumReads) abandon() {
 // that has just arrived may be answered.
 func (c *Copy) AskQuorum() Ticket {
 	q := &c.quorum
-	q.wanted, q.giveUpAt = q.started+1, c.env.Now()+levelPatience
+	q.wanted, q.giveUpAt = q.started+1, c.env.Now()+levelTimeout
 	return q.wanted
 }
 
@@ -48,7 +48,7 @@ func (c *Copy) startLevelling() {
 	q.askedAt, q.retryAt = c.env.Now(), c.env.Now()+levelRetry
 	// The primary is asked too only when the other secondary can't be.
 	askPrimary := true
-	for _, id := range c.log.roster().Voters {
+	for _, id := range c.log.membership().Voters {
 		if id != c.self && id != c.primary && c.env.Health(id).Alive {
 			c.sendTail(id, c.commit, q.nonce+uint64(q.started))
 			askPrimary = false
@@ -66,7 +66,7 @@ func (c *Copy) tickQuorum() {
 		q.asking, q.level, q.wanted = false, 0, q.started
 	case q.asking && q.level == 0 && now >= q.retryAt:
 		q.gapSent, q.retryAt = false, now+min(now-q.askedAt, maxLevelRetry)
-		for _, id := range c.log.roster().Voters {
+		for _, id := range c.log.membership().Voters {
 			if id != c.self {
 				c.sendTail(id, c.commit, q.nonce+uint64(q.started))
 			}
@@ -80,7 +80,8 @@ func (c *Copy) tail(m *Message, after Index) *Message {
 	m.End, m.Commit = c.log.end(), c.commit
 	if m.End.Epoch == c.ballot.Epoch {
 		after = min(max(after, c.log.base), m.End.Index)
-		if m.Prev = c.log.position(after); m.Nonce == 0 || c.worthLevelling(after) {
+		m.Prev = c.log.position(after)
+		if m.Nonce == 0 || c.worthLevelling(after) {
 			m.Entries = c.log.appendEntries(nil, after, m.End.Index, maxInflightBytes)
 		}
 	}

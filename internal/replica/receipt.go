@@ -41,11 +41,11 @@ func (c *Copy) LeaveReceipt() (waiting bool) {
 		c.ballot.Receipt = Receipt{Holder: holder, Token: c.env.Random() | 1, Marked: true}
 		c.env.SaveBallot(c.ballot)
 	}
-	receipt, roster := c.ballot.Receipt, c.log.roster()
+	receipt, membership := c.ballot.Receipt, c.log.membership()
 	if c.deposit.confirmed || receipt.Holder == 0 {
 		return false
 	}
-	c.sendDurable(receipt.Holder, &Message{Kind: Deposit, Token: receipt.Token, Prev: roster.Since})
+	c.sendDurable(receipt.Holder, &Message{Kind: Deposit, Token: receipt.Token, Prev: membership.Since})
 	return true
 }
 
@@ -53,7 +53,7 @@ func (c *Copy) LeaveReceipt() (waiting bool) {
 // only make the copy's return depend on one of them.
 func (c *Copy) onlyLivePartner() (partner NodeID, ok bool) {
 	alive := 0
-	for _, id := range c.log.roster().Voters {
+	for _, id := range c.log.membership().Voters {
 		if id != c.self && c.env.Health(id).Alive {
 			partner, alive = id, alive+1
 		}
@@ -63,13 +63,13 @@ func (c *Copy) onlyLivePartner() (partner NodeID, ok bool) {
 
 // isOneOfThreeWith reports whether the voters are this copy, the other and one more, so that neither recovers without the other.
 func (c *Copy) isOneOfThreeWith(other NodeID) bool {
-	roster := c.log.roster()
+	membership := c.log.membership()
 	_, _, wereFour := c.pendingChange(4, 3)
-	return len(roster.Voters) == 3 && roster.has(c.self) && roster.has(other) && !wereFour
+	return len(membership.Voters) == 3 && membership.has(c.self) && membership.has(other) && !wereFour
 }
 
 func (c *Copy) onDeposit(m *Message) {
-	if !c.trusted() || m.Prev != c.log.roster().Since || !c.isOneOfThreeWith(m.From) {
+	if !c.trusted() || m.Prev != c.log.membership().Since || !c.isOneOfThreeWith(m.From) {
 		return
 	}
 	c.held = heldReceipt{from: m.From, token: m.Token, since: m.Prev}
@@ -82,7 +82,7 @@ func (c *Copy) spendReceipt(m *Message) uint64 {
 	if held.from != m.From {
 		return 0
 	}
-	if m.Token != held.token || held.spentBy != 0 && held.spentBy != m.Nonce || held.since != c.log.roster().Since {
+	if m.Token != held.token || held.spentBy != 0 && held.spentBy != m.Nonce || held.since != c.log.membership().Since {
 		*held = heldReceipt{}
 		return 0
 	}

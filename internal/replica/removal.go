@@ -27,14 +27,14 @@ func (c *Copy) tickRemoval() {
 	} else if now >= r.askAt {
 		r.askAt = now + resendWait
 		for _, id := range c.place.Holders() {
-			c.send(id, &Message{Kind: Leave, Prev: c.log.roster().Since})
+			c.send(id, &Message{Kind: Leave, Prev: c.log.membership().Since})
 		}
 	}
 }
 
 func (c *Copy) onLeave(m *Message) {
-	roster := c.log.roster()
-	if c.lead == nil || c.lead.follower(m.From) != nil || roster.Since.Index > c.commit || roster.Since.Before(m.Prev) {
+	membership := c.log.membership()
+	if c.lead == nil || c.lead.follower(m.From) != nil || membership.Since.Index > c.commit || membership.Since.Before(m.Prev) {
 		return
 	}
 	if c.lead.mustReport.Before(m.Prev) {
@@ -45,13 +45,13 @@ func (c *Copy) onLeave(m *Message) {
 
 // Unwanted reports whether the copy may be deleted.
 func (c *Copy) Unwanted() bool {
-	return c.removal.dismissed && c.primary == 0 && !c.place.Holds(c.self) && !c.reported().Before(c.log.roster().Since)
+	return c.removal.dismissed && c.primary == 0 && !c.place.Holds(c.self) && !c.reported().Before(c.log.membership().Since)
 }
 
 // Unreported returns a primary's committed voters, if the catalog should hear of
 // them. An election alone is no news, unless a copy that is leaving waits for it.
-func (c *Copy) Unreported() (Roster, bool) {
-	r, reported := c.log.roster(), c.reported()
+func (c *Copy) Unreported() (Membership, bool) {
+	r, reported := c.log.membership(), c.reported()
 	if c.lead == nil || r.Since.Index > c.commit || !reported.Before(r.Since) {
 		return r, false
 	}

@@ -33,7 +33,7 @@ func (c *Copy) tickRecovery() {
 	c.tryHear()
 	var ask []NodeID
 	if !r.heard {
-		ask = slices.Concat(c.newestRoster().Voters, c.place.Have, c.place.Want)
+		ask = slices.Concat(c.newestMembership().Voters, c.place.Have, c.place.Want)
 	} else if c.primary != 0 && r.target.Epoch != c.ballot.Epoch {
 		ask = []NodeID{c.primary}
 	}
@@ -51,15 +51,15 @@ func (c *Copy) onProbe(m *Message) {
 		f.nonce, f.probedAt = m.Nonce, c.env.Now()
 		f.restart(c.log.last())
 	}
-	roster := c.rosterToHear()
+	membership := c.membershipToHear()
 	c.sendDurable(m.From, &Message{
-		Kind: ProbeReply, Nonce: m.Nonce, End: c.log.end(), Commit: c.commit, Roster: &roster, Leads: c.lead != nil, Token: c.spendReceipt(m),
+		Kind: ProbeReply, Nonce: m.Nonce, End: c.log.end(), Commit: c.commit, Membership: &membership, Leads: c.lead != nil, Token: c.spendReceipt(m),
 	})
 }
 
 func (c *Copy) onProbeReply(m *Message) {
 	r := c.recovery
-	if r == nil || m.Nonce != r.nonce || m.Roster == nil {
+	if r == nil || m.Nonce != r.nonce || m.Membership == nil {
 		return
 	}
 	if r.replies == nil {
@@ -73,23 +73,23 @@ func (c *Copy) onProbeReply(m *Message) {
 	c.tryTrust()
 }
 
-// newestRoster returns the voters named by the latest log that the copy knows of.
-func (c *Copy) newestRoster() Roster {
+// newestMembership returns the voters named by the latest log that the copy knows of.
+func (c *Copy) newestMembership() Membership {
 	if c.recovery == nil {
-		return c.log.roster()
+		return c.log.membership()
 	}
-	roster, end := c.rosterToHear(), c.log.end()
+	membership, end := c.membershipToHear(), c.log.end()
 	for _, m := range c.recovery.replies {
-		if len(m.Roster.Voters) > 0 && (len(roster.Voters) == 0 || end.Before(m.End)) {
-			roster, end = *m.Roster, m.End
+		if len(m.Membership.Voters) > 0 && (len(membership.Voters) == 0 || end.Before(m.End)) {
+			membership, end = *m.Membership, m.End
 		}
 	}
-	return roster
+	return membership
 }
 
-// census sorts the voters by what a suspect has heard from them. It counts itself as heard.
-func (c *Copy) census(roster Roster) (silent, wentBack []NodeID, trusted int) {
-	for _, id := range roster.Voters {
+// sortVoters sorts the voters by what a suspect has heard from them. It counts itself as heard.
+func (c *Copy) sortVoters(membership Membership) (silent, wentBack []NodeID, trusted int) {
+	for _, id := range membership.Voters {
 		trust := c.ballot.Trust
 		if id != c.self {
 			reply := c.recovery.replies[id]
@@ -109,19 +109,19 @@ func (c *Copy) census(roster Roster) (silent, wentBack []NodeID, trusted int) {
 	return silent, wentBack, trusted
 }
 
-// tryHear is judged anew each time, since a later reply may show a newer roster.
+// tryHear is judged anew each time, since a later reply may show a newer membership.
 func (c *Copy) tryHear() {
-	r, roster := c.recovery, c.newestRoster()
-	silent, wentBack, trusted := c.census(roster)
-	// An uncommitted roster may have lost to the one before it, so the replies must meet the majorities of both.
-	enough := roster.majority()
+	r, membership := c.recovery, c.newestMembership()
+	silent, wentBack, trusted := c.sortVoters(membership)
+	// An uncommitted membership may have lost to the one before it, so the replies must meet the majorities of both.
+	enough := membership.majority()
 	for _, m := range r.replies {
-		if m.Leads && m.Epoch == c.ballot.Epoch && m.Roster.Since == roster.Since && m.Commit >= roster.Since.Index {
-			enough = len(roster.Voters) - roster.majority() + 1
+		if m.Leads && m.Epoch == c.ballot.Epoch && m.Membership.Since == membership.Since && m.Commit >= membership.Since.Index {
+			enough = len(membership.Voters) - membership.majority() + 1
 		}
 	}
 	// If half went back, a whole epoch may be gone with no trace on the rest.
-	heardAll := len(silent) == 0 && 2*len(wentBack) < len(roster.Voters)
+	heardAll := len(silent) == 0 && 2*len(wentBack) < len(membership.Voters)
 	r.heard = trusted >= enough || heardAll
 	if r.heard && c.ballot.Vote == 0 && c.ballot.Epoch <= r.epoch {
 		c.ballot.Vote = c.self

@@ -72,20 +72,20 @@ type Entry struct {
 	At      Address
 }
 
-// Roster is a group's voters, with the entry that named them.
-type Roster struct {
+// Membership is a group's voters, with the entry that named them.
+type Membership struct {
 	Since  Position
 	Voters []NodeID
 }
 
-func (r Roster) has(id NodeID) bool { return slices.Contains(r.Voters, id) }
-func (r Roster) majority() int      { return len(r.Voters)/2 + 1 }
+func (r Membership) has(id NodeID) bool { return slices.Contains(r.Voters, id) }
+func (r Membership) majority() int      { return len(r.Voters)/2 + 1 }
 
 // Base describes a checkpoint: what a log needs to know of the entries before its first.
 type Base struct {
 	Position
-	Stamp  int64
-	Roster Roster
+	Stamp      int64
+	Membership Membership
 }
 
 // Trust says whether a copy is known to remember all that it promised.
@@ -176,7 +176,7 @@ const (
 	probeWait       = 100 * time.Millisecond
 	levelRetry      = 10 * time.Millisecond
 	maxLevelRetry   = 100 * time.Millisecond
-	levelPatience   = 300 * time.Millisecond
+	levelTimeout    = 300 * time.Millisecond
 	handoverWait    = 300 * time.Millisecond
 	successionWait  = time.Second
 	handoverRest    = 5 * time.Second

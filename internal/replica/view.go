@@ -71,9 +71,9 @@ const (
 
 // Waiting says what the copy waits for, and for whom.
 func (c *Copy) Waiting() (Wait, []NodeID) {
-	now, roster := c.env.Now(), c.newestRoster()
+	now, membership := c.env.Now(), c.newestMembership()
 	others := func(pick func(NodeID) bool) (ids []NodeID) {
-		for _, id := range roster.Voters {
+		for _, id := range membership.Voters {
 			if id != c.self && pick(id) {
 				ids = append(ids, id)
 			}
@@ -86,11 +86,11 @@ func (c *Copy) Waiting() (Wait, []NodeID) {
 	case c.serving():
 		return NotWaiting, nil
 	case !c.mayVote():
-		if len(roster.Voters) == 0 {
-			roster.Voters = c.place.Have
+		if len(membership.Voters) == 0 {
+			membership.Voters = c.place.Have
 		}
-		silent, wentBack, _ := c.census(roster)
-		if 2*len(wentBack) >= len(roster.Voters) {
+		silent, wentBack, _ := c.sortVoters(membership)
+		if 2*len(wentBack) >= len(membership.Voters) {
 			return WaitForOperator, wentBack
 		}
 		return WaitToHear, silent

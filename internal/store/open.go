@@ -116,7 +116,7 @@ func (s *Store) saveBootstrap(p *replay, incarnation uint64) {
 	for id, place := range s.config.Map.Groups() {
 		if slices.Contains(place.Want, s.config.Self) {
 			g := p.group(id)
-			g.ballot.Trust, g.checkpoint.Base.Roster.Voters = replica.Trusted, place.Want
+			g.ballot.Trust, g.checkpoint.Base.Membership.Voters = replica.Trusted, place.Want
 			s.SaveCheckpoint(g.checkpoint, false)
 			s.SaveBallot(id, g.ballot)
 		}

@@ -48,7 +48,7 @@ func Check(b Bounds) Result {
 	}
 	result := Result{States: int(s.states.Load())}
 	if doomed := s.doomed.Load(); doomed != nil {
-		result.Story, result.Violation = s.retell(doomed)
+		result.Story, result.Violation = s.narrate(doomed)
 	}
 	return result
 }
@@ -105,8 +105,8 @@ func (s *search) expandBatch(r *run, batch []state) (found []state) {
 	return found
 }
 
-// retell walks the path to a violation again, this time narrating it.
-func (s *search) retell(doomed *state) (story []string, violation string) {
+// narrate walks the path to a violation again, and describes each step.
+func (s *search) narrate(doomed *state) (story []string, violation string) {
 	at := initial(s.Bounds)
 	var path []fingerprint
 	for id := s.hash(doomed); id != s.hash(&at); id = s.parents[byte(id)].of[id] {

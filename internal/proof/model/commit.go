@@ -92,7 +92,7 @@ func (r *run) advanceCommit(p node) {
 		return
 	}
 	c.match[p] = c.synced
-	for i := c.log.length; i > c.commit && c.overlap == 0 && !r.awaitsPair(p); i-- {
+	for i := c.log.length; i > c.commit && c.overlap == 0 && !r.awaitsBothVoters(p); i-- {
 		var holders set
 		for n, match := range c.match {
 			if match >= i {

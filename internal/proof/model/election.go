@@ -3,7 +3,7 @@ package model
 // stand has a voter ask for the next epoch. The product first asks whether it
 // could win, which only makes this rarer.
 func (r *run) stand(n, _ node) bool {
-	return r.copies[n].role != primary && !r.bound(n) && r.becomeCandidate(n, false)
+	return r.copies[n].role != primary && !r.hasPromised(n) && r.becomeCandidate(n, false)
 }
 
 func (r *run) becomeCandidate(n node, named bool) bool {
@@ -68,7 +68,7 @@ func (r *run) countVote(n, voter node, t trust) {
 	if all := r.everyVoter(n); !c.trustedVotes.hasMajorityOf(voters) && c.votes&all != all {
 		return
 	}
-	if pair, _ := c.growingPair(); c.votes&pair != pair && !r.without(PairElectsTogether) {
+	if pair, _ := c.twoBecomingThree(); c.votes&pair != pair && !r.without(TwoVotersElectsTogether) {
 		return
 	}
 	r.say("%s wins epoch %d", n, c.epoch)
@@ -76,7 +76,7 @@ func (r *run) countVote(n, voter node, t trust) {
 		r.fail("an epoch has two primaries")
 	}
 	r.won |= 1 << c.epoch
-	c.term = term{role: primary, support: c.heirOf, heirOf: c.heirOf, inherited: c.inherited, overlap: c.overlap}
+	c.term = term{role: primary, support: c.successorOf, successorOf: c.successorOf, inherited: c.inherited, overlap: c.overlap}
 	c.becomeTrusted()
 	r.extend(n, voters)
 }

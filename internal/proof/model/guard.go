@@ -89,10 +89,10 @@ const (
 
 	// OneChangeAtATime: voters change only once the last change is committed, in this epoch.
 	OneChangeAtATime
-	// PairCommitsItsThird: when two voters become three, nothing commits until both of the two have fsynced that.
-	PairCommitsItsThird
-	// PairElectsTogether: until then, an election needs both of them too.
-	PairElectsTogether
+	// TwoVotersCommitsItsThird: when two voters become three, nothing commits until both of the two have fsynced that.
+	TwoVotersCommitsItsThird
+	// TwoVotersElectsTogether: until then, an election needs both of them too.
+	TwoVotersElectsTogether
 	// HearAllThree: when three voters become two, a suspect hears from all three until that is committed.
 	HearAllThree
 	// AllThreeElect: and an election that counts a suspect needs all three until then.

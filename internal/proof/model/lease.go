@@ -9,8 +9,8 @@ func (r *run) leased(p node) bool {
 	return c.role == primary && (c.support | only(p)).hasMajorityOf(c.log.end().voters())
 }
 
-// bound reports whether a copy may not back a new epoch.
-func (r *run) bound(n node) bool {
+// hasPromised reports whether a copy may not back a new epoch.
+func (r *run) hasPromised(n node) bool {
 	c := &r.copies[n]
 	return c.promised || c.starting || r.leased(n)
 }
@@ -27,7 +27,7 @@ func (r *run) checkPrimaryReads() {
 			r.fail("a primary read lacks an acknowledged write")
 		}
 		c := &r.copies[p]
-		if (c.heirOf != 0 || c.inherited && r.leased(p)) && !r.serving(p) && c.commit < r.shown {
+		if (c.successorOf != 0 || c.inherited && r.leased(p)) && !r.serving(p) && c.commit < r.shown {
 			r.fail("a successor's read lacks an acknowledged write")
 		}
 		if c.role == resigned && c.support != 0 && c.commit < r.shown {
@@ -83,7 +83,7 @@ func (r *run) letLeaseTimePass(n, _ node) bool {
 	c.promised, c.starting = false, false
 	for p := range r.copies {
 		r.copies[p].support &^= only(n)
-		r.copies[p].heirOf &^= only(n)
+		r.copies[p].successorOf &^= only(n)
 	}
 	for i := range r.delayed {
 		if m := &r.delayed[i]; m.kind == release && m.from == n {
@@ -127,7 +127,7 @@ func (r *run) handOver(p, to node) bool {
 	if !r.meetEveryMajority(p, to) {
 		support = 0
 	}
-	c.term, c.promised = term{role: resigned, heir: only(to), drained: true, support: support}, !r.without(PromiseToSuccessor)
+	c.term, c.promised = term{role: resigned, successor: only(to), drained: true, support: support}, !r.without(PromiseToSuccessor)
 	return true
 }
 
@@ -141,7 +141,7 @@ func (r *run) meetEveryMajority(n, other node) bool {
 // That it also prolongs its promise needs no step: the lease time just hasn't passed.
 func (r *run) renewPromise(p, to node) bool {
 	c := &r.copies[p]
-	if !c.drained || !c.heir.has(to) {
+	if !c.drained || !c.successor.has(to) {
 		return false
 	}
 	r.send(p, to, message{kind: support, epoch: c.epoch + 1})
@@ -156,7 +156,7 @@ func (r *run) sendRelease(p, to node) bool {
 	if p == to || c.role != resigned && (c.role != primary || !r.without(StopBeforeRelease)) {
 		return false
 	}
-	m := message{kind: release, flag: c.heir.has(to) || c.heir == 0 && c.overlap == 0 && r.either()}
+	m := message{kind: release, flag: c.successor.has(to) || c.successor == 0 && c.overlap == 0 && r.either()}
 	if c.drained {
 		m.commit = c.commit
 	}
@@ -183,6 +183,6 @@ func (r *run) onRelease(m message) {
 		c.overlap = only(m.from)
 	}
 	if m.commit != 0 && m.commit <= c.log.length {
-		c.heirOf, c.inherited, c.commit = only(m.from), true, max(c.commit, m.commit)
+		c.successorOf, c.inherited, c.commit = only(m.from), true, max(c.commit, m.commit)
 	}
 }

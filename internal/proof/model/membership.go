@@ -57,8 +57,8 @@ func (r *run) deleteCopy(n, _ node) bool {
 	return true
 }
 
-// growingPair returns two voters that are being joined by a third, and the entry that says so, until a copy knows it to be committed.
-func (c *replica) growingPair() (pair set, grown uint8) {
+// twoBecomingThree returns two voters that are being joined by a third, and the entry that says so, until a copy knows it to be committed.
+func (c *replica) twoBecomingThree() (pair set, grown uint8) {
 	for i := c.commit + 1; i <= c.log.length; i++ {
 		if pair := c.log.entries[i-1].voters(); pair.size() == 2 && c.log.entries[i].voters().size() == 3 {
 			return pair, i
@@ -67,11 +67,11 @@ func (c *replica) growingPair() (pair set, grown uint8) {
 	return 0, 0
 }
 
-// awaitsPair reports whether one of such a pair has yet to fsync the change.
-func (r *run) awaitsPair(p node) bool {
-	pair, grown := r.copies[p].growingPair()
+// awaitsBothVoters reports whether one of such a pair has yet to fsync the change.
+func (r *run) awaitsBothVoters(p node) bool {
+	pair, grown := r.copies[p].twoBecomingThree()
 	for n, match := range r.copies[p].match {
-		if pair.has(node(n)) && match < grown && !r.without(PairCommitsItsThird) {
+		if pair.has(node(n)) && match < grown && !r.without(TwoVotersCommitsItsThird) {
 			return true
 		}
 	}

@@ -104,7 +104,7 @@ func (r *run) receive(m message) {
 		return
 	case m.kind == support && m.epoch != c.epoch:
 		return
-	case m.kind == vote && !m.flag && r.bound(m.to):
+	case m.kind == vote && !m.flag && r.hasPromised(m.to):
 		return
 	case m.epoch > c.epoch:
 		c.ballot, c.term = ballot{epoch: m.epoch}, term{}

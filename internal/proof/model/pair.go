@@ -2,8 +2,8 @@ package model
 
 // firstHalf is the answer of one copy to a read that is waiting for a second.
 type firstHalf struct {
-	from   set
-	roster position
+	from       set
+	membership position
 	// owed is what had been shown when the read began.
 	owed uint8
 }
@@ -61,19 +61,19 @@ func (r *run) answerHalf(n, _ node) bool {
 		return false
 	}
 	applied := least + uint8(r.choose(int(owed-least)))
-	roster := r.committed.namedAt(applied)
+	membership := r.committed.namedAt(applied)
 	switch {
-	case !roster.voters().has(n) && !r.without(PairAreVoters):
+	case !membership.voters().has(n) && !r.without(PairAreVoters):
 		return false
-	case roster.voters().majority() > 2 && !r.without(PairIsMajority):
+	case membership.voters().majority() > 2 && !r.without(PairIsMajority):
 		return false
-	case first.from != 0 && roster != first.roster && !r.without(PairSameVoters):
+	case first.from != 0 && membership != first.membership && !r.without(PairSameVoters):
 		return false
 	}
 	r.say("%s answers half of a read at %d", n, applied)
 	if first.from != 0 {
 		r.fail("a pair read lacks an acknowledged write")
 	}
-	*first = firstHalf{only(n), roster, owed}
+	*first = firstHalf{only(n), membership, owed}
 	return true
 }

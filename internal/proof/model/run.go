@@ -110,7 +110,8 @@ func (r *run) either() bool { return r.choose(2) == 1 }
 func (r *run) nextChoices() bool {
 	for len(r.choices) > 0 {
 		last := &r.choices[len(r.choices)-1]
-		if last.taken++; last.taken < last.of {
+		last.taken++
+		if last.taken < last.of {
 			return true
 		}
 		r.choices = r.choices[:len(r.choices)-1]

@@ -150,10 +150,10 @@ type term struct {
 	support set
 	// released says that the epoch's primary is known to have given it up.
 	released bool
-	// heir is whom a primary has handed over to, and drained says that its promise to back no other still runs.
-	// heirOf is set on that successor, which may answer reads meanwhile.
-	heir, heirOf set
-	drained      bool
+	// successor is whom a primary has handed over to, and drained says that its promise to back no other still runs.
+	// successorOf is set on that successor, which may answer reads meanwhile.
+	successor, successorOf set
+	drained                bool
 	// inherited stays set on the successor when that promise ends, since a lease of its own does as well.
 	inherited bool
 	// overlap is the old primary, while the successor must assume that it still answers reads.

@@ -202,7 +202,7 @@ func (m *machine) view(id shardID) *host.View {
 	if m.process == nil {
 		return nil
 	}
-	return m.process.host.Gate().View(id)
+	return m.process.host.ReadPath().View(id)
 }
 
 // setRate changes the monotonic clock's rate without a step.

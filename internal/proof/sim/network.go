@@ -187,8 +187,8 @@ func describeFrame(f *host.Frame) (text string) {
 	for _, m := range f.Messages {
 		text += fmt.Sprintf(" [%v: %v epoch %d, %v, refused %v, prev %v +%d, end %v, commit %d",
 			m.Group, m.Kind, m.Epoch, m.Trust, m.Refused, m.Prev, len(m.Entries), m.End, m.Commit)
-		if m.Roster != nil {
-			text += fmt.Sprintf(", roster %v", *m.Roster)
+		if m.Membership != nil {
+			text += fmt.Sprintf(", membership %v", *m.Membership)
 		}
 		text += "]"
 	}

@@ -164,7 +164,7 @@ func TestPairReadNeedsTwoOfThePresentThreeVoters(t *testing.T) {
 		tell(t, spareNodes, func(s *story) {
 			n4 := s.node(4)
 			s.planner.want(0, 1, 2, 4)
-			s.until("n4's first answer", func() bool { return n4.view(0) != nil && n4.view(0).Membership != 0 })
+			s.until("n4's first answer", func() bool { return n4.view(0) != nil && n4.view(0).MembershipDigest != 0 })
 			s.expect(s.votes(n4, 4), "n4 answers, and is no voter")
 		})
 	})
@@ -196,14 +196,14 @@ func TestPairReadNeedsTwoOfThePresentThreeVoters(t *testing.T) {
 // A read that took its ticket under one membership may be answered under the next.
 func TestNewMembershipAnswersOnceAllThatWasFsyncedIsApplied(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		before := s.n2.view(0).Membership
+		before := s.n2.view(0).MembershipDigest
 		s.n2.process.applyStalled = true
 		s.save()
 		s.run(50 * time.Millisecond)
 		s.n3.wipe()
 		s.n3.start()
-		s.until("n2's hearing of it", func() bool { return s.n2.view(0).Membership != before })
-		s.expect(s.n2.view(0).Membership == 0, "n2 answers")
+		s.until("n2's hearing of it", func() bool { return s.n2.view(0).MembershipDigest != before })
+		s.expect(s.n2.view(0).MembershipDigest == 0, "n2 answers")
 	})
 }
 

@@ -81,10 +81,10 @@ func (p *planner) collect(m *machine) {
 	}
 }
 
-func (p *planner) report(id shardID, roster replica.Roster) {
+func (p *planner) report(id shardID, membership replica.Membership) {
 	place := p.latest.Group(id)
-	if (replica.Position{Epoch: replica.Epoch(place.HaveEpoch), Index: replica.Index(place.HaveIndex)}).Before(roster.Since) {
-		place.Have, place.HaveEpoch, place.HaveIndex = roster.Voters, uint64(roster.Since.Epoch), uint64(roster.Since.Index)
+	if (replica.Position{Epoch: replica.Epoch(place.HaveEpoch), Index: replica.Index(place.HaveIndex)}).Before(membership.Since) {
+		place.Have, place.HaveEpoch, place.HaveIndex = membership.Voters, uint64(membership.Since.Epoch), uint64(membership.Since.Index)
 		p.c.stats["changes of membership"]++
 		p.publish(id, place)
 	}

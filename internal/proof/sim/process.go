@@ -59,7 +59,7 @@ func newProcess(m *machine, s *store.Store, state store.State) *process {
 		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,
 		Round: m.c.round,
 	}, m.time())
-	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards, p.host.Gate())
+	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards, p.host.ReadPath())
 	p.later(m.c.between(0, housekeepingInterval), p.housekeep)
 	return p
 }

@@ -57,7 +57,7 @@ func (p *process) readWith(r *read, clock host.Clock) {
 	c := p.c
 	request := wire.Read{Shard: r.key.shard, Mode: r.mode, Query: r.encoded().Data}
 	newestEpoch := c.audit.newestEpoch[r.key.shard]
-	reply, next := p.host.Gate().Read(nil, request, r.ticket, clock)
+	reply, next := p.host.ReadPath().Read(nil, request, r.ticket, clock)
 	switch {
 	case p.dead:
 	case next == host.Reply || c.now-r.arrivedAt >= holdLimit:

@@ -27,7 +27,7 @@ func (s *story) offerBetweenRounds(awaited bool) *write {
 	return w
 }
 
-func TestPatientEntriesAreAcknowledgedOnlyAfterTheRoundsFsync(t *testing.T) {
+func TestDeferredEntriesAreAcknowledgedOnlyAfterTheRoundsFsync(t *testing.T) {
 	tell(t, inRounds, func(s *story) {
 		w := s.offerBetweenRounds(false)
 		for _, m := range []*machine{s.n2, s.n3} {
@@ -56,7 +56,7 @@ func TestAwaitedWriteDoesNotWaitForARound(t *testing.T) {
 	})
 }
 
-func TestPatientEntriesDoNotWaitOnANodeThatHasHadNoRound(t *testing.T) {
+func TestDeferredEntriesDoNotWaitOnANodeThatHasHadNoRound(t *testing.T) {
 	tell(t, inRounds, func(s *story) {
 		s.n1.process.emptyRound()
 		s.run(s.round * 5 / 4)

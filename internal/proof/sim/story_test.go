@@ -258,7 +258,7 @@ func (s *story) filter(f *host.Frame) bool {
 		if r.from != 0 && r.from != f.From || r.to != 0 && r.to != f.To {
 			continue
 		}
-		taken := host.Frame{From: f.From, To: f.To, Incarnation: f.Incarnation, Known: f.Known, Patient: f.Patient}
+		taken := host.Frame{From: f.From, To: f.To, Incarnation: f.Incarnation, Known: f.Known, DeferSync: f.DeferSync}
 		if slices.Contains(r.kinds, heartbeats) {
 			taken.Heartbeat, f.Heartbeat = f.Heartbeat, nil
 		}

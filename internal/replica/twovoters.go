@@ -7,49 +7,49 @@ import "slices"
 // two and three voters therefore need more than the usual overlap of majorities, until they are committed.
 
 // pendingChange finds a change from so many voters to so many that the copy doesn't know to be committed.
-func (c *Copy) pendingChange(from, to int) (before, after Roster, found bool) {
+func (c *Copy) pendingChange(from, to int) (before, after Membership, found bool) {
 	committed := c.commit
 	if reported := c.reported(); reported.Index > committed && c.log.has(reported) {
 		committed = reported.Index
 	}
-	rosters := c.log.rostersFrom(committed)
-	for i := 1; i < len(rosters); i++ {
-		if len(rosters[i-1].Voters) == from && len(rosters[i].Voters) == to {
-			return rosters[i-1], rosters[i], true
+	memberships := c.log.membershipsFrom(committed)
+	for i := 1; i < len(memberships); i++ {
+		if len(memberships[i-1].Voters) == from && len(memberships[i].Voters) == to {
+			return memberships[i-1], memberships[i], true
 		}
 	}
-	return Roster{}, Roster{}, false
+	return Membership{}, Membership{}, false
 }
 
-// growingPair returns two voters that are being joined by a third, and the entry that says so. Every commit and election needs both.
-func (c *Copy) growingPair() (pair []NodeID, grown Index) {
+// twoBecomingThree returns two voters that are being joined by a third, and the entry that says so. Every commit and election needs both.
+func (c *Copy) twoBecomingThree() (pair []NodeID, grown Index) {
 	before, after, _ := c.pendingChange(2, 3)
 	return before.Voters, after.Since.Index
 }
 
-// rosterToHear returns the voters that a suspect, or an election that counts one, must hear from: all three while one is being removed.
-func (c *Copy) rosterToHear() Roster {
+// membershipToHear returns the voters that a suspect, or an election that counts one, must hear from: all three while one is being removed.
+func (c *Copy) membershipToHear() Membership {
 	if before, _, shrinking := c.pendingChange(3, 2); shrinking {
 		return before
 	}
-	return c.log.roster()
+	return c.log.membership()
 }
 
-// awaitsPair reports whether the primary may not commit, since one of a growing pair has yet to fsync the change.
-func (c *Copy) awaitsPair() bool {
-	pair, grown := c.growingPair()
+// awaitsBothVoters reports whether the primary may not commit, since one of a growing pair has yet to fsync the change.
+func (c *Copy) awaitsBothVoters() bool {
+	pair, grown := c.twoBecomingThree()
 	return slices.ContainsFunc(pair, func(id NodeID) bool {
 		if id == c.self {
 			return c.stored < grown
 		}
 		f := c.lead.follower(id)
-		return f != nil && f.vouched < grown
+		return f != nil && f.trustedMatch < grown
 	})
 }
 
 // NeededVoters returns the voters on which the group's next commit depends.
 func (c *Copy) NeededVoters() []NodeID {
-	if pair, _ := c.growingPair(); pair != nil {
+	if pair, _ := c.twoBecomingThree(); pair != nil {
 		return pair
 	}
 	return c.Voters()

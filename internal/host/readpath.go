@@ -27,41 +27,41 @@ type View struct {
 	StampAhead bool
 	// Rules are those that the shard has applied, as far as the map has called for them.
 	Rules codec.Rules
-	// Membership is set if the copy may answer half of a pair read.
-	Membership uint64
+	// MembershipDigest is set if the copy may answer half of a pair read.
+	MembershipDigest uint64
 }
 
-// Gate decides whether a copy may answer. It is safe for concurrent use, and takes a lock only for what is pending.
-type Gate struct {
+// ReadPath decides whether a copy may answer. It is safe for concurrent use, and takes a lock only for what is pending.
+type ReadPath struct {
 	views         []atomic.Pointer[View]
 	refusingUntil []atomic.Int64  // a replica.Instant for each view
 	pending       []pendingList   // by shard
-	settled       []atomic.Uint64 // each view's Membership, while the copy has applied all that it has fsynced
+	settled       []atomic.Uint64 // each view's MembershipDigest, while the copy has applied all that it has fsynced
 	skew          atomic.Int64
 	restoring     atomic.Bool
 }
 
-// NewGate returns the gate of a node that has no copies yet.
-func NewGate(shards int) *Gate {
-	g := &Gate{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
-	g.pending = make([]pendingList, shards)
-	g.settled = make([]atomic.Uint64, shards+1)
-	g.skew.Store(inDoubt)
-	return g
+// NewReadPath returns the read path of a node that has no copies yet.
+func NewReadPath(shards int) *ReadPath {
+	rp := &ReadPath{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
+	rp.pending = make([]pendingList, shards)
+	rp.settled = make([]atomic.Uint64, shards+1)
+	rp.skew.Store(inDoubt)
+	return rp
 }
 
 // slot numbers the shards, and then the catalog.
-func (g *Gate) slot(id shardmap.ShardID) (int, bool) {
+func (rp *ReadPath) slot(id shardmap.ShardID) (int, bool) {
 	if id == shardmap.Catalog {
-		return len(g.views) - 1, true
+		return len(rp.views) - 1, true
 	}
-	return int(id), int(id) < len(g.views)-1
+	return int(id), int(id) < len(rp.views)-1
 }
 
 // View returns nil if the node has no copy of the group.
-func (g *Gate) View(id shardmap.ShardID) *View {
-	if slot, ok := g.slot(id); ok {
-		return g.views[slot].Load()
+func (rp *ReadPath) View(id shardmap.ShardID) *View {
+	if slot, ok := rp.slot(id); ok {
+		return rp.views[slot].Load()
 	}
 	return nil
 }
@@ -69,7 +69,7 @@ func (g *Gate) View(id shardmap.ShardID) *View {
 func (h *Host) publish(g *group) {
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
-	v.Room, v.Membership = h.roomOf(g), h.pairMembership(g)
+	v.Room, v.MembershipDigest = h.roomOf(g), h.pairDigest(g)
 	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {
 		return
@@ -84,8 +84,8 @@ func (h *Host) publish(g *group) {
 	}
 	published := v
 	g.view = &published
-	slot, _ := h.gate.slot(g.id)
-	h.gate.views[slot].Store(g.view)
+	slot, _ := h.readPath.slot(g.id)
+	h.readPath.views[slot].Store(g.view)
 	h.out.Changed = append(h.out.Changed, g.id)
 }
 
@@ -102,30 +102,30 @@ type Next uint8
 const (
 	// Reply sends the reply as it is.
 	Reply Next = iota
-	// Hold tries again when the view changes. The reply is for when patience runs out.
+	// Hold tries again when the view changes. The reply is for when it has waited too long.
 	Hold
 	// AskTicket calls Host.TicketFor, and then holds the read with that ticket.
 	AskTicket
-	// Large calls Gate.ReadLarge, where its time and memory delay no other read.
+	// Large calls ReadPath.ReadLarge, where its time and memory delay no other read.
 	Large
 )
 
-// SmallAnswerBytes is the longest answer that Gate.Read gives.
+// SmallAnswerBytes is the longest answer that ReadPath.Read gives.
 const SmallAnswerBytes = 64 << 10
 
 // Read answers a query, if the copy may. The reply's body is appended to dst. An
 // empty query only asks whether the copy is the serving primary.
-func (g *Gate) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock) (wire.Reply, Next) {
-	return g.read(dst, r, ticket, clock, false)
+func (rp *ReadPath) Read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock) (wire.Reply, Next) {
+	return rp.read(dst, r, ticket, clock, false)
 }
 
 // ReadLarge is Read for an answer of any legal length. Its reply is final.
-func (g *Gate) ReadLarge(r wire.Read, ticket replica.Ticket, clock Clock) wire.Reply {
-	reply, _ := g.read(nil, r, ticket, clock, true)
+func (rp *ReadPath) ReadLarge(r wire.Read, ticket replica.Ticket, clock Clock) wire.Reply {
+	reply, _ := rp.read(nil, r, ticket, clock, true)
 	return reply
 }
 
-func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock, large bool) (wire.Reply, Next) {
+func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock, large bool) (wire.Reply, Next) {
 	reply := wire.Reply{Tag: r.Tag, Status: wire.NotPrimary}
 	refuse := func(status wire.Status, why string, next Next) (wire.Reply, Next) {
 		reply.Status, reply.Body = status, append(dst, why...)
@@ -133,8 +133,8 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 	}
 	// Freshness and tickets speak of what was applied when the view was
 	// published, so the view is loaded before the state is read.
-	settled := g.settledUnder(r)
-	v := g.View(r.Shard)
+	settled := rp.settledUnder(r)
+	v := rp.View(r.Shard)
 	if v == nil || v.Machine.Shard == nil {
 		return reply, Reply
 	}
@@ -149,10 +149,10 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 		reply.Role = wire.RoleSecondary
 	case r.Mode == wire.Secondary:
 		return refuse(wire.TooStale, "this copy has not caught up", Reply)
-	case r.Mode == wire.Half && v.Membership == 0:
+	case r.Mode == wire.Half && v.MembershipDigest == 0:
 		return refuse(wire.Unavailable, "this copy is not one of three voters that are caught up", Reply)
-	case r.Mode == wire.Half && (settled == v.Membership || ticket != 0 && v.Reached >= ticket):
-		reply.Role, reply.Membership = wire.RoleHalf, v.Membership
+	case r.Mode == wire.Half && (settled == v.MembershipDigest || ticket != 0 && v.Reached >= ticket):
+		reply.Role, reply.Membership = wire.RoleHalf, v.MembershipDigest
 	case r.Mode == wire.Half && ticket == 0:
 		return reply, AskTicket
 	case r.Mode == wire.Half:
@@ -173,12 +173,13 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 
 	now, streamsReached := Time{WallMs: clock.WallMs()}, v.Machine.Shard.StreamsReached()
 	var err error
-	if reply.Body = dst; len(r.Query) > 0 {
-		reply.Body, reply.Position, err = g.readShard(dst, r.Shard, v.Machine.Shard, r.Query, clock, now.WallMs, large)
+	reply.Body = dst
+	if len(r.Query) > 0 {
+		reply.Body, reply.Position, err = rp.readShard(dst, r.Shard, v.Machine.Shard, r.Query, clock, now.WallMs, large)
 	}
 	// The process may have been paused at any point so far, so time is checked last.
 	now.Mono = clock.Mono()
-	after := g.View(r.Shard)
+	after := rp.View(r.Shard)
 	switch staleness := now.Mono - v.FreshAsOf; {
 	case reply.Role == wire.RolePrimary && (after == nil || after.Epoch != v.Epoch || now.Mono >= after.LeaseUntil):
 		return refuse(wire.Unavailable, "the primary's lease has run out", Hold)
@@ -186,11 +187,11 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
 	case reply.Role == wire.RoleSecondary && staleness > replica.MaxStaleness:
 		return refuse(wire.TooStale, "this copy is more than 2 s behind", Reply)
-	case !g.clockAgrees(now):
+	case !rp.clockAgrees(now):
 		return refuse(wire.Unavailable, ClockInDoubt.String(), Reply)
 	case v.StampAhead:
 		return refuse(wire.Unavailable, StampAhead.String(), Reply)
-	case g.restoring.Load():
+	case rp.restoring.Load():
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
 	case errors.Is(err, engine.ErrWrongSchema):
 		return refuse(wire.WrongSchema, err.Error(), Reply)
@@ -207,7 +208,7 @@ func (g *Gate) read(dst []byte, r wire.Read, ticket replica.Ticket, clock Clock,
 	if streamsReached != 0 {
 		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
 	}
-	reply.Status, reply.RefusingWrites = wire.OK, g.refusesWrites(r.Shard, v, now.Mono)
+	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono)
 	return reply, Reply
 }
 
