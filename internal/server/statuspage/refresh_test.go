@@ -62,7 +62,7 @@ func TestHotKeysAreListedAndAskedAsTheyAre(t *testing.T) {
 	for range 2 {
 		b.awaitRefresh()
 		rate, _ := strconv.Atoi(b.text("#hottest td:last-child"))
-		if key := b.text("#hottest button"); key != spelled || rate < 5 || rate > 15 {
+		if key := b.text("#hottest button"); key != spelled || rate < 7 || rate > 13 {
 			t.Errorf("the hottest is %s at %d a second, not %s at 10", key, rate, spelled)
 		}
 	}
