@@ -96,11 +96,15 @@ func TestAgainstAListOfEvents(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for run := range 2 * *seeds {
+		// Each seed runs under RulesV1 throughout, and with a switch at once or halfway.
+		seed, switchAt := *firstSeed+run/2, uint64(500)
+		if run%2 == 1 {
+			switchAt = seed % 2 * 250
+		}
+		t.Run(fmt.Sprint("seed ", seed, " switching at ", switchAt), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
-			switchAt := seed % 3 * 250 // at once, halfway or never
 			w.switches = switchAt < 500
 			for step := range uint64(500) {
 				if step == switchAt {
@@ -330,7 +334,7 @@ func (w *world) anyQuestion() (api.Question, schema.Object) {
 	case o.ID == codec.SeenObject:
 		q.Seen = seen[1+w.random.IntN(2)]
 	case o.Kind == schema.Sequence:
-		q.Last, q.Skip = w.random.IntN(2)*w.skewed(o.Limit), w.random.IntN(2)*w.skewed(o.Limit)
+		q.Last, q.Skip = w.random.IntN(2)*w.skewed(o.Limit+1), w.random.IntN(2)*w.skewed(o.Limit)
 	case o.List > 0 && w.chance(2):
 		q.Last = 1 + w.random.IntN(o.List)
 	case o.Kind == schema.Distinct && o.Name != "shops" && w.chance(2):

@@ -117,7 +117,9 @@ func checkSample(c *cluster, liveSpend int64, complete bool) {
 		out, _ := command(c.t, c.Addrs(), "import", writeFile(c.t, "h.csv", sampleHistory("big", 0, sampleEvents))).CombinedOutput()
 		return strings.Contains(string(out), "can't tell which rows are new")
 	})
-	c.refused("can't tell", "import", writeFile(c.t, "h.csv", sampleHistory("gone", 5, 9)))
+	erased := writeFile(c.t, "h.csv", sampleHistory("gone", 5, 9))
+	c.refused("can't tell", "import", erased)
+	c.lately("import", "--disjoint", erased) // only the old erasure now keeps these out
 	for question, want := range map[string]any{
 		"user big events " + since:                 sampleEvents,
 		"user big spend " + since:                  last * sampleEvents / 2,

@@ -327,7 +327,7 @@ func (w *world) changeSchema() {
 	w.evolve(w.schemaText())
 }
 
-// fill fills some objects from a whole export, or from one that lacks something.
+// fill fills some objects from a whole export, or from one that lacks something or has wrong values.
 func (w *world) fill() {
 	var options Fill
 	for _, entity := range w.codec.Layout().Entities {
@@ -338,7 +338,11 @@ func (w *world) fill() {
 		}
 	}
 	payments := w.all()
-	switch w.random.IntN(6) {
+	switch w.random.IntN(7) {
+	case 4:
+		if w.ledgersKnowAllValues() {
+			payments = changed(payments, func(p *payment) { p.amount, p.shop = p.amount*100+1, "wrong" })
+		}
 	case 0:
 		payments = w.some(payments)
 	case 1:
@@ -356,6 +360,11 @@ func (w *world) fill() {
 	if _, refused := errors.AsType[*Refusal](err); err != nil && !refused {
 		w.t.Fatal(err)
 	}
+}
+
+// ledgersKnowAllValues reports whether a fill can compare every event's values with what the cluster has taken.
+func (w *world) ledgersKnowAllValues() bool {
+	return w.stream == nil && !w.features[3] && !w.lacksSome(codec.Period{To: api.MaxTimeMillis})
 }
 
 // settle waits until nothing can still bring an event from before a time.
