@@ -135,6 +135,9 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 // chooseNote decides whether the import may go ahead, and returns the note under which it does.
 func (j *Job) chooseNote(book *notebook, found *doubts, options Import) (*note, error) {
 	same := book.same()
+	if j.recoveredWithLoss() {
+		same = nil // its note may have outlasted its events
+	}
 	vouched := func() (*note, error) {
 		j.rows.replace(doubtful, fresh)
 		return book.finish(noteVouchedImport), nil
@@ -157,6 +160,12 @@ func (j *Job) chooseNote(book *notebook, found *doubts, options Import) (*note, 
 	default:
 		return nil, j.refuseUnknown(found.period)
 	}
+}
+
+func (j *Job) recoveredWithLoss() bool {
+	return slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool {
+		return slices.ContainsFunc(l.Losses, func(loss codec.Loss) bool { return loss.Gap == codec.GapLoss })
+	})
 }
 
 func (s *shard) sendImport(ctx context.Context, sorted []update, n *note, uniqueIDs bool) error {

@@ -168,3 +168,23 @@ func TestAFileOfTheFirstReleaseComesAgainInAnotherZone(t *testing.T) {
 	moved := changed(file, func(p *payment) { p.time += 8 * hour })
 	c.importRefused("can't tell", moved, Import{})
 }
+
+func TestAnImportThatARecoveryLostIsNotAlreadySaved(t *testing.T) {
+	c := start(t)
+	first, lost := series("first", 2, 2*second, noon-hour+3*second), series("lost", 1, 0, noon-hour+2*second)
+	c.load(first, Import{})
+	shard := c.shardOf("c1")
+	behind := pagesOf(c.copies[shard][0])
+	c.load(lost, Import{})
+	for i, old := range c.copies[shard] {
+		old.Close()
+		c.copies[shard][i] = c.newShard(shard)
+		for _, page := range behind {
+			c.must(c.copies[shard][i].Load(page))
+		}
+		c.must(c.copies[shard][i].FinishLoad())
+	}
+	c.apply(shard, codec.AcceptLoss())
+	c.pass(11 * minute)
+	c.importRefused("can't tell", lost, Import{})
+}
