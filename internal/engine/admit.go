@@ -12,6 +12,9 @@ type batchState struct {
 	refused  bool // all its updates get refusal
 	refusal  codec.Outcome
 	repeated bool // it is a chunk that the shard has taken before
+
+	// newestUnstamped is the latest event time among the live IDs that were added since stampIDs, or 0.
+	newestUnstamped int64
 }
 
 func (b *batchState) open(shard *Shard, h *codec.BatchHeader, screened screening) {
@@ -52,7 +55,18 @@ func (b *batchState) apply(st *store, u *update, s *slot, line *idLine) codec.Ou
 	case b.kind == codec.KindImport:
 		return b.applyImported(st, u, s, line)
 	}
-	outcome := st.admitLive(u, line)
+	outcome := codec.Saved
+	switch {
+	case !st.onTime(u.time, st.stamp, 0):
+		outcome = st.recognise(u, st.timeliness(u, st.stamp, 0))
+	case !st.addID(u, line):
+		outcome = st.recognise(u, codec.Duplicate)
+	default:
+		b.newestUnstamped = max(b.newestUnstamped, u.time)
+		if st.rules >= codec.RulesV2 {
+			st.addToLedger(u, 0, true)
+		}
+	}
 	if u.time <= st.erasedUpTo && st.rules >= codec.RulesV2 && st.erased(u.key, u.time) {
 		return codec.Erased
 	}
@@ -62,27 +76,27 @@ func (b *batchState) apply(st *store, u *update, s *slot, line *idLine) codec.Ou
 	return outcome
 }
 
-// admitLive takes note of a live update that is new and on time, and then returns Saved.
-func (st *store) admitLive(u *update, line *idLine) codec.Outcome {
-	switch outcome := st.timeliness(u, st.stamp, 0); {
-	case outcome != codec.Saved:
-		return st.recognise(u, outcome)
-	case !st.remember(u, line):
-		return st.recognise(u, codec.Duplicate)
+// stampIDs dates the live IDs that apply has added. They share one stamp, so once for all of them gives what once for
+// each would.
+func (b *batchState) stampIDs(st *store) {
+	if b.newestUnstamped != 0 {
+		st.ids.stampNewest(st.stamp, b.newestUnstamped, st.rememberIDs, st.streaming)
+		b.newestUnstamped = 0
 	}
-	if st.rules >= codec.RulesV2 {
-		st.addToLedger(u, 0, true)
-	}
-	return codec.Saved
+}
+
+// onTime reports whether a live update's time is near enough to a stamp, give or take some slack. It is then above 0.
+func (st *store) onTime(time, stamp, slack int64) bool {
+	return time > st.ids.forgotten && stamp-maxLateness-slack <= time && time <= stamp+maxEarliness+slack
 }
 
 // timeliness returns Saved if a live update is on time at a stamp, give or take some slack.
 func (st *store) timeliness(u *update, stamp, slack int64) codec.Outcome {
 	switch {
-	case u.time > stamp+maxEarliness+slack && u.time > st.ids.forgotten:
-		return codec.TooEarly
-	case u.time >= stamp-maxLateness-slack && u.time > st.ids.forgotten:
+	case st.onTime(u.time, stamp, slack):
 		return codec.Saved
+	case u.time > stamp && u.time > st.ids.forgotten:
+		return codec.TooEarly
 	case st.forgot(u.entity, u.time):
 		return codec.TooLateForgotten
 	}

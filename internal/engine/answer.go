@@ -9,7 +9,7 @@ import (
 
 func (o *object) canAnswer(ask *codec.Ask) bool {
 	switch {
-	case !ask.Since && ask.Span > o.Keep, ask.FromV1 && o.NeedsV2():
+	case !ask.Since && ask.Span > o.keep, ask.FromV1 && o.NeedsV2():
 		return false
 	case ask.Op == codec.OpItems:
 		return o.content == holdsItems || (o.List > 0 && !ask.All && ask.End == 0)
@@ -47,7 +47,7 @@ func (st *store) selectObject(v *view, o *object, from int64) *view {
 	var s section
 	v.object, v.start, v.from = o, from, from
 	if v.record != nil {
-		s, v.from = v.record.find(o.ID), max(from, st.cutFor(o, v.record))
+		s, v.from = v.record.findTag(o.tag), max(from, st.cutFor(o, v.record))
 	}
 	v.data, v.isTree = v.record[s.start:s.end], s.form() == formTree
 	return v
@@ -92,7 +92,7 @@ func (st *store) answer(dst []byte, v *view) []byte {
 
 func (st *store) storedMembers(v *view) int64 {
 	if v.isTree {
-		return st.membersInTree(st.treeAt(v.data, 1), uint64(v.from/v.Bucket))
+		return st.membersInTree(st.treeAt(v.data, 1), uint64(v.from/v.bucket))
 	}
 	return membersSince(v.data, v.from/v.unit)
 }

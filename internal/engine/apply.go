@@ -27,6 +27,7 @@ type Job struct {
 // before any is applied. A command that is no batch ends the group, so a shard's schema is the same throughout one.
 type Applier struct {
 	slices  []batchSlice
+	pool    *Pool // of the shards in the group
 	updates [groupSize]update
 	inputs  [4*groupSize + schema.MaxObjects + 1]input
 	// For each update: its home slot and then its likely one, what that held, and its line of the ID index. Any may be
@@ -59,8 +60,8 @@ type batchSlice struct {
 	screened    screening
 	from, to    int    // its updates
 	shape       uint32 // of its store when they were located
-	startsBatch bool   // its batch
-	endsJob     bool   // its job
+	startsBatch bool
+	endsJob     bool
 }
 
 // update is one update of a batch.
@@ -70,6 +71,7 @@ type update struct {
 	time    int64
 	hash    keyHash
 	id      eventID
+	idHash  uint64 // places id in the shard's ID index
 	event   uint64 // a hash of the event's ID alone
 	entity  int    // the ordinal of its type
 	segment segment
@@ -77,17 +79,16 @@ type update struct {
 
 // Apply applies jobs in order. Malformed bytes give the outcome Invalid. It never reads a job after it returns.
 func (a *Applier) Apply(jobs []Job) {
-	for i := range min(jobsAhead, len(jobs)) {
-		jobs[i].prefetch()
+	for i := range jobsAhead {
+		prefetchJob(jobs, i)
 	}
 	for i := range jobs {
-		if i+jobsAhead < len(jobs) {
-			jobs[i+jobsAhead].prefetch()
-		}
+		prefetchJob(jobs, i+jobsAhead)
 		job := &jobs[i]
 		job.Outcomes = job.Outcomes[:0]
 		if len(job.Data) == 0 {
-			a.addSlice(job).endsJob = true
+			p := a.addSlice(job)
+			p.header.Kind, p.startsBatch, p.endsJob = 0, false, true
 		}
 		for commands := codec.NewReader(job.Data); commands.More(); {
 			command := commands.Bytes()
@@ -102,14 +103,18 @@ func (a *Applier) full() bool {
 	return a.updateCount == groupSize || a.inputCount > len(a.inputs)-schema.MaxObjects-1
 }
 
+// addSlice starts a slice with no updates. Its other fields are left from an earlier one, for the caller to set.
 func (a *Applier) addSlice(job *Job) *batchSlice {
-	otherPool := len(a.slices) > 0 && a.slices[0].job.Shard.pool != job.Shard.pool
-	if a.full() || len(a.slices) == groupSize || otherPool {
+	if a.full() || len(a.slices) == groupSize || a.pool != job.Shard.pool {
 		a.flush()
+		a.pool = job.Shard.pool
 	}
+	n := len(a.slices)
+	a.slices = slices.Grow(a.slices, 1)[:n+1]
+	p := &a.slices[n]
 	// Only this goroutine changes the shard, so it may look without the lock.
-	a.slices = append(a.slices, batchSlice{job: job, store: job.Shard.store, from: a.updateCount, to: a.updateCount})
-	return &a.slices[len(a.slices)-1]
+	p.job, p.store, p.from, p.to = job, job.Shard.store, a.updateCount, a.updateCount
+	return p
 }
 
 func (a *Applier) addCommand(job *Job, command []byte, last bool) {
@@ -126,25 +131,36 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 	for left := batch.Count; left > 0; {
 		p := a.addSlice(job)
 		p.header, p.screened, p.startsBatch = batch.BatchHeader, screened, left == batch.Count
-		st := p.store
 		for ; left > 0 && !a.full(); left-- {
-			u := &a.updates[a.updateCount%groupSize]
+			u := &a.updates[uint(a.updateCount)%groupSize]
 			a.updateCount++
-			key, body, time := batch.Next()
-			inputs := a.inputs[a.inputCount:]
-			e := st.entityOf(key)
-			n := e.parseInputs(body, inputs)
-			if n < 0 {
-				u.key = nil
-				continue
-			}
-			a.inputCount += n
-			u.event, _ = codec.IdentityOf(body)
-			u.entity = e.ordinal
-			u.key, u.inputs, u.time, u.hash, u.id = key, inputs[:n], time, st.hash(key), newEventID(body, st.boundHash(key))
+			a.parseUpdate(p.store, &batch, u)
 		}
 		p.to, p.endsJob = a.updateCount, last && left == 0
 	}
+}
+
+// parseUpdate fills u from the next of a batch's updates. It stores each field as soon as it has it, since what is
+// kept across a call goes through the stack.
+func (a *Applier) parseUpdate(st *store, batch *codec.Batch, u *update) {
+	var body []byte
+	u.key, body, u.time = batch.Next()
+	e := st.entityOf(u.key)
+	if e == nil {
+		u.key = nil
+		return
+	}
+	var bound uint64
+	u.hash, bound = st.bothHashes(u.key)
+	u.id, u.entity = newEventID(body, bound), e.ordinal
+	u.event, _ = codec.IdentityOf(body)
+	u.inputs = a.inputs[a.inputCount:]
+	n := e.parseInputs(body, u.inputs)
+	if n < 0 {
+		u.key = nil
+		return
+	}
+	u.inputs, a.inputCount = u.inputs[:n], a.inputCount+n
 }
 
 func (a *Applier) applyControl(job *Job, command []byte, last bool) {
@@ -167,7 +183,7 @@ func (a *Applier) flush() {
 	if len(a.slices) == 0 {
 		return
 	}
-	pool := a.slices[0].job.Shard.pool
+	pool := a.pool
 	pool.arena.Maintain()
 	a.prefetch(pool.arena)
 	a.cache = pool.arena.BorrowCache(a.cache)
@@ -203,15 +219,16 @@ func (a *Applier) locate(p *batchSlice, from int) {
 		clear(lines)
 	} else {
 		for i := range updates {
-			lines[i] = x.line(pool, x.home(x.hashOf(&updates[i].id)))
+			lines[i] = x.line(pool, x.home(updates[i].idHash))
 		}
 	}
 }
 
-// relocate is locate after a change of shape, which may have given the index another secret.
+// relocate is locate after a change of shape, which may have given either index another secret.
 func (a *Applier) relocate(p *batchSlice, from int) {
 	for i := from; i < p.to; i++ {
-		a.updates[i].hash = p.store.hash(a.updates[i].key)
+		u := &a.updates[i]
+		u.hash, u.idHash = p.store.hash(u.key), p.store.ids.index.hashOf(&u.id)
 	}
 	a.locate(p, from)
 }
@@ -227,7 +244,8 @@ func (a *Applier) applySlice(p *batchSlice) {
 	}
 	taken := len(job.Outcomes)
 	job.Outcomes = slices.Grow(job.Outcomes, p.to-p.from)[:taken+p.to-p.from]
-	for n := range job.Outcomes[taken:] {
+	outcomes := job.Outcomes[taken:]
+	for n := range outcomes {
 		i := uint(p.from+n) % groupSize
 		// Its first line has come, and with it the page's translation.
 		if ahead := a.likely[i+updatesAhead]; ahead != 0 {
@@ -236,8 +254,9 @@ func (a *Applier) applySlice(p *batchSlice) {
 		if st.shape() != p.shape {
 			a.relocate(p, int(i))
 		}
-		job.Outcomes[taken+n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
+		outcomes[n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
 	}
+	a.batch.stampIDs(st)
 	if p.header.Kind == codec.KindStream {
 		job.Shard.publishStreams()
 	}

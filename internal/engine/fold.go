@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -63,21 +64,12 @@ func (f fold) combine(x, y total) total {
 	}
 }
 
-// rows folds a table's rows from the i-th on into sum.
+// rows folds a table's rows from the i-th on into sum. The table must lie in the pool.
 func (f fold) rows(sum total, t *table, i int) total {
-	if f == foldAdd && t.bWidth == 0 && t.aWidth <= 6 && i < t.rows {
-		var part int64 // too few and too narrow to overflow
-		data, stride, mask := t.data[t.start+i*t.stride+t.keyWidth:], t.stride, t.aMask
-		if t.aWidth == 1 {
-			for at := uint(0); at < uint(len(data)); at += uint(stride) {
-				part += int64(unzigzagged[data[at]])
-			}
-		} else {
-			for at := 0; at < len(data); at += stride {
-				part += codec.Unzigzag(word(data, at) & mask)
-			}
+	if f == foldAdd && i < t.rows {
+		if p := packedAt(arena.MemOf(t.data), 0); p.isNarrow() {
+			return f.combine(sum, total{a: p.sum(t.start+i*t.stride, len(t.data))})
 		}
-		return f.combine(sum, total{a: part})
 	}
 	for ; i < t.rows; i++ {
 		sum = f.combine(sum, t.row(i).total)

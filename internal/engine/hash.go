@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -73,6 +74,28 @@ func foldedProduct(a, b uint64) uint64 {
 	return high ^ low
 }
 
+func (k *keyHasher) absorb(state, a, b uint64) uint64 { return foldedProduct(a^k.each, b^state) }
+
+func (k *keyHasher) finish(state uint64, length int) uint64 {
+	return foldedProduct(k.end^uint64(length), state)
+}
+
+// bothHashes returns hash and boundHash, in one pass over a key of 16 bytes or more.
+func (st *store) bothHashes(key []byte) (hash keyHash, bound uint64) {
+	n, m := len(key), arena.MemOf(key)
+	if n < 16 {
+		return st.hash(key), st.boundHash(key)
+	}
+	own, binder := &st.keyHasher, &st.binder
+	x, y := own.start, binder.start
+	for at := 0; at < n-16; at += 16 {
+		a, b := m.Word(at), m.Word(at+8)
+		x, y = own.absorb(x, a, b), binder.absorb(y, a, b)
+	}
+	a, b := m.Word(n-16), m.Word(n-8)
+	return keyHash(own.finish(own.absorb(x, a, b), n)), binder.finish(binder.absorb(y, a, b), n)
+}
+
 func (k *keyHasher) hash(key []byte) keyHash {
 	var a, b uint64
 	n, state := len(key), k.start
@@ -80,7 +103,7 @@ func (k *keyHasher) hash(key []byte) keyHash {
 	case n >= 16:
 		for at := 0; at < n-16; at += 16 {
 			part := key[at : at+16]
-			state = foldedProduct(binary.LittleEndian.Uint64(part)^k.each, binary.LittleEndian.Uint64(part[8:])^state)
+			state = k.absorb(state, binary.LittleEndian.Uint64(part), binary.LittleEndian.Uint64(part[8:]))
 		}
 		a, b = binary.LittleEndian.Uint64(key[n-16:n-8]), binary.LittleEndian.Uint64(key[n-8:])
 	case n >= 8:
@@ -90,5 +113,5 @@ func (k *keyHasher) hash(key []byte) keyHash {
 	case n > 0:
 		a = uint64(key[0]) | uint64(key[n/2])<<8 | uint64(key[n-1])<<16
 	}
-	return keyHash(foldedProduct(k.end^uint64(n), foldedProduct(a^k.each, b^state)))
+	return keyHash(k.finish(k.absorb(state, a, b), n))
 }

@@ -150,7 +150,7 @@ func (st *store) noteFill(o *object, u *update, mode fillMode) (held bool) {
 		}
 	}
 	if mode != lookInFill && h.fill.len() < maxIDs {
-		held = !h.fill.add(&id, nil)
+		held = !h.fill.add(&id)
 	} else {
 		_, held = h.fill.find(id)
 	}

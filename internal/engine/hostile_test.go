@@ -167,11 +167,11 @@ func TestAnIDIndexWhoseSecretLeaksTakesAnother(t *testing.T) {
 	r := newRig(t, hostileSchema)
 	ids := &r.shard.store.ids.idTable
 	for n := uint64(0); ids.next.lines != 0 || ids.len() < 50_000 || ids.len()+10_000 > ids.index.limit; n++ {
-		ids.add(&eventID{low: n}, nil)
+		ids.add(&eventID{low: n})
 	}
 	leaked, before := ids.index.idHasher, ids.rebuilds
 	for high := range uint16(9000) {
-		if !ids.add(&eventID{low: leaked.low, high: high}, nil) {
+		if !ids.add(&eventID{low: leaked.low, high: high}) {
 			t.Fatalf("ID %d was taken for another", high)
 		}
 	}

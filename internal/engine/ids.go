@@ -43,18 +43,19 @@ func (id *eventID) store(b *[eventIDBytes]byte) {
 // new one is built from the log, a few IDs at a time.
 type idTable struct {
 	pool       *arena.Pool
-	heap       *idHeap
 	head, tail uint64 // positions of the oldest ID and of the next
 	index      idIndex
 	rebuilds   uint32
 	pages      []arena.Ref
 	lastPage   arena.Ref // a copy of the last of pages, to save a miss
-	firstPage  uint64
-	pinnedFrom uint64 // a snapshot still needs the log from here on
 
 	next     idIndex     // being built, if it has lines
 	oldPages []arena.Ref // full-size pages of old indexes, to be freed a few at a time
 	built    uint64      // the position up to which it is
+
+	heap       *idHeap
+	firstPage  uint64
+	pinnedFrom uint64 // a snapshot still needs the log from here on
 }
 
 const (
@@ -115,17 +116,29 @@ func (t *idTable) find(id eventID) (at uint64, found bool) {
 	return 0, false
 }
 
-// add remembers an ID, and reports whether it was new. line is its home in the index, or nil.
-func (t *idTable) add(id *eventID, line *idLine) bool {
+// prefetch asks for the line at which a search for an ID starts.
+func (t *idTable) prefetch(id *eventID) {
+	if x := &t.index; x.lines != 0 {
+		t.pool.Prefetch(x.lineRef(x.home(x.hashOf(id))), 2*64) // a full line spills into the next
+	}
+}
+
+// add remembers an ID, and reports whether it was new.
+func (t *idTable) add(id *eventID) bool {
 	x := &t.index
 	if x.lines == 0 {
 		t.resize(buildSlice)
 	}
-	hash, live := x.hashOf(id), x.window(t)
-	if line == nil {
-		line = x.line(t.pool, x.home(hash))
-	}
-	scan := scanLine(line, x.tag(hash), x.tagMask, live.start, live.length)
+	hash := x.hashOf(id)
+	return t.addAt(id, hash, x.line(t.pool, x.home(hash)))
+}
+
+// addAt is add for an ID whose hash and home in the present index are known.
+func (t *idTable) addAt(id *eventID, hash uint64, line *idLine) bool {
+	x := &t.index
+	live, tag := x.window(t), x.tag(hash)
+	slot := (live.start + live.length) | tag
+	scan := scanLine(line, tag, x.tagMask, live.start, live.length)
 	if scan.matches() != 0 || scan.spilled() {
 		if _, found := t.find(*id); found {
 			return false
@@ -138,7 +151,7 @@ func (t *idTable) add(id *eventID, line *idLine) bool {
 		id.store((*[eventIDBytes]byte)(t.extend(1)))
 	}
 	if free := scan.firstFree(); free < idSlotsPerLine {
-		line[free] = x.slot(hash, t.tail-1)
+		line[free] = slot
 	} else {
 		x.insert(t.pool, x.window(t), hash, t.tail-1)
 	}

@@ -98,6 +98,14 @@ func (st *store) find(key []byte, hash keyHash) *slot {
 	}
 }
 
+// findAt is find, given a guess at the slot, which may be nil.
+func (st *store) findAt(guess *slot, key []byte, hash keyHash) *slot {
+	if guess != nil && *guess != 0 && hasKey(st.pool.Mem(guess.ref()), key) {
+		return guess
+	}
+	return st.find(key, hash)
+}
+
 // insert adds a record whose key isn't in the index.
 func (st *store) insert(hash keyHash, record *editor) *slot {
 	var s slot

@@ -42,9 +42,15 @@ func (st *store) forgot(entity int, time int64) bool {
 	return s != nil && s.firstID <= st.ids.head
 }
 
-// search returns the index of the first span that doesn't end before a time.
+// search returns the index of the first span that doesn't end before a time. It gallops back from the newest, since a
+// late event is a few minutes old at most, and each span that it looks at is a cache miss.
 func (l *ledger) search(time int64) int {
-	return sort.Search(len(l.spans), func(i int) bool { return l.spans[i].Last >= time })
+	low, high := len(l.spans)-1, len(l.spans)
+	for step := 1; low >= 0 && l.spans[low].Last >= time; step *= 2 {
+		low, high = low-step, low
+	}
+	low = max(low+1, 0)
+	return low + sort.Search(high-low, func(i int) bool { return l.spans[low+i].Last >= time })
 }
 
 // find returns the span that holds a time, or nil.
@@ -95,12 +101,18 @@ func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 	if len(l.spans) == maxSpans {
 		st.mergeSpans(l)
 	}
-	i := len(l.spans) - 1
-	if i < 0 || time < l.spans[i].First {
-		i = l.search(time)
-	} else if time > l.spans[i].Last {
-		i++
+	if n := len(l.spans); n > 0 && time >= l.spans[n-1].First {
+		if s := &l.spans[n-1]; time <= s.Last || (s.writer == writer && st.adjoin(s.Last, time)) {
+			s.Last = max(s.Last, time)
+			return s
+		}
 	}
+	return st.placeInLedger(l, time, writer)
+}
+
+// placeInLedger is spanFor for a time that the newest span can't take.
+func (st *store) placeInLedger(l *ledger, time int64, writer uint32) *ledgerSpan {
+	i := l.search(time)
 	switch {
 	case i < len(l.spans) && l.spans[i].First <= time:
 	case i > 0 && l.spans[i-1].writer == writer && st.adjoin(l.spans[i-1].Last, time):

@@ -348,7 +348,7 @@ func (t *idTable) load(ids []byte, strict bool) bool {
 	}
 	for ; strict && len(ids) > 0; ids = ids[eventIDBytes:] {
 		id := loadEventID(ids)
-		if !t.add(&id, nil) {
+		if !t.add(&id) {
 			return false
 		}
 	}

@@ -28,11 +28,11 @@ type object struct {
 	hidden    bool
 	unit      int64 // of the times in its rows, in ms
 
-	// These save each write a few loads.
-	keep        int64
-	tag         uint32 // for findTag
-	inlineBytes int
-	textColumns uint32 // a bit for each of a sequence's fields that is a string
+	// These save each write and question a few loads.
+	keep, bucket int64
+	tag          uint32 // for findTag
+	inlineBytes  int
+	textColumns  uint32 // a bit for each of a sequence's fields that is a string
 }
 
 // inputKind is what an update carries for an object.
@@ -68,7 +68,7 @@ func inputKindOf(slot *codec.Slot) inputKind {
 func (e *entity) object(id schema.ObjectID) *object {
 	if e != nil {
 		for i := range e.objects {
-			if e.objects[i].ID == id {
+			if e.objects[i].tag == tagOf(id, formTree) {
 				return &e.objects[i]
 			}
 		}
@@ -98,7 +98,8 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 	default:
 		o.content = holdsBuckets
 	}
-	o.keep, o.tag, o.inlineBytes = slot.Keep, tagOf(slot.ID, formTree), o.content.inlineBytes()
+	o.keep, o.bucket = slot.Keep, slot.Bucket
+	o.tag, o.inlineBytes = tagOf(slot.ID, formTree), o.content.inlineBytes()
 	for i, column := range slot.Columns {
 		if column.Type == schema.String {
 			o.textColumns |= 1 << i
@@ -114,14 +115,14 @@ func (o *object) idempotent() bool {
 
 // floor rounds a time down to the object's bucket.
 func (o *object) floor(time int64) int64 {
-	if time <= 0 || o.Bucket <= 1 {
+	if time <= 0 || o.bucket <= 1 {
 		return max(time, 0)
 	}
-	return time - time%o.Bucket
+	return time - time%o.bucket
 }
 
 // horizon returns the earliest time that a question can reach at this stamp.
-func (o *object) horizon(stamp int64) int64 { return o.floor(stamp - o.Keep) }
+func (o *object) horizon(stamp int64) int64 { return o.floor(stamp - o.keep) }
 
 // trimThreshold is the time before which a write trims what it finds. Waiting an eighth longer than needed lets one trim
 // serve many writes, and questions ignore what has expired anyway.

@@ -7,8 +7,9 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Nearly every write to a table changes or adds one row that fits its columns. This file does just that, with little
-// more than the table's header in registers, and leaves every other case to table.go.
+// Nearly every write to a table changes or adds one row that fits its columns, and nearly every read adds up small
+// values. This file does just that, with little more than the table's header in registers, and leaves every other case
+// to table.go.
 
 // packed is a table that isn't empty, at an offset of a block.
 type packed struct {
@@ -40,6 +41,37 @@ func (t packed) seek(key uint64, end int) int {
 		at, n = at+step&-int(below), n-n>>1
 	}
 	return at
+}
+
+// isNarrow reports whether a counter's values are too few and too small for their sum to overflow.
+func (t packed) isNarrow() bool { return !t.hasB() && t.aWidth() <= 6 }
+
+// firstFrom is seek for a counter's bucket. Most windows hold all of a table or none of it.
+func (t packed) firstFrom(bucket uint64, end int) int {
+	switch key := bucket - min(bucket, t.base()); {
+	case key <= t.key(t.first()):
+		return t.first()
+	case key > t.key(end-t.stride()):
+		return end
+	default:
+		return t.seek(key, end)
+	}
+}
+
+// sum adds up a narrow counter's rows between two offsets.
+func (t packed) sum(at, end int) (sum int64) {
+	stride, mask := t.stride(), maskOf(t.aWidth())
+	at += t.keyWidth()
+	if t.aWidth() == 1 {
+		for ; at < end; at += stride {
+			sum += int64(unzigzagged[byte(t.Byte(at))])
+		}
+		return sum
+	}
+	for ; at < end; at += stride {
+		sum += codec.Unzigzag(t.Word(at) & mask)
+	}
+	return sum
 }
 
 // setBefore stores the low 1 to 8 bytes of v just before an offset, which is at least 8.

@@ -1,20 +1,36 @@
 package engine
 
-import "github.com/latelydb/lately/internal/engine/arena"
+import (
+	"math/bits"
+
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
 
 // This file asks for memory before it is needed. Nothing here changes a shard, or can change a result.
 
-func (j *Job) prefetch() {
-	arena.PrefetchValue(j.Shard, shardUpdateBytes)
-	if len(j.Data) > 0 {
-		arena.PrefetchValue(&j.Data[0], min(len(j.Data), 1024))
+// prefetchJob asks for the i-th job's shard and data, if there is such a job.
+func prefetchJob(jobs []Job, i int) {
+	if i >= len(jobs) {
+		return
+	}
+	job := &jobs[i]
+	if i == 0 || job.Shard != jobs[i-1].Shard {
+		arena.PrefetchValue(job.Shard, shardUpdateBytes)
+	}
+	if len(job.Data) > 0 {
+		arena.PrefetchValue(&job.Data[0], min(len(job.Data), 1024))
 	}
 }
 
 // prefetch asks for what the group needs, in rounds of which each uses what the last one brought.
 func (a *Applier) prefetch(pool *arena.Pool) {
 	for i := range a.slices {
-		a.hintShard(&a.slices[i])
+		p := &a.slices[i]
+		if i == 0 || p.store != a.slices[i-1].store {
+			a.hintShard(p.store)
+		}
+		a.hintUpdates(p)
 	}
 	a.hints.Flush()
 	for i := range a.slices {
@@ -27,7 +43,9 @@ func (a *Applier) prefetch(pool *arena.Pool) {
 
 	for _, line := range a.lines[:n] {
 		if line != nil && line[idSlotsPerLine-1] != 0 {
-			arena.HintAfter(&a.hints, line) // it is full, or was
+			// It is full, or was, and the lines that it spills into often are too.
+			arena.HintAfter(&a.hints, line, 1)
+			arena.HintAfter(&a.hints, line, 2)
 		}
 	}
 	var all slot
@@ -58,63 +76,76 @@ func (s slot) prefetch(pool *arena.Pool) {
 	}
 }
 
-// hintSpans asks for the newest span of each update's ledger, where it most likely belongs.
+// hintSpans asks for the newest span of each update's ledger, where it most likely belongs. For a late update it asks
+// for all that a search within the limit of lateness visits.
 func (a *Applier) hintSpans(p *batchSlice) {
+	const lateSpans = 8
+	st, updates := p.store, a.updates[p.from:p.to]
 	var hinted uint64
-	for i := p.from; i < p.to; i++ {
-		entity := a.updates[i].entity
-		if hinted&(1<<entity) != 0 || entity >= len(p.store.ledgers) {
+	for i := range updates {
+		u := &updates[i]
+		late := u.time < st.stamp-spanMillis/8
+		if (hinted>>(u.entity&63)&1 != 0 && !late) || u.entity >= len(st.ledgers) {
 			continue
 		}
-		hinted |= 1 << entity
-		if spans := p.store.ledgers[entity].spans; len(spans) > 0 {
-			arena.HintValue(&a.hints, &spans[len(spans)-1])
+		hinted |= 1 << (u.entity & 63)
+		spans, wanted := st.ledgers[u.entity].spans, 1
+		if late && p.header.Kind == codec.KindLive {
+			wanted = lateSpans
+		}
+		for j := max(len(spans)-wanted, 0); j < len(spans); j++ {
+			arena.HintValue(&a.hints, &spans[j])
 		}
 	}
 }
 
-// hintShard asks for the parts of a shard that lie outside its struct. A malformed update keeps an earlier one's hash
-// and ID, which do as well as any, here and in locate.
-func (a *Applier) hintShard(p *batchSlice) {
+// hintShard asks for the parts of a shard that lie outside its struct, and that any update needs.
+func (a *Applier) hintShard(st *store) {
+	hintEnds(&a.hints, st.sizes)
+	if n := len(st.trees.pages); n > 0 {
+		arena.HintValue(&a.hints, &st.trees.pages[0])
+	}
+	if n := len(st.ids.periods); n > 0 {
+		arena.HintValue(&a.hints, &st.ids.periods[n-1])
+	}
+}
+
+func hintEnds[T any](hints *arena.Hints, values []T) {
+	if n := len(values); n > 0 {
+		arena.HintValue(hints, &values[0])
+		arena.HintValue(hints, &values[n-1])
+	}
+}
+
+// hintUpdates asks for what locate will read, and for where a slice's IDs and outcomes will go. A malformed update
+// keeps an earlier one's hash and ID, which do as well as any, here and in locate.
+func (a *Applier) hintUpdates(p *batchSlice) {
 	st, hints, updates := p.store, &a.hints, a.updates[p.from:p.to]
 	if cap(p.job.Outcomes) > 0 {
 		arena.HintValue(hints, &p.job.Outcomes[:1][0])
 	}
-	if n := len(st.sizes); n > 0 {
-		arena.HintValue(hints, &st.sizes[0])
-		arena.HintValue(hints, &st.sizes[n-1])
-	}
-	if n := len(st.ledgers); n > 0 {
-		arena.HintValue(hints, &st.ledgers[0])
-		arena.HintValue(hints, &st.ledgers[n/2])
-		arena.HintValue(hints, &st.ledgers[n-1])
-	}
-	if n := len(st.trees.pages); n > 0 {
-		arena.HintValue(hints, &st.trees.pages[0])
-	}
-	if x := &st.index; len(x.directory) > 8 {
-		for i := range updates {
-			arena.HintValue(hints, x.segmentOf(updates[i].hash))
-		}
-	} else if n := len(x.directory); n > 0 {
-		arena.HintValue(hints, &x.directory[0])
-		arena.HintValue(hints, &x.directory[n-1])
-	}
 	ids := &st.ids
-	if len(ids.periods) == 0 || len(ids.index.pages) == 0 || p.header.Chunk.Unique {
-		return
-	}
-	arena.HintValue(hints, &ids.periods[len(ids.periods)-1])
-	for at := 0; at < len(updates)*eventIDBytes+64; at += 64 {
-		hints.Add(st.pool, ids.lastPage+arena.Ref(ids.tail%idsPerPage*eventIDBytes)+arena.Ref(at))
-	}
-	if x := &ids.index; len(x.pages) > 16 {
-		for i := range updates {
-			arena.HintValue(hints, &x.pages[x.home(x.hashOf(&updates[i].id))/idLinesPerPage])
+	needsIDs := len(ids.index.pages) > 0 && !p.header.Chunk.Unique
+	var entities uint64
+	for i := range updates {
+		u := &updates[i]
+		if st.index.directory != nil {
+			arena.HintValue(hints, st.index.segmentOf(u.hash))
 		}
-	} else {
-		arena.HintValue(hints, &x.pages[0])
-		arena.HintValue(hints, &x.pages[len(x.pages)-1])
+		if needsIDs {
+			u.idHash = ids.index.hashOf(&u.id)
+			arena.HintValue(hints, &ids.index.pages[ids.index.home(u.idHash)/idLinesPerPage])
+		}
+		entities |= 1 << (u.entity & 63)
+	}
+	for entities &= 1<<len(st.ledgers) - 1; entities != 0; entities &= entities - 1 {
+		arena.HintValue(hints, &st.ledgers[bits.TrailingZeros64(entities)])
+	}
+	if needsIDs {
+		tail := ids.lastPage + arena.Ref(ids.tail%idsPerPage*eventIDBytes)
+		for at := 0; at < len(updates)*eventIDBytes+64; at += 64 {
+			hints.Add(st.pool, tail+arena.Ref(at))
+		}
 	}
 }
 

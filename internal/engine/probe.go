@@ -29,12 +29,12 @@ func (st *store) probeUpdate(probes []probe, record block, u *update) []probe {
 	inputs := u.inputs
 	for i := range inputs {
 		o := inputs[i].object
-		if section := record.find(o.ID); section.form() == formTree {
+		if section := record.findTag(o.tag); section.form() == formTree {
 			numbers := record[section.start:section.end]
 			if len(numbers) > 4 {
 				probes = st.addProbe(probes, st.treeAt(numbers, 0), uint64(inputs[i].value))
 			}
-			probes = st.addProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(u.time/max(o.Bucket, 1)))
+			probes = st.addProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(u.time/max(o.bucket, 1)))
 		}
 	}
 	return probes
@@ -52,7 +52,7 @@ func (st *store) probeQuery(e *entity, record block, r codec.Reader, now int64) 
 		}
 		switch numbers := record[section.start:section.end]; ask.Op {
 		case codec.OpValue:
-			probes = st.addProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(ask.Start(now)/max(o.Bucket, 1)))
+			probes = st.addProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(ask.Start(now)/max(o.bucket, 1)))
 		case codec.OpItems:
 		default:
 			probes = st.addProbe(probes, st.treeAt(numbers, 0), ask.Member)

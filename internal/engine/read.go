@@ -21,6 +21,9 @@ func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64,
 // ReadOver is Read for a query that may count pending updates.
 func (s *Shard) ReadOver(dst, query []byte, pending *Overlay, now int64) (answer []byte, index uint64, err error) {
 	answer, index, err = s.ReadWithin(dst, query, pending, now, smallAnswerBytes)
+	if err == nil {
+		return answer, index, nil
+	}
 	if needed, ok := errors.AsType[NeedsRoom](err); ok {
 		// Finding that much memory takes longer than filling it, and must not keep writes waiting.
 		grown := slices.Grow(dst, int(needed+needed/8))
@@ -61,13 +64,22 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		return nil, ErrInvalid
 	}
 	hash := st.hash(key)
+	var own codec.OwnEvent
+	r.ReadOwnEvent(&own)
+	var ownID eventID
+	if len(own.Body) > 0 {
+		arena.PrefetchValue(s, shardUpdateBytes)
+		ownID = newEventID(own.Body, st.boundHash(key))
+		st.ids.prefetch(&ownID)
+	}
+	var likely *slot
 	if x := &st.index; x.directory != nil {
-		x.segmentOf(hash).likely(st.pool, hash).prefetch(st.pool)
+		likely = x.segmentOf(hash).likely(st.pool, hash)
+		likely.prefetch(st.pool)
 	}
 	e, start := st.entityOf(key), len(dst)
 	var v view
 	v.key, v.now, v.maxLength = key, min(max(now, st.stamp), api.MaxTimeMillis), start+room
-	own := r.OwnEvent()
 	switch {
 	case r.Failed() || (own.Use.CountsPending() && pending == nil):
 		return nil, ErrInvalid
@@ -82,7 +94,7 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		}
 		dst = codec.AppendTime(dst, v.now)
 	}
-	if slot := st.find(key, hash); slot != nil {
+	if slot := st.findAt(likely, key, hash); slot != nil {
 		v.record = st.block(slot.ref())
 		if *slot&slotHasTrees != 0 {
 			st.probeQuery(e, v.record, r, v.now)
@@ -95,7 +107,7 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		if own.Use.CountsPending() {
 			verdict = pending.cover(s, &v, e, own)
 		} else if len(own.Body) > 0 {
-			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: newEventID(own.Body, st.boundHash(key))}, codec.Saved))
+			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: ownID}, codec.Saved))
 		}
 		dst[start], v.holdsOwnEvent = byte(verdict), verdict.Outcome() == codec.Duplicate && own.Use != codec.CountEvent
 	}

@@ -10,7 +10,6 @@ import (
 
 // recentIDs is the table of the IDs that a shard has saved lately, and knows when each may go.
 type recentIDs struct {
-	idTable
 	periods     []idPeriod
 	oldestStamp int64 // no later than the first period's last stamp; it saves a look at that
 	// fieldsSince is the position from which fingerprints cover the present schema's fields.
@@ -18,6 +17,7 @@ type recentIDs struct {
 	// forgotten is the latest event time among expired IDs. It is recent only after a rewind, and then keeps a retry
 	// that can no longer be recognised from counting twice.
 	forgotten int64
+	idTable   // last, since an update needs only its start
 }
 
 // idPeriod describes the IDs saved during a short while.
@@ -30,23 +30,30 @@ type idPeriod struct {
 // periodsPerLifetime bounds how much longer than needed an ID is remembered: five seconds in ten minutes.
 const periodsPerLifetime = 128
 
-// remember adds an update's ID, and reports whether it was new. line is its home in the index, or nil.
+// remember adds and dates an update's ID, and reports whether it was new. line is its home in the index, or nil.
 func (st *store) remember(u *update, line *idLine) bool {
-	m := &st.ids
+	if !st.addID(u, line) {
+		return false
+	}
+	st.ids.stampNewest(st.stamp, u.time, st.rememberIDs, st.streaming)
+	return true
+}
+
+// addID is remember, but leaves the dating to its caller.
+func (st *store) addID(u *update, line *idLine) bool {
 	if st.backlogged {
 		if _, found := st.streams.backlog.find(u.id); found {
 			return false
 		}
 	}
-	if !m.add(&u.id, line) {
-		return false
+	if line == nil {
+		return st.ids.add(&u.id)
 	}
-	m.stampNewest(st.stamp, u.time, st.rememberIDs, st.streaming)
-	return true
+	return st.ids.addAt(&u.id, u.idHash, line)
 }
 
-// stampNewest notes when the last ID was added. If IDs may be held past their lifetime, periods grow with the oldest one's
-// age, so that there are never many.
+// stampNewest notes when the last ID was added. If IDs may be held past their lifetime, periods grow with the
+// oldest one's age, so that there are never many.
 func (m *recentIDs) stampNewest(now, eventTime, lifetime int64, mayBeHeld bool) {
 	if n := len(m.periods); n > 0 {
 		if mayBeHeld {

@@ -178,7 +178,7 @@ func TestIDTableThroughGrowthWrappingAndShrinking(t *testing.T) {
 	idAt := func(at uint64) eventID { return eventID{mix(at), uint16(at), uint32(at) & 0xffffff} }
 	for _, size := range []uint64{10, 100_000, 2000, 0, 30_000} {
 		for range 250_000 {
-			if id := idAt(table.tail); !table.add(&id, nil) {
+			if id := idAt(table.tail); !table.add(&id) {
 				t.Fatalf("found ID %d before it was added", table.tail)
 			}
 			if random.IntN(200) == 0 {

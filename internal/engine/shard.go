@@ -34,20 +34,22 @@ type Shard struct {
 	mu      sync.RWMutex // held for changes that a reader could see
 	store   *store
 	index   uint64
-	changes uint64       // rises with each part of an entry that is applied
-	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
-	restore *restore     // nil unless one is under way
-	loader  *loader      // nil unless Load has begun and FinishLoad hasn't succeeded
+	changes uint64   // rises with each part of an entry that is applied
+	restore *restore // nil unless one is under way
+	loader  *loader  // nil unless Load has begun and FinishLoad hasn't succeeded
 	pool    *Pool
-	first   store  // what store points to until it is replaced, so that one prefetch covers both
-	stores  uint64 // how often it was
+	first   store        // what store points to until it is replaced, so that one prefetch covers both
+	stores  uint64       // how often it was
+	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
 	closed  bool
 }
 
-// The bytes at the start of a Shard that hold all that a read, and an update, usually needs of it.
+// The bytes at the start of a Shard that hold all that a read, and an update, usually needs of it. A test checks that.
 const (
-	shardReadBytes   = 4 * 64
-	shardUpdateBytes = 11 * 64
+	shardReadBytes   = 4*64 - allocationHeaderBytes
+	shardUpdateBytes = 12*64 - allocationHeaderBytes
+
+	allocationHeaderBytes = 8 // Go puts these before an object of this size
 )
 
 // store is a shard's contents. A restore replaces it whole. With hundreds of shards on a node, little of one is in
@@ -71,12 +73,11 @@ type store struct {
 	newest   int64     // event time
 	scratch  *scratch  // lent for the length of a change
 	snapshot *Snapshot // the one under way
-	serial   uint64    // of the latest snapshot
 	sizes    []int64   // of the objects, by ordinal
-	ids      recentIDs
-	past
 	// streaming says that there are streams, and backlogged that their backlog has IDs.
 	streaming, backlogged bool
+	past
+	ids recentIDs
 
 	placement
 	upgradedAt int64 // the stamp at which contents from RulesV1 came under later rules, or 0
@@ -87,6 +88,7 @@ type store struct {
 	losses     []loss
 	retired    []*idTable // for the sweep to free
 	sweep      sweepCursor
+	serial     uint64 // of the latest snapshot
 	completed  uint64 // serial of the latest snapshot that ran to its end
 	released   bool   // the snapshot under way is the last user
 	shared     *Pool

@@ -18,13 +18,22 @@ type ObjectStats struct {
 	Bytes          int64
 }
 
+// Bytes is Stats().Bytes, without a look at each object.
+func (s *Shard) Bytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.store.totalBytes()
+}
+
+func (st *store) totalBytes() int64 { return st.bytes + st.idHeap.bytes }
+
 // Stats takes time in proportion to the schema only.
 func (s *Shard) Stats() Stats {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	st := s.store
 	stats := Stats{
-		Bytes: st.bytes + st.idHeap.bytes, IDBytes: st.idHeap.bytes, IDs: int64(st.ids.len() + st.streams.backlog.len()),
+		Bytes: st.totalBytes(), IDBytes: st.idHeap.bytes, IDs: int64(st.ids.len() + st.streams.backlog.len()),
 		Entities: st.index.records - st.notes, Newest: st.newest,
 	}
 	for _, o := range st.allObjects() {

@@ -132,7 +132,7 @@ func (st *store) admitStreamed(u *update, line *idLine) bool {
 		return true
 	}
 	backlog := &st.streams.backlog
-	if _, found := st.ids.find(u.id); found || !backlog.add(&u.id, nil) {
+	if _, found := st.ids.find(u.id); found || !backlog.add(&u.id) {
 		return false
 	}
 	backlog.stampNewest(max(u.time, backlog.last()), u.time, st.rememberIDs, true)

@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -18,7 +19,17 @@ type windowSum struct {
 	found  bool      // some bucket is in the window
 }
 
+// addTable takes a table that lies in the pool.
 func (s *windowSum) addTable(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	if t := packedAt(arena.MemOf(data), 0); s.fold == foldAdd && s.until == noEnd && t.isNarrow() {
+		first := t.firstFrom(s.from, len(data))
+		s.found = s.found || first < len(data)
+		s.total = foldAdd.combine(s.total, total{a: t.sum(first, len(data))})
+		return
+	}
 	var t table
 	t.open(data)
 	i, _ := t.search(s.from)

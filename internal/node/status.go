@@ -37,7 +37,7 @@ func (n *Node) Status() admin.Report {
 		report := n.describe(c)
 		if c.Machine.Shard != nil {
 			rate := rates.byShard[c.Group]
-			report.Bytes, report.ReadsPerSecond, report.UpdatesPerSecond = c.Machine.Shard.Stats().Bytes, rate.reads, rate.updates
+			report.Bytes, report.ReadsPerSecond, report.UpdatesPerSecond = c.Machine.Shard.Bytes(), rate.reads, rate.updates
 			report.Schema = c.Machine.Shard.SchemaVersion()
 			r.ReadsPerSecond, r.UpdatesPerSecond = r.ReadsPerSecond+rate.reads, r.UpdatesPerSecond+rate.updates
 		}

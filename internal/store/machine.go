@@ -55,7 +55,7 @@ func (m *Machine) Bytes() int64 {
 	if m.Shard == nil {
 		return 0
 	}
-	return m.Shard.Stats().Bytes
+	return m.Shard.Bytes()
 }
 
 // Sweep does one slice of expiry, and reports whether the pass has more.

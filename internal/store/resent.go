@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,15 +30,16 @@ type RecentBatches struct {
 // generation keeps its batches' duplicates apart from their hashes, so that a search takes no longer after a large batch.
 type generation struct {
 	hashes     []uint64
-	starts     []int   // for each batch, where its duplicates start
-	duplicates []int32 // the numbers, within their batches, of the updates that were duplicates
+	duplicates []duplicate // in order
 }
 
-func (g *generation) duplicatesOf(batch int) []int32 {
-	if batch+1 < len(g.starts) {
-		return g.duplicates[g.starts[batch]:g.starts[batch+1]]
-	}
-	return g.duplicates[g.starts[batch]:]
+// duplicate names an update by its batch's number in the generation, and its own in the batch.
+type duplicate struct{ batch, update int32 }
+
+// duplicatesFrom returns the duplicates of a batch, and those of all later ones.
+func (g *generation) duplicatesFrom(batch int) []duplicate {
+	first := sort.Search(len(g.duplicates), func(i int) bool { return int(g.duplicates[i].batch) >= batch })
+	return g.duplicates[first:]
 }
 
 // Review notes an applied entry's batches. In one that was resent, it changes to
@@ -65,9 +67,9 @@ func (r *RecentBatches) recognise(hash uint64, outcomes []codec.Outcome) bool {
 		if at < 0 {
 			continue
 		}
-		duplicates := g.duplicatesOf(at)
+		duplicates := g.duplicatesFrom(at)
 		for i, outcome := range outcomes {
-			if len(duplicates) > 0 && duplicates[0] == int32(i) {
+			if len(duplicates) > 0 && duplicates[0] == (duplicate{int32(at), int32(i)}) {
 				duplicates = duplicates[1:]
 			} else if outcome == codec.Duplicate {
 				outcomes[i] = codec.Repeated
@@ -83,14 +85,14 @@ func (r *RecentBatches) add(hash uint64, stamp int64, outcomes []codec.Outcome) 
 		return // it has nothing to claim
 	}
 	if stamp-r.opened >= generationMs || len(r.newer.hashes)+len(r.newer.duplicates) >= generationSize {
-		emptied := generation{hashes: r.older.hashes[:0], starts: r.older.starts[:0]}
+		emptied := generation{hashes: r.older.hashes[:0]}
 		r.opened, r.older, r.newer = stamp, r.newer, emptied
 	}
 	g := &r.newer
-	g.hashes, g.starts = append(g.hashes, hash), append(g.starts, len(g.duplicates))
+	g.hashes = append(g.hashes, hash)
 	for i, outcome := range outcomes {
 		if outcome == codec.Duplicate {
-			g.duplicates = append(g.duplicates, int32(i))
+			g.duplicates = append(g.duplicates, duplicate{int32(len(g.hashes) - 1), int32(i)})
 		}
 	}
 }

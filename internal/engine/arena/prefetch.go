@@ -12,7 +12,7 @@ func PrefetchValue[T any](value *T, bytes int) { prefetch(unsafe.Pointer(value),
 // is found, so scattered ones cost several times less back to back, where those walks overlap, than among other work.
 type Hints struct {
 	count     int
-	addresses [256]uintptr // never dereferenced
+	addresses [512]uintptr // never dereferenced
 }
 
 // Add notes the line that holds ref. Past its capacity it drops earlier ones.
@@ -27,9 +27,9 @@ func HintValue[T any](h *Hints, value *T) {
 	h.count++
 }
 
-// HintAfter is HintValue for what follows a value in memory.
-func HintAfter[T any](h *Hints, value *T) {
-	h.addresses[uint(h.count)%uint(len(h.addresses))] = uintptr(unsafe.Pointer(value)) + unsafe.Sizeof(*value)
+// HintAfter is HintValue for the n-th value that follows one in memory.
+func HintAfter[T any](h *Hints, value *T, n uintptr) {
+	h.addresses[uint(h.count)%uint(len(h.addresses))] = uintptr(unsafe.Pointer(value)) + n*unsafe.Sizeof(*value)
 	h.count++
 }
 

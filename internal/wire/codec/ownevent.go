@@ -33,22 +33,22 @@ type OwnEvent struct {
 	Body []byte // empty if the event doesn't update the entity
 }
 
-// OwnEvent reads the event that may follow a query's header.
-func (r *Reader) OwnEvent() (e OwnEvent) {
-	if !r.More() || r.Rest()[0] != eventMark {
-		return e
+// ReadOwnEvent reads the event that may follow a query's header into e, which must be zero. It fills e in place,
+// since a copy of a fresh struct stalls the processor.
+func (r *Reader) ReadOwnEvent(e *OwnEvent) {
+	if data, at := r.Cursor(); at >= len(data) || data[at] != eventMark {
+		return
 	}
 	r.Byte()
-	e.Use = EventUse(r.Byte())
-	update := r.Bytes()
-	switch {
-	case e.Use == NoEvent || e.Use > UnsentEvent || (len(update) > 0 && len(update) < TimeBytes+IDBytes):
+	use, update := EventUse(r.Byte()), r.Bytes()
+	if use == NoEvent || use > UnsentEvent || (len(update) > 0 && len(update) < TimeBytes+IDBytes) {
 		r.Fail()
-		return OwnEvent{}
-	case len(update) > 0:
+		return
+	}
+	e.Use = use
+	if len(update) > 0 {
 		e.Time, e.Body = LoadTime(update), update[TimeBytes:]
 	}
-	return e
 }
 
 // EventOfQuery returns a query's header and event. An inspection has neither.
@@ -58,7 +58,8 @@ func EventOfQuery(query []byte) (version uint32, key []byte, event OwnEvent) {
 	}
 	r := NewReader(query)
 	version, key = r.QueryHeader()
-	return version, key, r.OwnEvent()
+	r.ReadOwnEvent(&event)
+	return version, key, event
 }
 
 // Verdict is what a copy expects to become of a check's event at one entity.

@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+// A field that lies past the prefetched bytes costs every small entry, or every read, a cache miss.
+func TestPrefetchCoversBusyFields(t *testing.T) {
+	for limit, paths := range map[uintptr]string{
+		shardReadBytes: `mu store index restore loader first.keyHasher first.heap first.stamp first.allCompleteFrom
+			first.index first.era first.overflows first.rules first.parsedSchema first.trees.pages`,
+		shardUpdateBytes: `changes pool first.binder first.newest first.scratch first.snapshot first.sizes first.streaming
+			first.backlogged first.ledgers first.wroteAt first.erasedUpTo first.changedAt first.repair.active
+			first.ids.periods first.ids.oldestStamp first.ids.forgotten first.ids.head first.ids.tail first.ids.index
+			first.ids.rebuilds first.ids.pages first.ids.lastPage first.ids.next.lines`,
+	} {
+		for path := range strings.FieldsSeq(paths) {
+			field := reflect.ValueOf(new(Shard)).Elem()
+			start := field.UnsafeAddr()
+			for name := range strings.SplitSeq(path, ".") {
+				field = field.FieldByName(name)
+			}
+			if end := field.UnsafeAddr() - start + field.Type().Size(); end > limit {
+				t.Errorf("%s ends at byte %d, and only %d are prefetched", path, end, limit)
+			}
+		}
+	}
+}
+
+func TestBothHashesAgreeWithEachAlone(t *testing.T) {
+	st, random := NewShard(NewPool(), testSecret, 0, 1).store, rand.NewChaCha8([32]byte{})
+	for length := range 100 {
+		key := make([]byte, length)
+		random.Read(key)
+		if hash, bound := st.bothHashes(key); hash != st.hash(key) || bound != st.boundHash(key) {
+			t.Errorf("they differ for a key of %d bytes", length)
+		}
+	}
+}
