@@ -18,9 +18,10 @@ type Overlay struct {
 	// truncated says that the entity has more than MaxPending updates, and these are the first.
 	truncated bool
 
-	// The rest is about the first judged of the updates, and holds for one state of one shard.
+	// The rest is about the first judged of the updates, and holds for one state of one shard, at about one time.
 	shard   *Shard
 	changes uint64
+	now     int64
 	judged  int
 	inputs  []pendingInput
 	byID    map[identity]int             // the update that counts for each ID
@@ -103,12 +104,16 @@ func (o *Overlay) forget() {
 // lateness an update gets the benefit of the doubt, so a read never calls an event rejected that is then saved.
 const stampDoubt = 1000
 
+// verdictsLastMs is how far "now" may move before an overlay judges its updates again. A read under a clock that has
+// jumped finds them all late or early. That read is refused, and what it found must not outlast the jump.
+const verdictsLastMs = stampDoubt / 10
+
 // cover judges the new updates, points the view at those that it counts, and returns what will become of its own event.
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
 	st := s.store
-	if o.shard != s || o.changes != s.changes {
+	if o.shard != s || o.changes != s.changes || max(v.now-o.now, o.now-v.now) > verdictsLastMs {
 		o.forget()
-		o.shard, o.changes = s, s.changes
+		o.shard, o.changes, o.now = s, s.changes, v.now
 	}
 	for ; o.judged < len(o.updates); o.judged++ {
 		o.judge(st, v, e, &o.updates[o.judged])

@@ -203,6 +203,21 @@ func TestAnEventNearALimitOfLatenessIsNotCalledRejected(t *testing.T) {
 	}
 }
 
+func TestAnOverlayForgetsWhatItJudgedUnderAWrongClock(t *testing.T) {
+	for _, jump := range []int64{10 * minute, -10 * minute} {
+		r := tallowmere(t)
+		r.must(codec.SetRules(codec.RulesV2))
+		own := payment("e2", noon, "c1", "m1", 1)
+		waiting := r.wait(payment("e1", noon, "c1", "m1", 1), own)
+		r.now += jump
+		waiting.ask(card("attempts", hour), own)
+		r.now -= jump
+		if count, outcome := waiting.ask(card("attempts", hour), own); count != "2" || outcome != codec.Saved {
+			t.Errorf("after a jump of %d ms and back, the count is %s and the event is %v", jump, count, outcome)
+		}
+	}
+}
+
 func TestAConflictWithAPendingEventIsTentative(t *testing.T) {
 	r := tallowmere(t)
 	r.must(codec.SetRules(codec.RulesV2))
