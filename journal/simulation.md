@@ -51,6 +51,10 @@ its own. The simulator reproduced that from a script at the first try.
 One of my own fixes had a bug that 3,000 seeds caught within a minute. Uncommitted entries are saved again at the log's
 end so that they don't pin it; if they committed meanwhile, the applier still held the old address, which was then trimmed.
 
+**A short answer after a clock's jump**, in 4 seeds of 20,000. A busy entity's pending events are judged once for each state of
+its shard. A read under a clock that had jumped found them late, and was refused as it should be. But the verdicts were kept,
+so after the clock came back a check lacked those events and was called complete. They are now judged again once the time has moved by 100 ms.
+
 ## Where the simulator was wrong
 
 - Its first long run never ended, and took gigabytes: the message loop above. A flood is now a violation of its own.
