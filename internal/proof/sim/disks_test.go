@@ -255,6 +255,29 @@ func TestPowerCutAtEachStepOfACheckpoint(t *testing.T) {
 	}
 }
 
+// The removal and the log's fsync race, so the story tries many times.
+func TestKillAsAnOldCheckpointGoesLosesNothing(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		for range 12 {
+			s.save()
+			s.checkpoint(s.n2)
+			before := s.n2.files(".pages")
+			s.expect(len(before) > 0, "n2 has no checkpoint")
+			s.save()
+			p := s.n2.process
+			p.step(func() { p.host.RequestCheckpoint(0) })
+			s.until("a removal", func() bool {
+				now := s.n2.files(".pages")
+				return slices.ContainsFunc(before, func(path string) bool { return !slices.Contains(now, path) })
+			})
+			s.restart(s.n2)
+			s.run(time.Millisecond)
+			s.expect(s.state(s.n2).Trusted, "n2's log names a checkpoint that is gone")
+			s.expectRest()
+		}
+	})
+}
+
 func TestNothingPinsTheLog(t *testing.T) {
 	// n3 holds shard 0 with n1 and n2, and shard 1 with n4 and n5.
 	twoShards := shortTail.with(func(s *shape) { s.nodes, s.shards = 5, 2 })
