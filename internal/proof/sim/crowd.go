@@ -201,13 +201,15 @@ func (k *crowdConn) send(updates []*crowdUpdate, replyWithin time.Duration) {
 	k.c.network.carry(func() {
 		p, admitted := k.node.process, 0
 		for _, u := range updates {
-			if u.replyBy = p.Mono() + replyWithin; p.gather(u.shard, u.command, false, u) {
+			u.replyBy = p.Mono() + replyWithin
+			if p.gather(u.shard, u.command, false, u) {
 				admitted++
 			} else {
 				k.outbox = append(k.outbox, u.refused)
 			}
 		}
-		if k.replies.Requested(p.Mono(), admitted, false); admitted < len(updates) {
+		k.replies.Requested(p.Mono(), admitted, false)
+		if admitted < len(updates) {
 			k.flush()
 		}
 		p.step(func() {})
@@ -262,7 +264,8 @@ func (u *crowdUpdate) acknowledged() {
 	k.window.Served(now, len(u.command))
 	k.window.Add(-len(u.command))
 	k.budget.Served(now, u.resent)
-	if u.event.unsaved--; u.event.unsaved == 0 {
+	u.event.unsaved--
+	if u.event.unsaved == 0 {
 		k.saved++
 		k.callers.Answered(now)
 	}
