@@ -34,7 +34,7 @@ func TestBothHashesAgreeWithEachAlone(t *testing.T) {
 	st, random := NewShard(NewPool(), testSecret, 0, 1).store, rand.NewChaCha8([32]byte{})
 	for length := range 100 {
 		key := make([]byte, length)
-		random.Read(key)
+		_, _ = random.Read(key) // it never fails
 		if hash, bound := st.bothHashes(key); hash != st.hash(key) || bound != st.boundHash(key) {
 			t.Errorf("they differ for a key of %d bytes", length)
 		}
