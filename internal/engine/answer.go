@@ -9,7 +9,7 @@ import (
 
 func (o *object) canAnswer(ask *codec.Ask) bool {
 	switch {
-	case !ask.Since && ask.Span > o.keep, ask.FromV1 && o.NeedsV2():
+	case !ask.Since && ask.Span > o.keep, ask.FromV1 && o.needsV2:
 		return false
 	case ask.Op == codec.OpItems:
 		return o.content == holdsItems || (o.List > 0 && !ask.All && ask.End == 0)

@@ -9,6 +9,7 @@ import (
 type entity struct {
 	id             schema.EntityID
 	objects        []object // in the order of the layout's slots, and then their parts
+	objectNumbers  []uint8  // by ID: one more than the index in objects, or 0
 	slots          int
 	ordinal        int  // among the schema's
 	keepsFirstSeen bool // some object does
@@ -33,6 +34,7 @@ type object struct {
 	tag          uint32 // for findTag
 	inlineBytes  int
 	textColumns  uint32 // a bit for each of a sequence's fields that is a string
+	needsV2      bool
 }
 
 // inputKind is what an update carries for an object.
@@ -66,14 +68,21 @@ func inputKindOf(slot *codec.Slot) inputKind {
 
 // object returns nil if e is nil or has no such object.
 func (e *entity) object(id schema.ObjectID) *object {
-	if e != nil {
-		for i := range e.objects {
-			if e.objects[i].tag == tagOf(id, formTree) {
-				return &e.objects[i]
-			}
-		}
+	if e == nil || int(id) >= len(e.objectNumbers) || e.objectNumbers[id] == 0 {
+		return nil
 	}
-	return nil
+	return &e.objects[e.objectNumbers[id]-1]
+}
+
+// numberObjects fills objectNumbers.
+func (e *entity) numberObjects() {
+	for i := range e.objects {
+		id := e.objects[i].ID
+		if missing := int(id) + 1 - len(e.objectNumbers); missing > 0 {
+			e.objectNumbers = append(e.objectNumbers, make([]uint8, missing)...)
+		}
+		e.objectNumbers[id] = uint8(i + 1)
+	}
 }
 
 func newObject(entity schema.EntityID, slot *codec.Slot) object {
@@ -98,7 +107,7 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 	default:
 		o.content = holdsBuckets
 	}
-	o.keep, o.bucket = slot.Keep, slot.Bucket
+	o.keep, o.bucket, o.needsV2 = slot.Keep, slot.Bucket, slot.NeedsV2()
 	o.tag, o.inlineBytes = tagOf(slot.ID, formTree), o.content.inlineBytes()
 	for i, column := range slot.Columns {
 		if column.Type == schema.String {

@@ -23,6 +23,7 @@ func packedAt(m arena.Mem, start int) packed { return packed{m, start, m.Uint16(
 
 func (t packed) keyWidth() int { return t.widths & 15 }
 func (t packed) aWidth() int   { return t.widths >> 4 & 15 }
+func (t packed) bWidth() int   { return t.widths >> 8 & 15 }
 func (t packed) hasB() bool    { return t.widths&0xf00 != 0 }
 
 // stride is that of a table without a column b.

@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"encoding/binary"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -188,18 +188,18 @@ func (st *store) membersInTree(counts *tree, from uint64) int64 {
 	return sum.a
 }
 
-// membersSince counts the members of a table that were last seen at or after from.
-func membersSince(data []byte, from int64) int64 {
-	var t table
-	t.open(data)
-	if from <= int64(t.base) {
-		return int64(t.rows)
+// membersSince counts the members of a table in the pool that were last seen at or after from.
+func membersSince(data []byte, from int64) (count int64) {
+	if len(data) == 0 {
+		return 0
 	}
-	var count int64
-	// The word that ends with a row's time starts inside its key.
-	threshold, stride, shift := from-int64(t.base), t.stride, uint(64-8*t.aWidth)&63
-	for at := t.start + t.aWidth; at < len(data); at += stride {
-		count += 1 + (int64(binary.LittleEndian.Uint64(data[at:at+8])>>shift)-threshold)>>63
+	t := packedAt(arena.MemOf(data), 0)
+	stride, threshold := t.stride()+t.bWidth(), from-int64(t.base())
+	if threshold <= 0 {
+		return int64(uint32(len(data)-t.first()) / uint32(stride))
+	}
+	for at, mask := t.first()+memberKeyWidth, maskOf(t.aWidth()); at < len(data); at += stride {
+		count += 1 + (int64(t.Word(at)&mask)-threshold)>>63
 	}
 	return count
 }

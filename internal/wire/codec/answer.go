@@ -77,7 +77,13 @@ func (g Gap) Reason() string { return gapReasons[min(g, Gaps-1)] }
 
 // AppendAnswer appends an answer. The value is an int, a time, or a float's bits; for FormItems use BeginItems.
 func AppendAnswer(dst []byte, form Form, gap Gap, from, value int64) []byte {
-	return binary.AppendVarint(AppendTime(append(dst, byte(form)|byte(gap)<<4), from), value)
+	// The first byte, the time and the value's first byte make one word.
+	head := uint64(byte(form)|byte(gap)<<4) | uint64(from)&(1<<(8*TimeBytes)-1)<<8
+	number := Zigzag(value)
+	if number < 0x80 {
+		return binary.LittleEndian.AppendUint64(dst, head|number<<56)
+	}
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, head|(number|0x80)<<56), number>>7)
 }
 
 // AppendUntil goes before the answer to a question that has an End.

@@ -98,15 +98,24 @@ func (a *Ask) appendTo(dst []byte) []byte {
 
 // QueryHeader reads the start of a query. Its questions follow until the end.
 func (r *Reader) QueryHeader() (version uint32, key []byte) {
+	// Usually the version and the key's length take a byte each.
+	if data, at := r.Cursor(); at == 0 && len(data) >= 2 && data[0]|data[1] < 0x80 && 2+int(data[1]) <= len(data) {
+		end := 2 + int(data[1])
+		r.SkipTo(end)
+		return uint32(data[0]), data[2:end]
+	}
 	return uint32(r.Int(maxVersion)), r.Take(uint64(r.Int(MaxKeyBytes)))
 }
 
 // Ask reads a question.
 func (r *Reader) Ask(a *Ask) {
-	b := r.Take(askBytes)
-	if len(b) != askBytes {
+	data, at := r.Cursor()
+	if at+askBytes > len(data) {
+		r.Fail()
 		return
 	}
+	r.SkipTo(at + askBytes)
+	b := (*[askBytes]byte)(data[at : at+askBytes])
 	head := b[0]
 	a.Op, a.Object = Op(head&opMask), schema.ObjectID(binary.LittleEndian.Uint16(b[1:]))
 	a.Since, a.Ago, a.All, a.FromV1 = head&flagSince != 0, head&flagAgo != 0, head&flagAll != 0, head&flagV2 == 0
