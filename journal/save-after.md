@@ -85,11 +85,11 @@ An overlay keeps what it has judged until its shard changes, and then judges eve
 
 | pending updates | the shard is unchanged | it has changed |
 | --- | --- | --- |
-| 1 | 0.3 µs | 0.5 µs |
-| 600, as with 20,000 events a second | 8 µs | 0.36 ms |
-| 4,096 or more | 60 to 80 µs | 1.8 to 2.6 ms |
+| 1 | 0.2 µs | 0.5 µs |
+| 600, as with 20,000 events a second | 9 µs | 0.15 ms |
+| 4,096 or more | 80 µs | 1.2 ms |
 
-At first only the node's backlog bounded this, and that may hold megabytes of one card's updates. A check now counts the
+The last column was twice as high while each judging grew its maps anew. At first only the node's backlog bounded it, and that may hold megabytes of one card's updates. A check now counts the
 first 4,096 and its own event, and says that it is incomplete. Counting none of them past the bound would be cheaper, but a large
 batch would then hide a burst from a rule that ignores `complete`.
 
