@@ -31,12 +31,12 @@ type Gateway struct {
 	connections *Connections
 	log         *slog.Logger
 
-	mu                sync.Mutex
-	byToken           map[string]*tokenClient
-	dials             int
-	lastAddrs         []string // of the last client to be retired
-	retiredUndeclared uint64
-	closing           sync.WaitGroup // of retired clients
+	mu            sync.Mutex
+	byToken       map[string]*tokenClient
+	dials         int
+	lastAddrs     []string // of the last client to be retired
+	retiredCounts clientCounts
+	closing       sync.WaitGroup // of retired clients
 
 	// scrapers holds the tokens that had the read right when a node was last asked.
 	scrapers sync.Map
@@ -226,19 +226,19 @@ func (g *Gateway) retireIf(chosen func(*tokenClient) bool) {
 
 func (g *Gateway) retire(c *tokenClient) {
 	delete(g.byToken, c.token)
-	g.retiredUndeclared += c.client.Stats().UndeclaredFields
+	g.retiredCounts = g.retiredCounts.plus(c.client)
 	g.lastAddrs = c.client.Addrs()
 	c.retired = true
 	g.closeIfDone(c)
 }
 
-func (g *Gateway) undeclaredFields() uint64 {
+func (g *Gateway) counts() clientCounts {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	total := g.retiredUndeclared
+	total := g.retiredCounts
 	for _, c := range g.byToken {
 		if c.client != nil {
-			total += c.client.Stats().UndeclaredFields
+			total = total.plus(c.client)
 		}
 	}
 	return total

@@ -53,7 +53,7 @@ type clientSource interface {
 	confirmRights(*http.Request, wire.Rights) *api.Error
 	// noteUnavailable is told of a call that the cluster didn't answer.
 	noteUnavailable()
-	undeclaredFields() uint64
+	counts() clientCounts
 }
 
 // oneClient is a node's own. It has every right, so Options.Authorize judges the senders.
@@ -67,7 +67,7 @@ func (oneClient) confirmRights(*http.Request, wire.Rights) *api.Error { return n
 
 func (oneClient) noteUnavailable() {}
 
-func (c oneClient) undeclaredFields() uint64 { return c.client.Stats().UndeclaredFields }
+func (c oneClient) counts() clientCounts { return clientCounts{}.plus(c.client) }
 
 // New returns a handler that makes every call through client.
 func New(client *transport.Client, options Options) *Handler {
@@ -83,7 +83,7 @@ func newHandler(clients clientSource, options Options) *Handler {
 		budget:          budget{limit: limit},
 		arriving:        budget{limit: limit * 2 / 5},
 		transferTimeout: transferTimeout,
-		metrics:         newMetrics(options.Metrics, clients.undeclaredFields),
+		metrics:         newMetrics(options.Metrics, clients.counts),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -20,12 +21,28 @@ type metrics struct {
 	saved       prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, undeclaredFields func() uint64) *metrics {
+// clientCounts sums what the clients behind a handler have counted.
+type clientCounts struct{ undeclaredFields, hedges, hedgesWon uint64 }
+
+func (c clientCounts) plus(client *transport.Client) clientCounts {
+	s := client.Stats()
+	return clientCounts{c.undeclaredFields + s.UndeclaredFields, c.hedges + s.Hedges, c.hedgesWon + s.HedgesWon}
+}
+
+func newMetrics(registerer prometheus.Registerer, counts func() clientCounts) *metrics {
 	factory := promauto.With(registerer)
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "lately_undeclared_fields_total",
 		Help: "Fields of events sent over HTTP that the schema does not declare, and so ignores.",
-	}, func() float64 { return float64(undeclaredFields()) })
+	}, func() float64 { return float64(counts().undeclaredFields) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lately_hedges_total",
+		Help: "Reads for HTTP callers that were also sent to the other copies, since their primary was slow.",
+	}, func() float64 { return float64(counts().hedges) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "lately_hedges_won_total",
+		Help: "Hedged reads that the other copies answered first.",
+	}, func() float64 { return float64(counts().hedgesWon) })
 
 	m := &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
