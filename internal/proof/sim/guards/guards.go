@@ -75,6 +75,20 @@ var guards = []guard{
 	{"of two halves the later is taken", simulator, "wire/half.go",
 		"first.Position > second.Position", "false"},
 
+	// Slow nodes.
+	{"no shard is handed back to a slow node", simulator, "replica/handover.go",
+		"c.env.Health(id).Slow {", "false {"},
+	{"one peer's word makes no node slow", simulator, "host/slow.go",
+		"findSlow < 2 || 2*findSlow <= alive", "findSlow == 0"},
+	{"a peer is slow only beside faster ones", simulator, "host/slow.go",
+		"slowFactor*other.roundTrips.usual()+slowMargin", "slowMargin"},
+	{"a clock that drifts makes no node slow", simulator, "host/slow.go",
+		"p.urgent || h.standsOut(p, roundTrip)", "p.urgent || false"},
+	{"a relapse lengthens the probation", simulator, "host/slow.go",
+		"min(2*s.probation, maxProbation)", "minProbation"},
+	{"no node is slow during an upgrade", simulator, "host/slow.go",
+		"h.shards.Rules < codec.RulesV2", "h.shards.Rules < codec.RulesV1"},
+
 	// The switch of rules.
 	{"a primary logs the rules before a client's command", simulator, "host/propose.go",
 		"\th.logRules(g)\n\treturn h.propose(", "\treturn h.propose("},
