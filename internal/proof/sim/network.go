@@ -48,13 +48,14 @@ func (n *network) init(c *cluster) {
 // delay slows the links, and returns the function that ends that.
 func (n *network) delay(by time.Duration, links ...link) (end func()) {
 	n.c.logf("links %v are delayed by %v", links, by)
+	delays := n.delays
 	for _, l := range links {
-		n.delays[l] += by
+		delays[l] += by
 	}
 	return func() {
 		n.c.logf("links %v are no longer delayed by %v", links, by)
 		for _, l := range links {
-			n.delays[l] -= by
+			delays[l] -= by
 		}
 	}
 }

@@ -74,6 +74,7 @@ func tellTimes(t *testing.T, shape shape, count uint64, script func(s *story)) {
 }
 
 func (s *story) heal() {
+	s.network.delays = map[link]time.Duration{}
 	s.rules, s.network.cuts, s.network.conditions, s.planner.down = nil, map[link]int{}, conditions{}, false
 	for _, m := range s.machines {
 		m.diskStalled, m.onCrash = false, nil
