@@ -16,7 +16,7 @@ import (
 const (
 	// A peer stands out if each of its last slowSamples round trips took slowFactor times as long as is usual for
 	// the other peers, and slowMargin more.
-	slowSamples, slowFactor, slowMargin = 5, 2, 2 * time.Millisecond
+	slowSamples, slowFactor, slowMargin = 7, 2, 2 * time.Millisecond
 	// A node stays slow for a probation after its peers last said so. That doubles with each relapse, which is a
 	// new spell within maxProbation of the last one's end.
 	minProbation, maxProbation = 5 * time.Second, 5 * time.Minute
@@ -44,8 +44,14 @@ func (r *roundTrips) add(sentAt replica.Instant, roundTrip time.Duration) {
 // shortest is zero until there are enough samples.
 func (r *roundTrips) shortest() time.Duration { return slices.Min(r.last[:]) }
 
-// usual errs on the long side, both when the round trips vary and when they have just risen.
-func (r *roundTrips) usual() time.Duration { return max(r.average, r.shortest()) }
+// usual errs on the long side. The average is steady, but lags when the whole cluster has just become slow.
+func (r *roundTrips) usual() time.Duration {
+	var sum time.Duration
+	for _, roundTrip := range r.last {
+		sum += roundTrip
+	}
+	return max(r.average, sum/slowSamples)
+}
 
 // timeRoundTrip takes the round trip of a heartbeat. If it is long, the next is to be answered at once: the peer
 // measured how long it held this one, and a clock that is being slewed is off by milliseconds in that time.

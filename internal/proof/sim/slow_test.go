@@ -102,6 +102,17 @@ func TestNoPrimaryMovesUnlessOneNodeIsSlow(t *testing.T) {
 	}
 }
 
+// Several late heartbeats in a row are then likely, and long averages have yet to rise.
+func TestNoPrimaryMovesAsAllBecomeBusy(t *testing.T) {
+	tellTimes(t, nearby.with(func(s *shape) { s.shards = 3 }), 200, func(s *story) {
+		s.run(2 * time.Second)
+		before := s.epochs()
+		s.network.conditions = conditions{late: 0.7, maxDelay: 40 * time.Millisecond}
+		s.run(2 * time.Second)
+		s.expect(s.epochs() == before, "%d epochs began", s.epochs()-before)
+	})
+}
+
 func TestSlowNodeLeadsWhatNoOtherCan(t *testing.T) {
 	tell(t, nearby.with(func(s *shape) { s.shards = 1 }), func(s *story) {
 		s.warmUp()

@@ -87,7 +87,7 @@ var guards = []guard{
 	{"a relapse lengthens the probation", simulator, "host/slow.go",
 		"min(2*s.probation, maxProbation)", "minProbation"},
 	{"no node is slow during an upgrade", simulator, "host/slow.go",
-		"h.shards.Rules < codec.RulesV2", "h.shards.Rules < codec.RulesV1"},
+		"h.shards.Rules < codec.RulesV2", "h.shards.Rules > codec.RulesV2"},
 
 	// The switch of rules.
 	{"a primary logs the rules before a client's command", simulator, "host/propose.go",
