@@ -66,8 +66,14 @@ up to a factor of two.
 | each value converted once, and plain strings spared the guards | 1.5 | 1.2 |
 
 So reading alone is about a quarter slower than it was. It now also looks for near misses and returns the bound row, which
-its callers used to do afterwards; I didn't time the whole import both ways. I guessed that the larger rows had outgrown
+its callers used to do afterwards, and [the whole import](import-speed.md#what-the-ledger-costs) takes no more CPU. I guessed that the larger rows had outgrown
 the cache, but blocks of a quarter the size changed nothing.
 
-Parquet is read through parquet-go, a column to a goroutine. Files from pandas, pyarrow (with Spark's 96-bit timestamps too)
-and DuckDB were tried by hand.
+Parquet is read through parquet-go. Its pages are unpacked a column to a goroutine, and their values are converted on the
+core that makes the events. Files from pandas, pyarrow (with Spark's 96-bit timestamps too) and DuckDB were tried by hand.
+
+## Keys to erase
+
+A list of keys had a reader of its own, which took `4021.0` or a key in the wrong encoding as it stood: the erasure reached
+nothing, and succeeded. Undoing such changes, as for events, was no cure, since a wrong guess would erase another entity
+for good. So the list is refused on the same evidence, and `--verbatim` settles it.
