@@ -57,4 +57,4 @@ Found by reading each loop and asking who chooses its length.
 Chosen member hashes and times were suspects, and are harmless: a B+tree's guess at a branch can be wrong by one node's
 width at most. The table of hot entities is a Go map, which has its own seed.
 
-What remains is work in proportion to what earlier entries built, which docs/engine.md lists.
+What remains is work in proportion to what earlier entries built, which docs/internals/engine.md lists.

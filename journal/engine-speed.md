@@ -2,7 +2,7 @@
 
 Every copy applies every update, 46 for each check on three nodes, so the applier bounds capacity. The first aim was
 250 ns an update, and the second to halve what the first round reached. **Neither was met.** The second round took 4,100
-instructions to about 2,400, and the time down by about a quarter. [docs/engine.md](../docs/engine.md#measured) has the present
+instructions to about 2,400, and the time down by about a quarter. [docs/internals/engine.md](../docs/internals/engine.md#measured) has the present
 figures.
 
 ## Measuring on a machine that won't hold still

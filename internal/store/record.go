@@ -11,7 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// A record is its kind, then varints. docs/file-formats.md lists them.
+// A record is its kind, then varints. docs/internals/file-formats.md lists them.
 type recordKind uint64
 
 const (

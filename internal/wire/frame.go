@@ -1,5 +1,5 @@
 // Package wire is Lately's binary protocol: an HTTP Upgrade, then a stream of
-// length-prefixed messages. docs/protocol.md describes every byte.
+// length-prefixed messages. docs/internals/protocol.md describes every byte.
 //
 // Encoders append to the caller's buffer, so that many messages leave in one
 // write, and decoders return views of their input.

@@ -78,7 +78,7 @@ func TestBufferedMeansAWholeMessage(t *testing.T) {
 	}
 }
 
-// The bytes are those of the examples in docs/protocol.md.
+// The bytes are those of the examples in docs/internals/protocol.md.
 func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 	for _, c := range []struct{ got, want []byte }{
 		{AppendRead(nil, Read{Tag: 300, Shard: 17, Mode: Quorum, Query: []byte("q")}), []byte{6, 0, 0, 0, 1, 1, 0xac, 2, 17, 'q'}},

@@ -8,7 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/store/disk"
 )
 
-// A segment file; docs/file-formats.md has the full diagrams.
+// A segment file; docs/internals/file-formats.md has the full diagrams.
 //
 //	header block | preamble 32 | number 8 | salt 8 | checksum 4 | zeros to 4096 |
 //	opening      | checksum 4 | log ID 16 | start LSN 8 | previous segment's number 8 |
