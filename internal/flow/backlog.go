@@ -29,15 +29,16 @@ type backlog struct {
 	load
 	byShard []int // of live writes
 	// answered rides out a stall, and justAnswered follows a sudden rise.
-	answered, justAnswered recent
-	// liveUntil is Memory after the last live write.
+	answered, justAnswered decayingSum
+	// liveUntil is DecayTime after the last live write.
 	liveUntil Instant
-	// saturatedUntil is Memory after the appliers were last far behind. Until then, what was answered is all that could be.
+	// saturatedUntil is DecayTime after the appliers were last far behind. Until then, what was answered is all that
+	// could be.
 	saturatedUntil Instant
 }
 
 func newBacklog(shards int) backlog {
-	return backlog{byShard: make([]int, shards), justAnswered: recent{span: MaxBacklog}}
+	return backlog{byShard: make([]int, shards), justAnswered: decayingSum{span: MaxBacklog}}
 }
 
 // limit is what the node can answer in MaxBacklog, at its recent speed.
@@ -46,7 +47,7 @@ func (b *backlog) limit(now Instant) int {
 	if now < b.saturatedUntil {
 		least = largeWriteBytes
 	}
-	possible := max(b.justAnswered.value(now), b.answered.value(now)*float64(MaxBacklog)/float64(Memory))
+	possible := max(b.justAnswered.value(now), b.answered.value(now)*float64(MaxBacklog)/float64(DecayTime))
 	return min(max(int(possible), least), maxBacklogBytes)
 }
 
@@ -61,20 +62,20 @@ func (b *backlog) refusesHot(now Instant, shard shardmap.ShardID) bool {
 }
 
 // takesImport gives imports the whole limit while they are alone. Live writes queue behind them, so beside those they
-// get what can be answered in NodeTime. That includes what other primaries have sent, which can't be put off for long.
+// get what can be answered in NodeDeadline. That includes what other primaries have sent, which can't be put off for long.
 func (b *backlog) takesImport(now Instant, unapplied int) bool {
 	limit := b.limit(now)
 	if now >= b.liveUntil {
 		return b.imported < limit
 	}
-	return b.live < limit/2 && b.imported+unapplied/2 < limit*int(NodeTime)/int(MaxBacklog)
+	return b.live < limit/2 && b.imported+unapplied/2 < limit*int(NodeDeadline)/int(MaxBacklog)
 }
 
 func (b *backlog) add(now Instant, shard shardmap.ShardID, size load) {
 	b.load.add(size)
 	b.byShard[shard] += size.live
 	if size.live > 0 {
-		b.liveUntil = now + Memory
+		b.liveUntil = now + DecayTime
 	}
 }
 

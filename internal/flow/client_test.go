@@ -11,7 +11,7 @@ func TestASmallQueuePassesOnWhatIsLeftOfItsDeadline(t *testing.T) {
 	var q SendQueue
 	q.Add(start, 100)
 	q.Add(start+3*ms, 100)
-	if q.Due(Gather) != start+Gather || q.Take(start+4*ms, Gather) != Gather+NodeTime-4*ms || !q.Empty() {
+	if q.Due(Gather) != start+Gather || q.Take(start+4*ms, Gather) != Gather+NodeDeadline-4*ms || !q.Empty() {
 		t.Error("the wait isn't counted from the oldest update")
 	}
 	q.Add(start, smallQueueBytes+1)
@@ -28,19 +28,20 @@ func TestCallersThatComeBackAtOnceAreBlocked(t *testing.T) {
 			for range callers {
 				c.Called(now)
 			}
-			if c.AllIn() > now {
+			if c.ExpectedBy() > now {
 				t.Fatalf("all %d are back, and still waited for", callers)
 			}
-			now += Round
+			now += RoundInterval
 			for range callers {
 				c.Answered(now)
 			}
-			now += Brief / 2
+			now += ShortWait / 2
 		}
-		if !c.Blocked() || c.AllIn() <= now {
-			t.Errorf("%d callers: blocked is %v, and they are expected for %v", callers, c.Blocked(), c.AllIn()-now)
+		if !c.Blocked() || c.ExpectedBy() <= now {
+			t.Errorf("%d callers: blocked is %v, and they are expected for %v", callers, c.Blocked(), c.ExpectedBy()-now)
 		}
-		if c.Called(now + Brief); c.Blocked() {
+		c.Called(now + ShortWait)
+		if c.Blocked() {
 			t.Errorf("%d callers count as blocked after a pause", callers)
 		}
 	}
@@ -61,10 +62,11 @@ func TestAStreamIsHardlyEverTakenForBlockedCallers(t *testing.T) {
 			for ; len(answersAt) > 0 && answersAt[0] <= now; answersAt = answersAt[1:] {
 				c.Answered(answersAt[0])
 			}
-			if c.Called(now); c.Blocked() {
+			c.Called(now)
+			if c.Blocked() {
 				mistakes++
 			}
-			answersAt = append(answersAt, (now + 2*Round).Truncate(Round/3))
+			answersAt = append(answersAt, (now + 2*RoundInterval).Truncate(RoundInterval/3))
 		}
 		if mistakes > calls/1000 {
 			t.Errorf("at %v a second, %d of %d calls were taken for urgent", perSecond, mistakes, calls)
@@ -74,25 +76,29 @@ func TestAStreamIsHardlyEverTakenForBlockedCallers(t *testing.T) {
 
 func TestAWindowNarrowsToWhatTheNodeTakesAndIsLiftedWithoutRefusals(t *testing.T) {
 	var w Window
-	if w.Add(1600); w.Fullness() != 0 {
+	w.Add(1600)
+	if w.Fullness() != 0 {
 		t.Error("a new window has a bound")
 	}
 	w.Refused(start, 600)
 	w.Refused(start, 400)
-	if w.limit != 600 || w.MayResend(start+Round) {
+	if w.limit != 600 || w.MayResend(start+RoundInterval) {
 		t.Errorf("the bound is %d, or refused batches may pass it", w.limit)
 	}
 	w.Served(start+MaxWait/8, 200)
-	if w.Add(-200); w.limit != 700 || w.MayResend(start) || !w.MayResend(start+Round) {
+	w.Add(-200)
+	if w.limit != 700 || w.MayResend(start) || !w.MayResend(start+RoundInterval) {
 		t.Errorf("the bound is %d, or refused batches don't go just after their pause", w.limit)
 	}
 	w.Resent(1000)
 	w.Add(-1400)
 	w.Served(start+MaxWait/2, 800)
-	if w.Relax(start + calmAfter); w.limit != 700 {
+	w.LiftIfRecovered(start + recoveredAfter)
+	if w.limit != 700 {
 		t.Errorf("the bound is %d: it should grow only while it is reached", w.limit)
 	}
-	if w.Relax(start + 2*Memory); w.Limited() {
+	w.LiftIfRecovered(start + 2*DecayTime)
+	if w.Limited() {
 		t.Error("the bound stays for good")
 	}
 }
@@ -119,7 +125,7 @@ func TestAWaitlistServesTheNewestOnceItIsLate(t *testing.T) {
 func TestCallsExpireSoonerOnlyWhileOthersDo(t *testing.T) {
 	var l Waitlist[int]
 	at := start
-	for i, c := range []struct{ pause, wait time.Duration }{{0, MaxWait}, {0, sheddingWait}, {Memory, MaxWait}} {
+	for i, c := range []struct{ pause, wait time.Duration }{{0, MaxWait}, {0, sheddingWait}, {DecayTime, MaxWait}} {
 		at += c.pause
 		l.Push(at, i, 0)
 		at += c.wait + 1
@@ -132,9 +138,9 @@ func TestCallsExpireSoonerOnlyWhileOthersDo(t *testing.T) {
 
 func TestTheBudgetIsAShareOfWhatIsServed(t *testing.T) {
 	for _, perMs := range []int{0, 10} {
-		var b Budget
+		var b RetryBudget
 		resent := 0
-		for now := start; now < start+10*Memory; now += ms {
+		for now := start; now < start+10*DecayTime; now += ms {
 			for range perMs {
 				b.Served(now, false)
 			}

@@ -2,7 +2,7 @@
 // gather, when the log is synced, and what may be sent again.
 //
 // The design fits in a paragraph. Packets, fsyncs and log entries cost far more
-// than the updates in them, so a write waits for company, and a read never does.
+// than the updates in them, so writes wait to be batched, and reads never do.
 // Each queue on a write's way goes when it is idle, when it is full, or when it
 // is due, and takes everything along. The waits add up to one deadline, which
 // the write carries. A write that a caller is blocked on is urgent, and is due
@@ -21,11 +21,11 @@
 //  2. The node's [Gatherer] admits the write, and merges it with the other
 //     writes of its shard into one log entry.
 //  3. A round ([Rounds]) proposes all entries together: one frame to each peer,
-//     and one fsync. A busy node has one in each [Round].
+//     and one fsync. A busy node has one in each [RoundInterval].
 //  4. The secondaries fsync and acknowledge. If the round was small, they do that
 //     in their own next round, so that a node of a large cluster makes one fsync
 //     and one packet to each peer in a round, however many peers it has.
-//  5. Appliers run the committed entry, ahead of those that nobody waits for ([Tasks]).
+//  5. Appliers run the committed entry, ahead of those that nobody waits for ([ApplyQueue]).
 //  6. The reply leaves with the next answer to the same client, or else at the
 //     write's deadline ([Replies]).
 //
@@ -50,19 +50,19 @@ type Instant = time.Duration
 // Never is later than any reading.
 const Never Instant = math.MaxInt64
 
-// recent is a sum whose terms fade over a span, so it is about what was added in the last span.
-type recent struct {
-	// span is Memory unless it is set.
+// decayingSum is a sum whose terms fade over a span, so it is about what was added in the last span.
+type decayingSum struct {
+	// span is DecayTime unless it is set.
 	span time.Duration
 	sum  float64
 	at   Instant
 }
 
-func (r *recent) add(now Instant, amount float64) { r.sum = r.value(now) + amount }
+func (r *decayingSum) add(now Instant, amount float64) { r.sum = r.value(now) + amount }
 
-func (r *recent) value(now Instant) float64 {
+func (r *decayingSum) value(now Instant) float64 {
 	if now > r.at {
-		r.sum *= math.Exp(-float64(now-r.at) / float64(cmp.Or(r.span, Memory)))
+		r.sum *= math.Exp(-float64(now-r.at) / float64(cmp.Or(r.span, DecayTime)))
 		r.at = now
 	}
 	return r.sum

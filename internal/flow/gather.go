@@ -20,8 +20,8 @@ type Write[R any] struct {
 // EntryNumber tells a Gatherer's entries apart. None is 0.
 type EntryNumber uint64
 
-// Witness is told which live updates a Gatherer has in hand, so that checks can count them.
-type Witness interface {
+// Observer is told which live updates a Gatherer has in hand, so that checks can count them.
+type Observer interface {
 	// Taken must not keep the command.
 	Taken(shard shardmap.ShardID, entry EntryNumber, command []byte)
 	Finished(now Instant, shard shardmap.ShardID, entry EntryNumber, applied bool)
@@ -44,10 +44,10 @@ type Entry[R any] struct {
 
 // Gatherer admits a node's writes, and merges those of each shard into an entry.
 type Gatherer[R any] struct {
-	witness Witness
-	entries EntryNumber // how many there have been
-	backlog backlog
-	writes  recent
+	observer Observer
+	entries  EntryNumber // how many there have been
+	backlog  backlog
+	writes   decayingSum
 
 	open    []openEntry[R] // by shard
 	pending []*Entry[R]    // the open entries, oldest first
@@ -72,8 +72,8 @@ type waitingImport[R any] struct {
 }
 
 // NewGatherer returns a gatherer for a cluster of so many shards.
-func NewGatherer[R any](shards int, witness Witness) *Gatherer[R] {
-	return &Gatherer[R]{witness: witness, open: make([]openEntry[R], shards), backlog: newBacklog(shards)}
+func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
+	return &Gatherer[R]{observer: observer, open: make([]openEntry[R], shards), backlog: newBacklog(shards)}
 }
 
 // Admit copies a write into the next round, and reports whether there was room. Any command but live events,
@@ -84,7 +84,7 @@ func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 			return false
 		}
 		g.add(now, &w, liveLoad(len(w.Command)))
-		g.witness.Taken(w.Shard, g.open[w.Shard].number, w.Command)
+		g.observer.Taken(w.Shard, g.open[w.Shard].number, w.Command)
 		return true
 	}
 	if len(g.imports) == 0 && g.addImport(now, &w) {
@@ -107,12 +107,12 @@ func (g *Gatherer[R]) RefusesHot(now Instant, shard shardmap.ShardID) bool {
 // IsHot reports whether an entity with this share of a node's bytes is hot.
 func IsHot(share float64) bool { return share > hotShare }
 
-// Review takes note of how the appliers are doing, and lets in the waiting imports that there is now room for.
+// AdmitWaiting takes note of how the appliers are doing, and lets in the waiting imports that there is now room for.
 // It returns the replies of those that have waited too long.
-func (g *Gatherer[R]) Review(now Instant, applying Applying) (expired []R) {
+func (g *Gatherer[R]) AdmitWaiting(now Instant, applying ApplyBacklog) (expired []R) {
 	g.unapplied = applying.Bytes
 	if applying.Lag > MaxBacklog {
-		g.backlog.saturatedUntil = now + Memory
+		g.backlog.saturatedUntil = now + DecayTime
 	}
 	gone := 0
 	for ; gone < len(g.imports); gone++ {
@@ -205,7 +205,7 @@ func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entr
 
 // Finish takes back an entry whose writes have had their replies, and reuses it.
 func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
-	g.witness.Finished(now, e.Shard, e.number, applied)
+	g.observer.Finished(now, e.Shard, e.number, applied)
 	g.backlog.finish(now, e.Shard, e.size)
 	if e.urgent {
 		g.urgentInFlight--

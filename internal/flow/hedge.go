@@ -13,7 +13,7 @@ import (
 // everywhere lengthens the delay, and gets little extra work. The zero value is ready for use.
 type Hedging struct {
 	delay, median time.Duration
-	budget        Budget
+	budget        RetryBudget
 }
 
 // Delay is how long a read waits for its primary alone.

@@ -29,7 +29,8 @@ func hedgeReads(primary, secondary func() time.Duration) (hedged float64, p99 ti
 		if i < reads/2 {
 			continue
 		}
-		if took = append(took, answered); sent {
+		took = append(took, answered)
+		if sent {
 			hedged += 2.0 / reads
 		}
 	}

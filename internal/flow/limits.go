@@ -6,14 +6,14 @@ import "time"
 const (
 	// Gather is how long a busy client holds an update back, unless it is configured otherwise.
 	Gather = 10 * time.Millisecond
-	// Round is the time between a busy node's rounds.
-	Round = 12 * time.Millisecond
-	// NodeTime is the rest of a write's deadline, after the client's Gather.
-	NodeTime = 30 * time.Millisecond
-	// Brief is the most that anything waits for what is already under way: an urgent
+	// RoundInterval is the time between a busy node's rounds.
+	RoundInterval = 12 * time.Millisecond
+	// NodeDeadline is the rest of a write's deadline, after the client's Gather.
+	NodeDeadline = 30 * time.Millisecond
+	// ShortWait is the most that anything waits for what is already under way: an urgent
 	// round for the one before, a round's frames for its fsync, and a queue for the
 	// callers that have just been answered.
-	Brief = 2 * time.Millisecond
+	ShortWait = 2 * time.Millisecond
 
 	// promisedAcknowledgement is the 99th percentile that the waits must leave room for.
 	promisedAcknowledgement = 50 * time.Millisecond
@@ -21,7 +21,7 @@ const (
 
 // What counts as quiet, small or full.
 const (
-	// A node with fewer than quietWrites in a Memory starts a round for each.
+	// A node with fewer than quietWrites in a DecayTime starts a round for each.
 	quietWrites = 200
 	// A send queue of up to smallQueueBytes costs less than its packet.
 	smallQueueBytes = 2 << 10
@@ -37,11 +37,12 @@ const (
 
 // Overload.
 const (
-	// Memory is how long rates and refusals are remembered.
-	Memory = time.Second
+	// DecayTime is how long rates and refusals are remembered.
+	DecayTime = time.Second
 	// MaxBacklog is how much work a node takes, measured by what it has lately answered.
 	MaxBacklog = 100 * time.Millisecond
-	// A node with CPU to spare doesn't know its speed, and takes at least minBacklogBytes. None takes more than maxBacklogBytes.
+	// A node with CPU to spare doesn't know its speed, and takes at least minBacklogBytes. None takes more than
+	// maxBacklogBytes.
 	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20
 	// backloggedGather is the Gather for an overloaded node. Its calls are late anyway, and fuller packets spare it work.
 	backloggedGather = MaxBacklog / 2
@@ -49,14 +50,14 @@ const (
 	MaxWait = time.Second
 	// sheddingWait replaces MaxWait for calls while others are expiring.
 	sheddingWait = 2 * MaxBacklog
-	// A node that has refused a client nothing for calmAfter is taken to have room again.
-	calmAfter = MaxWait / 4
+	// A node that has refused a client nothing for recoveredAfter is taken to have room again.
+	recoveredAfter = MaxWait / 4
 	// An entity with more than hotShare of a node's bytes is hot.
 	hotShare = 0.1
-	// Refused batches pause for a Round, and twice as long after each further refusal, up to maxBackoff.
+	// Refused batches pause for a RoundInterval, and twice as long after each further refusal, up to maxBackoff.
 	maxBackoff = 500 * time.Millisecond
 
-	// A client may send again retryShare of the requests that were served, and retryReserve more in each Memory.
+	// A client may send again retryShare of the requests that were served, and retryReserve more in each DecayTime.
 	retryShare, retryReserve = 0.2, 100
 
 	// A starved node lengthens its timeouts by starvedWakeUps times the wait for a core, up to maxGrace.
@@ -92,8 +93,9 @@ const (
 const (
 	// applyBytes is a few hundred microseconds of applying, after which an applier lets reads have its core.
 	applyBytes = 24 << 10
-	// Appliers that are behindBy late get more cores, all but one, and reads are answered in turns that are ReadTurn apart.
-	behindBy, ReadTurn = 8 * time.Millisecond, time.Millisecond
+	// Appliers that are behindBy late get more cores, all but one, and reads are answered in turns that are
+	// ReadInterval apart.
+	behindBy, ReadInterval = 8 * time.Millisecond, time.Millisecond
 	// SecondaryLag is how long entries that nobody waits for give way to those that clients do. It rides out a slow
 	// second. A node with CPU to spare applies them at once.
 	SecondaryLag = 400 * time.Millisecond
@@ -102,11 +104,11 @@ const (
 // These fail to compile if the numbers stop fitting together.
 const (
 	// The deadline leaves a fifth of the promise to the network and the scheduler.
-	_ = uint64(promisedAcknowledgement*4/5 - Gather - NodeTime)
+	_ = uint64(promisedAcknowledgement*4/5 - Gather - NodeDeadline)
 	// A write may wait for its primary's round and for a secondary's, and for the fsync of each.
-	_ = uint64(NodeTime - 2*(Round+Brief))
+	_ = uint64(NodeDeadline - 2*(RoundInterval+ShortWait))
 	// A node whose writes are merely waiting for their deadline is far from refusing any.
-	_ = uint64(MaxBacklog - 3*NodeTime)
+	_ = uint64(MaxBacklog - 3*NodeDeadline)
 	// A refused batch is tried again before the calls behind it give up.
 	_ = uint64(MaxWait - maxBackoff*3/2)
 	// A full batch never counts as a large write, and a small queue is a sliver of one.

@@ -77,18 +77,18 @@ func TestKindsOfRound(t *testing.T) {
 		unsynced bool
 		want     RoundKind
 	}{
-		{-Round, Waiting{}, false, NoRound},
-		{-Round, small, false, FullRound},
+		{-RoundInterval, Waiting{}, false, NoRound},
+		{-RoundInterval, small, false, FullRound},
 		{0, small, false, SmallRound},
 		{ms, large, true, NoRound},
 		{ms, urgent, false, UrgentRound},
-		{ms + Brief/2, behindUrgent, false, NoRound},
-		{ms + Brief, behindUrgent, false, UrgentRound},
-		{ms + Brief, urgent, false, UrgentRound},
-		{Round, large, false, FullRound},
-		{2 * Round, urgent, false, FullRound},
-		{3*Round - 1, Waiting{}, true, NoRound},
-		{3 * Round, Waiting{}, true, SmallRound},
+		{ms + ShortWait/2, behindUrgent, false, NoRound},
+		{ms + ShortWait, behindUrgent, false, UrgentRound},
+		{ms + ShortWait, urgent, false, UrgentRound},
+		{RoundInterval, large, false, FullRound},
+		{2 * RoundInterval, urgent, false, FullRound},
+		{3*RoundInterval - 1, Waiting{}, true, NoRound},
+		{3 * RoundInterval, Waiting{}, true, SmallRound},
 	} {
 		if got := r.Begin(start+step.at, step.waiting, step.unsynced); got != step.want {
 			t.Errorf("step %d: got kind %d, want %d", i, got, step.want)
@@ -126,7 +126,7 @@ func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
 	const shards = 100
 	for _, perSecond := range []int{1 << 20, 50 << 20, 200 << 20} {
 		g, now := NewGatherer[int](shards, unwatched{}), start
-		for ; now < start+3*Memory; now += ms {
+		for ; now < start+3*DecayTime; now += ms {
 			for i := range perSecond / 1000 / 10_000 {
 				g.Admit(now, live(shardmap.ShardID(i%shards), 10_000))
 			}
@@ -141,11 +141,11 @@ func TestANodeTakesWhatItCanAnswerSoon(t *testing.T) {
 
 func TestASlowNodeTakesLessOnceItHasFallenBehind(t *testing.T) {
 	g := NewGatherer[int](100, unwatched{})
-	g.Review(start, Applying{Lag: 2 * MaxBacklog})
+	g.AdmitWaiting(start, ApplyBacklog{Lag: 2 * MaxBacklog})
 	if got := fill(g, start, 100); got > minBacklogBytes/4 {
 		t.Errorf("a node that is behind took %d bytes", got)
 	}
-	if got := fill(g, start+Memory, 100); got < minBacklogBytes*9/10 {
+	if got := fill(g, start+DecayTime, 100); got < minBacklogBytes*9/10 {
 		t.Errorf("having caught up, it took only %d", got)
 	}
 }
@@ -171,7 +171,8 @@ func TestWritesAreNotMergedPastWhatAPeerTakes(t *testing.T) {
 	if !g.Admit(start, Write[int]{Command: command(codec.KindRestorePage, 30<<20)}) || g.Admit(start, large) {
 		t.Fatal("the first write was refused, or the second taken")
 	}
-	if g.Seal(start, FullRound, nil); !g.Admit(start, large) {
+	g.Seal(start, FullRound, nil)
+	if !g.Admit(start, large) {
 		t.Error("the second write is refused in the next round too")
 	}
 }
@@ -198,7 +199,7 @@ func TestImportsWaitForRoomWithinBounds(t *testing.T) {
 	g := NewGatherer[int](1, unwatched{})
 	g.Admit(start, live(0, 50))
 	finishAll(g, start)
-	g.Review(start, Applying{Bytes: maxBacklogBytes})
+	g.AdmitWaiting(start, ApplyBacklog{Bytes: maxBacklogBytes})
 	offered := 0
 	for ; g.Admit(start, imported(chunk, offered)); offered++ {
 		if offered > maxBacklogBytes/chunk {
@@ -210,25 +211,25 @@ func TestImportsWaitForRoomWithinBounds(t *testing.T) {
 	}
 
 	// No live write is in flight now, but more are likely to come.
-	g.Review(start+ms, Applying{})
+	g.AdmitWaiting(start+ms, ApplyBacklog{})
 	admitted := g.Seal(start+ms, FullRound, nil)[0].Replies
 	if got := len(admitted) * chunk; got < minBacklogBytes/4 || got > minBacklogBytes/3 || !slices.IsSorted(admitted) {
 		t.Errorf("beside live writes, chunks %v were let in", admitted)
 	}
-	expired := g.Review(start+2*MaxWait, Applying{})
+	expired := g.AdmitWaiting(start+2*MaxWait, ApplyBacklog{})
 	if len(admitted)+len(expired) != offered || g.importBytes != 0 {
 		t.Errorf("of %d imports %d were let in and %d expired", offered, len(admitted), len(expired))
 	}
 }
 
-func TestRepliesWaitOnlyForLikelyCompany(t *testing.T) {
-	deadline := start + NodeTime
+func TestRepliesWaitOnlyIfAnotherPacketIsLikely(t *testing.T) {
+	deadline := start + NodeDeadline
 	var r Replies
 	r.Requested(start, 3, false)
 	if r.Acknowledged(start, start) {
 		t.Error("a reply without time to spare was held")
 	}
-	if !r.Acknowledged(start, deadline) || r.Due(deadline-Brief-1) || !r.Due(deadline-Brief) {
+	if !r.Acknowledged(start, deadline) || r.Due(deadline-ShortWait-1) || !r.Due(deadline-ShortWait) {
 		t.Error("a reply wasn't held for the next, or not until just before its deadline")
 	}
 	if r.Acknowledged(start, deadline) {
@@ -243,7 +244,7 @@ func TestRepliesWaitOnlyForLikelyCompany(t *testing.T) {
 
 func TestAwaitedTasksGoFirstUntilOthersHaveWaitedLong(t *testing.T) {
 	for waited, want := range map[time.Duration]string{SecondaryLag / 2: "awaited", 2 * SecondaryLag: "other"} {
-		q := Tasks[string]{Cores: 1}
+		q := ApplyQueue[string]{Cores: 1}
 		q.Push(start-waited, "other", applyBytes, false)
 		q.Push(start, "awaited", applyBytes, true)
 		if batch, _ := q.Take(start, nil); !slices.Equal(batch, []string{want}) {
@@ -253,8 +254,8 @@ func TestAwaitedTasksGoFirstUntilOthersHaveWaitedLong(t *testing.T) {
 }
 
 func TestAppliersTakeMoreCoresAsTheyFallBehind(t *testing.T) {
-	for lag, want := range map[time.Duration]int{0: 1, behindBy + 1: 3, NodeTime: 4} {
-		q, running := Tasks[int]{Cores: 4}, 0
+	for lag, want := range map[time.Duration]int{0: 1, behindBy + 1: 3, NodeDeadline: 4} {
+		q, running := ApplyQueue[int]{Cores: 4}, 0
 		for i := range 10 {
 			q.Push(start, i, applyBytes, true)
 		}

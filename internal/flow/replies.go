@@ -14,14 +14,14 @@ type Replies struct {
 func (r *Replies) Requested(now Instant, writes int, read bool) {
 	r.unanswered += writes
 	if read {
-		r.readsUntil = now + NodeTime
+		r.readsUntil = now + NodeDeadline
 	}
 }
 
 // Acknowledged notes the reply to an admitted write, and reports whether it may be held. If so, see Due.
 func (r *Replies) Acknowledged(now, deadline Instant) (held bool) {
 	r.unanswered--
-	if deadline-now <= Brief || r.unanswered <= 0 && now >= r.readsUntil {
+	if deadline-now <= ShortWait || r.unanswered <= 0 && now >= r.readsUntil {
 		return false
 	}
 	if r.due == 0 || deadline < r.due {
@@ -33,8 +33,8 @@ func (r *Replies) Acknowledged(now, deadline Instant) (held bool) {
 // Holding reports whether any reply is held.
 func (r *Replies) Holding() bool { return r.due != 0 }
 
-// Due reports whether the held replies must leave now, given that it is asked once in each Brief.
-func (r *Replies) Due(now Instant) bool { return r.Holding() && r.due-now <= Brief }
+// Due reports whether the held replies must leave now, given that it is asked once in each ShortWait.
+func (r *Replies) Due(now Instant) bool { return r.Holding() && r.due-now <= ShortWait }
 
 // Sent notes that all replies have left.
 func (r *Replies) Sent() { r.due = 0 }

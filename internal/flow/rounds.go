@@ -33,7 +33,7 @@ const (
 
 // Rounds is a node's group commit. It spaces rounds by the node's own load, whatever the number of its clients.
 type Rounds struct {
-	// Period replaces Round, if it is set. A simulation with few clients needs longer rounds for them to overlap.
+	// Period replaces RoundInterval, if it is set. A simulation with few clients needs longer rounds for them to overlap.
 	Period time.Duration
 
 	nextFull, nextUrgent Instant
@@ -50,12 +50,12 @@ func (r *Rounds) Begin(now Instant, w Waiting, unsynced bool) RoundKind {
 		return NoRound
 	}
 	if w.Urgent {
-		r.nextUrgent = now + Brief
+		r.nextUrgent = now + ShortWait
 	}
 	if now < r.fullDue(w, unsynced) {
 		return UrgentRound
 	}
-	period := cmp.Or(r.Period, Round)
+	period := cmp.Or(r.Period, RoundInterval)
 	wasIdle := now-r.nextFull >= period
 	r.nextFull = now + period
 	if w.Urgent || w.Quiet || wasIdle || w.Bytes > smallRoundBytes {

@@ -22,11 +22,12 @@ func (q *SendQueue) Add(now Instant, bytes int) {
 // Empty reports whether nothing waits.
 func (q *SendQueue) Empty() bool { return q.bytes == 0 }
 
-// Small reports whether the queue is worth less than a packet of its own, and delays no read that it travels with.
+// Small reports whether the queue is worth less than a packet of its own, and delays no read that it is sent with.
 func (q *SendQueue) Small() bool { return q.bytes <= smallQueueBytes }
 
-// Ripe returns when the queue may leave with a read, if it is small. Before that it can't tell whether it will stay so.
-func (q *SendQueue) Ripe(gather time.Duration) Instant { return q.since + gather/4 }
+// PiggybackFrom returns when the queue may leave with a read, if it is small. Before that it can't tell whether it will
+// stay so.
+func (q *SendQueue) PiggybackFrom(gather time.Duration) Instant { return q.since + gather/4 }
 
 // Due returns when the queue must leave.
 func (q *SendQueue) Due(gather time.Duration) Instant {
@@ -36,15 +37,16 @@ func (q *SendQueue) Due(gather time.Duration) Instant {
 	return q.since + gather
 }
 
-// Take empties the queue, and returns how long its node may hold the replies. Those to a large queue fill a packet anyway.
-// A client that gathers for longer than usual gives the node more time in proportion, so one setting trades packets for waits.
+// Take empties the queue, and returns how long its node may hold the replies. Those to a large queue fill a packet
+// anyway. A client that gathers for longer than usual gives the node more time in proportion, so one setting trades
+// packets for waits.
 func (q *SendQueue) Take(now Instant, gather time.Duration) (replyWithin time.Duration) {
 	switch {
 	case q.Backlogged:
 		replyWithin = MaxBacklog
 	case q.Small():
-		const nodeTimePerGather = int64(NodeTime / Gather)
-		deadline := q.since + gather + gather*time.Duration(nodeTimePerGather)
+		const nodeDeadlinePerGather = int64(NodeDeadline / Gather)
+		deadline := q.since + gather + gather*time.Duration(nodeDeadlinePerGather)
 		replyWithin = max(deadline-now, 0)
 	}
 	q.bytes = 0
@@ -75,14 +77,14 @@ func (c *Callers) Called(now Instant) {
 
 // Answered notes the end of a call.
 func (c *Callers) Answered(now Instant) {
-	c.unanswered, c.away, c.awayUntil = c.unanswered-1, c.away+1, now+Brief
+	c.unanswered, c.away, c.awayUntil = c.unanswered-1, c.away+1, now+ShortWait
 }
 
 // Blocked reports whether the callers' writes are urgent.
 func (c *Callers) Blocked() bool { return c.streak >= max(blockedAfter, c.unanswered) }
 
-// AllIn returns when a client that has nothing in flight has waited enough for the callers that it has just answered.
-func (c *Callers) AllIn() Instant {
+// ExpectedBy returns when a client that has nothing in flight has waited enough for the callers that it has just answered.
+func (c *Callers) ExpectedBy() Instant {
 	if c.away == 0 {
 		return 0
 	}

@@ -11,10 +11,10 @@ type Starvation struct {
 
 // Woke notes a timer that fired so long after it was due.
 func (s *Starvation) Woke(late time.Duration) {
-	s.average += (min(late, Memory) - s.average) / 8
+	s.average += (min(late, DecayTime) - s.average) / 8
 }
 
 // Grace is what to add to a timeout. A message and its answer take several wake-ups on each side.
 func (s *Starvation) Grace() time.Duration {
-	return min(starvedWakeUps*max(s.average-Round, 0), maxGrace)
+	return min(starvedWakeUps*max(s.average-RoundInterval, 0), maxGrace)
 }

@@ -54,19 +54,19 @@ func (w *Window) Resent(bytes int) { w.refused -= bytes }
 func (w *Window) Served(now Instant, bytes int) {
 	w.pause = 0
 	if w.Fullness() >= 1 {
-		w.limit += int(float64(bytes) * min(float64(max(now-w.refusedAt, 0))/float64(calmAfter), 1))
+		w.limit += int(float64(bytes) * min(float64(max(now-w.refusedAt, 0))/float64(recoveredAfter), 1))
 	}
 }
 
-// Relax lifts the bound once the node has refused nothing for a while. Call it only while nothing waits for room.
-func (w *Window) Relax(now Instant) {
-	if now-w.refusedAt > calmAfter {
+// LiftIfRecovered lifts the bound once the node has refused nothing for a while. Call it only while nothing waits for room.
+func (w *Window) LiftIfRecovered(now Instant) {
+	if now-w.refusedAt > recoveredAfter {
 		w.limit = 0
 	}
 }
 
 // Backoff returns a refused batch's next pause, given its last one or zero.
-func Backoff(last time.Duration) time.Duration { return min(max(2*last, Round), maxBackoff) }
+func Backoff(last time.Duration) time.Duration { return min(max(2*last, RoundInterval), maxBackoff) }
 
 // Waitlist holds the calls that wait for room in a Window. While the wait is short they go in order. Once it is long
 // the newest go first, since their callers are the likeliest to be still waiting, and the oldest expire. From then on
@@ -74,7 +74,7 @@ func Backoff(last time.Duration) time.Duration { return min(max(2*last, Round), 
 type Waitlist[T any] struct {
 	calls []waitingCall[T]
 	bytes int
-	// sheddingUntil is Memory after a call last expired.
+	// sheddingUntil is DecayTime after a call last expired.
 	sheddingUntil Instant
 }
 
@@ -122,7 +122,7 @@ func (l *Waitlist[T]) Expired(now Instant, maxBytes int) (call T, ok bool) {
 	if l.Empty() || now-l.calls[0].since <= l.maxWait(now) && l.bytes <= maxBytes {
 		return call, false
 	}
-	l.sheddingUntil = now + Memory
+	l.sheddingUntil = now + DecayTime
 	return l.removeOldest(), true
 }
 

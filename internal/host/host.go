@@ -46,7 +46,7 @@ type Config struct {
 	// CheckpointAge is how long an entry may wait for a checkpoint, however
 	// little is written. Zero means DefaultCheckpointAge.
 	CheckpointAge time.Duration
-	// Round is the time between rounds. Zero means flow.Round.
+	// Round is the time between rounds. Zero means flow.RoundInterval.
 	Round time.Duration
 }
 

@@ -58,7 +58,7 @@ func (o *entityOverlay) release() {
 	overlays.Put(o)
 }
 
-// Taken implements flow.Witness.
+// Taken implements flow.Observer.
 func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, command []byte) {
 	p := &rp.pending[shard]
 	p.mu.Lock()
@@ -114,7 +114,7 @@ func (u *pendingUpdate) equals(other *pendingUpdate) bool {
 	return u.time == other.time && u.version == other.version && bytes.Equal(u.body, other.body) && bytes.Equal(u.key, other.key)
 }
 
-// Finished implements flow.Witness.
+// Finished implements flow.Observer.
 func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flow.EntryNumber, applied bool) {
 	p := &rp.pending[shard]
 	p.mu.Lock()

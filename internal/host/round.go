@@ -40,7 +40,7 @@ func (h *Host) awaitsRound() bool { return h.store.End() > h.disk.asked }
 func (h *Host) flushRound() replica.Instant {
 	r, frames := &h.round, h.out.Frames
 	if r.kind == flow.SmallRound && !h.disk.syncNow {
-		r.heldFor, r.heldUntil = h.store.End(), h.now.Mono+flow.Brief
+		r.heldFor, r.heldUntil = h.store.End(), h.now.Mono+flow.ShortWait
 		for _, f := range frames {
 			f.DeferSync = true
 		}

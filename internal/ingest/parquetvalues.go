@@ -148,7 +148,8 @@ func decimalText(v parquet.Value, places int) string {
 		units.SetInt64(v.Int64())
 	default:
 		bytes := v.ByteArray()
-		if units.SetBytes(bytes); len(bytes) > 0 && bytes[0] >= 0x80 {
+		units.SetBytes(bytes)
+		if len(bytes) > 0 && bytes[0] >= 0x80 {
 			units.Sub(units, new(big.Int).Lsh(big.NewInt(1), uint(8*len(bytes))))
 		}
 	}

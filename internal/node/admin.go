@@ -24,17 +24,17 @@ type NotPrimaryError struct {
 
 func (NotPrimaryError) Error() string { return "this node is not the primary" }
 
-// call is a proposal that one goroutine waits for.
-type call chan wire.Reply
+// adminCall is a proposal that one goroutine waits for.
+type adminCall chan wire.Reply
 
-func (c call) done(_ *Node, _ replica.Position, result []byte, _ *replier) {
+func (c adminCall) done(_ *Node, _ replica.Position, result []byte, _ *flushList) {
 	c <- wire.Reply{Body: bytes.Clone(result)}
 }
 
-func (c call) fail(_ *Node, reply wire.Reply) { c <- reply }
+func (c adminCall) fail(_ *Node, reply wire.Reply) { c <- reply }
 
-func (n *Node) call(ctx context.Context, group shardmap.ShardID, propose func(*host.Host, call) host.Refusal) ([]byte, error) {
-	c := make(call, 1)
+func (n *Node) call(ctx context.Context, group shardmap.ShardID, propose func(*host.Host, adminCall) host.Refusal) ([]byte, error) {
+	c := make(adminCall, 1)
 	n.step(func(h *host.Host) {
 		if refusal := propose(h, c); refusal != host.Accepted {
 			c.fail(n, n.refusalReply(group, refusal))
@@ -59,14 +59,14 @@ func (n *Node) call(ctx context.Context, group shardmap.ShardID, propose func(*h
 // ProposeCatalog logs a command in the catalog and returns its reply. After any
 // error but NotPrimaryError, the command may yet take effect.
 func (n *Node) ProposeCatalog(ctx context.Context, command []byte) ([]byte, error) {
-	return n.call(ctx, shardmap.Catalog, func(h *host.Host, c call) host.Refusal {
+	return n.call(ctx, shardmap.Catalog, func(h *host.Host, c adminCall) host.Refusal {
 		return h.Propose(shardmap.Catalog, command, c)
 	})
 }
 
 // Rewind resets a stamp that was left in the future, on the shard's primary.
 func (n *Node) Rewind(ctx context.Context, shard shardmap.ShardID) error {
-	_, err := n.call(ctx, shard, func(h *host.Host, c call) host.Refusal { return h.Rewind(shard, c) })
+	_, err := n.call(ctx, shard, func(h *host.Host, c adminCall) host.Refusal { return h.Rewind(shard, c) })
 	return err
 }
 
@@ -131,7 +131,8 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 		if from.View == nil {
 			from = c
 		}
-		if lost = !held || c.Machine != from.Machine; lost || c.Checkpoint >= from.Commit {
+		lost = !held || c.Machine != from.Machine
+		if lost || c.Checkpoint >= from.Commit {
 			return true
 		}
 		if c.Applied >= from.Commit && time.Since(askedAt) > time.Second {

@@ -12,18 +12,18 @@ import (
 // waiter is the token of a proposal. Exactly one of its methods is called, and neither blocks.
 type waiter interface {
 	// done gets the entry's result, and notes which clients now have replies to be sent.
-	done(n *Node, at replica.Position, result []byte, replied *replier)
+	done(n *Node, at replica.Position, result []byte, toFlush *flushList)
 	fail(n *Node, reply wire.Reply)
 }
 
 func (q *taskQueue) runApplier() {
 	n := q.node
 	var (
-		replied replier
+		toFlush flushList
 		batch   []*store.Task
 	)
 	applier := store.Applier{Store: n.store, Done: func(token any, at replica.Position, result []byte) {
-		token.(waiter).done(n, at, result, &replied)
+		token.(waiter).done(n, at, result, &toFlush)
 	}}
 	for {
 		select {
@@ -38,15 +38,15 @@ func (q *taskQueue) runApplier() {
 				break
 			}
 			applier.Run(batch)
-			if !more || replied.due(now().Mono) {
-				replied.flush()
+			if !more || toFlush.due(now().Mono) {
+				toFlush.flush()
 			}
 			n.finishTasks(batch)
 			if more {
 				yieldCore()
 			}
 		}
-		replied.flush()
+		toFlush.flush()
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// A sweep gets sweepTurn in each sweepPause, about 3% of a core, so that mass
+	// A sweep gets sweepSlice in each sweepPause, about 3% of a core, so that mass
 	// expiry doesn't show. Passes start sweepEvery apart, unless memory is short.
-	sweepTurn  = 300 * time.Microsecond
+	sweepSlice = 300 * time.Microsecond
 	sweepPause = 10 * time.Millisecond
 	sweepEvery = 20 * time.Second
 
@@ -26,16 +26,16 @@ const (
 // together they never take more than part of a core.
 func (n *Node) runBackground() {
 	sweeper := sweeper{node: n, passAt: time.Now(), packed: n.pool.Resident()}
-	turn := time.NewTimer(sweepPause)
-	defer turn.Stop()
+	timer := time.NewTimer(sweepPause)
+	defer timer.Stop()
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case snapshot := <-n.snapshots:
 			n.writeCheckpoint(snapshot)
-		case <-turn.C:
-			turn.Reset(sweeper.turn())
+		case <-timer.C:
+			timer.Reset(sweeper.runSlice())
 		}
 	}
 }
@@ -49,7 +49,7 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot) {
 	if !snapshot.Urgent {
 		pace = n.bulk.newPacer()
 	}
-	for ; !done && n.ctx.Err() == nil; pace.rest() {
+	for ; !done && n.ctx.Err() == nil; pace.pause() {
 		done, err = snapshot.Step()
 	}
 	if !done {
@@ -58,7 +58,7 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot) {
 	if err != nil && !errors.Is(err, store.ErrRetired) {
 		n.log.Error("writing a checkpoint failed", "group", snapshot.Group.String(), "error", err)
 	}
-	n.meters.checkpointBytes.Add(float64(snapshot.Written))
+	n.metrics.checkpointBytes.Add(float64(snapshot.Written))
 	n.step(func(h *host.Host) { h.Checkpointed(snapshot, err) })
 }
 
@@ -76,9 +76,9 @@ type sweeper struct {
 	loggedAt time.Time
 }
 
-// hurries reports whether memory is short, or has grown and the node has nothing better to do. Records that grow
+// isUrgent reports whether memory is short, or has grown and the node has nothing better to do. Records that grow
 // leave holes, which take three passes to close.
-func (s *sweeper) hurries(now time.Time) bool {
+func (s *sweeper) isUrgent(now time.Time) bool {
 	n := s.node
 	if since := now.Sub(s.loggedAt); since >= time.Second {
 		end := n.store.End()
@@ -96,20 +96,21 @@ func (s *sweeper) endPass(now time.Time) {
 	}
 }
 
-// turn sweeps for a moment, and returns how long to pause.
-func (s *sweeper) turn() time.Duration {
+// runSlice sweeps for a moment, and returns how long to pause.
+func (s *sweeper) runSlice() time.Duration {
 	n, started := s.node, time.Now()
 	pause := sweepPause
-	if s.hurries(started) {
+	if s.isUrgent(started) {
 		pause = sweepPause / 10
 	} else if s.next == 0 && started.Before(s.passAt) {
 		return time.Second
 	}
-	for time.Since(started) < sweepTurn {
+	for time.Since(started) < sweepSlice {
 		if v := n.readPath.View(s.next); v != nil && v.Machine.Sweep() {
 			continue
 		}
-		if s.next++; int(s.next) == len(n.config.Map.Shards) {
+		s.next++
+		if int(s.next) == len(n.config.Map.Shards) {
 			s.endPass(started)
 			return time.Second
 		}

@@ -20,30 +20,30 @@ type bufferedConn interface {
 	Shutdown()
 }
 
-// connBuffers is one connection's entry in a bufferLedger.
+// connBuffers is one connection's entry in a bufferTracker.
 type connBuffers struct {
 	conn bufferedConn
 	// requestBytes is the size of a buffer that holds part of a request.
 	requestBytes atomic.Int64
 	listed       atomic.Bool
 
-	// The rest belongs to the ledger's lock.
+	// The rest belongs to the tracker's lock.
 	counted int
 	element *list.Element
 }
 
 func (c *connBuffers) bytes() int { return int(c.requestBytes.Load()) + c.conn.Unsent() }
 
-// bufferLedger keeps connections within maxBufferedBytes by closing those that have been silent longest.
+// bufferTracker keeps connections within maxBufferedBytes by closing those that have been silent longest.
 // A client that is at work finishes its request, or takes its replies, long before its turn comes.
-type bufferLedger struct {
+type bufferTracker struct {
 	mu      sync.Mutex
 	holders list.List // of *connBuffers, the least recently active first
 	total   int
 }
 
 // update counts what a connection holds now, and returns how many others it closed to make room.
-func (l *bufferLedger) update(c *connBuffers) (closed int) {
+func (l *bufferTracker) update(c *connBuffers) (closed int) {
 	bytes := c.bytes()
 	if bytes == 0 && !c.listed.Load() {
 		return 0
@@ -60,7 +60,7 @@ func (l *bufferLedger) update(c *connBuffers) (closed int) {
 	for l.total > maxBufferedBytes {
 		oldest := l.holders.Front().Value.(*connBuffers)
 		l.remove(oldest)
-		// A socket takes replies without a word to the ledger, so it may hold nothing by now.
+		// A socket takes replies without a word to the tracker, so it may hold nothing by now.
 		if oldest.bytes() > 0 {
 			oldest.conn.Shutdown()
 			closed++
@@ -69,7 +69,7 @@ func (l *bufferLedger) update(c *connBuffers) (closed int) {
 	return closed
 }
 
-func (l *bufferLedger) remove(c *connBuffers) {
+func (l *bufferTracker) remove(c *connBuffers) {
 	if c.element != nil {
 		l.holders.Remove(c.element)
 		l.total -= c.counted
@@ -78,7 +78,7 @@ func (l *bufferLedger) remove(c *connBuffers) {
 	}
 }
 
-func (l *bufferLedger) forget(c *connBuffers) {
+func (l *bufferTracker) forget(c *connBuffers) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.remove(c)
@@ -86,6 +86,6 @@ func (l *bufferLedger) forget(c *connBuffers) {
 
 func (n *Node) countBuffers(c *connBuffers) {
 	if closed := n.buffers.update(c); closed > 0 {
-		n.meters.refuse("stalled_connection", closed)
+		n.metrics.refuse("stalled_connection", closed)
 	}
 }

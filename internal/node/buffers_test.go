@@ -12,7 +12,7 @@ func (c *fakeConn) Shutdown()   { c.closed = true }
 
 func TestTheLongestSilentConnectionsMakeRoom(t *testing.T) {
 	const quarter = maxBufferedBytes / 4
-	var ledger bufferLedger
+	var ledger bufferTracker
 	hold := func() (*fakeConn, *connBuffers) {
 		conn := &fakeConn{unsent: quarter / 2}
 		entry := &connBuffers{conn: conn}
@@ -28,10 +28,12 @@ func TestTheLongestSilentConnectionsMakeRoom(t *testing.T) {
 	ledger.update(busyEntry)
 	drained.unsent = 0
 	drainedEntry.requestBytes.Store(0)
-	if hold(); busy.closed || drained.closed || stalled.closed || later.closed {
+	hold()
+	if busy.closed || drained.closed || stalled.closed || later.closed {
 		t.Error("a connection was closed though another had drained")
 	}
-	if hold(); busy.closed || drained.closed || !stalled.closed || later.closed || ledger.total != maxBufferedBytes {
+	hold()
+	if busy.closed || drained.closed || !stalled.closed || later.closed || ledger.total != maxBufferedBytes {
 		t.Errorf("closed: busy %t, drained %t, stalled %t, later %t; %d bytes are counted", busy.closed, drained.closed, stalled.closed, later.closed, ledger.total)
 	}
 }

@@ -85,8 +85,8 @@ func (collector) collectCopies(s scrape, status host.Status) {
 
 func (c collector) collectShards(s scrape) {
 	var reads, updates uint64
-	for i := range c.node.meters.byShard {
-		counts := &c.node.meters.byShard[i]
+	for i := range c.node.metrics.byShard {
+		counts := &c.node.metrics.byShard[i]
 		reads, updates = reads+counts.reads.Load(), updates+counts.updates.Load()
 	}
 	s.counter("lately_reads_total", "Reads answered, of one entity each.", reads)

@@ -37,9 +37,9 @@ func newHeldRead(out *outbox, r wire.Read) heldRead {
 
 func (r *heldRead) size() int64 { return int64(len(r.Query)) + heldOverhead }
 
-// holder keeps waiting reads off their connections, so that one shard's election
+// readHolder keeps waiting reads off their connections, so that one shard's election
 // doesn't delay the reads of others.
-type holder struct {
+type readHolder struct {
 	node  *Node
 	due   signal
 	bytes atomic.Int64
@@ -50,16 +50,16 @@ type holder struct {
 	// The rest belongs to run.
 	reads   []heldRead
 	answer  []byte
-	replied replier
+	toFlush flushList
 }
 
-func (h *holder) init(n *Node) { h.node, h.due = n, newSignal() }
+func (h *readHolder) init(n *Node) { h.node, h.due = n, newSignal() }
 
-func (h *holder) add(reads []heldRead) {
+func (h *readHolder) add(reads []heldRead) {
 	h.mu.Lock()
 	for _, r := range reads {
 		if h.bytes.Load() > maxHeldBytes {
-			h.node.meters.refuse("too_many_waiting", 1)
+			h.node.metrics.refuse("too_many_waiting", 1)
 			r.out.add(wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Body: []byte("too many reads are waiting")})
 			continue
 		}
@@ -70,13 +70,13 @@ func (h *holder) add(reads []heldRead) {
 	h.due.raise()
 }
 
-func (h *holder) viewsChanged() {
+func (h *readHolder) viewsChanged() {
 	if h.bytes.Load() > 0 {
 		h.due.raise()
 	}
 }
 
-func (h *holder) run() {
+func (h *readHolder) run() {
 	expiry := time.NewTimer(holdLimit)
 	defer expiry.Stop()
 	for {
@@ -96,7 +96,7 @@ func (h *holder) run() {
 	}
 }
 
-func (h *holder) retry() {
+func (h *readHolder) retry() {
 	now, kept := time.Now(), 0
 	var asking []int
 	for _, r := range h.reads {
@@ -110,11 +110,11 @@ func (h *holder) retry() {
 				continue
 			}
 			if next == host.Reply || expired {
-				h.node.meters.countRead(r.Shard, reply.Status)
+				h.node.metrics.countRead(r.Shard, reply.Status)
 				if r.out.add(reply) > flow.FullBytes {
 					r.out.flush()
 				}
-				h.replied.note(r.out)
+				h.toFlush.note(r.out)
 				h.bytes.Add(-r.size())
 				h.answer = reply.Body
 				continue
@@ -127,14 +127,14 @@ func (h *holder) retry() {
 		kept++
 	}
 	h.reads = slices.Delete(h.reads, kept, len(h.reads))
-	h.replied.flush()
+	h.toFlush.flush()
 	if len(asking) > 0 {
 		h.node.step(func(host *host.Host) {
 			for _, i := range asking {
 				r := &h.reads[i]
 				r.ticket = host.TicketFor(r.Shard, r.Mode)
 				if r.Mode == wire.Quorum {
-					h.node.meters.quorumReads.Inc()
+					h.node.metrics.quorumReads.Inc()
 				}
 			}
 		})

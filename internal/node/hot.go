@@ -11,20 +11,27 @@ import (
 // pushBack removes from a command all updates of entities that take more than
 // their share. If there are any, it also says which updates they were.
 func (h *hotEntities) pushBack(shard shardmap.ShardID, command []byte) (rest []byte, removed []bool) {
-	var greedy []string
+	var hot []string
 	for _, e := range h.hottest() {
 		if e.shard == shard && flow.IsHot(e.share) {
-			greedy = append(greedy, e.key)
+			hot = append(hot, e.key)
 		}
 	}
-	if greedy == nil {
+	if hot == nil {
 		return command, nil
 	}
 	for key := range codec.Keys(command) {
-		removed = append(removed, slices.Contains(greedy, string(key)))
+		removed = append(removed, slices.Contains(hot, string(key)))
 	}
 	if !slices.Contains(removed, true) {
 		return command, nil
 	}
 	return codec.Filter(nil, command, func(i int) bool { return !removed[i] }), removed
+}
+
+// isHot reports whether an entity takes more than its share of the node's bytes.
+func (h *hotEntities) isHot(shard shardmap.ShardID, key []byte) bool {
+	return slices.ContainsFunc(h.hottest(), func(e hotEntity) bool {
+		return e.shard == shard && flow.IsHot(e.share) && e.key == string(key)
+	})
 }

@@ -30,8 +30,8 @@ const (
 // admitted. Time is divided into periods, of about a second, by calls of rotate.
 type hotEntities struct {
 	top atomic.Pointer[[]hotEntity]
-	// unread is how many commands are passed over, at random, for each that is counted.
-	unread atomic.Int64
+	// skippedCommands is how many commands are passed over, at random, for each that is counted.
+	skippedCommands atomic.Int64
 
 	mu    sync.Mutex
 	table map[string]*heldEntity
@@ -65,7 +65,7 @@ type heldEntity struct {
 
 // sample counts the updates of a live command.
 func (h *hotEntities) sample(shard shardmap.ShardID, command []byte) {
-	if unread := h.unread.Load(); unread > 0 && rand.N(unread+1) != 0 {
+	if skipped := h.skippedCommands.Load(); skipped > 0 && rand.N(skipped+1) != 0 {
 		return
 	}
 	h.mu.Lock()
@@ -109,7 +109,7 @@ func (h *hotEntities) rotateAt(now time.Time) {
 	copy(h.lengths[1:], h.lengths[:])
 	h.lengths[0] = now.Sub(h.began)
 
-	weight := int(h.unread.Load()) + 1
+	weight := int(h.skippedCommands.Load()) + 1
 	var ranked []*heldEntity
 	for key, e := range h.table {
 		updates := e.endPeriod(&h.lengths, h.bytes, weight)
@@ -131,7 +131,7 @@ func (h *hotEntities) rotateAt(now time.Time) {
 	h.top.Store(&top)
 
 	offered := h.updates * weight
-	h.unread.Store(int64(offered / hotCounted))
+	h.skippedCommands.Store(int64(offered / hotCounted))
 	h.meanSkip = min(offered, hotCounted) / hotAdmissions
 	h.skip = min(h.skip, h.meanSkip)
 	h.began, h.updates, h.bytes, h.admissions = now, 0, 0, 0

@@ -105,12 +105,12 @@ func TestAnOverloadedNodeCountsASampleAndStillGivesTheRate(t *testing.T) {
 			traffic.sample(0, command)
 		}
 		counted := traffic.updates
-		if traffic.unread.Load() > 0 && counted > hotCounted*11/10 {
+		if traffic.skippedCommands.Load() > 0 && counted > hotCounted*11/10 {
 			t.Errorf("%d updates were counted in a second", counted)
 		}
 		traffic.second(0, 0)
 	}
-	if top := traffic.hottest(); traffic.unread.Load() == 0 || len(top) != 1 || math.Abs(top[0].perSecond/perSecond-1) > 0.1 {
+	if top := traffic.hottest(); traffic.skippedCommands.Load() == 0 || len(top) != 1 || math.Abs(top[0].perSecond/perSecond-1) > 0.1 {
 		t.Errorf("at %d a second the list is %+v", perSecond, top)
 	}
 }

@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// largeReadPatience is how long a large read may wait for its turn before it is refused.
-	largeReadPatience = time.Second
-	maxLargeReads     = 1024
+	// largeReadMaxWait is how long a large read may wait for its turn before it is refused.
+	largeReadMaxWait = time.Second
+	maxLargeReads    = 1024
 	// No large answer is built while clients have yet to take maxUnsentBytes of earlier ones.
 	maxUnsentBytes = api.MaxRequestBytes
-	// Building an answer is followed by largeReadRest times as long a pause, which also pays for sending it.
-	largeReadRest = 3
+	// Building an answer is followed by largeReadPauseFactor times as long a pause, which also pays for sending it.
+	largeReadPauseFactor = 3
 )
 
 // largeRead is a read whose answer passes host.SmallAnswerBytes.
@@ -51,12 +51,12 @@ func (l *largeReader) add(out *outbox, r wire.Read, ticket replica.Ticket) {
 		return
 	}
 	r.Query = bytes.Clone(r.Query)
-	l.waiting = append(l.waiting, largeRead{r, out, ticket, time.Now().Add(largeReadPatience)})
+	l.waiting = append(l.waiting, largeRead{r, out, ticket, time.Now().Add(largeReadMaxWait)})
 	l.due.raise()
 }
 
 func (l *largeReader) refuse(out *outbox, tag uint64) {
-	l.node.meters.refuse("large_answers", 1)
+	l.node.metrics.refuse("large_answers", 1)
 	out.add(wire.Reply{Tag: tag, Status: wire.Overloaded, Body: []byte("too many large answers are being asked for; ask for fewer items")})
 	out.flush()
 }
@@ -70,7 +70,7 @@ func (l *largeReader) run() {
 		case found:
 			started := time.Now()
 			l.answer(r)
-			owed += largeReadRest * time.Since(started)
+			owed += largeReadPauseFactor * time.Since(started)
 		case othersWait:
 			owed = shortestPause
 		default:
@@ -80,7 +80,7 @@ func (l *largeReader) run() {
 			}
 		}
 		if owed >= shortestPause {
-			l.node.sleep(min(owed, largeReadPatience))
+			l.node.sleep(min(owed, largeReadMaxWait))
 			owed = 0
 		}
 	}
@@ -116,7 +116,7 @@ func (l *largeReader) next() (r largeRead, found, othersWait bool) {
 // answer passes a refusal on even if a small read would have been held, and the client asks again.
 func (l *largeReader) answer(r largeRead) {
 	reply := l.node.readPath.ReadLarge(r.Read, r.ticket, systemClock{})
-	l.node.meters.countRead(r.Shard, reply.Status)
+	l.node.metrics.countRead(r.Shard, reply.Status)
 	r.out.add(reply)
 	r.out.flush()
 	l.sending = append(l.sending, r.out)

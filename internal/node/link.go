@@ -37,7 +37,7 @@ type linkKey struct {
 // the protocol survives.
 //
 // Either end may dial, and both send on that connection. TCP's acknowledgements
-// then ride on frames, where a one-way connection needs a packet for each.
+// are then piggybacked on frames, where a one-way connection needs a packet for each.
 type link struct {
 	node *Node
 	linkKey
@@ -115,7 +115,8 @@ func (l *link) run() {
 		l.mu.Lock()
 		frames, l.queue = l.queue, frames
 		l.mu.Unlock()
-		if used = true; conn != nil {
+		used = true
+		if conn != nil {
 			l.send(frames)
 		}
 		frames = slices.Delete(frames, 0, len(frames))
@@ -188,7 +189,8 @@ func (l *link) offer(conn net.Conn, dialed bool) {
 	crossed := l.conn != nil && (dialed || time.Since(l.dialedAt) < 2*dialTimeout)
 	loser := conn
 	if !crossed || dialed == (l.node.config.Self < l.to) {
-		if loser, l.conn, l.dialedAt = l.conn, conn, (time.Time{}); dialed {
+		loser, l.conn, l.dialedAt = l.conn, conn, (time.Time{})
+		if dialed {
 			l.dialedAt = time.Now()
 		}
 	}
@@ -213,7 +215,8 @@ func (l *link) forget(conn net.Conn) {
 func (l *link) send(frames []*host.Frame) {
 	for _, f := range frames {
 		for rest, first := f.Messages, true; first || len(rest) > 0; first = false {
-			if rest = l.encode(f, rest); len(l.out) >= linkWriteBytes && !l.write() {
+			rest = l.encode(f, rest)
+			if len(l.out) >= linkWriteBytes && !l.write() {
 				return
 			}
 		}
@@ -230,7 +233,8 @@ func (l *link) encode(f *host.Frame, messages []replica.Message) []replica.Messa
 	for ; len(messages) > 0 && len(out)-start < linkWriteBytes; messages = messages[1:] {
 		m := &messages[0]
 		var err error
-		if l.scratch, err = l.node.store.Fill(m.Group, m.Entries, l.scratch[:0]); err == nil {
+		l.scratch, err = l.node.store.Fill(m.Group, m.Entries, l.scratch[:0])
+		if err == nil {
 			out = m.Append(out)
 		} else if errors.Is(err, disk.ErrDamaged) {
 			l.node.unreadable(m.Group, err)

@@ -21,7 +21,8 @@ func TestEndsThatDialAtOnceKeepTheSameConnection(t *testing.T) {
 			if dialedFirst {
 				l.offer(dialed, true)
 			}
-			if l.offer(accepted, false); !dialedFirst {
+			l.offer(accepted, false)
+			if !dialedFirst {
 				l.offer(dialed, true)
 			}
 		}
@@ -40,7 +41,8 @@ func TestAPeerThatDialsAgainReplacesAnOldConnection(t *testing.T) {
 	l.offer(old, true)
 	l.dialedAt = l.dialedAt.Add(-time.Minute)
 	l.offer(fresh, false)
-	if l.forget(old); l.current() != fresh {
+	l.forget(old)
+	if l.current() != fresh {
 		t.Error("the link doesn't send on the new connection")
 	}
 }

@@ -16,7 +16,7 @@ import (
 // It must never be held up, so it gives a session with anything large in it back to that session's own goroutine.
 type clientLoop struct {
 	poller *socket.Poller[*session]
-	server server
+	server requestServer
 }
 
 // startLoops starts one for every two cores. Without any, each session is served by its own goroutine.
@@ -29,7 +29,7 @@ func (n *Node) startLoops() {
 			}
 			return
 		}
-		l := &clientLoop{poller: poller, server: server{node: n}}
+		l := &clientLoop{poller: poller, server: requestServer{node: n}}
 		n.loops = append(n.loops, l)
 		context.AfterFunc(n.ctx, poller.Interrupt)
 		n.goroutines.Go(l.run)
@@ -57,7 +57,7 @@ func (l *clientLoop) run() {
 		}
 		clear(ready)
 		if n.tasks.behind(started) {
-			time.Sleep(started + flow.ReadTurn - now().Mono)
+			time.Sleep(started + flow.ReadInterval - now().Mono)
 		}
 	}
 	for _, s := range l.poller.Close() {

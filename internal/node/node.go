@@ -10,11 +10,12 @@
 //	timer             steps the host when a round or a tick is due (step.go)
 //	peer connection   steps the host with each frame (peer.go)
 //	link              sends frames to one peer (link.go)
-//	syncer            writes and fsyncs the log (upkeep.go)
+//	syncer            writes and fsyncs the log (syncer.go)
 //	appliers          run committed entries, and acknowledge them (apply.go)
-//	holder            retries reads that wait for an election or a quorum (hold.go)
+//	read holder       retries reads that wait for an election or a quorum (hold.go)
 //	large reader      builds large answers, one at a time (largeread.go)
 //	background        writes checkpoints and sweeps, in slices (background.go)
+//	maintenance       frees what the host has finished with, and manages disk space (maintenance.go, cleanup.go)
 package node
 
 import (
@@ -96,22 +97,22 @@ type Node struct {
 	tickAt   time.Duration
 	pressure pressure.Level
 
-	stepDue, syncDue, upkeepDue signal
-	snapshots                   chan *store.Snapshot
-	bulk                        bulkTurns
-	litter                      litter
-	tasks                       taskQueue
-	writes                      writeQueue
-	heldReplies                 heldReplies
-	loops                       []*clientLoop
-	sessions                    atomic.Uint64
-	holder                      holder
-	hot                         hotEntities
-	largeReader                 largeReader
-	shortage                    shortage
-	buffers                     bufferLedger
-	meters                      *meters
-	largeRequests               *semaphore.Weighted
+	stepDue, syncDue, maintenanceDue signal
+	snapshots                        chan *store.Snapshot
+	bulk                             bulkLimiter
+	cleanup                          cleanupQueue
+	tasks                            taskQueue
+	writes                           writeQueue
+	heldReplies                      heldReplies
+	loops                            []*clientLoop
+	sessions                         atomic.Uint64
+	readHolder                       readHolder
+	hot                              hotEntities
+	largeReader                      largeReader
+	memoryPressure                   memoryPressure
+	buffers                          bufferTracker
+	metrics                          *metrics
+	largeRequests                    *semaphore.Weighted
 }
 
 // signal wakes one goroutine, however often it is raised meanwhile.
@@ -132,7 +133,7 @@ func Open(config Config) (*Node, error) {
 	config.EraseWithin = cmp.Or(config.EraseWithin, DefaultEraseWithin)
 	n := &Node{
 		config: config, log: config.Logger, pool: engine.NewPool(), links: map[linkKey]*link{},
-		stepDue: newSignal(), syncDue: newSignal(), upkeepDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
+		stepDue: newSignal(), syncDue: newSignal(), maintenanceDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
 		largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
 	n.storeMap(config.Map)
@@ -154,17 +155,17 @@ func Open(config Config) (*Node, error) {
 		LogTail: uint64(config.LogTail), CheckpointAge: config.EraseWithin / 2,
 	}, now())
 	n.readPath = n.host.ReadPath()
-	n.meters = newMeters(n)
+	n.metrics = newMetrics(n)
 	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), n.readPath)
-	n.holder.init(n)
+	n.readHolder.init(n)
 	n.largeReader.init(n)
-	n.shortage.demand = pressure.NewDemand(config.MemoryBudget)
+	n.memoryPressure.demand = pressure.NewDemand(config.MemoryBudget)
 	n.tasks.init(n)
 	n.timer = time.NewTimer(0)
 	n.tick()
 	n.startLoops()
 	config.Metrics.MustRegister(collector{n})
-	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runTimer, n.runUpkeep, n.runBackground, n.holder.run, n.largeReader.run} {
+	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runTimer, n.runMaintenance, n.runBackground, n.readHolder.run, n.largeReader.run} {
 		n.goroutines.Go(run)
 	}
 	if v := n.readPath.View(shardmap.Catalog); v != nil {
@@ -175,12 +176,13 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) openStore() (state store.State, err error) {
 	c := n.config
-	if n.mark, err = mark.Open(cmp.Or(c.MarkDir, mark.DefaultDir), c.Map.Cluster, c.Map.Name(c.Self)); err != nil {
+	n.mark, err = mark.Open(cmp.Or(c.MarkDir, mark.DefaultDir), c.Map.Cluster, c.Map.Name(c.Self))
+	if err != nil {
 		return state, err
 	}
 	n.store, state, err = store.Open(store.Config{
 		FS: disk.OS, Dir: c.Dir, Mark: n.mark, Pool: n.pool, Self: c.Self, Map: c.Map,
-		Bootstrap: c.Fresh, WallMs: time.Now().UnixMilli(), Each: sideBySide,
+		Bootstrap: c.Fresh, WallMs: time.Now().UnixMilli(), Each: inParallel,
 	})
 	if err != nil {
 		return state, errors.Join(err, n.mark.Close())
@@ -188,7 +190,7 @@ func (n *Node) openStore() (state store.State, err error) {
 	return state, nil
 }
 
-func sideBySide(n int, work func(int)) {
+func inParallel(n int, work func(int)) {
 	var group errgroup.Group
 	group.SetLimit(2 * cores()) // half of them wait for the disk
 	for i := range n {

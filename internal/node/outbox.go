@@ -36,17 +36,17 @@ func (o *outbox) add(r wire.Reply) int {
 	return len(o.waiting)
 }
 
-// wideBuffers lends room to the outboxes that are busy now, so that thousands of idle ones don't each keep some.
-var wideBuffers = sync.Pool{New: func() any { return new(wideBuffer) }}
+// largeBuffers lends room to the outboxes that are busy now, so that thousands of idle ones don't each keep some.
+var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
 
-type wideBuffer [2 * flow.FullBytes]byte
+type largeBuffer [2 * flow.FullBytes]byte
 
 func (o *outbox) append(r wire.Reply) {
 	if o.firstRelease {
 		r.RefusingWrites, r.StreamLagMs = false, 0
 	}
-	if len(o.waiting)+len(r.Body) > idleBufferBytes/2 && cap(o.waiting) < len(wideBuffer{}) {
-		o.waiting = append(wideBuffers.Get().(*wideBuffer)[:0], o.waiting...)
+	if len(o.waiting)+len(r.Body) > idleBufferBytes/2 && cap(o.waiting) < len(largeBuffer{}) {
+		o.waiting = append(largeBuffers.Get().(*largeBuffer)[:0], o.waiting...)
 	}
 	o.waiting = wire.AppendReply(o.waiting, r)
 }
@@ -61,7 +61,8 @@ func (o *outbox) expect(at flow.Instant, admitted int, read bool) {
 func (o *outbox) flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.again = true; o.writing {
+	o.again = true
+	if o.writing {
 		return
 	}
 	for o.writing = true; o.again && len(o.waiting) > 0; {
@@ -76,8 +77,8 @@ func (o *outbox) flush() {
 		o.mu.Lock()
 		if cap(out) <= idleBufferBytes {
 			o.spare = out
-		} else if cap(out) == len(wideBuffer{}) {
-			wideBuffers.Put((*wideBuffer)(out[:cap(out)]))
+		} else if cap(out) == len(largeBuffer{}) {
+			largeBuffers.Put((*largeBuffer)(out[:cap(out)]))
 		}
 	}
 	o.writing = false
@@ -98,7 +99,7 @@ func (n *Node) acknowledge(at flow.Instant, w *pendingWrite, r wire.Reply) (flus
 	return !held
 }
 
-// heldReplies watches the outboxes whose replies wait for company.
+// heldReplies watches the outboxes whose replies wait to share a packet.
 type heldReplies struct {
 	mu       sync.Mutex
 	outboxes []*outbox
@@ -107,8 +108,9 @@ type heldReplies struct {
 func (h *heldReplies) add(o *outbox) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.outboxes = append(h.outboxes, o); len(h.outboxes) == 1 {
-		time.AfterFunc(flow.Brief, h.sendDue)
+	h.outboxes = append(h.outboxes, o)
+	if len(h.outboxes) == 1 {
+		time.AfterFunc(flow.ShortWait, h.sendDue)
 	}
 }
 
@@ -126,7 +128,7 @@ func (h *heldReplies) sendDue() {
 		return !o.listed
 	})
 	if len(h.outboxes) > 0 {
-		time.AfterFunc(flow.Brief, h.sendDue)
+		time.AfterFunc(flow.ShortWait, h.sendDue)
 	}
 	h.mu.Unlock()
 	for _, o := range due {
@@ -134,15 +136,15 @@ func (h *heldReplies) sendDue() {
 	}
 }
 
-// replier is the outboxes that one goroutine has added to and is yet to flush.
-type replier struct {
+// flushList is the outboxes that one goroutine has added to and is yet to flush.
+type flushList struct {
 	outboxes map[*outbox]struct{}
 	since    flow.Instant
 	// scratch is where that goroutine may build a reply's body.
 	scratch []byte
 }
 
-func (r *replier) note(o *outbox) {
+func (r *flushList) note(o *outbox) {
 	if r.outboxes == nil {
 		r.outboxes = map[*outbox]struct{}{}
 	}
@@ -153,9 +155,9 @@ func (r *replier) note(o *outbox) {
 }
 
 // due reports whether the replies have waited enough for those that are about to follow.
-func (r *replier) due(at flow.Instant) bool { return at-r.since >= flow.Brief }
+func (r *flushList) due(at flow.Instant) bool { return at-r.since >= flow.ShortWait }
 
-func (r *replier) flush() {
+func (r *flushList) flush() {
 	for o := range r.outboxes {
 		o.flush()
 	}

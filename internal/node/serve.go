@@ -12,8 +12,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
-// server is what one goroutine needs in order to serve clients' requests.
-type server struct {
+// requestServer is what one goroutine needs in order to serve clients' requests.
+type requestServer struct {
 	node *Node
 	at   flow.Instant // when the turn began
 
@@ -32,41 +32,41 @@ type queuedRead struct {
 }
 
 // turn serves what the sessions have sent, and returns when it began.
-func (v *server) turn(sessions []*session) flow.Instant {
-	v.at = now().Mono
+func (srv *requestServer) turn(sessions []*session) flow.Instant {
+	srv.at = now().Mono
 	for _, s := range sessions {
-		v.receive(s)
+		srv.receive(s)
 	}
-	v.answerQueued()
-	if len(v.held) > 0 {
-		v.node.holder.add(v.held)
-		v.held = v.held[:0]
+	srv.answerQueued()
+	if len(srv.held) > 0 {
+		srv.node.readHolder.add(srv.held)
+		srv.held = srv.held[:0]
 	}
 	read, wrote := false, false
 	for _, s := range sessions {
 		read, wrote = read || s.read, wrote || s.admitted > 0
-		s.out.expect(v.at, s.admitted, s.read)
+		s.out.expect(srv.at, s.admitted, s.read)
 		if s.read || s.replied {
 			s.out.flush()
 		}
 		s.countRequestBuffer()
 	}
 	if wrote {
-		v.node.announceWrites(v.at)
+		srv.node.announceWrites(srv.at)
 	}
 	if read {
-		v.node.meters.readSeconds.Observe((now().Mono - v.at).Seconds())
+		srv.node.metrics.readSeconds.Observe((now().Mono - srv.at).Seconds())
 	}
-	return v.at
+	return srv.at
 }
 
 // receive serves a session's requests until it has no more for this turn.
-func (v *server) receive(s *session) {
+func (srv *requestServer) receive(s *session) {
 	s.rights, s.admitted, s.read, s.replied = s.currentRights(), 0, false, false
 	s.heavy = s.stream.Unsent() > 0
 	s.announceNodes()
 	for _, r := range s.deferred {
-		v.queue(s, r)
+		srv.queue(s, r)
 	}
 	s.deferred = nil
 	for received := 0; !s.mustWait(); {
@@ -77,31 +77,31 @@ func (v *server) receive(s *session) {
 		}
 		request, err := wire.ParseRequest(message)
 		if err != nil {
-			v.node.meters.refuse("malformed", 1)
+			srv.node.metrics.refuse("malformed", 1)
 			s.ended = true
 			return
 		}
-		v.serve(s, &request)
+		srv.serve(s, &request)
 		received += len(message)
 		s.heavy = s.heavy || received > socket.TurnBytes/2
 	}
 }
 
-func (v *server) serve(s *session, r *wire.Request) {
+func (srv *requestServer) serve(s *session, r *wire.Request) {
 	switch {
 	case r.Kind == wire.KindPing:
 		s.reply(wire.Reply{Tag: r.Tag})
-	case int(r.Shard) >= len(v.node.config.Map.Shards):
+	case int(r.Shard) >= len(srv.node.config.Map.Shards):
 		s.refuse(r.Tag, wire.Invalid, "the cluster has no such shard")
 	case !s.rights.Has(rightFor(r)):
 		s.refuse(r.Tag, wire.Forbidden, "the token lacks the right")
 	case r.Kind == wire.KindRead:
-		v.queue(s, wire.Read{Tag: r.Tag, Shard: r.Shard, Mode: r.Mode, Query: v.keep(r.Body)})
+		srv.queue(s, wire.Read{Tag: r.Tag, Shard: r.Shard, Mode: r.Mode, Query: srv.keep(r.Body)})
 		if useOfEvent(r.Body) == codec.LeaveOutEvent {
-			v.answerQueued() // before its event, which comes next, can be applied
+			srv.answerQueued() // before its event, which comes next, can be applied
 		}
 	default:
-		v.write(s, r)
+		srv.write(s, r)
 	}
 }
 
@@ -130,64 +130,64 @@ func useOfEvent(query []byte) codec.EventUse {
 	return event.Use
 }
 
-func (v *server) keep(query []byte) []byte {
+func (srv *requestServer) keep(query []byte) []byte {
 	const slabBytes = 8 << 10
 	if len(query) > slabBytes {
 		return bytes.Clone(query)
 	}
-	if len(query) > cap(v.kept)-len(v.kept) {
-		v.kept = make([]byte, 0, slabBytes)
+	if len(query) > cap(srv.kept)-len(srv.kept) {
+		srv.kept = make([]byte, 0, slabBytes)
 	}
-	v.kept = append(v.kept, query...)
-	return v.kept[len(v.kept)-len(query):]
+	srv.kept = append(srv.kept, query...)
+	return srv.kept[len(srv.kept)-len(query):]
 }
 
-func (v *server) queue(s *session, r wire.Read) {
-	s.read, v.queued = true, append(v.queued, queuedRead{r, s})
-	if len(v.queued) == engine.LookaheadQueries {
-		v.answerQueued()
+func (srv *requestServer) queue(s *session, r wire.Read) {
+	s.read, srv.queued = true, append(srv.queued, queuedRead{r, s})
+	if len(srv.queued) == engine.LookaheadQueries {
+		srv.answerQueued()
 	}
 }
 
-func (v *server) answerQueued() {
-	for i := range v.queued {
-		r := &v.queued[i]
-		if view := v.node.readPath.View(r.Shard); view != nil && view.Machine.Shard != nil {
-			v.lookahead.Add(view.Machine.Shard, r.Query)
+func (srv *requestServer) answerQueued() {
+	for i := range srv.queued {
+		r := &srv.queued[i]
+		if view := srv.node.readPath.View(r.Shard); view != nil && view.Machine.Shard != nil {
+			srv.lookahead.Add(view.Machine.Shard, r.Query)
 		}
 	}
-	v.lookahead.Fetch()
-	for _, r := range v.queued {
+	srv.lookahead.Fetch()
+	for _, r := range srv.queued {
 		if r.session.mustWait() {
 			r.session.deferred = append(r.session.deferred, r.Read)
 		} else {
-			v.read(r.session, r.Read)
+			srv.read(r.session, r.Read)
 		}
 	}
-	clear(v.queued)
-	v.queued = v.queued[:0]
+	clear(srv.queued)
+	srv.queued = srv.queued[:0]
 }
 
-func (v *server) read(s *session, r wire.Read) {
-	reply, next := v.node.readPath.Read(v.answer[:0], r, 0, systemClock{})
+func (srv *requestServer) read(s *session, r wire.Read) {
+	reply, next := srv.node.readPath.Read(srv.answer[:0], r, 0, systemClock{})
 	if next == host.Large {
 		s.heavy = true // no loop should wait while the answer is copied to its socket
-		v.node.largeReader.add(s.out, r, 0)
+		srv.node.largeReader.add(s.out, r, 0)
 		return
 	}
 	if next != host.Reply {
-		v.held = append(v.held, newHeldRead(s.out, r))
+		srv.held = append(srv.held, newHeldRead(s.out, r))
 		return
 	}
-	v.node.meters.countRead(r.Shard, reply.Status)
+	srv.node.metrics.countRead(r.Shard, reply.Status)
 	s.reply(reply)
-	if cap(reply.Body) > cap(v.answer) && cap(reply.Body) <= flow.FullBytes {
-		v.answer = reply.Body
+	if cap(reply.Body) > cap(srv.answer) && cap(reply.Body) <= flow.FullBytes {
+		srv.answer = reply.Body
 	}
 }
 
-func (v *server) write(s *session, r *wire.Request) {
-	n, kind := v.node, codec.KindOf(r.Body)
+func (srv *requestServer) write(s *session, r *wire.Request) {
+	n, kind := srv.node, codec.KindOf(r.Body)
 	if err := codec.Validate(r.Body); err != nil {
 		s.refuse(r.Tag, wire.Invalid, err.Error())
 		return
@@ -215,11 +215,11 @@ func (v *server) write(s *session, r *wire.Request) {
 		return
 	}
 	if len(r.Query) > 0 && s.rights.Has(wire.RightRead) && !codec.IsInspection(r.Query) {
-		r.Query = v.keep(r.Query)
+		r.Query = srv.keep(r.Query)
 	} else {
 		r.Query = nil // asked again as a read, it is refused
 	}
-	if reply, taken := n.admit(v.at, s.out, r); !taken {
+	if reply, taken := n.admit(srv.at, s.out, r); !taken {
 		s.reply(reply)
 		return
 	}

@@ -30,9 +30,9 @@ type session struct {
 	// nodesChanged is the last change to the cluster's nodes that the client needs no word of.
 	nodesChanged uint64
 
-	// alone says that its own goroutine serves it, and may wait.
-	alone    bool
-	returned signal
+	// dedicated says that its own goroutine serves it, and may wait.
+	dedicated bool
+	returned  signal
 	// heavy says that the last turn had a large request or answer, or found the client slow to take its replies.
 	heavy, ended bool
 	// deferred are reads that a loop had parsed before it found the session heavy.
@@ -68,23 +68,23 @@ func (n *Node) ServeClient(conn net.Conn, rules codec.Rules, rights func() wire.
 	defer n.buffers.forget(&s.buffers)
 	s.in.Large = s.reserve
 	defer func() { n.largeRequests.Release(s.reserved) }()
-	for number := n.sessions.Add(1); !s.ended && n.ctx.Err() == nil; s.serveAlone() {
+	for number := n.sessions.Add(1); !s.ended && n.ctx.Err() == nil; s.serveDedicated() {
 		if len(n.loops) > 0 {
 			n.loops[number%uint64(len(n.loops))].serve(s)
 		}
 	}
 }
 
-// serveAlone returns once the session has ended, or has been light for a while.
-func (s *session) serveAlone() {
-	s.alone = true
-	defer func() { s.alone = false }()
-	server, only := server{node: s.node}, []*session{s}
-	for lightAt := time.Now().Add(flow.Memory); !s.ended; {
+// serveDedicated returns once the session has ended, or has been light for a while.
+func (s *session) serveDedicated() {
+	s.dedicated = true
+	defer func() { s.dedicated = false }()
+	server, only := requestServer{node: s.node}, []*session{s}
+	for lightAt := time.Now().Add(flow.DecayTime); !s.ended; {
 		s.stream.AwaitSent()
 		server.turn(only)
 		if s.heavy {
-			lightAt = time.Now().Add(flow.Memory)
+			lightAt = time.Now().Add(flow.DecayTime)
 		}
 		deadline := lightAt
 		if s.reserved > 0 {
@@ -111,13 +111,13 @@ func (s *session) reserve(bytes int) error {
 	switch {
 	case bytes == 0:
 		return nil
-	case !s.alone:
+	case !s.dedicated:
 		return errHeavy
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, largeRequestTimeout)
 	defer cancel()
 	if err := n.largeRequests.Acquire(ctx, int64(bytes)); err != nil {
-		n.meters.refuse("large_requests", 1)
+		n.metrics.refuse("large_requests", 1)
 		return err
 	}
 	s.reserved, s.reservedUntil = int64(bytes), time.Now().Add(largeRequestTimeout)
@@ -151,7 +151,7 @@ func (s *session) reply(r wire.Reply) {
 	s.replied = true
 	if s.out.add(r) > flow.FullBytes {
 		s.heavy = true
-		if s.alone {
+		if s.dedicated {
 			s.out.flush()
 			s.stream.AwaitSent()
 		}
@@ -159,9 +159,9 @@ func (s *session) reply(r wire.Reply) {
 }
 
 func (s *session) refuse(tag uint64, status wire.Status, why string) {
-	s.node.meters.refuse(status.String(), 1)
+	s.node.metrics.refuse(status.String(), 1)
 	s.reply(wire.Reply{Tag: tag, Status: status, Body: []byte(why)})
 }
 
 // mustWait reports whether the rest of the session's requests are for its own goroutine.
-func (s *session) mustWait() bool { return s.heavy && !s.alone }
+func (s *session) mustWait() bool { return s.heavy && !s.dedicated }

@@ -26,7 +26,7 @@ func (n *Node) hostStatus() (s host.Status) {
 
 // Status describes the node now. Rates and percentiles are of the last second.
 func (n *Node) Status() admin.Report {
-	from, rates := n.hostStatus(), n.meters.rates.Load()
+	from, rates := n.hostStatus(), n.metrics.rates.Load()
 	r := admin.Report{Vitals: admin.Vitals{
 		ReadP99Ms: rates.readP99.Seconds() * 1000, WriteP99Ms: rates.writeP99.Seconds() * 1000,
 		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail),

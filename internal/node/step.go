@@ -28,13 +28,13 @@ func (n *Node) step(input func(*host.Host)) bool {
 		token.(waiter).fail(n, wire.Reply{Status: wire.Unknown, Body: []byte("the primary changed before the write was known to be saved")})
 	}
 	if len(out.Changed) > 0 {
-		n.holder.viewsChanged()
+		n.readHolder.viewsChanged()
 	}
 	for _, f := range out.Fetches {
 		n.goroutines.Go(func() { n.fetch(f) })
 	}
-	if n.litter.add(out) {
-		n.upkeepDue.raise()
+	if n.cleanup.add(out) {
+		n.maintenanceDue.raise()
 	}
 	if out.NewerMap != 0 {
 		n.config.OnNewerMap(out.NewerMap)

@@ -25,7 +25,7 @@ type taskQueue struct {
 	due  signal
 
 	mu    sync.Mutex
-	tasks flow.Tasks[*store.Task]
+	tasks flow.ApplyQueue[*store.Task]
 }
 
 func (q *taskQueue) init(n *Node) {
@@ -64,12 +64,12 @@ func (q *taskQueue) take(batch []*store.Task, again bool) (_ []*store.Task, more
 	return batch, more
 }
 
-// applying describes the waiting tasks, and takes note of whether imports are in flight.
-func (q *taskQueue) applying(at flow.Instant, importing bool) flow.Applying {
+// backlog describes the waiting tasks, and takes note of whether imports are in flight.
+func (q *taskQueue) backlog(at flow.Instant, importing bool) flow.ApplyBacklog {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.tasks.Importing = importing
-	return q.tasks.Applying(at)
+	return q.tasks.Backlog(at)
 }
 
 func (q *taskQueue) behind(at flow.Instant) bool {

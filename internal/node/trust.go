@@ -29,15 +29,16 @@ func (n *Node) Vouch(groups []shardmap.ShardID, lost []shardmap.NodeID) {
 	})
 }
 
-// receiptPatience bounds the wait for peers to take the receipts, and receiptRetry is how often they are sent.
+// receiptTimeout bounds the wait for peers to take the receipts, and receiptRetry is how often they are sent.
 const (
-	receiptPatience = time.Second
-	receiptRetry    = 20 * time.Millisecond
+	receiptTimeout = time.Second
+	receiptRetry   = 20 * time.Millisecond
 )
 
-// LeaveReceipts is called between HandOver and Close. With them, the node can serve again without its mark while a peer is down.
+// LeaveReceipts is called between HandOver and Close. With them, the node can serve again without its mark while a peer
+// is down.
 func (n *Node) LeaveReceipts(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	for waiting := true; n.step(func(h *host.Host) { waiting = h.LeaveReceipts() }) && waiting; n.sleep(receiptRetry) {
 		if ctx.Err() != nil {

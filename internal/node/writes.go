@@ -16,8 +16,8 @@ import (
 type writeQueue struct {
 	mu       sync.Mutex
 	gatherer *flow.Gatherer[pendingWrite]
-	// told is what the host last heard to be waiting.
-	told flow.Waiting
+	// reported is what the host last heard to be waiting.
+	reported flow.Waiting
 
 	// round belongs to the node's lock.
 	round []*flow.Entry[pendingWrite]
@@ -28,7 +28,7 @@ type pendingWrite struct {
 	out      *outbox
 	tag      uint64
 	outcomes int
-	// deadline is how long the reply may wait for company.
+	// deadline is how long the reply may wait to share a packet.
 	deadline flow.Instant
 	query    []byte
 	// pushedBack, if set, marks the updates of the client's command that were left out.
@@ -64,20 +64,20 @@ func (n *Node) admit(at flow.Instant, out *outbox, r *wire.Request) (reply wire.
 	}
 	if len(w.Command) == 0 {
 		n.readPath.NoteRefusal(r.Shard, at)
-		n.meters.refuse("hot_entity", len(w.Reply.pushedBack))
-		return wire.Reply{Tag: r.Tag, Primary: n.config.Self, Body: w.Reply.spread(nil)}, false
+		n.metrics.refuse("hot_entity", len(w.Reply.pushedBack))
+		return wire.Reply{Tag: r.Tag, Primary: n.config.Self, Body: w.Reply.expandOutcomes(nil)}, false
 	}
 	w.Reply.outcomes = codec.Count(w.Command)
 	switch {
 	case q.gatherer.Admit(at, w):
 		if w.Reply.pushedBack != nil && !w.Reply.shortOfMemory {
 			n.readPath.NoteRefusal(r.Shard, at)
-			n.meters.refuse("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
+			n.metrics.refuse("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
 		}
 		return reply, true
 	case live:
 		n.readPath.NoteRefusal(r.Shard, at)
-		n.meters.refuse("write_backlog", 1)
+		n.metrics.refuse("write_backlog", 1)
 		return wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Congested: true, Primary: n.config.Self, Body: tooManyWrites}, false
 	}
 	return n.importRefusal(r.Tag), false
@@ -86,7 +86,7 @@ func (n *Node) admit(at flow.Instant, out *outbox, r *wire.Request) (reply wire.
 var tooManyWrites = []byte("too many writes are waiting")
 
 func (n *Node) importRefusal(tag uint64) wire.Reply {
-	n.meters.refuse("import_backlog", 1)
+	n.metrics.refuse("import_backlog", 1)
 	return wire.Reply{Tag: tag, Status: wire.Overloaded, Primary: n.config.Self, Body: []byte("the node is busy; live traffic goes first")}
 }
 
@@ -95,7 +95,7 @@ func (n *Node) announceWrites(at flow.Instant) {
 	q := &n.writes
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if w := q.gatherer.Waiting(at); w.Bytes > 0 && q.told.Bytes == 0 || w.Urgent && !q.told.Urgent {
+	if w := q.gatherer.Waiting(at); w.Bytes > 0 && q.reported.Bytes == 0 || w.Urgent && !q.reported.Urgent {
 		n.stepDue.raise()
 	}
 }
@@ -105,9 +105,9 @@ func (n *Node) proposeRound(at flow.Instant) {
 	q := &n.writes
 	q.mu.Lock()
 	_, importing := q.gatherer.InFlight()
-	expired := q.gatherer.Review(at, n.tasks.applying(at, importing))
+	expired := q.gatherer.AdmitWaiting(at, n.tasks.backlog(at, importing))
 	q.round = q.gatherer.Seal(at, n.host.BeginRound(q.gatherer.Waiting(at)), q.round[:0])
-	q.told = q.gatherer.Waiting(at)
+	q.reported = q.gatherer.Waiting(at)
 	q.mu.Unlock()
 
 	for _, e := range q.round {
@@ -122,13 +122,13 @@ func (n *Node) proposeRound(at flow.Instant) {
 }
 
 func (n *Node) refuseAll(writes []pendingWrite, refusal func(tag uint64) wire.Reply) {
-	var replied replier
+	var toFlush flushList
 	for _, w := range writes {
 		w.deadline = 0
 		n.acknowledge(0, &w, refusal(w.tag))
-		replied.note(w.out)
+		toFlush.note(w.out)
 	}
-	replied.flush()
+	toFlush.flush()
 }
 
 func (q *writeQueue) finish(at flow.Instant, p *proposal, applied bool) {
@@ -153,19 +153,19 @@ func (q *writeQueue) refusesHot(shard shardmap.ShardID) bool {
 // proposal is an entry of clients' writes, as a waiter.
 type proposal flow.Entry[pendingWrite]
 
-func (p *proposal) done(n *Node, position replica.Position, outcomes []byte, replied *replier) {
+func (p *proposal) done(n *Node, position replica.Position, outcomes []byte, toFlush *flushList) {
 	at := now().Mono
-	n.meters.countWrite(p.Shard, outcomes, at-p.ProposedAt)
+	n.metrics.countWrite(p.Shard, outcomes, at-p.ProposedAt)
 	for i := range p.Replies {
 		w := &p.Replies[i]
 		reply := wire.Reply{Tag: w.tag, Primary: n.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
 		reply.RefusingWrites = w.shortOfMemory
-		reply.Body, outcomes = w.spread(outcomes[:w.outcomes]), outcomes[w.outcomes:]
+		reply.Body, outcomes = w.expandOutcomes(outcomes[:w.outcomes]), outcomes[w.outcomes:]
 		if w.query != nil {
-			reply = p.answer(n, w, reply, replied)
+			reply = p.answer(n, w, reply, toFlush)
 		}
 		if n.acknowledge(at, w, reply) {
-			replied.note(w.out)
+			toFlush.note(w.out)
 		}
 	}
 	n.writes.finish(at, p, true)
@@ -173,17 +173,17 @@ func (p *proposal) done(n *Node, position replica.Position, outcomes []byte, rep
 
 // answer adds the answer to a write's query, unless that would have to wait. The
 // client then asks again, as a read.
-func (p *proposal) answer(n *Node, w *pendingWrite, saved wire.Reply, replied *replier) wire.Reply {
+func (p *proposal) answer(n *Node, w *pendingWrite, saved wire.Reply, toFlush *flushList) wire.Reply {
 	if w.out.stream.Unsent() > 0 {
 		return saved
 	}
 	read := wire.Read{Tag: w.tag, Shard: p.Shard, Query: w.query}
-	reply, _ := n.readPath.Read(append(replied.scratch[:0], saved.Body...), read, 0, systemClock{})
+	reply, _ := n.readPath.Read(append(toFlush.scratch[:0], saved.Body...), read, 0, systemClock{})
 	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {
 		return saved
 	}
-	n.meters.countRead(p.Shard, reply.Status)
-	replied.scratch = reply.Body
+	n.metrics.countRead(p.Shard, reply.Status)
+	toFlush.scratch = reply.Body
 	return reply
 }
 
@@ -196,8 +196,8 @@ func (p *proposal) fail(n *Node, reply wire.Reply) {
 	n.writes.finish(now().Mono, p, false)
 }
 
-// spread returns one outcome for each update that the client sent.
-func (w *pendingWrite) spread(outcomes []byte) []byte {
+// expandOutcomes returns one outcome for each update that the client sent.
+func (w *pendingWrite) expandOutcomes(outcomes []byte) []byte {
 	if w.pushedBack == nil {
 		return outcomes
 	}
@@ -211,7 +211,7 @@ func (w *pendingWrite) spread(outcomes []byte) []byte {
 }
 
 func (n *Node) refusalReply(shard shardmap.ShardID, refusal host.Refusal) wire.Reply {
-	n.meters.refuse(refusal.Label(), 1)
+	n.metrics.refuse(refusal.Label(), 1)
 	reply := wire.Reply{Status: refusal.Status(), RefusingWrites: refusal.Lasting(), Body: []byte(refusal.String())}
 	if v := n.readPath.View(shard); v != nil {
 		reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)

@@ -33,7 +33,7 @@ func newAdmitting(t *testing.T) *admitting {
 	}
 	n := &Node{config: Config{Self: 1, Map: &shardmap.Map{Schema: s, Shards: make([]shardmap.Shard, 1)}}}
 	n.readPath = host.NewReadPath(1)
-	n.meters, n.writes.gatherer = newMeters(n), flow.NewGatherer[pendingWrite](1, n.readPath)
+	n.metrics, n.writes.gatherer = newMetrics(n), flow.NewGatherer[pendingWrite](1, n.readPath)
 	return &admitting{t: t, node: n, codec: codec.New(s, [16]byte{1}, 1)}
 }
 
@@ -60,7 +60,7 @@ func (a *admitting) commit() (last []byte) {
 	for command := range codec.Commands(entry.Data) {
 		outcomes = append(outcomes, slices.Repeat([]byte{byte(codec.Saved)}, codec.Count(command))...)
 	}
-	(*proposal)(entry).done(a.node, replica.Position{}, outcomes, &replier{})
+	(*proposal)(entry).done(a.node, replica.Position{}, outcomes, &flushList{})
 	for in := wire.NewReader(bytes.NewReader(a.out.waiting), wire.MaxMessageBytes); ; {
 		message, err := in.Next()
 		if err != nil {

@@ -20,7 +20,7 @@ const bytesPerUpdate = 256
 // batch, in the call's order. A shard logs a command whole, so that order holds
 // through any retry, and batches need no order among themselves.
 type batch struct {
-	trip
+	route
 	writer      *writer
 	codec       *codec.Codec
 	builder     codec.Builder // until it is sealed
@@ -28,12 +28,12 @@ type batch struct {
 	members     []member // one for each outcome that the command yields
 	replyWithin time.Duration
 	urgent      bool
-	pause       time.Duration // after its last pushback
+	backoff     time.Duration // after its last pushback
 
 	// A check that saves its event sends a query along, and its answer follows the outcomes.
-	asker   *writeCall
-	planned *codec.Query // valid while asker waits
-	query   []byte
+	queryOwner *writeCall
+	planned    *codec.Query // valid while queryOwner waits
+	query      []byte
 }
 
 // member points at one update of a call.
@@ -46,8 +46,8 @@ func (m member) waiting() bool { return m.call.state == callWaiting }
 
 func (w *writer) newBatch(shard int, only shardmap.NodeID) *batch {
 	b := w.spare.Get().(*batch)
-	b.trip = trip{shard: shardmap.ShardID(shard), only: only}
-	b.writer, b.urgent, b.replyWithin, b.pause, b.query = w, false, 0, 0, b.query[:0]
+	b.route = route{shard: shardmap.ShardID(shard), only: only}
+	b.writer, b.urgent, b.replyWithin, b.backoff, b.query = w, false, 0, 0, b.query[:0]
 	return b
 }
 
@@ -55,7 +55,8 @@ func (w *writer) newBatch(shard int, only shardmap.NodeID) *batch {
 func newSalt() uint16 { return 1 + rand.N[uint16](codec.MaxSalt) }
 
 func (b *batch) appendFrame(dst []byte, tag uint64) []byte {
-	if b.wireBytes = len(b.command); b.inDoubt {
+	b.wireBytes = len(b.command)
+	if b.inDoubt {
 		codec.MarkResent(b.command)
 	}
 	return wire.AppendWrite(dst, wire.Write{Tag: tag, Shard: b.shard, Urgent: b.urgent, Command: b.command, Query: b.query, ReplyWithin: b.replyWithin})
@@ -63,12 +64,12 @@ func (b *batch) appendFrame(dst []byte, tag uint64) []byte {
 
 func (b *batch) wanted() bool { return slices.ContainsFunc(b.members, member.waiting) }
 
-// takesLate spares a false alarm the wait for a second reply. Pushback rewrites
+// acceptsLateReply spares a false alarm the wait for a second reply. Pushback rewrites
 // a batch, so with any of that the outcomes might not match its members.
-// And a duplicate may be the work of a later try, which overtook this one.
-func (b *batch) takesLate(reply *wire.Reply) bool {
+// And a duplicate may be the work of a later attempt, which overtook this one.
+func (b *batch) acceptsLateReply(reply *wire.Reply) bool {
 	outcomes := reply.Body[:min(len(reply.Body), len(b.members))]
-	return b.pause == 0 && !slices.ContainsFunc(outcomes, mustResend) && !slices.Contains(outcomes, byte(codec.Duplicate))
+	return b.backoff == 0 && !slices.ContainsFunc(outcomes, mustResend) && !slices.Contains(outcomes, byte(codec.Duplicate))
 }
 
 func (b *batch) failed(reason *api.Error) {
@@ -86,7 +87,7 @@ func (b *batch) settle(m member, outcome codec.Outcome, reason *api.Error) {
 	u.inDoubt = u.inDoubt || b.inDoubt
 	m.call.stale = m.call.stale || outcome == codec.WrongSchema
 	m.call.unsettled--
-	b.writer.review(m.call)
+	b.writer.endIfSettled(m.call)
 }
 
 func (b *batch) answered(reply *wire.Reply, from *peer) {
@@ -102,13 +103,13 @@ func (b *batch) answered(reply *wire.Reply, from *peer) {
 		b.leaveWindow() // sending less would not help
 		b.pushedBack(from.refusal(reply))
 	case reply.Status == wire.WrongSchema:
-		w.retire(&b.trip)
+		w.retire(&b.route)
 		for _, m := range b.members {
 			b.settle(m, codec.WrongSchema, nil)
 		}
 	case reply.Status != wire.OK:
 		w.fail(b, from.refusal(reply))
-	case len(reply.Body) < len(b.members), len(reply.Body) > len(b.members) && b.asker == nil:
+	case len(reply.Body) < len(b.members), len(reply.Body) > len(b.members) && b.queryOwner == nil:
 		b.inDoubt = true
 		w.fail(b, api.Errorf(api.CodeUnavailable, "%s sent a malformed reply", from.name))
 	default:
@@ -133,11 +134,11 @@ func (b *batch) failRefusedChecks(reply *wire.Reply, from *peer) {
 	}
 }
 
-// ask sends along one of the check's queries for this shard, if it has any.
-func (b *batch) ask(c *writeCall) {
+// attachQuery sends along one of the check's queries for this shard, if it has any.
+func (b *batch) attachQuery(c *writeCall) {
 	queries := c.check.plan.Queries
 	if i := slices.IndexFunc(queries, func(q codec.Query) bool { return q.Shard == int(b.shard) && !q.ExcludesEvent }); i >= 0 {
-		b.asker, b.planned, b.query = c, &queries[i], append(b.query[:0], queries[i].Data...)
+		b.queryOwner, b.planned, b.query = c, &queries[i], append(b.query[:0], queries[i].Data...)
 	}
 }
 
@@ -145,8 +146,8 @@ func (b *batch) ask(c *writeCall) {
 func (b *batch) takeAnswer(reply *wire.Reply, from *peer) {
 	outcomes, answer := reply.Body[:len(b.members)], reply.Body[len(b.members):]
 	undecided := func(outcome byte) bool { return codec.Outcome(outcome).Retryable() }
-	if len(answer) > 0 && b.asker.state == callWaiting && b.pause == 0 && !slices.ContainsFunc(outcomes, undecided) {
-		b.asker.check.decode(b.planned, answer, reply, from)
+	if len(answer) > 0 && b.queryOwner.state == callWaiting && b.backoff == 0 && !slices.ContainsFunc(outcomes, undecided) {
+		b.queryOwner.check.decode(b.planned, answer, reply, from)
 	}
 }
 
@@ -165,10 +166,10 @@ func (b *batch) applied(outcomes []byte) {
 		for i, m := range b.members {
 			b.settle(m, codec.Outcome(outcomes[i]), nil)
 		}
-		w.retire(&b.trip)
-		if !b.detoured && cap(b.command) <= 2*flow.FullBytes { // a detour may have left it in another link's slot
+		w.retire(&b.route)
+		if !b.rerouted && cap(b.command) <= 2*flow.FullBytes { // a retry may have left it in another link's slot
 			clear(b.members)
-			b.members, b.command, b.asker, b.planned = b.members[:0], b.command[:0], nil, nil
+			b.members, b.command, b.queryOwner, b.planned = b.members[:0], b.command[:0], nil, nil
 			w.spare.Put(b)
 		}
 		return
@@ -187,21 +188,21 @@ func (b *batch) applied(outcomes []byte) {
 			return false
 		})
 		b.members = rest
-		w.charge(&b.trip, len(b.command)+len(rest)*bytesPerUpdate-b.bytes)
+		w.charge(&b.route, len(b.command)+len(rest)*bytesPerUpdate-b.bytes)
 	}
 	b.pushedBack(codec.Outcome(outcomes[first]).Err())
 }
 
 func (b *batch) noteRefusal(reason *api.Error) {
 	b.writer.client.counters.pushedBack.Add(uint64(len(b.members)))
-	b.refusal, b.small, b.asked, b.pause = reason, false, 0, flow.Backoff(b.pause)
+	b.refusal, b.small, b.asked, b.backoff = reason, false, 0, flow.Backoff(b.backoff)
 }
 
 // pushedBack sends the batch again after a growing pause, if there is room to wait.
 func (b *batch) pushedBack(reason *api.Error) {
 	w := b.writer
 	b.noteRefusal(reason)
-	if !b.wanted() || !w.rest(b, b.pause) {
+	if !b.wanted() || !w.backOff(b, b.backoff) {
 		w.fail(b, reason)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// call is what a lane keeps of one Record, Check or other call, in order to end
+// call is what a dispatcher keeps of one Record, Check or other call, in order to end
 // it exactly once.
 type call struct {
 	owner      callOwner
@@ -32,7 +32,7 @@ const (
 )
 
 type callOwner interface {
-	// abort gives up on whatever is unfinished. It runs under the lane's lock.
+	// abort gives up on whatever is unfinished. It runs under the dispatcher's lock.
 	abort(reason *api.Error)
 	// finish runs the callback, outside the lock.
 	finish()
@@ -78,57 +78,57 @@ func (c *Client) newCall(ctx context.Context, owner callOwner) (call, *api.Error
 	return started, nil
 }
 
-// callList holds a lane's unfinished calls, by deadline.
+// callList holds a dispatcher's unfinished calls, by deadline.
 type callList struct {
 	head, tail  *call
 	awaitingMap []*call
 }
 
-func (l *lane) listOf(c *call) *callList {
+func (d *dispatcher) listOf(c *call) *callList {
 	if c.deadline == 0 {
-		return &l.untimed
+		return &d.untimed
 	}
-	return &l.calls
+	return &d.calls
 }
 
-// enter makes c a waiting call of the lane. If the lane is closed, or the call's context
+// register makes c a waiting call of the dispatcher. If the dispatcher is closed, or the call's context
 // ended while it was encoding, it ends c instead and returns false.
-func (l *lane) enter(c *call) bool {
+func (d *dispatcher) register(c *call) bool {
 	var reason *api.Error
 	if c.state == callNew {
-		l.listOf(c).insert(c)
-		l.watchContext(c)
-		l.startTicking()
+		d.listOf(c).insert(c)
+		d.watchContext(c)
+		d.startTicking()
 	} else {
 		reason = contextError(c.ctx)
 	}
-	if l.closed {
+	if d.closed {
 		reason = errClosed
 	}
 	c.state = callWaiting
 	if reason != nil {
-		l.abortCall(c, reason)
+		d.abortCall(c, reason)
 	}
 	return reason == nil
 }
 
 // watchContext costs the same however many calls wait. Polling their contexts would slow a client most when it is behind.
-func (l *lane) watchContext(c *call) {
+func (d *dispatcher) watchContext(c *call) {
 	if c.ctx.Done() == nil {
 		return
 	}
 	c.unwatch = context.AfterFunc(c.ctx, func() {
-		l.mu.Lock()
-		defer l.unlock()
-		l.abortCall(c, contextError(c.ctx))
+		d.mu.Lock()
+		defer d.unlock()
+		d.abortCall(c, contextError(c.ctx))
 	})
 }
 
 // end schedules a waiting call's callback.
-func (l *lane) end(c *call) {
-	l.listOf(c).remove(c)
+func (d *dispatcher) end(c *call) {
+	d.listOf(c).remove(c)
 	c.state = callEnded
-	c.next, l.ended = l.ended, c
+	c.next, d.ended = d.ended, c
 }
 
 func (s *callList) insert(c *call) {
@@ -162,47 +162,48 @@ func (s *callList) remove(c *call) {
 	c.prev, c.next = nil, nil
 }
 
-func (l *lane) expireCalls(t instant) {
-	for c := l.calls.head; c != nil && c.deadline <= t; {
+func (d *dispatcher) expireCalls(at instant) {
+	for c := d.calls.head; c != nil && c.deadline <= at; {
 		next := c.next
-		l.abortCall(c, errTimedOut)
+		d.abortCall(c, errTimedOut)
 		c = next
 	}
 }
 
-func (l *lane) abortCall(c *call, reason *api.Error) {
+func (d *dispatcher) abortCall(c *call, reason *api.Error) {
 	if c.state == callWaiting {
 		c.owner.abort(reason)
-		l.end(c)
+		d.end(c)
 	}
 }
 
 // awaitMap has a waiting call encoded again after the next refresh of the map.
-func (l *lane) awaitMap(c *call) {
+func (d *dispatcher) awaitMap(c *call) {
 	const bytesPerCall = 1 << 10
-	if len(l.calls.awaitingMap) > l.client.config.MaxPendingBytes/bytesPerCall {
-		l.abortCall(c, errQueueFull)
+	if len(d.calls.awaitingMap) > d.client.config.MaxPendingBytes/bytesPerCall {
+		d.abortCall(c, errQueueFull)
 		return
 	}
-	if l.calls.awaitingMap = append(l.calls.awaitingMap, c); len(l.calls.awaitingMap) == 1 {
-		l.client.directory.beforeRefresh(l.takeAwaitingMap)
+	d.calls.awaitingMap = append(d.calls.awaitingMap, c)
+	if len(d.calls.awaitingMap) == 1 {
+		d.client.directory.beforeRefresh(d.takeAwaitingMap)
 	}
 }
 
 // takeAwaitingMap runs just before a refresh, and what it returns just after.
-func (l *lane) takeAwaitingMap() (after func()) {
-	l.mu.Lock()
-	calls := l.calls.awaitingMap
-	l.calls.awaitingMap = nil
-	l.mu.Unlock()
+func (d *dispatcher) takeAwaitingMap() (after func()) {
+	d.mu.Lock()
+	calls := d.calls.awaitingMap
+	d.calls.awaitingMap = nil
+	d.mu.Unlock()
 	return func() {
 		for _, c := range calls {
-			l.mu.Lock()
+			d.mu.Lock()
 			waiting := c.state == callWaiting
 			if waiting {
 				c.state = callEncoding
 			}
-			l.mu.Unlock()
+			d.mu.Unlock()
 			if waiting {
 				c.owner.encodeAgain()
 			}

@@ -156,7 +156,8 @@ func TestAQuestionThatFailsNeverGetsZero(t *testing.T) {
 
 	check := attemptsOf(rich, "c1")
 	result, err := client.Check(briefly(t), check)
-	if wantCode(t, err, api.CodeUnavailable); result.Answers != nil {
+	wantCode(t, err, api.CodeUnavailable)
+	if result.Answers != nil {
 		t.Errorf("a failed check has answers: %+v", result)
 	}
 	overflowing := api.Question{Entity: "card", Key: rich, Object: "spend", Window: time.Hour}
@@ -164,7 +165,8 @@ func TestAQuestionThatFailsNeverGetsZero(t *testing.T) {
 	wantCode(t, err, api.CodeOverflow)
 
 	check.Partial, check.Questions = true, append(check.Questions, overflowing, api.Question{Entity: "card"})
-	if result, err = client.Check(briefly(t), check); err != nil || result.Answers[0].Value != 2 || result.Answers[0].Err != nil {
+	result, err = client.Check(briefly(t), check)
+	if err != nil || result.Answers[0].Value != 2 || result.Answers[0].Err != nil {
 		t.Fatalf("got %+v, %v", result, err)
 	}
 	for i, code := range []api.Code{api.CodeUnavailable, api.CodeOverflow, api.CodeInvalid} {
@@ -272,7 +274,7 @@ func TestAClientAheadOfAShardWaitsForIt(t *testing.T) {
 	wantResults(t, wait(), "saved")
 	wantAttempts(t, client, "c1", 1)
 
-	// Its last try may have been saved after all, so this one may be a duplicate.
+	// Its last attempt may have been saved after all, so this one may be a duplicate.
 	if _, err := client.Record(t.Context(), undecided); err != nil {
 		t.Fatal(err)
 	}

@@ -58,9 +58,9 @@ type Client struct {
 	config    Config
 	directory *directory
 	dialer    wire.Dialer
-	reads     *lane
+	reads     *dispatcher
 	// primaryReads has the checks that wait for a primary, where those of reads would ask other copies.
-	primaryReads *lane
+	primaryReads *dispatcher
 	writes       *writer
 	unsaved      atomic.Int64 // events of checks with SaveAfter that have no result yet
 	closing      atomic.Bool  // Close has been called, and may be waiting for those
@@ -68,9 +68,9 @@ type Client struct {
 	readPipes sync.Map
 	counters  counters
 	lastJob   atomic.Pointer[importJob]
-	// life ends when the client is closed, and with it all background work.
-	life context.Context
-	stop context.CancelFunc
+	// lifetime ends when the client is closed, and with it all background work.
+	lifetime context.Context
+	stop     context.CancelFunc
 }
 
 // Dial fetches the cluster's map from one of config.Addrs, trying until ctx
@@ -101,11 +101,11 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.directory = dir
 	c.dialer = wire.Dialer{TLS: config.TLS, Token: config.Token, Cluster: dir.view().Cluster, DialContext: config.DialContext}
-	c.life, c.stop = context.WithCancel(context.Background())
-	c.reads = newLane(c, readHabits)
-	c.primaryReads = newLane(c, primaryReadHabits)
-	c.writes = newWriter(newLane(c, writeHabits))
-	go dir.run(c.life)
+	c.lifetime, c.stop = context.WithCancel(context.Background())
+	c.reads = newDispatcher(c, readTimeouts)
+	c.primaryReads = newDispatcher(c, primaryReadTimeouts)
+	c.writes = newWriter(newDispatcher(c, writeTimeouts))
+	go dir.run(c.lifetime)
 	return c, nil
 }
 
@@ -117,7 +117,7 @@ var errClosed = &api.Error{Code: api.CodeUnavailable, Message: "the client is cl
 // Before that it waits up to 10 seconds for the events of checks with SaveAfter,
 // and returns an error if it has to give any of them up.
 func (c *Client) Close() error {
-	err := c.awaitLaterSaves()
+	err := c.awaitAsyncSaves()
 	c.stop()
 	c.writes.close()
 	c.reads.close()

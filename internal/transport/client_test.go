@@ -93,18 +93,20 @@ func TestConnectionsAreMadeOnDemandAndClosedWhenIdle(t *testing.T) {
 func TestCallsEndWithTheirContextOrTheTimeout(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 3})
-	patient, hasty := f.dial(t, transport.Config{}), f.dial(t, transport.Config{Timeout: time.Second})
+	untimed, timed := f.dial(t, transport.Config{}), f.dial(t, transport.Config{Timeout: time.Second})
 	f.setScript(func(*exchange) bool { return true })
-	_, err := hasty.Check(t.Context(), attemptsOf("c1"))
-	if wantCode(t, err, api.CodeUnavailable); !errors.Is(err, context.DeadlineExceeded) {
+	_, err := timed.Check(t.Context(), attemptsOf("c1"))
+	wantCode(t, err, api.CodeUnavailable)
+	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Error(err)
 	}
 
 	ctx, cancel := context.WithCancel(t.Context())
 	time.AfterFunc(10*time.Millisecond, cancel)
 	for range 2 { // the second time, it has ended already
-		results, err := patient.Record(ctx, attempt("e1", "c1"))
-		if wantResults(t, results, "unknown unavailable"); !errors.Is(err, context.Canceled) {
+		results, err := untimed.Record(ctx, attempt("e1", "c1"))
+		wantResults(t, results, "unknown unavailable")
+		if !errors.Is(err, context.Canceled) {
 			t.Error(err)
 		}
 	}
@@ -119,7 +121,7 @@ func TestCloseEndsCallsAndGoroutines(t *testing.T) {
 	check.Event = &event
 	client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
 	wait := recordLater(t, client, event)
-	eventually(t, "both lanes are connected", func() bool { return client.Stats().Connections >= 2 })
+	eventually(t, "both dispatchers are connected", func() bool { return client.Stats().Connections >= 2 })
 
 	if err := client.Close(); err != nil {
 		t.Fatal(err)

@@ -76,7 +76,8 @@ func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]co
 	finished := make(chan struct{})
 	w := &writeCall{writer: c.writes, done: callback[[]api.Result](func([]api.Result, error) { close(finished) })}
 	var err *api.Error
-	if w.call, err = c.newCall(ctx, w); err != nil {
+	w.call, err = c.newCall(ctx, w)
+	if err != nil {
 		return nil, err
 	}
 	var batches []*batch
@@ -85,7 +86,7 @@ func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]co
 		// A consumer has many commands under way, and no caller is blocked on one.
 		b.command, b.urgent = append(b.command, command...), !codec.KindOf(command).FromConsumer()
 		if !b.urgent {
-			b.replyWithin = flow.NodeTime
+			b.replyWithin = flow.NodeDeadline
 		}
 		b.members, w.updates = slices.Grow(b.members, codec.Count(command)), slices.Grow(w.updates, codec.Count(command))
 		for range codec.Count(command) {
@@ -93,7 +94,7 @@ func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]co
 		}
 		batches = append(batches, b)
 	}
-	c.writes.sendApart(w, batches)
+	c.writes.sendUnshared(w, batches)
 	<-finished
 
 	outcomes := make([]codec.Outcome, len(w.updates))

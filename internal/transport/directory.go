@@ -40,8 +40,8 @@ type view struct {
 // directory knows where things are: the map, which comes from any node, and
 // each shard's primary, which only replies reveal.
 type directory struct {
-	seeds []string
-	web   jsonhttp.Client
+	seeds      []string
+	httpClient jsonhttp.Client
 
 	current   atomic.Pointer[view]
 	primaries []atomic.Uint64 // by shard: the epoch, then the node in nodeBits
@@ -53,9 +53,9 @@ type directory struct {
 }
 
 func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) {
-	d := &directory{seeds: slices.Clone(config.Addrs), web: jsonhttp.New(config.Token, config.TLS, config.DialContext), wake: make(chan struct{}, 1)}
+	d := &directory{seeds: slices.Clone(config.Addrs), httpClient: jsonhttp.New(config.Token, config.TLS, config.DialContext), wake: make(chan struct{}, 1)}
 	if err := retry.Until(ctx, func(ctx context.Context) error { return d.fetch(ctx, false) }); err != nil {
-		d.web.Close()
+		d.httpClient.Close()
 		return nil, typedError(err)
 	}
 	d.primaries = make([]atomic.Uint64, len(d.view().Shards))
@@ -108,7 +108,7 @@ func (d *directory) beforeRefresh(f func() (after func())) {
 
 // run refreshes the map, one request at a time however many calls want it.
 func (d *directory) run(ctx context.Context) {
-	defer d.web.Close()
+	defer d.httpClient.Close()
 	for last := now(); ctx.Err() == nil; {
 		d.mu.Lock()
 		gap := routineRefreshGap
@@ -158,7 +158,7 @@ func (d *directory) fetch(ctx context.Context, newest bool) error {
 	// A map that can't be merged, such as another cluster's, is no answer.
 	_, err := retry.AnyOf(ctx, d.sources(newest), func(ctx context.Context, addr string) (none struct{}, _ error) {
 		var delta shardmap.Delta
-		if err := callNode(ctx, d.web, addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, &delta); err != nil {
+		if err := callNode(ctx, d.httpClient, addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, &delta); err != nil {
 			return none, err
 		}
 		if err := d.merge(&delta); err != nil {
@@ -201,7 +201,7 @@ func (d *directory) post(ctx context.Context, path string, request, reply any) *
 	var answer json.RawMessage
 	err = retry.Until(ctx, func(ctx context.Context) (err error) {
 		answer, err = retry.AnyOf(ctx, d.sources(true), func(ctx context.Context, addr string) (raw json.RawMessage, err error) {
-			err = callNode(ctx, d.web, addr, http.MethodPost, path, body, &raw)
+			err = callNode(ctx, d.httpClient, addr, http.MethodPost, path, body, &raw)
 			return raw, err
 		})
 		return err

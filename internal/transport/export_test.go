@@ -4,10 +4,10 @@ import "github.com/latelydb/lately/internal/cluster/shardmap"
 
 // PendingBytes returns what unfinished requests are charged, for leak checks.
 func (c *Client) PendingBytes() (bytes int) {
-	for _, l := range []*lane{c.reads, c.writes.lane} {
-		l.mu.Lock()
-		bytes += l.pending + l.sent + len(l.resting)
-		l.mu.Unlock()
+	for _, d := range []*dispatcher{c.reads, c.writes.dispatcher} {
+		d.mu.Lock()
+		bytes += d.pending + d.sent + len(d.backingOff)
+		d.mu.Unlock()
 	}
 	return bytes
 }

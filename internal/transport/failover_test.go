@@ -124,7 +124,7 @@ func TestAnOutageCostsTheSameAtAnyLoad(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	f.setScript(nil)
 	waiting.Wait()
-	if refusals > 3*checks+2000 { // one round each, and the scouts
+	if refusals > 3*checks+2000 { // one round each, and the probes
 		t.Errorf("%d checks were refused %d times", checks, refusals)
 	}
 }

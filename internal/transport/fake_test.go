@@ -298,7 +298,8 @@ func (n *fakeNode) serve(conn net.Conn) {
 			return
 		}
 		x := exchange{node: n}
-		if x.Request, err = wire.ParseRequest(message); err != nil {
+		x.Request, err = wire.ParseRequest(message)
+		if err != nil {
 			panic(err)
 		}
 		n.lockAwake()
@@ -358,7 +359,8 @@ func (x *exchange) serve() {
 		x.reply.Role = wire.RoleQuorum
 	}
 	var err error
-	if x.reply.Body, _, err = s.engine.ReadOver(nil, x.Body, new(engine.Overlay), f.now()); err != nil {
+	x.reply.Body, _, err = s.engine.ReadOver(nil, x.Body, new(engine.Overlay), f.now())
+	if err != nil {
 		x.reply.Status = wire.WrongSchema
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // hedger sends a query that its primary is slow to answer to the shard's other two copies as well. Neither alone
-// need have every acknowledged write, but the later of their answers does. It belongs to the lane of reads.
+// need have every acknowledged write, but the later of their answers does. It belongs to the dispatcher of reads.
 type hedger struct {
 	flow.Hedging
 	// waiting[first:] are the queries that may yet be hedged, oldest first.
@@ -24,41 +24,41 @@ type hedger struct {
 // mayHedge reports whether other copies may answer a query while its primary is merely slow. One that leaves
 // out an event which is already on its way may not: by then they could have applied it.
 func (q *query) mayHedge() bool {
-	k, c := q.call, q.call.lane.client
-	if c.config.DisableHedging || !k.upgraded || k.lane != c.reads {
+	c, client := q.call, q.call.dispatcher.client
+	if client.config.DisableHedging || !c.upgraded || c.dispatcher != client.reads {
 		return false
 	}
-	return q.only == 0 && !q.secondary && (!k.after || !q.planned.ExcludesEvent)
+	return q.only == 0 && !q.secondary && (!c.savesAfter || !q.planned.ExcludesEvent)
 }
 
 // watch takes a query that has just been submitted.
-func (l *lane) watch(q *query) {
-	if q.asked == 0 || q.detoured || !q.mayHedge() {
+func (d *dispatcher) watch(q *query) {
+	if q.asked == 0 || q.rerouted || !q.mayHedge() {
 		return
 	}
-	if k := l.peers[q.tried[0]].link; k == nil || !k.connected {
+	if l := d.peers[q.tried[0]].link; l == nil || !l.connected {
 		return // the wait for a connection says nothing about the node
 	}
-	h := &l.hedger
+	h := &d.hedger
 	q.watchedAt, h.waiting = now(), append(h.waiting, q)
 	if h.armed {
 		return
 	}
 	h.armed = true
 	if h.timer == nil {
-		h.timer = time.AfterFunc(h.Delay(), l.hedgeOverdue)
+		h.timer = time.AfterFunc(h.Delay(), d.hedgeOverdue)
 	} else {
 		h.timer.Reset(h.Delay())
 	}
 }
 
 // unwatch takes a query that has its answer. A client whose reads all come in time never wakes for the timer.
-func (l *lane) unwatch(q *query, reply *wire.Reply) {
-	h := &l.hedger
+func (d *dispatcher) unwatch(q *query, reply *wire.Reply) {
+	h := &d.hedger
 	if q.watchedAt == 0 {
 		return
 	}
-	if at := now(); reply.Status == wire.OK && reply.Role == wire.RolePrimary && !q.detoured {
+	if at := now(); reply.Status == wire.OK && reply.Role == wire.RolePrimary && !q.rerouted {
 		h.PrimaryAnswered(at, at-q.watchedAt)
 	}
 	if h.oldest() == nil && h.armed {
@@ -69,7 +69,7 @@ func (l *lane) unwatch(q *query, reply *wire.Reply) {
 // oldest returns the first query that still waits for its primary alone, or nil.
 func (h *hedger) oldest() *query {
 	for ; h.first < len(h.waiting); h.first++ {
-		if q := h.waiting[h.first]; !q.retired && !q.detoured && !q.hedged && q.wanted() {
+		if q := h.waiting[h.first]; !q.retired && !q.rerouted && !q.hedged && q.wanted() {
 			break
 		}
 	}
@@ -82,68 +82,68 @@ func (h *hedger) oldest() *query {
 	return h.waiting[h.first]
 }
 
-func (l *lane) hedgeOverdue() {
-	l.mu.Lock()
-	defer l.unlock()
-	h, at := &l.hedger, now()
+func (d *dispatcher) hedgeOverdue() {
+	d.mu.Lock()
+	defer d.unlock()
+	h, at := &d.hedger, now()
 	for q := h.oldest(); q != nil; q = h.oldest() {
 		if left := q.watchedAt + h.Delay() - at; left > 0 {
 			h.timer.Reset(max(left, h.Delay()/flow.HedgesPerDelay))
 			return
 		}
 		q.hedged = true
-		l.hedge(at, q)
+		d.hedge(at, q)
 	}
 	h.armed = false
 }
 
 // hedge asks the two voters that the query hasn't been sent to, if the shard has just those and both seem well.
-func (l *lane) hedge(at instant, q *query) {
-	v := l.client.directory.view()
-	others := make([]*peer, 0, len(pair{}.halves))
+func (d *dispatcher) hedge(at instant, q *query) {
+	v := d.client.directory.view()
+	others := make([]*peer, 0, len(hedgePair{}.halves))
 	for _, node := range v.Shards[q.shard].Have {
-		if p := l.usable(v, &q.trip, node); p != nil {
+		if p := d.usable(v, &q.route, node); p != nil {
 			others = append(others, p)
 		}
 	}
-	if len(v.Shards[q.shard].Have) != 3 || len(others) != 2 || !l.hedger.Spend(at) {
+	if len(v.Shards[q.shard].Have) != 3 || len(others) != 2 || !d.hedger.Spend(at) {
 		return
 	}
-	l.client.counters.hedges.Add(1)
-	both := &pair{query: q}
+	d.client.counters.hedges.Add(1)
+	both := &hedgePair{query: q}
 	for i, p := range others {
 		h := &both.halves[i]
 		h.pair, h.shard = both, q.shard
-		l.sendOnce(p, h)
+		d.sendOnce(p, h)
 	}
 }
 
-// pair is a hedge. If it comes to nothing, its query goes on as if there had been none.
-type pair struct {
+// hedgePair is a hedge. If it comes to nothing, its query goes on as if there had been none.
+type hedgePair struct {
 	query  *query
-	halves [2]half
+	halves [2]hedgeHalf
 	// first is the answer that came first, if from is set.
 	first wire.Reply
 	from  *peer
 }
 
-// half is the request to one of a pair's copies.
-type half struct {
-	trip
-	pair *pair
+// hedgeHalf is the request to one of a pair's copies.
+type hedgeHalf struct {
+	route
+	pair *hedgePair
 }
 
-func (h *half) wanted() bool               { return !h.pair.query.retired && h.pair.query.wanted() }
-func (h *half) takesLate(*wire.Reply) bool { return true }
-func (h *half) failed(*api.Error)          {}
+func (h *hedgeHalf) wanted() bool                      { return !h.pair.query.retired && h.pair.query.wanted() }
+func (h *hedgeHalf) acceptsLateReply(*wire.Reply) bool { return true }
+func (h *hedgeHalf) failed(*api.Error)                 {}
 
-func (h *half) appendFrame(dst []byte, tag uint64) []byte {
+func (h *hedgeHalf) appendFrame(dst []byte, tag uint64) []byte {
 	return wire.AppendRead(dst, wire.Read{Tag: tag, Shard: h.shard, Mode: wire.Half, Query: h.pair.query.planned.Data})
 }
 
-func (h *half) answered(reply *wire.Reply, from *peer) {
-	p, l := h.pair, h.pair.query.call.lane
-	l.retire(&h.trip)
+func (h *hedgeHalf) answered(reply *wire.Reply, from *peer) {
+	p, d := h.pair, h.pair.query.call.dispatcher
+	d.retire(&h.route)
 	switch {
 	case !h.wanted() || reply.Status != wire.OK:
 		return
@@ -162,7 +162,7 @@ func (h *half) answered(reply *wire.Reply, from *peer) {
 		}
 		reply = &joined
 	}
-	l.hedger.Won(now())
-	l.client.counters.hedgesWon.Add(1)
+	d.hedger.Won(now())
+	d.client.counters.hedgesWon.Add(1)
 	p.query.answered(reply, from)
 }

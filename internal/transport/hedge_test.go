@@ -43,7 +43,8 @@ func TestHedgeTakesTheLaterOfTwoHalves(t *testing.T) {
 	t.Parallel()
 	for _, ahead := range []string{"n2", "n3"} {
 		client := startSlowPrimary(t, codec.RulesV2, func(x *exchange, earlier, later wire.Reply) {
-			if x.reply = &earlier; x.node.name() == ahead {
+			x.reply = &earlier
+			if x.node.name() == ahead {
 				x.reply = &later
 			}
 		})
@@ -74,7 +75,8 @@ func TestHedgeGivesNoAnswer(t *testing.T) {
 		after *api.Event
 	}{
 		"from one half": {rules: codec.RulesV2, half: func(x *exchange, _, later wire.Reply) {
-			if x.reply = &later; x.node.id == 2 {
+			x.reply = &later
+			if x.node.id == 2 {
 				x.refuse(wire.Unavailable)
 			}
 		}},
@@ -91,7 +93,8 @@ func TestHedgeGivesNoAnswer(t *testing.T) {
 			}
 			t.Parallel()
 			check := attemptsOf("c1")
-			if check.Read = c.read; c.after != nil {
+			check.Read = c.read
+			if c.after != nil {
 				check.Event, check.Save = c.after, api.SaveAfter
 			}
 			client := startSlowPrimary(t, c.rules, c.half)

@@ -117,7 +117,8 @@ func TestAChangedCheckIsInForceAtOnce(t *testing.T) {
 		wantCode(t, err, api.CodeNotFound)
 
 		f.evolve(t, withCheckout)()
-		if result, err = client.Check(t.Context(), checkout(attempt("e4", "c1"), mode)); err != nil || result.SchemaVersion != 5 {
+		result, err = client.Check(t.Context(), checkout(attempt("e4", "c1"), mode))
+		if err != nil || result.SchemaVersion != 5 {
 			t.Errorf("once the check is back: %+v, %v", result, err)
 		}
 	}

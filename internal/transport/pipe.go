@@ -24,11 +24,11 @@ const (
 // more than they do. So a pipe of reads also carries a link of the writer's, piggybacked,
 // and takes the writer's small batches along when it sends a read.
 //
-// Its lock is taken under either lane's.
+// Its lock is taken under either dispatcher's.
 type pipe struct {
 	wake chan struct{}
-	// writesRipeAt, if not zero, is the instant from which the writer has batches to take along.
-	writesRipeAt atomic.Int64
+	// piggybackFrom, if not zero, is the instant from which the writer has batches to take along.
+	piggybackFrom atomic.Int64
 
 	mu        sync.Mutex
 	conn      net.Conn // nil while dialing
@@ -47,10 +47,10 @@ type framer interface {
 	appendFrame(dst []byte, tag uint64) []byte
 }
 
-func (p *pipe) add(r framer, tag uint64, t instant) {
+func (p *pipe) add(r framer, tag uint64, at instant) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.out, p.usedAt = r.appendFrame(p.out, tag), max(p.usedAt, t)
+	p.out, p.usedAt = r.appendFrame(p.out, tag), max(p.usedAt, at)
 	p.wakeSender()
 }
 
@@ -69,10 +69,10 @@ func (p *pipe) wakeSender() {
 }
 
 // share returns the pipe's piggybacked link, if reads have lately used the pipe and it has room.
-func (p *pipe) share(node *peer, t instant) *link {
+func (p *pipe) share(node *peer, at instant) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed || t-p.usedAt > flow.Memory || len(p.out) >= maxSharedBytes {
+	if p.closed || at-p.usedAt > flow.DecayTime || len(p.out) >= maxSharedBytes {
 		return nil
 	}
 	if p.piggyback == nil {
@@ -109,7 +109,8 @@ func (p *pipe) send(conn net.Conn, c *Client, node shardmap.NodeID) error {
 	var buffer []byte
 	for {
 		p.mu.Lock()
-		if buffer = buffer[:0]; !p.corked {
+		buffer = buffer[:0]
+		if !p.corked {
 			buffer, p.out = p.out, buffer
 		}
 		p.sending = len(buffer) > 0
@@ -120,8 +121,8 @@ func (p *pipe) send(conn net.Conn, c *Client, node shardmap.NodeID) error {
 			return net.ErrClosed
 		case len(buffer) == 0:
 			<-p.wake
-			ripeAt := p.writesRipeAt.Load()
-			if ripeAt != 0 && now() >= instant(ripeAt) && p.writesRipeAt.CompareAndSwap(ripeAt, 0) {
+			from := p.piggybackFrom.Load()
+			if from != 0 && now() >= instant(from) && p.piggybackFrom.CompareAndSwap(from, 0) {
 				c.writes.piggyback(node)
 			}
 			continue

@@ -46,13 +46,13 @@ func keepStreaming(t *testing.T, f *fakeCluster, client *transport.Client, then 
 	eventually(t, "the first write is held", func() (ok bool) { f.locked(func() { ok = held }); return ok })
 }
 
-func rides(x *exchange) bool { return x.Tag&1 == 1 }
+func piggybacked(x *exchange) bool { return x.Tag&1 == 1 }
 
-func TestSmallBatchesRideWithReadsAndLeaveWithoutThem(t *testing.T) {
+func TestSmallBatchesPiggybackOnReadsAndLeaveWithoutThem(t *testing.T) {
 	f, client := startThree(t)
 	rode := 0
 	keepStreaming(t, f, client, func(x *exchange) bool {
-		if rides(x) {
+		if piggybacked(x) {
 			rode++
 		}
 		return false
@@ -62,12 +62,14 @@ func TestSmallBatchesRideWithReadsAndLeaveWithoutThem(t *testing.T) {
 	wantAttempts(t, client, "card", events)
 }
 
-func TestARidingBatchIsSentAgainWhenTheConnectionOfReadsBreaks(t *testing.T) {
+func TestAPiggybackedBatchIsSentAgainWhenTheConnectionOfReadsBreaks(t *testing.T) {
 	f, client := startThree(t)
 	broken := 0
 	keepStreaming(t, f, client, func(x *exchange) bool {
-		if x.hangUp = rides(x) && broken < 4; x.hangUp {
-			if broken++; broken%2 == 0 {
+		x.hangUp = piggybacked(x) && broken < 4
+		if x.hangUp {
+			broken++
+			if broken%2 == 0 {
 				x.serve() // saved, but its reply is lost
 			}
 		}
@@ -80,7 +82,7 @@ func TestARidingBatchIsSentAgainWhenTheConnectionOfReadsBreaks(t *testing.T) {
 func TestALargeBatchNeverGoesAheadOfReads(t *testing.T) {
 	f, client := startThree(t)
 	keepStreaming(t, f, client, func(x *exchange) bool {
-		if rides(x) && len(x.Body) > 8<<10 {
+		if piggybacked(x) && len(x.Body) > 8<<10 {
 			t.Errorf("%d bytes rode with the reads", len(x.Body))
 		}
 		return false

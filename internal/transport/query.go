@@ -1,98 +1,116 @@
 package transport
 
 import (
-	"bytes"
-	"context"
 	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// ErrWrongSchema says that a query was encoded for another version of the schema than its shard has. Refresh the
-// client and encode it again. Compare with ==, since errors.Is matches any error with the same code.
-var ErrWrongSchema = api.Errorf(api.CodeUnavailable, "the schema is changing")
-
-// Query has a shard's primary answer an encoded query, and returns the answer's bytes. It serves Lately's own tools,
-// and tries until ctx ends.
-func (c *Client) Query(ctx context.Context, shard int, query []byte) ([]byte, error) {
-	if err := c.checkShard(shard); err != nil {
-		return nil, err
-	}
-	if len(query) > maxCallBytes {
-		return nil, api.Errorf(api.CodeTooLarge, "the query takes more than %d MiB", maxCallBytes>>20)
-	}
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	read, err := c.readPrimary(ctx, shard, query)
-	if err != nil {
-		return nil, err
-	}
-	return read.answer, nil
+// query is the request for one entity's answers.
+type query struct {
+	route
+	call    *checkCall
+	planned *codec.Query
+	// watchedAt is when it was sent, if it may be hedged.
+	watchedAt instant
+	hedged    bool
 }
 
-// readPrimary repeats a primaryRead until the shard has a primary that answers it.
-func (c *Client) readPrimary(ctx context.Context, shard int, query []byte) (*primaryRead, *api.Error) {
-	for {
-		p := &primaryRead{lane: c.reads, query: query, finished: make(chan struct{})}
-		if p.call, p.err = c.newCall(ctx, p); p.err == nil {
-			p.trip = trip{shard: shardmap.ShardID(shard), only: p.call.only, alone: true}
-			p.encodeAgain()
-			<-p.finished
-		}
-		hopeless := p.err != nil && (!p.err.Retryable || p.err == ErrWrongSchema || p.call.only != 0)
-		if p.err == nil || hopeless || !sleep(ctx, 25*time.Millisecond) {
-			return p, p.err
-		}
+// bytesPerQuestion estimates what an unanswered question keeps alive.
+const bytesPerQuestion = 512
+
+func (q *query) wanted() bool { return q.call.state == callWaiting }
+
+func (q *query) acceptsLateReply(*wire.Reply) bool { return true }
+
+func (q *query) appendFrame(dst []byte, tag uint64) []byte {
+	return wire.AppendRead(dst, wire.Read{Tag: tag, Shard: q.shard, Mode: q.mode(), Query: q.planned.Data})
+}
+
+func (q *query) refuseAll(reason *api.Error) { q.call.refuseAll(q.planned, reason) }
+
+func (c *checkCall) refuseAll(planned *codec.Query, reason *api.Error) {
+	for _, i := range planned.Questions {
+		c.refuse(i, reason, false)
 	}
 }
 
-// primaryRead is a call and its one request, which only a primary answers. It asks each copy at most once.
-type primaryRead struct {
-	call
-	trip
-	lane     *lane
-	query    []byte
-	finished chan struct{}
-
-	answer  []byte
-	primary string
-	epoch   uint64
-	err     *api.Error
-}
-
-func (p *primaryRead) encodeAgain() {
-	l := p.lane
-	l.mu.Lock()
-	defer l.unlock()
-	if l.enter(&p.call) {
-		l.charge(&p.trip, len(p.query)+bytesPerQuestion)
-		l.dispatch(p)
+func (q *query) failed(reason *api.Error) {
+	if q.wanted() {
+		q.refuseAll(reason)
+		q.call.settleOne()
 	}
 }
 
-func (p *primaryRead) appendFrame(dst []byte, tag uint64) []byte {
-	return wire.AppendRead(dst, wire.Read{Tag: tag, Shard: p.shard, Mode: wire.Primary, Query: p.query})
-}
-
-func (p *primaryRead) answered(reply *wire.Reply, from *peer) {
-	p.lane.retire(&p.trip)
-	switch {
-	case !p.wanted():
-	case reply.Status == wire.OK:
-		p.answer, p.primary, p.epoch = bytes.Clone(reply.Body), from.name, reply.Epoch
-		p.lane.end(&p.call)
-	case reply.Status == wire.WrongSchema:
-		p.err = ErrWrongSchema
-		p.lane.end(&p.call)
+func (q *query) answered(reply *wire.Reply, from *peer) {
+	c, d := q.call, q.call.dispatcher
+	d.retire(&q.route)
+	d.unwatch(q, reply)
+	if !q.wanted() {
+		return
+	}
+	switch reply.Status {
+	case wire.OK:
+		c.decode(q.planned, reply.Body, reply, from)
+	case wire.WrongSchema:
+		c.stale = true
+	case wire.Overloaded: // asking again, here or elsewhere, would only add to the load
+		d.client.counters.pushedBack.Add(1)
+		fallthrough
 	default:
-		p.failed(from.refusal(reply))
+		q.refuseAll(from.refusal(reply))
+	}
+	c.settleOne()
+}
+
+func (c *checkCall) decode(planned *codec.Query, answers []byte, reply *wire.Reply, from *peer) {
+	if c.holdAnswer != nil {
+		if err := c.holdAnswer(len(answers)); err != nil {
+			c.refuseAll(planned, err)
+			return
+		}
+	}
+	if err := planned.Decode(answers, c.result.Answers); err != nil {
+		c.refuseAll(planned, err)
+		return
+	}
+	if reply.Role == wire.RoleQuorum {
+		c.dispatcher.client.counters.quorumReads.Add(1)
+	}
+	served := api.Served{
+		Role: reply.Role.String(), Node: from.name, Shard: planned.Shard, Epoch: reply.Epoch, Position: reply.Position,
+		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond, RefusingWrites: reply.RefusingWrites,
+		StreamLag: time.Duration(reply.StreamLagMs) * time.Millisecond,
+	}
+	for _, i := range planned.Questions {
+		answer := &c.result.Answers[i]
+		answer.Served = served
+		if answer.Err != nil {
+			c.refuse(i, answer.Err, false)
+		}
 	}
 }
 
-func (p *primaryRead) takesLate(*wire.Reply) bool { return true }
-func (p *primaryRead) wanted() bool               { return p.state == callWaiting }
-func (p *primaryRead) failed(reason *api.Error)   { p.lane.abortCall(&p.call, reason) }
-func (p *primaryRead) abort(reason *api.Error)    { p.err = p.lane.explain(&p.trip, reason) }
-func (p *primaryRead) finish()                    { close(p.finished) }
+// mode says which copies may answer the query's next attempt.
+func (q *query) mode() wire.Mode {
+	c, d := q.call, q.call.dispatcher
+	mayUseQuorum := q.rerouted && q.only == 0 && c.check.Read != api.ReadPrimaryOnly
+	switch {
+	case q.secondary:
+		return wire.Secondary
+	case mayUseQuorum && (d == d.client.reads || d.primaryIsGone(&q.route)):
+		return wire.Quorum
+	case d == d.client.primaryReads && c.upgraded:
+		return wire.PrimaryOnly
+	}
+	return wire.Primary
+}
+
+// primaryIsGone reports whether the machine of a shard's primary says that no such process runs.
+func (d *dispatcher) primaryIsGone(rt *route) bool {
+	dir := d.client.directory
+	p := d.peers[dir.primary(dir.view(), rt.shard)]
+	return p != nil && p.down != nil && p.refusedDial
+}

@@ -58,9 +58,9 @@ type writeCall struct {
 	// stale means that something was refused which a newer schema may accept.
 	stale bool
 
-	// Room for a call of one event, which then needs no other allocation.
-	resultRoom [1]api.Result
-	updateRoom [4]update
+	// Space for a call of one event, which then needs no other allocation.
+	inlineResults [1]api.Result
+	inlineUpdates [4]update
 }
 
 // update is the fate of one event at one entity.
@@ -68,7 +68,7 @@ type update struct {
 	event   int32
 	entity  schema.EntityID
 	outcome codec.Outcome // Unavailable while it isn't known
-	inDoubt bool          // an earlier try may have been saved, or may yet be
+	inDoubt bool          // an earlier attempt may have been saved, or may yet be
 	batch   *batch        // that carries it, while it is unsettled
 	err     *api.Error    // why its outcome isn't known
 }
@@ -92,7 +92,7 @@ func (c *writeCall) start(failure *api.Error) {
 		c.done.Receive(nil, api.Errorf(api.CodeTooLarge, "events: there are %d, and the limit is %d", len(c.events), api.MaxEvents))
 		return
 	}
-	c.started, c.results = now(), c.resultRoom[:]
+	c.started, c.results = now(), c.inlineResults[:]
 	if len(c.events) != 1 {
 		c.results = make([]api.Result, len(c.events))
 	}
@@ -125,9 +125,9 @@ func (c *writeCall) encodeAgain() {
 		for i := range c.results {
 			c.results[i].Err = failure
 		}
-		w.sendApart(c, nil)
+		w.sendUnshared(c, nil)
 	case c.imported != nil || c.only != 0:
-		w.sendApart(c, c.ownBatches(e, encoder))
+		w.sendUnshared(c, c.ownBatches(e, encoder))
 	default:
 		w.gather(c, e)
 		return
@@ -151,7 +151,8 @@ func (e *encoding) liveEncoder(current *codec.Codec) *codec.Encoder {
 
 func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool) *api.Error {
 	earlier := c.updates
-	if c.updates = c.updateRoom[:0]; !firstRound || len(c.events) > 1 {
+	c.updates = c.inlineUpdates[:0]
+	if !firstRound || len(c.events) > 1 {
 		c.updates = make([]update, 0, len(c.events)*min(len(c.codec.Schema().Entities), 3))
 	}
 	e.updates, e.indexes, e.bytes = e.updates[:0], e.indexes[:0], e.bytes[:0]
@@ -165,7 +166,8 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 		var undeclared int
 		var invalid *api.Error
 		first := len(e.updates)
-		if invalid = c.pastCutOff(&c.events[i]); invalid == nil {
+		invalid = c.pastCutOff(&c.events[i])
+		if invalid == nil {
 			e.updates, e.bytes, undeclared, invalid = encoder.Append(e.updates, e.bytes, &c.events[i])
 			// The schema that this client knows may be old, so look before saying "invalid".
 			c.stale = c.stale || invalid != nil && firstRound
@@ -239,13 +241,13 @@ func (c *writeCall) ownBatches(e *encoding, encoder *codec.Encoder) []*batch {
 }
 
 func (c *writeCall) abort(reason *api.Error) {
-	c.writer.answered(c)
+	c.writer.releaseCaller(c)
 	var last *batch
 	explained := reason
 	for i := range c.updates {
 		u := &c.updates[i]
 		if u.batch != nil && u.batch != last {
-			last, explained = u.batch, c.writer.explain(&u.batch.trip, reason)
+			last, explained = u.batch, c.writer.explain(&u.batch.route, reason)
 		}
 		if u.batch != nil || u.outcome == codec.Unavailable && u.err == nil {
 			u.batch, u.err = nil, explained
@@ -262,7 +264,7 @@ func (c *writeCall) finish() {
 			n++
 		}
 		r := &c.results[i]
-		c.judge(r, updates[:n])
+		c.summarize(r, updates[:n])
 		updates = updates[n:]
 		switch r.Status {
 		case api.Unknown:
@@ -276,9 +278,9 @@ func (c *writeCall) finish() {
 	done.Receive(c.results, cmp.Or(unknown, rejected))
 }
 
-// judge sums up an event's updates. On entry r is Rejected if the event is
+// summarize sums up an event's updates. On entry r is Rejected if the event is
 // invalid, and has an Err if it could not be sent.
-func (c *writeCall) judge(r *api.Result, updates []update) {
+func (c *writeCall) summarize(r *api.Result, updates []update) {
 	if r.Status == api.Unknown && r.Err != nil {
 		return
 	}
@@ -290,7 +292,7 @@ func (c *writeCall) judge(r *api.Result, updates []update) {
 		case u.outcome.Retryable():
 			r.Status, r.Err = api.Unknown, u.failure()
 			return
-		case u.inDoubt && !c.certainDespiteDoubt(u.outcome):
+		case u.inDoubt && !c.settlesEarlierAttempt(u.outcome):
 			r.Status = api.Unknown
 			r.Err = api.Errorf(api.CodeUnavailable, "one try got no reply and may count, and the next was refused: %v", u.outcome.Err())
 			return
@@ -313,11 +315,11 @@ func (c *writeCall) judge(r *api.Result, updates []update) {
 	}
 }
 
-// certainDespiteDoubt reports whether a refusal also settles an earlier try that
-// got no reply. Had that try been saved, the shard would remember its ID and say
+// settlesEarlierAttempt reports whether a refusal also settles an earlier attempt that
+// got no reply. Had that attempt been saved, the shard would remember its ID and say
 // duplicate; should it arrive later, it is later still. No other refusal is sure
 // to last: an event that is too early now won't be in a minute.
-func (c *writeCall) certainDespiteDoubt(refusal codec.Outcome) bool {
+func (c *writeCall) settlesEarlierAttempt(refusal codec.Outcome) bool {
 	if refusal == codec.Erased || refusal.MayCount() {
 		return true // an erasure lasts, and the others claim no more than is known
 	}

@@ -52,7 +52,7 @@ func TestEachEventGetsItsOwnResult(t *testing.T) {
 	}
 }
 
-// Each case loses the reply to the first try, which is saved or not, and moves
+// Each case loses the reply to the first attempt, which is saved or not, and moves
 // the clock before the retry.
 func TestARetryClaimsOnlyWhatIsCertain(t *testing.T) {
 	t.Parallel()
@@ -169,7 +169,8 @@ func TestABatchKeepsItsOrderThroughRetries(t *testing.T) {
 		}
 		want := int64(each)
 		for item := range result.Answers[0].Items.All() {
-			if want--; item.Get("amount").Int() != want {
+			want--
+			if item.Get("amount").Int() != want {
 				t.Fatalf("a%d has event %v where %d belongs", account, item.Get("amount"), want)
 			}
 		}

@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
@@ -13,346 +11,248 @@ import (
 )
 
 // request is one message for one shard: a query or a batch of updates. Its
-// methods run under the lane's lock.
+// methods run under the dispatcher's lock.
 type request interface {
-	travels() *trip
+	routing() *route
 	appendFrame(dst []byte, tag uint64) []byte
 	// wanted reports whether any call still waits for it.
 	wanted() bool
 	// answered takes a reply that another copy would not improve on.
 	answered(reply *wire.Reply, from *peer)
-	// takesLate reports whether an OK from a node that was given up on still settles it.
-	takesLate(reply *wire.Reply) bool
+	// acceptsLateReply reports whether an OK from a node that was given up on still settles it.
+	acceptsLateReply(reply *wire.Reply) bool
 	// failed takes the reason for giving it up.
 	failed(reason *api.Error)
 }
 
-// trip is the state of a request's search for a copy that will serve it.
-type trip struct {
-	shard     shardmap.ShardID
-	only      shardmap.NodeID // if set, the one node that may be asked
-	secondary bool            // it is for any copy but the primary
-	alone     bool            // it needs the primary itself, so it would block reads that a quorum can answer
-	detoured  bool            // it has left the straight way to the primary
-	inDoubt   bool            // some try got no reply, or Unknown, and so may take effect
-	once      bool            // any reply settles it
-	commits   bool            // it is a write among reads, and its reply takes longer than theirs
-	retired   bool
-	small     bool  // it is a batch that may share a connection with reads
-	resent    bool  // the budget has paid for a try of it
-	asked     uint8 // how much of tried this round has used
-	tried     [7]shardmap.NodeID
-	bytes     int // charged to the shard
-	wireBytes int
-	restUntil instant
-	refusal   *api.Error // the latest, for a request that can't wait at the gate
+// route is the state of a request's search for a copy that will serve it.
+type route struct {
+	shard         shardmap.ShardID
+	only          shardmap.NodeID // if set, the one node that may be asked
+	secondary     bool            // it is for any copy but the primary
+	needsPrimary  bool            // it needs the primary itself, so it would block reads that a quorum can answer
+	rerouted      bool            // it was retried, queued or sent past the primary
+	inDoubt       bool            // some attempt got no reply, or Unknown, and so may take effect
+	singleAttempt bool            // any reply settles it
+	awaitsCommit  bool            // it is a write among reads, and its reply takes longer than theirs
+	retired       bool
+	small         bool  // it is a batch that may share a connection with reads
+	resent        bool  // the budget has paid for an attempt of it
+	asked         uint8 // how much of tried this round has used
+	tried         [7]shardmap.NodeID
+	bytes         int // charged to the shard
+	wireBytes     int
+	retryAt       instant
+	refusal       *api.Error // the latest, for a request that can't wait in its shard's queue
 	// window, if set, counts windowBytes of it as in flight.
 	window      *flow.Window
 	windowBytes int
 }
 
 // countIn adds bytes to what the request has in a window.
-func (t *trip) countIn(window *flow.Window, bytes int) {
+func (rt *route) countIn(window *flow.Window, bytes int) {
 	window.Add(bytes)
-	t.window, t.windowBytes = window, t.windowBytes+bytes
+	rt.window, rt.windowBytes = window, rt.windowBytes+bytes
 }
 
 // leaveWindow is for a request that has ended, or that waits for something other than its node's speed.
-func (t *trip) leaveWindow() {
-	if t.window != nil {
-		t.window.Add(-t.windowBytes)
-		t.window, t.windowBytes = nil, 0
+func (rt *route) leaveWindow() {
+	if rt.window != nil {
+		rt.window.Add(-rt.windowBytes)
+		rt.window, rt.windowBytes = nil, 0
 	}
 }
 
-func (t *trip) detour() {
-	t.detoured = true
-	t.leaveWindow()
+func (rt *route) reroute() {
+	rt.rerouted = true
+	rt.leaveWindow()
 }
 
-// mayResend reports whether the budget pays for one more try of a request.
-func (l *lane) mayResend(at instant, t *trip) bool {
-	paid := l.budget.Spend(at)
-	t.resent = t.resent || paid
+// mayResend reports whether the budget pays for one more attempt of a request.
+func (d *dispatcher) mayResend(at instant, rt *route) bool {
+	paid := d.budget.Spend(at)
+	rt.resent = rt.resent || paid
 	return paid
 }
 
-func (t *trip) travels() *trip { return t }
+func (rt *route) routing() *route { return rt }
 
-// waits reports whether the request outlasts a round of refusals. One that is
+// mayQueue reports whether the request outlasts a round of refusals. One that is
 // tied to certain copies doesn't: its caller would rather ask elsewhere.
-func (t *trip) waits() bool { return t.only == 0 && !t.secondary && !t.alone }
+func (rt *route) mayQueue() bool { return rt.only == 0 && !rt.secondary && !rt.needsPrimary }
 
-// gate holds a shard's requests while no copy serves them. They go out one at a
-// time, as probes, so an outage costs the cluster the same at any load. The
-// first that is served releases the rest.
-type gate struct {
-	pending   int // bytes of the shard's unfinished requests, here or anywhere
-	resting   int // bytes of its requests that were pushed back
-	waiting   []request
-	listed    bool    // it is in lane.stalled
-	since     instant // when it stopped being served; 0 while it is
-	nextProbe instant
-	refusal   *api.Error // the latest
-	// shunned is a primary that answers others but holds this shard's reads, as
-	// one does that is cut off from its peers.
-	shunned      shardmap.NodeID
-	shunnedUntil instant // by the lane's clock
-}
-
-// submit starts a request on its way.
-func (l *lane) submit(r request) {
-	t := r.travels()
-	if g := &l.gates[t.shard]; len(g.waiting) > 0 && t.waits() {
-		t.detour()
-		g.waiting = append(g.waiting, r)
+// submit sends a request, or queues it behind those that wait for its shard.
+func (d *dispatcher) submit(r request) {
+	rt := r.routing()
+	if queue := &d.shardQueues[rt.shard]; len(queue.waiting) > 0 && rt.mayQueue() {
+		rt.reroute()
+		queue.waiting = append(queue.waiting, r)
 		return
 	}
-	l.dispatch(r)
+	d.dispatch(r)
 }
 
 // dispatch sends a request to the best copy that this round hasn't asked.
-func (l *lane) dispatch(r request) {
-	t := r.travels()
-	if p := l.choose(t); p != nil {
-		t.tried[t.asked] = p.id
-		t.asked++
-		l.send(p, r)
+func (d *dispatcher) dispatch(r request) {
+	rt := r.routing()
+	if p := d.choose(rt); p != nil {
+		rt.tried[rt.asked] = p.id
+		rt.asked++
+		d.send(p, r)
 		return
 	}
-	t.asked = 0
-	l.client.directory.suggestRefresh()
-	if !t.waits() {
-		l.fail(r, l.explain(t, errNoCopy))
+	rt.asked = 0
+	d.client.directory.suggestRefresh()
+	if !rt.mayQueue() {
+		d.fail(r, d.explain(rt, errNoCopy))
 		return
 	}
-	g := &l.gates[t.shard]
-	if g.since == 0 {
-		g.since = now()
+	queue := &d.shardQueues[rt.shard]
+	if queue.since == 0 {
+		queue.since = now()
 	}
-	if !g.listed {
-		g.listed = true
-		l.stalled = append(l.stalled, t.shard)
+	if !queue.listed {
+		queue.listed = true
+		d.stalled = append(d.stalled, rt.shard)
 	}
-	g.waiting = append(g.waiting, r)
+	queue.waiting = append(queue.waiting, r)
 }
 
 // sendOnce sends a request to one node, whose reply settles it whatever it says.
-func (l *lane) sendOnce(p *peer, r request) {
-	t := r.travels()
-	t.only, t.once, t.tried[0], t.asked = p.id, true, p.id, 1
-	l.send(p, r)
+func (d *dispatcher) sendOnce(p *peer, r request) {
+	rt := r.routing()
+	rt.only, rt.singleAttempt, rt.tried[0], rt.asked = p.id, true, p.id, 1
+	d.send(p, r)
 }
 
 var errNoCopy = api.Errorf(api.CodeUnavailable, "no copy could serve it")
 
-func (l *lane) choose(t *trip) *peer {
-	v := l.client.directory.view()
-	if int(t.asked) == len(t.tried) {
+func (d *dispatcher) choose(rt *route) *peer {
+	v := d.client.directory.view()
+	if int(rt.asked) == len(rt.tried) {
 		return nil
 	}
-	if t.only != 0 {
-		return l.usable(v, t, t.only)
+	if rt.only != 0 {
+		return d.usable(v, rt, rt.only)
 	}
-	primary := l.client.directory.primary(v, t.shard)
-	if !t.secondary {
-		if p := l.usable(v, t, primary); p != nil {
+	primary := d.client.directory.primary(v, rt.shard)
+	if !rt.secondary {
+		if p := d.usable(v, rt, primary); p != nil {
 			return p
 		}
-		t.detour()
+		rt.reroute()
 	}
-	group := &v.Shards[t.shard]
+	group := &v.Shards[rt.shard]
 	for _, nodes := range [][]shardmap.NodeID{group.Have, group.Want} {
-		first := int(t.shard) // all clients ask the same copy, which can then share rounds
-		if t.secondary {
+		first := int(rt.shard) // all clients ask the same copy, which can then share rounds
+		if rt.secondary {
 			first = rand.IntN(1 << 16)
 		}
 		for i := range nodes {
 			if node := nodes[(first+i)%len(nodes)]; node != primary {
-				if p := l.usable(v, t, node); p != nil {
+				if p := d.usable(v, rt, node); p != nil {
 					return p
 				}
 			}
 		}
 	}
-	if t.secondary {
-		return l.usable(v, t, primary) // it may have been deposed, and otherwise says why not
+	if rt.secondary {
+		return d.usable(v, rt, primary) // it may have been deposed, and otherwise says why not
 	}
 	return nil
 }
 
 // usable returns the node's peer unless it has been asked or seems down.
-func (l *lane) usable(v *view, t *trip, node shardmap.NodeID) *peer {
-	if slices.Contains(t.tried[:t.asked], node) {
+func (d *dispatcher) usable(v *view, rt *route, node shardmap.NodeID) *peer {
+	if slices.Contains(rt.tried[:rt.asked], node) {
 		return nil
 	}
-	if g := &l.gates[t.shard]; g.shunned == node && l.clock < g.shunnedUntil && t.waits() {
+	if queue := &d.shardQueues[rt.shard]; queue.avoided == node && d.clock < queue.avoidedUntil && rt.mayQueue() {
 		return nil
 	}
-	p := l.peer(v, node)
-	if p == nil || p.down == nil || t.only != 0 {
+	p := d.peer(v, node)
+	if p == nil || p.down == nil || rt.only != 0 {
 		return p
 	}
 	if p.link == nil && now() >= p.redialAt {
-		l.connect(p)
+		d.connect(p)
 	}
-	if t.refusal == nil {
-		t.refusal = p.down
+	if rt.refusal == nil {
+		rt.refusal = p.down
 	}
-	if g := &l.gates[t.shard]; g.refusal == nil {
-		g.refusal = p.down
+	if queue := &d.shardQueues[rt.shard]; queue.refusal == nil {
+		queue.refusal = p.down
 	}
 	return nil
 }
 
 // handle acts on the reply to a request.
-func (l *lane) handle(r request, reply *wire.Reply, from *peer) {
-	t := r.travels()
-	if t.once {
+func (d *dispatcher) handle(r request, reply *wire.Reply, from *peer) {
+	rt := r.routing()
+	if rt.singleAttempt {
 		r.answered(reply, from)
 		return
 	}
 	switch reply.Status {
 	case wire.Unknown:
-		t.inDoubt = true
-		l.retry(r, from.refusal(reply))
+		rt.inDoubt = true
+		d.retry(r, from.refusal(reply))
 	case wire.NotPrimary, wire.Unavailable, wire.TooStale:
-		l.retry(r, from.refusal(reply))
+		d.retry(r, from.refusal(reply))
 	default:
-		if l.gates[t.shard].since != 0 && t.waits() {
-			l.release(t.shard)
+		if d.shardQueues[rt.shard].since != 0 && rt.mayQueue() {
+			d.release(rt.shard)
 		}
 		if reply.Status == wire.OK {
-			l.budget.Served(l.tickedAt, t.resent)
-			t.resent = false
+			d.budget.Served(d.tickedAt, rt.resent)
+			rt.resent = false
 		}
 		r.answered(reply, from)
 	}
 }
 
 // retry moves a request on to the next copy.
-func (l *lane) retry(r request, refusal *api.Error) {
-	t := r.travels()
+func (d *dispatcher) retry(r request, refusal *api.Error) {
+	rt := r.routing()
 	if !r.wanted() {
-		l.retire(t)
+		d.retire(rt)
 		return
 	}
-	l.client.counters.retries.Add(1)
-	t.detour()
+	d.client.counters.retries.Add(1)
+	rt.reroute()
 	// "Not the primary" is the least that a copy can say about what is wrong.
-	if t.refusal == nil || refusal.Code != api.CodeNotPrimary {
-		t.refusal = refusal
+	if rt.refusal == nil || refusal.Code != api.CodeNotPrimary {
+		rt.refusal = refusal
 	}
-	if g := &l.gates[t.shard]; t.waits() && (g.refusal == nil || refusal.Code != api.CodeNotPrimary) {
-		g.refusal = refusal
+	if queue := &d.shardQueues[rt.shard]; rt.mayQueue() && (queue.refusal == nil || refusal.Code != api.CodeNotPrimary) {
+		queue.refusal = refusal
 	}
-	l.dispatch(r)
+	d.dispatch(r)
 }
 
-func (l *lane) fail(r request, reason *api.Error) {
-	l.retire(r.travels())
+func (d *dispatcher) fail(r request, reason *api.Error) {
+	d.retire(r.routing())
 	r.failed(reason)
 }
 
 // explain adds what is known of a request's troubles to the reason that it ends.
-func (l *lane) explain(t *trip, reason *api.Error) *api.Error {
-	refusal := t.refusal
-	if g := &l.gates[t.shard]; refusal == nil && g.since != 0 {
-		refusal = g.refusal
+func (d *dispatcher) explain(rt *route, reason *api.Error) *api.Error {
+	refusal := rt.refusal
+	if queue := &d.shardQueues[rt.shard]; refusal == nil && queue.since != 0 {
+		refusal = queue.refusal
 	}
 	if refusal == nil || reason == errClosed || reason == errQueueFull {
 		return reason
 	}
 	code, why := refusal.Code, reason.Message
 	switch {
-	case t.secondary && (code == api.CodeNotPrimary || code == api.CodeUnavailable && t.only == 0):
+	case rt.secondary && (code == api.CodeNotPrimary || code == api.CodeUnavailable && rt.only == 0):
 		// The code must not depend on whether a stale copy or a silent one was asked last.
 		code, why = api.CodeTooStale, "no secondary could answer"
-	case t.only == 0 && code == api.CodeNotPrimary:
+	case rt.only == 0 && code == api.CodeNotPrimary:
 		code, why = api.CodeUnavailable, why+", and it has no primary"
 	}
-	explained := api.Errorf(code, "%v: %s; %s", t.shard, why, refusal.Message)
+	explained := api.Errorf(code, "%v: %s; %s", rt.shard, why, refusal.Message)
 	explained.Cause = reason.Cause
 	return explained
-}
-
-// release opens a shard's gate.
-func (l *lane) release(shard shardmap.ShardID) {
-	g := &l.gates[shard]
-	waiting := g.waiting
-	g.waiting, g.since, g.refusal = nil, 0, nil
-	for _, r := range waiting {
-		if t := r.travels(); t.retired || !r.wanted() {
-			l.retire(t)
-		} else {
-			l.dispatch(r)
-		}
-	}
-}
-
-// sendProbes tries the oldest request of each stalled shard: on every tick at first, and less often
-// as the outage wears on. While the budget is short, the shards take turns.
-func (l *lane) sendProbes(t instant) {
-	var probes []request
-	slices.SortFunc(l.stalled, func(a, b shardmap.ShardID) int { return cmp.Compare(l.gates[a].nextProbe, l.gates[b].nextProbe) })
-	l.stalled = slices.DeleteFunc(l.stalled, func(shard shardmap.ShardID) bool {
-		g := &l.gates[shard]
-		if t >= g.nextProbe {
-			g.waiting = slices.DeleteFunc(g.waiting, l.discard)
-			if len(g.waiting) > 0 && l.mayResend(t, g.waiting[0].travels()) {
-				probes = append(probes, g.waiting[0])
-				g.waiting = slices.Delete(g.waiting, 0, 1)
-				g.nextProbe = t + min((t-g.since)/32, 100*time.Millisecond)
-			}
-		}
-		g.listed = len(g.waiting) > 0
-		return !g.listed
-	})
-	for _, r := range probes {
-		l.dispatch(r)
-	}
-}
-
-// discard retires a queued request if nobody waits for it, and reports so.
-func (l *lane) discard(r request) bool {
-	t := r.travels()
-	if !t.retired && !r.wanted() {
-		l.retire(t)
-	}
-	return t.retired
-}
-
-// rest holds back a request that a node refused as overloaded, and reports
-// whether there was room. The room is small, and apart from the shard's share,
-// so that a hot entity's retries neither swamp the node nor crowd out its neighbours.
-func (l *lane) rest(r request, pause time.Duration) bool {
-	t := r.travels()
-	g := &l.gates[t.shard]
-	limit := l.client.config.MaxPendingBytes
-	if g.resting > limit/256 || l.pending > limit/2 {
-		return false
-	}
-	g.resting += t.bytes
-	t.restUntil = now() + pause/2 + rand.N(pause)
-	l.resting = append(l.resting, r)
-	return true
-}
-
-func (l *lane) wakeResting(t instant) {
-	var due []request
-	l.resting = slices.DeleteFunc(l.resting, func(r request) bool {
-		trip := r.travels()
-		if t < trip.restUntil || r.wanted() && !l.mayResend(t, trip) {
-			return false
-		}
-		l.gates[trip.shard].resting -= trip.bytes
-		if !l.discard(r) {
-			due = append(due, r)
-		}
-		return true
-	})
-	for _, r := range due {
-		l.client.counters.retries.Add(1)
-		l.submit(r)
-	}
 }

@@ -15,7 +15,7 @@ type waitingCall struct {
 
 var errShed = api.Errorf(api.CodeOverloaded, "the cluster has more writes than it can save, and this one was not sent")
 
-// refusedBatch has its size beside it, since a late reply to an earlier try may yet take it out of the window.
+// refusedBatch has its size beside it, since a late reply to an earlier attempt may yet take it out of the window.
 type refusedBatch struct {
 	*batch
 	bytes int
@@ -35,11 +35,11 @@ func (w *writer) congested(b *batch, node shardmap.NodeID) {
 	q.refused = append(q.refused, refusedBatch{b, b.windowBytes})
 }
 
-func (w *writer) resendRefused(t instant, q *nodeQueue) {
+func (w *writer) resendRefused(at instant, q *nodeQueue) {
 	for len(q.refused) > 0 {
 		b := q.refused[0]
 		gone := w.discard(b.batch)
-		if !gone && (!q.window.MayResend(t) || !w.mayResend(t, &b.trip)) {
+		if !gone && (!q.window.MayResend(at) || !w.mayResend(at, &b.route)) {
 			return
 		}
 		q.refused[0], q.refused = refusedBatch{}, q.refused[1:]
@@ -52,7 +52,7 @@ func (w *writer) resendRefused(t instant, q *nodeQueue) {
 }
 
 // waitForRoom keeps a call back if it needs a node whose window is full. It waits for the fullest.
-func (w *writer) waitForRoom(t instant, c *writeCall, e *encoding) bool {
+func (w *writer) waitForRoom(at instant, c *writeCall, e *encoding) bool {
 	if len(w.limited) == 0 {
 		return false
 	}
@@ -66,14 +66,14 @@ func (w *writer) waitForRoom(t instant, c *writeCall, e *encoding) bool {
 	if fullest == nil {
 		return false
 	}
-	fullest.waiting.Push(t, waitingCall{c, e}, len(e.bytes)+len(e.updates)*bytesPerUpdate)
-	w.shedExpired(t, fullest)
+	fullest.waiting.Push(at, waitingCall{c, e}, len(e.bytes)+len(e.updates)*bytesPerUpdate)
+	w.shedExpired(at, fullest)
 	return true
 }
 
-func (w *writer) shedExpired(t instant, q *nodeQueue) {
+func (w *writer) shedExpired(at instant, q *nodeQueue) {
 	for {
-		c, expired := q.waiting.Expired(t, w.client.config.MaxPendingBytes/2/len(w.limited))
+		c, expired := q.waiting.Expired(at, w.client.config.MaxPendingBytes/2/len(w.limited))
 		if !expired {
 			return
 		}
@@ -83,18 +83,18 @@ func (w *writer) shedExpired(t instant, q *nodeQueue) {
 }
 
 // releaseWaiting sends on the calls that there is now room for, unless their callers have gone.
-func (w *writer) releaseWaiting(t instant) {
+func (w *writer) releaseWaiting(at instant) {
 	for _, q := range w.limited {
-		w.shedExpired(t, q)
-		w.resendRefused(t, q)
+		w.shedExpired(at, q)
+		w.resendRefused(at, q)
 		for !q.waiting.Empty() && q.window.Fullness() < 1 {
-			if c := q.waiting.Next(t); c.state == callWaiting {
-				w.add(t, c.writeCall, c.encoded)
+			if c := q.waiting.Next(at); c.state == callWaiting {
+				w.add(at, c.writeCall, c.encoded)
 			}
 		}
-		q.Backlogged = q.waiting.Late(t)
+		q.Backlogged = q.waiting.Late(at)
 		if q.waiting.Empty() && len(q.refused) == 0 {
-			q.window.Relax(t)
+			q.window.LiftIfRecovered(at)
 		}
 	}
 	w.limited = slices.DeleteFunc(w.limited, func(q *nodeQueue) bool { return !q.window.Limited() })

@@ -10,10 +10,10 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// writer is the lane of writes. It gathers the updates of many calls into one batch for each shard, and
-// sends all the batches for one node together. Package flow says when (queue.go), and which calls wait (shed.go).
+// writer is the dispatcher of writes. It gathers the updates of many calls into one batch for each shard, and
+// sends all the batches for one node together. Package flow says when (nodequeue.go), and which calls wait (shed.go).
 type writer struct {
-	*lane
+	*dispatcher
 	open    []openBatch // by shard
 	queues  map[shardmap.NodeID]*nodeQueue
 	filling []*nodeQueue // those that may have batches
@@ -33,18 +33,18 @@ type openBatch struct {
 	queue *nodeQueue
 }
 
-func newWriter(l *lane) *writer {
-	w := &writer{lane: l, open: make([]openBatch, len(l.gates)), queues: map[shardmap.NodeID]*nodeQueue{}, sendAt: flow.Never}
+func newWriter(d *dispatcher) *writer {
+	w := &writer{dispatcher: d, open: make([]openBatch, len(d.shardQueues)), queues: map[shardmap.NodeID]*nodeQueue{}, sendAt: flow.Never}
 	w.spare.New = func() any { return new(batch) }
 	w.encodings.New = func() any { return new(encoding) }
 	w.sendTimer = time.AfterFunc(flow.Never, w.onSendTimer)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.progressed = func() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.progressed = func() {
 		if len(w.limited) > 0 || len(w.filling) > 0 && w.sent == 0 {
-			t := now()
-			w.releaseWaiting(t)
-			w.sendIfIdle(t)
+			at := now()
+			w.releaseWaiting(at)
+			w.sendIfIdle(at)
 		}
 	}
 	return w
@@ -60,55 +60,56 @@ func (w *writer) recycle(e *encoding) {
 func (w *writer) gather(c *writeCall, e *encoding) {
 	w.mu.Lock()
 	defer w.unlock()
-	if !w.enter(&c.call) {
+	if !w.register(&c.call) {
 		return
 	}
-	t := c.started
+	at := c.started
 	if c.gathered || len(c.events) > 1 {
-		t = now() // encoding may have taken a while
+		at = now() // encoding may have taken a while
 	}
 	if c.check == nil && !c.gathered {
 		c.gathered = true
 		w.callers.Called(c.started)
 	}
-	if !w.waitForRoom(t, c, e) {
-		w.add(t, c, e)
-		w.sendIfIdle(t)
+	if !w.waitForRoom(at, c, e) {
+		w.add(at, c, e)
+		w.sendIfIdle(at)
 	}
 }
 
-func (w *writer) add(t instant, c *writeCall, e *encoding) {
+func (w *writer) add(at instant, c *writeCall, e *encoding) {
 	defer w.recycle(e)
 	for i := range e.updates {
 		update, u := &e.updates[i], &c.updates[e.indexes[i]]
 		open := &w.open[update.Shard]
 		// The call's first update for a shard decides for all of them.
 		if open.batch == nil || open.members[len(open.members)-1].call != c || open.codec != c.codec {
-			if u.err = w.makeRoom(update.Shard, c.codec); u.err != nil {
+			u.err = w.makeRoom(update.Shard, c.codec)
+			if u.err != nil {
 				continue
 			}
 		}
 		b := open.batch
 		b.builder.Add(update.Data)
 		b.members = append(b.members, member{c, e.indexes[i]})
-		w.charge(&b.trip, len(update.Data)+bytesPerUpdate)
+		w.charge(&b.route, len(update.Data)+bytesPerUpdate)
 		b.countIn(&open.queue.window, len(update.Data))
 		u.batch = b
 		c.unsettled++
 		if c.check == nil {
-			w.enqueue(t, open.queue, b, len(update.Data))
+			w.enqueue(at, open.queue, b, len(update.Data))
 		}
 	}
 	if c.check != nil {
 		for _, update := range e.updates {
 			if open := w.open[update.Shard]; open.batch != nil && open.members[len(open.members)-1].call == c {
-				open.ask(c)
+				open.attachQuery(c)
 				open.urgent = true
 				w.seal(update.Shard)
 			}
 		}
 	}
-	w.review(c)
+	w.endIfSettled(c)
 }
 
 // makeRoom opens a batch for the shard, unless it has one that is neither full nor of another schema version.
@@ -140,19 +141,19 @@ func (w *writer) seal(shard int) {
 	w.submit(b)
 }
 
-// answered notes that a call is ending.
-func (w *writer) answered(c *writeCall) {
+// releaseCaller notes that a call is ending.
+func (w *writer) releaseCaller(c *writeCall) {
 	if c.gathered {
 		c.gathered = false
 		w.callers.Answered(now())
 	}
 }
 
-// sendApart sends batches that hold only this call's updates.
-func (w *writer) sendApart(c *writeCall, batches []*batch) {
+// sendUnshared sends batches that hold only this call's updates.
+func (w *writer) sendUnshared(c *writeCall, batches []*batch) {
 	w.mu.Lock()
 	defer w.unlock()
-	if !w.enter(&c.call) {
+	if !w.register(&c.call) {
 		return
 	}
 	c.unsettled++ // or a batch that fails at once would end the call before the rest are sent
@@ -165,22 +166,22 @@ func (w *writer) sendApart(c *writeCall, batches []*batch) {
 			b.failed(err)
 			continue
 		}
-		w.charge(&b.trip, len(b.command)+len(b.members)*bytesPerUpdate)
+		w.charge(&b.route, len(b.command)+len(b.members)*bytesPerUpdate)
 		w.submit(b)
 	}
 	c.unsettled--
-	w.review(c)
+	w.endIfSettled(c)
 }
 
-// review ends a call whose updates are all settled, unless a newer schema may
+// endIfSettled ends a call whose updates are all settled, unless a newer schema may
 // yet change the outcome.
-func (w *writer) review(c *writeCall) {
+func (w *writer) endIfSettled(c *writeCall) {
 	switch {
 	case c.unsettled > 0 || c.state != callWaiting:
 	case c.stale && c.events != nil:
 		w.awaitMap(&c.call)
 	default:
-		w.answered(c)
+		w.releaseCaller(c)
 		w.end(&c.call)
 	}
 }

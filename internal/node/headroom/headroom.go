@@ -46,7 +46,8 @@ func Keep(ctx context.Context, spacing time.Duration, limit int64) {
 		case <-second.C:
 			now = read()
 			wanted := min(int64(float64(now.allocated-last.allocated)*spacing.Seconds()/now.at.Sub(last.at).Seconds()), limit)
-			if room = max(wanted, room/4); room < worthReturning && now.held-now.live > max(now.live*int64(least)/100, worthReturning)+worthReturning {
+			room = max(wanted, room/4)
+			if room < worthReturning && now.held-now.live > max(now.live*int64(least)/100, worthReturning)+worthReturning {
 				debug.FreeOSMemory()
 				now = read()
 			}

@@ -29,13 +29,15 @@ func TestRoomFollowsTheLoadWithinItsLimit(t *testing.T) {
 
 	await := func(what string, holds func() bool, meanwhile func()) {
 		for until := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
-			if meanwhile(); time.Now().After(until) {
+			meanwhile()
+			if time.Now().After(until) {
 				t.Fatalf("%s: the goal is %d, with %+v", what, heapGoal(), read())
 			}
 		}
 	}
 	await("under load, garbage gathers", func() bool { return read().held > limit/2 }, func() {
-		if garbage = make([]byte, 256<<10); heapGoal() > 2*limit {
+		garbage = make([]byte, 256<<10)
+		if heapGoal() > 2*limit {
 			t.Fatalf("the goal is %d, far past the limit", heapGoal())
 		}
 	})

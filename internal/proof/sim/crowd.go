@@ -34,7 +34,7 @@ type crowd struct {
 type crowdClient struct {
 	*crowd
 	callers  flow.Callers
-	budget   flow.Budget
+	budget   flow.RetryBudget
 	inFlight int
 	conns    []*crowdConn // by node
 }
@@ -163,10 +163,10 @@ func (l *crowdClient) progress() {
 		}
 		k.queue.Backlogged = k.waiting.Late(now)
 		if k.waiting.Empty() && len(k.refused) == 0 {
-			k.window.Relax(now)
+			k.window.LiftIfRecovered(now)
 		}
 	}
-	if l.inFlight == 0 && now >= l.callers.AllIn() {
+	if l.inFlight == 0 && now >= l.callers.ExpectedBy() {
 		for _, k := range l.conns {
 			if !k.queue.Backlogged {
 				k.sendQueue(true)
@@ -236,7 +236,7 @@ func (k *crowdConn) watchReplies() {
 	case k.replies.Due(k.node.Mono()):
 		k.flush()
 	case k.replies.Holding():
-		k.c.after(flow.Brief, k.watchReplies)
+		k.c.after(flow.ShortWait, k.watchReplies)
 	}
 }
 
@@ -282,7 +282,7 @@ func (u *crowdUpdate) refused() {
 
 func (k *crowdConn) tick() {
 	if len(k.refused) > 0 {
-		k.c.after(flow.Round/2, func() {
+		k.c.after(flow.RoundInterval/2, func() {
 			k.progress()
 			k.tick()
 		})

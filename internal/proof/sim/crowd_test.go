@@ -12,7 +12,7 @@ import (
 var crowded = shape{
 	nodes: 3, shards: 12, copies: 3, logTail: 64 << 20, segmentBytes: 1 << 20,
 	latency: 200 * time.Microsecond, syncTime: 300 * time.Microsecond,
-	round: flow.Round, crowded: true, applyPerByte: 20 * time.Nanosecond,
+	round: flow.RoundInterval, crowded: true, applyPerByte: 20 * time.Nanosecond,
 }
 
 // promised is the wait for an acknowledgement that the docs give.
@@ -30,7 +30,7 @@ func TestWithoutFaultsEveryWriteIsAnsweredByItsDeadline(t *testing.T) {
 				before := s.stats["fsyncs"]
 				s.run(time.Second / 2)
 				w.perSecond = 0
-				perRound := float64(s.stats["fsyncs"]-before) / float64(c.nodes) / float64(time.Second/2/flow.Round)
+				perRound := float64(s.stats["fsyncs"]-before) / float64(c.nodes) / float64(time.Second/2/flow.RoundInterval)
 				s.expect(perRound < 1.2 || c.perSecond < 100, "a node made %.1f fsyncs in a round", perRound)
 				s.run(promised)
 				s.expect(w.saved == w.sent && w.saved > 0, "%d of %d events were saved", w.saved, w.sent)

@@ -29,7 +29,7 @@ type process struct {
 	store   *store.Store
 	applier store.Applier
 	// tasks and applying are for a crowded cluster, where applying takes its time.
-	tasks    flow.Tasks[*store.Task]
+	tasks    flow.ApplyQueue[*store.Task]
 	applying bool
 	gatherer *flow.Gatherer[gatheredWrite]
 

@@ -54,7 +54,7 @@ func (p *process) gather(shard shardID, command []byte, urgent bool, w waiter) b
 
 // proposeRound is part of every step.
 func (p *process) proposeRound() {
-	p.gatherer.Review(p.Mono(), p.tasks.Applying(p.Mono()))
+	p.gatherer.AdmitWaiting(p.Mono(), p.tasks.Backlog(p.Mono()))
 	waiting := p.gatherer.Waiting(p.Mono())
 	if !p.c.crowded {
 		waiting.Quiet = false // as if other clients kept the node busy

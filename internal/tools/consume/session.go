@@ -33,7 +33,7 @@ type session struct {
 
 const (
 	// sendInterval is the time between a busy shard's commands. It is a round of the nodes', with the time to reply.
-	sendInterval = flow.Gather + flow.Round
+	sendInterval = flow.Gather + flow.RoundInterval
 	// maxQueuedBytes is how much the consumer reads ahead of the slowest shard.
 	maxQueuedBytes = 64 << 20
 	recordsPerPoll = 8192
@@ -119,7 +119,7 @@ func (s *session) assign(ctx context.Context, offsets map[string]map[int32]kgo.O
 func (s *session) poll(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if s.feed.queued.Load() > maxQueuedBytes {
-			time.Sleep(flow.Brief)
+			time.Sleep(flow.ShortWait)
 			continue
 		}
 		err := s.read(ctx, s.group.PollRecords(ctx, recordsPerPoll))

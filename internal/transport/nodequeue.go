@@ -38,12 +38,12 @@ func (w *writer) queueOf(node shardmap.NodeID) *nodeQueue {
 }
 
 // enqueue notes an update that was added to an open batch.
-func (w *writer) enqueue(t instant, q *nodeQueue, b *batch, bytes int) {
+func (w *writer) enqueue(at instant, q *nodeQueue, b *batch, bytes int) {
 	if len(b.members) == 1 {
 		q.shards = append(q.shards, int(b.shard))
 	}
 	first := q.Empty()
-	q.Add(t, bytes)
+	q.Add(at, bytes)
 	if !first {
 		return
 	}
@@ -51,32 +51,33 @@ func (w *writer) enqueue(t instant, q *nodeQueue, b *batch, bytes int) {
 		q.listed, w.filling = true, append(w.filling, q)
 	}
 	gather := w.client.config.Gather
-	w.sendBy(t, q.Due(gather))
+	w.sendBy(at, q.Due(gather))
 	if reads := w.client.readPipe(q.node); reads != nil {
-		reads.writesRipeAt.Store(int64(q.Ripe(gather)))
+		reads.piggybackFrom.Store(int64(q.PiggybackFrom(gather)))
 	}
 }
 
-func (w *writer) sendBy(t, due instant) {
+func (w *writer) sendBy(at, due instant) {
 	if due < w.sendAt {
 		w.sendAt = due
-		w.sendTimer.Reset(due - t)
+		w.sendTimer.Reset(due - at)
 	}
 }
 
-// sendIfIdle sends all queues if nothing is in flight and no caller is about to return, since nothing is gained by waiting then.
-func (w *writer) sendIfIdle(t instant) {
-	switch allIn := w.callers.AllIn(); {
-	case w.client.config.Gather < 0 || w.sent == 0 && t >= allIn:
+// sendIfIdle sends all queues if nothing is in flight and no caller is about to return, since nothing is gained by
+// waiting then.
+func (w *writer) sendIfIdle(at instant) {
+	switch expectedBy := w.callers.ExpectedBy(); {
+	case w.client.config.Gather < 0 || w.sent == 0 && at >= expectedBy:
 		w.filling = slices.DeleteFunc(w.filling, func(q *nodeQueue) bool {
 			q.listed = q.Backlogged
 			if !q.listed {
-				w.sendQueue(t, q, true)
+				w.sendQueue(at, q, true)
 			}
 			return !q.listed
 		})
 	case w.sent == 0:
-		w.sendBy(t, allIn)
+		w.sendBy(at, expectedBy)
 	}
 }
 
@@ -86,17 +87,17 @@ func (w *writer) onSendTimer() {
 	if w.closed {
 		return
 	}
-	t, gather := now(), w.client.config.Gather
+	at, gather := now(), w.client.config.Gather
 	w.sendAt = flow.Never
-	w.sendIfIdle(t)
+	w.sendIfIdle(at)
 	w.filling = slices.DeleteFunc(w.filling, func(q *nodeQueue) bool {
 		// One that is nearly due goes too, which spares the timer.
-		if q.Due(gather) <= t+gather/8 {
-			w.sendQueue(t, q, false)
+		if q.Due(gather) <= at+gather/8 {
+			w.sendQueue(at, q, false)
 		}
 		q.listed = !q.Empty()
 		if q.listed {
-			w.sendBy(t, q.Due(gather))
+			w.sendBy(at, q.Due(gather))
 		}
 		return !q.listed
 	})
@@ -112,12 +113,12 @@ func (w *writer) piggyback(node shardmap.NodeID) {
 }
 
 // sendQueue seals a queue's batches. idle says that the client has nothing else in flight.
-func (w *writer) sendQueue(t instant, q *nodeQueue, idle bool) {
+func (w *writer) sendQueue(at instant, q *nodeQueue, idle bool) {
 	if q.Empty() {
 		return
 	}
 	small, blocked := q.Small(), w.callers.Blocked()
-	replyWithin := q.Take(t, w.client.config.Gather)
+	replyWithin := q.Take(at, w.client.config.Gather)
 	if idle || blocked || w.client.directory.view().Rules < codec.RulesV2 {
 		replyWithin = 0
 	}

@@ -13,13 +13,13 @@ import (
 	"github.com/latelydb/lately/internal/wire/jsonhttp"
 )
 
-const webTimeout = 10 * time.Second
+const httpTimeout = 10 * time.Second
 
 // callNode makes one of the few JSON requests that the binary protocol doesn't carry. Its errors are *api.Error.
-func callNode(ctx context.Context, web jsonhttp.Client, addr, method, path string, body []byte, reply any) error {
-	ctx, cancel := context.WithTimeout(ctx, webTimeout)
+func callNode(ctx context.Context, client jsonhttp.Client, addr, method, path string, body []byte, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, httpTimeout)
 	defer cancel()
-	stream, err := web.Open(ctx, addr, method, path, body)
+	stream, err := client.Open(ctx, addr, method, path, body)
 	if invalid, ok := errors.AsType[*api.Error](err); ok {
 		return invalid
 	}
@@ -62,9 +62,9 @@ func connectionError(node string, err error) *api.Error {
 }
 
 // sleep reports whether the whole pause passed before ctx ended.
-func sleep(ctx context.Context, pause time.Duration) bool {
+func sleep(ctx context.Context, delay time.Duration) bool {
 	select {
-	case <-time.After(pause):
+	case <-time.After(delay):
 		return true
 	case <-ctx.Done():
 		return false

@@ -1,19 +1,17 @@
 package node
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// shortage applies package pressure to the writes of shards that are short of memory on some copy's node.
+// memoryPressure applies package pressure to the writes of shards that are short of memory on some copy's node.
 // Keys are spread by a hash, so a primary sees the same mix of traffic as that node, and needs only its level.
-type shortage struct {
+type memoryPressure struct {
 	mu     sync.Mutex
 	demand *pressure.Demand
 }
@@ -33,13 +31,13 @@ func (n *Node) refusedForMemory(shard shardmap.ShardID, command []byte) []bool {
 		class := pressure.Class{Type: uint32(knownType(n.shards.Load().Schema, key)), Kind: pressure.Known}
 		if !view.Machine.Shard.Holds(key) {
 			class.Kind = pressure.New
-		} else if n.hot.isGreedy(shard, key) {
+		} else if n.hot.isHot(shard, key) {
 			class.Kind = pressure.Hot
 		}
 		classOf[string(key)] = class
 	}
 
-	s, at := &n.shortage, systemClock{}.Mono()
+	s, at := &n.memoryPressure, systemClock{}.Mono()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.demand.Advance(at)
@@ -58,7 +56,7 @@ func (n *Node) refusedForMemory(shard shardmap.ShardID, command []byte) []bool {
 	if count == 0 {
 		return nil
 	}
-	n.meters.refuse("memory_short_updates", count)
+	n.metrics.refuse("memory_short_updates", count)
 	n.readPath.NoteRefusal(shard, at)
 	return refused
 }
@@ -69,11 +67,4 @@ func knownType(s *schema.Schema, key []byte) schema.EntityID {
 		return entity.ID
 	}
 	return 0
-}
-
-// isGreedy reports whether an entity takes more than its share of the node's bytes.
-func (h *hotEntities) isGreedy(shard shardmap.ShardID, key []byte) bool {
-	return slices.ContainsFunc(h.hottest(), func(e hotEntity) bool {
-		return e.shard == shard && flow.IsHot(e.share) && e.key == string(key)
-	})
 }

@@ -57,14 +57,14 @@ func savingAfter(event api.Event, card string) (api.Check, <-chan api.Result) {
 
 func TestSavingAfter(t *testing.T) {
 	client := dialReal(t, devtest.Start(t, dev.Options{Shards: 12, Schema: []byte(schemaWithSeen)}))
-	try := func(t *testing.T, event api.Event, card string, attempts int64, foreseen, final string) {
+	try := func(t *testing.T, event api.Event, card string, attempts int64, predicted, final string) {
 		t.Helper()
 		check, results := savingAfter(event, card)
 		ctx, cancel := context.WithCancel(t.Context())
 		result, err := client.Check(ctx, check)
 		cancel()
-		wantResults(t, []api.Result{*result.Result, <-results}, foreseen, final)
-		if rejected := strings.HasPrefix(foreseen, "rejected"); rejected != (err != nil) || rejected != (result.Answers == nil) {
+		wantResults(t, []api.Result{*result.Result, <-results}, predicted, final)
+		if rejected := strings.HasPrefix(predicted, "rejected"); rejected != (err != nil) || rejected != (result.Answers == nil) {
 			t.Fatalf("the check gave %+v, %v", result, err)
 		}
 		if err == nil && result.Answers[0].Value != attempts {
@@ -130,7 +130,7 @@ const burstAttempts, burstLimit = 50, 10
 
 // burst makes attempts on one card from several clients, pause apart, and calls midway once a few have been approved.
 // It returns the answers, after making sure that each event was saved once.
-func burst(t *testing.T, clients []*transport.Client, card string, read api.ReadMode, pause time.Duration, midway func()) []api.Answer {
+func burst(t *testing.T, clients []*transport.Client, card string, read api.ReadMode, delay time.Duration, midway func()) []api.Answer {
 	t.Helper()
 	answers := make([]api.Answer, burstAttempts)
 	var callers sync.WaitGroup
@@ -149,7 +149,7 @@ func burst(t *testing.T, clients []*transport.Client, card string, read api.Read
 			answers[i] = result.Answers[0]
 			wantResults(t, []api.Result{<-results}, "saved")
 		})
-		time.Sleep(pause)
+		time.Sleep(delay)
 	}
 	callers.Wait()
 	wantAttempts(t, clients[0], card, burstAttempts)

@@ -5,12 +5,13 @@ import (
 	"time"
 )
 
-// Tasks orders a node's committed entries, and says how many appliers should run. Fewer
+// ApplyQueue orders a node's committed entries, and says how many appliers should run. Fewer
 // appliers mean fuller batches, fewer wake-ups, and a core for reads.
-type Tasks[T any] struct {
+type ApplyQueue[T any] struct {
 	// Cores is the most appliers that there are.
 	Cores int
-	// Importing gives up the core for reads sooner. Imports are let in only while few tasks wait, so they never look far behind.
+	// Importing gives up the core for reads sooner. Imports are let in only while few tasks wait, so they never look
+	// far behind.
 	Importing bool
 
 	// awaited holds the tasks that clients wait for, and others the rest.
@@ -26,7 +27,7 @@ type queuedTask[T any] struct {
 }
 
 // Push adds a task.
-func (q *Tasks[T]) Push(now Instant, task T, bytes int, awaited bool) {
+func (q *ApplyQueue[T]) Push(now Instant, task T, bytes int, awaited bool) {
 	queue := &q.others
 	if awaited {
 		queue = &q.awaited
@@ -34,20 +35,20 @@ func (q *Tasks[T]) Push(now Instant, task T, bytes int, awaited bool) {
 	*queue, q.bytes = append(*queue, queuedTask[T]{task, bytes, now}), q.bytes+bytes
 }
 
-// Applying describes the tasks that wait.
-type Applying struct {
+// ApplyBacklog describes the tasks that wait.
+type ApplyBacklog struct {
 	Bytes int
 	// Lag is how long the oldest has waited.
 	Lag time.Duration
 }
 
-// Applying describes the tasks that wait now.
-func (q *Tasks[T]) Applying(now Instant) Applying { return Applying{q.bytes, q.lag(now)} }
+// Backlog describes the tasks that wait now.
+func (q *ApplyQueue[T]) Backlog(now Instant) ApplyBacklog { return ApplyBacklog{q.bytes, q.lag(now)} }
 
 // Behind reports whether the node is short of CPU, so that it should make reads share their wake-ups.
-func (q *Tasks[T]) Behind(now Instant) bool { return q.lag(now) > behindBy }
+func (q *ApplyQueue[T]) Behind(now Instant) bool { return q.lag(now) > behindBy }
 
-func (q *Tasks[T]) lag(now Instant) (lag time.Duration) {
+func (q *ApplyQueue[T]) lag(now Instant) (lag time.Duration) {
 	for _, queue := range [...][]queuedTask[T]{q.awaited, q.others} {
 		if len(queue) > 0 {
 			lag = max(lag, now-queue[0].since)
@@ -57,7 +58,7 @@ func (q *Tasks[T]) lag(now Instant) (lag time.Duration) {
 }
 
 // WantsApplier reports whether one more applier should start.
-func (q *Tasks[T]) WantsApplier(now Instant) bool {
+func (q *ApplyQueue[T]) WantsApplier(now Instant) bool {
 	switch {
 	case len(q.awaited)+len(q.others) == 0:
 		return false
@@ -68,12 +69,12 @@ func (q *Tasks[T]) WantsApplier(now Instant) bool {
 	case q.running < q.Cores-1:
 		return q.Behind(now)
 	}
-	return q.lag(now) > 2*Round
+	return q.lag(now) > 2*RoundInterval
 }
 
 // Take appends an applier's next batch, and reports whether more of its kind waits behind it. If the batch
 // is empty the applier should sleep, and otherwise it calls Done.
-func (q *Tasks[T]) Take(now Instant, batch []T) (_ []T, more bool) {
+func (q *ApplyQueue[T]) Take(now Instant, batch []T) (_ []T, more bool) {
 	if !q.WantsApplier(now) {
 		return batch, false
 	}
@@ -90,19 +91,20 @@ func (q *Tasks[T]) Take(now Instant, batch []T) (_ []T, more bool) {
 	return batch, len(*queue) > 0
 }
 
-// othersOverdue reports whether the tasks that nobody waits for have given way for long enough. If they had to once, this
-// is an overload and no slow second. Giving way then only hides the node's true speed from admission, so they do less of it.
-func (q *Tasks[T]) othersOverdue(now Instant) bool {
+// othersOverdue reports whether the tasks that nobody waits for have given way for long enough. If they had to once,
+// this is an overload and no slow second. Giving way then only hides the node's true speed from admission, so they do
+// less of it.
+func (q *ApplyQueue[T]) othersOverdue(now Instant) bool {
 	limit := SecondaryLag
 	if now < q.overloadedUntil {
 		limit = MaxBacklog
 	}
 	overdue := len(q.others) > 0 && q.awaited[0].since-q.others[0].since > limit
 	if overdue {
-		q.overloadedUntil = now + Memory
+		q.overloadedUntil = now + DecayTime
 	}
 	return overdue
 }
 
 // Done notes that an applier has finished its batch.
-func (q *Tasks[T]) Done() { q.running-- }
+func (q *ApplyQueue[T]) Done() { q.running-- }

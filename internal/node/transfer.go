@@ -30,7 +30,7 @@ type transfer struct {
 }
 
 func (t transfer) Read(p []byte) (int, error) {
-	t.pacer.rest()
+	t.pacer.pause()
 	if err := t.conn.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return 0, err
 	}
@@ -38,7 +38,7 @@ func (t transfer) Read(p []byte) (int, error) {
 }
 
 func (t transfer) Write(p []byte) (int, error) {
-	t.pacer.rest()
+	t.pacer.pause()
 	if err := writeWithin(t.conn, p, transferTimeout); err != nil {
 		return 0, err
 	}
@@ -90,7 +90,8 @@ func (n *Node) servePages(conn net.Conn) {
 	var urgent bool
 	r := varint.NewReader(request)
 	group := replica.ReadGroup(&r)
-	if r.Flags(&urgent); r.Err() != nil {
+	r.Flags(&urgent)
+	if r.Err() != nil {
 		return
 	}
 	out := bufio.NewWriterSize(n.newTransfer(conn, urgent), transferBuffer)
@@ -104,14 +105,15 @@ func (n *Node) sendCheckpoint(group shardmap.ShardID, out io.Writer) error {
 	var checkpoint store.Checkpoint
 	var found bool
 	n.step(func(h *host.Host) {
-		if checkpoint, found = h.Checkpoint(group); found {
-			n.litter.pin(checkpoint, 1)
+		checkpoint, found = h.Checkpoint(group)
+		if found {
+			n.cleanup.pin(checkpoint, 1)
 		}
 	})
 	if !found {
 		return errors.New("this node has no checkpoint of " + group.String())
 	}
-	defer n.litter.pin(checkpoint, -1)
+	defer n.cleanup.pin(checkpoint, -1)
 	err := n.store.Send(checkpoint, out)
 	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 		n.unreadable(group, err)

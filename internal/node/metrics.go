@@ -14,8 +14,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// meters counts what the node does, for Prometheus and for Status.
-type meters struct {
+// metrics counts what the node does, for Prometheus and for Status.
+type metrics struct {
 	readSeconds, writeSeconds, syncSeconds prometheus.Histogram
 	logBytes, checkpointBytes, quorumReads prometheus.Counter
 	refusals, unsaved                      *prometheus.CounterVec
@@ -38,7 +38,7 @@ type rates struct {
 
 type shardRates struct{ reads, updates float64 }
 
-func newMeters(n *Node) *meters {
+func newMetrics(n *Node) *metrics {
 	factory := promauto.With(n.config.Metrics)
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(15.625e-6, 2, 19)})
@@ -50,7 +50,7 @@ func newMeters(n *Node) *meters {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	shards := len(n.config.Map.Shards)
-	m := &meters{
+	m := &metrics{
 		readSeconds:     histogram("lately_read_seconds", "Time to answer the reads that arrived together on a connection."),
 		writeSeconds:    histogram("lately_write_seconds", "Time from proposing an entry to acknowledging it."),
 		syncSeconds:     histogram("lately_log_sync_seconds", "Time to write and fsync a batch of the log."),
@@ -68,11 +68,11 @@ func newMeters(n *Node) *meters {
 
 func label(words string) string { return strings.ReplaceAll(words, " ", "_") }
 
-func (m *meters) refuse(cause string, count int) {
+func (m *metrics) refuse(cause string, count int) {
 	m.refusals.WithLabelValues(label(cause)).Add(float64(count))
 }
 
-func (m *meters) countRead(shard shardmap.ShardID, status wire.Status) {
+func (m *metrics) countRead(shard shardmap.ShardID, status wire.Status) {
 	if status == wire.OK {
 		m.byShard[shard].reads.Add(1)
 	} else {
@@ -80,7 +80,7 @@ func (m *meters) countRead(shard shardmap.ShardID, status wire.Status) {
 	}
 }
 
-func (m *meters) countWrite(shard shardmap.ShardID, outcomes []byte, took time.Duration) {
+func (m *metrics) countWrite(shard shardmap.ShardID, outcomes []byte, took time.Duration) {
 	m.byShard[shard].updates.Add(uint64(len(outcomes)))
 	m.writeSeconds.Observe(took.Seconds())
 	for _, outcome := range outcomes {
@@ -91,7 +91,7 @@ func (m *meters) countWrite(shard shardmap.ShardID, outcomes []byte, took time.D
 }
 
 // sample works out the rates since its last call.
-func (m *meters) sample() {
+func (m *metrics) sample() {
 	seconds := time.Since(m.sampledAt).Seconds()
 	m.sampledAt = time.Now()
 	r := &rates{
