@@ -239,7 +239,7 @@ func (t *idTable) discard(x *idIndex) {
 	t.freePages(16)
 }
 
-// sweep does a slice of upkeep, and reports whether more is due. cursor is its place among the table's pages.
+// sweep does a slice of maintenance, and reports whether more is due. cursor is its place among the table's pages.
 func (t *idTable) sweep(cursor *int) (more bool) {
 	const pages, moves = 512, 32
 	switch {

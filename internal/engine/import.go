@@ -7,7 +7,7 @@ import (
 )
 
 // This file decides what becomes of imported updates. They may be of any age, so remembered IDs alone can't keep them
-// from counting twice: each codec.Road has its own way.
+// from counting twice: each codec.ImportMode has its own way.
 
 // screening is what the ledgers say of a whole numbered chunk. The zero value has no objection.
 type screening struct {
@@ -20,7 +20,7 @@ type screening struct {
 // update of it is then noted, so the chunk can come again with its sender's word.
 func (st *store) needsScreening(h *codec.BatchHeader) bool {
 	c := &h.Chunk
-	return h.Kind == codec.KindImport && c.Road == codec.Numbered && st.rules >= codec.RulesV2 && (!vouched(c) || len(st.losses) > 0)
+	return h.Kind == codec.KindImport && c.Mode == codec.Numbered && st.rules >= codec.RulesV2 && (!vouched(c) || len(st.losses) > 0)
 }
 
 func vouched(c *codec.ChunkHeader) bool { return c.Disjoint || c.Unique || c.Only }
@@ -46,7 +46,7 @@ func (st *store) screen(batch codec.Batch) screening {
 // openImport returns Saved if the batch's updates are to be decided one by one, and otherwise the outcome of them all.
 func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 	c := &b.chunk
-	switch c.Road {
+	switch c.Mode {
 	case codec.Repairing:
 		return st.takeStep(c.Job, c.Number)
 	case codec.Checked:
@@ -93,7 +93,7 @@ func (b *batchState) applyImported(st *store, u *update, s *slot, line *idLine) 
 	} else {
 		outcome = st.saveImportedV1(c, u, s, line)
 	}
-	if c.Road == codec.Numbered && !outcome.OK() && outcome != codec.Erased {
+	if c.Mode == codec.Numbered && !outcome.OK() && outcome != codec.Erased {
 		st.writeNote(rejectionNote(c, u), 0, int64(outcome))
 	}
 	return outcome
@@ -117,16 +117,16 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *slot, line *id
 		return codec.Invalid
 	case u.time > st.stamp+maxEarliness:
 		return st.recognise(u, codec.TooEarly)
-	case c.Road == codec.Repairing:
+	case c.Mode == codec.Repairing:
 		return st.saveRepaired(u, erased)
-	case erased && (c.Only || c.Road == codec.Backdating):
+	case erased && (c.Only || c.Mode == codec.Backdating):
 		return codec.Erased
-	case c.Road == codec.Backdating:
+	case c.Mode == codec.Backdating:
 		st.backdate(u, true)
 		return codec.Saved
 	case len(st.losses) > 0 && st.underRepair(u.key, u.time):
 		return codec.UnderRepair
-	case c.Only || c.Road == codec.Filling:
+	case c.Only || c.Mode == codec.Filling:
 		return st.fillAndClaim(c, u)
 	}
 	// An erased entity's update is entered all the same, so that the ledger agrees with the file that it came from.
@@ -153,7 +153,7 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) co
 		if !st.remember(&dated, line) {
 			return st.recogniseImported(u)
 		}
-	} else if c.Road == codec.Checked && st.ledgers[u.entity].find(u.time) != nil {
+	} else if c.Mode == codec.Checked && st.ledgers[u.entity].find(u.time) != nil {
 		if _, found := st.ids.find(u.id); found {
 			return st.recogniseImported(u)
 		}
@@ -214,7 +214,7 @@ func (st *store) fill(c *codec.ChunkHeader, u *update, s *slot) codec.Outcome {
 		case o.idempotent() || u.time < o.horizon(st.stamp):
 		case st.history(o).fedFrom > 0 && u.time >= st.history(o).fedFrom:
 			continue
-		case !st.filling(o) && c.Road == codec.Filling:
+		case !st.filling(o) && c.Mode == codec.Filling:
 			continue // an earlier run of the tool has finished it
 		case !st.filling(o):
 			return codec.Filled

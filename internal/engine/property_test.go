@@ -343,7 +343,7 @@ func (w *world) anyQuestion() (api.Question, schema.Object) {
 	if q.Seen == api.SeenFirst && w.switches {
 		q.Seen = api.SeenLast
 	}
-	if bounded := w.withEnd(q, o.Keep); w.chance(2) && o.Suits(&bounded) == nil {
+	if bounded := w.withEnd(q, o.Keep); w.chance(2) && o.CheckOptions(&bounded) == nil {
 		q = bounded
 	}
 	return q, o

@@ -8,7 +8,7 @@ import (
 )
 
 // This file keeps a shard's place in its streams. Offsets make a replay count once. IDs do the same for an event that
-// is in a stream twice, or that also comes by another road, so the shard keeps an ID until every stream has passed it.
+// is in a stream twice, or that also comes by another path, so the shard keeps an ID until every stream has passed it.
 
 // streams is the part of a store that concerns them.
 type streams struct {
@@ -19,7 +19,7 @@ type streams struct {
 	// passed is the highest that reached has been, or the stamp at which the first stream came.
 	passed int64
 	// backlog has the IDs of streamed events that were old when they came, timed by the events. Behind those of other
-	// roads, in one log, none of them could expire until the streams had caught up.
+	// paths, in one log, none of them could expire until the streams had caught up.
 	backlog recentIDs
 	// unremembered is the latest event time among the updates that left no ID.
 	unremembered int64

@@ -25,7 +25,7 @@ const (
 	byteWork   = 1
 )
 
-// Sweep does about 100 µs of upkeep: it trims what has expired, frees what was dropped, and moves blocks so that the
+// Sweep does about 100 µs of maintenance: it trims what has expired, frees what was dropped, and moves blocks so that the
 // pool can give memory back. It changes no answer. It returns false at the end of each pass over the shard.
 func (s *Shard) Sweep() (more bool) {
 	if s.pool.arena.Maintain() {

@@ -45,15 +45,15 @@ func (e *env) CaughtUpBy(entries int, bytes uint64, done bool) {
 	}
 }
 
-// minShortcutBytes is a backlog that costs about as much as a checkpoint's fsyncs.
-const minShortcutBytes = 512 << 10
+// minCheckpointBacklogBytes is a backlog that costs about as much as a checkpoint's fsyncs.
+const minCheckpointBacklogBytes = 512 << 10
 
 func (e *env) PrefersPages(backlog uint64) bool {
 	h := e.host
-	if backlog < min(minShortcutBytes, cmp.Or(h.config.LogTail, minLogTail)/2) {
+	if backlog < min(minCheckpointBacklogBytes, cmp.Or(h.config.LogTail, minLogTail)/2) {
 		return false
 	}
-	failing := h.room.DiskFull || h.upkeep.retryAt != 0 && h.now.Mono < h.upkeep.retryAt+2*checkpointRetry
+	failing := h.room.DiskFull || h.checkpointer.retryAt != 0 && h.now.Mono < h.checkpointer.retryAt+2*checkpointRetry
 	return !failing && backlog > uint64(e.machine.Bytes())/2
 }
 

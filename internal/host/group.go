@@ -106,7 +106,7 @@ func (g *group) setMachine(m *store.Machine) {
 	}
 	g.machine, g.task, g.applying = m, &store.Task{Group: g.id, Machine: m}, false
 	g.rules = shardRules{}
-	if u := &g.host.upkeep; u.next == g {
+	if u := &g.host.checkpointer; u.next == g {
 		u.next = nil
 	}
 }
@@ -170,7 +170,7 @@ func (g *group) abandon(epoch replica.Epoch) {
 }
 
 func (h *Host) wantsTask(g *group) bool {
-	return h.now.Mono >= g.applyAt || h.upkeep.next == g || g.copy.Awaited() || !g.copy.Follows(smallTaskBytes)
+	return h.now.Mono >= g.applyAt || h.checkpointer.next == g || g.copy.Awaited() || !g.copy.Follows(smallTaskBytes)
 }
 
 func (h *Host) leadsAShard() bool {
@@ -183,7 +183,7 @@ func (h *Host) startTask(g *group) {
 		limit = long
 	}
 	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
-	if h.upkeep.next == g {
+	if h.checkpointer.next == g {
 		_, applied, _, _ := g.copy.Indexes()
 		t.Snapshot = h.startSnapshot(g, applied+replica.Index(len(t.Entries)))
 	}

@@ -93,18 +93,18 @@ type Host struct {
 	peers               []*peer
 	incarnations        map[shardmap.NodeID]uint64
 
-	disk       diskState
-	round      roundState
-	starvation flow.Starvation
-	upkeep     upkeep
-	catchUp    catchUp
-	clock      clockGuard
-	slowSpell  slowSpell
-	room       Room
-	leaving    bool
-	caughtUp   bool
-	fetching   int
-	counters   Counters
+	disk         diskState
+	round        roundState
+	starvation   flow.Starvation
+	checkpointer checkpointer
+	catchUp      catchUp
+	clock        clockGuard
+	slowSpell    slowPeriod
+	room         Room
+	leaving      bool
+	caughtUp     bool
+	fetching     int
+	counters     Counters
 
 	beatAt, tickAt replica.Instant
 	out, flushed   Output
@@ -118,7 +118,7 @@ func New(config Config, now Time) *Host {
 		readPath: NewReadPath(len(config.Map.Shards)), byID: make([]*group, len(config.Map.Shards)+1),
 		nonce: config.Rand.Uint64(), incarnations: config.State.Incarnations, tickAt: now.Mono,
 	}
-	h.disk.synced, h.disk.asked, h.upkeep.floor = h.store.End(), h.store.End(), config.State.Floor
+	h.disk.synced, h.disk.asked, h.checkpointer.floor = h.store.End(), h.store.End(), config.State.Floor
 	h.round.Period = config.Round
 	for _, c := range config.State.Copies {
 		h.addGroup(c)

@@ -18,7 +18,7 @@ const (
 	// the other peers, and slowMargin more.
 	slowSamples, slowFactor, slowMargin = 7, 2, 2 * time.Millisecond
 	// A node stays slow for a probation after its peers last said so. That doubles with each relapse, which is a
-	// new spell within maxProbation of the last one's end.
+	// new slow period within maxProbation of the last one's end.
 	minProbation, maxProbation = 5 * time.Second, 5 * time.Minute
 )
 
@@ -75,8 +75,8 @@ func (h *Host) standsOut(p *peer, roundTrip time.Duration) bool {
 	return faster > 0 && 2*faster >= others
 }
 
-// slowSpell is the last time that the node counted as slow.
-type slowSpell struct {
+// slowPeriod is the last time that the node counted as slow.
+type slowPeriod struct {
 	until     replica.Instant
 	probation time.Duration
 }

@@ -56,7 +56,7 @@ func (h *Host) Counters() Counters { return h.counters }
 // Status describes the host as of its last Flush.
 func (h *Host) Status() Status {
 	s := Status{
-		Counters: h.counters, LogTail: uint64(h.store.End() - h.upkeep.floor), Room: h.room, Leaving: h.leaving, Slow: h.slow(),
+		Counters: h.counters, LogTail: uint64(h.store.End() - h.checkpointer.floor), Room: h.room, Leaving: h.leaving, Slow: h.slow(),
 		ClockAgrees: h.readPath.clockAgrees(h.now), DiskStalled: h.diskStalled(),
 	}
 	for _, g := range h.groups {

@@ -39,7 +39,7 @@ func resolveColumns(p *plan, names []string) *columns {
 		}
 		// Data frames write their index under no name, or one of these.
 		isIndex := column.name == "" || column.name == "Unnamed: 0" || column.name == "__index_level_0__"
-		if !slices.Contains(c.source, i) && !column.dismissed && !isIndex {
+		if !slices.Contains(c.source, i) && !column.excluded && !isIndex {
 			c.ignored = append(c.ignored, i)
 		}
 	}

@@ -22,20 +22,20 @@ type jsonWalker struct {
 
 	// Of the current record:
 	sources   []jsonSource // by slot
-	namesakes []*jsonNode
+	sameNamed []*jsonNode
 	samples   *[]sample
 	doubt     error // it was read, but may not mean what the slots say
 }
 
 type jsonNode struct {
 	column
-	key      string
-	members  map[string]*jsonNode
-	first    *jsonNode // the member that came first last time
-	next     *jsonNode // the one that followed this
-	depth    int
-	readInto bool // the mapping names something inside it
-	namesake int  // the slot of the field whose name it has, though it feeds nothing; or noSlot
+	key           string
+	members       map[string]*jsonNode
+	first         *jsonNode // the member that came first last time
+	next          *jsonNode // the one that followed this
+	depth         int
+	readInto      bool // the mapping names something inside it
+	sameNamedSlot int  // the slot of the field whose name it has, though it feeds nothing; or noSlot
 
 	sampledFor *survey
 	samples    int
@@ -43,9 +43,9 @@ type jsonNode struct {
 
 // jsonSource is where a slot's value came from.
 type jsonSource struct {
-	node  *jsonNode // set even if the value was null
-	match match
-	rival *jsonNode // fits as well, and has another value
+	node     *jsonNode // set even if the value was null
+	match    match
+	conflict *jsonNode // fits as well, and has another value
 }
 
 const (
@@ -69,7 +69,7 @@ func (j *jsonWalker) read(record string, samples *[]sample) error {
 	}
 	clear(j.inputs)
 	clear(j.sources)
-	j.namesakes, j.samples, j.doubt = j.namesakes[:0], samples, nil
+	j.sameNamed, j.samples, j.doubt = j.sameNamed[:0], samples, nil
 	j.cursor.Reset(record)
 	if j.cursor.Peek() != '{' {
 		return errors.New("an event must be a JSON object")
@@ -85,26 +85,26 @@ func (j *jsonWalker) read(record string, samples *[]sample) error {
 func (j *jsonWalker) findDoubt() error {
 	for i := range j.sources {
 		switch source := &j.sources[i]; {
-		case source.rival == nil || i == j.dateSlot:
-		case source.rival == source.node:
+		case source.conflict == nil || i == j.dateSlot:
+		case source.conflict == source.node:
 			return fmt.Errorf("%s: is given twice, with different values", j.slots[i].name)
 		default:
 			return fmt.Errorf("%s and %s both mean %q, with different values: choose with --rename or --ignore",
-				api.Quote(source.node.name), api.Quote(source.rival.name), j.slots[i].name)
+				api.Quote(source.node.name), api.Quote(source.conflict.name), j.slots[i].name)
 		}
 	}
-	for _, node := range j.namesakes {
-		s := &j.slots[node.namesake]
+	for _, node := range j.sameNamed {
+		s := &j.slots[node.sameNamedSlot]
 		// A null under a name that the user gave settles it.
-		isSettled := len(s.columns) > 0 && j.sources[node.namesake].node != nil
-		if j.inputs[node.namesake].IsAbsent() && !isSettled {
-			return errNamesake(node.name, s)
+		isSettled := len(s.columns) > 0 && j.sources[node.sameNamedSlot].node != nil
+		if j.inputs[node.sameNamedSlot].IsAbsent() && !isSettled {
+			return errSameName(node.name, s)
 		}
 	}
 	return nil
 }
 
-func errNamesake(path string, s *slot) error {
+func errSameName(path string, s *slot) error {
 	take := "--rename " + argument(path+"="+s.name)
 	if dot := strings.LastIndexByte(path, '.'); dot > 0 && len(s.columns) == 0 {
 		take = "--flatten " + argument(path[:dot])
@@ -134,10 +134,10 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	if parent != j.root {
 		path = parent.name + "." + key
 	}
-	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path), namesake: noSlot}
+	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path), sameNamedSlot: noSlot}
 	for i, similar := range node.resembles {
 		if s := &j.slots[i]; similar && s.expected && s.constant.IsAbsent() && (fold(key) == fold(s.name) || fold(parent.key+key) == fold(s.name)) {
-			node.namesake = i
+			node.sameNamedSlot = i
 		}
 	}
 	if parent.members == nil {
@@ -150,7 +150,7 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 
 func (j *jsonWalker) readValue(node *jsonNode) {
 	switch first := j.cursor.Peek(); {
-	case first == '{' && (node.readInto || (node.depth < maxDepth && !node.dismissed)):
+	case first == '{' && (node.readInto || (node.depth < maxDepth && !node.excluded)):
 		j.put(node, api.CompositeValue())
 		j.readObject(node)
 	case first == '[' && node.readInto:
@@ -182,18 +182,18 @@ func (j *jsonWalker) put(node *jsonNode, value api.Value) {
 		case f.match > source.match:
 			*source, j.inputs[f.slot].Value = jsonSource{node: node, match: f.match}, value
 		case f.match == source.match && value != j.inputs[f.slot].Value:
-			source.rival = node
+			source.conflict = node
 		}
 	}
 }
 
 // skip notes a value that feeds no slot.
 func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
-	if node.dismissed || value.IsAbsent() {
+	if node.excluded || value.IsAbsent() {
 		return
 	}
-	if node.namesake != noSlot {
-		j.namesakes = append(j.namesakes, node)
+	if node.sameNamedSlot != noSlot {
+		j.sameNamed = append(j.sameNamed, node)
 		value = api.Value{} // each record answers for it, so the survey need only list it
 	}
 	if node.sampledFor != j.survey {

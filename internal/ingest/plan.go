@@ -156,7 +156,7 @@ const (
 type column struct {
 	name      string
 	feeds     []feed
-	dismissed bool   // by Ignore
+	excluded  bool   // by Ignore
 	resembles []bool // by field slot, if it feeds nothing
 }
 
@@ -175,21 +175,21 @@ func (p *plan) resolve(name string) column {
 		}
 	}
 	_, renamed := p.Rename[name]
-	c.dismissed = slices.ContainsFunc(p.Ignore, func(ignored string) bool { return isWithin(name, ignored) })
+	c.excluded = slices.ContainsFunc(p.Ignore, func(ignored string) bool { return isWithin(name, ignored) })
 	isOwnName := local == "id" || local == "time" || p.schema.Field(local) != nil
 	folded := fold(local)
 	for i := range p.slots {
 		switch s := &p.slots[i]; {
 		case slices.Contains(s.columns, name):
 			c.feeds = append(c.feeds, feed{i, exactMatch})
-		case len(s.columns) > 0 || !s.constant.IsAbsent() || renamed || c.dismissed:
+		case len(s.columns) > 0 || !s.constant.IsAbsent() || renamed || c.excluded:
 		case local == s.name:
 			c.feeds = append(c.feeds, feed{i, exactMatch})
 		case !isOwnName && folded == fold(s.name):
 			c.feeds = append(c.feeds, feed{i, looseMatch})
 		}
 	}
-	if len(c.feeds) == 0 && !c.dismissed {
+	if len(c.feeds) == 0 && !c.excluded {
 		for _, field := range p.schema.Fields {
 			c.resembles = append(c.resembles, resembles(name, field.Name))
 		}

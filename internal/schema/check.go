@@ -114,7 +114,7 @@ func (s *Schema) parseCheckValue(entry setting) CheckValue {
 		return value
 	}
 	question := value.Template()
-	if err := object.Suits(&question); err != nil {
+	if err := object.CheckOptions(&question); err != nil {
 		entry.failf("%s", strings.TrimSuffix(err.Error(), " or since")) // a named check has no fixed times
 	}
 	if options["member"].given() {

@@ -347,9 +347,9 @@ func syntaxError(err error, file []byte) error {
 	}
 	// What a paste brings along is hard to see, and YAML notices it late and names it obscurely.
 	for i, line := range bytes.SplitN(file, []byte("\n"), load.Mark.Line+1) {
-		for _, slip := range slips {
-			if i < load.Mark.Line && slip.pattern.Match(line) {
-				return &ParseError{Line: i + 1, Cause: "not valid YAML: " + slip.cause}
+		for _, mistake := range commonMistakes {
+			if i < load.Mark.Line && mistake.pattern.Match(line) {
+				return &ParseError{Line: i + 1, Cause: "not valid YAML: " + mistake.cause}
 			}
 		}
 	}
@@ -360,7 +360,7 @@ func syntaxError(err error, file []byte) error {
 	return &ParseError{Line: load.Mark.Line, Cause: "not valid YAML: " + cause}
 }
 
-var slips = []struct {
+var commonMistakes = []struct {
 	pattern *regexp.Regexp
 	cause   string
 }{

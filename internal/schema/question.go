@@ -16,8 +16,8 @@ func (e *Entity) SeenObject() Object {
 	return Object{ID: SeenObjectID, Kind: Distinct, Keep: e.SeenKeep, Bucket: 1, AddedIn: e.SeenAddedIn, MaxMembers: 1, FirstSeen: true}
 }
 
-// Suits says why the object can't answer a question with these options, or returns nil.
-func (o *Object) Suits(q *api.Question) error {
+// CheckOptions says why the object can't answer a question with these options, or returns nil.
+func (o *Object) CheckOptions(q *api.Question) error {
 	switch hasMember := !q.Member.IsAbsent(); {
 	case q.Seen != "" && q.Seen != api.SeenFirst && q.Seen != api.SeenLast:
 		return errors.New(`seen: must be "first" or "last"`)
@@ -40,13 +40,13 @@ func (o *Object) Suits(q *api.Question) error {
 	case q.Skip < 0 || q.Skip > o.Limit:
 		return fmt.Errorf("skip: must be from 0 to %d, the limit of %s", o.Limit, o.Name)
 	}
-	if err := o.suitsWindow(q); err != nil {
+	if err := o.checkWindow(q); err != nil {
 		return err
 	}
-	return o.suitsEnd(q)
+	return o.checkEnd(q)
 }
 
-func (o *Object) suitsEnd(q *api.Question) error {
+func (o *Object) checkEnd(q *api.Question) error {
 	option := "until"
 	if q.Ago != 0 {
 		option = "ago"
@@ -72,7 +72,7 @@ func (o *Object) suitsEnd(q *api.Question) error {
 	return nil
 }
 
-func (o *Object) suitsWindow(q *api.Question) error {
+func (o *Object) checkWindow(q *api.Question) error {
 	switch {
 	case !q.Since.IsZero() && q.Window != 0:
 		return errors.New("since: can't go with window")

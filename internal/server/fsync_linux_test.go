@@ -20,9 +20,9 @@ import (
 	"github.com/latelydb/lately/internal/server"
 )
 
-// spoilLog puts /dev/null under this process's descriptors of a directory's log segments. It swallows writes, and then
+// breakLog puts /dev/null under this process's descriptors of a directory's log segments. It swallows writes, and then
 // fails the fsync, as a dying disk does.
-func (c *cluster) spoilLog(dir string) {
+func (c *cluster) breakLog(dir string) {
 	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
 	c.must(err)
 	defer null.Close()
@@ -68,7 +68,7 @@ func TestAFailedFsyncStopsTheNodeBeforeItAcknowledges(t *testing.T) {
 	client := c.dial("")
 	c.save(client)
 
-	c.spoilLog(config.Dir)
+	c.breakLog(config.Dir)
 	doomed, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if _, err := client.Record(doomed, c.nextRound()...); err == nil {

@@ -16,8 +16,8 @@ import (
 
 const (
 	// The planner steps at the first rate while the map changes, and otherwise at the second.
-	planEvery        = 100 * time.Millisecond
-	restingPlanEvery = time.Second
+	planEvery     = 100 * time.Millisecond
+	idlePlanEvery = time.Second
 	// The planner asks nodes for their load in turn, at a rate that doesn't grow
 	// with the fleet, and each at most once in loadRound.
 	loadEvery = 250 * time.Millisecond
@@ -136,7 +136,7 @@ func (m *member) plan(ctx context.Context) {
 			m.planner.progress.Store(&progress{current.Nodes, work})
 		}
 		sleep(ctx, planEvery)
-		for m.latest.Load() == current && time.Since(now) < restingPlanEvery && ctx.Err() == nil {
+		for m.latest.Load() == current && time.Since(now) < idlePlanEvery && ctx.Err() == nil {
 			sleep(ctx, planEvery)
 		}
 	}

@@ -19,7 +19,7 @@ const upgradeInterval = time.Second
 // raiseRules ends an upgrade. Whenever this node leads the catalog, it switches the cluster to this release's rules
 // as soon as every node knows them. Nodes are asked directly, as an older catalog couldn't record their answers.
 func (m *member) raiseRules(ctx context.Context) {
-	var holdout shardmap.NodeID
+	var unready shardmap.NodeID
 	for m.latest.Load().Rules < codec.NewestRules && sleep(ctx, upgradeInterval) {
 		// A shard takes no rules in the midst of a restore.
 		if !m.node.Leads(shardmap.Catalog) || m.latest.Load().Restoring {
@@ -27,8 +27,8 @@ func (m *member) raiseRules(ctx context.Context) {
 		}
 		// A raised fence shows that a switch has begun, perhaps under an earlier primary.
 		if m.fence.required() < codec.NewestRules {
-			holdout = m.findHoldout(ctx, holdout)
-			if holdout != 0 {
+			unready = m.findUnreadyNode(ctx, unready)
+			if unready != 0 {
 				continue
 			}
 		}
@@ -38,9 +38,9 @@ func (m *member) raiseRules(ctx context.Context) {
 	}
 }
 
-// findHoldout gives a node that isn't ready for this release's rules, or zero. While the last one still isn't, the
+// findUnreadyNode gives a node that isn't ready for this release's rules, or zero. While the last one still isn't, the
 // others aren't asked.
-func (m *member) findHoldout(ctx context.Context, last shardmap.NodeID) shardmap.NodeID {
+func (m *member) findUnreadyNode(ctx context.Context, last shardmap.NodeID) shardmap.NodeID {
 	asked := m.latest.Load()
 	if n, ok := asked.Node(last); ok && !health.ReadyForNewestRules(m.fetchAnswer(ctx, n)) {
 		return last

@@ -65,7 +65,7 @@ type Store struct {
 
 func (s *Store) checkpointDir() string { return filepath.Join(s.config.Dir, "checkpoints") }
 
-// Log gives the write-ahead log, for trimming and upkeep.
+// Log gives the write-ahead log, for trimming and maintenance.
 func (s *Store) Log() *wal.Log { return s.log }
 
 // End is the address that the next record gets.

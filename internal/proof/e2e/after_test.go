@@ -49,13 +49,13 @@ func TestChecksThatSaveAfterGoOnThroughAnUpgrade(t *testing.T) {
 		if status := statusOf(fmt.Sprint("mixed", i)); status != lately.Saved {
 			t.Errorf("with %d nodes upgraded the event was %v, and not saved first", i, status)
 		}
-		c.stopGently(i)
+		c.stopGracefully(i)
 		c.run(i, present)
 		c.awaitReady()
 	}
 	c.awaitNewestRules()
 	tries := 0
-	eventually(t, "the client to save after", patience, func() bool {
+	eventually(t, "the client to save after", waitTimeout, func() bool {
 		tries++
 		return statusOf(fmt.Sprint("upgraded", tries)) == lately.Pending
 	})
@@ -89,7 +89,7 @@ func TestANodeThatStopsSavesItsPendingEventsFirst(t *testing.T) {
 		attempts := func(caller int) int64 {
 			return ask(t, c.client, lately.Question{Entity: "card", Key: fmt.Sprint("c", caller), Object: "attempts", Window: time.Hour}).Value
 		}
-		eventually(t, "payments", patience, func() bool { return attempts(0) > 100 })
+		eventually(t, "payments", waitTimeout, func() bool { return attempts(0) > 100 })
 		must(t, c.Signal(0, syscall.SIGTERM))
 		must(t, c.awaitExit(0))
 		paying.Wait()

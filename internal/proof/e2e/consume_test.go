@@ -31,8 +31,8 @@ import (
 const (
 	streamCards      = 20
 	streamPartitions = 4
-	// streamPatience allows for a group that waits for a killed member.
-	streamPatience = 3 * patience
+	// streamTimeout allows for a group that waits for a killed member.
+	streamTimeout = 3 * waitTimeout
 )
 
 // streamed is a cluster, a topic of payments, and what its cards must have spent.
@@ -103,7 +103,7 @@ func (s *streamed) wantAll(complete bool) {
 	produced := time.Now()
 	for card, want := range s.spent {
 		var got lately.Answer
-		eventually(s.t, "the stream to catch up", streamPatience, func() bool {
+		eventually(s.t, "the stream to catch up", streamTimeout, func() bool {
 			asked := time.Now()
 			got = s.spendOf(card)
 			return got.Served.StreamLag > 0 && asked.Add(-got.Served.StreamLag).After(produced)
@@ -116,7 +116,7 @@ func (s *streamed) wantAll(complete bool) {
 
 func (s *streamed) waitForLog(p *kafkatest.Process, text string) {
 	s.t.Helper()
-	eventually(s.t, "the consumer to say "+text, streamPatience, func() bool { return strings.Contains(p.Log(), text) })
+	eventually(s.t, "the consumer to say "+text, streamTimeout, func() bool { return strings.Contains(p.Log(), text) })
 }
 
 func (s *streamed) interrupt(p *kafkatest.Process) {
@@ -166,7 +166,7 @@ func TestAStreamCountsOnceThroughKillsRebalancesAndFailovers(t *testing.T) {
 	// The first wakes as a zombie, with records in hand whose partitions have gone to the second.
 	before := strings.Count(second.Log(), "partitions=\"[")
 	must(t, first.Process.Signal(syscall.SIGSTOP))
-	eventually(t, "a rebalance", streamPatience, func() bool { return strings.Count(second.Log(), "partitions=\"[") > before })
+	eventually(t, "a rebalance", streamTimeout, func() bool { return strings.Count(second.Log(), "partitions=\"[") > before })
 	must(t, first.Process.Signal(syscall.SIGCONT))
 	s.restart(0, 1, 2)
 	second.Kill()
@@ -207,7 +207,7 @@ func TestAStreamCatchesUpOnADayAndIgnoresARewind(t *testing.T) {
 		}
 	})
 
-	eventually(t, "the lag to grow", patience, func() bool { return s.spendOf(0).Served.StreamLag > 2*time.Second })
+	eventually(t, "the lag to grow", waitTimeout, func() bool { return s.spendOf(0).Served.StreamLag > 2*time.Second })
 	s.refused("a stream can still bring", "repair", "--from", "2020-01-01T00:00:00Z", "--to", strconv.FormatInt(time.Now().Add(-6*time.Minute).UnixMilli(), 10),
 		writeFile(t, "true.csv", historyOf(1, 1)))
 	if out := s.lately("status"); !strings.Contains(out, "payments") {
@@ -308,7 +308,7 @@ func TestRejectedRecordsStopTheConsumerOrGoToTheDeadLetters(t *testing.T) {
 	s.want("other", "spend", 1, true)
 	letters := s.brokers.Client(kgo.ConsumeTopics("rejected"))
 	for len(bad) > 0 {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 		fetches := letters.PollFetches(ctx)
 		cancel()
 		must(t, fetches.Err())
@@ -332,7 +332,7 @@ func TestOnlyCommittedTransactionsCount(t *testing.T) {
 		if end == kgo.TryAbort {
 			s.spent = before
 		} else {
-			eventually(t, "an open transaction to show as lag", patience, func() bool { return s.spendOf(0).Served.StreamLag > 3*time.Second })
+			eventually(t, "an open transaction to show as lag", waitTimeout, func() bool { return s.spendOf(0).Served.StreamLag > 3*time.Second })
 		}
 		must(t, producer.EndTransaction(t.Context(), end))
 		s.wantAll(true)
@@ -434,7 +434,7 @@ func TestAConsumerWithTLSAndSASLAndItsOwnRight(t *testing.T) {
 		}
 	}
 	run("sesame", asConsumer(args...))
-	eventually(t, "the event", patience, func() bool { return c.lately(as("read", "ask", "card", "c1", "attempts")...) == "1" })
+	eventually(t, "the event", waitTimeout, func() bool { return c.lately(as("read", "ask", "card", "c1", "attempts")...) == "1" })
 	c.refused("forbidden", asConsumer("ask", "card", "c1", "attempts")...)
 	c.refused("forbidden", asConsumer("record", "card_id=c1")...)
 	c.refused("forbidden", asConsumer("consume", "retire", "payments")...)

@@ -106,6 +106,6 @@ func TestEachSASLMechanismWithAClientCertificate(t *testing.T) {
 			"--kafka-ca", ca, "--kafka-cert", pem, "--kafka-key", pem, "--sasl", mechanism, "--sasl-user", "lately")
 		cmd.Env = append(cmd.Env, "LATELY_SASL_PASSWORD=sesame")
 		kafkatest.Spawn(t, cmd)
-		eventually(t, fmt.Sprint("the event, by ", mechanism), patience, func() bool { return c.lately("ask", "card", mechanism, "attempts") == "1" })
+		eventually(t, fmt.Sprint("the event, by ", mechanism), waitTimeout, func() bool { return c.lately("ask", "card", mechanism, "attempts") == "1" })
 	}
 }

@@ -29,7 +29,7 @@ func startDev(t *testing.T, dir string, args ...string) (*exec.Cmd, []dev.Proces
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })
 	var text []byte
-	eventually(t, dev.ClusterFile, patience, func() bool {
+	eventually(t, dev.ClusterFile, waitTimeout, func() bool {
 		text, _ = os.ReadFile(filepath.Join(dir, dev.ClusterFile))
 		return text != nil
 	})
@@ -64,13 +64,13 @@ func TestDevNodesRestartFromTheirArgvAndDevResumes(t *testing.T) {
 		must(t, node.Start())
 		t.Cleanup(func() { _ = node.Wait() })
 		byHand = append(byHand, node)
-		eventually(t, p.Name+" to be ready", patience, func() bool {
+		eventually(t, p.Name+" to be ready", waitTimeout, func() bool {
 			return admin.NewClient([]string{p.HTTP}, "", nil).Call(t.Context(), http.MethodGet, "/readyz", nil, nil) == nil
 		})
 	}
 	kill := func(p dev.Process) {
 		must(t, syscall.Kill(p.PID, syscall.SIGKILL))
-		eventually(t, p.Name+" to exit", patience, func() bool { return !alive(p.PID) })
+		eventually(t, p.Name+" to exit", waitTimeout, func() bool { return !alive(p.PID) })
 		pay()
 	}
 	killLast := func() {

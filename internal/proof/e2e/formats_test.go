@@ -113,7 +113,7 @@ func checkSample(c *cluster, liveSpend int64, complete bool) {
 	at := func(i int64) string {
 		return time.UnixMilli(sampleStart + i*60_000).UTC().Format("2006-01-02T15:04:05.000Z")
 	}
-	eventually(c.t, "the shards to know all their earlier time as taken", patience, func() bool {
+	eventually(c.t, "the shards to know all their earlier time as taken", waitTimeout, func() bool {
 		out, _ := command(c.t, c.Addrs(), "import", writeFile(c.t, "h.csv", sampleHistory("big", 0, sampleEvents))).CombinedOutput()
 		return strings.Contains(string(out), "can't tell which rows are new")
 	})

@@ -17,8 +17,8 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
-// patience bounds a wait for something that should take a second or two.
-const patience = 30 * time.Second
+// waitTimeout bounds a wait for something that should take a second or two.
+const waitTimeout = 30 * time.Second
 
 // cluster is a running cluster and a client of it.
 type cluster struct {
@@ -43,7 +43,7 @@ func start(t *testing.T, options dev.Options) *cluster {
 
 func dial(t *testing.T, addrs []string) *lately.Client {
 	t.Helper()
-	client, err := lately.Dial(t.Context(), lately.Config{Addrs: addrs, Timeout: patience})
+	client, err := lately.Dial(t.Context(), lately.Config{Addrs: addrs, Timeout: waitTimeout})
 	must(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -132,7 +132,7 @@ func (c *cluster) restart(nodes ...int) {
 	for _, i := range nodes {
 		must(c.t, c.Restart(i))
 	}
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
 	must(c.t, c.WaitReady(ctx))
 }

@@ -24,7 +24,7 @@ func TestImportKilledAndRunAgain(t *testing.T) {
 
 	first := command(t, c.Addrs(), "import", "--unique-ids", path)
 	must(t, first.Start())
-	eventually(t, "the first chunk", patience, func() bool { return loaded() > 0 })
+	eventually(t, "the first chunk", waitTimeout, func() bool { return loaded() > 0 })
 	must(t, first.Process.Kill())
 	if err := first.Wait(); err == nil || loaded() == events/cards {
 		t.Fatal("the import ended before it could be killed")
@@ -36,7 +36,7 @@ func TestImportKilledAndRunAgain(t *testing.T) {
 	second.Stderr = t.Output()
 	before := loaded()
 	must(t, second.Start())
-	eventually(t, "a new chunk", patience, func() bool { return loaded() > before })
+	eventually(t, "a new chunk", waitTimeout, func() bool { return loaded() > before })
 	must(t, c.Kill(victim))
 	must(t, second.Wait())
 	if out := c.lately("import", "--unique-ids", path); !strings.Contains(out, "600,000 already saved") {

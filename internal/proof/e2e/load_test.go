@@ -81,7 +81,7 @@ func (l *load) counts() (counts [loadCards]int64) {
 func (l *load) advance(t *testing.T) {
 	t.Helper()
 	for card, before := range l.counts() {
-		eventually(t, "more writes", patience, func() bool { return l.acked[card].Load() >= before+2*eventsAtOnce })
+		eventually(t, "more writes", waitTimeout, func() bool { return l.acked[card].Load() >= before+2*eventsAtOnce })
 	}
 }
 

@@ -44,10 +44,10 @@ func (c *cluster) status() *admin.Status {
 	return status
 }
 
-// stopGently stops a node as the manual's rolling upgrade does.
-func (c *cluster) stopGently(i int) {
+// stopGracefully stops a node as the manual's rolling upgrade does.
+func (c *cluster) stopGracefully(i int) {
 	c.t.Helper()
-	eventually(c.t, "a node to be safe to stop", patience, func() bool {
+	eventually(c.t, "a node to be safe to stop", waitTimeout, func() bool {
 		return c.command("status", "--safe-to-stop", c.Processes()[i].Name).Run() == nil
 	})
 	must(c.t, c.Signal(i, syscall.SIGTERM))
@@ -56,7 +56,7 @@ func (c *cluster) stopGently(i int) {
 
 func (c *cluster) awaitExit(i int) error {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
 	err := c.Wait(ctx, i)
 	must(c.t, ctx.Err())
@@ -74,7 +74,7 @@ func (c *cluster) run(i int, program string) {
 func (c *cluster) awaitNewestRules() {
 	c.t.Helper()
 	for _, addr := range c.Addrs() {
-		eventually(c.t, "the switch of rules", patience, func() bool {
+		eventually(c.t, "the switch of rules", waitTimeout, func() bool {
 			m, err := c.Admin().At(addr).Map(c.t.Context())
 			return err == nil && m.Rules == codec.NewestRules
 		})
@@ -88,7 +88,7 @@ func (c *cluster) wantEqualCopies() {
 	c.t.Helper()
 	for shard := range shardmap.ShardID(len(c.status().Shards)) {
 		var digests []admin.Digest
-		eventually(c.t, "the copies to reach one position", patience, func() bool {
+		eventually(c.t, "the copies to reach one position", waitTimeout, func() bool {
 			digests = nil
 			for _, addr := range c.Addrs() {
 				d, err := c.Admin().At(addr).Digest(c.t.Context(), shard)
@@ -118,7 +118,7 @@ func post(ctx context.Context, addr, path string, request object, reply any) err
 	if err != nil {
 		return err
 	}
-	for giveUp := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+	for giveUp := time.Now().Add(waitTimeout); ; time.Sleep(20 * time.Millisecond) {
 		status, text, err := postOnce(ctx, "http://"+addr+path, body)
 		retryable := err != nil || status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
 		switch {

@@ -36,7 +36,7 @@ func TestRepairThroughAKillAndAFailover(t *testing.T) {
 	}
 	first := command(t, c.Addrs(), repair...)
 	must(t, first.Start())
-	eventually(t, "the repair to begin", patience, flagged)
+	eventually(t, "the repair to begin", waitTimeout, flagged)
 	must(t, first.Process.Kill())
 	_ = first.Wait() // it was killed
 	must(t, c.Kill(c.primaryOf("c0")))

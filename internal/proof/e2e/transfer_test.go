@@ -37,7 +37,7 @@ func TestCheckpointsRebuildEveryNodeInTurn(t *testing.T) {
 	}
 	payAll()
 	for node, p := range c.Processes() {
-		c.stopGently(node)
+		c.stopGracefully(node)
 		must(t, os.RemoveAll(p.Data))
 		c.restart(node)
 		if fetched := c.metric(node, "lately_checkpoints_fetched_total"); fetched < shards {

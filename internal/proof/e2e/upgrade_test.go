@@ -96,13 +96,13 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 	replace := func(i int, program string) {
 		t.Helper()
-		c.stopGently(i)
+		c.stopGracefully(i)
 		c.run(i, program)
 		advance()
 	}
 	replaceWithDisk := func(i int, program string) {
 		t.Helper()
-		c.stopGently(i)
+		c.stopGracefully(i)
 		must(t, os.RemoveAll(c.Processes()[i].Data))
 		c.run(i, program)
 		advance()
@@ -170,7 +170,7 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 	c.record(payment("before", "c1", 1, time.Now()))
 	node, oldDisk := c.Processes()[2], filepath.Join(t.TempDir(), "old")
 	for i := range 3 {
-		c.stopGently(i)
+		c.stopGracefully(i)
 		if i == 2 {
 			// A node that is down might come back with the old release, so it holds the switch up.
 			time.Sleep(2500 * time.Millisecond)
@@ -201,7 +201,7 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 
 	must(t, os.RemoveAll(node.Data))
 	c.run(2, first)
-	eventually(t, "a peer to refuse the empty node", patience, func() bool {
+	eventually(t, "a peer to refuse the empty node", waitTimeout, func() bool {
 		return strings.Contains(c.Processes()[0].LogTail()+c.Processes()[1].LogTail(), "refusing a node that runs an older release")
 	})
 	time.Sleep(time.Second)
@@ -213,7 +213,7 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 	must(t, os.CopyFS(node.Data, os.DirFS(oldDisk)))
 	must(t, os.Remove(node.Log))
 	c.run(2, first)
-	eventually(t, "the peers to refuse the old disk", patience, func() bool { return strings.Contains(node.LogTail(), turnedAway) })
+	eventually(t, "the peers to refuse the old disk", waitTimeout, func() bool { return strings.Contains(node.LogTail(), turnedAway) })
 	entries := func() (total uint64) {
 		var report admin.Report
 		must(t, c.Admin().At(node.HTTP).Call(t.Context(), http.MethodGet, "/v1/peer/report", nil, &report))

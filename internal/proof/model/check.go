@@ -32,7 +32,7 @@ type search struct {
 		sync.Mutex
 		of map[fingerprint]fingerprint
 	}
-	doomed atomic.Pointer[state] // one step from a violation
+	beforeViolation atomic.Pointer[state] // one step from a violation
 }
 
 // Check explores every state within the bounds, or stops at the first violation.
@@ -43,12 +43,12 @@ func Check(b Bounds) Result {
 	}
 	first := initial(b)
 	s.reach(&first, s.hash(&first))
-	for level := [][]state{{first}}; len(level) > 0 && s.doomed.Load() == nil; {
+	for level := [][]state{{first}}; len(level) > 0 && s.beforeViolation.Load() == nil; {
 		level = s.expand(level)
 	}
 	result := Result{States: int(s.states.Load())}
-	if doomed := s.doomed.Load(); doomed != nil {
-		result.Story, result.Violation = s.narrate(doomed)
+	if beforeViolation := s.beforeViolation.Load(); beforeViolation != nil {
+		result.Story, result.Violation = s.explain(beforeViolation)
 	}
 	return result
 }
@@ -77,7 +77,7 @@ func (s *search) expand(level [][]state) (next [][]state) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			r := &run{Bounds: s.Bounds}
-			for i := taken.Add(1) - 1; i < int64(len(level)) && s.doomed.Load() == nil; i = taken.Add(1) - 1 {
+			for i := taken.Add(1) - 1; i < int64(len(level)) && s.beforeViolation.Load() == nil; i = taken.Add(1) - 1 {
 				found := s.expandBatch(r, level[i])
 				level[i] = nil
 				mu.Lock()
@@ -95,7 +95,7 @@ func (s *search) expandBatch(r *run, batch []state) (found []state) {
 		parent := s.hash(&batch[i])
 		r.successors(&batch[i], func() bool {
 			if r.violation != "" {
-				s.doomed.Store(&batch[i])
+				s.beforeViolation.Store(&batch[i])
 			} else if s.reach(&r.state, parent) {
 				found = append(found, r.state)
 			}
@@ -105,14 +105,14 @@ func (s *search) expandBatch(r *run, batch []state) (found []state) {
 	return found
 }
 
-// narrate walks the path to a violation again, and describes each step.
-func (s *search) narrate(doomed *state) (story []string, violation string) {
+// explain walks the path to a violation again, and describes each step.
+func (s *search) explain(beforeViolation *state) (story []string, violation string) {
 	at := initial(s.Bounds)
 	var path []fingerprint
-	for id := s.hash(doomed); id != s.hash(&at); id = s.parents[byte(id)].of[id] {
+	for id := s.hash(beforeViolation); id != s.hash(&at); id = s.parents[byte(id)].of[id] {
 		path = append(path, id)
 	}
-	r := &run{Bounds: s.Bounds, narrate: true}
+	r := &run{Bounds: s.Bounds, explaining: true}
 	step := func(wanted func() bool) {
 		r.successors(&at, func() bool { return !wanted() })
 		at, story = r.state, append(story, r.line())
@@ -129,7 +129,7 @@ func (r *run) line() string { return strings.Join(r.story, "; ") }
 // Replay follows a story, and returns the violation in which it ends, if any.
 // A story that the rules don't allow ends in none.
 func Replay(b Bounds, story []string) (violation string) {
-	r := &run{Bounds: b, narrate: true}
+	r := &run{Bounds: b, explaining: true}
 	possible := []state{initial(b)}
 	for _, line := range story {
 		var next []state

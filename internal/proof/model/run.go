@@ -81,8 +81,8 @@ type run struct {
 	choices   []choice
 	asked     int
 
-	narrate bool
-	story   []string
+	explaining bool
+	story      []string
 }
 
 type choice struct{ taken, of int }
@@ -151,7 +151,7 @@ func (r *run) successors(from *state, visit func() bool) {
 // say adds to the story of this step. The first %s is a node and a second one a
 // set of nodes; %d is a number.
 func (r *run) say(format string, numbers ...uint8) {
-	if !r.narrate {
+	if !r.explaining {
 		return
 	}
 	args := make([]any, len(numbers))
@@ -169,7 +169,7 @@ func (r *run) say(format string, numbers ...uint8) {
 }
 
 func (r *run) sayMessage(m message, fate string) {
-	if r.narrate {
+	if r.explaining {
 		r.story = append(r.story, fmt.Sprintf("%s→%s %s (epoch %d) %s", only(m.from), only(m.to), kindNames[m.kind], m.epoch, fate))
 	}
 }

@@ -20,7 +20,7 @@ func (l *clients) newCheck(shard shardID, mode wire.Mode, age time.Duration) *re
 // checkOf returns a check that brings a write of one event, which may have been sent before.
 func (l *clients) checkOf(w *write, mode wire.Mode) *read {
 	e := w.events[0]
-	plan := l.c.ledger.plan(w.key.name)
+	plan := l.c.oracle.plan(w.key.name)
 	l.c.codec.SaveAfter(plan, []codec.Update{{Data: l.encode(e.String(), e.timeMs, api.String("key", w.key.name), api.Int("amount", int64(e.bit)))}})
 	return &read{key: w.key, mode: mode, saves: w, query: &plan.Queries[0]}
 }
@@ -46,7 +46,7 @@ func (l *clients) sendBurst(shard shardID, age time.Duration) {
 }
 
 // shownPending judges what an answer makes of the events that aren't committed. They owe nothing to later reads.
-func (l *ledger) shownPending(p *process, r *read, complete bool) {
+func (l *oracle) shownPending(p *process, r *read, complete bool) {
 	c, own := l.c, r.saves.events[0]
 	c.stats["checks that save after"]++
 	if own.ackedAt != never {

@@ -80,10 +80,10 @@ func (l *clients) request() {
 			c.after(c.between(0, 4*time.Second), func() { w.keepTrying(3) })
 		}
 	} else if n == 4 && c.planner.latest.Rules >= codec.RulesV2 {
-		l.askHalves(c.ledger.anyKey(shard), pick(c.rand, 0, 0, 20*time.Millisecond, time.Second))
+		l.askHalves(c.oracle.anyKey(shard), pick(c.rand, 0, 0, 20*time.Millisecond, time.Second))
 	} else {
 		mode := pick(c.rand, wire.Primary, wire.Quorum, wire.Secondary)
-		r := &read{key: c.ledger.anyKey(shard), mode: mode}
+		r := &read{key: c.oracle.anyKey(shard), mode: mode}
 		r.send(c, l.guess(shard, mode == wire.Primary))
 	}
 }
@@ -128,7 +128,7 @@ type attempt struct {
 
 func (l *clients) newWrite(shard shardID, events int, age time.Duration) *write {
 	c := l.c
-	w := &write{c: c, key: c.ledger.keyWithRoom(shard, events)}
+	w := &write{c: c, key: c.oracle.keyWithRoom(shard, events)}
 	var batch codec.Builder
 	batch.Reset(l.encoder)
 	for range events {
@@ -138,16 +138,16 @@ func (l *clients) newWrite(shard shardID, events int, age time.Duration) *write 
 	}
 	w.entry = codec.AppendCommand(nil, batch.AppendTo(nil))
 	if l.bulky > 0 && c.chance(l.bulky) {
-		w.entry = codec.AppendCommand(w.entry, l.ballast(shard))
+		w.entry = codec.AppendCommand(w.entry, l.largeCommand(shard))
 	}
 	return w
 }
 
-// ballast returns a large command for a key that nobody asks about.
-func (l *clients) ballast(shard shardID) []byte {
+// largeCommand returns a large command for a key that nobody asks about.
+func (l *clients) largeCommand(shard shardID) []byte {
 	var batch codec.Builder
 	batch.Reset(l.encoder)
-	name := api.String("key", l.c.ledger.nameIn(shard, "ballast"))
+	name := api.String("key", l.c.oracle.nameIn(shard, "ballast"))
 	update := l.encode(fmt.Sprint(l.c.now), l.c.trueMs(), name, api.String("ballast", strings.Repeat("b", 1000)))
 	for range 100 {
 		batch.Add(update)
@@ -189,7 +189,7 @@ func (p *process) propose(w *write) {
 	}
 	a := &attempt{write: w, newestEpoch: p.c.audit.newestEpoch[w.key.shard]}
 	if p.host.Propose(w.key.shard, w.entry, a) == host.Accepted {
-		p.c.ledger.logged(w)
+		p.c.oracle.logged(w)
 	}
 }
 
@@ -203,7 +203,7 @@ func (a *attempt) done(p *process, at replica.Position, result []byte) {
 		p.c.logf("%v answers %v at %v: %v", p, a.events, at, outcomes)
 	}
 	if a.key != nil { // an operator's command has none
-		p.c.ledger.answered(a, at, outcomes)
+		p.c.oracle.answered(a, at, outcomes)
 	}
 	if len(outcomes) > 0 && !outcomes[0].Retryable() {
 		p.c.network.carry(func() { a.outcomes = outcomes })

@@ -5,7 +5,7 @@
 // production code. This package stands in for what owns sockets, goroutines and
 // clocks: the node's shell, the catalog's planner and the clients.
 //
-// Every answer is judged against a plain list of events (ledger.go), and every
+// Every answer is judged against a plain list of events (oracle.go), and every
 // step against the protocol's invariants (audit.go). [Run] draws faults from a
 // seed; the tests also script them. Nothing depends on the real clock or on the
 // order of a map, so a seed always replays alike.
@@ -67,7 +67,7 @@ type cluster struct {
 	network  network
 	planner  planner
 	clients  clients
-	ledger   ledger
+	oracle   oracle
 	audit    audit
 }
 
@@ -100,7 +100,7 @@ func newCluster(source *rand.ChaCha8, s shape, trace io.Writer) *cluster {
 	c.codec = codec.New(eventSchema, c.planner.latest.Secret, s.shards)
 	c.network.init(c)
 	c.clients.init(c)
-	c.ledger.init(c)
+	c.oracle.init(c)
 	c.audit.init(c)
 	for i := range s.nodes {
 		c.machines = append(c.machines, newMachine(c, nodeID(i+1)))

@@ -17,7 +17,7 @@ import (
 const updatesPerEvent = 2
 
 // crowd is many separate clients of a cluster without faults. They pace their writes by package flow, as the real
-// client does, and so do the nodes. It judges how soon events are answered, and how many. The ledger judges answers.
+// client does, and so do the nodes. It judges how soon events are answered, and how many. The oracle judges answers.
 type crowd struct {
 	c       *cluster
 	clients []*crowdClient
@@ -73,7 +73,7 @@ type crowdUpdate struct {
 func newCrowd(c *cluster, clients, payloadBytes int) *crowd {
 	w := &crowd{c: c, payload: strings.Repeat("p", payloadBytes)}
 	for shard := range shardID(c.shards) {
-		w.keys = append(w.keys, c.ledger.nameIn(shard, "crowd"))
+		w.keys = append(w.keys, c.oracle.nameIn(shard, "crowd"))
 	}
 	for range clients {
 		client := &crowdClient{crowd: w}

@@ -84,8 +84,8 @@ func TestSuspectHearsFromAllBeforeItFollows(t *testing.T) {
 		s.n1.process.pause()
 		s.save()
 		reconnect()
-		s.part(s.n2, s.n1)
-		s.part(s.n2, s.n3)
+		s.partition(s.n2, s.n1)
+		s.partition(s.n2, s.n3)
 		s.n3.restore(old)
 		s.n3.start()
 		s.n1.process.resume()
@@ -122,7 +122,7 @@ func TestTwoEmptyDisksWaitForAnOperator(t *testing.T) {
 			s.expectWait()
 			// With the short tail, the others must then load a checkpoint of the new lineage.
 			s.playOperator()
-			s.expect(s.ledger.forfeited[0], "no copy asked for an operator")
+			s.expect(s.oracle.recovered[0], "no copy asked for an operator")
 		})
 	}
 }
@@ -155,7 +155,7 @@ func TestDiskIsOldOnceItsReplacementHasPromised(t *testing.T) {
 		replaced := s.n2.snapshot()
 		s.n2.wipe()
 		s.n2.start()
-		s.expectRest()
+		s.expectSettled()
 		s.n2.restore(replaced)
 		s.n2.start()
 		s.expect(s.state(s.n2).Trust == replica.WentBack, "n2 is %v", s.state(s.n2).Trust)
@@ -166,7 +166,7 @@ func TestEveryNodeIsReplacedInTurnWithoutTraffic(t *testing.T) {
 	tell(t, shortTail.with(func(s *shape) { s.catalog = true }), func(s *story) {
 		s.saveMany(50)
 		for _, m := range s.machines {
-			s.expectRest()
+			s.expectSettled()
 			m.wipe()
 			m.cutPower()
 			m.start()
@@ -273,7 +273,7 @@ func TestKillAsAnOldCheckpointGoesLosesNothing(t *testing.T) {
 			s.restart(s.n2)
 			s.run(time.Millisecond)
 			s.expect(s.state(s.n2).Trusted, "n2's log names a checkpoint that is gone")
-			s.expectRest()
+			s.expectSettled()
 		}
 	})
 }
@@ -295,7 +295,7 @@ func TestNothingPinsTheLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, twoShards, func(s *story) {
 				s.planner.want(1, 3, 4, 5)
-				s.expectRest()
+				s.expectSettled()
 				inject(s)
 				for range 300 {
 					s.offer(s.n1)
@@ -334,7 +334,7 @@ func TestDamageFoundWhileRunningIsRepaired(t *testing.T) {
 		s.n1.lose(subtleLoss)
 		s.n1.disk.Zero(s.n1.files(".log")[1], disk.BlockBytes+512, 512)
 		s.n3.start()
-		s.expectRest()
+		s.expectSettled()
 		s.expect(s.stats["damage met while running"] > 0, "n1 never read the damaged records")
 	})
 }
@@ -346,7 +346,7 @@ func TestCopyThatCannotReplayItsOwnLogStartsOver(t *testing.T) {
 		s.n2.lose(subtleLoss)
 		s.n2.disk.Zero(s.n2.files(".log")[0], disk.BlockBytes+1024, 512)
 		s.until("n2 doubting itself", func() bool { return s.state(s.n2).Trust == replica.WentBack })
-		s.expectRest()
+		s.expectSettled()
 		s.restart(s.n2)
 	})
 }
@@ -441,7 +441,7 @@ func TestRunFailsIfAnEmptiedCopyStaysUnrepaired(t *testing.T) {
 	s := &story{cluster: newCluster(newSource(1), threeNodes, nil)}
 	s.network.filter = s.filter
 	err := s.catch(func() {
-		s.expectRest()
+		s.expectSettled()
 		s.intercept(3, 0, replica.Probe)
 		s.node(3).lose(evidentLoss)
 		s.node(3).wipe()

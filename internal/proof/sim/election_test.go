@@ -43,7 +43,7 @@ func TestCopyThatLacksAWriteIsNotElected(t *testing.T) {
 func TestVoteComparesLogsAgain(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.keepFromStanding(s.n3)
-		s.part(s.n1, s.n2)
+		s.partition(s.n1, s.n2)
 		s.intercept(1, 3, heartbeats, replica.Release)
 		appends, votes := s.intercept(1, 3, replica.Append), s.intercept(2, 3, replica.Vote)
 		s.offer(s.n1)
@@ -148,7 +148,7 @@ func TestVoteWaitsForItsFsync(t *testing.T) {
 
 func TestVoterRefusesTheOldEpoch(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		s.part(s.n1, s.n2)
+		s.partition(s.n1, s.n2)
 		s.intercept(1, 3, heartbeats, replica.Release)
 		s.intercept(2, 3, replica.Append)
 		late := s.intercept(1, 3, replica.Append)
@@ -164,7 +164,7 @@ func TestVoterRefusesTheOldEpoch(t *testing.T) {
 func TestTwoCandidatesShareOneVote(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		tell(t, threeNodes, func(s *story) {
-			s.part(s.n2, s.n3)
+			s.partition(s.n2, s.n3)
 			s.intercept(1, 0, replica.Poll, replica.Append, replica.Release)
 			s.intercept(0, 1, replica.Append, heartbeats)
 			first, second := s.intercept(2, 1, replica.Vote), s.intercept(3, 1, replica.Vote)
@@ -202,7 +202,7 @@ func TestCrashWhileCuttingATail(t *testing.T) {
 			reconnect()
 			s.run(time.Second)
 			s.heal()
-			s.expectRest()
+			s.expectSettled()
 			s.expect(!s.counts(cut), "the cut tail came back")
 		})
 	}
@@ -217,10 +217,10 @@ func TestStaleMessagesChangeNothing(t *testing.T) {
 		s.readEverywhere(50 * time.Millisecond)
 		s.n1.start()
 		s.planner.want(0, 4, 2, 3)
-		s.expectRest()
+		s.expectSettled()
 		s.planner.want(0, 1, 2, 3)
 		s.save()
-		s.expectRest()
+		s.expectSettled()
 		s.watch(func(*host.Frame) {})
 
 		before := s.state(s.n1)
@@ -228,7 +228,7 @@ func TestStaleMessagesChangeNothing(t *testing.T) {
 			tape[i]()
 			s.run(time.Millisecond)
 		}
-		s.expectRest()
+		s.expectSettled()
 		after := s.state(s.n1)
 		s.expect(after.Epoch == before.Epoch && after.Leads, "epoch %d became %d", before.Epoch, after.Epoch)
 	})
@@ -243,7 +243,7 @@ func TestWriteIsNotAcknowledgedForAnotherAtItsIndex(t *testing.T) {
 		s.saveMany(3)
 		reconnect()
 		s.n1.process.resume()
-		s.expectRest()
+		s.expectSettled()
 		s.expect(w.outcomes == nil && !s.counts(w), "the overwritten write got %v", w.outcomes)
 	})
 }
@@ -291,7 +291,7 @@ func TestFenceForAnEarlierEpochRewindsNoFollower(t *testing.T) {
 		late.lift()
 		s.restart(s.n1)
 		s.save()
-		s.expectRest()
+		s.expectSettled()
 		s.watch(func(f *host.Frame) {
 			s.expect(!slices.ContainsFunc(f.Messages, func(m replica.Message) bool { return m.Kind == replica.Offer }), "n1 offered a checkpoint")
 		})

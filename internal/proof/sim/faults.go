@@ -194,7 +194,7 @@ func (s *injector) oldDisk(m *machine) {
 }
 
 func (s *injector) emptyDisk(m *machine) {
-	if m.mayLose(evidentLoss, s.reckless) {
+	if m.mayLose(evidentLoss, s.manyDiskLosses) {
 		m.lose(evidentLoss)
 		m.wipe()
 		s.rebootOrNot("empty disk", m)

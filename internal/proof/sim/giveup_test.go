@@ -30,7 +30,7 @@ func TestShardGoesOnWholeWithoutAMachineThatIsGivenUp(t *testing.T) {
 
 		// With no node to take the copy, the shard does with two, and these get through a power cut by themselves.
 		s.planner.want(0, 2, 3)
-		s.expectRest()
+		s.expectSettled()
 		for _, m := range s.machines[1:] {
 			m.cutPower()
 			m.start()
@@ -54,7 +54,7 @@ func TestGivingUpAMachineRevivesNoShardThatLostASecondCopy(t *testing.T) {
 // addN3BehindN2sBack has the voters n1 and n2 joined by n3, and returns the rule that keeps n2 from learning of it.
 func (s *story) addN3BehindN2sBack() (old snapshot, lost *rule) {
 	s.planner.want(0, 1, 2)
-	s.expectRest()
+	s.expectSettled()
 	s.run(time.Second)
 	old, lost = s.n1.snapshot(), s.intercept(0, 2, replica.Append, replica.Level, replica.LevelReply)
 	s.planner.down = true

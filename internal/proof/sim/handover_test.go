@@ -167,7 +167,7 @@ func TestRenewedPromiseIsKept(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.handOverToN2()
 		s.n2.diskStalled = true
-		s.part(s.n2, s.n3)
+		s.partition(s.n2, s.n3)
 		s.intercept(2, 1, allMessages()...)
 		s.clients.start(2 * time.Millisecond)
 		s.readEverywhere(2 * time.Second)

@@ -18,9 +18,9 @@ type injector struct {
 	aimedChance          float64
 	// baseConditions are those of the network between faults.
 	baseConditions conditions
-	// reckless lets several nodes have empty disks at once, which may need an operator.
-	reckless  bool
-	snapshots map[nodeID]snapshot
+	// manyDiskLosses lets several nodes have empty disks at once, which may need an operator.
+	manyDiskLosses bool
+	snapshots      map[nodeID]snapshot
 	// undo holds what ends each fault that is still in force.
 	undo          []func()
 	over          bool
@@ -30,7 +30,7 @@ type injector struct {
 // newInjector takes a random subset of the faults. A few kinds, often repeated,
 // reach deeper states than all kinds mixed, which mostly keep the cluster down.
 func newInjector(c *cluster) *injector {
-	s := &injector{cluster: c, snapshots: map[nodeID]snapshot{}, reckless: c.chance(0.15)}
+	s := &injector{cluster: c, snapshots: map[nodeID]snapshot{}, manyDiskLosses: c.chance(0.15)}
 	s.gap = pick(c.rand, 150*time.Millisecond, 400*time.Millisecond, time.Second)
 	for _, i := range c.rand.Perm(len(allFaults))[:pick(c.rand, 2, 4, 8, len(allFaults))] {
 		s.faults = append(s.faults, allFaults[i])

@@ -29,12 +29,12 @@ type loss struct {
 }
 
 // mayLose reports whether the node can lose state now without voiding the promises.
-func (m *machine) mayLose(kind lossKind, reckless bool) bool {
+func (m *machine) mayLose(kind lossKind, manyDiskLosses bool) bool {
 	return !slices.ContainsFunc(m.c.machines, func(other *machine) bool {
 		if other.id == m.id || other.loss.kind == nothingLost {
 			return other.clone && other.process != nil
 		}
-		return !reckless || kind != evidentLoss || other.loss.kind != evidentLoss
+		return !manyDiskLosses || kind != evidentLoss || other.loss.kind != evidentLoss
 	})
 }
 

@@ -98,7 +98,7 @@ func (m *machine) open(bootstrap bool) {
 	if errors.Is(err, disk.ErrFull) && !m.disk.Crashed() {
 		c.stats["starts refused by a full disk"]++
 		m.kill()
-		c.after(housekeepingInterval, m.start)
+		c.after(maintenanceInterval, m.start)
 		return
 	}
 	if err != nil {

@@ -11,7 +11,7 @@ func (s *story) runElsewhere(m *machine) {
 	m.changeHost(false)
 	m.start()
 	s.save()
-	s.expectRest()
+	s.expectSettled()
 }
 
 // asTheFirstReleaseWroteIt takes the incarnation out of the node's mark.

@@ -55,8 +55,8 @@ func TestIsolatedPrimaryCannotChangeItsWayOut(t *testing.T) {
 		s.until("the first step", func() bool { return len(s.state(s.n1).Voters) > 3 })
 		s.planner.down = true
 		for _, m := range []*machine{s.n1, s.node(4), s.node(5)} {
-			s.part(s.n2, m)
-			s.part(s.n3, m)
+			s.partition(s.n2, m)
+			s.partition(s.n3, m)
 		}
 		s.clients.start(10 * time.Millisecond)
 		s.readEverywhere(3 * time.Second)
@@ -113,11 +113,11 @@ func TestCatalogCopyGoesBack(t *testing.T) {
 	tell(t, spareNodes.with(func(s *shape) { s.catalog = true }), func(s *story) {
 		old := s.node(4).snapshot()
 		s.planner.want(catalogID, 2, 3, 4, 5, 6)
-		s.expectRest()
+		s.expectSettled()
 		s.node(4).restore(old)
 		s.node(4).cutPower()
 		s.node(4).start()
-		s.expectRest()
+		s.expectSettled()
 		s.n2.wipe()
 	})
 }
@@ -138,7 +138,7 @@ func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
 			tell(t, spareNodes, func(s *story) {
 				if n2Leads {
 					s.planner.want(0, 2, 1, 3)
-					s.expectRest()
+					s.expectSettled()
 				}
 				old := s.n3.snapshot()
 				reconnect := s.isolate(s.n2)

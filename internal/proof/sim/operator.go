@@ -8,9 +8,9 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// endureLostMajority takes most of shard 0's nodes away under load, has an
+// runLostMajority takes most of shard 0's nodes away under load, has an
 // operator recover what needs it, and then brings them back with their old history.
-func (c *cluster) endureLostMajority() {
+func (c *cluster) runLostMajority() {
 	c.clients.start(20 * time.Millisecond)
 	c.run(c.between(0, 500*time.Millisecond))
 	want := c.planner.latest.Shards[0].Want
@@ -25,12 +25,12 @@ func (c *cluster) endureLostMajority() {
 		c.run(c.between(0, 300*time.Millisecond))
 	}
 	c.expectService()
-	c.expectRest()
+	c.expectSettled()
 }
 
-// endureLostMachine cuts all power under load, and leaves one machine off. Once it is given up,
+// runLostMachine cuts all power under load, and leaves one machine off. Once it is given up,
 // every shard must serve whole. Then it returns after all, which must do no harm.
-func (c *cluster) endureLostMachine() {
+func (c *cluster) runLostMachine() {
 	c.clients.start(20 * time.Millisecond)
 	c.run(c.between(0, 500*time.Millisecond))
 	for _, i := range c.rand.Perm(c.nodes) {
@@ -48,7 +48,7 @@ func (c *cluster) endureLostMachine() {
 	c.expectService()
 	lost.start()
 	c.expectService()
-	c.expectRest()
+	c.expectSettled()
 }
 
 // giveUp vouches for every other disk, as `lately give-up` does.
@@ -95,7 +95,7 @@ func (c *cluster) playOperator() {
 func (c *cluster) recover(m *machine, id shardID, above replica.Epoch) {
 	c.logf("the operator recovers %v on %v", id, m)
 	c.stats["recoveries by an operator"]++
-	c.ledger.forfeited[id] = true
+	c.oracle.recovered[id] = true
 	m.process.step(func() {
 		if refusal := m.process.host.Recover(id, above); refusal != host.Accepted {
 			c.fail("progress", "%v refused to recover %v: %v", m, id, refusal)

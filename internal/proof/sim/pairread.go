@@ -37,7 +37,7 @@ func (p *pairRead) take(from *process, half *read, newestEpoch replica.Epoch) {
 		}
 		whole := &read{key: half.key, mode: wire.Half, arrivedAt: min(other.arrivedAt, half.arrivedAt), reply: reply, done: true}
 		from.c.stats["pair reads"]++
-		from.c.ledger.shown(from, whole, newestEpoch)
+		from.c.oracle.shown(from, whole, newestEpoch)
 		p.joined = append(p.joined, whole)
 	}
 	p.halves = append(p.halves, answeredHalf{half, from.id})

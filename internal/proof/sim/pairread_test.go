@@ -21,7 +21,7 @@ func (s *story) askPair(nodes ...*machine) *pairRead {
 
 func (s *story) askHalf(pair *pairRead, m *machine) {
 	if m.process != nil {
-		m.process.readWith(&read{key: s.ledger.keyWithRoom(0, 0), mode: wire.Half, pair: pair, arrivedAt: s.now}, m)
+		m.process.readWith(&read{key: s.oracle.keyWithRoom(0, 0), mode: wire.Half, pair: pair, arrivedAt: s.now}, m)
 	}
 }
 

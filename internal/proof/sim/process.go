@@ -17,8 +17,8 @@ import (
 
 const (
 	applyTime = 200 * time.Microsecond
-	// housekeepingInterval is the pace of the shell's own work: spare segments, sweeps and room.
-	housekeepingInterval = 250 * time.Millisecond
+	// maintenanceInterval is the pace of the shell's own work: spare segments, sweeps and room.
+	maintenanceInterval = 250 * time.Millisecond
 )
 
 // process is one life of a node. It does what package node does, with an event
@@ -60,7 +60,7 @@ func newProcess(m *machine, s *store.Store, state store.State) *process {
 		Round: m.c.round,
 	}, m.time())
 	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards, p.host.ReadPath())
-	p.later(m.c.between(0, housekeepingInterval), p.housekeep)
+	p.later(m.c.between(0, maintenanceInterval), p.maintain)
 	return p
 }
 
@@ -298,8 +298,8 @@ func (p *process) fetch(f host.Fetch) {
 	})
 }
 
-func (p *process) housekeep() {
-	p.later(housekeepingInterval, p.housekeep)
+func (p *process) maintain() {
+	p.later(maintenanceInterval, p.maintain)
 	if v := p.view(shardID(p.c.rand.IntN(p.c.shards))); v != nil {
 		v.Machine.Sweep()
 	}

@@ -68,7 +68,7 @@ func (p *process) readWith(r *read, clock host.Clock) {
 		if reply.Status == wire.OK && reply.Role == wire.RoleHalf {
 			r.pair.take(p, r, newestEpoch)
 		} else if reply.Status == wire.OK {
-			c.ledger.shown(p, r, newestEpoch)
+			c.oracle.shown(p, r, newestEpoch)
 		}
 	default:
 		if next == host.AskTicket {

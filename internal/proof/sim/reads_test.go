@@ -46,7 +46,7 @@ func TestPrimaryPausedPastItsLease(t *testing.T) {
 func TestReaderPausedBetweenTheCheckAndTheRead(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.isolate(s.n1)
-		r := &read{key: s.ledger.anyKey(0), arrivedAt: s.now}
+		r := &read{key: s.oracle.anyKey(0), arrivedAt: s.now}
 		s.n1.process.readWith(r, stallingClock{s.n1, 2 * time.Second})
 		s.expect(s.leads(s.n2) && !r.answered(), "n1 answered on a lease that ended during the read")
 	})
@@ -70,7 +70,7 @@ func TestLateAnswerRenewsNoLease(t *testing.T) {
 
 func TestSecondaryHonoursTheLease(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		s.part(s.n1, s.n3)
+		s.partition(s.n1, s.n3)
 		s.intercept(3, 2, replica.Level)
 		s.readEverywhere(2 * time.Second)
 		s.expect(s.leads(s.n1) && !s.leads(s.n3), "n2 backed n3 while it supported n1")
@@ -79,9 +79,9 @@ func TestSecondaryHonoursTheLease(t *testing.T) {
 
 func TestRestartedSecondaryHonoursTheLease(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		s.part(s.n1, s.n3)
+		s.partition(s.n1, s.n3)
 		s.run(time.Second)
-		s.part(s.n1, s.n2)
+		s.partition(s.n1, s.n2)
 		s.restart(s.n2)
 		s.readEverywhere(time.Second)
 	})
@@ -115,8 +115,8 @@ func TestCutOffSecondaryRefusesAfterTwoSeconds(t *testing.T) {
 func TestSecondaryOfADeposedPrimaryRefuses(t *testing.T) {
 	tell(t, fiveCopies, func(s *story) {
 		for _, m := range s.machines[2:] {
-			s.part(s.n1, m)
-			s.part(s.n2, m)
+			s.partition(s.n1, m)
+			s.partition(s.n2, m)
 		}
 		s.clients.start(10 * time.Millisecond)
 		s.readEverywhere(3 * time.Second)
@@ -198,7 +198,7 @@ func TestUncommittedWriteIsInNoAnswerAndNoCheckpoint(t *testing.T) {
 		s.n1.kill()
 		s.save()
 		s.heal()
-		s.expectRest()
+		s.expectSettled()
 		s.expect(s.leads(s.n1) && !s.counts(w), "the write came back from n1's checkpoint")
 	})
 }
@@ -239,8 +239,8 @@ func TestQuorumReadNeedsATrustedMajority(t *testing.T) {
 	t.Run("two of five", func(t *testing.T) {
 		tell(t, fiveCopies, func(s *story) {
 			for _, m := range []*machine{s.n1, s.node(4), s.node(5)} {
-				s.part(s.n2, m)
-				s.part(s.n3, m)
+				s.partition(s.n2, m)
+				s.partition(s.n3, m)
 			}
 			s.save()
 			s.readEverywhere(time.Second)

@@ -18,7 +18,7 @@ func TestRetryCountsOnceThroughEverything(t *testing.T) {
 
 		s.n1.start()
 		s.saveMany(40)
-		s.expectRest()
+		s.expectSettled()
 		for _, m := range s.machines[:3] {
 			s.checkpoint(m)
 		}
@@ -29,7 +29,7 @@ func TestRetryCountsOnceThroughEverything(t *testing.T) {
 		s.resend(w, codec.Duplicate)
 
 		s.planner.want(0, 4, 5, 6)
-		s.expectRest()
+		s.expectSettled()
 		s.resend(w, codec.Duplicate)
 	})
 }
@@ -107,7 +107,7 @@ func (s *story) putAllClocksWrongAndRight() {
 		for _, m := range s.machines {
 			m.jumpMs = by.Milliseconds()
 		}
-		s.ledger.shiftMs = by.Milliseconds()
+		s.oracle.shiftMs = by.Milliseconds()
 		s.run(3 * time.Second)
 	}
 	shift(26 * time.Hour)
@@ -117,7 +117,7 @@ func (s *story) putAllClocksWrongAndRight() {
 }
 
 func (s *story) rewind() {
-	s.ledger.forfeited[0] = true
+	s.oracle.recovered[0] = true
 	p := s.primary(0).process
 	p.step(func() {
 		s.expect(p.host.Rewind(0, &attempt{write: &write{c: s.cluster}}) == host.Accepted, "the primary refused to rewind")
@@ -129,7 +129,7 @@ func TestAllClocksWereWrongTogether(t *testing.T) {
 		s.putAllClocksWrongAndRight()
 		s.rewind()
 		s.save()
-		s.readUntil(s.now+refusalLimit, s.ledger.anyKey(0), wire.Primary, nil)
+		s.readUntil(s.now+refusalLimit, s.oracle.anyKey(0), wire.Primary, nil)
 	})
 }
 
@@ -151,7 +151,7 @@ func TestOldReadingVouchesForNoJump(t *testing.T) {
 		s.clients.start(5 * time.Millisecond)
 		s.n2.jumpMs = (26 * time.Hour).Milliseconds()
 		s.run(time.Second)
-		s.part(s.n1, s.n2)
+		s.partition(s.n1, s.n2)
 		s.run(50 * time.Millisecond)
 		s.n1.jumpMs, s.n2.jumpMs = s.n2.jumpMs, 0
 		s.readEverywhere(2 * time.Second)

@@ -67,7 +67,7 @@ func (p *process) proposeRound() {
 		accepted := p.host.Propose(e.Shard, e.Data, (*gatheredEntry)(e)) == host.Accepted
 		for _, w := range e.Replies {
 			if a, judged := w.waiter.(*attempt); judged && accepted {
-				p.c.ledger.logged(a.write)
+				p.c.oracle.logged(a.write)
 			}
 		}
 		if !accepted {

@@ -25,14 +25,14 @@ func Run(seed uint64, trace io.Writer) (stats Stats, err error) {
 	source := newSource(seed)
 	c := newCluster(source, randomShape(rand.New(source)).withRulesOf(seed), trace)
 	return c.stats, c.catch(func() {
-		c.endureRandomFaults()
+		c.runRandomFaults()
 		switch c.rand.IntN(10) {
 		case 0:
-			c.endureLostMajority()
+			c.runLostMajority()
 		case 1:
-			c.endureLostMachine()
+			c.runLostMachine()
 		default:
-			c.endureLastingFault()
+			c.runLastingFault()
 		}
 		c.stats["simulated seconds"] = int(c.now.Seconds())
 	})
@@ -70,7 +70,7 @@ func (c *cluster) catch(run func()) (err error) {
 	return nil
 }
 
-func (c *cluster) endureRandomFaults() {
+func (c *cluster) runRandomFaults() {
 	s := newInjector(c)
 	if c.chance(0.3) {
 		s.baseConditions = conditions{0.01, 0.03, 0.02, c.between(0, 2*time.Second)}
@@ -83,20 +83,20 @@ func (c *cluster) endureRandomFaults() {
 
 	s.baseConditions, c.network.conditions, c.clients.bulky, c.clients.readStalls = conditions{}, conditions{}, 0, 0
 	s.end()
-	if s.reckless {
+	if s.manyDiskLosses {
 		c.playOperator()
 	}
 	c.expectService()
-	c.expectRest()
+	c.expectSettled()
 	// A dead clone's late frame makes its original suspect, so the faults aren't over until the last has arrived.
 	if c.now < c.network.lateUntil {
 		c.run(c.network.lateUntil - c.now)
-		c.expectRest()
+		c.expectSettled()
 	}
 }
 
-// endureLastingFault checks that one failure, of any kind, refuses no write for long.
-func (c *cluster) endureLastingFault() {
+// runLastingFault checks that one failure, of any kind, refuses no write for long.
+func (c *cluster) runLastingFault() {
 	s := &injector{cluster: c, over: true}
 	m := c.node(c.planner.latest.Shards[0].Want[pick(c.rand, 0, 0, 1)])
 	c.clients.start(100 * time.Millisecond)
@@ -111,7 +111,7 @@ func (c *cluster) expectService() {
 	deadline := c.now + refusalLimit
 	for shard := range shardID(c.shards) {
 		// Whatever any copy has shown is committed, and so comes before the next write.
-		keys, seen := c.ledger.keys[shard], []uint64{}
+		keys, seen := c.oracle.keys[shard], []uint64{}
 		for _, k := range keys {
 			seen = append(seen, k.seenEvents())
 		}
@@ -122,7 +122,7 @@ func (c *cluster) expectService() {
 		}
 		for i, k := range keys {
 			r := c.readUntil(deadline, k, wire.Primary, nil)
-			if lost := seen[i] &^ r.shown; lost != 0 && !c.ledger.forfeited[shard] {
+			if lost := seen[i] &^ r.shown; lost != 0 && !c.oracle.recovered[shard] {
 				c.fail("durable", "the events %b of %s were once counted, and are gone", lost, k.name)
 			}
 		}
@@ -162,9 +162,9 @@ func (c *cluster) readUntil(deadline time.Duration, k *key, mode wire.Mode, m *m
 	return nil
 }
 
-// expectRest stops the clients, and waits until every copy is where it is wanted,
+// expectSettled stops the clients, and waits until every copy is where it is wanted,
 // trusted, level with its primary, equal to it and answering.
-func (c *cluster) expectRest() {
+func (c *cluster) expectSettled() {
 	c.clients.gap = 0
 	if !c.await(2*refusalLimit, c.atRest) {
 		c.fail("progress", "the cluster did not come to rest in %v", 2*refusalLimit)
@@ -176,7 +176,7 @@ func (c *cluster) expectRest() {
 			v := m.view(id)
 			c.audit.digest(m, id, v.Epoch.Lineage(), v.Machine)
 			if id != catalogID && !v.Leads {
-				c.readUntil(c.now+refusalLimit, c.ledger.anyKey(id), wire.Secondary, m)
+				c.readUntil(c.now+refusalLimit, c.oracle.anyKey(id), wire.Secondary, m)
 			}
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // story scripts faults on shard 0, which starts with n1 as its primary and n2
-// as the next in line. The ledger and the audit judge every step, as in a random run.
+// as the next in line. The oracle and the audit judge every step, as in a random run.
 type story struct {
 	*cluster
 	n1, n2, n3 *machine
@@ -59,13 +59,13 @@ func tellTimes(t *testing.T, shape shape, count uint64, script func(s *story)) {
 		s := &story{cluster: newCluster(newSource(seed), shape, trace)}
 		s.n1, s.n2, s.n3, s.network.filter = s.node(1), s.node(2), s.node(3), s.filter
 		err := s.catch(func() {
-			s.expectRest()
+			s.expectSettled()
 			s.save()
-			s.expectRest()
+			s.expectSettled()
 			script(s)
 			s.heal()
 			s.expectService()
-			s.expectRest()
+			s.expectSettled()
 		})
 		if err != nil {
 			t.Fatalf("%v\n%s\tgo test ./internal/proof/sim -run '^%s$' -first-story %d -story-seeds 1 -steps -v", err, s.describe(), t.Name(), seed)
@@ -123,7 +123,7 @@ func (s *story) isolate(m *machine) (reconnect func()) {
 	return s.network.cut(s.network.around(m.id, true, true)...)
 }
 
-func (s *story) part(a, b *machine) (reconnect func()) {
+func (s *story) partition(a, b *machine) (reconnect func()) {
 	return s.network.cut(link{a.id, b.id}, link{b.id, a.id})
 }
 
@@ -162,7 +162,7 @@ func (s *story) resend(w *write, want ...codec.Outcome) {
 
 // ask reads at once, even from a paused process: its reader is the first goroutine to wake.
 func (s *story) ask(m *machine, mode wire.Mode) *read {
-	r := &read{key: s.ledger.keyWithRoom(0, 0), mode: mode, arrivedAt: s.now}
+	r := &read{key: s.oracle.keyWithRoom(0, 0), mode: mode, arrivedAt: s.now}
 	if m.process != nil {
 		m.process.readWith(r, m)
 	}

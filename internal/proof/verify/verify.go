@@ -86,7 +86,7 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	options.Nodes = slices.DeleteFunc(slices.Clone(options.Nodes), func(nodes int) bool { return !faults.Suits(options.Kinds, nodes) })
+	options.Nodes = slices.DeleteFunc(slices.Clone(options.Nodes), func(nodes int) bool { return !faults.AppliesTo(options.Kinds, nodes) })
 	if len(options.Nodes) == 0 {
 		return nil, errors.New("copies move only in a cluster of 5 nodes or more")
 	}

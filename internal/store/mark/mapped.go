@@ -19,21 +19,21 @@ import (
 // A mark file has two slots, written in turn, so that a process killed in the
 // middle of Set leaves the previous value whole.
 //
-//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot | annex | annex |
+//	| preamble 32 | SHA-256 of the boot ID 32 | slot | slot | extension | extension |
 //	slot:  | sequence 8 | log ID 16 | synced 8 | checksum 4 |
-//	annex: | incarnation 8 | checksum 4 |
+//	extension: | incarnation 8 | checksum 4 |
 //
-// The first release neither reads nor writes the annexes. An annex's checksum
+// The first release neither reads nor writes the extensions. An extension's checksum
 // goes on from its slot's, so one that is left from an earlier value counts as none.
 const (
-	headerBytes = disk.PreambleBytes + sha256.Size
-	slotBytes   = 36
-	annexBytes  = 12
-	annexesAt   = headerBytes + 2*slotBytes
-	fileBytes   = annexesAt + 2*annexBytes
+	headerBytes    = disk.PreambleBytes + sha256.Size
+	slotBytes      = 36
+	extensionBytes = 12
+	extensionsAt   = headerBytes + 2*slotBytes
+	fileBytes      = extensionsAt + 2*extensionBytes
 )
 
-const lockPatience = 3 * time.Second
+const lockTimeout = 3 * time.Second
 
 var format = disk.Format{Magic: "LATELYMK", Version: 1}
 
@@ -91,7 +91,7 @@ func (m *mapped) attach(cluster [16]byte, boot string) error {
 	}
 	bootHash := sha256.Sum256([]byte(boot))
 	header := append(format.AppendPreamble(nil, cluster), bootHash[:]...)
-	if len(contents) < annexesAt || !bytes.HasPrefix(contents, header) {
+	if len(contents) < extensionsAt || !bytes.HasPrefix(contents, header) {
 		contents = header
 	}
 	if len(contents) < fileBytes {
@@ -117,7 +117,7 @@ func (m *mapped) attach(cluster [16]byte, boot string) error {
 // lock waits a little, since a killed process keeps its lock until the kernel
 // has torn down its memory, which can be after its parent has seen it exit.
 func lock(fd int) error {
-	for deadline := time.Now().Add(lockPatience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
 			return err
 		}
@@ -129,31 +129,31 @@ func (m *mapped) slot(sequence uint64) []byte {
 	return m.memory[headerBytes+sequence%2*slotBytes:][:slotBytes]
 }
 
-func (m *mapped) annex(sequence uint64) []byte {
-	return m.memory[annexesAt+sequence%2*annexBytes:][:annexBytes]
+func (m *mapped) extension(sequence uint64) []byte {
+	return m.memory[extensionsAt+sequence%2*extensionBytes:][:extensionBytes]
 }
 
 func (m *mapped) Get() (Value, bool) {
 	if m.sequence == 0 {
 		return Value{}, false
 	}
-	slot, annex := m.slot(m.sequence), m.annex(m.sequence)
+	slot, extension := m.slot(m.sequence), m.extension(m.sequence)
 	v := Value{Log: [16]byte(slot[8:]), Synced: binary.LittleEndian.Uint64(slot[24:])}
-	if binary.LittleEndian.Uint32(annex[8:]) == disk.Checksum(binary.LittleEndian.Uint32(slot[32:]), annex[:8]) {
-		v.Incarnation = binary.LittleEndian.Uint64(annex)
+	if binary.LittleEndian.Uint32(extension[8:]) == disk.Checksum(binary.LittleEndian.Uint32(slot[32:]), extension[:8]) {
+		v.Incarnation = binary.LittleEndian.Uint64(extension)
 	}
 	return v, true
 }
 
 func (m *mapped) Set(v Value) {
 	m.sequence++
-	slot, annex := m.slot(m.sequence), m.annex(m.sequence)
+	slot, extension := m.slot(m.sequence), m.extension(m.sequence)
 	binary.LittleEndian.PutUint64(slot, m.sequence)
 	copy(slot[8:], v.Log[:])
 	binary.LittleEndian.PutUint64(slot[24:], v.Synced)
 	checksum := disk.Checksum(0, slot[:32])
-	binary.LittleEndian.PutUint64(annex, v.Incarnation)
-	binary.LittleEndian.PutUint32(annex[8:], disk.Checksum(checksum, annex[:8]))
+	binary.LittleEndian.PutUint64(extension, v.Incarnation)
+	binary.LittleEndian.PutUint32(extension[8:], disk.Checksum(checksum, extension[:8]))
 	binary.LittleEndian.PutUint32(slot[32:], checksum) // last, as it makes the value count
 }
 

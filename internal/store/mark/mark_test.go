@@ -57,7 +57,7 @@ func TestMarkOfTheFirstReleaseCounts(t *testing.T) {
 	dir := t.TempDir()
 	m := mustOpen(t, dir, "n1", "a")
 	m.Set(Value{logID, 10, 7})
-	if err := errors.Join(m.Close(), os.Truncate(Path(dir, cluster, "n1"), annexesAt)); err != nil {
+	if err := errors.Join(m.Close(), os.Truncate(Path(dir, cluster, "n1"), extensionsAt)); err != nil {
 		t.Fatal(err)
 	}
 	m = mustOpen(t, dir, "n1", "a")

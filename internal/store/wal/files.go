@@ -40,7 +40,7 @@ type files struct {
 	cluster      [16]byte
 	segmentBytes int64
 
-	upkeep sync.Mutex // lets one of Prepare, Trim and Scrub run at a time
+	maintenance sync.Mutex // lets one of Prepare, Trim and Scrub run at a time
 
 	// naming keeps spares in the order of their numbers. Sync waits for it only when there is no spare.
 	naming sync.Mutex

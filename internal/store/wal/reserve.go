@@ -58,8 +58,8 @@ func (l *Log) Capacity(diskBytes int64) LSN {
 
 // DeleteFreeFile deletes one of the files that are kept for reuse, unless the log needs them all, and reports whether it did.
 func (l *Log) DeleteFreeFile() (bool, error) {
-	l.files.upkeep.Lock()
-	defer l.files.upkeep.Unlock()
+	l.files.maintenance.Lock()
+	defer l.files.maintenance.Unlock()
 	if l.Ready() <= WantedReady {
 		return false, nil
 	}

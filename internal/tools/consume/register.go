@@ -209,7 +209,7 @@ func propose(held []*codec.Streams, topic *Topic, settings *Settings) (*codec.St
 	}
 	startAtFirst(stream, topic, held[0].Now)
 	if isNew && !settings.Disjoint && stream.Clock()-maxLateness <= forgotten {
-		return nil, stop("the topic goes back to %s. The cluster has taken events from up to %s by other roads, and has forgotten their IDs, so it can't tell "+
+		return nil, stop("the topic goes back to %s. The cluster has taken events from up to %s by other paths, and has forgotten their IDs, so it can't tell "+
 			"which of the topic's it has. Give --start %s to read only what it can tell, or --disjoint if it has none of the topic's events.",
 			formatTime(stream.Clock()), formatTime(forgotten), formatTime(forgotten+maxLateness+time.Second.Milliseconds()))
 	}

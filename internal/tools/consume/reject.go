@@ -15,7 +15,7 @@ import (
 type Rejection struct {
 	Record   *kgo.Record
 	Err      *api.Error
-	MayCount bool // it may have been saved earlier, by another record or another road
+	MayCount bool // it may have been saved earlier, by another record or another path
 
 	event *event
 }

@@ -172,10 +172,10 @@ func (s *shard) sendImport(ctx context.Context, sorted []update, n *note, unique
 	header := codec.ChunkHeader{Job: xxh3.HashString(n.Name), Unique: uniqueIDs, Backdates: true}
 	if n.kind == noteVouchedImport {
 		// The ledger can't show how far such an import has come, so the shard keeps the numbers of its chunks.
-		header.Road, header.Disjoint = codec.Numbered, true
+		header.Mode, header.Disjoint = codec.Numbered, true
 		return s.send(ctx, sorted, &header, func() { header.Number++ })
 	}
-	header.Road = codec.Checked
+	header.Mode = codec.Checked
 	for len(sorted) > 0 {
 		ledger, err := s.ledger(ctx)
 		if err != nil {

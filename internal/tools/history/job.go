@@ -5,7 +5,7 @@
 //
 // Import, fill and repair read the files once, and sort their updates by shard and time. Each shard's updates are then compared with
 // its ledger, which has a count and checksums for every span of time of which the shard has taken anything. So the
-// cluster itself says what it has, whichever road that came by, and a job that was killed needs no record of its own:
+// cluster itself says what it has, whichever path that came by, and a job that was killed needs no record of its own:
 // run again, it finds what it had sent.
 //
 // Nothing is sent until every row has been read and every shard compared.

@@ -88,7 +88,7 @@ type knownEvent struct {
 
 func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 	var jobs []admin.Job
-	if err := retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+	if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		jobs, err = j.catalog.Jobs(ctx)
 		return err
 	}); err != nil {
@@ -192,7 +192,7 @@ func (b *notebook) finish(kind noteKind) *note {
 // saveNote writes a note to the catalog, which keeps the first that it gets of a name, but for Done.
 func (j *Job) saveNote(ctx context.Context, n *note, done bool) error {
 	job := admin.Job{Name: n.Name, Note: n.Note, Done: done}
-	if err := retry.Within(ctx, patience, func(ctx context.Context) error {
+	if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
 		_, err := j.catalog.Job(ctx, job)
 		return err
 	}); err != nil {

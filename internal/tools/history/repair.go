@@ -218,7 +218,7 @@ func (r *run) complete(ctx context.Context, sorted []update) error {
 	if err := r.remove(ctx, sorted); err != nil {
 		return err
 	}
-	header := codec.ChunkHeader{Road: codec.Repairing, Job: r.step.Run, Number: r.step.Number + 1}
+	header := codec.ChunkHeader{Mode: codec.Repairing, Job: r.step.Run, Number: r.step.Number + 1}
 	if err := r.send(ctx, sorted, &header, func() { header.Number++ }); err != nil {
 		return err
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// patience is how long one request may take. History yields to live traffic, so it is generous.
-	patience = time.Minute
-	// batchBytes is the size at which a command ends. With the road Numbered, it is part of what a chunk's number means.
+	// requestTimeout is how long one request may take. History yields to live traffic, so it is generous.
+	requestTimeout = time.Minute
+	// batchBytes is the size at which a command ends. With the mode Numbered, it is part of what a chunk's number means.
 	batchBytes = 64 << 10
 )
 
@@ -32,7 +32,7 @@ type shard struct {
 }
 
 func (s *shard) inspect(ctx context.Context, q codec.Inspection) (answer []byte, err error) {
-	err = retry.Within(ctx, patience, func(ctx context.Context) (err error) {
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		answer, err = s.job.cluster.Query(ctx, s.number, q.Query())
 		if err != nil && q.Kind != codec.InspectLedger && s.schemaChanged(ctx) {
 			return errSchemaChanged
@@ -49,7 +49,7 @@ func (s *shard) schemaChanged(ctx context.Context) bool {
 
 // ledger waits for a shard that has yet to get the job's version of the schema.
 func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
-	err = retry.Within(ctx, patience, func(ctx context.Context) error {
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
 		answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLedger})
 		if err != nil {
 			return err
@@ -71,7 +71,7 @@ func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
 
 // submit logs a command until the shard has decided on it. Every command of a job is safe to repeat.
 func (s *shard) submit(ctx context.Context, command []byte) (outcomes []codec.Outcome, err error) {
-	err = retry.Within(ctx, patience, func(ctx context.Context) error {
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
 		tried, err := s.job.cluster.Submit(ctx, s.number, command)
 		if err != nil {
 			return err
@@ -115,7 +115,7 @@ func (s *shard) send(ctx context.Context, updates []update, header *codec.ChunkH
 		if err != nil {
 			return err
 		}
-		if err := s.job.rows.record(updates[:count], outcomes, header.Road); err != nil {
+		if err := s.job.rows.record(updates[:count], outcomes, header.Mode); err != nil {
 			return err
 		}
 		updates = updates[count:]
@@ -132,7 +132,7 @@ func (s *shard) batch(builder *codec.Builder, header codec.ChunkHeader, updates 
 	return builder.AppendTo(nil)
 }
 
-func (t *rowTable) record(updates []update, outcomes []codec.Outcome, road codec.Road) error {
+func (t *rowTable) record(updates []update, outcomes []codec.Outcome, mode codec.ImportMode) error {
 	for i, outcome := range outcomes {
 		switch row := updates[i].row; {
 		case outcome == codec.Erased:
@@ -141,7 +141,7 @@ func (t *rowTable) record(updates []update, outcomes []codec.Outcome, road codec
 			t.mark(row, differs)
 		case !outcome.OK():
 			return outcome.Err()
-		case road == codec.Repairing, outcome == codec.Saved && road != codec.Backdating:
+		case mode == codec.Repairing, outcome == codec.Saved && mode != codec.Backdating:
 			t.mark(row, fresh)
 		}
 	}
@@ -170,7 +170,7 @@ func (s *shard) backdate(ctx context.Context, sorted []update) error {
 			expired = append(expired, u)
 		}
 	}
-	return s.send(ctx, expired, &codec.ChunkHeader{Road: codec.Backdating}, func() {})
+	return s.send(ctx, expired, &codec.ChunkHeader{Mode: codec.Backdating}, func() {})
 }
 
 func keepsFirstSeen(c *codec.Codec) bool {

@@ -78,8 +78,8 @@ const (
 	jobsAtOnce = 64
 	// A shard is swept whenever it has doubled in size, but not below minSweepBytes.
 	minSweepBytes = 4 << 20
-	// upkeepBytes is how much input passes between two looks at the memory, the progress and the context.
-	upkeepBytes = 256 << 10
+	// progressCheckBytes is how much input passes between two looks at the memory, the progress and the context.
+	progressCheckBytes = 256 << 10
 )
 
 func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
@@ -94,8 +94,8 @@ func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 	read := 0
 	err := p.in.read(shard, func(key sortKey, payload []byte) error {
 		read += headerBytes + len(payload)
-		if read >= upkeepBytes {
-			if err := p.upkeep(ctx, read); err != nil {
+		if read >= progressCheckBytes {
+			if err := p.checkProgress(ctx, read); err != nil {
 				return err
 			}
 			read = 0
@@ -109,10 +109,10 @@ func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(p.applyJobs(), p.upkeep(ctx, read))
+	return cmp.Or(p.applyJobs(), p.checkProgress(ctx, read))
 }
 
-func (p *player) upkeep(ctx context.Context, read int) error {
+func (p *player) checkProgress(ctx context.Context, read int) error {
 	p.done.Add(int64(read))
 	if p.pool.Used() >= p.sweepAt {
 		for more := true; more; {

@@ -24,7 +24,7 @@ type Chunk struct {
 
 // ChunkHeader says how the updates of an import command are to be taken.
 type ChunkHeader struct {
-	Road   Road
+	Mode   ImportMode
 	Job    uint64 // a hash of the job's name and of the objects that it fills; of a repair, the run
 	Number uint64 // of the chunk, or of the repair's step
 	Digest uint32 // of the IDs of the chunk's events, in any order
@@ -32,21 +32,21 @@ type ChunkHeader struct {
 
 	Only      bool // the updates are for chosen objects
 	Unique    bool // the IDs needn't be remembered
-	Disjoint  bool // the sender vouches that no other chunk or road has brought these events
-	Backdates bool // the sender will bring expired events again by the road Backdating
+	Disjoint  bool // the sender vouches that no other chunk or path has brought these events
+	Backdates bool // the sender will bring expired events again in the mode Backdating
 }
 
-// Road is the way in which an import command makes sure that it counts once.
-type Road byte
+// ImportMode is the way in which an import command makes sure that it counts once.
+type ImportMode byte
 
-// The roads. RulesV1 has only the first.
+// The import modes. RulesV1 has only the first.
 const (
-	Numbered   Road = iota // a shard takes each chunk of a job once
-	Checked                // the sender has found in the shard's ledger that the updates are new
-	Repairing              // it is a step of a repair
-	Filling                // the chosen objects remember what they have been given
-	Backdating             // expired events, newest first, which can only move a first sighting back
-	roads
+	Numbered   ImportMode = iota // a shard takes each chunk of a job once
+	Checked                      // the sender has found in the shard's ledger that the updates are new
+	Repairing                    // it is a step of a repair
+	Filling                      // the chosen objects remember what they have been given
+	Backdating                   // expired events, newest first, which can only move a first sighting back
+	importModes
 )
 
 const (
@@ -54,12 +54,12 @@ const (
 	flagUnique
 	flagDisjoint
 	flagBackdates
-	roadShift = iota
+	importModeShift = iota
 )
 
 // Rules returns the earliest rules under which a shard can take the command.
 func (h *ChunkHeader) Rules() Rules {
-	if h.Road != Numbered || h.Disjoint || h.Backdates {
+	if h.Mode != Numbered || h.Disjoint || h.Backdates {
 		return RulesV2
 	}
 	return RulesV1
@@ -184,22 +184,22 @@ func (c *Codec) findObject(name string) (entity, slot int, err *api.Error) {
 }
 
 func (h *ChunkHeader) appendTo(dst []byte) []byte {
-	flags := varint.Flags(h.Only, h.Unique, h.Disjoint, h.Backdates) | uint64(h.Road)<<roadShift
+	flags := varint.Flags(h.Only, h.Unique, h.Disjoint, h.Backdates) | uint64(h.Mode)<<importModeShift
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
-	if h.Road == Checked {
+	if h.Mode == Checked {
 		dst = h.Basis.appendTo(dst)
 	}
 	return dst
 }
 
 func (h *ChunkHeader) read(r *Reader) {
-	flags := r.Int(int(roads)<<roadShift - 1)
+	flags := r.Int(int(importModes)<<importModeShift - 1)
 	*h = ChunkHeader{
-		Road: Road(flags >> roadShift), Job: r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
+		Mode: ImportMode(flags >> importModeShift), Job: r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
 		Only: flags&flagOnly != 0, Unique: flags&flagUnique != 0, Disjoint: flags&flagDisjoint != 0, Backdates: flags&flagBackdates != 0,
 	}
-	if h.Road == Checked {
+	if h.Mode == Checked {
 		h.Basis = r.basis()
 	}
 }

@@ -122,7 +122,7 @@ func unknownObject(entity *EntityLayout, q *api.Question) *api.Error {
 
 func (c *Codec) ask(p *Plan, slot *Slot, q *api.Question) (Ask, *api.Error) {
 	ask := Ask{Object: slot.ID}
-	if err := slot.Suits(q); err != nil {
+	if err := slot.CheckOptions(q); err != nil {
 		return ask, api.Errorf(api.CodeInvalid, "%v", err)
 	}
 	if !q.Member.IsAbsent() {

@@ -7,7 +7,7 @@ import (
 )
 
 // A repair of one shard is a run of numbered steps: RepairBegin, RepairRemove for all that the shard holds of the
-// period, import batches of the true events with the road Repairing, and RepairEnd. A shard takes each step once, in
+// period, import batches of the true events with the mode Repairing, and RepairEnd. A shard takes each step once, in
 // order, and only from the run that began last.
 
 // RepairAction is what a step of a repair does.

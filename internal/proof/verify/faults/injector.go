@@ -38,7 +38,7 @@ type Injector struct {
 	network   *Network
 	rand      *rand.Rand
 	kinds     []kind
-	deck      []kind // the kinds still to come before any repeats
+	remaining []kind // the kinds still to come before any repeats
 
 	mu      sync.Mutex
 	members []int // the nodes that haven't been removed
@@ -57,14 +57,14 @@ func NewInjector(cluster *dev.Cluster, id [16]byte, network *Network, seed uint6
 	for i := range cluster.Processes() {
 		in.members = append(in.members, i)
 	}
-	in.kinds = suiting(names, len(in.members))
+	in.kinds = applicable(names, len(in.members))
 	return in
 }
 
-// Suits reports whether a cluster of the size can have any of the named faults.
-func Suits(names []string, nodes int) bool { return len(suiting(names, nodes)) > 0 }
+// AppliesTo reports whether a cluster of the size can have any of the named faults.
+func AppliesTo(names []string, nodes int) bool { return len(applicable(names, nodes)) > 0 }
 
-func suiting(names []string, nodes int) []kind {
+func applicable(names []string, nodes int) []kind {
 	return slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool {
 		return len(names) > 0 && !slices.Contains(names, k.name) || k.moves && nodes < nodesForMoves
 	})
@@ -85,11 +85,11 @@ func (in *Injector) Members() []dev.Process {
 // Inject causes one fault, undoes it, and waits for the cluster to be whole. If
 // the result is Stuck, the cluster is in no state for another.
 func (in *Injector) Inject(ctx context.Context, traffic Traffic) history.Fault {
-	if len(in.deck) == 0 {
-		in.deck = shuffled(in.rand, in.kinds)
+	if len(in.remaining) == 0 {
+		in.remaining = shuffled(in.rand, in.kinds)
 	}
-	k := in.deck[0]
-	in.deck = in.deck[1:]
+	k := in.remaining[0]
+	in.remaining = in.remaining[1:]
 	in.ctx, in.traffic, in.details, in.err = ctx, traffic, nil, nil
 
 	fault := history.Fault{Kind: k.name, Majority: k.majority, IDFiles: in.anyIDFiles(), Start: traffic.Now()}

@@ -14,7 +14,7 @@ import (
 )
 
 // judgeAnswers checks the values of all reads of one entity.
-func (j *judge) judgeAnswers(l *ledger) {
+func (j *judge) judgeAnswers(l *entityHistory) {
 	j.judgeAudited(l)
 	byObject := map[string][]reading{}
 	for _, r := range l.readings {
@@ -39,7 +39,7 @@ func (j *judge) judgeAnswers(l *ledger) {
 
 // judgeAudited checks that the entity was read back after its last
 // acknowledged write. Without that, a lost write could go unseen.
-func (j *judge) judgeAudited(l *ledger) {
+func (j *judge) judgeAudited(l *entityHistory) {
 	last := history.Instant(-1)
 	for _, u := range l.updates {
 		if u.acked != never {
@@ -58,18 +58,18 @@ func (j *judge) judgeAudited(l *ledger) {
 }
 
 // judgeBounds replays an object's updates and readings to the oracle, once for each bound.
-func (j *judge) judgeBounds(l *ledger, spec *workload.Object, readings []reading) {
+func (j *judge) judgeBounds(l *entityHistory, spec *workload.Object, readings []reading) {
 	for r, object := range l.replay(oracle.Acknowledged, acknowledgedAt, spec, readings) {
 		var own *workload.Event
 		if u := l.ownUpdate(r); u != nil && u.acked >= r.owed() {
 			own = u.restated
 		}
-		q := j.restate(r, spec)
+		q := j.toOracle(r, spec)
 		j.expectNil(r.shortfall(), r, object.AtLeast(q.Question, own, q.answer))
 	}
 	atMost := func(added func(*update) history.Instant, readings []reading) {
 		for r, object := range l.replay(oracle.Sent, added, spec, readings) {
-			q := j.restate(r, spec)
+			q := j.toOracle(r, spec)
 			j.expectNil(Once, r, object.AtMost(q.Question, q.widest))
 		}
 	}
@@ -87,7 +87,7 @@ func (j *judge) expectNil(p Promise, r reading, err error) {
 
 // replay yields each reading with the object as one bound stood for it: what had been
 // acknowledged when its writes fell due, or what had been sent when its answer came.
-func (l *ledger) replay(bound oracle.Bound, added func(*update) history.Instant, spec *workload.Object, readings []reading) iter.Seq2[reading, *oracle.Object] {
+func (l *entityHistory) replay(bound oracle.Bound, added func(*update) history.Instant, spec *workload.Object, readings []reading) iter.Seq2[reading, *oracle.Object] {
 	cut := reading.owed
 	if bound == oracle.Sent {
 		cut = func(r reading) history.Instant { return r.call.End }
@@ -107,7 +107,7 @@ func (l *ledger) replay(bound oracle.Bound, added func(*update) history.Instant,
 }
 
 // ownUpdate returns the update that the reading's call brought, or nil.
-func (l *ledger) ownUpdate(r reading) *update {
+func (l *entityHistory) ownUpdate(r reading) *update {
 	if len(r.call.Writes) != 1 {
 		return nil
 	}
@@ -122,7 +122,7 @@ func (l *ledger) ownUpdate(r reading) *update {
 
 // wholeTotals returns the readings whose window holds every event that the
 // entity may have. Their values can only grow, so they can be compared.
-func (l *ledger) wholeTotals(readings []reading) []reading {
+func (l *entityHistory) wholeTotals(readings []reading) []reading {
 	oldest := int64(math.MaxInt64)
 	for _, u := range l.updates {
 		if u.offered != never || u.sent != never {
@@ -180,7 +180,7 @@ func (j *judge) judgePositions(totals []reading) {
 
 // judgeRacingChecks checks that, of the checks that save an event on one card,
 // the k-th saved sees at least k.
-func (j *judge) judgeRacingChecks(l *ledger, spec *workload.Object, totals []reading) {
+func (j *judge) judgeRacingChecks(l *entityHistory, spec *workload.Object, totals []reading) {
 	var racing []reading
 	counted := map[*update]bool{}
 	for _, r := range totals {

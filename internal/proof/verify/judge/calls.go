@@ -13,7 +13,7 @@ import (
 var faultCodes = []string{"transport", "unavailable", "not_primary", "too_stale", "overloaded"}
 
 // judgeCalls checks what each reply says about itself, and enters its answers
-// in their entities' ledgers.
+// in their entities' histories.
 func (j *judge) judgeCalls() {
 	for c := range j.Calls {
 		call := &j.Calls[c]
@@ -41,7 +41,7 @@ func (j *judge) judgeCalls() {
 				j.Seen["answers to named checks"]++
 			}
 			j.judgeLabels(r, spec)
-			l := j.ledger(r.Entity, r.Key)
+			l := j.entity(r.Entity, r.Key)
 			l.readings = append(l.readings, r)
 		}
 	}
@@ -64,7 +64,7 @@ func (j *judge) judgeLabels(r reading, spec *workload.Object) {
 	j.expect(WellFormed, r.call.Only == "" || r.call.Only == r.Node, func() string { return j.describe(r) + " was forwarded" })
 	j.expect(WellFormed, !r.Incomplete, func() string { return j.describe(r) + " is marked incomplete" })
 
-	q := j.restate(r, spec)
+	q := j.toOracle(r, spec)
 	j.expectNil(Durable, r, q.CheckWindow(q.answer.From, j.WallMs(r.call.Start-clockTolerance), j.WallMs(r.call.End+clockTolerance)))
 	j.expectNil(WellFormed, r, q.CheckOrder(q.widest))
 }

@@ -24,7 +24,7 @@ func (r term) covers(c *history.Call) bool {
 // which has been replaced neither answers nor accepts a write.
 func (j *judge) judgeFencing() {
 	answers := map[int][]reading{}
-	for _, l := range j.ledgers {
+	for _, l := range j.entities {
 		for _, r := range l.readings {
 			if r.Role == history.RolePrimary {
 				answers[r.Shard] = append(answers[r.Shard], r)
@@ -39,7 +39,7 @@ func (j *judge) judgeFencing() {
 	for c := range j.Calls {
 		if call := &j.Calls[c]; call.Only != "" {
 			for w := range call.Writes {
-				j.judgeAimedWrite(try{&call.Writes[w], call}, terms)
+				j.judgeAimedWrite(attempt{&call.Writes[w], call}, terms)
 			}
 		}
 	}
@@ -76,7 +76,7 @@ func (j *judge) judgeSuccession(answers []reading) []term {
 // judgeAimedWrite checks a write that one node had to take or refuse by itself.
 // If another node led the shard from before the write until after it, this one
 // must have refused.
-func (j *judge) judgeAimedWrite(t try, terms map[int][]term) {
+func (j *judge) judgeAimedWrite(t attempt, terms map[int][]term) {
 	l := j.byKey[entityKey{history.Card, j.Events[t.Event].Card}]
 	if l == nil {
 		return

@@ -30,17 +30,17 @@ const never history.Instant = math.MaxInt64
 type judge struct {
 	*history.History
 	*Report
-	ledgers []*ledger // in order of first appearance, so that reports repeat
-	byKey   map[entityKey]*ledger
-	numbers map[string]uint64
+	entities []*entityHistory // in order of first appearance, so that reports repeat
+	byKey    map[entityKey]*entityHistory
+	numbers  map[string]uint64
 }
 
 // Judge returns a verdict on each promise.
 func Judge(h *history.History) *Report {
-	j := &judge{History: h, Report: NewReport(), byKey: map[entityKey]*ledger{}, numbers: map[string]uint64{}}
+	j := &judge{History: h, Report: NewReport(), byKey: map[entityKey]*entityHistory{}, numbers: map[string]uint64{}}
 	j.judgeWrites()
 	j.judgeCalls()
-	for _, l := range j.ledgers {
+	for _, l := range j.entities {
 		j.judgeAnswers(l)
 		j.judgeTraced(l)
 	}

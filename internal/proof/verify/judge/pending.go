@@ -37,7 +37,7 @@ func (j *judge) perhapsOnTime(u *update) bool {
 
 // judgeRacingAfter checks that, of the checks that save after on one card and that one primary answers in one epoch, the
 // k-th sees at least k events beyond those that were acknowledged before.
-func (j *judge) judgeRacingAfter(l *ledger, spec *workload.Object, totals []reading) {
+func (j *judge) judgeRacingAfter(l *entityHistory, spec *workload.Object, totals []reading) {
 	type racer struct {
 		reading
 		own *update

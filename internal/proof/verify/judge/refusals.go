@@ -28,18 +28,18 @@ func (j *judge) judgeRefusals() {
 	if j.ConsumerFaults > 0 {
 		j.Seen["faults of consumers"] += j.ConsumerFaults
 	}
-	probes := map[string][]try{} // by card; there is one on each shard
+	probes := map[string][]attempt{} // by card; there is one on each shard
 	for c := range j.Calls {
 		if call := &j.Calls[c]; call.Purpose == history.Probe {
 			for w := range call.Writes {
 				card := j.Events[call.Writes[w].Event].Card
-				probes[card] = append(probes[card], try{&call.Writes[w], call})
+				probes[card] = append(probes[card], attempt{&call.Writes[w], call})
 			}
 		}
 	}
 	for _, card := range slices.Sorted(maps.Keys(probes)) {
 		tries := probes[card]
-		slices.SortFunc(tries, func(a, b try) int { return cmp.Compare(a.call.Start, b.call.Start) })
+		slices.SortFunc(tries, func(a, b attempt) int { return cmp.Compare(a.call.Start, b.call.Start) })
 		// A refusal lasts from a probe until the first acknowledgement of that
 		// probe or a later one, or else until the probes stop.
 		resumed := tries[len(tries)-1].call.End
@@ -55,7 +55,7 @@ func (j *judge) judgeRefusals() {
 }
 
 func (j *judge) judgeRefusal(card string, from, to history.Instant) {
-	length := j.unexcused(from, to)
+	length := j.longestOutsideFaults(from, to)
 	j.LongestRefusal = max(j.LongestRefusal, length)
 	fault := j.faultBefore(to)
 	if fault != nil {
@@ -73,9 +73,9 @@ func (j *judge) judgeRefusal(card string, from, to history.Instant) {
 	})
 }
 
-// unexcused returns the longest part of a span that lies outside every fault
+// longestOutsideFaults returns the longest part of a span that lies outside every fault
 // that took a majority. Faults are recorded in order, and don't overlap.
-func (j *judge) unexcused(from, to history.Instant) time.Duration {
+func (j *judge) longestOutsideFaults(from, to history.Instant) time.Duration {
 	var longest time.Duration
 	for i := range j.History.Faults {
 		if f := &j.History.Faults[i]; f.Majority && f.Start < to && f.End > from {

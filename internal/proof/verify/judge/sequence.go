@@ -4,7 +4,7 @@ import "fmt"
 
 // judgeTies checks the order of a sequence's items that have one time, which the oracle leaves open.
 // One that is known to have been saved later comes first, and all answers must agree.
-func (j *judge) judgeTies(l *ledger, readings []reading) {
+func (j *judge) judgeTies(l *entityHistory, readings []reading) {
 	byAmount := make(map[int64]*update, len(l.updates))
 	for _, u := range l.updates {
 		byAmount[u.Amount] = u

@@ -31,7 +31,7 @@ var growingSet = porcupine.Model{
 }
 
 // judgeTraced checks a card whose spend names the events that it holds.
-func (j *judge) judgeTraced(l *ledger) {
+func (j *judge) judgeTraced(l *entityHistory) {
 	if l.entity != history.Card || len(l.updates) == 0 || !l.updates[0].Traced {
 		return
 	}
@@ -65,7 +65,7 @@ func (j *judge) judgeTraced(l *ledger) {
 }
 
 // judgeMembers checks each event against the set that one answer spells out.
-func (j *judge) judgeMembers(l *ledger, r reading) {
+func (j *judge) judgeMembers(l *entityHistory, r reading) {
 	for _, u := range l.updates {
 		held := r.Value&u.Amount != 0
 		switch {
@@ -90,7 +90,7 @@ func (j *judge) judgeMembers(l *ledger, r reading) {
 // operations turns a card's history into Porcupine's terms. All tries of an
 // event are one write, and one without an acknowledgement never returns. Quorum
 // and secondary answers are left out, as they may lead or trail the primary's.
-func operations(l *ledger, sets []reading) []porcupine.Operation {
+func operations(l *entityHistory, sets []reading) []porcupine.Operation {
 	var ops []porcupine.Operation
 	for _, u := range l.updates {
 		if u.sent != never {

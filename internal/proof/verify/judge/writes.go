@@ -8,26 +8,26 @@ import (
 	"github.com/latelydb/lately/internal/proof/verify/history"
 )
 
-// try is one write with the call that carried it.
-type try struct {
+// attempt is one write with the call that carried it.
+type attempt struct {
 	*history.Write
 	call *history.Call
 }
 
 // holds reports whether the try's reply says that an entity has the event.
-func (t try) holds(entity string) bool {
+func (t attempt) holds(entity string) bool {
 	return t.Acknowledged() || t.Status == history.Rejected && slices.Contains(t.SavedFor, entity)
 }
 
 // judgeWrites checks each event's outcomes against each other and against the
-// clock, and enters the event in its entities' ledgers.
+// clock, and enters the event in its entities' histories.
 func (j *judge) judgeWrites() {
-	tries := make([][]try, len(j.Events))
+	tries := make([][]attempt, len(j.Events))
 	for c := range j.Calls {
 		call := &j.Calls[c]
 		for w := range call.Writes {
 			write := &call.Writes[w]
-			tries[write.Event] = append(tries[write.Event], try{write, call})
+			tries[write.Event] = append(tries[write.Event], attempt{write, call})
 			j.Seen["writes "+string(write.Status)]++
 		}
 	}
@@ -45,7 +45,7 @@ func (j *judge) judgeWrites() {
 		}
 		j.judgeCredit(all)
 		j.judgeSoleCredit(&j.Events[index], all)
-		unaltered := slices.DeleteFunc(all, func(t try) bool { return t.Variant != history.Unaltered })
+		unaltered := slices.DeleteFunc(all, func(t attempt) bool { return t.Variant != history.Unaltered })
 		if len(unaltered) > 0 {
 			j.judgeLateness(&j.Events[index], unaltered)
 			j.enter(index, unaltered)
@@ -53,12 +53,12 @@ func (j *judge) judgeWrites() {
 	}
 }
 
-func (j *judge) describeTry(t try) string {
+func (j *judge) describeTry(t attempt) string {
 	return fmt.Sprintf("event %d got %s %s (%s)", t.Event, t.Status, t.Code, j.when(t.call))
 }
 
 // judgeRetry checks a try that left after its event had been acknowledged.
-func (j *judge) judgeRetry(t try) {
+func (j *judge) judgeRetry(t attempt) {
 	switch {
 	case t.Open(), t.Status == history.Streamed:
 	case t.Variant == history.OtherAmount:
@@ -74,12 +74,12 @@ func (j *judge) judgeRetry(t try) {
 
 // judgeCredit checks that some try answers for having saved a duplicate. One
 // that says unknown, or rejected for some of its entities, may be that try.
-func (j *judge) judgeCredit(tries []try) {
+func (j *judge) judgeCredit(tries []attempt) {
 	for _, t := range tries {
 		if t.Status != history.Duplicate {
 			continue
 		}
-		credited := slices.ContainsFunc(tries, func(other try) bool {
+		credited := slices.ContainsFunc(tries, func(other attempt) bool {
 			return other.call.Start <= t.call.End && (other.Status == history.Saved || other.Status == history.Streamed || other.Open() || len(other.SavedFor) > 0)
 		})
 		j.expect(Once, credited, func() string { return j.describeTry(t) + ", though no try before it was saved or unknown" })
@@ -88,18 +88,18 @@ func (j *judge) judgeCredit(tries []try) {
 
 // judgeSoleCredit checks that at most one try claims to have saved an event of one
 // entity. Where it has several, racing tries may each have saved it for another.
-func (j *judge) judgeSoleCredit(e *history.Event, tries []try) {
+func (j *judge) judgeSoleCredit(e *history.Event, tries []attempt) {
 	if len(tries) < 2 || e.Device != "" || e.Account != "" || e.Merchant != "" {
 		return
 	}
-	saved := slices.DeleteFunc(slices.Clone(tries), func(t try) bool { return t.Status != history.Saved })
+	saved := slices.DeleteFunc(slices.Clone(tries), func(t attempt) bool { return t.Status != history.Saved })
 	j.expect(Once, len(saved) < 2, func() string {
 		return j.describeTry(saved[0]) + ", and so did another try: " + j.describeTry(saved[1])
 	})
 }
 
 // judgeLateness checks that an event was refused if, and only if, it was out of time.
-func (j *judge) judgeLateness(e *history.Event, tries []try) {
+func (j *judge) judgeLateness(e *history.Event, tries []attempt) {
 	age := func(at history.Instant) time.Duration {
 		return time.Duration(j.WallMs(at)-e.TimeMs) * time.Millisecond
 	}
@@ -133,8 +133,8 @@ func (j *judge) judgeLateness(e *history.Event, tries []try) {
 	}
 }
 
-// enter adds an event to the ledger of each entity that it names.
-func (j *judge) enter(index int, tries []try) {
+// enter adds an event to the history of each entity that it names.
+func (j *judge) enter(index int, tries []attempt) {
 	e := &j.Events[index]
 	restated := j.forOracle(e)
 	for _, entity := range history.EntityTypes {
@@ -143,7 +143,7 @@ func (j *judge) enter(index int, tries []try) {
 			continue
 		}
 		u := &update{Event: e, restated: restated, index: index, sent: never, offered: never, produced: never, acked: never}
-		var refusal *try
+		var refusal *attempt
 		for i, t := range tries {
 			u.sent = min(u.sent, t.call.Start)
 			if t.call.Produced != 0 {
@@ -166,7 +166,7 @@ func (j *judge) enter(index int, tries []try) {
 				u.sent = never
 			}
 		}
-		l := j.ledger(entity, key)
+		l := j.entity(entity, key)
 		l.updates = append(l.updates, u)
 	}
 }

@@ -35,7 +35,7 @@ class RetryTest {
         return "{'id': '" + id + "', 'status': '" + status + (error.length > 0 ? "', " + error[0] : "'") + "}";
     }
 
-    private static LatelyClient patientClientOf(ScriptedNode node) {
+    private static LatelyClient retryingClient(ScriptedNode node) {
         return LatelyClient.builder(node.addr()).timeout(Duration.ofHours(1)).build();
     }
 
@@ -61,7 +61,7 @@ class RetryTest {
         try (var node = new ScriptedNode(
                 "503 {'results': [" + first + "], " + BUSY + "}", "422 {'results': [" + second + "], " + EARLY + "}")) {
             var events = List.of(event("e1"), event("e2"), event("e3"));
-            var results = assertThrows(LatelyException.class, () -> patientClientOf(node).record(events)).results();
+            var results = assertThrows(LatelyException.class, () -> retryingClient(node).record(events)).results();
             assertEquals(List.of("e2", "e3"), node.requests.get(1).findValuesAsText("id"));
             assertEquals(
                     List.of(Status.SAVED, Status.DUPLICATE, Status.REJECTED),
@@ -74,7 +74,7 @@ class RetryTest {
     void savingAfterwardsDoesNotWaitForAnUnknownEvent() throws IOException {
         String reply = ANSWERED.replace("200", "503") + result("e1", "unknown", BUSY) + ", " + BUSY;
         try (var node = new ScriptedNode(reply + ", 'staleness_ms': 250, 'role': 'quorum'}")) {
-            var checked = patientClientOf(node).check("pay", event("e1"), CheckOption.SAVE_AFTER);
+            var checked = retryingClient(node).check("pay", event("e1"), CheckOption.SAVE_AFTER);
             assertEquals(1, checked.getLong("n").orElseThrow());
             assertEquals(Status.UNKNOWN, checked.result().orElseThrow().status());
             assertEquals(List.of(Duration.ofMillis(250), true), List.of(checked.staleness(), checked.byQuorum()));
@@ -88,7 +88,7 @@ class RetryTest {
         try (var node = new ScriptedNode(
                 "503 {'results': [" + first + "], " + BUSY + "}", "200 {'results': [" + result("e1", "saved") + "]}")) {
             var events = List.of(event("e0"), event("e1"));
-            var failed = assertThrows(LatelyException.class, () -> patientClientOf(node).record(events));
+            var failed = assertThrows(LatelyException.class, () -> retryingClient(node).record(events));
             assertEquals("too_early", failed.failure().code());
         }
     }
@@ -98,7 +98,7 @@ class RetryTest {
         try (var node = new ScriptedNode(
                 "503 {'result': " + result("e1", "saved") + ", " + BUSY + "}",
                 ANSWERED + result("e1", "duplicate") + "}")) {
-            assertEquals(Status.SAVED, patientClientOf(node).check("pay", event("e1")).result().orElseThrow().status());
+            assertEquals(Status.SAVED, retryingClient(node).check("pay", event("e1")).result().orElseThrow().status());
         }
     }
 
@@ -106,8 +106,8 @@ class RetryTest {
     @ValueSource(strings = {"silent", "stall", "hang up"})
     void atItsDeadlineAnEventIsUnknown(String fault) throws IOException {
         try (var node = new ScriptedNode(fault)) {
-            LatelyClient hasty = patientClientOf(node).withTimeout(Duration.ofMillis(500));
-            var failed = assertThrows(LatelyException.class, () -> hasty.check("pay", event("e1")));
+            LatelyClient shortTimeout = retryingClient(node).withTimeout(Duration.ofMillis(500));
+            var failed = assertThrows(LatelyException.class, () -> shortTimeout.check("pay", event("e1")));
             assertTrue(failed.failure().retryable());
             var unknown = new Result("e1", Status.UNKNOWN, failed.failure(), List.of(), false);
             assertEquals(List.of(unknown), failed.results());
@@ -122,7 +122,7 @@ class RetryTest {
         String checked = ANSWERED + result("e1", "saved");
         try (var node = new ScriptedNode(checked + "}", checked + ", 'stream_lag_ms': 1500}")) {
             for (long millis : new long[] {0, 1500}) {
-                var lag = patientClientOf(node).check("pay", event("e1")).streamLag();
+                var lag = retryingClient(node).check("pay", event("e1")).streamLag();
                 assertEquals(millis, lag.orElse(Duration.ZERO).toMillis());
             }
         }
@@ -133,7 +133,7 @@ class RetryTest {
         String checked = ANSWERED + result("e1", "saved");
         try (var node = new ScriptedNode(checked + "}", checked + ", 'refusing_writes': true}")) {
             for (boolean refusing : new boolean[] {false, true}) {
-                assertEquals(refusing, patientClientOf(node).check("pay", event("e1")).refusingWrites());
+                assertEquals(refusing, retryingClient(node).check("pay", event("e1")).refusingWrites());
             }
         }
     }
@@ -141,7 +141,7 @@ class RetryTest {
     @Test
     void anInterruptEndsACall() throws IOException {
         try (var node = new ScriptedNode("silent")) {
-            LatelyClient client = patientClientOf(node);
+            LatelyClient client = retryingClient(node);
             Thread.currentThread().interrupt();
             var failed = assertThrows(LatelyException.class, () -> client.check("pay", event("e1")));
             assertTrue(Thread.interrupted());

@@ -21,13 +21,13 @@ const (
 	never        = time.Duration(math.MaxInt64)
 )
 
-// ledger is the plain list of events against which every reply is judged. It
+// oracle is the plain list of events against which every reply is judged. It
 // takes its times at the server, which is stricter than any client could be.
-type ledger struct {
+type oracle struct {
 	c    *cluster
 	keys [][]*key // by shard
-	// forfeited shards were recovered by an operator, and may answer that they are incomplete.
-	forfeited map[shardID]bool
+	// recovered shards were recovered by an operator, and may answer that they are incomplete.
+	recovered map[shardID]bool
 	// shiftMs is how far all clocks are wrong together.
 	shiftMs int64
 }
@@ -55,12 +55,12 @@ type event struct {
 
 func (e *event) String() string { return fmt.Sprintf("%s/%d", e.key.name, bits.TrailingZeros64(e.bit)) }
 
-func (l *ledger) init(c *cluster) {
-	l.c, l.keys, l.forfeited = c, make([][]*key, c.shards), map[shardID]bool{}
+func (l *oracle) init(c *cluster) {
+	l.c, l.keys, l.recovered = c, make([][]*key, c.shards), map[shardID]bool{}
 }
 
 // nameIn returns a key that starts with the prefix and belongs to the shard.
-func (l *ledger) nameIn(shard shardID, prefix string) string {
+func (l *oracle) nameIn(shard shardID, prefix string) string {
 	for name := prefix; ; name += "+" {
 		if owner, _ := l.c.codec.ShardOf("card", name); shardID(owner) == shard {
 			return name
@@ -68,7 +68,7 @@ func (l *ledger) nameIn(shard shardID, prefix string) string {
 	}
 }
 
-func (l *ledger) keyWithRoom(shard shardID, events int) *key {
+func (l *oracle) keyWithRoom(shard shardID, events int) *key {
 	keys := l.keys[shard]
 	if n := len(keys); n > 0 && len(keys[n-1].events)+events <= eventsPerKey {
 		return keys[n-1]
@@ -78,7 +78,7 @@ func (l *ledger) keyWithRoom(shard shardID, events int) *key {
 	return k
 }
 
-func (l *ledger) plan(key string) *codec.Plan {
+func (l *oracle) plan(key string) *codec.Plan {
 	plan := new(codec.Plan)
 	l.c.codec.Plan(plan, []api.Question{
 		{Entity: "card", Key: key, Object: "count", Window: window},
@@ -88,7 +88,7 @@ func (l *ledger) plan(key string) *codec.Plan {
 }
 
 // anyKey is mostly the key that is being written.
-func (l *ledger) anyKey(shard shardID) *key {
+func (l *oracle) anyKey(shard shardID) *key {
 	newest := l.keyWithRoom(shard, 0)
 	if l.c.chance(0.8) {
 		return newest
@@ -102,9 +102,9 @@ func (k *key) newEvent(timeMs int64) *event {
 	return e
 }
 
-func (l *ledger) nowMs() int64 { return l.c.trueMs() + l.shiftMs }
+func (l *oracle) nowMs() int64 { return l.c.trueMs() + l.shiftMs }
 
-func (l *ledger) logged(w *write) {
+func (l *oracle) logged(w *write) {
 	for _, e := range w.events {
 		e.logged++
 		if e.logged == 1 {
@@ -114,10 +114,10 @@ func (l *ledger) logged(w *write) {
 }
 
 // answered judges the reply to a write.
-func (l *ledger) answered(a *attempt, at replica.Position, outcomes []codec.Outcome) {
+func (l *oracle) answered(a *attempt, at replica.Position, outcomes []codec.Outcome) {
 	c := l.c
 	// An operator's recovery doesn't wait for the old primary, whose history it voids.
-	forfeited := l.forfeited[a.key.shard]
+	forfeited := l.recovered[a.key.shard]
 	if at.Epoch < a.newestEpoch && at.Epoch.Lineage() == a.newestEpoch.Lineage() {
 		c.fail("fenced", "epoch %d committed %v, which arrived after epoch %d began", at.Epoch, a.events, a.newestEpoch)
 	}
@@ -155,7 +155,7 @@ func (l *ledger) answered(a *attempt, at replica.Position, outcomes []codec.Outc
 }
 
 // shown judges an answer. newestEpoch is the highest that had a primary when the node began to read.
-func (l *ledger) shown(p *process, r *read, newestEpoch replica.Epoch) {
+func (l *oracle) shown(p *process, r *read, newestEpoch replica.Epoch) {
 	c, role, epoch := l.c, r.reply.Role, replica.Epoch(r.reply.Epoch)
 	c.stats[fmt.Sprint("reads: ", role)]++
 	complete := l.decode(r)
@@ -202,7 +202,7 @@ func (l *ledger) shown(p *process, r *read, newestEpoch replica.Epoch) {
 }
 
 // decode sets r.shown to the events that the answer counts, and reports whether it claims to be complete.
-func (l *ledger) decode(r *read) (complete bool) {
+func (l *oracle) decode(r *read) (complete bool) {
 	c := l.c
 	var answers [2]api.Answer
 	if err := r.encoded().Decode(r.reply.Body, answers[:]); err != nil {
@@ -217,7 +217,7 @@ func (l *ledger) decode(r *read) (complete bool) {
 	if arrivedMs := l.nowMs() - (c.now - r.arrivedAt).Milliseconds(); nowMs > l.nowMs()+clockErrorMs || nowMs < arrivedMs-1000-clockErrorMs {
 		c.fail("clock", "the window of an answer is off by %d ms", nowMs-l.nowMs())
 	}
-	if !sum.Complete && !l.forfeited[r.key.shard] {
+	if !sum.Complete && !l.recovered[r.key.shard] {
 		c.fail("durable", "%s is incomplete for no cause: %s", r.key.name, sum.Reason)
 	}
 	return sum.Complete

@@ -23,8 +23,8 @@ const (
 	checkpointRetry = time.Second
 )
 
-// upkeep takes checkpoints one copy at a time, oldest first, and trims the log behind them.
-type upkeep struct {
+// checkpointer takes checkpoints one copy at a time, oldest first, and trims the log behind them.
+type checkpointer struct {
 	// next is the copy whose next task takes a snapshot; running is a snapshot being written.
 	next    *group
 	running *store.Snapshot
@@ -68,7 +68,7 @@ func (h *Host) Unreadable(id shardmap.ShardID) {
 }
 
 func (h *Host) scheduleCheckpoint() {
-	u := &h.upkeep
+	u := &h.checkpointer
 	if u.next != nil || u.running != nil || h.now.Mono < u.retryAt {
 		return
 	}
@@ -100,7 +100,7 @@ func (h *Host) dueForCheckpoint() *group {
 	}
 	end, tail := h.store.End(), h.logTail()
 	// Spacing the snapshots evenly along the log keeps them from coming in a wave.
-	spaced := end-h.upkeep.snapshotAt >= tail/replica.Address(len(h.groups))
+	spaced := end-h.checkpointer.snapshotAt >= tail/replica.Address(len(h.groups))
 	if lag := end - oldestAt; lag > tail && spaced || lag > tail+tail/2 || h.overAge(oldestStamp) {
 		return oldest
 	}
@@ -112,7 +112,7 @@ func (h *Host) overAge(stamp int64) bool {
 }
 
 func (h *Host) startSnapshot(g *group, at replica.Index) *store.Snapshot {
-	u := &h.upkeep
+	u := &h.checkpointer
 	u.next, u.snapshotAt, g.checkpointWanted = nil, h.store.End(), false
 	u.running = h.store.NewSnapshot(g.id, g.machine, g.copy.BaseAt(at))
 	u.running.Urgent = g.view != nil && g.view.Leads && g.view.LeaseUntil == 0
@@ -121,10 +121,10 @@ func (h *Host) startSnapshot(g *group, at replica.Index) *store.Snapshot {
 
 // Checkpointed takes a snapshot that has been stepped to its end.
 func (h *Host) Checkpointed(snapshot *store.Snapshot, err error) {
-	h.upkeep.running = nil
+	h.checkpointer.running = nil
 	switch g := h.group(snapshot.Group); {
 	case err != nil:
-		h.upkeep.retryAt = h.now.Mono + checkpointRetry
+		h.checkpointer.retryAt = h.now.Mono + checkpointRetry
 		for _, g := range h.groups {
 			g.copy.CheckpointFailed()
 		}
@@ -160,7 +160,7 @@ func (h *Host) Checkpoint(id shardmap.ShardID) (store.Checkpoint, bool) {
 // trim moves the log's floor up to the oldest entry that is still needed. The
 // records that describe each copy are saved again first, as theirs may lie below.
 func (h *Host) trim() {
-	u, end, tail := &h.upkeep, h.store.End(), h.logTail()
+	u, end, tail := &h.checkpointer, h.store.End(), h.logTail()
 	floor, overdue := end, h.now.Mono-u.floorAt > h.config.CheckpointAge/16
 	for _, g := range h.groups {
 		if at, stamp, ok := g.copy.Pin(); ok {

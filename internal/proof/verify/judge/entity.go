@@ -9,8 +9,8 @@ import (
 
 type entityKey struct{ entity, key string }
 
-// ledger holds all that clients know about one entity.
-type ledger struct {
+// entityHistory holds all that clients know about one entity.
+type entityHistory struct {
 	entityKey
 	updates  []*update
 	readings []reading
@@ -66,13 +66,13 @@ func (r reading) shortfall() Promise {
 	return Fresh
 }
 
-func (j *judge) ledger(entity, key string) *ledger {
+func (j *judge) entity(entity, key string) *entityHistory {
 	id := entityKey{entity, key}
 	l := j.byKey[id]
 	if l == nil {
-		l = &ledger{entityKey: id}
+		l = &entityHistory{entityKey: id}
 		j.byKey[id] = l
-		j.ledgers = append(j.ledgers, l)
+		j.entities = append(j.entities, l)
 	}
 	return l
 }

@@ -48,15 +48,15 @@ func (j *judge) forOracle(e *history.Event) *workload.Event {
 	return restated
 }
 
-// restated is a reading in the oracle's terms.
-type restated struct {
+// oracleReading is a reading in the oracle's terms.
+type oracleReading struct {
 	*oracle.Question
 	// answer covers the shortest window that the reading may have, and widest the longest.
 	answer, widest *oracle.Answer
 }
 
-// restate leaves out whether the answer is flagged: none of a run may be, so a flag excuses nothing.
-func (j *judge) restate(r reading, spec *workload.Object) restated {
+// toOracle leaves out whether the answer is flagged: none of a run may be, so a flag excuses nothing.
+func (j *judge) toOracle(r reading, spec *workload.Object) oracleReading {
 	q := &oracle.Question{Spec: spec, Window: r.Window, Last: r.Last, AboutMember: r.Member != "", Member: j.number(r.Member)}
 	a := &oracle.Answer{Value: r.Value, From: r.FromMs, At: r.AtMs}
 	for _, item := range r.Items {
@@ -64,5 +64,5 @@ func (j *judge) restate(r reading, spec *workload.Object) restated {
 		e.Set(workload.FieldAmount, uint64(item.Amount))
 		a.Items = append(a.Items, oracle.Item{Time: item.TimeMs, Digest: e.Digest(workload.AllFields)})
 	}
-	return restated{q, a, q.Widest(a, j.WallMs(r.call.Start-clockTolerance))}
+	return oracleReading{q, a, q.Widest(a, j.WallMs(r.call.Start-clockTolerance))}
 }

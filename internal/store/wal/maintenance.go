@@ -9,8 +9,8 @@ import (
 // the directory or grow a file, and so are the reserves. It returns at once if
 // they are, and does what it can on a full disk. Call it often, away from the commit path.
 func (l *Log) Prepare() error {
-	l.files.upkeep.Lock()
-	defer l.files.upkeep.Unlock()
+	l.files.maintenance.Lock()
+	defer l.files.maintenance.Unlock()
 	for _, step := range []func() error{l.files.fillStartupFiles, l.files.prepare, l.files.fillReserves} {
 		if err := step(); err != nil && !errors.Is(err, ErrFull) {
 			return err
@@ -22,8 +22,8 @@ func (l *Log) Prepare() error {
 // Trim durably drops the segments that hold only records before the given
 // place. The newest synced segment always stays.
 func (l *Log) Trim(before LSN) error {
-	l.files.upkeep.Lock()
-	defer l.files.upkeep.Unlock()
+	l.files.maintenance.Lock()
+	defer l.files.maintenance.Unlock()
 	for {
 		oldest := l.popBefore(before)
 		if oldest == nil {
@@ -50,8 +50,8 @@ func (l *Log) popBefore(before LSN) *segment {
 // the files kept for reuse, and cuts off what reused segments still hold of
 // their earlier lives. Syncs are slower until the next segment begins.
 func (l *Log) Scrub() error {
-	l.files.upkeep.Lock()
-	defer l.files.upkeep.Unlock()
+	l.files.maintenance.Lock()
+	defer l.files.maintenance.Unlock()
 	if err := l.files.removeUnused(); err != nil {
 		return err
 	}
