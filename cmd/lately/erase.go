@@ -51,8 +51,12 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return display.JobProgress(job) })
 		err = job.Erase(cmd.Context(), entity.Name, keys)
 		var reached history.Erasure
+		var behind string
 		if err == nil && searches && client.Map().Rules >= codec.RulesV2 {
-			reached, err = job.EraseMentions(cmd.Context())
+			behind, err = job.AwaitStreams(cmd.Context())
+			if err == nil {
+				reached, err = job.EraseMentions(cmd.Context())
+			}
 		}
 		line.Stop()
 		if err != nil {
@@ -70,6 +74,9 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		}
 		if searches && client.Map().Rules < codec.RulesV2 {
 			fmt.Fprintln(out, "Other entities may still hold the key: run this again once every node is upgraded.")
+		}
+		if behind != "" {
+			return fmt.Errorf("the stream %s is behind, and can still bring the key into other entities: run this again once it has caught up", behind)
 		}
 		return nil
 	}

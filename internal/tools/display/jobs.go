@@ -24,6 +24,8 @@ func JobProgress(job *history.Job) string {
 		return fmt.Sprintf("reading   %s  of %s", ProgressBar(done, total), humanize.IBytes(uint64(total)))
 	case history.Comparing:
 		return "comparing " + ProgressBar(done, total)
+	case history.Waiting:
+		return "waiting for streams " + ProgressBar(done, total)
 	case history.Searching:
 		return "searching " + ProgressBar(done, total)
 	default:

@@ -1,11 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,45 +47,58 @@ func (j *Job) Erase(ctx context.Context, entityName string, keys [][]string) err
 	return group.Wait()
 }
 
+// AwaitStreams follows Erase. It waits until every stream has brought what it held by then, since that may mention the
+// erased keys. It returns the name of a stream that hasn't in time, if there is one.
+func (j *Job) AwaitStreams(ctx context.Context) (behind string, _ error) {
+	const patience, pause = 15 * time.Second, 200 * time.Millisecond
+	var slowest atomic.Value
+	deadline := time.Now().Add(patience)
+	j.enter(Waiting, int64(j.codec.Shards()))
+	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		defer j.done.Add(1)
+		for erasedBy := int64(0); ; time.Sleep(pause) {
+			answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectStreams})
+			if err != nil {
+				return err
+			}
+			held, err := codec.ParseStreams(answer)
+			if err != nil {
+				return err
+			}
+			erasedBy = cmp.Or(erasedBy, held.Now)
+			i := slices.IndexFunc(held.Streams, func(stream codec.Stream) bool { return stream.Clock() < erasedBy })
+			if i < 0 {
+				return nil
+			}
+			if time.Now().After(deadline) {
+				slowest.Store(held.Streams[i].Name)
+				return nil
+			}
+		}
+	})
+	behind, _ = slowest.Load().(string)
+	return behind, err
+}
+
 // EraseMentions follows Erase, and searches every shard for the erased keys.
 func (j *Job) EraseMentions(ctx context.Context) (Erasure, error) { return j.removeMentions(ctx, true) }
 
 // erasedKeys has, for encoded keys, the time before which their events don't count.
 type erasedKeys map[string]int64
 
-// hasKeyOf reports whether the key of one entity type has all the fields of another's.
-func hasKeyOf(holder, held *schema.Entity) bool {
-	return holder.ID != held.ID && len(holder.Key) > 1 && !slices.ContainsFunc(held.Key, func(f schema.FieldID) bool { return !slices.Contains(holder.Key, f) })
-}
-
-// mentionedInItems reports whether a sequence or a list can hold an entity type's keys.
-func mentionedInItems(c *codec.Codec, held *schema.Entity) bool {
-	return len(held.Key) == 1 && slices.ContainsFunc(c.Layout().Entities, func(e codec.EntityLayout) bool {
-		return e.ID != held.ID && slices.ContainsFunc(e.Slots, func(slot codec.Slot) bool {
-			return slices.ContainsFunc(slot.Columns, func(column schema.Field) bool { return column.ID == held.Key[0] })
-		})
-	})
-}
-
-// Mentioned reports whether other entities can hold an entity type's keys as they were sent.
-func Mentioned(c *codec.Codec, held *schema.Entity) bool {
-	return mentionedInItems(c, held) || slices.ContainsFunc(c.Schema().Entities, func(e schema.Entity) bool { return hasKeyOf(&e, held) })
-}
-
 // within returns the latest time of the erased keys that are part of a key of several fields, or 0.
-func (e erasedKeys) within(c *codec.Codec, key []byte) (before int64) {
-	holder := c.Schema().EntityByID(codec.EntityOf(key))
-	for i := range c.Schema().Entities {
-		held := &c.Schema().Entities[i]
-		if holder == nil || !hasKeyOf(holder, held) {
+func (j *Job) within(key []byte) (before int64) {
+	holder := j.codec.Schema().EntityByID(codec.EntityOf(key))
+	for _, r := range j.erasures.references {
+		if holder == nil || !r.inKeyOf(holder) {
 			continue
 		}
 		var parts []string
-		for _, field := range held.Key {
+		for _, field := range r.fields {
 			parts = append(parts, string(codec.KeyPart(key, slices.Index(holder.Key, field), len(holder.Key))))
 		}
-		if heldKey, err := c.Key(held.Name, parts); err == nil {
-			before = max(before, e[string(heldKey)])
+		if heldKey, err := j.codec.Key(r.entity.Name, parts); err == nil {
+			before = max(before, j.erasures.keys[string(heldKey)])
 		}
 	}
 	return before
@@ -91,7 +106,6 @@ func (e erasedKeys) within(c *codec.Codec, key []byte) (before int64) {
 
 // search is a look for some erased keys of one entity type in every shard.
 type search struct {
-	erased   erasedKeys
 	mentions codec.Mentions
 	before   map[uint64]int64 // by the hash of a key as a cell
 	entities bool             // whose keys hold one are to be erased too
@@ -101,26 +115,25 @@ type search struct {
 
 func (j *Job) removeMentions(ctx context.Context, entities bool) (reached Erasure, _ error) {
 	erased := j.erasures.keys
-	for i := range j.codec.Schema().Entities {
-		held := &j.codec.Schema().Entities[i]
-		if !mentionedInItems(j.codec, held) && (!entities || !Mentioned(j.codec, held)) {
+	for _, r := range j.erasures.references {
+		if !entities && !r.inItems(j.codec) {
 			continue
 		}
-		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(erased)), func(key string) bool { return codec.EntityOf([]byte(key)) != held.ID })
+		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(erased)), func(key string) bool { return codec.EntityOf([]byte(key)) != r.entity.ID })
 		for keys := range slices.Chunk(keys, codec.MaxMentions/2) {
-			s := &search{erased: erased, before: map[uint64]int64{}, entities: entities}
+			s := &search{before: map[uint64]int64{}, entities: entities}
 			var hashes []uint64
 			for _, key := range keys {
-				inKey, inCell, err := j.codec.MentionHashes(held.Key[0], string(codec.KeyPart([]byte(key), 0, len(held.Key))))
+				inKey, inCell, err := j.codec.MentionHashes(r.fields[0], string(codec.KeyPart([]byte(key), 0, len(r.fields))))
 				if err != nil {
 					return reached, err
 				}
 				hashes = append(hashes, inKey)
-				if len(held.Key) == 1 {
+				if len(r.fields) == 1 {
 					hashes, s.before[inCell] = append(hashes, inCell), erased[key]
 				}
 			}
-			s.mentions = codec.NewMentions(held.Key[0], hashes)
+			s.mentions = codec.NewMentions(r.fields[0], hashes)
 			j.enter(Searching, int64(j.codec.Shards()))
 			err := j.eachShard(ctx, s.run)
 			reached.Entities, reached.Sequences = reached.Entities+s.erasedToo.Load(), reached.Sequences+s.redacted.Load()
@@ -144,7 +157,7 @@ func (s *search) run(ctx context.Context, sh *shard) error {
 			s.redacted.Add(1)
 			part.Seen = s.before[part.Row]
 			return redactions.add(part)
-		case part.Object == 0 && s.entities && s.erased.within(c, part.Key) > 0:
+		case part.Object == 0 && s.entities && sh.job.within(part.Key) > 0:
 			s.erasedToo.Add(1)
 			return sh.command(ctx, codec.EraseKey(part.Key))
 		}
@@ -159,16 +172,18 @@ func (s *search) run(ctx context.Context, sh *shard) error {
 // erasures are the erased entities that a job's files have events of. Those events must not bring the keys back into
 // other entities either, and only the erased entity's own shard knows of it.
 type erasures struct {
+	references []reference
+
 	mu   sync.Mutex
 	keys erasedKeys
 }
 
 // findErased asks a shard about those of its updates whose keys other entities can hold.
 func (s *shard) findErased(ctx context.Context, sorted []update) error {
-	c, erasedUpTo := s.job.codec, s.job.ledgers[s.number].ErasedUpTo
+	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo
 	mentioned := map[schema.EntityID]bool{}
-	for _, entity := range c.Schema().Entities {
-		mentioned[entity.ID] = Mentioned(c, &entity)
+	for _, r := range s.job.erasures.references {
+		mentioned[r.entity.ID] = true
 	}
 	var asked []update
 	for _, u := range sorted {
@@ -204,7 +219,7 @@ func (j *Job) withhold(updates []update) []update {
 	}
 	updates = slices.Clone(updates)
 	for i := range updates {
-		if u := &updates[i]; u.time < j.erasures.keys.within(j.codec, u.key()) {
+		if u := &updates[i]; u.time < j.within(u.key()) {
 			u.data = j.codec.WithoutInputs(u.data)
 		}
 	}

@@ -69,3 +69,23 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 	c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "short", Last: 1}, "1"+gone)
 	c.wantOf(api.Question{Entity: "visit", KeyParts: []string{"c0", gone}, Object: "n", Window: api.Day}, 1)
 }
+
+func TestAnErasureReachesTheFieldsThatAChecksKeyNames(t *testing.T) {
+	c := newCluster(t, 1, codec.RulesV2, `
+fields: {card: string, device: string, shop: string, amount: int}
+entities:
+  card: {key: card, objects: {sent: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}}}
+  route: {key: [device, shop], objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}
+checks:
+  transfer: {payee: {ask: card.sent, key: shop}}
+`)
+	c.live(payment{id: "1", time: c.now, card: "c0", device: "d", shop: "gone", amount: 1}, payment{id: "2", time: c.now, card: "c0", device: "d", shop: "stays", amount: 2})
+	job := c.job(nil)
+	c.must(job.Erase(t.Context(), "card", [][]string{{"gone"}}))
+	_, err := job.EraseMentions(t.Context())
+	c.must(err)
+	c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "sent", Last: 3}, "2stays 1")
+	for payee, want := range map[string]int{"gone": 0, "stays": 1} {
+		c.wantOf(api.Question{Entity: "route", KeyParts: []string{"d", payee}, Object: "n", Window: api.Day}, want)
+	}
+}

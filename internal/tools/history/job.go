@@ -69,6 +69,7 @@ const (
 	Reading   Stage = iota // counts bytes
 	Comparing              // counts shards
 	Sending                // counts shards, or erasures
+	Waiting                // for streams; counts shards
 	Searching              // counts shards
 )
 
@@ -98,7 +99,7 @@ type Job struct {
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
 	return &Job{
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
-		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{keys: erasedKeys{}},
+		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{references: heldReferences(cluster.Codec()), keys: erasedKeys{}},
 	}
 }
 
