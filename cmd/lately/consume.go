@@ -68,7 +68,9 @@ func (c *consumeCommand) run(cmd *cobra.Command) error {
 	c.config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	if c.dryRun {
 		const shown = 5
-		return consume.Preview(cmd.Context(), &c.config, shown, func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) })
+		show := func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) }
+		note := func(line string) { fmt.Fprintf(cmd.ErrOrStderr(), "%s: note: %s\n", c.config.Topic, line) }
+		return consume.Preview(cmd.Context(), &c.config, shown, show, note)
 	}
 	if c.metrics != "" {
 		listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", c.metrics)

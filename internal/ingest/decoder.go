@@ -38,3 +38,41 @@ func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 	err := d.json.build(&event, fields, d.values)
 	return event, cmp.Or(d.json.doubt, err)
 }
+
+// Sample judges a mapping by some of a stream's records, as a Reader does by a whole file.
+type Sample struct {
+	decoder  *Decoder
+	survey   *survey
+	keywords []keywords
+}
+
+// NewSample checks the mapping against the schema.
+func NewSample(s *schema.Schema, m *Mapping) (*Sample, error) {
+	decoder, err := NewDecoder(s, m)
+	if err != nil {
+		return nil, err
+	}
+	p := decoder.json.plan
+	return &Sample{decoder: decoder, survey: newSurvey(p), keywords: p.keywords()}, nil
+}
+
+// Add takes a record in. One that is no event is no evidence.
+func (s *Sample) Add(record string) {
+	walker, values := s.decoder.json, s.decoder.values
+	walker.survey = newSurvey(walker.plan) // its own, so that all its values are looked at
+	var samples []sample
+	if walker.read(record, &samples) != nil || walker.build(new(api.Event), nil, values) != nil {
+		return
+	}
+	for _, ignored := range samples {
+		walker.survey.sample(walker.builder, ignored.column, ignored.value, values)
+	}
+	walker.survey.records, walker.survey.nearMiss = 1, nearMiss(s.keywords, values)
+	s.survey.add(walker.survey)
+}
+
+// Check returns an error if a member that is ignored is probably a field under another name.
+func (s *Sample) Check() error { return s.survey.checkIgnored(s.decoder.json.plan, false) }
+
+// Notes lists what is odd about the records.
+func (s *Sample) Notes() []string { return s.survey.notes(s.decoder.json.plan, "these records have") }

@@ -32,8 +32,12 @@ func load(t testing.TB, text string, m Mapping) outcome {
 	return loadFor(t, parseSchema(t, examples.Tallowmere), text, m)
 }
 
-func loadFor(t testing.TB, s *schema.Schema, text string, m Mapping) (o outcome) {
-	r, err := NewReader(Source{"file", strings.NewReader(text), int64(len(text))}, s, &m)
+func loadFor(t testing.TB, s *schema.Schema, text string, m Mapping) outcome {
+	return loadNamed(t, s, "file", text, m)
+}
+
+func loadNamed(t testing.TB, s *schema.Schema, name, text string, m Mapping) (o outcome) {
+	r, err := NewReader(Source{name, strings.NewReader(text), int64(len(text))}, s, &m)
 	if err != nil {
 		return outcome{err: err}
 	}

@@ -18,7 +18,7 @@ type jsonWalker struct {
 	cursor apijson.Cursor
 	root   *jsonNode
 	nodes  int
-	survey *survey // nil for a stream
+	survey *survey // may be nil
 
 	// Of the current record:
 	sources   []jsonSource // by slot

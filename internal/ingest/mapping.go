@@ -1,10 +1,8 @@
 package ingest
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -80,12 +78,19 @@ func (m *Mapping) readFile(path string) error {
 		return err
 	}
 	m.file = new(Mapping)
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(m.file); !errors.Is(err, io.EOF) {
+	root, err := schema.ParseYAML(text, "mapping")
+	if err != nil || root == nil {
 		return err
 	}
-	return nil
+	// YAML would drop the NULL of "null-values: [NULL]".
+	for _, setting := range root.Content {
+		for _, element := range setting.Content {
+			if setting.Kind == yaml.SequenceNode && element.Kind == yaml.ScalarNode {
+				element.Tag = "!!str"
+			}
+		}
+	}
+	return root.Load(m.file, yaml.WithKnownFields())
 }
 
 // merged returns the file's settings with those of the flags on top.

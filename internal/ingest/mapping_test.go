@@ -116,10 +116,35 @@ func TestFlagsAddToAMappingFile(t *testing.T) {
 	m := flags(t, "--time-zone", "Europe/Paris", "--mapping", path, "--rename", "Sum=amount")
 	load(t, "Ref;Day;Hour;Sum;card_id\ne;04.01.2027;23;5;c", m).want(t, paid)
 
-	write("timezone: UTC\n")
-	if err := new(Mapping).readFile(path); err == nil || !strings.Contains(err.Error(), "timezone") {
-		t.Errorf("an unknown setting gives %v", err)
+	write("null-values: [NULL]\n")
+	load(t, strings.Replace(paid, "}", `,"merchant_id":"NULL"}`, 1), flags(t, "--mapping", path)).want(t, paid)
+
+	for text, want := range map[string]string{
+		"timezone: UTC\n": "timezone",
+		"time-zone: UTC\n---\ndecimal-comma: true\n": "line 2: a second YAML document",
+		"rename:\n  a:\u00a0id\n  b: time\n":         "line 2: not valid YAML: found a no-break space",
+		"time-format: %d.%m.%Y\n":                    "needs quotes",
+	} {
+		write(text)
+		if err := new(Mapping).readFile(path); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v", text, err)
+		}
 	}
+}
+
+func TestFoldersThatNameAFieldGiveItsValue(t *testing.T) {
+	s := parseSchema(t, examples.Tallowmere)
+	for _, c := range []struct{ path, text, args string }{
+		{"events/day=4/type=payment/part-0", "id,time,amount,card_id\ne,1799100000000,5,c", ""},
+		{"kind=pay%6Dent/amount=5/part-0", `{"id":"e","time":1799100000000,"card_id":"c"}`, "--rename kind=type"},
+		{"kind=payment/merchant_id=__HIVE_DEFAULT_PARTITION__/outcome=NULL/amount=6", "id,time,amount,card_id\ne,1799100000000,5,c", "--rename kind=type"},
+		{"type=login/part-0", paid, ""},
+		{"type=login/part-0", "id,time,amount,card_id\ne,1799100000000,5,c", "--set type=payment"},
+		{"outcome=ok/part-0", paid, "--ignore outcome"},
+	} {
+		loadNamed(t, s, c.path, c.text, flags(t, strings.Fields(c.args)...)).want(t, paid)
+	}
+	loadNamed(t, s, "amount=high/part-0", paid, Mapping{}).wantRefusal(t, "amount=high", "--ignore amount")
 }
 
 func TestADecoderDoesNotAllocate(t *testing.T) {

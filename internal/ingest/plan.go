@@ -33,7 +33,8 @@ type slot struct {
 	field   *schema.Field
 	kind    schema.Type
 
-	constant   api.Value // from Set
+	constant   api.Value // from Set, or from a folder
+	inFolder   bool      // a folder of the file's path names it; a column's value comes first
 	plain      bool      // it takes strings, and the mapping gives none a special meaning
 	verbatim   bool
 	numeric    bool
@@ -182,7 +183,7 @@ func (p *plan) resolve(name string) column {
 		switch s := &p.slots[i]; {
 		case slices.Contains(s.columns, name):
 			c.feeds = append(c.feeds, feed{i, exactMatch})
-		case len(s.columns) > 0 || !s.constant.IsAbsent() || renamed || c.excluded:
+		case len(s.columns) > 0 || (!s.constant.IsAbsent() && !s.inFolder) || renamed || c.excluded:
 		case local == s.name:
 			c.feeds = append(c.feeds, feed{i, exactMatch})
 		case !isOwnName && folded == fold(s.name):

@@ -13,7 +13,6 @@ import (
 	"io"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -61,6 +60,10 @@ func NewReader(source Source, s *schema.Schema, m *Mapping) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	folderNotes, err := p.readFolders(source.Name)
+	if err != nil {
+		return nil, err
+	}
 	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords()}
 	r.workers.New = func() any { return newWorker(r) }
 	if p.MakeIDs {
@@ -70,6 +73,7 @@ func NewReader(source Source, s *schema.Schema, m *Mapping) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.file.notes = append(r.file.notes, folderNotes...)
 	if r.file.columns != nil {
 		r.file.columns.describe(r.survey, p)
 	}
@@ -84,29 +88,11 @@ func (r *Reader) BytesRead() int64 { return r.read.Load() }
 
 // Notes lists what is odd about the file. It is complete after Read.
 func (r *Reader) Notes() []string {
-	notes := slices.Clone(r.file.notes)
-	if len(r.survey.ignored) > 0 {
-		notes = append(notes, "columns that the schema doesn't declare are ignored: "+quoteAll(r.survey.ignored))
-	}
-	if absent := r.Absent(); len(absent) > 0 && r.survey.records > 0 {
-		notes = append(notes, "the file has no column for: "+strings.Join(absent, ", "))
-	}
-	if r.survey.nearMiss != "" {
-		notes = append(notes, r.survey.nearMiss)
-	}
-	return notes
+	return slices.Concat(r.file.notes, r.survey.notes(r.plan, "the file has"))
 }
 
 // Absent lists the declared fields that have neither a column nor a value from the mapping. It is complete after Read.
-func (r *Reader) Absent() []string {
-	var absent []string
-	for i, field := range r.plan.schema.Fields {
-		if !r.survey.named[i] && r.plan.slots[i].constant.IsAbsent() {
-			absent = append(absent, field.Name)
-		}
-	}
-	return absent
-}
+func (r *Reader) Absent() []string { return r.survey.absent(r.plan) }
 
 // batchesAhead, for each core, keeps the cores busy while a large Parquet page is unpacked.
 const batchesAhead = 4

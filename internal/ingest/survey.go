@@ -60,7 +60,7 @@ func (s *survey) sample(b *builder, c *column, value api.Value, row schema.Row) 
 	}
 	for i := range min(len(found), len(c.resembles)) {
 		slot := &b.slots[i]
-		if !slot.expected || !slot.constant.IsAbsent() {
+		if !slot.expected || slot.inFolder || !slot.constant.IsAbsent() {
 			continue
 		}
 		if c.resembles[i] {
@@ -162,6 +162,30 @@ func (s *survey) add(batch *survey) {
 	}
 }
 
+// absent lists the fields that have neither a column nor a constant.
+func (s *survey) absent(p *plan) (fields []string) {
+	for i, field := range p.schema.Fields {
+		if !s.named[i] && !p.slots[i].inFolder && p.slots[i].constant.IsAbsent() {
+			fields = append(fields, field.Name)
+		}
+	}
+	return fields
+}
+
+// notes lists what is odd about the data. subject begins a sentence about it, as "the file has".
+func (s *survey) notes(p *plan, subject string) (notes []string) {
+	if len(s.ignored) > 0 {
+		notes = append(notes, "columns that the schema doesn't declare are ignored: "+quoteAll(s.ignored))
+	}
+	if absent := s.absent(p); len(absent) > 0 && s.records > 0 {
+		notes = append(notes, subject+" no column for: "+strings.Join(absent, ", "))
+	}
+	if s.nearMiss != "" {
+		notes = append(notes, s.nearMiss)
+	}
+	return notes
+}
+
 // checkNamed refuses data that lacks an ID, a time, or a column that the mapping names.
 func (s *survey) checkNamed(p *plan) error {
 	others := ""
@@ -169,7 +193,7 @@ func (s *survey) checkNamed(p *plan) error {
 		others = " (unused are " + quoteAll(s.ignored) + ")"
 	}
 	for i := range p.slots {
-		if slot := &p.slots[i]; len(slot.columns) > 0 && !s.named[i] && !slices.Contains(p.Absent, slot.name) {
+		if slot := &p.slots[i]; len(slot.columns) > 0 && !s.named[i] && !slot.inFolder && !slices.Contains(p.Absent, slot.name) {
 			return fmt.Errorf("%s: the file has no column %s%s", p.flagFor(slot), quoteAll(slot.columns), others)
 		}
 	}
@@ -238,14 +262,14 @@ func (p *plan) keywords() (all []keywords) {
 }
 
 // nearMiss describes a value such as "Payment" where the schema counts "payment". It is valid, but rarely meant.
-func nearMiss(all []keywords, row *Row) string {
+func nearMiss(all []keywords, row schema.Row) string {
 	for _, k := range all {
-		text := row.Values[k.field.ID].Text()
+		text := row[k.field.ID].Text()
 		trimmed := strings.TrimSuffix(trimPadding(text), ".")
 		for _, word := range k.words {
 			if len(trimmed) == len(word) && text != word && strings.EqualFold(trimmed, word) && !slices.Contains(k.words, text) {
-				return fmt.Sprintf("line %d: %s is %s, which the schema's conditions don't take for %s: values are compared exactly",
-					row.Line, k.field.Name, api.Quote(text), api.Quote(word))
+				return fmt.Sprintf("%s is %s, which the schema's conditions don't take for %s: values are compared exactly",
+					k.field.Name, api.Quote(text), api.Quote(word))
 			}
 		}
 	}

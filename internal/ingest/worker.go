@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -89,7 +90,9 @@ func (w *worker) addRecord(line int, text string) *Row {
 	}
 	w.samples = w.samples[:0]
 	if row.Err == nil && w.survey.nearMiss == "" {
-		w.survey.nearMiss = nearMiss(w.reader.keywords, row)
+		if miss := nearMiss(w.reader.keywords, row.Values); miss != "" {
+			w.survey.nearMiss = fmt.Sprintf("line %d: %s", line, miss)
+		}
 	}
 	if w.reader.ids != nil {
 		w.fingerprints = append(w.fingerprints, w.reader.ids.fingerprint(w.written, row.Values))

@@ -19,9 +19,15 @@ const MaxFileBytes = 1 << 20
 
 // Parse reads a schema file, as version 1. An error names the line and the cause.
 func Parse(file []byte) (*Schema, error) {
-	root, err := decodeDocument(file)
+	if len(file) > MaxFileBytes {
+		return nil, fmt.Errorf("the schema is %d bytes long, and the limit is %d", len(file), MaxFileBytes)
+	}
+	root, err := ParseYAML(file, "schema")
 	if err != nil {
 		return nil, err
+	}
+	if root == nil {
+		return nil, &ParseError{Line: 1, Cause: "the schema is empty: it needs `fields` and `entities`"}
 	}
 	top := setting{r: &reader{}, node: root, line: root.Line}
 	options := top.options("fields", "require", "remember_ids", "entities", "checks")
@@ -87,24 +93,20 @@ func wordsOf(fields []FieldID, comparisons []comparison) (words []string) {
 	return words
 }
 
-func decodeDocument(file []byte) (*yaml.Node, error) {
-	if len(file) > MaxFileBytes {
-		return nil, fmt.Errorf("the schema is %d bytes long, and the limit is %d", len(file), MaxFileBytes)
-	}
+// ParseYAML returns a file's one document, or nil if it is empty. Errors call the file by its kind.
+func ParseYAML(file []byte, kind string) (*yaml.Node, error) {
 	var root *yaml.Node
 	for decoder := yaml.NewDecoder(bytes.NewReader(file)); ; {
 		var document yaml.Node
 		err := decoder.Decode(&document)
 		switch {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, &ParseError{Line: 1, Cause: "the schema is empty: it needs `fields` and `entities`"}
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, syntaxError(err, file)
+			return nil, syntaxError(err, file, kind)
 		case document.Content[0].ShortTag() == "!!null": // after a closing "---"
 		case root != nil:
-			return nil, &ParseError{Line: document.Line, Cause: "a second YAML document starts here, but a schema is one"}
+			return nil, &ParseError{Line: document.Line, Cause: "a second YAML document starts here, but a " + kind + " is one"}
 		default:
 			root = document.Content[0]
 		}
@@ -337,13 +339,13 @@ func parseCondition(field *Field, op Op, operand setting) Condition {
 	return c
 }
 
-func syntaxError(err error, file []byte) error {
+func syntaxError(err error, file []byte, kind string) error {
 	var load *yaml.LoadError
 	if !errors.As(err, &load) {
-		return fmt.Errorf("the schema is not valid YAML: %w", err)
+		return fmt.Errorf("the %s is not valid YAML: %w", kind, err)
 	}
 	if load.Mark.Line == 0 { // the file could not be read as text
-		return fmt.Errorf("the schema is not UTF-8 text: %s at byte %d", load.Message, load.Mark.Index)
+		return fmt.Errorf("the %s is not UTF-8 text: %s at byte %d", kind, load.Message, load.Mark.Index)
 	}
 	// What a paste brings along is hard to see, and YAML notices it late and names it obscurely.
 	for i, line := range bytes.SplitN(file, []byte("\n"), load.Mark.Line+1) {
@@ -366,5 +368,6 @@ var commonMistakes = []struct {
 }{
 	{regexp.MustCompile(`^ *\t\s*[^\s#]`), "found a tab character; indent with spaces"},
 	{regexp.MustCompile(`^[^#"']*\x{a0}`), "found a no-break space; retype the line's spaces"},
+	{regexp.MustCompile(`^[^#"']*: +%`), "a value that begins with % needs quotes"},
 	{regexp.MustCompile("^```"), "found a Markdown fence; remove it"},
 }

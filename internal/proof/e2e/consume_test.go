@@ -321,6 +321,47 @@ func TestRejectedRecordsStopTheConsumerOrGoToTheDeadLetters(t *testing.T) {
 	}
 }
 
+func TestANewStreamWithAFieldUnderAnotherNameIsRefused(t *testing.T) {
+	s := startStreamed(t)
+	produceAs := func(name string, n int) {
+		records := s.invent(n, time.Now())
+		for _, r := range records {
+			r.Value = []byte(strings.Replace(string(r.Value), `"amount"`, name, 1))
+		}
+		s.send(s.producer, records...)
+	}
+	produceAs(`"amt"`, 12_000)
+	s.refused(`ignored: "amt"`, s.consumeArgs("--dry-run")...)
+	for range 2 { // a restart changes nothing
+		s.refused("--rename amt=amount", s.consumeArgs("--dead-letter", "rejected")...)
+	}
+	consumer := s.consume("--rename", "amt=amount")
+	s.wantAll(true)
+	s.interrupt(consumer)
+
+	spent := s.spent
+	produceAs(`"total_amount"`, 10)
+	s.spent = spent
+	s.waitForLog(s.consume("--rename", "amt=amount"), "--rename total_amount=amount")
+	s.wantAll(true)
+}
+
+func TestAnErasureWaitsForWhatAStreamStillHolds(t *testing.T) {
+	s := startStreamed(t)
+	consumer := s.consume()
+	s.produce(10)
+	s.wantAll(true)
+	s.interrupt(consumer)
+	s.brokers.Kcat("payments", strings.Replace(paymentJSON("e", "other", 7777, time.Now()), "}", `,"merchant_id":"m-gone"}`, 1))
+	s.refused("the stream payments is behind", "erase", "merchant", "m-gone")
+
+	s.consume()
+	s.lately("erase", "merchant", "m-gone")
+	if out := s.lately("ask", "account", "a7777", "actions"); !strings.Contains(out, "7777") || strings.Contains(out, "m-gone") {
+		t.Errorf("the account's actions are %s", out)
+	}
+}
+
 func TestOnlyCommittedTransactionsCount(t *testing.T) {
 	s := startStreamed(t)
 	s.consume()

@@ -55,18 +55,23 @@ func NewReader(c *codec.Codec, mapping *ingest.Mapping, registry *ingest.Registr
 	return &Reader{decoder: decoder, registry: registry, encoder: c.NewEncoder(), byShard: make([][]update, c.Shards())}, nil
 }
 
+// asJSON returns a record's value as JSON. The registry may be nil.
+func asJSON(ctx context.Context, registry *ingest.Registry, value []byte) ([]byte, error) {
+	switch {
+	case len(value) == 0:
+		return nil, errors.New("the record has no value")
+	case registry != nil:
+		return registry.JSON(ctx, value)
+	case value[0] == 0:
+		return nil, errors.New("the record begins with a zero byte, as Avro from a schema registry does; give --schema-registry")
+	}
+	return value, nil
+}
+
 // Event returns a record's event, which is good until the next call, or else why the record is rejected. err is set
 // only if the record could not be judged.
 func (r *Reader) Event(ctx context.Context, record *kgo.Record) (event api.Event, rejected *api.Error, err error) {
-	value := record.Value
-	switch {
-	case len(value) == 0:
-		err = errors.New("the record has no value")
-	case r.registry != nil:
-		value, err = r.registry.JSON(ctx, value)
-	case value[0] == 0:
-		err = errors.New("the record begins with a zero byte, as Avro from a schema registry does; give --schema-registry")
-	}
+	value, err := asJSON(ctx, r.registry, record.Value)
 	if errors.Is(err, ingest.ErrRegistry) {
 		return event, nil, err
 	}

@@ -116,6 +116,11 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 		}
 		s.readers = append(s.readers, reader)
 	}
+	sample, err := ingest.NewSample(s.shards.Codec().Schema(), &config.Mapping)
+	if err != nil {
+		return nil, err
+	}
+	s.trial = trial{Sample: sample, registry: config.Registry, left: trialRecords}
 	s.topic, err = s.brokers.describe(ctx)
 	return s, err
 }
@@ -187,8 +192,9 @@ func heldIDs(nodeBytes uint64, m *shardmap.Map) uint64 {
 	return nodeBytes / BytesPerHeldID * uint64(max(len(m.Nodes), copies)) / uint64(copies*len(m.Shards))
 }
 
-// Preview shows what would become of the first records that the brokers hold, and changes nothing.
-func Preview(ctx context.Context, config *Config, count int, show func(line string)) error {
+// Preview shows what would become of the first records that the brokers hold, and changes nothing. Its notes are
+// about more records than it shows.
+func Preview(ctx context.Context, config *Config, count int, show, note func(line string)) error {
 	s, err := connect(ctx, config)
 	if err != nil {
 		return err
@@ -208,11 +214,12 @@ func Preview(ctx context.Context, config *Config, count int, show func(line stri
 	const wait = 5 * time.Second
 	polling, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	fetches := client.PollRecords(polling, count)
+	fetches := client.PollRecords(polling, trialRecords)
 	if errors.Is(fetches.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("the topic %s gave no record to show", config.Topic)
 	}
-	for record := range fetches.RecordsAll() {
+	records := fetches.Records()
+	for _, record := range records[:min(count, len(records))] {
 		switch event, rejected, err := s.readers[0].Event(ctx, record); {
 		case err != nil:
 			return err
@@ -222,5 +229,9 @@ func Preview(ctx context.Context, config *Config, count int, show func(line stri
 			show(ingest.Show(s.shards.Codec().Schema(), event))
 		}
 	}
-	return fetches.Err()
+	err = s.trial.examine(ctx, fetches)
+	for _, text := range s.trial.Notes() {
+		note(text)
+	}
+	return errors.Join(err, fetches.Err())
 }

@@ -24,6 +24,7 @@ type session struct {
 	brokers brokers
 	topic   *Topic
 	readers []*Reader
+	trial   trial
 
 	feed         *Feed
 	group        *kgo.Client
@@ -147,6 +148,9 @@ func (s *session) read(ctx context.Context, fetches kgo.Fetches) error {
 				shares[readerOf[p.Partition]] = append(shares[readerOf[p.Partition]], p)
 			}
 		}
+	}
+	if err := s.tryMapping(ctx, fetches); err != nil {
+		return err
 	}
 	var group errgroup.Group
 	for i, share := range shares[:min(len(shares), len(readerOf))] {
