@@ -24,6 +24,13 @@ erasure, with nothing to fill the place. The item stays, and loses one value.
 
 The search and its commands carry keyed hashes, so the log doesn't get the key back just when it should leave.
 
+## What the first search missed
+
+- It looked only in the entity's own key field, so an erased account stayed in others' lists of payees. The schema has no references, but a
+  named check's `key` says that a field holds such keys, and those fields are now searched too.
+- It succeeded while a stream was behind, whose backlog then brought the key back. It now waits for the streams, and fails if one stays
+  behind. Waiting without a limit would have left the mentions that can be removed in place for as long as the outage.
+
 ## A wrong guess
 
 An import at first left out the updates whose longer keys held an erased one. The shard's ledger then no longer agreed with the file,

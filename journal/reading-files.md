@@ -26,6 +26,13 @@ It is a heuristic, but it only ever refuses, and never chooses a column. It miss
 is absent, and that costs one `--absent`. My first test for a number took the ID `e1` for one, as an exponent without a
 mantissa, and advised renaming the ID to the amount.
 
+The consumer at first had no such test, since a stream has no end at which to judge it. It now judges the first 10,000 records of each
+connection, before it saves them. That stops only a stream that has taken fewer, so a restart doesn't get past the refusal, and a wrong
+suspicion can't halt a stream on which rules already rely. Making each such record a dead letter would have had that fault.
+
+Partitioned exports leave a column out of their files, and put it in a folder's name. Without `type`, such files loaded with a note and
+counted for nothing, and no single `--set` could replay two types together. So the folder's value is now read. A column's comes first.
+
 A rename is exclusive, in JSON too. Falling back to the plain name where the renamed one is missing would be convenient for
 mixed files, but an envelope's `type` would then stand in for its payload's.
 
