@@ -120,7 +120,7 @@ paths:
                 events: {$ref: "#/components/schemas/Events"}
                 before: {$ref: "#/components/schemas/Time"}
                 only: {$ref: "#/components/schemas/ObjectNames"}
-                disjoint: {type: boolean, description: The caller vouches that no event of the chunk came before by another chunk or road.}
+                disjoint: {type: boolean, description: The caller vouches that no event of the chunk came before by another chunk or path.}
                 unique_ids: {type: boolean, description: The caller vouches that no ID repeats; none is remembered.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
       responses:

@@ -4,7 +4,7 @@
 // position give equal answers and equal digests, however each was swept, saved or loaded. State lives in pointer-free
 // blocks from a Pool, and no ordinary step takes time in proportion to the size of an entity or of the shard.
 //
-// docs/internals/engine.md describes the layout and the formats.
+// docs/internals/engine.md describes the layout, and encodings.md the formats.
 package engine
 
 import (

@@ -1,7 +1,7 @@
 // Package codec defines the bytes that clients and the engine share: commands, queries and answers.
 //
 // The client does the filtering and hashing, so a log entry holds only what each entity needs and the nodes between
-// the two treat all of it as opaque. docs/internals/engine.md draws the formats.
+// the two treat all of it as opaque. docs/internals/encodings.md draws the formats.
 package codec
 
 import (
