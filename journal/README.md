@@ -4,7 +4,7 @@ Each page records one design decision. It begins with the decision as it stands 
 that were tried with their numbers, and the wrong guesses. Read the page for a part before you redesign that part.
 
 Below its first paragraph a page is history: its figures, file names and constants are those of its time. The
-[manual](../README.md) describes the product as it is, and has the current figures. To begin, read
+[manual](../docs/README.md) describes the product as it is, and has the current figures. To begin, read
 [prior art](prior-art.md), [the shape of the replication code](protocol-shape.md) and [the engine's layout](engine-layout.md).
 
 ## Replication and failures

@@ -1,8 +1,11 @@
 # Where an update's time goes
 
+**Decision.** The engine applies updates in groups, and asks for each group's cache lines together so that their misses overlap. Beyond
+that it does less for each update: it uses a cheaper hash for its index, edits rows in place, and trims an object only once that is an eighth over.
+
 Every copy applies every update, 46 for each check on three nodes, so the applier bounds capacity. The first aim was
 250 ns an update, and the second to halve what the first round reached. **Neither was met.** The second round took 4,100
-instructions to about 2,400, and the time down by about a quarter. [docs/internals/engine.md](../docs/internals/engine.md#measured) has the present
+instructions to about 2,400, and the time down by about a quarter. [The manual](../docs/parts.md#the-engine) has the present
 figures.
 
 ## Measuring on a machine that won't hold still

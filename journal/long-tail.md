@@ -1,5 +1,8 @@
 # The long tail
 
+**Decision.** A copy that is far behind is sent a checkpoint instead of the log. A restarting node verifies its log, votes at once, and
+replays on all cores through the appliers that run live entries. Checkpoints keep the tail short enough to bound that replay.
+
 ## The problem
 
 A node dies with 3 GB of log since its last checkpoint. That is about 70 million updates, and it is three problems.

@@ -1,6 +1,6 @@
 # Reading files without guessing
 
-**Today:** every format puts a record's values into the same slots, and one builder makes the event. What can be read in
+**Decision.** Every format puts a record's values into the same slots, and one builder makes the event. What can be read in
 one way is read. What could mean two things is refused, with the flag that settles it. [docs/files.md](../docs/files.md) has
 the rules.
 
@@ -73,7 +73,7 @@ up to a factor of two.
 | each value converted once, and plain strings spared the guards | 1.5 | 1.2 |
 
 So reading alone is about a quarter slower than it was. It now also looks for near misses and returns the bound row, which
-its callers used to do afterwards, and [the whole import](import-speed.md#what-the-ledger-costs) takes no more CPU. I guessed that the larger rows had outgrown
+its callers used to do afterwards, and [the whole import](import-speed.md) takes no more CPU. I guessed that the larger rows had outgrown
 the cache, but blocks of a quarter the size changed nothing.
 
 Parquet is read through parquet-go. Its pages are unpacked a column to a goroutine, and their values are converted on the

@@ -1,6 +1,6 @@
 # Training data from the engine that serves
 
-**Today:** `lately replay` encodes events as a client would, sorts the updates and queries by shard and arrival on disk,
+**Decision.** `lately replay` encodes events as a client would, sorts the updates and queries by shard and arrival on disk,
 runs the real engine over one shard at a time, and sorts the answers back into rows. The figures are in
 [the manual](../docs/parts.md#replay).
 

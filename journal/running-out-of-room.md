@@ -1,6 +1,6 @@
 # Running out of memory or disk
 
-A node holds everything that it needs on a full disk as files. Its log has three segments in reserve, which it takes by renaming.
+**Decision.** A node holds everything that it needs on a full disk as files. Its log has three segments in reserve, which it takes by renaming.
 Its checkpoints have a ballast as large as they could grow. Neither can take the other's room, and events are refused while both
 are still whole. No command may take the last quarter of a segment, which is kept for the record that permits a trim. A node whose memory is full stays so until it is 8 MiB below its budget.
 

@@ -1,6 +1,6 @@
 # Each shard keeps its own offsets, and IDs wait for the slowest stream
 
-A shard records, in its log and its snapshots, the offset up to which it has taken everything of each Kafka partition. It takes a
+**Decision.** A shard records, in its log and its snapshots, the offset up to which it has taken everything of each Kafka partition. It takes a
 consumer's command only if that starts at or before this offset. Kafka's committed offsets are written for monitoring, and never
 read. While a stream is behind, the shard keeps the IDs of all events in memory, up to a bound. Past the bound it doesn't guess: the
 stream's events of that time become dead letters, and answers say that they are incomplete.

@@ -1,5 +1,8 @@
 # Who runs a read, and how long a node gathers writes
 
+**Decision.** A node runs more Go threads than it has cores, applies first the entries that clients wait for, and reads without handing
+the work to another goroutine. How long it gathers writes is now decided by [the flow package](../internal/flow/flow.go).
+
 ## The problem
 
 The baseline held 10,000 checks a second with a p99 of 5.6 ms, and lost the 8 ms bound at 19,000, with a third of its

@@ -33,5 +33,5 @@ No option makes "one copy is `saved`, or all are `unknown`" hold when a reply is
 after a saved one must get `duplicate`, and nothing tells the cluster whether the first caller ever heard `saved`. So
 `unknown` and `duplicate` can be all that racing callers see, and the promise is only that never do all get `duplicate`.
 
-It is not exact: the hashes aren't in checkpoints, and a batch that was rewritten between tries doesn't match. Each miss
+It is not exact: the hashes are sure to be kept for only 5 seconds or 4,096 batches, they aren't in checkpoints, and a batch that was rewritten between tries doesn't match. Each miss
 gives `duplicate`, with the right count. `lately verify` makes no allowance for them.

@@ -1,0 +1,56 @@
+# Hedged reads
+
+**Decision.** When a primary is slow to answer a read, the client also asks both of the shard's other copies. Each first applies all that it has
+fsynced, and the later of the two answers has every acknowledged write. The delay follows the client's own round trips, and hedges come out of
+a budget. The numbers are in [package flow](../internal/flow/limits.go).
+
+## The problem
+
+A check reads several entities, so it is as slow as the slowest of their primaries. The first release
+[went round a primary only once it was wholly silent](reads-through-a-failover.md), and a node that is merely slow is never silent. That page
+rejected hedging every slow read, because it would double the load just when there is none to spare.
+
+## Who can give a fresh answer
+
+| Option | Verdict |
+| --- | --- |
+| One secondary | It may lack an acknowledged write, so the answer would be weaker than the one that it replaces. |
+| The quorum read that serves a failover | It is fresh, but the secondaries first level their logs, which takes a further round trip. |
+| **Both secondaries, each by itself** | Chosen. Every committed entry is on the disk of one of any two voters of three. It needs no lease and no clock, and no write waits for it. |
+
+These were compared by reasoning, and only the last was built for hedging.
+
+A copy may apply only what is committed, and the primary's word for that comes a round too late, so the halves of a read of a busy entity would
+always wait. The primary therefore gives notice of its own fsyncs, and a secondary that has fsynced the same entry knows that a majority has. If the
+primary stops between an entry and its notice, the halves wait, and the client's quorum read answers instead.
+
+## When to ask
+
+The delay settles where a small share of reads is hedged in vain. A hedge that wins doesn't lengthen the delay, and is given back to the budget. So one
+slow node is bypassed for all its reads, while a cluster that is slow everywhere gets few hedges. The delay is also capped at a few median round
+trips, since one that had grown as long as a slow node's round trip would never see a hedge win, and would stay there.
+
+| A read is not hedged if | Because |
+| --- | --- |
+| its check saves after, without `any_fresh` | [only the primary knows all the attempts that race](save-after.md#who-may-answer) |
+| it leaves out an event that its check saves after | the other copies may have applied that event by then |
+| it travels with the write of a check that saves first | it waits for the primary's commit anyway |
+| its check has chosen its copies, as with `primary_only` | the caller asked for those |
+| the shard lacks three voters that are up, or is being upgraded from the first release | two other copies must meet every majority |
+
+An answer of over 64 KiB always comes from the primary.
+
+## What was measured
+
+On 24 machines of two cores, with the `bulk` callers at 15,000 checks a second, each setting ran once for 15 seconds:
+
+| Hedging | p99 | p99.9 |
+| --- | --- | --- |
+| off | 3.52 ms | 5.5 ms |
+| on | 3.33 ms | 4.5 ms |
+
+The gain is in the far tail, and single runs don't establish one as small as that in the p99. `lately bench --scenario slow-node`, with and without
+`--hedge=false`, compares the two beside a node that is slowed on purpose.
+
+`TestHedging` plays the rule against made-up round trips, and the simulator's `TestPairRead...` scripts cover its safety. `lately verify` has a fault
+that slows a primary and also cuts it from one secondary, so that one half of each hedge lacks acknowledged writes.

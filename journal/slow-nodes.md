@@ -1,0 +1,33 @@
+# Slow nodes
+
+**Decision.** Nodes compare the round trips of their heartbeats to their peers. A node that most of its peers find much slower than the rest hands its
+primaries over, and takes them back after a probation that doubles with each relapse. The numbers are in [package host](../internal/host/slow.go).
+
+## The problem
+
+A node that is slow but alive keeps its leases, so no failover helps its shards. [Hedging](hedged-reads.md) goes round it for most reads, but costs two
+more requests for each, and does nothing for writes or for checks that save after.
+
+## Telling who is slow
+
+A round trip can't tell which of its two ends is slow, and a fixed limit would condemn every node of a busy cluster. So each node compares its peers with one
+another, and tells one that stands out. A node counts as slow only if most of its peers, and at least two, say so. One bad link then moves nothing, and neither
+does a cluster that is slow everywhere. A slow node still votes, and still leads a shard that no other node can.
+
+The first version wanted five late heartbeats in a row. When a whole cluster becomes busy, such a run is likely while the long averages have yet to rise:
+
+| Late heartbeats in a row | Simulated onsets of heavy jitter that moved primaries |
+| --- | --- |
+| 5 | 23 of 4,000 |
+| **7** | 1 of 4,000 |
+
+In the simulator, a node whose messages are 8 ms late leads nothing after a second. Nothing moves during an upgrade, since a node of the first release would
+hand the shards straight back.
+
+## The clients had to learn faster
+
+At first the p99 stayed high for many seconds after such a handover, because each client paid the slow node's round trip once for each of its shards. Now a
+client that is redirected from one shard asks that node who leads the others.
+
+A node that joins or returns had the opposite trouble. All clients dialed it when it got its first primary, and checks waited 300 ms behind their handshakes.
+Clients now dial it beforehand, each at another moment of the second.
