@@ -23,6 +23,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 
 	"github.com/latelydb/lately/internal/proof/bench"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -99,10 +100,8 @@ func (t *throughKafka) Start(ctx context.Context, setup bench.Setup) (bench.Clus
 func (c *cluster) pauseConsumers(ctx context.Context, each time.Duration) {
 	signals := [...]os.Signal{syscall.SIGSTOP, syscall.SIGCONT}
 	for turn := 0; ; turn++ {
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, each) {
 			return
-		case <-time.After(each):
 		}
 		for _, consumer := range c.consumers {
 			_ = consumer.Process.Signal(signals[turn%2]) // one that has ended shows as lag

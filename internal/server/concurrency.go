@@ -4,24 +4,16 @@ import (
 	"context"
 	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // every calls step at intervals until the context ends.
 func every(ctx context.Context, interval time.Duration, step func()) {
-	for sleep(ctx, interval) {
+	for retry.Sleep(ctx, interval) {
 		step()
-	}
-}
-
-// sleep reports whether the whole time passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 

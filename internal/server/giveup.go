@@ -14,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // vouchOrder has a node trust its copies of some groups, on an operator's word.
@@ -31,7 +32,7 @@ func (m *member) giveUp(r *http.Request, request admin.GiveUpRequest) (admin.Giv
 	defer m.recovering.Unlock()
 	ctx := r.Context()
 	// A primary that has only just lost its majority looks well until its lease ends.
-	sleep(ctx, replica.LeaseTime)
+	retry.Sleep(ctx, replica.LeaseTime)
 	survey := m.surveyForRecovery(ctx)
 	lost, err := nodesToGiveUp(m.latest.Load(), request.Nodes)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Heartbeats carry the map's version, and a node that sees a newer one fetches
@@ -137,7 +138,7 @@ func (m *member) saveMaps(ctx context.Context) {
 		if affectsNode(m.id, saved, next) {
 			if err := errors.Join(m.fence.raise(next.Rules), m.dir.save(identity{m.id, next})); err != nil {
 				m.log.Error("saving the map failed; carrying on with the old one", "error", err)
-				sleep(ctx, time.Second)
+				retry.Sleep(ctx, time.Second)
 				trySend(m.unsaved, struct{}{})
 				continue
 			}
@@ -186,7 +187,7 @@ func (m *member) gossip(ctx context.Context) {
 			})
 		}
 		// Every peer soon shows the same version; one fetch of it is enough.
-		sleep(ctx, 20*time.Millisecond)
+		retry.Sleep(ctx, 20*time.Millisecond)
 		select {
 		case <-m.newerAt:
 		default:
@@ -214,7 +215,7 @@ func (m *member) poll(ctx context.Context) {
 		if alone || moved {
 			interval = pollWhileAlone
 		}
-		if !sleep(ctx, interval/2+rand.N(interval)) {
+		if !retry.Sleep(ctx, interval/2+rand.N(interval)) {
 			return
 		}
 	}

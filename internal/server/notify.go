@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // A node speaks to the catalog only when it has something to report, so a quiet fleet of any size sends it nothing.
@@ -68,7 +69,7 @@ func (m *member) proposeReport(ctx context.Context, command catalog.Command) {
 // reportNodes tells the planner of silent peers, and the catalog of what it has wrong about this node.
 func (m *member) reportNodes(ctx context.Context) {
 	namedSome := false
-	for ok := true; ok; ok = sleep(ctx, placement.ReportEvery) {
+	for ok := true; ok; ok = retry.Sleep(ctx, placement.ReportEvery) {
 		peers := m.node.Status().Peers
 		report := silenceReport{Cluster: m.cluster, From: m.id}
 		for _, peer := range peers {

@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/placement"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -89,7 +90,7 @@ func (m *member) peerSilence(_ *http.Request, r silenceReport) (struct{}, error)
 
 // planWhileLeading runs a planner whenever this node is the catalog's primary.
 func (m *member) planWhileLeading(ctx context.Context) {
-	for interval := planEvery; sleep(ctx, interval); {
+	for interval := planEvery; retry.Sleep(ctx, interval); {
 		interval = planEvery
 		if !m.latest.Load().Catalog.Holds(m.id) {
 			interval = placement.ReportEvery
@@ -117,7 +118,7 @@ func (m *member) plan(ctx context.Context) {
 	var now time.Time
 	planner := placement.NewPlanner(m.config.ReplaceAfter, time.Now(), func() {
 		if time.Since(now) < searchPauseLimit {
-			sleep(ctx, searchPause)
+			retry.Sleep(ctx, searchPause)
 		}
 	})
 	// A lease that lapses for a moment is no reason to forget the plan.
@@ -135,9 +136,9 @@ func (m *member) plan(ctx context.Context) {
 		if work, known := planner.Remaining(current); known {
 			m.planner.progress.Store(&progress{current.Nodes, work})
 		}
-		sleep(ctx, planEvery)
+		retry.Sleep(ctx, planEvery)
 		for m.latest.Load() == current && time.Since(now) < idlePlanEvery && ctx.Err() == nil {
-			sleep(ctx, planEvery)
+			retry.Sleep(ctx, planEvery)
 		}
 	}
 }
@@ -159,7 +160,7 @@ func (m *member) surveyLoads(ctx context.Context) {
 	interval := loadEvery
 	for turn := 0; ; turn++ {
 		nodes := m.latest.Load().Nodes
-		if !sleep(ctx, max(interval, loadRound/time.Duration(len(nodes)))) {
+		if !retry.Sleep(ctx, max(interval, loadRound/time.Duration(len(nodes)))) {
 			return
 		}
 		n := nodes[turn%len(nodes)]

@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -48,7 +49,7 @@ func (m *member) propose(ctx context.Context, command catalog.Command) (catalog.
 			return reply, reply.Err
 		case err == nil:
 			return reply, nil
-		case !sleep(ctx, min(delay, time.Second)):
+		case !retry.Sleep(ctx, min(delay, time.Second)):
 			return reply, api.Errorf(api.CodeUnavailable,
 				"the catalog has no primary that %s can reach, so the change may not have been made; see \"lately status\"", m.self.Name)
 		}

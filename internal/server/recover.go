@@ -17,6 +17,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // recoveryTimeout bounds the recovery of one group, whose copy may have a log to replay.
@@ -41,7 +42,7 @@ func (m *member) surveyForRecovery(ctx context.Context) *health.Survey {
 
 func (m *member) planRecovery(r *http.Request) (admin.RecoveryPlan, error) {
 	// A primary that has only just lost its majority looks well until its lease ends.
-	sleep(r.Context(), replica.LeaseTime)
+	retry.Sleep(r.Context(), replica.LeaseTime)
 	return admin.RecoveryPlan{Recoveries: m.surveyForRecovery(r.Context()).Recoveries()}, nil
 }
 
@@ -121,7 +122,7 @@ func (m *member) recoverHere(r *http.Request, order recoveryOrder) (struct{}, er
 	}
 	m.syncMap(ctx, m.peers.At(order.MapAt))
 	for version := m.latest.Load().Version; m.installed.Load() < version; {
-		if !sleep(ctx, 10*time.Millisecond) {
+		if !retry.Sleep(ctx, 10*time.Millisecond) {
 			return struct{}{}, errors.New("the node can't save the map")
 		}
 	}
@@ -133,7 +134,7 @@ func (m *member) recoverHere(r *http.Request, order recoveryOrder) (struct{}, er
 	}
 	// Adopting lifts the version above any that only the lost nodes have seen.
 	for {
-		if _, err := m.proposeHere(ctx, catalog.Command{Adopt: m.latest.Load()}); err == nil || !sleep(ctx, proposalRetry) {
+		if _, err := m.proposeHere(ctx, catalog.Command{Adopt: m.latest.Load()}); err == nil || !retry.Sleep(ctx, proposalRetry) {
 			return struct{}{}, err
 		}
 	}

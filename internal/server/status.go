@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // statusTTL is how long a status is reused, so that many watchers cost no more than one.
@@ -53,7 +54,7 @@ func (m *member) survey(ctx context.Context) *health.Survey {
 	}
 	survey := ask(func(shardmap.NodeID) bool { return true })
 	askAgain := survey.NodesToAskAgain()
-	if len(askAgain) > 0 && sleep(ctx, handoverTime) {
+	if len(askAgain) > 0 && retry.Sleep(ctx, handoverTime) {
 		survey.Amend(ask(func(id shardmap.NodeID) bool { return askAgain[id] }))
 	}
 	return survey

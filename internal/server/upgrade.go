@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const upgradeInterval = time.Second
@@ -20,7 +21,7 @@ const upgradeInterval = time.Second
 // as soon as every node knows them. Nodes are asked directly, as an older catalog couldn't record their answers.
 func (m *member) raiseRules(ctx context.Context) {
 	var unready shardmap.NodeID
-	for m.latest.Load().Rules < codec.NewestRules && sleep(ctx, upgradeInterval) {
+	for m.latest.Load().Rules < codec.NewestRules && retry.Sleep(ctx, upgradeInterval) {
 		// A shard takes no rules in the midst of a restore.
 		if !m.node.Leads(shardmap.Catalog) || m.latest.Load().Restoring {
 			continue

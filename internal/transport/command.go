@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Erase removes all that is kept about one entity, as durably as any write. The
@@ -64,7 +65,7 @@ func (c *Client) command(ctx context.Context, encode func(*codec.Codec) (shards 
 		if refused < 0 {
 			return nil
 		}
-		if outcomes[refused] != codec.WrongSchema || !sleep(ctx, awaitedRefreshGap) {
+		if outcomes[refused] != codec.WrongSchema || !retry.Sleep(ctx, awaitedRefreshGap) {
 			return outcomes[refused].Err()
 		}
 		_ = c.directory.refresh(ctx, true) // if it fails, so does the next round

@@ -60,13 +60,3 @@ func connectionError(node string, err error) *api.Error {
 	failure.Retryable = !untrusted && !plain && !errors.Is(err, http.ErrSchemeMismatch)
 	return failure
 }
-
-// sleep reports whether the whole pause passed before ctx ended.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // ErrWrongSchema says that a query was encoded for another version of the schema than its shard has. Refresh the
@@ -43,7 +44,7 @@ func (c *Client) readPrimary(ctx context.Context, shard int, query []byte) (*pri
 			<-p.finished
 		}
 		hopeless := p.err != nil && (!p.err.Retryable || p.err == ErrWrongSchema || p.call.only != 0)
-		if p.err == nil || hopeless || !sleep(ctx, 25*time.Millisecond) {
+		if p.err == nil || hopeless || !retry.Sleep(ctx, 25*time.Millisecond) {
 			return p, p.err
 		}
 	}

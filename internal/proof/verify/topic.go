@@ -17,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -63,7 +64,7 @@ func startTopic(ctx context.Context, brokers []string, dir string, cluster *dev.
 					addrs = append(addrs, member.HTTP)
 				}
 				t.runConsumer(i, cluster.Command(ctx, "consume", "--addr", strings.Join(addrs, ","), "--brokers", strings.Join(brokers, ","), "--topic", t.name))
-				sleep(ctx, time.Second)
+				retry.Sleep(ctx, time.Second)
 			}
 		})
 	}
@@ -90,7 +91,7 @@ func (t *topic) Produce(ctx context.Context, event []byte) error {
 // breakConsumers kills, stops or pauses one at a time until ctx ends, whatever the nodes' faults, and returns how often.
 func (t *topic) breakConsumers(ctx context.Context, seed uint64) (count int) {
 	random := rand.New(rand.NewPCG(seed, 1))
-	for sleep(ctx, time.Duration(random.Int64N(int64(maxConsumerFault)))) {
+	for retry.Sleep(ctx, time.Duration(random.Int64N(int64(maxConsumerFault)))) {
 		t.mu.Lock()
 		victim := t.consumers[random.IntN(consumerCount)]
 		t.mu.Unlock()
@@ -99,7 +100,7 @@ func (t *topic) breakConsumers(ctx context.Context, seed uint64) (count int) {
 			continue // it is not running
 		}
 		count++
-		sleep(ctx, time.Duration(random.Int64N(int64(maxConsumerFault))))
+		retry.Sleep(ctx, time.Duration(random.Int64N(int64(maxConsumerFault))))
 		_ = victim.Signal(syscall.SIGCONT) // unless it was paused, it has ended
 	}
 	return count
@@ -114,13 +115,4 @@ func (t *topic) close(ctx context.Context) error {
 	defer cancel()
 	_, err := kadm.NewClient(t.client).DeleteTopic(ctx, t.name)
 	return errors.Join(err, t.log.Close())
-}
-
-func sleep(ctx context.Context, d time.Duration) (slept bool) {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

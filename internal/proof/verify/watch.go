@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	"github.com/latelydb/lately/internal/proof/verify/load"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // WatchOptions describe a run on a cluster that something else is breaking.
@@ -48,10 +49,7 @@ func Watch(ctx context.Context, options WatchOptions) (*history.History, error) 
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(options.Duration):
-	}
+	retry.Sleep(ctx, options.Duration)
 	auditing, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditTimeout)
 	defer cancel()
 	record := traffic.Finish(auditing)

@@ -18,6 +18,7 @@ import (
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Config describes a consumer.
@@ -56,10 +57,8 @@ func Run(ctx context.Context, config *Config) error {
 			return err
 		}
 		config.Log.Warn("starting again from the shards' offsets", "cause", err)
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, pause) {
 			return nil
-		case <-time.After(pause):
 		}
 	}
 }

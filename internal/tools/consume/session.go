@@ -14,6 +14,7 @@ import (
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // session is one membership of the consumer group, with one version of the schema.
@@ -61,7 +62,7 @@ func (s *session) run(ctx context.Context) (err error) {
 	workers.Go(func() { s.send(ctx) })
 	workers.Go(func() { s.fail(s.watch(ctx)) })
 	workers.Go(func() {
-		for sleep(ctx, heartbeatInterval) {
+		for retry.Sleep(ctx, heartbeatInterval) {
 			s.commit(ctx)
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -26,7 +28,7 @@ type watcher struct {
 
 func (s *session) watch(ctx context.Context) error {
 	w := watcher{session: s}
-	for gap := alignedHeartbeatInterval; sleep(ctx, gap); {
+	for gap := alignedHeartbeatInterval; retry.Sleep(ctx, gap); {
 		if err := w.heartbeat(ctx); err != nil {
 			return err
 		}
@@ -36,15 +38,6 @@ func (s *session) watch(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) (slept bool) {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 // heartbeat tells the feed what the brokers held at a time of the cluster's clock. If either is silent, quiet partitions

@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -91,10 +92,7 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func (s *show) pause(ctx context.Context, beats int) {
-	select {
-	case <-time.After(time.Duration(beats) * s.beat):
-	case <-ctx.Done():
-	}
+	retry.Sleep(ctx, time.Duration(beats)*s.beat)
 }
 
 func botQuestion() lately.Question {

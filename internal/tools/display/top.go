@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Top shows the cluster's rates until the context ends. With once, or if out is no terminal, it prints one frame.
@@ -51,10 +52,8 @@ func watchTop(ctx context.Context, terminal *os.File, cluster *admin.Client, sta
 		lines := strings.Split(warning+drawTop(status, max(height-otherLines, 3)), "\n")
 		fmt.Fprint(terminal, toTopLeft, strings.Join(lines[:min(len(lines), height)], clearLine+"\n"), clearBelow)
 
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 2*time.Second) {
 			return
-		case <-time.After(2 * time.Second):
 		}
 		if next, err := fetchStatus(ctx, cluster.At(answeringAddrs(status)...)); err != nil {
 			warning = fmt.Sprintf("NO STATUS, so these figures are old: %v\n", err)

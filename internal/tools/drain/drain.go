@@ -10,6 +10,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -100,10 +101,8 @@ func Await(ctx context.Context, out io.Writer, cluster *admin.Client, names []st
 			shown = time.Now()
 			explainStall(ctx, out, cluster)
 		}
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, pollInterval) {
 			return errors.New("interrupted; the moves go on, unless you run \"lately drain --undo\"")
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -24,11 +24,19 @@ func Until(ctx context.Context, try func(context.Context) error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err // a try that ctx cut short says less than the one before it
 		}
-		select {
-		case <-ctx.Done():
+		if !Sleep(ctx, min(max(time.Since(began)/4, minPause), maxPause)) {
 			return last
-		case <-time.After(min(max(time.Since(began)/4, minPause), maxPause)):
 		}
+	}
+}
+
+// Sleep reports whether the whole time passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
 	}
 }
 

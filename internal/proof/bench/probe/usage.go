@@ -6,6 +6,8 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Levels rise and fall.
@@ -94,8 +96,5 @@ func (c *Counters) addRise(from, to Counters) {
 
 // SleepUntil returns at the given time, or when ctx ends.
 func SleepUntil(ctx context.Context, t time.Time) {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
-	}
+	retry.Sleep(ctx, time.Until(t))
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -146,10 +147,8 @@ func (in *Injector) await(timeout time.Duration, try func(context.Context) error
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 25*time.Millisecond) {
 			return fmt.Errorf("after %s, %w", timeout, err)
-		case <-time.After(25 * time.Millisecond):
 		}
 	}
 }
