@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
-	"strings"
 
 	"go.yaml.in/yaml/v4"
 
@@ -279,95 +277,4 @@ func (s *Schema) fieldList(list setting, most int, inSequence bool) []FieldID {
 		list.failf("lists %d fields, and the limit is %d", len(ids), most)
 	}
 	return ids
-}
-
-func (s *Schema) parseWhere(where setting) Where {
-	var conditions Where
-	for _, entry := range where.entries() {
-		field := s.declared(entry, entry.name)
-		if !entry.is(yaml.MappingNode) {
-			conditions = append(conditions, parseCondition(field, In, entry))
-			continue
-		}
-		tests := []string{"gt", "gte", "lt", "lte", "not", "exists"}
-		options, before := entry.options(tests...), len(conditions)
-		for _, test := range tests {
-			if options[test].given() {
-				conditions = append(conditions, parseCondition(field, Op(test), options[test]))
-			}
-		}
-		if len(conditions) == before {
-			entry.failf("needs a value, a list, or some of %s", strings.Join(tests, ", "))
-		}
-	}
-	return conditions
-}
-
-func parseCondition(field *Field, op Op, operand setting) Condition {
-	c := Condition{Field: field.ID, Op: op}
-	operands := []setting{operand}
-	switch op {
-	case Exists:
-		if !operand.value(Bool).Bool() {
-			c.Op = Absent
-		}
-		return c
-	case In, Not:
-		operands = operand.list()
-	default:
-		if !field.Type.IsNumber() {
-			operand.failf("compares numbers, and %s is %s", field.Name, field.Type.described())
-		}
-	}
-	for _, element := range operands {
-		if element.isNull() {
-			element.failf("has no value; to test for an absent field, write {exists: false}")
-		} else if element.is(yaml.ScalarNode) && element.node.Style == 0 && field.Type == String && strings.Contains(element.node.Value, ",") {
-			element.failf("has a comma: write a list as [a, b], or quote the value")
-		}
-		switch v := element.value(field.Type); field.Type {
-		case String:
-			c.Strings = append(c.Strings, v.Text())
-		case Float:
-			c.Floats = append(c.Floats, v.Float())
-		case Bool:
-			c.Bools = append(c.Bools, v.Bool())
-		default:
-			c.Ints = append(c.Ints, v.Int())
-		}
-	}
-	return c
-}
-
-func syntaxError(err error, file []byte, kind string) error {
-	var load *yaml.LoadError
-	if !errors.As(err, &load) {
-		return fmt.Errorf("the %s is not valid YAML: %w", kind, err)
-	}
-	if load.Mark.Line == 0 { // the file could not be read as text
-		return fmt.Errorf("the %s is not UTF-8 text: %s at byte %d", kind, load.Message, load.Mark.Index)
-	}
-	// What a paste brings along is hard to see, and YAML notices it late and names it obscurely.
-	for i, line := range bytes.SplitN(file, []byte("\n"), load.Mark.Line+1) {
-		for _, mistake := range commonMistakes {
-			if i < load.Mark.Line && mistake.pattern.Match(line) {
-				return &ParseError{Line: i + 1, Cause: "not valid YAML: " + mistake.cause}
-			}
-		}
-	}
-	cause := load.Message
-	if load.ContextMsg != "" {
-		cause += fmt.Sprintf(" (%s that starts on line %d)", load.ContextMsg, load.ContextMark.Line)
-	}
-	return &ParseError{Line: load.Mark.Line, Cause: "not valid YAML: " + cause}
-}
-
-var commonMistakes = []struct {
-	pattern *regexp.Regexp
-	cause   string
-}{
-	{regexp.MustCompile(`^ *\t\s*[^\s#]`), "found a tab character; indent with spaces"},
-	{regexp.MustCompile(`^[^#"']*\x{a0}`), "found a no-break space; retype the line's spaces"},
-	{regexp.MustCompile(`^[^#"']*: +%`), "a value that begins with % needs quotes"},
-	{regexp.MustCompile("^```"), "found a Markdown fence; remove it"},
 }

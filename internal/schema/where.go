@@ -3,6 +3,9 @@ package schema
 import (
 	"cmp"
 	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -93,4 +96,62 @@ func (c *Condition) orders(v api.Value) bool {
 	default:
 		return order >= 0
 	}
+}
+
+func (s *Schema) parseWhere(where setting) Where {
+	var conditions Where
+	for _, entry := range where.entries() {
+		field := s.declared(entry, entry.name)
+		if !entry.is(yaml.MappingNode) {
+			conditions = append(conditions, parseCondition(field, In, entry))
+			continue
+		}
+		tests := []string{"gt", "gte", "lt", "lte", "not", "exists"}
+		options, before := entry.options(tests...), len(conditions)
+		for _, test := range tests {
+			if options[test].given() {
+				conditions = append(conditions, parseCondition(field, Op(test), options[test]))
+			}
+		}
+		if len(conditions) == before {
+			entry.failf("needs a value, a list, or some of %s", strings.Join(tests, ", "))
+		}
+	}
+	return conditions
+}
+
+func parseCondition(field *Field, op Op, operand setting) Condition {
+	c := Condition{Field: field.ID, Op: op}
+	operands := []setting{operand}
+	switch op {
+	case Exists:
+		if !operand.value(Bool).Bool() {
+			c.Op = Absent
+		}
+		return c
+	case In, Not:
+		operands = operand.list()
+	default:
+		if !field.Type.IsNumber() {
+			operand.failf("compares numbers, and %s is %s", field.Name, field.Type.described())
+		}
+	}
+	for _, element := range operands {
+		if element.isNull() {
+			element.failf("has no value; to test for an absent field, write {exists: false}")
+		} else if element.is(yaml.ScalarNode) && element.node.Style == 0 && field.Type == String && strings.Contains(element.node.Value, ",") {
+			element.failf("has a comma: write a list as [a, b], or quote the value")
+		}
+		switch v := element.value(field.Type); field.Type {
+		case String:
+			c.Strings = append(c.Strings, v.Text())
+		case Float:
+			c.Floats = append(c.Floats, v.Float())
+		case Bool:
+			c.Bools = append(c.Bools, v.Bool())
+		default:
+			c.Ints = append(c.Ints, v.Int())
+		}
+	}
+	return c
 }

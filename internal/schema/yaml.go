@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -200,3 +202,36 @@ func (s setting) duration(most Millis) Millis {
 }
 
 func formatMillis(ms Millis) string { return api.FormatDuration(time.Duration(ms) * time.Millisecond) }
+
+func syntaxError(err error, file []byte, kind string) error {
+	var load *yaml.LoadError
+	if !errors.As(err, &load) {
+		return fmt.Errorf("the %s is not valid YAML: %w", kind, err)
+	}
+	if load.Mark.Line == 0 { // the file could not be read as text
+		return fmt.Errorf("the %s is not UTF-8 text: %s at byte %d", kind, load.Message, load.Mark.Index)
+	}
+	// What a paste brings along is hard to see, and YAML notices it late and names it obscurely.
+	for i, line := range bytes.SplitN(file, []byte("\n"), load.Mark.Line+1) {
+		for _, mistake := range commonMistakes {
+			if i < load.Mark.Line && mistake.pattern.Match(line) {
+				return &ParseError{Line: i + 1, Cause: "not valid YAML: " + mistake.cause}
+			}
+		}
+	}
+	cause := load.Message
+	if load.ContextMsg != "" {
+		cause += fmt.Sprintf(" (%s that starts on line %d)", load.ContextMsg, load.ContextMark.Line)
+	}
+	return &ParseError{Line: load.Mark.Line, Cause: "not valid YAML: " + cause}
+}
+
+var commonMistakes = []struct {
+	pattern *regexp.Regexp
+	cause   string
+}{
+	{regexp.MustCompile(`^ *\t\s*[^\s#]`), "found a tab character; indent with spaces"},
+	{regexp.MustCompile(`^[^#"']*\x{a0}`), "found a no-break space; retype the line's spaces"},
+	{regexp.MustCompile(`^[^#"']*: +%`), "a value that begins with % needs quotes"},
+	{regexp.MustCompile("^```"), "found a Markdown fence; remove it"},
+}

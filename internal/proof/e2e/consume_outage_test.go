@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
-	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 // Nodes have only the real clock, so what lies beyond the 10 minutes of IDs is tested in package history, and here on request.
@@ -121,11 +120,7 @@ func TestAStreamThatCarriesAllEventsClosesARestoresGap(t *testing.T) {
 			s.produce(500)
 			s.wantAll(true)
 			s.interrupt(consumer)
-			must(t, s.Destroy())
-
-			s.cluster = start(t, dev.Options{NoInit: true})
-			s.lately("restore", dir)
-			s.client = dial(t, s.Addrs())
+			s.replaceFromBackup(dir)
 			s.consume(c.args...)
 			s.wantAll(false)
 			time.Sleep(gapCloses)

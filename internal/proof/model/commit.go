@@ -49,13 +49,18 @@ func (r *run) replicate(p, to node) bool {
 	return true
 }
 
-func (r *run) onAppend(m message) {
+// acceptFromPrimary has a copy follow the sender, and take its log.
+func (r *run) acceptFromPrimary(m message) {
 	c := &r.copies[m.to]
 	if c.role == candidate {
 		c.term = term{}
 	}
 	c.dismissed = false
 	r.accept(m.to, m.log)
+}
+
+func (r *run) onAppend(m message) {
+	r.acceptFromPrimary(m)
 	r.learnCommit(m.to, min(m.commit, m.log.length))
 	if !r.without(SyncBeforeAck) {
 		r.sync(m.to)

@@ -25,11 +25,7 @@ func (r *run) tellSynced(p, to node) bool {
 // onSynced has a secondary count the primary's disk and its own, just as the primary would.
 func (r *run) onSynced(m message) {
 	c := &r.copies[m.to]
-	if c.role == candidate {
-		c.term = term{}
-	}
-	c.dismissed = false
-	r.accept(m.to, m.log)
+	r.acceptFromPrimary(m)
 	if !r.without(NoticeOwnSync) {
 		r.sync(m.to)
 	}

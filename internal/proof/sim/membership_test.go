@@ -130,6 +130,16 @@ func TestFailoverNeedsNoCatalog(t *testing.T) {
 	})
 }
 
+// voteOutN1WhileN2IsAway isolates and pauses n2, moves n1's copy to n4, and saves a write.
+func (s *story) voteOutN1WhileN2IsAway() (reconnect func()) {
+	reconnect = s.isolate(s.n2)
+	s.n2.process.pause()
+	s.planner.want(0, 3, 2, 4)
+	s.until("n1's deletion", func() bool { return s.n1.view(0) == nil })
+	s.save()
+	return reconnect
+}
+
 // n1 was voted out and deleted its copy. n2 lags, and takes n1 for a voter still. With one old disk
 // on n3, the three once agreed on a history from before the move.
 func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
@@ -141,11 +151,7 @@ func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
 					s.expectSettled()
 				}
 				old := s.n3.snapshot()
-				reconnect := s.isolate(s.n2)
-				s.n2.process.pause()
-				s.planner.want(0, 3, 2, 4)
-				s.until("n1's deletion", func() bool { return s.n1.view(0) == nil })
-				s.save()
+				reconnect := s.voteOutN1WhileN2IsAway()
 
 				s.planner.down = true
 				s.isolate(s.node(4))
@@ -168,11 +174,7 @@ func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
 func TestNewCopyDoesNotStandOnAnOldMembership(t *testing.T) {
 	tell(t, spareNodes, func(s *story) {
 		old, end := s.n3.snapshot(), s.state(s.n3).End
-		reconnect := s.isolate(s.n2)
-		s.n2.process.pause()
-		s.planner.want(0, 3, 2, 4)
-		s.until("n1's deletion", func() bool { return s.n1.view(0) == nil })
-		s.save()
+		reconnect := s.voteOutN1WhileN2IsAway()
 
 		s.planner.down = true
 		s.intercept(0, 1, replica.ProbeReply)

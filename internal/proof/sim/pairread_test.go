@@ -141,17 +141,7 @@ func TestSecondaryCommitsOnNoticeOnlyWhatAMajorityHasFsynced(t *testing.T) {
 }
 
 func TestPairReadNeedsTwoOfThePresentThreeVoters(t *testing.T) {
-	t.Run("one went back", func(t *testing.T) {
-		tell(t, threeNodes, func(s *story) {
-			old := s.n3.snapshot()
-			s.intercept(1, 2, replica.Append)
-			s.save()
-			s.n1.kill()
-			s.n3.restore(old)
-			s.n3.start()
-			s.expectWait()
-		})
-	})
+	t.Run("one went back", func(t *testing.T) { tell(t, threeNodes, lastHolderOfAWriteWentBack) })
 	t.Run("two of five", func(t *testing.T) {
 		tell(t, fiveCopies, func(s *story) {
 			s.intercept(1, 2, replica.Append)

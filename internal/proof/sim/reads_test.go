@@ -224,18 +224,19 @@ func TestQuorumReadCommitsWhatItShows(t *testing.T) {
 	})
 }
 
+// lastHolderOfAWriteWentBack leaves two live copies that both lack an acknowledged write. They must not answer together.
+func lastHolderOfAWriteWentBack(s *story) {
+	old := s.n3.snapshot()
+	s.intercept(1, 2, replica.Append)
+	s.save()
+	s.n1.kill()
+	s.n3.restore(old)
+	s.n3.start()
+	s.expectWait()
+}
+
 func TestQuorumReadNeedsATrustedMajority(t *testing.T) {
-	t.Run("the other copy went back", func(t *testing.T) {
-		tell(t, threeNodes, func(s *story) {
-			old := s.n3.snapshot()
-			s.intercept(1, 2, replica.Append)
-			s.save()
-			s.n1.kill()
-			s.n3.restore(old)
-			s.n3.start()
-			s.expectWait()
-		})
-	})
+	t.Run("the other copy went back", func(t *testing.T) { tell(t, threeNodes, lastHolderOfAWriteWentBack) })
 	t.Run("two of five", func(t *testing.T) {
 		tell(t, fiveCopies, func(s *story) {
 			for _, m := range []*machine{s.n1, s.node(4), s.node(5)} {

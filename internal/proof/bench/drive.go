@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/proof/bench/load"
+	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/proof/bench/report"
+	"github.com/latelydb/lately/internal/proof/oracle"
+	"github.com/latelydb/lately/internal/proof/workload"
+)
+
+func (p *program) driveCommand() *cobra.Command {
+	var out string
+	var watch bool
+	cmd := p.processCommand(&cobra.Command{
+		Use:   "drive",
+		Short: "Send one process's share of a run to a loaded cluster",
+		Long: `Send one process's share of a run to a cluster that "bench load" has loaded.
+
+Give every process the same flags, but for --worker and --out, and then give the
+files to "bench merge". Worker 0 needs the ledger that worker 0 of "bench load"
+wrote, and brings it up to date. For --scenario hot-card or card-flood, run one
+more process with --worker bot; for overload, several with --worker bot:I/N.
+It causes no faults itself.`,
+	}, func(p *process, cmd *cobra.Command) error {
+		part, err := p.drive(cmd, watch && p.worker == p.workers-1 && !p.isBot)
+		if err != nil {
+			return err
+		}
+		if err := part.Write(out); err != nil {
+			return err
+		}
+		if p.startFlag == "-" {
+			return nil // the runner reports
+		}
+		checks := part.Measured(part.Checks).Total()
+		fmt.Fprintf(cmd.OutOrStdout(), "worker %s: %d checks, p99 %v, %d failed; %d judged, %d wrong\n", p.workerFlag,
+			checks.Succeeded(), checks.Quantile(0.99), checks.Failed(), part.Verdict.Judged, part.Verdict.Wrong)
+		if part.Verdict.Wrong > 0 {
+			return errors.New(part.Verdict.Examples[0])
+		}
+		return nil
+	})
+	cmd.Flags().StringVar(&out, "out", "", "the `FILE` for this process's result")
+	cmd.Flags().BoolVar(&watch, "watch", true, "the last worker reads the nodes' metrics, and times round trips before the start")
+	_ = cmd.MarkFlagRequired("out") // fails only for a flag that doesn't exist
+	return cmd
+}
+
+func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
+	ctx := cmd.Context()
+	scenario, _ := findScenario(p.Scenario)
+	config := load.Config{
+		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(),
+		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers, Peak: p.peak()},
+	}
+	warmup, delay := p.Warmup, time.Duration(0)
+	clientCount := shareOf(p.clients(p.workers), p.worker, p.workers)
+	if p.isBot {
+		if scenario.bot == nil {
+			return nil, fmt.Errorf("--scenario %s has no bot", p.Scenario)
+		}
+		config.Workload = scenario.bot(&p.traffic)
+		if !scenario.floods {
+			config.Shape, clientCount = load.Bulk, 1
+		}
+		config.Plan.Length, config.Plan.ChecksPerSec, config.Plan.Peak = p.botLength(), workload.BotChecksPerSec, workload.Peak{}
+		config.Model = oracle.New(config.Workload)
+		warmup, delay = 0, p.Warmup+p.BotAfter
+		if !config.Workload.OnlyAsks {
+			p.Ledger = "" // its entities are new with each seed
+		}
+	}
+	keepsLedger := p.worker == 0 && p.Ledger != ""
+	var err error
+	if keepsLedger {
+		config.Model, err = oracle.Open(p.Ledger, config.Workload)
+		if err != nil {
+			return nil, fmt.Errorf(`--ledger must be the file that "bench load" wrote: %w`, err)
+		}
+	}
+
+	calls := load.Calls{Blocking: config.Shape.Pods, CheckTimeout: load.DefaultCalls.CheckTimeout, RecordTimeout: p.EventTimeout}
+	calls.AnyFresh, calls.DisableHedging = p.AnyFresh, !p.Hedge
+	clients, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, clientCount)
+	if err != nil {
+		return nil, err
+	}
+	defer clients.Close()
+	var store load.Store = clients
+	if config.Shape.SaveAfter {
+		calls.Blocking = false
+		consumer, err := p.target.Dial(ctx, p.endpoint, config.Workload, calls)
+		if err != nil {
+			return nil, err
+		}
+		defer consumer.Close()
+		store = load.Service{Clients: clients, Consumer: consumer}
+	}
+	for _, client := range clients {
+		if watcher, ok := client.(shardWatcher); ok && scenario.neighbours && !p.isBot {
+			if err := watcher.Watch(ctx, scenario.bot(&p.traffic)); err != nil {
+				return nil, err
+			}
+			config.Neighbours = true
+		}
+	}
+	var servers *remoteCluster
+	if watch {
+		servers, err = joinCluster(ctx, p.endpoint)
+		if err != nil {
+			return nil, err
+		}
+	}
+	defer runtime.KeepAlive(steadyHeap())
+
+	start, err := p.startTime(cmd)
+	if err != nil {
+		return nil, err
+	}
+	config.Plan.Start = start.Add(delay)
+	if keepsLedger {
+		if err := oracle.Announce(p.Ledger, config.Plan); err != nil {
+			return nil, err
+		}
+	}
+
+	var watchers sync.WaitGroup
+	var cpu time.Duration
+	var usage probe.Usage
+	from, to := config.Plan.Start.Add(warmup), config.Plan.Start.Add(config.Plan.Length)
+	watchers.Go(func() {
+		probe.SleepUntil(ctx, from)
+		before := probe.OwnCPU()
+		probe.SleepUntil(ctx, to)
+		cpu = probe.OwnCPU() - before
+	})
+	if watch {
+		watchers.Go(func() { usage = watchServers(ctx, servers, from, to, to.Sub(from)) })
+	}
+	part, err := load.Run(ctx, store, config)
+	if err != nil {
+		return nil, err
+	}
+	watchers.Wait()
+	part.Target, part.Scenario, part.Warmup, part.ClientCPU = p.Target, p.Scenario, warmup, cpu
+	part.Callers, part.Clients = config.Shape.Name, clientCount
+	part.Hedges = countHedges(clients)
+	if watch {
+		part.Servers, part.Floors = &usage, &servers.floors
+	}
+	if keepsLedger {
+		err = config.Model.Save(p.Ledger)
+	}
+	return part, err
+}
+
+// shardWatcher is a store that can tell which checks share a shard with an attack.
+type shardWatcher interface {
+	Watch(ctx context.Context, attack *workload.Workload) error
+}
+
+func countHedges(clients load.Clients) (total report.Hedges) {
+	for _, client := range clients {
+		if hedging, ok := client.(interface{ Hedges() report.Hedges }); ok {
+			total.Include(hedging.Hedges())
+		}
+	}
+	return total
+}
+
+// steadyHeap keeps this process's collector and page faults out of the waits.
+// Holding the result, which is never touched, spaces collections 256 MiB apart,
+// and that much heap is faulted in now.
+func steadyHeap() []byte {
+	const size = 256 << 20
+	ballast, garbage := make([]byte, size), make([]byte, size)
+	for i := 0; i < size; i += 4096 {
+		garbage[i] = 1
+	}
+	runtime.KeepAlive(garbage)
+	runtime.GC()
+	return ballast
+}
+
+func watchServers(ctx context.Context, c Cluster, from, to time.Time, every time.Duration) probe.Usage {
+	before := c.Read(ctx).Levels()
+	usage := probe.Watch(ctx, c.Read, from, to, every)
+	usage.Before, usage.Copies = before, c.Copies()
+	return usage
+}
