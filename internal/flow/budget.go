@@ -1,6 +1,6 @@
 package flow
 
-// RetryBudget bounds what a client sends again, to a share of what is being served. So retries and hedges add
+// RetryBudget bounds what a client sends again, to a share of what is being served. So retries add
 // little to the load of a cluster that is slow because of its load. The zero value holds the reserve.
 type RetryBudget struct {
 	// surplus is what is left beyond the reserve. It fades toward zero, from either side.
@@ -8,13 +8,7 @@ type RetryBudget struct {
 }
 
 // Spend reports whether a request may be sent again, and counts it if so.
-func (b *RetryBudget) Spend(now Instant) bool {
-	if b.surplus.value(now)+retryReserve < 1 {
-		return false
-	}
-	b.surplus.add(now, -1)
-	return true
-}
+func (b *RetryBudget) Spend(now Instant) bool { return b.surplus.spend(now, retryReserve) }
 
 // Served notes a request that a node has served. One that had been sent again earns two more
 // attempts, so that recovery from an outage speeds up as soon as attempts succeed.

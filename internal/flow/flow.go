@@ -67,3 +67,12 @@ func (r *decayingSum) value(now Instant) float64 {
 	}
 	return r.sum
 }
+
+// spend takes one from the sum, unless that would overdraw it by more than the reserve.
+func (r *decayingSum) spend(now Instant, reserve float64) bool {
+	if r.value(now)+reserve < 1 {
+		return false
+	}
+	r.add(now, -1)
+	return true
+}

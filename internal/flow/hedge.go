@@ -13,28 +13,22 @@ import (
 // everywhere lengthens the delay, and gets little extra work. The zero value is ready for use.
 type Hedging struct {
 	delay, median time.Duration
-	budget        RetryBudget
+	// surplus is the hedges that may be sent beyond hedgeReserve. It fades toward zero, from either side.
+	surplus decayingSum
 }
 
 // Delay is how long a read waits for its primary alone.
 func (h *Hedging) Delay() time.Duration { return cmp.Or(h.delay, firstHedgeDelay) }
 
-// Spend reports whether the budget has room for a hedge's two requests, and counts them if so.
-func (h *Hedging) Spend(now Instant) bool {
-	for range 2 {
-		if !h.budget.Spend(now) {
-			return false
-		}
-	}
-	return true
-}
+// Spend reports whether the budget has room for a hedge, and counts it if so.
+func (h *Hedging) Spend(now Instant) bool { return h.surplus.spend(now, hedgeReserve) }
 
 // Won notes a hedge that was answered before its primary.
-func (h *Hedging) Won(now Instant) { h.budget.Served(now, true) }
+func (h *Hedging) Won(now Instant) { h.surplus.add(now, 1) }
 
 // PrimaryAnswered takes the round trip of a read that no hedge beat.
 func (h *Hedging) PrimaryAnswered(now Instant, roundTrip time.Duration) {
-	h.budget.Served(now, false)
+	h.surplus.add(now, maxWastedHedges)
 	h.median = trackQuantile(cmp.Or(h.median, roundTrip), roundTrip, 0.5)
 	delay := min(trackQuantile(h.Delay(), roundTrip, 1-wastedHedges), maxHedgeMedians*h.median)
 	h.delay = max(delay, minHedgeDelay)

@@ -57,13 +57,28 @@ func TestHedging(t *testing.T) {
 			}
 		}
 	})
+	t.Run("a quiet client adds little to a cluster that stalls", func(t *testing.T) {
+		const reads = 2500 // in ten seconds
+		var h Hedging
+		sent := 0
+		for i := range reads {
+			now, roundTrip := Instant(i)*4*time.Millisecond, time.Millisecond*time.Duration(1+50*(random.IntN(3)/2))
+			if roundTrip > h.Delay() && h.Spend(now) {
+				sent++
+			}
+			h.PrimaryAnswered(now, roundTrip)
+		}
+		if sent > reads/16 {
+			t.Errorf("%d of %d reads were hedged in vain", sent, reads)
+		}
+	})
 	t.Run("hedges that never win run out", func(t *testing.T) {
 		var h Hedging
 		sent := 0
-		for h.Spend(time.Second) && sent <= retryReserve {
+		for h.Spend(time.Second) && sent <= hedgeReserve {
 			sent++
 		}
-		if sent != retryReserve/2 {
+		if sent != hedgeReserve {
 			t.Errorf("%d hedges were sent", sent)
 		}
 	})

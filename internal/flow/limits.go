@@ -76,6 +76,9 @@ const (
 const (
 	// wastedHedges is the share of reads that may be hedged in vain, at two requests each.
 	wastedHedges = 0.03
+	// The budget stops them at maxWastedHedges, and hedgeReserve more in each DecayTime. The reserve lets a quiet client
+	// hedge a whole check. It must stay small, since a cluster has a thousand such clients.
+	maxWastedHedges, hedgeReserve = 1.5 * wastedHedges, 4
 	// maxHedgeMedians bounds the delay, in median round trips. A delay that had grown as long as a slow node's
 	// round trip would otherwise stay there, since no hedge would win.
 	maxHedgeMedians = 4
