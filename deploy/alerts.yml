@@ -127,6 +127,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} takes no checkpoints while its log grows, so a restart would be slow."
+      - alert: LatelyBackupOutdated
+        expr: sum by (job) (lately_shards_changed_since_backup) > 0
+        for: 1h
+        labels: {severity: warn}
+        annotations:
+          summary: "The newest backup is older than the last import, repair or erasure, which a restore would undo. Run lately backup."
 
   # A count that is short because its events never arrived looks just like a quiet card.
   - name: lately-producers

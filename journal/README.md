@@ -31,6 +31,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Upgrading](upgrading.md) | How do two releases share a cluster without ever applying an entry differently? |
 | [Schema changes](schema-change.md) | What may a schema change, and when has a change happened? |
 | [Backup and restore](backup-and-restore.md) | What is in a backup, and how does it get into a new cluster? |
+| [What a restore undoes](what-a-restore-undoes.md) | What becomes of the imports, repairs and erasures that followed the backup? |
 
 ## The engine and its files
 

@@ -2,7 +2,8 @@
 
 **Decision.** A backup is a fresh checkpoint of each shard, streamed from its primary, and a manifest that is written last. A
 restore sends those pages through the logs of a new cluster, which has the same number of shards and the same hash key but
-any number of nodes. Windows that reach past the backup are incomplete until [a repair](repair.md) fills the gap.
+any number of nodes. Windows that reach past the backup are incomplete until [a repair](repair.md) fills the gap, and
+earlier ones until [an operator vouches for them](what-a-restore-undoes.md).
 
 ## The problem
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -29,6 +31,18 @@ every write that was acknowledged before it began.`,
 			return err
 		}
 		defer cluster.Close()
+		client, err := conn.dial(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		var finish func(context.Context) error
+		if m := client.Map(); m.Rules >= codec.RulesV2 && !m.Restoring {
+			finish, err = history.BeginBackup(cmd.Context(), client)
+			if err != nil {
+				return err
+			}
+		}
 		progress, line := showShards(cmd, "copying")
 		m, err := backup.Create(cmd.Context(), cluster, args[0], progress)
 		line.Stop()
@@ -36,6 +50,12 @@ every write that was acknowledged before it began.`,
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Backed up %s to %s in %.1fs.\n", describeBackup(m), args[0], m.Finished.Sub(m.Started).Seconds())
+		if finish == nil {
+			return nil
+		}
+		if err := finish(cmd.Context()); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The backup is whole, but the cluster could not be told, and may call it outdated: %v\n", err)
+		}
 		return nil
 	}
 	return cmd
@@ -50,7 +70,9 @@ at --addr, however many they are, and loads the backup in DIR. If it is
 interrupted, run it again.
 
 Events after the backup are missing, so every window that reaches them answers
-"complete: false", until "lately repair" has filled the gap.`,
+"complete: false", until "lately repair" has filled the gap. Imports, repairs and
+erasures after the backup are undone, so the windows that reach further back also
+wait for "lately vouch".`,
 		Example: "  lately restore --addr 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -78,20 +100,21 @@ Events after the backup are missing, so every window that reaches them answers
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(out, "Restored to %s. Repeat any erasure, import or repair that was made after the backup began.\n", words.Count(len(config.Addrs), "node"))
-		return printGap(cmd, conn)
+		fmt.Fprintf(out, "Restored to %s.\n", words.Count(len(config.Addrs), "node"))
+		client, err := conn.dial(ctx)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return printGaps(cmd, client)
 	}
 	return cmd
 }
 
-// printGap says which repair makes a restored cluster complete.
-func printGap(cmd *cobra.Command, conn *connection) error {
-	client, err := conn.dial(cmd.Context())
-	if err != nil {
-		return err
-	}
-	defer client.Close()
+// printGaps says what makes a restored or recovered cluster complete.
+func printGaps(cmd *cobra.Command, client *transport.Client) error {
 	if client.Map().Rules < codec.RulesV2 {
+		fmt.Fprintln(cmd.OutOrStdout(), "Repeat any erasure or import that was made after the backup began.")
 		return nil
 	}
 	advice, err := history.Advise(cmd.Context(), client)

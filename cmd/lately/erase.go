@@ -75,6 +75,11 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		if searches && client.Map().Rules < codec.RulesV2 {
 			fmt.Fprintln(out, "Other entities may still hold the key: run this again once every node is upgraded.")
 		}
+		if client.Map().Rules >= codec.RulesV2 {
+			for _, line := range job.AdviseAfterErasure(cmd.Context()) {
+				fmt.Fprintln(cmd.ErrOrStderr(), line)
+			}
+		}
 		if behind != "" {
 			return fmt.Errorf("the stream %s is behind, and can still bring the key into other entities: run this again once it has caught up", behind)
 		}

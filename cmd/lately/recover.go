@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -30,7 +31,8 @@ If only one machine is lost, "lately give-up" loses nothing: try that first.
 A shard that has lost its majority goes on from its best surviving copy. One
 whose time was left in the future by wrong clocks is set back. Either way, its
 answers say "complete": false for every window that begins before the recovery,
-or in the minute after it, since a lost event may have been stamped that far ahead.`,
+or in the minute after it, since a lost event may have been stamped that far ahead.
+After a loss, that lasts until "lately vouch" and the repair that it names.`,
 		Args: cobra.NoArgs,
 	}
 	conn := addConnectionFlags(cmd)
@@ -68,6 +70,9 @@ or in the minute after it, since a lost event may have been stamped that far ahe
 		}
 		if len(done.Recoveries) > 0 {
 			fmt.Fprintf(out, "Recovered %s. A shard takes writes once it has a second copy; see \"lately status\".\n", display.RecoveryGroups(done.Recoveries))
+		}
+		if slices.ContainsFunc(done.Recoveries, func(r admin.Recovery) bool { return r.Remedy != admin.Rewind && r.Shard != shardmap.Catalog }) {
+			fmt.Fprintln(out, `The last imports, repairs and erasures may be undone. Make them again, the erasures first, and then run "lately vouch".`)
 		}
 		if skipped := len(plan.Recoveries) - len(done.Recoveries); skipped > 0 {
 			return fmt.Errorf("left %s alone, which changed meanwhile; run it again", words.Count(skipped, "group"))

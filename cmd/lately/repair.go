@@ -37,7 +37,7 @@ interrupted, run it again.`,
 	flags.Var(timeFlag{&options.To}, "to", "the end of the period, itself left out; for entities, by default just after the files' newest event")
 	flags.StringVar(&options.Entity, "entity", "", "the `TYPE` of the entities to rebuild")
 	flags.StringArrayVar(&keys, "key", nil, "the `KEY` of one of them; a key of several fields has commas between them, as in CSV")
-	flags.BoolVar(&files.options.Force, "force", false, "go on although an earlier import had the same IDs outside the period")
+	flags.BoolVar(&files.options.Force, "force", false, "go on although an earlier import had the same IDs outside the period, or the files begin later than a restored history")
 	cmd.MarkFlagsRequiredTogether("entity", "key")
 	cmd.MarkFlagsMutuallyExclusive("entity", "from")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {

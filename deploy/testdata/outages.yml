@@ -42,3 +42,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: lately, stream: payments, severity: page}
             exp_annotations: {summary: "The stream payments is 4m 0s behind, so answers lack its newest events. Check its consumers."}
+
+  - name: a backup soon after an import warns nobody, and none for an hour does
+    interval: 1m
+    input_series:
+      - {series: 'lately_shards_changed_since_backup{job="lately", instance="n1"}', values: 4x29 0x9 1x70}
+    alert_rule_test:
+      - {alertname: LatelyBackupOutdated, eval_time: 90m, exp_alerts: []}
+      - alertname: LatelyBackupOutdated
+        eval_time: 105m
+        exp_alerts:
+          - exp_labels: {job: lately, severity: warn}
+            exp_annotations: {summary: "The newest backup is older than the last import, repair or erasure, which a restore would undo. Run lately backup."}

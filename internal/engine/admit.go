@@ -34,6 +34,9 @@ func (b *batchState) open(shard *Shard, h *codec.BatchHeader, screened screening
 	default:
 		b.refusal = b.openImport(st, screened)
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
+		if !b.refused && !b.repeated {
+			st.noteRevision()
+		}
 	}
 }
 

@@ -54,6 +54,12 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.retireStream(c.Stream.Name)
 	case c.Kind == codec.KindAdvanceStream:
 		return new(streamCommand).open(st, c.Data, 0)
+	case c.Kind == codec.KindVouch:
+		st.vouch(c.UpTo)
+		return codec.Saved
+	case c.Kind == codec.KindBackedUp:
+		st.noteBackup(c.Number)
+		return codec.Saved
 	case c.Kind == codec.KindRedact:
 		return st.redact(&c.Redaction)
 	case c.Kind == codec.KindRepair:
@@ -122,6 +128,7 @@ func (s *Shard) endRestore() codec.Outcome {
 	st.stamp = max(now, s.restore.stamp)
 	st.rewind(now)
 	st.lose(codec.GapRestore, s.restore.stamp)
+	st.noteBackup(st.revisions.count)
 	s.restore = nil
 	st.advance(now)
 	return codec.Saved

@@ -28,6 +28,7 @@ func (st *store) erase(key []byte) codec.Outcome {
 	}
 	st.writeNote(note, 0, upTo)
 	st.erasures = true
+	st.noteRevision()
 	return codec.Saved
 }
 

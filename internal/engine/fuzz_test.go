@@ -59,6 +59,7 @@ func newFuzzBase(f testing.TB) *fuzzBase {
 	b.commands = [][]byte{
 		r.live(events[2], events[3], events[179]), r.chunk(api.Import{Job: "k", Only: []string{"e.added", "e.set"}, Events: events[3:6]}),
 		filled, codec.SetSchema(&next), codec.Rewind(), codec.AcceptLoss(), erase,
+		codec.Vouch(noon + day), codec.BackedUp(1),
 	}
 	for _, key := range []string{"big", "small"} {
 		var plan codec.Plan

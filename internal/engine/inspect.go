@@ -42,6 +42,7 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 	l := &codec.Ledger{
 		Basis: codec.Basis{Revision: st.revision, NextID: st.ids.tail}, Version: st.schema.Version, LastRepair: st.repair.left,
 		Now: max(now, st.stamp), Settled: st.settled(max(now, st.stamp)), DroppedUpTo: st.droppedUpTo,
+		Revisions: st.revisions.count, RevisedSinceBackup: st.revisions.sinceBackup(),
 		Spans: map[schema.EntityID][]codec.Span{}, Lacking: map[codec.ObjectRef]int64{},
 	}
 	if st.erasures {

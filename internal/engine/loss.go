@@ -16,16 +16,19 @@ type loss struct {
 // maxLosses bounds the list. Past it, the two oldest become one that covers both.
 const maxLosses = 64
 
-// lose notes that events which were saved from a stamp on, until now, may be missing.
+// lose notes that events which were saved from a stamp on, until now, may be missing, and so may any revision of the past.
 func (st *store) lose(gap codec.Gap, since int64) {
 	// They may have been late, or stamped ahead.
 	lost := loss{Loss: codec.Loss{Gap: gap, Period: codec.Period{To: st.stamp + maxEarliness + 1}}}
-	if st.rules >= codec.RulesV2 {
-		lost.From = max(min(since, st.stamp)-maxLateness, 0)
-	} else {
+	if st.rules < codec.RulesV2 {
 		st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Gap == gap })
+		st.addLoss(lost)
+		return
 	}
+	undone := loss{Loss: codec.Loss{Gap: codec.GapUndone, Period: lost.Period}}
+	lost.From = max(min(since, st.stamp)-maxLateness, 0)
 	st.addLoss(lost)
+	st.addLoss(undone)
 }
 
 func (st *store) addLoss(added loss) {

@@ -38,6 +38,7 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 	if outcome != codec.Saved {
 		return outcome
 	}
+	st.noteRevision()
 	if step.Action == codec.RepairEnd {
 		st.endRepair()
 	}

@@ -93,6 +93,7 @@ type store struct {
 	released   bool   // the snapshot under way is the last user
 	shared     *Pool
 	streams    streams
+	revisions  revisions
 }
 
 type scratch struct {

@@ -85,6 +85,7 @@ func (st *store) appendState(dst []byte) []byte {
 	dst = codec.AppendBytes(dst, st.text)
 	if st.rules >= codec.RulesV2 {
 		dst = st.streams.appendTo(st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp))
+		dst = st.revisions.appendTo(dst)
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
@@ -115,6 +116,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		parsed     *parsedSchema
 		histories  []history
 		upgradedAt int64
+		revised    revisions
 	)
 	if r.More() {
 		parsed = st.shared.parseSchema(r.Bytes())
@@ -128,6 +130,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			upgradedAt = readTime(r)
 			earlier.readPast(r)
 			streamed = st.readStreams(r)
+			revised = readRevisions(r)
 		}
 	}
 	for i := range histories {
@@ -139,7 +142,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.newest, st.era, st.losses, st.ids = newest, era, losses, ids
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
 	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
-	st.streams = streamed
+	st.streams, st.revisions = streamed, revised
 	st.reviewStreams()
 	if format < st.rules {
 		st.upgrade()

@@ -32,6 +32,7 @@ func (n *Node) Status() admin.Report {
 		MemoryUsed: n.pool.Used(), MemoryBudget: n.config.MemoryBudget, LogTail: int64(from.LogTail),
 		MemoryShort: from.Room.Memory > pressure.None, MemoryFull: from.Room.Memory == pressure.Full, DiskFull: from.Room.DiskFull,
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),
+		RevisedSinceBackup: n.revisedSinceBackup(),
 	}}
 	for _, c := range from.Copies {
 		report := n.describe(c)
@@ -54,6 +55,16 @@ func (n *Node) Status() admin.Report {
 		})
 	}
 	return r
+}
+
+// revisedSinceBackup counts the shards led here whose last import, repair or erasure the newest backup lacks.
+func (n *Node) revisedSinceBackup() (shards int) {
+	n.eachView(func(_ shardmap.ShardID, v *host.View) {
+		if v.Leads && v.Machine.Shard != nil && v.Machine.Shard.RevisedSinceBackup() {
+			shards++
+		}
+	})
+	return shards
 }
 
 func (n *Node) describe(c host.CopyStatus) admin.CopyReport {

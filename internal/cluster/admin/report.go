@@ -30,6 +30,9 @@ type Vitals struct {
 	// Leaving is set while the node hands its primaries over to stop.
 	Leaving bool `json:"leaving,omitempty"`
 
+	// RevisedSinceBackup counts the shards led by the node whose last import, repair or erasure the newest backup lacks.
+	RevisedSinceBackup int `json:"changed_since_backup,omitempty"`
+
 	Hottest []HotEntity `json:"hottest,omitempty"`
 	// Streams are as the shards that the node leads have them.
 	Streams []StreamReport `json:"streams,omitempty"`

@@ -62,6 +62,7 @@ func (s *Survey) Status() *admin.Status {
 	s.summarize(status)
 	noteStreams(status)
 	s.noteUpgrade(status)
+	noteOutdatedBackup(status)
 	return status
 }
 

@@ -76,6 +76,39 @@ func TestBackupUnderLoadAndRestoreIntoMoreNodes(t *testing.T) {
 	}
 }
 
+func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	const outdated = "The newest backup is"
+	old := start(t, dev.Options{})
+	noted := func() bool {
+		status, err := old.Admin().FreshStatus(t.Context())
+		must(t, err)
+		return strings.Contains(strings.Join(status.Notes, " "), outdated)
+	}
+	old.lately("erase", "card", "c1")
+	dir := filepath.Join(t.TempDir(), "backup")
+	old.lately("backup", dir)
+	if noted() {
+		t.Error("the status calls a fresh backup outdated")
+	}
+	if out := old.lately("import", writeFile(t, "history.csv", historyOf(100, 10))); !strings.Contains(out, outdated) || !noted() {
+		t.Errorf("the import printed %q, and the status has a note: %v", out, noted())
+	}
+	old.lately("backup", filepath.Join(t.TempDir(), "later"))
+	if noted() {
+		t.Error("the note outlasts the next backup")
+	}
+	must(t, old.Destroy())
+
+	restored := start(t, dev.Options{NoInit: true})
+	if out := restored.lately("restore", dir); !strings.Contains(out, "lately repair --from") || !strings.Contains(out, "lately vouch") {
+		t.Errorf("the restore printed %q", out)
+	}
+	if out := restored.lately("vouch"); !strings.Contains(out, "12 shards") || !strings.Contains(out, "lately repair --from") || strings.Contains(out, "lately vouch") {
+		t.Errorf("vouching printed %q", out)
+	}
+}
+
 // If the schema changes during a backup, the shards that were copied first have the older one.
 func TestARestoredShardTakesTheBackupsNewestSchema(t *testing.T) {
 	t.Parallel()

@@ -121,6 +121,7 @@ func TestAStreamThatCarriesAllEventsClosesARestoresGap(t *testing.T) {
 			s.wantAll(true)
 			s.interrupt(consumer)
 			s.replaceFromBackup(dir)
+			s.lately("vouch")
 			s.consume(c.args...)
 			s.wantAll(false)
 			time.Sleep(gapCloses)

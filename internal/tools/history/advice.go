@@ -213,6 +213,9 @@ func (r *repair) describe() []string {
 	if r.keys != nil {
 		lines[0] = fmt.Sprintf("Rebuilt from the events before %s.", formatTime(r.period.To))
 	}
+	if r.keys == nil && r.hasLoss(codec.GapUndone) {
+		lines = append(lines, "A repair can't show that an entity was erased: repeat any erasure that the restore or the recovery has undone.")
+	}
 	if r.keptNewer.Load() {
 		lines = append(lines, "Newer events were kept. If the files are the whole truth up to a later time, give that as --to.")
 	}
@@ -246,10 +249,24 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 		}
 	}
 	for _, gap := range slices.Sorted(maps.Keys(periods)) {
+		if gap == codec.GapUndone {
+			lines = append(lines, j.describeUndone(periods[gap], oldest))
+			continue
+		}
 		lines = append(lines, fmt.Sprintf("Some answers say complete: false, because %s. To cure that, run a repair %s\n  %s",
 			gap.Reason(), withAllEvents, j.repairCommand(periods[gap])))
 	}
 	return lines
+}
+
+func (j *Job) describeUndone(p codec.Period, oldest int64) string {
+	if !keepsFirstSeen(j.codec) {
+		p.From = max(p.From, oldest)
+	}
+	return fmt.Sprintf("Answers about earlier time say complete: false, because a restore or a recovery undoes the imports, repairs and erasures "+
+		"that were made after its backup or copy. Make those again, the erasures first. Then, or if there were none, say so:\n  lately vouch\n"+
+		"If you can't tell which imports and repairs there were, repeat the erasures, and repair all time from %s to %s from a whole export.",
+		formatTime(j.aligned(p).From), formatTime(j.aligned(p).To))
 }
 
 // Advise returns what a cluster flags for all entities, and the repairs that would cure it.

@@ -143,7 +143,7 @@ func TestTheGapAfterARestore(t *testing.T) {
 	c.want("c1", "n", day, "50?")
 	advice, err := Advise(t.Context(), c)
 	c.must(err)
-	if len(advice) != 1 || !strings.Contains(advice[0], "--from 2027-01-05T11:56:00Z --to 2027-01-05T12:24:00Z") {
+	if len(advice) != 2 || !strings.Contains(advice[0], "--from 2027-01-05T11:56:00Z --to 2027-01-05T12:24:00Z") || !strings.Contains(advice[1], "lately vouch") {
 		t.Fatalf("the advice is %q", advice)
 	}
 	gap := codec.Period{From: noon - 4*minute, To: noon + 24*minute}
@@ -151,6 +151,9 @@ func TestTheGapAfterARestore(t *testing.T) {
 	c.pass(7 * minute)
 	traffic("after")
 	c.repair(gap, all[:100])
+	c.want("c1", "n", c.now-gap.From, 150)
+	c.want("c1", "n", day, "150?")
+	c.vouch()
 	c.want("c1", "n", day, 150)
 	c.want("c1", "spend", day, 1500)
 }

@@ -168,6 +168,24 @@ func (c *cluster) restore(b backup) {
 	c.jobs = slices.Clone(b.jobs)
 }
 
+// recoverFrom has a shard go on from an old copy. The catalog keeps what it has.
+func (c *cluster) recoverFrom(shard int, pages [][]byte) {
+	for i, lost := range c.copies[shard] {
+		lost.Close()
+		c.copies[shard][i] = c.newShard(shard)
+		for _, page := range pages {
+			c.must(c.copies[shard][i].Load(page))
+		}
+		c.must(c.copies[shard][i].FinishLoad())
+	}
+	c.apply(shard, codec.AcceptLoss())
+}
+
+func (c *cluster) vouch() {
+	_, err := Vouch(c.t.Context(), c)
+	c.must(err)
+}
+
 func (c *cluster) Codec() *codec.Codec { return c.codec }
 
 func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {

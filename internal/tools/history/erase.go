@@ -227,14 +227,14 @@ func (j *Job) withhold(updates []update) []update {
 }
 
 // finish ends a job that has sent events. It removes erased keys from the items that those have added, and returns
-// what the cluster still flags for all entities.
-func (j *Job) finish(ctx context.Context) (advice []string, _ error) {
+// what the cluster still flags for all entities, and any advice on backups.
+func (j *Job) finish(ctx context.Context) (losses, backup []string, _ error) {
 	if _, err := j.removeMentions(ctx, false); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ledgers, err := j.readLedgers(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return j.describeLosses(ledgers), nil
+	return j.describeLosses(ledgers), adviseBackup(ledgers...), nil
 }

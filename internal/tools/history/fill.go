@@ -98,11 +98,11 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	}); err != nil {
 		return report, err
 	}
-	losses, err := j.finish(ctx)
+	losses, backup, err := j.finish(ctx)
 	if err != nil {
 		return report, err
 	}
-	report.Advice = append(append(report.Advice, j.describeFilled(targets, len(losses) > 0)...), losses...)
+	report.Advice = slices.Concat(report.Advice, j.describeFilled(targets, len(losses) > 0), losses, backup)
 	return report, nil
 }
 

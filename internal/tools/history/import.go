@@ -79,7 +79,8 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	if err := j.saveNote(ctx, n, true); err != nil {
 		return report, err
 	}
-	report.Advice, err = j.finish(ctx)
+	losses, backup, err := j.finish(ctx)
+	report.Advice = append(losses, backup...)
 	return report, err
 }
 
@@ -135,7 +136,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 // chooseNote decides whether the import may go ahead, and returns the note under which it does.
 func (j *Job) chooseNote(book *notebook, found *doubts, options Import) (*note, error) {
 	same := book.same()
-	if j.recoveredWithLoss() {
+	if j.hasLoss(codec.GapLoss) || j.hasLoss(codec.GapUndone) {
 		same = nil // its note may have outlasted its events
 	}
 	vouched := func() (*note, error) {
@@ -160,12 +161,6 @@ func (j *Job) chooseNote(book *notebook, found *doubts, options Import) (*note, 
 	default:
 		return nil, j.refuseUnknown(found.period)
 	}
-}
-
-func (j *Job) recoveredWithLoss() bool {
-	return slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool {
-		return slices.ContainsFunc(l.Losses, func(loss codec.Loss) bool { return loss.Gap == codec.GapLoss })
-	})
 }
 
 func (s *shard) sendImport(ctx context.Context, sorted []update, n *note, uniqueIDs bool) error {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -61,6 +62,9 @@ type world struct {
 	serial   int
 	stream   *stream        // nil if the cluster consumes none
 	times    map[int64]bool // no two events share one, so that sequences have one right order
+	// The operator's lists of what was done since the last backup, to do it again.
+	erasures, revisions []func()
+	undone              []func() // revisions that some loss has undone, and that are still due
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -218,6 +222,7 @@ func (w *world) load(payments []payment, options Import) (refused bool) {
 		w.must(err)
 		w.accept(payments)
 		w.files = append(w.files, payments)
+		w.revisions = append(w.revisions, func() { w.load(w.unchanged(payments), options) })
 	case !slices.Equal(before, w.digests()):
 		w.t.Fatal("a refused import changed something")
 	case !refusal.Repair.Empty():
@@ -226,6 +231,11 @@ func (w *world) load(payments []payment, options Import) (refused bool) {
 		w.repair(refusal.Repair.Hull(periodOf(payments)))
 	}
 	return refused
+}
+
+// unchanged leaves out the rows that have been corrected since.
+func (w *world) unchanged(file []payment) []payment {
+	return slices.DeleteFunc(slices.Clone(file), func(p payment) bool { return w.events[p.id] != p })
 }
 
 func periodOf(payments []payment) (period codec.Period) {
@@ -248,7 +258,7 @@ func (w *world) importFile() {
 		payments, options.Disjoint = w.invent(period.From, period.To), true
 	case 3:
 		if len(w.files) > 0 {
-			payments = slices.DeleteFunc(slices.Clone(w.files[w.random.IntN(len(w.files))]), func(p payment) bool { return w.events[p.id] != p })
+			payments = w.unchanged(w.files[w.random.IntN(len(w.files))])
 		}
 	default:
 		payments = w.invent(period.From, period.To)
@@ -386,9 +396,13 @@ func (w *world) repair(p codec.Period) {
 	w.t.Logf("%d: repair of %v with %d rows", w.now, p, len(payments))
 	w.must(w.persist(func() error {
 		report, err := w.job(payments).Repair(w.t.Context(), repairOf(p))
+		if err != nil && strings.Contains(err.Error(), "before all those of the files") { // the truth has lost its first events
+			report, err = w.jobOn(csvOf(payments), Options{Force: true}).Repair(w.t.Context(), repairOf(p))
+		}
 		w.t.Log(report)
 		return err
 	}))
+	w.revisions = append(w.revisions, func() { w.repair(p) })
 }
 
 // correct changes the truth about some events of a period, and adds some.
@@ -432,6 +446,12 @@ func (w *world) repairCard() {
 	card, to := fmt.Sprint("c", w.random.IntN(3)), w.now-5*minute-w.between(0, hour)
 	w.settle(to)
 	w.correct(codec.Period{From: w.now - 5*hour, To: to}, func(p payment) bool { return p.card == card && p.device == "" })
+	w.rebuild(card, to)
+}
+
+func (w *world) rebuild(card string, to int64) {
+	w.settle(to)
+	w.revisions = append(w.revisions, func() { w.rebuild(card, to) })
 	w.t.Logf("%d: repair of %s up to %d", w.now, card, to)
 	w.must(w.persist(func() error {
 		_, err := w.job(w.all()).Repair(w.t.Context(), Repair{Entity: "card", Keys: [][]string{{card}}, To: time.UnixMilli(to)})
@@ -445,8 +465,12 @@ func (w *world) eraseOne() {
 		entity, key = "device", fmt.Sprint("d", w.random.IntN(2))
 	}
 	if w.chance(2) {
-		return
+		w.eraseKey(entity, key)
 	}
+}
+
+func (w *world) eraseKey(entity, key string) {
+	w.erasures = append(w.erasures, func() { w.eraseKey(entity, key) })
 	// Which events that are stamped ahead an erasure covers depends on whether the entity ever had them.
 	if w.lacksSome(codec.Period{From: w.now, To: w.now + minute}) || entity == "device" || w.stream != nil {
 		w.pass(minute + second)
@@ -461,20 +485,42 @@ func (w *world) eraseOne() {
 	w.t.Logf("%d: erased %s up to %d", w.now, key, w.erased[key])
 }
 
-// loseCluster restores a backup that misses some live events, and perhaps repairs the gap.
+// loseCluster restores a backup, or recovers one shard from an old copy. That misses some live events, and undoes the
+// imports, repairs and erasures since. The operator may repair the gap, and may do those again and vouch for it.
 func (w *world) loseCluster() {
 	b := w.backUp()
 	w.t.Logf("%d: backup", w.now)
-	for range w.random.IntN(3) {
-		w.sendLive()
+	w.erasures, w.revisions = nil, nil
+	steps := []func(){w.sendLive, w.sendLive, w.sendLive, w.importFile, w.importFile, w.repairPeriod, w.repairCard, w.eraseOne}
+	for range w.random.IntN(4) {
+		steps[w.random.IntN(len(steps))]()
 		w.wait()
 	}
 	w.stream.beforeRestore()
-	w.restore(b)
-	w.t.Logf("%d: restore", w.now)
+	if w.chance(3) {
+		shard := w.random.IntN(len(w.copies))
+		w.recoverFrom(shard, b.pages[shard])
+		w.t.Logf("%d: recovery of shard %d", w.now, shard)
+	} else {
+		w.restore(b)
+		w.t.Logf("%d: restore", w.now)
+	}
+	w.undone = append(w.undone, w.revisions...)
+	erasures, gap := w.erasures, codec.Period{From: b.began - 5*minute, To: w.now + minute + 1}
 	w.check(false)
+	for _, erase := range erasures { // files can't show an erasure, so these come before any repair
+		erase()
+	}
 	if w.chance(2) {
-		w.repair(codec.Period{From: b.began - 5*minute, To: w.now + minute + 1})
+		w.repair(gap)
+		w.check(false)
+	}
+	if !w.chance(4) {
+		for _, revise := range w.undone {
+			revise()
+		}
+		w.undone = nil
+		w.vouch()
 	}
 }
 
@@ -541,7 +587,7 @@ func rightAnswers(q api.Question, o *schema.Object, payments []payment, from int
 	}
 	within := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.time < from })
 	var (
-		sum, largest int64 = 0, -1000
+		sum, largest int64 = 0, math.MinInt64
 		shops              = map[string]bool{}
 		items, times []string
 	)

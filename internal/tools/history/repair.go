@@ -76,8 +76,8 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 	if err := r.run(ctx, book); err != nil {
 		return report, err
 	}
-	losses, err := j.finish(ctx)
-	report.Advice = slices.Concat(r.compareSizes(book), r.describe(), losses)
+	losses, backup, err := j.finish(ctx)
+	report.Advice = slices.Concat(r.compareSizes(book), r.describe(), losses, backup)
 	return report, err
 }
 
@@ -107,7 +107,8 @@ func (r *repair) settled() int64 {
 	return settled
 }
 
-// check changes nothing. It refuses files whose events the cluster also has outside the period, or that lack a column.
+// check changes nothing. It refuses files whose events the cluster also has outside the period, that lack a column,
+// or that begin too late.
 func (r *repair) check(ctx context.Context, book *notebook) error {
 	err := r.survey(ctx, book, func() {}, func(_ context.Context, _ *shard, sorted []update) error {
 		for i := range sorted {
@@ -124,6 +125,9 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 		return err
 	case !book.moved.Empty():
 		return r.refuseMoved(book, r.period)
+	}
+	if err := r.refuseShortExport(); err != nil {
+		return err
 	}
 	return r.checkColumns(ctx)
 }

@@ -176,15 +176,7 @@ func TestAnImportThatARecoveryLostIsNotAlreadySaved(t *testing.T) {
 	shard := c.shardOf("c1")
 	behind := pagesOf(c.copies[shard][0])
 	c.load(lost, Import{})
-	for i, old := range c.copies[shard] {
-		old.Close()
-		c.copies[shard][i] = c.newShard(shard)
-		for _, page := range behind {
-			c.must(c.copies[shard][i].Load(page))
-		}
-		c.must(c.copies[shard][i].FinishLoad())
-	}
-	c.apply(shard, codec.AcceptLoss())
+	c.recoverFrom(shard, behind)
 	c.pass(11 * minute)
 	c.importRefused("can't tell", lost, Import{})
 }

@@ -47,14 +47,19 @@ func (s *shard) schemaChanged(ctx context.Context) bool {
 	return errors.Is(err, errSchemaChanged)
 }
 
+// anyLedger reads the ledger, whichever version of the schema the shard has.
+func (s *shard) anyLedger(ctx context.Context) (*codec.Ledger, error) {
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLedger})
+	if err != nil {
+		return nil, err
+	}
+	return codec.ParseLedger(answer)
+}
+
 // ledger waits for a shard that has yet to get the job's version of the schema.
 func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
-	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
-		answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLedger})
-		if err != nil {
-			return err
-		}
-		ledger, err = codec.ParseLedger(answer)
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
+		ledger, err = s.anyLedger(ctx)
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,8 @@ const (
 	KindOpenStream
 	KindRetireStream
 	KindRedact
+	KindVouch
+	KindBackedUp
 	kinds
 )
 
@@ -126,6 +128,14 @@ func RestorePage(number uint64, page []byte) []byte {
 // span the time after the backup.
 func RestoreEnd() []byte { return []byte{byte(KindRestoreEnd)} }
 
+// Vouch returns the command that ends a shard's losses of GapUndone, if they reach no further than a time.
+func Vouch(upTo int64) []byte { return AppendTime([]byte{byte(KindVouch)}, upTo) }
+
+// BackedUp returns the command that tells a shard of a whole backup, which began when its Ledger had so many Revisions.
+func BackedUp(revisions uint64) []byte {
+	return binary.AppendUvarint([]byte{byte(KindBackedUp)}, revisions)
+}
+
 // Erase returns the command that erases an entity, and the shard to send it to.
 func (c *Codec) Erase(entity string, keyParts ...string) (shard int, command []byte, err *api.Error) {
 	key, err := c.Key(entity, keyParts)
@@ -157,7 +167,8 @@ func (c *Codec) MarkFilled(objects []string, since time.Time) ([]byte, *api.Erro
 type Control struct {
 	Kind      Kind
 	Data      []byte // the key to erase, the schema as JSON, the page, the Progress, or the name of the stream to retire
-	Number    uint64 // of the page; of KindOpenStream, the ID that it replaces
+	Number    uint64 // of the page; of KindOpenStream, the ID that it replaces; of KindBackedUp, the revisions
+	UpTo      int64  // of KindVouch
 	Rules     Rules  // of KindSetRules
 	Step      RepairStep
 	Redaction Redaction
@@ -199,6 +210,10 @@ func ParseControl(command []byte) (Control, error) {
 		c.Redaction.read(&r)
 	case KindRepair:
 		c.Step.read(&r)
+	case KindVouch:
+		c.UpTo = r.Time()
+	case KindBackedUp:
+		c.Number = r.Uvarint()
 	case KindSetRules:
 		c.Rules = Rules(r.Int(math.MaxUint8))
 	case KindMarkFilled:

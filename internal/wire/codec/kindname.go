@@ -21,6 +21,8 @@ var kindNames = [kinds]string{
 	KindAdvanceStream: "advance stream",
 	KindOpenStream:    "open stream",
 	KindRetireStream:  "retire stream",
+	KindVouch:         "vouch for history",
+	KindBackedUp:      "note backup",
 	KindSetRules:      "set rules",
 }
 

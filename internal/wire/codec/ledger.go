@@ -128,6 +128,9 @@ type Ledger struct {
 	Lacking    map[ObjectRef]int64
 	Losses     []Loss
 	LastRepair Inexact
+	// Revisions counts the commands of imports, repairs and erasures.
+	Revisions          uint64
+	RevisedSinceBackup bool
 }
 
 // Inexact counts the times that a repair has left a value in doubt.
@@ -147,6 +150,7 @@ func (l *Ledger) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(l.appendTo(dst), uint64(l.Version))
 	dst = AppendTime(AppendTime(AppendTime(AppendTime(dst, l.Now), l.Settled), l.ErasedUpTo), l.DroppedUpTo)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, l.LastRepair.CutBuckets), l.LastRepair.Displaced)
+	dst = appendBool(binary.AppendUvarint(dst, l.Revisions), l.RevisedSinceBackup)
 	dst = binary.AppendUvarint(dst, uint64(len(l.Spans)))
 	for entity, spans := range l.Spans {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(entity)), uint64(len(spans)))
@@ -169,6 +173,7 @@ func ParseLedger(answer []byte) (*Ledger, error) {
 	r := NewReader(answer)
 	l := &Ledger{Basis: r.basis(), Version: uint32(r.Int(maxVersion)), Now: r.Time(), Settled: r.Time(), ErasedUpTo: r.Time(), DroppedUpTo: r.Time()}
 	l.LastRepair = Inexact{r.Uvarint(), r.Uvarint()}
+	l.Revisions, l.RevisedSinceBackup = r.Uvarint(), r.Int(1) == 1
 	l.Spans, l.Lacking = map[schema.EntityID][]Span{}, map[ObjectRef]int64{}
 	for range r.Int(schema.MaxEntities) {
 		entity := schema.EntityID(r.Int(math.MaxUint16))

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/words"
+)
+
+func newVouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch",
+		Short: "Say that a restore or a recovery has left no import, repair or erasure undone",
+		Long: `A restore undoes the imports, repairs and erasures that were made after its backup
+began, and "lately recover" may undo the last ones. The cluster can't know whether
+there were any, so its answers about all earlier time say "complete: false".
+
+Make them again, the erasures first. Then, or if there were none, run this command.
+If one is still missing, answers will be wrong and say that they are complete.
+
+The live events that the cluster has missed still take a repair, or a stream.`,
+		Args: cobra.NoArgs,
+	}
+	conn := addConnectionFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		client, err := conn.dial(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		if client.Map().Rules < codec.RulesV2 {
+			return errors.New("some nodes still run an earlier release; finish the upgrade first (lately status says for whom it waits)")
+		}
+		shards, err := history.Vouch(cmd.Context(), client)
+		switch {
+		case err != nil:
+			return fmt.Errorf("%w; run the same command again", err)
+		case shards == 0:
+			fmt.Fprintln(cmd.OutOrStdout(), "No shard needed that.")
+		default:
+			fmt.Fprintf(cmd.OutOrStdout(), "Vouched for the history of %s.\n", words.Count(shards, "shard"))
+		}
+		return printGaps(cmd, client)
+	}
+	return cmd
+}

@@ -1,0 +1,107 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A restore or a recovery undoes the imports, repairs and erasures that came after the state to which it goes back. This
+// file has what the tools do about that, before and after.
+
+// outdatedBackup is said after a job that the newest backup lacks.
+const outdatedBackup = "The newest backup is from before this change, and restoring it would undo the change. Take another with lately backup."
+
+// BeginBackup comes before a backup. Once that is whole, call finish to tell the shards how much it has.
+func BeginBackup(ctx context.Context, cluster Cluster) (finish func(context.Context) error, _ error) {
+	j := NewJob(cluster, nil, nil, Options{})
+	counts := make([]uint64, j.codec.Shards())
+	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		ledger, err := s.anyLedger(ctx)
+		if err == nil {
+			counts[s.number] = ledger.Revisions
+		}
+		return err
+	})
+	return func(ctx context.Context) error {
+		return j.eachShard(ctx, func(ctx context.Context, s *shard) error { return s.command(ctx, codec.BackedUp(counts[s.number])) })
+	}, err
+}
+
+// Vouch gives the operator's word that no import, repair or erasure is still undone. It returns how many shards had doubted that.
+func Vouch(ctx context.Context, cluster Cluster) (shards int, _ error) {
+	var doubting atomic.Int64
+	err := NewJob(cluster, nil, nil, Options{}).eachShard(ctx, func(ctx context.Context, s *shard) error {
+		ledger, err := s.anyLedger(ctx)
+		if err != nil {
+			return err
+		}
+		undone := lossOf(ledger, codec.GapUndone)
+		if undone.Empty() {
+			return nil
+		}
+		doubting.Add(1)
+		return s.command(ctx, codec.Vouch(undone.To))
+	})
+	return int(doubting.Load()), err
+}
+
+// lossOf spans a shard's losses of one kind.
+func lossOf(ledger *codec.Ledger, gap codec.Gap) (period codec.Period) {
+	for _, loss := range ledger.Losses {
+		if loss.Gap == gap {
+			period = period.Hull(loss.Period)
+		}
+	}
+	return period
+}
+
+func (j *Job) hasLoss(gap codec.Gap) bool {
+	return slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return !lossOf(l, gap).Empty() })
+}
+
+func adviseBackup(ledgers ...*codec.Ledger) []string {
+	if slices.ContainsFunc(ledgers, func(l *codec.Ledger) bool { return l.RevisedSinceBackup }) {
+		return []string{outdatedBackup}
+	}
+	return nil
+}
+
+// AdviseAfterErasure follows Erase, and says if a restore would bring the entities back.
+func (j *Job) AdviseAfterErasure(ctx context.Context) []string {
+	for key := range j.erasures.keys {
+		ledger, err := (&shard{job: j, number: j.codec.ShardOfKey([]byte(key))}).anyLedger(ctx)
+		if err != nil {
+			return nil // the erasure stands, and the cluster's status says the same
+		}
+		return adviseBackup(ledger) // a backup is of all shards, so one speaks for them
+	}
+	return nil
+}
+
+// refuseShortExport guards the long repair that a restore invites. Given the export of the gap alone, it would remove all
+// that the backup has brought, and call that complete.
+func (r *repair) refuseShortExport() error {
+	if r.keys != nil {
+		return nil
+	}
+	horizons := r.horizons()
+	for _, ledger := range r.ledgers {
+		undone := lossOf(ledger, codec.GapUndone)
+		gap := lossOf(ledger, codec.GapRestore).Hull(lossOf(ledger, codec.GapLoss))
+		for entity, spans := range ledger.Spans {
+			for _, span := range spans {
+				kept := span.Last >= horizons[entity] && (span.Count > 0 || span.Unverifiable)
+				replaced := r.period.Contains(span.Last) && undone.Contains(span.Last) && !gap.Contains(span.Last)
+				beforeFiles := r.rows.period.Empty() || r.rows.precision.rounded(span).To <= r.rows.period.From
+				if kept && replaced && beforeFiles {
+					return refuse("the cluster has an event at %s, before all those of the files, and the repair would remove it. "+
+						"Export the whole period, or give a later --from. If the files are right, give --force.", formatTime(span.Last))
+				}
+			}
+		}
+	}
+	return nil
+}

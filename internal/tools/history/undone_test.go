@@ -1,0 +1,109 @@
+package history
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// eachLoss runs a test with each way in which card c1's shard can go back to a backup.
+func eachLoss(t *testing.T, test func(c *cluster, goBack func(backup))) {
+	t.Run("restore", func(t *testing.T) {
+		c := start(t)
+		test(c, c.restore)
+	})
+	t.Run("recovery", func(t *testing.T) {
+		c := start(t)
+		test(c, func(b backup) { c.recoverFrom(c.shardOf("c1"), b.pages[c.shardOf("c1")]) })
+	})
+}
+
+// loseAnImport leaves c1 with 200 of its 201 events, and the gap repaired.
+func loseAnImport(c *cluster, goBack func(backup)) (history, lost []payment) {
+	history, lost = series("old", 200, minute, noon-2*hour), series("lost", 1, 0, noon-hour)
+	c.load(history, Import{})
+	b := c.backUp()
+	c.load(lost, Import{})
+	c.pass(20 * minute)
+	goBack(b)
+	c.pass(7 * minute)
+	c.repair(codec.Period{From: noon - 5*minute, To: noon + 22*minute}, slices.Concat(history, lost))
+	c.want("c1", "n", 30*minute, 0)
+	c.want("c1", "n", day, "200?")
+	return history, lost
+}
+
+func TestAnUndoneImportIsMadeAgainAndVouchedFor(t *testing.T) {
+	eachLoss(t, func(c *cluster, goBack func(backup)) {
+		_, lost := loseAnImport(c, goBack)
+		c.load(lost, Import{})
+		c.want("c1", "n", day, "201?")
+		c.vouch()
+		c.want("c1", "n", day, 201)
+	})
+}
+
+func TestARepairOfAllHistoryNeedsNobodysWord(t *testing.T) {
+	eachLoss(t, func(c *cluster, goBack func(backup)) {
+		history, lost := loseAnImport(c, goBack)
+		all := codec.Period{From: noon - day, To: noon + 22*minute}
+		for _, tooShort := range [][]payment{nil, lost} {
+			c.refused("before all those of the files", func() (Report, error) { return c.job(tooShort).Repair(c.t.Context(), repairOf(all)) })
+		}
+		c.repair(all, slices.Concat(history, lost))
+		c.want("c1", "n", day, 201)
+	})
+}
+
+func TestAWordThatWasHeldUpDoesNotCoverALaterLoss(t *testing.T) {
+	c := start(t)
+	c.everywhere(codec.AcceptLoss())
+	heldUp := codec.Vouch(noon + minute + 1)
+	c.pass(second)
+	c.everywhere(codec.AcceptLoss())
+	c.everywhere(heldUp)
+	if shards, err := Vouch(t.Context(), c); err != nil || shards != len(c.copies) {
+		t.Fatalf("%d shards still doubted their history: %v", shards, err)
+	}
+}
+
+func TestShardsKnowWhenTheNewestBackupIsOutdated(t *testing.T) {
+	c := start(t)
+	want := func(outdated bool) {
+		t.Helper()
+		c.failOver(c.shardOf("c1"))
+		if got := c.copies[c.shardOf("c1")][0].RevisedSinceBackup(); got != outdated {
+			t.Fatalf("outdated is %v", got)
+		}
+	}
+	backUp := func(meanwhile func()) {
+		finish, err := BeginBackup(t.Context(), c)
+		c.must(err)
+		meanwhile()
+		c.must(finish(t.Context()))
+	}
+	file := series("e", 3, minute, noon-hour)
+	if report := c.load(file, Import{}); len(report.Advice) > 0 {
+		t.Fatalf("a cluster that takes no backups was told %q", report.Advice)
+	}
+	want(false)
+	for _, revise := range []func(){
+		func() {
+			if report := c.load(series("more", 1, 0, noon-2*hour), Import{}); !slices.Contains(report.Advice, outdatedBackup) {
+				t.Fatalf("the import said %q", report.Advice)
+			}
+		},
+		func() { c.repair(periodOf(file), nil) },
+		func() { c.erase("card", "c1") },
+	} {
+		backUp(func() { c.live(series("live", 1, 0, c.now)...) })
+		want(false)
+		revise()
+		want(true)
+	}
+	backUp(func() { c.erase("card", "c1") })
+	want(true)
+	c.restore(c.backUp())
+	want(false)
+}
