@@ -143,3 +143,9 @@ func ExampleClient_RecordAsync() {
 	fmt.Println(result.Answers[0].Value)
 	// Output: 1000
 }
+
+func ExampleDecimal() {
+	price := lately.Decimal("price", 1999, 2)
+	fmt.Println(price.Value, price.Value.Int(), price.Value.Places())
+	// Output: 19.99 1999 2
+}

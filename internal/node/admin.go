@@ -86,7 +86,11 @@ func (n *Node) Primary(group shardmap.ShardID) shardmap.NodeID {
 
 // await polls the host until it is satisfied. Only rare calls use it.
 func (n *Node) await(ctx context.Context, satisfied func(*host.Host) bool) error {
-	for done := false; n.step(func(h *host.Host) { done = satisfied(h) }); {
+	for {
+		var done bool
+		if !n.step(func(h *host.Host) { done = satisfied(h) }) {
+			return ErrClosed
+		}
 		if done {
 			return nil
 		}
@@ -95,7 +99,6 @@ func (n *Node) await(ctx context.Context, satisfied func(*host.Host) bool) error
 		}
 		n.sleep(adminPoll)
 	}
-	return ErrClosed
 }
 
 // Recover makes this node's copy the whole of its group, in an epoch above the

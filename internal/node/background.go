@@ -49,8 +49,9 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot) {
 	if !snapshot.Urgent {
 		pace = n.bulk.newPacer()
 	}
-	for ; !done && n.ctx.Err() == nil; pace.pause() {
+	for !done && n.ctx.Err() == nil {
 		done, err = snapshot.Step()
+		pace.pause()
 	}
 	if !done {
 		return

@@ -65,7 +65,8 @@ func (o *outbox) flush() {
 	if o.writing {
 		return
 	}
-	for o.writing = true; o.again && len(o.waiting) > 0; {
+	o.writing = true
+	for o.again && len(o.waiting) > 0 {
 		out := o.waiting
 		o.waiting, o.spare, o.again = o.spare[:0], nil, false
 		o.replies.Sent()

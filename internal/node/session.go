@@ -68,10 +68,12 @@ func (n *Node) ServeClient(conn net.Conn, rules codec.Rules, rights func() wire.
 	defer n.buffers.forget(&s.buffers)
 	s.in.Large = s.reserve
 	defer func() { n.largeRequests.Release(s.reserved) }()
-	for number := n.sessions.Add(1); !s.ended && n.ctx.Err() == nil; s.serveDedicated() {
+	number := n.sessions.Add(1)
+	for !s.ended && n.ctx.Err() == nil {
 		if len(n.loops) > 0 {
 			n.loops[number%uint64(len(n.loops))].serve(s)
 		}
+		s.serveDedicated()
 	}
 }
 

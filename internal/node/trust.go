@@ -40,10 +40,16 @@ const (
 func (n *Node) LeaveReceipts(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
-	for waiting := true; n.step(func(h *host.Host) { waiting = h.LeaveReceipts() }) && waiting; n.sleep(receiptRetry) {
+	for {
+		var waiting bool
+		running := n.step(func(h *host.Host) { waiting = h.LeaveReceipts() })
+		if !running || !waiting {
+			return
+		}
 		if ctx.Err() != nil {
 			n.log.Warn("a peer took no receipt; without its disk mark, this node will wait for its other peers")
 			return
 		}
+		n.sleep(receiptRetry)
 	}
 }

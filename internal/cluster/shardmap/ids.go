@@ -3,7 +3,7 @@
 // every change, and nodes and clients pass the changes on as Deltas.
 //
 // The map is advice. A shard's own log decides who its voters and its primary
-// are, so an old map costs a detour and never a wrong answer.
+// are, so an old map costs an extra hop and never a wrong answer.
 package shardmap
 
 import "strconv"

@@ -196,7 +196,8 @@ func (r *Reader) readFrame() (end bool, err error) {
 	if length > MaxPageBytes {
 		return false, fmt.Errorf("%w: impossible page length", disk.ErrDamaged)
 	}
-	for r.page = r.page[:0]; len(r.page) < int(length); {
+	r.page = r.page[:0]
+	for len(r.page) < int(length) {
 		have := len(r.page)
 		step := min(int(length)-have, readStepBytes)
 		r.page = slices.Grow(r.page, step)[:have+step]

@@ -48,7 +48,7 @@ func NewMem(seed uint64) *Mem {
 	}
 }
 
-// change gates every call that alters the disk, and counts down to a crash.
+// change comes before every call that alters the disk, and counts down to a crash.
 func (m *Mem) change() error {
 	if m.crashIn > 0 {
 		m.crashIn--

@@ -125,7 +125,8 @@ func (f osFile) call(name string, systemCall func(fd int) error) error {
 		return err
 	}
 	closed := raw.Control(func(fd uintptr) {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = systemCall(int(fd))
+		for errors.Is(err, unix.EINTR) {
 			err = systemCall(int(fd))
 		}
 	})
