@@ -43,7 +43,7 @@ its export. The period now ends after the files' newest event, and the command s
 
 ## How it is tested
 
-`TestAnyRoadGivesTheRightNumber` runs the real tool against real shards, two copies each, with a made-up clock. On its first run 9
+`TestAnyPathGivesTheRightNumber` runs the real tool against real shards, two copies each, with a made-up clock. On its first run 9
 of 60 seeds failed: a member's true sighting was written back although its entity had been erased. A further 300 seeds found that
 an import could be refused halfway after a lost reply, and that a fill could not be resumed if only one of its objects had been
 marked. 600 seeds then passed.

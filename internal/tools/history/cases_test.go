@@ -378,7 +378,7 @@ func TestImportedFirstSightingsAreThoseOfLiveEvents(t *testing.T) {
 	first(c, noon-201*day)
 }
 
-func TestAnErasureKeepsEarlierEventsOutByEveryRoad(t *testing.T) {
+func TestAnErasureKeepsEarlierEventsOutByEveryPath(t *testing.T) {
 	c := start(t, devices)
 	saved, underWay, ahead := series("saved", 1, 0, noon-second), series("under way", 1, 0, noon-2*second), series("ahead", 1, 0, noon+20*second)
 	old := series("old", 1, 0, noon-hour)

@@ -50,9 +50,9 @@ func (j *Job) Erase(ctx context.Context, entityName string, keys [][]string) err
 // AwaitStreams follows Erase. It waits until every stream has brought what it held by then, since that may mention the
 // erased keys. It returns the name of a stream that hasn't in time, if there is one.
 func (j *Job) AwaitStreams(ctx context.Context) (behind string, _ error) {
-	const patience, pause = 15 * time.Second, 200 * time.Millisecond
+	const timeout, pause = 15 * time.Second, 200 * time.Millisecond
 	var slowest atomic.Value
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	j.enter(Waiting, int64(j.codec.Shards()))
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		defer j.done.Add(1)

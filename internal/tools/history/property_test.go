@@ -1,19 +1,15 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -26,134 +22,35 @@ var (
 // shortSeeds is how many seeds run under -short, which also skips every fourth for its large objects.
 const shortSeeds = 10
 
-// TestAnyRoadGivesTheRightNumber draws live events, retries, imports, fills, repairs, restores and erasures, among
-// schema changes, failovers, kills and jumps of the clock. After each, every complete answer must equal what a plain
-// list of the events gives. It follows each refusal's advice, and at the end one repair must make everything complete.
-func TestAnyRoadGivesTheRightNumber(t *testing.T) {
+// eachWorld runs a test on a new world for each seed.
+func eachWorld(t *testing.T, test func(w *world, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if testing.Short() && (seed%4 == 3 || seed >= *firstSeed+shortSeeds) {
 				t.Skip("slow")
 			}
 			t.Parallel()
-			w := newWorld(t, seed)
-			steps := []func(){
-				w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importFile, w.importChunk, w.importCorrected,
-				w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne, w.loseCluster,
-			}
-			for range 50 {
-				steps[w.random.IntN(len(steps))]()
-				w.check(false)
-			}
-			w.repair(codec.Period{To: w.now + 2*minute + hour})
-			w.check(true)
+			test(newWorld(t, seed), seed)
 		})
 	}
 }
 
-// world is a cluster, and the events that it must have.
-type world struct {
-	*cluster
-	events   map[string]payment
-	erased   map[string]int64 // by key, the time up to which its events don't count
-	files    [][]payment      // that were imported
-	features [4]bool          // of the schema
-	scale    int              // how many events come at once; with many, objects outgrow their records
-	serial   int
-	stream   *stream        // nil if the cluster consumes none
-	times    map[int64]bool // no two events share one, so that sequences have one right order
-	// The operator's lists of what was done since the last backup, to do it again.
-	erasures, revisions []func()
-	undone              []func() // revisions that some loss has undone, and that are still due
-}
-
-func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{events: map[string]payment{}, erased: map[string]int64{}, times: map[int64]bool{}, scale: []int{3, 12, 12, 400}[seed%4]}
-	w.features = [4]bool{seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0}
-	w.cluster = newCluster(t, seed, codec.RulesV2, w.schemaText())
-	w.unsteady = true
-	return w
-}
-
-func (w *world) schemaText() string {
-	pick := func(feature int, with, without string) string {
-		if w.features[feature] {
-			return with
+// TestAnyPathGivesTheRightNumber draws live events, retries, imports, fills, repairs, restores and erasures, among
+// schema changes, failovers, kills and jumps of the clock. After each, every complete answer must equal what a plain
+// list of the events gives. It follows each refusal's advice, and at the end one repair must make everything complete.
+func TestAnyPathGivesTheRightNumber(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) {
+		steps := []func(){
+			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importFile, w.importChunk, w.importCorrected,
+			w.changeSchema, w.fill, w.repairPeriod, w.repairCard, w.eraseOne, w.loseCluster,
 		}
-		return without
-	}
-	return `
-fields: {card: string, device: string, shop: string, amount: int}
-entities:
-  card:
-    key: card` + pick(0, "\n    seen: {keep: 3h}", "") + `
-    objects:
-      count:   {counter: {}, keep: ` + pick(1, "5h", "30m") + `, bucket: 1s}
-      hourly:  {counter: {sum: amount}, keep: 5h, bucket: 1h}
-      largest: {counter: {max: amount}, keep: 2h, bucket: 1s}
-      shops:   {distinct: {of: shop}, keep: 4h, bucket: 1m}
-      known:   {distinct: {of: shop, first_seen: true}, keep: 2h, bucket: 1m}
-      long:    {sequence: {fields: [amount, shop], limit: 300}, keep: 4h}` + pick(2, `
-      spend:   {counter: {sum: amount}, keep: 3h, bucket: 1m}
-      average: {counter: {mean: amount}, keep: 3h, bucket: 1m}
-      listed:  {distinct: {of: shop, list: 3}, keep: 3h, bucket: 1m}
-      recent:  {sequence: {fields: [amount, shop], limit: 4}, keep: 4h}`, "") + pick(3, `
-  device:
-    key: device
-    objects:
-      uses: {counter: {}, keep: 2h, bucket: 1s}`, "")
-}
-
-func (w *world) between(from, to int64) int64 { return from + w.random.Int64N(max(to-from, 1)) }
-
-func (w *world) chance(oneIn int) bool { return w.random.IntN(oneIn) == 0 }
-
-// invent makes up some events of a period.
-func (w *world) invent(from, to int64) (payments []payment) {
-	for range 1 + w.random.IntN(w.scale) {
-		w.serial++
-		p := payment{
-			id: fmt.Sprint("e", w.serial), time: w.between(from, to), amount: w.between(-50, 1000),
-			card: fmt.Sprint("c", w.random.IntN(3)), shop: fmt.Sprint("shop", w.random.IntN(w.scale+2)),
+		for range 50 {
+			steps[w.random.IntN(len(steps))]()
+			w.check(false)
 		}
-		if w.chance(2) {
-			p.device = fmt.Sprint("d", w.random.IntN(2))
-		}
-		if !w.times[p.time] {
-			w.times[p.time], payments = true, append(payments, p)
-		}
-	}
-	return payments
-}
-
-func (w *world) accept(payments []payment) {
-	for _, p := range payments {
-		w.events[p.id] = p
-	}
-}
-
-// export returns the events of a period, in no useful order.
-func (w *world) export(p codec.Period) (payments []payment) {
-	for _, id := range slices.Sorted(maps.Keys(w.events)) {
-		if p.Contains(w.events[id].time) {
-			payments = append(payments, w.events[id])
-		}
-	}
-	return payments
-}
-
-func (w *world) all() []payment { return w.export(codec.Period{To: api.MaxTimeMillis}) }
-
-func (w *world) somePeriod() codec.Period {
-	from := w.between(w.now-6*hour, w.now)
-	if w.chance(2) {
-		from = w.between(w.now-20*minute, w.now)
-	}
-	return codec.Period{From: from, To: min(from+[]int64{second, 3 * minute, 25 * minute, 5 * hour}[w.random.IntN(4)], w.now)}
-}
-
-func (w *world) some(payments []payment) []payment {
-	return slices.DeleteFunc(slices.Clone(payments), func(payment) bool { return w.chance(3) })
+		w.repair(codec.Period{To: w.now + 2*minute + hour})
+		w.check(true)
+	})
 }
 
 func (w *world) wait() {
@@ -236,13 +133,6 @@ func (w *world) load(payments []payment, options Import) (refused bool) {
 // unchanged leaves out the rows that have been corrected since.
 func (w *world) unchanged(file []payment) []payment {
 	return slices.DeleteFunc(slices.Clone(file), func(p payment) bool { return w.events[p.id] != p })
-}
-
-func periodOf(payments []payment) (period codec.Period) {
-	for _, p := range payments {
-		period = period.Hull(codec.Period{From: p.time, To: p.time + 1})
-	}
-	return period
 }
 
 func (w *world) importFile() {
@@ -522,97 +412,4 @@ func (w *world) loseCluster() {
 		w.undone = nil
 		w.vouch()
 	}
-}
-
-// check asks about every object of every entity.
-func (w *world) check(mustBeComplete bool) {
-	w.t.Helper()
-	if w.stream.isBehind() {
-		w.stream.checkLag()
-		return
-	}
-	payments := slices.SortedFunc(maps.Values(w.events), func(a, b payment) int { return cmp.Compare(b.time, a.time) })
-	for _, entity := range w.codec.Layout().Entities {
-		for n := range 3 {
-			key := fmt.Sprint(entity.Name[:1], n)
-			own := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.card != key && p.device != key || p.time <= w.erased[key] })
-			for i := range entity.Slots {
-				for _, q := range w.questions(entity.Name, key, &entity.Slots[i]) {
-					answer := w.ask(q)
-					if mustBeComplete && !answer.Complete {
-						w.t.Fatalf("%+v is still incomplete: %s", q, answer.Reason)
-					}
-					if right := rightAnswers(q, &entity.Slots[i].Object, own, answer.From.UnixMilli()); answer.Complete && !slices.Contains(right, spell(answer)) {
-						w.t.Fatalf("%d: %+v: got %s, want %v", w.now, q, spell(answer), right)
-					}
-				}
-			}
-		}
-	}
-}
-
-func (w *world) questions(entity, key string, slot *codec.Slot) (questions []api.Question) {
-	q := api.Question{Entity: entity, Key: key, Object: slot.Name}
-	if slot.FirstSeen {
-		asked := q
-		if slot.ID != codec.SeenObject {
-			asked.Member = api.StringValue(fmt.Sprint("shop", w.random.IntN(w.scale+2)))
-		}
-		first, last := asked, asked
-		first.Seen, last.Seen = api.SeenFirst, api.SeenLast
-		questions = append(questions, first, last)
-	}
-	for _, window := range []int64{slot.Keep, w.between(1, slot.Keep), w.between(1, 20*minute)} {
-		q.Window = time.Duration(window) * time.Millisecond
-		if slot.Kind == schema.Sequence {
-			q.Last = int(w.between(1, int64(slot.Limit)+1))
-		}
-		if slot.ID != codec.SeenObject {
-			questions = append(questions, q)
-		}
-		if slot.List > 0 {
-			listing := q
-			listing.Last = int(w.between(1, int64(slot.List)+1))
-			questions = append(questions, listing)
-		}
-	}
-	return questions
-}
-
-// rightAnswers works a question out from an entity's events, newest first. Only a first sighting has several: it is the
-// oldest within keep, or any that is earlier still, according to what had expired when.
-func rightAnswers(q api.Question, o *schema.Object, payments []payment, from int64) []string {
-	if !q.Member.IsAbsent() {
-		payments = slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.shop != q.Member.Text() })
-	}
-	within := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.time < from })
-	var (
-		sum, largest int64 = 0, math.MinInt64
-		shops              = map[string]bool{}
-		items, times []string
-	)
-	for _, p := range within {
-		if o.List == 0 {
-			items = append(items, fmt.Sprint(p.amount, p.shop))
-		} else if !shops[p.shop] {
-			items = append(items, p.shop)
-		}
-		sum, largest, shops[p.shop] = sum+p.amount, max(largest, p.amount), true
-	}
-	switch {
-	case len(within) == 0 && (q.Seen != "" || o.Kind == schema.Max || o.Kind == schema.Mean):
-		return []string{"none"}
-	case q.Seen == api.SeenLast:
-		return []string{fmt.Sprint(within[0].time)}
-	case q.Seen == api.SeenFirst:
-		for _, p := range payments[len(within)-1:] {
-			times = append(times, fmt.Sprint(p.time))
-		}
-		return times
-	case o.Kind == schema.Mean:
-		return []string{api.FloatValue(float64(sum) / float64(len(within))).String()}
-	case q.Last > 0:
-		return []string{strings.Join(items[:min(q.Last, len(items))], " ")}
-	}
-	return []string{fmt.Sprint(map[schema.Kind]int64{schema.Count: int64(len(within)), schema.Sum: sum, schema.Max: largest, schema.Distinct: int64(len(shops))}[o.Kind])}
 }

@@ -16,34 +16,27 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// TestAStreamGivesTheRightNumberToo adds a topic to the world of TestAnyRoadGivesTheRightNumber. Its consumers read a
+// TestAStreamGivesTheRightNumberToo adds a topic to the world of TestAnyPathGivesTheRightNumber. Its consumers read a
 // little at a time, are killed, come back as zombies and stay away for a day, while its events also come live, by
 // imports and by resends. While it is behind, a count must lie between what its lag promises and all that was produced.
 func TestAStreamGivesTheRightNumberToo(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if testing.Short() && (seed%4 == 3 || seed >= *firstSeed+shortSeeds) {
-				t.Skip("slow")
-			}
-			t.Parallel()
-			w := newWorld(t, seed)
-			s := newStream(w, seed%3 == 0, seed%5 == 0)
-			steps := []func(){
-				w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importChunk, w.changeSchema, w.fill, w.repairPeriod,
-				w.repairCard, w.eraseOne, w.loseCluster,
-				s.produceNew, s.produceNew, s.produceNew, s.resend, s.produceBad, s.produceLate, s.consumeSome, s.consumeSome, s.consumeSome,
-				s.catchUp, s.catchUp, s.kill, s.outage, s.expire, s.recreate, s.restoreAndWait, s.repairTooSoon,
-			}
-			for range 80 {
-				steps[w.random.IntN(len(steps))]()
-				w.check(false)
-			}
-			s.catchUp()
+	eachWorld(t, func(w *world, seed uint64) {
+		s := newStream(w, seed%3 == 0, seed%5 == 0)
+		steps := []func(){
+			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importChunk, w.changeSchema, w.fill, w.repairPeriod,
+			w.repairCard, w.eraseOne, w.loseCluster,
+			s.produceNew, s.produceNew, s.produceNew, s.resend, s.produceBad, s.produceLate, s.consumeSome, s.consumeSome, s.consumeSome,
+			s.catchUp, s.catchUp, s.kill, s.outage, s.expire, s.recreate, s.restoreAndWait, s.repairTooSoon,
+		}
+		for range 80 {
+			steps[w.random.IntN(len(steps))]()
 			w.check(false)
-			w.repair(codec.Period{To: w.now + 2*minute + hour})
-			w.check(true)
-		})
-	}
+		}
+		s.catchUp()
+		w.check(false)
+		w.repair(codec.Period{To: w.now + 2*minute + hour})
+		w.check(true)
+	})
 }
 
 // stream is a topic, and its consumers. A nil one is that of a world without any.
@@ -54,7 +47,7 @@ type stream struct {
 	logs      [2]partitionLog
 	consumers []*consumer // the last is the present one, and the others are zombies
 
-	arrived      map[string]int64 // when each event that has come by no other road reached the topic
+	arrived      map[string]int64 // when each event that has come by no other path reached the topic
 	behind       bool
 	mayLose      bool            // some event may be missing for good
 	due          map[string]bool // values that must reach the dead letters

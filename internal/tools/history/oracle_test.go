@@ -1,0 +1,108 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// check asks about every object of every entity.
+func (w *world) check(mustBeComplete bool) {
+	w.t.Helper()
+	if w.stream.isBehind() {
+		w.stream.checkLag()
+		return
+	}
+	payments := slices.SortedFunc(maps.Values(w.events), func(a, b payment) int { return cmp.Compare(b.time, a.time) })
+	for _, entity := range w.codec.Layout().Entities {
+		for n := range 3 {
+			key := fmt.Sprint(entity.Name[:1], n)
+			own := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.card != key && p.device != key || p.time <= w.erased[key] })
+			for i := range entity.Slots {
+				for _, q := range w.questions(entity.Name, key, &entity.Slots[i]) {
+					answer := w.ask(q)
+					if mustBeComplete && !answer.Complete {
+						w.t.Fatalf("%+v is still incomplete: %s", q, answer.Reason)
+					}
+					if right := rightAnswers(q, &entity.Slots[i].Object, own, answer.From.UnixMilli()); answer.Complete && !slices.Contains(right, spell(answer)) {
+						w.t.Fatalf("%d: %+v: got %s, want %v", w.now, q, spell(answer), right)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (w *world) questions(entity, key string, slot *codec.Slot) (questions []api.Question) {
+	q := api.Question{Entity: entity, Key: key, Object: slot.Name}
+	if slot.FirstSeen {
+		asked := q
+		if slot.ID != codec.SeenObject {
+			asked.Member = api.StringValue(fmt.Sprint("shop", w.random.IntN(w.scale+2)))
+		}
+		first, last := asked, asked
+		first.Seen, last.Seen = api.SeenFirst, api.SeenLast
+		questions = append(questions, first, last)
+	}
+	for _, window := range []int64{slot.Keep, w.between(1, slot.Keep), w.between(1, 20*minute)} {
+		q.Window = time.Duration(window) * time.Millisecond
+		if slot.Kind == schema.Sequence {
+			q.Last = int(w.between(1, int64(slot.Limit)+1))
+		}
+		if slot.ID != codec.SeenObject {
+			questions = append(questions, q)
+		}
+		if slot.List > 0 {
+			listing := q
+			listing.Last = int(w.between(1, int64(slot.List)+1))
+			questions = append(questions, listing)
+		}
+	}
+	return questions
+}
+
+// rightAnswers works a question out from an entity's events, newest first. Only a first sighting has several: it is the
+// oldest within keep, or any that is earlier still, according to what had expired when.
+func rightAnswers(q api.Question, o *schema.Object, payments []payment, from int64) []string {
+	if !q.Member.IsAbsent() {
+		payments = slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.shop != q.Member.Text() })
+	}
+	within := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.time < from })
+	var (
+		sum, largest int64 = 0, math.MinInt64
+		shops              = map[string]bool{}
+		items, times []string
+	)
+	for _, p := range within {
+		if o.List == 0 {
+			items = append(items, fmt.Sprint(p.amount, p.shop))
+		} else if !shops[p.shop] {
+			items = append(items, p.shop)
+		}
+		sum, largest, shops[p.shop] = sum+p.amount, max(largest, p.amount), true
+	}
+	switch {
+	case len(within) == 0 && (q.Seen != "" || o.Kind == schema.Max || o.Kind == schema.Mean):
+		return []string{"none"}
+	case q.Seen == api.SeenLast:
+		return []string{fmt.Sprint(within[0].time)}
+	case q.Seen == api.SeenFirst:
+		for _, p := range payments[len(within)-1:] {
+			times = append(times, fmt.Sprint(p.time))
+		}
+		return times
+	case o.Kind == schema.Mean:
+		return []string{api.FloatValue(float64(sum) / float64(len(within))).String()}
+	case q.Last > 0:
+		return []string{strings.Join(items[:min(q.Last, len(items))], " ")}
+	}
+	return []string{fmt.Sprint(map[schema.Kind]int64{schema.Count: int64(len(within)), schema.Sum: sum, schema.Max: largest, schema.Distinct: int64(len(shops))}[o.Kind])}
+}
