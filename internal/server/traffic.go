@@ -17,7 +17,7 @@ func newCatalogTraffic(metrics prometheus.Registerer) *catalogTraffic {
 	}
 	return &catalogTraffic{
 		calls: counter("lately_catalog_calls_total", "Calls between nodes about the map, membership and load."),
-		bytes: counter("lately_catalog_bytes_total", "Bytes in the bodies of those calls and their replies."),
+		bytes: counter("lately_catalog_bytes_total", "Bytes in the calls between nodes about the map, membership and load, and in their replies."),
 	}
 }
 
