@@ -73,6 +73,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | page | the question that it settles |
 | --- | --- |
 | [The ledger](history-ledger.md) | How does an old event count once, after its ID is forgotten? |
+| [Old job notes](old-job-notes.md) | What can the catalog forget of an import, without letting it count twice? |
 | [Importing a file twice](import-counts-once.md) | How did the first release answer that, before the ledger? |
 | [The speed of an import](import-speed.md) | What limits an import beside live traffic? |
 | [Reading files](reading-files.md) | How are real exports read without guessing? |

@@ -38,10 +38,7 @@ every write that was acknowledged before it began.`,
 		defer client.Close()
 		var finish func(context.Context) error
 		if m := client.Map(); m.Rules >= codec.RulesV2 && !m.Restoring {
-			finish, err = history.BeginBackup(cmd.Context(), client)
-			if err != nil {
-				return err
-			}
+			finish = history.BeginBackup(cmd.Context(), client)
 		}
 		progress, line := showShards(cmd, "copying")
 		m, err := backup.Create(cmd.Context(), cluster, args[0], progress)

@@ -51,6 +51,9 @@ func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.AddToken != nil && slices.Contains(c.AddToken.Rights, "stream") {
 		return codec.RulesV2, "the stream right"
 	}
+	if c.Job != nil && c.Job.ShortNote != 0 {
+		return codec.RulesV2, "a job's short note"
+	}
 	if c.GiveUp != nil {
 		return codec.RulesV2, "giving a node up"
 	}
@@ -91,7 +94,9 @@ type Job struct {
 	Recorded time.Time `json:"recorded,omitzero"`
 	// Note is the importer's own record of which rows the job took.
 	Note []byte `json:"note,omitempty"`
-	Done bool   `json:"done,omitempty"`
+	// ShortNote, unless it is 0, is the length to which the note may be cut once many newer jobs have come.
+	ShortNote int  `json:"short_note,omitempty"`
+	Done      bool `json:"done,omitempty"`
 }
 
 // Reply is the result of a Command.

@@ -7,23 +7,15 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
-	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-const (
-	// MaxNoteBytes bounds the note of an import job.
-	MaxNoteBytes = 32 << 10
-	// maxJobBytes bounds all job records together, as they are never forgotten.
-	maxJobBytes = 32 << 20
-
-	// recoveryVersionGap lifts a recovered map above every version that the lost
-	// catalog may have published to a node that is now out of reach.
-	recoveryVersionGap = 1_000_000
-)
+// recoveryVersionGap lifts a recovered map above every version that the lost
+// catalog may have published to a node that is now out of reach.
+const recoveryVersionGap = 1_000_000
 
 // State is the catalog's contents. Calls to it must not overlap.
 type State struct {
@@ -38,7 +30,7 @@ func New() *State { return &State{} }
 func (s *State) Map() *shardmap.Map { return s.current }
 
 // Apply runs one encoded Command, stamped in Unix milliseconds, and gives an
-// encoded Reply. A command that fails changes nothing.
+// encoded Reply. A command that fails changes nothing, but may trim old job records.
 func (s *State) Apply(command []byte, stamp int64) []byte {
 	var reply Reply
 	var c Command
@@ -93,43 +85,6 @@ func Relocate(m *shardmap.Map, want []shardmap.NodeID) *shardmap.Map {
 	next.Version += recoveryVersionGap
 	next.Base, next.Catalog.Want, next.Catalog.Changed = next.Version, want, next.Version
 	return next
-}
-
-func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
-	if job.Name == "" || len(job.Name) > api.MaxStringBytes || len(job.Note) > MaxNoteBytes {
-		return nil, invalid("job: needs a name of at most %d bytes, and a note of at most %d", api.MaxStringBytes, MaxNoteBytes)
-	}
-	size := 0
-	for i := range s.jobs {
-		known := &s.jobs[i]
-		if known.Name == job.Name {
-			known.Done = known.Done || job.Done
-			return known, nil
-		}
-		size += s.sizeOf(known)
-	}
-	if size > maxJobBytes {
-		return nil, api.Errorf(api.CodeTooLarge, "job: the catalog is full, with %d import jobs; send more chunks under one job", len(s.jobs))
-	}
-	job.Recorded = time.UnixMilli(stamp).UTC()
-	if job.Before.IsZero() {
-		job.Before = job.Recorded
-	}
-	job.Before = time.UnixMilli(job.Before.UnixMilli()).UTC()
-	if _, err := job.Before.MarshalJSON(); err != nil {
-		return nil, invalid("before: %v", err)
-	}
-	s.jobs = append(s.jobs, job)
-	return &job, nil
-}
-
-// sizeOf is what a job counts toward maxJobBytes. JSON can take six bytes for one of a name, and a catalog too large
-// for its checkpoint could never trim its log. The first release took no account of that.
-func (s *State) sizeOf(job *Job) int {
-	if s.current.Rules < codec.RulesV2 {
-		return 64 + len(job.Name) + len(job.Note)
-	}
-	return 128 + 6*len(job.Name) + len(job.Note)
 }
 
 // snapshot is the catalog's checkpoint. Its format is the version of its map's rules.

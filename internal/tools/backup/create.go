@@ -56,9 +56,15 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 	if err != nil {
 		return nil, err
 	}
-	for _, job := range jobs[min(len(m.Jobs), len(jobs)):] {
-		job.Done = false
-		m.Jobs = append(m.Jobs, job)
+	listed := map[string]bool{}
+	for _, job := range m.Jobs {
+		listed[job.Name] = true
+	}
+	for _, job := range jobs {
+		if !listed[job.Name] {
+			job.Done = false
+			m.Jobs = append(m.Jobs, job)
+		}
 	}
 	newest := newestMap(ctx, cluster, clusterMap)
 	m.Schema, m.Format = newest.Schema, newest.Rules.OrFirst()

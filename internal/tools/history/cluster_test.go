@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
@@ -32,14 +34,14 @@ var (
 
 // cluster is real shards behind a made-up log and clock. Each shard has two copies, which must agree.
 type cluster struct {
-	t      testing.TB
-	random *rand.Rand
-	now    int64
-	codec  *codec.Codec
-	pool   *engine.Pool
-	copies [][2]*engine.Shard // the first is the primary
-	index  uint64
-	jobs   []admin.Job
+	t       testing.TB
+	random  *rand.Rand
+	now     int64
+	codec   *codec.Codec
+	pool    *engine.Pool
+	copies  [][2]*engine.Shard // the first is the primary
+	index   uint64
+	catalog *catalog.State
 
 	unsteady bool // requests meet failovers and lost replies
 	lives    int  // if positive, the job is killed at that command
@@ -60,6 +62,7 @@ func newCluster(t testing.TB, seed uint64, rules codec.Rules, schemaText string)
 	})
 	c.everywhere(codec.SetRules(rules))
 	c.useSchema(c.parse(schemaText))
+	c.startCatalog(nil)
 	return c
 }
 
@@ -89,6 +92,7 @@ func (c *cluster) evolve(text string) {
 	next, _, err := schema.Evolve(c.codec.Schema(), c.parse(text), true)
 	c.must(err)
 	c.useSchema(next)
+	c.propose(catalog.Command{Schema: next})
 }
 
 func (c *cluster) everywhere(command []byte) {
@@ -150,7 +154,7 @@ type backup struct {
 }
 
 func (c *cluster) backUp() backup {
-	b := backup{began: c.now, jobs: slices.Clone(c.jobs)}
+	b := backup{began: c.now, jobs: c.jobs()}
 	for _, copies := range c.copies {
 		b.pages = append(b.pages, pagesOf(copies[0]))
 	}
@@ -165,7 +169,7 @@ func (c *cluster) restore(b backup) {
 		}
 	}
 	c.everywhere(codec.RestoreEnd())
-	c.jobs = slices.Clone(b.jobs)
+	c.startCatalog(b.jobs)
 }
 
 // recoverFrom has a shard go on from an old copy. The catalog keeps what it has.
@@ -216,15 +220,33 @@ func (c *cluster) Query(_ context.Context, shard int, query []byte) ([]byte, err
 	return answer, nil
 }
 
-func (c *cluster) Jobs(context.Context) ([]admin.Job, error) { return slices.Clone(c.jobs), nil }
+func (c *cluster) startCatalog(jobs []admin.Job) {
+	group := shardmap.Shard{Want: []shardmap.NodeID{1}, Have: []shardmap.NodeID{1}}
+	c.catalog = catalog.New()
+	c.propose(catalog.Command{Adopt: &shardmap.Map{
+		Version: 1, Rules: codec.RulesV2, Schema: c.codec.Schema(), Shards: []shardmap.Shard{group}, Catalog: group,
+		Nodes: []shardmap.Node{{ID: 1, Name: "n1", Addr: "n1:1", State: shardmap.Active}},
+	}})
+	for _, job := range jobs {
+		c.propose(catalog.Command{Job: &job})
+	}
+}
+
+func (c *cluster) propose(command catalog.Command) catalog.Reply {
+	reply, err := catalog.ParseReply(c.catalog.Apply(command.Encode(), c.now))
+	c.must(err)
+	if reply.Err != nil {
+		c.t.Fatal(reply.Err)
+	}
+	return reply
+}
+
+func (c *cluster) jobs() []admin.Job { return c.propose(catalog.Command{ListJobs: true}).Jobs }
+
+func (c *cluster) Jobs(context.Context) ([]admin.Job, error) { return c.jobs(), nil }
 
 func (c *cluster) Job(_ context.Context, job admin.Job) (admin.Job, error) {
-	i := slices.IndexFunc(c.jobs, func(held admin.Job) bool { return held.Name == job.Name })
-	if i < 0 {
-		i, c.jobs = len(c.jobs), append(c.jobs, job)
-	}
-	c.jobs[i].Done = c.jobs[i].Done || job.Done
-	return c.jobs[i], nil
+	return *c.propose(catalog.Command{Job: &job}).Job, nil
 }
 
 // payment is an event, and a row of a file. Its device and shop may be empty.

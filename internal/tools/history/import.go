@@ -136,7 +136,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 // chooseNote decides whether the import may go ahead, and returns the note under which it does.
 func (j *Job) chooseNote(book *notebook, found *doubts, options Import) (*note, error) {
 	same := book.same()
-	if j.hasLoss(codec.GapLoss) || j.hasLoss(codec.GapUndone) {
+	if same != nil && same.Done && (j.hasLoss(codec.GapLoss) || j.hasLoss(codec.GapUndone)) {
 		same = nil // its note may have outlasted its events
 	}
 	vouched := func() (*note, error) {

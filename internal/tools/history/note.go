@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -18,8 +20,12 @@ import (
 // the catalog, with a sample of its events by ID. Any two files have the same lowest hashes among the events that they
 // share, so a sample of those finds even a small overlap.
 
-// sampleSize is how many events a note names. A smaller file has them all.
-const sampleSize = 256
+const (
+	// sampleSize is how many events a note names. A smaller file has them all.
+	sampleSize = 256
+	// shortSampleSize is how many of them the catalog keeps in an old note, which is enough to know the same file.
+	shortSampleSize = 8
+)
 
 // sampled is an update's name, and its time.
 type sampled struct {
@@ -50,10 +56,11 @@ type note struct {
 // notePrefix tells notes from the records of jobs that came by the API, or from the first release.
 const notePrefix = "history-2-"
 
-func (n *note) encode() []byte {
+// encode writes the note with its first events, so that a shorter sample gives a prefix of a longer one.
+func (n *note) encode(events int) []byte {
 	span := codec.Span{Tally: n.content}
 	data := span.AppendTo(n.period.AppendTo([]byte{byte(n.kind)}))
-	for _, s := range n.sample {
+	for _, s := range n.sample[:min(events, len(n.sample))] {
 		data = codec.AppendTime(binary.LittleEndian.AppendUint64(data, s.name), s.time)
 	}
 	return data
@@ -71,7 +78,7 @@ func decodeNote(job admin.Job) (n *note, ok bool) {
 // notebook is the notes of earlier jobs, and the one that this job is drawing up.
 type notebook struct {
 	earlier []*note // oldest first
-	jobs    int     // in the catalog
+	newest  string  // the name of the catalog's last job
 	known   map[uint64]knownEvent
 
 	mu    sync.Mutex
@@ -94,8 +101,9 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 	}); err != nil {
 		return nil, fmt.Errorf("listing earlier imports: %w", err)
 	}
-	b := &notebook{jobs: len(jobs), known: map[uint64]knownEvent{}}
+	b := &notebook{known: map[uint64]knownEvent{}}
 	for _, job := range jobs {
+		b.newest = job.Name
 		n, ok := decodeNote(job)
 		if !ok {
 			continue
@@ -184,14 +192,15 @@ func (b *notebook) same() *note {
 func (b *notebook) finish(kind noteKind) *note {
 	n := &b.draft
 	n.kind = kind
-	n.Name = fmt.Sprintf("%s%d-%d-%016x", notePrefix, b.jobs, kind, n.content.Identity+uint64(n.content.Content)+uint64(n.period.To))
-	n.Note = n.encode()
+	n.Note, n.ShortNote = n.encode(sampleSize), len(n.encode(shortSampleSize))
+	// Shards know an import's chunks by its name for good. So two runs at once must choose the same, and a later one another.
+	n.Name = fmt.Sprintf("%s%016x", notePrefix, xxh3.Hash(append([]byte(b.newest), n.Note...)))
 	return n
 }
 
 // saveNote writes a note to the catalog, which keeps the first that it gets of a name, but for Done.
 func (j *Job) saveNote(ctx context.Context, n *note, done bool) error {
-	job := admin.Job{Name: n.Name, Note: n.Note, Done: done}
+	job := admin.Job{Name: n.Name, Note: n.Note, ShortNote: n.ShortNote, Done: done}
 	if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
 		_, err := j.catalog.Job(ctx, job)
 		return err

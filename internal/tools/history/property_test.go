@@ -205,7 +205,7 @@ func (w *world) importCorrected() {
 }
 
 func (w *world) neverRepaired() bool {
-	return !slices.ContainsFunc(w.jobs, func(job admin.Job) bool {
+	return !slices.ContainsFunc(w.jobs(), func(job admin.Job) bool {
 		n, _ := decodeNote(job)
 		return n.kind == notePeriodRepair
 	})

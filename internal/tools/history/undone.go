@@ -14,8 +14,9 @@ import (
 // outdatedBackup is said after a job that the newest backup lacks.
 const outdatedBackup = "The newest backup is from before this change, and restoring it would undo the change. Take another with lately backup."
 
-// BeginBackup comes before a backup. Once that is whole, call finish to tell the shards how much it has.
-func BeginBackup(ctx context.Context, cluster Cluster) (finish func(context.Context) error, _ error) {
+// BeginBackup comes before a backup. Once that is whole, call finish to tell the shards how much it has. A
+// failure must not stop the backup, so only finish reports it.
+func BeginBackup(ctx context.Context, cluster Cluster) (finish func(context.Context) error) {
 	j := NewJob(cluster, nil, nil, Options{})
 	counts := make([]uint64, j.codec.Shards())
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
@@ -26,8 +27,11 @@ func BeginBackup(ctx context.Context, cluster Cluster) (finish func(context.Cont
 		return err
 	})
 	return func(ctx context.Context) error {
+		if err != nil {
+			return err
+		}
 		return j.eachShard(ctx, func(ctx context.Context, s *shard) error { return s.command(ctx, codec.BackedUp(counts[s.number])) })
-	}, err
+	}
 }
 
 // Vouch gives the operator's word that no import, repair or erasure is still undone. It returns how many shards had doubted that.

@@ -78,8 +78,7 @@ func TestShardsKnowWhenTheNewestBackupIsOutdated(t *testing.T) {
 		}
 	}
 	backUp := func(meanwhile func()) {
-		finish, err := BeginBackup(t.Context(), c)
-		c.must(err)
+		finish := BeginBackup(t.Context(), c)
 		meanwhile()
 		c.must(finish(t.Context()))
 	}
