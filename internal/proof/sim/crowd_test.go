@@ -41,17 +41,21 @@ func TestWithoutFaultsEveryWriteIsAnsweredByItsDeadline(t *testing.T) {
 
 func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	if testing.Short() {
-		t.Skip("simulates two hundred thousand events")
+		t.Skip("simulates half a million events")
 	}
 	const payloadBytes, updateBytes = 1000, 1050
-	slow := crowded.with(func(s *shape) { s.applyPerByte = 100 * time.Nanosecond })
-	// Each of the three nodes applies every update.
-	capacity := float64(time.Second) / float64(slow.applyPerByte*updateBytes*updatesPerEvent)
-	for _, clients := range []int{2, 200} {
-		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) {
+	// The slower nodes need almost a second for the least backlog that a node with CPU to spare takes.
+	const slow, slower = 100 * time.Nanosecond, 400 * time.Nanosecond
+	for _, c := range []struct {
+		applyPerByte time.Duration
+		clients      int
+	}{{slow, 2}, {slow, 200}, {slower, 2}, {slower, 200}} {
+		// Each of the three nodes applies every update.
+		capacity := float64(time.Second) / float64(c.applyPerByte*updateBytes*updatesPerEvent)
+		t.Run(fmt.Sprintf("%d clients at %v a byte", c.clients, c.applyPerByte), func(t *testing.T) {
 			t.Parallel()
-			tellOnce(t, slow, func(s *story) {
-				w := newCrowd(s.cluster, clients, payloadBytes)
+			tellOnce(t, crowded.with(func(s *shape) { s.applyPerByte = c.applyPerByte }), func(s *story) {
+				w := newCrowd(s.cluster, c.clients, payloadBytes)
 				w.start(10 * capacity)
 				s.run(2 * time.Second)
 				before := w.saved
