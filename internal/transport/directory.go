@@ -50,6 +50,7 @@ type directory struct {
 	suggested atomic.Bool
 	mu        sync.Mutex
 	waiters   []func() (after func())
+	announced uint64 // the newest version that a node has told of
 }
 
 func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) {
@@ -90,11 +91,13 @@ func (d *directory) suggestRefresh() {
 	}
 }
 
-// suggestVersion notes that the map has reached a version.
+// suggestVersion notes that the map has reached a version. A node says so only once, and a refresh may ask another
+// that is behind, so refreshes go on until one brings that version.
 func (d *directory) suggestVersion(version uint64) {
-	if version > d.view().Version {
-		d.suggestRefresh()
-	}
+	d.mu.Lock()
+	d.announced = max(d.announced, version)
+	d.mu.Unlock()
+	signal(d.wake)
 }
 
 // beforeRefresh asks for a refresh soon. It calls f before that begins, and
@@ -114,7 +117,7 @@ func (d *directory) run(ctx context.Context) {
 		gap := routineRefreshGap
 		if len(d.waiters) > 0 {
 			gap = awaitedRefreshGap
-		} else if d.suggested.Load() {
+		} else if d.suggested.Load() || d.announced > d.view().Version {
 			gap = suggestedRefreshGap
 		}
 		if left := last + gap - now(); left > 0 {

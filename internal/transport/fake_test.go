@@ -41,6 +41,8 @@ type fakeCluster struct {
 	applier  engine.Applier
 	skew     time.Duration // of the cluster's clock
 	jobs     map[string]catalog.Job
+	// laggingMap, if set, answers the next request for the map, as a node that is behind would.
+	laggingMap *shardmap.Map
 	// script sees each read and write first, under mu. It returns true if it has dealt with it.
 	script func(*exchange) bool
 }
@@ -265,7 +267,11 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, `{"error": {"message": "the token is unknown"}}`, http.StatusUnauthorized)
 	case r.URL.Path == "/v1/map":
 		since, _ := strconv.ParseUint(r.URL.Query().Get("since"), 10, 64)
-		_ = json.NewEncoder(w).Encode(f.shardMap.Since(since))
+		served := f.shardMap
+		if f.laggingMap != nil {
+			served, f.laggingMap = f.laggingMap, nil
+		}
+		_ = json.NewEncoder(w).Encode(served.Since(since))
 	case r.URL.Path == "/v1/jobs":
 		var job catalog.Job
 		_ = json.NewDecoder(r.Body).Decode(&job)

@@ -13,6 +13,12 @@ func (n *fakeNode) connections() (open int) {
 
 func TestANodeThatJoinsIsDialedBeforeItLeads(t *testing.T) {
 	t.Parallel()
+	t.Run("all nodes know of it", func(t *testing.T) { testJoiningNode(t, false) })
+	t.Run("the first that is asked doesn't yet", func(t *testing.T) { testJoiningNode(t, true) })
+}
+
+func testJoiningNode(t *testing.T, lagging bool) {
+	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 5, shards: 1})
 	joining, bystander := f.nodes[4], f.nodes[3]
 	whole := f.shardMap
@@ -24,6 +30,9 @@ func TestANodeThatJoinsIsDialedBeforeItLeads(t *testing.T) {
 	ask(t, client, "c1")
 
 	f.locked(func() {
+		if lagging {
+			f.laggingMap = f.shardMap
+		}
 		whole.Version++
 		whole.Nodes[4].Changed = whole.Version
 		f.shardMap = whole
