@@ -209,14 +209,15 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 
 func TestFullDisksLoseNothing(t *testing.T) {
 	tell(t, shortTail, func(s *story) {
-		// These entries are larger than all the reserves, and the first comes before n1 can notice its full disk.
-		s.clients.bulky = 1
-		s.n1.setFull(true)
-		s.n1.process.serveWrite(s.clients.newWrite(0, 1, 0))
-		s.clients.bulky = 0.15
 		s.clients.start(2 * time.Millisecond)
 		for _, m := range s.machines {
 			m.setFull(true)
+			// Bulky entries are larger than all the reserves, and one comes before the node can notice its full disk.
+			s.clients.bulky = 1
+			if primary := s.primary(0); primary != nil {
+				primary.process.serveWrite(s.clients.newWrite(0, 1, 0))
+			}
+			s.clients.bulky = 0.15
 			s.run(time.Second)
 		}
 		s.expect(s.stats["syncs on a full disk"] > 0, "no log ran out of room")

@@ -35,7 +35,11 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 		s.clients.start(time.Millisecond)
 		s.run(time.Second)
 		defer s.keepFull(s.machines...)()
-		s.until("a refusal", func() bool { return s.n1.view(0).Writes == host.DiskFull })
+		// A disk that fills before a used reserve has been replaced is exhausted at once.
+		s.until("a refusal", func() bool {
+			writes := s.n1.view(0).Writes
+			return writes == host.DiskFull || writes == host.DiskExhausted
+		})
 		s.clients.gap = 0
 
 		// In time, ticks alone fill the spare segment and more.
