@@ -70,7 +70,9 @@ func TestRacingChecksSeeEachOtherThoughTheirEventsAreRefused(t *testing.T) {
 			}
 			s.expect(s.now < refusalLimit, "no primary went on refusing writes")
 		}
-		s.expectAtMostWithin(5, s.race(s.primary(0), wire.PrimaryOnly, 20))
+		primary := s.primary(0)
+		s.expectAtMostWithin(5, s.race(primary, wire.PrimaryOnly, 20))
+		s.expect(primary.view(0).Writes.Lasting(), "the refusals ended during the race")
 	})
 }
 
