@@ -70,7 +70,7 @@ func TestGarbage(t *testing.T) {
 			if i%2 == 0 {
 				command = garbage()
 				if i%8 > 0 {
-					command[0] %= 16 // so that every kind gets its share
+					command[0] %= byte(codec.KindRedact + 1) // so that every kind gets its share
 				}
 				request = wire.AppendWrite(nil, wire.Write{Shard: shard, Urgent: true, Command: command})
 			}
