@@ -84,6 +84,12 @@ func TestNoPrimaryMovesUnlessOneNodeIsSlow(t *testing.T) {
 		"all are very slow": func(s *story) { slowAll(s, 100*time.Millisecond) },
 		"all are busy":      func(s *story) { s.network.conditions = conditions{late: 0.7, maxDelay: 40 * time.Millisecond} },
 		"one link is slow":  func(s *story) { s.network.delay(8*time.Millisecond, link{1, 2}) },
+		"one clock is slow": func(s *story) { s.n1.setRate(0.955) },
+		"one clock is slow, and the others fast": func(s *story) {
+			s.n1.setRate(0.955)
+			s.n2.setRate(1.045)
+			s.n3.setRate(1.045)
+		},
 		"one stalls briefly": func(s *story) {
 			s.n1.process.pause()
 			s.after(250*time.Millisecond, s.n1.process.resume)
