@@ -102,6 +102,7 @@ func TestNoPrimaryMovesUnlessOneNodeIsSlow(t *testing.T) {
 				before := s.epochs()
 				fault(s)
 				s.run(20 * time.Second)
+				s.expectService()
 				s.expect(s.epochs() == before, "%d epochs began", s.epochs()-before)
 			})
 		})
@@ -139,5 +140,6 @@ func TestSlowNodeKeepsItsPrimariesDuringAnUpgrade(t *testing.T) {
 		s.slowDown(s.n1)
 		s.run(2 * time.Second)
 		s.expect(s.leads(s.n1), "n1 handed over")
+		s.expectService()
 	})
 }
