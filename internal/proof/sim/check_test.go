@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"testing"
@@ -63,9 +62,9 @@ func TestRacingChecksSeeEachOtherThoughTheirEventsAreRefused(t *testing.T) {
 		// A primary whose disk fills before the others' hands the shard over, so this waits for one that stays.
 		for refusals := 0; refusals < 10; {
 			primary := s.primary(0)
-			s.offer(cmp.Or(primary, s.n1))
+			s.offer(primary)
 			refusals++
-			if primary == nil || !primary.view(0).Writes.Lasting() {
+			if !primary.view(0).Writes.Lasting() {
 				refusals = 0
 			}
 			s.expect(s.now < refusalLimit, "no primary went on refusing writes")

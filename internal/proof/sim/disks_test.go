@@ -214,9 +214,7 @@ func TestFullDisksLoseNothing(t *testing.T) {
 			m.setFull(true)
 			// Bulky entries are larger than all the reserves, and one comes before the node can notice its full disk.
 			s.clients.bulky = 1
-			if primary := s.primary(0); primary != nil {
-				primary.process.serveWrite(s.clients.newWrite(0, 1, 0))
-			}
+			s.primary(0).process.serveWrite(s.clients.newWrite(0, 1, 0))
 			s.clients.bulky = 0.15
 			s.run(time.Second)
 		}
