@@ -43,6 +43,17 @@ def test_a_check_gives_typed_values(as_role: Connect) -> None:
     assert (looked["tries"], looked.result) == (2, None)
 
 
+def test_a_uuid_and_any_integer_are_sent_as_their_plain_forms(as_role: Connect) -> None:
+    class Count:
+        def __index__(self) -> int:
+            return 7
+
+    client, card, event_id = as_role("write"), uuid4(), uuid4()
+    client.record([payment(str(card), id=str(event_id), amount=7)])
+    checked = client.check("pay", payment("", id=event_id, amount=Count()) | {"card": card})
+    assert (checked["total"], checked.result) == (7, lately.Result(str(event_id), "duplicate"))
+
+
 def test_a_check_that_saves_afterwards_counts_its_event_once(as_role: Connect) -> None:
     client, event = as_role("write"), payment(str(uuid4()))
     checked = client.check("pay", event, save="after")

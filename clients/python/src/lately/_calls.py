@@ -6,8 +6,9 @@ from collections.abc import Iterable
 from dataclasses import replace
 from datetime import datetime, timedelta
 from decimal import Decimal
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, SupportsIndex, TypeVar
 from urllib.parse import quote
+from uuid import UUID
 
 from ._nodes import Attempt
 from ._types import CheckResult, Error, Event, Read, Result, Save, Value
@@ -152,13 +153,17 @@ def _value(value: int | Decimal | str | list[Any] | None) -> Value:
     return value
 
 
-def _as_text(value: object) -> str:
+def _as_json(value: object) -> str | int:
     if isinstance(value, datetime):
         return value.isoformat()
     if isinstance(value, Decimal):
         return format(value, "f")
+    if isinstance(value, UUID):
+        return str(value)
+    if isinstance(value, SupportsIndex):  # such as NumPy's integers
+        return value.__index__()
     raise TypeError(f"an event can't hold a {type(value).__name__}")
 
 
-_encoder = json.JSONEncoder(default=_as_text, allow_nan=False, separators=(",", ":"))
+_encoder = json.JSONEncoder(default=_as_json, allow_nan=False, separators=(",", ":"))
 _decoder = json.JSONDecoder(parse_float=Decimal)

@@ -7,7 +7,7 @@ from decimal import Decimal
 from typing import Literal, TypeAlias
 
 Event: TypeAlias = Mapping[str, object]
-"""An event's "id", its "time" and its fields: each a str, int, float, bool, Decimal, None, or datetime with a zone."""
+"""An event's "id", "time" and fields: each a str, int, float, bool, Decimal, UUID, None, or datetime with a zone."""
 
 Item: TypeAlias = Mapping[str, str | int | Decimal | datetime]
 """One event of a sequence: its "time" and those of its fields that it had."""
