@@ -84,7 +84,10 @@ func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
 			return errors.New("this is " + other.advice)
 		}
 	}
+	const tarMagicAt = 257
 	switch {
+	case len(head) > tarMagicAt && strings.HasPrefix(head[tarMagicAt-1:], "\x00ustar"):
+		return errors.New("this is a tar archive: unpack it")
 	case len(head) > 1 && (head[0] == 0) != (head[1] == 0):
 		return errors.New("this looks like UTF-16 without a byte-order mark: give --encoding utf-16le or --encoding utf-16be")
 	case startOfArray.MatchString(head):

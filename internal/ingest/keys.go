@@ -43,14 +43,18 @@ func (l KeyList) Read(source Source) (keys [][]string, err error) {
 			return nil, err
 		}
 		line, _ := reader.FieldPos(0)
+		isHeader := !slices.ContainsFunc(l.Fields, func(field string) bool { return indexOfName(cells, field) < 0 })
 		switch {
 		case strings.TrimSpace(strings.Join(cells, "")) == "":
 			continue
 		case len(cells) != len(l.Fields) || slices.Contains(cells, ""):
-			return nil, fmt.Errorf("line %d must have one key of %s (%s), and nothing else", line, l.Entity, strings.Join(l.Fields, ", "))
-		case len(keys) == 0 && !slices.ContainsFunc(l.Fields, func(field string) bool { return indexOfName(cells, field) < 0 }):
+			return nil, fmt.Errorf("line %d must have one key of %s (%s), and nothing else; only commas separate values",
+				line, l.Entity, strings.Join(l.Fields, ", "))
+		case isHeader && len(keys) == 0:
 			header = cells
 			continue
+		case isHeader && !l.Verbatim:
+			return nil, fmt.Errorf("line %d is a header, so the lines above it may be no keys: remove the titles, or else that header", line)
 		}
 		var key []string
 		for _, field := range l.Fields {

@@ -18,6 +18,8 @@ func TestKeyLists(t *testing.T) {
 		{pair, "c1\n", "(card_id, shop), and nothing else"},
 		{pair, "c1,s1\n,\nc2,\n", "line 3 must have one key"},
 		{card, "card_id\n", "no keys"},
+		{card, "4711\n\ncard_id\nc1\n", "line 3 is a header"},
+		{pair, "c1;s1\n", "only commas"},
 		{card, "Caf\xe9\n", "--encoding"},
 		{KeyList{Fields: card.Fields, Encoding: "windows-1252"}, "Caf\xe9\n", "[[Café]]"},
 		{card, "c1\n4021.0\n", `line 2: card_id: "4021.0" looks like a number`},

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -51,12 +50,15 @@ func (j *Job) Erase(ctx context.Context, entityName string, keys [][]string) err
 // erased keys. It returns the name of a stream that hasn't in time, if there is one.
 func (j *Job) AwaitStreams(ctx context.Context) (behind string, _ error) {
 	const timeout, pause = 15 * time.Second, 200 * time.Millisecond
-	var slowest atomic.Value
+	var (
+		erasedBy atomic.Int64 // the clock of the shard that answers first
+		slowest  atomic.Value
+	)
 	deadline := time.Now().Add(timeout)
 	j.enter(Waiting, int64(j.codec.Shards()))
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		defer j.done.Add(1)
-		for erasedBy := int64(0); ; time.Sleep(pause) {
+		for ; ; time.Sleep(pause) {
 			answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectStreams})
 			if err != nil {
 				return err
@@ -65,8 +67,8 @@ func (j *Job) AwaitStreams(ctx context.Context) (behind string, _ error) {
 			if err != nil {
 				return err
 			}
-			erasedBy = cmp.Or(erasedBy, held.Now)
-			i := slices.IndexFunc(held.Streams, func(stream codec.Stream) bool { return stream.Clock() < erasedBy })
+			erasedBy.CompareAndSwap(0, held.Now)
+			i := slices.IndexFunc(held.Streams, func(stream codec.Stream) bool { return stream.Clock() < erasedBy.Load() })
 			if i < 0 {
 				return nil
 			}
