@@ -69,6 +69,11 @@ files were always true, only short:
 | a repair from files that lack a column | the sums were 0, and complete | refused if the period holds anything that needs the column |
 | a fill of a new entity type, from an export that lacks events of a later or a dropped type | short, and complete | every type is a witness, and a dropped one takes `--since` |
 
+**Trusting an ID that the tool made.** While the shard remembered IDs, an unknown one meant a new row. But a file that was loaded
+with `--skip-bad-rows`, and then with the `--make-ids` that the message advised, gave 4 for 3 events, and an export without IDs counted the last ten minutes
+of live traffic twice. Where the IDs of either side come from `--make-ids` or `--id-from`, a known one still means "held", and an unknown
+one now means "can't tell". A live copy that came *after* a row with a made ID couldn't be recognised, so `--make-ids` refuses rows that recent.
+
 ## First sightings
 
 A first sighting outlives `keep`, but an expired event can't be stored: copies sweep at different moments, and must agree. It can

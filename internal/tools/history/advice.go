@@ -114,9 +114,18 @@ func (j *Job) refuseChanged(p codec.Period) error {
 }
 
 func (j *Job) refuseUnknown(p codec.Period) error {
-	return j.refuseForRepair(p, "the cluster has taken events from %s to %s that aren't just those of these files, and no longer has their IDs, "+
+	cause := "no longer has their IDs"
+	if !j.goesByIDs(p) {
+		cause = "their IDs or the rows' are made from other columns"
+	}
+	return j.refuseForRepair(p, "the cluster has taken events from %s to %s that aren't just those of these files, and %s, "+
 		"so it can't tell which rows are new. If it has none of these rows, give --disjoint. Otherwise run a repair %s",
-		formatTime(p.From), formatTime(p.To-1), withAllEvents)
+		formatTime(p.From), formatTime(p.To-1), cause, withAllEvents)
+}
+
+func (j *Job) refuseRecentMadeIDs() error {
+	return refuse("events from %s on can still arrive live or by a stream, under their own IDs, and would then count twice. "+
+		"Give --before %[1]s to leave those rows out, or --disjoint if these events come in no other way.", formatTime(j.settled()))
 }
 
 func (j *Job) refuseDisjoint(p codec.Period) error {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -481,4 +482,34 @@ func TestAfterAnUpgradeAllEarlierTimeIsTaken(t *testing.T) {
 	c.must(c.fill(file, fill))
 	c.want("c1", "extra", day, 5)
 	c.want("c1", "n", day, 5)
+}
+
+func TestARowIsNotNewJustBecauseItsIDIsMadeInAnotherWay(t *testing.T) {
+	own, made, joined := ingest.Mapping{}, ingest.Mapping{MakeIDs: true}, ingest.Mapping{IDFrom: []string{"id", "time"}}
+	file := series("e", 3, second, noon-17)
+	run := func(c *cluster, payments []payment, mapping ingest.Mapping, options Import) (Report, error) {
+		return c.jobOn(csvOf(payments), Options{Mapping: mapping}).Import(c.t.Context(), options)
+	}
+	for _, order := range [][2]ingest.Mapping{{own, made}, {own, joined}, {made, own}, {joined, own}, {made, joined}} {
+		c := start(t)
+		c.pass(6 * minute)
+		_, err := run(c, file[:2], order[0], Import{})
+		c.must(err)
+		c.refused("made from", func() (Report, error) { return run(c, file, order[1], Import{}) })
+		_, err = run(c, file, order[0], Import{})
+		c.must(err)
+		c.want("c1", "n", day, 3)
+	}
+
+	c := start(t)
+	c.refused("can still arrive", func() (Report, error) { return run(c, file, made, Import{}) })
+	c.live(file...)
+	c.pass(6 * minute)
+	rounded := changed(file[:1], func(p *payment) { p.time -= p.time % second })
+	for _, export := range [][]payment{file, rounded} {
+		c.refused("made from", func() (Report, error) { return run(c, export, made, Import{}) })
+	}
+	_, err := run(c, series("login", 1, 0, noon-second), made, Import{Disjoint: true})
+	c.must(err)
+	c.want("c1", "n", day, 4)
 }

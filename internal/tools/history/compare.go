@@ -188,12 +188,20 @@ func (j *Job) markRounded(ledger *codec.Ledger, entity schema.EntityID, span cod
 			}
 			toAsk[i] = true
 			j.rows.mark(sorted[i].row, beside)
-			if !remembered {
+			if !remembered || !j.goesByIDs(codec.Period{From: span.First, To: span.Last + 1}) {
 				verdicts[i] = isRounded
 			}
 		}
 	}
 }
+
+func (j *Job) derivesIDs() bool {
+	return j.options.Mapping.MakeIDs || len(j.options.Mapping.IDFrom) > 1
+}
+
+// goesByIDs reports whether a row of a period is new if the cluster doesn't know its ID. That is not so if either side's
+// IDs were made from other columns, since the same event may have another ID on the other side.
+func (j *Job) goesByIDs(p codec.Period) bool { return !j.derivesIDs() && !j.derivedIDs.Overlaps(p) }
 
 // askIDs settles the verdicts on some updates where the shard remembers enough.
 func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
@@ -216,7 +224,7 @@ func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verd
 			verdicts[i] = isHeld
 		case outcome == codec.Duplicate:
 			verdicts[i] = isHeld
-		case verdicts[i] != isRounded:
+		case verdicts[i] != isRounded && s.job.goesByIDs(codec.Period{From: sorted[i].time, To: sorted[i].time + 1}):
 			verdicts[i] = isNew
 		}
 	}

@@ -56,6 +56,9 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	if err := j.refuseUnderRepair(j.rows.period); err != nil {
 		return report, err
 	}
+	if j.options.Mapping.MakeIDs && j.rows.period.To > j.settled() && !options.Disjoint && !j.options.Force {
+		return report, j.refuseRecentMadeIDs()
+	}
 	n, err := j.chooseNote(book, found, options)
 	if err != nil || j.options.DryRun {
 		return report, err

@@ -14,6 +14,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -83,13 +84,14 @@ type Job struct {
 	atOnce        int // shards; tests set 1, so that a seed decides their order
 	erasingAtOnce int // keys; likewise
 
-	ledgers  []*codec.Ledger // by shard, from before the files were read
-	revised  codec.Period    // spans the earlier fills and repairs
-	spool    *spool
-	rows     rowTable
-	erasures erasures
-	absent   map[string]string // fields for which a file has no column, and that file's name
-	given    map[string]bool   // fields for which some file has one
+	ledgers    []*codec.Ledger // by shard, from before the files were read
+	revised    codec.Period    // spans the earlier fills and repairs
+	derivedIDs codec.Period    // spans the earlier jobs that made their IDs from other columns
+	spool      *spool
+	rows       rowTable
+	erasures   erasures
+	absent     map[string]string // fields for which a file has no column, and that file's name
+	given      map[string]bool   // fields for which some file has one
 
 	stage       atomic.Int32
 	done, total atomic.Int64
@@ -166,6 +168,15 @@ func (j *Job) readLedgers(ctx context.Context) ([]*codec.Ledger, error) {
 		ledgers[s.number], err = s.ledger(ctx)
 		return err
 	})
+}
+
+// settled returns the time before which no shard can still be sent a live event.
+func (j *Job) settled() int64 {
+	settled := int64(math.MaxInt64)
+	for _, ledger := range j.ledgers {
+		settled = min(settled, ledger.Settled)
+	}
+	return settled
 }
 
 func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.999Z") }

@@ -43,14 +43,18 @@ const (
 	noteFill
 )
 
+// noteDerivedIDs is a flag beside the kind, in a note's first byte.
+const noteDerivedIDs = 0x80
+
 func (k noteKind) isImport() bool { return k == noteImport || k == noteVouchedImport }
 
 type note struct {
 	admin.Job
-	kind    noteKind
-	period  codec.Period
-	content codec.Tally // of all the job's updates
-	sample  []sampled
+	kind       noteKind
+	derivedIDs bool // the rows' IDs were made from other columns
+	period     codec.Period
+	content    codec.Tally // of all the job's updates
+	sample     []sampled
 }
 
 // notePrefix tells notes from the records of jobs that came by the API, or from the first release.
@@ -59,7 +63,11 @@ const notePrefix = "history-2-"
 // encode writes the note with its first events, so that a shorter sample gives a prefix of a longer one.
 func (n *note) encode(events int) []byte {
 	span := codec.Span{Tally: n.content}
-	data := span.AppendTo(n.period.AppendTo([]byte{byte(n.kind)}))
+	first := byte(n.kind)
+	if n.derivedIDs {
+		first |= noteDerivedIDs
+	}
+	data := span.AppendTo(n.period.AppendTo([]byte{first}))
 	for _, s := range n.sample[:min(events, len(n.sample))] {
 		data = codec.AppendTime(binary.LittleEndian.AppendUint64(data, s.name), s.time)
 	}
@@ -68,7 +76,8 @@ func (n *note) encode(events int) []byte {
 
 func decodeNote(job admin.Job) (n *note, ok bool) {
 	r := codec.NewReader(job.Note)
-	n = &note{Job: job, kind: noteKind(r.Byte()), period: r.Period(), content: r.Span().Tally}
+	first := r.Byte()
+	n = &note{Job: job, kind: noteKind(first &^ noteDerivedIDs), derivedIDs: first&noteDerivedIDs != 0, period: r.Period(), content: r.Span().Tally}
 	for r.More() {
 		n.sample = append(n.sample, sampled{r.Uint64(), r.Time()})
 	}
@@ -119,6 +128,9 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 			b.known[s.name] = knownEvent{s.time, n}
 		}
 		b.earlier = append(b.earlier, n)
+		if n.derivedIDs {
+			j.derivedIDs = j.derivedIDs.Hull(n.period)
+		}
 		if !n.kind.isImport() {
 			j.revised = j.revised.Hull(n.period)
 		}
@@ -126,8 +138,8 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 	return b, nil
 }
 
-func (b *notebook) reset(period codec.Period) {
-	b.draft, b.moved = note{period: period}, codec.Period{}
+func (b *notebook) reset(period codec.Period, derivedIDs bool) {
+	b.draft, b.moved = note{period: period, derivedIDs: derivedIDs}, codec.Period{}
 }
 
 // add enters a shard's updates in the draft.

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -96,15 +95,6 @@ func (r *repair) encodeKeys(options Repair) (selected map[string]bool, _ error) 
 		}
 	}
 	return selected, nil
-}
-
-// settled returns the time before which no shard can still be sent a live event.
-func (r *repair) settled() int64 {
-	settled := int64(math.MaxInt64)
-	for _, ledger := range r.ledgers {
-		settled = min(settled, ledger.Settled)
-	}
-	return settled
 }
 
 // check changes nothing. It refuses files whose events the cluster also has outside the period, that lack a column,

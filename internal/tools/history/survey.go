@@ -28,7 +28,7 @@ func (j *Job) prepare(ctx context.Context, selected selection) (book *notebook, 
 func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare func(context.Context, *shard, []update) error) error {
 	for round := 0; ; round++ {
 		badBefore := j.rows.summary().Bad
-		book.reset(j.rows.period)
+		book.reset(j.rows.period, j.derivesIDs())
 		j.rows.replace(fresh|doubtful, 0)
 		reset()
 		err := j.eachLoadedShard(ctx, Comparing, func(ctx context.Context, s *shard, updates []update) error {
