@@ -12,6 +12,9 @@ func (n *fakeNode) connections() (open int) {
 }
 
 func TestANodeThatJoinsIsDialedBeforeItLeads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow: the client dials once a second")
+	}
 	t.Parallel()
 	t.Run("all nodes know of it", func(t *testing.T) { testJoiningNode(t, false) })
 	t.Run("the first that is asked doesn't yet", func(t *testing.T) { testJoiningNode(t, true) })
@@ -47,6 +50,9 @@ func testJoiningNode(t *testing.T, lagging bool) {
 }
 
 func TestABrokenConnectionIsMadeAgainBeforeItIsNeeded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow: the client dials once a second")
+	}
 	t.Parallel()
 	f, client := startThree(t)
 	cards := map[*fakeNode]string{}

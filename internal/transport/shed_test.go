@@ -9,6 +9,9 @@ import (
 )
 
 func TestWhileANodeIsCongestedLaterCallsAreShedWholeAndEarlierOnesKept(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow: calls wait a second for room")
+	}
 	t.Parallel()
 	f, client := startThree(t)
 	refusals := 0

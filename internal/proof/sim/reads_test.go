@@ -144,6 +144,9 @@ func TestSecondaryOfAnIdleShardStaysFresh(t *testing.T) {
 
 // Such a node looks well until it leads. Each try at handing it the shard must be short, and the tries ever rarer.
 func TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates three minutes")
+	}
 	tell(t, threeNodes, func(s *story) {
 		lost := s.intercept(1, 0, replica.Append)
 		s.clients.start(5 * time.Millisecond)

@@ -74,6 +74,9 @@ func TestNodeThatIsSlowNowAndThenIsLeftOutForLonger(t *testing.T) {
 }
 
 func TestNoPrimaryMovesUnlessOneNodeIsSlow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates minutes")
+	}
 	slowAll := func(s *story, by time.Duration) {
 		for _, m := range s.machines {
 			s.network.delay(by, s.network.around(m.id, true, false)...)

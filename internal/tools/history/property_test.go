@@ -20,7 +20,7 @@ var (
 )
 
 // shortSeeds is how many seeds run under -short, which also skips every fourth for its large objects.
-const shortSeeds = 10
+const shortSeeds = 4
 
 // eachWorld runs a test on a new world for each seed.
 func eachWorld(t *testing.T, test func(w *world, seed uint64)) {
