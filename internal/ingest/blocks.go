@@ -11,7 +11,8 @@ import (
 
 const (
 	// blockBytes is how much text one goroutine parses at a time.
-	blockBytes = 256 << 10
+	blockBytes  = 256 << 10
+	blocksAhead = 4
 	// maxRecordBytes bounds the memory that a file without line breaks can take.
 	maxRecordBytes = api.MaxRequestBytes
 )

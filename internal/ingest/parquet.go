@@ -20,7 +20,9 @@ import (
 const (
 	parquetMagic = "PAR1"
 	// parquetChunkRows is how many rows one goroutine turns into events at a time.
-	parquetChunkRows = 4096
+	parquetChunkRows = 512
+	// parquetChunksAhead keeps the cores busy while a large page is unpacked.
+	parquetChunksAhead = 32
 )
 
 // parquetReader unpacks only the columns that are used, each on a goroutine of its own. A chunk is a slice of their pages.
@@ -64,7 +66,7 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	r.spare.New = func() any {
 		return &parquetRows{inputs: make([][]input, len(names)), values: make([]parquet.Value, parquetChunkRows)}
 	}
-	return &file{next: r.next, columns: r.columns}, r.check(p)
+	return &file{next: r.next, ahead: parquetChunksAhead, columns: r.columns}, r.check(p)
 }
 
 func errDamaged(cause any) error {

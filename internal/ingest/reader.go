@@ -13,7 +13,6 @@ import (
 	"io"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -40,13 +39,13 @@ type Reader struct {
 	survey   *survey
 	keywords []keywords
 	ids      *idMaker // nil unless the mapping asks for it
-	workers  sync.Pool
 }
 
 // file is an opened source, in whatever format.
 type file struct {
 	next    func() (chunk, error) // returns io.EOF after the last chunk
 	columns *columns              // nil in JSON, where each record names its own
+	ahead   int                   // chunks that are read ahead, for each core
 	header  string
 	notes   []string
 }
@@ -65,7 +64,6 @@ func NewReader(source Source, s *schema.Schema, m *Mapping) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords()}
-	r.workers.New = func() any { return newWorker(r) }
 	if p.MakeIDs {
 		r.ids = newIDMaker(s)
 	}
@@ -94,9 +92,6 @@ func (r *Reader) Notes() []string {
 // Absent lists the declared fields that have neither a column nor a value from the mapping. It is complete after Read.
 func (r *Reader) Absent() []string { return r.survey.absent(r.plan) }
 
-// batchesAhead, for each core, keeps the cores busy while a large Parquet page is unpacked.
-const batchesAhead = 4
-
 // Read hands the file's rows to parse, in batches and on every core, and the results to consume in the file's order.
 // The rows, with their Fields and Values, are valid only until parse returns, but their strings stay valid. A file
 // always gives the same batches.
@@ -109,33 +104,43 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 		err    error
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	inOrder := make(chan chan result, batchesAhead*runtime.GOMAXPROCS(0))
+	type task struct {
+		records chunk
+		batch   int
+		turn    turn
+		done    chan result
+	}
+	cores := runtime.GOMAXPROCS(0)
+	tasks, inOrder := make(chan task, r.file.ahead*cores), make(chan chan result, r.file.ahead*cores)
 	group.Go(func() error {
 		defer close(inOrder)
-		turn := firstTurn()
-		for batch := 0; ; batch++ {
+		defer close(tasks)
+		for batch, turn := 0, firstTurn(); ; batch, turn = batch+1, turn.following() {
 			records, err := r.file.next()
 			if errors.Is(err, io.EOF) {
 				return nil
 			} else if err != nil {
 				return err
 			}
-			done, myTurn := make(chan result, 1), turn
-			turn = turn.following()
+			done := make(chan result, 1)
 			select {
 			case inOrder <- done:
+				tasks <- task{records, batch, turn, done}
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
-			group.Go(func() error {
-				w := r.workers.Get().(*worker)
-				defer r.workers.Put(w)
-				w.work(records, batch, myTurn)
-				done <- result{parse(w.rows), w.survey, w.fatal}
-				return nil
-			})
 		}
 	})
+	for range cores {
+		group.Go(func() error {
+			w := newWorker(r) // one for each core, so that its rows stay in the cache
+			for t := range tasks {
+				w.work(t.records, t.batch, t.turn)
+				t.done <- result{parse(w.rows), w.survey, w.fatal}
+			}
+			return nil
+		})
+	}
 	group.Go(func() error {
 		for done := range inOrder {
 			batch := <-done

@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// worker turns a chunk into rows. Workers are recycled, or the garbage collector would set the pace.
+// worker turns a chunk into rows. It reuses its memory, or the garbage collector would set the pace.
 type worker struct {
 	*builder
 	reader *Reader
