@@ -53,13 +53,19 @@ func (b *Block) AppendTo(dst []byte) []byte {
 	return AppendBytes(AppendBytes(AppendBytes(AppendTime(dst, b.Newest), b.Sizes), b.Names), b.Items)
 }
 
+// itemPlace is where an item's cells lie in its block.
+type itemPlace struct {
+	gap        int64
+	start, end uint32
+}
+
 // DecodeItems implements api.ItemDecoder. It stops at malformed bytes.
 func (s *Slot) DecodeItems(data []byte, _ int, yield func(api.Item) bool) {
 	// All strings are cut from one copy. A subslice's capacity tells where it starts.
 	text := string(data)
 	textOf := func(part []byte) string { return text[cap(data)-cap(part):][:len(part)] }
-	fields := make([]api.Field, 0, len(s.Columns))
-	starts := make([]int, 0, 64)
+	fields := make([]api.Field, len(s.Columns))
+	places := make([]itemPlace, 0, 64)
 	for r := NewReader(data); r.More(); {
 		block := Block{Newest: r.Time(), Sizes: r.Bytes(), Names: r.Bytes(), Items: r.Bytes()}
 		if r.Failed() || len(block.Sizes) > MaxNames {
@@ -72,41 +78,43 @@ func (s *Slot) DecodeItems(data []byte, _ int, yield func(api.Item) bool) {
 				names[i] = textOf(name)
 			}
 		}
-		starts = starts[:0]
+		places = places[:0]
 		items := NewReader(block.Items)
 		for items.More() {
-			starts = append(starts, len(block.Items)-len(items.Rest()))
-			items.Item()
+			gap, cells := items.Item()
+			_, end := items.Cursor()
+			places = append(places, itemPlace{int64(gap), uint32(end - len(cells)), uint32(end)})
 		}
 		if items.Failed() {
 			return
 		}
 		at := block.Newest
-		for _, start := range slices.Backward(starts) {
-			item := NewReader(block.Items[start:])
-			gap, encoded := item.Item()
-			cells := NewReader(encoded)
-			fields = fields[:0]
+		for _, place := range slices.Backward(places) {
+			cells, present := NewReader(block.Items[place.start:place.end]), 0
 			for i := 0; i < len(s.Columns) && cells.More(); i++ {
-				var value api.Value
+				// The field is filled in place, since a copy of a fresh struct stalls the processor.
+				column, field := &s.Columns[i], &fields[present]
 				switch form, number, bytes := cells.Cell(); {
-				case form == CellNumber:
-					value = numberValue(s.Columns[i].Type, number)
+				case form == CellNumber && number != 0:
+					field.Value = numberValue(column.Type, number)
 				case form == CellName:
-					value = bytesValue(s.Columns[i].Type, names[number%MaxNames])
+					field.Value = bytesValue(column.Type, names[number%MaxNames])
 				case form == CellWord && number < uint64(len(s.Words)):
-					value = api.StringValue(s.Words[number])
+					field.Value = api.StringValue(s.Words[number])
 				case bytes != nil:
-					value = bytesValue(s.Columns[i].Type, textOf(bytes))
+					field.Value = bytesValue(column.Type, textOf(bytes))
+				default:
+					continue
 				}
-				if !value.IsAbsent() {
-					fields = append(fields, api.Field{Name: s.Columns[i].Name, Value: value})
+				if !field.Value.IsAbsent() {
+					field.Name = column.Name
+					present++
 				}
 			}
-			if !yield(api.Item{Time: time.UnixMilli(at).UTC(), Fields: fields}) {
+			if !yield(api.Item{Time: time.UnixMilli(at).UTC(), Fields: fields[:present]}) {
 				return
 			}
-			at -= int64(gap)
+			at -= place.gap
 		}
 	}
 }
