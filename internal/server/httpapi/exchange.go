@@ -162,7 +162,7 @@ func (x *exchange) finish() {
 		_ = http.NewResponseController(x.w).EnableFullDuplex()
 		x.w.Header().Set("Connection", "close")
 	}
-	if _, err := x.Write(rest); err == nil && unread {
+	if err := x.writeLast(rest); err == nil && unread {
 		x.discardBody()
 	}
 }

@@ -52,10 +52,10 @@ func ServeGateway(ctx context.Context, listener net.Listener, cluster transport.
 		fmt.Fprintln(w, "ok")
 	})
 	server := NewServer(mux, connections, slog.Default())
-	server.ReadTimeout = transferTimeout
+	server.ReadTimeout, server.ConnContext = transferTimeout, withJoiningConn
 
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(joiningListener{listener}) }()
 	select {
 	case err := <-failed:
 		return err
