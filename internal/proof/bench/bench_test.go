@@ -89,6 +89,14 @@ func TestAnImportBesideLoadedHistory(t *testing.T) {
 	}
 }
 
+func TestAKeptClusterResumesWithTLS(t *testing.T) {
+	args := slices.Concat(tiny, []string{"--tls", "--shards", "12", "--keep", filepath.Join(t.TempDir(), "kept")})
+	judged(t, args...)
+	if out, _ := judged(t, args...); !strings.Contains(out, "the history is loaded") {
+		t.Errorf("the history was loaded again:\n%s", out)
+	}
+}
+
 func TestSeparateProcesses(t *testing.T) {
 	cluster, dir := devtest.Start(t, dev.Options{Shards: 12}), t.TempDir()
 	ledger := filepath.Join(dir, "ledger")

@@ -103,7 +103,7 @@ func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err er
 	}()
 	args := setup.NodeArgs
 	if setup.TLS {
-		certs := filepath.Join(setup.Dir, "certs")
+		certs := filepath.Join(cmp.Or(setup.Keep, setup.Dir), "certs")
 		c.endpoint, err = issueCredentials(certs)
 		if err != nil {
 			return nil, err

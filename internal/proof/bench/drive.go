@@ -126,7 +126,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Plan.Start = start.Add(delay)
+	config.Plan.Start, config.Warmup = start.Add(delay), warmup
 	if keepsLedger {
 		if err := oracle.Announce(p.Ledger, config.Plan); err != nil {
 			return nil, err

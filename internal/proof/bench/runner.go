@@ -79,8 +79,8 @@ func (p *program) runScenario(cmd *cobra.Command, o options) (_ *report.Summary,
 		return nil, fmt.Errorf("--target %s doesn't go with --callers %s", o.Target, o.Callers)
 	case !remote && o.Ledger != "":
 		return nil, errors.New("--ledger goes with --addr")
-	case o.Keep != "" && (remote || !isLately || o.TLS):
-		return nil, errors.New("--keep is for a Lately cluster of its own, without --tls")
+	case o.Keep != "" && (remote || !isLately):
+		return nil, errors.New("--keep is for a Lately cluster of its own")
 	}
 	c.dir, err = os.MkdirTemp(o.Dir, "lately-bench-")
 	if err != nil {

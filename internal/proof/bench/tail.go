@@ -19,6 +19,9 @@ func tailDefaults(o *options, given func(string) bool) {
 	}
 }
 
+// longestFill bounds a step of fillTail, in seconds, so that a slow step doesn't make the next overshoot.
+const longestFill = 15
+
 // fillTail sends judged traffic until the victim has --tail-mb of log since its last checkpoint.
 func (c *runner) fillTail(ctx context.Context) error {
 	defer func(t traffic) { c.traffic = t }(c.traffic)
@@ -35,7 +38,7 @@ func (c *runner) fillTail(ctx context.Context) error {
 			return fmt.Errorf("the log's tail stopped growing at %.0f MB, after %.0f checkpoints", tail/1e6, reading.Checkpoints)
 		}
 		fmt.Fprintf(c.out, "the log's tail is %.0f MB\n", tail/1e6)
-		c.Duration = time.Duration(min(max((wanted-tail)/perSecond+1, 1), 120)) * time.Second
+		c.Duration = time.Duration(min(max((wanted-tail)/perSecond+1, 1), longestFill)) * time.Second
 		c.figures["tail_mb"], c.figures["checkpoints_before"] = report.Ratio(tail, 1e6), reading.Checkpoints
 	}
 	return nil

@@ -35,6 +35,7 @@ type Config struct {
 	Workload   *workload.Workload
 	Plan       workload.Plan
 	Worker     int
+	Warmup     time.Duration // the start of the plan, which isn't timed
 	Model      *oracle.Model // worker 0's; it is brought up to date
 	ClockSlack time.Duration
 	Shape      Shape
@@ -155,7 +156,7 @@ func (r *run) send(a *workload.Arrival, now time.Duration) {
 		r.skipped.Add(1)
 		return
 	}
-	if a.Event.Checked || r.Workload.Flood {
+	if a.Due >= r.Warmup && (a.Event.Checked || r.Workload.Flood) {
 		r.part.SendLag.Record(now - a.Due)
 	}
 	if r.Workload.OnlyAsks {
