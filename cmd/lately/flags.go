@@ -28,6 +28,18 @@ func (f timeFlag) Set(text string) (err error) {
 	return err
 }
 
+// startFlag is a timeFlag for the start of a period, which may be the beginning of time although no event is that old.
+type startFlag struct{ timeFlag }
+
+func (f startFlag) Set(text string) error {
+	start, err := time.Parse(time.RFC3339, text)
+	if err != nil || start.UnixMilli() >= api.MinTimeMillis {
+		return f.timeFlag.Set(text)
+	}
+	*f.Time = time.UnixMilli(0)
+	return nil
+}
+
 // byteSize is a flag that takes 1500000, 1.5MB or 2GiB.
 type byteSize int64
 

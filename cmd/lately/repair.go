@@ -33,7 +33,7 @@ interrupted, run it again.`,
 		keys    []string
 	)
 	files, flags := addFileFlags(cmd), cmd.Flags()
-	flags.Var(timeFlag{&options.From}, "from", "the start of the period")
+	flags.Var(startFlag{timeFlag{&options.From}}, "from", "the start of the period")
 	flags.Var(timeFlag{&options.To}, "to", "the end of the period, itself left out; for entities, by default just after the files' newest event")
 	flags.StringVar(&options.Entity, "entity", "", "the `TYPE` of the entities to rebuild")
 	flags.StringArrayVar(&keys, "key", nil, "the `KEY` of one of them; a key of several fields has commas between them, as in CSV")

@@ -250,16 +250,20 @@ func (r *repair) describe() []string {
 // describeLosses says what the cluster flags for all entities.
 func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	periods, oldest := map[codec.Gap]codec.Period{}, slices.Min(j.horizons())
+	if keepsFirstSeen(j.codec) {
+		oldest = 0
+	}
 	for _, ledger := range ledgers {
 		for _, loss := range ledger.Losses {
-			if loss.To > oldest || keepsFirstSeen(j.codec) {
+			loss.From = max(loss.From, oldest)
+			if !loss.Empty() {
 				periods[loss.Gap] = periods[loss.Gap].Hull(loss.Period)
 			}
 		}
 	}
 	for _, gap := range slices.Sorted(maps.Keys(periods)) {
 		if gap == codec.GapUndone {
-			lines = append(lines, j.describeUndone(periods[gap], oldest))
+			lines = append(lines, j.describeUndone(periods[gap]))
 			continue
 		}
 		lines = append(lines, fmt.Sprintf("Some answers say complete: false, because %s. To cure that, run a repair %s\n  %s",
@@ -268,10 +272,7 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	return lines
 }
 
-func (j *Job) describeUndone(p codec.Period, oldest int64) string {
-	if !keepsFirstSeen(j.codec) {
-		p.From = max(p.From, oldest)
-	}
+func (j *Job) describeUndone(p codec.Period) string {
 	return fmt.Sprintf("Answers about earlier time say complete: false, because a restore or a recovery undoes the imports, repairs and erasures "+
 		"that were made after its backup or copy. Make those again, the erasures first. Then, or if there were none, say so:\n  lately vouch\n"+
 		"If you can't tell which imports and repairs there were, repeat the erasures, and repair all time from %s to %s from a whole export.",

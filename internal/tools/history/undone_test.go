@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -105,4 +106,13 @@ func TestShardsKnowWhenTheNewestBackupIsOutdated(t *testing.T) {
 	want(true)
 	c.restore(c.backUp())
 	want(false)
+}
+
+func TestTheGapOfAShardThatWasAlwaysIdleReachesOnlyAsFarAsKeep(t *testing.T) {
+	c := start(t)
+	c.everywhere(codec.AcceptLoss())
+	advice, err := Advise(t.Context(), c)
+	if err != nil || !strings.Contains(advice[0], "--from 2027-01-04T12:00:00Z") {
+		t.Fatalf("the advice is %q: %v", advice, err)
+	}
 }
