@@ -142,15 +142,3 @@ func (p *Poller[T]) Close() (left []T) {
 	_, _ = unix.Close(p.epoll), p.alarm.Close() // neither holds data
 	return left
 }
-
-func read(fd int, p []byte) (int, error)  { return transfer(unix.SYS_READ, fd, p) }
-func write(fd int, p []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, p) }
-
-// transfer makes a call that can't block, without telling Go's scheduler. See Direct.
-func transfer(trap uintptr, fd int, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(min(len(p), maxCallBytes)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}

@@ -27,8 +27,8 @@ func Direct(conn net.Conn) net.Conn {
 		return conn
 	}
 	d := &direct{TCPConn: tcp, raw: raw}
-	d.reads.trap, d.reads.try = unix.SYS_READ, d.reads.call
-	d.writes.trap, d.writes.try = unix.SYS_WRITE, d.writes.call
+	d.reads.trap, d.reads.try = unix.SYS_RECVFROM, d.reads.call
+	d.writes.trap, d.writes.try = unix.SYS_SENDTO, d.writes.call
 	return d
 }
 
@@ -44,17 +44,34 @@ type direction struct {
 	trap  uintptr
 	try   func(fd uintptr) bool
 	data  []byte
-	moved uintptr
+	moved int
 	errno syscall.Errno
 }
 
 // maxCallBytes keeps a call short, since the garbage collector can't interrupt it.
 const maxCallBytes = 256 << 10
 
+// transfer sends or receives without blocking, and without telling Go's scheduler. Unlike write and read, these calls
+// skip the kernel's checks for files.
+func transfer(trap, fd uintptr, p []byte) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(min(len(p), maxCallBytes)), 0, 0, 0)
+	return int(n), errno
+}
+
+func read(fd int, p []byte) (int, error)  { return result(transfer(unix.SYS_RECVFROM, uintptr(fd), p)) }
+func write(fd int, p []byte) (int, error) { return result(transfer(unix.SYS_SENDTO, uintptr(fd), p)) }
+
+func result(n int, errno syscall.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return n, nil
+}
+
 // call reports false if the socket isn't ready.
 func (d *direction) call(fd uintptr) bool {
 	for {
-		d.moved, _, d.errno = unix.RawSyscall(d.trap, fd, uintptr(unsafe.Pointer(&d.data[0])), uintptr(min(len(d.data), maxCallBytes)))
+		d.moved, d.errno = transfer(d.trap, fd, d.data)
 		if d.errno != unix.EINTR {
 			return d.errno != unix.EAGAIN
 		}
@@ -77,14 +94,14 @@ func (c *direct) Read(p []byte) (int, error) {
 	case d.moved == 0:
 		return 0, io.EOF
 	}
-	return int(d.moved), nil
+	return d.moved, nil
 }
 
 func (c *direct) Write(p []byte) (written int, _ error) {
 	d := &c.writes
 	d.Lock()
 	defer d.Unlock()
-	for ; written < len(p); written += int(d.moved) {
+	for ; written < len(p); written += d.moved {
 		d.data = p[written:]
 		err := c.raw.Write(d.try)
 		d.data = nil
