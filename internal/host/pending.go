@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -20,7 +21,7 @@ import (
 // attempts would be the first, whenever writes are in trouble.
 type pendingList struct {
 	mu      sync.Mutex
-	hashes  []uint64 // of the updates' keys, apart for a quick scan
+	hashes  []updateHash // apart, for a quick scan
 	updates []pendingUpdate
 	// untaken is how many of the updates are, and forgetAt is no later than the first of their deadlines.
 	untaken  int
@@ -36,6 +37,17 @@ type pendingUpdate struct {
 	entry     flow.EntryNumber // 0 if it isn't taken
 	forgetAt  flow.Instant     // for when it isn't taken; 0 unless it is the event of a check
 	version   uint32
+}
+
+// updateHash lets a scan pass over other entities' updates, and over an entity's other updates, without fetching them.
+type updateHash struct{ key, id uint32 }
+
+func (u *pendingUpdate) hash() updateHash {
+	h := updateHash{key: uint32(maphash.Bytes(keySeed, u.key))}
+	if len(u.body) > 0 {
+		h.id = binary.LittleEndian.Uint32(u.body)
+	}
+	return h
 }
 
 // entityOverlay has an entity's updates among the first scanned of the list.
@@ -90,7 +102,7 @@ func (p *pendingList) keep(data []byte) []byte {
 }
 
 func (p *pendingList) add(u pendingUpdate) {
-	p.hashes, p.updates = append(p.hashes, maphash.Bytes(keySeed, u.key)), append(p.updates, u)
+	p.hashes, p.updates = append(p.hashes, u.hash()), append(p.updates, u)
 }
 
 // adopt reports whether the list ends, or nearly, with the same update untaken, which it then marks as taken. That is
@@ -165,24 +177,27 @@ func (p *pendingList) prune(now flow.Instant, done func(*pendingUpdate) bool) {
 func (p *pendingList) read(now flow.Instant, own pendingUpdate, read func(*engine.Overlay)) (taken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.untaken > flow.MaxUntaken || p.untaken > 0 && now >= p.forgetAt {
+	// While writes are refused, an event is due at nearly every read, and each pruning costs all the overlays.
+	if p.untaken > flow.MaxUntaken || p.untaken > 0 && now-p.forgetAt >= flow.MaxBacklog {
 		p.prune(now, func(*pendingUpdate) bool { return false })
 	}
-	hash := maphash.Bytes(keySeed, own.key)
+	hash := own.hash()
 	taken = len(own.body) == 0 || p.noteCheck(now, hash, own)
 
 	o, wasBusy := p.busy[string(own.key)]
 	if !wasBusy {
 		o = overlays.Get().(*entityOverlay)
 	}
-	for ; o.scanned < len(p.hashes); o.scanned++ {
-		if p.hashes[o.scanned] != hash {
+	hashes, i := p.hashes, o.scanned
+	for ; i < len(hashes); i++ {
+		if hashes[i].key != hash.key {
 			continue
 		}
-		if u := &p.updates[o.scanned]; bytes.Equal(u.key, own.key) && !o.Add(u.version, u.time, u.body) {
+		if u := &p.updates[i]; bytes.Equal(u.key, own.key) && !o.Add(u.version, u.time, u.body) {
 			break
 		}
 	}
+	o.scanned = i
 	read(&o.Overlay)
 	switch {
 	case wasBusy:
@@ -197,7 +212,7 @@ func (p *pendingList) read(now flow.Instant, own pendingUpdate, read func(*engin
 }
 
 // noteCheck makes sure that the list has a check's event, and reports whether it is taken.
-func (p *pendingList) noteCheck(now flow.Instant, hash uint64, own pendingUpdate) (taken bool) {
+func (p *pendingList) noteCheck(now flow.Instant, hash updateHash, own pendingUpdate) (taken bool) {
 	own.forgetAt = now + flow.UntakenFor
 	for i, other := range slices.Backward(p.hashes) {
 		if u := &p.updates[i]; other == hash && u.equals(&own) {
