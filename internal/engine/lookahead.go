@@ -21,6 +21,8 @@ type queuedQuery struct {
 	store  *store
 	hash   keyHash
 	likely slot
+	// These are set if it brings an event.
+	key, event []byte
 }
 
 // Add notes a query, unless there are too many.
@@ -62,6 +64,12 @@ func fetchRecords(queries []queuedQuery) {
 		r := codec.NewReader(q.data)
 		_, key := r.QueryHeader()
 		q.hash = q.store.hash(key)
+		var own codec.OwnEvent
+		r.ReadOwnEvent(&own)
+		if len(own.Body) > 0 {
+			arena.PrefetchValue(q.shard, shardUpdateBytes)
+			q.key, q.event = key, own.Body
+		}
 		locked = append(locked, q)
 	}
 	// Each loop holds little but one load, so that the processor has them all under way at once.
@@ -82,6 +90,10 @@ func fetchRecords(queries []queuedQuery) {
 	for i := range locked {
 		q := &locked[i]
 		q.likely.prefetch(q.store.pool)
+		if q.event != nil {
+			id := newEventID(q.event, q.store.boundHash(q.key))
+			q.store.ids.prefetch(&id)
+		}
 		q.shard.mu.RUnlock()
 	}
 }

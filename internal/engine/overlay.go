@@ -115,8 +115,12 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 		o.forget()
 		o.shard, o.changes, o.now = s, s.changes, v.now
 	}
-	for ; o.judged < len(o.updates); o.judged++ {
-		o.judge(st, v, e, &o.updates[o.judged])
+	for o.judged < len(o.updates) {
+		end := min(o.judged+groupSize, len(o.updates))
+		st.prefetchPending(v.key, o.updates[o.judged:end])
+		for ; o.judged < end; o.judged++ {
+			o.judge(st, v, e, &o.updates[o.judged])
+		}
 	}
 	v.pending, v.lacksPending = o.inputs, o.truncated
 	if len(own.Body) == 0 {

@@ -149,6 +149,20 @@ func (a *Applier) hintUpdates(p *batchSlice) {
 	}
 }
 
+// prefetchPending asks for the lines of the ID index that a read will search for an entity's pending updates.
+func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
+	if len(updates) == 1 {
+		return // there is nothing for its miss to overlap with
+	}
+	bound := st.boundHash(key)
+	for i := range updates {
+		if body := updates[i].body; len(body) >= codec.IDBytes {
+			id := newEventID(body, bound)
+			st.ids.prefetch(&id)
+		}
+	}
+}
+
 // probe fetches the nodes and leaves that the group will need.
 func (a *Applier) probe(pool *arena.Pool) {
 	for _, s := range a.likely[:a.updateCount] {
