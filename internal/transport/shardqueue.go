@@ -10,6 +10,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
+const maxProbeGap = 100 * time.Millisecond
+
 // shardQueue holds a shard's requests while no copy serves them. They go out one at a
 // time, as probes, so an outage costs the cluster the same at any load. The
 // first that is served releases the rest.
@@ -20,6 +22,7 @@ type shardQueue struct {
 	listed     bool    // it is in dispatcher.stalled
 	since      instant // when it stopped being served; 0 while it is
 	nextProbe  instant
+	nextSweep  instant    // when the requests that nobody waits for are next taken out
 	refusal    *api.Error // the latest
 	// avoided is a primary that answers others but holds this shard's reads, as
 	// one does that is cut off from its peers.
@@ -45,17 +48,28 @@ func (d *dispatcher) release(shard shardmap.ShardID) {
 // as the outage wears on. While the budget is short, the shards take turns.
 func (d *dispatcher) sendProbes(at instant) {
 	var probes []request
+	mayProbe := true
 	slices.SortFunc(d.stalled, func(a, b shardmap.ShardID) int {
 		return cmp.Compare(d.shardQueues[a].nextProbe, d.shardQueues[b].nextProbe)
 	})
 	d.stalled = slices.DeleteFunc(d.stalled, func(shard shardmap.ShardID) bool {
 		queue := &d.shardQueues[shard]
-		if at >= queue.nextProbe {
-			queue.waiting = slices.DeleteFunc(queue.waiting, d.discard)
-			if len(queue.waiting) > 0 && d.mayResend(at, queue.waiting[0].routing()) {
-				probes = append(probes, queue.waiting[0])
-				queue.waiting = slices.Delete(queue.waiting, 0, 1)
-				queue.nextProbe = at + min((at-queue.since)/32, 100*time.Millisecond)
+		// A look at every request on each tick would slow a client most when it is furthest behind.
+		if at >= queue.nextSweep {
+			queue.waiting, queue.nextSweep = slices.DeleteFunc(queue.waiting, d.discard), at+maxProbeGap
+		}
+		for mayProbe && at >= queue.nextProbe && len(queue.waiting) > 0 {
+			oldest := queue.waiting[0]
+			gone := d.discard(oldest)
+			if !gone && !d.mayResend(at, oldest.routing()) {
+				mayProbe = false
+				break
+			}
+			queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
+			if !gone {
+				probes = append(probes, oldest)
+				queue.nextProbe = at + min((at-queue.since)/32, maxProbeGap)
+				break
 			}
 		}
 		queue.listed = len(queue.waiting) > 0
