@@ -9,16 +9,23 @@ const largeWriteBytes = minBacklogBytes / 8
 type load struct {
 	// live is what live writes count against others, and oversize is the rest of the large ones.
 	live, oversize int
-	imported       int
+	// counted is the part of live that checks have brought.
+	counted  int
+	imported int
 }
 
-func liveLoad(commandBytes int) load {
+func liveLoad(commandBytes int, counted bool) load {
 	size := commandBytes + writeOverhead
-	return load{live: min(size, largeWriteBytes), oversize: max(size-largeWriteBytes, 0)}
+	l := load{live: min(size, largeWriteBytes), oversize: max(size-largeWriteBytes, 0)}
+	if counted {
+		l.counted = l.live
+	}
+	return l
 }
 
 func (l *load) add(more load) {
 	l.live, l.oversize, l.imported = l.live+more.live, l.oversize+more.oversize, l.imported+more.imported
+	l.counted += more.counted
 }
 
 func (l load) total() int { return l.live + l.oversize + l.imported }
@@ -52,8 +59,15 @@ func (b *backlog) limit(now Instant) int {
 }
 
 // takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others.
-func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, commandBytes int) bool {
-	return b.byShard[shard] < b.limit(now)-b.live && (commandBytes < largeWriteBytes || b.oversize < maxBacklogBytes)
+//
+// The event of a check competes only with its like. Refusing it saves no work, since it must be counted for UntakenFor
+// all the same, and that slows its entity's checks just when the node is short of time.
+func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, size load) bool {
+	rivals := b.live
+	if size.counted > 0 {
+		rivals = b.counted
+	}
+	return b.byShard[shard] < b.limit(now)-rivals && (size.oversize == 0 || b.oversize < maxBacklogBytes)
 }
 
 // refusesHot acts well before takesLive does, since the entity's neighbours queue behind whatever it gets in.
@@ -80,7 +94,7 @@ func (b *backlog) add(now Instant, shard shardmap.ShardID, size load) {
 }
 
 func (b *backlog) finish(now Instant, shard shardmap.ShardID, size load) {
-	b.load.add(load{-size.live, -size.oversize, -size.imported})
+	b.load.add(load{-size.live, -size.oversize, -size.counted, -size.imported})
 	b.byShard[shard] -= size.live
 	b.answered.add(now, float64(size.total()))
 	b.justAnswered.add(now, float64(size.total()))

@@ -7,10 +7,11 @@
 // is due, and takes everything along. The waits add up to one deadline, which
 // the write carries. A write that a caller is blocked on is urgent, and is due
 // at once. A node takes only as much as it can answer soon, and refuses imports
-// first, then hot entities, then the rest. A client that is refused keeps less
-// in flight, and fails the calls that then wait too long before sending any
-// part of them. Whatever is sent again comes out of a budget, and that includes
-// a slow read that is also sent to the other copies ([Hedging]).
+// first, then hot entities, then the rest, and last the events of checks that
+// save after. A client that is refused keeps less in flight, and fails the calls
+// that then wait too long before sending any part of them. Whatever is sent
+// again comes out of a budget, and that includes a slow read that is also sent
+// to the other copies ([Hedging]).
 //
 // # The way of a write
 //

@@ -14,6 +14,8 @@ type Write[R any] struct {
 	Shard   shardmap.ShardID
 	Command []byte
 	Urgent  bool
+	// Counted marks the event of a check that saves after.
+	Counted bool
 	Reply   R
 }
 
@@ -80,10 +82,11 @@ func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
 // or a stream's that has caught up, counts as an import, and may first wait for room.
 func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 	if codec.IsCurrent(w.Command) {
-		if !g.backlog.takesLive(now, w.Shard, len(w.Command)) || !g.fits(&w) {
+		size := liveLoad(len(w.Command), w.Counted)
+		if !g.backlog.takesLive(now, w.Shard, size) || !g.fits(&w) {
 			return false
 		}
-		g.add(now, &w, liveLoad(len(w.Command)))
+		g.add(now, &w, size)
 		g.observer.Taken(w.Shard, g.open[w.Shard].number, w.Command)
 		return true
 	}

@@ -194,6 +194,32 @@ func TestImportsAreRefusedFirstAndThenHotEntities(t *testing.T) {
 	}
 }
 
+func TestTheEventsOfChecksAreRefusedLastAndWithinBounds(t *testing.T) {
+	const shards = 100
+	g := NewGatherer[int](shards, unwatched{})
+	offerCounted := func() (taken int) {
+		for ; ; taken++ {
+			w := live(shardmap.ShardID(taken%shards), 1000)
+			w.Counted = true
+			if !g.Admit(start, w) {
+				return taken
+			}
+		}
+	}
+	others := fill(g, start, shards)
+	first := offerCounted()
+	if all, _ := g.InFlight(); all < others*19/10 || all > 2*others {
+		t.Errorf("beside %d bytes of other writes, the events of checks took %d", others, all-others)
+	}
+	finishAll(g, start)
+	if again := offerCounted(); again < first {
+		t.Errorf("%d events were taken, and once those were answered only %d", first, again)
+	}
+	if g.Admit(start, live(0, 1000)) {
+		t.Error("other writes were taken beside a full backlog of the events of checks")
+	}
+}
+
 func TestImportsWaitForRoomWithinBounds(t *testing.T) {
 	const chunk = 64 << 10
 	g := NewGatherer[int](1, unwatched{})

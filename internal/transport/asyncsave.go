@@ -101,7 +101,7 @@ func (a *firstAttempt) appendFrame(dst []byte, tag uint64) []byte {
 	if a.inDoubt {
 		codec.MarkResent(a.command)
 	}
-	return wire.AppendWrite(dst, wire.Write{Tag: tag, Shard: a.shard, Command: a.command, ReplyWithin: flow.NodeDeadline})
+	return wire.AppendWrite(dst, wire.Write{Tag: tag, Shard: a.shard, Command: a.command, ReplyWithin: flow.NodeDeadline, Counted: true})
 }
 
 func (a *firstAttempt) wanted() bool { return a.save.state == callWaiting }

@@ -140,6 +140,8 @@ type Write struct {
 	// ReplyWithin, of a write that isn't urgent, is how long after its arrival the node may still hold the reply
 	// for company. Only a cluster with RulesV2 takes one that isn't zero.
 	ReplyWithin time.Duration
+	// Counted marks the event of a check that saves after, which the node counts whether or not it takes the write.
+	Counted bool
 }
 
 // The options of a write.
@@ -149,6 +151,9 @@ const (
 	writeThenAsk
 	// This and all higher options are a ReplyWithin, in milliseconds.
 	writeWithin
+
+	// writeCountedBit may be added to any of them.
+	writeCountedBit = 0x80
 )
 
 // Request is a decoded Read, Write or ping.
@@ -159,6 +164,7 @@ type Request struct {
 	Mode        Mode          // of a read
 	Urgent      bool          // of a write
 	ReplyWithin time.Duration // of a write
+	Counted     bool          // of a write
 	Query       []byte        // of a write
 	Body        []byte        // the query or the command
 }
@@ -201,8 +207,11 @@ func AppendWrite(dst []byte, w Write) []byte {
 	} else if ms := min(w.ReplyWithin, MaxReplyWithin).Milliseconds(); ms >= int64(writeWithin) {
 		option = byte(ms)
 	}
+	if w.Counted {
+		option |= writeCountedBit
+	}
 	dst, start := beginRequest(dst, KindWrite, option, w.Tag, w.Shard)
-	if option == writeThenAsk {
+	if len(w.Query) > 0 {
 		dst = append(binary.AppendUvarint(dst, uint64(len(w.Query))), w.Query...)
 	}
 	return EndFrame(append(dst, w.Command...), start)
@@ -231,7 +240,11 @@ func ParseRequest(message []byte) (Request, error) {
 		Tag:   d.Uvarint(),
 		Shard: shardmap.ShardID(d.AtMost(math.MaxUint32)),
 	}
-	switch option := message[1]; {
+	option := message[1]
+	if r.Kind == KindWrite {
+		r.Counted, option = option&writeCountedBit != 0, option&^writeCountedBit
+	}
+	switch {
 	case d.Failed():
 		return Request{}, ErrMalformed
 	case r.Kind == KindRead && Mode(option) <= Half:

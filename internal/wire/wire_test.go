@@ -83,6 +83,7 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 	for _, c := range []struct{ got, want []byte }{
 		{AppendRead(nil, Read{Tag: 300, Shard: 17, Mode: Quorum, Query: []byte("q")}), []byte{6, 0, 0, 0, 1, 1, 0xac, 2, 17, 'q'}},
 		{AppendWrite(nil, Write{Tag: 5, Shard: 17, ReplyWithin: 30 * time.Millisecond, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 30, 5, 17, 'c'}},
+		{AppendWrite(nil, Write{Tag: 5, Shard: 17, ReplyWithin: 30 * time.Millisecond, Counted: true, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 128 + 30, 5, 17, 'c'}},
 		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Urgent: true, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 1, 5, 17, 'c'}},
 		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Command: []byte("c"), Query: []byte("q")}), []byte{7, 0, 0, 0, 2, 2, 5, 17, 1, 'q', 'c'}},
 		{AppendReply(nil, Reply{Tag: 5, Status: Overloaded, Congested: true, Primary: 2}), []byte{7, 0, 0, 0, 5, 0, 5, 2, 0, 0, 1}},
@@ -120,7 +121,7 @@ func FuzzMessages(f *testing.F) {
 				encoded, start := beginRequest(nil, q.Kind, message[1], q.Tag, q.Shard)
 				encoded = EndFrame(append(encoded, q.Body...), start)
 				if q.Kind == KindWrite {
-					encoded = AppendWrite(nil, Write{q.Tag, q.Shard, q.Urgent, q.Body, q.Query, q.ReplyWithin})
+					encoded = AppendWrite(nil, Write{q.Tag, q.Shard, q.Urgent, q.Body, q.Query, q.ReplyWithin, q.Counted})
 				}
 				again, err := ParseRequest(encoded[PrefixBytes:])
 				if err != nil || !reflect.DeepEqual(again, q) {

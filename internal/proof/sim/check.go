@@ -20,6 +20,7 @@ func (l *clients) newCheck(shard shardID, mode wire.Mode, age time.Duration) *re
 // checkOf returns a check that brings a write of one event, which may have been sent before.
 func (l *clients) checkOf(w *write, mode wire.Mode) *read {
 	e := w.events[0]
+	w.counted = true
 	plan := l.c.oracle.plan(w.key.name)
 	l.c.codec.SaveAfter(plan, []codec.Update{{Data: l.encode(e.String(), e.timeMs, api.String("key", w.key.name), api.Int("amount", int64(e.bit)))}})
 	return &read{key: w.key, mode: mode, saves: w, query: &plan.Queries[0]}

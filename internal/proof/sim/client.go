@@ -112,6 +112,8 @@ type write struct {
 	entry  []byte
 	// awaited says that a check waits for the write, so it isn't gathered into a round.
 	awaited bool
+	// counted says that a check which saves after has brought it.
+	counted bool
 	// outcomes are those of the last reply that decided the events.
 	outcomes []codec.Outcome
 }

@@ -202,7 +202,7 @@ func (k *crowdConn) send(updates []*crowdUpdate, replyWithin time.Duration) {
 		p, admitted := k.node.process, 0
 		for _, u := range updates {
 			u.replyBy = p.Mono() + replyWithin
-			if p.gather(u.shard, u.command, false, u) {
+			if p.gather(flow.Write[gatheredWrite]{Shard: u.shard, Command: u.command}, u) {
 				admitted++
 			} else {
 				k.outbox = append(k.outbox, u.refused)

@@ -35,7 +35,7 @@ func (p *process) serveWrite(w *write) {
 	a := &attempt{write: w, newestEpoch: p.c.audit.newestEpoch[w.key.shard]}
 	var first waiter = a
 	for command := range codec.Commands(w.entry) {
-		if !p.gather(w.key.shard, command, w.awaited, first) {
+		if !p.gather(flow.Write[gatheredWrite]{Shard: w.key.shard, Command: command, Urgent: w.awaited, Counted: w.counted}, first) {
 			break
 		}
 		first, a.heldBy = nil, p
@@ -48,8 +48,9 @@ func (p *process) serveWrite(w *write) {
 	p.step(func() {})
 }
 
-func (p *process) gather(shard shardID, command []byte, urgent bool, w waiter) bool {
-	return p.gatherer.Admit(p.Mono(), flow.Write[gatheredWrite]{Shard: shard, Command: command, Urgent: urgent, Reply: gatheredWrite{command, w}})
+func (p *process) gather(write flow.Write[gatheredWrite], w waiter) bool {
+	write.Reply = gatheredWrite{write.Command, w}
+	return p.gatherer.Admit(p.Mono(), write)
 }
 
 // proposeRound is part of every step.
