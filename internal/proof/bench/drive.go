@@ -120,7 +120,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 			return nil, err
 		}
 	}
-	defer runtime.KeepAlive(steadyHeap())
+	defer runtime.KeepAlive(steadyHeap(config.Plan.ChecksPerSec / float64(p.workers)))
 
 	start, err := p.startTime(cmd)
 	if err != nil {
@@ -177,11 +177,12 @@ func countHedges(clients load.Clients) (total report.Hedges) {
 	return total
 }
 
-// steadyHeap keeps this process's collector and page faults out of the waits.
-// Holding the result, which is never touched, spaces collections 256 MiB apart,
-// and that much heap is faulted in now.
-func steadyHeap() []byte {
-	const size = 256 << 20
+// steadyHeap keeps this process's collector and page faults out of the waits. Holding the result, which is never
+// touched, spaces collections by its size, and that much heap is faulted in now. It grows with the rate, since a
+// process that stands in for many callers would otherwise collect many times as often as each of them.
+func steadyHeap(checksPerSecond float64) []byte {
+	const bytesPerCheck, seconds = 16 << 10, 30 // pods make the most garbage
+	size := min(max(int(checksPerSecond*bytesPerCheck*seconds), 64<<20), 2<<30)
 	ballast, garbage := make([]byte, size), make([]byte, size)
 	for i := 0; i < size; i += 4096 {
 		garbage[i] = 1
