@@ -2,6 +2,7 @@
 package deploy_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -52,7 +53,10 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	call(0, http.MethodGet, "/metrics", "wrong", "")
 	data := must(transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Token: token, TLS: clientTLS}))
 	defer data.Close()
-	must(consume.Shards{Cluster: data}.Register(t.Context(), &consume.Topic{Partitions: make([]consume.Extent, 1)}, &consume.Settings{Name: "payments", Disjoint: true}))
+	describe := func(context.Context) (*consume.Topic, error) {
+		return &consume.Topic{Partitions: make([]consume.Extent, 1)}, nil
+	}
+	must(consume.Shards{Cluster: data}.Register(t.Context(), describe, &consume.Settings{Name: "payments", Disjoint: true}))
 	consumer := httptest.NewRecorder()
 	new(consume.Counts).Handler().ServeHTTP(consumer, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	exported := consumer.Body.String()

@@ -129,8 +129,15 @@ func streamID(name string, topic *Topic) uint64 { return xxh3.HashString(string(
 
 // Register makes sure that every shard has the stream, with all its partitions and from the same start. It reports
 // whether the stream has replaced that of an earlier topic.
-func (s Shards) Register(ctx context.Context, topic *Topic, settings *Settings) (replaced bool, err error) {
+//
+// describe is called after the shards have been asked, and must also set the settings' StartOffsets. A partition with
+// nothing to read is dated by the shards' clock, and a later reading would count as taken what had arrived meanwhile.
+func (s Shards) Register(ctx context.Context, describe func(context.Context) (*Topic, error), settings *Settings) (replaced bool, err error) {
 	held, err := s.inspectAll(ctx)
+	if err != nil {
+		return false, err
+	}
+	topic, err := describe(ctx)
 	if err != nil {
 		return false, err
 	}

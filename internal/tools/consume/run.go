@@ -137,7 +137,7 @@ func (s *session) close() {
 	_ = s.cluster.Close() // nothing is under way
 }
 
-func (s *session) register(ctx context.Context) (err error) {
+func (s *session) register(ctx context.Context) error {
 	if err := s.checkConfigs(ctx); err != nil {
 		return err
 	}
@@ -146,18 +146,21 @@ func (s *session) register(ctx context.Context) (err error) {
 			return fmt.Errorf("--dead-letter: %w", err)
 		}
 	}
-	if !s.Start.IsZero() {
-		s.StartOffsets, err = s.brokers.offsetsFrom(ctx, s.Start, len(s.topic.Partitions))
-		if err != nil {
-			return err
-		}
-	}
 	s.HeldIDs = heldIDs(s.IDMemory, s.cluster.Map())
-	replaced, err := s.shards.Register(ctx, s.topic, &s.Settings)
+	replaced, err := s.shards.Register(ctx, s.findStart, &s.Settings)
 	if replaced {
 		s.Log.Warn("the topic was deleted and created again; what was unread of the old one is lost, so windows that reach that time are incomplete until a repair")
 	}
 	return err
+}
+
+// findStart describes the topic afresh, and finds the offsets from which a new stream is read.
+func (s *session) findStart(ctx context.Context) (_ *Topic, err error) {
+	s.topic, err = s.brokers.describe(ctx)
+	if err == nil && !s.Start.IsZero() {
+		s.StartOffsets, err = s.brokers.offsetsFrom(ctx, s.Start, len(s.topic.Partitions))
+	}
+	return s.topic, err
 }
 
 // checkConfigs refuses a topic that can lose records without a trace, and says whose clock lateness is judged by.

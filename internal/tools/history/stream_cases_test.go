@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -34,6 +35,27 @@ func (s *stream) flushAll(c *consumer) {
 			var err error
 			more, err = c.Flush(s.t.Context(), shard)
 			s.must(err)
+		}
+	}
+}
+
+func TestARecordThatArrivesWhileItsStreamIsRegisteredShowsAsLag(t *testing.T) {
+	s := steadyStream(t, 1000)
+	var arrived int64
+	// The brokers' answer is slow to come, and is out of date by then.
+	describe := func(ctx context.Context) (*consume.Topic, error) {
+		empty, err := s.describe(ctx)
+		s.pass(second)
+		arrived = s.now
+		s.produce(jsonOf(payment{id: "meanwhile", time: s.now, card: "c1"}), s.now)
+		s.pass(second)
+		return empty, err
+	}
+	_, err := consume.Shards{Cluster: s.cluster, AtOnce: 1}.Register(t.Context(), describe, &consume.Settings{Name: "new"})
+	s.must(err)
+	for shard, copies := range s.copies {
+		if clock := copies[0].Streams()[1].Clock(); clock > arrived {
+			t.Errorf("shard %d has read nothing, and says that it is %d ms past the record", shard, clock-arrived)
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (s *stream) describe(context.Context) (*consume.Topic, error) {
 func (s *stream) start() *consumer {
 	ctx, shards := s.t.Context(), consume.Shards{Cluster: s.cluster, AtOnce: 1}
 	topic, _ := s.describe(ctx)
-	_, err := shards.Register(ctx, topic, &s.settings)
+	_, err := shards.Register(ctx, s.describe, &s.settings)
 	s.must(err)
 	c := &consumer{Feed: consume.NewFeed(shards, topic, &s.settings), topic: s.topicID}
 	c.DeadLetter = s.deadLetter
