@@ -72,7 +72,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 			}
 		}
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
-		go headroom.Keep(cmd.Context(), 8*time.Second, 768<<20)
+		go headroom.Keep(cmd.Context(), headroom.Spacing, 768<<20)
 		fmt.Fprintf(cmd.OutOrStdout(), "listening on %s\n", listener.Addr())
 		return httpapi.ServeGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers)
 	}

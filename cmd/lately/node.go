@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -46,7 +45,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 				}
 			}
 			node.LimitHeap(config.MemoryBudget)
-			go headroom.Keep(cmd.Context(), 2*time.Second, min(headroom.Ample, config.MemoryBudget/16))
+			go headroom.Keep(cmd.Context(), headroom.Spacing, min(headroom.Ample, config.MemoryBudget/16))
 			return server.Run(cmd.Context(), config)
 		},
 	}

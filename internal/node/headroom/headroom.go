@@ -12,8 +12,11 @@ import (
 	"time"
 )
 
-// Ample is a limit past which more room gains a node nothing.
-const Ample = 128 << 20
+// Spacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows one for about 10 ms.
+const Spacing = 8 * time.Second
+
+// Ample is about what a node at capacity on two cores allocates in that time.
+const Ample = 512 << 20
 
 // worthReturning is how much unused heap is handed back at once when the load has gone.
 const worthReturning = 8 << 20
