@@ -28,7 +28,15 @@ type pendingList struct {
 	forgetAt flow.Instant
 	// busy keeps the overlays of entities that have many updates, until any update leaves the list.
 	busy map[string]*entityOverlay
-	slab []byte
+	// Taken updates point into their entry's buffer, and untaken ones may point into the slab.
+	buffers []entryBuffer
+	slab    []byte
+}
+
+// entryBuffer is used again once its entry is applied. Its entry is 0 meanwhile.
+type entryBuffer struct {
+	entry flow.EntryNumber
+	data  []byte
 }
 
 type pendingUpdate struct {
@@ -76,7 +84,7 @@ func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, comman
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var batch codec.Batch
-	if !batch.Open(p.keep(command)) {
+	if !batch.Open(keep(&p.bufferOf(entry).data, command)) {
 		return
 	}
 	for range batch.Count {
@@ -88,17 +96,41 @@ func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, comman
 	}
 }
 
-// keep returns a copy of some bytes.
-func (p *pendingList) keep(data []byte) []byte {
-	const slabBytes = 4 << 10
-	if len(data) > slabBytes/2 {
+// bufferOf returns an entry's buffer, or else gives it one.
+func (p *pendingList) bufferOf(entry flow.EntryNumber) *entryBuffer {
+	i := slices.IndexFunc(p.buffers, func(b entryBuffer) bool { return b.entry == entry })
+	if i < 0 {
+		i = slices.IndexFunc(p.buffers, func(b entryBuffer) bool { return b.entry == 0 })
+	}
+	if i < 0 {
+		i, p.buffers = len(p.buffers), append(p.buffers, entryBuffer{})
+	}
+	p.buffers[i].entry = entry
+	return &p.buffers[i]
+}
+
+// releaseBuffer keeps one spare, unless the updates of an entry that failed may still point into it.
+func (p *pendingList) releaseBuffer(entry flow.EntryNumber, applied bool) {
+	i := slices.IndexFunc(p.buffers, func(b entryBuffer) bool { return b.entry == entry })
+	switch {
+	case i < 0:
+	case applied && !slices.ContainsFunc(p.buffers, func(b entryBuffer) bool { return b.entry == 0 }):
+		p.buffers[i] = entryBuffer{data: p.buffers[i].data[:0]}
+	default:
+		p.buffers = slices.Delete(p.buffers, i, i+1)
+	}
+}
+
+// keep copies data to the end of a buffer, which it replaces if that is full. Earlier copies stay where they are.
+func keep(buffer *[]byte, data []byte) []byte {
+	if len(data) > flow.FullBytes/2 {
 		return bytes.Clone(data)
 	}
-	if len(data) > cap(p.slab)-len(p.slab) {
-		p.slab = make([]byte, 0, slabBytes)
+	if len(data) > cap(*buffer)-len(*buffer) {
+		*buffer = make([]byte, 0, min(2*(cap(*buffer)+len(data)), flow.FullBytes))
 	}
-	p.slab = append(p.slab, data...)
-	return p.slab[len(p.slab)-len(data):]
+	*buffer = append(*buffer, data...)
+	return (*buffer)[len(*buffer)-len(data):]
 }
 
 func (p *pendingList) add(u pendingUpdate) {
@@ -138,6 +170,7 @@ func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flo
 		u.entry = 0
 		return applied
 	})
+	p.releaseBuffer(entry, applied)
 }
 
 // prune drops the updates that are done, and the untaken ones that no check brought or that have been kept long enough.
@@ -162,6 +195,9 @@ func (p *pendingList) prune(now flow.Instant, done func(*pendingUpdate) bool) {
 		kept++
 	}
 	p.hashes, p.updates = p.hashes[:kept], slices.Delete(p.updates, kept, len(p.updates))
+	if p.untaken == 0 {
+		p.slab = nil
+	}
 	if kept == 0 && cap(p.updates) > flow.MaxUntaken {
 		p.hashes, p.updates = nil, nil
 	}
@@ -223,7 +259,7 @@ func (p *pendingList) noteCheck(now flow.Instant, hash updateHash, own pendingUp
 	if p.untaken == 0 {
 		p.forgetAt = own.forgetAt
 	}
-	own.key, own.body = p.keep(own.key), p.keep(own.body)
+	own.key, own.body = keep(&p.slab, own.key), keep(&p.slab, own.body)
 	p.add(own)
 	p.untaken++
 	return false

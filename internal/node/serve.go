@@ -22,8 +22,8 @@ type requestServer struct {
 	lookahead engine.Lookahead
 	held      []heldRead
 	answer    []byte
-	// kept holds copies of queries, which outlive their connections' buffers.
-	kept []byte
+	// queries holds those of the queued reads, since a connection's next read replaces its buffer.
+	queries []byte
 }
 
 type queuedRead struct {
@@ -130,16 +130,13 @@ func useOfEvent(query []byte) codec.EventUse {
 	return event.Use
 }
 
+// keep returns a copy of a query that lasts until answerQueued returns.
 func (srv *requestServer) keep(query []byte) []byte {
-	const slabBytes = 8 << 10
-	if len(query) > slabBytes {
+	if len(srv.queries)+len(query) > idleBufferBytes {
 		return bytes.Clone(query)
 	}
-	if len(query) > cap(srv.kept)-len(srv.kept) {
-		srv.kept = make([]byte, 0, slabBytes)
-	}
-	srv.kept = append(srv.kept, query...)
-	return srv.kept[len(srv.kept)-len(query):]
+	srv.queries = append(srv.queries, query...)
+	return srv.queries[len(srv.queries)-len(query):]
 }
 
 func (srv *requestServer) queue(s *session, r wire.Read) {
@@ -159,13 +156,14 @@ func (srv *requestServer) answerQueued() {
 	srv.lookahead.Fetch()
 	for _, r := range srv.queued {
 		if r.session.mustWait() {
+			r.Query = bytes.Clone(r.Query)
 			r.session.deferred = append(r.session.deferred, r.Read)
 		} else {
 			srv.read(r.session, r.Read)
 		}
 	}
 	clear(srv.queued)
-	srv.queued = srv.queued[:0]
+	srv.queued, srv.queries = srv.queued[:0], srv.queries[:0]
 }
 
 func (srv *requestServer) read(s *session, r wire.Read) {
@@ -216,7 +214,7 @@ func (srv *requestServer) write(s *session, r *wire.Request) {
 		return
 	}
 	if len(r.Query) > 0 && s.rights.Has(wire.RightRead) && !codec.IsInspection(r.Query) {
-		r.Query = srv.keep(r.Query)
+		r.Query = bytes.Clone(r.Query)
 	} else {
 		r.Query = nil // asked again as a read, it is refused
 	}

@@ -119,7 +119,8 @@ func (r *Reader) BufferBytes() int { return len(r.buf) }
 // Shrink replaces a buffer of more than limit bytes, unless part of a message is in it.
 func (r *Reader) Shrink(limit int) {
 	if len(r.buf) > limit && r.start == r.end && !r.large {
-		r.buf, r.start, r.end, r.filled = make([]byte, limit), 0, 0, false
+		recycle(r.buf)
+		r.buf, r.start, r.end, r.filled = newBuffer(limit), 0, 0, false
 	}
 }
 
@@ -127,8 +128,10 @@ func (r *Reader) Shrink(limit int) {
 func (r *Reader) fill(need int) error {
 	unread := r.buf[r.start:r.end]
 	if size := r.bufferSize(need); size != len(r.buf) {
-		r.buf = make([]byte, size)
+		old := r.buf
+		r.buf = newBuffer(size)
 		copy(r.buf, unread)
+		recycle(old)
 	} else if r.start > 0 {
 		copy(r.buf, unread)
 	}
