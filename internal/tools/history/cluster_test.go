@@ -186,7 +186,7 @@ func (c *cluster) recoverFrom(shard int, pages [][]byte) {
 }
 
 func (c *cluster) vouch() {
-	_, err := Vouch(c.t.Context(), c)
+	_, err := c.jobOn("", Options{}).vouch(c.t.Context())
 	c.must(err)
 }
 

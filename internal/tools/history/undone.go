@@ -17,7 +17,10 @@ const outdatedBackup = "The newest backup is from before this change, and restor
 // BeginBackup comes before a backup. Once that is whole, call finish to tell the shards how much it has. A
 // failure must not stop the backup, so only finish reports it.
 func BeginBackup(ctx context.Context, cluster Cluster) (finish func(context.Context) error) {
-	j := NewJob(cluster, nil, nil, Options{})
+	return NewJob(cluster, nil, nil, Options{}).beginBackup(ctx)
+}
+
+func (j *Job) beginBackup(ctx context.Context) (finish func(context.Context) error) {
 	counts := make([]uint64, j.codec.Shards())
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		ledger, err := s.anyLedger(ctx)
@@ -36,8 +39,12 @@ func BeginBackup(ctx context.Context, cluster Cluster) (finish func(context.Cont
 
 // Vouch gives the operator's word that no import, repair or erasure is still undone. It returns how many shards had doubted that.
 func Vouch(ctx context.Context, cluster Cluster) (shards int, _ error) {
+	return NewJob(cluster, nil, nil, Options{}).vouch(ctx)
+}
+
+func (j *Job) vouch(ctx context.Context) (shards int, _ error) {
 	var doubting atomic.Int64
-	err := NewJob(cluster, nil, nil, Options{}).eachShard(ctx, func(ctx context.Context, s *shard) error {
+	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		ledger, err := s.anyLedger(ctx)
 		if err != nil {
 			return err

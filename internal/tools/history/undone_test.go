@@ -64,7 +64,7 @@ func TestAWordThatWasHeldUpDoesNotCoverALaterLoss(t *testing.T) {
 	c.pass(second)
 	c.everywhere(codec.AcceptLoss())
 	c.everywhere(heldUp)
-	if shards, err := Vouch(t.Context(), c); err != nil || shards != len(c.copies) {
+	if shards, err := c.jobOn("", Options{}).vouch(t.Context()); err != nil || shards != len(c.copies) {
 		t.Fatalf("%d shards still doubted their history: %v", shards, err)
 	}
 }
@@ -79,7 +79,7 @@ func TestShardsKnowWhenTheNewestBackupIsOutdated(t *testing.T) {
 		}
 	}
 	backUp := func(meanwhile func()) {
-		finish := BeginBackup(t.Context(), c)
+		finish := c.jobOn("", Options{}).beginBackup(t.Context())
 		meanwhile()
 		c.must(finish(t.Context()))
 	}
