@@ -24,7 +24,8 @@ func TestOneRedirectFindsAllThatANodeGaveUp(t *testing.T) {
 	f.depose(old)
 	var misled atomic.Int32
 	f.setScript(func(x *exchange) bool {
-		if x.node == old && x.Kind == wire.KindRead && len(x.Body) > 0 {
+		// The old primary is still a copy, and is rightly asked in other modes if the new one is slow.
+		if x.node == old && x.Kind == wire.KindRead && x.Mode == wire.Primary && len(x.Body) > 0 {
 			misled.Add(1)
 		}
 		return false
