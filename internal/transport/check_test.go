@@ -1,11 +1,15 @@
 package transport_test
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -171,6 +175,29 @@ func TestAQuestionThatFailsNeverGetsZero(t *testing.T) {
 	}
 	for i, code := range []api.Code{api.CodeUnavailable, api.CodeOverflow, api.CodeInvalid} {
 		wantCode(t, result.Answers[i+1].Err, code)
+	}
+}
+
+func TestASecondaryReadDoesNotFailForAnOutageThatIsOver(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, fakeOptions{nodes: 3, shards: 1})
+	var down atomic.Bool
+	client := f.dial(t, transport.Config{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if down.Load() {
+			return nil, syscall.ECONNREFUSED
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}})
+	check := attemptsOf("c1")
+	check.Read = api.ReadSecondary
+	down.Store(true)
+	_, err := client.Check(t.Context(), check)
+	wantCode(t, err, api.CodeTooStale)
+
+	down.Store(false)
+	time.Sleep(20 * time.Millisecond) // the pause after one failed dial
+	if _, err := client.Check(t.Context(), check); err != nil {
+		t.Error(err)
 	}
 }
 

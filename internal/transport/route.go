@@ -156,8 +156,22 @@ func (d *dispatcher) choose(rt *route) *peer {
 			}
 		}
 	}
-	if rt.secondary {
-		return d.usable(v, rt, primary) // it may have been deposed, and otherwise says why not
+	if !rt.secondary {
+		return nil
+	}
+	if p := d.usable(v, rt, primary); p != nil {
+		return p // it may have been deposed, and otherwise says why not
+	}
+	return d.redialing(rt, group.Have)
+}
+
+// redialing returns a node that seemed down and is being dialed again, unless it has been asked. It is the last resort of
+// a request that can't queue, which would otherwise fail for an outage that ended long ago.
+func (d *dispatcher) redialing(rt *route, nodes []shardmap.NodeID) *peer {
+	for _, node := range nodes {
+		if p := d.peers[node]; p != nil && p.link != nil && !p.link.connected && !slices.Contains(rt.tried[:rt.asked], node) {
+			return p
+		}
 	}
 	return nil
 }
