@@ -17,22 +17,25 @@ type batchState struct {
 	newestUnstamped int64
 }
 
-func (b *batchState) open(shard *Shard, h *codec.BatchHeader, screened screening) {
-	b.kind, b.chunk, b.refused, b.repeated = h.Kind, h.Chunk, true, false
+func (b *batchState) open(shard *Shard, h *batchHeader) {
+	b.kind, b.refused, b.repeated = h.kind, true, false
+	if b.kind == codec.KindImport {
+		b.chunk = h.extras.chunk
+	}
 	switch st := shard.store; {
 	case !shard.serving(), b.kind == codec.KindImport && b.chunk.Rules() > st.rules:
 		b.refusal = codec.Unavailable
-	case h.Version != st.schema.Version:
+	case h.version != st.schema.Version:
 		b.refusal = codec.WrongSchema
-	case st.ids.len()+uint64(h.Count) > maxIDs:
+	case st.ids.len()+uint64(h.count) > maxIDs:
 		b.refusal = codec.Overloaded
 	case b.kind == codec.KindLive:
 		b.refused, st.wroteAt = false, st.stamp
 	case b.kind == codec.KindStream:
-		b.refusal = b.stream.open(st, h.Progress, h.Count)
+		b.refusal = b.stream.open(st, h.extras.progress, h.count)
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
 	default:
-		b.refusal = b.openImport(st, screened)
+		b.refusal = b.openImport(st, h.extras.screened)
 		b.refused, st.wroteAt = b.refusal != codec.Saved, st.stamp
 		if !b.refused && !b.repeated {
 			st.noteRevision()

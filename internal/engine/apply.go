@@ -44,6 +44,7 @@ type Applier struct {
 	cache   *arena.Cache // on loan only during a flush
 	hints   arena.Hints
 	probes  []probe
+	extras  [groupSize]batchExtras // by slice
 }
 
 const (
@@ -56,12 +57,27 @@ const (
 type batchSlice struct {
 	job         *Job
 	store       *store
-	header      codec.BatchHeader
-	screened    screening
+	header      batchHeader
 	from, to    int    // its updates
 	shape       uint32 // of its store when they were located
 	startsBatch bool
 	endsJob     bool
+}
+
+// batchHeader is what a slice needs of its batch. A live batch often has a single update, so what only other kinds
+// have is kept apart.
+type batchHeader struct {
+	kind      codec.Kind
+	uniqueIDs bool // they needn't be remembered
+	version   uint32
+	count     int
+	extras    *batchExtras // unless it is live
+}
+
+type batchExtras struct {
+	chunk    codec.ChunkHeader // of an import
+	screened screening
+	progress []byte // of a stream
 }
 
 // update is one update of a batch.
@@ -88,7 +104,7 @@ func (a *Applier) Apply(jobs []Job) {
 		job.Outcomes = job.Outcomes[:0]
 		if len(job.Data) == 0 {
 			p := a.addSlice(job)
-			p.header.Kind, p.startsBatch, p.endsJob = 0, false, true
+			p.header.kind, p.startsBatch, p.endsJob = 0, false, true
 		}
 		for commands := codec.NewReader(job.Data); commands.More(); {
 			command := commands.Bytes()
@@ -130,7 +146,13 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 	}
 	for left := batch.Count; left > 0; {
 		p := a.addSlice(job)
-		p.header, p.screened, p.startsBatch = batch.BatchHeader, screened, left == batch.Count
+		h := &p.header
+		h.kind, h.version, h.count, h.uniqueIDs = batch.Kind, batch.Version, batch.Count, batch.Chunk.Unique
+		if batch.Kind != codec.KindLive {
+			h.extras = &a.extras[len(a.slices)-1]
+			*h.extras = batchExtras{batch.Chunk, screened, batch.Progress}
+		}
+		p.startsBatch = left == batch.Count
 		for ; left > 0 && !a.full(); left-- {
 			u := &a.updates[uint(a.updateCount)%groupSize]
 			a.updateCount++
@@ -215,7 +237,7 @@ func (a *Applier) locate(p *batchSlice, from int) {
 			slots[i] = u.segment.at(pool, u.segment.home(uint64(u.hash)))
 		}
 	}
-	if x := &st.ids.index; x.lines == 0 || p.header.Chunk.Unique {
+	if x := &st.ids.index; x.lines == 0 || p.header.uniqueIDs {
 		clear(lines)
 	} else {
 		for i := range updates {
@@ -240,7 +262,7 @@ func (a *Applier) applySlice(p *batchSlice) {
 	job, st := p.job, p.store
 	a.begin(job)
 	if p.startsBatch {
-		a.batch.open(job.Shard, &p.header, p.screened)
+		a.batch.open(job.Shard, &p.header)
 	}
 	taken := len(job.Outcomes)
 	job.Outcomes = slices.Grow(job.Outcomes, p.to-p.from)[:taken+p.to-p.from]
@@ -257,7 +279,7 @@ func (a *Applier) applySlice(p *batchSlice) {
 		outcomes[n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
 	}
 	a.batch.stampIDs(st)
-	if p.header.Kind == codec.KindStream {
+	if p.header.kind == codec.KindStream {
 		job.Shard.publishStreams()
 	}
 	if p.endsJob {

@@ -90,7 +90,7 @@ func (a *Applier) hintSpans(p *batchSlice) {
 		}
 		hinted |= 1 << (u.entity & 63)
 		spans, wanted := st.ledgers[u.entity].spans, 1
-		if late && p.header.Kind == codec.KindLive {
+		if late && p.header.kind == codec.KindLive {
 			wanted = lateSpans
 		}
 		for j := max(len(spans)-wanted, 0); j < len(spans); j++ {
@@ -125,7 +125,7 @@ func (a *Applier) hintUpdates(p *batchSlice) {
 		arena.HintValue(hints, &p.job.Outcomes[:1][0])
 	}
 	ids := &st.ids
-	needsIDs := len(ids.index.pages) > 0 && !p.header.Chunk.Unique
+	needsIDs := len(ids.index.pages) > 0 && !p.header.uniqueIDs
 	var entities uint64
 	for i := range updates {
 		u := &updates[i]

@@ -124,6 +124,9 @@ type Batch struct {
 
 // Open starts on a command, and reports whether it is a batch with a valid header.
 func (b *Batch) Open(command []byte) bool {
+	if b.openUsual(command) {
+		return true
+	}
 	b.updates = NewReader(command)
 	r := &b.updates
 	b.Kind = Kind(r.Byte())
@@ -143,6 +146,23 @@ func (b *Batch) Open(command []byte) bool {
 		b.Progress = r.Bytes()
 	}
 	return !r.Failed() && b.Count > 0
+}
+
+// openUsual is Open for a live batch whose numbers take a byte each, as those of small callers do.
+func (b *Batch) openUsual(command []byte) bool {
+	const countAt, versionAt, timeAt, keyBytesAt = 3, 4, 5, 5 + TimeBytes
+	if len(command) <= keyBytesAt || Kind(command[0]) != KindLive {
+		return false
+	}
+	count, version, keyBytes := command[countAt], command[versionAt], command[keyBytesAt]
+	if count|version|keyBytes >= 0x80 || count == 0 || int(count)*minUpdateBytes > len(command) {
+		return false
+	}
+	b.Kind, b.Salt, b.Count = KindLive, binary.LittleEndian.Uint16(command[1:]), int(count)
+	b.Version, b.baseTime, b.keyBytes = uint32(version), LoadTime(command[timeAt:]), int(keyBytes)
+	b.updates = NewReader(command)
+	b.updates.SkipTo(keyBytesAt + 1)
+	return true
 }
 
 // Next returns the next of the batch's Count updates. The body holds at least IDBytes. If the update is malformed,
