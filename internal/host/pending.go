@@ -21,6 +21,8 @@ import (
 // attempts would be the first, whenever writes are in trouble.
 type pendingList struct {
 	mu      sync.Mutex
+	entries []takenEntry // oldest first
+	spare   []byte
 	hashes  []updateHash // apart, for a quick scan
 	updates []pendingUpdate
 	// untaken is how many of the updates are, and forgetAt is no later than the first of their deadlines.
@@ -28,15 +30,14 @@ type pendingList struct {
 	forgetAt flow.Instant
 	// busy keeps the overlays of entities that have many updates, until any update leaves the list.
 	busy map[string]*entityOverlay
-	// Taken updates point into their entry's buffer, and untaken ones may point into the slab.
-	buffers []entryBuffer
-	slab    []byte
+	slab []byte // for the untaken
 }
 
-// entryBuffer is used again once its entry is applied. Its entry is 0 meanwhile.
-type entryBuffer struct {
-	entry flow.EntryNumber
-	data  []byte
+// takenEntry has a copy of an entry's live commands. Their updates are listed only when a check needs them.
+type takenEntry struct {
+	number   flow.EntryNumber
+	commands []byte
+	listed   int // how many of those bytes
 }
 
 type pendingUpdate struct {
@@ -83,8 +84,27 @@ func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, comman
 	p := &rp.pending[shard]
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if n := len(p.entries); n == 0 || p.entries[n-1].number != entry {
+		p.entries, p.spare = append(p.entries, takenEntry{number: entry, commands: p.spare}), nil
+	}
+	e := &p.entries[len(p.entries)-1]
+	e.commands = codec.AppendCommand(e.commands, command)
+}
+
+// listTaken adds the updates of the commands that were taken since it last ran.
+func (p *pendingList) listTaken() {
+	for i := range p.entries {
+		e := &p.entries[i]
+		for command := range codec.Commands(e.commands[e.listed:]) {
+			p.listCommand(e.number, command)
+		}
+		e.listed = len(e.commands)
+	}
+}
+
+func (p *pendingList) listCommand(entry flow.EntryNumber, command []byte) {
 	var batch codec.Batch
-	if !batch.Open(keep(&p.bufferOf(entry).data, command)) {
+	if !batch.Open(command) {
 		return
 	}
 	for range batch.Count {
@@ -96,41 +116,29 @@ func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, comman
 	}
 }
 
-// bufferOf returns an entry's buffer, or else gives it one.
-func (p *pendingList) bufferOf(entry flow.EntryNumber) *entryBuffer {
-	i := slices.IndexFunc(p.buffers, func(b entryBuffer) bool { return b.entry == entry })
+// dropEntry keeps an entry's buffer for the next, unless it failed: its updates may then stay, and point into it.
+func (p *pendingList) dropEntry(entry flow.EntryNumber, applied bool) {
+	i := slices.IndexFunc(p.entries, func(e takenEntry) bool { return e.number == entry })
 	if i < 0 {
-		i = slices.IndexFunc(p.buffers, func(b entryBuffer) bool { return b.entry == 0 })
+		return
 	}
-	if i < 0 {
-		i, p.buffers = len(p.buffers), append(p.buffers, entryBuffer{})
+	if commands := p.entries[i].commands; applied && cap(commands) <= flow.FullBytes {
+		p.spare = commands[:0]
 	}
-	p.buffers[i].entry = entry
-	return &p.buffers[i]
+	p.entries = slices.Delete(p.entries, i, i+1)
 }
 
-// releaseBuffer keeps one spare, unless the updates of an entry that failed may still point into it.
-func (p *pendingList) releaseBuffer(entry flow.EntryNumber, applied bool) {
-	i := slices.IndexFunc(p.buffers, func(b entryBuffer) bool { return b.entry == entry })
-	switch {
-	case i < 0:
-	case applied && !slices.ContainsFunc(p.buffers, func(b entryBuffer) bool { return b.entry == 0 }):
-		p.buffers[i] = entryBuffer{data: p.buffers[i].data[:0]}
-	default:
-		p.buffers = slices.Delete(p.buffers, i, i+1)
-	}
-}
-
-// keep copies data to the end of a buffer, which it replaces if that is full. Earlier copies stay where they are.
-func keep(buffer *[]byte, data []byte) []byte {
-	if len(data) > flow.FullBytes/2 {
+// keep returns a copy of some bytes.
+func (p *pendingList) keep(data []byte) []byte {
+	const slabBytes = 4 << 10
+	if len(data) > slabBytes/2 {
 		return bytes.Clone(data)
 	}
-	if len(data) > cap(*buffer)-len(*buffer) {
-		*buffer = make([]byte, 0, min(2*(cap(*buffer)+len(data)), flow.FullBytes))
+	if len(data) > cap(p.slab)-len(p.slab) {
+		p.slab = make([]byte, 0, slabBytes)
 	}
-	*buffer = append(*buffer, data...)
-	return (*buffer)[len(*buffer)-len(data):]
+	p.slab = append(p.slab, data...)
+	return p.slab[len(p.slab)-len(data):]
 }
 
 func (p *pendingList) add(u pendingUpdate) {
@@ -163,6 +171,13 @@ func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flo
 	p := &rp.pending[shard]
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.untaken > 0 {
+		p.listTaken() // the entry may adopt some
+	}
+	p.dropEntry(entry, applied)
+	if len(p.updates) == 0 {
+		return
+	}
 	p.prune(now, func(u *pendingUpdate) bool {
 		if u.entry != entry {
 			return false
@@ -170,7 +185,6 @@ func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flo
 		u.entry = 0
 		return applied
 	})
-	p.releaseBuffer(entry, applied)
 }
 
 // prune drops the updates that are done, and the untaken ones that no check brought or that have been kept long enough.
@@ -195,9 +209,6 @@ func (p *pendingList) prune(now flow.Instant, done func(*pendingUpdate) bool) {
 		kept++
 	}
 	p.hashes, p.updates = p.hashes[:kept], slices.Delete(p.updates, kept, len(p.updates))
-	if p.untaken == 0 {
-		p.slab = nil
-	}
 	if kept == 0 && cap(p.updates) > flow.MaxUntaken {
 		p.hashes, p.updates = nil, nil
 	}
@@ -213,6 +224,7 @@ func (p *pendingList) prune(now flow.Instant, done func(*pendingUpdate) bool) {
 func (p *pendingList) read(now flow.Instant, own pendingUpdate, read func(*engine.Overlay)) (taken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.listTaken()
 	// While writes are refused, an event is due at nearly every read, and each pruning costs all the overlays.
 	if p.untaken > flow.MaxUntaken || p.untaken > 0 && now-p.forgetAt >= flow.MaxBacklog {
 		p.prune(now, func(*pendingUpdate) bool { return false })
@@ -259,7 +271,7 @@ func (p *pendingList) noteCheck(now flow.Instant, hash updateHash, own pendingUp
 	if p.untaken == 0 {
 		p.forgetAt = own.forgetAt
 	}
-	own.key, own.body = keep(&p.slab, own.key), keep(&p.slab, own.body)
+	own.key, own.body = p.keep(own.key), p.keep(own.body)
 	p.add(own)
 	p.untaken++
 	return false

@@ -27,6 +27,7 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 		return update
 	}
 	failed, inFlight := take(1), take(2)
+	p.listTaken()
 	if !p.noteCheck(0, failed.hash(), failed) {
 		t.Fatal("the check's event was not taken")
 	}
@@ -38,7 +39,7 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 	if len(p.updates) != 2 || !p.updates[0].equals(&failed) || !p.updates[1].equals(&inFlight) {
 		t.Errorf("the list holds %+v, want %+v and %+v", p.updates, failed, inFlight)
 	}
-	if len(p.buffers) != 2 {
-		t.Errorf("there are %d buffers, want one in use and one spare", len(p.buffers))
+	if len(p.entries) != 1 || cap(p.spare) == 0 {
+		t.Errorf("there are %d entries and a spare buffer of %d bytes, want one of each", len(p.entries), cap(p.spare))
 	}
 }
