@@ -89,7 +89,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 
 	calls := load.Calls{Blocking: config.Shape.Pods, CheckTimeout: load.DefaultCalls.CheckTimeout, RecordTimeout: p.EventTimeout}
-	calls.AnyFresh, calls.DisableHedging = p.AnyFresh, !p.Hedge
+	calls.AnyFresh, calls.DisableHedging, calls.Gather = p.AnyFresh, !p.Hedge, p.Gather
 	clients, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, clientCount)
 	if err != nil {
 		return nil, err

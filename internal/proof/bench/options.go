@@ -43,6 +43,7 @@ type traffic struct {
 	Clients      int
 	EventTimeout time.Duration
 	Hedge        bool
+	Gather       time.Duration
 	AnyFresh     bool
 
 	Scenario     string
@@ -84,6 +85,7 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&t.Clients, "clients", t.Clients, "separate clients in all (default: for pods, 10 for each node and at least 200; otherwise one for each load process)")
 	flags.DurationVar(&t.EventTimeout, "event-timeout", t.EventTimeout, "how long a caller waits for an acknowledgement")
 	flags.BoolVar(&t.Hedge, "hedge", t.Hedge, "Go clients also send a slow read to the shard's other copies")
+	flags.DurationVar(&t.Gather, "gather", t.Gather, "how long Go clients hold an event back to fill a packet (default that of the client)")
 	flags.BoolVar(&t.AnyFresh, "any-fresh", t.AnyFresh, "checks say read: any_fresh, so that those which save afterwards are hedged too")
 	flags.StringVar(&t.Scenario, "scenario", t.Scenario, "what happens during the run; see above")
 	flags.Float64Var(&t.ChecksPerSec, "checks-per-s", t.ChecksPerSec, "of all load processes together; 20 events go with every 3 checks")

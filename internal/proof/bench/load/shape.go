@@ -48,6 +48,8 @@ type Calls struct {
 	// AnyFresh lets other copies answer a check that saves afterwards while its primary is merely slow.
 	AnyFresh       bool
 	DisableHedging bool
+	// Gather is zero for the client's default.
+	Gather time.Duration
 }
 
 // DefaultCalls lets a write outlast the longest refusal that a failover may cause.
