@@ -50,26 +50,29 @@ func TestCallersThatComeBackAtOnceAreBlocked(t *testing.T) {
 func TestAStreamIsHardlyEverTakenForBlockedCallers(t *testing.T) {
 	const calls = 100_000
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, perSecond := range []float64{10, 100, 300, 1000, 20_000} {
-		var (
-			c         Callers
-			answersAt []Instant
-			mistakes  int
-		)
-		now := start
-		for range calls {
-			now += time.Duration(random.ExpFloat64() / perSecond * float64(time.Second))
-			for ; len(answersAt) > 0 && answersAt[0] <= now; answersAt = answersAt[1:] {
-				c.Answered(answersAt[0])
+	// A few nodes answer in bursts, and a fleet all the time.
+	for _, burstEvery := range []time.Duration{RoundInterval / 3, 0} {
+		for _, perSecond := range []float64{10, 100, 300, 1000, 3000, 20_000} {
+			var (
+				c         Callers
+				answersAt []Instant
+				mistakes  int
+			)
+			now := start
+			for range calls {
+				now += time.Duration(random.ExpFloat64() / perSecond * float64(time.Second))
+				for ; len(answersAt) > 0 && answersAt[0] <= now; answersAt = answersAt[1:] {
+					c.Answered(answersAt[0])
+				}
+				c.Called(now)
+				if c.Blocked() {
+					mistakes++
+				}
+				answersAt = append(answersAt, (now + 2*RoundInterval).Truncate(burstEvery))
 			}
-			c.Called(now)
-			if c.Blocked() {
-				mistakes++
+			if mistakes > calls/1000 {
+				t.Errorf("at %v a second, with answers every %v, %d of %d calls were taken for urgent", perSecond, burstEvery, mistakes, calls)
 			}
-			answersAt = append(answersAt, (now + 2*RoundInterval).Truncate(RoundInterval/3))
-		}
-		if mistakes > calls/1000 {
-			t.Errorf("at %v a second, %d of %d calls were taken for urgent", perSecond, mistakes, calls)
 		}
 	}
 }

@@ -58,7 +58,8 @@ func (q *SendQueue) Take(now Instant, gather time.Duration) (replyWithin time.Du
 // answer brings the next call.
 type Callers struct {
 	unanswered int
-	// away is how many were answered and haven't called again. They are expected until awayUntil.
+	// away is how many were answered and haven't called again. They are expected until awayUntil, which later answers
+	// don't put off: a busy stream always has a recent answer.
 	away      int
 	awayUntil Instant
 	// streak counts the calls in a row that were expected.
@@ -77,7 +78,13 @@ func (c *Callers) Called(now Instant) {
 
 // Answered notes the end of a call.
 func (c *Callers) Answered(now Instant) {
-	c.unanswered, c.away, c.awayUntil = c.unanswered-1, c.away+1, now+ShortWait
+	if c.away > 0 && now >= c.awayUntil {
+		c.away, c.streak = 0, 0
+	}
+	if c.away == 0 {
+		c.awayUntil = now + ShortWait
+	}
+	c.unanswered, c.away = c.unanswered-1, c.away+1
 }
 
 // Blocked reports whether the callers' writes are urgent.
