@@ -41,5 +41,9 @@ behind, since its batches grow. A later [search for the capacity](../docs/perfor
 
 I expected more, from the bytes. The request does shrink from 802 bytes to 92. But the reply only shrinks from 6,880 to
 5,345, because 5,051 of them are the sequence's 50 items. And [decoding the questions](json-front.md) was about 5 µs of the
-whole. Half of the cost is in the nodes, and twice the capacity would need the gateway to cost nothing. What is left to try
-is fewer items, and taking the 6.7 events a check from a stream and not over HTTP.
+whole. Half of the cost is in the nodes, and twice the capacity would need the gateway to cost nothing.
+
+In a profile of the gateway, system calls took 36%, the scheduler 9%, writing the values 8%, and the batches of events 6%. Each reply
+took two writes, because `net/http` has a buffer of 4 KiB. The gateway now joins them, so a lone check takes 3.3 writes where it took 4.3.
+Its CPU changed by less than the noise. What is left to try is fewer items, and taking the 6.7 events a check from a stream and not over HTTP.
+The present figure is in [the manual](../docs/parts.md#named-checks-through-a-gateway).

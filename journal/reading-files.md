@@ -57,7 +57,7 @@ all the others are read. The price is that `\\` in a row without `\"` stays two 
 | **a hash of the time and key, and a count of the rows that share them** | rows with one time and key are reordered, or split between files |
 
 The hash takes a local time as it is written, so correcting `--time-zone` keeps the IDs. The count is the one step that must
-run in the file's order. It holds 8 cores to about 1.3 million rows a second.
+run in the file's order. It holds 8 cores to about 2.2 million rows a second.
 
 ## Speed
 

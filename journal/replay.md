@@ -9,7 +9,7 @@ runs the real engine over one shard at a time, and sorts the answers back into r
 A model must be trained on what the live check would have said. A second definition of the features drifts from the
 first: a careful copy of one counter in SQL differed from the served value in 61% of rows when a fifth of the events were
 late. The aims were no differing row, 2 million events a second on 8 cores, twice DuckDB's speed, and input larger than
-memory. The first and the last are met. The speed is missed by half, and DuckDB is beaten twice over only when the check
+memory. The first and the last are met. The speed is missed by 13% in the best run and by half in the worst, and DuckDB is beaten twice over only when the check
 has a list.
 
 ## Options
@@ -41,17 +41,18 @@ Nothing else writes meanwhile, so the answer is as good as the first. Buckets ar
 The test stays minutes away from the limits of lateness, since only a shard knows an entry's stamp. A table test covers the
 limit of lateness to the millisecond.
 
+That test covers checks that save first. A run by hand through the Python client compared 1,500 checks in each of the three ways to save,
+with `exclude_event` and sets past their `max_members`, and no row differed.
+
 The benchmark is a second, independent check: DuckDB's window functions gave the same 7.5 million rows.
 
 ## Where the time goes
 
-On one core, 5 million events took 26.7 s: 7.7 s to read and split, 9.6 s in the second stage, and 9.5 s to write. The
-profile is flat.
+Reading and splitting take about 35% of the CPU, the second stage 43%, and writing 22%. The profile is flat: apart from copying
+memory, no function has 4%.
 
-- The second stage costs about 650 ns for each update or query. A node applies groups of 64 updates. Here every query ends
-  a group, and every update has its own stamp.
-- Writing is nearly all the list of 50 items, at up to 250 Parquet values a row, which the library takes one by one.
-  Encoding those pages by hand is the largest gain left. I kept the library.
+A node applies groups of 64 updates. Here every query ends a group, and every update has its own stamp. Letting queries wait for the group's
+end would be wrong, since the shard's clock would have passed them. Writing is mostly the list of 50 items.
 
 | tried | result |
 | --- | --- |
@@ -59,6 +60,10 @@ profile is flat.
 | Each batch makes its own encoder | kept. Splitting took 13 s of CPU on 8 cores and 7.7 s on one. I suspected buffers that shared cache lines; 41 s became 36 s, which is near the noise |
 | Sort buffers of 2, 4, 8 and 16 MiB a core | no difference in time that the noise let me see; 414, 502, 492 and 672 MiB of memory, in runs that also varied the next line. 8 is kept, for longer runs |
 | zstd, dictionaries, smaller pages | files of 150, 178 and 244 MiB against 227, none of them faster. Snappy and plain values are kept |
+| Encoding Parquet pages by hand, where the library took values one by one | kept. With a list, the library's writer was a third of a replay |
+| One reading worker for each core, where each batch had taken one from a pool, and chunks of 512 Parquet rows for 4,096 | kept. Up to 32 workers' rows had overflowed the cache, and faulted in anew after collections. With the next line, CPU fell from 23.2 to 20.7 s, as medians of four runs in turn |
+| Parsing each item of a list once, and not twice | kept; decoding items went from 10.4% of the profile to 9.2% |
+| `GOGC` of 300 and 800; reading twice as far ahead; chunks of 256 rows | no gain that the noise let me see |
 
 All of this was timed on a busy machine, where one binary varied by a factor of two from run to run. Only the comparison
 with DuckDB, which alternates the two, is fair to within about a tenth.
