@@ -19,6 +19,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/jsonhttp"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Client calls a cluster's admin interface. It is safe for concurrent use.
@@ -29,7 +30,7 @@ type Client struct {
 	count func(path string, bytes int)
 }
 
-// NewClient gives a client that tries the addresses in turn. The token and the
+// NewClient gives a client that tries the addresses in turn, passing over silent ones. The token and the
 // TLS configuration are empty for an insecure cluster.
 func NewClient(addrs []string, token string, tlsConfig *tls.Config) *Client {
 	return &Client{addrs: addrs, http: jsonhttp.New(token, tlsConfig, nil)}
@@ -103,7 +104,9 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 func (c *Client) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	var refusal *api.Error
 	unreached := errors.New("no node's address is known")
-	for _, addr := range c.addrs {
+	for untried := slices.Clone(c.addrs); len(untried) > 0; {
+		addr := c.firstAwake(ctx, untried)
+		untried = slices.DeleteFunc(untried, func(other string) bool { return other == addr })
 		stream, err := c.openAt(ctx, addr, method, path, body)
 		if err == nil {
 			return stream, nil
@@ -118,6 +121,25 @@ func (c *Client) open(ctx context.Context, method, path string, body []byte) (io
 		return nil, refusal
 	}
 	return nil, unreached
+}
+
+// firstAwake returns the first of the addresses to show a sign of life, or else the first of all. A frozen node
+// accepts connections, so it would hold a call until its deadline, and might carry it out long afterwards.
+func (c *Client) firstAwake(ctx context.Context, addrs []string) string {
+	if len(addrs) == 1 {
+		return addrs[0]
+	}
+	awake, err := retry.AnyOf(ctx, addrs, func(ctx context.Context, addr string) (string, error) {
+		stream, err := c.http.Open(ctx, addr, http.MethodGet, "/healthz", nil)
+		if err == nil {
+			_, err = jsonhttp.Decode(stream, nil)
+		}
+		return addr, err
+	})
+	if err != nil {
+		return addrs[0]
+	}
+	return awake
 }
 
 func (c *Client) openAt(ctx context.Context, addr, method, path string, body []byte) (io.ReadCloser, error) {
