@@ -28,10 +28,20 @@ func (v *Verdict) Add(other Verdict) {
 	v.Examples = append(v.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(v.Examples))]...)
 }
 
+// Save says what a check does with its event.
+type Save uint8
+
+// A check that saves its event, first or after, must count it.
+const (
+	SaveNo Save = iota
+	SaveFirst
+	SaveAfter
+)
+
 // Check is a check on its way. Only the Judge looks inside.
 type Check struct {
 	event           workload.Event
-	savesFirst      bool
+	save            Save
 	askedAt, doneAt int64
 	answers         []Answer
 	done            bool
@@ -87,8 +97,8 @@ func (j *Judge) Sent(e *workload.Event) { j.note(&note{kind: noteSent, event: *e
 func (j *Judge) Acked(e *workload.Event) { j.note(&note{kind: noteAcked, event: *e}) }
 
 // Asked notes that e's check is about to leave. Answered must follow.
-func (j *Judge) Asked(e *workload.Event, savesFirst bool) *Check {
-	c := &Check{event: *e, savesFirst: savesFirst, askedAt: time.Now().UnixMilli()}
+func (j *Judge) Asked(e *workload.Event, save Save) *Check {
+	c := &Check{event: *e, save: save, askedAt: time.Now().UnixMilli()}
 	j.note(&note{kind: noteAsked, check: c})
 	return c
 }
@@ -169,7 +179,7 @@ func (j *Judge) advance() {
 			break
 		}
 		j.forFollowed(c, func(o *Object, q *Question, a *Answer) error {
-			if c.savesFirst {
+			if c.save != SaveNo {
 				return o.AtLeast(q, &c.event, a)
 			}
 			return o.AtLeast(q, nil, a)
@@ -192,6 +202,7 @@ func (j *Judge) forFollowed(c *Check, judge func(*Object, *Question, *Answer) er
 			continue
 		}
 		asked, object := j.model.lookUp(q, &c.event)
+		asked.SavesAfter = c.save == SaveAfter
 		err := judge(object, &asked, &c.answers[i])
 		if err == nil {
 			continue

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/workload"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // story plays out around one entity that has one object.
@@ -31,7 +32,7 @@ func (s *story) saved(age time.Duration, value uint64) Item {
 	return Item{e.Time, e.Digest(s.spec.Items)}
 }
 
-func (s *story) ask() *Check { return s.Asked(s.event(0, 0), false) }
+func (s *story) ask() *Check { return s.Asked(s.event(0, 0), SaveNo) }
 
 func (s *story) answer(c *Check, a Answer) {
 	a.From += roundDown(s.now-window.Milliseconds(), s.spec.Bucket)
@@ -98,12 +99,31 @@ func TestAFlagNeedsAFullSet(t *testing.T) {
 	}
 }
 
+func TestOnlyACheckThatSavesAfterMayLackPendingEvents(t *testing.T) {
+	for _, save := range []Save{SaveNo, SaveFirst, SaveAfter} {
+		for gap := range codec.Gaps {
+			for value := range int64(5) {
+				got := wrong(workload.Object{Kind: workload.Count}, func(s *story) {
+					s.saved(0, 0)
+					own, pending := s.event(0, 0), s.event(0, 0)
+					s.Sent(own)
+					s.Sent(pending)
+					s.answer(s.Asked(own, save), Answer{Value: value, LowerBound: true, Reason: gap.Reason()})
+				})
+				if right := save == SaveAfter && gap == codec.GapPending && (value == 2 || value == 3); got == right {
+					t.Errorf("save mode %d, %d flagged with %q: judged wrong: %t", save, value, gap.Reason(), got)
+				}
+			}
+		}
+	}
+}
+
 func TestACheckSeesTheEventThatItSaves(t *testing.T) {
 	for value := range int64(3) {
 		got := wrong(workload.Object{Kind: workload.Count}, func(s *story) {
 			e := s.event(0, 0)
 			s.Sent(e)
-			s.answer(s.Asked(e, true), Answer{Value: value})
+			s.answer(s.Asked(e, SaveFirst), Answer{Value: value})
 		})
 		if got != (value != 1) {
 			t.Errorf("%d judged wrong: %t", value, got)

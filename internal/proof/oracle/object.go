@@ -24,6 +24,8 @@ type Question struct {
 	// AboutMember asks whether a set holds Member.
 	AboutMember bool
 	Member      uint64
+	// SavesAfter says that its check saves after, and so counts pending events.
+	SavesAfter bool
 }
 
 func (q *Question) room() int {
@@ -40,6 +42,16 @@ type Answer struct {
 	From       int64  // the window's start, in Unix milliseconds
 	At         int64  // instead of From: a named check's moment, which is no earlier than the one that the window was measured from
 	LowerBound bool   // the store flagged the value as incomplete
+	Reason     string // that it gave for the flag
+}
+
+// tooManyPending is the reason for an answer that leaves out some of the entity's pending events.
+const tooManyPending = "more of the entity's events are waiting to be saved than a check counts"
+
+// lacksOnlyPending reports whether an answer is flagged for no more than that. Pending events are
+// not acknowledged, so both bounds hold for it.
+func (q *Question) lacksOnlyPending(a *Answer) bool {
+	return q.SavesAfter && a.Reason == tooManyPending
 }
 
 // Bound names one of an Object's two summaries.
@@ -118,7 +130,7 @@ func (o *Object) AtMost(q *Question, a *Answer) error {
 	if a.Value > most {
 		return fmt.Errorf("%d is too high: only %d had been sent", a.Value, most)
 	}
-	if a.LowerBound && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
+	if a.LowerBound && !q.lacksOnlyPending(a) && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
 		return fmt.Errorf("%d is flagged as incomplete, though no limit was reached", a.Value)
 	}
 	return nil
@@ -136,7 +148,7 @@ func (o *Object) AtLeast(q *Question, own *workload.Event, a *Answer) error {
 		}
 		return itemsAreShown(a.Items, required, q.room(), a.From)
 	}
-	if a.LowerBound {
+	if a.LowerBound && !q.lacksOnlyPending(a) {
 		return nil
 	}
 	if ownCounts && spec.Kind == workload.Distinct {

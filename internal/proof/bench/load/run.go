@@ -188,7 +188,7 @@ func (r *run) ask(a *workload.Arrival) {
 	}
 	if r.follows(&c.Event) {
 		c.Answers = make([]oracle.Answer, len(r.Workload.Questions))
-		c.judged = r.judge.Asked(&c.Event, r.Shape.checksBringEvents())
+		c.judged = r.judge.Asked(&c.Event, r.Shape.save())
 	}
 	r.pending.Add(1)
 	if r.checksInFlight.Add(1) > maxInFlight {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/proof/workload"
 )
 
@@ -30,6 +31,16 @@ func (s Shape) sendsSingly() bool { return s.Pods && !s.SaveAfter }
 
 // checksBringEvents reports whether a check's event needs no other call.
 func (s Shape) checksBringEvents() bool { return s.SaveFirst || s.SaveAfter }
+
+func (s Shape) save() oracle.Save {
+	switch {
+	case s.SaveAfter:
+		return oracle.SaveAfter
+	case s.SaveFirst:
+		return oracle.SaveFirst
+	}
+	return oracle.SaveNo
+}
 
 // Shapes lists every shape, the default first.
 var Shapes = []Shape{

@@ -201,7 +201,7 @@ func (c *Client) readAnswers(check *load.Check, answers []lately.Answer) {
 			items = append(items, oracle.Item{Time: item.Time.UnixMilli(), Digest: e.Digest(workload.AllFields)})
 			return true
 		})
-		check.Answers[i] = oracle.Answer{Value: a.Value, Items: items, From: a.From.UnixMilli(), LowerBound: !a.Complete}
+		check.Answers[i] = oracle.Answer{Value: a.Value, Items: items, From: a.From.UnixMilli(), LowerBound: !a.Complete, Reason: a.Reason}
 	}
 }
 

@@ -204,6 +204,8 @@ func (h *HTTP) decodeAnswer(d *jx.Decoder, a *oracle.Answer) error {
 			var complete bool
 			complete, err = d.Bool()
 			a.LowerBound = !complete
+		case "reason":
+			a.Reason, err = d.Str()
 		case "items":
 			a.Items, err = h.decodeItems(d)
 		default:

@@ -74,9 +74,10 @@ func (n Named) decodeValues(c *load.Check, text []byte) error {
 				return err
 			})
 		case "incomplete":
-			return each(d, func(a *oracle.Answer) error {
+			return each(d, func(a *oracle.Answer) (err error) {
 				a.LowerBound = true
-				return d.Skip()
+				a.Reason, err = d.Str()
+				return err
 			})
 		case "at":
 			at, err := decodeTime(d)
