@@ -166,11 +166,18 @@ func (srv *requestServer) answerQueued() {
 	srv.queued, srv.queries = srv.queued[:0], srv.queries[:0]
 }
 
+var tooBusyForHalf = []byte("this copy has entries to apply first, and its node is behind")
+
 func (srv *requestServer) read(s *session, r wire.Read) {
 	reply, next := srv.node.readPath.Read(srv.answer[:0], r, 0, systemClock{})
 	if next == host.Large {
 		s.heavy = true // no loop should wait while the answer is copied to its socket
 		srv.node.largeReader.add(s.out, r, 0)
+		return
+	}
+	if next == host.AskTicket && r.Mode == wire.Half && srv.node.tasks.behind(srv.at) {
+		// It would wait for the appliers, lose to the primary, and take CPU that they need. No caller is turned away.
+		s.reply(wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Primary: reply.Primary, Epoch: reply.Epoch, Body: tooBusyForHalf})
 		return
 	}
 	if next != host.Reply {

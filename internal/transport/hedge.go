@@ -102,7 +102,7 @@ func (d *dispatcher) hedge(at instant, q *query) {
 	v := d.client.directory.view()
 	others := make([]*peer, 0, len(hedgePair{}.halves))
 	for _, node := range v.Shards[q.shard].Have {
-		if p := d.usable(v, &q.route, node); p != nil {
+		if p := d.usable(v, &q.route, node); p != nil && p.takesHedges(at) {
 			others = append(others, p)
 		}
 	}
@@ -115,6 +115,15 @@ func (d *dispatcher) hedge(at instant, q *query) {
 		h := &both.halves[i]
 		h.pair, h.shard = both, q.shard
 		d.sendOnce(p, h)
+	}
+}
+
+func (p *peer) takesHedges(at instant) bool { return at >= p.hedgeAt }
+
+// noteHalf takes a node's reply to a half. One that is behind with a round's entries would refuse the next too.
+func (p *peer) noteHalf(at instant, status wire.Status) {
+	if status == wire.Overloaded {
+		p.hedgeAt = at + flow.RoundInterval
 	}
 }
 
@@ -144,6 +153,7 @@ func (h *hedgeHalf) appendFrame(dst []byte, tag uint64) []byte {
 func (h *hedgeHalf) answered(reply *wire.Reply, from *peer) {
 	p, d := h.pair, h.pair.query.call.dispatcher
 	d.retire(&h.route)
+	from.noteHalf(now(), reply.Status)
 	switch {
 	case !h.wanted() || reply.Status != wire.OK:
 		return

@@ -31,6 +31,7 @@ type peer struct {
 		body   string
 		err    *api.Error
 	}
+	hedgeAt   instant // when it may be sent hedges again, after it was too busy for one
 	recheckAt instant // when it may next be asked which shards it still leads
 }
 
