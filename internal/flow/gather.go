@@ -24,8 +24,9 @@ type EntryNumber uint64
 
 // Observer is told which live updates a Gatherer has in hand, so that checks can count them.
 type Observer interface {
-	// Taken must not keep the command.
-	Taken(shard shardmap.ShardID, entry EntryNumber, command []byte)
+	// Taken gets all the commands that an entry has so far, of which those that are [codec.IsCurrent] count. The bytes
+	// stay as they are until Finished says that the entry was applied.
+	Taken(shard shardmap.ShardID, entry EntryNumber, commands []byte)
 	Finished(now Instant, shard shardmap.ShardID, entry EntryNumber, applied bool)
 }
 
@@ -39,6 +40,8 @@ type Entry[R any] struct {
 	// ProposedAt is when its round began.
 	ProposedAt Instant
 
+	// buffer is where its commands gather.
+	buffer []byte
 	number EntryNumber
 	size   load
 	urgent bool
@@ -51,8 +54,8 @@ type Gatherer[R any] struct {
 	backlog  backlog
 	writes   decayingSum
 
-	open    []openEntry[R] // by shard
-	pending []*Entry[R]    // the open entries, oldest first
+	open    []*Entry[R] // by shard
+	pending []*Entry[R] // the open entries, oldest first
 	spare   []*Entry[R]
 	// gathered is the size of the open entries. Of the urgent entries, urgentOpen are open and urgentInFlight proposed.
 	gathered, urgentOpen, urgentInFlight int
@@ -63,11 +66,6 @@ type Gatherer[R any] struct {
 	unapplied   int
 }
 
-type openEntry[R any] struct {
-	*Entry[R]
-	buffer []byte
-}
-
 type waitingImport[R any] struct {
 	Write[R]
 	since Instant
@@ -75,7 +73,7 @@ type waitingImport[R any] struct {
 
 // NewGatherer returns a gatherer for a cluster of so many shards.
 func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
-	return &Gatherer[R]{observer: observer, open: make([]openEntry[R], shards), backlog: newBacklog(shards)}
+	return &Gatherer[R]{observer: observer, open: make([]*Entry[R], shards), backlog: newBacklog(shards)}
 }
 
 // Admit copies a write into the next round, and reports whether there was room. Any command but live events,
@@ -87,7 +85,7 @@ func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 			return false
 		}
 		g.add(now, &w, size)
-		g.observer.Taken(w.Shard, g.open[w.Shard].number, w.Command)
+		g.observer.Taken(w.Shard, g.open[w.Shard].number, g.open[w.Shard].buffer)
 		return true
 	}
 	if len(g.imports) == 0 && g.addImport(now, &w) {
@@ -141,16 +139,20 @@ func (g *Gatherer[R]) addImport(now Instant, w *Write[R]) bool {
 
 // fits reports whether the shard's entry would still fit in a frame to a peer.
 func (g *Gatherer[R]) fits(w *Write[R]) bool {
-	return len(g.open[w.Shard].buffer)+len(w.Command) <= wire.MaxMessageBytes
+	size := len(w.Command)
+	if open := g.open[w.Shard]; open != nil {
+		size += len(open.buffer)
+	}
+	return size <= wire.MaxMessageBytes
 }
 
 func (g *Gatherer[R]) add(now Instant, w *Write[R], size load) {
-	open := &g.open[w.Shard]
-	if open.Entry == nil {
+	open := g.open[w.Shard]
+	if open == nil {
 		g.entries++
-		open.Entry = g.newEntry(w.Shard)
+		open = g.newEntry(w.Shard)
 		open.number = g.entries
-		g.pending = append(g.pending, open.Entry)
+		g.open[w.Shard], g.pending = open, append(g.pending, open)
 	}
 	if w.Urgent && !open.urgent {
 		open.urgent = true
@@ -187,20 +189,19 @@ func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entr
 		if kind == UrgentRound && !e.urgent {
 			return false
 		}
-		dst, size = append(dst, e), size+len(g.open[e.Shard].buffer)
+		dst, size = append(dst, e), size+len(e.buffer)
 		return true
 	})
 	g.urgentInFlight, g.urgentOpen = g.urgentInFlight+g.urgentOpen, 0
 
 	data := make([]byte, size) // one allocation for the whole round
 	for _, e := range dst[first:] {
-		open := &g.open[e.Shard]
-		n := copy(data, open.buffer)
+		n := copy(data, e.buffer)
 		e.Data, e.ProposedAt, data = data[:n:n], now, data[n:]
 		g.gathered -= e.size.total()
-		open.Entry, open.buffer = nil, open.buffer[:0]
-		if cap(open.buffer) > FullBytes {
-			open.buffer = nil
+		g.open[e.Shard] = nil
+		if cap(e.buffer) > FullBytes {
+			e.buffer = nil
 		}
 	}
 	return dst
@@ -213,9 +214,12 @@ func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
 	if e.urgent {
 		g.urgentInFlight--
 	}
+	if !applied {
+		e.buffer = nil // the observer may still point into it
+	}
 	if len(g.spare) < 2*len(g.open) {
 		clear(e.Replies)
-		*e = Entry[R]{Replies: e.Replies[:0]}
+		*e = Entry[R]{Replies: e.Replies[:0], buffer: e.buffer[:0]}
 		g.spare = append(g.spare, e)
 	}
 }

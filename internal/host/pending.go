@@ -22,7 +22,6 @@ import (
 type pendingList struct {
 	mu      sync.Mutex
 	entries []takenEntry // oldest first
-	spare   []byte
 	hashes  []updateHash // apart, for a quick scan
 	updates []pendingUpdate
 	// untaken is how many of the updates are, and forgetAt is no later than the first of their deadlines.
@@ -33,7 +32,7 @@ type pendingList struct {
 	slab []byte // for the untaken
 }
 
-// takenEntry has a copy of an entry's live commands. Their updates are listed only when a check needs them.
+// takenEntry has an entry's commands, in the gatherer's buffer. Their updates are listed only when a check needs them.
 type takenEntry struct {
 	number   flow.EntryNumber
 	commands []byte
@@ -80,15 +79,14 @@ func (o *entityOverlay) release() {
 }
 
 // Taken implements flow.Observer.
-func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, command []byte) {
+func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, commands []byte) {
 	p := &rp.pending[shard]
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if n := len(p.entries); n == 0 || p.entries[n-1].number != entry {
-		p.entries, p.spare = append(p.entries, takenEntry{number: entry, commands: p.spare}), nil
+		p.entries = append(p.entries, takenEntry{number: entry})
 	}
-	e := &p.entries[len(p.entries)-1]
-	e.commands = codec.AppendCommand(e.commands, command)
+	p.entries[len(p.entries)-1].commands = commands
 }
 
 // listTaken adds the updates of the commands that were taken since it last ran.
@@ -104,7 +102,7 @@ func (p *pendingList) listTaken() {
 
 func (p *pendingList) listCommand(entry flow.EntryNumber, command []byte) {
 	var batch codec.Batch
-	if !batch.Open(command) {
+	if !codec.IsCurrent(command) || !batch.Open(command) {
 		return
 	}
 	for range batch.Count {
@@ -114,18 +112,6 @@ func (p *pendingList) listCommand(entry flow.EntryNumber, command []byte) {
 			p.add(update)
 		}
 	}
-}
-
-// dropEntry keeps an entry's buffer for the next, unless it failed: its updates may then stay, and point into it.
-func (p *pendingList) dropEntry(entry flow.EntryNumber, applied bool) {
-	i := slices.IndexFunc(p.entries, func(e takenEntry) bool { return e.number == entry })
-	if i < 0 {
-		return
-	}
-	if commands := p.entries[i].commands; applied && cap(commands) <= flow.FullBytes {
-		p.spare = commands[:0]
-	}
-	p.entries = slices.Delete(p.entries, i, i+1)
 }
 
 // keep returns a copy of some bytes.
@@ -174,7 +160,7 @@ func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flo
 	if p.untaken > 0 {
 		p.listTaken() // the entry may adopt some
 	}
-	p.dropEntry(entry, applied)
+	p.entries = slices.DeleteFunc(p.entries, func(e takenEntry) bool { return e.number == entry })
 	if len(p.updates) == 0 {
 		return
 	}

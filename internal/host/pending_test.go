@@ -3,9 +3,11 @@ package host
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -20,26 +22,48 @@ func oneUpdate(fill byte) (command []byte, update pendingUpdate) {
 
 func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 	rp := NewReadPath(1)
-	p := &rp.pending[0]
-	take := func(entry flow.EntryNumber) pendingUpdate {
-		command, update := oneUpdate(byte(entry))
-		rp.Taken(0, entry, command)
-		return update
+	p, gatherer := &rp.pending[0], flow.NewGatherer[int](1, rp)
+	propose := func(fill byte) (*flow.Entry[int], pendingUpdate) {
+		command, update := oneUpdate(fill)
+		if !gatherer.Admit(0, flow.Write[int]{Command: command}) {
+			t.Fatal("a write was refused")
+		}
+		return gatherer.Seal(0, flow.FullRound, nil)[0], update
 	}
-	failed, inFlight := take(1), take(2)
+	failing, failed := propose(1)
+	_, inFlight := propose(2)
 	p.listTaken()
 	if !p.noteCheck(0, failed.hash(), failed) {
 		t.Fatal("the check's event was not taken")
 	}
-	rp.Finished(0, 0, 1, false)
-	for entry := flow.EntryNumber(3); entry < 10; entry++ {
-		take(entry)
-		rp.Finished(0, 0, entry, true)
+	gatherer.Finish(0, failing, false)
+	for fill := byte(3); fill < 10; fill++ {
+		entry, _ := propose(fill)
+		gatherer.Finish(0, entry, true)
 	}
 	if len(p.updates) != 2 || !p.updates[0].equals(&failed) || !p.updates[1].equals(&inFlight) {
 		t.Errorf("the list holds %+v, want %+v and %+v", p.updates, failed, inFlight)
 	}
-	if len(p.entries) != 1 || cap(p.spare) == 0 {
-		t.Errorf("there are %d entries and a spare buffer of %d bytes, want one of each", len(p.entries), cap(p.spare))
+	if len(p.entries) != 1 {
+		t.Errorf("there are %d entries, want one", len(p.entries))
+	}
+}
+
+func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
+	live, update := oneUpdate(2)
+	var chunk codec.Builder
+	chunk.ResetImport(codec.New(&schema.Schema{Version: 1}, [16]byte{}, 1), codec.ChunkHeader{})
+	data := binary.LittleEndian.AppendUint16(codec.AppendTime(nil, update.time), uint16(len(update.key)))
+	chunk.Add(slices.Concat(data, update.key, update.body))
+	imported := chunk.AppendTo(nil)
+	if !new(codec.Batch).Open(imported) {
+		t.Fatal("the import is malformed")
+	}
+	rp := NewReadPath(1)
+	rp.Taken(0, 1, codec.AppendCommand(codec.AppendCommand(nil, imported), live))
+	p := &rp.pending[0]
+	p.listTaken()
+	if len(p.updates) != 1 || !p.updates[0].equals(&update) {
+		t.Errorf("the list holds %+v, want only %+v", p.updates, update)
 	}
 }

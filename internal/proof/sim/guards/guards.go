@@ -121,7 +121,7 @@ var guards = []guard{
 
 	// Checks that save after.
 	{"a check counts other callers' pending updates", simulator, "flow/gather.go",
-		"g.observer.Taken(w.Shard, g.open[w.Shard].number, w.Command)", ""},
+		"g.observer.Taken(w.Shard, g.open[w.Shard].number, g.open[w.Shard].buffer)", ""},
 	{"an update is pending until its own entry is applied", simulator, "host/pending.go",
 		"if u.entry != entry {", "if u.entry == 0 {"},
 	{"a check's event is counted on though it wasn't taken", simulator, "host/pending.go",
