@@ -2,8 +2,10 @@ package host
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
@@ -46,6 +48,9 @@ func (h *Host) Synced(at replica.Address) {
 		h.disk.synced, h.disk.asked, h.disk.waitingSince = at, max(h.disk.asked, at), 0
 	}
 	h.out.Sync = at < h.disk.asked // the fsync had begun too early, or the disk is full
+	held := h.disk.held
+	durable := sort.Search(len(held), func(i int) bool { return held[i].until > at })
+	h.Prefetch(durable, func(i int) shardmap.ShardID { return held[i].message.Group })
 	h.releaseDurable()
 }
 

@@ -90,6 +90,7 @@ type Host struct {
 
 	// groups is sorted, and byID is indexed by ReadPath.slot.
 	groups, byID, dirty []*group
+	prefetching         []*group
 	peers               []*peer
 	incarnations        map[shardmap.NodeID]uint64
 

@@ -117,6 +117,7 @@ func (h *Host) Receive(f *Frame) {
 	if f.Heartbeat != nil {
 		h.onHeartbeat(p, f.Heartbeat)
 	}
+	h.Prefetch(len(f.Messages), func(i int) shardmap.ShardID { return f.Messages[i].Group })
 	backlogged := h.diskBacklogged()
 	for i := range f.Messages {
 		if m := &f.Messages[i]; !backlogged && h.hasRoomFor(m) || m.Kind == replica.Ack || m.Kind == replica.Release {

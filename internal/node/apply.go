@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
@@ -61,6 +62,7 @@ func (n *Node) finishTasks(batch []*store.Task) {
 		n.announceCatalog(t.Machine)
 	}
 	n.step(func(h *host.Host) {
+		h.Prefetch(len(batch), func(i int) shardmap.ShardID { return batch[i].Group })
 		for _, t := range batch {
 			h.Applied(t)
 		}

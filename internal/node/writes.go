@@ -110,6 +110,7 @@ func (n *Node) proposeRound(at flow.Instant) {
 	q.reported = q.gatherer.Waiting(at)
 	q.mu.Unlock()
 
+	n.host.Prefetch(len(q.round), func(i int) shardmap.ShardID { return q.round[i].Shard })
 	for _, e := range q.round {
 		p := (*proposal)(e)
 		if refusal := n.host.Propose(p.Shard, p.Data, p); refusal != host.Accepted {

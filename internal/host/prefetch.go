@@ -1,0 +1,37 @@
+package host
+
+import (
+	"unsafe"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/replica"
+)
+
+// Prefetch asks for the memory of the groups that a step is about to touch. It changes nothing.
+//
+// The appliers push all of it out of the cache between rounds, and within a group each miss leads to the next.
+// Going through the groups once for each pointer lets their misses overlap.
+func (h *Host) Prefetch(count int, groupOf func(i int) shardmap.ShardID) {
+	if count < 2 {
+		return
+	}
+	groups := h.prefetching[:0]
+	for i := range count {
+		if g := h.group(groupOf(i)); g != nil {
+			arena.PrefetchValue(g, int(unsafe.Sizeof(*g)))
+			groups = append(groups, g)
+		}
+	}
+	for _, g := range groups {
+		arena.PrefetchValue(g.view, int(unsafe.Sizeof(*g.view)))
+		arena.PrefetchValue(g.task, int(unsafe.Sizeof(*g.task)))
+		arena.PrefetchValue(unsafe.SliceData(g.pairing.incarnations), 1)
+	}
+	for depth := range replica.PrefetchDepth + 1 {
+		for _, g := range groups {
+			g.copy.Prefetch(depth)
+		}
+	}
+	h.prefetching = emptied(groups)
+}

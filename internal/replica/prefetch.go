@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"unsafe"
+
+	"github.com/latelydb/lately/internal/engine/arena"
+)
+
+// PrefetchDepth is how many pointers lie between a copy and the farthest memory that an ordinary step needs.
+const PrefetchDepth = 3
+
+// Prefetch asks for the memory that is so many pointers away from the copy, from 0 to PrefetchDepth. It changes nothing.
+func (c *Copy) Prefetch(depth int) {
+	switch depth {
+	case 0:
+		prefetch(c)
+	case 1:
+		prefetch(c.log)
+		prefetch(c.lead)
+	case 2:
+		prefetchLast(c.log.slots, 2)
+		prefetchLast(c.log.cached, 1)
+		prefetchLast(c.log.memberships, 1)
+		if c.lead != nil {
+			prefetchLast(c.lead.followers, 1)
+		}
+	case 3:
+		prefetchLast(c.log.membership().Voters, 1)
+		if c.lead != nil {
+			for _, f := range c.lead.followers {
+				prefetch(f)
+			}
+		}
+	}
+}
+
+func prefetch[T any](value *T) {
+	if value != nil {
+		arena.PrefetchValue(value, int(unsafe.Sizeof(*value)))
+	}
+}
+
+func prefetchLast[T any](values []T, count int) {
+	if last := values[max(len(values)-count, 0):]; len(last) > 0 {
+		arena.PrefetchValue(&last[0], len(last)*int(unsafe.Sizeof(last[0])))
+	}
+}
