@@ -12,29 +12,18 @@ import (
 // roomySegments has segments of which the disk's blocks are a small part, as real ones are.
 var roomySegments = threeNodes.with(func(s *shape) { s.segmentBytes = 16 << 10 })
 
-// keepFull has another program take every block that a machine frees, until stopped.
-func (s *story) keepFull(machines ...*machine) (stop func()) {
-	stopped := false
-	var take func()
-	take = func() {
-		for _, m := range machines {
-			if !stopped {
-				m.disk.SetFree(0)
-			}
-		}
-		if !stopped {
-			s.after(time.Millisecond, take)
-		}
+// keepFull has another program take every block the moment that a machine frees it, until the story ends.
+func (s *story) keepFull(machines ...*machine) {
+	for _, m := range machines {
+		m.disk.KeepFull()
 	}
-	take()
-	return func() { stopped = true }
 }
 
 func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 	tell(t, roomySegments, func(s *story) {
 		s.clients.start(time.Millisecond)
 		s.run(time.Second)
-		defer s.keepFull(s.machines...)()
+		s.keepFull(s.machines...)
 		// A disk that fills before a used reserve has been replaced is exhausted at once.
 		s.until("a refusal", func() bool {
 			writes := s.n1.view(0).Writes
@@ -49,6 +38,33 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 			}
 			s.run(21 * time.Second)
 		}
+		s.expect(s.leads(s.n1) && s.ask(s.n1, wire.Primary).answered(), "the primary stopped answering")
+		s.n1.kill()
+		s.until("a new primary's answer", func() bool {
+			return s.ask(s.n2, wire.Primary).answered() || s.ask(s.n3, wire.Primary).answered()
+		})
+	})
+}
+
+// A write that slips into a scrub begins a segment, which the scrub then cuts short. It must go on without new blocks.
+func TestReadsAndFailoversGoOnWhenEveryDiskFillsAfterAScrub(t *testing.T) {
+	tell(t, roomySegments, func(s *story) {
+		s.run(time.Second)
+		for _, m := range s.machines {
+			m.process.store.Log().Rotate()
+		}
+		w := s.clients.newWrite(0, 20, 0)
+		s.resend(w, codec.Saved)
+		s.run(time.Second)
+		for _, m := range s.machines {
+			s.expect(m.process.store.Log().Scrub() == nil, "the scrub failed")
+		}
+		s.keepFull(s.machines...)
+		for range 20 {
+			w.send(s.n1)
+		}
+		s.run(21 * time.Second)
+		s.expect(s.stats["syncs on a full disk"] == 0, "a log found no room, with its reserves whole")
 		s.expect(s.leads(s.n1) && s.ask(s.n1, wire.Primary).answered(), "the primary stopped answering")
 		s.n1.kill()
 		s.until("a new primary's answer", func() bool {
@@ -87,7 +103,7 @@ func TestADiskThatAnotherProgramFilledIsClearedOfLog(t *testing.T) {
 func TestOneFullDiskNeverJamsItsLog(t *testing.T) {
 	tell(t, roomySegments, func(s *story) {
 		s.run(time.Second)
-		defer s.keepFull(s.n1)()
+		s.keepFull(s.n1)
 		s.until("a handover", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
 		s.saveMany(2000)
 		s.expect(s.stats["syncs on a full disk"] == 0, "n1 took entries that it had no room for")

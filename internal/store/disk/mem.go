@@ -26,6 +26,7 @@ type Mem struct {
 	durable  map[string]*inode
 	unsynced []nameChange
 	capacity int64
+	keptFull bool // no freed byte is ever to be had
 	process  int  // files opened by an earlier process are dead
 	crashIn  int  // changes until a crash; 0 means never
 	crashed  bool // every call fails until Restart or PowerCut
@@ -196,7 +197,12 @@ func (m *Mem) Free(string) (int64, error) {
 	return m.free(), m.alive()
 }
 
-func (m *Mem) free() int64 { return max(0, m.capacity-m.used()) }
+func (m *Mem) free() int64 {
+	if m.keptFull {
+		return 0
+	}
+	return max(0, m.capacity-m.used())
+}
 
 func (m *Mem) used() (bytes int64) {
 	for _, node := range m.names {

@@ -62,10 +62,17 @@ func (m *Mem) Clone() *Mem {
 func (m *Mem) SetFree(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.capacity = math.MaxInt64
+	m.capacity, m.keptFull = math.MaxInt64, false
 	if bytes >= 0 {
 		m.capacity = m.used() + bytes
 	}
+}
+
+// KeepFull plays another program that takes every byte the moment it is free, until the next SetFree.
+func (m *Mem) KeepFull() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.keptFull = true
 }
 
 // FailSync says whether the next File.Sync fails as it does on Linux: the unwritten

@@ -73,6 +73,8 @@ func (f *fixture) runUntilFailure() {
 			f.fs.SetFree(-1)
 		case 4:
 			f.fs.FailSync(true)
+		case 5:
+			f.fs.KeepFull()
 		}
 		switch err := f.step(); {
 		case errors.Is(err, disk.ErrCrashed), errors.Is(err, disk.ErrSyncFailed):

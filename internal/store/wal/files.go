@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -189,19 +190,29 @@ func (f *files) name(free uint64) (*segment, error) {
 	}
 	// The low bit keeps the salt from being zero, which would make zeros look like frames.
 	s := &segment{number: f.nextNumber(), salt: salt(binary.LittleEndian.Uint64(random[:]) | 1), file: file}
-	if err := f.writeHeader(s, free); err != nil {
-		if errors.Is(err, ErrFull) {
-			f.pushFree(free)
-		}
-		return nil, errors.Join(err, file.Close())
+	block := make([]byte, bodyOffset)
+	copy(block, encodeHeader(f.cluster, s.number, s.salt))
+	if err := f.publishFile(s, free, bytes.NewReader(block)); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
 
-func (f *files) writeHeader(s *segment, free uint64) error {
-	block := make([]byte, bodyOffset)
-	copy(block, encodeHeader(f.cluster, s.number, s.salt))
-	if _, err := s.file.WriteAt(block, 0); err != nil {
+// publishFile writes a free file's first bytes, and once they are durable gives it the segment's name. If it fails,
+// it closes the file.
+func (f *files) publishFile(s *segment, free uint64, head io.Reader) error {
+	err := f.writeAndRename(s, free, head)
+	if errors.Is(err, ErrFull) {
+		f.pushFree(free)
+	}
+	if err != nil {
+		return errors.Join(err, s.file.Close())
+	}
+	return nil
+}
+
+func (f *files) writeAndRename(s *segment, free uint64, head io.Reader) error {
+	if _, err := io.Copy(io.NewOffsetWriter(s.file, 0), head); err != nil {
 		return err
 	}
 	if err := s.file.Sync(); err != nil {

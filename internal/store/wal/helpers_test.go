@@ -31,17 +31,19 @@ type fixture struct {
 	appended []record
 	synced   LSN
 	trimmed  LSN
+
+	segmentBytes int64
 }
 
 func newFixture(t testing.TB, seed uint64) *fixture {
 	source := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)})
-	f := &fixture{t: t, fs: disk.NewMem(seed), source: source, rand: rand.New(source)}
+	f := &fixture{t: t, fs: disk.NewMem(seed), source: source, rand: rand.New(source), segmentBytes: 600}
 	f.open()
 	return f
 }
 
 func (f *fixture) tryOpen() (found []record, err error) {
-	options := Options{Cluster: testCluster, SegmentBytes: 600, Rand: f.source}
+	options := Options{Cluster: testCluster, SegmentBytes: f.segmentBytes, Rand: f.source}
 	f.log, f.recovery, err = Open(f.fs, testDir, options, func(at LSN, data []byte) error {
 		found = append(found, record{at, slices.Clone(data)})
 		return nil
@@ -117,13 +119,18 @@ func (f *fixture) expectPrefix(found []record) {
 	if !slices.EqualFunc(found, want, func(a, b record) bool { return a.at == b.at && bytes.Equal(a.data, b.data) }) {
 		f.t.Fatalf("recovered %d records that are not the %d appended in %+v", len(found), len(want), f.recovery)
 	}
-	for _, r := range found {
+	f.expectReadable(found)
+	f.appended, f.synced = found, f.recovery.End
+	f.trimmed = min(f.trimmed, f.synced)
+}
+
+func (f *fixture) expectReadable(records []record) {
+	f.t.Helper()
+	for _, r := range records {
 		if data, err := f.log.Read(r.at, nil); err != nil || !bytes.Equal(data, r.data) {
 			f.t.Fatalf("Read(%d) = %d bytes, %v; want the %d that were appended", r.at, len(data), err, len(r.data))
 		}
 	}
-	f.appended, f.synced = found, f.recovery.End
-	f.trimmed = min(f.trimmed, f.synced)
 }
 
 // expectWhole checks that a reopened log has every synced record that was not trimmed.

@@ -28,6 +28,10 @@ func (l *Log) Read(at LSN, dst []byte) ([]byte, error) {
 	if at < l.Start() {
 		return dst, ErrTrimmed
 	}
+	// Nor does a segment that moves to another file.
+	if now, _, err := l.locate(at); err == nil && now != s {
+		return l.Read(at, dst)
+	}
 	return dst, fmt.Errorf("reading %s at offset %d: %w", l.files.path(s.number, segmentSuffix), s.offset(at), err)
 }
 

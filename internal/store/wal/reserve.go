@@ -50,6 +50,9 @@ func (l *Log) Capacity(diskBytes int64) LSN {
 	f.mu.Unlock()
 	// A segment that begins between these readings is missed, and never counted twice.
 	files := int64(begun+l.Ready()) + max(diskBytes-f.segmentBytes/4, 0)/f.fileBytes()
+	if newest := l.newest(); begun > 0 && newest != nil && f.isShort(newest) {
+		files-- // it may have to move into one
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -154,20 +157,22 @@ func (f *files) takeFrom(pool *[]uint64, use func(number uint64) error) (uint64,
 	return held[0], nil
 }
 
+// takeAsFree turns one of a pool's files into a free file.
+func (f *files) takeAsFree(pool *[]uint64, suffix string) (uint64, error) {
+	return f.takeFrom(pool, func(number uint64) error { return f.fs.Rename(f.path(number, suffix), f.path(number, freeSuffix)) })
+}
+
 // createOrTakeReserve gives a free file for a segment that is needed now.
 func (f *files) createOrTakeReserve() (uint64, error) {
-	renameFrom := func(suffix string) func(uint64) error {
-		return func(number uint64) error { return f.fs.Rename(f.path(number, suffix), f.path(number, freeSuffix)) }
-	}
 	f.mu.Lock()
 	starting := f.begun < segmentsPerStart
 	f.mu.Unlock()
 	number, err := f.allocate(freeSuffix, f.fileBytes())
 	if errors.Is(err, ErrFull) && starting {
-		number, err = f.takeFrom(&f.startupFiles, renameFrom(startupSuffix))
+		number, err = f.takeAsFree(&f.startupFiles, startupSuffix)
 	}
 	if errors.Is(err, ErrFull) {
-		number, err = f.takeFrom(&f.reserves, renameFrom(reserveSuffix))
+		number, err = f.takeAsFree(&f.reserves, reserveSuffix)
 	}
 	if errors.Is(err, ErrFull) {
 		return f.create(0) // it grows into what little is left
@@ -175,8 +180,8 @@ func (f *files) createOrTakeReserve() (uint64, error) {
 	return number, err
 }
 
-// growFromReserve gives a reserve's blocks to a segment that must reach an offset and can't: one that was a startup file,
-// or was truncated by Scrub, or takes a record larger than itself.
+// growFromReserve frees reserves until a segment can reach an offset. Another program may take the blocks first, so it is
+// only for what no file can hold: a record larger than a segment, or any write to a copy-on-write file system.
 func (f *files) growFromReserve(s *segment, offset int64) error {
 	size := max(offset+disk.BlockBytes, f.fileBytes())
 	for {

@@ -29,15 +29,7 @@ func (l *Log) Sync() (LSN, error) {
 	l.mu.Unlock()
 
 	for len(l.flushing) > 0 {
-		b := &l.flushing[0]
-		err := l.flush(b)
-		if errors.Is(err, ErrFull) && b.into != nil {
-			err = l.files.growFromReserve(b.into, b.into.offset(b.start)+int64(len(b.data)))
-			if err == nil {
-				err = l.flush(b)
-			}
-		}
-		if err != nil {
+		if err := l.flushOrFindRoom(&l.flushing[0]); err != nil {
 			err = fmt.Errorf("writing the log in %s: %w", l.files.dir, err)
 			if !errors.Is(err, ErrFull) {
 				l.failure = err
@@ -47,6 +39,24 @@ func (l *Log) Sync() (LSN, error) {
 		l.flushing = slices.Delete(l.flushing, 0, 1)
 	}
 	return l.synced, nil
+}
+
+// flushOrFindRoom draws on the reserves if the batch's segment can't get the blocks for it.
+func (l *Log) flushOrFindRoom(b *batch) error {
+	err := l.flush(b)
+	if errors.Is(err, ErrFull) && b.into != nil && l.files.isShort(b.into) {
+		err = l.move(b)
+		if err == nil {
+			err = l.flush(b)
+		}
+	}
+	if errors.Is(err, ErrFull) && b.into != nil {
+		err = l.files.growFromReserve(b.into, b.into.offset(b.start)+int64(len(b.data)))
+		if err == nil {
+			err = l.flush(b)
+		}
+	}
+	return err
 }
 
 // flush makes one batch durable. It may be repeated after ErrFull.
@@ -80,12 +90,7 @@ func (l *Log) flush(b *batch) error {
 
 // place finds the batch's segment, and seals its frames with that segment's salt.
 func (l *Log) place(b *batch) error {
-	var last *segment
-	l.mu.Lock()
-	if len(l.segments) > 0 {
-		last = l.segments[len(l.segments)-1]
-	}
-	l.mu.Unlock()
+	last := l.newest()
 	if !b.opens {
 		b.into = last
 		last.salt.sealFrames(int(b.start-last.start), b.data)
@@ -103,6 +108,16 @@ func (l *Log) place(b *batch) error {
 	b.into = next
 	next.salt.sealFrames(openingBytes, b.data[openingBytes:])
 	return nil
+}
+
+// newest returns the last segment that has synced records, or nil.
+func (l *Log) newest() *segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return nil
+	}
+	return l.segments[len(l.segments)-1]
 }
 
 // write pads the batch to the end of a block: a write that ends inside a block
