@@ -2,7 +2,8 @@
 
 **Decision.** A node holds everything that it needs on a full disk as files. Its log has three segments in reserve, which it takes by renaming.
 Its checkpoints have a ballast as large as they could grow. Neither can take the other's room, and events are refused while both
-are still whole. No command may take the last quarter of a segment, which is kept for the record that permits a trim. A node whose memory is full stays so until it is 8 MiB below its budget.
+are still whole. No command may take the last quarter of a segment, which is kept for the record that permits a trim.
+A segment that can't grow moves into a reserve, and a primary that can't commit for want of disk stays in charge. A node whose memory is full stays so until it is 8 MiB below its budget.
 
 ## Disks that fill
 
@@ -60,6 +61,31 @@ seeds each. The limit does cost something: a secondary at its limit takes no com
 
 The other seed was a secondary that had dropped committed entries while its disk was full, and was needed after a failover. Once its
 group refuses events, it now catches up until it is on its last segment.
+
+## A reserve that was given away
+
+`TestEveryDiskFillsAtOnce` failed in 5 of 12 runs when six ran at once on eight cores: a shard had no primary for as long as the disks
+stayed full. We suspected the limit on the log's address. A trace showed logs that were 25 MB below it, and whose synced position never
+moved again, while their three reserves had vanished.
+
+A scrub ends the newest segment and then truncates it. A write that came between the two began a new segment, and that was
+truncated instead, with 16 MiB still promised to appends. When the disk then filled, the log deleted a reserve to let the segment grow.
+The runaway program took the blocks, and the log deleted the next. A segment made from a startup file had the same weakness after 256 KiB. The simulator
+had missed both, because its runaway program took blocks once a millisecond, and so never in the middle of a sync. It now takes them at once.
+
+| option | verdict |
+| --- | --- |
+| Close the gap in the scrub, or overwrite with zeros there | Reasoned about only. It leaves the startup files. |
+| Write the batch to a new segment | Reasoned about only. Its records already have their addresses, and a segment's opening is longer than the barrier that it would replace. |
+| **Copy the segment into a reserve, and rename that over it** | Chosen. It frees nothing first, and changes no format. It costs one copy of up to 16 MiB, and the limit on the log's address counts the reserve as spent. |
+
+The test then passed 32 runs of 32 on tmpfs, eight at once on eight cores, and 24 of 24 on ext4, six at once. A single entry that is larger than a segment still
+needs freed blocks.
+
+The stricter runaway program showed a second way to lose a primary. After a burst that is larger than the reserves, the primary holds entries
+that no majority has room for. It resigned after 2 s without a commit, and no successor could answer before committing the same entries. It now keeps its
+lease, which needs no disk, ends those writes as `unknown`, and refuses new ones. If it dies in that state, the shard may wait for room. Ruling that out would
+take credit from each secondary for every byte in flight, which we haven't built. With real nodes, twelve callers posting 10 MB each never got that far in six runs.
 
 ## A full node that opened again
 

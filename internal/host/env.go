@@ -23,6 +23,8 @@ func (e *env) Health(id replica.NodeID) replica.Health {
 	return health
 }
 
+func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
+
 func (e *env) Upgraded() bool { return e.host.shards.Rules >= codec.RulesV2 }
 
 func (e *env) Grace() time.Duration { return e.host.starvation.Grace() }

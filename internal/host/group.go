@@ -156,6 +156,9 @@ func (h *Host) flushGroup(g *group) {
 	if len(g.proposals) > 0 && (!g.view.Leads || g.view.Epoch != g.proposals[0].at.Epoch) {
 		g.abandon(g.view.Epoch)
 	}
+	if g.copy.AwaitsRoom() {
+		g.abandon(0) // or they would count against the writes of the node's other shards
+	}
 }
 
 // abandon gives up on the proposals, except those that the copy made as primary of the epoch and still leads.

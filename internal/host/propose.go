@@ -40,7 +40,7 @@ var refusals = [...]struct {
 	ClockInDoubt:  {wire.Unavailable, "clock", "this node's clock is more than a second from its peers', or has not been compared with them yet"},
 	StampAhead:    {wire.Unavailable, "stamp_ahead", "the shard's time is in the future, since all clocks were wrong together; see `lately recover`"},
 	DiskBehind:    {wire.Overloaded, "disk_behind", "the primary's disk is not keeping up"},
-	DiskExhausted: {wire.Overloaded, "disk_full", "the primary's disk is full, and its reserve is used up"},
+	DiskExhausted: {wire.Overloaded, "disk_full", "a disk that the shard needs is full, and its reserve is used up"},
 	OldRules:      {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
 	TooFewCopies:  {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:     {wire.Unavailable, "restoring", "a backup is being restored"},
@@ -77,7 +77,7 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 		return DiskBehind
 	case g.id == shardmap.Catalog:
 		return Accepted
-	case h.store.Space().Exhausted:
+	case h.store.Space().Exhausted || g.copy.AwaitsRoom():
 		return DiskExhausted
 	case 2*len(voters) <= len(h.shards.Group(g.id).Want):
 		return TooFewCopies

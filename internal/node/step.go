@@ -25,7 +25,7 @@ func (n *Node) step(input func(*host.Host)) bool {
 		n.syncDue.raise()
 	}
 	for _, token := range out.Abandoned {
-		token.(waiter).fail(n, wire.Reply{Status: wire.Unknown, Body: []byte("the primary changed before the write was known to be saved")})
+		token.(waiter).fail(n, wire.Reply{Status: wire.Unknown, Body: []byte("the primary changed, or ran out of disk, before the write was known to be saved")})
 	}
 	if len(out.Changed) > 0 {
 		n.readHolder.viewsChanged()

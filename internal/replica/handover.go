@@ -45,7 +45,7 @@ func (c *Copy) HandOver() bool {
 	if l == nil || l.successor != 0 {
 		return l != nil
 	}
-	if now < l.nextHandoverFrom {
+	if now < l.nextHandoverFrom || l.awaitsRoom {
 		return false
 	}
 	l.successor = c.chooseSuccessor()

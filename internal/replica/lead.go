@@ -10,6 +10,8 @@ type leadership struct {
 	leaseUntil Instant
 	// movedAt is when the commit index last rose or had nothing to wait for.
 	electedAt, movedAt Instant
+	// awaitsRoom is set while full disks keep the last entries from committing.
+	awaitsRoom bool
 
 	// successor is set while the primary drains its log to hand over.
 	successor                       NodeID
@@ -210,6 +212,11 @@ func (c *Copy) tickPrimary() (needsFastTick bool) {
 	grace := c.env.Grace()
 	leaseless := now-leaselessGrace-grace > max(l.leaseUntil, l.electedAt+LeaseTime)
 	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitTimeout()+grace
+	// A new primary would answer nothing until those entries had committed, and this one still answers reads.
+	l.awaitsRoom = (stalled || l.awaitsRoom) && c.commit < c.log.last() && c.serving() && c.env.DisksFull()
+	if l.awaitsRoom {
+		stalled, l.movedAt = false, now
+	}
 	if (leaseless || stalled) && !c.awaitsCatchUp() {
 		c.resign(0)
 		return true
@@ -221,6 +228,9 @@ func (c *Copy) tickPrimary() (needsFastTick bool) {
 	c.changeVoters()
 	return l.successor != 0 || now > l.leaseUntil || now < c.incoming.commitsFrom
 }
+
+// AwaitsRoom reports whether the copy is a primary that can commit nothing until the disks have room.
+func (c *Copy) AwaitsRoom() bool { return c.lead != nil && c.lead.awaitsRoom }
 
 // commitTimeout is how long the primary waits for a commit before it gives up. A successor's first
 // needs no more than its election did, and the node that it relieved can take the group back.

@@ -134,6 +134,8 @@ type Env interface {
 	Health(NodeID) Health
 	// Grace is what to add to a timeout before giving up on others. It is zero unless the node is starved of CPU.
 	Grace() time.Duration
+	// DisksFull reports whether every majority of the group includes a node whose disk is full.
+	DisksFull() bool
 	// Upgraded reports whether every node knows the second version of the rules.
 	Upgraded() bool
 

@@ -132,3 +132,40 @@ func TestABurstNeverJamsALog(t *testing.T) {
 		})
 	}
 }
+
+// The burst is larger than the reserves, so its end can't commit, and no other primary could answer.
+func TestABurstOnFullDisksDeposesNoPrimary(t *testing.T) {
+	elections := func(s *story) (count uint64) {
+		for _, m := range s.machines {
+			count += m.process.host.Counters().Elections
+		}
+		return count
+	}
+	for name, full := range map[string][]int{"of the primary and a secondary": {0, 1}, "of both secondaries": {1, 2}, "of every copy": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, roomySegments, func(s *story) {
+				w := s.clients.newWrite(0, 20, 0)
+				s.resend(w, codec.Saved)
+				s.run(time.Second)
+				before := elections(s)
+				for _, i := range full {
+					s.keepFull(s.machines[i])
+				}
+				for range 1000 {
+					w.send(s.n1)
+				}
+				s.run(5 * time.Second)
+				for range 200 {
+					read := s.ask(s.n1, wire.Primary)
+					s.expect(read.answered() && read.reply.RefusingWrites, "the primary stopped answering, or doesn't say that it refuses writes")
+					s.run(100 * time.Millisecond)
+				}
+				s.expect(s.state(s.n1).Commit < s.state(s.n1).End.Index, "the whole burst committed")
+				s.expect(s.stats["writes of unknown outcome"] > 0, "the primary still holds writes that can't commit")
+				s.heal()
+				s.save()
+				s.expect(elections(s) == before, "the primary was deposed")
+			})
+		})
+	}
+}
