@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -286,13 +287,22 @@ func (w *world) repair(p codec.Period) {
 	w.t.Logf("%d: repair of %v with %d rows", w.now, p, len(payments))
 	w.must(w.persist(func() error {
 		report, err := w.job(payments).Repair(w.t.Context(), repairOf(p))
-		if err != nil && strings.Contains(err.Error(), "before all those of the files") { // the truth has lost its first events
+		if err != nil && strings.Contains(err.Error(), "before all those of the files") && w.droppedFirstEvent(p) {
 			report, err = w.jobOn(csvOf(payments), Options{Force: true}).Repair(w.t.Context(), repairOf(p))
 		}
 		w.t.Log(report)
 		return err
 	}))
 	w.revisions = append(w.revisions, func() { w.repair(p) })
+}
+
+// droppedFirstEvent reports whether the truth no longer has the first event that a period ever had.
+func (w *world) droppedFirstEvent(p codec.Period) bool {
+	first := p.To
+	for _, payment := range w.export(p) {
+		first = min(first, payment.time)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(w.times)), codec.Period{From: p.From, To: first}.Contains)
 }
 
 // correct changes the truth about some events of a period, and adds some.

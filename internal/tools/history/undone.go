@@ -108,7 +108,7 @@ func (r *repair) refuseShortExport() error {
 				replaced := r.period.Contains(span.Last) && undone.Contains(span.Last) && !gap.Contains(span.Last)
 				beforeFiles := r.rows.period.Empty() || r.rows.precision.rounded(span).To <= r.rows.period.From
 				if kept && replaced && beforeFiles {
-					return refuse("the cluster has an event at %s, before all those of the files, and the repair would remove it. "+
+					return refuse("the cluster has an event at %s, before all those of the files within the period, and the repair would remove it. "+
 						"Export the whole period, or give a later --from. If the files are right, give --force.", formatTime(span.Last))
 				}
 			}
