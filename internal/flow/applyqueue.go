@@ -48,6 +48,10 @@ func (q *ApplyQueue[T]) Backlog(now Instant) ApplyBacklog { return ApplyBacklog{
 // Behind reports whether the node is short of CPU, so that it should make reads share their wake-ups.
 func (q *ApplyQueue[T]) Behind(now Instant) bool { return q.lag(now) > behindBy }
 
+// HasRoomForHedges reports whether a hedged read may wait for a secondary's entries, which then stop giving way. It would
+// lose to the primary if the node is behind, and would put imports ahead of live writes.
+func (q *ApplyQueue[T]) HasRoomForHedges(now Instant) bool { return !q.Importing && !q.Behind(now) }
+
 func (q *ApplyQueue[T]) lag(now Instant) (lag time.Duration) {
 	for _, queue := range [...][]queuedTask[T]{q.awaited, q.others} {
 		if len(queue) > 0 {

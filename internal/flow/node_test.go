@@ -298,3 +298,15 @@ type unwatched struct{}
 
 func (unwatched) Taken(shardmap.ShardID, EntryNumber, []byte)           {}
 func (unwatched) Finished(Instant, shardmap.ShardID, EntryNumber, bool) {}
+
+func TestHedgesWaitOnlyForAppliersThatKeepUp(t *testing.T) {
+	var q ApplyQueue[int]
+	q.Push(0, 1, 100, false)
+	if !q.HasRoomForHedges(behindBy) || q.HasRoomForHedges(behindBy+1) {
+		t.Error("hedges must have room until the oldest task is late, and no longer")
+	}
+	q.Importing = true
+	if q.HasRoomForHedges(0) {
+		t.Error("a hedge may put an import ahead of live writes")
+	}
+}

@@ -166,7 +166,7 @@ func (srv *requestServer) answerQueued() {
 	srv.queued, srv.queries = srv.queued[:0], srv.queries[:0]
 }
 
-var tooBusyForHalf = []byte("this copy has entries to apply first, and its node is behind")
+var tooBusyForHalf = []byte("this copy has entries to apply first, and its node is busy")
 
 func (srv *requestServer) read(s *session, r wire.Read) {
 	reply, next := srv.node.readPath.Read(srv.answer[:0], r, 0, systemClock{})
@@ -175,8 +175,8 @@ func (srv *requestServer) read(s *session, r wire.Read) {
 		srv.node.largeReader.add(s.out, r, 0)
 		return
 	}
-	if next == host.AskTicket && r.Mode == wire.Half && srv.node.tasks.behind(srv.at) {
-		// It would wait for the appliers, lose to the primary, and take CPU that they need. No caller is turned away.
+	if next == host.AskTicket && r.Mode == wire.Half && !srv.node.tasks.hasRoomForHedges(srv.at) {
+		// This is counted as no refusal, since the primary's answer is on its way.
 		s.reply(wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Primary: reply.Primary, Epoch: reply.Epoch, Body: tooBusyForHalf})
 		return
 	}

@@ -72,6 +72,12 @@ func (q *taskQueue) backlog(at flow.Instant, importing bool) flow.ApplyBacklog {
 	return q.tasks.Backlog(at)
 }
 
+func (q *taskQueue) hasRoomForHedges(at flow.Instant) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.tasks.HasRoomForHedges(at)
+}
+
 func (q *taskQueue) behind(at flow.Instant) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
