@@ -166,6 +166,9 @@ func (s *injector) stallDisk(m *machine) {
 
 func (s *injector) fillDisk(m *machine) {
 	m.setFull(true)
+	if m.id%2 == 0 {
+		m.disk.KeepFull() // the others get back what they free
+	}
 	s.lasts("full disk", func() { m.setFull(false) })
 }
 

@@ -46,6 +46,17 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 	})
 }
 
+func TestFullDisksWithWholeReservesRefuseOnlyEvents(t *testing.T) {
+	tell(t, roomySegments, func(s *story) {
+		s.run(time.Second)
+		s.keepFull(s.machines...)
+		s.run(5 * time.Second)
+		writes := s.n1.view(0).Writes
+		s.expect(writes == host.DiskFull && writes.OnlyEvents(), "the primary says %q, which would keep erasures out too", writes)
+		s.expect(s.ask(s.n1, wire.Primary).reply.RefusingWrites, "an answer doesn't say that events are refused")
+	})
+}
+
 // A write that slips into a scrub begins a segment, which the scrub then cuts short. It must go on without new blocks.
 func TestReadsAndFailoversGoOnWhenEveryDiskFillsAfterAScrub(t *testing.T) {
 	tell(t, roomySegments, func(s *story) {

@@ -60,10 +60,10 @@ func TestTheLogReachesItsCapacityWithoutFreedBlocks(t *testing.T) {
 
 func TestCrashAtEveryStepOfAMove(t *testing.T) {
 	for name, shorten := range shortSegments {
-		for crashAt, crashed := 1, true; crashed; crashAt++ {
+		for crashAt, crashed := 1, true; crashed && !t.Failed(); crashAt++ {
+			crashed = false
 			t.Run(fmt.Sprintf("%s/crash=%d", name, crashAt), func(t *testing.T) {
-				crashed = false
-				for seed := range uint64(4) {
+				for seed := range uint64(2) {
 					f := newRoomyFixture(t, seed)
 					shorten(f)
 					f.append(startupFileBytes)

@@ -294,6 +294,8 @@ var guards = []guard{
 		"&& c.env.DisksFull()", "&& false"},
 	{"a primary that awaits room lets go of its writes", simulator, "host/group.go",
 		"if g.copy.AwaitsRoom() {", "if false {"},
+	{"a full disk isn't exhausted while its reserves are whole", simulator, "store/space.go",
+		" && (ready <= 1 || surplus < 0 && afterCheckpoints < 0)", ""},
 	{"checkpoints have room in reserve", simulator, "store/space.go",
 		"free >= wanted || b.bytes == 0", "free >= wanted || b.bytes >= 0"},
 	{"a full disk shortens the log", simulator, "host/checkpointer.go",
