@@ -293,3 +293,25 @@ func BenchmarkReadOverPending(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkReadItemsOverPending(b *testing.B) {
+	r := tallowmere(b)
+	r.must(codec.SetRules(codec.RulesV2))
+	waiting := r.wait()
+	var own api.Event
+	for n := range int64(MaxPending) {
+		own = payment(fmt.Sprint("e", n), noon+n/4-n%7*5, "c1", "m1", 1) // from several senders, so not quite in order
+		own.Fields = append(own.Fields, api.String("account_id", "a1"))
+		waiting.add(own)
+	}
+	var plan codec.Plan
+	r.codec.Plan(&plan, []api.Question{{Entity: "account", Key: "a1", Object: "actions", Last: 50}})
+	r.codec.SaveAfter(&plan, r.updatesOf(own))
+	query := &plan.Queries[0]
+	overlay, room := waiting.overlayOf(query.Key()), make([]byte, 0, 4096)
+	for b.Loop() {
+		if _, _, err := r.shard.ReadOver(room, query.Data, overlay, r.now); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -23,6 +23,26 @@ func (v *view) pendingItems(dst []pendingItem) []pendingItem {
 	return dst
 }
 
+// newestPendingItems is pendingItems without most of those that the limit cuts off, and in order only among equal times.
+// Sorting thousands for every read would keep a backlog up.
+func (v *view) newestPendingItems(dst []pendingItem) []pendingItem {
+	room, floor := v.Limit+1, v.start // one more shows that the limit was passed
+	for i := len(v.pending) - 1; i >= 0; i-- {
+		in := &v.pending[i]
+		if in.object != v.object || in.time < floor {
+			continue
+		}
+		dst = append(dst, pendingItem{in.time, in.cells})
+		if len(dst) == 2*room {
+			slices.SortStableFunc(dst, func(a, b pendingItem) int { return cmp.Compare(b.time, a.time) })
+			dst = dst[:room]
+			floor = dst[room-1].time + 1 // of equal times, what came earlier is the older
+		}
+	}
+	slices.Reverse(dst)
+	return dst
+}
+
 func sortByTime(items []pendingItem) {
 	slices.SortStableFunc(items, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
 }
@@ -31,12 +51,18 @@ func sortByTime(items []pendingItem) {
 // one loose item. Each visitor says whether it wants more.
 func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, visitLoose func(pendingItem) bool) {
 	var space [8]pendingItem
-	loose, moreStored, moreLoose := v.pendingItems(space[:0]), true, true
+	var loose []pendingItem
+	if v.isList() {
+		loose = v.pendingItems(space[:0])
+	} else {
+		loose = v.newestPendingItems(space[:0])
+	}
 	if len(loose) > 0 && v.isList() {
 		loose = st.relist(v, loose)
 		v.data, v.isTree = nil, false
 	}
 	sortByTime(loose)
+	moreStored, moreLoose := true, true
 	st.eachRun(v, func(r run) bool {
 		high := r.count()
 		// Of equal times, the later saved comes first.
