@@ -1,7 +1,8 @@
 # Where the time of a check goes
 
 **Decision.** A node refuses the events of checks last, lists pending updates only when a check needs them, and collects its garbage
-every 8 seconds. A quiet connection delays TCP's acknowledgements. The rest of a check's cost is spread too thinly for any one change to matter.
+every 8 seconds. A quiet connection delays TCP's acknowledgements. A node that is behind or importing takes no hedge that would have to wait.
+The rest of a check's cost is spread too thinly for any one change to matter.
 
 ## The problem
 
@@ -35,10 +36,43 @@ sends a node a packet only every 6 ms, so there is nothing left to merge. **The 
 | a small header for live batches in the applier | service −1%, pods −2%, bulk −2% twice |
 | pending updates listed only when a check needs them | bulk −3%; service +2%, as was the unchanged client |
 | not taken: a loop for each core, in place of one for two | service +5% and +8%, in turn, and no clear gain in the p99 |
-| not taken: a node that is behind refuses halves of hedged reads | bulk −1% side by side, −2% and −4% in turn, and a fifth fewer hedges won |
+| not taken at first: a node that is behind refuses halves of hedged reads | bulk −1% side by side, −2% and −4% in turn, and a fifth fewer hedges won |
 
 At 30,000 checks a second in bulk, and before the third change, the first release cost 86 µs beside 98. The difference was the ledger and the rest of
 applying (a quarter), pending updates and the hot list (a third), and a slower protocol step (a third). Hedges add about 3% near capacity.
+
+## The bulk shape against the first release
+
+On a quiet machine the first release held 90,000 checks a second in bulk, and this version only 60,000. We profiled both in turn at 60,000 to 80,000, with
+100,000 accounts. Other work on the machine moved the waits by a factor of two, so the shares of the nodes' six cores say more than the waits do.
+
+| work | first release | before | after | change |
+| --- | --- | --- | --- | --- |
+| holding halves of hedged reads | none | 2.9 to 4.6% | 0.5 to 1% | A node that is behind declines a half that would wait, and the client sends it none for a round. Only one such hedge in 20 had won. |
+| the protocol's steps | 5.3 to 7.8% | 9.1 to 11.1% | 6.9 to 7.5% | The memory of a step's groups is fetched together. Nearly all of the cost was cache misses. |
+| keeping pending updates | none | 1 to 1.7% | 0.3% | They point into the gatherer's buffers, and are no longer copied. |
+
+A check now costs about what it did in the first release: 67 µs against 68 at 75,000 a second, and 73 against 77 at 72,000 after a warm-up of 11 s. After
+one of 4 s it cost up to 4% more, and the release had the shorter waits in nearly every pair. At 75,000 it held, with a p99 of 4.9 ms, and this version
+didn't, with 10.2. **So the release's capacity is not shown to be regained, let alone beaten.** The service shape gained 9% and pods 3%, in one pair
+each. Beside a slowed node, hedges won as often as before.
+
+One cause remains in short runs. With 512 MiB of room for garbage, a node spends its first ten seconds under load touching new pages. That took 2 to 4% of its
+cores, and once 15%, where the first release had 0.2%. After 14 s it took none.
+
+A half that waits also moves its secondary's entries ahead of live writes. Beside an import those entries are large, and the p99 of acknowledgements was 76 to 160 ms with
+hedges, 68 and 72 without, and 47 to 54 in the first release. An importing node now declines such halves too, which gave 78 and 104. The rest is unexplained.
+
+Checks that save first cost 18% more than in the first release, at 20,000 a second with the log in memory, and 1 to 6% more on a busy disk. An urgent round now
+starts as soon as the last has ended, so a fast disk gets a quarter more fsyncs. Blocked callers gain from that rule, and it stays.
+
+| tried, and not taken | result |
+| --- | --- |
+| no notices of fsyncs at all, to bound their cost | −3% when checks save first |
+| fresh chunks faulted in beside the applier, not by it | acknowledgements' p99 of 54 and 50 ms against 59 and 52, within the noise |
+| reads paced only once the appliers take the last core | the same CPU, and shorter waits in two pairs, within the noise; not tried with many clients |
+| room for garbage that grows over a minute | better in one pair and worse in the other, and it brings more collections meanwhile |
+| secondaries that always give way during an import | acknowledgements' p99 of 88 ms against 86 |
 
 ## Collections set the p99
 
