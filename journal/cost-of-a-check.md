@@ -52,12 +52,11 @@ On a quiet machine the first release held 90,000 checks a second in bulk, and th
 | the protocol's steps | 5.3 to 7.8% | 9.1 to 11.1% | 6.9 to 7.5% | The memory of a step's groups is fetched together. Nearly all of the cost was cache misses. |
 | keeping pending updates | none | 1 to 1.7% | 0.3% | They point into the gatherer's buffers, and are no longer copied. |
 
-A check now costs about what it did in the first release: 67 µs against 68 at 75,000 a second, and 73 against 77 at 72,000 after a warm-up of 11 s. After
-one of 4 s it cost up to 4% more, and the release had the shorter waits in nearly every pair. At 75,000 it held, with a p99 of 4.9 ms, and this version
-didn't, with 10.2. **So the release's capacity is not shown to be regained, let alone beaten.** The service shape gained 9% and pods 3%, in one pair
-each. Beside a slowed node, hedges won as often as before.
+A check now costs about what it did in the first release. After a warm-up of 11 or 12 s, three pairs at 72,000 to 75,000 a second gave 73, 75 and 71 µs against
+77, 72 and 71. But the release had the shorter waits in nearly every pair, and in the last two its p99 was 8 ms against 17 and 10. **So the release's capacity is
+not regained.** The service shape gained 9% and pods 3%, in one pair each. Beside a slowed node, hedges won as often as before.
 
-One cause remains in short runs. With 512 MiB of room for garbage, a node spends its first ten seconds under load touching new pages. That took 2 to 4% of its
+Short runs have one more cause. With 512 MiB of room for garbage, a node spends its first ten seconds under load touching new pages. That took 2 to 4% of its
 cores, and once 15%, where the first release had 0.2%. After 14 s it took none.
 
 A half that waits also moves its secondary's entries ahead of live writes. Beside an import those entries are large, and the p99 of acknowledgements was 76 to 160 ms with
