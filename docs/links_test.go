@@ -19,6 +19,7 @@ var (
 	link        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
+	pageInCode  = regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.md`)
 )
 
 func TestLinksLeadSomewhere(t *testing.T) {
@@ -29,6 +30,16 @@ func TestLinksLeadSomewhere(t *testing.T) {
 				t.Errorf("%s links to %s, which doesn't exist", page, file)
 			} else if anchor != "" && !slices.Contains(anchors(t, file), anchor) {
 				t.Errorf("%s links to %s, which has no such heading", page, target)
+			}
+		}
+	}
+}
+
+func TestCodeNamesPagesThatExist(t *testing.T) {
+	for _, file := range files(t, ".", ".go", ".py", ".java", ".toml", ".yml", ".yaml") {
+		for _, page := range pageInCode.FindAllString(read(t, file), -1) {
+			if _, err := fs.Stat(repository, page); err != nil {
+				t.Errorf("%s names %s, which doesn't exist", file, page)
 			}
 		}
 	}

@@ -50,6 +50,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 
 | page | the question that it settles |
 | --- | --- |
+| [The flow of work](flow.md) | How long does a write wait, and who refuses it under overload? |
 | [Gathering in the client](client-gathering.md) | How long does a client hold a write back? |
 | [Threads and gathering](threads-and-gathering.md) | Which goroutine runs a read, and how long does a node gather writes? |
 | [Checks that save first](checks-that-save-first.md) | What does it cost to make an event durable before its check is answered? |
@@ -57,6 +58,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Whose duplicate is it?](whose-duplicate.md) | After a lost reply, does a retry get `saved` or `duplicate`? |
 | [The cost of a check](cost-of-a-check.md) | Where does the time of a check go, and why did a peak outlast its cause? |
 | [The fleet](fleet.md) | What did separate machines show that one machine didn't? |
+| [The fleet with many callers](fleet-with-many-callers.md) | What limits 960 clients on 96 machines, moves of copies, and a thousand machines? |
 | [The hot card](hot-card.md) | How is one flooded entity kept from hurting its neighbours? |
 | [The list of hot entities](hot-list.md) | How does a node find its busiest entities, and their true rates? |
 

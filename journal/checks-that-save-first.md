@@ -2,7 +2,7 @@
 
 **Decision.** A check that saves first sends its questions with its write, and gets the answers in the write's reply. Such
 writes are urgent: each starts a round at once, unless an earlier one is still unanswered. The waits that this page tuned
-have since been replaced by one set of rules in [the flow package](../internal/flow/flow.go), and a check that can't wait for
+have since been replaced by one set of rules in [the flow package](flow.md), and a check that can't wait for
 the disk uses `save: after`.
 
 ## The problem

@@ -1,7 +1,7 @@
 # How the client gathers writes, and why it never holds a read
 
 **Decision.** A busy client holds writes back briefly to batch them, and sends at once when it is idle or its callers are all waiting. It
-never holds a read. The waits that this page tuned have since been replaced by one set of rules in [the flow package](../internal/flow/flow.go).
+never holds a read. The waits that this page tuned have since been replaced by one set of rules in [the flow package](flow.md).
 
 A message costs a node far more than the work that it asks for, so a client that sends each event by itself wastes the
 cluster. A client that always waits 10 ms makes a caller who waits for each reply crawl at 100 events a second. The

@@ -3,7 +3,7 @@
 **Decision.** On separate machines the cost is packets and not work, so writes wait to share them. Two nodes use one
 connection in both directions, a secondary fsyncs a small round in its own next one, and small batches and their replies
 travel with reads. The rules that this page calls rhythm, riding and slack have been replaced by one deadline for each write,
-in [the flow package](../internal/flow/flow.go).
+in [the flow package](flow.md).
 
 ## The problem
 

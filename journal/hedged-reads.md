@@ -16,9 +16,10 @@ rejected hedging every slow read, because it would double the load just when the
 | --- | --- |
 | One secondary | It may lack an acknowledged write, so the answer would be weaker than the one that it replaces. |
 | The quorum read that serves a failover | It is fresh, but the secondaries first level their logs, which takes a further round trip. |
+| A secondary that holds a read lease | One request in place of two, a caller could stay in its zone, and a hot merchant's reads would spread. But every write then waits for the slowest copy until its lease is taken back, so one slow machine would hold up the writes of three times as many shards. |
 | **Both secondaries, each by itself** | Chosen. Every committed entry is on the disk of one of any two voters of three. It needs no lease and no clock, and no write waits for it. |
 
-These were compared by reasoning, and only the last was built for hedging.
+These were compared by reasoning, and only the last was built for hedging. It needs both other zones, so it can neither keep a caller in its own nor spread a hot entity's reads.
 
 A copy may apply only what is committed, and the primary's word for that comes a round too late, so the halves of a read of a busy entity would
 always wait. The primary therefore gives notice of its own fsyncs, and a secondary that has fsynced the same entry knows that a majority has. If the
@@ -29,6 +30,10 @@ primary stops between an entry and its notice, the halves wait, and the client's
 The delay settles where a small share of reads is hedged in vain. A hedge that wins doesn't lengthen the delay, and is given back to the budget. So one
 slow node is bypassed for all its reads, while a cluster that is slow everywhere gets few hedges. The delay is also capped at a few median round
 trips, since one that had grown as long as a slow node's round trip would never see a hedge win, and would stay there.
+
+The budget was at first the one for retries, with a reserve of 100 requests a second for each client. That is nothing for five clients, and 40% of all reads for 240. On machines that were
+short of CPU, 17% of the reads were hedged, the extra packets made more of them slow, and events were shed. Hedges now have a budget of their own, with a reserve of one check, and 6% were hedged
+on similar machines. Where CPU is the limit, hedging gains nothing: on [96 such machines](fleet-with-many-callers.md#bulk-on-two-cores) the p99 was the same with it and without.
 
 | A read is not hedged if | Because |
 | --- | --- |

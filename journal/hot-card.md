@@ -3,7 +3,7 @@
 **Decision.** A hot entity stays on its one shard, where no step takes time in proportion to its size. Once its writes would
 delay others, the node refuses that entity's updates and logs the rest of each command. Sample and hold has replaced the
 Misra-Gries sketch that found it ([the list of hot entities](hot-list.md)), and the thresholds are now in
-[the flow package](../internal/flow/flow.go).
+[the flow package](flow.md).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** A node queues imports behind live writes, and admits fewer as its appliers fall behind. The aim of a million
 events a second beside live checks was missed, since three copies must apply every update. The importer that was timed here
 has since been rewritten around [the ledger](history-ledger.md), and the limits on admission have moved to
-[the flow package](../internal/flow/flow.go).
+[the flow package](flow.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Who runs a read, and how long a node gathers writes
 
 **Decision.** A node runs more Go threads than it has cores, applies first the entries that clients wait for, and reads without handing
-the work to another goroutine. How long it gathers writes is now decided by [the flow package](../internal/flow/flow.go).
+the work to another goroutine. How long it gathers writes is now decided by [the flow package](flow.md).
 
 ## The problem
 
