@@ -138,7 +138,7 @@ With slack, more clients cost the nodes little and spare the load machines: 32 g
 
 What remains is largely in the load machines. In the last row, the twelve quietest had a p99 of 6.9 to 8.2 ms, and the five worst
 15 to 23. In every run the worst included those with the most stolen time, and which those were changed from run to run. With reads only, 84 nodes and 22 clients had 11.8 ms, and 96 and 31 had 9.5, so more
-savings on the writes are unlikely to reach 8 ms here. [The fleet](../docs/fleet.md) has the final figures.
+savings on the writes are unlikely to reach 8 ms here. The last section has the final figures.
 
 On one busy machine, three nodes on two cores at 8,000 checks a second took 241 and 239 µs a check before these changes, 212 and 190 with the first
 four and unrelated work on the engine, and 219 and 191 with deadlines and crowded links too.
@@ -148,3 +148,17 @@ four and unrelated work on the engine, and 219 and 191 with deadlines and crowde
 `scripts/many-nodes` on 32 busy cores created the cluster in 44 s, and the nodes idled at a median of 1.65% of a core. That is half the
 machine, so under load it said nothing about latency (p99 1.7 s, and 420 checks failed). It did show that overload alone doesn't cause
 elections there: killing ten nodes with four primaries each gave 41.
+
+## What the first release reached
+
+96 two-core machines took the full load from 32 `bulk` clients for 15 minutes, with 50 events of history: a check p99 of 10.8 ms, acknowledgements of 104 ms, 6,800 packets a second for a node,
+and no failure. With no writes at all they gave 9.5 ms. At twice the load the p99 was 242 ms.
+
+| at that load | result |
+| --- | --- |
+| a machine loses power, is cut off, or is destroyed, beside the hot card | nothing failed; worst seconds of 18 to 32 ms, and one of 270 |
+| a zone of 32 machines is cut off for 12 s | nothing failed; a worst second of 688 ms |
+| power is cut on all, and the disk marks are lost | every shard served after 24 s, and had all its copies after 27 |
+
+Growing from 3 machines to 96 and back had worst seconds of 29 to 139 ms. 1,000 nodes on 104 machines took 11 s from `init` until every shard took writes. An idle one used 1.3% of a core and 18 sockets, and
+47 bytes a second of catalog traffic, about what one of 96 did. With ten of them killed at 1,000 checks a second, the longest write waited 0.63 s.
