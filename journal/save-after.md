@@ -97,6 +97,14 @@ With 20,000 such checks a second on one card, none of 300,000 answers was short 
 against 0.3 to 0.4 ms for plain checks beside the same events. A neighbour in the shard went from 0.3 to 0.5 ms, to 0.6 to 0.7 ms. What is
 left is the judging after each change, which comes with every 64 updates that are applied.
 
+That cost can [keep an overload up after a stall](../docs/faults.md#a-stall-at-high-load). Reading over pending updates then took half of the nodes'
+CPU, spread over judging, summing and scanning. A sequence used to sort all its pending items for each read. It now sorts only those that its
+limit leaves, which took a read over 4,096 from 790 to 25 µs (`-bench ReadItemsOverPending`), and did not end the overload.
+
+We also tried counting only 256 pending events while a shard refuses writes. In five pairs of runs, fewer events were refused each time: 68 to
+138,000, against 28,000 to 1.4 million. But 40,000 to 129,000 checks were incomplete, against under 800, and one run still took over 10 s to recover,
+so we left it out. Keeping an overlay and its sums across changes of the shard has not been tried.
+
 ## What a review found
 
 - `Close` waited 2 s for pending events, and then dropped them and returned nil. A shard may refuse writes for 10 s.
