@@ -102,5 +102,6 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [The simulator](simulation.md) | How is the real code run under seeded faults, and what did that find? |
 | [Judging the promises](judging-the-promises.md) | How does `lately verify` find one short answer among millions? |
 | [Judging a benchmark](judging-a-benchmark.md) | How are answers checked at full load, from many machines? |
+| [Measuring on one machine](one-machine-runs.md) | Which figure is the headline, and which runs are behind the manual's figures? |
 | [Valkey as a peer](valkey-as-a-peer.md) | How is the comparison with Valkey kept fair? |
 | [The baseline](baseline.md) | Which version are later ones measured against? |

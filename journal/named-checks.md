@@ -36,7 +36,7 @@ and the gateway on 6 cores, at commit 6d39b42. CPU for a check and its 6.7 event
 | the named check | 201, 249, 246 | 104, 125, 125 |
 
 The rest of the machine was full, and even the first release did not hold 8 ms at this rate. Figures fall when a run is
-behind, since its batches grow. A later [search for the capacity](../docs/performance.md) agreed: at 21,000 to
+behind, since its batches grow. A later search for the capacity agreed: at 21,000 to
 30,000 checks a second the two kept the same cores busy, to within 8%, and which step each held was a matter of noise.
 
 I expected more, from the bytes. The request does shrink from 802 bytes to 92. But the reply only shrinks from 6,880 to

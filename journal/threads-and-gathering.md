@@ -164,4 +164,4 @@ how much of the gain is this change's.
 
 The first run collapsed from 470 to 520 s. The second had its worst seconds between 440 and 540 s, with a p99 of 16 ms for checks
 and 143 ms for acknowledgements, and eased after them. The same place twice suggests a cause in the nodes rather than the host; we
-haven't looked for it. [Performance](../docs/performance.md#a-long-run-at-node-share) has the rest of that run.
+haven't looked for it. [Later runs](one-machine-runs.md#long-runs) also eased once IDs expired.

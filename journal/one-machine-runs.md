@@ -1,0 +1,62 @@
+# Measuring on one machine
+
+**Decision.** The headline is the `service` shape with TLS, at a rate that was held for 14 minutes. Capacity is measured with one cluster on the machine, beside
+Valkey and the first release. [Performance](../docs/performance.md) and [scenarios](../docs/scenarios.md) have the present figures, and this page has the runs behind them.
+
+## The problem
+
+The first release's headline was 60,000 checks a second for 14 minutes, and 98,800 in steps of 10 s. Both came from a few busy clients, which is not how a
+company calls a store. Its figures, with those of the [baseline](baseline.md) (commit `867b6a8`) and their plots, are in `docs/` at commit `9dbbff6`.
+
+Each group of runs below had a fresh virtual machine, whose host had other tenants. *Stolen* is the CPU time that the host withheld during a run, over all 32 cores.
+The first release was built by `experiments/build-first-release.sh`. In the rounds, its load processes got the 2 GiB of heap room that today's take.
+
+## Capacity
+
+Each cell gives thousands of checks a second, and the p99 in milliseconds. A step that wasn't held is in italics.
+
+| | round 1, `2215f47` | round 2, `214bb55` |
+| --- | --- | --- |
+| `service` | 28: 6.5; *33: 11*; *38: 14* | 25: 3.1; 28: 5.1; *31: 8.1* |
+| `pods` | 24: 5.0; 28: 6.8; *32: 10* | 25: 4.9; *28: 8.2*; *31: 10* (36 s stolen) |
+| the release's | 17: 4.4; 21: 7.2 | *21: 8.5*; *24: 11* (23 s stolen) |
+| `bulk` | *66: 13*; *76: 13*; *86: 16*, all with refused events (27 s stolen) | *58: 14*; *66: 104*; *76: 193*, all with refused events (78 s stolen) |
+| the release's | 86: 5.0; *98: 8.5* | *86: 7,209*; *92: 68*, both with refused events (66 s stolen) |
+| `save-first` | 14: 5.8; 19: 6.4 | 19: 7.8; *23: 9.0* |
+| the release's | 19: 6.4 | 19: 6.4; 23: 7.2 |
+| Valkey | 6.6: 5.5; *7.6: 15* | 6.6: 5.8; 7.1: 7.0 |
+
+`bulk` ran first on each new machine, and lost the most time to the host. At `163822e`, on a quiet host and in steps of 8 s, it held 60,000 (7.7 ms) and not 75,000, while the release
+held 90,000 (5.4 ms). That comparison led to the work in [the cost of a check](cost-of-a-check.md).
+
+## Long runs
+
+The pair at 25,000 checks a second ran at `c50b780`, and the pair at 15,000 and the 45 s of `bulk` at `ba269a9`. We had chosen 25,000 because a small cluster held 30,000 for 8 s.
+In all four runs the tail shortened in the eleventh minute, when IDs began to expire and memory stopped growing. Without TLS at 25,000, the median second's p99 fell from 6 to 10 ms to 4.2.
+The first touch of fresh memory is slow on these machines, and is the likely cause.
+
+**Two clusters disturb each other.** Alone on the machine for 30 s, with its IDs partly filled, the TLS cluster had a p99 of 9.2 ms at 25,000, where the long run beside another had 18.
+The two runs differ in more than that, so the pair gives only the direction. With two clusters and 10 cores for each load, `a0634c3` held just 17,400 in `service` and 10,200 in `pods`.
+The load's own garbage collections were part of that, and have since been spaced out.
+
+## Scenarios
+
+`hot-card` at the usual rate, `failover`, `idle` and `overload` ran at `a0634c3`. The others, with `blocking`, `import` and the 96 nodes, ran at `163822e`. Both commits predate the last work on speed.
+These runs were repeated because the host or the shared disk was busy. The manual has the second.
+
+| scenario | the first run |
+| --- | --- |
+| `failover-planned` | worst second's p99 51 ms |
+| `blocking` | 1,940 events a second by `Record`, and 18 ms for a lone one; the release had 590 and 11 ms |
+| `long-tail-restart` | 10.3 s, with 5.4 GB of log and 1,200 s stolen |
+| 96 nodes | p99 156 ms, with 330 s stolen; the second run lost 81 s |
+
+`overload` from 200 clients was started twice, and each time its search for the capacity outlasted the time that we gave it. The release, sent 45,000 events a second from 200 clients
+on one core, saved 198 a second, failed 90% of the checks, and had not recovered when the run ended.
+
+## What the runs found in the benchmark
+
+- `window-edge` could not load its events, since the cluster now refuses history for a period whose IDs it has forgotten. They are now sent as disjoint.
+- `long-tail` sized its second step from a slow first one, and wrote 5.4 GB in place of 3. A step now lasts at most 15 s.
+- "Sending late" included the warm-up, in which 200 clients connect, and so could exceed the p99 of the checks themselves.
+- In a collapsed step the servers' CPU was reported as 23 cores of 6. That is not fixed, and the figure should be ignored when events fail.
