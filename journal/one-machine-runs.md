@@ -15,18 +15,18 @@ The first release was built by `experiments/build-first-release.sh`. In the roun
 
 Each cell gives thousands of checks a second, and the p99 in milliseconds. A step that wasn't held is in italics.
 
-| | round 1, `2215f47` | round 2, `214bb55` |
-| --- | --- | --- |
-| `service` | 28: 6.5; *33: 11*; *38: 14* | 25: 3.1; 28: 5.1; *31: 8.1* |
-| `pods` | 24: 5.0; 28: 6.8; *32: 10* | 25: 4.9; *28: 8.2*; *31: 10* (36 s stolen) |
-| the release's | 17: 4.4; 21: 7.2 | *21: 8.5*; *24: 11* (23 s stolen) |
-| `bulk` | *66: 13*; *76: 13*; *86: 16*, all with refused events (27 s stolen) | *58: 14*; *66: 104*; *76: 193*, all with refused events (78 s stolen) |
-| the release's | 86: 5.0; *98: 8.5* | *86: 7,209*; *92: 68*, both with refused events (66 s stolen) |
-| `save-first` | 14: 5.8; 19: 6.4 | 19: 7.8; *23: 9.0* |
-| the release's | 19: 6.4 | 19: 6.4; 23: 7.2 |
-| Valkey | 6.6: 5.5; *7.6: 15* | 6.6: 5.8; 7.1: 7.0 |
+| | round 1, `2215f47` | round 2, `214bb55` | round 3, `214bb55` |
+| --- | --- | --- | --- |
+| `service` | 28: 6.5; *33: 11*; *38: 14* | 25: 3.1; 28: 5.1; *31: 8.1* | *28: 8.2*; *31: 14* |
+| `pods` | 24: 5.0; 28: 6.8; *32: 10* | 25: 4.9; *28: 8.2*; *31: 10* (36 s stolen) | 25: 7.0; *28: 9.2* |
+| the release's | 17: 4.4; 21: 7.2 | *21: 8.5*; *24: 11* (23 s stolen) | *21: 11* |
+| `bulk` | *66: 13*; *76: 13*; *86: 16*, all with refused events (27 s stolen) | *58: 14*; *66: 104*; *76: 193*, all with refused events (78 s stolen) | 58: 3.3; 66: 7.2; 76: 5.1 |
+| the release's | 86: 5.0; *98: 8.5* | *86: 7,209*; *92: 68*, both with refused events (66 s stolen) | 86: 4.7 |
+| `save-first` | 14: 5.8; 19: 6.4 | 19: 7.8; *23: 9.0* | 19: 6.7 |
+| the release's | 19: 6.4 | 19: 6.4; 23: 7.2 | not run |
+| Valkey | 6.6: 5.5; *7.6: 15* | 6.6: 5.8; 7.1: 7.0 | 7.1: 7.9 |
 
-`bulk` ran first on each new machine, and lost the most time to the host. At `163822e`, on a quiet host and in steps of 8 s, it held 60,000 (7.7 ms) and not 75,000, while the release
+In the first two rounds `bulk` ran first on the new machine, and lost the most time to the host. In the third it ran later, and lost 1 s. At `163822e`, on a quiet host and in steps of 8 s, it held 60,000 (7.7 ms) and not 75,000, while the release
 held 90,000 (5.4 ms). That comparison led to the work in [the cost of a check](cost-of-a-check.md).
 
 ## Long runs
