@@ -29,6 +29,16 @@ Each cell gives thousands of checks a second, and the p99 in milliseconds. A ste
 In the first two rounds `bulk` ran first on the new machine, and lost the most time to the host. In the third it ran later, and lost 1 s. At `163822e`, on a quiet host and in steps of 8 s, it held 60,000 (7.7 ms) and not 75,000, while the release
 held 90,000 (5.4 ms). That comparison led to the work in [the cost of a check](cost-of-a-check.md).
 
+Since the host had spoiled two of the three rounds, `bulk` ran again at `99395da`, in steps of 30 s:
+
+| | 70,000 | 80,000 | 90,000 | seconds stolen |
+| --- | --- | --- | --- | --- |
+| three runs in a row | *16*; 7.3; 4.7 | *17*; 7.3; 6.4 | *18*; *10*; *13* | 15; 6; 2 |
+| three rounds in turn with the release | | *12*; 7.3; 6.1 | *12*; *11*; *15* | 54; 1; 2 |
+| the release in those rounds | | *48*; 4.4; 4.4 | *107*; 6.5; 5.6 | 250; 1; 1 |
+
+At 80,000 both use 5.1 to 5.2 cores, so the gap is in what happens near the limit: at 90,000 this version refuses events with 0.4 of a core idle. We have not found why.
+
 ## Long runs
 
 The pair at 25,000 checks a second ran at `c50b780`, and the pair at 15,000 and the 45 s of `bulk` at `ba269a9`. We had chosen 25,000 because a small cluster held 30,000 for 8 s.
@@ -51,7 +61,7 @@ These runs were repeated because the host or the shared disk was busy. The manua
 | `long-tail-restart` | 10.3 s, with 5.4 GB of log and 1,200 s stolen |
 | 96 nodes | p99 156 ms, with 330 s stolen; the second run lost 81 s |
 
-`overload` from 200 clients was started twice, and each time its search for the capacity outlasted the time that we gave it. The release, sent 45,000 events a second from 200 clients
+`overload` from 200 clients first ran beside 1,000 ordinary checks a second, which were already too many for one core, so the manual's run has 150. The release, sent 45,000 events a second from 200 clients
 on one core, saved 198 a second, failed 90% of the checks, and had not recovered when the run ended.
 
 ## What the runs found in the benchmark
