@@ -11,6 +11,12 @@ import (
 
 func TestOneRedirectFindsAllThatANodeGaveUp(t *testing.T) {
 	t.Parallel()
+	t.Run("in time", func(t *testing.T) { testRedirect(t, false) })
+	t.Run("after another copy has answered", func(t *testing.T) { testRedirect(t, true) })
+}
+
+func testRedirect(t *testing.T, late bool) {
+	t.Parallel()
 	const shards = 30
 	f := startFake(t, fakeOptions{nodes: 3, shards: shards})
 	client := f.dial(t, transport.Config{})
@@ -22,16 +28,11 @@ func TestOneRedirectFindsAllThatANodeGaveUp(t *testing.T) {
 		}
 	}
 	f.depose(old)
-	var misled atomic.Int32
-	f.setScript(func(x *exchange) bool {
-		// The old primary is still a copy, and is rightly asked in other modes if the new one is slow.
-		if x.node == old && x.Kind == wire.KindRead && x.Mode == wire.Primary && len(x.Body) > 0 {
-			misled.Add(1)
-		}
-		return false
-	})
-
+	if late {
+		old.freeze()
+	}
 	ask(t, client, cards[0])
+	old.resume()
 	eventually(t, "the client knows every primary", func() bool {
 		for _, card := range cards {
 			if shard, primary := f.cardShard(card); client.GuessPrimary(shard) != primary.id {
@@ -40,10 +41,19 @@ func TestOneRedirectFindsAllThatANodeGaveUp(t *testing.T) {
 		}
 		return true
 	})
+
+	var misled atomic.Int32
+	f.setScript(func(x *exchange) bool {
+		// The old primary is still a copy, and is rightly asked in other modes if the new one is slow.
+		if x.node == old && x.Kind == wire.KindRead && x.Mode == wire.Primary && len(x.Body) > 0 {
+			misled.Add(1)
+		}
+		return false
+	})
 	for _, card := range cards {
 		ask(t, client, card)
 	}
-	if misled.Load() != 1 {
+	if misled.Load() != 0 {
 		t.Errorf("%d checks went to the old primary", misled.Load())
 	}
 }

@@ -119,9 +119,11 @@ func (d *dispatcher) handleReply(l *link, reply *wire.Reply) error {
 		}
 	}
 	dir := d.client.directory
-	moved := reply.Status == wire.NotPrimary && primary != 0 && !rt.singleAttempt && dir.primary(dir.view(), rt.shard) == p.id
+	redirected := reply.Status == wire.NotPrimary && primary != 0 && !rt.singleAttempt
+	// A slow node's reply may come after another copy has named the new primary.
+	wasThoughtToLead := redirected && (s.abandoned || rt.retired || dir.primary(dir.view(), rt.shard) == p.id)
 	dir.learn(rt.shard, primary, reply.Epoch)
-	if moved {
+	if wasThoughtToLead {
 		d.recheck(p)
 	}
 	if !rt.retired && (!s.abandoned || reply.Status == wire.OK && s.request.acceptsLateReply(reply)) {
