@@ -1,4 +1,4 @@
-// Package examples holds schemas to start from. Its tests run each of them against a real cluster.
+// Package examples holds schemas to start from. The directories beside it hold whole fraud rules, as programs.
 package examples
 
 import _ "embed" // for go:embed

@@ -17,6 +17,9 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
+// root is the top of the repository.
+const root = "../../.."
+
 // waitTimeout bounds a wait for something that should take a second or two.
 const waitTimeout = 30 * time.Second
 
@@ -49,7 +52,7 @@ func dial(t *testing.T, addrs []string) *lately.Client {
 	return client
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@ package devtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -28,6 +29,19 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// Example is Binary for the program in a directory of examples/.
+func Example(t testing.TB, name string) string {
+	t.Helper()
+	skipIfShort(t)
+	path, err := buildShared("example-"+name, func(root, path string) error {
+		return errors.Join(dependOnSource(root), compile(root, "./examples/"+name, path))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
 func skipIfShort(t testing.TB) {
 	t.Helper()
 	if testing.Short() {
@@ -40,7 +54,7 @@ var build = sync.OnceValues(func() (string, error) {
 		if err := dependOnSource(root); err != nil {
 			return err
 		}
-		return compile(root, path)
+		return compile(root, mainPackage, path)
 	})
 })
 
@@ -66,8 +80,10 @@ func buildShared(name string, build func(root, path string) error) (string, erro
 	return path, build(root, path)
 }
 
-func compile(source, path string) error {
-	return run(source, "go", "build", "-buildvcs=false", "-o", path, "./cmd/lately")
+const mainPackage = "./cmd/lately"
+
+func compile(source, pkg, path string) error {
+	return run(source, "go", "build", "-buildvcs=false", "-o", path, pkg)
 }
 
 func run(dir string, argv ...string) error {
@@ -79,10 +95,10 @@ func run(dir string, argv ...string) error {
 	return nil
 }
 
-// dependOnSource lists the program's directories. "go test" notes that, and so won't reuse a result after a change
-// to code that only the program imports.
+// dependOnSource lists the programs' directories. "go test" notes that, and so won't reuse a result after a change
+// to code that only a program imports.
 func dependOnSource(root string) error {
-	for _, dir := range []string{"cmd", "internal"} {
+	for _, dir := range []string{"cmd", "examples", "internal"} {
 		if err := filepath.WalkDir(filepath.Join(root, dir), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 			return err
 		}

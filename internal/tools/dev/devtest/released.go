@@ -45,7 +45,7 @@ var buildReleased = sync.OnceValues(func() (string, error) {
 		if err := run(source, "tar", "-xf", archive); err != nil {
 			return err
 		}
-		if err := compile(source, path+".draft"); err != nil {
+		if err := compile(source, mainPackage, path+".draft"); err != nil {
 			return err
 		}
 		return os.Rename(path+".draft", path)

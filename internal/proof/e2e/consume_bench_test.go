@@ -1,4 +1,4 @@
-package consume
+package e2e
 
 import (
 	"encoding/binary"
@@ -38,9 +38,9 @@ func BenchmarkConsumer(b *testing.B) {
 		"json": func(text []byte) []byte { return text },
 		"avro": func(text []byte) []byte {
 			var value any
-			check(b, inAvro.DecodeJSON(text, &value))
+			must(b, inAvro.DecodeJSON(text, &value))
 			record, err := inAvro.AppendEncode(binary.BigEndian.AppendUint32([]byte{0}, 1), value)
-			check(b, err)
+			must(b, err)
 			return record
 		},
 	} {
@@ -49,13 +49,6 @@ func BenchmarkConsumer(b *testing.B) {
 				catchUp(b, encode, "--schema-registry", registry.URL())
 			}
 		})
-	}
-}
-
-func check(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
 	}
 }
 
@@ -69,7 +62,7 @@ func catchUp(b *testing.B, encode func([]byte) []byte, args ...string) {
 			`"account_id":"account-%[4]d","merchant_id":"merchant-%d"}`, i, time.Now().UnixMilli(), rand.N(10_000), account, rand.N(10_000))
 		producer.Produce(b.Context(), &kgo.Record{Key: value[:20], Value: encode(value)}, nil)
 	}
-	check(b, producer.Flush(b.Context()))
+	must(b, producer.Flush(b.Context()))
 
 	cmd := exec.CommandContext(b.Context(), devtest.Binary(b), append([]string{
 		"consume", "--addr", cluster.Addrs()[0], "--brokers", brokers.Addrs(), "--topic", "payments", "--metrics", metrics,

@@ -1,4 +1,4 @@
-package statuspage_test
+package e2e
 
 import (
 	"math"
@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/transport"
 )
 
-func TestNamedCheck(t *testing.T) {
+func TestThePageAsksANamedCheck(t *testing.T) {
 	b, cluster := visit(t)
 	if shown := b.text("#check-section"); shown != "" {
 		t.Errorf("with no checks in the schema, the page shows %q", shown)
@@ -24,7 +24,7 @@ func TestNamedCheck(t *testing.T) {
 	client, err := transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs()})
 	must(t, err)
 	defer client.Close()
-	_, err = client.Record(t.Context(), payment("c1", "a1", math.MaxInt64), payment("c1", "a1", 1))
+	_, err = client.Record(t.Context(), pagePayment("c1", "a1", math.MaxInt64), pagePayment("c1", "a1", 1))
 	must(t, err)
 
 	b.await("#check-fields", "account_id")

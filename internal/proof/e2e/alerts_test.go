@@ -1,5 +1,4 @@
-// Package deploy_test checks the files that operators copy against a running node.
-package deploy_test
+package e2e
 
 import (
 	"context"
@@ -21,7 +20,7 @@ import (
 	"github.com/latelydb/lately/internal/transport"
 )
 
-func must[T any](value T, err error) T {
+func valueOf[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}
@@ -31,32 +30,32 @@ func must[T any](value T, err error) T {
 // An alert on a metric that nobody exports never fires, and nothing else would tell.
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	certs := t.TempDir()
-	must(security.Issue(certs, nil, time.Hour))
-	token := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(certs, "admin.token")))))
-	clientTLS := must(security.ClientTLS(filepath.Join(certs, security.CAFile)))
+	valueOf(security.Issue(certs, nil, time.Hour))
+	token := strings.TrimSpace(string(valueOf(os.ReadFile(filepath.Join(certs, "admin.token")))))
+	clientTLS := valueOf(security.ClientTLS(filepath.Join(certs, security.CAFile)))
 	cluster := devtest.Start(t, dev.Options{Shards: 3, Token: token, TLS: clientTLS, NodeArgs: func(int) []string { return []string{"--certs", certs} }})
 
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}
 	call := func(node int, method, path, token, body string) string {
-		request := must(http.NewRequest(method, "https://"+cluster.Addrs()[node]+path, strings.NewReader(body)))
+		request := valueOf(http.NewRequest(method, "https://"+cluster.Addrs()[node]+path, strings.NewReader(body)))
 		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := client.Do(request)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer response.Body.Close()
-		return string(must(io.ReadAll(response.Body)))
+		return string(valueOf(io.ReadAll(response.Body)))
 	}
 	// Some series appear with their first event.
 	event := `{"id":"e1","time":"` + time.Now().Format(time.RFC3339) + `","type":"payment","card_id":"secret-card"}`
 	call(0, http.MethodPost, "/v1/events", token, `{"events":[`+event+`,`+event+`,{}]}`)
 	call(0, http.MethodGet, "/metrics", "wrong", "")
-	data := must(transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Token: token, TLS: clientTLS}))
+	data := valueOf(transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Token: token, TLS: clientTLS}))
 	defer data.Close()
 	describe := func(context.Context) (*consume.Topic, error) {
 		return &consume.Topic{Partitions: make([]consume.Extent, 1)}, nil
 	}
-	must(consume.Shards{Cluster: data}.Register(t.Context(), describe, &consume.Settings{Name: "payments", Disjoint: true}))
+	valueOf(consume.Shards{Cluster: data}.Register(t.Context(), describe, &consume.Settings{Name: "payments", Disjoint: true}))
 	consumer := httptest.NewRecorder()
 	new(consume.Counts).Handler().ServeHTTP(consumer, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	exported := consumer.Body.String()
@@ -67,8 +66,8 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 		t.Error("a key is in the metrics")
 	}
 
-	for _, file := range []string{"alerts.yml", "../docs/monitoring.md"} {
-		names := regexp.MustCompile(`lately_\w+`).FindAllString(string(must(os.ReadFile(file))), -1)
+	for _, file := range []string{"deploy/alerts.yml", "docs/monitoring.md"} {
+		names := regexp.MustCompile(`lately_\w+`).FindAllString(string(valueOf(os.ReadFile(filepath.Join(root, file)))), -1)
 		if len(names) == 0 {
 			t.Errorf("%s names no metric", file)
 		}
@@ -81,12 +80,17 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 }
 
 func TestOutagesPage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs promtool")
+	}
 	promtool, err := exec.LookPath("promtool")
 	if err != nil {
 		t.Skip("this test needs promtool on the PATH")
 	}
 	for _, args := range [][]string{{"check", "rules", "alerts.yml"}, {"test", "rules", "testdata/outages.yml"}} {
-		if out, err := exec.CommandContext(t.Context(), promtool, args...).CombinedOutput(); err != nil {
+		cmd := exec.CommandContext(t.Context(), promtool, args...)
+		cmd.Dir = filepath.Join(root, "deploy")
+		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("promtool %s: %v\n%s", args[0], err, out)
 		}
 	}

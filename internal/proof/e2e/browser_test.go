@@ -1,4 +1,4 @@
-package statuspage_test
+package e2e
 
 import (
 	"bufio"
@@ -65,13 +65,6 @@ func openBrowser(t *testing.T) *browser {
 	b.call("Log.enable", nil, nil)
 	b.call("Emulation.setDeviceMetricsOverride", params{"width": 1280, "height": 900, "deviceScaleFactor": 1, "mobile": false}, nil)
 	return b
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // call sends a command and waits for its result. A script error or a breach of the page's policy fails the test.

@@ -1,4 +1,4 @@
-package statuspage_test
+package e2e
 
 import (
 	"context"
@@ -19,15 +19,15 @@ import (
 
 const markup = `<img src=x onerror="document.title='run'">`
 
-func payment(card, account string, amount int64) api.Event {
+func pagePayment(card, account string, amount int64) api.Event {
 	return api.Event{ID: rand.Text(), Time: time.Now(), Fields: []api.Field{
 		api.String("type", "payment"), api.String("outcome", "ok"), api.String("card_id", card),
 		api.String("account_id", account), api.String("merchant_id", markup), api.Int("amount", amount),
 	}}
 }
 
-// TestPage uses the page in Chromium, on a cluster with TLS and tokens. With -artifacts it keeps screenshots.
-func TestPage(t *testing.T) {
+// TestStatusPage uses the page in Chromium, on a cluster with TLS and tokens. With -artifacts it keeps screenshots.
+func TestStatusPage(t *testing.T) {
 	b := openBrowser(t)
 	certs := t.TempDir()
 	_, err := security.Issue(certs, nil, 365*24*time.Hour)
@@ -45,7 +45,7 @@ func TestPage(t *testing.T) {
 	client, err := transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Token: token("admin"), TLS: clientTLS})
 	must(t, err)
 	defer client.Close()
-	_, err = client.Record(t.Context(), payment("rich", "a1", math.MaxInt64))
+	_, err = client.Record(t.Context(), pagePayment("rich", "a1", math.MaxInt64))
 	must(t, err)
 	traffic, stopTraffic := context.WithCancel(t.Context())
 	defer stopTraffic()
@@ -133,7 +133,7 @@ func flood(ctx context.Context, client *transport.Client) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		events := make([]api.Event, 50)
 		for i := range events {
-			events[i] = payment(markup, rand.Text(), 100)
+			events[i] = pagePayment(markup, rand.Text(), 100)
 		}
 		// The page shows whether these arrive.
 		_, _ = client.Record(ctx, events...)

@@ -1,4 +1,4 @@
-package statuspage_test
+package e2e
 
 import (
 	"context"
@@ -40,7 +40,7 @@ func sendEvery(t *testing.T, cluster *dev.Cluster, intervals map[string]time.Dur
 	for card, interval := range intervals {
 		senders.Go(func() {
 			for ticks := time.Tick(interval); t.Context().Err() == nil; <-ticks {
-				event := payment(card, "", 1)
+				event := pagePayment(card, "", 1)
 				event.Fields = []api.Field{api.String("type", "payment"), api.String("card_id", card)}
 				senders.Go(func() { _, _ = client.Record(t.Context(), event) }) // the page shows whether it arrives
 			}
