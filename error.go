@@ -1,6 +1,9 @@
 package lately
 
-import "github.com/latelydb/lately/internal/wire/api"
+import (
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
 
 // Error is the type of every error from this package. Its message names the field and the cause.
 type Error struct {
@@ -48,4 +51,4 @@ const (
 func (c Code) Retryable() bool { return api.Code(c).Retryable() }
 
 // HTTPStatus returns the status that the HTTP interface gives for this code.
-func (c Code) HTTPStatus() int { return api.Code(c).HTTPStatus() }
+func (c Code) HTTPStatus() int { return wire.HTTPStatus(api.Code(c)) }

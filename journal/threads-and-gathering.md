@@ -105,7 +105,7 @@ second, and each collection takes a core for some milliseconds. After the engine
 | batches of 12 KiB, not 24 | 70,000 | 6.0 | 10.2 | 81 |
 | rounds 18 ms apart, not 12 | 70,000 | 3.4 | 9.5 | 73 |
 
-We had rejected ballast because an idle node pays for it too. Package `headroom` sizes the room by the rate of allocation instead:
+We had rejected ballast because an idle node pays for it too. `keepHeadroom` in `cmd/lately` sizes the room by the rate of allocation instead:
 two seconds' worth, at most 128 MiB or a sixteenth of the memory budget, handed back within seconds when the load goes. A node
 that is busy enough to use it holds gigabytes of event IDs anyway. The last core now joins the appliers at 1.5 MiB.
 

@@ -48,7 +48,7 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		}
 		searches := history.Mentioned(client.Codec(), entity)
 		job := history.NewJob(client, nil, nil, history.Options{})
-		line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return display.JobProgress(job) })
+		line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
 		err = job.Erase(cmd.Context(), entity.Name, keys)
 		var reached history.Erasure
 		var behind string

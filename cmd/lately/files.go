@@ -82,14 +82,14 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 	c.options.OnNote = func(file, note string) { c.line.Printf("%s: note: %s\n", file, note) }
 	c.options.OnEvent = func(event string) { fmt.Fprintln(cmd.OutOrStdout(), event) }
 	job, started := history.NewJob(client, catalog, sources, c.options), time.Now()
-	c.line = display.ShowProgress(cmd.ErrOrStderr(), func() string { return display.JobProgress(job) })
+	c.line = display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
 	report, err := work(ctx, job)
 	c.line.Stop()
 	if ctx.Err() != nil {
 		return errors.New("interrupted: run the same command again to finish; nothing will count twice")
 	}
 	if err == nil || len(report.Advice) > 0 {
-		display.JobReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started), c.options.DryRun)
+		printJobReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started), c.options.DryRun)
 	}
 	if err == nil && report.Bad > 0 && !c.options.SkipBadRows {
 		return fmt.Errorf("%s changed while the job ran, and left out", words.Count(report.Bad, "row"))

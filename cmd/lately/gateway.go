@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/node/headroom"
 	"github.com/latelydb/lately/internal/server/httpapi"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
@@ -71,7 +70,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 			}
 		}
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
-		go headroom.Keep(cmd.Context(), headroom.Spacing, 768<<20)
+		go keepHeadroom(cmd.Context(), collectionSpacing, 768<<20)
 		fmt.Fprintf(cmd.OutOrStdout(), "listening on %s\n", listener.Addr())
 		return httpapi.ServeGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/node"
-	"github.com/latelydb/lately/internal/node/headroom"
 	"github.com/latelydb/lately/internal/server"
 	"github.com/latelydb/lately/internal/store/mark"
 )
@@ -45,7 +44,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 				}
 			}
 			node.LimitHeap(config.MemoryBudget)
-			go headroom.Keep(cmd.Context(), headroom.Spacing, min(headroom.Ample, config.MemoryBudget/16))
+			go keepHeadroom(cmd.Context(), collectionSpacing, min(ampleHeadroom, config.MemoryBudget/16))
 			return server.Run(cmd.Context(), config)
 		},
 	}

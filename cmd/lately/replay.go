@@ -97,7 +97,7 @@ func (c *replayCommand) run(cmd *cobra.Command, paths []string) error {
 	case err != nil:
 		return err
 	}
-	display.ReplaySummary(cmd.OutOrStdout(), c.options.Output, summary, time.Since(started))
+	printReplaySummary(cmd.OutOrStdout(), c.options.Output, summary, time.Since(started))
 	return nil
 }
 

@@ -3,8 +3,6 @@ package node
 import (
 	"fmt"
 	"runtime/debug"
-
-	"github.com/latelydb/lately/internal/node/memlimit"
 )
 
 // Beside its budget a node needs leastWorkingMemory and 1/workingShare of the budget, for requests,
@@ -25,7 +23,7 @@ func LimitHeap(budget int64) {
 // DefaultMemoryBudget leaves a quarter of the container's or machine's memory to the working memory, sockets and
 // the page cache, or more if the working memory needs it. A very small machine still gives a quarter to the budget.
 func DefaultMemoryBudget() (int64, error) {
-	limit, err := memlimit.Find()
+	limit, err := memoryLimit()
 	if err != nil {
 		return 0, fmt.Errorf("finding the memory's size; give --memory instead: %w", err)
 	}

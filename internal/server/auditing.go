@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/latelydb/lately/internal/server/audit"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -44,16 +43,16 @@ func (s *server) audited(serve http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (s *server) actBy(r *http.Request) audit.Act {
+func (s *server) actBy(r *http.Request) auditedAct {
 	from, _, _ := net.SplitHostPort(r.RemoteAddr)
-	return audit.Act{Token: s.auth.callerName(r), From: from}
+	return auditedAct{Token: s.auth.callerName(r), From: from}
 }
 
 type auditKey struct{}
 
 // auditTarget adds to a call's audit line the name of what it acts on.
 func auditTarget(r *http.Request, name string) {
-	if act, ok := r.Context().Value(auditKey{}).(*audit.Act); ok {
+	if act, ok := r.Context().Value(auditKey{}).(*auditedAct); ok {
 		act.Target = name
 	}
 }

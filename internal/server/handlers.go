@@ -93,7 +93,7 @@ func writeError(w http.ResponseWriter, err error) {
 	if refusal.Code == api.CodeUnauthenticated {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeJSON(w, refusal.Code.HTTPStatus(), map[string]*api.Error{"error": refusal})
+	writeJSON(w, wire.HTTPStatus(refusal.Code), map[string]*api.Error{"error": refusal})
 }
 
 func writeJSON(w http.ResponseWriter, status int, body any) {

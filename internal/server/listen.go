@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/latelydb/lately/internal/server/audit"
 	"github.com/latelydb/lately/internal/server/httpapi"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/wire/socket"
@@ -48,7 +47,7 @@ func (s *server) listen() (net.Listener, error) {
 
 // setUpGuards makes the audit log, the limit on connections and the guard against web pages. They need the node's names.
 func (s *server) setUpGuards(listening net.Addr) (err error) {
-	s.audit = audit.New(s.log)
+	s.audit = newAuditLog(s.log)
 	s.maxConnections, err = httpapi.MaxConnections()
 	if err != nil {
 		return err

@@ -23,7 +23,6 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/server/audit"
 	"github.com/latelydb/lately/internal/server/httpapi"
 )
 
@@ -80,7 +79,7 @@ type server struct {
 	peers   *admin.Client
 	metrics *prometheus.Registry
 	traffic *catalogTraffic
-	audit   *audit.Log
+	audit   *auditLog
 
 	// clients counts the connections of the binary protocol.
 	clients        atomic.Int64
@@ -134,7 +133,7 @@ func Run(ctx context.Context, config Config) error {
 	served := make(chan error, 1)
 	background.Go(func() { served <- web.Serve(listener) })
 	background.Go(func() { s.auth.watchCertificates(lifetime, s.log) })
-	background.Go(func() { every(lifetime, audit.FlushEvery, s.audit.Flush) })
+	background.Go(func() { every(lifetime, auditFlushInterval, s.audit.Flush) })
 	s.log.Info("listening", "addr", listener.Addr().String(), "advertised", s.self.Addr, "tls", s.peerTLS != nil)
 
 	m, err := s.bootstrap.await(ctx)

@@ -6,18 +6,15 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
@@ -64,18 +61,6 @@ type Hello struct {
 	Purpose  Purpose
 	// Rules are those that From requires of its peers.
 	Rules codec.Rules
-}
-
-// RefusedError reports a node that answered a request with an HTTP error.
-type RefusedError struct {
-	StatusCode int
-	Message    string
-	// Reason is the error in the body, or nil if something other than a node's handler answered.
-	Reason *api.Error
-}
-
-func (e *RefusedError) Error() string {
-	return fmt.Sprintf("refused with HTTP %d: %s", e.StatusCode, e.Message)
 }
 
 // Dialer opens connections to the nodes of one cluster.
@@ -189,16 +174,6 @@ func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
 func RulesIn(header http.Header, name string) codec.Rules {
 	rules, _ := strconv.ParseUint(header.Get(name), 10, 8) // zero if it is missing
 	return codec.Rules(rules).OrFirst()
-}
-
-// Refusal reads the message of a failed HTTP request.
-func Refusal(response *http.Response) *RefusedError {
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)) // the status matters most, so a part of the message will do
-	var failure struct{ Error *api.Error }
-	if json.Unmarshal(body, &failure) != nil || failure.Error == nil {
-		return &RefusedError{StatusCode: response.StatusCode, Message: strings.TrimSpace(string(body))}
-	}
-	return &RefusedError{StatusCode: response.StatusCode, Message: failure.Error.Message, Reason: failure.Error}
 }
 
 // ParseHello reads the headers of an upgrade request.

@@ -88,7 +88,7 @@ func (t latelyTarget) Dial(ctx context.Context, at Endpoint, w *workload.Workloa
 type localCluster struct {
 	*dev.Cluster
 	endpoint    Endpoint
-	processes   *probe.Nodes
+	processes   *target.Nodes
 	network     *faults.Network // if Setup.Proxied
 	stopGateway func()
 	keep        bool
@@ -141,7 +141,7 @@ func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err er
 		watched = append(watched, c.endpoint.Gateway)
 	}
 	// A frozen node must not hold up the next second's reading.
-	c.processes = probe.NewNodes(watched, c.endpoint.Token, c.endpoint.TLS, 800*time.Millisecond)
+	c.processes = target.NewNodes(watched, c.endpoint.Token, c.endpoint.TLS, 800*time.Millisecond)
 	return c, nil
 }
 
@@ -184,7 +184,7 @@ func (c *localCluster) startGateway(ctx context.Context, setup Setup) error {
 	if err != nil {
 		return err
 	}
-	for ready := probe.NewNodes(nil, "", nil, time.Second); !ready.Ready(ctx, c.endpoint.Gateway) && ctx.Err() == nil; {
+	for ready := target.NewNodes(nil, "", nil, time.Second); !ready.Ready(ctx, c.endpoint.Gateway) && ctx.Err() == nil; {
 		select {
 		case err := <-ended:
 			return fmt.Errorf("the gateway ended: %w\n%s", err, log.String())
@@ -233,7 +233,7 @@ func (c *localCluster) Stop() error {
 
 // remoteCluster is a Lately cluster that something else runs.
 type remoteCluster struct {
-	*probe.Nodes
+	*target.Nodes
 	endpoint Endpoint
 	size     int
 	floors   probe.Floors // its fsync time is this machine's
@@ -252,7 +252,7 @@ func joinCluster(ctx context.Context, at Endpoint) (*remoteCluster, error) {
 	for _, node := range m.Nodes {
 		addrs = append(addrs, node.Addr)
 	}
-	c := &remoteCluster{Nodes: probe.NewNodes(addrs, at.Token, at.TLS, 2*time.Second), endpoint: at, size: len(addrs)}
+	c := &remoteCluster{Nodes: target.NewNodes(addrs, at.Token, at.TLS, 2*time.Second), endpoint: at, size: len(addrs)}
 	var answering []string
 	for addr := range c.Read(ctx) {
 		answering = append(answering, addr)
@@ -260,7 +260,8 @@ func joinCluster(ctx context.Context, at Endpoint) (*remoteCluster, error) {
 	if len(answering) == 0 {
 		return nil, errors.New("no node's /metrics can be read")
 	}
-	err = c.floors.TimeNodes(ctx, probe.NewNodes(answering, at.Token, at.TLS, 2*time.Second))
+	nodes := target.NewNodes(answering, at.Token, at.TLS, 2*time.Second)
+	err = c.floors.TimeRoundTrip(func() error { return nodes.PingFour(ctx) })
 	return c, errors.Join(err, c.floors.TimeFsync(""))
 }
 

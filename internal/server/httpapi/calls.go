@@ -126,7 +126,7 @@ func (x *exchange) check() *api.Error {
 func checkStatus(err *api.Error, result *api.Result) int {
 	aboutQuestions := err.Code == api.CodeNotFound || err.Code == api.CodeOverflow || strings.HasPrefix(err.Message, "questions[")
 	if result == nil || result.Status.OK() || aboutQuestions {
-		return err.Code.HTTPStatus()
+		return wire.HTTPStatus(err.Code)
 	}
 	return statusOf(result)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 )
@@ -146,7 +147,7 @@ func (x *exchange) discardBody() {
 }
 
 func (x *exchange) fail(err *api.Error) {
-	x.status = err.Code.HTTPStatus()
+	x.status = wire.HTTPStatus(err.Code)
 	x.out.Failure(err, nil)
 	x.finish()
 }

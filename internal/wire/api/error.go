@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"net/http"
 	"strconv"
 )
 
@@ -30,28 +29,6 @@ const (
 // Retryable reports whether the same request may succeed later.
 func (c Code) Retryable() bool {
 	return c == CodeOverloaded || c == CodeUnavailable || c == CodeNotPrimary || c == CodeTooStale
-}
-
-// HTTPStatus returns the status of a request that failed with this code.
-func (c Code) HTTPStatus() int {
-	switch c {
-	case CodeInvalid:
-		return http.StatusBadRequest
-	case CodeUnauthenticated:
-		return http.StatusUnauthorized
-	case CodeForbidden:
-		return http.StatusForbidden
-	case CodeNotFound:
-		return http.StatusNotFound
-	case CodeTooLarge:
-		return http.StatusRequestEntityTooLarge
-	case CodeOverflow, CodeTooLate, CodeTooEarly, CodeIDConflict, CodeErased:
-		return http.StatusUnprocessableEntity
-	case CodeOverloaded:
-		return http.StatusTooManyRequests
-	default:
-		return http.StatusServiceUnavailable
-	}
 }
 
 // Error is a refusal or a failure. Its message names the field and the cause.

@@ -1,14 +1,11 @@
 package probe
 
 import (
-	"context"
 	"io"
 	"net"
 	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // Floors are waits that no store on this machine or network can beat, in milliseconds.
@@ -80,18 +77,11 @@ func (f *Floors) TimeLoopback() error {
 	return err
 }
 
-// TimeNodes times an empty request to four nodes at once, as a check has four entities.
-func (f *Floors) TimeNodes(ctx context.Context, n *Nodes) (err error) {
-	askFour := func() error {
-		var group errgroup.Group
-		for _, addr := range n.addrs[:min(4, len(n.addrs))] {
-			group.Go(func() error { return n.get(ctx, addr, "/healthz", discard) })
-		}
-		return group.Wait()
-	}
-	if err := askFour(); err != nil { // connects
+// TimeRoundTrip times a call to other machines. The first call, which connects, isn't timed.
+func (f *Floors) TimeRoundTrip(call func() error) (err error) {
+	if err := call(); err != nil {
 		return err
 	}
-	f.RoundTripP50, f.RoundTripP99, err = timeIt(askFour)
+	f.RoundTripP50, f.RoundTripP99, err = timeIt(call)
 	return err
 }

@@ -1,5 +1,5 @@
-// Package target connects the load generator to Lately: through the Go client,
-// or through HTTP and JSON.
+// Package target connects the benchmark to Lately: the load generator through the Go client or through HTTP and JSON,
+// and the probes through the nodes' metrics.
 package target
 
 import (

@@ -1,5 +1,4 @@
-// Package memlimit finds how much memory this process can use without being killed or throttled.
-package memlimit
+package node
 
 import (
 	"errors"
@@ -15,11 +14,12 @@ import (
 	"github.com/pbnjay/memory"
 )
 
-const unlimited = math.MaxUint64
+const noMemoryLimit = math.MaxUint64
 
-// Find returns the least of the machine's memory and the limits of the process's control groups. A limit that exists
-// but can't be read is an error, since the machine's size would then be a dangerous guess.
-func Find() (uint64, error) {
+// memoryLimit returns how much memory this process can use without being killed or throttled: the least of the
+// machine's memory and the limits of the process's control groups. A limit that exists but can't be read is an
+// error, since the machine's size would then be a dangerous guess.
+func memoryLimit() (uint64, error) {
 	total := memory.TotalMemory()
 	if total == 0 {
 		return 0, errors.New("the system doesn't say how much memory it has")
@@ -28,15 +28,15 @@ func Find() (uint64, error) {
 	return min(total, limit), err
 }
 
-// hierarchy is a version of control groups.
-type hierarchy struct {
+// cgroupHierarchy is a version of control groups.
+type cgroupHierarchy struct {
 	fileSystem string
 	// controller is how /proc/self/cgroup and the mount's options name the hierarchy. Version 2 has no name.
 	controller string
 	limitFiles []string
 }
 
-var hierarchies = []hierarchy{
+var cgroupHierarchies = []cgroupHierarchy{
 	// Above memory.high the kernel stalls the process, which is as bad as an outage.
 	{"cgroup2", "", []string{"memory.max", "memory.high"}},
 	{"cgroup", "memory", []string{"memory.limit_in_bytes"}},
@@ -45,7 +45,7 @@ var hierarchies = []hierarchy{
 func cgroupLimit(root fs.FS) (uint64, error) {
 	groups, err := fs.ReadFile(root, "proc/self/cgroup")
 	if errors.Is(err, fs.ErrNotExist) {
-		return unlimited, nil
+		return noMemoryLimit, nil
 	} else if err != nil {
 		return 0, err
 	}
@@ -53,11 +53,11 @@ func cgroupLimit(root fs.FS) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	least := uint64(unlimited)
-	for _, h := range hierarchies {
+	least := uint64(noMemoryLimit)
+	for _, h := range cgroupHierarchies {
 		for _, dir := range h.directories(string(groups), string(mounts)) {
 			for _, name := range h.limitFiles {
-				limit, err := readLimit(root, path.Join(".", dir, name))
+				limit, err := readCgroupLimit(root, path.Join(".", dir, name))
 				if err != nil {
 					return 0, err
 				}
@@ -69,7 +69,7 @@ func cgroupLimit(root fs.FS) (uint64, error) {
 }
 
 // directories lists the process's group and those of its ancestors that are mounted, since each one's limit binds it.
-func (h hierarchy) directories(groups, mounts string) []string {
+func (h cgroupHierarchy) directories(groups, mounts string) []string {
 	group, found := h.group(groups)
 	if !found {
 		return nil
@@ -85,7 +85,7 @@ func (h hierarchy) directories(groups, mounts string) []string {
 		if h.controller != "" && !slices.Contains(strings.Split(what[len(what)-1], ","), h.controller) {
 			continue
 		}
-		mountedGroup, mountPoint := unescape(where[3]), unescape(where[4])
+		mountedGroup, mountPoint := unescapeMountPath(where[3]), unescapeMountPath(where[4])
 		below, inside := strings.CutPrefix(group+"/", strings.TrimSuffix(mountedGroup, "/")+"/")
 		if !inside {
 			continue
@@ -99,7 +99,7 @@ func (h hierarchy) directories(groups, mounts string) []string {
 }
 
 // group finds the process's group among lines of the form ID:CONTROLLERS:PATH.
-func (h hierarchy) group(groups string) (string, bool) {
+func (h cgroupHierarchy) group(groups string) (string, bool) {
 	for line := range strings.Lines(groups) {
 		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), ":", 3)
 		if len(fields) == 3 && slices.Contains(strings.Split(fields[1], ","), h.controller) {
@@ -109,14 +109,14 @@ func (h hierarchy) group(groups string) (string, bool) {
 	return "", false
 }
 
-// unescape undoes the kernel's escaping of paths in mountinfo.
-var unescape = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+// unescapeMountPath undoes the kernel's escaping of paths in mountinfo.
+var unescapeMountPath = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
 
-func readLimit(root fs.FS, name string) (uint64, error) {
+func readCgroupLimit(root fs.FS, name string) (uint64, error) {
 	data, err := fs.ReadFile(root, name)
 	text := strings.TrimSpace(string(data))
 	if errors.Is(err, fs.ErrNotExist) || text == "max" {
-		return unlimited, nil // the root group, and one without the memory controller, have no such file
+		return noMemoryLimit, nil // the root group, and one without the memory controller, have no such file
 	} else if err != nil {
 		return 0, err
 	}

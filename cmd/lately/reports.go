@@ -1,4 +1,4 @@
-package display
+package main
 
 import (
 	"fmt"
@@ -11,30 +11,31 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/tools/replay"
 	"github.com/latelydb/lately/internal/words"
 )
 
-// JobProgress gives the text of the progress line of an import, a repair or an erasure.
-func JobProgress(job *history.Job) string {
+// jobProgress gives the text of the progress line of an import, a repair or an erasure.
+func jobProgress(job *history.Job) string {
 	stage, done, total := job.Progress()
 	switch stage {
 	case history.Reading:
-		return fmt.Sprintf("reading   %s  of %s", ProgressBar(done, total), humanize.IBytes(uint64(total)))
+		return fmt.Sprintf("reading   %s  of %s", display.ProgressBar(done, total), humanize.IBytes(uint64(total)))
 	case history.Comparing:
-		return "comparing " + ProgressBar(done, total)
+		return "comparing " + display.ProgressBar(done, total)
 	case history.Waiting:
-		return "waiting for streams " + ProgressBar(done, total)
+		return "waiting for streams " + display.ProgressBar(done, total)
 	case history.Searching:
-		return "searching " + ProgressBar(done, total)
+		return "searching " + display.ProgressBar(done, total)
 	default:
-		return "sending   " + ProgressBar(done, total)
+		return "sending   " + display.ProgressBar(done, total)
 	}
 }
 
-// JobReport sums up an import or a repair. verb says what became of the events that were sent.
-func JobReport(out io.Writer, sources []ingest.Source, r history.Report, verb string, took time.Duration, dryRun bool) {
+// printJobReport sums up an import or a repair. verb says what became of the events that were sent.
+func printJobReport(out io.Writer, sources []ingest.Source, r history.Report, verb string, took time.Duration, dryRun bool) {
 	parts := []string{fmt.Sprintf("%s %s in %.1fs", words.Count(r.Saved, "event"), verb, took.Seconds())}
 	if dryRun {
 		parts[0] = words.Count(r.Saved, "event") + " to send"
@@ -60,8 +61,8 @@ func JobReport(out io.Writer, sources []ingest.Source, r history.Report, verb st
 	}
 }
 
-// ReplaySummary says what a replay wrote to path.
-func ReplaySummary(out io.Writer, path string, s replay.Summary, took time.Duration) {
+// printReplaySummary says what a replay wrote to path.
+func printReplaySummary(out io.Writer, path string, s replay.Summary, took time.Duration) {
 	fmt.Fprintf(out, "%s: %s from %s in %.1fs", path, words.Count(s.Rows, "row"), words.Count(s.Events, "event"), took.Seconds())
 	for _, status := range slices.Sorted(maps.Keys(s.Statuses)) {
 		if status != "saved" {

@@ -1,4 +1,4 @@
-package headroom
+package main
 
 import (
 	"context"
@@ -16,14 +16,14 @@ func heapGoal() int64 {
 	return int64(sample[0].Value.Uint64())
 }
 
-func TestRoomFollowsTheLoadWithinItsLimit(t *testing.T) {
+func TestHeadroomFollowsTheLoadWithinItsLimit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	const limit = 64 << 20
 	ctx, cancel := context.WithCancel(t.Context())
 	var keeper sync.WaitGroup
-	keeper.Go(func() { Keep(ctx, 2*time.Second, limit) })
+	keeper.Go(func() { keepHeadroom(ctx, 2*time.Second, limit) })
 	defer keeper.Wait()
 	defer cancel()
 
@@ -31,15 +31,15 @@ func TestRoomFollowsTheLoadWithinItsLimit(t *testing.T) {
 		for until := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
 			meanwhile()
 			if time.Now().After(until) {
-				t.Fatalf("%s: the goal is %d, with %+v", what, heapGoal(), read())
+				t.Fatalf("%s: the goal is %d, with %+v", what, heapGoal(), readHeap())
 			}
 		}
 	}
-	await("under load, garbage gathers", func() bool { return read().held > limit/2 }, func() {
+	await("under load, garbage gathers", func() bool { return readHeap().held > limit/2 }, func() {
 		garbage = make([]byte, 256<<10)
 		if heapGoal() > 2*limit {
 			t.Fatalf("the goal is %d, far past the limit", heapGoal())
 		}
 	})
-	await("when idle, it is returned", func() bool { return read().held < limit/4 && heapGoal() < limit/4 }, func() { time.Sleep(50 * time.Millisecond) })
+	await("when idle, it is returned", func() bool { return readHeap().held < limit/4 && heapGoal() < limit/4 }, func() { time.Sleep(50 * time.Millisecond) })
 }

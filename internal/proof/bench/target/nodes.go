@@ -1,4 +1,4 @@
-package probe
+package target
 
 import (
 	"context"
@@ -11,35 +11,35 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/wire/jsonhttp"
 )
 
-// Nodes reads Lately's processes over HTTP.
+// Nodes reads the health and the metrics of Lately's processes.
 type Nodes struct {
-	addrs  []string
-	token  string
-	scheme string
-	client *http.Client
+	addrs   []string
+	client  jsonhttp.Client
+	timeout time.Duration
 }
 
 // NewNodes returns a reader that gives up on a node after timeout. tlsConfig may be nil.
 func NewNodes(addrs []string, token string, tlsConfig *tls.Config, timeout time.Duration) *Nodes {
-	n := &Nodes{addrs: addrs, token: token, scheme: "http://"}
-	n.client = &http.Client{Timeout: timeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableCompression: true}}
-	if tlsConfig != nil {
-		n.scheme = "https://"
-	}
-	return n
+	client := jsonhttp.New(token, tlsConfig, nil)
+	client.Header = http.Header{"Accept-Encoding": {"identity"}} // compressing would add to the CPU time that is measured
+	return &Nodes{addrs: addrs, client: client, timeout: timeout}
 }
 
 // Read returns the readings of the nodes that answer, by address.
-func (n *Nodes) Read(ctx context.Context) Readings {
-	readings := Readings{}
+func (n *Nodes) Read(ctx context.Context) probe.Readings {
+	readings := probe.Readings{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, addr := range n.addrs {
 		wg.Go(func() {
-			var r Reading
-			if n.get(ctx, addr, "/metrics", r.parse) == nil {
+			var r probe.Reading
+			if n.get(ctx, addr, "/metrics", func(text io.Reader) error { return parseMetrics(text, &r) }) == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				readings[addr] = r
@@ -55,7 +55,16 @@ func (n *Nodes) Ready(ctx context.Context, addr string) bool {
 	return n.get(ctx, addr, "/readyz", discard) == nil
 }
 
-func (r *Reading) parse(text io.Reader) error {
+// PingFour sends an empty request to four nodes at once, as a check has four entities.
+func (n *Nodes) PingFour(ctx context.Context) error {
+	var group errgroup.Group
+	for _, addr := range n.addrs[:min(4, len(n.addrs))] {
+		group.Go(func() error { return n.get(ctx, addr, "/healthz", discard) })
+	}
+	return group.Wait()
+}
+
+func parseMetrics(text io.Reader, r *probe.Reading) error {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(text)
 	for name, sum := range map[string]*float64{
@@ -86,20 +95,12 @@ func discard(body io.Reader) error {
 }
 
 func (n *Nodes) get(ctx context.Context, addr, path string, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.scheme+addr+path, nil)
+	ctx, cancel := context.WithTimeout(ctx, n.timeout)
+	defer cancel()
+	body, err := n.client.Open(ctx, addr, http.MethodGet, path, nil)
 	if err != nil {
-		return err
+		return fmt.Errorf("GET %s%s: %w", addr, path, err)
 	}
-	if n.token != "" {
-		request.Header.Set("Authorization", "Bearer "+n.token)
-	}
-	response, err := n.client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s%s: %s", addr, path, response.Status)
-	}
-	return read(response.Body)
+	defer body.Close()
+	return read(body)
 }

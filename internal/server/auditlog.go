@@ -1,6 +1,4 @@
-// Package audit logs who did what to a cluster. An act is logged at once. Its repeats, such as an import's chunks or
-// a run of erasures, are counted, and logged as one line at the next Flush.
-package audit
+package server
 
 import (
 	"context"
@@ -9,11 +7,11 @@ import (
 	"time"
 )
 
-// FlushEvery is how often a Log's owner should call Flush.
-const FlushEvery = 10 * time.Second
+// auditFlushInterval is how often repeats are logged.
+const auditFlushInterval = 10 * time.Second
 
-// Act is something that took the admin right. No field may hold an entity's key, a field's value or a token itself.
-type Act struct {
+// auditedAct is something that took the admin right. No field may hold an entity's key, a field's value or a token itself.
+type auditedAct struct {
 	// What is an HTTP method and path, or the name of a command of the binary protocol.
 	What string
 	// Target is what it was done to, such as a node or an import job, if that has a name that is safe to log.
@@ -23,19 +21,22 @@ type Act struct {
 	Outcome     string
 }
 
-// Log is safe for concurrent use.
-type Log struct {
+// auditLog logs who did what to a cluster. An act is logged at once. Its repeats, such as an import's chunks or a run
+// of erasures, are counted, and logged as one line at the next Flush. It is safe for concurrent use.
+type auditLog struct {
 	handler slog.Handler
 
 	mu      sync.Mutex
-	repeats map[Act]int // of each act since it was last logged
+	repeats map[auditedAct]int // of each act since it was last logged
 }
 
-// New returns a log that writes to logger, whatever its level.
-func New(logger *slog.Logger) *Log { return &Log{handler: logger.Handler(), repeats: map[Act]int{}} }
+// newAuditLog returns a log that writes to logger, whatever its level.
+func newAuditLog(logger *slog.Logger) *auditLog {
+	return &auditLog{handler: logger.Handler(), repeats: map[auditedAct]int{}}
+}
 
 // Record logs an act, unless it repeats a recent one.
-func (l *Log) Record(act Act) {
+func (l *auditLog) Record(act auditedAct) {
 	l.mu.Lock()
 	repeats, recent := l.repeats[act]
 	if recent {
@@ -49,10 +50,10 @@ func (l *Log) Record(act Act) {
 }
 
 // Flush logs the repeats, and forgets the acts that have had none.
-func (l *Log) Flush() {
+func (l *auditLog) Flush() {
 	l.mu.Lock()
 	recent := l.repeats
-	l.repeats = map[Act]int{}
+	l.repeats = map[auditedAct]int{}
 	for act, repeats := range recent {
 		if repeats > 0 {
 			l.repeats[act] = 0
@@ -66,7 +67,7 @@ func (l *Log) Flush() {
 	}
 }
 
-func (l *Log) write(act Act, count int) {
+func (l *auditLog) write(act auditedAct, count int) {
 	line := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
 	line.Add("act", act.What)
 	if act.Target != "" {

@@ -1,4 +1,4 @@
-package memlimit
+package node
 
 import (
 	"testing"
@@ -18,7 +18,7 @@ func TestTheLeastLimitOfAnyEnclosingGroupCounts(t *testing.T) {
 		files          map[string]string
 		want           uint64
 	}{
-		"no limit":    {service, version2, map[string]string{"system.slice/lately.service/memory.max": "max\n"}, unlimited},
+		"no limit":    {service, version2, map[string]string{"system.slice/lately.service/memory.max": "max\n"}, noMemoryLimit},
 		"a container": {"0::/\n", version2, map[string]string{"memory.max": "4096\n", "memory.high": "max\n"}, 4096},
 		"memory.high": {service, version2, map[string]string{
 			"system.slice/lately.service/memory.max": "4096\n", "system.slice/lately.service/memory.high": "2048\n",
@@ -27,7 +27,7 @@ func TestTheLeastLimitOfAnyEnclosingGroupCounts(t *testing.T) {
 			"system.slice/lately.service/memory.max": "4096\n", "system.slice/memory.high": "1024\n", "user.slice/memory.max": "1\n",
 		}, 1024},
 		"version 1":   {"5:cpu,cpuacct:/docker/a1\n4:memory:/docker/a1\n", version1, map[string]string{"memory/memory.limit_in_bytes": "512\n"}, 512},
-		"not mounted": {service, "", nil, unlimited},
+		"not mounted": {service, "", nil, noMemoryLimit},
 		"garbled":     {"0::/\n", version2, map[string]string{"memory.max": "lots\n"}, failure},
 		"unreadable":  {"0::/\n", version2, map[string]string{"memory.max/a-directory": ""}, failure},
 	} {
@@ -42,7 +42,7 @@ func TestTheLeastLimitOfAnyEnclosingGroupCounts(t *testing.T) {
 }
 
 func TestASystemWithoutControlGroupsHasNoLimit(t *testing.T) {
-	if got, err := cgroupLimit(fstest.MapFS{}); got != unlimited || err != nil {
+	if got, err := cgroupLimit(fstest.MapFS{}); got != noMemoryLimit || err != nil {
 		t.Errorf("got %d and %v", got, err)
 	}
 }

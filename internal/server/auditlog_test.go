@@ -1,17 +1,15 @@
-package audit_test
+package server
 
 import (
 	"log/slog"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/latelydb/lately/internal/server/audit"
 )
 
 func TestAnActIsLoggedAtOnceAndItsRepeatsAreCounted(t *testing.T) {
 	var out strings.Builder
-	log := audit.New(slog.New(slog.NewTextHandler(&out, &slog.HandlerOptions{Level: slog.LevelError})))
+	log := newAuditLog(slog.New(slog.NewTextHandler(&out, &slog.HandlerOptions{Level: slog.LevelError})))
 	expect := func(want string) {
 		t.Helper()
 		var got []string
@@ -23,11 +21,11 @@ func TestAnActIsLoggedAtOnceAndItsRepeatsAreCounted(t *testing.T) {
 		}
 		out.Reset()
 	}
-	chunk := audit.Act{What: "import", Token: "loader"}
+	chunk := auditedAct{What: "import", Token: "loader"}
 	for range 1000 {
 		log.Record(chunk)
 	}
-	log.Record(audit.Act{What: "import", Token: "other"})
+	log.Record(auditedAct{What: "import", Token: "other"})
 	expect("loader:1 other:1")
 	log.Flush()
 	expect("loader:999")

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows one for about 10 ms.
+const collectionSpacing = 8 * time.Second
+
+// ampleHeadroom is about what a node at capacity on two cores allocates in that time.
+const ampleHeadroom = 512 << 20
+
+// worthReturning is how much unused heap is handed back at once when the load has gone.
+const worthReturning = 8 << 20
+
+// keepHeadroom spaces the process's garbage collections by time, not by the size of its heap, until ctx ends. Nodes and
+// gateways keep a few megabytes on the Go heap and turn them over many times a second. Each collection holds a core for
+// some milliseconds, so at Go's default they set the p99.
+//
+// It lets up to limit bytes of garbage gather, and never collects sooner than GOGC says. Only one may run in a process.
+func keepHeadroom(ctx context.Context, spacing time.Duration, limit int64) {
+	least := debug.SetGCPercent(100)
+	debug.SetGCPercent(least)
+	if least < 0 {
+		return
+	}
+	defer debug.SetGCPercent(least)
+
+	second := time.NewTicker(time.Second)
+	defer second.Stop()
+	collected := make(chan struct{}, 1)
+	// The percentage is of the live heap, so it must follow each collection that finds that changed.
+	watch := func() { runtime.AddCleanup(new([64]byte), func(c chan struct{}) { c <- struct{}{} }, collected) }
+	watch()
+	var room int64
+	for last, percent := readHeap(), least; ; {
+		var now heapState
+		select {
+		case <-ctx.Done():
+			return
+		case <-collected:
+			watch()
+			now = readHeap()
+		case <-second.C:
+			now = readHeap()
+			wanted := min(int64(float64(now.allocated-last.allocated)*spacing.Seconds()/now.at.Sub(last.at).Seconds()), limit)
+			room = max(wanted, room/4)
+			idle, usualGarbage := room < worthReturning, max(now.live*int64(least)/100, worthReturning)
+			if idle && now.held-now.live > usualGarbage+worthReturning {
+				debug.FreeOSMemory()
+				now = readHeap()
+			}
+			last = now
+		}
+		// Setting it stops the world, so small changes are skipped.
+		next := max(least, int(100*room/max(now.live, 4<<20)))
+		largeChange, backToLeast := next > percent*5/4 || next < percent*4/5, next == least && percent != least
+		if largeChange || backToLeast {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+// heapState counts in bytes.
+type heapState struct {
+	at                    time.Time
+	allocated, live, held int64
+}
+
+func readHeap() heapState {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	return heapState{time.Now(), value(0), value(1), value(2) + value(3)}
+}
