@@ -21,30 +21,31 @@ import (
 )
 
 func TestAnswersComeInOrderWithOneQueryAnEntity(t *testing.T) {
-	t.Parallel()
-	_, client := startThree(t)
-	var cards []string
-	for i := range 20 {
-		cards = append(cards, fmt.Sprint("c", i%10))
-		for j := range i % 10 {
-			if _, err := client.Record(t.Context(), attempt(fmt.Sprint("e", j), cards[i])); err != nil {
-				t.Fatal(err)
+	onFakeTime(t, func(t *testing.T) {
+		_, client := startThree(t)
+		var cards []string
+		for i := range 20 {
+			cards = append(cards, fmt.Sprint("c", i%10))
+			for j := range i % 10 {
+				if _, err := client.Record(t.Context(), attempt(fmt.Sprint("e", j), cards[i])); err != nil {
+					t.Fatal(err)
+				}
 			}
 		}
-	}
-	before := client.Stats()
-	result, err := client.Check(t.Context(), attemptsOf(cards...))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for i, answer := range result.Answers {
-		if answer.Value != int64(i%10) || !answer.Complete || answer.Served.Epoch != 1 || answer.Served.Node == "" {
-			t.Errorf("answer %d = %+v", i, answer)
+		before := client.Stats()
+		result, err := client.Check(t.Context(), attemptsOf(cards...))
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	if after := client.Stats(); after.Requests-before.Requests-(after.Retries-before.Retries) != 10 {
-		t.Errorf("10 entities took the stats from %+v to %+v", before, after)
-	}
+		for i, answer := range result.Answers {
+			if answer.Value != int64(i%10) || !answer.Complete || answer.Served.Epoch != 1 || answer.Served.Node == "" {
+				t.Errorf("answer %d = %+v", i, answer)
+			}
+		}
+		if after := client.Stats(); after.Requests-before.Requests-(after.Retries-before.Retries) != 10 {
+			t.Errorf("10 entities took the stats from %+v to %+v", before, after)
+		}
+	})
 }
 
 func TestRacingChecksEachSeeTheirOwnEvent(t *testing.T) {
@@ -84,27 +85,29 @@ func TestAnswersComeWithTheSaveOnlyIfTheyIncludeIt(t *testing.T) {
 		"pushed back":       {func(x *exchange) bool { return x.pushBack("c1") }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, client := startThree(t)
-			var reads, writes int
-			f.setScript(func(x *exchange) bool {
-				switch x.Kind {
-				case wire.KindRead:
-					reads++
-				case wire.KindWrite:
-					writes++
-					return writes == 1 && c.firstWrite(x)
+			onFakeTime(t, func(t *testing.T) {
+				f, client := startThree(t)
+				var reads, writes int
+				f.setScript(func(x *exchange) bool {
+					switch x.Kind {
+					case wire.KindRead:
+						reads++
+					case wire.KindWrite:
+						writes++
+						return writes == 1 && c.firstWrite(x)
+					}
+					return false
+				})
+				check, event := attemptsOf("c1"), attempt("e1", "c1")
+				check.Event = &event
+				if result, err := client.Check(t.Context(), check); err != nil || result.Answers[0].Value != 1 {
+					t.Errorf("got %+v, %v", result, err)
 				}
-				return false
-			})
-			check, event := attemptsOf("c1"), attempt("e1", "c1")
-			check.Event = &event
-			if result, err := client.Check(t.Context(), check); err != nil || result.Answers[0].Value != 1 {
-				t.Errorf("got %+v, %v", result, err)
-			}
-			f.locked(func() {
-				if (reads == 0) != (c.reads == 0) { // a slow test machine may repeat one
-					t.Errorf("%d reads followed, want %d", reads, c.reads)
-				}
+				f.locked(func() {
+					if reads != c.reads {
+						t.Errorf("%d reads followed, want %d", reads, c.reads)
+					}
+				})
 			})
 		})
 	}
@@ -132,98 +135,133 @@ func TestAnInvalidQuestionSavesNothing(t *testing.T) {
 }
 
 func TestAnEventThatIsNotSavedGetsNoAnswers(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	check, event := attemptsOf("c1"), at(attempt("e1", "c1"), -time.Hour)
-	check.Event, check.Partial = &event, true
-	for _, want := range []string{"rejected too_late", "unknown unavailable"} {
-		ctx := t.Context()
-		if want != "rejected too_late" {
-			ctx = briefly(t)
-			f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		check, event := attemptsOf("c1"), at(attempt("e1", "c1"), -time.Hour)
+		check.Event, check.Partial = &event, true
+		for _, want := range []string{"rejected too_late", "unknown unavailable"} {
+			ctx := t.Context()
+			if want != "rejected too_late" {
+				ctx = briefly(t)
+				f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
+			}
+			result, err := client.Check(ctx, check)
+			wantResults(t, []api.Result{*result.Result}, want)
+			if err == nil || result.Answers != nil {
+				t.Errorf("got %+v, %v", result, err)
+			}
 		}
-		result, err := client.Check(ctx, check)
-		wantResults(t, []api.Result{*result.Result}, want)
-		if err == nil || result.Answers != nil {
-			t.Errorf("got %+v, %v", result, err)
-		}
-	}
+	})
 }
 
 func TestAQuestionThatFailsNeverGetsZero(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	stuck, _ := f.cardShard("c1")
-	rich := f.cardWhere(func(s shardmap.ShardID) bool { return s != stuck })
-	save(t, client, attempt("e1", rich, api.Int("amount", math.MaxInt64)), attempt("e2", rich, api.Int("amount", 1)))
-	f.setScript(func(x *exchange) bool { return x.Shard == stuck && x.refuse(wire.NotPrimary) })
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		stuck, _ := f.cardShard("c1")
+		rich := f.cardWhere(func(s shardmap.ShardID) bool { return s != stuck })
+		save(t, client, attempt("e1", rich, api.Int("amount", math.MaxInt64)), attempt("e2", rich, api.Int("amount", 1)))
+		f.setScript(func(x *exchange) bool { return x.Shard == stuck && x.refuse(wire.NotPrimary) })
 
-	check := attemptsOf(rich, "c1")
-	result, err := client.Check(briefly(t), check)
-	wantCode(t, err, api.CodeUnavailable)
-	if result.Answers != nil {
-		t.Errorf("a failed check has answers: %+v", result)
-	}
-	overflowing := api.Question{Entity: "card", Key: rich, Object: "spend", Window: time.Hour}
-	_, err = client.Check(t.Context(), api.Check{Questions: []api.Question{overflowing}})
-	wantCode(t, err, api.CodeOverflow)
+		check := attemptsOf(rich, "c1")
+		result, err := client.Check(briefly(t), check)
+		wantCode(t, err, api.CodeUnavailable)
+		if result.Answers != nil {
+			t.Errorf("a failed check has answers: %+v", result)
+		}
+		overflowing := api.Question{Entity: "card", Key: rich, Object: "spend", Window: time.Hour}
+		_, err = client.Check(t.Context(), api.Check{Questions: []api.Question{overflowing}})
+		wantCode(t, err, api.CodeOverflow)
 
-	check.Partial, check.Questions = true, append(check.Questions, overflowing, api.Question{Entity: "card"})
-	result, err = client.Check(briefly(t), check)
-	if err != nil || result.Answers[0].Value != 2 || result.Answers[0].Err != nil {
-		t.Fatalf("got %+v, %v", result, err)
-	}
-	for i, code := range []api.Code{api.CodeUnavailable, api.CodeOverflow, api.CodeInvalid} {
-		wantCode(t, result.Answers[i+1].Err, code)
-	}
+		check.Partial, check.Questions = true, append(check.Questions, overflowing, api.Question{Entity: "card"})
+		result, err = client.Check(briefly(t), check)
+		if err != nil || result.Answers[0].Value != 2 || result.Answers[0].Err != nil {
+			t.Fatalf("got %+v, %v", result, err)
+		}
+		for i, code := range []api.Code{api.CodeUnavailable, api.CodeOverflow, api.CodeInvalid} {
+			wantCode(t, result.Answers[i+1].Err, code)
+		}
+	})
 }
 
 func TestASecondaryReadDoesNotFailForAnOutageThatIsOver(t *testing.T) {
-	t.Parallel()
-	f := startFake(t, fakeOptions{nodes: 3, shards: 1})
-	var down atomic.Bool
-	client := f.dial(t, transport.Config{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
-		if down.Load() {
-			return nil, syscall.ECONNREFUSED
-		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
-	}})
-	check := attemptsOf("c1")
-	check.Read = api.ReadSecondary
-	down.Store(true)
-	_, err := client.Check(t.Context(), check)
-	wantCode(t, err, api.CodeTooStale)
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 1})
+		var down atomic.Bool
+		client := f.dial(t, transport.Config{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if down.Load() {
+				return nil, syscall.ECONNREFUSED
+			}
+			return f.connect(ctx, network, addr)
+		}})
+		check := attemptsOf("c1")
+		check.Read = api.ReadSecondary
+		down.Store(true)
+		_, err := client.Check(t.Context(), check)
+		wantCode(t, err, api.CodeTooStale)
 
-	down.Store(false)
-	time.Sleep(20 * time.Millisecond) // the pause after one failed dial
-	if _, err := client.Check(t.Context(), check); err != nil {
-		t.Error(err)
-	}
+		down.Store(false)
+		time.Sleep(20 * time.Millisecond) // the pause after one failed dial
+		if _, err := client.Check(t.Context(), check); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestSecondaryReads(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	check := attemptsOf("c1")
-	check.Read = api.ReadSecondary
-	result, err := client.Check(t.Context(), check)
-	if err != nil || result.Answers[0].Served.Role != api.RoleSecondary || result.Answers[0].Served.Staleness != 7*time.Millisecond {
-		t.Errorf("got %+v, %v", result, err)
-	}
-	_, primary := f.cardShard("c1")
-	f.setScript(func(x *exchange) bool { return x.node != primary && x.refuse(wire.TooStale) })
-	_, err = client.Check(t.Context(), check)
-	wantCode(t, err, api.CodeTooStale)
-	f.setScript(func(x *exchange) bool {
-		x.hangUp = x.node == primary // which is asked last
-		return x.hangUp || x.refuse(wire.TooStale)
-	})
-	_, err = client.Check(t.Context(), check)
-	wantCode(t, err, api.CodeTooStale)
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		check := attemptsOf("c1")
+		check.Read = api.ReadSecondary
+		result, err := client.Check(t.Context(), check)
+		if err != nil || result.Answers[0].Served.Role != api.RoleSecondary || result.Answers[0].Served.Staleness != 7*time.Millisecond {
+			t.Errorf("got %+v, %v", result, err)
+		}
+		_, primary := f.cardShard("c1")
+		f.setScript(func(x *exchange) bool { return x.node != primary && x.refuse(wire.TooStale) })
+		_, err = client.Check(t.Context(), check)
+		wantCode(t, err, api.CodeTooStale)
+		f.setScript(func(x *exchange) bool {
+			x.hangUp = x.node == primary // which is asked last
+			return x.hangUp || x.refuse(wire.TooStale)
+		})
+		_, err = client.Check(t.Context(), check)
+		wantCode(t, err, api.CodeTooStale)
 
-	check.Event = &api.Event{}
-	_, err = client.Check(t.Context(), check)
-	wantCode(t, err, api.CodeInvalid)
+		check.Event = &api.Event{}
+		_, err = client.Check(t.Context(), check)
+		wantCode(t, err, api.CodeInvalid)
+	})
+}
+
+func TestASecondaryReadOutlastsABriefSilenceOfAllSecondaries(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 1})
+		client := f.dial(t, transport.Config{})
+		check := attemptsOf("c1")
+		check.Read = api.ReadSecondary
+		checkDuringSilence := func(delay, silence time.Duration) error {
+			for _, n := range f.nodes[1:] {
+				n.freeze()
+				time.AfterFunc(silence, n.resume)
+			}
+			defer time.Sleep(silence)
+			if delay > 0 {
+				client.CheckAsync(t.Context(), check, func(api.CheckResult, error) {})
+				time.Sleep(delay)
+			}
+			_, err := client.Check(t.Context(), check)
+			return err
+		}
+		for _, c := range []struct {
+			when  string
+			delay time.Duration
+		}{{"while dialing", 0}, {"while connected", 0}, {"after another check has met the silence", 150 * time.Millisecond}} {
+			if err := checkDuringSilence(c.delay, 200*time.Millisecond); err != nil {
+				t.Errorf("%s: %v", c.when, err)
+			}
+		}
+		wantCode(t, checkDuringSilence(0, time.Second), api.CodeTooStale)
+	})
 }
 
 func TestOnlyNodeAsksNoOther(t *testing.T) {
@@ -285,25 +323,26 @@ func TestAClientWithAnOldSchemaLosesNothing(t *testing.T) {
 }
 
 func TestAClientAheadOfAShardWaitsForIt(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	logIt := f.evolve(t, withIPs)
-	if err := client.Refresh(t.Context()); err != nil || client.Schema().Version != 2 {
-		t.Fatalf("version %d, %v", client.Schema().Version, err)
-	}
-	ip := api.String("ip", "192.0.2.1")
-	undecided := attempt("e0", "c0", ip)
-	results, _ := client.Record(briefly(t), undecided)
-	wantResults(t, results, "unknown unavailable")
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		logIt := f.evolve(t, withIPs)
+		if err := client.Refresh(t.Context()); err != nil || client.Schema().Version != 2 {
+			t.Fatalf("version %d, %v", client.Schema().Version, err)
+		}
+		ip := api.String("ip", "192.0.2.1")
+		undecided := attempt("e0", "c0", ip)
+		results, _ := client.Record(briefly(t), undecided)
+		wantResults(t, results, "unknown unavailable")
 
-	wait := recordLater(t, client, attempt("e1", "c1", ip))
-	logIt()
-	wantResults(t, wait(), "saved")
-	wantAttempts(t, client, "c1", 1)
+		wait := recordLater(t, client, attempt("e1", "c1", ip))
+		logIt()
+		wantResults(t, wait(), "saved")
+		wantAttempts(t, client, "c1", 1)
 
-	// Its last attempt may have been saved after all, so this one may be a duplicate.
-	if _, err := client.Record(t.Context(), undecided); err != nil {
-		t.Fatal(err)
-	}
-	wantAttempts(t, client, "c0", 1)
+		// Its last attempt may have been saved after all, so this one may be a duplicate.
+		if _, err := client.Record(t.Context(), undecided); err != nil {
+			t.Fatal(err)
+		}
+		wantAttempts(t, client, "c0", 1)
+	})
 }

@@ -282,27 +282,28 @@ func TestCloseWaitsForTheEventsOfChecks(t *testing.T) {
 }
 
 func TestAWriteThatWaitsForItsCommitDrawsNoPings(t *testing.T) {
-	t.Parallel()
-	f := startFake(t, fakeOptions{nodes: 3, shards: 3, rules: codec.RulesV2})
-	client := f.dial(t, transport.Config{})
-	f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
-	check, _ := savingAfter(attempt("e1", "c1"), "c1")
-	check.Read = api.ReadAnyFresh
-	if _, err := client.Check(t.Context(), check); err != nil {
-		t.Fatal(err)
-	}
-	_, primary := f.cardShard("c1")
-	pings := func() (count int) {
-		f.locked(func() { count = primary.pings })
-		return count
-	}
-	before, began := pings(), time.Now()
-	time.Sleep(100 * time.Millisecond)
-	// A write's node is pinged after 125 ms of silence, and a read's after 5.
-	if sent, due := pings()-before, 1+int(time.Since(began)/(125*time.Millisecond)); sent > due {
-		t.Errorf("%d pings went in %v", sent, time.Since(began))
-	}
-	f.setScript(nil)
-	primary.kill() // which settles the event, so that Close needn't wait
-	f.depose(primary)
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 3, rules: codec.RulesV2})
+		client := f.dial(t, transport.Config{})
+		f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
+		check, _ := savingAfter(attempt("e1", "c1"), "c1")
+		check.Read = api.ReadAnyFresh
+		if _, err := client.Check(t.Context(), check); err != nil {
+			t.Fatal(err)
+		}
+		_, primary := f.cardShard("c1")
+		pings := func() (count int) {
+			f.locked(func() { count = primary.pings })
+			return count
+		}
+		before, began := pings(), time.Now()
+		time.Sleep(100 * time.Millisecond)
+		// A write's node is pinged after 125 ms of silence, and a read's after 5.
+		if sent, due := pings()-before, 1+int(time.Since(began)/(125*time.Millisecond)); sent > due {
+			t.Errorf("%d pings went in %v", sent, time.Since(began))
+		}
+		f.setScript(nil)
+		primary.kill() // which settles the event, so that Close needn't wait
+		f.depose(primary)
+	})
 }

@@ -6,7 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,84 +54,88 @@ func TestDialNeedsOnlyOneLiveAddress(t *testing.T) {
 }
 
 func TestConnectionsAreMadeOnDemandAndClosedWhenIdle(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
-	t.Parallel()
-	f := startFake(t, fakeOptions{nodes: 1000, shards: 1000})
-	client := f.dial(t, transport.Config{IdleTimeout: 200 * time.Millisecond})
-	save(t, client, attempt("e1", "c1"))
-	if open := client.Stats().Connections; open > 3 {
-		t.Errorf("one write opened %d connections", open)
-	}
-	var events []api.Event
-	var cards []string
-	for i := range api.MaxQuestions {
-		cards = append(cards, fmt.Sprint("card", i))
-		events = append(events, attempt("e2", cards[i]))
-	}
-	for range 2 { // the second time, on new connections
-		if _, err := client.Record(t.Context(), events...); err != nil {
-			t.Fatal(err)
+	onFakeTime(t, func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("slow")
 		}
-		result, err := client.Check(t.Context(), attemptsOf(cards...))
-		if err != nil || result.Answers[len(cards)-1].Value != 1 {
-			t.Fatal(result, err)
+		f := startFake(t, fakeOptions{nodes: 1000, shards: 1000})
+		client := f.dial(t, transport.Config{IdleTimeout: 200 * time.Millisecond})
+		save(t, client, attempt("e1", "c1"))
+		if open := client.Stats().Connections; open > 3 {
+			t.Errorf("one write opened %d connections", open)
 		}
-		eventually(t, "all connections are closed", func() bool {
-			open := client.Stats().Connections
-			f.locked(func() {
-				for _, n := range f.nodes {
-					open += len(n.conns)
-				}
+		var events []api.Event
+		var cards []string
+		for i := range api.MaxQuestions {
+			cards = append(cards, fmt.Sprint("card", i))
+			events = append(events, attempt("e2", cards[i]))
+		}
+		for range 2 { // the second time, on new connections
+			if _, err := client.Record(t.Context(), events...); err != nil {
+				t.Fatal(err)
+			}
+			result, err := client.Check(t.Context(), attemptsOf(cards...))
+			if err != nil || result.Answers[len(cards)-1].Value != 1 {
+				t.Fatal(result, err)
+			}
+			eventually(t, "all connections are closed", func() bool {
+				open := client.Stats().Connections
+				f.locked(func() {
+					for _, n := range f.nodes {
+						open += len(n.conns)
+					}
+				})
+				return open == 0
 			})
-			return open == 0
-		})
-	}
+		}
+	})
 }
 
 func TestCallsEndWithTheirContextOrTheTimeout(t *testing.T) {
-	t.Parallel()
-	f := startFake(t, fakeOptions{nodes: 3, shards: 3})
-	untimed, timed := f.dial(t, transport.Config{}), f.dial(t, transport.Config{Timeout: time.Second})
-	f.setScript(func(*exchange) bool { return true })
-	_, err := timed.Check(t.Context(), attemptsOf("c1"))
-	wantCode(t, err, api.CodeUnavailable)
-	if !errors.Is(err, context.DeadlineExceeded) {
-		t.Error(err)
-	}
-
-	ctx, cancel := context.WithCancel(t.Context())
-	time.AfterFunc(10*time.Millisecond, cancel)
-	for range 2 { // the second time, it has ended already
-		results, err := untimed.Record(ctx, attempt("e1", "c1"))
-		wantResults(t, results, "unknown unavailable")
-		if !errors.Is(err, context.Canceled) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 3})
+		untimed, timed := f.dial(t, transport.Config{}), f.dial(t, transport.Config{Timeout: time.Second})
+		f.setScript(func(*exchange) bool { return true })
+		_, err := timed.Check(t.Context(), attemptsOf("c1"))
+		wantCode(t, err, api.CodeUnavailable)
+		if !errors.Is(err, context.DeadlineExceeded) {
 			t.Error(err)
 		}
-	}
+
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(10*time.Millisecond, cancel)
+		for range 2 { // the second time, it has ended already
+			results, err := untimed.Record(ctx, attempt("e1", "c1"))
+			wantResults(t, results, "unknown unavailable")
+			if !errors.Is(err, context.Canceled) {
+				t.Error(err)
+			}
+		}
+	})
 }
 
 func TestCloseEndsCallsAndGoroutines(t *testing.T) {
-	f, client := startThree(t)
-	f.setScript(func(*exchange) bool { return true })
-	check, event := attemptsOf("c1"), attempt("e1", "c1")
-	ended := make(chan error, 2)
-	client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
-	check.Event = &event
-	client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
-	wait := recordLater(t, client, event)
-	eventually(t, "both dispatchers are connected", func() bool { return client.Stats().Connections >= 2 })
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		f.setScript(func(*exchange) bool { return true })
+		check, event := attemptsOf("c1"), attempt("e1", "c1")
+		ended := make(chan error, 2)
+		client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
+		check.Event = &event
+		client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
+		wait := recordLater(t, client, event)
+		eventually(t, "both dispatchers are connected", func() bool { return client.Stats().Connections >= 2 })
 
-	if err := client.Close(); err != nil {
-		t.Fatal(err)
-	}
-	wantResults(t, wait(), "unknown unavailable")
-	wantCode(t, <-ended, api.CodeUnavailable)
-	wantCode(t, <-ended, api.CodeUnavailable)
-	wantResults(t, recordLater(t, client, event)(), "unknown unavailable")
-	eventually(t, "the client's goroutines are gone", func() bool {
-		stacks := make([]byte, 1<<20)
-		return !strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "latelydb/lately.(")
+		if err := client.Close(); err != nil {
+			t.Fatal(err)
+		}
+		wantResults(t, wait(), "unknown unavailable")
+		wantCode(t, <-ended, api.CodeUnavailable)
+		wantCode(t, <-ended, api.CodeUnavailable)
+		wantResults(t, recordLater(t, client, event)(), "unknown unavailable")
+		// The fake clock's bubble fails the test if any goroutine outlasts it.
+		eventually(t, "the connections are closed", func() bool {
+			return !slices.ContainsFunc(f.nodes, func(n *fakeNode) bool { return n.connections() > 0 })
+		})
 	})
 }

@@ -1,6 +1,15 @@
 package transport
 
-import "github.com/latelydb/lately/internal/cluster/shardmap"
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// Instants must be positive on synctest's clock too, which starts in 2000. Add keeps the monotonic reading.
+func init() {
+	clockOrigin = clockOrigin.Add(time.Date(1999, 12, 31, 0, 0, 0, 0, time.UTC).Sub(clockOrigin))
+}
 
 // PendingBytes returns what unfinished requests are charged, for leak checks.
 func (c *Client) PendingBytes() (bytes int) {

@@ -28,105 +28,109 @@ func TestChecksGoOnWhileThePrimaryIsDown(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f, client := startThree(t)
-			save(t, client, attempt("e1", "c1"))
-			wantAttempts(t, client, "c1", 1)
-			_, primary := f.cardShard("c1")
-			fail(primary)
-			wait := recordLater(t, client, attempt("e2", "c1"))
-			for range 20 {
-				if answer := ask(t, client, "c1"); answer.Value != 1 || answer.Served.Role != api.RoleQuorum {
-					t.Fatalf("got %+v", answer)
+			onFakeTime(t, func(t *testing.T) {
+				f, client := startThree(t)
+				save(t, client, attempt("e1", "c1"))
+				wantAttempts(t, client, "c1", 1)
+				_, primary := f.cardShard("c1")
+				fail(primary)
+				wait := recordLater(t, client, attempt("e2", "c1"))
+				for range 20 {
+					if answer := ask(t, client, "c1"); answer.Value != 1 || answer.Served.Role != api.RoleQuorum {
+						t.Fatalf("got %+v", answer)
+					}
 				}
-			}
 
-			f.depose(primary)
-			wantResults(t, wait(), "saved")
-			wantAttempts(t, client, "c1", 2)
-			_, successor := f.cardShard("c1")
-			eventually(t, "the new primary answers", func() bool {
-				served := ask(t, client, "c1").Served
-				return served.Role == api.RolePrimary && served.Node == successor.name() && served.Epoch == 2
+				f.depose(primary)
+				wantResults(t, wait(), "saved")
+				wantAttempts(t, client, "c1", 2)
+				_, successor := f.cardShard("c1")
+				eventually(t, "the new primary answers", func() bool {
+					served := ask(t, client, "c1").Served
+					return served.Role == api.RolePrimary && served.Node == successor.name() && served.Epoch == 2
+				})
+				if location, err := client.Locate(t.Context(), "card", "c1"); err != nil || location.Primary != successor.name() || len(location.Secondaries) != 2 {
+					t.Errorf("located at %+v, %v", location, err)
+				}
 			})
-			if location, err := client.Locate(t.Context(), "card", "c1"); err != nil || location.Primary != successor.name() || len(location.Secondaries) != 2 {
-				t.Errorf("located at %+v, %v", location, err)
-			}
 		})
 	}
 }
 
 func TestASilentPrimaryGetsNoReadsUntilItSpeaks(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	_, primary := f.cardShard("c1")
-	eventually(t, "the primary answers", func() bool { return ask(t, client, "c1").Served.Role == api.RolePrimary })
-	reads := 0
-	f.setScript(func(x *exchange) bool {
-		if x.node == primary {
-			reads++
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		_, primary := f.cardShard("c1")
+		eventually(t, "the primary answers", func() bool { return ask(t, client, "c1").Served.Role == api.RolePrimary })
+		reads := 0
+		f.setScript(func(x *exchange) bool {
+			if x.node == primary {
+				reads++
+			}
+			return false
+		})
+		primary.freeze()
+		for range 100 {
+			ask(t, client, "c1")
 		}
-		return false
-	})
-	primary.freeze()
-	for range 100 {
-		ask(t, client, "c1")
-	}
-	primary.resume()
-	eventually(t, "the primary answers again", func() bool { return ask(t, client, "c1").Served.Role == api.RolePrimary })
-	f.locked(func() {
-		if reads > 10 {
-			t.Errorf("the frozen primary was sent %d reads", reads)
-		}
+		primary.resume()
+		eventually(t, "the primary answers again", func() bool { return ask(t, client, "c1").Served.Role == api.RolePrimary })
+		f.locked(func() {
+			if reads > 10 {
+				t.Errorf("the frozen primary was sent %d reads", reads)
+			}
+		})
 	})
 }
 
 func TestAReadThatWaitsForAQuorumGoesBackToItsPrimary(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	save(t, client, attempt("e1", "c1"))
-	_, primary := f.cardShard("c1")
-	var held atomic.Int64
-	f.setScript(func(x *exchange) bool { return x.node != primary && held.Add(1) > 0 })
-	primary.freeze()
-	answered := make(chan error, 2)
-	for n := range int64(2) { // the second never goes to the silent primary
-		client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ api.CheckResult, err error) { answered <- err })
-		eventually(t, "a secondary holds the read", func() bool { return held.Load() > n })
-	}
-	primary.resume()
-	for range 2 {
-		if err := <-answered; err != nil {
-			t.Error(err)
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		save(t, client, attempt("e1", "c1"))
+		_, primary := f.cardShard("c1")
+		var held atomic.Int64
+		f.setScript(func(x *exchange) bool { return x.node != primary && held.Add(1) > 0 })
+		primary.freeze()
+		answered := make(chan error, 2)
+		for n := range int64(2) { // the second never goes to the silent primary
+			client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ api.CheckResult, err error) { answered <- err })
+			eventually(t, "a secondary holds the read", func() bool { return held.Load() > n })
 		}
-	}
+		primary.resume()
+		for range 2 {
+			if err := <-answered; err != nil {
+				t.Error(err)
+			}
+		}
+	})
 }
 
 func TestAnOutageCostsTheSameAtAnyLoad(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	refusals := 0
-	f.setScript(func(x *exchange) bool {
-		refusals++
-		return x.refuse(wire.Unavailable)
-	})
-	const checks = 2000
-	var waiting sync.WaitGroup
-	for range checks {
-		waiting.Add(1)
-		client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ api.CheckResult, err error) {
-			if err != nil {
-				t.Error(err)
-			}
-			waiting.Done()
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		refusals := 0
+		f.setScript(func(x *exchange) bool {
+			refusals++
+			return x.refuse(wire.Unavailable)
 		})
-	}
-	time.Sleep(500 * time.Millisecond)
-	f.setScript(nil)
-	waiting.Wait()
-	if refusals > 3*checks+2000 { // one round each, and the probes
-		t.Errorf("%d checks were refused %d times", checks, refusals)
-	}
+		const checks = 2000
+		var waiting sync.WaitGroup
+		for range checks {
+			waiting.Add(1)
+			client.CheckAsync(t.Context(), attemptsOf("c1"), func(_ api.CheckResult, err error) {
+				if err != nil {
+					t.Error(err)
+				}
+				waiting.Done()
+			})
+		}
+		time.Sleep(500 * time.Millisecond)
+		f.setScript(nil)
+		waiting.Wait()
+		if refusals > 3*checks+2000 { // one round each, and the probes
+			t.Errorf("%d checks were refused %d times", checks, refusals)
+		}
+	})
 }
 
 func TestAShardThatMovedIsFound(t *testing.T) {

@@ -89,7 +89,11 @@ func newFakeCluster(o fakeOptions) *fakeCluster {
 	f := &fakeCluster{token: o.token, shardMap: m, jobs: map[string]catalog.Job{}}
 	for i := range o.nodes {
 		n := &fakeNode{id: shardmap.NodeID(i + 1), cluster: f, conns: map[net.Conn]bool{}}
-		n.server = httptest.NewUnstartedServer(n)
+		if timeIsFake() {
+			n.server = &httptest.Server{Listener: newMemListener(int(n.id)), Config: &http.Server{Handler: n}}
+		} else {
+			n.server = httptest.NewUnstartedServer(n)
+		}
 		n.server.Config.ErrorLog = log.New(io.Discard, "", 0)
 		f.nodes = append(f.nodes, n)
 		m.Nodes = append(m.Nodes, shardmap.Node{ID: n.id, Name: fmt.Sprint("n", n.id), Addr: n.addr(), State: shardmap.Active})
@@ -141,6 +145,9 @@ func (f *fakeCluster) stop() {
 func (f *fakeCluster) dial(t testing.TB, config transport.Config) *transport.Client {
 	t.Helper()
 	config.Addrs = append(config.Addrs, f.nodes[0].addr())
+	if config.DialContext == nil {
+		config.DialContext = f.connect
+	}
 	if config.Timeout == 0 {
 		config.Timeout = 20 * time.Second // a hung test says where
 	}

@@ -40,28 +40,29 @@ func startSlowPrimary(t *testing.T, rules codec.Rules, half func(x *exchange, ea
 }
 
 func TestHedgeTakesTheLaterOfTwoHalves(t *testing.T) {
-	t.Parallel()
-	for _, ahead := range []string{"n2", "n3"} {
-		client := startSlowPrimary(t, codec.RulesV2, func(x *exchange, earlier, later wire.Reply) {
-			x.reply = &earlier
-			if x.node.name() == ahead {
-				x.reply = &later
+	onFakeTime(t, func(t *testing.T) {
+		for _, ahead := range []string{"n2", "n3"} {
+			client := startSlowPrimary(t, codec.RulesV2, func(x *exchange, earlier, later wire.Reply) {
+				x.reply = &earlier
+				if x.node.name() == ahead {
+					x.reply = &later
+				}
+			})
+			var answer api.Answer
+			eventually(t, "a hedge wins", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				result, err := client.Check(ctx, attemptsOf("c1"))
+				if err == nil {
+					answer = result.Answers[0]
+				}
+				return err == nil
+			})
+			if answer.Value != 2 || answer.Served.Role != api.RoleQuorum || answer.Served.Node != ahead || client.Stats().HedgesWon != 1 {
+				t.Errorf("with %s ahead got %+v, and %+v", ahead, answer, client.Stats())
 			}
-		})
-		var answer api.Answer
-		eventually(t, "a hedge wins", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			result, err := client.Check(ctx, attemptsOf("c1"))
-			if err == nil {
-				answer = result.Answers[0]
-			}
-			return err == nil
-		})
-		if answer.Value != 2 || answer.Served.Role != api.RoleQuorum || answer.Served.Node != ahead || client.Stats().HedgesWon != 1 {
-			t.Errorf("with %s ahead got %+v, and %+v", ahead, answer, client.Stats())
 		}
-	}
+	})
 }
 
 func TestHedgeGivesNoAnswer(t *testing.T) {
@@ -88,21 +89,19 @@ func TestHedgeGivesNoAnswer(t *testing.T) {
 		"to a check that saves afterwards": {rules: codec.RulesV2, half: both, after: &event},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.after != nil && testing.Short() {
-				t.Skip("slow: Close waits for the event")
-			}
-			t.Parallel()
-			check := attemptsOf("c1")
-			check.Read = c.read
-			if c.after != nil {
-				check.Event, check.Save = c.after, api.SaveAfter
-			}
-			client := startSlowPrimary(t, c.rules, c.half)
-			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-			defer cancel()
-			if result, err := client.Check(ctx, check); err == nil || client.Stats().HedgesWon > 0 {
-				t.Errorf("got %+v", result)
-			}
+			onFakeTime(t, func(t *testing.T) {
+				check := attemptsOf("c1")
+				check.Read = c.read
+				if c.after != nil {
+					check.Event, check.Save = c.after, api.SaveAfter
+				}
+				client := startSlowPrimary(t, c.rules, c.half)
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				if result, err := client.Check(ctx, check); err == nil || client.Stats().HedgesWon > 0 {
+					t.Errorf("got %+v", result)
+				}
+			})
 		})
 	}
 }

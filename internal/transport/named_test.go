@@ -76,25 +76,26 @@ func TestANamedCheckAnswersAsItsQuestionsDo(t *testing.T) {
 }
 
 func TestSaveNoOnlySuppliesKeys(t *testing.T) {
-	t.Parallel()
-	f, client := startWithSchema(t, withCheckout)
-	save(t, client, attempt("e1", "c1"))
-	f.locked(func() { f.skew = 30 * time.Second })
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startWithSchema(t, withCheckout)
+		save(t, client, attempt("e1", "c1"))
+		f.locked(func() { f.skew = 30 * time.Second })
 
-	check := checkout(api.Event{Fields: attempt("", "c1").Fields}, api.SaveNo)
-	check.Read = api.ReadSecondary
-	result, err := client.Check(t.Context(), check)
-	if err != nil || result.Result != nil || result.SchemaVersion != 2 {
-		t.Fatalf("got %+v, %v", result, err)
-	}
-	wantValue(t, result, "attempts_1h", 1)
-	wantAttempts(t, client, "c1", 1)
-	if from := result.At.Add(-time.Minute).Truncate(time.Second); !result.Answers[0].From.Equal(from) || time.Until(result.At) < 10*time.Second {
-		t.Errorf("the moment is %v, and a minute's window starts at %v", result.At, result.Answers[0].From)
-	}
-	if _, err := result.Get("attempts_1d"); err == nil {
-		t.Error("a value that the check lacks was found")
-	}
+		check := checkout(api.Event{Fields: attempt("", "c1").Fields}, api.SaveNo)
+		check.Read = api.ReadSecondary
+		result, err := client.Check(t.Context(), check)
+		if err != nil || result.Result != nil || result.SchemaVersion != 2 {
+			t.Fatalf("got %+v, %v", result, err)
+		}
+		wantValue(t, result, "attempts_1h", 1)
+		wantAttempts(t, client, "c1", 1)
+		if from := result.At.Add(-time.Minute).Truncate(time.Second); !result.Answers[0].From.Equal(from) || time.Until(result.At) < 10*time.Second {
+			t.Errorf("the moment is %v, and a minute's window starts at %v", result.At, result.Answers[0].From)
+		}
+		if _, err := result.Get("attempts_1d"); err == nil {
+			t.Error("a value that the check lacks was found")
+		}
+	})
 }
 
 func TestAChangedCheckIsInForceAtOnce(t *testing.T) {

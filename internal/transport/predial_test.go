@@ -12,16 +12,12 @@ func (n *fakeNode) connections() (open int) {
 }
 
 func TestANodeThatJoinsIsDialedBeforeItLeads(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow: the client dials once a second")
-	}
 	t.Parallel()
-	t.Run("all nodes know of it", func(t *testing.T) { testJoiningNode(t, false) })
-	t.Run("the first that is asked doesn't yet", func(t *testing.T) { testJoiningNode(t, true) })
+	t.Run("all nodes know of it", func(t *testing.T) { onFakeTime(t, func(t *testing.T) { testJoiningNode(t, false) }) })
+	t.Run("the first that is asked doesn't yet", func(t *testing.T) { onFakeTime(t, func(t *testing.T) { testJoiningNode(t, true) }) })
 }
 
 func testJoiningNode(t *testing.T, lagging bool) {
-	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 5, shards: 1})
 	joining, bystander := f.nodes[4], f.nodes[3]
 	whole := f.shardMap
@@ -50,26 +46,24 @@ func testJoiningNode(t *testing.T, lagging bool) {
 }
 
 func TestABrokenConnectionIsMadeAgainBeforeItIsNeeded(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow: the client dials once a second")
-	}
-	t.Parallel()
-	f, client := startThree(t)
-	cards := map[*fakeNode]string{}
-	for _, card := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
-		_, primary := f.cardShard(card)
-		cards[primary] = card
-	}
-	restarted, other := f.nodes[0], f.nodes[1]
-	ask(t, client, cards[restarted])
-	f.locked(func() {
-		for conn := range restarted.conns {
-			_ = conn.Close()
-			delete(restarted.conns, conn)
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		cards := map[*fakeNode]string{}
+		for _, card := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+			_, primary := f.cardShard(card)
+			cards[primary] = card
 		}
-	})
-	eventually(t, "the node is dialed again", func() bool {
-		ask(t, client, cards[other])
-		return restarted.connections() == 1
+		restarted, other := f.nodes[0], f.nodes[1]
+		ask(t, client, cards[restarted])
+		f.locked(func() {
+			for conn := range restarted.conns {
+				_ = conn.Close()
+				delete(restarted.conns, conn)
+			}
+		})
+		eventually(t, "the node is dialed again", func() bool {
+			ask(t, client, cards[other])
+			return restarted.connections() == 1
+		})
 	})
 }

@@ -162,14 +162,18 @@ func (d *dispatcher) choose(rt *route) *peer {
 	if p := d.usable(v, rt, primary); p != nil {
 		return p // it may have been deposed, and otherwise says why not
 	}
-	return d.redialing(rt, group.Have)
+	return d.lastResort(rt, group.Have)
 }
 
-// redialing returns a node that seemed down and is being dialed again, unless it has been asked. It is the last resort of
-// a request that can't queue, which would otherwise fail for an outage that ended long ago.
-func (d *dispatcher) redialing(rt *route, nodes []shardmap.NodeID) *peer {
+// lastResort returns a node that seems down but may soon answer, unless it has been asked: one that is being dialed again,
+// or has only just fallen silent. A request that can't queue would otherwise fail for an outage that is over, or brief.
+func (d *dispatcher) lastResort(rt *route, nodes []shardmap.NodeID) *peer {
 	for _, node := range nodes {
-		if p := d.peers[node]; p != nil && p.link != nil && !p.link.connected && !slices.Contains(rt.tried[:rt.asked], node) {
+		p := d.peers[node]
+		if p == nil || p.link == nil || slices.Contains(rt.tried[:rt.asked], node) {
+			continue
+		}
+		if !p.link.connected || p.link.silence <= lastCopySilence {
 			return p
 		}
 	}

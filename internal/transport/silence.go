@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -19,6 +21,8 @@ const (
 	maxReplyWait = 30 * time.Second
 	// A node holds a read for at most this long before it answers or refuses.
 	avoidFor = 250 * time.Millisecond
+	// A secondary read fails when it leaves its last copy, so it takes a longer silence to make it leave that one.
+	lastCopySilence = 250 * time.Millisecond
 )
 
 // silenceTimeoutOf is how long a link may stay silent. A loaded node has a long
@@ -83,11 +87,22 @@ func (d *dispatcher) abandon(at instant, l *link) {
 		d.client.counters.silences.Add(1)
 	}
 	for _, tag := range l.liveTags() {
-		hasElsewhere := l.slots[tag].request.routing().only == 0
-		if hasElsewhere && !d.abandonSlot(at, l, tag, p.down) {
+		if d.mayLeave(l, l.slots[tag].request.routing()) && !d.abandonSlot(at, l, tag, p.down) {
 			return
 		}
 	}
+}
+
+// mayLeave reports whether a request should stop waiting on a silent link.
+func (d *dispatcher) mayLeave(l *link, rt *route) bool {
+	if !rt.secondary || rt.only != 0 || l.silence > lastCopySilence {
+		return rt.only == 0
+	}
+	v := d.client.directory.view()
+	primary := d.client.directory.primary(v, rt.shard)
+	return slices.ContainsFunc(v.Shards[rt.shard].Have, func(node shardmap.NodeID) bool {
+		return node != primary && d.usable(v, rt, node) != nil
+	})
 }
 
 // abandonHeld looks at the reads that a node has set aside while it answers
