@@ -16,6 +16,7 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/bench"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 type settings struct {
@@ -86,19 +87,10 @@ func (c *cluster) start(ctx context.Context, program, dir string, cpus probe.CPU
 		return err
 	}
 	s.process, c.servers = cmd.Process, append(c.servers, s)
-	return poll(ctx, 10*time.Second, func() (err error) {
+	return retry.Within(ctx, 10*time.Second, func(context.Context) (err error) {
 		s.conn, err = dial(ctx, s.addr)
 		return err
 	})
-}
-
-// poll tries until it succeeds, or returns the last error.
-func poll(ctx context.Context, timeout time.Duration, try func() error) error {
-	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if err := try(); err == nil || ctx.Err() != nil || time.Since(start) > timeout {
-			return err
-		}
-	}
 }
 
 func (s *server) info() (map[string]string, error) {
@@ -113,7 +105,7 @@ func (s *server) info() (map[string]string, error) {
 
 // waitIdle waits until every replica follows its primary, and no log is being rewritten.
 func (c *cluster) waitIdle(ctx context.Context) error {
-	return poll(ctx, 2*time.Minute, func() error {
+	return retry.Within(ctx, 2*time.Minute, func(context.Context) error {
 		for _, s := range c.servers {
 			info, err := s.info()
 			if err != nil {

@@ -1,34 +1,25 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
-	"os"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-const (
-	// A node that waits for its cluster asks quickly at first, then seldom.
-	firstSearchDelay = 50 * time.Millisecond
-	lastSearchDelay  = 2 * time.Second
-	// initWait is how long a node that "init" has reserved doesn't ask the --join nodes, which a whole new fleet would swamp.
-	initWait = 10 * time.Second
-)
+// initWait is how long a node that "init" has reserved doesn't ask the --join nodes, which a whole new fleet would swamp.
+const initWait = 10 * time.Second
+
+// searchRetry has a node that waits for its cluster ask quickly at first, then seldom.
+var searchRetry = retry.Policy{MinPause: 50 * time.Millisecond, MaxPause: 2 * time.Second, Share: 1}
 
 // bootstrap takes a process from its start to membership. A node on an empty
 // directory never starts a cluster by itself. Its empty disk is trusted only if
@@ -109,7 +100,9 @@ func (b *bootstrap) await(ctx context.Context) (*member, error) {
 	}
 	b.log.Info("waiting for \"lately init\", or to find a cluster", "join", b.config.Join)
 	var lastErr string
-	for delay := firstSearchDelay; ; delay = min(2*delay, lastSearchDelay) {
+	began := time.Now()
+	for {
+		pause := searchRetry.Pause(time.Since(began))
 		var found *shardmap.Map
 		var err error
 		select {
@@ -118,17 +111,17 @@ func (b *bootstrap) await(ctx context.Context) (*member, error) {
 		case found = <-b.founded:
 		case caller := <-b.callers:
 			found, err = b.mapOfCaller(ctx, caller)
-		case <-time.After(delay):
+		case <-time.After(pause):
 			found, err = b.search(ctx)
 		}
 		if found != nil {
 			return b.enter(ctx, found)
 		}
-		if refusal, ok := errors.AsType[*api.Error](err); ok && !refusal.Retryable {
+		if retry.IsFinalRefusal(err) {
 			return nil, fmt.Errorf("join the cluster: %w", err)
 		}
 		isNewFailure := err != nil && err.Error() != lastErr
-		if isNewFailure && delay == lastSearchDelay {
+		if isNewFailure && pause == searchRetry.MaxPause {
 			lastErr = err.Error()
 			b.log.Info("no cluster found yet", "error", err)
 		}
@@ -219,55 +212,4 @@ func (b *bootstrap) checkNotRunningElsewhere(ctx context.Context, m *shardmap.Ma
 		return fmt.Errorf("a node named %s is running at %s; a new node needs its own --name and an empty directory", known.Name, known.Addr)
 	}
 	return nil
-}
-
-// loadIdentity loads the saved identity, which is nil for a new node, and works out the node's name, address, zone and machine.
-func (s *server) loadIdentity(listening net.Addr) (*identity, error) {
-	saved, loadErr := s.dir.load()
-	if loadErr != nil && !errors.Is(loadErr, disk.ErrDamaged) {
-		return nil, loadErr
-	}
-	hostname, err := os.Hostname()
-	if err != nil {
-		return nil, err
-	}
-	host, port, _ := net.SplitHostPort(listening.String())
-	s.local = listening.String()
-	if net.ParseIP(host).IsUnspecified() {
-		host, s.local = hostname, net.JoinHostPort("localhost", port)
-	} else if named, _, _ := net.SplitHostPort(s.config.Listen); named != "" {
-		host = named
-	}
-	c := s.config
-	s.self = shardmap.Node{Name: c.Name, Addr: cmp.Or(c.Advertise, net.JoinHostPort(host, port)), Zone: c.Zone, Machine: c.Machine}
-	if saved != nil {
-		name := saved.Map.Name(saved.Self)
-		s.self.Name = cmp.Or(c.Name, name)
-		if s.self.Name != name {
-			return nil, fmt.Errorf("%s holds the data of node %s, not of %s", c.Dir, name, c.Name)
-		}
-		// A forgotten flag shouldn't set copies moving.
-		known, _ := saved.Map.Node(saved.Self)
-		s.self.Zone = cmp.Or(c.Zone, known.Zone)
-	}
-	s.self.Name = cmp.Or(s.self.Name, strings.NewReplacer("[", "ip6-", "]", "").Replace(s.self.Addr))
-	s.self.Machine = cmp.Or(c.Machine, hostname)
-	if err := s.self.Validate(); err != nil {
-		return nil, err
-	}
-	s.log = cmp.Or(c.Logger, slog.Default()).With("node", s.self.Name)
-	if loadErr != nil {
-		s.log.Warn("the saved map is damaged; fetching another from a peer", "error", loadErr)
-	}
-	return saved, nil
-}
-
-func (s *server) identity(*http.Request) (admin.Identity, error) {
-	identity := admin.Identity{Node: s.self, Process: s.process, NewestRules: codec.NewestRules}
-	if m := s.member.Load(); m != nil {
-		identity.Node.ID, identity.Cluster = m.id, m.cluster
-	} else {
-		identity.Nonce, identity.FirstTokens = s.bootstrap.currentNonce(), s.auth.firstTokens
-	}
-	return identity, nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/latelydb/lately/internal/server/httpapi"
 	"github.com/latelydb/lately/internal/server/security"
+	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
@@ -64,9 +66,6 @@ func (s *server) setUpGuards(listening net.Addr) (err error) {
 // retryWhileInUse repeats an attempt that fails with inUse, for as long as a killed process may take to release its port
 // or its lock.
 func retryWhileInUse(inUse error, attempt func() error) error {
-	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-		if err := attempt(); !errors.Is(err, inUse) || time.Now().After(deadline) {
-			return err
-		}
-	}
+	policy := retry.Every(10*time.Millisecond, func(err error) bool { return !errors.Is(err, inUse) })
+	return policy.Within(context.Background(), 2*time.Second, func(context.Context) error { return attempt() })
 }

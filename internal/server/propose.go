@@ -13,11 +13,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-const (
-	// proposalTimeout is how long a change waits for the catalog: longer than an election takes.
-	proposalTimeout = 5 * time.Second
-	proposalRetry   = 100 * time.Millisecond
-)
+// proposalTimeout is how long a change waits for the catalog: longer than an election takes.
+const proposalTimeout = 5 * time.Second
+
+// proposalRetry tries again after any failure to reach the catalog. The catalog's own refusals come in its reply.
+var proposalRetry = retry.Policy{MinPause: 100 * time.Millisecond, MaxPause: time.Second, Share: 1, IsFinal: retry.NeverFinal}
 
 var errNotCatalogPrimary = api.Errorf(api.CodeNotPrimary, "this node doesn't lead the catalog")
 
@@ -29,31 +29,27 @@ type proposal struct {
 
 // propose has the catalog apply a command. When it succeeds, this node's map shows the change.
 func (m *member) propose(ctx context.Context, command catalog.Command) (catalog.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
-	defer cancel()
 	var reply catalog.Reply
-	for delay := proposalRetry; ; delay *= 2 {
-		err := m.atCatalogPrimary(ctx, func(ctx context.Context, addr string) (err error) {
-			if addr == "" {
-				reply, err = m.proposeHere(ctx, command)
-				return err
-			}
-			err = m.peers.At(addr).Call(ctx, http.MethodPost, "/v1/peer/propose", proposal{m.cluster, command}, &reply)
-			if err == nil && reply.Version > m.latest.Load().Version {
-				m.syncMap(ctx, m.peers.At(addr))
-			}
+	proposeAt := func(ctx context.Context, addr string) (err error) {
+		if addr == "" {
+			reply, err = m.proposeHere(ctx, command)
 			return err
-		})
-		switch {
-		case err == nil && reply.Err != nil:
-			return reply, reply.Err
-		case err == nil:
-			return reply, nil
-		case !retry.Sleep(ctx, min(delay, time.Second)):
-			return reply, api.Errorf(api.CodeUnavailable,
-				"the catalog has no primary that %s can reach, so the change may not have been made; see \"lately status\"", m.self.Name)
 		}
+		err = m.peers.At(addr).Call(ctx, http.MethodPost, "/v1/peer/propose", proposal{m.cluster, command}, &reply)
+		if err == nil && reply.Version > m.latest.Load().Version {
+			m.syncMap(ctx, m.peers.At(addr))
+		}
+		return err
 	}
+	err := proposalRetry.Within(ctx, proposalTimeout, func(ctx context.Context) error { return m.atCatalogPrimary(ctx, proposeAt) })
+	if err != nil {
+		return reply, api.Errorf(api.CodeUnavailable,
+			"the catalog has no primary that %s can reach, so the change may not have been made; see \"lately status\"", m.self.Name)
+	}
+	if reply.Err != nil {
+		return reply, reply.Err
+	}
+	return reply, nil
 }
 
 // atCatalogPrimary tries the catalog's holders, the likeliest first, until a

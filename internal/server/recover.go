@@ -133,9 +133,8 @@ func (m *member) recoverHere(r *http.Request, order recoveryOrder) (struct{}, er
 		return struct{}{}, nil
 	}
 	// Adopting lifts the version above any that only the lost nodes have seen.
-	for {
-		if _, err := m.proposeHere(ctx, catalog.Command{Adopt: m.latest.Load()}); err == nil || !retry.Sleep(ctx, proposalRetry) {
-			return struct{}{}, err
-		}
-	}
+	return struct{}{}, retry.Every(proposalRetry.MinPause, retry.NeverFinal).Until(ctx, func(ctx context.Context) error {
+		_, err := m.proposeHere(ctx, catalog.Command{Adopt: m.latest.Load()})
+		return err
+	})
 }

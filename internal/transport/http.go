@@ -32,7 +32,7 @@ func callNode(ctx context.Context, client jsonhttp.Client, addr, method, path st
 	return nil
 }
 
-// typedError gives back its type to an error of callNode that has been through package retry.
+// typedError gives back its type to an *api.Error that has been through package retry.
 func typedError(err error) *api.Error {
 	typed, ok := errors.AsType[*api.Error](err)
 	if err != nil && !ok {

@@ -35,19 +35,30 @@ func (c *Client) Query(ctx context.Context, shard int, query []byte) ([]byte, er
 
 // readPrimary repeats a primaryRead until the shard has a primary that answers it.
 func (c *Client) readPrimary(ctx context.Context, shard int, query []byte) (*primaryRead, *api.Error) {
-	for {
-		p := &primaryRead{dispatcher: c.reads, query: query, finished: make(chan struct{})}
-		p.call, p.err = c.newCall(ctx, p)
-		if p.err == nil {
-			p.route = route{shard: shardmap.ShardID(shard), only: p.call.only, needsPrimary: true}
-			p.encodeAgain()
-			<-p.finished
-		}
-		hopeless := p.err != nil && (!p.err.Retryable || p.err == ErrWrongSchema || p.call.only != 0)
-		if p.err == nil || hopeless || !retry.Sleep(ctx, 25*time.Millisecond) {
-			return p, p.err
-		}
+	var p *primaryRead
+	isFinal := func(error) bool {
+		callEnded, onlyOneNode := p.err.Cause != nil, p.call.only != 0
+		return callEnded || onlyOneNode || !p.err.Retryable || p.err == ErrWrongSchema
 	}
+	err := retry.Every(25*time.Millisecond, isFinal).Until(ctx, func(ctx context.Context) error {
+		p = c.tryPrimary(ctx, shard, query)
+		if p.err != nil {
+			return p.err
+		}
+		return nil
+	})
+	return p, typedError(err)
+}
+
+func (c *Client) tryPrimary(ctx context.Context, shard int, query []byte) *primaryRead {
+	p := &primaryRead{dispatcher: c.reads, query: query, finished: make(chan struct{})}
+	p.call, p.err = c.newCall(ctx, p)
+	if p.err == nil {
+		p.route = route{shard: shardmap.ShardID(shard), only: p.call.only, needsPrimary: true}
+		p.encodeAgain()
+		<-p.finished
+	}
+	return p
 }
 
 // primaryRead is a call and its one request, which only a primary answers. It asks each copy at most once.

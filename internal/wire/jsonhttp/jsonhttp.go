@@ -58,11 +58,31 @@ func (c Client) WithIdleTimeout(idle time.Duration) Client {
 	return c
 }
 
+// WithIdleConnections returns a client with connections of its own, which keeps up to this many to each node.
+func (c Client) WithIdleConnections(perNode int) Client {
+	c.transport = c.transport.Clone()
+	c.transport.MaxIdleConnsPerHost = perNode
+	return c
+}
+
 // Close closes the idle connections.
 func (c Client) Close() { c.transport.CloseIdleConnections() }
 
 // Open sends a body, and returns that of a successful reply. Any other reply is a *wire.RefusedError, a redirect too.
 func (c Client) Open(ctx context.Context, addr, method, path string, body []byte) (io.ReadCloser, error) {
+	response, err := c.Do(ctx, addr, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, wire.Refusal(response)
+	}
+	return response.Body, nil
+}
+
+// Do sends a body, and returns the reply whatever its status. The caller closes the reply's body.
+func (c Client) Do(ctx context.Context, addr, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.scheme+"://"+addr+path, bytes.NewReader(body))
 	if malformed, ok := errors.AsType[*url.Error](err); ok {
 		return nil, api.Errorf(api.CodeInvalid, "address %s: %v", api.Quote(addr), malformed.Err)
@@ -79,11 +99,7 @@ func (c Client) Open(ctx context.Context, addr, method, path string, body []byte
 	if err != nil {
 		return nil, errors.Unwrap(err) // it is a *url.Error, and the URL says nothing new
 	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		return nil, wire.Refusal(response)
-	}
-	return response.Body, nil
+	return response, nil
 }
 
 // Encode gives the body for a request, which may be nil.

@@ -37,7 +37,7 @@ func AnyOf[Reply any](ctx context.Context, addrs []string, ask func(ctx context.
 			if r.err == nil {
 				return r.reply, nil
 			}
-			if failed == 0 || isFinal(r.err) {
+			if failed == 0 || IsFinalRefusal(r.err) {
 				failure = r
 			}
 			failed++

@@ -3,6 +3,7 @@ package retry_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,30 @@ func TestAnyOfGoesRoundSilentAndFailingNodes(t *testing.T) {
 			t.Errorf("of three refusals, got %v", err)
 		}
 	})
+}
+
+func TestAPolicySetsThePausesAndTheEnd(t *testing.T) {
+	const ms = time.Millisecond
+	busyIsFinal := func(err error) bool { return errors.Is(err, errBusy) }
+	for name, c := range map[string]struct {
+		policy retry.Policy
+		err    error
+		want   []time.Duration // when each try begins
+	}{
+		"doubling":             {retry.Policy{MinPause: 100 * ms, MaxPause: 300 * ms, Share: 1}, errBusy, []time.Duration{0, 100 * ms, 200 * ms, 400 * ms, 700 * ms}},
+		"past a final refusal": {retry.Every(400*ms, retry.NeverFinal), errFinal, []time.Duration{0, 400 * ms, 800 * ms}},
+		"its own end":          {retry.Every(400*ms, busyIsFinal), errBusy, []time.Duration{0}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			var tries []time.Duration
+			err := c.policy.Within(t.Context(), 900*ms, func(context.Context) error {
+				tries = append(tries, time.Since(start))
+				return c.err
+			})
+			if !errors.Is(err, c.err) || !slices.Equal(tries, c.want) {
+				t.Errorf("%s: got %v after tries at %v, want tries at %v", name, err, tries, c.want)
+			}
+		})
+	}
 }

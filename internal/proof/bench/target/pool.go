@@ -15,7 +15,8 @@ const maxConnections = 512
 
 // pool sends what http.Transport would: HTTP/1.1 on kept connections, one request at a time on each, the last used
 // first. But a request leaves from its caller's goroutine and needs no other, so that waits are the server's and
-// not the load's.
+// not the load's. Through package jsonhttp, as all other calls go, the load would add to the p99 that it measures:
+// journal/json-front.md has the figures.
 type pool struct {
 	addr string
 

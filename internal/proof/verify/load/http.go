@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,22 +81,11 @@ func (l *Load) post(ctx context.Context, r *request) (status int, reply []byte, 
 	if err != nil {
 		return 0, nil, err
 	}
-	scheme := "http://"
-	if l.options.TLS != nil {
-		scheme = "https://"
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+r.node.Addr+path, bytes.NewReader(encoded))
-	if err != nil {
-		return 0, nil, err
-	}
-	request.Header.Set("Content-Type", "application/json")
+	client := l.web
 	if r.only {
-		request.Header.Set("Lately-Forward", "no")
+		client.Header = http.Header{"Lately-Forward": {"no"}}
 	}
-	if l.options.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+l.options.Token)
-	}
-	response, err := l.web.Do(request)
+	response, err := client.Do(ctx, r.node.Addr, http.MethodPost, path, encoded)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/jsonhttp"
 )
 
 // Node is a node that takes requests.
@@ -38,7 +38,7 @@ type Load struct {
 	start   time.Time
 	prefix  string
 	client  *lately.Client
-	web     *http.Client
+	web     jsonhttp.Client
 	named   bool     // the cluster has the example's named check
 	probes  []string // one card on each shard
 
@@ -72,7 +72,7 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 		options:  options,
 		start:    time.Now(),
 		client:   client,
-		web:      &http.Client{Transport: &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: maxInFlight}},
+		web:      jsonhttp.New(options.Token, options.TLS, nil).WithIdleConnections(maxInFlight),
 		rand:     rand.New(rand.NewPCG(options.Seed, 0)),
 		inFlight: map[string]int{},
 	}
@@ -142,5 +142,5 @@ func (l *Load) Finish(ctx context.Context) *history.History {
 
 func (l *Load) close() {
 	_ = l.client.Close() // nothing is in flight
-	l.web.CloseIdleConnections()
+	l.web.Close()
 }
