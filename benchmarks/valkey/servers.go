@@ -16,6 +16,7 @@ import (
 
 	"github.com/latelydb/lately/internal/proof/bench"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
+	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -72,12 +73,13 @@ func (v *valkey) Start(ctx context.Context, setup bench.Setup) (bench.Cluster, e
 }
 
 func (c *cluster) start(ctx context.Context, program, dir string, cpus probe.CPUs, args []string) error {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := dev.FreePort()
 	if err != nil {
 		return err
 	}
-	s, port := &server{addr: free.Addr().String()}, strconv.Itoa(free.Addr().(*net.TCPAddr).Port)
-	if err := errors.Join(free.Close(), os.Mkdir(dir, 0o700)); err != nil {
+	port := strconv.Itoa(free)
+	s := &server{addr: net.JoinHostPort("127.0.0.1", port)}
+	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
 	cmd := exec.Command(program, append([]string{"--bind", "127.0.0.1", "--port", port, "--dir", dir, "--logfile", "log"}, args...)...)

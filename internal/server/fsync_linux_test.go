@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -18,6 +17,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/server"
+	"github.com/latelydb/lately/internal/tools/dev"
 )
 
 // breakLog puts /dev/null under this process's descriptors of a directory's log segments. It swallows writes, and then
@@ -43,10 +43,9 @@ func TestAFailedFsyncStopsTheNodeBeforeItAcknowledges(t *testing.T) {
 	}
 	t.Parallel()
 	c := &cluster{t: t}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, err := dev.FreeAddr()
 	c.must(err)
-	c.addrs = []string{listener.Addr().String()}
-	c.must(listener.Close())
+	c.addrs = []string{addr}
 	config := server.Config{
 		Name: "n1", Dir: t.TempDir(), MarkDir: t.TempDir(), Listen: c.addrs[0], MemoryBudget: 1 << 30,
 		ReplaceAfter: time.Hour, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -163,14 +162,11 @@ func (c *localCluster) startGateway(ctx context.Context, setup Setup) error {
 	if setup.TLS {
 		return errors.New("--target http doesn't go with --tls")
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, err := dev.FreeAddr()
 	if err != nil {
 		return err
 	}
-	c.endpoint.Gateway = free.Addr().String()
-	if err := free.Close(); err != nil {
-		return err
-	}
+	c.endpoint.Gateway = addr
 	gateway := c.endpoint.command(context.WithoutCancel(ctx), setup.Binary, "gateway", "--listen", c.endpoint.Gateway)
 	var log strings.Builder
 	gateway.Stderr = &log

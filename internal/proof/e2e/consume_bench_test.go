@@ -53,7 +53,9 @@ func BenchmarkConsumer(b *testing.B) {
 }
 
 func catchUp(b *testing.B, encode func([]byte) []byte, args ...string) {
-	const metrics, entities = "127.0.0.1:29100", 4
+	const entities = 4
+	metrics, err := dev.FreeAddr()
+	must(b, err)
 	cluster, brokers := devtest.Start(b, dev.Options{}), kafkatest.Start(b, 16, []string{"payments"})
 	producer := brokers.Client(kgo.DefaultProduceTopic("payments"))
 	for i := range b.N {

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -50,10 +49,8 @@ func checkSpend(from, got int64, complete bool) error {
 
 // gatewayPayer does the same through a gateway, which is a program's Go client behind JSON.
 func (c *cluster) gatewayPayer() payer {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, err := dev.FreeAddr()
 	must(c.t, err)
-	addr := listener.Addr().String()
-	must(c.t, listener.Close())
 	gateway := c.command("gateway", "--listen", addr)
 	must(c.t, gateway.Start())
 	c.t.Cleanup(func() { _ = gateway.Wait() }) // the test's end kills it

@@ -144,7 +144,7 @@ func (c *Cluster) addMember(port int) (err error) {
 	case c.options.Port != 0:
 		port = c.options.Port + portStep*len(c.nodes)
 	default:
-		port, err = freePort()
+		port, err = FreePort()
 		if err != nil {
 			return err
 		}

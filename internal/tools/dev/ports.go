@@ -34,8 +34,8 @@ func checkFree(port int) error {
 // that to one process only, so no other cluster picks the port of a starting or killed node.
 var claims sync.Map
 
-// freePort picks a port below the kernel's own range, where no outgoing connection takes it while its node is down.
-func freePort() (int, error) {
+// FreePort picks a port below the kernel's own range, where no outgoing connection takes it while its node is down.
+func FreePort() (int, error) {
 	const low, high = 10_000, 32_000
 	for range 100 {
 		if port := low + rand.IntN(high-low); claim(port) && checkFree(port) == nil {
@@ -43,6 +43,12 @@ func freePort() (int, error) {
 		}
 	}
 	return 0, errors.New("found no free port on 127.0.0.1")
+}
+
+// FreeAddr returns a loopback address with a port from FreePort.
+func FreeAddr() (string, error) {
+	port, err := FreePort()
+	return loopback(port), err
 }
 
 func claim(port int) bool {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAPickedPortIsClaimedButFreeToListenOn(t *testing.T) {
-	port, err := freePort()
+	port, err := FreePort()
 	if err != nil {
 		t.Fatal(err)
 	}
