@@ -39,7 +39,9 @@ func sendEvery(t *testing.T, cluster *dev.Cluster, intervals map[string]time.Dur
 	})
 	for card, interval := range intervals {
 		senders.Go(func() {
-			for ticks := time.Tick(interval); t.Context().Err() == nil; <-ticks {
+			// Unlike a ticker, this makes up for what it misses while it is stalled.
+			for due := time.Now(); t.Context().Err() == nil; time.Sleep(time.Until(due)) {
+				due = due.Add(interval)
 				event := pagePayment(card, "", 1)
 				event.Fields = []api.Field{api.String("type", "payment"), api.String("card_id", card)}
 				senders.Go(func() { _, _ = client.Record(t.Context(), event) }) // the page shows whether it arrives
@@ -57,8 +59,11 @@ func TestHotKeysAreListedAndAskedAsTheyAre(t *testing.T) {
 	sendEvery(t, cluster, map[string]time.Duration{
 		broken: 100 * time.Millisecond, strings.Repeat("long ", 200): 500 * time.Millisecond, "bytes\xff": 300 * time.Millisecond,
 	})
+	// A node gives the mean of the last five seconds. That of fewer depends on when the payments happened to arrive.
+	steady := time.After(6 * time.Second)
 	b.await("#hottest", "long long")
 	b.await("#hottest button:disabled", "bytes")
+	<-steady
 	for range 2 {
 		b.awaitRefresh()
 		rate, _ := strconv.Atoi(b.text("#hottest td:last-child"))

@@ -67,7 +67,7 @@ func TestStatusPage(t *testing.T) {
 	b.await("#legend", "24 healthy")
 	b.await("#nodes", "zone-c\tn3")
 
-	b.await("#hottest", markup)
+	b.await("#hottest", "card\t"+markup) // the merchant has the same key, and may be listed first
 	b.eval(`[...document.querySelectorAll('#hottest tr')].find(row => row.cells[0].innerText === 'card').querySelector('button').click()`)
 	b.await("#answer", "as primary of shard")
 	if key, value := b.eval(`$('#keys input').value`), b.text("#answer .value"); key != markup || value == "0" {

@@ -82,7 +82,7 @@ func TestLimits(t *testing.T) {
 			t.Fatal(err)
 		}
 		h, addr := serve(t, maxBudgetBytes, 500*time.Millisecond)
-		body := `{"questions":[` + strings.Repeat(`,{"entity":"account","key":"wordy","object":"actions"}`, 200)[1:] + `]}`
+		body := `{"timeout_ms":15000,"questions":[` + strings.Repeat(`,{"entity":"account","key":"wordy","object":"actions"}`, 200)[1:] + `]}`
 		if status := statusFrom(t, send(t, addr, "/v1/check", len(body), body)); status != http.StatusOK { // of 60 MB
 			t.Errorf("got %d", status)
 		}
