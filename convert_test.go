@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -17,13 +18,11 @@ const module = "github.com/latelydb/lately"
 // compiled returns the declarations of this package and of internal/wire/api, as the compiler saw them.
 func compiled(t *testing.T) (public, internal *types.Scope) {
 	t.Helper()
-	imports := importer.ForCompiler(token.NewFileSet(), "gc", func(path string) (io.ReadCloser, error) {
-		file, err := exec.Command("go", "list", "-export", "-f", "{{.Export}}", path).Output()
-		if err != nil {
-			return nil, err
-		}
-		return os.Open(strings.TrimSpace(string(file)))
-	})
+	files, err := exportFiles()
+	if err != nil {
+		t.Fatal(err)
+	}
+	imports := importer.ForCompiler(token.NewFileSet(), "gc", func(path string) (io.ReadCloser, error) { return os.Open(files[path]) })
 	scope := func(path string) *types.Scope {
 		imported, err := imports.Import(path)
 		if err != nil {
@@ -31,8 +30,21 @@ func compiled(t *testing.T) (public, internal *types.Scope) {
 		}
 		return imported.Scope()
 	}
-	return scope(module), scope(module + "/internal/wire/api")
+	return scope(module), scope(apiPackage)
 }
+
+const apiPackage = module + "/internal/wire/api"
+
+// exportFiles gives the compiler's description of the two packages, by import path.
+var exportFiles = sync.OnceValues(func() (map[string]string, error) {
+	listed, err := exec.Command("go", "list", "-export", "-f", "{{.ImportPath}} {{.Export}}", module, apiPackage).Output()
+	files := map[string]string{}
+	for line := range strings.Lines(string(listed)) {
+		path, file, _ := strings.Cut(strings.TrimSpace(line), " ")
+		files[path] = file
+	}
+	return files, err
+})
 
 // shape spells a type without its packages. An opaque type, such as Value, has the shape of the twin that it wraps.
 func shape(t types.Type) string {

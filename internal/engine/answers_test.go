@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -229,6 +230,7 @@ func TestAYearOfSecondsIsOneWindow(t *testing.T) {
 }
 
 func TestTheLargestEntityThatASchemaAllows(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	var (
 		declared, names, objects []string
 		fields                   []api.Field

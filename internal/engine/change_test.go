@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -219,6 +220,7 @@ func TestARewindKeepsWhatWasLostLost(t *testing.T) {
 }
 
 func TestARestoreSurvivesRetriesAndRestarts(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	source := tallowmere(t)
 	var events []api.Event
 	for i := range 20_000 {

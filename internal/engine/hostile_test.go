@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -148,6 +149,7 @@ func TestAnIndexWhoseSecretLeaksTakesAnother(t *testing.T) {
 }
 
 func TestChosenIDHashesAreSpread(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	key := []byte("\x01key")
 	for _, shift := range []int{0, 24, 47} {
 		t.Run(fmt.Sprint("consecutive from bit ", shift), func(t *testing.T) {
@@ -276,6 +278,7 @@ func pattern(kind byte, random *rand.Rand) func(uint64) uint64 {
 // FuzzChosenHashes reads each six bytes as the patterns of a command's keys, IDs, members, times, numbers and sizes.
 // A second copy, with other secrets, must give the same outcomes.
 func FuzzChosenHashes(f *testing.F) {
+	slowtest.SkipUnlessRace(f)
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 8 {
 		f.Add(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, random.Uint64()), random.Uint64()), random.Uint64())

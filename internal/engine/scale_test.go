@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -95,6 +96,7 @@ func TestSnapshotsStayExactAfterManyAreGivenUp(t *testing.T) {
 }
 
 func TestReadersSeeWholeUpdatesWhileTheShardChanges(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	r := tallowmere(t)
 	var plan codec.Plan
 	r.codec.Plan(&plan, []api.Question{card("attempts", hour), card("merchants", hour)})

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -191,6 +192,7 @@ func TestAClientOfTheFirstReleaseGetsNothingThatItWouldMisread(t *testing.T) {
 }
 
 func TestASequenceOfAnySizeCanBeReadInParts(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	const items, part = 9000, 2500
 	r := newRig(t, "{fields: {k: string, a: string, b: string}, entities: {e: {key: k, objects: {log: {sequence: {fields: [id, a, b], limit: 10000}, keep: 1h}}}}}")
 	text := strings.Repeat("x", api.MaxStringBytes)

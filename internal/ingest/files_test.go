@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 const clean = `id,time,type,amount,card_id,merchant_id
@@ -121,6 +122,7 @@ func TestABadRowNamesItsCauseAndSparesTheOthers(t *testing.T) {
 }
 
 func TestAFileInAnotherFormIsRefusedWhole(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for text, cause := range map[string]string{
 		`[{"id": 1}, {"id": 2}`:             "cut short",
 		`{"events": [{"id": 1}]`:            "cut short",

@@ -9,6 +9,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
+
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 func parquetFile[T any](t testing.TB, rows ...T) string {
@@ -81,6 +83,7 @@ func TestParquetAcrossPagesAndRowGroups(t *testing.T) {
 }
 
 func TestDamageInsideParquetPagesIsAnError(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	file, _ := parquetPayments(t, 300)
 	random, refused := rand.New(rand.NewPCG(1, 2)), 0
 	for range 200 {

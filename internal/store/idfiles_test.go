@@ -10,6 +10,7 @@ import (
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store/checkpoint"
@@ -195,6 +196,7 @@ func TestADamagedFileOfIDsIsNoticedAndReplaced(t *testing.T) {
 }
 
 func TestAPowerCutAtAnyStepLeavesOneWholeCheckpoint(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for crashAt, done := 1, false; !done; crashAt++ {
 		b := newBusyShard(t, uint64(crashAt))
 		b.rounds(7)

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/store/checkpoint"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func TestJobsCannotOutgrowACheckpoint(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	s := &State{current: firstMap(t)}
 	s.current.Rules = codec.RulesV2
 	for n := 0; ; n++ {
@@ -29,6 +31,7 @@ func TestJobsCannotOutgrowACheckpoint(t *testing.T) {
 }
 
 func TestHourlyImportsNeverFillTheCatalog(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	s := &State{current: firstMap(t)}
 	s.current.Rules = codec.RulesV2
 	const hours = 20_000

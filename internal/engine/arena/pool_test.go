@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 func TestClassesFitTightly(t *testing.T) {
@@ -68,6 +70,7 @@ func TestBlocksNeverOverlap(t *testing.T) {
 }
 
 func TestMovingStrandedBlocksReturnsMemory(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	p, random := NewPool(), rand.New(rand.NewPCG(1, 2))
 	var all, kept []held
 	for range 200_000 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 // crowded has a data centre's network and disks, and real rounds.
@@ -19,6 +20,7 @@ var crowded = shape{
 const promised = 50 * time.Millisecond
 
 func TestWithoutFaultsEveryWriteIsAnsweredByItsDeadline(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for _, c := range []struct{ nodes, clients, perSecond int }{{3, 1, 50}, {3, 2, 3000}, {3, 200, 3000}, {6, 20, 3000}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()

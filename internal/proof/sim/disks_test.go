@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -20,6 +21,7 @@ func (m *machine) files(suffix string) []string {
 
 // n2 shared the last writes only with the primary, which is dead. It must not elect n3, which lacks them.
 func TestBadDiskNeverOutvotesAGoodOne(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	last := func(paths []string) string { return paths[len(paths)-1] }
 	for name, damage := range map[string]func(m *machine, old snapshot){
 		"empty":                func(m *machine, _ snapshot) { m.wipe() },
@@ -208,6 +210,7 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 }
 
 func TestFullDisksLoseNothing(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	tell(t, shortTail, func(s *story) {
 		s.clients.start(2 * time.Millisecond)
 		for _, m := range s.machines {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -249,6 +250,7 @@ func TestWriteIsNotAcknowledgedForAnotherAtItsIndex(t *testing.T) {
 }
 
 func TestCandidateFailsAtEachStep(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for name, inject := range map[string]func(*machine){
 		"killed": func(m *machine) { m.kill(); m.start() },
 		"hangs":  func(m *machine) { m.process.pause() },

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -169,6 +170,7 @@ func TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost(t *testing.T) {
 }
 
 func TestHalfFailedPrimaryIsReplaced(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for name, inject := range map[string]func(s *story){
 		"it can't send":            func(s *story) { s.network.cut(s.network.around(1, true, false)...) },
 		"it can't hear":            func(s *story) { s.network.cut(s.network.around(1, false, true)...) },

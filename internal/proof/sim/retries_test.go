@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -85,6 +86,7 @@ func TestSlowerClockTakesNoStampBack(t *testing.T) {
 }
 
 func TestOneClockJumps(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for _, jump := range []time.Duration{26 * time.Hour, 10 * time.Minute, 4 * time.Second, -10 * time.Minute} {
 		for _, restart := range []bool{false, true} {
 			tell(t, threeNodes, func(s *story) {

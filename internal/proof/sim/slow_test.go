@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 // nearby has a data centre's network, and a few shards for each node.
@@ -37,6 +39,7 @@ func (s *story) warmUp() {
 }
 
 func TestSlowNodeLosesItsPrimariesAndGetsThemBack(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for _, nodes := range []int{3, 6} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			t.Parallel()

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 // A virtual machine may lose most of its CPU for a moment. Its node then refuses writes, as it would in an overload.
 func TestAPassingStallShedsNothing(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	const payloadBytes, perSecond = 1000, 1500
 	const usual, stalled = 100 * time.Nanosecond, 3 * time.Microsecond
 	for _, clients := range []int{2, 200} {

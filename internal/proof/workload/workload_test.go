@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 // near allows five standard deviations around a Poisson count.
@@ -38,6 +40,7 @@ func TestZipfFollowsItsLaw(t *testing.T) {
 }
 
 func TestWorkersTogetherSendTheWorkload(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	w := Tallowmere(200_000, 0)
 	for _, workers := range []int{1, 2, 24} {
 		plan := Plan{Seed: 3, Start: time.UnixMilli(1 << 40), Length: 5 * time.Second, ChecksPerSec: 9000, Workers: workers}
@@ -117,6 +120,7 @@ func TestAFloodIsSharedEvenly(t *testing.T) {
 
 // A key that is followed in one event and not in another would be judged on half its events.
 func TestAKeyIsAlwaysOrNeverFollowed(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for _, w := range []*Workload{Tallowmere(1001, 5), APIGateway(1001, 5), Game(1001, 5), Edge(5)} {
 		followed := map[[2]uint64]bool{}
 		h := History{Events: 20 * ChunkEvents}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/store/disk"
 )
 
@@ -120,6 +121,7 @@ func TestTrimAndScrubLeaveNoOldBytes(t *testing.T) {
 }
 
 func TestConcurrentUseOnRealFiles(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	const records = 3000
 	dir, options := t.TempDir(), Options{SegmentBytes: 64 << 10}
 	log, _, err := Open(disk.OS, dir, options, nil)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/store/disk"
 )
 
@@ -59,6 +60,7 @@ func TestTheLogReachesItsCapacityWithoutFreedBlocks(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfAMove(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for name, shorten := range shortSegments {
 		for crashAt, crashed := 1, true; crashed && !t.Failed(); crashAt++ {
 			crashed = false

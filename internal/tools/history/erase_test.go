@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -24,6 +25,7 @@ entities:
 `
 
 func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	const gone, alsoGone, stays = "shop-that-left", "another-that-left", "shop-that-stays"
 	c := newCluster(t, 1, codec.RulesV2, mentions)
 	c.unsteady = true

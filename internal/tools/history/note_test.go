@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 // ageNotes records so many other jobs that the catalog trims the earlier ones.
@@ -27,6 +28,7 @@ func (c *cluster) notes() (notes []*note) {
 }
 
 func TestAShortenedNoteStillKnowsItsFile(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	c := start(t)
 	payments, logins := series("p", 300, second, noon-hour), series("l", 300, second, noon-hour-1)
 	c.load(payments, Import{})
@@ -47,6 +49,7 @@ func TestAShortenedNoteStillKnowsItsFile(t *testing.T) {
 }
 
 func TestANoteGoesOnlyAfterItsEvents(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	c := start(t)
 	file := series("e", 3, second, noon-hour)
 	c.load(file, Import{})

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -97,6 +98,7 @@ func TestPastItsBoundAStreamsEventsAreDeadLettersAndAnswersSaySo(t *testing.T) {
 }
 
 func TestTheMemoryOfHeldIDsStaysBoundedForADay(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	const bound, perMinute = 100_000, 300
 	s := steadyStream(t, bound)
 	var most engine.Stats
@@ -122,6 +124,7 @@ func TestTheMemoryOfHeldIDsStaysBoundedForADay(t *testing.T) {
 
 // A quiet partition is read to its end at once, while a busy one takes longer than IDs are remembered.
 func TestALongBacklogNeedsFewIDs(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	const perMinute, minutes, bound = 60, 240, 1000
 	s := steadyStream(t, bound)
 	add := func(number int, id string) {

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -20,6 +21,7 @@ import (
 // little at a time, are killed, come back as zombies and stay away for a day, while its events also come live, by
 // imports and by resends. While it is behind, a count must lie between what its lag promises and all that was produced.
 func TestAStreamGivesTheRightNumberToo(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	eachWorld(t, func(w *world, seed uint64) {
 		s := newStream(w, seed%3 == 0, seed%5 == 0)
 		steps := []func(){

@@ -11,6 +11,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -58,6 +59,7 @@ func randomRow(random *rand.Rand) (row parquetRow, cells []cell) {
 }
 
 func TestParquetReadsBackAcrossPagesAndRowGroups(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	var file bytes.Buffer
 	table := newParquetTable(&file, []column{
 		{name: "count", kind: schema.Int},

@@ -15,6 +15,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/schema"
 )
 
@@ -126,6 +127,7 @@ func TestAnOverflowGivesNoValues(t *testing.T) {
 
 // The events are in no order, in two files, with equal times and a hot key, and they span many times the keep.
 func TestManyEventsAgreeWithAPlainList(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	type event struct {
 		time       int64
 		card, shop int

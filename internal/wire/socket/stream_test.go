@@ -11,6 +11,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 // eachStream runs a test on a plain connection and on one with TLS.
@@ -78,6 +80,7 @@ func TestAStreamIsReadInBoundedTurnsAndLosesNothing(t *testing.T) {
 }
 
 func TestAWriteToAStreamNeverWaitsForItsReader(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	eachStream(t, func(t *testing.T, client net.Conn, stream *Stream) {
 		want := randomBytes(24 << 20)
 		for _, half := range [][]byte{want[:12<<20], want[12<<20:]} {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/proof/workload"
 )
 
@@ -104,6 +105,7 @@ func TestMergeRefusesAnIncompleteRun(t *testing.T) {
 }
 
 func TestFifteenMinutesFitInASmallFile(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	p, r := testPart(0, 15*time.Minute), rand.New(rand.NewPCG(1, 1))
 	for second := range p.Checks {
 		for range 3000 {
