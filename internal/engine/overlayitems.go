@@ -13,55 +13,33 @@ type pendingItem struct {
 	cells []byte
 }
 
-// pendingItems appends the pending items of a view's sequence to dst, in the order in which they came.
+// pendingItems appends to dst those pending items of a view's sequence that its question can reach, from old to new.
 func (v *view) pendingItems(dst []pendingItem) []pendingItem {
-	for i := range v.pending {
-		if in := &v.pending[i]; in.object == v.object && in.time >= v.start {
-			dst = append(dst, pendingItem{in.time, in.cells})
+	w := newItemWalk(v)
+	left := w.skip + w.wanted
+	v.pending.of(v.object).inputs.root.backward(func(m *mark) bool {
+		if m.time < v.start || left == 0 || len(dst) > v.Limit { // one more shows that the limit was passed
+			return false
 		}
-	}
-	return dst
-}
-
-// newestPendingItems is pendingItems without most of those that the limit cuts off, and in order only among equal times.
-// Sorting thousands for every read would keep a backlog up.
-func (v *view) newestPendingItems(dst []pendingItem) []pendingItem {
-	room, floor := v.Limit+1, v.start // one more shows that the limit was passed
-	for i := len(v.pending) - 1; i >= 0; i-- {
-		in := &v.pending[i]
-		if in.object != v.object || in.time < floor {
-			continue
-		}
-		dst = append(dst, pendingItem{in.time, in.cells})
-		if len(dst) == 2*room {
-			slices.SortStableFunc(dst, func(a, b pendingItem) int { return cmp.Compare(b.time, a.time) })
-			dst = dst[:room]
-			floor = dst[room-1].time + 1 // of equal times, what came earlier is the older
-		}
-	}
+		dst, left = append(dst, pendingItem{m.time, m.cells}), left-int(oneIf(m.time < v.until))
+		return true
+	})
 	slices.Reverse(dst)
 	return dst
-}
-
-func sortByTime(items []pendingItem) {
-	slices.SortStableFunc(items, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
 }
 
 // eachRange is eachRun with the pending items in their places. It visits a run's items from low up to high, or else
 // one loose item. Each visitor says whether it wants more.
 func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, visitLoose func(pendingItem) bool) {
 	var space [8]pendingItem
-	var loose []pendingItem
-	if v.isList() {
-		loose = v.pendingItems(space[:0])
-	} else {
-		loose = v.newestPendingItems(space[:0])
+	loose := space[:0]
+	if v.pending != nil {
+		loose = v.pendingItems(loose)
 	}
 	if len(loose) > 0 && v.isList() {
 		loose = st.relist(v, loose)
 		v.data, v.isTree = nil, false
 	}
-	sortByTime(loose)
 	moreStored, moreLoose := true, true
 	st.eachRun(v, func(r run) bool {
 		high := r.count()
@@ -113,6 +91,7 @@ func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
 			kept = append(kept, item)
 		}
 	}
+	slices.SortStableFunc(kept, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
 	return kept
 }
 

@@ -149,15 +149,14 @@ func (a *Applier) hintUpdates(p *batchSlice) {
 	}
 }
 
-// prefetchPending asks for the lines of the ID index that a read will search for an entity's pending updates.
-func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
-	if len(updates) == 1 {
+// prefetchPending asks for the lines of the ID index that a read will search for a group of pending updates, from p on.
+func (st *store) prefetchPending(bound uint64, p *Pending) {
+	if p.next == nil {
 		return // there is nothing for its miss to overlap with
 	}
-	bound := st.boundHash(key)
-	for i := range updates {
-		if body := updates[i].body; len(body) >= codec.IDBytes {
-			id := newEventID(body, bound)
+	for n := 0; p != nil && n < groupSize; n, p = n+1, p.next {
+		if len(p.Body) >= codec.IDBytes {
+			id := newEventID(p.Body, bound)
 			st.ids.prefetch(&id)
 		}
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"testing"
 
@@ -11,19 +12,36 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
+type sentUpdate struct {
+	key []byte
+	codec.OwnEvent
+}
+
+// holds reports whether a list has an update, byte for byte.
+func (p *pendingList) holds(u sentUpdate) bool {
+	return p.find(maphash.Bytes(keySeed, u.key), 1, u.Time, u.Body) != nil
+}
+
+func (p *pendingList) len() (n int) {
+	for _, overlay := range p.overlays {
+		n += overlay.Len()
+	}
+	return n
+}
+
 // oneUpdate returns a live command with one update, whose key and ID repeat a byte.
-func oneUpdate(fill byte) (command []byte, update pendingUpdate) {
-	update = pendingUpdate{key: bytes.Repeat([]byte{fill}, 8), body: bytes.Repeat([]byte{fill}, codec.IDBytes), time: 1, version: 1}
+func oneUpdate(fill byte) (command []byte, update sentUpdate) {
+	update = sentUpdate{bytes.Repeat([]byte{fill}, 8), codec.OwnEvent{Body: bytes.Repeat([]byte{fill}, codec.IDBytes), Time: 1}}
 	command = []byte{byte(codec.KindLive), 0, 0, 1, 1}
-	command = append(codec.AppendTime(command, update.time), byte(len(update.key)))
-	command = append(binary.AppendUvarint(command, uint64(2*len(update.body))), update.key...)
-	return append(append(command, 0), update.body...), update
+	command = append(codec.AppendTime(command, update.Time), byte(len(update.key)))
+	command = append(binary.AppendUvarint(command, uint64(2*len(update.Body))), update.key...)
+	return append(append(command, 0), update.Body...), update
 }
 
 func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 	rp := NewReadPath(1)
 	p, gatherer := &rp.pending[0], flow.NewGatherer[int](1, rp)
-	propose := func(fill byte) (*flow.Entry[int], pendingUpdate) {
+	propose := func(fill byte) (*flow.Entry[int], sentUpdate) {
 		command, update := oneUpdate(fill)
 		if !gatherer.Admit(0, flow.Write[int]{Command: command}) {
 			t.Fatal("a write was refused")
@@ -33,7 +51,7 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 	failing, failed := propose(1)
 	_, inFlight := propose(2)
 	p.listTaken()
-	if !p.noteCheck(0, failed.hash(), failed) {
+	if !p.noteCheck(0, maphash.Bytes(keySeed, failed.key), 1, failed.OwnEvent) {
 		t.Fatal("the check's event was not taken")
 	}
 	gatherer.Finish(0, failing, false)
@@ -41,8 +59,8 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 		entry, _ := propose(fill)
 		gatherer.Finish(0, entry, true)
 	}
-	if len(p.updates) != 2 || !p.updates[0].equals(&failed) || !p.updates[1].equals(&inFlight) {
-		t.Errorf("the list holds %+v, want %+v and %+v", p.updates, failed, inFlight)
+	if p.len() != 2 || !p.holds(failed) || !p.holds(inFlight) {
+		t.Errorf("the list holds %d updates, want just %+v and %+v", p.len(), failed, inFlight)
 	}
 	if len(p.entries) != 1 {
 		t.Errorf("there are %d entries, want one", len(p.entries))
@@ -53,8 +71,8 @@ func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
 	live, update := oneUpdate(2)
 	var chunk codec.Builder
 	chunk.ResetImport(codec.New(&schema.Schema{Version: 1}, [16]byte{}, 1), codec.ChunkHeader{})
-	data := binary.LittleEndian.AppendUint16(codec.AppendTime(nil, update.time), uint16(len(update.key)))
-	chunk.Add(slices.Concat(data, update.key, update.body))
+	data := binary.LittleEndian.AppendUint16(codec.AppendTime(nil, update.Time), uint16(len(update.key)))
+	chunk.Add(slices.Concat(data, update.key, update.Body))
 	imported := chunk.AppendTo(nil)
 	if !new(codec.Batch).Open(imported) {
 		t.Fatal("the import is malformed")
@@ -63,7 +81,7 @@ func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
 	rp.Taken(0, 1, codec.AppendCommand(codec.AppendCommand(nil, imported), live))
 	p := &rp.pending[0]
 	p.listTaken()
-	if len(p.updates) != 1 || !p.updates[0].equals(&update) {
-		t.Errorf("the list holds %+v, want only %+v", p.updates, update)
+	if p.len() != 1 || !p.holds(update) {
+		t.Errorf("the list holds %d updates, want only %+v", p.len(), update)
 	}
 }

@@ -1,0 +1,178 @@
+package engine
+
+import (
+	"sync"
+)
+
+// This file makes the members that pending updates bring a set into something that can be counted by time. A member is
+// in a window if its last sighting is, so each is marked once at that, and once more, to be taken away, where the stored
+// set counts it already.
+
+// pendingSet is the rest of a set's pendingObject.
+type pendingSet struct {
+	// stored has the members that the shard holds, at their last sightings there.
+	stored timeline
+	// The others are in order of arrival. max_members has room for the admitted, and these came before all the keptOut.
+	admitted, keptOut timeline
+	// overflow takes the place of inputs for those that are kept out.
+	overflow timeline
+	// expiredBefore is later than every stored sighting that was found to have expired.
+	expiredBefore int64
+}
+
+type memberKey struct {
+	object *object // a set or a list
+	member uint64
+}
+
+// pendingMember is a member that counted updates bring.
+type pendingMember struct {
+	memberKey
+	sightings timeline // its total is the order of the first to arrive
+	last      mark     // in inputs or overflow
+	standing  mark     // in stored, admitted or keptOut
+	changed   bool     // the two marks are out of date
+}
+
+var pendingMembers = sync.Pool{New: func() any { return new(pendingMember) }}
+
+func (t *tally) sight(m *mark, o *object) {
+	key := memberKey{o, uint64(m.value)}
+	if o.isList() {
+		key.member = t.shard.store.boundHash(m.cells)
+	} else {
+		t.expiresAt = min(t.expiresAt, o.floor(m.time)+o.bucket+o.keep)
+	}
+	member := t.members[key]
+	if member == nil {
+		member = pendingMembers.Get().(*pendingMember)
+		member.memberKey, t.members[key] = key, member
+	}
+	m.member, m.fold, m.value = member, foldMin, m.order
+	member.sightings.add(m, t.bound)
+	t.memberChanged(member)
+}
+
+func (t *tally) memberChanged(member *pendingMember) {
+	switch {
+	case member.sightings.len() == 0:
+		member.last.remove()
+		member.standing.remove()
+		delete(t.members, member.memberKey)
+		*member = pendingMember{}
+		pendingMembers.Put(member)
+	case !member.changed:
+		member.changed, t.changed = true, append(t.changed, member.memberKey)
+	}
+}
+
+// revivesMember reports whether the clock has gone back to before some stored sighting expired.
+func (t *tally) revivesMember(now int64) bool {
+	for i := range t.objects {
+		if expired := t.objects[i].expiredBefore; expired > 0 && t.entity.objects[i].horizon(now) < expired {
+			return true
+		}
+	}
+	return false
+}
+
+// settleMembers brings the sets and lists up to date for a read.
+func (t *tally) settleMembers(v *view) {
+	for _, key := range t.changed {
+		if member := t.members[key]; member != nil && member.changed {
+			t.place(v, member)
+		}
+	}
+	t.changed = t.changed[:0]
+	for i := range t.objects {
+		o, set := &t.entity.objects[i], &t.objects[i]
+		for set.stored.len() > 0 && set.stored.first().time < o.horizon(v.now) {
+			t.place(v, set.stored.first().member)
+		}
+		if set.admitted.len()+set.keptOut.len() > 0 {
+			t.shareRoom(v, o, set)
+		}
+	}
+}
+
+// place marks a member anew. It leaves to shareRoom how many of the new members are admitted.
+func (t *tally) place(v *view, member *pendingMember) {
+	o, set := member.object, t.of(member.object)
+	newest, arrived := member.sightings.last(), member.sightings.root.total.a
+	member.last.remove()
+	member.standing.remove()
+	member.changed = false
+	member.last = mark{time: newest.time, order: newest.order, cells: newest.cells}
+	member.standing = mark{order: arrived, member: member}
+	if o.isList() {
+		set.inputs.add(&member.last, t.bound)
+		return
+	}
+	seen, found := t.storedSighting(v, o, member.member)
+	if !found && seen.last > 0 && seen.last < o.horizon(v.now) {
+		set.expiredBefore = max(set.expiredBefore, seen.last+1)
+	}
+	switch {
+	case found:
+		member.last.time, member.standing.time = max(newest.time, seen.last), seen.last
+		t.stand(member, &set.stored, &set.inputs)
+	case set.keptOut.len() > 0 && set.keptOut.first().order < arrived:
+		t.stand(member, &set.keptOut, &set.overflow)
+	default:
+		t.stand(member, &set.admitted, &set.inputs)
+	}
+}
+
+func (t *tally) stand(member *pendingMember, standing, last *timeline) {
+	member.standing.remove()
+	member.last.remove()
+	standing.add(&member.standing, t.bound)
+	last.add(&member.last, t.bound)
+}
+
+// shareRoom admits as many new members as addMember would.
+func (t *tally) shareRoom(v *view, o *object, set *pendingObject) {
+	st, stored := t.shard.store, view{record: v.record}
+	st.selectObject(&stored, o, o.horizon(v.now))
+	room := set.admitted.len() + set.keptOut.len()
+	if !stored.isTree || st.treeAt(stored.data, 0).rows+int64(room) > int64(o.MaxMembers) {
+		room = min(room, max(o.MaxMembers-int(st.storedMembers(&stored)), 0))
+	}
+	for set.admitted.len() > room {
+		t.stand(set.admitted.last().member, &set.keptOut, &set.overflow)
+	}
+	for set.admitted.len() < room {
+		t.stand(set.keptOut.first().member, &set.admitted, &set.inputs)
+	}
+}
+
+func (t *tally) storedSighting(v *view, o *object, member uint64) (_ sighting, found bool) {
+	st, stored := t.shard.store, view{record: v.record}
+	return st.storedSighting(st.selectObject(&stored, o, o.horizon(v.now)), member)
+}
+
+// pendingMembers counts the members that only pending inputs bring into a set's window.
+func (v *view) pendingMembers() int64 {
+	set := v.pending.of(v.object)
+	return int64(set.inputs.countFrom(v.start) - set.stored.countFrom(v.start))
+}
+
+// pendingSighting returns a member's sighting, if pending inputs bear on it.
+func (v *view) pendingSighting(hash uint64) (_ sighting, found bool) {
+	if v.pending == nil {
+		return sighting{}, false
+	}
+	member := v.pending.members[memberKey{v.object, hash}]
+	if member == nil || member.last.in != &v.pending.of(v.object).inputs {
+		return sighting{}, false
+	}
+	first, last := member.sightings.first().time, member.last.time
+	seen := sighting{first - first%v.unit, last - last%v.unit}
+	if stored, held := v.pending.storedSighting(v, v.object, hash); held {
+		seen.first = min(seen.first, stored.first)
+	}
+	return seen, true
+}
+
+// pendingOverflow reports whether max_members keeps a pending input out of a set's window.
+func (v *view) pendingOverflow() bool { return v.pending.of(v.object).overflow.countFrom(v.start) > 0 }

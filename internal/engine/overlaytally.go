@@ -1,0 +1,261 @@
+package engine
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// tally is what an overlay's first updates would add to one entity of one shard. Only its methods that are called
+// during a read look at the shard.
+type tally struct {
+	byID   map[identity]twins
+	judged int
+	// unsettled are the IDs that the shard may have saved, or that have lost the update that counted.
+	unsettled []identity
+	objects   []pendingObject // as the entity's
+	members   map[memberKey]*pendingMember
+	changed   []memberKey
+	// guest is a check's event that is not among the judged, and so counts for one read only.
+	guest Pending
+
+	shard  *Shard
+	entity *entity
+	key    []byte
+	bound  uint64 // the key's boundHash
+	epoch  tallyEpoch
+	// Updates are judged at now. They would fare the same at any time from steadyFrom up to steadyUntil, and under any stamp
+	// before expiresAt.
+	now, steadyFrom, steadyUntil, expiresAt int64
+
+	watch  watch
+	parsed [schema.MaxObjects + 1]input // scratch space
+}
+
+// twins are the updates that share an ID.
+type twins struct {
+	newest  *Pending
+	counted *Pending // the first that the shard would save, if any
+}
+
+// tallyEpoch changes with anything in a shard that may bear on a tally, and that no watch reports.
+type tallyEpoch struct {
+	upheavals                 uint32
+	oldestID, oldestBacklogID uint64
+}
+
+func epochOf(s *Shard) tallyEpoch {
+	epoch := tallyEpoch{upheavals: s.upheavals, oldestID: s.store.ids.head}
+	if s.store.backlogged {
+		epoch.oldestBacklogID = s.store.streams.backlog.head + 1
+	}
+	return epoch
+}
+
+// stampDoubt is how far an entry's stamp may be from the "now" of a read that counts its updates. Near the limits of
+// lateness an update gets the benefit of the doubt, so a read never calls an event rejected that is then saved.
+const stampDoubt = 1000
+
+// verdictsLastMs is how long a tally is used on after time has changed some verdict. A read under a clock that has
+// jumped finds all updates late or early. That read is refused, and what it found must not outlast the jump.
+const verdictsLastMs = stampDoubt / 10
+
+// holds reports whether the tally can serve a read, and if so moves it to the read's time.
+func (t *tally) holds(s *Shard, v *view) bool {
+	if t.shard != s || t.epoch != epochOf(s) || t.watch.lost || t.revivesMember(v.now) {
+		return false
+	}
+	if t.steadyFrom <= v.now && v.now < t.steadyUntil && s.store.stamp < t.expiresAt {
+		t.now = v.now
+	}
+	return max(v.now-t.now, t.now-v.now) <= verdictsLastMs
+}
+
+// restart forgets the shard that a tally was about. No update may count.
+func (t *tally) restart(s *Shard, e *entity) {
+	if t.shard != nil {
+		t.shard.unwatch(t)
+	}
+	t.shard, t.entity, t.judged = s, e, 0
+	t.unsettled, t.changed, t.objects = t.unsettled[:0], t.changed[:0], t.objects[:0]
+	t.guest.Body = nil
+}
+
+func (t *tally) begin(v *view) {
+	t.bound, t.epoch, t.key = t.shard.store.boundHash(v.key), epochOf(t.shard), append(t.key[:0], v.key...)
+	t.now, t.steadyFrom, t.steadyUntil, t.expiresAt = v.now, math.MinInt64, math.MaxInt64, math.MaxInt64
+	if t.entity != nil {
+		t.objects = slices.Grow(t.objects, len(t.entity.objects))[:len(t.entity.objects)]
+		clear(t.objects)
+	}
+}
+
+// changesAt notes a time at which some update's verdict does.
+func (t *tally) changesAt(time int64) {
+	if time <= t.now {
+		t.steadyFrom = max(t.steadyFrom, time)
+	} else {
+		t.steadyUntil = min(t.steadyUntil, time)
+	}
+}
+
+func (t *tally) link(p *Pending) {
+	id := p.identity()
+	group := t.byID[id]
+	p.olderTwin, p.newerTwin = group.newest, nil
+	if group.newest != nil {
+		group.newest.newerTwin = p
+	}
+	group.newest = p
+	t.byID[id] = group
+}
+
+func (t *tally) unlink(p *Pending) {
+	id := p.identity()
+	t.unmark(p)
+	if p.olderTwin == nil && p.newerTwin == nil {
+		delete(t.byID, id)
+		return
+	}
+	group := t.byID[id]
+	if p.olderTwin != nil {
+		p.olderTwin.newerTwin = p.newerTwin
+	}
+	if p.newerTwin != nil {
+		p.newerTwin.olderTwin = p.olderTwin
+	} else {
+		group.newest = p.olderTwin
+	}
+	if group.counted == p {
+		group.counted, t.unsettled = nil, append(t.unsettled, id)
+	}
+	t.byID[id] = group
+}
+
+// uncount undoes judge.
+func (t *tally) uncount(p *Pending) {
+	id := p.identity()
+	if group := t.byID[id]; group.counted == p {
+		t.byID[id] = twins{newest: group.newest}
+		t.unmark(p)
+	}
+}
+
+// settle finds which of the judged updates with an ID counts now.
+func (t *tally) settle(o *Overlay, id identity) {
+	group := t.byID[id]
+	if group.newest == nil {
+		return
+	}
+	var body [codec.IDBytes]byte
+	copy(body[:], id[:])
+	saved := t.shard.store.recognise(&update{id: newEventID(body[:], t.bound)}, codec.Saved) != codec.Saved
+	switch {
+	case saved && group.counted != nil:
+		t.uncount(group.counted)
+	case !saved && group.counted == nil:
+		p := group.newest
+		for p.olderTwin != nil {
+			p = p.olderTwin
+		}
+		for ; p != nil && o.isJudged(p); p = p.newerTwin {
+			t.judge(p)
+		}
+	}
+}
+
+// foresee parses an update, and returns what batchState.apply would say of it about now, erasures and twins aside.
+func (t *tally) foresee(p *Pending, u *update) codec.Outcome {
+	st := t.shard.store
+	if p.Version != st.schema.Version {
+		return codec.WrongSchema
+	}
+	n := t.entity.parseInputs(p.Body, t.parsed[:])
+	if n < 0 {
+		return codec.Invalid
+	}
+	u.key, u.inputs, u.time, u.id, u.entity = t.key, t.parsed[:n], p.Time, newEventID(p.Body, t.bound), t.entity.ordinal
+	t.changesAt(p.Time - maxEarliness - stampDoubt)
+	t.changesAt(p.Time + maxLateness + stampDoubt + 1)
+	return st.recognise(u, st.timeliness(u, t.now, stampDoubt))
+}
+
+// judge counts an update, if the shard would, and no twin counts already.
+func (t *tally) judge(p *Pending) {
+	st, id := t.shard.store, p.identity()
+	group := t.byID[id]
+	var u update
+	if group.counted != nil || t.foresee(p, &u) != codec.Saved {
+		return
+	}
+	t.byID[id] = twins{group.newest, p}
+	if st.erased(u.key, u.time) {
+		return // it takes its ID all the same
+	}
+	if st.mayHaveStaleInputs(&u) && st.dropStaleInputs(&u, lookInFill) > 0 {
+		t.changesAt(t.now + 1) // the fill may end at any time
+	}
+	for i := range u.inputs {
+		t.mark(p, &u.inputs[i])
+	}
+}
+
+// verdict says what will become of an update. One that repeats a pending update is Saved too.
+func (t *tally) verdict(p *Pending) codec.Verdict {
+	var u update
+	outcome, first := t.foresee(p, &u), t.byID[p.identity()].counted
+	switch {
+	case u.key == nil:
+		return codec.Verdict(outcome)
+	case t.shard.store.erased(u.key, u.time):
+		return codec.Verdict(codec.Erased)
+	case first == nil || first.order >= p.order:
+		return codec.Verdict(outcome)
+	case bytes.Equal(first.Body[:codec.IDBytes], p.Body[:codec.IDBytes]):
+		return codec.Verdict(codec.Saved)
+	}
+	return codec.Verdict(codec.IDConflict) | codec.VerdictTentative
+}
+
+// pendingObject is what the counted updates bring one object.
+type pendingObject struct {
+	// inputs has all those of a counter or a sequence. Of a set or a list, it has each member once, when it was last seen.
+	inputs timeline
+	pendingSet
+}
+
+// of returns what is pending for an object. t may be nil.
+func (t *tally) of(o *object) *pendingObject {
+	if t == nil {
+		return &nothingPending
+	}
+	return &t.objects[t.entity.objectNumbers[o.ID]-1]
+}
+
+var nothingPending pendingObject
+
+func (t *tally) mark(p *Pending, in *input) {
+	o, m := in.object, marks.Get().(*mark)
+	*m = mark{time: p.Time, order: p.order, fold: o.fold, value: in.value, cells: in.cells, next: p.marks}
+	p.marks = m
+	if o.content == holdsMembers || o.isList() {
+		t.sight(m, o)
+	} else {
+		t.of(o).inputs.add(m, t.bound)
+	}
+}
+
+func (t *tally) unmark(p *Pending) {
+	for p.marks != nil {
+		m := p.marks
+		m.remove()
+		if m.member != nil {
+			t.memberChanged(m.member)
+		}
+		p.marks, *m = m.next, mark{}
+		marks.Put(m)
+	}
+}
