@@ -60,6 +60,12 @@ const (
 // Len returns the number of updates.
 func (o *Overlay) Len() int { return o.count }
 
+// Busy reports whether the overlay is long enough to keep what a read has worked out.
+func (o *Overlay) Busy() bool { return o.count >= busyUpdates }
+
+// Newest returns the last update, or nil.
+func (o *Overlay) Newest() *Pending { return o.last }
+
 // Add appends an update. Beyond MaxPending, reads count their own event beside the first ones, and say that they are
 // incomplete.
 func (o *Overlay) Add(p *Pending) {
@@ -110,7 +116,7 @@ func (o *Overlay) Remove(p *Pending) {
 // Find returns the newest update that equals one with these fields, or nil.
 func (o *Overlay) Find(version uint32, time int64, body []byte) *Pending {
 	equals := func(p *Pending) bool { return p.Time == time && p.Version == version && bytes.Equal(p.Body, body) }
-	if o.count < busyUpdates {
+	if !o.Busy() {
 		p := o.last
 		for p != nil && !equals(p) {
 			p = p.prev
@@ -222,7 +228,7 @@ func (o *Overlay) uncover() {
 	if o.last == &o.tally.guest {
 		o.Remove(o.last)
 	}
-	if o.count < busyUpdates {
+	if !o.Busy() {
 		o.dropTally()
 	} else {
 		o.tally.shard.watch(o.tally)

@@ -3,7 +3,6 @@ package host
 import (
 	"bytes"
 	"container/list"
-	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -13,133 +12,158 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// pendingList holds the live updates of one shard that this node has taken and not yet applied, by entity, so that a
-// check that saves its event afterwards can count them. Nothing that it does for a check takes longer as it grows.
+// pendingList holds the live updates of one shard that this node has taken and not yet applied, so that a check that
+// saves its event afterwards can count them. Nothing that it does for a check takes longer as it grows.
 //
 // It also holds the event of such a check that the node did not take, or then failed to log: the node may be refusing
 // writes, or be standing in for the primary. Its sender is trying again meanwhile. Otherwise each of a burst of
 // attempts would be the first, whenever writes are in trouble.
 type pendingList struct {
-	mu       sync.Mutex
-	entries  []takenEntry               // oldest first
-	overlays map[uint64]*engine.Overlay // by the hash of the entity's key; none is empty
-	untaken  list.List                  // of *pendingUpdate, in the order in which they are forgotten
+	mu    sync.Mutex
+	taken takenLog
+	// kept has the overlays that are busy or have an untaken update, until they are empty. Others last for one read.
+	kept    map[entityHash]*entityOverlay
+	untaken list.List // of *pendingUpdate, in the order in which they are forgotten
 }
 
-// takenEntry has an entry's commands, in the gatherer's buffer. Their updates are listed only when a check needs them.
-type takenEntry struct {
-	number   flow.EntryNumber
-	commands []byte
-	listed   int            // how many of those bytes
-	updates  *pendingUpdate // the last that was listed
+// entityOverlay has an entity's untaken updates, and its taken ones up to a number.
+type entityOverlay struct {
+	engine.Overlay
+	entity  entityHash
+	upTo    int
+	untaken int
+	kept    bool
 }
 
+// pendingUpdate is an update in an overlay.
 type pendingUpdate struct {
 	engine.Pending
-	entity   uint64
-	overlay  *engine.Overlay
-	earlier  *pendingUpdate // in its entry
-	untaken  *list.Element  // nil if it is taken
-	forgetAt flow.Instant   // for when it isn't taken; 0 unless it is the event of a check
+	overlay *entityOverlay
+	number  int // in the takenLog; 0 if it is untaken
+	// While it is untaken:
+	place    *list.Element
+	forgetAt flow.Instant
 }
 
 var (
+	overlays       = sync.Pool{New: func() any { return new(entityOverlay) }}
 	pendingUpdates = sync.Pool{New: func() any { return new(pendingUpdate) }}
-	overlays       = sync.Pool{New: func() any { return new(engine.Overlay) }}
-	keySeed        = maphash.MakeSeed()
 )
+
+func (o *entityOverlay) add(version uint32, time int64, body []byte) *pendingUpdate {
+	u := pendingUpdates.Get().(*pendingUpdate)
+	u.Version, u.Time, u.Body, u.Holder, u.overlay = version, time, body, u, o
+	o.Add(&u.Pending)
+	return u
+}
+
+func holderOf(p *engine.Pending) *pendingUpdate {
+	if p == nil {
+		return nil
+	}
+	return p.Holder.(*pendingUpdate)
+}
 
 // Taken implements flow.Observer.
 func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, commands []byte) {
 	p := &rp.pending[shard]
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if n := len(p.entries); n == 0 || p.entries[n-1].number != entry {
-		p.entries = append(p.entries, takenEntry{number: entry})
-	}
-	p.entries[len(p.entries)-1].commands = commands
+	p.taken.take(entry, commands)
 }
 
-// listTaken adds the updates of the commands that were taken since it last ran.
-func (p *pendingList) listTaken() {
-	first := len(p.entries)
-	for first > 0 && p.entries[first-1].listed < len(p.entries[first-1].commands) {
-		first--
+// Finished implements flow.Observer.
+func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flow.EntryNumber, applied bool) {
+	p := &rp.pending[shard]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.untaken.Len() > 0 {
+		p.taken.list() // the entry may have some of them
 	}
-	for i := first; i < len(p.entries); i++ {
-		e := &p.entries[i]
-		for command := range codec.Commands(e.commands[e.listed:]) {
-			p.listCommand(e, command)
-		}
-		e.listed = len(e.commands)
-	}
-}
-
-// listCommand lets an update that is untaken keep its place, when its write comes after all.
-func (p *pendingList) listCommand(e *takenEntry, command []byte) {
-	var batch codec.Batch
-	if !codec.IsCurrent(command) || !batch.Open(command) {
+	if applied && len(p.kept) == 0 {
+		p.taken.finish(entry, nil)
 		return
 	}
-	for range batch.Count {
-		key, body, time := batch.Next()
-		if key == nil {
-			continue
+	p.taken.finish(entry, func(taken *takenUpdate) {
+		staysCounted := !applied && now < taken.forgetAt
+		if taken.counted == nil && (staysCounted || p.hasUntaken(taken.entity)) {
+			p.keep(p.overlayOf(taken.entity))
 		}
-		entity := maphash.Bytes(keySeed, key)
+		switch u := taken.counted; {
+		case u == nil:
+		case applied || max(taken.forgetAt, u.forgetAt) <= now:
+			p.remove(u)
+		default:
+			p.setUntaken(now, u)
+		}
+	})
+	p.forget(now)
+}
+
+func (p *pendingList) hasUntaken(entity entityHash) bool {
+	return p.untaken.Len() > 0 && p.kept[entity] != nil && p.kept[entity].untaken > 0
+}
+
+// overlayOf returns an overlay with all of an entity's listed updates.
+func (p *pendingList) overlayOf(entity entityHash) *entityOverlay {
+	o := p.kept[entity]
+	if o == nil {
+		o = overlays.Get().(*entityOverlay)
+		o.entity, o.upTo, o.kept = entity, 0, false
+	}
+	var space [16]int
+	for _, number := range slices.Backward(p.taken.since(space[:0], entity, o.upTo)) {
+		taken := p.taken.at(number)
 		var u *pendingUpdate
-		if p.untaken.Len() > 0 {
-			u = p.find(entity, batch.Version, time, body)
+		if o.untaken > 0 { // its write may have come after all
+			u = holderOf(o.Find(taken.version, taken.time, taken.body))
 		}
-		if u != nil && u.untaken != nil {
-			p.untaken.Remove(u.untaken)
-		} else {
-			u = p.add(entity, batch.Version, time, body)
+		if u == nil || u.place == nil {
+			u = o.add(taken.version, taken.time, taken.body)
 		}
-		u.untaken, u.earlier, e.updates = nil, e.updates, u
+		p.unlist(u)
+		u.number, taken.counted = number, u
 	}
+	o.upTo = p.taken.newest()
+	return o
 }
 
-func (p *pendingList) find(entity uint64, version uint32, time int64, body []byte) *pendingUpdate {
-	if overlay := p.overlays[entity]; overlay != nil {
-		if found := overlay.Find(version, time, body); found != nil {
-			return found.Holder.(*pendingUpdate)
-		}
+func (p *pendingList) keep(o *entityOverlay) {
+	if p.kept == nil {
+		p.kept = map[entityHash]*entityOverlay{}
 	}
-	return nil
+	p.kept[o.entity], o.kept = o, true
 }
 
-func (p *pendingList) add(entity uint64, version uint32, time int64, body []byte) *pendingUpdate {
-	u := pendingUpdates.Get().(*pendingUpdate)
-	u.Body, u.Time, u.Version, u.Holder = body, time, version, u
-	u.entity, u.overlay = entity, p.overlays[entity]
-	if u.overlay == nil {
-		if p.overlays == nil {
-			p.overlays = map[uint64]*engine.Overlay{}
-		}
-		u.overlay = overlays.Get().(*engine.Overlay)
-		p.overlays[entity] = u.overlay
+// unlist makes an update neither taken nor untaken.
+func (p *pendingList) unlist(u *pendingUpdate) {
+	if u.number != 0 {
+		p.taken.at(u.number).counted = nil
 	}
-	u.overlay.Add(&u.Pending)
-	return u
+	if u.place != nil {
+		p.untaken.Remove(u.place)
+		u.overlay.untaken--
+	}
+	u.number, u.place = 0, nil
+}
+
+// setUntaken has an update counted for UntakenFor from now on.
+func (p *pendingList) setUntaken(now flow.Instant, u *pendingUpdate) {
+	p.unlist(u)
+	u.forgetAt, u.place = now+flow.UntakenFor, p.untaken.PushBack(u)
+	u.overlay.untaken++
 }
 
 func (p *pendingList) remove(u *pendingUpdate) {
-	u.overlay.Remove(&u.Pending)
-	if u.overlay.Len() == 0 {
-		delete(p.overlays, u.entity)
-		overlays.Put(u.overlay)
-	}
+	o := u.overlay
+	p.unlist(u)
+	o.Remove(&u.Pending)
 	*u = pendingUpdate{}
 	pendingUpdates.Put(u)
-}
-
-// keepUntaken has an update counted for UntakenFor from now on.
-func (p *pendingList) keepUntaken(now flow.Instant, u *pendingUpdate) {
-	if u.untaken != nil {
-		p.untaken.Remove(u.untaken)
+	if o.kept && o.Len() == 0 {
+		delete(p.kept, o.entity)
+		overlays.Put(o)
 	}
-	u.forgetAt, u.untaken = now+flow.UntakenFor, p.untaken.PushBack(u)
 }
 
 // forget drops the untaken updates that have been kept long enough, or that are too many.
@@ -149,34 +173,8 @@ func (p *pendingList) forget(now flow.Instant) {
 		if now < oldest.forgetAt && p.untaken.Len() <= flow.MaxUntaken {
 			return
 		}
-		p.untaken.Remove(oldest.untaken)
 		p.remove(oldest)
 	}
-}
-
-// Finished implements flow.Observer.
-func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flow.EntryNumber, applied bool) {
-	p := &rp.pending[shard]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.untaken.Len() > 0 {
-		p.listTaken() // the entry may have some of them
-	}
-	i := slices.IndexFunc(p.entries, func(e takenEntry) bool { return e.number == entry })
-	if i < 0 {
-		return // it has only imports
-	}
-	for next := p.entries[i].updates; next != nil; {
-		u := next
-		next = u.earlier
-		if applied || now >= u.forgetAt {
-			p.remove(u)
-		} else {
-			p.keepUntaken(now, u)
-		}
-	}
-	p.entries = slices.Delete(p.entries, i, i+1)
-	p.forget(now)
 }
 
 // read calls its argument with the updates of a check's entity, its own among them. taken says that the event is in the
@@ -186,30 +184,36 @@ func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flo
 func (p *pendingList) read(now flow.Instant, key []byte, version uint32, own codec.OwnEvent, read func(*engine.Overlay)) (taken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.listTaken()
+	p.taken.list()
 	p.forget(now)
-	entity := maphash.Bytes(keySeed, key)
-	taken = len(own.Body) == 0 || p.noteCheck(now, entity, version, own)
-	overlay := p.overlays[entity]
-	if overlay == nil {
-		overlay = overlays.Get().(*engine.Overlay)
-		defer overlays.Put(overlay)
+	o := p.overlayOf(hashEntity(key))
+	taken = len(own.Body) == 0 || p.noteCheck(now, o, version, own)
+	read(&o.Overlay)
+	switch {
+	case o.kept:
+	case o.Busy() || o.untaken > 0:
+		p.keep(o)
+	default:
+		for o.Len() > 0 {
+			p.remove(holderOf(o.Newest()))
+		}
+		overlays.Put(o)
 	}
-	read(overlay)
 	return taken
 }
 
-// noteCheck makes sure that the list has a check's event, and reports whether it is taken.
-func (p *pendingList) noteCheck(now flow.Instant, entity uint64, version uint32, own codec.OwnEvent) (taken bool) {
-	u := p.find(entity, version, own.Time, own.Body)
+// noteCheck makes sure that an overlay has a check's event, and reports whether it is taken.
+func (p *pendingList) noteCheck(now flow.Instant, o *entityOverlay, version uint32, own codec.OwnEvent) (taken bool) {
+	u := holderOf(o.Find(version, own.Time, own.Body))
 	if u == nil {
-		u = p.add(entity, version, own.Time, bytes.Clone(own.Body))
-	} else if u.untaken == nil {
-		u.forgetAt = now + flow.UntakenFor
-		return true
+		u = o.add(version, own.Time, bytes.Clone(own.Body))
 	}
-	p.keepUntaken(now, u)
-	return false
+	if u.number == 0 {
+		p.setUntaken(now, u)
+		return false
+	}
+	p.taken.at(u.number).forgetAt = now + flow.UntakenFor
+	return true
 }
 
 // readShard answers a query from a copy's state, and from what is pending if the query asks for that.

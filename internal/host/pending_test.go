@@ -3,10 +3,10 @@ package host
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
 	"slices"
 	"testing"
 
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -17,16 +17,21 @@ type sentUpdate struct {
 	codec.OwnEvent
 }
 
-// holds reports whether a list has an update, byte for byte.
-func (p *pendingList) holds(u sentUpdate) bool {
-	return p.find(maphash.Bytes(keySeed, u.key), 1, u.Time, u.Body) != nil
-}
-
-func (p *pendingList) len() (n int) {
-	for _, overlay := range p.overlays {
-		n += overlay.Len()
+// holds reports whether a list has just these updates, byte for byte.
+func (p *pendingList) holds(updates ...sentUpdate) bool {
+	held, found := 0, 0
+	for fill := range byte(10) {
+		_, sent := oneUpdate(fill)
+		p.read(0, sent.key, 1, codec.OwnEvent{}, func(o *engine.Overlay) {
+			held += o.Len()
+			for _, u := range updates {
+				if bytes.Equal(u.key, sent.key) && o.Find(1, u.Time, u.Body) != nil {
+					found++
+				}
+			}
+		})
 	}
-	return n
+	return held == len(updates) && found == held
 }
 
 // oneUpdate returns a live command with one update, whose key and ID repeat a byte.
@@ -50,8 +55,7 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 	}
 	failing, failed := propose(1)
 	_, inFlight := propose(2)
-	p.listTaken()
-	if !p.noteCheck(0, maphash.Bytes(keySeed, failed.key), 1, failed.OwnEvent) {
+	if !p.read(0, failed.key, 1, failed.OwnEvent, func(*engine.Overlay) {}) {
 		t.Fatal("the check's event was not taken")
 	}
 	gatherer.Finish(0, failing, false)
@@ -59,11 +63,11 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 		entry, _ := propose(fill)
 		gatherer.Finish(0, entry, true)
 	}
-	if p.len() != 2 || !p.holds(failed) || !p.holds(inFlight) {
-		t.Errorf("the list holds %d updates, want just %+v and %+v", p.len(), failed, inFlight)
+	if !p.holds(failed, inFlight) {
+		t.Errorf("the list doesn't hold just %+v and %+v", failed, inFlight)
 	}
-	if len(p.entries) != 1 {
-		t.Errorf("there are %d entries, want one", len(p.entries))
+	if len(p.taken.entries) != 1 {
+		t.Errorf("there are %d entries, want one", len(p.taken.entries))
 	}
 }
 
@@ -80,8 +84,7 @@ func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
 	rp := NewReadPath(1)
 	rp.Taken(0, 1, codec.AppendCommand(codec.AppendCommand(nil, imported), live))
 	p := &rp.pending[0]
-	p.listTaken()
-	if p.len() != 1 || !p.holds(update) {
-		t.Errorf("the list holds %d updates, want only %+v", p.len(), update)
+	if !p.holds(update) {
+		t.Errorf("the list doesn't hold just %+v", update)
 	}
 }
