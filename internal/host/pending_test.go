@@ -3,8 +3,11 @@ package host
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
@@ -86,5 +89,104 @@ func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
 	p := &rp.pending[0]
 	if !p.holds(update) {
 		t.Errorf("the list doesn't hold just %+v", update)
+	}
+}
+
+// fate is what has become of a payment on one node.
+type fate struct {
+	payment
+	card    string
+	applied bool
+	inHand  int
+	// It must count until owed, and may until allowed.
+	owed, allowed flow.Instant
+}
+
+func TestChecksCountWhatIsAppliedTakenOrLatelyChecked(t *testing.T) {
+	for seed := range uint64(20) {
+		p, random := newPrimary(t, 1), rand.New(rand.NewPCG(seed, 0))
+		var (
+			fates   []*fate
+			open    []*fate
+			entries []*flow.Entry[int]
+			carried = map[*flow.Entry[int]][]*fate{}
+		)
+		seal := func() {
+			for _, entry := range p.gatherer.Seal(p.now, flow.FullRound, nil) {
+				entries, carried[entry], open = append(entries, entry), open, nil
+			}
+		}
+		finish := func(i int, applied bool) {
+			for _, f := range carried[entries[i]] {
+				f.inHand, f.applied = f.inHand-1, f.applied || applied
+				if !applied && p.now < f.allowed {
+					f.allowed = p.now + flow.UntakenFor
+				}
+			}
+			if applied {
+				p.apply(0, entries[i].Data)
+			}
+			p.gatherer.Finish(p.now, entries[i], applied)
+			entries = slices.Delete(entries, i, i+1)
+		}
+		for step := range 2000 {
+			if len(fates) == 0 || random.IntN(3) == 0 {
+				card := fmt.Sprint(random.IntN(1 + random.IntN(8)))
+				fates = append(fates, &fate{payment: p.newPayment(card), card: card})
+			}
+			switch f, n := fates[len(fates)-1-random.IntN(min(len(fates), 20))], random.IntN(100); {
+			case n < 35:
+				p.take(f.payment)
+				f.inHand, open = f.inHand+1, append(open, f)
+			case n < 65:
+				f.owed, f.allowed = p.now+flow.UntakenFor, p.now+flow.UntakenFor
+				least, most := countable(fates, f.card, p.now)
+				if got := p.attempts(f.payment); got < least || got > most {
+					t.Fatalf("seed %d, step %d: the count is %d, want %d to %d", seed, step, got, least, most)
+				}
+				if taken := f.query.Verdict.Taken(); taken && !f.applied && f.inHand == 0 {
+					t.Fatalf("seed %d, step %d: an event is called taken, and is not", seed, step)
+				}
+			case n < 75:
+				seal()
+			case n < 82 && len(entries) > 0:
+				finish(0, true)
+			case n < 86 && len(entries) > 0:
+				finish(random.IntN(len(entries)), false)
+			default:
+				p.now += time.Duration(random.IntN(300)) * time.Millisecond
+			}
+		}
+		p.now += flow.UntakenFor
+		p.take(p.newPayment("last"))
+		for seal(); len(entries) > 0; {
+			finish(0, true)
+		}
+		if list := &p.reads.pending[0]; len(list.kept)+list.untaken.Len()+len(list.taken.updates) > 0 {
+			t.Errorf("seed %d: %d overlays and %d taken updates are left", seed, len(list.kept), len(list.taken.updates))
+		}
+	}
+}
+
+func countable(fates []*fate, card string, now flow.Instant) (least, most int) {
+	for _, f := range fates {
+		switch {
+		case f.card != card:
+		case f.applied || f.inHand > 0 || now < f.owed:
+			least, most = least+1, most+1
+		case now < f.allowed:
+			most++
+		}
+	}
+	return least, most
+}
+
+func TestOnlyTheNewestUntakenEventsAreKept(t *testing.T) {
+	p := newPrimary(t, 1)
+	for range 2 * flow.MaxUntaken {
+		p.check(p.newPayment("hot"))
+	}
+	if got := p.attempts(p.newPayment("hot")); got != flow.MaxUntaken+1 {
+		t.Errorf("the count is %d, want %d and the check's own", got, flow.MaxUntaken)
 	}
 }

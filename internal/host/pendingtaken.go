@@ -33,7 +33,7 @@ type takenEntry struct {
 type takenUpdate struct {
 	entity   entityHash
 	older    int    // the next in its bucket
-	body     []byte // nil if its entry has finished ahead of an older one
+	body     []byte // nil if it is finished, though later than the log's finished
 	time     int64
 	version  uint32
 	forgetAt flow.Instant   // in case its entry fails; 0 unless it is the event of a check
@@ -120,11 +120,12 @@ func (l *takenLog) finish(entry flow.EntryNumber, visit func(*takenUpdate)) {
 		return // it has only imports
 	}
 	e := l.entries[i]
-	for number := e.first; number < e.end && visit != nil; number++ {
-		visit(l.at(number))
-	}
-	for number := e.first; number < e.end && i > 0; number++ {
-		l.at(number).body = nil
+	for number := e.first; number < e.end && (visit != nil || i > 0); number++ {
+		u := l.at(number)
+		if visit != nil {
+			visit(u)
+		}
+		u.body = nil
 	}
 	l.entries, l.finished = slices.Delete(l.entries, i, i+1), l.newest()
 	if len(l.entries) > 0 && l.entries[0].listed > 0 {
