@@ -11,12 +11,11 @@ import (
 
 func TestOneRedirectFindsAllThatANodeGaveUp(t *testing.T) {
 	t.Parallel()
-	t.Run("in time", func(t *testing.T) { testRedirect(t, false) })
-	t.Run("after another copy has answered", func(t *testing.T) { testRedirect(t, true) })
+	t.Run("in time", func(t *testing.T) { onFakeTime(t, func(t *testing.T) { testRedirect(t, false) }) })
+	t.Run("after another copy has answered", func(t *testing.T) { onFakeTime(t, func(t *testing.T) { testRedirect(t, true) }) })
 }
 
 func testRedirect(t *testing.T, late bool) {
-	t.Parallel()
 	const shards = 30
 	f := startFake(t, fakeOptions{nodes: 3, shards: shards})
 	client := f.dial(t, transport.Config{})
