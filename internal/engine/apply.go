@@ -280,10 +280,8 @@ func (a *Applier) applySlice(p *batchSlice) {
 		outcomes[n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
 	}
 	a.batch.stampIDs(st)
-	if p.header.kind == codec.KindImport {
-		job.Shard.upheavals++
-	} else if job.Shard.watched.Load() > 0 {
-		job.Shard.report(a.updates[p.from:p.to])
+	if job.Shard.watched.Load() > 0 {
+		job.Shard.report(p.header.kind, a.updates[p.from:p.to])
 	}
 	if p.header.kind == codec.KindStream {
 		job.Shard.publishStreams()

@@ -13,7 +13,7 @@ import (
 //
 // A read must not cost more as the list grows, or a backlog would use up the time that is needed to work it off. So a
 // read judges only the updates that are new, and files their inputs in timelines, which have running totals. An update
-// leaves those when it is removed, or when the applier reports its ID through a watch. The whole list is judged again
+// leaves those when it is removed, or when the applier reports its ID through a watch. The whole list is reviewed
 // only after one of the rare things that [tally.holds] looks for.
 //
 // It serves one caller at a time. The zero value is ready to use.
@@ -39,7 +39,8 @@ type Pending struct {
 	prev, next *Pending
 	// The neighbours among the updates with the same ID, if there is a tally.
 	olderTwin, newerTwin *Pending
-	marks                *mark // its inputs, while it counts
+	marks                *mark  // its inputs, while it counts
+	inputs, held         uint16 // how many those are, and how many more a fill has
 }
 
 type identity [codec.IDHashBytes]byte
@@ -154,7 +155,7 @@ func (o *Overlay) dropTally() {
 	for p := o.first; p != nil; p = p.next {
 		t.unlink(p)
 	}
-	t.restart(nil, nil)
+	t.restart(nil, nil, nil)
 	o.tally, o.unjudged = nil, o.first
 	tallies.Put(t)
 }
@@ -175,23 +176,20 @@ func (o *Overlay) unjudgeFrom(first *Pending) {
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
 	st, t := s.store, o.needTally()
 	o.covering = true
-	if !t.holds(s, v) {
+	if t.shard != s || t.entity != e {
 		o.unjudgeFrom(o.first)
-		t.restart(s, e)
-		t.begin(v)
+		t.restart(s, e, v.key)
+		t.review(o, v)
+	} else if !t.holds(v.now) {
+		t.review(o, v)
 	}
 	t.takeWrites()
 	for _, id := range t.unsettled {
 		t.settle(o, id)
 	}
 	t.unsettled = t.unsettled[:0]
-	for n := 0; o.unjudged != nil && t.judged < MaxPending; n++ {
-		if n%groupSize == 0 && t.judged+groupSize <= MaxPending { // a full tally takes one at a time
-			st.prefetchPending(t.bound, o.unjudged)
-		}
-		t.judge(o.unjudged)
-		o.unjudged, t.judged = o.unjudged.next, t.judged+1
-	}
+	counted := min(o.count, MaxPending)
+	o.unjudged, t.judged = t.judgeRun(o.unjudged, counted-t.judged), counted
 	v.pending, v.lacksPending = t, o.unjudged != nil
 	verdict := codec.Verdict(codec.Saved)
 	if len(own.Body) > 0 {

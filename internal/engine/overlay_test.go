@@ -261,7 +261,7 @@ func TestAFullOverlayCountsTheChecksEventAndSaysThatItIsIncomplete(t *testing.T)
 }
 
 // BenchmarkReadOverPending asks five questions of a card that has so many pending payments, each at another merchant.
-// After an upheaval, such as a new schema, the overlay judges them all again.
+// After an upheaval, such as an erasure, the overlay reviews them all.
 func BenchmarkReadOverPending(b *testing.B) {
 	for _, pending := range []int{1, 600, MaxPending, 25 * MaxPending} {
 		for _, upheaval := range []bool{false, true} {
@@ -281,6 +281,7 @@ func BenchmarkReadOverPending(b *testing.B) {
 				r.codec.SaveAfter(&plan, r.updatesOf(own))
 				query := &plan.Queries[0]
 				overlay, room := waiting.overlayOf(query.Key()), make([]byte, 0, 256)
+				waiting.ask(card("attempts", hour), own)
 				for b.Loop() {
 					if upheaval {
 						r.shard.upheavals++

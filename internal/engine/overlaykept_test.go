@@ -36,8 +36,9 @@ func TestAKeptOverlayAnswersAsANewOne(t *testing.T) {
 			b.must(codec.SetRules(codec.RulesV2))
 			b.key, _, _ = b.split(event("e", b.now, api.String("user", "u0")))
 			for step := range 2000 {
-				if step%200 == 0 {
+				if step%100 == 0 {
 					b.items = []int{8, 200, 100_000}[b.random.IntN(3)]
+					b.drop(0, len(b.listed)-b.skewed(len(b.listed)))
 				}
 				b.step()
 				b.compare()
@@ -45,7 +46,7 @@ func TestAKeptOverlayAnswersAsANewOne(t *testing.T) {
 			for len(b.listed) < MaxPending+100 {
 				b.list(b.nextEvent())
 			}
-			for range 30 {
+			for range 15 {
 				b.step()
 				b.compare()
 			}

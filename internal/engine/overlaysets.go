@@ -40,8 +40,6 @@ func (t *tally) sight(m *mark, o *object) {
 	key := memberKey{o, uint64(m.value)}
 	if o.isList() {
 		key.member = t.shard.store.boundHash(m.cells)
-	} else {
-		t.expiresAt = min(t.expiresAt, o.floor(m.time)+o.bucket+o.keep)
 	}
 	member := t.members[key]
 	if member == nil {
@@ -74,6 +72,23 @@ func (t *tally) revivesMember(now int64) bool {
 		}
 	}
 	return false
+}
+
+// reviewMembers finds the members whose stored sightings have changed.
+func (t *tally) reviewMembers(v *view) {
+	for i := range t.objects {
+		t.objects[i].expiredBefore = 0
+	}
+	for key, member := range t.members {
+		if member.changed || key.object.isList() {
+			continue
+		}
+		seen, found := t.storedSighting(v, key.object, key.member)
+		wasFound := member.standing.in == &t.of(key.object).stored
+		if found != wasFound || found && seen.last != member.standing.time {
+			t.memberChanged(member)
+		}
+	}
 }
 
 // settleMembers brings the sets and lists up to date for a read.
@@ -109,9 +124,6 @@ func (t *tally) place(v *view, member *pendingMember) {
 		return
 	}
 	seen, found := t.storedSighting(v, o, member.member)
-	if !found && seen.last > 0 && seen.last < o.horizon(v.now) {
-		set.expiredBefore = max(set.expiredBefore, seen.last+1)
-	}
 	switch {
 	case found:
 		member.last.time, member.standing.time = max(newest.time, seen.last), seen.last
@@ -147,8 +159,12 @@ func (t *tally) shareRoom(v *view, o *object, set *pendingObject) {
 }
 
 func (t *tally) storedSighting(v *view, o *object, member uint64) (_ sighting, found bool) {
-	st, stored := t.shard.store, view{record: v.record}
-	return st.storedSighting(st.selectObject(&stored, o, o.horizon(v.now)), member)
+	st, stored, horizon := t.shard.store, view{record: v.record}, o.horizon(v.now)
+	seen, found := st.storedSighting(st.selectObject(&stored, o, horizon), member)
+	if set := t.of(o); seen.last > 0 && seen.last < horizon {
+		set.expiredBefore = max(set.expiredBefore, seen.last+1)
+	}
+	return seen, found
 }
 
 // pendingMembers counts the members that only pending inputs bring into a set's window.

@@ -63,34 +63,52 @@ const stampDoubt = 1000
 // jumped finds all updates late or early. That read is refused, and what it found must not outlast the jump.
 const verdictsLastMs = stampDoubt / 10
 
-// holds reports whether the tally can serve a read, and if so moves it to the read's time.
-func (t *tally) holds(s *Shard, v *view) bool {
-	if t.shard != s || t.epoch != epochOf(s) || t.watch.lost || t.revivesMember(v.now) {
+// holds reports whether all that was judged still stands, and moves the tally to a read's time if it can.
+func (t *tally) holds(now int64) bool {
+	if t.epoch != epochOf(t.shard) || t.watch.lost || t.revivesMember(now) {
 		return false
 	}
-	if t.steadyFrom <= v.now && v.now < t.steadyUntil && s.store.stamp < t.expiresAt {
-		t.now = v.now
+	if t.steadyFrom <= now && now < t.steadyUntil && t.shard.store.stamp < t.expiresAt {
+		t.now = now
 	}
-	return max(v.now-t.now, t.now-v.now) <= verdictsLastMs
+	return max(now-t.now, t.now-now) <= verdictsLastMs
 }
 
-// restart forgets the shard that a tally was about. No update may count.
-func (t *tally) restart(s *Shard, e *entity) {
+// restart makes the tally one for an entity, or for none. No update may count.
+func (t *tally) restart(s *Shard, e *entity, key []byte) {
 	if t.shard != nil {
 		t.shard.unwatch(t)
 	}
-	t.shard, t.entity, t.judged = s, e, 0
-	t.unsettled, t.changed, t.objects = t.unsettled[:0], t.changed[:0], t.objects[:0]
-	t.guest.Body = nil
-}
-
-func (t *tally) begin(v *view) {
-	t.bound, t.epoch, t.key = t.shard.store.boundHash(v.key), epochOf(t.shard), append(t.key[:0], v.key...)
-	t.now, t.steadyFrom, t.steadyUntil, t.expiresAt = v.now, math.MinInt64, math.MaxInt64, math.MaxInt64
-	if t.entity != nil {
-		t.objects = slices.Grow(t.objects, len(t.entity.objects))[:len(t.entity.objects)]
+	t.shard, t.entity, t.key, t.judged = s, e, append(t.key[:0], key...), 0
+	t.unsettled, t.changed, t.objects, t.guest.Body = t.unsettled[:0], t.changed[:0], t.objects[:0], nil
+	if s != nil {
+		t.bound = s.store.boundHash(key)
+	}
+	if e != nil {
+		t.objects = slices.Grow(t.objects, len(e.objects))[:len(e.objects)]
 		clear(t.objects)
 	}
+}
+
+// review looks at every judged update and member again. It moves only those that fare otherwise now.
+func (t *tally) review(o *Overlay, v *view) {
+	t.shard.unwatch(t)
+	t.epoch, t.now = epochOf(t.shard), v.now
+	t.steadyFrom, t.steadyUntil, t.expiresAt = math.MinInt64, math.MaxInt64, math.MaxInt64
+	t.judgeRun(o.first, t.judged)
+	t.reviewMembers(v)
+}
+
+// judgeRun judges so many updates from p on, and returns the next.
+func (t *tally) judgeRun(p *Pending, n int) *Pending {
+	for i := range n {
+		if i%groupSize == 0 {
+			t.shard.store.prefetchPending(t.bound, p, min(n-i, groupSize))
+		}
+		t.judge(p)
+		p = p.next
+	}
+	return p
 }
 
 // changesAt notes a time at which some update's verdict does.
@@ -183,24 +201,48 @@ func (t *tally) foresee(p *Pending, u *update) codec.Outcome {
 	return st.recognise(u, st.timeliness(u, t.now, stampDoubt))
 }
 
-// judge counts an update, if the shard would, and no twin counts already.
+// judge makes an update count if the shard would save it, and no older twin counts.
 func (t *tally) judge(p *Pending) {
-	st, id := t.shard.store, p.identity()
+	id := p.identity()
 	group := t.byID[id]
-	var u update
-	if group.counted != nil || t.foresee(p, &u) != codec.Saved {
+	if group.counted != nil && group.counted.order < p.order {
 		return
 	}
-	t.byID[id] = twins{group.newest, p}
-	if st.erased(u.key, u.time) {
-		return // it takes its ID all the same
+	var u update
+	if t.foresee(p, &u) != codec.Saved {
+		t.uncount(p)
+		return
 	}
-	if st.mayHaveStaleInputs(&u) && st.dropStaleInputs(&u, lookInFill) > 0 {
-		t.changesAt(t.now + 1) // the fill may end at any time
+	held := t.dropUncounted(&u)
+	if group.counted == p && len(u.inputs) == int(p.inputs) && held == int(p.held) {
+		return
 	}
+	if group.counted != nil {
+		t.unmark(group.counted)
+	}
+	t.byID[id], p.inputs, p.held = twins{group.newest, p}, uint16(len(u.inputs)), uint16(held)
 	for i := range u.inputs {
 		t.mark(p, &u.inputs[i])
 	}
+}
+
+// dropUncounted leaves an update the inputs that a write would count, and returns how many others a fill holds.
+func (t *tally) dropUncounted(u *update) (held int) {
+	switch st := t.shard.store; {
+	case st.erased(u.key, u.time):
+		u.inputs = nil // it takes its ID all the same
+	case st.mayHaveStaleInputs(u):
+		held = st.dropStaleInputs(u, lookInFill)
+	}
+	if held > 0 {
+		t.changesAt(t.now + 1) // the fill may end at any time
+	}
+	for _, in := range u.inputs {
+		if o := in.object; o.content == holdsMembers { // other inputs just leave every window
+			t.expiresAt = min(t.expiresAt, o.floor(u.time)+o.bucket+o.keep)
+		}
+	}
+	return held
 }
 
 // verdict says what will become of an update. One that repeats a pending update is Saved too.

@@ -3,6 +3,8 @@ package engine
 import (
 	"encoding/binary"
 	"sync"
+
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // watch is how the applier tells a tally what it has written to the tally's entity. The applier fills it under the shard's
@@ -10,7 +12,7 @@ import (
 type watch struct {
 	ids     []identity
 	members []memberKey
-	// lost says that some writes may be missing.
+	// lost says that those are not all the changes.
 	lost bool
 	// on belongs to the overlay's caller.
 	on bool
@@ -33,7 +35,7 @@ func (s *Shard) watch(t *tally) {
 		s.watches.byBound = map[uint64]*watch{}
 	}
 	t.watch.on, t.watch.lost = true, s.watches.byBound[t.bound] != nil
-	if !t.watch.lost { // a second overlay of an entity gets no reports, and is judged anew for each read
+	if !t.watch.lost { // a second overlay of an entity gets no reports, and is reviewed for each read
 		s.watches.byBound[t.bound] = &t.watch
 		s.watched.Add(1)
 	}
@@ -53,19 +55,19 @@ func (s *Shard) unwatch(t *tally) {
 }
 
 // report tells the watches of updates that have just been applied, whatever came of them.
-func (s *Shard) report(updates []update) {
+func (s *Shard) report(kind codec.Kind, updates []update) {
 	s.watches.mu.Lock()
 	defer s.watches.mu.Unlock()
 	for i := range updates {
 		u := &updates[i]
 		if w := s.watches.byBound[u.id.low^u.event]; w != nil && u.key != nil {
-			w.note(u)
+			w.note(kind, u)
 		}
 	}
 }
 
-func (w *watch) note(u *update) {
-	if len(w.ids) == MaxPending { // judging everything again is now no dearer
+func (w *watch) note(kind codec.Kind, u *update) {
+	if kind == codec.KindImport || len(w.ids) == MaxPending { // an import may also take things away
 		w.lost = true
 		return
 	}

@@ -149,12 +149,12 @@ func (a *Applier) hintUpdates(p *batchSlice) {
 	}
 }
 
-// prefetchPending asks for the lines of the ID index that a read will search for a group of pending updates, from p on.
-func (st *store) prefetchPending(bound uint64, p *Pending) {
-	if p.next == nil {
+// prefetchPending asks for the lines of the ID index that a read will search for n pending updates, from p on.
+func (st *store) prefetchPending(bound uint64, p *Pending, n int) {
+	if n == 1 {
 		return // there is nothing for its miss to overlap with
 	}
-	for n := 0; p != nil && n < groupSize; n, p = n+1, p.next {
+	for ; n > 0; n, p = n-1, p.next {
 		if len(p.Body) >= codec.IDBytes {
 			id := newEventID(p.Body, bound)
 			st.ids.prefetch(&id)

@@ -34,7 +34,7 @@ type Shard struct {
 	mu    sync.RWMutex // held for changes that a reader could see
 	store *store
 	index uint64
-	// upheavals counts the commands that may have changed any entity, in any way: all but live and streamed batches.
+	// upheavals counts the commands that may have changed any entity, in any way: all but batches.
 	upheavals uint32
 	watched   atomic.Int32 // how many watches there are
 	restore   *restore     // nil unless one is under way
