@@ -10,22 +10,21 @@ type timeline struct{ root *mark }
 
 // mark is a pending input, or a member of a set, in a timeline.
 type mark struct {
-	// time and order place it. No two marks of a timeline have the same order.
-	time, order int64
-	value       int64
-	cells       []byte
-	member      *pendingMember
-	next        *mark // of the same update
-	fold        fold
-
-	in          *timeline
+	// The first cache line has all that a walk through the tree needs.
+	time, order int64 // place it; no two marks of a timeline have the same order
 	left, right *mark
-	priority    uint32
-	// The rest is about the mark and all that is below it. floats is worked out when a read needs it.
+	value       int64
+	total       total // of the mark and all that is below it, as size and floats are
 	size        int32
-	total       total
-	floats      *floatSum
+	priority    uint16
+	fold        fold
 	floatsKnown bool
+
+	floats *floatSum
+	cells  []byte
+	member *pendingMember
+	next   *mark // of the same update
+	in     *timeline
 }
 
 var marks = sync.Pool{New: func() any { return new(mark) }}
@@ -41,7 +40,7 @@ func (m *mark) len() int {
 
 // add takes a seed that senders don't know, so that they can't unbalance the tree.
 func (l *timeline) add(m *mark, seed uint64) {
-	m.in, m.priority = l, uint32(mix(uint64(m.order)^seed)>>32)
+	m.in, m.priority = l, uint16(mix(uint64(m.order)^seed))
 	l.root = l.root.with(m)
 }
 

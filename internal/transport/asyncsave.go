@@ -163,7 +163,7 @@ func (s *asyncSave) finish() {
 		return
 	}
 	if rejected := s.rejected.Load(); rejected != nil { // an event that was too early might be saved by now
-		s.Receive([]api.Result{*rejected}, nil)
+		s.report(*rejected)
 		return
 	}
 	w.call = call{owner: w, only: s.only}
@@ -172,10 +172,30 @@ func (s *asyncSave) finish() {
 		s.repeat(undecided)
 		return
 	}
-	for _, i := range undecided {
-		w.updates[i].outcome, w.updates[i].err = codec.WrongSchema, nil // which is what the writer encodes again, and gathers
+	s.gather()
+}
+
+// gather has the writer encode the undecided updates again, and send them with those of other calls.
+func (s *asyncSave) gather() {
+	w := &s.write
+	for i := range w.updates {
+		if u := &w.updates[i]; u.outcome.Retryable() {
+			u.outcome, u.err = codec.WrongSchema, nil
+		}
 	}
+	w.started = now()
 	w.encodeAgain()
+}
+
+// resume tries again after the writer has shed the event, unless its time is up.
+func (s *asyncSave) resume() {
+	w := &s.write
+	if w.ctx.Err() != nil {
+		s.report(w.results[0])
+		return
+	}
+	w.call, w.events, w.done = call{owner: w, ctx: w.ctx, only: s.only}, s.event[:], s
+	s.gather()
 }
 
 // repeat sends the very same commands again, by which a shard tells their retry from another caller's.
@@ -191,17 +211,25 @@ func (s *asyncSave) repeat(undecided []int) {
 	w.writer.sendUnshared(w, batches)
 }
 
-// Receive takes the event's final result.
+// Receive takes the writer's result.
 func (s *asyncSave) Receive(results []api.Result, _ *api.Error) {
+	c := s.dispatcher.client
+	if results[0].Err != errShed || !c.shedSaves.add(c, s) {
+		s.report(results[0])
+	}
+}
+
+// report gives the event its final result.
+func (s *asyncSave) report(result api.Result) {
 	c := s.dispatcher.client
 	if s.cancel != nil {
 		s.cancel()
 	}
-	if results[0].Status == api.Unknown {
+	if result.Status == api.Unknown {
 		c.counters.abandonedEvents.Add(1)
 	}
 	if s.onResult != nil {
-		s.onResult(results[0])
+		s.onResult(result)
 	}
 	c.unsaved.Add(-1)
 }
@@ -209,6 +237,7 @@ func (s *asyncSave) Receive(results []api.Result, _ *api.Error) {
 // awaitAsyncSaves lets no further save begin, and waits for the results of those that have.
 func (c *Client) awaitAsyncSaves() error {
 	c.closing.Store(true)
+	defer c.shedSaves.close()
 	for deadline := now() + closeTimeout; c.unsaved.Load() > 0 && now() < deadline; {
 		time.Sleep(time.Millisecond)
 	}

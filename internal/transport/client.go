@@ -64,6 +64,7 @@ type Client struct {
 	writes       *writer
 	unsaved      atomic.Int64 // events of checks with SaveAfter that have no result yet
 	closing      atomic.Bool  // Close has been called, and may be waiting for those
+	shedSaves    shedSaves
 	// readPipes holds the *pipe of each node that the reads are connected to.
 	readPipes sync.Map
 	counters  counters
