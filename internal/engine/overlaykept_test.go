@@ -206,3 +206,57 @@ func (b *backlog) compareQuery(query *codec.Query, questions []api.Question) {
 		}
 	}
 }
+
+// newVisits returns a rig, and a function that makes the present visit of its one user to a shop.
+func newVisits(t *testing.T) (_ *rig, visit func(id, shop string) api.Event) {
+	r := newRig(t, `
+fields: {user: string, shop: string}
+entities:
+  user:
+    key: user
+    objects:
+      visits: {counter: {}, keep: 1h, bucket: 1s}
+      shops: {distinct: {of: shop, max_members: 3}, keep: 2m, bucket: 1s}
+`)
+	r.must(codec.SetRules(codec.RulesV2))
+	return r, func(id, shop string) api.Event {
+		return event(id, r.now, api.String("user", "u"), api.String("shop", shop))
+	}
+}
+
+func (w *waitingEvents) want(q api.Question, own api.Event, want string) {
+	w.t.Helper()
+	if got, _ := w.ask(q, own); got != want {
+		w.t.Errorf("%s after %d ms: got %s, want %s", q.Object, w.now-noon, got, want)
+	}
+}
+
+func TestAKeptOverlayFollowsTheExpiryOfStoredMembers(t *testing.T) {
+	r, visit := newVisits(t)
+	r.must(r.live(visit("1", "a"), visit("2", "b")))
+	r.now += 2 * minute
+	own := visit("3", "a")
+	waiting := r.wait(own, visit("4", "c"), visit("5", "d"), visit("6", "e"))
+	shops := question("user", "u", "shops", 2*minute)
+	hasD := shops
+	hasD.Member = api.StringValue("d")
+	for _, step := range []struct {
+		ms   int64
+		hasD string
+	}{{0, "0+"}, {second, "1+"}, {-second, "0+"}} {
+		r.now += step.ms
+		waiting.want(shops, own, "3+")
+		waiting.want(hasD, own, step.hasD)
+	}
+}
+
+func TestAKeptOverlayCountsARetryWhoseIDHasExpired(t *testing.T) {
+	r, visit := newVisits(t)
+	r.must(r.live(visit("1", "a")))
+	r.pass(10*minute - second)
+	own := visit("2", "a")
+	waiting := r.wait(visit("1", "a"), own, visit("3", "a"), visit("4", "a"))
+	waiting.want(question("user", "u", "visits", minute), own, "3")
+	r.pass(2 * second)
+	waiting.want(question("user", "u", "visits", minute), own, "4")
+}
