@@ -7,18 +7,24 @@ import (
 	"time"
 )
 
-func TestWatchCountsThroughARestart(t *testing.T) {
+func TestWatchCountsOnlyWhatWasUsedMeanwhile(t *testing.T) {
 	life := func(started, cpu float64) Readings {
 		return Readings{"n1": {Started: started, Counters: Counters{CPUSeconds: cpu}}}
 	}
-	script := []Readings{life(1, 10), life(1, 12), {}, life(2, 3), life(2, 4)}
-	read := func(context.Context) (next Readings) {
-		next, script = script[0], script[1:]
-		return next
-	}
 	now := time.Now()
-	if u := Watch(t.Context(), read, now, now.Add(4*time.Millisecond), time.Millisecond); u.During.CPUSeconds != 6 {
-		t.Errorf("got %v CPU seconds, want 6", u.During.CPUSeconds)
+	justNow := float64(now.Unix())
+	for name, script := range map[string][]Readings{
+		"a restart":                         {life(1, 10), life(1, 12), {}, life(2, 3), life(2, 4)},
+		"a node that was too busy at first": {{}, life(1, 500), life(1, 502), {}, life(1, 506)},
+		"a node that was down at first":     {{}, {}, life(justNow, 1), life(justNow, 2), life(justNow, 6)},
+	} {
+		read := func(context.Context) (next Readings) {
+			next, script = script[0], script[1:]
+			return next
+		}
+		if u := Watch(t.Context(), read, now, now.Add(4*time.Millisecond), time.Millisecond); u.During.CPUSeconds != 6 {
+			t.Errorf("%s: got %v CPU seconds, want 6", name, u.During.CPUSeconds)
+		}
 	}
 }
 

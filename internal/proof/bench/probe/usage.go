@@ -66,7 +66,11 @@ func Watch(ctx context.Context, read func(context.Context) Readings, from, to ti
 		cpuBefore := u.During.CPUSeconds
 		readings, now := read(ctx), time.Now()
 		for name, r := range readings {
-			if last[name].Started != r.Started {
+			before, seen := last[name]
+			switch {
+			case !seen && r.Started < float64(from.Unix()):
+				last[name] = r // it was too busy for the first reading, and most of its counts are older than that
+			case before.Started != r.Started:
 				delete(last, name)
 			}
 			u.During.addRise(last[name].Counters, r.Counters)
