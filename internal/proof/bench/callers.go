@@ -89,8 +89,8 @@ func (c *runner) planWorkers() []worker {
 		return workersOn(c.ClientCPUs, c.processes(), 1)
 	}
 	// A flood takes every CPU that it is given, so the ordinary traffic, whose waits are the point, has its own.
-	const ordinaryCPUs = 2
-	if len(c.ClientCPUs) <= ordinaryCPUs {
+	ordinaryCPUs := min(len(c.ClientCPUs)/3, 2)
+	if ordinaryCPUs == 0 {
 		return workersOn(c.ClientCPUs, 1, c.processes())
 	}
 	return append(workersOn(c.ClientCPUs[:ordinaryCPUs], 1, 0), workersOn(c.ClientCPUs[ordinaryCPUs:], 0, c.processes())...)

@@ -202,7 +202,7 @@ func (e Endpoint) command(ctx context.Context, program string, args ...string) *
 
 func (c *localCluster) Endpoint() Endpoint { return c.endpoint }
 
-func (c *localCluster) Copies() int { return latelyCopies }
+func (c *localCluster) Copies() int { return min(len(c.Addrs()), latelyCopies) }
 
 func (c *localCluster) Read(ctx context.Context) probe.Readings {
 	readings := c.processes.Read(ctx)

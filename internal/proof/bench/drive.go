@@ -88,7 +88,8 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 		}
 	}
 
-	calls := load.Calls{Blocking: config.Shape.Pods, CheckTimeout: load.DefaultCalls.CheckTimeout, RecordTimeout: p.EventTimeout}
+	// The nodes can't tell a flood's callbacks from blocking calls, which would cost more than the load's CPUs can give.
+	calls := load.Calls{Blocking: config.Shape.Pods && !p.isBot, CheckTimeout: load.DefaultCalls.CheckTimeout, RecordTimeout: p.EventTimeout}
 	calls.AnyFresh, calls.DisableHedging, calls.Gather = p.AnyFresh, !p.Hedge, p.Gather
 	clients, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, clientCount)
 	if err != nil {

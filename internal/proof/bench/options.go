@@ -117,8 +117,8 @@ var workloads = map[string]func(accounts, keyspace uint64) *workload.Workload{
 
 // settle checks the options, and fills in the population and the seed.
 func (t *traffic) settle() error {
-	if t.Nodes < 3 {
-		return errors.New("--nodes must be at least 3")
+	if t.Nodes < latelyCopies && t.Nodes != 1 {
+		return errors.New("--nodes must be 1, or at least 3")
 	}
 	if t.Accounts == 0 {
 		t.Accounts = map[string]uint64{

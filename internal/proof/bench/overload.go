@@ -2,19 +2,21 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
 )
 
-// The capacity in writes is the most that the nodes keep up with: in a step of writeSearchStep they fall less than
-// keepingUp behind. A limit on latency would give a lower one, and so flatter the share that is saved under overload.
+// The capacity in writes is the most that is saved in a second, at any rate that is sent. The search doubles the rate
+// until less than minGain more is saved. A limit on waits or failures would stop it sooner, and so flatter the share that
+// is saved under overload.
 const (
-	writeSearchStep               = 10 * time.Second
-	keepingUp       report.Millis = 500
+	minGain = 0.1
+	// A step's first seconds don't count. Connections open in them, and secondaries may fall behind.
+	writeSearchStep, writeSearchWarmup = 8 * time.Second, 3 * time.Second
 )
 
 func peakDefaults(o *options, given func(string) bool) {
@@ -73,43 +75,62 @@ func overload(ctx context.Context, c *runner) (*report.Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	flood, seconds := run.Attack, c.botLength().Seconds()
-	acks := flood.Acks.Total()
-	saved := flood.AcksByEnd.Slice(0, int(seconds))
+	length := c.botLength()
 	c.figures["write_capacity_events_per_s"] = capacity
-	c.figures["sent_times_capacity"] = report.Ratio(float64(acks.Succeeded()+acks.Failed()), seconds*capacity)
-	c.figures["saved_share_of_capacity"] = report.Ratio(float64(saved.Total().Succeeded()), seconds*capacity)
-	for i := range saved {
-		summary.Series.BotSaved = append(summary.Series.BotSaved, saved[i].Succeeded())
+	c.figures["sent_times_capacity"] = report.Ratio(sentPerSecond(run.Attack), capacity)
+	c.figures["saved_share_of_capacity"] = report.Ratio(c.savedPerSecond(run, 0, length), capacity)
+	for _, saved := range run.Attack.AcksByEnd.Slice(0, int(length/time.Second)) {
+		summary.Series.BotSaved = append(summary.Series.BotSaved, saved.Succeeded())
 	}
-	c.describeOverload("overload", run.Main, c.BotAfter, c.BotAfter+c.botLength())
+	c.describeOverload("overload", run.Main, c.BotAfter, c.BotAfter+length)
 	return summary, nil
 }
 
-// findWriteCapacity searches from --bot-rate for the most events a second that
-// are all acknowledged without a growing backlog, beside the ordinary traffic.
+// sentPerSecond leaves out the events that the flood's processes were too slow for.
+func sentPerSecond(flood *report.Part) float64 {
+	acks := flood.Acks.Total()
+	return float64(acks.Succeeded()+acks.Failed()) / flood.Plan.Length.Seconds()
+}
+
+// savedPerSecond covers a stretch of the flood. It includes the ordinary callers' events, which the flood could otherwise gain from.
+func (c *runner) savedPerSecond(run *report.Run, from, to time.Duration) float64 {
+	first, end, delay := int(from/time.Second), int(to/time.Second), int(c.BotAfter/time.Second)
+	flood := run.Attack.AcksByEnd.Slice(first, end).Total()
+	ordinary := run.Main.Measured(run.Main.Acks).Slice(delay+first, delay+end).Total()
+	return float64(flood.Succeeded()+ordinary.Succeeded()) / (to - from).Seconds()
+}
+
+// findWriteCapacity searches from --bot-rate, beside the ordinary traffic.
 func (c *runner) findWriteCapacity(ctx context.Context) (float64, error) {
 	defer func(t traffic) { c.traffic = t }(c.traffic)
 	c.BotAfter, c.BotFor, c.Duration = 0, 0, writeSearchStep
-	capacity, err := search(c.BotRate, func(rate float64) (bool, error) {
-		c.BotRate = math.Ceil(rate)
+	return mostSaved(c.BotRate, func(rate float64) (float64, error) {
+		c.BotRate = rate
 		run, summary, err := c.measure(ctx, nil)
 		if err != nil {
-			return false, err
+			return 0, err
 		}
-		acks := run.Attack.Acks.Slice(1, len(run.Attack.Acks)).Total() // connections open in the first second
-		held := acks.Quantile(0.99) <= keepingUp && acks.Failed() == 0 && run.Attack.Skipped == 0
-		fmt.Fprintf(c.out, "%7.0f events/s, %s: acknowledgement p99 %v, %d failed, %d not sent; %.2f cores; held: %t\n",
-			c.BotRate, c.Callers, acks.Quantile(0.99), acks.Failed(), run.Attack.Skipped, summary.ServerCoresUsed, held)
-		if !held {
-			probe.SleepUntil(ctx, time.Now().Add(drainBacklog))
-		}
-		return held, nil
+		saved := c.savedPerSecond(run, writeSearchWarmup, writeSearchStep)
+		fmt.Fprintf(c.out, "%7.0f events/s, %s: %.0f were sent, and %.0f saved with the ordinary callers'; %.2f cores\n",
+			rate, c.Callers, sentPerSecond(run.Attack), saved, summary.ServerCoresUsed)
+		return saved, nil
 	})
-	if err == nil && capacity == 0 {
-		err = fmt.Errorf("no rate of writes was held within %v: give --write-capacity", keepingUp)
+}
+
+// mostSaved doubles a rate for as long as that gains anything.
+func mostSaved(rate float64, try func(rate float64) (saved float64, err error)) (float64, error) {
+	most := 0.0
+	for gained := true; gained; rate *= 2 {
+		saved, err := try(rate)
+		if err != nil {
+			return 0, err
+		}
+		gained, most = saved > most*(1+minGain), max(most, saved)
 	}
-	return math.Ceil(capacity), err
+	if most == 0 {
+		return 0, errors.New("no event was saved: give a lower --bot-rate, or --write-capacity")
+	}
+	return math.Ceil(most), nil
 }
 
 // describeOverload gives the ordinary traffic's figures for a stretch of too much load, and after it.
