@@ -35,6 +35,8 @@ func (l load) total() int { return l.live + l.oversize + l.imported }
 type backlog struct {
 	load
 	byShard []int // of live writes
+	// senders is how many clients have live writes in it.
+	senders int
 	// answered rides out a stall, and justAnswered follows a sudden rise.
 	answered, justAnswered decayingSum
 	// liveUntil is DecayTime after the last live write.
@@ -58,16 +60,19 @@ func (b *backlog) limit(now Instant) int {
 	return min(max(int(possible), least), maxBacklogBytes)
 }
 
-// takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others.
+// takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others. But
+// a client may always have its equal share of the limit, so that a flood is paid for by those who send it.
 //
 // The event of a check competes only with its like. Refusing it saves no work, since it must be counted for UntakenFor
 // all the same, and that slows its entity's checks just when the node is short of time.
-func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, size load) bool {
+func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, from *Sender, size load) bool {
 	rivals := b.live
 	if size.counted > 0 {
 		rivals = b.counted
 	}
-	return b.byShard[shard] < b.limit(now)-rivals && (size.oversize == 0 || b.oversize < maxBacklogBytes)
+	limit := b.limit(now)
+	withinShare := from != nil && (from.held+size.live)*(b.senders+1) <= limit
+	return (withinShare || b.byShard[shard] < limit-rivals) && (size.oversize == 0 || b.oversize < maxBacklogBytes)
 }
 
 // refusesHot acts well before takesLive does, since the entity's neighbours queue behind whatever it gets in.
@@ -90,6 +95,17 @@ func (b *backlog) add(now Instant, shard shardmap.ShardID, size load) {
 	b.byShard[shard] += size.live
 	if size.live > 0 {
 		b.liveUntil = now + DecayTime
+	}
+}
+
+// hold adds to a client's part, or with a negative number takes from it.
+func (b *backlog) hold(from *Sender, bytes int) {
+	if from.held == 0 {
+		b.senders++
+	}
+	from.held += bytes
+	if from.held == 0 {
+		b.senders--
 	}
 }
 

@@ -85,12 +85,12 @@ func TestAWindowNarrowsToWhatTheNodeTakesAndIsLiftedWithoutRefusals(t *testing.T
 	}
 	w.Refused(start, 600)
 	w.Refused(start, 400)
-	if w.limit != 600 || w.MayResend(start+RoundInterval) {
+	if w.limit != 600 || w.MayResend() {
 		t.Errorf("the bound is %d, or refused batches may pass it", w.limit)
 	}
 	w.Served(start+MaxWait/8, 200)
 	w.Add(-200)
-	if w.limit != 700 || w.MayResend(start) || !w.MayResend(start+RoundInterval) {
+	if w.limit != 700 || !w.MayResend() || w.BeginFlight(start, 0) || !w.BeginFlight(start+RoundInterval, 0) {
 		t.Errorf("the bound is %d, or refused batches don't go just after their pause", w.limit)
 	}
 	w.Resent(1000)
@@ -103,6 +103,39 @@ func TestAWindowNarrowsToWhatTheNodeTakesAndIsLiftedWithoutRefusals(t *testing.T
 	w.LiftIfRecovered(start + 2*DecayTime)
 	if w.Limited() {
 		t.Error("the bound stays for good")
+	}
+}
+
+func TestAFlightLeavesWhenTheLastIsAnsweredOrItIsFullOrDue(t *testing.T) {
+	const gathered = 100
+	for name, c := range map[string]struct {
+		answered int
+		after    time.Duration
+		want     bool
+	}{
+		"none of these": {FullBytes - 1, sheddingWait - 1, false},
+		"full":          {FullBytes, 0, true},
+		"due":           {0, sheddingWait, true},
+	} {
+		var w Window
+		w.Add(2*FullBytes + 1)
+		w.Refused(start-MaxWait, 1)
+		w.BeginFlight(start, 0)
+		w.Add(gathered - c.answered)
+		if got := w.BeginFlight(start+c.after, gathered); got != c.want {
+			t.Errorf("%s: the flight leaves: %t", name, got)
+		}
+	}
+
+	var w Window
+	w.Add(300)
+	w.Refused(start-MaxWait, 100)
+	w.BeginFlight(start, 0)
+	w.Add(gathered - 199)
+	early := w.BeginFlight(start, gathered)
+	w.Add(-1)
+	if early || !w.BeginFlight(start, gathered) {
+		t.Error("a small flight didn't wait for exactly the last answer to the one before")
 	}
 }
 

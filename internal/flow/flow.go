@@ -7,11 +7,12 @@
 // is due, and takes everything along. The waits add up to one deadline, which
 // the write carries. A write that a caller is blocked on is urgent, and is due
 // at once. A node takes only as much as it can answer soon, and refuses imports
-// first, then hot entities, then the rest, and last the events of checks that
-// save after. A client that is refused keeps less in flight, and fails the calls
-// that then wait too long before sending any part of them. Whatever is sent
-// again comes out of a budget, and that includes a slow read that is also sent
-// to the other copies ([Hedging]).
+// first, then hot entities, then the clients that have more than their share, and
+// last the events of checks that save after. A client that is refused keeps one
+// packet in flight, with what the node last took, and fails the calls that then
+// wait too long before sending any part of them. Whatever else is sent again comes
+// out of a budget, and that includes a slow read that is also sent to the other
+// copies ([Hedging]).
 //
 // # The way of a write
 //
@@ -34,6 +35,7 @@
 // updates, on several nodes, so refusing a random part of the updates would save
 // almost no event whole. The refusal therefore only slows the client down
 // ([Window]), which sends those updates again and sheds whole calls ([Waitlist]).
+// The node takes writes in a few at a time, and looks for reads in between ([Turn]).
 //
 // The package has no sockets, goroutines, locks or clocks. Real nodes and
 // clients run it, and so does the simulator. Its numbers are all in limits.go.

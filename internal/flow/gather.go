@@ -16,7 +16,18 @@ type Write[R any] struct {
 	Urgent  bool
 	// Counted marks the event of a check that saves after.
 	Counted bool
-	Reply   R
+	// From, if set, is its client.
+	From  *Sender
+	Reply R
+}
+
+// Sender is one client's part of a node's backlog. It belongs to the Gatherer.
+type Sender struct{ held int }
+
+// share is what one live write adds to its Sender.
+type share struct {
+	sender *Sender
+	bytes  int
 }
 
 // EntryNumber tells a Gatherer's entries apart. None is 0.
@@ -44,6 +55,7 @@ type Entry[R any] struct {
 	buffer []byte
 	number EntryNumber
 	size   load
+	shares []share
 	urgent bool
 }
 
@@ -81,7 +93,7 @@ func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
 func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 	if codec.IsCurrent(w.Command) {
 		size := liveLoad(len(w.Command), w.Counted)
-		if !g.backlog.takesLive(now, w.Shard, size) || !g.fits(&w) {
+		if !g.backlog.takesLive(now, w.Shard, w.From, size) || !g.fits(&w) {
 			return false
 		}
 		g.add(now, &w, size)
@@ -160,6 +172,10 @@ func (g *Gatherer[R]) add(now Instant, w *Write[R], size load) {
 	}
 	open.buffer, open.Replies = codec.AppendCommand(open.buffer, w.Command), append(open.Replies, w.Reply)
 	open.size.add(size)
+	if w.From != nil {
+		g.backlog.hold(w.From, size.live)
+		open.shares = append(open.shares, share{w.From, size.live})
+	}
 	g.gathered += size.total()
 	g.backlog.add(now, w.Shard, size)
 	g.writes.add(now, 1)
@@ -211,6 +227,9 @@ func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entr
 func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
 	g.observer.Finished(now, e.Shard, e.number, applied)
 	g.backlog.finish(now, e.Shard, e.size)
+	for _, s := range e.shares {
+		g.backlog.hold(s.sender, -s.bytes)
+	}
 	if e.urgent {
 		g.urgentInFlight--
 	}
@@ -219,7 +238,8 @@ func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
 	}
 	if len(g.spare) < 2*len(g.open) {
 		clear(e.Replies)
-		*e = Entry[R]{Replies: e.Replies[:0], buffer: e.buffer[:0]}
+		clear(e.shares)
+		*e = Entry[R]{Replies: e.Replies[:0], shares: e.shares[:0], buffer: e.buffer[:0]}
 		g.spare = append(g.spare, e)
 	}
 }

@@ -27,7 +27,7 @@ const (
 	smallQueueBytes = 2 << 10
 	// A round of up to smallRoundBytes costs less than its fsyncs.
 	smallRoundBytes = 32 << 10
-	// FullBytes is a batch, or a connection's input or output, that gains nothing by growing.
+	// FullBytes is a batch, a flight, a turn, or a connection's input or output, that gains nothing by growing.
 	FullBytes = 64 << 10
 	// writeOverhead stands for the bookkeeping of one write.
 	writeOverhead = 64
@@ -44,11 +44,9 @@ const (
 	// A node with CPU to spare doesn't know its speed, and takes at least minBacklogBytes. None takes more than
 	// maxBacklogBytes.
 	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20
-	// backloggedGather is the Gather for an overloaded node. Its calls are late anyway, and fuller packets spare it work.
-	backloggedGather = MaxBacklog / 2
 	// MaxWait is how long a call or an import waits for room before it is refused.
 	MaxWait = time.Second
-	// sheddingWait replaces MaxWait for calls while others are expiring.
+	// sheddingWait replaces MaxWait for calls while others are expiring. A flight waits as long for the one before.
 	sheddingWait = 2 * MaxBacklog
 	// A node that has refused a client nothing for recoveredAfter is taken to have room again.
 	recoveredAfter = MaxWait / 4

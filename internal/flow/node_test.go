@@ -150,6 +150,43 @@ func TestASlowNodeTakesLessOnceItHasFallenBehind(t *testing.T) {
 	}
 }
 
+func TestAFullNodeStillTakesAClientsEqualShare(t *testing.T) {
+	const shards = 100
+	g := NewGatherer[int](shards, unwatched{})
+	offer := func(from *Sender) {
+		for i := 0; ; i++ {
+			w := live(shardmap.ShardID(i%shards), 1000)
+			w.From = from
+			if !g.Admit(start, w) {
+				return
+			}
+		}
+	}
+	var flood, neighbour Sender
+	offer(&flood)
+	offer(&neighbour)
+	if flood.held < minBacklogBytes*9/10 || neighbour.held < minBacklogBytes/4 || neighbour.held > minBacklogBytes/2 {
+		t.Errorf("the flood has %d bytes in the backlog, and its neighbour %d", flood.held, neighbour.held)
+	}
+	finishAll(g, start)
+	if flood.held != 0 || neighbour.held != 0 || g.backlog.senders != 0 {
+		t.Errorf("with all answered, %d clients still have %d and %d bytes", g.backlog.senders, flood.held, neighbour.held)
+	}
+}
+
+func TestATurnIsFullOfFewLargePacketsOrSomeSmallOnes(t *testing.T) {
+	for bytes, want := range map[int]int{50: FullBytes / smallQueueBytes, FullBytes / 2: 2} {
+		var turn Turn
+		packets := 0
+		for ; !turn.Full(); packets++ {
+			turn.Received(bytes)
+		}
+		if packets != want {
+			t.Errorf("a turn took %d packets of %d bytes, want %d", packets, bytes, want)
+		}
+	}
+}
+
 func TestNoShardOrWriteShutsOutItsNeighbours(t *testing.T) {
 	g := NewGatherer[int](3, unwatched{})
 	if held := fill(g, start, 1); held > minBacklogBytes/2+2000 || !g.Admit(start, live(1, 1000)) {

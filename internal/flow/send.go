@@ -4,7 +4,7 @@ import "time"
 
 // SendQueue is the updates that a client has gathered for one node.
 type SendQueue struct {
-	// Backlogged says that the node's Waitlist is late. The queue then doesn't leave for being idle.
+	// Backlogged says that the node's Window has a bound. The queue then leaves only in a flight that the window allows.
 	Backlogged bool
 
 	since Instant
@@ -22,8 +22,11 @@ func (q *SendQueue) Add(now Instant, bytes int) {
 // Empty reports whether nothing waits.
 func (q *SendQueue) Empty() bool { return q.bytes == 0 }
 
+// Bytes is the size of what waits.
+func (q *SendQueue) Bytes() int { return q.bytes }
+
 // Small reports whether the queue is worth less than a packet of its own, and delays no read that it is sent with.
-func (q *SendQueue) Small() bool { return q.bytes <= smallQueueBytes }
+func (q *SendQueue) Small() bool { return q.bytes <= smallQueueBytes && !q.Backlogged }
 
 // PiggybackFrom returns when the queue may leave with a read, if it is small. Before that it can't tell whether it will
 // stay so.
@@ -32,7 +35,7 @@ func (q *SendQueue) PiggybackFrom(gather time.Duration) Instant { return q.since
 // Due returns when the queue must leave.
 func (q *SendQueue) Due(gather time.Duration) Instant {
 	if q.Backlogged {
-		return q.since + backloggedGather
+		return Never
 	}
 	return q.since + gather
 }

@@ -3,15 +3,21 @@ package flow
 import "time"
 
 // Window bounds what a client has in flight to a node that is refusing writes. Until a refusal it has no bound.
+//
+// With many clients each one's window holds only a few writes, and their packets would cost the node more than the
+// writes do. So a client with a bound sends in flights: one packet, and the next when that has been answered. The
+// slower the node, the fewer packets it gets.
 type Window struct {
 	// pending is all that is gathered, sent or to be sent again, and refused is the last of those.
 	pending, refused int
 	// limit is zero if there is none.
 	limit     int
 	refusedAt Instant
-	// Refused batches wait until resumeAt. The pause grows while the node serves nothing.
+	// No flight leaves before resumeAt. The pause grows while the node serves nothing.
 	pause    time.Duration
 	resumeAt Instant
+	// sentAt is when the last flight left.
+	sentAt Instant
 }
 
 // Add counts bytes as pending, or with a negative number as no longer so.
@@ -41,10 +47,20 @@ func (w *Window) Refused(now Instant, bytes int) {
 	}
 }
 
-// MayResend reports whether there is room for a refused batch.
-func (w *Window) MayResend(now Instant) bool {
-	return now >= w.resumeAt && w.pending-w.refused < w.limit
+// BeginFlight reports whether the client may send now, given how many of the pending bytes are only gathered. If so,
+// those leave in one packet with all that there is room for.
+func (w *Window) BeginFlight(now Instant, gathered int) bool {
+	inFlight := w.pending - w.refused - gathered
+	idle, full, due := inFlight <= 0, w.limit-inFlight >= FullBytes, now-w.sentAt >= sheddingWait
+	if now < w.resumeAt || !idle && !full && !due {
+		return false
+	}
+	w.sentAt = now
+	return true
 }
+
+// MayResend reports whether there is room for a refused batch.
+func (w *Window) MayResend() bool { return w.pending-w.refused < w.limit }
 
 // Resent notes that refused bytes no longer wait.
 func (w *Window) Resent(bytes int) { w.refused -= bytes }
@@ -95,11 +111,6 @@ type waitingCall[T any] struct {
 // Empty reports whether no call waits.
 func (l *Waitlist[T]) Empty() bool { return len(l.calls) == 0 }
 
-// Late reports whether the wait is long, so that this is an overload and no passing stall.
-func (l *Waitlist[T]) Late(now Instant) bool {
-	return !l.Empty() && now-l.calls[0].since >= l.maxWait(now)/2
-}
-
 // Push adds a call.
 func (l *Waitlist[T]) Push(now Instant, call T, bytes int) {
 	l.calls, l.bytes = append(l.calls, waitingCall[T]{call, bytes, now}), l.bytes+bytes
@@ -107,7 +118,7 @@ func (l *Waitlist[T]) Push(now Instant, call T, bytes int) {
 
 // Next removes the call that should go next. There must be one.
 func (l *Waitlist[T]) Next(now Instant) T {
-	if !l.Late(now) {
+	if now-l.calls[0].since < l.maxWait(now)/2 {
 		return l.removeOldest()
 	}
 	last := len(l.calls) - 1

@@ -18,6 +18,8 @@ type outbox struct {
 	firstRelease bool
 	// sent is called after each write to the stream.
 	sent func()
+	// sender belongs to the writeQueue's lock.
+	sender flow.Sender
 
 	mu             sync.Mutex
 	waiting, spare []byte

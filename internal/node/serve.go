@@ -16,6 +16,8 @@ import (
 type requestServer struct {
 	node *Node
 	at   flow.Instant // when the turn began
+	// served are the sessions that the turn has had room for.
+	served []*session
 
 	// queued are reads that are yet to be answered, so that they can share their waits for memory.
 	queued    []queuedRead
@@ -34,8 +36,14 @@ type queuedRead struct {
 // turn serves what the sessions have sent, and returns when it began.
 func (srv *requestServer) turn(sessions []*session) flow.Instant {
 	srv.at = now().Mono
+	var turn flow.Turn
+	srv.served = srv.served[:0]
 	for _, s := range sessions {
-		srv.receive(s)
+		if s.everRead {
+			srv.receive(s)
+		} else if !turn.Full() {
+			turn.Received(srv.receive(s))
+		}
 	}
 	srv.answerQueued()
 	if len(srv.held) > 0 {
@@ -43,7 +51,7 @@ func (srv *requestServer) turn(sessions []*session) flow.Instant {
 		srv.held = srv.held[:0]
 	}
 	read, wrote := false, false
-	for _, s := range sessions {
+	for _, s := range srv.served {
 		read, wrote = read || s.read, wrote || s.admitted > 0
 		s.out.expect(srv.at, s.admitted, s.read)
 		if s.read || s.replied {
@@ -51,6 +59,7 @@ func (srv *requestServer) turn(sessions []*session) flow.Instant {
 		}
 		s.countRequestBuffer()
 	}
+	clear(srv.served)
 	if wrote {
 		srv.node.announceWrites(srv.at)
 	}
@@ -60,8 +69,9 @@ func (srv *requestServer) turn(sessions []*session) flow.Instant {
 	return srv.at
 }
 
-// receive serves a session's requests until it has no more for this turn.
-func (srv *requestServer) receive(s *session) {
+// receive serves a session's requests until it has no more for this turn, and returns their size.
+func (srv *requestServer) receive(s *session) (received int) {
+	srv.served = append(srv.served, s)
 	s.rights, s.admitted, s.read, s.replied = s.currentRights(), 0, false, false
 	s.heavy = s.stream.Unsent() > 0
 	s.announceNodes()
@@ -69,22 +79,23 @@ func (srv *requestServer) receive(s *session) {
 		srv.queue(s, r)
 	}
 	s.deferred = nil
-	for received := 0; !s.mustWait(); {
+	for !s.mustWait() {
 		message, err := s.in.Next()
 		if err != nil {
 			s.ended = !errors.Is(err, socket.ErrNotReady) && !errors.Is(err, errHeavy)
-			return
+			break
 		}
 		request, err := wire.ParseRequest(message)
 		if err != nil {
 			srv.node.metrics.refuse("malformed", 1)
 			s.ended = true
-			return
+			break
 		}
 		srv.serve(s, &request)
 		received += len(message)
 		s.heavy = s.heavy || received > socket.TurnBytes/2
 	}
+	return received
 }
 
 func (srv *requestServer) serve(s *session, r *wire.Request) {
@@ -140,7 +151,8 @@ func (srv *requestServer) keep(query []byte) []byte {
 }
 
 func (srv *requestServer) queue(s *session, r wire.Read) {
-	s.read, srv.queued = true, append(srv.queued, queuedRead{r, s})
+	s.read, s.everRead = true, s.everRead || len(r.Query) > 0
+	srv.queued = append(srv.queued, queuedRead{r, s})
 	if len(srv.queued) == engine.LookaheadQueries {
 		srv.answerQueued()
 	}

@@ -35,6 +35,8 @@ type session struct {
 	returned  signal
 	// heavy says that the last turn had a large request or answer, or found the client slow to take its replies.
 	heavy, ended bool
+	// everRead says that the connection has carried a question. A client sends most of its writes on another.
+	everRead bool
 	// deferred are reads that a loop had parsed before it found the session heavy.
 	deferred []wire.Read
 	// reserved is the connection's part of the node's largeRequests, which it may hold until reservedUntil.

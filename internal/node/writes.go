@@ -39,7 +39,7 @@ type pendingWrite struct {
 // admit takes a write into the next round, or else returns its reply.
 func (n *Node) admit(at flow.Instant, out *outbox, r *wire.Request) (reply wire.Reply, taken bool) {
 	w := flow.Write[pendingWrite]{
-		Shard: r.Shard, Command: r.Body, Urgent: r.Urgent, Counted: r.Counted,
+		Shard: r.Shard, Command: r.Body, Urgent: r.Urgent, Counted: r.Counted, From: &out.sender,
 		Reply: pendingWrite{out: out, tag: r.Tag, deadline: at + r.ReplyWithin, query: r.Query},
 	}
 	live := codec.KindOf(r.Body) == codec.KindLive

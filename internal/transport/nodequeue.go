@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
@@ -118,8 +119,8 @@ func (w *writer) sendQueue(at instant, q *nodeQueue, idle bool) {
 		return
 	}
 	small, blocked := q.Small(), w.callers.Blocked()
-	replyWithin := q.Take(at, w.client.config.Gather)
-	if idle || blocked || w.client.directory.view().Rules < codec.RulesV2 {
+	replyWithin := w.allowedHold(q.Take(at, w.client.config.Gather))
+	if idle || blocked {
 		replyWithin = 0
 	}
 	for _, shard := range q.shards {
@@ -129,4 +130,12 @@ func (w *writer) sendQueue(at instant, q *nodeQueue, idle bool) {
 		}
 	}
 	q.shards = q.shards[:0]
+}
+
+// allowedHold is how long a node may be told that it can hold a reply. The first release takes no such word.
+func (w *writer) allowedHold(wanted time.Duration) time.Duration {
+	if w.client.directory.view().Rules < codec.RulesV2 {
+		return 0
+	}
+	return wanted
 }

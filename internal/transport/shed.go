@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -32,20 +33,22 @@ func (w *writer) congested(b *batch, node shardmap.NodeID) {
 		w.limited = append(w.limited, q)
 	}
 	q.window.Refused(now(), b.windowBytes)
+	q.Backlogged = true
 	q.refused = append(q.refused, refusedBatch{b, b.windowBytes})
 }
 
-func (w *writer) resendRefused(at instant, q *nodeQueue) {
+func (w *writer) resendRefused(q *nodeQueue) {
 	for len(q.refused) > 0 {
 		b := q.refused[0]
 		gone := w.discard(b.batch)
-		if !gone && (!q.window.MayResend(at) || !w.mayResend(at, &b.route)) {
+		if !gone && !q.window.MayResend() {
 			return
 		}
 		q.refused[0], q.refused = refusedBatch{}, q.refused[1:]
 		q.window.Resent(b.bytes)
 		if !gone {
 			w.client.counters.retries.Add(1)
+			b.replyWithin = w.allowedHold(flow.MaxBacklog)
 			w.submit(b.batch)
 		}
 	}
@@ -82,20 +85,30 @@ func (w *writer) shedExpired(at instant, q *nodeQueue) {
 	}
 }
 
-// releaseWaiting sends on the calls that there is now room for, unless their callers have gone.
+// releaseWaiting sends the flights that may leave.
 func (w *writer) releaseWaiting(at instant) {
 	for _, q := range w.limited {
 		w.shedExpired(at, q)
-		w.resendRefused(at, q)
-		for !q.waiting.Empty() && q.window.Fullness() < 1 {
-			if c := q.waiting.Next(at); c.state == callWaiting {
-				w.add(at, c.writeCall, c.encoded)
-			}
-		}
-		q.Backlogged = q.waiting.Late(at)
-		if q.waiting.Empty() && len(q.refused) == 0 {
-			q.window.LiftIfRecovered(at)
+		if q.window.BeginFlight(at, q.Bytes()) {
+			w.sendFlight(at, q)
 		}
 	}
 	w.limited = slices.DeleteFunc(w.limited, func(q *nodeQueue) bool { return !q.window.Limited() })
+}
+
+// sendFlight sends the refused batches and the waiting calls that there is room for, unless their callers have gone.
+func (w *writer) sendFlight(at instant, q *nodeQueue) {
+	w.cork()
+	defer w.uncork()
+	w.resendRefused(q)
+	for !q.waiting.Empty() && q.window.Fullness() < 1 {
+		if c := q.waiting.Next(at); c.state == callWaiting {
+			w.add(at, c.writeCall, c.encoded)
+		}
+	}
+	w.sendQueue(at, q, false)
+	if q.waiting.Empty() && len(q.refused) == 0 {
+		q.window.LiftIfRecovered(at)
+	}
+	q.Backlogged = q.window.Limited()
 }

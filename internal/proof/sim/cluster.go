@@ -45,6 +45,8 @@ type shape struct {
 	crowded bool
 	// applyPerByte is the speed of a crowded cluster's nodes.
 	applyPerByte time.Duration
+	// perPacket is what each packet from or to a crowd's client takes from that.
+	perPacket time.Duration
 	// drift is how far a clock's rate may be from true.
 	drift float64
 	// firstRules starts the cluster as the first release did. If upgradeAt isn't zero, it takes the newest rules then.

@@ -34,7 +34,6 @@ type crowd struct {
 type crowdClient struct {
 	*crowd
 	callers  flow.Callers
-	budget   flow.RetryBudget
 	inFlight int
 	conns    []*crowdConn // by node
 }
@@ -49,6 +48,7 @@ type crowdConn struct {
 	refused  []*crowdUpdate
 	waiting  flow.Waitlist[*crowdEvent]
 
+	sender  flow.Sender
 	replies flow.Replies
 	outbox  []func()
 }
@@ -65,7 +65,6 @@ type crowdUpdate struct {
 	event   *crowdEvent
 	shard   shardID
 	command []byte
-	resent  bool
 	// replyBy is on the node's clock.
 	replyBy time.Duration
 }
@@ -137,7 +136,7 @@ func (l *crowdClient) gather(e *crowdEvent) {
 	for i, shard := range e.shards {
 		var batch codec.Builder
 		batch.Reset(c.clients.encoder)
-		batch.Add(c.clients.encode(fmt.Sprint("crowd", e.number, ".", i), c.trueMs(), api.String("key", l.keys[shard]), api.String("ballast", l.payload)))
+		batch.Add(c.clients.encode(fmt.Sprint("crowd", len(l.clients), ".", e.number, ".", i), c.trueMs(), api.String("key", l.keys[shard]), api.String("ballast", l.payload)))
 		k := l.connTo(shard)
 		u := &crowdUpdate{conn: k, event: e, shard: shard, command: batch.AppendTo(nil)}
 		if k.queue.Empty() {
@@ -157,13 +156,8 @@ func (l *crowdClient) progress() {
 			l.shed++
 			l.callers.Answered(now)
 		}
-		k.resendRefused()
-		for !k.waiting.Empty() && k.window.Fullness() < 1 {
-			l.gather(k.waiting.Next(now))
-		}
-		k.queue.Backlogged = k.waiting.Late(now)
-		if k.waiting.Empty() && len(k.refused) == 0 {
-			k.window.LiftIfRecovered(now)
+		if k.window.Limited() && k.window.BeginFlight(now, k.queue.Bytes()) {
+			k.sendFlight()
 		}
 	}
 	if l.inFlight == 0 && now >= l.callers.ExpectedBy() {
@@ -178,13 +172,13 @@ func (l *crowdClient) progress() {
 func (k *crowdConn) sendIfDue() {
 	if k.c.now >= k.queue.Due(flow.Gather) {
 		k.sendQueue(false)
-	} else if !k.queue.Empty() {
+	} else if !k.queue.Empty() && !k.queue.Backlogged {
 		k.c.after(flow.Gather, k.sendIfDue)
 	}
 }
 
 func (k *crowdConn) sendQueue(idle bool) {
-	if k.queue.Empty() {
+	if len(k.gathered) == 0 {
 		return
 	}
 	updates, replyWithin := k.gathered, k.queue.Take(k.c.now, flow.Gather)
@@ -195,14 +189,33 @@ func (k *crowdConn) sendQueue(idle bool) {
 	k.send(updates, replyWithin)
 }
 
+// sendFlight sends all that a window with a bound has room for.
+func (k *crowdConn) sendFlight() {
+	now := k.c.now
+	for ; len(k.refused) > 0 && k.window.MayResend(); k.refused = k.refused[1:] {
+		k.window.Resent(len(k.refused[0].command))
+		k.gathered = append(k.gathered, k.refused[0])
+		k.inFlight--
+	}
+	for !k.waiting.Empty() && k.window.Fullness() < 1 {
+		k.gather(k.waiting.Next(now))
+	}
+	k.sendQueue(false)
+	if k.waiting.Empty() && len(k.refused) == 0 {
+		k.window.LiftIfRecovered(now)
+	}
+	k.queue.Backlogged = k.window.Limited()
+}
+
 // send carries one packet to the node, which admits its writes.
 func (k *crowdConn) send(updates []*crowdUpdate, replyWithin time.Duration) {
 	k.packets++
 	k.c.network.carry(func() {
 		p, admitted := k.node.process, 0
+		p.packets++
 		for _, u := range updates {
 			u.replyBy = p.Mono() + replyWithin
-			if p.gather(flow.Write[gatheredWrite]{Shard: u.shard, Command: u.command}, u) {
+			if p.gather(flow.Write[gatheredWrite]{Shard: u.shard, Command: u.command, From: &k.sender}, u) {
 				admitted++
 			} else {
 				k.outbox = append(k.outbox, u.refused)
@@ -222,6 +235,7 @@ func (k *crowdConn) flush() {
 		return
 	}
 	k.outbox, k.packets = nil, k.packets+1
+	k.node.process.packets++
 	k.replies.Sent()
 	k.c.network.carry(func() {
 		for _, take := range replies {
@@ -263,7 +277,6 @@ func (u *crowdUpdate) acknowledged() {
 	k.inFlight--
 	k.window.Served(now, len(u.command))
 	k.window.Add(-len(u.command))
-	k.budget.Served(now, u.resent)
 	u.event.unsaved--
 	if u.event.unsaved == 0 {
 		k.saved++
@@ -272,31 +285,22 @@ func (u *crowdUpdate) acknowledged() {
 }
 
 func (u *crowdUpdate) refused() {
-	u.conn.c.stats["writes refused as too many"]++
-	u.conn.window.Refused(u.conn.c.now, len(u.command))
-	u.resent, u.conn.refused = true, append(u.conn.refused, u)
-	if len(u.conn.refused) == 1 {
-		u.conn.tick()
+	k := u.conn
+	k.c.stats["writes refused as too many"]++
+	k.window.Refused(k.c.now, len(u.command))
+	k.refused = append(k.refused, u)
+	if !k.queue.Backlogged {
+		k.queue.Backlogged = true
+		k.tick()
 	}
 }
 
 func (k *crowdConn) tick() {
-	if len(k.refused) > 0 {
+	if k.queue.Backlogged {
 		k.c.after(flow.RoundInterval/2, func() {
 			k.progress()
 			k.tick()
 		})
-	}
-}
-
-func (k *crowdConn) resendRefused() {
-	count := 0
-	for ; count < len(k.refused) && k.window.MayResend(k.c.now) && k.budget.Spend(k.c.now); count++ {
-		k.window.Resent(len(k.refused[count].command))
-	}
-	if count > 0 {
-		k.send(k.refused[:count:count], flow.MaxBacklog)
-		k.refused = k.refused[count:]
 	}
 }
 
@@ -312,7 +316,8 @@ func (p *process) queueTasks(tasks []*store.Task) {
 	if len(batch) == 0 {
 		return
 	}
-	var took time.Duration
+	took := time.Duration(p.packets) * p.c.perPacket
+	p.packets = 0
 	for _, t := range batch {
 		entries := slices.Clone(t.Entries) // some may be on disk, where their size doesn't show
 		_, err := p.store.Fill(t.Group, entries, nil)

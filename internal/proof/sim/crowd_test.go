@@ -76,3 +76,40 @@ func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 		})
 	}
 }
+
+func TestAFloodCostsFewPacketsAndSparesItsNeighbours(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates a million events")
+	}
+	const payloadBytes, updateBytes = 10, 60
+	packetsCost := crowded.with(func(s *shape) { s.applyPerByte, s.perPacket = 500*time.Nanosecond, 30*time.Microsecond })
+	// This is what the nodes could save if packets were free.
+	capacity := float64(time.Second) / float64(packetsCost.applyPerByte*updateBytes*updatesPerEvent)
+	for clients, leastShare := range map[int]float64{2: 0.9, 200: 0.8} {
+		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) {
+			t.Parallel()
+			tellOnce(t, packetsCost, func(s *story) {
+				flood, neighbour := newCrowd(s.cluster, clients, payloadBytes), newCrowd(s.cluster, 1, payloadBytes)
+				flood.start(10 * capacity)
+				neighbour.start(capacity / float64(clients) / 5)
+				s.run(2 * time.Second)
+				saved, packets, shed := flood.saved+neighbour.saved, flood.packets, neighbour.shed
+				s.run(2 * time.Second)
+				share := float64(flood.saved+neighbour.saved-saved) / 2 / capacity
+				perConnection := float64(flood.packets-packets) / 2 / float64(clients*len(s.machines))
+				t.Logf("%.0f%% of capacity was saved, in %.1f packets a second on each connection", 100*share, perConnection)
+				s.expect(share >= leastShare, "%.0f%% of capacity was saved", 100*share)
+				// Ten flights a second would each have a refusal and an acknowledgement.
+				s.expect(perConnection < 30, "a connection had %.0f packets a second", perConnection)
+				s.expect(neighbour.shed == shed, "%d of the neighbour's events were shed", neighbour.shed-shed)
+
+				flood.perSecond = 0
+				s.run(2 * time.Second)
+				neighbour.deadline = promised
+				s.run(time.Second / 2)
+				neighbour.perSecond = 0
+				s.run(promised)
+			})
+		})
+	}
+}

@@ -31,6 +31,8 @@ type process struct {
 	// tasks and applying are for a crowded cluster, where applying takes its time.
 	tasks    flow.ApplyQueue[*store.Task]
 	applying bool
+	// packets have come or gone since the applier last began a batch, which they delay.
+	packets  int
 	gatherer *flow.Gatherer[gatheredWrite]
 
 	dead    bool
