@@ -97,14 +97,14 @@ func (q *ApplyQueue[T]) Take(now Instant, batch []T) (_ []T, more bool) {
 
 // othersOverdue reports whether the tasks that nobody waits for have given way for long enough. If they had to once,
 // this is an overload and no slow second. Giving way then only hides the node's true speed from admission, so they do
-// less of it.
+// less of it, until the appliers have caught up.
 func (q *ApplyQueue[T]) othersOverdue(now Instant) bool {
 	limit := SecondaryLag
 	if now < q.overloadedUntil {
 		limit = MaxBacklog
 	}
 	overdue := len(q.others) > 0 && q.awaited[0].since-q.others[0].since > limit
-	if overdue {
+	if overdue || now < q.overloadedUntil && q.lag(now) > limit {
 		q.overloadedUntil = now + DecayTime
 	}
 	return overdue

@@ -36,18 +36,13 @@ type backlog struct {
 	load
 	byShard []int // of live writes
 	// senders is how many clients have live writes in it.
-	senders int
-	// answered rides out a stall, and justAnswered follows a sudden rise.
-	answered, justAnswered decayingSum
+	senders  int
+	answered decayingSum
 	// liveUntil is DecayTime after the last live write.
 	liveUntil Instant
 	// saturatedUntil is DecayTime after the appliers were last far behind. Until then, what was answered is all that
 	// could be.
 	saturatedUntil Instant
-}
-
-func newBacklog(shards int) backlog {
-	return backlog{byShard: make([]int, shards), justAnswered: decayingSum{span: MaxBacklog}}
 }
 
 // limit is what the node can answer in MaxBacklog, at its recent speed.
@@ -56,7 +51,7 @@ func (b *backlog) limit(now Instant) int {
 	if now < b.saturatedUntil {
 		least = largeWriteBytes
 	}
-	possible := max(b.justAnswered.value(now), b.answered.value(now)*float64(MaxBacklog)/float64(DecayTime))
+	possible := b.answered.value(now) * float64(MaxBacklog) / float64(DecayTime)
 	return min(max(int(possible), least), maxBacklogBytes)
 }
 
@@ -113,5 +108,4 @@ func (b *backlog) finish(now Instant, shard shardmap.ShardID, size load) {
 	b.load.add(load{-size.live, -size.oversize, -size.counted, -size.imported})
 	b.byShard[shard] -= size.live
 	b.answered.add(now, float64(size.total()))
-	b.justAnswered.add(now, float64(size.total()))
 }

@@ -42,7 +42,6 @@
 package flow
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -53,19 +52,17 @@ type Instant = time.Duration
 // Never is later than any reading.
 const Never Instant = math.MaxInt64
 
-// decayingSum is a sum whose terms fade over a span, so it is about what was added in the last span.
+// decayingSum is a sum whose terms fade, so it is about what was added in the last DecayTime.
 type decayingSum struct {
-	// span is DecayTime unless it is set.
-	span time.Duration
-	sum  float64
-	at   Instant
+	sum float64
+	at  Instant
 }
 
 func (r *decayingSum) add(now Instant, amount float64) { r.sum = r.value(now) + amount }
 
 func (r *decayingSum) value(now Instant) float64 {
 	if now > r.at {
-		r.sum *= math.Exp(-float64(now-r.at) / float64(cmp.Or(r.span, DecayTime)))
+		r.sum *= math.Exp(-float64(now-r.at) / float64(DecayTime))
 		r.at = now
 	}
 	return r.sum

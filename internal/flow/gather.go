@@ -85,7 +85,7 @@ type waitingImport[R any] struct {
 
 // NewGatherer returns a gatherer for a cluster of so many shards.
 func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
-	return &Gatherer[R]{observer: observer, open: make([]*Entry[R], shards), backlog: newBacklog(shards)}
+	return &Gatherer[R]{observer: observer, open: make([]*Entry[R], shards), backlog: backlog{byShard: make([]int, shards)}}
 }
 
 // Admit copies a write into the next round, and reports whether there was room. Any command but live events,

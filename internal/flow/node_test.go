@@ -316,6 +316,29 @@ func TestAwaitedTasksGoFirstUntilOthersHaveWaitedLong(t *testing.T) {
 	}
 }
 
+func TestOthersGiveWayForLessUntilTheAppliersHaveCaughtUp(t *testing.T) {
+	q, now := ApplyQueue[string]{Cores: 1}, start
+	// first returns which of two tasks goes first, given how long each has waited.
+	first := func(other, awaited time.Duration) string {
+		now += DecayTime * 3 / 4
+		q.Push(now-other, "other", applyBytes, false)
+		q.Push(now-awaited, "awaited", applyBytes, true)
+		var order []string
+		for range 2 {
+			order, _ = q.Take(now, order)
+			q.Done()
+		}
+		return order[0]
+	}
+	got := []string{
+		first(2*SecondaryLag, 0), first(2*MaxBacklog, 2*MaxBacklog), first(2*MaxBacklog, 0),
+		first(0, 0), first(2*MaxBacklog, 0),
+	}
+	if want := []string{"other", "awaited", "other", "awaited", "awaited"}; !slices.Equal(got, want) {
+		t.Errorf("the tasks that went first were %v, want %v", got, want)
+	}
+}
+
 func TestAppliersTakeMoreCoresAsTheyFallBehind(t *testing.T) {
 	for lag, want := range map[time.Duration]int{0: 1, behindBy + 1: 3, NodeDeadline: 4} {
 		q, running := ApplyQueue[int]{Cores: 4}, 0
