@@ -3,7 +3,10 @@ package transport_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -37,6 +40,44 @@ func TestWhileANodeIsCongestedLaterCallsAreShedWholeAndEarlierOnesKept(t *testin
 			t.Errorf("the node had to refuse %d writes", refusals)
 		}
 		save(t, client, attempt("after", "c1"))
+	})
+}
+
+func TestARefusedClientWaitsForItsFlightButNotForGood(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		_, node := f.cardShard("c0")
+		var events []api.Event // for different shards of that node
+		for i, seen := 0, map[shardmap.ShardID]bool{}; len(events) < 3; i++ {
+			card := fmt.Sprint("c", i)
+			if shard, primary := f.cardShard(card); primary == node && !seen[shard] {
+				seen[shard], events = true, append(events, attempt(card, card))
+			}
+		}
+		var arrivals []time.Time
+		f.setScript(func(x *exchange) bool {
+			if x.Kind != wire.KindWrite {
+				return false
+			}
+			if x.ReplyWithin != 0 {
+				t.Error("a cluster with the first release's rules was told that it may hold a reply")
+			}
+			arrivals = append(arrivals, time.Now())
+			if len(arrivals) == 2 {
+				x.refuse(wire.Overloaded)
+				x.reply.Congested = true
+			}
+			return len(arrivals) <= 2 // the first is never answered
+		})
+		recordLater(t, client, events...)
+		time.Sleep(flow.NodeDeadline) // by when the refused one has been sent again
+
+		events[2].ID = "later"
+		save(t, client, events[2])
+		f.setScript(nil)
+		if wait := arrivals[4].Sub(arrivals[3]); wait < flow.MaxBacklog || wait > flow.MaxWait/2 {
+			t.Errorf("the next flight left %v after an unanswered one", wait)
+		}
 	})
 }
 
