@@ -79,8 +79,9 @@ func overload(ctx context.Context, c *runner) (*report.Summary, error) {
 	c.figures["write_capacity_events_per_s"] = capacity
 	c.figures["sent_times_capacity"] = report.Ratio(sentPerSecond(run.Attack), capacity)
 	c.figures["saved_share_of_capacity"] = report.Ratio(c.savedPerSecond(run, 0, length), capacity)
-	for _, saved := range run.Attack.AcksByEnd.Slice(0, int(length/time.Second)) {
-		summary.Series.BotSaved = append(summary.Series.BotSaved, saved.Succeeded())
+	saved := run.Attack.AcksByEnd.Slice(0, int(length/time.Second))
+	for i := range saved {
+		summary.Series.BotSaved = append(summary.Series.BotSaved, saved[i].Succeeded())
 	}
 	c.describeOverload("overload", run.Main, c.BotAfter, c.BotAfter+length)
 	return summary, nil
