@@ -48,8 +48,8 @@ func (q *ApplyQueue[T]) Backlog(now Instant) ApplyBacklog { return ApplyBacklog{
 // Behind reports whether the node is short of CPU, so that it should make reads share their wake-ups.
 func (q *ApplyQueue[T]) Behind(now Instant) bool { return q.lag(now) > behindBy }
 
-// HasRoomForHedges reports whether a hedged read may wait for a secondary's entries, which then stop giving way. It would
-// lose to the primary if the node is behind, and would put imports ahead of live writes.
+// HasRoomForHedges reports whether the node takes hedged reads. If it is behind they nearly always lose to the primary,
+// and take CPU that it lacks. One that waits for its entity's entries would also put imports ahead of live writes.
 func (q *ApplyQueue[T]) HasRoomForHedges(now Instant) bool { return !q.Importing && !q.Behind(now) }
 
 func (q *ApplyQueue[T]) lag(now Instant) (lag time.Duration) {

@@ -86,6 +86,8 @@ const (
 	firstHedgeDelay = 10 * time.Millisecond
 	// minHedgeDelay is the resolution of an idle process's timers.
 	minHedgeDelay = time.Millisecond
+	// HedgePause is how long a node that has declined a hedge gets none. It is the time that its backlog may take.
+	HedgePause = MaxBacklog
 	// HedgesPerDelay bounds how often a busy client wakes to send hedges.
 	HedgesPerDelay = 4
 )

@@ -178,18 +178,18 @@ func (srv *requestServer) answerQueued() {
 	srv.queued, srv.queries = srv.queued[:0], srv.queries[:0]
 }
 
-var tooBusyForHalf = []byte("this copy has entries to apply first, and its node is busy")
+var tooBusyForHalf = []byte("the node is too busy for hedged reads")
 
 func (srv *requestServer) read(s *session, r wire.Read) {
+	if r.Mode == wire.Half && !srv.node.tasks.hasRoomForHedges(srv.at) {
+		// This is counted as no refusal, since the primary's answer is on its way.
+		s.reply(wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Body: tooBusyForHalf})
+		return
+	}
 	reply, next := srv.node.readPath.Read(srv.answer[:0], r, 0, systemClock{})
 	if next == host.Large {
 		s.heavy = true // no loop should wait while the answer is copied to its socket
 		srv.node.largeReader.add(s.out, r, 0)
-		return
-	}
-	if next == host.AskTicket && r.Mode == wire.Half && !srv.node.tasks.hasRoomForHedges(srv.at) {
-		// This is counted as no refusal, since the primary's answer is on its way.
-		s.reply(wire.Reply{Tag: r.Tag, Status: wire.Overloaded, Primary: reply.Primary, Epoch: reply.Epoch, Body: tooBusyForHalf})
 		return
 	}
 	if next != host.Reply {

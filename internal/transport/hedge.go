@@ -120,10 +120,10 @@ func (d *dispatcher) hedge(at instant, q *query) {
 
 func (p *peer) takesHedges(at instant) bool { return at >= p.hedgeAt }
 
-// noteHalf takes a node's reply to a half. One that is behind with a round's entries would refuse the next too.
+// noteHalf takes a node's reply to a half. One that is too busy for it would decline the next too.
 func (p *peer) noteHalf(at instant, status wire.Status) {
 	if status == wire.Overloaded {
-		p.hedgeAt = at + flow.RoundInterval
+		p.hedgeAt = at + flow.HedgePause
 	}
 }
 
