@@ -19,9 +19,9 @@ type clientLoop struct {
 	server requestServer
 }
 
-// startLoops starts one for every two cores. Without any, each session is served by its own goroutine.
+// startLoops starts one for each core. Without any, each session is served by its own goroutine.
 func (n *Node) startLoops() {
-	for range (cores() + 1) / 2 {
+	for range cores() {
 		poller, err := socket.NewPoller[*session]()
 		if err != nil {
 			if !errors.Is(err, errors.ErrUnsupported) {
