@@ -11,8 +11,8 @@ import (
 // collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows one for about 10 ms.
 const collectionSpacing = 8 * time.Second
 
-// ampleHeadroom is about what a node at capacity on two cores allocates in that time.
-const ampleHeadroom = 512 << 20
+// ampleHeadroom bounds a node's garbage. More would be fresh pages, which a rise in load must fault in just as CPU runs short.
+const ampleHeadroom = 128 << 20
 
 // worthReturning is how much unused heap is handed back at once when the load has gone.
 const worthReturning = 8 << 20
