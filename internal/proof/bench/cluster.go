@@ -131,6 +131,10 @@ func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err er
 	if setup.Proxied && c.network.Err() != nil {
 		return nil, c.network.Err()
 	}
+	// Handovers that began under load would go on into the measured time.
+	if err := c.WaitAtRest(ctx); err != nil {
+		return nil, err
+	}
 	c.endpoint.Addrs = c.Addrs()
 	watched := c.Addrs()
 	if t.overHTTP {
