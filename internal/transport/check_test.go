@@ -265,21 +265,22 @@ func TestASecondaryReadOutlastsABriefSilenceOfAllSecondaries(t *testing.T) {
 }
 
 func TestOnlyNodeAsksNoOther(t *testing.T) {
-	t.Parallel()
-	f, client := startThree(t)
-	_, primary := f.cardShard("c1")
-	for _, n := range f.nodes {
-		ctx := transport.WithOnlyNode(t.Context(), n.name())
-		results, recordErr := client.Record(ctx, attempt(n.name(), "c1"))
-		_, checkErr := client.Check(ctx, attemptsOf("c1"))
-		if n != primary {
-			wantResults(t, results, "unknown not_primary")
-			wantCode(t, checkErr, api.CodeNotPrimary)
-		} else if recordErr != nil || checkErr != nil {
-			t.Errorf("at the primary: %v, %v", recordErr, checkErr)
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		_, primary := f.cardShard("c1")
+		for _, n := range f.nodes {
+			ctx := transport.WithOnlyNode(t.Context(), n.name())
+			results, recordErr := client.Record(ctx, attempt(n.name(), "c1"))
+			_, checkErr := client.Check(ctx, attemptsOf("c1"))
+			if n != primary {
+				wantResults(t, results, "unknown not_primary")
+				wantCode(t, checkErr, api.CodeNotPrimary)
+			} else if recordErr != nil || checkErr != nil {
+				t.Errorf("at the primary: %v, %v", recordErr, checkErr)
+			}
 		}
-	}
-	wantAttempts(t, client, "c1", 1)
+		wantAttempts(t, client, "c1", 1)
+	})
 }
 
 func TestAnOverloadedReadIsNotRepeated(t *testing.T) {

@@ -90,6 +90,10 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 	for n, arrival := 0, time.Now(); n < 1000; n++ {
 		s := sent{event: drawEvent(random, n, history)}
 		result, err := client.Check(ctx, api.Check{Name: "checkout", Event: &s.event})
+		// A rejection is reported as unknown if the node was silent before it. The caller's part is to send the event again.
+		for result.Result != nil && result.Result.Status == api.Unknown && ctx.Err() == nil {
+			result, err = client.Check(ctx, api.Check{Name: "checkout", Event: &s.event})
+		}
 		if result.Result == nil || result.Result.Status == api.Unknown {
 			t.Fatal(err)
 		}
