@@ -112,9 +112,10 @@ func (d *directory) beforeRefresh(f func() (after func())) {
 // run refreshes the map, one request at a time however many calls want it.
 func (d *directory) run(ctx context.Context) {
 	defer d.httpClient.Close()
+	routine := routineRefreshGap - rand.N(routineRefreshGap/2) // so that clients which start together don't ask together
 	for last := now(); ctx.Err() == nil; {
 		d.mu.Lock()
-		gap := routineRefreshGap
+		gap := routine
 		if len(d.waiters) > 0 {
 			gap = awaitedRefreshGap
 		} else if d.suggested.Load() || d.announced > d.view().Version {

@@ -41,6 +41,8 @@ type fakeCluster struct {
 	applier  engine.Applier
 	skew     time.Duration // of the cluster's clock
 	jobs     map[string]catalog.Job
+	// mapRequests counts the requests for the map.
+	mapRequests int
 	// laggingMap, if set, answers the next request for the map, as a node that is behind would.
 	laggingMap *shardmap.Map
 	// script sees each read and write first, under mu. It returns true if it has dealt with it.
@@ -273,6 +275,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case f.token != "" && r.Header.Get("Authorization") != "Bearer "+f.token:
 		http.Error(w, `{"error": {"message": "the token is unknown"}}`, http.StatusUnauthorized)
 	case r.URL.Path == "/v1/map":
+		f.mapRequests++
 		since, _ := strconv.ParseUint(r.URL.Query().Get("since"), 10, 64)
 		served := f.shardMap
 		if f.laggingMap != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -102,14 +103,18 @@ func (d *dispatcher) dispatch(r request) {
 		return
 	}
 	rt.asked = 0
-	d.client.directory.suggestRefresh()
 	if !rt.mayQueue() {
+		d.client.directory.suggestRefresh()
 		d.fail(r, d.explain(rt, errNoCopy))
 		return
 	}
 	queue := &d.shardQueues[rt.shard]
 	if queue.since == 0 {
 		queue.since = now()
+	}
+	// Copies that have just fallen silent are likelier busy than gone, and all clients asking for the map would keep them so.
+	if rt.refusal == nil || !errors.Is(rt.refusal.Cause, errSilent) || now()-queue.since > suggestedRefreshGap {
+		d.client.directory.suggestRefresh()
 	}
 	if !queue.listed {
 		queue.listed = true

@@ -81,6 +81,28 @@ func TestARefusedClientWaitsForItsFlightButNotForGood(t *testing.T) {
 	})
 }
 
+func TestOnlyALongSilenceMakesAClientAskForTheMap(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		ask(t, client, "c1")
+		for _, silence := range []time.Duration{flow.MaxWait / 4, flow.MaxWait} {
+			time.Sleep(flow.MaxWait)
+			f.locked(func() { f.mapRequests = 0 })
+			for _, n := range f.nodes {
+				n.freeze()
+				time.AfterFunc(silence, n.resume)
+			}
+			ask(t, client, "c1")
+			time.Sleep(flow.MaxWait)
+			f.locked(func() {
+				if asked := f.mapRequests > 0; asked != (silence == flow.MaxWait) {
+					t.Errorf("a silence of %v caused %d requests for the map", silence, f.mapRequests)
+				}
+			})
+		}
+	})
+}
+
 func TestASlowClusterIsNotSentEachReadAgain(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
 		f, client := startThree(t)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -77,12 +78,15 @@ func (d *dispatcher) detectSilence(at instant, elapsed time.Duration) {
 	}
 }
 
+var errSilent = errors.New("no reply")
+
 // abandon sends new requests past a silent node, and those that it holds after them, as fast as the budget allows.
 func (d *dispatcher) abandon(at instant, l *link) {
 	const maxDoublings = 5
 	p := l.peer
 	if p.down == nil {
 		p.down = api.Errorf(api.CodeUnavailable, "%s is silent", p.name)
+		p.down.Cause = errSilent
 		p.silences = min(p.silences+1, maxDoublings)
 		d.client.counters.silences.Add(1)
 	}
