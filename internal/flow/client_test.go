@@ -47,6 +47,33 @@ func TestCallersThatComeBackAtOnceAreBlocked(t *testing.T) {
 	}
 }
 
+func TestCallersStopCountingAsBlockedOnceOneIsMissingOrNew(t *testing.T) {
+	blocked := func() *Callers {
+		var c Callers
+		c.Called(start)
+		c.Called(start)
+		for range blockedAfter {
+			c.Answered(start)
+			c.Called(start)
+		}
+		if !c.Blocked() {
+			t.Fatal("two callers that come back at once aren't blocked")
+		}
+		return &c
+	}
+	c := blocked()
+	c.Called(start)
+	if c.Blocked() {
+		t.Error("a call that no answer brought was expected")
+	}
+	c = blocked()
+	c.Answered(start)
+	c.Answered(start + ShortWait)
+	if c.Blocked() || c.ExpectedBy() != start+2*ShortWait {
+		t.Errorf("after one stayed away, blocked is %v, and the next is expected for %v", c.Blocked(), c.ExpectedBy()-start-ShortWait)
+	}
+}
+
 func TestAStreamIsHardlyEverTakenForBlockedCallers(t *testing.T) {
 	const calls = 100_000
 	random := rand.New(rand.NewPCG(1, 2))

@@ -72,6 +72,31 @@ func TestHedging(t *testing.T) {
 			t.Errorf("%d of %d reads were hedged in vain", sent, reads)
 		}
 	})
+	t.Run("a quiet client can hedge a check of four entities", func(t *testing.T) {
+		var h Hedging
+		for entity := range 4 {
+			if !h.Spend(time.Second) {
+				t.Errorf("there is no hedge for entity %d", entity)
+			}
+		}
+	})
+	t.Run("a hedge that wins pays for one more", func(t *testing.T) {
+		var h Hedging
+		for range hedgeReserve {
+			h.Spend(time.Second)
+		}
+		h.Won(time.Second)
+		if first, second := h.Spend(time.Second), h.Spend(time.Second); !first || second {
+			t.Errorf("the next two hedges were allowed: %v and %v", first, second)
+		}
+	})
+	t.Run("the delay is never shorter than a timer's step", func(t *testing.T) {
+		var h Hedging
+		h.PrimaryAnswered(time.Second, time.Microsecond)
+		if h.Delay() != minHedgeDelay {
+			t.Errorf("the delay is %v", h.Delay())
+		}
+	})
 	t.Run("hedges that never win run out", func(t *testing.T) {
 		var h Hedging
 		sent := 0

@@ -62,15 +62,32 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 		t.Fatal("the check's event was not taken")
 	}
 	gatherer.Finish(0, failing, false)
+	buffers := map[*byte]bool{}
 	for fill := byte(3); fill < 10; fill++ {
 		entry, _ := propose(fill)
+		buffers[&p.taken.entries[len(p.taken.entries)-1].commands[0]] = true
+		p.taken.list()
 		gatherer.Finish(0, entry, true)
+	}
+	if len(buffers) != 1 {
+		t.Errorf("the later entries took %d buffers, and should share one", len(buffers))
 	}
 	if !p.holds(failed, inFlight) {
 		t.Errorf("the list doesn't hold just %+v and %+v", failed, inFlight)
 	}
 	if len(p.taken.entries) != 1 {
 		t.Errorf("there are %d entries, want one", len(p.taken.entries))
+	}
+}
+
+func TestTheEventOfACheckOutlivesItsRequest(t *testing.T) {
+	p := &NewReadPath(1).pending[0]
+	_, request := oneUpdate(1)
+	p.read(0, request.key, 1, request.OwnEvent, func(*engine.Overlay) {})
+	clear(request.key)
+	clear(request.Body)
+	if _, want := oneUpdate(1); !p.holds(want) {
+		t.Errorf("the list doesn't hold just %+v", want)
 	}
 }
 
