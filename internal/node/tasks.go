@@ -8,14 +8,14 @@ import (
 	"github.com/latelydb/lately/internal/store"
 )
 
-// spareThreads let the client loops run while the appliers hold every core.
-// The kernel then puts a read ahead of them, which Go would not.
+// spareThreads are Go's threads beyond one for each applier and one for each client loop. With a thread for all that
+// has work, the kernel puts a read ahead of an applier, which Go would not, and some thread always watches the network.
 const spareThreads = 2
 
 // cores is how many cores the process may use.
 var cores = sync.OnceValue(func() int {
 	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(cores + spareThreads)
+	runtime.GOMAXPROCS(2*cores + spareThreads)
 	return cores
 })
 
