@@ -70,8 +70,9 @@ func TestOwnCluster(t *testing.T) {
 
 func TestScenariosGiveTheirFigures(t *testing.T) {
 	for args, figure := range map[string]string{
-		"--scenario peak --peak-after 0s --peak-for 1s":                        "peak_check_p99_ms",
-		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s": "saved_share_of_capacity",
+		"--scenario peak --peak-after 0s --peak-for 1s":                                  "peak_check_p99_ms",
+		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s":           "saved_share_of_capacity",
+		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s --nodes 1": "saved_share_of_capacity",
 		"--scenario slow-node": "settled_check_p99_ms",
 		"--scenario blocking":  "record_events_per_s",
 	} {

@@ -117,8 +117,9 @@ var workloads = map[string]func(accounts, keyspace uint64) *workload.Workload{
 
 // settle checks the options, and fills in the population and the seed.
 func (t *traffic) settle() error {
-	if t.Nodes < latelyCopies && t.Nodes != 1 {
-		return errors.New("--nodes must be 1, or at least 3")
+	scenario, known := findScenario(t.Scenario)
+	if t.Nodes < latelyCopies && (t.Nodes != 1 || !scenario.floods) {
+		return errors.New("--nodes must be at least 3, or 1 with --scenario overload")
 	}
 	if t.Accounts == 0 {
 		t.Accounts = map[string]uint64{
@@ -130,7 +131,6 @@ func (t *traffic) settle() error {
 	for t.Seed == 0 {
 		t.Seed = uint64(rand.Uint32())
 	}
-	scenario, known := findScenario(t.Scenario)
 	_, knownShape := findShape(t.Callers)
 	switch {
 	case !knownShape:
