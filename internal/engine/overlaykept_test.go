@@ -238,14 +238,15 @@ func TestAKeptOverlayFollowsTheExpiryOfStoredMembers(t *testing.T) {
 	own := visit("3", "a")
 	waiting := r.wait(own, visit("4", "c"), visit("5", "d"), visit("6", "e"))
 	shops := question("user", "u", "shops", 2*minute)
-	hasD := shops
-	hasD.Member = api.StringValue("d")
+	hasC, hasD := shops, shops
+	hasC.Member, hasD.Member = api.StringValue("c"), api.StringValue("d")
 	for _, step := range []struct {
 		ms   int64
 		hasD string
 	}{{0, "0+"}, {second, "1+"}, {-second, "0+"}} {
 		r.now += step.ms
 		waiting.want(shops, own, "3+")
+		waiting.want(hasC, own, "1+")
 		waiting.want(hasD, own, step.hasD)
 	}
 }
