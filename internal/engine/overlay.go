@@ -54,8 +54,9 @@ const (
 	// MaxPending is how many updates a read counts. It bounds a tally's memory, and the time for which judging a whole list
 	// holds the shard's lock. It is 200 ms of an entity with 20,000 events a second.
 	MaxPending = 4096
-	// busyUpdates is the length from which a tally is worth keeping for the next read.
-	busyUpdates = 4
+	// busyUpdates is the length from which a tally is worth keeping for the next read. A shorter list is judged faster
+	// than a tally is fetched from memory.
+	busyUpdates = 16
 )
 
 // Len returns the number of updates.

@@ -236,7 +236,8 @@ func TestAKeptOverlayFollowsTheExpiryOfStoredMembers(t *testing.T) {
 	r.must(r.live(visit("1", "a"), visit("2", "b")))
 	r.now += 2 * minute
 	own := visit("3", "a")
-	waiting := r.wait(own, visit("4", "c"), visit("5", "d"), visit("6", "e"))
+	waiting := r.wait(own, visit("4", "c"), visit("5", "d"))
+	waiting.add(slices.Repeat([]api.Event{visit("6", "e")}, busyUpdates)...)
 	shops := question("user", "u", "shops", 2*minute)
 	hasC, hasD := shops, shops
 	hasC.Member, hasD.Member = api.StringValue("c"), api.StringValue("d")
@@ -256,7 +257,8 @@ func TestAKeptOverlayCountsARetryWhoseIDHasExpired(t *testing.T) {
 	r.must(r.live(visit("1", "a")))
 	r.pass(10*minute - second)
 	own := visit("2", "a")
-	waiting := r.wait(visit("1", "a"), own, visit("3", "a"), visit("4", "a"))
+	waiting := r.wait(visit("1", "a"), own, visit("3", "a"))
+	waiting.add(slices.Repeat([]api.Event{visit("4", "a")}, busyUpdates)...)
 	waiting.want(question("user", "u", "visits", minute), own, "3")
 	r.pass(2 * second)
 	waiting.want(question("user", "u", "visits", minute), own, "4")

@@ -32,10 +32,10 @@ type takenEntry struct {
 
 type takenUpdate struct {
 	entity   entityHash
-	older    int    // the next in its bucket
 	body     []byte // nil if it is finished, though later than the log's finished
 	time     int64
 	version  uint32
+	older    uint32         // how far back the next in its bucket is
 	forgetAt flow.Instant   // in case its entry fails; 0 unless it is the event of a check
 	counted  *pendingUpdate // nil unless its entity's overlay has it
 }
@@ -96,7 +96,7 @@ func (l *takenLog) listCommand(command []byte) {
 	for number := linked + 1; number <= l.newest(); number++ {
 		u := l.at(number)
 		bucket := l.bucket(u.entity)
-		u.older, *bucket = *bucket, number
+		u.older, *bucket = uint32(number-max(*bucket, l.dropped)), number
 	}
 }
 
@@ -105,7 +105,7 @@ func (l *takenLog) since(dst []int, entity entityHash, after int) []int {
 	if len(l.updates) == 0 {
 		return dst
 	}
-	for number := *l.bucket(entity); number > max(after, l.finished); number = l.at(number).older {
+	for number := *l.bucket(entity); number > max(after, l.finished); number -= int(l.at(number).older) {
 		if u := l.at(number); u.entity == entity && u.body != nil {
 			dst = append(dst, number)
 		}
