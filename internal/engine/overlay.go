@@ -35,19 +35,13 @@ type Pending struct {
 	// Holder is for the caller, which gets the update back from Find.
 	Holder any
 
-	order      int64
-	prev, next *Pending
-	// The neighbours among the updates with the same ID, if there is a tally.
-	olderTwin, newerTwin *Pending
-	marks                *mark  // its inputs, while it counts
-	inputs, held         uint16 // how many those are, and how many more a fill has
-}
-
-type identity [codec.IDHashBytes]byte
-
-func (p *Pending) identity() (id identity) {
-	copy(id[:], p.Body)
-	return id
+	// inputs is how many it has while it counts, and held how many more a fill has.
+	inputs, held uint16
+	order        int64
+	prev, next   *Pending
+	twins
+	marks     *mark // its inputs, while it counts
+	firstMark mark  // most updates have just one
 }
 
 const (
@@ -73,7 +67,7 @@ func (o *Overlay) Newest() *Pending { return o.last }
 func (o *Overlay) Add(p *Pending) {
 	o.count++
 	o.added++
-	p.order, p.prev, p.next = o.added, o.last, nil
+	p.order, p.prev, p.next, p.id = o.added, o.last, nil, identityOf(p.Body)
 	if o.last == nil {
 		o.first = p
 	} else {
@@ -84,7 +78,7 @@ func (o *Overlay) Add(p *Pending) {
 		o.unjudged = p
 	}
 	if o.tally != nil {
-		o.tally.link(p)
+		o.tally.byID.add(p)
 	}
 }
 
@@ -125,9 +119,9 @@ func (o *Overlay) Find(version uint32, time int64, body []byte) *Pending {
 		}
 		return p
 	}
-	p := o.needTally().byID[(&Pending{Body: body}).identity()].newest
+	p := o.needTally().byID.newest(identityOf(body))
 	for p != nil && !equals(p) {
-		p = p.olderTwin
+		p = p.older
 	}
 	return p
 }
@@ -135,14 +129,14 @@ func (o *Overlay) Find(version uint32, time int64, body []byte) *Pending {
 func (o *Overlay) isJudged(p *Pending) bool { return o.unjudged == nil || p.order < o.unjudged.order }
 
 var tallies = sync.Pool{New: func() any {
-	return &tally{byID: map[identity]twins{}, members: map[memberKey]*pendingMember{}}
+	return &tally{members: map[memberKey]*pendingMember{}}
 }}
 
 func (o *Overlay) needTally() *tally {
 	if o.tally == nil {
 		o.tally = tallies.Get().(*tally)
 		for p := o.first; p != nil; p = p.next {
-			o.tally.link(p)
+			o.tally.byID.add(p)
 		}
 	}
 	return o.tally
@@ -157,6 +151,7 @@ func (o *Overlay) dropTally() {
 		t.unlink(p)
 	}
 	t.restart(nil, nil, nil)
+	t.byID.shrink()
 	o.tally, o.unjudged = nil, o.first
 	tallies.Put(t)
 }
@@ -213,7 +208,7 @@ func (o *Overlay) coverOwn(st *store, own codec.OwnEvent) codec.Verdict {
 	}
 	verdict := t.verdict(p)
 	if own.Use != codec.CountEvent {
-		o.unjudgeFrom(t.byID[p.identity()].counted)
+		o.unjudgeFrom(t.byID.newestTwin(p).counted)
 	}
 	return verdict
 }

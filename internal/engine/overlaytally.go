@@ -12,7 +12,7 @@ import (
 // tally is what an overlay's first updates would add to one entity of one shard. Only its methods that are called
 // during a read look at the shard.
 type tally struct {
-	byID   map[identity]twins
+	byID   twinTable
 	judged int
 	// unsettled are the IDs that the shard may have saved, or that have lost the update that counted.
 	unsettled []identity
@@ -33,12 +33,6 @@ type tally struct {
 
 	watch  watch
 	parsed [schema.MaxObjects + 1]input // scratch space
-}
-
-// twins are the updates that share an ID.
-type twins struct {
-	newest  *Pending
-	counted *Pending // the first that the shard would save, if any
 }
 
 // tallyEpoch changes with anything in a shard that may bear on a tally, and that no watch reports.
@@ -120,68 +114,44 @@ func (t *tally) changesAt(time int64) {
 	}
 }
 
-func (t *tally) link(p *Pending) {
-	id := p.identity()
-	group := t.byID[id]
-	p.olderTwin, p.newerTwin = group.newest, nil
-	if group.newest != nil {
-		group.newest.newerTwin = p
-	}
-	group.newest = p
-	t.byID[id] = group
-}
-
 func (t *tally) unlink(p *Pending) {
-	id := p.identity()
-	t.unmark(p)
-	if p.olderTwin == nil && p.newerTwin == nil {
-		delete(t.byID, id)
-		return
+	if t.uncount(p) && (p.older != nil || p.newer != nil) {
+		t.unsettled = append(t.unsettled, p.id)
 	}
-	group := t.byID[id]
-	if p.olderTwin != nil {
-		p.olderTwin.newerTwin = p.newerTwin
-	}
-	if p.newerTwin != nil {
-		p.newerTwin.olderTwin = p.olderTwin
-	} else {
-		group.newest = p.olderTwin
-	}
-	if group.counted == p {
-		group.counted, t.unsettled = nil, append(t.unsettled, id)
-	}
-	t.byID[id] = group
+	t.byID.remove(p)
 }
 
-// uncount undoes judge.
-func (t *tally) uncount(p *Pending) {
-	id := p.identity()
-	if group := t.byID[id]; group.counted == p {
-		t.byID[id] = twins{newest: group.newest}
-		t.unmark(p)
+// uncount undoes judge, and reports whether the update counted.
+func (t *tally) uncount(p *Pending) bool {
+	newest := t.byID.newestTwin(p)
+	if newest.counted != p {
+		return false
 	}
+	newest.counted = nil
+	t.unmark(p)
+	return true
 }
 
 // settle finds which of the judged updates with an ID counts now.
 func (t *tally) settle(o *Overlay, id identity) {
-	group := t.byID[id]
-	if group.newest == nil {
+	newest := t.byID.newest(id)
+	if newest == nil {
 		return
 	}
-	var body [codec.IDBytes]byte
-	copy(body[:], id[:])
-	saved := t.shard.store.recognise(&update{id: newEventID(body[:], t.bound)}, codec.Saved) != codec.Saved
-	switch {
-	case saved && group.counted != nil:
-		t.uncount(group.counted)
-	case !saved && group.counted == nil:
-		p := group.newest
-		for p.olderTwin != nil {
-			p = p.olderTwin
-		}
-		for ; p != nil && o.isJudged(p); p = p.newerTwin {
-			t.judge(p)
-		}
+	if newest.counted != nil {
+		t.judge(newest.counted)
+		return
+	}
+	var u update
+	if outcome := t.foresee(newest, &u); outcome == codec.Duplicate || outcome == codec.IDConflict {
+		return
+	}
+	p := newest
+	for p.older != nil {
+		p = p.older
+	}
+	for ; p != nil && o.isJudged(p); p = p.newer {
+		t.judge(p)
 	}
 }
 
@@ -203,8 +173,7 @@ func (t *tally) foresee(p *Pending, u *update) codec.Outcome {
 
 // judge makes an update count if the shard would save it, and no older twin counts.
 func (t *tally) judge(p *Pending) {
-	id := p.identity()
-	group := t.byID[id]
+	group := t.byID.newestTwin(p)
 	if group.counted != nil && group.counted.order < p.order {
 		return
 	}
@@ -220,7 +189,7 @@ func (t *tally) judge(p *Pending) {
 	if group.counted != nil {
 		t.unmark(group.counted)
 	}
-	t.byID[id], p.inputs, p.held = twins{group.newest, p}, uint16(len(u.inputs)), uint16(held)
+	group.counted, p.inputs, p.held = p, uint16(len(u.inputs)), uint16(held)
 	for i := range u.inputs {
 		t.mark(p, &u.inputs[i])
 	}
@@ -248,7 +217,7 @@ func (t *tally) dropUncounted(u *update) (held int) {
 // verdict says what will become of an update. One that repeats a pending update is Saved too.
 func (t *tally) verdict(p *Pending) codec.Verdict {
 	var u update
-	outcome, first := t.foresee(p, &u), t.byID[p.identity()].counted
+	outcome, first := t.foresee(p, &u), t.byID.newestTwin(p).counted
 	switch {
 	case u.key == nil:
 		return codec.Verdict(outcome)
@@ -280,7 +249,10 @@ func (t *tally) of(o *object) *pendingObject {
 var nothingPending pendingObject
 
 func (t *tally) mark(p *Pending, in *input) {
-	o, m := in.object, marks.Get().(*mark)
+	o, m := in.object, &p.firstMark
+	if p.marks != nil {
+		m = marks.Get().(*mark)
+	}
 	*m = mark{time: p.Time, order: p.order, fold: o.fold, value: in.value, cells: in.cells, next: p.marks}
 	p.marks = m
 	if o.content == holdsMembers || o.isList() {
@@ -297,7 +269,10 @@ func (t *tally) unmark(p *Pending) {
 		if m.member != nil {
 			t.memberChanged(m.member)
 		}
-		p.marks, *m = m.next, mark{}
-		marks.Put(m)
+		p.marks = m.next
+		if m != &p.firstMark {
+			*m = mark{}
+			marks.Put(m)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"encoding/binary"
 	"sync"
 
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -71,10 +70,7 @@ func (w *watch) note(kind codec.Kind, u *update) {
 		w.lost = true
 		return
 	}
-	var id identity
-	binary.LittleEndian.PutUint64(id[:], u.event)
-	id[8] = byte(u.id.high)
-	w.ids = append(w.ids, id)
+	w.ids = append(w.ids, identity{u.event, uint8(u.id.high)})
 	for _, in := range u.inputs {
 		if in.object.content == holdsMembers {
 			w.members = append(w.members, memberKey{in.object, uint64(in.value)})

@@ -4,7 +4,9 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"unsafe"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -120,6 +122,11 @@ func (l *takenLog) finish(entry flow.EntryNumber, visit func(*takenUpdate)) {
 		return // it has only imports
 	}
 	e := l.entries[i]
+	for number := e.first; number < e.end && visit != nil; number++ {
+		if counted := l.at(number).counted; counted != nil {
+			arena.PrefetchValue(counted, int(unsafe.Sizeof(*counted)))
+		}
+	}
 	for number := e.first; number < e.end && (visit != nil || i > 0); number++ {
 		u := l.at(number)
 		if visit != nil {

@@ -133,7 +133,7 @@ var guards = []guard{
 	{"a pending update that is applied counts once", simulator, "engine/overlaytally.go",
 		"st.recognise(u, st.timeliness(u, t.now, stampDoubt))", "st.timeliness(u, t.now, stampDoubt)"},
 	{"a pending update that is repeated counts once", simulator, "engine/overlaytally.go",
-		"group.counted != nil || t.foresee(", "t.foresee("},
+		"\tif group.counted != nil && group.counted.order < p.order {\n\t\treturn\n\t}\n", "\tgroup = &Pending{}\n"},
 	{"a late pending update is left out", simulator, "engine/overlaytally.go",
 		"st.timeliness(u, t.now, stampDoubt)", "codec.Saved"},
 	{"an overlay hears of what its shard applies", simulator, "engine/overlaywatch.go",
