@@ -55,17 +55,26 @@ func (m *mark) before(other *mark) bool {
 	return m.time < other.time || m.time == other.time && m.order < other.order
 }
 
+// with and without correct the totals on their way down, which spares them a look at the marks beside it.
 func (m *mark) with(added *mark) *mark {
-	switch {
-	case m == nil || added.priority > m.priority:
+	if m == nil || added.priority > m.priority {
 		added.left, added.right = m.split(added)
-		m = added
-	case added.before(m):
+		return added.sumUp()
+	}
+	m.adjust(1, added.value)
+	if added.before(m) {
 		m.left = m.left.with(added)
-	default:
+	} else {
 		m.right = m.right.with(added)
 	}
-	return m.sumUp()
+	return m
+}
+
+func (m *mark) adjust(size int32, value int64) {
+	m.size, m.floatsKnown = m.size+size, false
+	if m.fold.summarised() {
+		m.total = m.fold.combine(m.total, total{a: value})
+	}
 }
 
 func (m *mark) split(at *mark) (before, after *mark) {
@@ -90,7 +99,11 @@ func (m *mark) without(removed *mark) *mark {
 	default:
 		m.right = m.right.without(removed)
 	}
-	return m.sumUp()
+	if m.fold == foldMin || m.fold == foldMax || removed.value == math.MinInt64 { // these have no opposite
+		return m.sumUp()
+	}
+	m.adjust(-1, -removed.value)
+	return m
 }
 
 func (m *mark) join(later *mark) *mark {
