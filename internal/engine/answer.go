@@ -34,12 +34,13 @@ type view struct {
 	until  int64 // this and what is later is outside it too
 
 	// For the whole query:
-	pending       *tally // nil unless it counts pending updates
-	lacksPending  bool   // the entity has more pending updates than a read counts
-	holdsOwnEvent bool   // the state has the event that the query is to leave out
-	maxLength     int    // of the buffer that takes its answers
-	unwritten     int    // bytes of items that didn't fit
-	leaves        int    // of sequences, visited so far
+	listed        []pendingInput // of all the entity's objects, if its overlay is short
+	tally         *tally         // if it is long
+	lacksPending  bool           // the entity has more pending updates than a read counts
+	holdsOwnEvent bool           // the state has the event that the query is to leave out
+	maxLength     int            // of the buffer that takes its answers
+	unwritten     int            // bytes of items that didn't fit
+	leaves        int            // of sequences, visited so far
 }
 
 // selectObject points a view at an object of its entity, for a window that starts at from.

@@ -11,10 +11,11 @@ import (
 // A read counts them as if it had, and changes nothing. The shard's memory of IDs tells which of them it holds
 // already, so it doesn't matter how a read and the applier interleave.
 //
-// A read must not cost more as the list grows, or a backlog would use up the time that is needed to work it off. So a
-// read judges only the updates that are new, and files their inputs in timelines, which have running totals. An update
-// leaves those when it is removed, or when the applier reports its ID through a watch. The whole list is reviewed
-// only after one of the rare things that [tally.holds] looks for.
+// A short list is judged from scratch for each read ([plainCount]). But a read must not cost ever more as the list grows,
+// or a backlog would use up the time that is needed to work it off. So a long list has a [tally]: a read judges only the
+// updates that are new, and files their inputs in timelines, which have running totals. An update leaves those when it is
+// removed, or when the applier reports its ID through a [watch]. The whole list is reviewed only after one of the rare
+// things that [tally.holds] looks for.
 //
 // It serves one caller at a time. The zero value is ready to use.
 type Overlay struct {
@@ -24,7 +25,11 @@ type Overlay struct {
 	count    int
 	added    int64
 	tally    *tally // nil while the list is short or nobody asks
-	covering bool
+	// One of these is set during a read.
+	plain    *plainCount
+	tallying bool
+	// alwaysPlain is for the test that compares the two ways.
+	alwaysPlain bool
 }
 
 // Pending is an update in an overlay. Its exported fields must stay as they are until it is removed.
@@ -40,24 +45,23 @@ type Pending struct {
 	order        int64
 	prev, next   *Pending
 	twins
-	marks     *mark // its inputs, while it counts
-	firstMark mark  // most updates have just one
+	marks *mark // its inputs, while it counts
 }
 
 const (
 	// MaxPending is how many updates a read counts. It bounds a tally's memory, and the time for which judging a whole list
 	// holds the shard's lock. It is 200 ms of an entity with 20,000 events a second.
 	MaxPending = 4096
-	// busyUpdates is the length from which a tally is worth keeping for the next read. A shorter list is judged faster
-	// than a tally is fetched from memory.
-	busyUpdates = 16
+	// longOverlay is the length at which a read from scratch costs as much as a check's share of a tally. An overlay keeps
+	// its tally down to half of that, so that it isn't built over and over.
+	longOverlay = 128
 )
 
 // Len returns the number of updates.
 func (o *Overlay) Len() int { return o.count }
 
-// Busy reports whether the overlay is long enough to keep what a read has worked out.
-func (o *Overlay) Busy() bool { return o.count >= busyUpdates }
+// Long reports whether the overlay keeps what a read has worked out.
+func (o *Overlay) Long() bool { return o.tally != nil || o.count >= longOverlay }
 
 // Newest returns the last update, or nil.
 func (o *Overlay) Newest() *Pending { return o.last }
@@ -104,26 +108,30 @@ func (o *Overlay) Remove(p *Pending) {
 		p.next.prev = p.prev
 	}
 	o.count--
-	if o.count == 0 {
+	if o.count < longOverlay/2 {
 		o.dropTally()
 	}
 }
 
 // Find returns the newest update that equals one with these fields, or nil.
 func (o *Overlay) Find(version uint32, time int64, body []byte) *Pending {
-	equals := func(p *Pending) bool { return p.Time == time && p.Version == version && bytes.Equal(p.Body, body) }
-	if !o.Busy() {
+	wanted := Pending{Body: body, Time: time, Version: version}
+	if !o.Long() {
 		p := o.last
-		for p != nil && !equals(p) {
+		for p != nil && !p.equals(&wanted) {
 			p = p.prev
 		}
 		return p
 	}
 	p := o.needTally().byID.newest(identityOf(body))
-	for p != nil && !equals(p) {
+	for p != nil && !p.equals(&wanted) {
 		p = p.older
 	}
 	return p
+}
+
+func (p *Pending) equals(other *Pending) bool {
+	return p.Time == other.Time && p.Version == other.Version && bytes.Equal(p.Body, other.Body)
 }
 
 func (o *Overlay) isJudged(p *Pending) bool { return o.unjudged == nil || p.order < o.unjudged.order }
@@ -170,8 +178,12 @@ func (o *Overlay) unjudgeFrom(first *Pending) {
 
 // cover points a view at the updates that it counts, and returns what will become of its own event. uncover must follow.
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
+	if !o.Long() || o.alwaysPlain {
+		o.plain = plainCounts.Get().(*plainCount)
+		return o.plain.cover(o, s.store, v, e, own)
+	}
 	st, t := s.store, o.needTally()
-	o.covering = true
+	o.tallying = true
 	if t.shard != s || t.entity != e {
 		o.unjudgeFrom(o.first)
 		t.restart(s, e, v.key)
@@ -186,7 +198,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 	t.unsettled = t.unsettled[:0]
 	counted := min(o.count, MaxPending)
 	o.unjudged, t.judged = t.judgeRun(o.unjudged, counted-t.judged), counted
-	v.pending, v.lacksPending = t, o.unjudged != nil
+	v.tally, v.lacksPending = t, o.unjudged != nil
 	verdict := codec.Verdict(codec.Saved)
 	if len(own.Body) > 0 {
 		verdict = o.coverOwn(st, own)
@@ -215,16 +227,16 @@ func (o *Overlay) coverOwn(st *store, own codec.OwnEvent) codec.Verdict {
 
 // uncover ends a read, while that still holds the shard's lock. o may be nil, and need not have covered the read.
 func (o *Overlay) uncover() {
-	if o == nil || !o.covering {
-		return
-	}
-	o.covering = false
-	if o.last == &o.tally.guest {
-		o.Remove(o.last)
-	}
-	if !o.Busy() {
-		o.dropTally()
-	} else {
+	switch {
+	case o == nil:
+	case o.plain != nil:
+		plainCounts.Put(o.plain)
+		o.plain = nil
+	case o.tallying:
+		o.tallying = false
 		o.tally.shard.watch(o.tally)
+		if o.last == &o.tally.guest {
+			o.Remove(o.last)
+		}
 	}
 }

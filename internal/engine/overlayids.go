@@ -92,7 +92,7 @@ func (t *twinTable) remove(p *Pending) {
 // grow doubles the buckets, which splits each chain in two.
 func (t *twinTable) grow() {
 	old := len(t.buckets)
-	size := max(2*old, busyUpdates)
+	size := max(2*old, 1)
 	t.buckets = slices.Grow(t.buckets, size-old)[:size]
 	for i := range old {
 		chain := t.buckets[i]

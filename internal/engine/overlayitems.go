@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -13,11 +12,11 @@ type pendingItem struct {
 	cells []byte
 }
 
-// pendingItems appends to dst those pending items of a view's sequence that its question can reach, from old to new.
-func (v *view) pendingItems(dst []pendingItem) []pendingItem {
+// items is view.pendingItems.
+func (t *tally) items(v *view, dst []pendingItem) []pendingItem {
 	w := newItemWalk(v)
 	left := w.skip + w.wanted
-	v.pending.of(v.object).inputs.root.backward(func(m *mark) bool {
+	t.of(v.object).inputs.root.backward(func(m *mark) bool {
 		if m.time < v.start || left == 0 || len(dst) > v.Limit { // one more shows that the limit was passed
 			return false
 		}
@@ -32,10 +31,7 @@ func (v *view) pendingItems(dst []pendingItem) []pendingItem {
 // one loose item. Each visitor says whether it wants more.
 func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, visitLoose func(pendingItem) bool) {
 	var space [8]pendingItem
-	loose := space[:0]
-	if v.pending != nil {
-		loose = v.pendingItems(loose)
-	}
+	loose := v.pendingItems(space[:0])
 	if len(loose) > 0 && v.isList() {
 		loose = st.relist(v, loose)
 		v.data, v.isTree = nil, false
@@ -91,7 +87,7 @@ func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
 			kept = append(kept, item)
 		}
 	}
-	slices.SortStableFunc(kept, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
+	sortByTime(kept)
 	return kept
 }
 

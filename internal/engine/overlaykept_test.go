@@ -11,7 +11,7 @@ import (
 )
 
 // backlog is a world in which one user always has pending events. One overlay is kept through all that happens, over the
-// rig's shard. Each of its answers is compared with that of an overlay that is built for the one read, over the other copy.
+// rig's shard. Each of its answers is compared with the plain count from scratch, over the other copy.
 type backlog struct {
 	*world
 	key    []byte
@@ -25,7 +25,7 @@ type listedEvent struct {
 	*Pending
 }
 
-func TestAKeptOverlayAnswersAsANewOne(t *testing.T) {
+func TestAKeptOverlayAnswersAsACountFromScratch(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -39,6 +39,9 @@ func TestAKeptOverlayAnswersAsANewOne(t *testing.T) {
 				if step%100 == 0 {
 					b.items = []int{8, 200, 100_000}[b.random.IntN(3)]
 					b.drop(0, len(b.listed)-b.skewed(len(b.listed)))
+				}
+				for len(b.listed) < longOverlay && step%400 < 300 {
+					b.list(b.nextEvent())
 				}
 				b.step()
 				b.compare()
@@ -190,8 +193,7 @@ func (b *backlog) compareQuery(query *codec.Query, questions []api.Question) {
 		}
 		return answers, query.Verdict
 	}
-	var fresh Overlay
-	defer fresh.dropTally()
+	fresh := Overlay{alwaysPlain: true}
 	for _, l := range b.listed {
 		fresh.Add(&Pending{Body: l.Body, Time: l.Pending.Time, Version: l.Version})
 	}
@@ -237,7 +239,7 @@ func TestAKeptOverlayFollowsTheExpiryOfStoredMembers(t *testing.T) {
 	r.now += 2 * minute
 	own := visit("3", "a")
 	waiting := r.wait(own, visit("4", "c"), visit("5", "d"))
-	waiting.add(slices.Repeat([]api.Event{visit("6", "e")}, busyUpdates)...)
+	waiting.add(slices.Repeat([]api.Event{visit("6", "e")}, longOverlay)...)
 	shops := question("user", "u", "shops", 2*minute)
 	hasC, hasD := shops, shops
 	hasC.Member, hasD.Member = api.StringValue("c"), api.StringValue("d")
@@ -258,7 +260,7 @@ func TestAKeptOverlayCountsARetryWhoseIDHasExpired(t *testing.T) {
 	r.pass(10*minute - second)
 	own := visit("2", "a")
 	waiting := r.wait(visit("1", "a"), own, visit("3", "a"))
-	waiting.add(slices.Repeat([]api.Event{visit("4", "a")}, busyUpdates)...)
+	waiting.add(slices.Repeat([]api.Event{visit("4", "a")}, longOverlay)...)
 	waiting.want(question("user", "u", "visits", minute), own, "3")
 	r.pass(2 * second)
 	waiting.want(question("user", "u", "visits", minute), own, "4")

@@ -147,8 +147,8 @@ func (t *tally) shareRoom(v *view, o *object, set *pendingObject) {
 	st, stored := t.shard.store, view{record: v.record}
 	st.selectObject(&stored, o, o.horizon(v.now))
 	room := set.admitted.len() + set.keptOut.len()
-	if !stored.isTree || st.treeAt(stored.data, 0).rows+int64(room) > int64(o.MaxMembers) {
-		room = min(room, max(o.MaxMembers-int(st.storedMembers(&stored)), 0))
+	if st.hasMembers(&stored, int64(o.MaxMembers-room+1)) {
+		room = max(o.MaxMembers-int(st.storedMembers(&stored)), 0)
 	}
 	for set.admitted.len() > room {
 		t.stand(set.admitted.last().member, &set.keptOut, &set.overflow)
@@ -167,28 +167,16 @@ func (t *tally) storedSighting(v *view, o *object, member uint64) (_ sighting, f
 	return seen, found
 }
 
-// pendingMembers counts the members that only pending inputs bring into a set's window.
-func (v *view) pendingMembers() int64 {
-	set := v.pending.of(v.object)
-	return int64(set.inputs.countFrom(v.start) - set.stored.countFrom(v.start))
-}
-
-// pendingSighting returns a member's sighting, if pending inputs bear on it.
-func (v *view) pendingSighting(hash uint64) (_ sighting, found bool) {
-	if v.pending == nil {
-		return sighting{}, false
-	}
-	member := v.pending.members[memberKey{v.object, hash}]
-	if member == nil || member.last.in != &v.pending.of(v.object).inputs {
+// sighting is view.pendingSighting.
+func (t *tally) sighting(v *view, hash uint64) (_ sighting, found bool) {
+	member := t.members[memberKey{v.object, hash}]
+	if member == nil || member.last.in != &t.of(v.object).inputs {
 		return sighting{}, false
 	}
 	first, last := member.sightings.first().time, member.last.time
 	seen := sighting{first - first%v.unit, last - last%v.unit}
-	if stored, held := v.pending.storedSighting(v, v.object, hash); held {
+	if stored, held := t.storedSighting(v, v.object, hash); held {
 		seen.first = min(seen.first, stored.first)
 	}
 	return seen, true
 }
-
-// pendingOverflow reports whether max_members keeps a pending input out of a set's window.
-func (v *view) pendingOverflow() bool { return v.pending.of(v.object).overflow.countFrom(v.start) > 0 }

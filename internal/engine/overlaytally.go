@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -155,20 +154,11 @@ func (t *tally) settle(o *Overlay, id identity) {
 	}
 }
 
-// foresee parses an update, and returns what batchState.apply would say of it about now, erasures and twins aside.
 func (t *tally) foresee(p *Pending, u *update) codec.Outcome {
-	st := t.shard.store
-	if p.Version != st.schema.Version {
-		return codec.WrongSchema
-	}
-	n := t.entity.parseInputs(p.Body, t.parsed[:])
-	if n < 0 {
-		return codec.Invalid
-	}
-	u.key, u.inputs, u.time, u.id, u.entity = t.key, t.parsed[:n], p.Time, newEventID(p.Body, t.bound), t.entity.ordinal
 	t.changesAt(p.Time - maxEarliness - stampDoubt)
 	t.changesAt(p.Time + maxLateness + stampDoubt + 1)
-	return st.recognise(u, st.timeliness(u, t.now, stampDoubt))
+	u.key, u.inputs = t.key, t.parsed[:]
+	return t.shard.store.foresee(t.entity, t.bound, t.now, p, u)
 }
 
 // judge makes an update count if the shard would save it, and no older twin counts.
@@ -195,14 +185,8 @@ func (t *tally) judge(p *Pending) {
 	}
 }
 
-// dropUncounted leaves an update the inputs that a write would count, and returns how many others a fill holds.
 func (t *tally) dropUncounted(u *update) (held int) {
-	switch st := t.shard.store; {
-	case st.erased(u.key, u.time):
-		u.inputs = nil // it takes its ID all the same
-	case st.mayHaveStaleInputs(u):
-		held = st.dropStaleInputs(u, lookInFill)
-	}
+	held = t.shard.store.dropUncounted(u)
 	if held > 0 {
 		t.changesAt(t.now + 1) // the fill may end at any time
 	}
@@ -214,21 +198,15 @@ func (t *tally) dropUncounted(u *update) (held int) {
 	return held
 }
 
-// verdict says what will become of an update. One that repeats a pending update is Saved too.
 func (t *tally) verdict(p *Pending) codec.Verdict {
-	var u update
-	outcome, first := t.foresee(p, &u), t.byID.newestTwin(p).counted
-	switch {
-	case u.key == nil:
-		return codec.Verdict(outcome)
-	case t.shard.store.erased(u.key, u.time):
-		return codec.Verdict(codec.Erased)
-	case first == nil || first.order >= p.order:
-		return codec.Verdict(outcome)
-	case bytes.Equal(first.Body[:codec.IDBytes], p.Body[:codec.IDBytes]):
-		return codec.Verdict(codec.Saved)
+	var (
+		u       update
+		earlier []byte
+	)
+	if first := t.byID.newestTwin(p).counted; first != nil && first.order < p.order {
+		earlier = first.Body
 	}
-	return codec.Verdict(codec.IDConflict) | codec.VerdictTentative
+	return t.shard.store.verdict(&u, t.foresee(p, &u), p.Body, earlier)
 }
 
 // pendingObject is what the counted updates bring one object.
@@ -238,21 +216,10 @@ type pendingObject struct {
 	pendingSet
 }
 
-// of returns what is pending for an object. t may be nil.
-func (t *tally) of(o *object) *pendingObject {
-	if t == nil {
-		return &nothingPending
-	}
-	return &t.objects[t.entity.objectNumbers[o.ID]-1]
-}
-
-var nothingPending pendingObject
+func (t *tally) of(o *object) *pendingObject { return &t.objects[t.entity.objectNumbers[o.ID]-1] }
 
 func (t *tally) mark(p *Pending, in *input) {
-	o, m := in.object, &p.firstMark
-	if p.marks != nil {
-		m = marks.Get().(*mark)
-	}
+	o, m := in.object, marks.Get().(*mark)
 	*m = mark{time: p.Time, order: p.order, fold: o.fold, value: in.value, cells: in.cells, next: p.marks}
 	p.marks = m
 	if o.content == holdsMembers || o.isList() {
@@ -269,10 +236,7 @@ func (t *tally) unmark(p *Pending) {
 		if m.member != nil {
 			t.memberChanged(m.member)
 		}
-		p.marks = m.next
-		if m != &p.firstMark {
-			*m = mark{}
-			marks.Put(m)
-		}
+		p.marks, *m = m.next, mark{}
+		marks.Put(m)
 	}
 }

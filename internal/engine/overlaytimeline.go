@@ -165,13 +165,6 @@ func (m *mark) backward(visit func(*mark) bool) bool {
 	return m == nil || m.right.backward(visit) && visit(m) && m.left.backward(visit)
 }
 
-// addPending folds the pending inputs of a view's counter into its sum.
-func (s *windowSum) addPending(v *view) {
-	if v.pending != nil {
-		s.addMarks(v.pending.of(v.object).inputs.root, v.start, v.until)
-	}
-}
-
 // addMarks adds those of a subtree that are from one time up to another.
 func (s *windowSum) addMarks(m *mark, from, until int64) {
 	const always, forever = math.MinInt64, math.MaxInt64
@@ -186,12 +179,7 @@ func (s *windowSum) addMarks(m *mark, from, until int64) {
 	case from == always && until == forever:
 		s.total = s.fold.combine(s.total, m.total)
 	default:
-		s.found = true
-		if s.fold == foldFloat {
-			s.floats.add(m.value, 1)
-		} else {
-			s.total = s.fold.combine(s.total, total{a: m.value})
-		}
+		s.addValue(m.value)
 		s.addMarks(m.left, from, forever)
 		s.addMarks(m.right, always, until)
 	}

@@ -21,7 +21,7 @@ import (
 type pendingList struct {
 	mu    sync.Mutex
 	taken takenLog
-	// kept has the overlays that are busy or have an untaken update, until they are empty. Others last for one read.
+	// kept has the overlays that are long or have an untaken update, until they are empty. Others last for one read.
 	kept    map[entityHash]*entityOverlay
 	untaken list.List // of *pendingUpdate, in the order in which they are forgotten
 }
@@ -191,7 +191,7 @@ func (p *pendingList) read(now flow.Instant, key []byte, version uint32, own cod
 	read(&o.Overlay)
 	switch {
 	case o.kept:
-	case o.Busy() || o.untaken > 0:
+	case o.Long() || o.untaken > 0:
 		p.keep(o)
 	default:
 		for o.Len() > 0 {

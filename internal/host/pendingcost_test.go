@@ -21,7 +21,7 @@ import (
 )
 
 const paymentSchema = `
-fields: {card: string, merchant: string, amount: int, score: float}
+fields: {card: string, merchant: string, amount: int, score: float, account: string}
 entities:
   card:
     key: card
@@ -32,6 +32,12 @@ entities:
       merchants: {distinct: {of: merchant, list: 5}, keep: 1h, bucket: 1m}
       few: {distinct: {of: merchant, max_members: 20}, keep: 1h, bucket: 1m}
       recent: {sequence: {fields: [amount], limit: 1000}, keep: 1h}
+  account:
+    key: account
+    objects:
+      attempts: {counter: {}, keep: 1h, bucket: 1s}
+      spend: {counter: {sum: amount}, keep: 1h, bucket: 1m}
+      merchants: {distinct: {of: merchant}, keep: 1h, bucket: 1m}
 `
 
 // primary takes payments, answers their checks, and applies them when it is told to.
@@ -46,6 +52,8 @@ type primary struct {
 	now      flow.Instant
 	serial   int
 	answer   []byte
+	entity   string // that pays: a card has every kind of object, and an account only the usual ones
+	applying time.Duration
 }
 
 func (p *primary) Mono() flow.Instant { return p.now }
@@ -56,7 +64,7 @@ func newPrimary(tb testing.TB, shards int) *primary {
 	if err != nil {
 		tb.Fatal(err)
 	}
-	p := &primary{tb: tb, reads: NewReadPath(shards), codec: codec.New(s, [16]byte{}, shards)}
+	p := &primary{tb: tb, entity: "card", reads: NewReadPath(shards), codec: codec.New(s, [16]byte{}, shards)}
 	p.gatherer = flow.NewGatherer[int](shards, p.reads)
 	pool := engine.NewSeededPool([32]byte{})
 	for id := range shards {
@@ -68,6 +76,7 @@ func newPrimary(tb testing.TB, shards int) *primary {
 }
 
 func (p *primary) apply(shard int, data []byte) {
+	defer func(start time.Time) { p.applying += time.Since(start) }(time.Now())
 	p.applier.Apply([]engine.Job{{Shard: p.shards[shard], Index: p.shards[shard].Index() + 1, Stamp: p.WallMs(), Data: data}})
 }
 
@@ -83,7 +92,7 @@ func (p *primary) newPayment(card string) payment {
 	merchant := api.String("merchant", fmt.Sprint(p.serial))
 	updates, _, _, err := p.codec.NewEncoder().Append(nil, nil, &api.Event{
 		ID: fmt.Sprint(p.serial), Time: time.UnixMilli(p.WallMs() - int64(p.serial%50)),
-		Fields: []api.Field{api.String("card", card), merchant, api.Int("amount", int64(p.serial)), api.Float("score", 0.5)},
+		Fields: []api.Field{api.String(p.entity, card), merchant, api.Int("amount", int64(p.serial)), api.Float("score", 0.5)},
 	})
 	if err != nil {
 		p.tb.Fatal(err)
@@ -92,9 +101,12 @@ func (p *primary) newPayment(card string) payment {
 		{Object: "attempts"}, {Object: "attempts", Window: 25 * time.Millisecond}, {Object: "largest"}, {Object: "risk"}, {Object: "few"},
 		{Object: "merchants"}, {Object: "merchants", Member: merchant.Value}, {Object: "merchants", Last: 5}, {Object: "recent", Last: 5},
 	}
+	if p.entity == "account" {
+		questions = []api.Question{{Object: "attempts"}, {Object: "spend"}, {Object: "merchants"}}
+	}
 	for i := range questions {
 		q := &questions[i]
-		q.Entity, q.Key, q.Window = "card", card, cmp.Or(q.Window, time.Hour)
+		q.Entity, q.Key, q.Window = p.entity, card, cmp.Or(q.Window, time.Hour)
 	}
 	var (
 		plan    codec.Plan
@@ -205,39 +217,47 @@ func TestAChecksWorkDoesNotGrowWithTheBacklog(t *testing.T) {
 	}
 	const rounds, checksInARound = 1000, 4
 	perCheck := func(lag int) int { return (statements(lag, rounds) - statements(lag, 0)) / (rounds * checksInARound) }
-	short, long := perCheck(30), perCheck(1000)
-	t.Logf("a check takes %d statements with about 100 updates pending, and %d with 3,500", short, long)
-	if long > 2*short { // a balanced tree is nearly twice as deep
+	short, long := perCheck(60), perCheck(1000)
+	t.Logf("a check takes %d statements with about 200 updates pending, and %d with 3,500", short, long)
+	if long > short*3/2 { // a balanced tree is half as deep again
 		t.Error("the longer backlog makes it dearer")
 	}
 }
 
-// BenchmarkOrdinaryChecks has a round's work on a node whose entities seldom have two updates pending.
-func BenchmarkOrdinaryChecks(b *testing.B) {
-	const checks, othersForEach = 400, 6
-	p, random := newPrimary(b, 128), rand.New(rand.NewPCG(1, 1))
-	payments := make([]payment, checks*(1+othersForEach))
-	for b.Loop() {
-		b.StopTimer()
-		p.now += flow.RoundInterval
-		for i := range payments {
-			payments[i] = p.newPayment(fmt.Sprint(random.IntN(200_000)))
+// BenchmarkChecksBehindABacklog times what pending updates cost a node, for each check and the six other updates that go with
+// it. The node has 9,000 of them, which are spread over accounts with so many each, and are applied so many rounds late.
+func BenchmarkChecksBehindABacklog(b *testing.B) {
+	const pending, updatesInACheck = 9000, 7
+	for _, lag := range []int{3, 30} {
+		for _, each := range []int{1, 8, 30, 100, 300, 1000, 3000} {
+			b.Run(fmt.Sprintf("rounds=%d/pending=%d", lag, each), func(b *testing.B) {
+				p, random := newPrimary(b, 12), rand.New(rand.NewPCG(1, 1))
+				p.entity = "account"
+				payments := make([]payment, pending/lag)
+				round := func() time.Duration {
+					p.now += flow.RoundInterval
+					for i := range payments {
+						payments[i] = p.newPayment(fmt.Sprint(random.IntN(pending / each)))
+					}
+					start, applying := time.Now(), p.applying
+					for i, pay := range payments {
+						p.take(pay)
+						if i%updatesInACheck == 0 {
+							p.check(pay)
+						}
+					}
+					p.round(lag - 1)
+					return time.Since(start) - (p.applying - applying)
+				}
+				for range lag {
+					round()
+				}
+				var spent time.Duration
+				for b.Loop() {
+					spent += round()
+				}
+				b.ReportMetric(float64(spent.Microseconds())*updatesInACheck/float64(b.N*len(payments)), "µs/check")
+			})
 		}
-		p.inFlight = append(p.inFlight, p.gatherer.Seal(p.now, flow.FullRound, nil))
-		for _, entry := range p.inFlight[0] {
-			p.apply(int(entry.Shard), entry.Data)
-		}
-		b.StartTimer()
-		for i, pay := range payments {
-			p.take(pay)
-			if i%(1+othersForEach) == 0 {
-				p.check(pay)
-			}
-		}
-		for _, entry := range p.inFlight[0] {
-			p.gatherer.Finish(p.now, entry, true)
-		}
-		p.inFlight = p.inFlight[1:]
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*checks), "ns/check")
 }
