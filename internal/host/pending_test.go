@@ -171,7 +171,7 @@ func TestChecksCountWhatIsAppliedTakenOrLatelyChecked(t *testing.T) {
 			case n < 86 && len(entries) > 0:
 				finish(random.IntN(len(entries)), false)
 			default:
-				p.now += time.Duration(random.IntN(300)) * time.Millisecond
+				p.now += time.Duration(random.IntN([]int{300, 15}[seed%2])) * time.Millisecond // the second leaves long overlays
 			}
 		}
 		p.now += flow.UntakenFor
