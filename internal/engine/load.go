@@ -212,54 +212,6 @@ func readSection(r *codec.Reader) (object schema.ObjectID, f form, data []byte) 
 	return schema.ObjectID(tag >> formBits), form(tag & formMask), r.Take(uint64(r.Byte()) | uint64(r.Byte())<<8)
 }
 
-func validNote(key, sections []byte) bool {
-	r := codec.NewReader(sections)
-	_, f, data := readSection(&r)
-	if len(key) != 2+16 || f != formInline || !r.Done() || !validTable(data, false) {
-		return false
-	}
-	var t table
-	t.open(data)
-	return t.rows > 0 && t.key(t.rows-1) < chunksPerNote
-}
-
-func validSections(e *entity, r codec.Reader, thorough bool) bool {
-	var seen []uint32
-	for r.More() {
-		id, f, data := readSection(&r)
-		o := e.object(id)
-		if o == nil || (!thorough && f == formInline) {
-			continue
-		}
-		tag := tagOf(id, f|formTree)
-		if slices.Contains(seen, tag) || !o.validSection(f, data) {
-			return false
-		}
-		seen = append(seen, tag)
-	}
-	return r.Done()
-}
-
-func (o *object) validSection(f form, data []byte) bool {
-	switch {
-	case o.ID == codec.SeenObject && (f == formTree || len(data) > tinySectionBytes/2):
-		return false
-	case f == formInline:
-		return o.content.valid(data)
-	case f == formTree:
-		return len(data) == 4*len(o.contents())
-	default:
-		return f == formOverflow && len(data) == codec.TimeBytes
-	}
-}
-
-func (c content) valid(data []byte) bool {
-	if c == holdsItems {
-		return validRun(data) && (len(data) <= 2*c.leafBytes() || (run(data).count() == 1 && len(data) <= maxRecordBytes))
-	}
-	return validTable(data, c == holdsMembers)
-}
-
 // adoptSections claims a loaded record's trees, and removes the sections of dropped objects.
 func (st *store) adoptSections(e *entity, record *editor) bool {
 	for s := record.block.firstSection(); s.exists(); {

@@ -1,8 +1,12 @@
 package engine
 
-import "github.com/latelydb/lately/internal/wire/codec"
+import (
+	"slices"
 
-// This file checks the tables and runs of a snapshot, whose bytes may be damaged or forged.
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file checks the records, tables and runs of a snapshot, whose bytes may be damaged or forged.
 
 // validRun reports whether untrusted bytes are a run that the code here could have made.
 func validRun(r run) bool {
@@ -77,4 +81,56 @@ func validTable(data []byte, set bool) bool {
 		}
 	}
 	return true
+}
+
+func validNote(key, sections []byte) bool {
+	r := codec.NewReader(sections)
+	_, f, data := readSection(&r)
+	if len(key) != 2+16 || f != formInline || !r.Done() || !validTable(data, false) {
+		return false
+	}
+	var t table
+	t.open(data)
+	return t.rows > 0 && t.key(t.rows-1) < chunksPerNote
+}
+
+func validSections(e *entity, r codec.Reader, thorough bool) bool {
+	var seen []uint32
+	for r.More() {
+		id, f, data := readSection(&r)
+		o := e.object(id)
+		if o == nil || (!thorough && f == formInline) {
+			continue
+		}
+		tag := tagOf(id, f|formTree)
+		if slices.Contains(seen, tag) || !o.validSection(f, data) {
+			return false
+		}
+		seen = append(seen, tag)
+	}
+	return r.Done()
+}
+
+func (o *object) validSection(f form, data []byte) bool {
+	switch {
+	case o.ID == codec.SeenObject && (f == formTree || len(data) > tinySectionBytes/2):
+		return false
+	case f == formInline:
+		return o.content.valid(data)
+	case f == formTree:
+		return len(data) == 4*len(o.contents())
+	default:
+		return f == formOverflow && len(data) == codec.TimeBytes
+	}
+}
+
+func (c content) valid(data []byte) bool {
+	if c == holdsItems {
+		if !validRun(data) {
+			return false
+		}
+		oneLargeItem := run(data).count() == 1 && len(data) <= maxRecordBytes
+		return len(data) <= 2*c.leafBytes() || oneLargeItem
+	}
+	return validTable(data, c == holdsMembers)
 }

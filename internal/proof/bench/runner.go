@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
@@ -48,7 +46,9 @@ func (o *options) chooseCPUs() error {
 	if len(o.ClientCPUs.Without(o.ServerCPUs)) < len(o.ClientCPUs) {
 		return errors.New("--server-cpus and --client-cpus overlap")
 	}
-	if len(o.GatewayCPUs) > 0 && (o.Target != "http" && o.Target != "named" || len(o.GatewayCPUs.Without(o.ServerCPUs)) > 0 || len(o.GatewayCPUs) == len(o.ServerCPUs)) {
+	hasGateway := o.Target == "http" || o.Target == "named"
+	someOfServers := len(o.GatewayCPUs.Without(o.ServerCPUs)) == 0 && len(o.GatewayCPUs) < len(o.ServerCPUs)
+	if len(o.GatewayCPUs) > 0 && (!hasGateway || !someOfServers) {
 		return errors.New("--gateway-cpus goes with --target http or named, and must be some of --server-cpus, but not all")
 	}
 	return o.ClientCPUs.PinSelf()
@@ -165,112 +165,4 @@ func (c *runner) loadHistory(ctx context.Context) error {
 		}
 	}
 	return os.Rename(draft, c.Ledger)
-}
-
-// phase is a stretch of load, seen from the scenario that acts during it.
-type phase struct {
-	from  time.Time // the end of the warm-up
-	marks []report.Mark
-}
-
-// at waits until the given time into the phase, and then does something.
-func (p *phase) at(ctx context.Context, offset time.Duration, what string, do func() error) error {
-	probe.SleepUntil(ctx, p.from.Add(offset))
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	p.mark(what)
-	return do()
-}
-
-func (p *phase) mark(what string) {
-	p.marks = append(p.marks, report.Mark{At: report.Ratio(time.Since(p.from).Seconds(), 1), What: what})
-}
-
-// measure runs the load that the options describe now, and act beside it.
-func (c *runner) measure(ctx context.Context, act func(context.Context, *phase) error) (*report.Run, *report.Summary, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	var children []*child
-	var results []string
-	for i, worker := range c.planWorkers() {
-		results = append(results, filepath.Join(c.dir, fmt.Sprint("result-", i)))
-		child, err := c.spawn(ctx, group, worker, results[i])
-		if err != nil {
-			return nil, nil, err
-		}
-		children = append(children, child)
-	}
-	for _, child := range children {
-		if line, _ := child.out.ReadString('\n'); line != readyLine {
-			return nil, nil, errors.Join(group.Wait(), errors.New("a load process didn't start"))
-		}
-	}
-	start := time.Now().Add(300 * time.Millisecond)
-	for _, child := range children {
-		fmt.Fprintln(child.in, start.Format(time.RFC3339Nano))
-	}
-
-	p := &phase{from: start.Add(c.Warmup)}
-	var usage probe.Usage
-	group.Go(func() error {
-		// A reading costs the nodes and this process in proportion to their number.
-		usage = watchServers(ctx, c.cluster, p.from, p.from.Add(c.Duration), time.Duration(1+c.Nodes/25*9)*time.Second)
-		return nil
-	})
-	if act != nil {
-		group.Go(func() error { return act(ctx, p) })
-	}
-	if err := group.Wait(); err != nil {
-		return nil, nil, err
-	}
-
-	run, err := report.MergeFiles(results)
-	if err != nil {
-		return nil, nil, err
-	}
-	usage.Nodes, usage.Cores = c.Nodes, len(c.ServerCPUs)
-	run.Main.Servers, run.Main.Floors = &usage, &c.floors
-	summary := run.Summary()
-	summary.Marks = append(summary.Marks, p.marks...)
-	c.verdict.Add(summary.Verdict)
-	return run, summary, nil
-}
-
-// child is a load process that waits for its start time.
-type child struct {
-	in  io.Writer
-	out *bufio.Reader
-}
-
-func (c *runner) spawn(ctx context.Context, group *errgroup.Group, worker worker, result string) (*child, error) {
-	t := c.traffic
-	if worker.isBot {
-		t.Ledger = c.botLedger
-	}
-	args := append(c.self[1:len(c.self):len(c.self)], "drive", "--worker", worker.name, "--start-at", "-", "--watch=false", "--out", result)
-	cmd := c.cluster.Endpoint().command(ctx, c.self[0], append(args, t.args()...)...)
-	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", worker.threads))
-	var log strings.Builder
-	cmd.Stderr = &log
-	in, err := cmd.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	out, err := cmd.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	ended, err := worker.cpus.Start(cmd)
-	if err != nil {
-		return nil, err
-	}
-	group.Go(func() error {
-		if err := <-ended; err != nil {
-			return fmt.Errorf("load process %s: %w\n%s", worker.name, err, log.String())
-		}
-		return nil
-	})
-	return &child{in, bufio.NewReader(out)}, nil
 }
