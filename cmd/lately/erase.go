@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -46,46 +47,51 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		if err != nil {
 			return err
 		}
-		searches := history.Mentioned(client.Codec(), entity)
-		job := history.NewJob(client, nil, nil, history.Options{})
-		line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
-		err = job.Erase(cmd.Context(), entity.Name, keys)
-		var reached history.Erasure
-		var behind string
-		if err == nil && searches && client.Map().Rules >= codec.RulesV2 {
-			behind, err = job.AwaitStreams(cmd.Context())
-			if err == nil {
-				reached, err = job.EraseMentions(cmd.Context())
-			}
-		}
-		line.Stop()
-		if err != nil {
-			return fmt.Errorf("%w; run the same command again", err)
-		}
-		out := cmd.OutOrStdout()
-		if *path == "" {
-			fmt.Fprintln(out, "erased", entity.Name, display.Printable(strings.Join(keys[0], ",")))
-		} else {
-			fmt.Fprintf(out, "erased %s of %s\n", words.Count(len(keys), "key"), entity.Name)
-		}
-		if reached != (history.Erasure{}) {
-			fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
-				words.Count(int(reached.Entities), "longer key"), words.Count(int(reached.Sequences), "mention"))
-		}
-		if searches && client.Map().Rules < codec.RulesV2 {
-			fmt.Fprintln(out, "Other entities may still hold the key: run this again once every node is upgraded.")
-		}
-		if client.Map().Rules >= codec.RulesV2 {
-			for _, line := range job.AdviseAfterErasure(cmd.Context()) {
-				fmt.Fprintln(cmd.ErrOrStderr(), line)
-			}
-		}
-		if behind != "" {
-			return fmt.Errorf("the stream %s is behind, and can still bring the key into other entities: run this again once it has caught up", behind)
-		}
-		return nil
+		return erase(cmd, client, entity, keys, *path != "")
 	}
 	return cmd
+}
+
+// erase erases the entities, searches for their keys in others, and says what it has done.
+func erase(cmd *cobra.Command, client *transport.Client, entity *schema.Entity, keys [][]string, fromFile bool) error {
+	searches := history.Mentioned(client.Codec(), entity)
+	job := history.NewJob(client, nil, nil, history.Options{})
+	line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
+	err := job.Erase(cmd.Context(), entity.Name, keys)
+	var reached history.Erasure
+	var behind string
+	if err == nil && searches && client.Map().Rules >= codec.RulesV2 {
+		behind, err = job.AwaitStreams(cmd.Context())
+		if err == nil {
+			reached, err = job.EraseMentions(cmd.Context())
+		}
+	}
+	line.Stop()
+	if err != nil {
+		return fmt.Errorf("%w; run the same command again", err)
+	}
+	out := cmd.OutOrStdout()
+	if !fromFile {
+		fmt.Fprintln(out, "erased", entity.Name, display.Printable(strings.Join(keys[0], ",")))
+	} else {
+		fmt.Fprintf(out, "erased %s of %s\n", words.Count(len(keys), "key"), entity.Name)
+	}
+	if reached != (history.Erasure{}) {
+		fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
+			words.Count(int(reached.Entities), "longer key"), words.Count(int(reached.Sequences), "mention"))
+	}
+	if searches && client.Map().Rules < codec.RulesV2 {
+		fmt.Fprintln(out, "Other entities may still hold the key: run this again once every node is upgraded.")
+	}
+	if client.Map().Rules >= codec.RulesV2 {
+		for _, line := range job.AdviseAfterErasure(cmd.Context()) {
+			fmt.Fprintln(cmd.ErrOrStderr(), line)
+		}
+	}
+	if behind != "" {
+		return fmt.Errorf("the stream %s is behind, and can still bring the key into other entities: run this again once it has caught up", behind)
+	}
+	return nil
 }
 
 func keysToErase(s *schema.Schema, args []string, path string, list ingest.KeyList) (*schema.Entity, [][]string, error) {

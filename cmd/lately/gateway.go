@@ -83,7 +83,8 @@ func (f gatewayFlags) open(clusterIsSecure bool) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	if !addr.IP.IsLoopback() && !f.insecure && (f.certFile == "" || !clusterIsSecure) {
+	secureOnBothSides := f.certFile != "" && clusterIsSecure
+	if !addr.IP.IsLoopback() && !secureOnBothSides && !f.insecure {
 		return nil, fmt.Errorf("--listen %s is beyond loopback, which needs --tls-cert, --tls-key and --ca, or else --insecure", f.listen)
 	}
 	var config *tls.Config

@@ -144,7 +144,11 @@ func (d *digest) addRows(data []byte, horizon int64) {
 	t.open(data)
 	for i := range t.rows {
 		r := t.row(i)
-		if (t.isSet() && r.a >= horizon) || (!t.isSet() && int64(r.key) >= horizon) {
+		time := int64(r.key)
+		if t.isSet() {
+			time = r.a
+		}
+		if time >= horizon {
 			d.add(r.key, uint64(r.a), uint64(r.b))
 		}
 	}

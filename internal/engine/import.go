@@ -167,7 +167,8 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) co
 func (st *store) recogniseImported(u *update) codec.Outcome {
 	l := &st.ledgers[u.entity]
 	at, _ := st.ids.find(u.id)
-	if at >= l.startID && (l.find(u.time) == nil || at < st.repairedIDs && st.repaired.Contains(u.time)) {
+	mayBeRemoved := at < st.repairedIDs && st.repaired.Contains(u.time)
+	if at >= l.startID && (l.find(u.time) == nil || mayBeRemoved) {
 		return codec.IDConflict
 	}
 	return st.recognise(u, codec.Duplicate)

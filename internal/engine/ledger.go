@@ -135,7 +135,8 @@ func (st *store) adjoin(earlier, later int64) bool {
 func (st *store) separates(earlier, later int64) bool {
 	between := codec.Period{From: earlier + 1, To: later + 1}
 	r := &st.repair
-	return between.Contains(st.changedAt) || r.active && (between.Contains(r.period.From) || between.Contains(r.period.To))
+	crossesRepair := r.active && (between.Contains(r.period.From) || between.Contains(r.period.To))
+	return crossesRepair || between.Contains(st.changedAt)
 }
 
 // mergeSpans makes room in a full ledger, by joining the neighbours that make the shortest spans for their age. It joins

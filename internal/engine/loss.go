@@ -71,7 +71,7 @@ func (st *store) recoverLosses(repaired codec.Period, entity uint64) {
 // lossGap returns why an entity's events of a period may be wrong, if a loss says so.
 func (st *store) lossGap(key []byte, p codec.Period, firstSeen bool) codec.Gap {
 	for _, l := range st.losses {
-		if l.Overlaps(p) && (firstSeen || l.Gap != codec.GapFirstSeen) && (l.entity == 0 || l.entity == st.lossKey(key)) {
+		if l.Overlaps(p) && (firstSeen || l.Gap != codec.GapFirstSeen) && st.lossCovers(l, key) {
 			return l.Gap
 		}
 	}
@@ -86,9 +86,14 @@ func (st *store) lossKey(key []byte) uint64 {
 	return st.hasher.Sum64(key) | 1
 }
 
+// lossCovers reports whether a loss is of the whole shard, or of this entity.
+func (st *store) lossCovers(l loss, key []byte) bool {
+	return l.entity == 0 || l.entity == st.lossKey(key)
+}
+
 // underRepair reports whether history must stay out of a time, because a repair has begun there and has not ended.
 func (st *store) underRepair(key []byte, time int64) bool {
 	return slices.ContainsFunc(st.losses, func(l loss) bool {
-		return l.Gap == codec.GapRepairing && l.Contains(time) && (l.entity == 0 || l.entity == st.lossKey(key))
+		return l.Gap == codec.GapRepairing && l.Contains(time) && st.lossCovers(l, key)
 	})
 }

@@ -72,12 +72,13 @@ func (st *store) takeStep(run, number uint64) codec.Outcome {
 
 func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	p, e := step.Period, st.entityOf(step.Key)
+	foreignKey := len(step.Key) > 0 && (e == nil || !st.owns(step.Key))
 	switch {
 	case step.Run == st.repair.run:
 		return codec.Duplicate
 	case step.Revision != st.revision:
 		return codec.Overtaken
-	case p.Empty() || (len(step.Key) > 0 && (e == nil || !st.owns(step.Key))):
+	case p.Empty() || foreignKey:
 		return codec.Invalid
 	case p.To > st.settled(st.stamp):
 		return codec.TooEarly

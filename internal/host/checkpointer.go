@@ -101,7 +101,9 @@ func (h *Host) dueForCheckpoint() *group {
 	end, tail := h.store.End(), h.logTail()
 	// Spacing the snapshots evenly along the log keeps them from coming in a wave.
 	spaced := end-h.checkpointer.snapshotAt >= tail/replica.Address(len(h.groups))
-	if lag := end - oldestAt; lag > tail && spaced || lag > tail+tail/2 || h.overAge(oldestStamp) {
+	lag := end - oldestAt
+	due, overdue := lag > tail && spaced, lag > tail+tail/2
+	if due || overdue || h.overAge(oldestStamp) {
 		return oldest
 	}
 	return nil
@@ -174,7 +176,8 @@ func (h *Host) trim() {
 			floor = min(floor, at)
 		}
 	}
-	if floor <= u.floor || floor-u.floor < tail/16 && !overdue || h.diskStalled() {
+	worthRaising := floor > u.floor && (floor-u.floor >= tail/16 || overdue)
+	if !worthRaising || h.diskStalled() {
 		return
 	}
 	u.floor, u.floorAt = floor, h.now.Mono

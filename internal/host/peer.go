@@ -120,7 +120,9 @@ func (h *Host) Receive(f *Frame) {
 	h.Prefetch(len(f.Messages), func(i int) shardmap.ShardID { return f.Messages[i].Group })
 	backlogged := h.diskBacklogged()
 	for i := range f.Messages {
-		if m := &f.Messages[i]; !backlogged && h.hasRoomFor(m) || m.Kind == replica.Ack || m.Kind == replica.Release {
+		m := &f.Messages[i]
+		alwaysTaken := m.Kind == replica.Ack || m.Kind == replica.Release
+		if (!backlogged && h.hasRoomFor(m)) || alwaysTaken {
 			m.From, m.To = f.From, h.self
 			h.disk.deferSync = f.DeferSync && m.Kind == replica.Append
 			h.deliver(m)

@@ -74,7 +74,8 @@ func (h *Host) publish(g *group) {
 	if g.view != nil && v == *g.view {
 		return
 	}
-	if v.Leads && (g.view == nil || !g.view.Leads || g.view.Epoch != v.Epoch) {
+	ledThisEpoch := g.view != nil && g.view.Leads && g.view.Epoch == v.Epoch
+	if v.Leads && !ledThisEpoch {
 		if g.copy.Invited() {
 			h.counters.Handovers++
 		} else {

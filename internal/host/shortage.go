@@ -66,5 +66,7 @@ func (rp *ReadPath) NoteRefusal(id shardmap.ShardID, now replica.Instant) {
 // a shortage of memory has led to that, so another copy assumes that it has.
 func (rp *ReadPath) refusesWrites(id shardmap.ShardID, v *View, now replica.Instant) bool {
 	slot, _ := rp.slot(id)
-	return v.Writes.Lasting() || int64(now) < rp.refusingUntil[slot].Load() || !v.Leads && v.Room != Room{}
+	refusedLately := int64(now) < rp.refusingUntil[slot].Load()
+	assumesRefusals := !v.Leads && v.Room != Room{}
+	return v.Writes.Lasting() || refusedLately || assumesRefusals
 }

@@ -136,7 +136,11 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	}
 	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path), sameNamedSlot: noSlot}
 	for i, similar := range node.resembles {
-		if s := &j.slots[i]; similar && s.expected && s.constant.IsAbsent() && (fold(key) == fold(s.name) || fold(parent.key+key) == fold(s.name)) {
+		s := &j.slots[i]
+		if !similar || !s.expected || !s.constant.IsAbsent() {
+			continue
+		}
+		if name := fold(s.name); fold(key) == name || fold(parent.key+key) == name {
 			node.sameNamedSlot = i
 		}
 	}

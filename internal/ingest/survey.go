@@ -221,9 +221,12 @@ func (s *survey) checkIgnored(p *plan, hasHeader bool) error {
 		for i, field := range p.schema.Fields {
 			for _, name := range s.ignored {
 				found := s.evidence[name][i]
-				suspect := found&(missedInAnswer|otherValue|fittingValue) == missedInAnswer|fittingValue && !s.named[i] && !taken[name]
+				onlyFittingValues := found&(otherValue|fittingValue) == fittingValue
+				suspect := onlyFittingValues && found&missedInAnswer != 0 && !s.named[i] && !taken[name]
 				if byName {
-					suspect = found&(similarName|besideField) == similarName && found&(missedInItem|missedInAnswer) != 0 && (!hasHeader || !s.named[i])
+					standsInForField := found&(similarName|besideField) == similarName
+					isMissed, isInHeader := found&(missedInItem|missedInAnswer) != 0, hasHeader && s.named[i]
+					suspect = standsInForField && isMissed && !isInHeader
 				}
 				if suspect && !slices.Contains(missed, field.Name) {
 					missed, renames, taken[name] = append(missed, field.Name), append(renames, "--rename "+argument(name+"="+field.Name)), true

@@ -178,7 +178,9 @@ func cutZeroDecimals(text string) (whole string, ok bool) {
 	whole = text[:end-1]
 	digits := strings.TrimPrefix(whole, "-")
 	isThousands := len(text)-end == 3
-	return whole, digits != "" && strings.Trim(digits, "0123456789") == "" && (digits[0] != '0' || digits == "0") && !isThousands
+	allDigits := digits != "" && strings.Trim(digits, "0123456789") == ""
+	leadingZero := len(digits) > 1 && digits[0] == '0'
+	return whole, allDigits && !leadingZero && !isThousands
 }
 
 var scientific = regexp.MustCompile(`^\d([.,]\d+[eE]\+?|[eE]\+)\d{1,3}$`)

@@ -64,7 +64,9 @@ func parseOffset(text string) (offset time.Duration, ok bool) {
 	if text[0] == '-' {
 		offset = -offset
 	}
-	return offset, hoursErr == nil && minutesErr == nil && len(hoursText) <= 2 && len(minutesText) == 2 && hours < 24 && minutes < 60
+	validHours := hoursErr == nil && len(hoursText) <= 2 && hours < 24
+	validMinutes := minutesErr == nil && len(minutesText) == 2 && minutes < 60
+	return offset, validHours && validMinutes
 }
 
 // place returns the Unix milliseconds at which a clock in the zone showed wall. The zone is as cutZone gives it.

@@ -176,7 +176,11 @@ func (c *Copy) onAck(m *Message) {
 			f.resendAt = 0 // if the log was trimmed past the checkpoint that it loaded, it needs the next at once
 		}
 	}
-	if f.pace != loading && f.match >= f.sent || f.pace == loading && f.match >= max(f.loadsTo, c.log.base) {
+	awaited := f.sent
+	if f.pace == loading {
+		awaited = max(f.loadsTo, c.log.base)
+	}
+	if f.match >= awaited {
 		f.pace, f.sent = streaming, f.match
 	}
 	c.advanceCommit()

@@ -129,7 +129,8 @@ func (s *Store) Fill(group shardmap.ShardID, entries []replica.Entry, buffer []b
 		r := varint.NewReader(grown[len(buffer):])
 		kind, savedGroup := recordKind(r.Uvarint()), replica.ReadGroup(&r)
 		saved, _ := readEntry(&r)
-		if r.Err() != nil || kind != entryRecord && kind != movingRecord || savedGroup != group || saved.Position != e.Position {
+		holdsEntry := kind == entryRecord || kind == movingRecord
+		if r.Err() != nil || !holdsEntry || savedGroup != group || saved.Position != e.Position {
 			return buffer, fmt.Errorf("entry %d of %v is not at its place in the log", e.Index, group)
 		}
 		buffer, e.Data, e.Evicted = grown, saved.Data, false

@@ -58,29 +58,14 @@ It causes no faults itself.`,
 func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	ctx := cmd.Context()
 	scenario, _ := findScenario(p.Scenario)
-	config := load.Config{
-		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(),
-		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers, Peak: p.peak()},
+	config, clientCount, delay, err := p.share(scenario)
+	if err != nil {
+		return nil, err
 	}
-	warmup, delay := p.Warmup, time.Duration(0)
-	clientCount := shareOf(p.clients(p.workers), p.worker, p.workers)
-	if p.isBot {
-		if scenario.bot == nil {
-			return nil, fmt.Errorf("--scenario %s has no bot", p.Scenario)
-		}
-		config.Workload = scenario.bot(&p.traffic)
-		if !scenario.floods {
-			config.Shape, clientCount = load.Bulk, 1
-		}
-		config.Plan.Length, config.Plan.ChecksPerSec, config.Plan.Peak = p.botLength(), workload.BotChecksPerSec, workload.Peak{}
-		config.Model = oracle.New(config.Workload)
-		warmup, delay = 0, p.Warmup+p.BotAfter
-		if !config.Workload.OnlyAsks {
-			p.Ledger = "" // its entities are new with each seed
-		}
+	if p.isBot && !config.Workload.OnlyAsks {
+		p.Ledger = "" // its entities are new with each seed
 	}
 	keepsLedger := p.worker == 0 && p.Ledger != ""
-	var err error
 	if keepsLedger {
 		config.Model, err = oracle.Open(p.Ledger, config.Workload)
 		if err != nil {
@@ -127,24 +112,62 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Plan.Start, config.Warmup = start.Add(delay), warmup
+	config.Plan.Start = start.Add(delay)
 	if keepsLedger {
 		if err := oracle.Announce(p.Ledger, config.Plan); err != nil {
 			return nil, err
 		}
 	}
 
+	part, err := runWatched(ctx, store, config, servers)
+	if err != nil {
+		return nil, err
+	}
+	part.Target, part.Scenario, part.Warmup = p.Target, p.Scenario, config.Warmup
+	part.Callers, part.Clients = config.Shape.Name, clientCount
+	part.Hedges = countHedges(clients)
+	if keepsLedger {
+		err = config.Model.Save(p.Ledger)
+	}
+	return part, err
+}
+
+// share returns what this process is to send, through how many clients, and how long after the run's start.
+func (p *process) share(scenario scenario) (config load.Config, clients int, delay time.Duration, err error) {
+	config = load.Config{
+		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(), Warmup: p.Warmup,
+		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers, Peak: p.peak()},
+	}
+	clients = shareOf(p.clients(p.workers), p.worker, p.workers)
+	if !p.isBot {
+		return config, clients, 0, nil
+	}
+	if scenario.bot == nil {
+		return config, 0, 0, fmt.Errorf("--scenario %s has no bot", p.Scenario)
+	}
+	config.Workload, config.Warmup = scenario.bot(&p.traffic), 0
+	if !scenario.floods {
+		config.Shape, clients = load.Bulk, 1
+	}
+	config.Plan.Length, config.Plan.ChecksPerSec, config.Plan.Peak = p.botLength(), workload.BotChecksPerSec, workload.Peak{}
+	config.Model = oracle.New(config.Workload)
+	return config, clients, p.Warmup + p.BotAfter, nil
+}
+
+// runWatched sends the load, and measures this process's CPU time after the warm-up. It measures the servers too, unless
+// they are nil.
+func runWatched(ctx context.Context, store load.Store, config load.Config, servers *remoteCluster) (*report.Part, error) {
 	var watchers sync.WaitGroup
 	var cpu time.Duration
 	var usage probe.Usage
-	from, to := config.Plan.Start.Add(warmup), config.Plan.Start.Add(config.Plan.Length)
+	from, to := config.Plan.Start.Add(config.Warmup), config.Plan.Start.Add(config.Plan.Length)
 	watchers.Go(func() {
 		probe.SleepUntil(ctx, from)
 		before := probe.OwnCPU()
 		probe.SleepUntil(ctx, to)
 		cpu = probe.OwnCPU() - before
 	})
-	if watch {
+	if servers != nil {
 		watchers.Go(func() { usage = watchServers(ctx, servers, from, to, to.Sub(from)) })
 	}
 	part, err := load.Run(ctx, store, config)
@@ -152,16 +175,11 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 		return nil, err
 	}
 	watchers.Wait()
-	part.Target, part.Scenario, part.Warmup, part.ClientCPU = p.Target, p.Scenario, warmup, cpu
-	part.Callers, part.Clients = config.Shape.Name, clientCount
-	part.Hedges = countHedges(clients)
-	if watch {
+	part.ClientCPU = cpu
+	if servers != nil {
 		part.Servers, part.Floors = &usage, &servers.floors
 	}
-	if keepsLedger {
-		err = config.Model.Save(p.Ledger)
-	}
-	return part, err
+	return part, nil
 }
 
 // shardWatcher is a store that can tell which checks share a shard with an attack.

@@ -20,7 +20,7 @@ func TestTheEdgesEventsLoadOnTopOfTheHistory(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := &runner{out: io.Discard, dir: t.TempDir(), target: Lately(), cluster: cluster, figures: map[string]float64{}}
-	// A sparser history would leave gaps that the edge can fall into.
+	// A sparser history would leave minutes without events, which the edge can fall into.
 	c.Workload, c.Accounts, c.History, c.Seed = "tallowmere", 600, 100, 1
 	c.EdgeItems, c.EdgeAfter = events*workload.ItemsPerEdgeEvent, 10*time.Minute
 	if err := c.loadHistory(t.Context()); err != nil {

@@ -153,19 +153,19 @@ func (t *traffic) settle() error {
 		return errors.New("--history must be from 0 to a million")
 	case t.Duration < time.Second || t.Duration > 24*time.Hour || t.Duration%time.Second != 0:
 		return errors.New("--duration must be whole seconds, from 1s to 24h")
-	case t.Warmup < 0 || t.Warmup > time.Hour || t.Warmup%time.Second != 0:
+	case !wholeSeconds(t.Warmup) || t.Warmup > time.Hour:
 		return errors.New("--warmup must be whole seconds, up to 1h")
 	case scenario.bot != nil && t.Workload != "tallowmere":
 		return fmt.Errorf("--scenario %s needs --workload tallowmere", t.Scenario)
 	case scenario.bot != nil && !(t.BotRate >= workload.BotChecksPerSec && t.BotRate <= 1e8):
 		return fmt.Errorf("--bot-rate must be from %d to 100 million", workload.BotChecksPerSec)
-	case scenario.bot != nil && (t.BotAfter < 0 || t.BotAfter >= t.Duration || t.BotAfter%time.Second != 0):
+	case scenario.bot != nil && (!wholeSeconds(t.BotAfter) || t.BotAfter >= t.Duration):
 		return errors.New("--bot-after must be whole seconds, and less than --duration")
-	case scenario.bot != nil && (t.BotFor < 0 || t.BotAfter+t.BotFor > t.Duration || t.BotFor%time.Second != 0):
+	case scenario.bot != nil && !t.fitsInRun(t.BotAfter, t.BotFor):
 		return errors.New("--bot-for must be whole seconds, and end within --duration")
 	case !(t.PeakFactor >= 1 && t.PeakFactor <= 1000):
 		return errors.New("--peak-factor must be from 1 to 1000")
-	case t.PeakFactor > 1 && (t.PeakAfter < 0 || t.PeakFor <= 0 || t.PeakAfter+t.PeakFor > t.Duration || (t.PeakAfter%time.Second+t.PeakFor%time.Second) != 0):
+	case t.PeakFactor > 1 && (t.PeakFor == 0 || !t.fitsInRun(t.PeakAfter, t.PeakFor)):
 		return errors.New("--peak-after and --peak-for must be whole seconds, and end within --duration")
 	}
 	return nil
@@ -175,6 +175,13 @@ func (t *traffic) botLength() time.Duration { return cmp.Or(t.BotFor, t.Duration
 
 func (t *traffic) peak() workload.Peak {
 	return workload.Peak{From: t.Warmup + t.PeakAfter, To: t.Warmup + t.PeakAfter + t.PeakFor, Factor: t.PeakFactor}
+}
+
+func wholeSeconds(d time.Duration) bool { return d >= 0 && d%time.Second == 0 }
+
+// fitsInRun reports whether a stretch of whole seconds ends within the run.
+func (t *traffic) fitsInRun(after, length time.Duration) bool {
+	return wholeSeconds(after) && wholeSeconds(length) && after+length <= t.Duration
 }
 
 func (t *traffic) workload() *workload.Workload { return workloads[t.Workload](t.Accounts, t.Keyspace) }

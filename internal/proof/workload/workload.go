@@ -93,7 +93,8 @@ type Object struct {
 
 // Takes reports whether e updates the object.
 func (o *Object) Takes(e *Event) bool {
-	if !e.Carries.Has(o.Key) || (o.Kind == Sum || o.Kind == Distinct) && !e.Carries.Has(o.Input) {
+	needsInput := o.Kind == Sum || o.Kind == Distinct
+	if !e.Carries.Has(o.Key) || (needsInput && !e.Carries.Has(o.Input)) {
 		return false
 	}
 	return o.Where == nil || o.Where(e)

@@ -48,6 +48,10 @@ func (s *segment) verify(body []byte, later []*segment) (v verification) {
 		offset += f.size
 	}
 	v.end = offset
-	v.cutShort = sealed && s.start+LSN(offset) != later[0].start || !sealed && s.salt.barrierAfter(body, offset)
+	if sealed {
+		v.cutShort = s.start+LSN(offset) != later[0].start
+	} else {
+		v.cutShort = s.salt.barrierAfter(body, offset)
+	}
 	return v
 }

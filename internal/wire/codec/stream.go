@@ -221,9 +221,11 @@ func (k Kind) FromConsumer() bool { return k == KindStream || k == KindAdvanceSt
 
 // IsCurrent reports whether a command has live events, or is of a stream that has caught up. All others yield to those.
 func IsCurrent(command []byte) bool {
+	if kind := KindOf(command); kind != KindStream {
+		return kind == KindLive
+	}
 	var b Batch
-	kind := KindOf(command)
-	return kind == KindLive || (kind == KindStream && b.Open(command) && len(b.Progress) > 0 && b.Progress[0]&flagBehind == 0)
+	return b.Open(command) && len(b.Progress) > 0 && b.Progress[0]&flagBehind == 0
 }
 
 // Streams is the answer to InspectStreams.

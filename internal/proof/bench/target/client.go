@@ -205,6 +205,12 @@ func (c *Client) readAnswers(check *load.Check, answers []lately.Answer) {
 	}
 }
 
+// importRetry sends a chunk again unless it is refused for good: nodes push large chunks back.
+var importRetry = retry.Policy{MinPause: 10 * time.Millisecond, MaxPause: 500 * time.Millisecond, Share: 0.25, IsFinal: func(err error) bool {
+	refusal, ok := errors.AsType[*lately.Error](err)
+	return ok && !refusal.Retryable
+}}
+
 // Import implements load.Store.
 func (c *Client) Import(ctx context.Context, h workload.History, chunk uint64, events []workload.Event) error {
 	r := c.importers.Get().(*renderer)
@@ -214,7 +220,7 @@ func (c *Client) Import(ctx context.Context, h workload.History, chunk uint64, e
 		Disjoint:  h.RememberIDs, // they are new, whatever else the cluster has from their period
 		UniqueIDs: !h.RememberIDs, Events: r.render(c.workload, events...),
 	}
-	return retry.Within(ctx, 2*time.Minute, func(ctx context.Context) error { // nodes push large chunks back
+	return importRetry.Within(ctx, 2*time.Minute, func(ctx context.Context) error {
 		_, err := c.client.Import(ctx, request)
 		return err
 	})

@@ -315,7 +315,7 @@ var guards = []guard{
 	{"each use of a segment has its own salt", "store/wal", "store/wal/files.go",
 		"binary.LittleEndian.Uint64(random[:]) | 1", "binary.LittleEndian.Uint64(random[:])&0 | 1"},
 	{"barriers tell damage from a torn tail", "store/wal", "store/wal/verify.go",
-		"!sealed && s.salt.barrierAfter(body, offset)", "false"},
+		"s.salt.barrierAfter(body, offset)", "false"},
 	{"recovery reads the device, not the cache", "store/wal", "store/wal/open.go",
 		"last.file.Sync(), last.file.Evict()", "last.file.Sync()"},
 	{"a checkpoint's name is synced", "store/checkpoint", "store/checkpoint/file.go",

@@ -67,7 +67,9 @@ func AppliesTo(names []string, nodes int) bool { return len(applicable(names, no
 
 func applicable(names []string, nodes int) []kind {
 	return slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool {
-		return len(names) > 0 && !slices.Contains(names, k.name) || k.moves && nodes < nodesForMoves
+		chosen := len(names) == 0 || slices.Contains(names, k.name)
+		tooFewNodes := k.moves && nodes < nodesForMoves
+		return !chosen || tooFewNodes
 	})
 }
 

@@ -80,7 +80,8 @@ func (j *judge) judgeCredit(tries []attempt) {
 			continue
 		}
 		credited := slices.ContainsFunc(tries, func(other attempt) bool {
-			return other.call.Start <= t.call.End && (other.Status == history.Saved || other.Status == history.Streamed || other.Open() || len(other.SavedFor) > 0)
+			mayCount := other.Status == history.Saved || other.Status == history.Streamed || other.Open() || len(other.SavedFor) > 0
+			return mayCount && other.call.Start <= t.call.End
 		})
 		j.expect(Once, credited, func() string { return j.describeTry(t) + ", though no try before it was saved or unknown" })
 	}

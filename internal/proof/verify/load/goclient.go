@@ -27,27 +27,8 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 	if len(r.questions) == 0 {
 		results, err = l.client.Record(ctx, events...)
 	} else {
-		check := lately.Check{Questions: goQuestions(r.questions)}
-		if len(events) > 0 {
-			check.Event = &events[0]
-		}
-		if r.named != nil {
-			check.Name, check.Questions = checkName, nil
-			if check.Event == nil {
-				check.Event, check.Save = new(goEvent(r.named)), lately.SaveNo
-			}
-		}
-		if r.secondary {
-			check.Read = lately.ReadSecondary
-		}
-		if r.saveAfter {
-			check.Save, check.OnResult = lately.SaveAfter, l.awaitResult(call)
-		}
-		if r.anyFresh {
-			check.Read = lately.ReadAnyFresh
-		}
 		var reply lately.CheckResult
-		reply, err = l.client.Check(ctx, check)
+		reply, err = l.client.Check(ctx, l.goCheck(r, events, call))
 		answers = reply.Answers
 		if reply.Result != nil {
 			results = append(results, *reply.Result)
@@ -84,6 +65,29 @@ func (l *Load) sendGo(ctx context.Context, r *request, call *history.Call) {
 			call.Reads = append(call.Reads, goRead(r.questions[i], &answers[i]))
 		}
 	}
+}
+
+func (l *Load) goCheck(r *request, events []lately.Event, call *history.Call) lately.Check {
+	check := lately.Check{Questions: goQuestions(r.questions)}
+	if len(events) > 0 {
+		check.Event = &events[0]
+	}
+	if r.named != nil {
+		check.Name, check.Questions = checkName, nil
+		if check.Event == nil {
+			check.Event, check.Save = new(goEvent(r.named)), lately.SaveNo
+		}
+	}
+	if r.secondary {
+		check.Read = lately.ReadSecondary
+	}
+	if r.saveAfter {
+		check.Save, check.OnResult = lately.SaveAfter, l.awaitResult(call)
+	}
+	if r.anyFresh {
+		check.Read = lately.ReadAnyFresh
+	}
+	return check
 }
 
 func noteResult(w *history.Write, result lately.Result) {

@@ -180,14 +180,16 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 		}
 	}
 	// A check that saves after has answers beside an event that is unknown.
-	answered := status == http.StatusOK || r.saveAfter && status == http.StatusServiceUnavailable && len(reply.Answers)+len(reply.Values) > 0
+	hasAnswers := len(reply.Answers)+len(reply.Values) > 0
+	answeredAnyway := r.saveAfter && status == http.StatusServiceUnavailable && hasAnswers
+	answered := status == http.StatusOK || answeredAnyway
 	switch {
 	case want == http.StatusOK && status != want && len(r.questions) > 0 && reply.Error.Code != "":
 		call.Failure = reply.Error.Code // the event is saved, but the questions failed
 		return nil
 	case status != want:
 		return fmt.Errorf("the results call for status %d", want)
-	case !answered && len(reply.Answers)+len(reply.Values) > 0:
+	case !answered && hasAnswers:
 		return errors.New("answers in a failed check")
 	case answered && r.named != nil:
 		var err error
