@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -75,6 +76,7 @@ const listSchema = "{fields: {k: string, m: string}, entities: {e: {key: k, obje
 
 // Long members make the list a tree, and few distinct times make its leaves start at the same one.
 func TestAListKeepsItsOrderThroughTiesAndRestarts(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	type sighting struct {
 		member string
 		time   int64

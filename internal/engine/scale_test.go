@@ -86,6 +86,7 @@ func TestASetPastItsLimitSaysSoUntilTheWindowMovesOn(t *testing.T) {
 }
 
 func TestSnapshotsStayExactAfterManyAreGivenUp(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	r := newRig(t, counters("n 1h"))
 	r.must(r.live(hit("e", noon)))
 	for range math.MaxUint16 {

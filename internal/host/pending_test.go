@@ -11,6 +11,7 @@ import (
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -120,6 +121,7 @@ type fate struct {
 }
 
 func TestChecksCountWhatIsAppliedTakenOrLatelyChecked(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	for seed := range uint64(20) {
 		p, random := newPrimary(t, 1), rand.New(rand.NewPCG(seed, 0))
 		var (

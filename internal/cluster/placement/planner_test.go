@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 )
 
 func TestGrowAndShrink(t *testing.T) {
@@ -147,6 +148,7 @@ func TestDeadNodeIsReplacedAfterTheGracePeriod(t *testing.T) {
 }
 
 func TestDestinationDiesDuringAMove(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	f := newFleet(t, 6, 96, inZones(3))
 	f.growTo(7)
 	f.run(3 * tick)
@@ -171,6 +173,7 @@ func TestThreeNodesKeepADeadNodesPlace(t *testing.T) {
 }
 
 func TestShardWithoutMajorityIsLeftAlone(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	f := newFleet(t, 24, 96, inZones(3))
 	before := f.state.Map().Shards[0]
 	f.kill(before.Have[:2]...)

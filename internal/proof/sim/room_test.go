@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -112,6 +113,7 @@ func TestADiskThatAnotherProgramFilledIsClearedOfLog(t *testing.T) {
 }
 
 func TestOneFullDiskNeverJamsItsLog(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	tell(t, roomySegments, func(s *story) {
 		s.run(time.Second)
 		s.keepFull(s.n1)
@@ -146,6 +148,7 @@ func TestABurstNeverJamsALog(t *testing.T) {
 
 // The burst is larger than the reserves, so its end can't commit, and no other primary could answer.
 func TestABurstOnFullDisksDeposesNoPrimary(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	elections := func(s *story) (count uint64) {
 		for _, m := range s.machines {
 			count += m.process.host.Counters().Elections
