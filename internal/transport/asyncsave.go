@@ -64,7 +64,7 @@ func newAsyncSave(c *checkCall, current *codec.Codec, e *encoding, undeclared in
 	commands := make([]byte, 0, len(e.bytes)+len(e.updates)*headerBytes)
 	for i, u := range e.updates {
 		e.builder.ResetLive(current)
-		e.builder.SetSalt(newSalt())
+		e.builder.SetSalt(w.writer.newSalt())
 		e.builder.Add(u.Data)
 		start := len(commands)
 		commands = e.builder.AppendTo(commands)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -51,8 +50,9 @@ func (w *writer) newBatch(shard int, only shardmap.NodeID) *batch {
 	return b
 }
 
-// newSalt lets a shard tell a batch's own retry from a caller's.
-func newSalt() uint16 { return 1 + rand.N[uint16](codec.MaxSalt) }
+// newSalt lets a shard tell a batch's own retry from a caller's. A client counts on from a random start, so that only
+// batches far apart, or from different clients, can have the same.
+func (w *writer) newSalt() uint16 { return uint16(1 + w.salts.Add(1)%codec.MaxSalt) }
 
 func (b *batch) appendFrame(dst []byte, tag uint64) []byte {
 	b.wireBytes = len(b.command)

@@ -228,7 +228,7 @@ func (c *writeCall) ownBatches(e *encoding, encoder *codec.Encoder) []*batch {
 			b = c.writer.newBatch(update.Shard, c.only)
 			b.urgent = c.check != nil
 			b.builder.Reset(encoder)
-			b.builder.SetSalt(newSalt())
+			b.builder.SetSalt(c.writer.newSalt())
 			byShard[update.Shard], batches = b, append(batches, b)
 		}
 		b.builder.Add(update.Data)

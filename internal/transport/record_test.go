@@ -97,6 +97,26 @@ func TestARetryClaimsOnlyWhatIsCertain(t *testing.T) {
 	}
 }
 
+// If a call's batch had the salt of an earlier one with the same event, its retry would claim that one's work.
+func TestAClientDoesNotSoonUseASaltAgain(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		const batches = 1000
+		f, client := startThree(t)
+		salts := map[uint16]bool{}
+		f.setScript(func(x *exchange) bool {
+			salt, _, _ := codec.Unsalt(x.Body)
+			salts[salt] = true
+			return false
+		})
+		for i := range batches {
+			save(t, client, attempt(fmt.Sprint("e", i), "c1"))
+		}
+		if len(salts) != batches || salts[0] {
+			t.Errorf("%d batches had %d salts, and zero is among them: %v", batches, len(salts), salts[0])
+		}
+	})
+}
+
 func TestARefusalLeavesNoDoubt(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
 		f, client := startThree(t)

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -19,6 +21,7 @@ type writer struct {
 	filling []*nodeQueue // those that may have batches
 	limited []*nodeQueue // those whose windows have a bound
 	callers flow.Callers
+	salts   atomic.Uint32
 
 	sendTimer *time.Timer
 	sendAt    instant // when it fires, or flow.Never
@@ -35,6 +38,7 @@ type openBatch struct {
 
 func newWriter(d *dispatcher) *writer {
 	w := &writer{dispatcher: d, open: make([]openBatch, len(d.shardQueues)), queues: map[shardmap.NodeID]*nodeQueue{}, sendAt: flow.Never}
+	w.salts.Store(rand.Uint32())
 	w.spare.New = func() any { return new(batch) }
 	w.encodings.New = func() any { return new(encoding) }
 	w.sendTimer = time.AfterFunc(flow.Never, w.onSendTimer)
@@ -124,7 +128,7 @@ func (w *writer) makeRoom(shard int, version *codec.Codec) *api.Error {
 	b := w.newBatch(shard, 0)
 	b.codec = version
 	b.builder.ResetLive(version)
-	b.builder.SetSalt(newSalt())
+	b.builder.SetSalt(w.newSalt())
 	w.open[shard] = openBatch{b, w.queueFor(shard)}
 	return nil
 }
