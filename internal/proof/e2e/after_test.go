@@ -77,11 +77,14 @@ func TestANodeThatStopsSavesItsPendingEventsFirst(t *testing.T) {
 					body := fmt.Sprintf(`{"save": "after", "questions": [], "event": {"id": "e%d", "time": %d, "type": "payment", "card_id": "c%d"}}`,
 						pending[caller], time.Now().UnixMilli(), caller)
 					status, _, err := postOnce(t.Context(), "http://"+c.Addrs()[0]+"/v1/check", []byte(body))
-					if err != nil || status != http.StatusOK && status != http.StatusServiceUnavailable {
+					switch {
+					case err != nil: // the node has gone
 						return
-					}
-					if status == http.StatusOK {
+					case status == http.StatusOK:
 						pending[caller]++
+					case status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests:
+						t.Errorf("a check got the status %d", status)
+						return
 					}
 				}
 			})

@@ -73,9 +73,7 @@ func TestStatusPage(t *testing.T) {
 	if key, value := b.eval(`$('#keys input').value`), b.text("#answer .value"); key != markup || value == "0" {
 		t.Errorf("a click on the hot card asked about %q, and got %s", key, value)
 	}
-	if updates := b.text(".figure:nth-child(2) strong"); updates == "0" {
-		t.Error("the page shows no updates under load")
-	}
+	eventually(t, "the page to show updates under load", waitTimeout, func() bool { return b.text(".figure:nth-child(2) strong") != "0" })
 
 	ask := func(entity, key, object, window string) {
 		b.fill("#entity", entity)

@@ -198,6 +198,10 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 
 	must(t, os.RemoveAll(node.Data))
 	c.run(2, first)
+	eventually(t, "the empty node to start", waitTimeout, func() bool { // the peers' warning may be about the stranger
+		_, err := os.Stat(node.Data)
+		return err == nil
+	})
 	eventually(t, "a peer to refuse the empty node", waitTimeout, func() bool {
 		return strings.Contains(c.Processes()[0].LogTail()+c.Processes()[1].LogTail(), "refusing a node that runs an older release")
 	})
