@@ -34,8 +34,7 @@ type view struct {
 	until  int64 // this and what is later is outside it too
 
 	// For the whole query:
-	listed        []pendingInput // of all the entity's objects, if its overlay is short
-	tally         *tally         // if it is long
+	pending       []pendingInput // of all the entity's objects
 	lacksPending  bool           // the entity has more pending updates than a read counts
 	holdsOwnEvent bool           // the state has the event that the query is to leave out
 	maxLength     int            // of the buffer that takes its answers

@@ -193,7 +193,6 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	defer shard.mu.Unlock()
 	shard.store.scratch = &a.scratch
 	a.begin(job)
-	shard.upheavals++
 	job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
 	shard.publishStreams()
 	if last {
@@ -280,9 +279,6 @@ func (a *Applier) applySlice(p *batchSlice) {
 		outcomes[n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
 	}
 	a.batch.stampIDs(st)
-	if job.Shard.watched.Load() > 0 {
-		job.Shard.report(p.header.kind, a.updates[p.from:p.to])
-	}
 	if p.header.kind == codec.KindStream {
 		job.Shard.publishStreams()
 	}
@@ -293,6 +289,7 @@ func (a *Applier) applySlice(p *batchSlice) {
 
 // begin moves the shard to the job's stamp, once.
 func (a *Applier) begin(job *Job) {
+	job.Shard.changes++
 	switch shard := job.Shard; {
 	case job == a.job:
 	case shard.serving():

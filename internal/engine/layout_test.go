@@ -12,7 +12,7 @@ func TestPrefetchCoversBusyFields(t *testing.T) {
 	for limit, paths := range map[uintptr]string{
 		shardReadBytes: `mu store index restore loader first.keyHasher first.heap first.stamp first.allCompleteFrom
 			first.index first.era first.overflows first.rules first.parsedSchema first.trees.pages`,
-		shardUpdateBytes: `upheavals watched pool first.binder first.newest first.scratch first.snapshot first.sizes first.streaming
+		shardUpdateBytes: `changes pool first.binder first.newest first.scratch first.snapshot first.sizes first.streaming
 			first.backlogged first.ledgers first.wroteAt first.erasedUpTo first.changedAt first.repair.active
 			first.ids.periods first.ids.oldestStamp first.ids.forgotten first.ids.head first.ids.tail first.ids.index
 			first.ids.rebuilds first.ids.pages first.ids.lastPage first.ids.next.lines`,

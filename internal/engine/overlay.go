@@ -2,8 +2,8 @@ package engine
 
 import (
 	"bytes"
-	"sync"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -11,232 +11,270 @@ import (
 // A read counts them as if it had, and changes nothing. The shard's memory of IDs tells which of them it holds
 // already, so it doesn't matter how a read and the applier interleave.
 //
-// A short list is judged from scratch for each read ([plainCount]). But a read must not cost ever more as the list grows,
-// or a backlog would use up the time that is needed to work it off. So a long list has a [tally]: a read judges only the
-// updates that are new, and files their inputs in timelines, which have running totals. An update leaves those when it is
-// removed, or when the applier reports its ID through a [watch]. The whole list is reviewed only after one of the rare
-// things that [tally.holds] looks for.
-//
-// It serves one caller at a time. The zero value is ready to use.
+// An overlay keeps what it has worked out for as long as its shard stays the same, so each read of a hot entity pays
+// only for the updates that are new, and for a scan. It serves one read at a time. The zero value is ready to use.
 type Overlay struct {
-	first, last *Pending
-	// unjudged is the first update that the tally has not seen, or nil.
-	unjudged *Pending
-	count    int
-	added    int64
-	tally    *tally // nil while the list is short or nobody asks
-	// One of these is set during a read.
-	plain    *plainCount
-	tallying bool
-	// alwaysPlain is for the test that compares the two ways.
-	alwaysPlain bool
+	updates []pendingUpdate
+	// truncated says that the entity has more than MaxPending updates, and these are the first.
+	truncated bool
+
+	// The rest is about the first judged of the updates, and holds for one state of one shard, at about one time.
+	shard   *Shard
+	changes uint64
+	now     int64
+	judged  int
+	inputs  []pendingInput
+	byID    map[identity]int             // the update that counts for each ID
+	members map[setMember]int            // the last of the inputs for each
+	added   map[*object]int64            // how many members each set has gained
+	parsed  [schema.MaxObjects + 1]input // scratch space
 }
 
-// Pending is an update in an overlay. Its exported fields must stay as they are until it is removed.
-type Pending struct {
-	Body    []byte
-	Time    int64
-	Version uint32 // of the schema that it was encoded for
-	// Holder is for the caller, which gets the update back from Find.
-	Holder any
-
-	// inputs is how many it has while it counts, and held how many more a fill has.
-	inputs, held uint16
-	order        int64
-	prev, next   *Pending
-	twins
-	marks *mark // its inputs, while it counts
+type pendingUpdate struct {
+	body    []byte
+	time    int64
+	version uint32
+	// Set when it is judged:
+	verdict     codec.Verdict
+	inputsStart int
+	// transient marks one that no later update is judged against.
+	transient bool
 }
 
-const (
-	// MaxPending is how many updates a read counts. It bounds a tally's memory, and the time for which judging a whole list
-	// holds the shard's lock. It is 200 ms of an entity with 20,000 events a second.
-	MaxPending = 4096
-	// longOverlay is the length at which a read from scratch costs as much as a check's share of a tally. An overlay keeps
-	// its tally down to half of that, so that it isn't built over and over.
-	longOverlay = 128
-)
+type identity [codec.IDHashBytes]byte
+
+type setMember struct {
+	set    *object
+	member uint64
+}
+
+// pendingInput is an input that a write would count.
+type pendingInput struct {
+	input
+	time int64
+	// Of a set's member:
+	lastBefore int64    // when it was last seen before this, or -1
+	seen       sighting // with this
+	keptOut    bool     // by max_members
+}
+
+// MaxPending bounds the work that a read does under its shard's lock. It is 200 ms of an entity with 20,000 events a second.
+const MaxPending = 4096
+
+// Add appends an update that was encoded for a version of the schema, and keeps body until Reset. Once the overlay is
+// full it reports false. Reads then count their own event beside the updates that fit, and say that they are incomplete.
+func (o *Overlay) Add(version uint32, time int64, body []byte) bool {
+	if len(o.updates) == MaxPending {
+		o.truncated = true
+		return false
+	}
+	o.updates = append(o.updates, pendingUpdate{body: body, time: time, version: version})
+	return true
+}
 
 // Len returns the number of updates.
-func (o *Overlay) Len() int { return o.count }
+func (o *Overlay) Len() int { return len(o.updates) }
 
-// Long reports whether the overlay keeps what a read has worked out.
-func (o *Overlay) Long() bool { return o.tally != nil || o.count >= longOverlay }
-
-// Newest returns the last update, or nil.
-func (o *Overlay) Newest() *Pending { return o.last }
-
-// Add appends an update. Beyond MaxPending, reads count their own event beside the first ones, and say that they are
-// incomplete.
-func (o *Overlay) Add(p *Pending) {
-	o.count++
-	o.added++
-	p.order, p.prev, p.next, p.id = o.added, o.last, nil, identityOf(p.Body)
-	if o.last == nil {
-		o.first = p
-	} else {
-		o.last.next = p
+// Reset empties the overlay.
+func (o *Overlay) Reset() {
+	// Clearing a map takes as long as it ever was large, which the next entity shouldn't pay for.
+	const smallMap = 8
+	if len(o.updates) > smallMap || len(o.members) > smallMap {
+		o.byID, o.members = nil, nil
 	}
-	o.last = p
-	if o.unjudged == nil {
-		o.unjudged = p
-	}
-	if o.tally != nil {
-		o.tally.byID.add(p)
-	}
+	clear(o.updates)
+	o.updates, o.truncated, o.shard = o.updates[:0], false, nil
 }
 
-// Remove takes out an update, whether or not the shard has applied it.
-func (o *Overlay) Remove(p *Pending) {
-	if t := o.tally; t != nil {
-		if o.isJudged(p) {
-			t.judged--
-		}
-		t.unlink(p)
+// forget discards what was worked out for another state.
+func (o *Overlay) forget() {
+	if o.byID == nil {
+		o.byID, o.members = make(map[identity]int, len(o.updates)), make(map[setMember]int, len(o.updates))
 	}
-	if o.unjudged == p {
-		o.unjudged = p.next
+	if o.added == nil {
+		o.added = map[*object]int64{}
 	}
-	if p.prev == nil {
-		o.first = p.next
-	} else {
-		p.prev.next = p.next
-	}
-	if p.next == nil {
-		o.last = p.prev
-	} else {
-		p.next.prev = p.prev
-	}
-	o.count--
-	if o.count < longOverlay/2 {
-		o.dropTally()
-	}
+	clear(o.byID)
+	clear(o.members)
+	clear(o.added)
+	o.judged, o.inputs = 0, o.inputs[:0]
 }
 
-// Find returns the newest update that equals one with these fields, or nil.
-func (o *Overlay) Find(version uint32, time int64, body []byte) *Pending {
-	wanted := Pending{Body: body, Time: time, Version: version}
-	if !o.Long() {
-		p := o.last
-		for p != nil && !p.equals(&wanted) {
-			p = p.prev
-		}
-		return p
-	}
-	p := o.needTally().byID.newest(identityOf(body))
-	for p != nil && !p.equals(&wanted) {
-		p = p.older
-	}
-	return p
-}
+// stampDoubt is how far an entry's stamp may be from the "now" of a read that counts its updates. Near the limits of
+// lateness an update gets the benefit of the doubt, so a read never calls an event rejected that is then saved.
+const stampDoubt = 1000
 
-func (p *Pending) equals(other *Pending) bool {
-	return p.Time == other.Time && p.Version == other.Version && bytes.Equal(p.Body, other.Body)
-}
+// verdictsLastMs is how far "now" may move before an overlay judges its updates again. A read under a clock that has
+// jumped finds them all late or early. That read is refused, and what it found must not outlast the jump.
+const verdictsLastMs = stampDoubt / 10
 
-func (o *Overlay) isJudged(p *Pending) bool { return o.unjudged == nil || p.order < o.unjudged.order }
-
-var tallies = sync.Pool{New: func() any {
-	return &tally{members: map[memberKey]*pendingMember{}}
-}}
-
-func (o *Overlay) needTally() *tally {
-	if o.tally == nil {
-		o.tally = tallies.Get().(*tally)
-		for p := o.first; p != nil; p = p.next {
-			o.tally.byID.add(p)
-		}
-	}
-	return o.tally
-}
-
-func (o *Overlay) dropTally() {
-	t := o.tally
-	if t == nil {
-		return
-	}
-	for p := o.first; p != nil; p = p.next {
-		t.unlink(p)
-	}
-	t.restart(nil, nil, nil)
-	t.byID.shrink()
-	o.tally, o.unjudged = nil, o.first
-	tallies.Put(t)
-}
-
-// unjudgeFrom takes an update, and all later ones, out of the tally until the next read.
-func (o *Overlay) unjudgeFrom(first *Pending) {
-	if first == nil || !o.isJudged(first) {
-		return
-	}
-	for p := first; p != o.unjudged; p = p.next {
-		o.tally.uncount(p)
-		o.tally.judged--
-	}
-	o.unjudged = first
-}
-
-// cover points a view at the updates that it counts, and returns what will become of its own event. uncover must follow.
+// cover judges the new updates, points the view at those that it counts, and returns what will become of its own event.
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
-	if !o.Long() || o.alwaysPlain {
-		o.plain = plainCounts.Get().(*plainCount)
-		return o.plain.cover(o, s.store, v, e, own)
+	st := s.store
+	if o.shard != s || o.changes != s.changes || max(v.now-o.now, o.now-v.now) > verdictsLastMs {
+		o.forget()
+		o.shard, o.changes, o.now = s, s.changes, v.now
 	}
-	st, t := s.store, o.needTally()
-	o.tallying = true
-	if t.shard != s || t.entity != e {
-		o.unjudgeFrom(o.first)
-		t.restart(s, e, v.key)
-		t.review(o, v)
-	} else if !t.holds(v.now) {
-		t.review(o, v)
-	}
-	t.takeWrites()
-	for _, id := range t.unsettled {
-		t.settle(o, id)
-	}
-	t.unsettled = t.unsettled[:0]
-	counted := min(o.count, MaxPending)
-	o.unjudged, t.judged = t.judgeRun(o.unjudged, counted-t.judged), counted
-	v.tally, v.lacksPending = t, o.unjudged != nil
-	verdict := codec.Verdict(codec.Saved)
-	if len(own.Body) > 0 {
-		verdict = o.coverOwn(st, own)
-	}
-	t.settleMembers(v)
-	return verdict
-}
-
-func (o *Overlay) coverOwn(st *store, own codec.OwnEvent) codec.Verdict {
-	t := o.tally
-	p := o.Find(st.schema.Version, own.Time, own.Body)
-	if p == nil || !o.isJudged(p) {
-		p = &t.guest
-		*p = Pending{Body: own.Body, Time: own.Time, Version: st.schema.Version}
-		o.Add(p)
-		if own.Use == codec.CountEvent {
-			t.judge(p)
+	for o.judged < len(o.updates) {
+		end := min(o.judged+groupSize, len(o.updates))
+		st.prefetchPending(v.key, o.updates[o.judged:end])
+		for ; o.judged < end; o.judged++ {
+			o.judge(st, v, e, &o.updates[o.judged])
 		}
 	}
-	verdict := t.verdict(p)
+	v.pending, v.lacksPending = o.inputs, o.truncated
+	if len(own.Body) == 0 {
+		return codec.Verdict(codec.Saved)
+	}
 	if own.Use != codec.CountEvent {
-		o.unjudgeFrom(t.byID.newestTwin(p).counted)
-	}
-	return verdict
-}
-
-// uncover ends a read, while that still holds the shard's lock. o may be nil, and need not have covered the read.
-func (o *Overlay) uncover() {
-	switch {
-	case o == nil:
-	case o.plain != nil:
-		plainCounts.Put(o.plain)
-		o.plain = nil
-	case o.tallying:
-		o.tallying = false
-		o.tally.shard.watch(o.tally)
-		if o.last == &o.tally.guest {
-			o.Remove(o.last)
+		if i, counted := o.byID[identity(own.Body)]; counted {
+			v.pending = o.inputs[:o.updates[i].inputsStart]
 		}
 	}
+	for i := len(o.updates) - 1; i >= 0; i-- {
+		if u := &o.updates[i]; u.time == own.Time && u.version == st.schema.Version && bytes.Equal(u.body, own.Body) {
+			return u.verdict
+		}
+	}
+	// The event didn't fit, so it is judged for this read alone.
+	last := pendingUpdate{body: own.Body, time: own.Time, version: st.schema.Version, transient: true}
+	o.judge(st, v, e, &last)
+	if own.Use == codec.CountEvent {
+		v.pending = o.inputs
+	}
+	o.inputs = o.inputs[:last.inputsStart]
+	return last.verdict
+}
+
+func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
+	p.inputsStart = len(o.inputs)
+	if p.version != st.schema.Version {
+		p.verdict = codec.Verdict(codec.WrongSchema)
+		return
+	}
+	n := e.parseInputs(p.body, o.parsed[:])
+	if n < 0 {
+		p.verdict = codec.Verdict(codec.Invalid)
+		return
+	}
+	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: newEventID(p.body, st.boundHash(v.key)), entity: e.ordinal}
+	var isNew bool
+	p.verdict, isNew = o.admit(st, &u, p, v.now)
+	if !isNew {
+		return
+	}
+	if st.mayHaveStaleInputs(&u) {
+		st.dropStaleInputs(&u, lookInFill)
+	}
+	for _, in := range u.inputs {
+		pending := pendingInput{input: in, time: u.time}
+		if in.object.content == holdsMembers {
+			o.sight(st, v, &pending, p.transient)
+		}
+		o.inputs = append(o.inputs, pending)
+	}
+}
+
+// admit is what batchState.apply would decide about now. An update that repeats a pending one is Saved too, but isn't new.
+func (o *Overlay) admit(st *store, u *update, p *pendingUpdate, now int64) (_ codec.Verdict, isNew bool) {
+	outcome := st.recognise(u, st.timeliness(u, now, stampDoubt))
+	first, repeats := o.byID[identity(p.body)]
+	if outcome == codec.Saved && !repeats && !p.transient {
+		o.byID[identity(p.body)] = o.judged
+	}
+	switch {
+	case st.erased(u.key, u.time):
+		return codec.Verdict(codec.Erased), false
+	case !repeats:
+		return codec.Verdict(outcome), outcome == codec.Saved
+	case bytes.Equal(o.updates[first].body[:codec.IDBytes], p.body[:codec.IDBytes]):
+		return codec.Verdict(codec.Saved), false
+	}
+	return codec.Verdict(codec.IDConflict) | codec.VerdictTentative, false
+}
+
+// sight works out what addMember would do.
+func (o *Overlay) sight(st *store, v *view, in *pendingInput, transient bool) {
+	set, at := in.object, in.time-in.time%in.object.unit
+	stored := view{record: v.record}
+	st.selectObject(&stored, set, set.horizon(v.now))
+
+	member := setMember{set, uint64(in.value)}
+	var before sighting
+	i, found := o.members[member]
+	if found {
+		before = o.inputs[i].seen
+	} else {
+		before, found = st.storedSighting(&stored, member.member)
+	}
+	switch {
+	case found:
+		in.lastBefore, in.seen = before.last, sighting{min(before.first, at), max(before.last, at)}
+	case st.hasMembers(&stored, int64(set.MaxMembers)-o.added[set]):
+		in.keptOut = true
+		return
+	default:
+		in.lastBefore, in.seen = -1, sighting{at, at}
+	}
+	if transient {
+		return
+	}
+	if !found {
+		o.added[set]++
+	}
+	o.members[member] = len(o.inputs)
+}
+
+// hasMembers reports whether a view's set holds at least so many.
+func (st *store) hasMembers(v *view, n int64) bool {
+	if v.isTree && st.treeAt(v.data, 0).rows < n {
+		return false
+	}
+	return st.storedMembers(v) >= n
+}
+
+// addPending folds the pending inputs of a view's counter into its sum.
+func (s *windowSum) addPending(v *view) {
+	for i := range v.pending {
+		in := &v.pending[i]
+		if in.object != v.object || in.time < v.start || in.time >= v.until {
+			continue
+		}
+		s.found = true
+		if s.fold == foldFloat {
+			s.floats.add(in.value, 1)
+		} else {
+			s.total = s.fold.combine(s.total, total{a: in.value})
+		}
+	}
+}
+
+// pendingMembers counts the members that only pending inputs bring into a set's window.
+func (v *view) pendingMembers() (n int64) {
+	for i := range v.pending {
+		if in := &v.pending[i]; in.object == v.object && in.time >= v.start && in.lastBefore < v.start && !in.keptOut {
+			n++
+		}
+	}
+	return n
+}
+
+// pendingSighting returns a member's sighting, if a pending input has the last word on it.
+func (v *view) pendingSighting(member uint64) (_ sighting, found bool) {
+	for i := len(v.pending) - 1; i >= 0; i-- {
+		if in := &v.pending[i]; in.object == v.object && uint64(in.value) == member && !in.keptOut {
+			return in.seen, true
+		}
+	}
+	return sighting{}, false
+}
+
+// pendingOverflow reports whether max_members keeps a pending input out of a set's window.
+func (v *view) pendingOverflow() bool {
+	for i := range v.pending {
+		if in := &v.pending[i]; in.keptOut && in.object == v.object && in.time >= v.start {
+			return true
+		}
+	}
+	return false
 }

@@ -41,7 +41,7 @@ func (w *waitingEvents) add(events ...api.Event) {
 	for _, e := range events {
 		for _, u := range w.updatesOf(e) {
 			key, body, time := codec.SplitUpdate(u.Data)
-			w.overlayOf(key).Add(&Pending{Body: body, Time: time, Version: w.codec.Schema().Version})
+			w.overlayOf(key).Add(w.codec.Schema().Version, time, body)
 		}
 	}
 }
@@ -261,11 +261,11 @@ func TestAFullOverlayCountsTheChecksEventAndSaysThatItIsIncomplete(t *testing.T)
 }
 
 // BenchmarkReadOverPending asks five questions of a card that has so many pending payments, each at another merchant.
-// After an upheaval, such as an erasure, the overlay reviews them all.
+// After the shard has changed, the overlay judges them all again.
 func BenchmarkReadOverPending(b *testing.B) {
 	for _, pending := range []int{1, 600, MaxPending, 25 * MaxPending} {
-		for _, upheaval := range []bool{false, true} {
-			b.Run(fmt.Sprintf("pending=%d/upheaval=%v", pending, upheaval), func(b *testing.B) {
+		for _, changed := range []bool{false, true} {
+			b.Run(fmt.Sprintf("pending=%d/changed=%v", pending, changed), func(b *testing.B) {
 				r := tallowmere(b)
 				r.must(codec.SetRules(codec.RulesV2))
 				waiting := r.wait()
@@ -281,10 +281,9 @@ func BenchmarkReadOverPending(b *testing.B) {
 				r.codec.SaveAfter(&plan, r.updatesOf(own))
 				query := &plan.Queries[0]
 				overlay, room := waiting.overlayOf(query.Key()), make([]byte, 0, 256)
-				waiting.ask(card("attempts", hour), own)
 				for b.Loop() {
-					if upheaval {
-						r.shard.upheavals++
+					if changed {
+						r.shard.changes++
 					}
 					if _, _, err := r.shard.ReadOver(room, query.Data, overlay, r.now); err != nil {
 						b.Fatal(err)

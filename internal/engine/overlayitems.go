@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -12,30 +13,55 @@ type pendingItem struct {
 	cells []byte
 }
 
-// items is view.pendingItems.
-func (t *tally) items(v *view, dst []pendingItem) []pendingItem {
-	w := newItemWalk(v)
-	left := w.skip + w.wanted
-	t.of(v.object).inputs.root.backward(func(m *mark) bool {
-		if m.time < v.start || left == 0 || len(dst) > v.Limit { // one more shows that the limit was passed
-			return false
+// pendingItems appends the pending items of a view's sequence to dst, in the order in which they came.
+func (v *view) pendingItems(dst []pendingItem) []pendingItem {
+	for i := range v.pending {
+		if in := &v.pending[i]; in.object == v.object && in.time >= v.start {
+			dst = append(dst, pendingItem{in.time, in.cells})
 		}
-		dst, left = append(dst, pendingItem{m.time, m.cells}), left-int(oneIf(m.time < v.until))
-		return true
-	})
+	}
+	return dst
+}
+
+// newestPendingItems is pendingItems without most of those that the limit cuts off, and in order only among equal times.
+// Sorting thousands for every read would keep a backlog up.
+func (v *view) newestPendingItems(dst []pendingItem) []pendingItem {
+	room, floor := v.Limit+1, v.start // one more shows that the limit was passed
+	for i := len(v.pending) - 1; i >= 0; i-- {
+		in := &v.pending[i]
+		if in.object != v.object || in.time < floor {
+			continue
+		}
+		dst = append(dst, pendingItem{in.time, in.cells})
+		if len(dst) == 2*room {
+			slices.SortStableFunc(dst, func(a, b pendingItem) int { return cmp.Compare(b.time, a.time) })
+			dst = dst[:room]
+			floor = dst[room-1].time + 1 // of equal times, what came earlier is the older
+		}
+	}
 	slices.Reverse(dst)
 	return dst
+}
+
+func sortByTime(items []pendingItem) {
+	slices.SortStableFunc(items, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
 }
 
 // eachRange is eachRun with the pending items in their places. It visits a run's items from low up to high, or else
 // one loose item. Each visitor says whether it wants more.
 func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, visitLoose func(pendingItem) bool) {
 	var space [8]pendingItem
-	loose := v.pendingItems(space[:0])
+	var loose []pendingItem
+	if v.isList() {
+		loose = v.pendingItems(space[:0])
+	} else {
+		loose = v.newestPendingItems(space[:0])
+	}
 	if len(loose) > 0 && v.isList() {
 		loose = st.relist(v, loose)
 		v.data, v.isTree = nil, false
 	}
+	sortByTime(loose)
 	moreStored, moreLoose := true, true
 	st.eachRun(v, func(r run) bool {
 		high := r.count()
@@ -87,7 +113,6 @@ func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
 			kept = append(kept, item)
 		}
 	}
-	sortByTime(kept)
 	return kept
 }
 

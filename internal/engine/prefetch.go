@@ -149,14 +149,15 @@ func (a *Applier) hintUpdates(p *batchSlice) {
 	}
 }
 
-// prefetchPending asks for the lines of the ID index that a read will search for n pending updates, from p on.
-func (st *store) prefetchPending(bound uint64, p *Pending, n int) {
-	if n == 1 {
+// prefetchPending asks for the lines of the ID index that a read will search for an entity's pending updates.
+func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
+	if len(updates) == 1 {
 		return // there is nothing for its miss to overlap with
 	}
-	for ; n > 0; n, p = n-1, p.next {
-		if len(p.Body) >= codec.IDBytes {
-			id := newEventID(p.Body, bound)
+	bound := st.boundHash(key)
+	for i := range updates {
+		if body := updates[i].body; len(body) >= codec.IDBytes {
+			id := newEventID(body, bound)
 			st.ids.prefetch(&id)
 		}
 	}

@@ -47,7 +47,6 @@ func (s *Shard) ReadWithin(dst, query []byte, pending *Overlay, now int64, room 
 		return dst, s.index, ErrUnavailable
 	}
 	answer, err = s.read(dst, query, pending, now, room)
-	pending.uncover()
 	if err != nil {
 		return dst, s.index, err
 	}

@@ -31,20 +31,17 @@ var (
 // One goroutine at a time may apply to it, or call Sweep, Digest, Load, FinishLoad, Close, Snapshot or a snapshot's
 // methods. Any goroutine may call the other methods.
 type Shard struct {
-	mu    sync.RWMutex // held for changes that a reader could see
-	store *store
-	index uint64
-	// upheavals counts the commands that may have changed any entity, in any way: all but batches.
-	upheavals uint32
-	watched   atomic.Int32 // how many watches there are
-	restore   *restore     // nil unless one is under way
-	loader    *loader      // nil unless Load has begun and FinishLoad hasn't succeeded
-	pool      *Pool
-	first     store        // what store points to until it is replaced, so that one prefetch covers both
-	stores    uint64       // how often it was
-	reached   atomic.Int64 // a copy of the streams', for readers that hold no lock
-	closed    bool
-	watches   watches
+	mu      sync.RWMutex // held for changes that a reader could see
+	store   *store
+	index   uint64
+	changes uint64   // rises with each part of an entry that is applied
+	restore *restore // nil unless one is under way
+	loader  *loader  // nil unless Load has begun and FinishLoad hasn't succeeded
+	pool    *Pool
+	first   store        // what store points to until it is replaced, so that one prefetch covers both
+	stores  uint64       // how often it was
+	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
+	closed  bool
 }
 
 // The bytes at the start of a Shard that hold all that a read, and an update, usually needs of it. A test checks that.
@@ -135,7 +132,7 @@ func (s *Shard) change(f func()) {
 func (s *Shard) replaceStore() *store {
 	old := s.store
 	s.stores++
-	s.upheavals++
+	s.changes++
 	s.store = new(store).init(s.pool, old.placement)
 	s.store.rules = old.rules
 	s.store.stamp, s.store.scratch, old.cache = old.stamp, old.scratch, nil
