@@ -1,7 +1,7 @@
 # One design for the flow of work
 
 **Decision.** A write waits to be batched, and a read never does. Each queue on a write's way goes when it is idle, full or due, and the waits add up to one
-deadline. A node takes only what it can answer soon, and a client that is refused sheds whole calls. All of this is decided in
+deadline. A node takes only what it can answer soon, and a client that is refused sends one packet at a time and sheds whole calls. All of this is decided in
 [one pure package](../internal/flow/flow.go), which the simulator runs, and whose numbers are [in one file](../internal/flow/limits.go).
 
 ## The problem
@@ -22,7 +22,7 @@ None of these rules ran in the simulator, so nothing but a benchmark could have 
 | When does a client send? | At once if it is idle or its callers are all blocked. Otherwise after 10 ms, or with a read that goes the same way. | riders, crowded links, strain and slack |
 | When does a node sync? | Once a round. Rounds are 12 ms apart if the node is busy, whatever the number of its clients. | an interval from the last round's size, and rhythm |
 | When does a reply leave? | With the next answer to that client, or at the write's deadline. | a fixed linger, and deadlines scaled by slack |
-| How much does a node take? | What it has lately answered in 100 ms. | limits in bytes |
+| How much does a node take? | What it has lately answered in 100 ms, and any client's equal share of that. | limits in bytes |
 | Who sheds? | The client, by whole calls, with the newest first once the wait is long. | the node, by updates |
 
 On 24 machines of two cores, with TLS, in single runs of 12 to 20 s at commit d618cfc:
@@ -80,6 +80,62 @@ nodes do, and passed. From 96 nodes answers come all the time, and we only notic
 | 20,000 | 98% | under 0.1% |
 
 The 2 ms now count from the first caller that is away. On 96 machines fsyncs fell from 21,900 a second to 10,300, and the checks' p99 from 38 ms to 30.
+
+## A flood from many clients
+
+From 200 clients, an overload took the checks' p99 to 541 ms. The scenario was partly at fault. It took for the capacity the highest rate at which no event failed, left the ordinary callers' events out,
+and starved its own load processes with a goroutine for each event. So it found 1,372 events a second on a core that can save over 20,000. It now doubles the rate until no more is saved.
+
+The rest had four causes, found with three nodes on one core:
+
+| cause | cure |
+| --- | --- |
+| Each client's window held about six writes, and they left as room came up. A node got 5,000 packets a second, with three writes in each. | A refused client sends one packet, and the next when that has been answered. A slower node thus gets fewer. |
+| A full node refused whoever came next, so a quiet client lost as much as a flood. | A client may always have its equal share of the backlog. |
+| A client loop read up to 128 connections of writes before it answered a read. | A turn takes at most 64 KiB from connections that carry no reads. On one node, the checks' p99 was 11 to 24 ms with this in ten runs, and 18 to 37 ms without it in five of six. The sixth had 11 ms. |
+| A client that heard from no copy for 10 ms asked for the map, twice a second. That took 15% of the saturated core, and so kept it silent. | Only a silence of 500 ms does that. |
+
+The simulator now charges a node 30 µs for each packet. These runs have one seed, and shares are of what it could save if packets were free:
+
+| clients | saved, before | after | packets a second on a connection, before | after | a quiet neighbour's events that were shed, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 97% | 94% | 53 | 24 | 85% | none |
+| 200 | 75% | 88% | 37 | 20 | 61% | none |
+| 1,000 | 57% | 66% | 14 | 12 | 6 of 12 | none |
+
+Real nodes ran floods of 10 s, in turn with the commit before, four times each. They had the first three cures. The host was busy with other work, and its speed varied widely:
+
+| flood | events saved a second, before | after | check p99, before | after | ordinary events refused, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 pods, three nodes on one core | 8,400 to 10,700 | 10,000 to 12,400 | 238 to 410 ms | 139 to 500 ms | 8 to 16% | 0.1 to 4% |
+| 2 clients, the same nodes | 36,000 to 67,000 | 37,000 to 52,000 | 32 to 58 ms | 22 to 68 ms | 50 to 68% | 8 to 22% |
+| 200 clients with batches, one node | 61,000 to 71,000 | 73,000 to 102,000 | 9 to 184 ms | 13 to 29 ms | 0.1% at most | none |
+
+With the fourth cure, the pods' check p99 was 82 and 104 ms, beside 623 and 197 ms without it. [The scenarios](../docs/scenarios.md#too-many-writes) have full runs with all four, in which checks still miss their 8 ms.
+
+At an ordinary load, in two runs of 7 s for each shape, the waits were about the same. The nodes' CPU for a check changed by
++3 and +8% in the service shape, by -4 and -5% in pods, and by -3 and -10% in bulk.
+
+These were tried in the simulator, with 200 clients unless it says otherwise:
+
+| variant | result | |
+| --- | --- | --- |
+| Refuse a client that holds more than is still free, as a shard is refused. | The rule for shards struck first, and about half of the neighbour's events were shed. | dropped |
+| Guarantee half of an equal share. | Up to 13% of the neighbour's events were shed, all at the start. | dropped |
+| Hold a refusal for the packet of the acknowledgements. | 1 point more was saved, or 7 with 1,000 clients. It delays the signal to slow down. | dropped |
+| Pause for 100 ms after a refusal, not 12. | 3 points less was saved. | dropped |
+| Give up on an unanswered packet after 100 ms, not 200. | 5 points less was saved. | dropped |
+| Double the window with each packet. | There were 80% more refusals. | dropped |
+| Measure a node's speed over the last 100 ms too. | It let in three times too much while secondaries gave way, and made recovery from a stall no faster. | deleted |
+| Gather for 50 ms once calls wait long, and pay for refused batches from the budget for retries. | One packet at a time bounds both. | deleted |
+
+Sending in this way exposed an oscillation. Secondaries went back to giving way for 400 ms while they were still working off the last time, so the nodes saved 20% and 290% of their capacity in turns. They now stay at 100 ms until the
+appliers have caught up. Over 12 seeds, 98 to 102% was saved, where it had been 76 to 102% without that.
+
+### Moves beside a saturated node
+
+We drained one of four nodes that shared two cores and had no CPU to spare. No check failed. In four runs, 0, 52,000, 67,000 and 100,000 events were shed. We then made a transfer pause for a round after each slice while its node was behind,
+and in three runs 0, 37,000 and 51,000 were shed. A profile showed that receiving pages took only 5% of the CPU. The difference is within the noise, and the pause would also slow the growth that ends an overload, so we left it out.
 
 ## What it costs
 
