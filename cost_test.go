@@ -11,7 +11,7 @@ import (
 
 // Calls whose context has ended do all of their work before they return, so their allocations can be counted exactly.
 func TestThePublicFaceAllocatesNothing(t *testing.T) {
-	public := dial()
+	public := dialOrSkip(t)
 	defer public.Close()
 	internal, err := transport.Dial(t.Context(), transport.Config{Addrs: []string{addr}})
 	if err != nil {

@@ -2,6 +2,7 @@ package lately_test
 
 import (
 	"context"
+	"flag"
 	"log"
 	"testing"
 	"time"
@@ -15,6 +16,15 @@ import (
 var addr string
 
 func TestMain(m *testing.M) {
+	flag.Parse()
+	if testing.Short() {
+		// An example can't skip itself, and a test does so in dialOrSkip.
+		if err := flag.Set("test.skip", "^Example"); err != nil {
+			log.Fatal(err)
+		}
+		m.Run()
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute) // the program may have to be built
 	cluster, err := devtest.Launch(ctx, dev.Options{Shards: 6})
 	cancel()
@@ -26,6 +36,13 @@ func TestMain(m *testing.M) {
 	if err := cluster.Destroy(); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func dialOrSkip(t *testing.T) *lately.Client {
+	if testing.Short() {
+		t.Skip("runs real processes")
+	}
+	return dial()
 }
 
 func dial() *lately.Client {

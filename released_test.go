@@ -87,7 +87,7 @@ var (
 )
 
 func TestValuesCrossThePublicFace(t *testing.T) {
-	client, ctx, key := dial(), t.Context(), time.Now().String()
+	client, ctx, key := dialOrSkip(t), t.Context(), time.Now().String()
 	defer client.Close()
 	fields := []lately.Field{lately.String("type", "payment"), lately.Int("amount", 5), lately.String("account_id", key)}
 	result, err := client.Check(ctx, lately.Check{
@@ -110,7 +110,7 @@ func TestValuesCrossThePublicFace(t *testing.T) {
 }
 
 func TestEveryErrorIsOfThePublicType(t *testing.T) {
-	client := dial()
+	client := dialOrSkip(t)
 	defer client.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	event := lately.Event{ID: "e", Time: time.Now(), Fields: []lately.Field{lately.String("card_id", "c")}}

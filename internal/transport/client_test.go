@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -44,6 +45,7 @@ func TestTLSAndTokens(t *testing.T) {
 }
 
 func TestDialNeedsOnlyOneLiveAddress(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 3})
 	f.nodes[1].freeze()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -134,6 +135,7 @@ func TestAnOutageCostsTheSameAtAnyLoad(t *testing.T) {
 }
 
 func TestAShardThatMovedIsFound(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 6, shards: 1})
 	client := f.dial(t, transport.Config{})
@@ -159,6 +161,7 @@ func TestAShardThatMovedIsFound(t *testing.T) {
 // Under random faults every call ends once, and every count lies between what
 // was acknowledged before it was asked and what was sent.
 func TestRandomFaultsCostOnlyTime(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	t.Parallel()
 	f, client := startThree(t)
 	random := rand.New(rand.NewPCG(1, 2))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -34,6 +35,7 @@ func wantValue(t *testing.T, result api.CheckResult, name string, want int64) {
 }
 
 func TestANamedCheckAnswersAsItsQuestionsDo(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	t.Parallel()
 	_, client := startWithSchema(t, withCheckout+`
     as_a_card: {ask: card.attempts, key: device_id, window: 1h}
@@ -147,6 +149,7 @@ func TestANamedCheckThatIsRefusedSavesNothing(t *testing.T) {
 }
 
 func TestAPartialNamedCheckTellsFailuresFromMissingKeys(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
 	t.Parallel()
 	f, client := startWithSchema(t, withCheckout)
 	for _, node := range f.nodes {

@@ -4,7 +4,7 @@ package slowtest
 
 import "testing"
 
-// SkipUnlessRace skips a test under -short, unless the race detector is on. It is for tests that take a core for
+// SkipUnlessRace skips a test under -short, unless the race detector is on. It is for tests that take
 // a third of a second to a few seconds. A slower test checks testing.Short itself.
 func SkipUnlessRace(t testing.TB) {
 	t.Helper()
