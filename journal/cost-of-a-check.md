@@ -101,7 +101,7 @@ of that entity slower. In a peak of 40,000, reads over overlays took 42% of the 
 | 40,000 | 53%; 9 | 19%; 4 |
 
 Checks are never refused, so a peak that a node can't even answer still queues until they time out. Acknowledgements took 5 s or more to recover, while the refused events of checks were tried again.
-An overlay that survives its shard's changes would help further. It would have to know every change to its entity, and was only reasoned about.
+An overlay that survives its shard's changes [did not help](save-after.md#an-overlay-that-survives-its-shards-changes).
 
 ## TCP's bare acknowledgements
 

@@ -103,7 +103,45 @@ limit leaves, which took a read over 4,096 from 790 to 25 µs (`-bench ReadItems
 
 We also tried counting only 256 pending events while a shard refuses writes. In five pairs of runs, fewer events were refused each time: 68 to
 138,000, against 28,000 to 1.4 million. But 40,000 to 129,000 checks were incomplete, against under 800, and one run still took over 10 s to recover,
-so we left it out. Keeping an overlay and its sums across changes of the shard has not been tried.
+so we left it out.
+
+## An overlay that survives its shard's changes
+
+We built one, and took it out again ([the patch](../experiments/kept-overlays.patch)). From 128 pending updates on, an entity kept its inputs in
+balanced trees with running totals, and the applier reported each write to it. A seeded test found its answers equal to those from scratch.
+It did bound the work: a check with 3,500 updates pending ran 12,600 statements in place of 982,000.
+
+But every update then has to enter and leave those trees, and most of that is cache misses. The patch's `BenchmarkChecksBehindABacklog`
+gives the µs for a check and the six other updates that go with it, in one run on a saturated machine:
+
+| an entity's pending updates | 1 | 30 | 100 | 300 | 3,000 |
+| --- | --- | --- | --- | --- | --- |
+| applied 3 rounds late: judged anew, and kept | 7, 8 | 20, 28 | 35, 53 | 37, 78 | 93, 87 |
+| applied 30 rounds late: judged anew, and kept | 14, 10 | 41, 40 | 82, 97 | 142, 96 | 284, 84 |
+
+So it wins only with hundreds pending behind a long lag, and loses on the way there. A real cluster gained nothing. These runs had three nodes on two
+cores and the load on three, while other work saturated the machine. The stalls froze two nodes for 0.6 s, twice, at 9,000 checks a second from three clients on 12 shards.
+
+| three runs each | judged anew | kept |
+| --- | --- | --- |
+| stalls, 200 accounts: seconds in which over 1% of events failed | 7, 6, 4 | 6, 6, 3 |
+| the same: share of the nodes' CPU that went to checks and their pending updates | 42, 44, 35% | 49, 41, 46% |
+| stalls, 10 accounts: checks that failed | 65,000, 32,000, 16,000 | 5,000, 600, 33,000 |
+| a peak of four times 3,500 checks a second: its events that failed | 0, 34, 45% | 80, 63, 75% |
+| a steady 3,500 checks a second: server µs a check | 526, 504, 531 | 521, 499, 520 |
+
+The peak's row proves little alone, since one binary gave 20% and 83% on that machine. Neither version stayed down at this size, so the
+patch is untested where the fault was seen, at 20,000 checks a second on 20 cores.
+
+We had guessed that judging anew was most of the trouble. But a saturated node answers many reads between two changes of a shard, so they
+share the judging. What took the seconds was the queue of checks. A check carries no deadline and is never refused, so a node answers all that a stall has left in its sockets,
+with only its spare time, even once their callers have gone.
+
+## When the client sheds an event
+
+An overloaded client sheds the calls that have waited a second for room. It did that to the refused events of checks too, whose callers can't try again: under 15 s of
+refusals it gave up 499 of 500, though it promises to try for 30 s. They now wait apart, and return in rounds 100 ms apart. A round is twice the last while no node is refusing, and otherwise half, so that they
+don't make a second peak. After a peak of four times 4,000 checks a second, events failed for 3 s more in each of three runs, against 0, 1 and 3 s while they were given up.
 
 ## What a review found
 
