@@ -40,12 +40,12 @@ func (c *slowPrimaryConn) Read(into []byte) (int, error) {
 	if c.slow && c.network.delaying.Load() {
 		time.Sleep(15 * time.Millisecond) // longer than a new client waits before it hedges
 	}
-	c.network.declined.Add(int64(bytes.Count(into[:n], []byte("its node is busy"))))
+	c.network.declined.Add(int64(bytes.Count(into[:n], []byte("too busy for hedged reads"))))
 	return n, err
 }
 
-// Imports make every node busy, and a stream of payments leaves the secondaries of one card with entries to apply. So they
-// decline the halves of its hedged reads, and the check must wait for its slow primary.
+// Imports make every node busy. So the secondaries decline the halves of hedged reads, and the check of a card that is
+// paying must wait for its slow primary.
 func TestACheckIsAnsweredRightlyWhenABusyNodeDeclinesItsHedge(t *testing.T) {
 	t.Parallel()
 	const card, enough = "paying", 5
