@@ -39,9 +39,10 @@ func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
 	gatherer.Finish(0, failing, false)
 	buffers := map[*byte]bool{}
 	for fill := byte(3); fill < 10; fill++ {
-		entry, _ := propose(fill)
+		entry, checked := propose(fill)
 		buffers[&p.entries[len(p.entries)-1].commands[0]] = true
 		p.listTaken()
+		p.noteCheck(0, checked.hash(), checked) // even a check's event must leave once it is applied
 		gatherer.Finish(0, entry, true)
 	}
 	if len(buffers) != 1 {
