@@ -36,15 +36,7 @@ type queuedRead struct {
 // turn serves what the sessions have sent, and returns when it began.
 func (srv *requestServer) turn(sessions []*session) flow.Instant {
 	srv.at = now().Mono
-	var turn flow.Turn
-	srv.served = srv.served[:0]
-	for _, s := range sessions {
-		if s.everRead {
-			srv.receive(s)
-		} else if !turn.Full() {
-			turn.Received(srv.receive(s))
-		}
-	}
+	srv.receiveShares(sessions)
 	srv.answerQueued()
 	if len(srv.held) > 0 {
 		srv.node.readHolder.add(srv.held)
@@ -67,6 +59,27 @@ func (srv *requestServer) turn(sessions []*session) flow.Instant {
 		srv.node.metrics.readSeconds.Observe((now().Mono - srv.at).Seconds())
 	}
 	return srv.at
+}
+
+// receiveShares serves a share of what each session has sent. Those that only write may have to wait for a later turn.
+func (srv *requestServer) receiveShares(sessions []*session) {
+	readers := 0
+	for _, s := range sessions {
+		if s.everRead {
+			readers++
+		}
+	}
+	var turn flow.Turn
+	srv.served = srv.served[:0]
+	for _, s := range sessions {
+		if s.everRead {
+			s.stream.Limit(flow.TurnShare(readers))
+			srv.receive(s)
+		} else if !turn.Full() {
+			s.stream.Limit(flow.TurnShare(len(sessions) - readers))
+			turn.Received(srv.receive(s))
+		}
+	}
 }
 
 // receive serves a session's requests until it has no more for this turn, and returns their size.

@@ -97,6 +97,7 @@ func (r *rawStream) Read(p []byte) (int, error) {
 	if r.allowance <= 0 {
 		return 0, ErrNotReady
 	}
+	p = p[:min(len(p), r.allowance)]
 	n, err := read(r.fd, p)
 	r.allowance -= n
 	if n < len(p) {
@@ -197,6 +198,9 @@ func (s *Stream) Await(deadline time.Time) error {
 	s.raw.allowance = TurnBytes
 	return s.raw.await(unix.POLLIN, deadline)
 }
+
+// Limit lowers what may be read until the stream is ready again.
+func (s *Stream) Limit(bytes int) { s.raw.allowance = min(s.raw.allowance, bytes) }
 
 // Unsent returns how many written bytes the socket has yet to take.
 func (s *Stream) Unsent() int {

@@ -47,6 +47,13 @@ func randomBytes(size int) []byte {
 }
 
 func TestAStreamIsReadInBoundedTurnsAndLosesNothing(t *testing.T) {
+	testBoundedTurns(t, TurnBytes, 2*TurnBytes)
+}
+
+// TLS hands over a record of up to 16 KiB in the turn that completes it.
+func TestALimitShortensAStreamsTurns(t *testing.T) { testBoundedTurns(t, 1000, 1000+16<<10) }
+
+func testBoundedTurns(t *testing.T, limit int, most int64) {
 	eachStream(t, func(t *testing.T, client net.Conn, stream *Stream) {
 		if err := stream.Await(time.Now().Add(time.Millisecond)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("waiting on a silent stream: %v", err)
@@ -67,9 +74,10 @@ func TestAStreamIsReadInBoundedTurnsAndLosesNothing(t *testing.T) {
 		var got bytes.Buffer
 		for err := error(ErrNotReady); errors.Is(err, ErrNotReady); {
 			await()
+			stream.Limit(limit)
 			var turn int64
 			turn, err = io.CopyBuffer(struct{ io.Writer }{&got}, stream, make([]byte, 4096))
-			if turn > 2*TurnBytes {
+			if turn > most {
 				t.Fatalf("one turn read %d bytes", turn)
 			}
 		}
