@@ -47,8 +47,12 @@ func wantFinalResults(t *testing.T, results <-chan api.Result, count int, status
 		t.Fatalf("there are %d results, want %d", len(results), count)
 	}
 	for range count {
-		if r := <-results; r.Status != status {
+		r := <-results
+		if r.Status != status {
 			t.Fatalf("an event is %+v, want %v", r, status)
+		}
+		if r.Err != nil && r.Err.Code == api.CodeOverloaded && r.Err.Cause == nil {
+			wantDoubt(t, r) // it was shed, after a first attempt
 		}
 	}
 }

@@ -8,13 +8,16 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// waitingCall is a call of which nothing has been sent, since one of its nodes has no room.
+// waitingCall is a call whose present round has not been sent, since one of its nodes has no room.
 type waitingCall struct {
 	*writeCall
 	encoded *encoding
 }
 
-var errShed = api.Errorf(api.CodeOverloaded, "the cluster has more writes than it can save, and this one was not sent")
+// errShed never claims that nothing was sent. A check's first attempt, a round with an older schema, or an earlier try by
+// whoever passes this error on may have saved a part of the event.
+var errShed = api.Errorf(api.CodeOverloaded,
+	"the cluster has more writes than it can save; this event may count for some of its entities, so send it again with the same ID")
 
 // refusedBatch has its size beside it, since a late reply to an earlier attempt may yet take it out of the window.
 type refusedBatch struct {

@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,44 @@ func TestWhileANodeIsCongestedLaterCallsAreShedWholeAndEarlierOnesKept(t *testin
 			t.Errorf("the node had to refuse %d writes", refusals)
 		}
 		save(t, client, attempt("after", "c1"))
+	})
+}
+
+// wantDoubt checks that a shed event's error would lead nobody to send it again under a new ID.
+func wantDoubt(t *testing.T, r api.Result) {
+	t.Helper()
+	if !strings.Contains(r.Err.Message, "may count for some of its entities") {
+		t.Fatalf("%s was sent, and ended with %q", r.ID, r.Err.Message)
+	}
+}
+
+func TestAnEventThatIsShedInALaterRoundSaysThatItMayCount(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		location, _ := client.Locate(t.Context(), "device", "d1")
+		device := shardmap.ShardID(location.Shard)
+		sharesNode := func(s shardmap.ShardID) bool { return f.shards[s].primary == f.shards[device].primary }
+		card := f.cardWhere(func(s shardmap.ShardID) bool { return !sharesNode(s) })
+		neighbour := f.cardWhere(func(s shardmap.ShardID) bool { return s != device && sharesNode(s) })
+		f.setScript(func(x *exchange) bool {
+			if x.Kind != wire.KindWrite || !sharesNode(x.Shard) {
+				return false
+			}
+			if x.Shard == device {
+				return x.refuse(wire.WrongSchema)
+			}
+			x.refuse(wire.Overloaded)
+			x.reply.Congested = true
+			return true
+		})
+		wait := recordLater(t, client, attempt("e1", card, api.String("device_id", "d1")))
+		time.Sleep(flow.NodeDeadline)
+		recordLater(t, client, attempt("e2", neighbour))
+
+		results := wait()
+		wantResults(t, results, "unknown overloaded")
+		wantDoubt(t, results[0])
+		wantAttempts(t, client, card, 1)
 	})
 }
 
