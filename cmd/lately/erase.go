@@ -21,7 +21,9 @@ func newEraseCommand() *cobra.Command {
 		Use:   "erase ENTITY [KEY...]",
 		Short: "Erase entities, and their keys wherever others hold them",
 		Long: `Erases an entity, as durably as any write. No retry or import of its earlier events
-brings it back; events that happen later start it afresh.
+brings it back; events that happen later start it afresh. If it has an event that
+is stamped ahead of the clock, the erasure reaches as far as that stamp, so new
+events may be rejected as erased for up to a minute.
 
 It then searches the cluster for the key. Entities whose keys of several fields
 hold it are erased too, and sequences and lists lose that value. An erased card
