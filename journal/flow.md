@@ -92,7 +92,7 @@ The rest had four causes, found with three nodes on one core:
 | --- | --- |
 | Each client's window held about six writes, and they left as room came up. A node got 5,000 packets a second, with three writes in each. | A refused client sends one packet, and the next when that has been answered. A slower node thus gets fewer. |
 | A full node refused whoever came next, so a quiet client lost as much as a flood. | A client may always have its equal share of the backlog. |
-| A client loop read up to 128 connections of writes before it answered a read. | A turn takes at most 64 KiB from connections that carry no reads. On one node, the checks' p99 was 11 to 24 ms with this in ten runs, and 18 to 37 ms without it in five of six. The sixth had 11 ms. |
+| A client loop read up to 128 connections of writes before it answered a read. | A turn takes at most 64 KiB from connections that carry no reads, starting with those that were served longest ago. On one node, the checks' p99 was 11 to 24 ms with this in ten runs, and 18 to 37 ms without it in five of six. The sixth had 11 ms. |
 | A client that heard from no copy for 10 ms asked for the map, twice a second. That took 15% of the saturated core, and so kept it silent. | Only a silence of 500 ms does that. |
 
 The simulator now charges a node 30 µs for each packet. These runs have one seed, and shares are of what it could save if packets were free:

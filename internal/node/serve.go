@@ -2,7 +2,9 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
@@ -18,6 +20,8 @@ type requestServer struct {
 	at   flow.Instant // when the turn began
 	// served are the sessions that the turn has had room for.
 	served []*session
+	// skipped says that the last turn had no room for some.
+	skipped bool
 
 	// queued are reads that are yet to be answered, so that they can share their waits for memory.
 	queued    []queuedRead
@@ -63,6 +67,10 @@ func (srv *requestServer) turn(sessions []*session) flow.Instant {
 
 // receiveShares serves a share of what each session has sent. Those that only write may have to wait for a later turn.
 func (srv *requestServer) receiveShares(sessions []*session) {
+	if srv.skipped {
+		// A poller keeps the order of those that stay ready, so the first few would get every turn.
+		slices.SortStableFunc(sessions, func(a, b *session) int { return cmp.Compare(a.servedAt, b.servedAt) })
+	}
 	readers := 0
 	for _, s := range sessions {
 		if s.everRead {
@@ -80,11 +88,12 @@ func (srv *requestServer) receiveShares(sessions []*session) {
 			turn.Received(srv.receive(s))
 		}
 	}
+	srv.skipped = len(srv.served) < len(sessions)
 }
 
 // receive serves a session's requests until it has no more for this turn, and returns their size.
 func (srv *requestServer) receive(s *session) (received int) {
-	srv.served = append(srv.served, s)
+	srv.served, s.servedAt = append(srv.served, s), srv.at
 	s.rights, s.admitted, s.read, s.replied = s.currentRights(), 0, false, false
 	s.heavy = s.stream.Unsent() > 0
 	s.announceNodes()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,6 +65,45 @@ func TestAfterAStallATurnServesEveryClientAShareOfItsBacklog(t *testing.T) {
 		received, _ := io.ReadFull(conns[i], replies) // it ends early, with the connection
 		if served := received / len(pong); served == 0 || served > share {
 			t.Errorf("client %d had %d requests served, and its share is %d", i, served, share)
+		}
+	}
+}
+
+// A poller gives the sessions that stay ready in the same order each time.
+func TestWritersWithABacklogTakeTurns(t *testing.T) {
+	const clients, turns = 40, 4
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tcp.Close()
+	ping := wire.AppendPing(nil, 1)
+	backlog := bytes.Repeat(ping, (turns+1)*flow.TurnShare(clients)/len(ping))
+
+	server := requestServer{node: &Node{}}
+	sessions := make([]*session, clients)
+	for i := range sessions {
+		sessions[i], _ = backloggedSession(t, server.node, socket.Listener{Listener: tcp}, backlog)
+		sessions[i].everRead = false
+	}
+	served := func() (count int) {
+		for _, s := range sessions {
+			if s.replied {
+				count++
+			}
+		}
+		return count
+	}
+	for turn := 1; served() < clients; turn++ {
+		before := served()
+		for _, s := range sessions {
+			if err := s.stream.Await(time.Now().Add(time.Minute)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		server.turn(slices.Clone(sessions))
+		if added := served() - before; added == 0 || added == clients || turn > turns {
+			t.Fatalf("turn %d served %d more of %d clients, after %d", turn, added, clients, before)
 		}
 	}
 }

@@ -37,6 +37,8 @@ type session struct {
 	heavy, ended bool
 	// everRead says that the connection has carried a question. A client sends most of its writes on another.
 	everRead bool
+	// servedAt is when its last turn began.
+	servedAt flow.Instant
 	// deferred are reads that a loop had parsed before it found the session heavy.
 	deferred []wire.Read
 	// reserved is the connection's part of the node's largeRequests, which it may hold until reservedUntil.
