@@ -89,9 +89,11 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 	var history []sent
 	for n, arrival := 0, time.Now(); n < 1000; n++ {
 		s := sent{event: drawEvent(random, n, history)}
+		silences := client.Stats().Silences
 		result, err := client.Check(ctx, api.Check{Name: "checkout", Event: &s.event})
 		// A rejection is reported as unknown if the node was silent before it. The caller's part is to send the event again.
-		for result.Result != nil && result.Result.Status == api.Unknown && ctx.Err() == nil {
+		for result.Result != nil && result.Result.Status == api.Unknown && client.Stats().Silences > silences {
+			silences = client.Stats().Silences
 			result, err = client.Check(ctx, api.Check{Name: "checkout", Event: &s.event})
 		}
 		if result.Result == nil || result.Result.Status == api.Unknown {
