@@ -1,7 +1,7 @@
 # Where the time of a check goes
 
-**Decision.** A node refuses the events of checks last, lists pending updates only when a check needs them, and collects its garbage
-every 8 seconds. A quiet connection delays TCP's acknowledgements. A node that is behind or importing takes no hedge that would have to wait.
+**Decision.** A node refuses the events of checks last, lists pending updates only when a check needs them, and keeps up to 128 MiB of garbage.
+It has a client loop and an applier for each core, and a thread for each of those. A quiet connection delays TCP's acknowledgements. A node that is behind or importing takes no hedge.
 The rest of a check's cost is spread too thinly for any one change to matter.
 
 ## The problem
@@ -35,7 +35,7 @@ sends a node a packet only every 6 ms, so there is nothing left to merge. **The 
 | `recvfrom` and `sendto` for `read` and `write`, IDs fetched ahead for the overlay, and buffers used again | service −1%, twice |
 | a small header for live batches in the applier | service −1%, pods −2%, bulk −2% twice |
 | pending updates listed only when a check needs them | bulk −3%; service +2%, as was the unchanged client |
-| not taken: a loop for each core, in place of one for two | service +5% and +8%, in turn, and no clear gain in the p99 |
+| not taken at first: a loop for each core, in place of one for two | service +5% and +8%, in turn, and no clear gain in the p99 |
 | not taken at first: a node that is behind refuses halves of hedged reads | bulk −1% side by side, −2% and −4% in turn, and a fifth fewer hedges won |
 
 At 30,000 checks a second in bulk, and before the third change, the first release cost 86 µs beside 98. The difference was the ledger and the rest of
@@ -82,6 +82,28 @@ and one process stands in for dozens of callers, so the benchmark now gives it m
 About half of the collections in a node delayed 100 to 250 checks too, and each node had one every 2 s. A node now allocates 36 MB a second where it did 49, since it keeps the
 buffers of requests and pending updates. It also spaces collections by 8 s, for up to 512 MiB of garbage or a sixteenth of its budget. At that load it holds gigabytes of IDs anyway.
 The machine was too busy to show the gain in the p99 itself.
+
+## Three choices that a quiet machine reversed
+
+The choices above were made by CPU time, on a machine too busy to show waits. We then ran the variants in turn on one that did nothing else, three times each, for 10 to 14 s.
+Cells give the checks' p99 in milliseconds, and italics mark a run that failed events.
+
+| variant | `bulk` | `service`, 32,000 | `pods`, 32,000 |
+| --- | --- | --- | --- |
+| 512 MiB of garbage; `bulk` at 86,000 | 8.7; *17*; 11 | 16; 9.2; 9.0 | |
+| **128 MiB** | 7.7; 9.7; 12 | 12; 8.7; 6.5 | |
+| 64 MiB | 8.5; 12; *98* | | |
+| 128 MiB and **a loop for each core** | 6.5; 7.6; *23* | 9.0; 5.3; 5.1 | |
+| the same on another machine; `bulk` at 92,000 | 8.7; 6.8; 7.2 | | 9.7; 9.5; 7.2 |
+| the same with one loop | | | 10; 7.9; 8.1 |
+| a loop for each core, and **6 threads for 2 cores** in place of 4 | 6.3; 5.6; 5.9 | | 7.0; 6.0; 7.3 |
+| the same, with reads paced 2 ms apart in place of 1 | 7.7; 6.5; 6.9 | | |
+
+The host stole 60 to 90 s in the third runs of the third and fourth rows. A second loop costs 3 to 9% more CPU with many clients, and still shortens the tail, since one loop was busy for most of its time.
+With four threads, two loops and two appliers leave none to watch the network. More room for garbage gained nothing, and its fresh pages are touched just when the load rises.
+
+At 88,000 checks a second in `bulk`, a run hedged over 100,000 reads and usually won fewer than 1,000. A node that is behind now declines every hedge, and gets none for 100 ms, which left about 15,000.
+Pacing reads only at a lag of 24 ms, giving appliers the last core only at 60 ms, and a later sign of saturation each changed nothing that three runs could show.
 
 ## A peak that outlasted its cause
 

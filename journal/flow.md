@@ -142,5 +142,5 @@ and in three runs 0, 37,000 and 51,000 were shed. A profile showed that receivin
 Slack is gone, and with it the first release's way of protecting checks on machines that are short of CPU: it stretched acknowledgements to over 100 ms. On such a fleet
 [the first release has the better check p99 in bulk](fleet-with-many-callers.md#bulk-on-two-cores), and this design the better acknowledgements. `Config.Gather` makes the same trade by hand.
 
-We had expected less code and fewer numbers. The node's named numbers fell from 60 to 43. But the client, with this package counted in, grew from 40 to 70, and from 3,600 lines to 6,300, since it also gained
+We had expected less code and fewer numbers. The node's named numbers fell from 60 to 43, of which three then moved to the command. But the client, with this package counted in, grew from 40 to 71, and from 3,600 lines to 6,700, since it also gained
 hedging, checks that save after, and shedding. What did change is that the numbers of flow control stand together, with their relations checked by the compiler.

@@ -41,7 +41,7 @@ on similar machines. Where CPU is the limit, hedging gains nothing: on [96 such 
 | it leaves out an event that its check saves after | the other copies may have applied that event by then |
 | it travels with the write of a check that saves first | it waits for the primary's commit anyway |
 | its check has chosen its copies, as with `primary_only` | the caller asked for those |
-| another copy's node has just declined a half, being behind or importing | the half would wait, lose, and take [CPU that the node lacks](cost-of-a-check.md#the-bulk-shape-against-the-first-release) |
+| another copy's node has just declined a half, being behind or importing | the half would lose, and take [CPU that the node lacks](cost-of-a-check.md#the-bulk-shape-against-the-first-release) |
 | the shard lacks three voters that are up, or is being upgraded from the first release | two other copies must meet every majority |
 
 An answer of over 64 KiB always comes from the primary.

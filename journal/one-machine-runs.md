@@ -39,7 +39,28 @@ Since the host had spoiled two of the three rounds, `bulk` ran again at `99395da
 
 At 80,000 both use 5.1 to 5.2 cores, so the gap is in what happens near the limit: at 90,000 this version refuses events with 0.4 of a core idle. We have not found why.
 
+After [the changes to threads, garbage and hedges](cost-of-a-check.md#three-choices-that-a-quiet-machine-reversed), in steps of 30 s. The seconds stolen are in brackets.
+
+| | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| `service`, `4fe522a` | *31: 14*; *34: 24* (15) | 31: 5.9; *34: 13* (1) | 31: 7.8; *34: 14* (3) |
+| `pods` | *31: 12*; *35: 16* (37) | 31: 7.6; *35: 15* (5) | *31: 15*; *35: 14* (45) |
+| `bulk` | 92: 6.0; *100: 8.5* (1) | *92: 6.3*; *100: 8.5* (1) | *92: 8.5*; *100: 6.7* (3) |
+| the release's | *92: 104*; *100: 76* (115) | 92: 5.9; 100: 7.6 (1) | 92: 6.0; *100: 12* (3) |
+| `save-first` | 23: 7.4 | *23: 10* | *23: 9.5* |
+| Valkey | 7.1: 5.6 | 7.1: 6.1 | 7.1: 6.7 |
+| `service`, `7f7f199` | *29: 15* (20) | 29: 6.0 (0) | 29: 5.1 (0) |
+| `pods` | *28: 9.2* (17) | 28: 5.8 (3) | 28: 5.1 (1) |
+| `bulk` | *86: 13* (38) | *86: 9.5* (1) | *86: 7.3* (0) |
+| `bulk`, on another machine | 86: 6.0 (2) | *86: 7.0* (8) | 86: 5.9 (0) |
+
+Every `bulk` step of this version that wasn't held had refused events. The idle 0.4 of a core is no fault of this version, since the release leaves nearly as much. Our best guess at the gap is
+that secondaries give way for only 100 ms once a node is overloaded, so their batches are smaller just when CPU is short. It was not tested.
+
 ## Long runs
+
+The `bulk` run of 14 minutes was at `64524ef`. Its events failed in each of the first ten minutes. A profile of another such run, on a busy machine, showed applying grow from 36 to 42% of the cores over eight minutes,
+nearly all of it in waits for memory.
 
 The pair at 25,000 checks a second ran at `c50b780`, and the pair at 15,000 and the 45 s of `bulk` at `ba269a9`. We had chosen 25,000 because a small cluster held 30,000 for 8 s.
 In all four runs the tail shortened in the eleventh minute, when IDs began to expire and memory stopped growing. Without TLS at 25,000, the median second's p99 fell from 6 to 10 ms to 4.2.
@@ -52,6 +73,7 @@ The load's own garbage collections were part of that, and have since been spaced
 ## Scenarios
 
 `hot-card` at the usual rate, `failover`, `idle` and `overload` ran at `a0634c3`. The others, with `blocking`, `import` and the 96 nodes, ran at `163822e`. Both commits predate the last work on speed.
+The manual's import, failover, raised hot card and flood from two clients are from `85d75f2`, and its flood from 200 is from `4fe522a`.
 These runs were repeated because the host or the shared disk was busy. The manual has the second.
 
 | scenario | the first run |
@@ -69,4 +91,4 @@ on one core, saved 198 a second, failed 90% of the checks, and had not recovered
 - `window-edge` could not load its events, since the cluster now refuses history for a period whose IDs it has forgotten. They are now sent as disjoint.
 - `long-tail` sized its second step from a slow first one, and wrote 5.4 GB in place of 3. A step now lasts at most 15 s.
 - "Sending late" included the warm-up, in which 200 clients connect, and so could exceed the p99 of the checks themselves.
-- In a collapsed step the servers' CPU was reported as 23 cores of 6. That is not fixed, and the figure should be ignored when events fail.
+- In a collapsed step the servers' CPU was reported as 23 cores of 6. A node that had missed its first reading was counted from its start.

@@ -137,6 +137,26 @@ We had guessed that judging anew was most of the trouble. But a saturated node a
 share the judging. What took the seconds was the queue of checks. A check carries no deadline and is never refused, so a node answers all that a stall has left in its sockets,
 with only its spare time, even once their callers have gone.
 
+## A storm of redirects
+
+On 16 cores the overload did stay, so we read the nodes' counters during it, which we should have done first. Long after the last election they still refused over 100,000 writes a second
+as `not_primary`. After a stall, every client has a backlog. A loop's turn took up to 64 KiB from each of a hundred, and replied only at its end. By our reckoning that took longer than the 250 ms after which a client takes
+a node for silent, and sends each new request to the other copies first. Those redirects kept the turns long.
+
+A turn now shares its 64 KiB among the connections that are ready, down to 4 KiB each, so every client hears from the node often. These runs alternated, at 20,000 checks a second, with two freezes of 0.6 s:
+
+| three runs each | before | with shares |
+| --- | --- | --- |
+| redirects in about 4 s, once the freezes were over | 641,000; 505,000; 524,000 | 55,000; 69,000; 26,000 |
+| seconds in which over 1% of checks failed, of the 18 from the first freeze on | 16; 18; 18 | 8; 9; 3 |
+| the same for events | 18; 17; 16 | 10; 7; 7 |
+| checks had recovered when the run ended | never | always |
+
+The same change took the checks' p99 under a flood from 200 clients from 143 to 172 ms, to 18 to 44. In `bulk` at 86,000 a second, neither it nor a share four times as large made a difference that the host's noise didn't hide.
+
+We first guessed that checks were starving the appliers, and held them in their sockets while their events filled half of the backlog. Three of four runs stayed down all the same, so that is not in the product.
+A deadline on each check would shorten what is left, and needs a change of the wire format.
+
 ## When the client sheds an event
 
 An overloaded client sheds the calls that have waited a second for room. It did that to the refused events of checks too, whose callers can't try again: under 15 s of
