@@ -46,7 +46,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Unavailable
 	case c.Kind == codec.KindErase:
 		return st.erase(c.Data)
-	case c.Kind > codec.KindRepair && st.rules < codec.RulesV2:
+	case c.Kind.Rules() > st.rules:
 		return codec.Invalid
 	case c.Kind == codec.KindOpenStream:
 		return st.openStream(&c.Stream, c.Number)

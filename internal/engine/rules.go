@@ -16,15 +16,20 @@ func (st *store) setRules(rules codec.Rules) codec.Outcome {
 	case rules <= st.rules:
 		return codec.Duplicate
 	}
+	earlier := st.rules
 	st.rules = rules
-	st.upgrade()
+	st.upgradeFrom(earlier)
 	return codec.Saved
 }
 
-// upgrade adapts contents that were built under RulesV1, at the entry that sets later rules or in the restore of an
-// older backup. A shard without a schema has none.
-func (st *store) upgrade() {
-	if st.parsedSchema != nil {
+// upgradeFrom adapts contents that were built under earlier rules to st.rules. It runs at the entry that sets later
+// rules, and in the restore of an older backup. Either may skip versions, so each step tests whether it is crossed.
+func (st *store) upgradeFrom(earlier codec.Rules) {
+	if st.parsedSchema == nil {
+		return // the shard has no contents yet
+	}
+	crosses := func(version codec.Rules) bool { return earlier < version && version <= st.rules }
+	if crosses(codec.RulesV2) {
 		st.upgradedAt = st.stamp
 		st.beginPast(len(st.entities), st.stamp, st.newest)
 		st.streams.unremembered = st.newest

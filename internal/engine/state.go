@@ -144,9 +144,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
 	st.reviewStreams()
-	if format < st.rules {
-		st.upgrade()
-	}
+	st.upgradeFrom(format)
 	for _, h := range histories {
 		st.allCompleteFrom = max(st.allCompleteFrom, h.completeFrom, h.fedFrom)
 	}

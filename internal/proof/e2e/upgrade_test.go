@@ -181,7 +181,7 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 	}
 	c.awaitNewestRules()
 	c.record(payment("after", "c1", 1, time.Now()))
-	const turnedAway = "has switched to rules 2"
+	turnedAway := fmt.Sprint("has switched to rules ", codec.NewestRules)
 	wantExit := func(i int, why string) {
 		t.Helper()
 		if err := c.awaitExit(i); err == nil || !strings.Contains(c.Processes()[i].LogTail(), why) {

@@ -12,8 +12,9 @@ type Rules uint8
 const (
 	RulesV1 Rules = 1 + iota
 	RulesV2
+	RulesV3
 
-	NewestRules = RulesV2
+	NewestRules = RulesV3
 )
 
 // SetRules returns the command that moves a shard to later rules. Rules that it has already are a Duplicate.
@@ -25,11 +26,20 @@ func (r Rules) OrFirst() Rules { return max(r, RulesV1) }
 // RulesOfCommand returns the rules that a shard must have before the command enters its log.
 func RulesOfCommand(command []byte) Rules {
 	var batch Batch
-	switch kind := KindOf(command); {
-	case kind > KindSetRules:
-		return RulesV2
-	case kind == KindImport && batch.Open(command):
+	kind := KindOf(command)
+	if kind == KindImport && batch.Open(command) {
 		return batch.Chunk.Rules()
+	}
+	return kind.Rules()
+}
+
+// Rules returns the version of the rules that introduced this kind of command. Kinds are numbered in that order.
+func (k Kind) Rules() Rules {
+	switch {
+	case k > KindBackedUp:
+		return RulesV3
+	case k > KindSetRules:
+		return RulesV2
 	}
 	return RulesV1
 }
