@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -27,7 +30,7 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 		b.refusal = codec.Unavailable
 	case h.version != st.schema.Version:
 		b.refusal = codec.WrongSchema
-	case st.ids.len()+uint64(h.count) > maxIDs:
+	case st.ids.Len()+uint64(h.count) > dedup.MaxIDs:
 		b.refusal = codec.Overloaded
 	case b.kind == codec.KindLive:
 		b.refused, st.wroteAt = false, st.stamp
@@ -44,13 +47,13 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 }
 
 // apply takes a guess at the update's slot, and its line of the ID index. Either may be nil.
-func (b *batchState) apply(st *store, u *update, s *slot, line *idLine) codec.Outcome {
+func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	if b.refused {
 		return b.refusal
 	}
 	valid := u.key != nil
-	if valid && (s == nil || *s == 0 || !hasKey(st.pool.Mem(s.ref()), u.key)) {
-		s = st.find(u.key, u.hash)
+	if valid && (s == nil || *s == 0 || !block.HasKey(st.Pool.Mem(s.Ref()), u.key)) {
+		s = st.index.Find(u.key, u.hash)
 		valid = s != nil || st.owns(u.key)
 	}
 	switch {
@@ -112,18 +115,18 @@ func (st *store) timeliness(u *update, stamp, slack int64) codec.Outcome {
 // recognise returns Duplicate or IDConflict for a remembered ID, and otherwise the given outcome.
 func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
 	ids := &st.ids
-	at, found := ids.find(u.id)
+	at, found := ids.Find(u.id)
 	if !found && st.backlogged {
 		ids = &st.streams.backlog
-		at, found = ids.find(u.id)
+		at, found = ids.Find(u.id)
 	}
 	if !found {
 		return otherwise
 	}
-	held := ids.at(at).fingerprint
+	held := ids.At(at).Fingerprint
 	fieldsChanged := at < ids.fieldsSince
 	sameAsImported := st.rules >= codec.RulesV2 && held == u.datedFingerprint()
-	if held == u.id.fingerprint || fieldsChanged || sameAsImported {
+	if held == u.id.Fingerprint || fieldsChanged || sameAsImported {
 		return codec.Duplicate
 	}
 	return codec.IDConflict
@@ -131,4 +134,4 @@ func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
 
 // datedFingerprint is what is remembered of an imported update. A live retry may bring another time, but a row of a
 // file with another time has been corrected, and must not pass for the same.
-func (u *update) datedFingerprint() uint32 { return u.id.fingerprint ^ uint32(mix(uint64(u.time))>>40) }
+func (u *update) datedFingerprint() uint32 { return u.id.Fingerprint ^ uint32(mix(uint64(u.time))>>40) }

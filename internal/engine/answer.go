@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -12,11 +15,11 @@ func (o *object) canAnswer(ask *codec.Ask) bool {
 	case !ask.Since && ask.Span > o.keep, ask.FromV1 && o.needsV2:
 		return false
 	case ask.Op == codec.OpItems:
-		return o.content == holdsItems || (o.List > 0 && !ask.All && ask.End == 0)
+		return o.content == tree.HoldsItems || (o.List > 0 && !ask.All && ask.End == 0)
 	case ask.Op == codec.OpValue:
-		return o.content == holdsBuckets || (o.content == holdsMembers && ask.End == 0)
+		return o.content == tree.HoldsBuckets || (o.content == tree.HoldsMembers && ask.End == 0)
 	default:
-		return o.content == holdsMembers && (ask.Op != codec.OpFirst || o.FirstSeen)
+		return o.content == tree.HoldsMembers && (ask.Op != codec.OpFirst || o.FirstSeen)
 	}
 }
 
@@ -26,8 +29,8 @@ type view struct {
 	ask    codec.Ask
 	key    []byte
 	now    int64
-	record block  // nil for an entity that has none
-	data   []byte // of the object's section
+	record block.Block // nil for an entity that has none
+	data   []byte      // of the object's section
 	isTree bool
 	start  int64 // of the window
 	from   int64 // what is earlier is outside the window, or has expired
@@ -44,12 +47,12 @@ type view struct {
 
 // selectObject points a view at an object of its entity, for a window that starts at from.
 func (st *store) selectObject(v *view, o *object, from int64) *view {
-	var s section
+	var s block.Section
 	v.object, v.start, v.from = o, from, from
 	if v.record != nil {
-		s, v.from = v.record.findTag(o.tag), max(from, st.cutFor(o, v.record))
+		s, v.from = v.record.FindTag(o.tag), max(from, st.cutFor(o, v.record))
 	}
-	v.data, v.isTree = v.record[s.start:s.end], s.form() == formTree
+	v.data, v.isTree = v.record[s.Start:s.End], s.Form() == block.FormTree
 	return v
 }
 
@@ -80,9 +83,9 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		if ask.Op == codec.OpFirst && form == codec.FormTime && gap == codec.GapNone && st.rules >= codec.RulesV2 {
 			gap = st.firstSeenGap(v, value).For(ask)
 		}
-	case o.fold != foldNone && len(o.parts) > 0:
+	case o.fold != table.FoldNone && len(o.parts) > 0:
 		form, value = st.statistic(v, from)
-	case o.fold != foldNone:
+	case o.fold != table.FoldNone:
 		form, value = st.count(v)
 	default:
 		value = st.storedMembers(v) + v.pendingMembers()
@@ -94,13 +97,13 @@ func (st *store) storedMembers(v *view) int64 {
 	if v.isTree {
 		return st.membersInTree(st.treeAt(v.data, 1), uint64(v.from/v.bucket))
 	}
-	return membersSince(v.data, v.from/v.unit)
+	return table.MembersSince(v.data, v.from/v.unit)
 }
 
 func (st *store) gap(v *view, from int64) codec.Gap {
 	if from < st.allCompleteFrom {
 		window := codec.Period{From: from, To: math.MaxInt64}
-		if v.content == holdsBuckets { // in a sequence, later events displace earlier ones
+		if v.content == tree.HoldsBuckets { // in a sequence, later events displace earlier ones
 			window.To = v.until
 		}
 		if gap := st.periodGap(v, window, false); gap != codec.GapNone {
@@ -108,7 +111,7 @@ func (st *store) gap(v *view, from int64) codec.Gap {
 		}
 	}
 	if record := v.record; st.overflows && v.inputKind == inputMember && record != nil {
-		if s := record.overflow(v.ID); s.exists() && codec.LoadTime(record[s.start:]) >= v.from {
+		if s := record.Overflow(v.ID); s.Exists() && codec.LoadTime(record[s.Start:]) >= v.from {
 			return codec.GapMaxMembers
 		}
 	}
@@ -128,21 +131,21 @@ func (st *store) storedSighting(v *view, member uint64) (_ sighting, found bool)
 	data, from := v.data, v.from
 	if v.isTree {
 		data = nil
-		if members := st.treeAt(v.data, 0); members.root != 0 {
-			var p path
-			st.seek(&p, members, latest(member))
-			leaf := st.block(p.leaf)
-			data, from = leaf.body(), max(from, st.cutFor(v.object, leaf))
+		if members := st.treeAt(v.data, 0); members.Root != 0 {
+			var p tree.Path
+			st.trees.Seek(&p, members, tree.Latest(member))
+			leaf := st.Block(p.Leaf)
+			data, from = leaf.Body(), max(from, st.cutFor(v.object, leaf))
 		}
 	}
-	var t table
-	t.open(data)
-	i, found := t.search(member)
+	var t table.Table
+	t.Open(data)
+	i, found := t.Search(member)
 	if !found {
 		return sighting{}, false
 	}
-	r := t.row(i)
-	return sighting{(r.a - r.b) * v.unit, r.a * v.unit}, r.a >= from/v.unit
+	r := t.Row(i)
+	return sighting{(r.A - r.B) * v.unit, r.A * v.unit}, r.A >= from/v.unit
 }
 
 func (st *store) member(v *view, ask *codec.Ask) (codec.Form, int64) {

@@ -213,7 +213,7 @@ func TestAYearOfSecondsIsOneWindow(t *testing.T) {
 		}
 		r.must(r.chunk(imported))
 	}
-	if height := r.shard.store.trees.at(0).height; height < 2 {
+	if height := r.shard.store.trees.At(0).Height; height < 2 {
 		t.Fatalf("the tree has only %d levels of nodes", height)
 	}
 	for round := range int64(3) {

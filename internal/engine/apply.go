@@ -4,6 +4,10 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -32,18 +36,18 @@ type Applier struct {
 	inputs  [4*groupSize + schema.MaxObjects + 1]input
 	// For each update: its home slot and then its likely one, what that held, and its line of the ID index. Any may be
 	// nil or 0.
-	slots  [groupSize]*slot
-	likely [groupSize + updatesAhead]slot
-	lines  [groupSize]*idLine
+	slots  [groupSize]*keyindex.Slot
+	likely [groupSize + updatesAhead]keyindex.Slot
+	lines  [groupSize]*dedup.Line
 	// How many of the updates and inputs are in use.
 	updateCount, inputCount int
 
 	job     *Job // the last whose stamp was applied
 	batch   batchState
-	scratch scratch
+	scratch tree.Scratch
 	cache   *arena.Cache // on loan only during a flush
 	hints   arena.Hints
-	probes  []probe
+	probes  []tree.Probe
 	extras  [groupSize]batchExtras // by slice
 }
 
@@ -85,12 +89,12 @@ type update struct {
 	key     []byte // nil if it is malformed
 	inputs  []input
 	time    int64
-	hash    keyHash
-	id      eventID
+	hash    hashing.KeyHash
+	id      dedup.ID
 	idHash  uint64 // places id in the shard's ID index
 	event   uint64 // a hash of the event's ID alone
 	entity  int    // the ordinal of its type
-	segment segment
+	segment keyindex.Segment
 }
 
 // Apply applies jobs in order. Malformed bytes give the outcome Invalid. It never reads a job after it returns.
@@ -173,8 +177,8 @@ func (a *Applier) parseUpdate(st *store, batch *codec.Batch, u *update) {
 		return
 	}
 	var bound uint64
-	u.hash, bound = st.bothHashes(u.key)
-	u.id, u.entity = newEventID(body, bound), e.ordinal
+	u.hash, bound = hashing.Both(&st.index.KeyHasher, &st.binder, u.key)
+	u.id, u.entity = dedup.NewID(body, bound), e.ordinal
 	u.event, _ = codec.IdentityOf(body)
 	u.inputs = a.inputs[a.inputCount:]
 	n := e.parseInputs(body, u.inputs)
@@ -191,7 +195,7 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	shard.pool.arena.Maintain()
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	shard.store.scratch = &a.scratch
+	shard.store.lend(&a.scratch)
 	a.begin(job)
 	job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
 	shard.publishStreams()
@@ -212,11 +216,12 @@ func (a *Applier) flush() {
 	for i := 0; i < len(a.slices); {
 		shard := a.slices[i].job.Shard
 		shard.mu.Lock()
-		shard.store.scratch, shard.store.cache = &a.scratch, a.cache
+		shard.store.lend(&a.scratch)
+		shard.store.Cache = a.cache
 		for ; i < len(a.slices) && a.slices[i].job.Shard == shard; i++ {
 			a.applySlice(&a.slices[i])
 		}
-		shard.store.cache = nil
+		shard.store.Cache = nil
 		shard.mu.Unlock()
 	}
 	a.cache.Return()
@@ -226,22 +231,22 @@ func (a *Applier) flush() {
 // locate finds where the searches of a slice's updates begin, from one of them on.
 func (a *Applier) locate(p *batchSlice, from int) {
 	st, updates := p.store, a.updates[from:p.to]
-	slots, lines, pool := a.slots[from:][:len(updates)], a.lines[from:][:len(updates)], st.pool
+	slots, lines, pool := a.slots[from:][:len(updates)], a.lines[from:][:len(updates)], st.Pool
 	p.shape = st.shape()
-	if x := &st.index; x.directory == nil {
+	if x := &st.index; x.Directory == nil {
 		clear(slots)
 	} else {
 		for i := range updates {
 			u := &updates[i]
-			u.segment = *x.segmentOf(u.hash)
-			slots[i] = u.segment.at(pool, u.segment.home(uint64(u.hash)))
+			u.segment = *x.SegmentOf(u.hash)
+			slots[i] = u.segment.At(pool, u.segment.Home(uint64(u.hash)))
 		}
 	}
-	if x := &st.ids.index; x.lines == 0 || p.header.uniqueIDs {
+	if !st.ids.Indexed() || p.header.uniqueIDs {
 		clear(lines)
 	} else {
 		for i := range updates {
-			lines[i] = x.line(pool, x.home(updates[i].idHash))
+			lines[i] = st.ids.Home(updates[i].idHash)
 		}
 	}
 }
@@ -250,13 +255,13 @@ func (a *Applier) locate(p *batchSlice, from int) {
 func (a *Applier) relocate(p *batchSlice, from int) {
 	for i := from; i < p.to; i++ {
 		u := &a.updates[i]
-		u.hash, u.idHash = p.store.hash(u.key), p.store.ids.index.hashOf(&u.id)
+		u.hash, u.idHash = p.store.index.Hash(u.key), p.store.ids.Hash(&u.id)
 	}
 	a.locate(p, from)
 }
 
 // shape changes whenever a pointer to a slot or to an ID line may have gone stale.
-func (st *store) shape() uint32 { return st.reshapes + st.ids.rebuilds }
+func (st *store) shape() uint32 { return st.index.Reshapes + st.ids.Rebuilds }
 
 func (a *Applier) applySlice(p *batchSlice) {
 	job, st := p.job, p.store
@@ -271,7 +276,7 @@ func (a *Applier) applySlice(p *batchSlice) {
 		i := uint(p.from+n) % groupSize
 		// Its first line has come, and with it the page's translation.
 		if ahead := a.likely[i+updatesAhead]; ahead != 0 {
-			st.pool.Prefetch(ahead.ref(), ahead.bytes())
+			st.Pool.Prefetch(ahead.Ref(), ahead.Bytes())
 		}
 		if st.shape() != p.shape {
 			a.relocate(p, int(i))

@@ -83,7 +83,7 @@ func BenchmarkHotCard(b *testing.B) {
 			sn, backlog := hot.Snapshot(), 0
 			for page, done := []byte(nil), false; !done; {
 				send()
-				backlog = max(backlog, len(sn.queued.blocks)*queueBlockBytes)
+				backlog = max(backlog, sn.queued.Size())
 				saving.time(func() { page, done = sn.Next(page[:0]) })
 			}
 			sn.Close()

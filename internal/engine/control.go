@@ -74,10 +74,10 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	switch {
 	case stamp >= st.stamp:
 		return codec.Saved
-	case st.era == math.MaxUint16:
+	case st.Era == math.MaxUint16:
 		return codec.Invalid
 	}
-	st.era++
+	st.Era++
 	// Whatever has happened so far happened before this, by a right clock.
 	present := stamp + maxEarliness + 1
 	for _, o := range st.allObjects() {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -20,7 +21,7 @@ type IDRange struct {
 }
 
 // Bytes is about what the IDs take in a snapshot.
-func (r IDRange) Bytes() int64 { return int64(r.End-r.First) * eventIDBytes }
+func (r IDRange) Bytes() int64 { return int64(r.End-r.First) * dedup.IDBytes }
 
 // IDs returns the range that the snapshot needs.
 func (sn *Snapshot) IDs() IDRange { return sn.ids }
@@ -29,19 +30,19 @@ func (sn *Snapshot) IDs() IDRange { return sn.ids }
 // their range on.
 func (sn *Snapshot) DetachIDs(from uint64) {
 	sn.detached, sn.logs = sn.logs[0], sn.logs[1:]
-	sn.detached.table.pinnedFrom = from
+	sn.detached.table.PinnedFrom = from
 }
 
 // NextIDs is Next for the IDs that were detached.
 func (sn *Snapshot) NextIDs(dst []byte) (page []byte, done bool) {
-	const mostIDs = (MaxPageBytes - 64) / eventIDBytes
+	const mostIDs = (MaxPageBytes - 64) / dedup.IDBytes
 	table, start := sn.detached.table, len(dst)
-	end := min(sn.detached.end, table.pinnedFrom+mostIDs)
-	dst = binary.AppendUvarint(append(dst, itemDetachedIDs), 8+(end-table.pinnedFrom)*eventIDBytes+crc32.Size)
-	dst = binary.LittleEndian.AppendUint64(dst, table.pinnedFrom)
-	for table.pinnedFrom < end {
-		ids := table.bytesFrom(table.pinnedFrom, end)
-		dst, table.pinnedFrom = append(dst, ids...), table.pinnedFrom+uint64(len(ids)/eventIDBytes)
+	end := min(sn.detached.end, table.PinnedFrom+mostIDs)
+	dst = binary.AppendUvarint(append(dst, itemDetachedIDs), 8+(end-table.PinnedFrom)*dedup.IDBytes+crc32.Size)
+	dst = binary.LittleEndian.AppendUint64(dst, table.PinnedFrom)
+	for table.PinnedFrom < end {
+		ids := table.BytesFrom(table.PinnedFrom, end)
+		dst, table.PinnedFrom = append(dst, ids...), table.PinnedFrom+uint64(len(ids)/dedup.IDBytes)
 	}
 	// Whatever comes before it ends with its own checksum, so the running one is known.
 	return binary.LittleEndian.AppendUint32(dst, crc32.Update(checksumResidue, castagnoli, dst[start:])), end == sn.detached.end
@@ -50,8 +51,8 @@ func (sn *Snapshot) NextIDs(dst []byte) (page []byte, done bool) {
 // loadDetachedIDs skips the IDs that have expired since their page was written.
 func (st *store) loadDetachedIDs(r *codec.Reader, strict bool) bool {
 	first, ids := r.Uint64(), r.Take(uint64(len(r.Rest())-crc32.Size))
-	if r.Failed() || first > st.ids.tail || len(ids)%eventIDBytes != 0 {
+	if r.Failed() || first > st.ids.Tail || len(ids)%dedup.IDBytes != 0 {
 		return false
 	}
-	return st.ids.load(ids[min(st.ids.tail-first, uint64(len(ids)/eventIDBytes))*eventIDBytes:], strict)
+	return st.ids.Load(ids[min(st.ids.Tail-first, uint64(len(ids)/dedup.IDBytes))*dedup.IDBytes:], strict)
 }

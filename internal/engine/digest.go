@@ -2,6 +2,11 @@ package engine
 
 import (
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -36,7 +41,7 @@ func (s *Shard) Digest() uint64 {
 	}
 	if st.rules >= codec.RulesV2 {
 		d.add(st.hasher.Sum64(st.streams.appendTo(st.appendPast(nil, st.stamp))), st.revisions.count, st.revisions.backedUp)
-		d.addIDs(&st.streams.backlog.idTable)
+		d.addIDs(&st.streams.backlog.Table)
 		for _, l := range st.losses {
 			d.add(uint64(l.From), l.entity)
 		}
@@ -44,7 +49,7 @@ func (s *Shard) Digest() uint64 {
 			d.add(uint64(h.orphans.From), uint64(h.orphans.To))
 		}
 	}
-	d.addIDs(&st.ids.idTable)
+	d.addIDs(&st.ids.Table)
 	for _, o := range st.allObjects() {
 		d.add(uint64(st.history(o).completeFrom), uint64(st.history(o).fedFrom))
 		if st.filling(o) {
@@ -52,48 +57,48 @@ func (s *Shard) Digest() uint64 {
 		}
 	}
 	var sum uint64 // of the records, whose order differs from copy to copy
-	st.eachRecord(func(ref arena.Ref) { sum += st.digestRecord(st.block(ref)) })
+	st.index.EachRecord(func(ref arena.Ref) { sum += st.digestRecord(st.Block(ref)) })
 	d.add(sum)
 	return uint64(d)
 }
 
-func (d *digest) addIDs(t *idTable) {
-	for at := t.head; at < t.tail; {
-		for ids := t.bytesFrom(at, t.tail); len(ids) > 0; ids, at = ids[eventIDBytes:], at+1 {
-			id := loadEventID(ids)
-			d.add(id.low, uint64(id.high)<<32|uint64(id.fingerprint))
+func (d *digest) addIDs(t *dedup.Table) {
+	for at := t.Head; at < t.Tail; {
+		for ids := t.BytesFrom(at, t.Tail); len(ids) > 0; ids, at = ids[dedup.IDBytes:], at+1 {
+			id := dedup.LoadID(ids)
+			d.add(id.Low, uint64(id.High)<<32|uint64(id.Fingerprint))
 		}
 	}
 }
 
-func (st *store) digestRecord(record block) (sum uint64) {
-	key, _ := record.key()
+func (st *store) digestRecord(record block.Block) (sum uint64) {
+	key, _ := record.Key()
 	e, keySum := st.entityOf(key), st.hasher.Sum64(key)
-	for s := record.firstSection(); s.exists(); s = record.sectionAt(s.end) {
+	for s := record.FirstSection(); s.Exists(); s = record.SectionAt(s.End) {
 		var d digest
-		data := record[s.start:s.end]
-		switch o := e.object(s.object()); {
+		data := record[s.Start:s.End]
+		switch o := e.object(s.Object()); {
 		case isNote(key):
 			d.addRows(data, 0)
 		case o == nil:
-		case s.form() == formInline:
+		case s.Form() == block.FormInline:
 			st.digestContents(&d, o, data, st.horizonFor(o, record), 0)
-		case s.form() == formTree:
+		case s.Form() == block.FormTree:
 			t := st.treeAt(data, 0)
-			later := int(t.rows)
-			st.eachLeaf(t, func(leaf block) {
-				later -= t.content.rowsIn(leaf.body())
+			later := int(t.Rows)
+			st.trees.EachLeaf(t, func(leaf block.Block) {
+				later -= t.Content.RowsIn(leaf.Body())
 				horizon := st.horizonFor(o, record)
-				if t.content == holdsMembers {
+				if t.Content == tree.HoldsMembers {
 					horizon = st.horizonFor(o, leaf)
 				}
-				st.digestContents(&d, o, leaf.body(), horizon, later)
+				st.digestContents(&d, o, leaf.Body(), horizon, later)
 			})
 		case codec.LoadTime(data) >= st.horizonFor(o, record):
 			d.add(uint64(codec.LoadTime(data)))
 		}
 		if d != 0 {
-			d.add(keySum, uint64(s.object()))
+			d.add(keySum, uint64(s.Object()))
 			sum += uint64(d)
 		}
 	}
@@ -102,20 +107,20 @@ func (st *store) digestRecord(record block) (sum uint64) {
 
 // digestContents is told how many rows or items come later in the object.
 func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64, later int) {
-	if o.content != holdsItems {
+	if o.content != tree.HoldsItems {
 		d.addRows(data, horizon/o.unit)
 		return
 	}
-	r := run(data)
-	if r.count() == 0 {
+	r := run.Run(data)
+	if r.Count() == 0 {
 		return
 	}
 	var names [codec.MaxNames]uint64
-	for i, size := range r.sizes() {
-		names[i] = st.hasher.Sum64(r[r.nameAt(i):][:size])
+	for i, size := range r.Sizes() {
+		names[i] = st.hasher.Sum64(r[r.NameAt(i):][:size])
 	}
-	for first, at, time, left := r.itemsAt(), r.itemsAt(), r.oldest(), r.count()+later; at < len(r); left-- {
-		gap, cell, end := r.item(at)
+	for first, at, time, left := r.ItemsAt(), r.ItemsAt(), r.Oldest(), r.Count()+later; at < len(r); left-- {
+		gap, cell, end := r.Item(at)
 		if at > first {
 			time += gap
 		}
@@ -125,7 +130,7 @@ func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64
 		}
 		d.add(uint64(time))
 		for cell < end {
-			form, number, next := r.cell(cell)
+			form, number, next := r.Cell(cell)
 			cell = next
 			switch form {
 			case codec.CellName:
@@ -140,16 +145,16 @@ func (st *store) digestContents(d *digest, o *object, data []byte, horizon int64
 }
 
 func (d *digest) addRows(data []byte, horizon int64) {
-	var t table
-	t.open(data)
-	for i := range t.rows {
-		r := t.row(i)
-		time := int64(r.key)
-		if t.isSet() {
-			time = r.a
+	var t table.Table
+	t.Open(data)
+	for i := range t.Rows {
+		r := t.Row(i)
+		time := int64(r.Key)
+		if t.IsSet() {
+			time = r.A
 		}
 		if time >= horizon {
-			d.add(r.key, uint64(r.a), uint64(r.b))
+			d.add(r.Key, uint64(r.A), uint64(r.B))
 		}
 	}
 }

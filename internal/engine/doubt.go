@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -69,13 +71,13 @@ func (st *store) doubtIn(key []byte, o *object, p codec.Period) codec.Period {
 // answersAfter reports whether a question for a sequence's last items finds them all without reaching into a doubt. That
 // ends just after the oldest item that the repair kept, and what is missing came before that item.
 func (st *store) answersAfter(v *view, doubt codec.Period) bool {
-	if v.ask.Op != codec.OpItems || v.content != holdsItems {
+	if v.ask.Op != codec.OpItems || v.content != tree.HoldsItems {
 		return false
 	}
 	w := newItemWalk(v)
 	w.from = max(v.from, doubt.To-1)
-	st.eachRun(v, func(r run) bool {
-		_, _, more := w.pick(r, 0, r.count())
+	st.eachRun(v, func(r run.Run) bool {
+		_, _, more := w.pick(r, 0, r.Count())
 		return more
 	})
 	return w.wanted == 0

@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -34,16 +35,16 @@ func (st *store) erase(key []byte) codec.Outcome {
 
 // dropKey drops the record of a key, and reports whether there was one.
 func (st *store) dropKey(key []byte) bool {
-	hash := st.hash(key)
-	s := st.find(key, hash)
+	hash := st.index.Hash(key)
+	s := st.index.Find(key, hash)
 	if s == nil {
 		return false
 	}
-	var record editor
-	record.open(&st.heap, s.ref())
-	st.preserveRecord(record.block)
+	var record block.Editor
+	record.Open(&st.Heap, s.Ref())
+	st.preserveRecord(record.Block)
 	st.dropRecord(&record)
-	st.remove(hash, s)
+	st.index.Remove(hash, s)
 	return true
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -285,22 +287,22 @@ func (r *rig) restart() { r.t.Helper(); r.restartFrom(drain(r.shard.Snapshot()))
 func checkAccounts(t testing.TB, s *Shard) {
 	t.Helper()
 	st, bytes := s.store, map[*object]int64{}
-	st.eachRecord(func(ref arena.Ref) {
-		record := st.block(ref)
-		key, _ := record.key()
-		for s := record.firstSection(); s.exists(); s = record.sectionAt(s.end) {
-			bytes[st.owner(st.entity(codec.EntityOf(key)), record, s)] += int64(s.end - s.head)
+	st.index.EachRecord(func(ref arena.Ref) {
+		record := st.Block(ref)
+		key, _ := record.Key()
+		for s := record.FirstSection(); s.Exists(); s = record.SectionAt(s.End) {
+			bytes[st.owner(st.entity(codec.EntityOf(key)), record, s)] += int64(s.End - s.Head)
 		}
 	})
-	for number := range st.trees.len() {
-		if tr := st.trees.inUse(number); tr != nil && tr.state == treeLive {
+	for number := range st.trees.Len() {
+		if tr := st.trees.InUse(number); tr != nil && tr.State == tree.Live {
 			rows := 0
-			st.eachLeaf(tr, func(leaf block) {
-				bytes[st.entity(tr.entity).object(tr.object)] += int64(len(leaf))
-				rows += tr.content.rowsIn(leaf.body())
+			st.trees.EachLeaf(tr, func(leaf block.Block) {
+				bytes[st.entity(tr.Entity).object(tr.Object)] += int64(len(leaf))
+				rows += tr.Content.RowsIn(leaf.Body())
 			})
-			if tr.rows != int64(rows) {
-				t.Fatalf("tree %d counts %d rows, and has %d", number, tr.rows, rows)
+			if tr.Rows != int64(rows) {
+				t.Fatalf("tree %d counts %d rows, and has %d", number, tr.Rows, rows)
 			}
 		}
 	}

@@ -3,6 +3,8 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -16,7 +18,7 @@ type history struct {
 	// write, by an import for this object alone, or by both, so fill remembers those that have come. It is kept until
 	// they have expired, or until fillUntil if that is set. An object that an event can't double has none.
 	fedFrom   int64
-	fill      *idTable
+	fill      *dedup.Table
 	fillUntil int64
 
 	cuts    []cut
@@ -44,25 +46,25 @@ func (st *store) allObjects() []*object {
 }
 
 // owner returns the object whose data a record's section holds, or nil if it was dropped.
-func (st *store) owner(e *entity, record block, s section) *object {
-	if o := e.object(s.object()); o != nil && st.cutFor(o, record) != cutAll {
+func (st *store) owner(e *entity, record block.Block, s block.Section) *object {
+	if o := e.object(s.Object()); o != nil && st.cutFor(o, record) != cutAll {
 		return o
 	}
 	return nil
 }
 
 // horizonFor returns the time before which the object's data in a block has expired.
-func (st *store) horizonFor(o *object, b block) int64 {
+func (st *store) horizonFor(o *object, b block.Block) int64 {
 	return max(o.horizon(st.stamp), st.cutFor(o, b))
 }
 
 // cutFor returns the latest horizon of the cuts that a block has yet to catch up with.
-func (st *store) cutFor(o *object, b block) (horizon int64) {
-	if b.era() == st.era {
+func (st *store) cutFor(o *object, b block.Block) (horizon int64) {
+	if b.Era() == st.Era {
 		return 0
 	}
 	cuts := st.history(o).cuts
-	for i := len(cuts) - 1; i >= 0 && cuts[i].era > b.era(); i-- {
+	for i := len(cuts) - 1; i >= 0 && cuts[i].era > b.Era(); i-- {
 		horizon = max(horizon, cuts[i].horizon)
 	}
 	return horizon
@@ -74,11 +76,11 @@ func (st *store) cutAt(o *object) (horizon int64) {
 	if !st.filling(o) {
 		h.fedFrom = 0
 		if h.fill != nil {
-			h.fill.forget()
+			h.fill.Forget()
 		}
 	}
 	horizon = o.horizon(st.stamp)
-	h.cuts = append(h.cuts, cut{st.era, horizon})
+	h.cuts = append(h.cuts, cut{st.Era, horizon})
 	return horizon
 }
 
@@ -92,7 +94,7 @@ func (st *store) markIncomplete(o *object, h *history, before int64, gap codec.G
 		return
 	}
 	if h.fill == nil {
-		table := newIDTable(&st.idHeap, 0)
+		table := dedup.NewTable(&st.idHeap, 0)
 		h.fill = &table
 	}
 	h.fedFrom, h.fillUntil = max(h.fedFrom, before), 0
@@ -145,21 +147,21 @@ func (st *store) noteFill(o *object, u *update, mode fillMode) (held bool) {
 	// An event that expired and is let in again is noted anew.
 	for i := len(h.cuts) - 1; i >= 0; i-- {
 		if h.cuts[i].horizon > u.time {
-			id.low ^= mix(uint64(h.cuts[i].era))
+			id.Low ^= mix(uint64(h.cuts[i].era))
 			break
 		}
 	}
-	if mode != lookInFill && h.fill.len() < maxIDs {
-		held = !h.fill.add(&id)
+	if mode != lookInFill && h.fill.Len() < dedup.MaxIDs {
+		held = !h.fill.Add(&id)
 	} else {
-		_, held = h.fill.find(id)
+		_, held = h.fill.Find(id)
 	}
 	return held && mode != rewriteInFill
 }
 
 // idTables lists the shard's two memories of IDs, then the objects' fills.
-func (st *store) idTables() []*idTable {
-	tables := []*idTable{&st.ids.idTable, &st.streams.backlog.idTable}
+func (st *store) idTables() []*dedup.Table {
+	tables := []*dedup.Table{&st.ids.Table, &st.streams.backlog.Table}
 	for _, h := range st.histories {
 		if h.fill != nil {
 			tables = append(tables, h.fill)

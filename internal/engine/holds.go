@@ -5,5 +5,5 @@ package engine
 func (s *Shard) Holds(key []byte) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.serving() && s.store.find(key, s.store.hash(key)) != nil
+	return s.serving() && s.store.index.Find(key, s.store.index.Hash(key)) != nil
 }

@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -35,9 +38,9 @@ entities:
 `
 
 // collidingKey returns the n-th of the keys that have one hash under k: its first factor is zero.
-func collidingKey(k keyHasher, n uint64) []byte {
+func collidingKey(k hashing.KeyHasher, n uint64) []byte {
 	key := append([]byte{1}, "fifteen bytes.."...)
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(key, k.each), n)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(key, k.Each), n)
 }
 
 // forgery is an update for hostileSchema, with its hashes as given.
@@ -80,26 +83,18 @@ func (r *rig) wantCountOf(key []byte, want string) {
 // checkIndexes fails if the directory is out of proportion, or if a search for some ID would go through many lines.
 func checkIndexes(t testing.TB, st *store) {
 	t.Helper()
-	if x := &st.index; int64(len(x.directory)) > 1+2*x.records/minRecordsPerEntry {
-		t.Fatalf("%d records have a directory of %d entries", x.records, len(x.directory))
+	if x := &st.index; int64(len(x.Directory)) > 1+2*x.Records/keyindex.MinRecordsPerEntry {
+		t.Fatalf("%d records have a directory of %d entries", x.Records, len(x.Directory))
 	}
-	x, spilled := &st.ids.index, 0
-	for number := range x.lines {
-		line, live := *x.line(st.pool, number), x.window(&st.ids.idTable)
-		spilled++
-		if !scanLine(&line, 0, x.tagMask, live.start, live.length).spilled() {
-			spilled = 0
-		}
-		if spilled > 2*maxProbeLines {
-			t.Fatalf("%d lines of the ID index in a row have spilled", spilled)
-		}
+	if st.ids.Crowded() {
+		t.Fatal("too many lines of the ID index in a row have spilled")
 	}
 }
 
 func TestKeysAimedWithTheClustersSecretAllApply(t *testing.T) {
 	r := newRig(t, hostileSchema)
 	binder := r.shard.store.binder
-	if binder.hash(collidingKey(binder, 1)) != binder.hash(collidingKey(binder, 2)) {
+	if binder.Hash(collidingKey(binder, 1)) != binder.Hash(collidingKey(binder, 2)) {
 		t.Fatal("the keys don't collide")
 	}
 	aimed := func(i uint64) forgery {
@@ -131,11 +126,11 @@ func TestAnIndexWhoseSecretLeaksTakesAnother(t *testing.T) {
 	digest, sn := r.shard.Digest(), r.shard.Snapshot()
 	first, _ := sn.next(nil, 100_000)
 	for range 3 {
-		leaked := r.shard.store.keyHasher
+		leaked := r.shard.store.index.KeyHasher
 		add(func(i uint64) []byte { return collidingKey(leaked, i) })
 		checkIndexes(t, r.shard.store)
 	}
-	if rebuilds := r.shard.store.index.rebuilds; rebuilds != 3 {
+	if rebuilds := r.shard.store.index.Rebuilds; rebuilds != 3 {
 		t.Fatalf("three leaks caused %d rebuilds", rebuilds)
 	}
 	for _, key := range keys {
@@ -165,24 +160,6 @@ func TestChosenIDHashesAreSpread(t *testing.T) {
 	}
 }
 
-func TestAnIDIndexWhoseSecretLeaksTakesAnother(t *testing.T) {
-	r := newRig(t, hostileSchema)
-	ids := &r.shard.store.ids.idTable
-	for n := uint64(0); ids.next.lines != 0 || ids.len() < 50_000 || ids.len()+10_000 > ids.index.limit; n++ {
-		ids.add(&eventID{low: n})
-	}
-	leaked, before := ids.index.idHasher, ids.rebuilds
-	for high := range uint16(9000) {
-		if !ids.add(&eventID{low: leaked.low, high: high}) {
-			t.Fatalf("ID %d was taken for another", high)
-		}
-	}
-	if ids.rebuilds != before+1 {
-		t.Fatalf("the index was rebuilt %d times", ids.rebuilds-before)
-	}
-	checkIndexes(t, r.shard.store)
-}
-
 func TestAWriteTrimsOneLeafOfAStaleSet(t *testing.T) {
 	r, key := newRig(t, hostileSchema), []byte("\x01key")
 	sighting := func(member uint64) func(uint64) forgery {
@@ -194,8 +171,8 @@ func TestAWriteTrimsOneLeafOfAStaleSet(t *testing.T) {
 	r.evolve(strings.Replace(hostileSchema, "true}, keep: 30d", "true}, keep: 1m", 1))
 	members := func() int64 {
 		st := r.shard.store
-		record := st.block(st.find(key, st.hash(key)).ref())
-		return st.treeAt(record[record.find(2).start:], 0).rows
+		record := st.Block(st.index.Find(key, st.index.Hash(key)).Ref())
+		return st.treeAt(record[record.Find(2).Start:], 0).Rows
 	}
 	r.must(r.forgeLive(1, func(uint64) forgery { return forgery{key: key, time: r.now, id: 1 << 50, member: 5} }))
 	if members() < 19_900 {
@@ -213,9 +190,9 @@ func TestABackupThatRepeatsAnIDIsRefused(t *testing.T) {
 	r := newRig(t, hostileSchema)
 	r.must(codec.SetRules(codec.RulesV2))
 	r.must(r.forgeLive(2, func(i uint64) forgery { return forgery{key: []byte("\x01key"), time: noon, id: i} }))
-	ids := bytes.Clone(r.shard.store.ids.bytesFrom(0, 2))
+	ids := bytes.Clone(r.shard.store.ids.BytesFrom(0, 2))
 	backup := bytes.Join(drain(r.shard.Snapshot()), nil)
-	forged := bytes.Replace(backup[:len(backup)-crc32.Size], ids, bytes.Repeat(ids[:eventIDBytes], 2), 1)
+	forged := bytes.Replace(backup[:len(backup)-crc32.Size], ids, bytes.Repeat(ids[:dedup.IDBytes], 2), 1)
 	forged = binary.LittleEndian.AppendUint32(forged, crc32.Checksum(forged, castagnoli))
 	r.must(codec.RestoreBegin())
 	r.expect(codec.Invalid, codec.RestorePage(0, forged))
@@ -323,7 +300,7 @@ func (r *rig) hostileCommand(kinds []byte, random *rand.Rand) []byte {
 		encoder, reach = chunk.NewEncoder(), uint64(31*day)
 	}
 	if kinds[0]&16 != 0 {
-		hasher = r.shard.store.keyHasher
+		hasher = r.shard.store.index.KeyHasher
 	}
 	return r.forge(encoder, 5000, func(i uint64) forgery {
 		key := binary.LittleEndian.AppendUint64([]byte{1}, patterns[0](i))

@@ -3,6 +3,8 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -55,7 +57,7 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 		switch {
 		case c.Unique && name == st.lastUnique && c.Basis.Revision+1 == st.revision:
 			return codec.Duplicate
-		case c.Basis.Revision != st.revision || c.Basis.NextID < st.ids.head:
+		case c.Basis.Revision != st.revision || c.Basis.NextID < st.ids.Head:
 			return codec.Overtaken
 		case c.Unique:
 			st.lastUnique = name
@@ -71,7 +73,7 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 			return codec.Saved
 		case screened.underRepair:
 			return codec.UnderRepair
-		case screened.overlaps && screened.firstID <= st.ids.head && !vouched(c):
+		case screened.overlaps && screened.firstID <= st.ids.Head && !vouched(c):
 			return codec.Forgotten
 		}
 		st.writeNote(key, number, int64(int32(c.Digest)))
@@ -82,7 +84,7 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 	return codec.Saved
 }
 
-func (b *batchState) applyImported(st *store, u *update, s *slot, line *idLine) codec.Outcome {
+func (b *batchState) applyImported(st *store, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	c := &b.chunk
 	if b.repeated {
 		return st.outcomeAgain(c, u)
@@ -110,7 +112,7 @@ func (st *store) outcomeAgain(c *codec.ChunkHeader, u *update) codec.Outcome {
 	return codec.Duplicate
 }
 
-func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *slot, line *idLine) codec.Outcome {
+func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	erased := st.erased(u.key, u.time)
 	switch {
 	case u.time < 0:
@@ -144,17 +146,17 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *slot, line *id
 }
 
 // admitImported takes note of an imported update whose ID is new, and then returns Saved.
-func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) codec.Outcome {
+func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *dedup.Line) codec.Outcome {
 	// A live retry or a stream can still bring a recent event, whatever the sender vouches for.
 	remember := !c.Unique || u.time >= st.settled(st.stamp)
 	if remember {
 		dated := *u
-		dated.id.fingerprint = u.datedFingerprint()
+		dated.id.Fingerprint = u.datedFingerprint()
 		if !st.remember(&dated, line) {
 			return st.recogniseImported(u)
 		}
 	} else if c.Mode == codec.Checked && st.ledgers[u.entity].find(u.time) != nil {
-		if _, found := st.ids.find(u.id); found {
+		if _, found := st.ids.Find(u.id); found {
 			return st.recogniseImported(u)
 		}
 	}
@@ -166,7 +168,7 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *idLine) co
 // Nor is the update a duplicate if a repair may have removed it.
 func (st *store) recogniseImported(u *update) codec.Outcome {
 	l := &st.ledgers[u.entity]
-	at, _ := st.ids.find(u.id)
+	at, _ := st.ids.Find(u.id)
 	mayBeRemoved := at < st.repairedIDs && st.repaired.Contains(u.time)
 	if at >= l.startID && (l.find(u.time) == nil || mayBeRemoved) {
 		return codec.IDConflict
@@ -174,7 +176,7 @@ func (st *store) recogniseImported(u *update) codec.Outcome {
 	return st.recognise(u, codec.Duplicate)
 }
 
-func (st *store) saveImportedV1(c *codec.ChunkHeader, u *update, s *slot, line *idLine) codec.Outcome {
+func (st *store) saveImportedV1(c *codec.ChunkHeader, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	outcome, remember := codec.Saved, !c.Only && !c.Unique
 	switch {
 	case u.time < 0:
@@ -208,7 +210,7 @@ func (st *store) fillAndClaim(c *codec.ChunkHeader, u *update) codec.Outcome {
 }
 
 // fill saves an event in chosen objects, where ordinary writes haven't put it.
-func (st *store) fill(c *codec.ChunkHeader, u *update, s *slot) codec.Outcome {
+func (st *store) fill(c *codec.ChunkHeader, u *update, s *keyindex.Slot) codec.Outcome {
 	inputs, lacking := u.inputs, u.inputs[:0]
 	for _, in := range inputs {
 		switch o := in.object; {

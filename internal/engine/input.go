@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -81,11 +82,11 @@ func (in *input) parse(r *codec.Reader) {
 		in.value = r.Varint()
 	case inputFloat:
 		in.value = int64(r.Uint64())
-		if f := floatOf(in.value); math.IsNaN(f) || math.IsInf(f, 0) {
+		if f := table.FloatOf(in.value); math.IsNaN(f) || math.IsInf(f, 0) {
 			r.Fail()
 		}
-		if o.fold != foldFloat {
-			in.value = ordered(in.value)
+		if o.fold != table.FoldFloat {
+			in.value = table.Ordered(in.value)
 		}
 	case inputItem:
 		in.cells = r.Bytes()

@@ -5,6 +5,12 @@ import (
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -40,7 +46,7 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 
 func (st *store) describeLedger(now int64) *codec.Ledger {
 	l := &codec.Ledger{
-		Basis: codec.Basis{Revision: st.revision, NextID: st.ids.tail}, Version: st.schema.Version, LastRepair: st.repair.left,
+		Basis: codec.Basis{Revision: st.revision, NextID: st.ids.Tail}, Version: st.schema.Version, LastRepair: st.repair.left,
 		Now: max(now, st.stamp), Settled: st.settled(max(now, st.stamp)), DroppedUpTo: st.droppedUpTo,
 		Revisions: st.revisions.count, RevisedSinceBackup: st.revisions.sinceBackup(),
 		Spans: map[schema.EntityID][]codec.Span{}, Lacking: map[codec.ObjectRef]int64{},
@@ -79,7 +85,7 @@ func (st *store) tryUpdates(dst, command []byte) ([]byte, error) {
 		if e == nil {
 			return nil, ErrInvalid
 		}
-		u := update{key: key, time: time, entity: e.ordinal, id: newEventID(body, st.boundHash(key))}
+		u := update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))}
 		dst = append(dst, byte(st.tryUpdate(&u)))
 	}
 	return dst, nil
@@ -89,9 +95,9 @@ func (st *store) tryUpdate(u *update) codec.Outcome {
 	if st.erased(u.key, u.time) {
 		return codec.Erased
 	}
-	if at, found := st.ids.find(u.id); found {
+	if at, found := st.ids.Find(u.id); found {
 		// Unlike a retry, a row is not excused by a change of the schema's fields: its new values were never taken.
-		if held := st.ids.at(at).fingerprint; held != u.id.fingerprint && held != u.datedFingerprint() {
+		if held := st.ids.At(at).Fingerprint; held != u.id.Fingerprint && held != u.datedFingerprint() {
 			return codec.IDConflict
 		}
 		return st.recogniseImported(u)
@@ -113,24 +119,24 @@ type lister struct {
 	parts    []codec.Part
 	work     int
 	// Where it is:
-	hash   keyHash
+	hash   hashing.KeyHash
 	object int
 	row    uint64
 }
 
 // list calls visit for records until it returns false, to say that the page is full.
-func (l *lister) list(q *codec.Inspection, visit func(block) bool) *codec.Listing {
+func (l *lister) list(q *codec.Inspection, visit func(block.Block) bool) *codec.Listing {
 	st := l.store
 	// Another process has another order, so a cursor from there starts the listing again.
-	order := uint64(st.hash([]byte("\x00order")))
+	order := uint64(st.index.Hash([]byte("\x00order")))
 	if r := codec.NewReader(q.Cursor); r.Uvarint() == order {
-		l.hash, l.object, l.row = keyHash(r.Uvarint()), r.Int(math.MaxUint16), r.Uvarint()
+		l.hash, l.object, l.row = hashing.KeyHash(r.Uvarint()), r.Int(math.MaxUint16), r.Uvarint()
 	}
 	done := true
 	if len(q.Key) == 0 {
 		done = l.listAll(visit)
-	} else if s := st.find(q.Key, st.hash(q.Key)); s != nil {
-		done = visit(st.block(s.ref()))
+	} else if s := st.index.Find(q.Key, st.index.Hash(q.Key)); s != nil {
+		done = visit(st.Block(s.Ref()))
 	}
 	if done {
 		return &codec.Listing{Parts: l.parts}
@@ -138,18 +144,18 @@ func (l *lister) list(q *codec.Inspection, visit func(block) bool) *codec.Listin
 	return &codec.Listing{Parts: l.parts, Cursor: appendUvarints(nil, order, uint64(l.hash), uint64(l.object), l.row)}
 }
 
-func (l *lister) listAll(visit func(block) bool) (done bool) {
+func (l *lister) listAll(visit func(block.Block) bool) (done bool) {
 	type hashed struct {
-		hash   keyHash
-		record block
+		hash   hashing.KeyHash
+		record block.Block
 	}
 	var records []hashed
-	for l.index.directory != nil {
+	for l.index.Directory != nil {
 		records = records[:0]
-		for _, s := range l.slots(l.index.segmentOf(l.hash)) {
+		for _, s := range l.index.Slots(l.index.SegmentOf(l.hash)) {
 			if s != 0 {
-				key, _ := l.block(s.ref()).key()
-				records = append(records, hashed{l.store.hash(key), l.block(s.ref())})
+				key, _ := l.Block(s.Ref()).Key()
+				records = append(records, hashed{l.index.Hash(key), l.Block(s.Ref())})
 			}
 		}
 		slices.SortFunc(records, func(a, b hashed) int { return cmp.Compare(a.hash, b.hash) })
@@ -161,7 +167,7 @@ func (l *lister) listAll(visit func(block) bool) (done bool) {
 				return false
 			}
 		}
-		l.hash, l.object, l.row = l.index.after(l.hash), 0, 0
+		l.hash, l.object, l.row = l.index.After(l.hash), 0, 0
 		l.work++
 		if l.hash == 0 || l.work > listWork {
 			return l.hash == 0
@@ -170,8 +176,8 @@ func (l *lister) listAll(visit func(block) bool) (done bool) {
 	return true
 }
 
-func (l *lister) listRecord(record block) (done bool) {
-	key, _ := record.key()
+func (l *lister) listRecord(record block.Block) (done bool) {
+	key, _ := record.Key()
 	e := l.entityOf(key)
 	l.work++
 	if e == nil {
@@ -179,16 +185,16 @@ func (l *lister) listRecord(record block) (done bool) {
 	}
 	for ; l.object < len(e.objects); l.object, l.row = l.object+1, 0 {
 		o := &e.objects[l.object]
-		s := record.find(o.ID)
-		if !s.exists() || s.start == s.end {
+		s := record.Find(o.ID)
+		if !s.Exists() || s.Start == s.End {
 			continue
 		}
-		data, isTree := record[s.start:s.end], s.form() == formTree
-		if o.content != holdsItems {
+		data, isTree := record[s.Start:s.End], s.Form() == block.FormTree
+		if o.content != tree.HoldsItems {
 			if !l.listRows(key, o, data, isTree) {
 				return false
 			}
-		} else if isTree || l.period.Overlaps(codec.Period{From: run(data).oldest(), To: run(data).newest() + 1}) {
+		} else if isTree || l.period.Overlaps(codec.Period{From: run.Run(data).Oldest(), To: run.Run(data).Newest() + 1}) {
 			l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID})
 		}
 	}
@@ -197,45 +203,45 @@ func (l *lister) listRecord(record block) (done bool) {
 
 func (l *lister) listRows(key []byte, o *object, data []byte, isTree bool) (done bool) {
 	last := uint64(math.MaxUint64)
-	if o.content == holdsBuckets {
+	if o.content == tree.HoldsBuckets {
 		l.row, last = max(l.row, uint64(l.period.From/o.Bucket)), uint64(max(l.period.To-1, 0)/o.Bucket)
 	}
-	var p path
+	var p tree.Path
 	if isTree {
-		tree := l.treeAt(data, 0)
-		if tree.root == 0 {
+		t := l.treeAt(data, 0)
+		if t.Root == 0 {
 			return true
 		}
-		l.seek(&p, tree, latest(l.row))
-		data = l.block(p.leaf).body()
+		l.trees.Seek(&p, t, tree.Latest(l.row))
+		data = l.Block(p.Leaf).Body()
 	}
 	for {
-		var t table
-		t.open(data)
-		for i, _ := t.search(l.row); i < t.rows; i++ {
-			r := t.row(i)
-			if r.key > last {
+		var t table.Table
+		t.Open(data)
+		for i, _ := t.Search(l.row); i < t.Rows; i++ {
+			r := t.Row(i)
+			if r.Key > last {
 				return true
 			}
 			l.work++
 			if l.work > listWork {
-				l.row = r.key
+				l.row = r.Key
 				return false
 			}
-			if o.content == holdsBuckets || l.seenInPeriod(o, r) {
-				l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: r.key})
+			if o.content == tree.HoldsBuckets || l.seenInPeriod(o, r) {
+				l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: r.Key})
 			}
 		}
-		if !isTree || !l.step(&p, 1) {
+		if !isTree || !l.trees.Step(&p, 1) {
 			return true
 		}
-		data = l.block(p.leaf).body()
+		data = l.Block(p.Leaf).Body()
 	}
 }
 
-func (l *lister) seenInPeriod(o *object, member row) bool {
-	last := codec.Period{From: member.a * o.unit, To: (member.a + 1) * o.unit}
-	return l.period.Overlaps(last) || (o.FirstSeen && l.period.Contains(member.a-member.b))
+func (l *lister) seenInPeriod(o *object, member table.Row) bool {
+	last := codec.Period{From: member.A * o.unit, To: (member.A + 1) * o.unit}
+	return l.period.Overlaps(last) || (o.FirstSeen && l.period.Contains(member.A-member.B))
 }
 
 // UpdateReader tells a tool what an encoded update gives to objects. It is for one goroutine.

@@ -3,6 +3,8 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -24,8 +26,8 @@ func newItemWalk(v *view) itemWalk {
 }
 
 // pick returns which of a run's items, from low up to high, belong in the answer, and whether earlier ones may too.
-func (w *itemWalk) pick(r run, low, high int) (first, end int, more bool) {
-	countBefore := func(time int64) int { return min(max(r.countBefore(time), low), high) - low }
+func (w *itemWalk) pick(r run.Run, low, high int) (first, end int, more bool) {
+	countBefore := func(time int64) int { return min(max(r.CountBefore(time), low), high) - low }
 	first, end, more = w.pickOf(high-low, countBefore(w.from), countBefore(w.until))
 	return low + first, low + end, more
 }
@@ -43,20 +45,20 @@ func (w *itemWalk) pickOf(count, early, beforeEnd int) (first, end int, more boo
 }
 
 // eachRun visits a sequence's runs from the newest on, while visit returns true.
-func (st *store) eachRun(v *view, visit func(run) bool) {
+func (st *store) eachRun(v *view, visit func(run.Run) bool) {
 	if !v.isTree {
 		if len(v.data) > 0 {
-			visit(run(v.data))
+			visit(run.Run(v.data))
 		}
 		return
 	}
 	t := st.treeAt(v.data, 0)
-	if t.root == 0 {
+	if t.Root == 0 {
 		return
 	}
-	var p path
-	st.seek(&p, t, latest(math.MaxUint64))
-	for visit(run(st.block(p.leaf).body())) && st.step(&p, -1) {
+	var p tree.Path
+	st.trees.Seek(&p, t, tree.Latest(math.MaxUint64))
+	for visit(run.Run(st.Block(p.Leaf).Body())) && st.trees.Step(&p, -1) {
 		v.leaves++
 	}
 }
@@ -74,10 +76,10 @@ func (st *store) appendItems(dst []byte, v *view, gap codec.Gap, from int64) []b
 			v.unwritten += block.Size()
 		}
 	}
-	st.eachRange(v, func(r run, low, high int) bool {
+	st.eachRange(v, func(r run.Run, low, high int) bool {
 		first, end, more := w.pick(r, low, high)
 		if first < end {
-			write(r.slice(first, end))
+			write(r.Slice(first, end))
 		}
 		return more
 	}, func(item pendingItem) bool {

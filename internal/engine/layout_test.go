@@ -5,17 +5,19 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/engine/hashing"
 )
 
 // A field that lies past the prefetched bytes costs every small entry, or every read, a cache miss.
 func TestPrefetchCoversBusyFields(t *testing.T) {
 	for limit, paths := range map[uintptr]string{
-		shardReadBytes: `mu store index restore loader first.keyHasher first.heap first.stamp first.allCompleteFrom
-			first.index first.era first.overflows first.rules first.parsedSchema first.trees.pages`,
+		shardReadBytes: `mu store index restore loader first.Heap first.stamp first.allCompleteFrom first.overflows first.rules
+			first.parsedSchema first.index.KeyHasher first.index.pool first.index.Directory first.index.depth first.trees.pages`,
 		shardUpdateBytes: `changes pool first.binder first.newest first.scratch first.snapshot first.sizes first.streaming
 			first.backlogged first.ledgers first.wroteAt first.erasedUpTo first.changedAt first.repair.active
-			first.ids.periods first.ids.oldestStamp first.ids.forgotten first.ids.head first.ids.tail first.ids.index
-			first.ids.rebuilds first.ids.pages first.ids.lastPage first.ids.next.lines`,
+			first.ids.periods first.ids.oldestStamp first.ids.forgotten first.ids.Head first.ids.Tail first.ids.index
+			first.ids.Rebuilds first.ids.pages first.ids.lastPage first.ids.next.lines`,
 	} {
 		for path := range strings.FieldsSeq(paths) {
 			field := reflect.ValueOf(new(Shard)).Elem()
@@ -35,7 +37,7 @@ func TestBothHashesAgreeWithEachAlone(t *testing.T) {
 	for length := range 100 {
 		key := make([]byte, length)
 		_, _ = random.Read(key) // it never fails
-		if hash, bound := st.bothHashes(key); hash != st.hash(key) || bound != st.boundHash(key) {
+		if hash, bound := hashing.Both(&st.index.KeyHasher, &st.binder, key); hash != st.index.Hash(key) || bound != st.boundHash(key) {
 			t.Errorf("they differ for a key of %d bytes", length)
 		}
 	}

@@ -39,7 +39,7 @@ const (
 // forgot reports whether the shard may have taken an update at a time, and no longer has its ID.
 func (st *store) forgot(entity int, time int64) bool {
 	s := st.ledgers[entity].find(time)
-	return s != nil && s.firstID <= st.ids.head
+	return s != nil && s.firstID <= st.ids.Head
 }
 
 // search returns the index of the first span that doesn't end before a time. It gallops back from the newest, since a
@@ -73,11 +73,11 @@ func (l *ledger) overlaps(p codec.Period) bool {
 // addToLedger adds an update to its ledger. remembered says whether its ID has just been added to the ID log.
 func (st *store) addToLedger(u *update, writer uint32, remembered bool) {
 	s := st.spanFor(u, writer)
-	s.Add(u.event, u.id.fingerprint, u.time)
+	s.Add(u.event, u.id.Fingerprint, u.time)
 	if !remembered {
 		s.firstID, st.streams.unremembered = 0, max(st.streams.unremembered, u.time)
-	} else if s.firstID > st.ids.tail {
-		s.firstID = st.ids.tail
+	} else if s.firstID > st.ids.Tail {
+		s.firstID = st.ids.Tail
 	}
 }
 
@@ -93,7 +93,7 @@ func (st *store) claim(u *update, writer uint32) {
 func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 	l, time := &st.ledgers[u.entity], u.time
 	if time > st.stamp {
-		st.ahead.add(u.id.low^u.event, time, st.stamp) // what binds the ID to the key
+		st.ahead.add(u.id.Low^u.event, time, st.stamp) // what binds the ID to the key
 	}
 	if st.repair.active {
 		l.narrow(st.repair.period, time)

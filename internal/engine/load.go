@@ -8,6 +8,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -149,7 +152,7 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 			st.readState(&r, l.format)
 			ok = r.Done()
 			if ok && st.parsedSchema != nil {
-				st.reserve(records)
+				st.index.Reserve(records)
 			}
 		}
 	case kind == itemEnd:
@@ -172,9 +175,9 @@ func (l *loader) loadItem(st *store, kind byte, body []byte) error {
 }
 
 // loadBlock makes a block from its era and body.
-func (st *store) loadBlock(saved []byte) editor {
-	ed := st.newBlock(saved[2:], 0)
-	ed.block.setEra(binary.LittleEndian.Uint16(saved))
+func (st *store) loadBlock(saved []byte) block.Editor {
+	ed := st.NewBlock(saved[2:], 0)
+	ed.Block.SetEra(binary.LittleEndian.Uint16(saved))
 	return ed
 }
 
@@ -185,14 +188,14 @@ func (st *store) loadRecord(saved []byte, thorough bool) bool {
 	if len(key) == 0 || len(saved) > maxRecordBytes || len(saved)-len(r.Rest())-len(key) != 3+min(len(key)>>7, 1) {
 		return false
 	}
-	hash, ours := st.hash(key), !thorough || st.owns(key)
+	hash, ours := st.index.Hash(key), !thorough || st.owns(key)
 	e := st.entityOf(key)
 	if isNote(key) {
 		ours = validNote(key, r.Rest())
 	} else {
 		ours = ours && validSections(e, r, thorough)
 	}
-	if !ours || st.find(key, hash) != nil {
+	if !ours || st.index.Find(key, hash) != nil {
 		return false
 	}
 	record := st.loadBlock(saved)
@@ -200,63 +203,63 @@ func (st *store) loadRecord(saved []byte, thorough bool) bool {
 		st.notes++
 		st.erasures = st.erasures || key[1] == noteErasure
 	} else if !st.adoptSections(e, &record) {
-		record.free()
+		record.Free()
 		return false
 	}
-	st.insert(hash, &record)
+	st.index.Insert(hash, &record)
 	return true
 }
 
-func readSection(r *codec.Reader) (object schema.ObjectID, f form, data []byte) {
-	tag := r.Int(math.MaxUint16<<formBits | formMask)
-	return schema.ObjectID(tag >> formBits), form(tag & formMask), r.Take(uint64(r.Byte()) | uint64(r.Byte())<<8)
+func readSection(r *codec.Reader) (object schema.ObjectID, f block.Form, data []byte) {
+	tag := r.Int(math.MaxUint16<<block.FormBits | block.FormMask)
+	return schema.ObjectID(tag >> block.FormBits), block.Form(tag & block.FormMask), r.Take(uint64(r.Byte()) | uint64(r.Byte())<<8)
 }
 
 // adoptSections claims a loaded record's trees, and removes the sections of dropped objects.
-func (st *store) adoptSections(e *entity, record *editor) bool {
-	for s := record.block.firstSection(); s.exists(); {
-		o := st.owner(e, record.block, s)
+func (st *store) adoptSections(e *entity, record *block.Editor) bool {
+	for s := record.Block.FirstSection(); s.Exists(); {
+		o := st.owner(e, record.Block, s)
 		if o == nil {
-			record.removeSection(s)
-			s = record.block.sectionAt(s.head)
+			record.RemoveSection(s)
+			s = record.Block.SectionAt(s.Head)
 			continue
 		}
-		st.overflows = st.overflows || s.form() == formOverflow
-		if s.form() == formTree {
-			record.block[2] |= hasTrees
+		st.overflows = st.overflows || s.Form() == block.FormOverflow
+		if s.Form() == block.FormTree {
+			record.Block[2] |= block.HasTrees
 			for i, c := range o.contents() {
-				t := st.loadTree(o, binary.LittleEndian.Uint32(record.block[s.start+4*i:]), c)
-				if t == nil || t.referenced {
+				t := st.loadTree(o, binary.LittleEndian.Uint32(record.Block[s.Start+4*i:]), c)
+				if t == nil || t.Referenced {
 					return false
 				}
-				t.referenced = true
+				t.Referenced = true
 			}
 		}
-		st.sizes[o.ordinal] += int64(s.end - s.head)
-		s = record.block.sectionAt(s.end)
+		st.sizes[o.ordinal] += int64(s.End - s.Head)
+		s = record.Block.SectionAt(s.End)
 	}
 	return true
 }
 
 // loadTree returns the tree of this number, or nil if it is known as another kind.
-func (st *store) loadTree(o *object, number uint32, c content) *tree {
-	if number >= maxTrees {
+func (st *store) loadTree(o *object, number uint32, c tree.Content) *tree.Tree {
+	if number >= tree.MaxTrees {
 		return nil
 	}
-	t := st.trees.ensure(number)
-	if t.state == treeFree {
+	t := st.trees.Ensure(number)
+	if t.State == tree.Free {
 		*t = o.emptyTree(number, c)
 	}
-	if t.entity != o.entity || t.object != o.ID || t.content != c {
+	if t.Entity != o.entity || t.Object != o.ID || t.Content != c {
 		return nil
 	}
 	return t
 }
 
 func (st *store) loadLeaf(r *codec.Reader, thorough bool) bool {
-	number := uint32(r.Int(maxTrees))
+	number := uint32(r.Int(tree.MaxTrees))
 	o := st.entity(schema.EntityID(r.Int(math.MaxUint16))).object(schema.ObjectID(r.Int(math.MaxUint16)))
-	c, saved := content(r.Byte()), r.Rest()
+	c, saved := tree.Content(r.Byte()), r.Rest()
 	switch {
 	case len(saved) <= 2:
 		return false
@@ -264,8 +267,8 @@ func (st *store) loadLeaf(r *codec.Reader, thorough bool) bool {
 		return true // its object was dropped
 	case !slices.Contains(o.contents(), c) || len(saved) > maxRecordBytes:
 		return false
-	case c == holdsItems && !thorough && len(saved) > 2+runSizesAt:
-	case !c.valid(saved[2:]):
+	case c == tree.HoldsItems && !thorough && len(saved) > 2+run.HeaderBytes:
+	case !validContent(c, saved[2:]):
 		return false
 	}
 	t := st.loadTree(o, number, c)
@@ -273,14 +276,14 @@ func (st *store) loadLeaf(r *codec.Reader, thorough bool) bool {
 		return false
 	}
 	leaf := st.loadBlock(saved)
-	st.addLeaf(o, t, &leaf)
+	st.trees.AddLeaf(st.size(o), t, &leaf)
 	return true
 }
 
 func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
-	table, number := &st.ids.idTable, r.Uvarint()
+	table, number := &st.ids.Table, r.Uvarint()
 	if number == backlogTable && st.rules >= codec.RulesV2 {
-		table = &st.streams.backlog.idTable
+		table = &st.streams.backlog.Table
 	} else if number != 0 {
 		table = nil
 		for _, o := range st.allObjects() {
@@ -289,32 +292,14 @@ func (st *store) loadIDs(r *codec.Reader, strict bool) bool {
 			}
 		}
 	}
-	return !r.Failed() && table != nil && table.load(r.Rest(), strict)
-}
-
-// load appends IDs to the log. If strict, it indexes them as it goes and refuses a repeat: no secret could spread
-// copies of one ID over an index.
-func (t *idTable) load(ids []byte, strict bool) bool {
-	if len(ids)%eventIDBytes != 0 || t.len()+uint64(len(ids)/eventIDBytes) > maxIDs {
-		return false
-	}
-	for ; strict && len(ids) > 0; ids = ids[eventIDBytes:] {
-		id := loadEventID(ids)
-		if !t.add(&id) {
-			return false
-		}
-	}
-	for len(ids) > 0 {
-		ids = ids[copy(t.extend(uint64(len(ids)/eventIDBytes)), ids):]
-	}
-	return true
+	return !r.Failed() && table != nil && table.Load(r.Rest(), strict)
 }
 
 // finishLoad checks what spans items, and builds the ID indexes.
 func (st *store) finishLoad() error {
-	for t := range st.trees.all {
-		if !t.referenced || !st.inOrder(t) {
-			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, t.number)
+	for t := range st.trees.All {
+		if !t.Referenced || !st.trees.InOrder(t) {
+			return fmt.Errorf("%w: tree %d has no owner, or its leaves overlap", ErrCorrupt, t.Number)
 		}
 	}
 	if err := errors.Join(st.ids.check(), st.streams.backlog.check()); err != nil {
@@ -327,15 +312,15 @@ func (st *store) finishLoad() error {
 
 // check tests that the periods describe the IDs that were loaded.
 func (m *recentIDs) check() error {
-	end := m.head
+	end := m.Head
 	for _, p := range m.periods {
 		if p.end < end {
 			return fmt.Errorf("%w: its IDs are out of order", ErrCorrupt)
 		}
 		end = p.end
 	}
-	if end != m.tail {
-		return fmt.Errorf("%w: it has %d IDs, and times for %d", ErrCorrupt, m.len(), end-m.head)
+	if end != m.Tail {
+		return fmt.Errorf("%w: it has %d IDs, and times for %d", ErrCorrupt, m.Len(), end-m.Head)
 	}
 	return nil
 }
@@ -343,24 +328,8 @@ func (m *recentIDs) check() error {
 // buildIDIndexes indexes the IDs that were loaded in bulk.
 func (st *store) buildIDIndexes() {
 	for _, table := range st.idTables() {
-		if table.len() > 0 && (table.index.lines == 0 || st.rules < codec.RulesV2) {
-			table.resize(math.MaxInt64)
+		if table.Len() > 0 && (!table.Indexed() || st.rules < codec.RulesV2) {
+			table.BuildIndex()
 		}
 	}
-}
-
-// inOrder reports whether each of a tree's leaves ends before the next starts.
-func (st *store) inOrder(t *tree) bool {
-	ordered, next := true, uint64(0)
-	st.eachLeaf(t, func(leaf block) {
-		if t.content == holdsItems {
-			r := run(leaf.body())
-			ordered, next = ordered && uint64(r.oldest()) >= next, uint64(r.newest())
-			return
-		}
-		var rows table
-		rows.open(leaf.body())
-		ordered, next = ordered && rows.key(0) >= next, rows.key(rows.rows-1)+1
-	})
-	return ordered
 }

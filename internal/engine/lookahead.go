@@ -2,6 +2,9 @@ package engine
 
 import (
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -19,8 +22,8 @@ type queuedQuery struct {
 	shard  *Shard
 	data   []byte
 	store  *store
-	hash   keyHash
-	likely slot
+	hash   hashing.KeyHash
+	likely keyindex.Slot
 	// These are set if it brings an event.
 	key, event []byte
 }
@@ -45,7 +48,7 @@ func (l *Lookahead) Fetch() {
 
 func fetchRecords(queries []queuedQuery) {
 	var (
-		slots   [LookaheadQueries]*slot
+		slots   [LookaheadQueries]*keyindex.Slot
 		records [LookaheadQueries]*byte
 	)
 	for i := range queries {
@@ -57,13 +60,13 @@ func fetchRecords(queries []queuedQuery) {
 			continue
 		}
 		q.store = q.shard.store
-		if q.store.index.directory == nil {
+		if q.store.index.Directory == nil {
 			q.shard.mu.RUnlock()
 			continue
 		}
 		r := codec.NewReader(q.data)
 		_, key := r.QueryHeader()
-		q.hash = q.store.hash(key)
+		q.hash = q.store.index.Hash(key)
 		var own codec.OwnEvent
 		r.ReadOwnEvent(&own)
 		if len(own.Body) > 0 {
@@ -75,24 +78,24 @@ func fetchRecords(queries []queuedQuery) {
 	// Each loop holds little but one load, so that the processor has them all under way at once.
 	for i := range locked {
 		q := &locked[i]
-		segment := q.store.index.segmentOf(q.hash)
-		slots[i] = segment.at(q.store.pool, segment.home(uint64(q.hash)))
+		segment := q.store.index.SegmentOf(q.hash)
+		slots[i] = segment.At(q.store.Pool, segment.Home(uint64(q.hash)))
 	}
-	arena.PrefetchAll(slots[:len(locked)], slotReach)
+	arena.PrefetchAll(slots[:len(locked)], keyindex.SlotReach)
 	for i := range locked {
 		q := &locked[i]
-		q.likely = *q.store.index.segmentOf(q.hash).likely(q.store.pool, q.hash)
+		q.likely = *q.store.index.SegmentOf(q.hash).Likely(q.store.Pool, q.hash)
 		if q.likely != 0 {
-			records[i] = arena.At[byte](q.store.pool, q.likely.ref())
+			records[i] = arena.At[byte](q.store.Pool, q.likely.Ref())
 		}
 	}
 	arena.PrefetchAll(records[:len(locked)], 64)
 	for i := range locked {
 		q := &locked[i]
-		q.likely.prefetch(q.store.pool)
+		q.likely.Prefetch(q.store.Pool)
 		if q.event != nil {
-			id := newEventID(q.event, q.store.boundHash(q.key))
-			q.store.ids.prefetch(&id)
+			id := dedup.NewID(q.event, q.store.boundHash(q.key))
+			q.store.ids.Prefetch(&id)
 		}
 		q.shard.mu.RUnlock()
 	}

@@ -3,6 +3,9 @@ package engine
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -11,8 +14,8 @@ import (
 
 // listMentions is listRecord for a search. It gives a part with no object for a key that has a value, and otherwise
 // one for each value in each sequence or list. It looks at every item that is still stored, expired or not.
-func (l *lister) listMentions(record block) (done bool) {
-	key, _ := record.key()
+func (l *lister) listMentions(record block.Block) (done bool) {
+	key, _ := record.Key()
 	e := l.entityOf(key)
 	l.work++
 	if e == nil {
@@ -28,15 +31,15 @@ func (l *lister) listMentions(record block) (done bool) {
 	}
 	for i := range e.objects {
 		o := &e.objects[i]
-		column, s := o.columnOf(l.mentions.Field), record.find(o.ID)
-		if column < 0 || !s.exists() {
+		column, s := o.columnOf(l.mentions.Field), record.Find(o.ID)
+		if column < 0 || !s.Exists() {
 			continue
 		}
 		found := map[uint64]bool{}
-		l.eachRun(&view{object: o, data: record[s.start:s.end], isTree: s.form() == formTree}, func(r run) bool {
-			l.work += 1 + r.count()/itemsPerWork
-			for _, it := range r.appendItems(nil, 0) {
-				hash, _, _ := l.mentionAt(o, it.cells, column)
+		l.eachRun(&view{object: o, data: record[s.Start:s.End], isTree: s.Form() == block.FormTree}, func(r run.Run) bool {
+			l.work += 1 + r.Count()/itemsPerWork
+			for _, it := range r.AppendItems(nil, 0) {
+				hash, _, _ := l.mentionAt(o, it.Cells, column)
 				if l.mentions.Has(hash) && !found[hash] {
 					found[hash], l.parts = true, append(l.parts, codec.Part{Key: key, Object: o.ID, Row: hash})
 				}
@@ -52,7 +55,7 @@ const itemsPerWork = 2
 
 // columnOf returns where a sequence's or a list's items have a field, or -1.
 func (o *object) columnOf(field schema.FieldID) int {
-	if o.content != holdsItems {
+	if o.content != tree.HoldsItems {
 		return -1
 	}
 	return slices.IndexFunc(o.Columns, func(column schema.Field) bool { return column.ID == field })
@@ -93,9 +96,9 @@ func (st *store) redact(d *codec.Redaction) codec.Outcome {
 		v := st.viewOf(part.Key, o)
 		items := st.keptItems(&v)
 		for i, it := range items {
-			hash, start, end := st.mentionAt(o, it.cells, o.columnOf(d.Field))
-			if hash == part.Row && end > 0 && it.time < part.Seen {
-				items[i].cells = slices.Replace(it.cells, start, end, codec.CellNumber)
+			hash, start, end := st.mentionAt(o, it.Cells, o.columnOf(d.Field))
+			if hash == part.Row && end > 0 && it.Time < part.Seen {
+				items[i].Cells = slices.Replace(it.Cells, start, end, codec.CellNumber)
 			}
 		}
 		st.replaceItems(part.Key, o, items) // in any case, since some copies may hold the value in items that no longer count

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"math/bits"
 
+	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -14,14 +15,14 @@ import (
 
 // square returns a value's square, exactly, as two values of its fold. For ints it is low + high<<64, and for floats
 // low + high.
-func square(f fold, value int64) (low, high int64) {
-	if f == foldFloat {
-		x := floatOf(value)
+func square(f table.Fold, value int64) (low, high int64) {
+	if f == table.FoldFloat {
+		x := table.FloatOf(value)
 		rounded := float64(x * x)
 		if math.IsInf(rounded, 0) {
-			return bitsOf(math.MaxFloat64), bitsOf(math.MaxFloat64) // together they overflow
+			return table.BitsOf(math.MaxFloat64), table.BitsOf(math.MaxFloat64) // together they overflow
 		}
-		return bitsOf(rounded), bitsOf(math.FMA(x, x, -rounded))
+		return table.BitsOf(rounded), table.BitsOf(math.FMA(x, x, -rounded))
 	}
 	upper, lower := bits.Mul64(magnitude(value), magnitude(value))
 	return int64(lower), int64(upper + lower>>63)
@@ -33,62 +34,62 @@ func magnitude(n int64) uint64 { return uint64((n ^ n>>63) - n>>63) }
 func (st *store) statistic(v *view, from int64) (codec.Form, int64) {
 	o := v.object
 	count, _ := st.sumWindow(st.selectObject(v, &o.parts[partCount], from), nil)
-	if count.a < 1 || (count.a < 2 && o.Kind == schema.Stddev) {
+	if count.A < 1 || (count.A < 2 && o.Kind == schema.Stddev) {
 		return codec.FormNone, 0
 	}
-	if o.fold == foldFloat {
-		return floatAnswer(st.floatStatistic(v, o, from, count.a))
+	if o.fold == table.FoldFloat {
+		return floatAnswer(st.floatStatistic(v, o, from, count.A))
 	}
 	sum, _ := st.sumWindow(st.selectObject(v, o, from), nil)
 	scale := math.Pow10(int(o.InputType.Places()))
 	if o.Kind == schema.Mean {
-		return floatAnswer(intMean(count.a, sum, scale))
+		return floatAnswer(intMean(count.A, sum, scale))
 	}
 	low, _ := st.sumWindow(st.selectObject(v, &o.parts[partLowSquares], from), nil)
 	high, _ := st.sumWindow(st.selectObject(v, &o.parts[partHighSquares], from), nil)
-	return floatAnswer(math.Sqrt(intSpread(count.a, sum, low, high)/pairs(count.a)) / scale)
+	return floatAnswer(math.Sqrt(intSpread(count.A, sum, low, high)/pairs(count.A)) / scale)
 }
 
 func pairs(n int64) float64 { return float64(n) * float64(n-1) }
 
-func intMean(n int64, sum total, scale float64) float64 {
+func intMean(n int64, sum table.Total, scale float64) float64 {
 	const exactInts = 1 << 53
-	if divisor := float64(n) * scale; sum.b == 0 && magnitude(sum.a) < exactInts && divisor < exactInts {
-		return float64(sum.a) / divisor
+	if divisor := float64(n) * scale; sum.B == 0 && magnitude(sum.A) < exactInts && divisor < exactInts {
+		return float64(sum.A) / divisor
 	}
-	return quotient(sum.bigInt(), 0, new(big.Int).Mul(big.NewInt(n), big.NewInt(int64(scale))))
+	return quotient(sum.BigInt(), 0, new(big.Int).Mul(big.NewInt(n), big.NewInt(int64(scale))))
 }
 
 // intSpread returns nQ - S², or 0 if a repair has left that negative.
-func intSpread(n int64, sum, low, high total) float64 {
-	if sum.b == 0 && low.b == 0 && low.a >= 0 && high == (total{}) {
-		nqUpper, nqLower := bits.Mul64(uint64(n), uint64(low.a))
-		ssUpper, ssLower := bits.Mul64(magnitude(sum.a), magnitude(sum.a))
+func intSpread(n int64, sum, low, high table.Total) float64 {
+	if sum.B == 0 && low.B == 0 && low.A >= 0 && high == (table.Total{}) {
+		nqUpper, nqLower := bits.Mul64(uint64(n), uint64(low.A))
+		ssUpper, ssLower := bits.Mul64(magnitude(sum.A), magnitude(sum.A))
 		lower, borrow := bits.Sub64(nqLower, ssLower, 0)
 		upper, negative := bits.Sub64(nqUpper, ssUpper, borrow)
 		return math.Ldexp(float64(upper*(1-negative)), 64) + float64(lower*(1-negative))
 	}
-	squares := high.bigInt()
-	squares.Add(squares.Lsh(squares, 64), low.bigInt())
-	return quotient(spread(n, sum.bigInt(), squares), 0, big.NewInt(1))
+	squares := high.BigInt()
+	squares.Add(squares.Lsh(squares, 64), low.BigInt())
+	return quotient(spread(n, sum.BigInt(), squares), 0, big.NewInt(1))
 }
 
 func (st *store) floatStatistic(v *view, o *object, from, n int64) float64 {
-	var sum, squares floatSum
+	var sum, squares table.FloatSum
 	st.sumWindow(st.selectObject(v, o, from), &sum)
-	if sum.infinities != 0 {
+	if sum.Infinities != 0 {
 		return math.Inf(1)
 	}
 	if o.Kind == schema.Mean {
-		return quotient(sum.bigInt(), floatShift, big.NewInt(n))
+		return quotient(sum.BigInt(), table.FloatShift, big.NewInt(n))
 	}
 	st.sumWindow(st.selectObject(v, &o.parts[partLowSquares], from), &squares)
 	st.sumWindow(st.selectObject(v, &o.parts[partHighSquares], from), &squares)
-	if spoiled := squares; math.IsInf(spoiled.round(), 0) {
+	if spoiled := squares; math.IsInf(spoiled.Round(), 0) {
 		return math.Inf(1)
 	}
-	scaled, divisor := squares.bigInt(), big.NewInt(n)
-	return math.Sqrt(quotient(spread(n, sum.bigInt(), scaled.Lsh(scaled, floatShift)), 2*floatShift, divisor.Mul(divisor, big.NewInt(n-1))))
+	scaled, divisor := squares.BigInt(), big.NewInt(n)
+	return math.Sqrt(quotient(spread(n, sum.BigInt(), scaled.Lsh(scaled, table.FloatShift)), 2*table.FloatShift, divisor.Mul(divisor, big.NewInt(n-1))))
 }
 
 // spread returns nQ - S², or 0 if that is negative. It spoils its arguments.
@@ -105,10 +106,4 @@ func quotient(x *big.Int, shift int, divisor *big.Int) float64 {
 	dividend := new(big.Float).SetInt(x)
 	f, _ := new(big.Float).SetPrec(53).Quo(dividend.SetMantExp(dividend, -shift), new(big.Float).SetInt(divisor)).Float64()
 	return f
-}
-
-// bigInt returns a total of foldAdd.
-func (t total) bigInt() *big.Int {
-	n := big.NewInt(t.b)
-	return n.Add(n.Lsh(n, 64), big.NewInt(t.a))
 }

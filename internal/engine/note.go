@@ -3,6 +3,8 @@ package engine
 import (
 	"encoding/binary"
 
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -34,37 +36,37 @@ func chunkNote(chunk *codec.ChunkHeader) (key noteKey, number uint64) {
 }
 
 func rejectionNote(chunk *codec.ChunkHeader, u *update) noteKey {
-	return newNoteKey(noteRejection, chunk.Job^mix(chunk.Number), u.id.low^mix(uint64(u.time)<<24|uint64(u.id.fingerprint)))
+	return newNoteKey(noteRejection, chunk.Job^mix(chunk.Number), u.id.Low^mix(uint64(u.time)<<24|uint64(u.id.Fingerprint)))
 }
 
 func (st *store) writeNote(key noteKey, number uint64, value int64) {
-	hash := st.hash(key[:])
-	var record editor
-	s := st.editRecord(&record, st.find(key[:], hash), key[:], hash)
-	section := record.block.firstSection()
-	if !section.exists() {
-		section = record.addSection(0, formInline)
+	hash := st.index.Hash(key[:])
+	var record block.Editor
+	s := st.editRecord(&record, st.index.Find(key[:], hash), key[:], hash)
+	section := record.Block.FirstSection()
+	if !section.Exists() {
+		section = record.AddSection(0, block.FormInline)
 		st.notes++
 	}
-	record.narrowTo(section)
-	var t table
-	t.open(record.bytes())
-	i, found := t.search(number)
-	st.put(&record, &t, i, found, row{number, total{a: value}}, false)
-	s.set(&record)
+	record.NarrowTo(section)
+	var t table.Table
+	t.Open(record.Bytes())
+	i, found := t.Search(number)
+	st.scratch.Tables.Put(&record, &t, i, found, table.Row{Key: number, Total: table.Total{A: value}}, false)
+	s.Set(&record)
 }
 
 func (st *store) readNote(key noteKey, number uint64) (value int64, found bool) {
-	s := st.find(key[:], st.hash(key[:]))
+	s := st.index.Find(key[:], st.index.Hash(key[:]))
 	if s == nil {
 		return 0, false
 	}
-	record := st.block(s.ref())
-	section := record.firstSection()
-	var t table
-	t.open(record[section.start:section.end])
-	if i, found := t.search(number); found {
-		return t.row(i).a, true
+	record := st.Block(s.Ref())
+	section := record.FirstSection()
+	var t table.Table
+	t.Open(record[section.Start:section.End])
+	if i, found := t.Search(number); found {
+		return t.Row(i).A, true
 	}
 	return 0, false
 }

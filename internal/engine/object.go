@@ -1,6 +1,10 @@
 package engine
 
 import (
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -20,12 +24,12 @@ type entity struct {
 type object struct {
 	*codec.Slot
 	entity    schema.EntityID
-	fold      fold
+	fold      table.Fold
 	inputKind inputKind
-	content   content  // of its inline section
-	last      bool     // no later object takes bytes from an update
-	ordinal   int      // among all of the schema's objects
-	parts     []object // the hidden objects that it takes to answer for this one
+	content   tree.Content // of its inline section
+	last      bool         // no later object takes bytes from an update
+	ordinal   int          // among all of the schema's objects
+	parts     []object     // the hidden objects that it takes to answer for this one
 	hidden    bool
 	unit      int64 // of the times in its rows, in ms
 
@@ -91,24 +95,24 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 	case slot.Kind == schema.Sequence || slot.FirstSeen:
 		o.unit = 1
 	case slot.Kind == schema.Min:
-		o.fold = foldMin
+		o.fold = table.FoldMin
 	case slot.Kind == schema.Max:
-		o.fold = foldMax
+		o.fold = table.FoldMax
 	case o.inputKind == inputFloat:
-		o.fold = foldFloat
+		o.fold = table.FoldFloat
 	case slot.Kind != schema.Distinct:
-		o.fold = foldAdd
+		o.fold = table.FoldAdd
 	}
 	switch slot.Kind {
 	case schema.Sequence:
-		o.content = holdsItems
+		o.content = tree.HoldsItems
 	case schema.Distinct:
-		o.content = holdsMembers
+		o.content = tree.HoldsMembers
 	default:
-		o.content = holdsBuckets
+		o.content = tree.HoldsBuckets
 	}
 	o.keep, o.bucket, o.needsV2 = slot.Keep, slot.Bucket, slot.NeedsV2()
-	o.tag, o.inlineBytes = tagOf(slot.ID, formTree), o.content.inlineBytes()
+	o.tag, o.inlineBytes = block.TagOf(slot.ID, block.FormTree), o.content.InlineBytes()
 	for i, column := range slot.Columns {
 		if column.Type == schema.String {
 			o.textColumns |= 1 << i
@@ -138,28 +142,28 @@ func (o *object) horizon(stamp int64) int64 { return o.floor(stamp - o.keep) }
 func (o *object) trimThreshold(stamp int64) int64 { return stamp - o.keep - o.keep>>3 - o.unit }
 
 // hasExpired reports whether a table or run may hold something before horizon.
-func (st *store) hasExpired(o *object, c content, data []byte, horizon int64) bool {
+func (st *store) hasExpired(o *object, c tree.Content, data []byte, horizon int64) bool {
 	if len(data) == 0 {
 		return false
 	}
-	if c == holdsItems {
-		return run(data).oldest() < horizon || run(data).count() > st.retained(o)
+	if c == tree.HoldsItems {
+		return run.Run(data).Oldest() < horizon || run.Run(data).Count() > st.retained(o)
 	}
-	var t table
-	t.open(data)
-	if c == holdsMembers {
-		return t.base < uint64(horizon/o.unit)
+	var t table.Table
+	t.Open(data)
+	if c == tree.HoldsMembers {
+		return t.Base < uint64(horizon/o.unit)
 	}
-	return t.key(0) < uint64(horizon/o.Bucket)
+	return t.Key(0) < uint64(horizon/o.Bucket)
 }
 
-func (st *store) trim(o *object, c content, ed *editor, horizon int64) {
+func (st *store) trim(o *object, c tree.Content, ed *block.Editor, horizon int64) {
 	switch c {
-	case holdsBuckets:
-		trimBuckets(ed, uint64(horizon/o.Bucket))
-	case holdsMembers:
-		st.trimMembers(ed, horizon/o.unit)
-	case holdsItems:
-		dropItems(ed, st.retained(o), horizon)
+	case tree.HoldsBuckets:
+		table.TrimBuckets(ed, uint64(horizon/o.Bucket))
+	case tree.HoldsMembers:
+		st.scratch.Tables.TrimMembers(ed, horizon/o.unit)
+	case tree.HoldsItems:
+		run.DropItems(ed, st.retained(o), horizon)
 	}
 }

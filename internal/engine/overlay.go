@@ -3,6 +3,9 @@ package engine
 import (
 	"bytes"
 
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -157,7 +160,7 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 		p.verdict = codec.Verdict(codec.Invalid)
 		return
 	}
-	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: newEventID(p.body, st.boundHash(v.key)), entity: e.ordinal}
+	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: dedup.NewID(p.body, st.boundHash(v.key)), entity: e.ordinal}
 	var isNew bool
 	p.verdict, isNew = o.admit(st, &u, p, v.now)
 	if !isNew {
@@ -168,7 +171,7 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 	}
 	for _, in := range u.inputs {
 		pending := pendingInput{input: in, time: u.time}
-		if in.object.content == holdsMembers {
+		if in.object.content == tree.HoldsMembers {
 			o.sight(st, v, &pending, p.transient)
 		}
 		o.inputs = append(o.inputs, pending)
@@ -227,24 +230,24 @@ func (o *Overlay) sight(st *store, v *view, in *pendingInput, transient bool) {
 
 // hasMembers reports whether a view's set holds at least so many.
 func (st *store) hasMembers(v *view, n int64) bool {
-	if v.isTree && st.treeAt(v.data, 0).rows < n {
+	if v.isTree && st.treeAt(v.data, 0).Rows < n {
 		return false
 	}
 	return st.storedMembers(v) >= n
 }
 
 // addPending folds the pending inputs of a view's counter into its sum.
-func (s *windowSum) addPending(v *view) {
+func (v *view) addPending(s *table.WindowSum) {
 	for i := range v.pending {
 		in := &v.pending[i]
 		if in.object != v.object || in.time < v.start || in.time >= v.until {
 			continue
 		}
-		s.found = true
-		if s.fold == foldFloat {
-			s.floats.add(in.value, 1)
+		s.Found = true
+		if s.Fold == table.FoldFloat {
+			s.Floats.Add(in.value, 1)
 		} else {
-			s.total = s.fold.combine(s.total, total{a: in.value})
+			s.Total = s.Fold.Combine(s.Total, table.Total{A: in.value})
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -49,7 +50,7 @@ func sortByTime(items []pendingItem) {
 
 // eachRange is eachRun with the pending items in their places. It visits a run's items from low up to high, or else
 // one loose item. Each visitor says whether it wants more.
-func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, visitLoose func(pendingItem) bool) {
+func (st *store) eachRange(v *view, visitRun func(r run.Run, low, high int) bool, visitLoose func(pendingItem) bool) {
 	var space [8]pendingItem
 	var loose []pendingItem
 	if v.isList() {
@@ -63,12 +64,12 @@ func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, vi
 	}
 	sortByTime(loose)
 	moreStored, moreLoose := true, true
-	st.eachRun(v, func(r run) bool {
-		high := r.count()
+	st.eachRun(v, func(r run.Run) bool {
+		high := r.Count()
 		// Of equal times, the later saved comes first.
-		for ; moreStored && moreLoose && len(loose) > 0 && loose[len(loose)-1].time >= r.oldest(); loose = loose[:len(loose)-1] {
+		for ; moreStored && moreLoose && len(loose) > 0 && loose[len(loose)-1].time >= r.Oldest(); loose = loose[:len(loose)-1] {
 			item := loose[len(loose)-1]
-			low := r.countBefore(item.time + 1)
+			low := r.CountBefore(item.time + 1)
 			moreStored = low == high || visitRun(r, low, high)
 			moreLoose, high = visitLoose(item), low
 		}
@@ -81,17 +82,17 @@ func (st *store) eachRange(v *view, visitRun func(r run, low, high int) bool, vi
 
 // relist returns all the items of a set's list as they would be after the pending ones, of equal times the later saved last.
 func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
-	var runs []run
-	st.eachRun(v, func(r run) bool {
+	var runs []run.Run
+	st.eachRun(v, func(r run.Run) bool {
 		runs = append(runs, r)
 		return true
 	})
 	var items []pendingItem
 	for _, r := range slices.Backward(runs) {
-		time := r.oldest()
-		for at := r.itemsAt(); at < len(r); {
-			gap, cellsAt, end := r.item(at)
-			if at > r.itemsAt() {
+		time := r.Oldest()
+		for at := r.ItemsAt(); at < len(r); {
+			gap, cellsAt, end := r.Item(at)
+			if at > r.ItemsAt() {
 				time += gap
 			}
 			at = end

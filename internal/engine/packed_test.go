@@ -1,16 +1,12 @@
 package engine
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const itemsSchema = "{fields: {k: string, n: int, s: string}, entities: {e: {key: k, objects: " +
@@ -34,28 +30,6 @@ func TestItemsKeepNumbersAndGapsOfEveryLength(t *testing.T) {
 	}
 }
 
-func TestUncheckedVarintsAgreeWithCheckedOnes(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 100_000 {
-		data := make([]byte, 32)
-		for i := range random.IntN(binary.MaxVarintLen64) {
-			data[i+1] = byte(random.IntN(0x80) * random.IntN(2))
-			data[i] |= 0x80 | byte(random.IntN(0x80)*random.IntN(2))
-		}
-		r := codec.NewReader(data)
-		want := r.Uvarint()
-		if got, next := smallUvarint(arena.MemOf(data), 0); uint64(got) != want || next != len(data)-len(r.Rest()) {
-			t.Fatalf("%x is read as %d, in %d bytes", data, got, next)
-		}
-		r = codec.NewReader(data)
-		if gap, cells := r.Item(); !r.Failed() && want <= math.MaxInt64 {
-			if got, at, end := itemAt(arena.MemOf(data), 0); uint64(got) != gap || end-at != len(cells) || end != len(data)-len(r.Rest()) {
-				t.Fatalf("%x is read as an item after %d, from %d to %d", data, got, at, end)
-			}
-		}
-	}
-}
-
 func TestKeysOfEveryLengthAreToldApartByEveryByte(t *testing.T) {
 	r := newRig(t, counters("n 1h"))
 	for _, length := range []int{1, 3, 4, 6, 7, 8, 15, 16, 22, 23, 24, 32, 126, 127, 128, 300} {
@@ -63,11 +37,11 @@ func TestKeysOfEveryLengthAreToldApartByEveryByte(t *testing.T) {
 		r.must(r.live(event("e", noon, api.String("k", string(plain)))))
 		r.want(question("e", string(plain), "n", hour), "1")
 		st, key := r.shard.store, append([]byte{1}, plain...)
-		hash := st.hash(key)
-		record := st.pool.Mem(st.find(key, hash).ref())
+		hash := st.index.Hash(key)
+		record := st.Pool.Mem(st.index.Find(key, hash).Ref())
 		for i := range key {
 			key[i] ^= 0x10
-			if hasKey(record, key) || hasKey(record, key[:i]) || st.hash(key) == hash {
+			if block.HasKey(record, key) || block.HasKey(record, key[:i]) || st.index.Hash(key) == hash {
 				t.Fatalf("byte %d of %d makes no difference", i, len(key))
 			}
 			key[i] ^= 0x10

@@ -2,11 +2,12 @@ package engine
 
 import (
 	cryptorand "crypto/rand"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/tree"
 )
 
 // Pool is the memory that a node's shards share. It is safe for concurrent use.
@@ -14,7 +15,7 @@ type Pool struct {
 	arena   *arena.Pool
 	schema  atomic.Pointer[parsedSchema] // the last one parsed, which the next shard will likely want too
 	scratch sync.Pool
-	secrets secrets
+	secrets *hashing.Secrets
 }
 
 // NewPool returns an empty pool.
@@ -27,8 +28,8 @@ func NewPool() *Pool {
 // NewSeededPool returns a pool whose shards lay themselves out alike in every run, for simulations.
 func NewSeededPool(seed [32]byte) *Pool {
 	return &Pool{
-		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(scratch) }},
-		secrets: secrets{source: rand.NewChaCha8(seed)},
+		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(tree.Scratch) }},
+		secrets: hashing.NewSecrets(seed),
 	}
 }
 

@@ -4,6 +4,10 @@ import (
 	"math/bits"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -39,40 +43,30 @@ func (a *Applier) prefetch(pool *arena.Pool) {
 	}
 	n := a.updateCount
 	arena.PrefetchAll(a.lines[:n], 0)
-	arena.PrefetchAll(a.slots[:n], slotReach)
+	arena.PrefetchAll(a.slots[:n], keyindex.SlotReach)
 
 	for _, line := range a.lines[:n] {
-		if line != nil && line[idSlotsPerLine-1] != 0 {
-			// It is full, or was, and the lines that it spills into often are too.
-			arena.HintAfter(&a.hints, line, 1)
-			arena.HintAfter(&a.hints, line, 2)
-		}
+		line.HintSpill(&a.hints)
 	}
-	var all slot
+	var all keyindex.Slot
 	for i, home := range a.slots[:n] {
-		var likely slot
+		var likely keyindex.Slot
 		if u := &a.updates[i]; home != nil {
-			s := u.segment.likely(pool, u.hash)
+			s := u.segment.Likely(pool, u.hash)
 			a.slots[i], likely = s, *s
 		}
 		a.likely[i], all = likely, all|likely
 		if likely != 0 {
-			a.hints.Add(pool, likely.ref())
+			a.hints.Add(pool, likely.Ref())
 		}
 	}
 	clear(a.likely[n : n+updatesAhead])
 	a.hints.Flush()
 	for _, s := range a.likely[:updatesAhead] {
-		s.prefetch(pool)
+		s.Prefetch(pool)
 	}
-	if all&slotHasTrees != 0 {
+	if all&keyindex.SlotHasTrees != 0 {
 		a.probe(pool)
-	}
-}
-
-func (s slot) prefetch(pool *arena.Pool) {
-	if s != 0 {
-		pool.Prefetch(s.ref(), s.bytes())
 	}
 }
 
@@ -102,9 +96,7 @@ func (a *Applier) hintSpans(p *batchSlice) {
 // hintShard asks for the parts of a shard that lie outside its struct, and that any update needs.
 func (a *Applier) hintShard(st *store) {
 	hintEnds(&a.hints, st.sizes)
-	if n := len(st.trees.pages); n > 0 {
-		arena.HintValue(&a.hints, &st.trees.pages[0])
-	}
+	st.trees.Hint(&a.hints)
 	if n := len(st.ids.periods); n > 0 {
 		arena.HintValue(&a.hints, &st.ids.periods[n-1])
 	}
@@ -125,16 +117,16 @@ func (a *Applier) hintUpdates(p *batchSlice) {
 		arena.HintValue(hints, &p.job.Outcomes[:1][0])
 	}
 	ids := &st.ids
-	needsIDs := len(ids.index.pages) > 0 && !p.header.uniqueIDs
+	needsIDs := ids.Indexed() && !p.header.uniqueIDs
 	var entities uint64
 	for i := range updates {
 		u := &updates[i]
-		if st.index.directory != nil {
-			arena.HintValue(hints, st.index.segmentOf(u.hash))
+		if st.index.Directory != nil {
+			arena.HintValue(hints, st.index.SegmentOf(u.hash))
 		}
 		if needsIDs {
-			u.idHash = ids.index.hashOf(&u.id)
-			arena.HintValue(hints, &ids.index.pages[ids.index.home(u.idHash)/idLinesPerPage])
+			u.idHash = ids.Hash(&u.id)
+			ids.HintHome(hints, u.idHash)
 		}
 		entities |= 1 << (u.entity & 63)
 	}
@@ -142,10 +134,7 @@ func (a *Applier) hintUpdates(p *batchSlice) {
 		arena.HintValue(hints, &st.ledgers[bits.TrailingZeros64(entities)])
 	}
 	if needsIDs {
-		tail := ids.lastPage + arena.Ref(ids.tail%idsPerPage*eventIDBytes)
-		for at := 0; at < len(updates)*eventIDBytes+64; at += 64 {
-			hints.Add(st.pool, tail+arena.Ref(at))
-		}
+		ids.HintTail(hints, len(updates))
 	}
 }
 
@@ -157,8 +146,8 @@ func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
 	bound := st.boundHash(key)
 	for i := range updates {
 		if body := updates[i].body; len(body) >= codec.IDBytes {
-			id := newEventID(body, bound)
-			st.ids.prefetch(&id)
+			id := dedup.NewID(body, bound)
+			st.ids.Prefetch(&id)
 		}
 	}
 }
@@ -166,18 +155,55 @@ func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
 // probe fetches the nodes and leaves that the group will need.
 func (a *Applier) probe(pool *arena.Pool) {
 	for _, s := range a.likely[:a.updateCount] {
-		if s&slotHasTrees != 0 {
-			s.prefetch(pool)
+		if s&keyindex.SlotHasTrees != 0 {
+			s.Prefetch(pool)
 		}
 	}
 	a.probes = a.probes[:0]
 	for i := range a.slices {
 		p := &a.slices[i]
 		for j := p.from; j < p.to; j++ {
-			if s := a.likely[j]; s&slotHasTrees != 0 && a.updates[j].key != nil && p.job.Shard.serving() {
-				a.probes = p.store.probeUpdate(a.probes, p.store.block(s.ref()), &a.updates[j])
+			if s := a.likely[j]; s&keyindex.SlotHasTrees != 0 && a.updates[j].key != nil && p.job.Shard.serving() {
+				a.probes = p.store.probeUpdate(a.probes, p.store.Block(s.Ref()), &a.updates[j])
 			}
 		}
 	}
-	runProbes(a.probes)
+	tree.RunProbes(a.probes)
+}
+
+// probeUpdate adds a probe for each tree that an update will change.
+func (st *store) probeUpdate(probes []tree.Probe, record block.Block, u *update) []tree.Probe {
+	inputs := u.inputs
+	for i := range inputs {
+		o := inputs[i].object
+		if section := record.FindTag(o.tag); section.Form() == block.FormTree {
+			numbers := record[section.Start:section.End]
+			if len(numbers) > 4 {
+				probes = st.trees.AddProbe(probes, st.treeAt(numbers, 0), uint64(inputs[i].value))
+			}
+			probes = st.trees.AddProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(u.time/max(o.bucket, 1)))
+		}
+	}
+	return probes
+}
+
+// probeQuery fetches what a query's first few questions need of a record's trees.
+func (st *store) probeQuery(e *entity, record block.Block, r codec.Reader, now int64) {
+	var space [8]tree.Probe
+	probes := space[:0]
+	for ask := (codec.Ask{}); r.More() && len(probes) < len(space); {
+		r.Ask(&ask)
+		o, section := e.object(ask.Object), record.Find(ask.Object)
+		if o == nil || section.Form() != block.FormTree {
+			continue
+		}
+		switch numbers := record[section.Start:section.End]; ask.Op {
+		case codec.OpValue:
+			probes = st.trees.AddProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(ask.Start(now)/max(o.bucket, 1)))
+		case codec.OpItems:
+		default:
+			probes = st.trees.AddProbe(probes, st.treeAt(numbers, 0), ask.Member)
+		}
+	}
+	tree.RunProbes(probes)
 }

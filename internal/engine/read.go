@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -63,19 +65,19 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 	if !r.More() {
 		return nil, ErrInvalid
 	}
-	hash := st.hash(key)
+	hash := st.index.Hash(key)
 	var own codec.OwnEvent
 	r.ReadOwnEvent(&own)
-	var ownID eventID
+	var ownID dedup.ID
 	if len(own.Body) > 0 {
 		arena.PrefetchValue(s, shardUpdateBytes)
-		ownID = newEventID(own.Body, st.boundHash(key))
-		st.ids.prefetch(&ownID)
+		ownID = dedup.NewID(own.Body, st.boundHash(key))
+		st.ids.Prefetch(&ownID)
 	}
-	var likely *slot
-	if x := &st.index; x.directory != nil {
-		likely = x.segmentOf(hash).likely(st.pool, hash)
-		likely.prefetch(st.pool)
+	var likely *keyindex.Slot
+	if x := &st.index; x.Directory != nil {
+		likely = x.SegmentOf(hash).Likely(st.Pool, hash)
+		likely.Prefetch(st.Pool)
 	}
 	e, start := st.entityOf(key), len(dst)
 	var v view
@@ -94,9 +96,9 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		}
 		dst = codec.AppendTime(dst, v.now)
 	}
-	if slot := st.findAt(likely, key, hash); slot != nil {
-		v.record = st.block(slot.ref())
-		if *slot&slotHasTrees != 0 {
+	if slot := st.index.FindAt(likely, key, hash); slot != nil {
+		v.record = st.Block(slot.Ref())
+		if *slot&keyindex.SlotHasTrees != 0 {
 			st.probeQuery(e, v.record, r, v.now)
 		}
 	} else if !st.owns(key) {

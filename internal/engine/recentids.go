@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -16,8 +17,8 @@ type recentIDs struct {
 	fieldsSince uint64
 	// forgotten is the latest event time among expired IDs. It is recent only after a rewind, and then keeps a retry
 	// that can no longer be recognised from counting twice.
-	forgotten int64
-	idTable   // last, since an update needs only its start
+	forgotten   int64
+	dedup.Table // last, since an update needs only its start
 }
 
 // idPeriod describes the IDs saved during a short while.
@@ -31,7 +32,7 @@ type idPeriod struct {
 const periodsPerLifetime = 128
 
 // remember adds and dates an update's ID, and reports whether it was new. line is its home in the index, or nil.
-func (st *store) remember(u *update, line *idLine) bool {
+func (st *store) remember(u *update, line *dedup.Line) bool {
 	if !st.addID(u, line) {
 		return false
 	}
@@ -40,16 +41,16 @@ func (st *store) remember(u *update, line *idLine) bool {
 }
 
 // addID is remember, but leaves the dating to its caller.
-func (st *store) addID(u *update, line *idLine) bool {
+func (st *store) addID(u *update, line *dedup.Line) bool {
 	if st.backlogged {
-		if _, found := st.streams.backlog.find(u.id); found {
+		if _, found := st.streams.backlog.Find(u.id); found {
 			return false
 		}
 	}
 	if line == nil {
-		return st.ids.add(&u.id)
+		return st.ids.Add(&u.id)
 	}
-	return st.ids.addAt(&u.id, u.idHash, line)
+	return st.ids.AddAt(&u.id, u.idHash, line)
 }
 
 // stampNewest notes when the last ID was added. If IDs may be held past their lifetime, periods grow with the
@@ -60,11 +61,11 @@ func (m *recentIDs) stampNewest(now, eventTime, lifetime int64, mayBeHeld bool) 
 			lifetime = max(lifetime, now-m.periods[0].last)
 		}
 		if p := &m.periods[n-1]; now-p.opened < int64(uint64(lifetime)/periodsPerLifetime) {
-			p.end, p.last, p.newest = m.tail, now, max(p.newest, eventTime)
+			p.end, p.last, p.newest = m.Tail, now, max(p.newest, eventTime)
 			return
 		}
 	}
-	m.periods, m.oldestStamp = append(m.periods, idPeriod{m.tail, now, now, eventTime}), min(m.oldestStamp, now)
+	m.periods, m.oldestStamp = append(m.periods, idPeriod{m.Tail, now, now, eventTime}), min(m.oldestStamp, now)
 }
 
 // last returns the date of the newest ID, or 0.
@@ -87,23 +88,23 @@ func (m *recentIDs) expire(stamp, lifetime int64) {
 
 // limitOverdue forgets the oldest IDs, until no more than limit are past their lifetime.
 func (m *recentIDs) limitOverdue(stamp, lifetime int64, limit uint64) {
-	if m.len() <= limit {
+	if m.Len() <= limit {
 		return
 	}
 	overdue := sort.Search(len(m.periods), func(i int) bool { return stamp-m.periods[i].last <= lifetime })
-	for ; overdue > 0 && m.periods[overdue-1].end-m.head > limit; overdue-- {
+	for ; overdue > 0 && m.periods[overdue-1].end-m.Head > limit; overdue-- {
 		m.forgetOldest()
 	}
 }
 
 func (m *recentIDs) forgetOldest() {
-	m.head, m.forgotten = m.periods[0].end, max(m.forgotten, m.periods[0].newest)
+	m.Head, m.forgotten = m.periods[0].end, max(m.forgotten, m.periods[0].newest)
 	m.periods = m.periods[1:]
 }
 
 // appendTo appends all but the IDs themselves.
 func (m *recentIDs) appendTo(dst []byte) []byte {
-	dst = appendUvarints(dst, m.head, m.fieldsSince, uint64(m.forgotten), uint64(len(m.periods)))
+	dst = appendUvarints(dst, m.Head, m.fieldsSince, uint64(m.forgotten), uint64(len(m.periods)))
 	for _, p := range m.periods {
 		dst = appendUvarints(dst, p.end, uint64(p.opened), uint64(p.last), uint64(p.newest))
 	}
@@ -111,7 +112,7 @@ func (m *recentIDs) appendTo(dst []byte) []byte {
 }
 
 func (st *store) readRecentIDs(r *codec.Reader) recentIDs {
-	m := recentIDs{idTable: newIDTable(&st.idHeap, readPosition(r)), fieldsSince: readPosition(r), forgotten: readTime(r)}
+	m := recentIDs{Table: dedup.NewTable(&st.idHeap, readPosition(r)), fieldsSince: readPosition(r), forgotten: readTime(r)}
 	m.periods = make([]idPeriod, r.Int(len(r.Rest())))
 	for i := range m.periods {
 		m.periods[i] = idPeriod{readPosition(r), readTime(r), readTime(r), readTime(r)}

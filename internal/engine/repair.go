@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -84,10 +86,10 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.TooEarly
 	}
 	st.revision++
-	if st.repairedIDs <= st.ids.head {
+	if st.repairedIDs <= st.ids.Head {
 		st.repaired = codec.Period{}
 	}
-	st.repaired, st.repairedIDs = st.repaired.Hull(p), st.ids.tail
+	st.repaired, st.repairedIDs = st.repaired.Hull(p), st.ids.Tail
 	st.repair = repairState{run: step.Run, nextStep: 1, revision: st.revision, active: true, period: p, entity: st.lossKey(step.Key)}
 	st.addLoss(loss{codec.Loss{Gap: codec.GapRepairing, Period: p}, st.repair.entity})
 	if e != nil {
@@ -141,7 +143,7 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	}
 	u.inputs = slices.DeleteFunc(u.inputs, func(in input) bool {
 		o := in.object
-		return o.content == holdsBuckets && u.time >= o.horizon(st.stamp) && !st.replacesBucket(u.key, o, u.time)
+		return o.content == tree.HoldsBuckets && u.time >= o.horizon(st.stamp) && !st.replacesBucket(u.key, o, u.time)
 	})
 	st.backdate(u, false)
 	st.write(u, st.findAgain(u), rewriteInFill)
@@ -178,9 +180,9 @@ func (st *store) removePart(part *codec.Part) {
 	o := st.entityOf(part.Key).object(part.Object)
 	switch {
 	case o == nil || !st.owns(part.Key) || !st.inRepair(part.Key):
-	case o.content == holdsBuckets:
+	case o.content == tree.HoldsBuckets:
 		st.repairBucket(part.Key, o, part.Row)
-	case o.content == holdsItems:
+	case o.content == tree.HoldsItems:
 		st.repairSequence(part.Key, o)
 	case o.FirstSeen:
 		st.repairSightings(part, o)
@@ -260,13 +262,13 @@ func (st *store) repairSightings(part *codec.Part, o *object) {
 func (st *store) repairSequence(key []byte, o *object) {
 	p, v := st.repair.period, st.viewOf(key, o)
 	items := st.keptItems(&v)
-	if !slices.ContainsFunc(items, func(it item) bool { return p.Contains(it.time) }) {
+	if !slices.ContainsFunc(items, func(it run.Item) bool { return p.Contains(it.Time) }) {
 		return
 	}
 	if o.isList() { // a removed item may have displaced its member's earlier one
 		st.doubtDisplaced(key, o, codec.Period{To: p.From})
 	} else if st.cutOff(o, len(items), o.horizon(st.stamp)) {
-		st.doubtDisplaced(key, o, codec.Period{To: min(items[0].time+1, p.From)})
+		st.doubtDisplaced(key, o, codec.Period{To: min(items[0].Time+1, p.From)})
 	}
-	st.replaceItems(key, o, slices.DeleteFunc(items, func(it item) bool { return p.Contains(it.time) }))
+	st.replaceItems(key, o, slices.DeleteFunc(items, func(it run.Item) bool { return p.Contains(it.Time) }))
 }

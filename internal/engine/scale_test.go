@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"testing"
 
-	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -43,7 +41,7 @@ func TestASnapshotOfAHugeSetUnderWritesNeedsLittleMemory(t *testing.T) {
 	for n, done := members, false; !done; n += 100 {
 		r.must(r.bot(n, 100))
 		r.shard.Sweep()
-		if backlog := len(sn.queued.blocks) * queueBlockBytes; backlog > MaxPageBytes {
+		if backlog := sn.queued.Size(); backlog > MaxPageBytes {
 			t.Fatalf("the backlog has %d bytes", backlog)
 		}
 		var page []byte
@@ -171,46 +169,6 @@ func TestOneCallAppliesManyShardsInOrder(t *testing.T) {
 	}
 	if last := jobs[len(jobs)-1]; last.Shard.Index() != last.Index {
 		t.Errorf("the last shard is at %d", last.Shard.Index())
-	}
-}
-
-func TestIDTableThroughGrowthWrappingAndShrinking(t *testing.T) {
-	h, random := &idHeap{heap{pool: arena.NewPool()}, &NewSeededPool([32]byte{}).secrets}, rand.New(rand.NewPCG(1, 1))
-	const start = 1<<32 - 100_000
-	table := newIDTable(h, start)
-	idAt := func(at uint64) eventID { return eventID{mix(at), uint16(at), uint32(at) & 0xffffff} }
-	for _, size := range []uint64{10, 100_000, 2000, 0, 30_000} {
-		for range 250_000 {
-			if id := idAt(table.tail); !table.add(&id) {
-				t.Fatalf("found ID %d before it was added", table.tail)
-			}
-			if random.IntN(200) == 0 {
-				table.head = max(table.head, table.tail-size)
-				table.sweep(new(int))
-			}
-			probe := max(start, table.tail-1-random.Uint64N(2*size+100))
-			at, found := table.find(idAt(probe))
-			if found != (probe >= table.head) || (found && (at != probe || table.at(at) != idAt(probe))) {
-				t.Fatalf("ID %d, with %d to %d live: found is %v, at %d", probe, table.head, table.tail, found, at)
-			}
-		}
-		if limit := int64(size*22 + 64<<10); h.bytes > limit {
-			t.Errorf("%d IDs take %d bytes", size, h.bytes)
-		}
-	}
-}
-
-func TestIDLinesAgreeWithThePortableCode(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 10_000 {
-		var line idLine
-		for i := range line {
-			line[i] = random.Uint32() * random.Uint32N(30)
-		}
-		twin, tag, start, length := line, random.Uint32N(8), random.Uint32(), random.Uint32()|random.Uint32()
-		if scanLine(&line, tag, 7, start, length) != scanLinePortable(&twin, tag, 7, start, length) || line != twin {
-			t.Fatalf("they differ on %x", line)
-		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // canFollow reports whether the stored bytes keep their meaning under the next schema.
 func (st *store) canFollow(next *parsedSchema) bool {
-	if st.era == math.MaxUint16 || next.schema.LastObject < st.schema.LastObject {
+	if st.Era == math.MaxUint16 || next.schema.LastObject < st.schema.LastObject {
 		return false
 	}
 	return !slices.ContainsFunc(next.objects, func(o *object) bool {
@@ -32,9 +32,9 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	case !st.canFollow(next):
 		return codec.Invalid
 	default:
-		st.era++
+		st.Era++
 		if !slices.Equal(next.schema.Fields, st.schema.Fields) {
-			st.ids.fieldsSince, st.streams.backlog.fieldsSince = st.ids.tail, st.streams.backlog.tail
+			st.ids.fieldsSince, st.streams.backlog.fieldsSince = st.ids.Tail, st.streams.backlog.Tail
 		}
 	}
 	histories, sizes := make([]history, len(next.objects)), make([]int64, len(next.objects))
@@ -54,7 +54,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		if e := st.predecessor(&next.entities[i]); e != nil {
 			ledgers[i] = st.ledgers[e.ordinal]
 		} else {
-			ledgers[i].startID = st.ids.tail
+			ledgers[i].startID = st.ids.Tail
 		}
 	}
 	for i, l := range st.ledgers {
@@ -85,7 +85,7 @@ func (st *store) predecessor(next *entity) *entity {
 func (st *store) inherit(o *object, e *entity, old *object) (h history) {
 	if old == nil {
 		if o.ID == codec.SeenObject && st.parsedSchema != nil {
-			h.cuts = []cut{{st.era, cutAll}} // its ID is the one that is used again
+			h.cuts = []cut{{st.Era, cutAll}} // its ID is the one that is used again
 		}
 		// An event that was saved already may be stamped ahead. For a new type of entity, it went to other shards.
 		newest := st.newest

@@ -2,6 +2,9 @@ package engine
 
 import (
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -29,59 +32,59 @@ func (st *store) cutOff(o *object, items int, from int64) bool {
 
 // addToRun adds an item to the inline sequence in ed. That may hold an eighth more than it retains, so that one drop
 // serves several writes. The surplus is always its oldest items, and no answer or digest includes them.
-func (st *store) addToRun(o *object, ed *editor, cells []byte, time int64) {
+func (st *store) addToRun(o *object, ed *block.Editor, cells []byte, time int64) {
 	keep := st.retained(o)
-	if ed.start < ed.end && arena.MemOf(ed.block).Uint16(ed.start) >= keep+(keep+7)>>3 {
-		dropItems(ed, keep, o.horizon(st.stamp))
+	if ed.Start < ed.End && arena.MemOf(ed.Block).Uint16(ed.Start) >= keep+(keep+7)>>3 {
+		run.DropItems(ed, keep, o.horizon(st.stamp))
 	}
-	st.addItem(o, ed, time, cells)
+	st.scratch.Runs.AddItem(o.textColumns, ed, time, cells)
 }
 
 // addToRuns is addToRun for a tree.
-func (st *store) addToRuns(o *object, t *tree, in *input, time int64) {
+func (st *store) addToRuns(o *object, t *tree.Tree, in *input, time int64) {
 	st.placeItem(o, t, in, time)
-	if t.rows > int64(st.retained(o)) {
-		var p path
-		st.seek(&p, t, position{})
-		var leaf leafEdit
-		leaf.open(st, &p)
-		dropItems(&leaf.editor, leaf.rowsBefore-1, 0)
-		st.closeLeaf(o, &p, &leaf)
+	if t.Rows > int64(st.retained(o)) {
+		var p tree.Path
+		st.trees.Seek(&p, t, tree.Position{})
+		var leaf tree.LeafEdit
+		leaf.Open(&st.trees, &p)
+		run.DropItems(&leaf.Editor, leaf.RowsBefore-1, 0)
+		st.trees.CloseLeaf(st.size(o), &p, &leaf)
 	}
 }
 
-func (st *store) placeItem(o *object, t *tree, in *input, time int64) {
+func (st *store) placeItem(o *object, t *tree.Tree, in *input, time int64) {
 	var tie uint32
-	for t.root != 0 {
-		var p path
-		st.seek(&p, t, latest(uint64(time)))
-		r := run(st.block(p.leaf).body())
+	for t.Root != 0 {
+		var p tree.Path
+		st.trees.Seek(&p, t, tree.Latest(uint64(time)))
+		r := run.Run(st.Block(p.Leaf).Body())
 		// A leaf that has lost its oldest items starts later than its position, and the item may go back into that place.
 		tie = 0
-		if start := st.start(&p); start.key == uint64(time) {
-			tie = uint32(start.tie)
+		if start := st.trees.Start(&p); start.Key == uint64(time) {
+			tie = uint32(start.Tie)
 		}
-		if len(r)+in.storedBytes() <= holdsItems.leafBytes() {
-			var leaf leafEdit
-			leaf.open(st, &p)
-			oldest := time < r.oldest()
-			st.addItem(o, &leaf.editor, time, in.cells)
+		if len(r)+in.storedBytes() <= tree.HoldsItems.LeafBytes() {
+			var leaf tree.LeafEdit
+			leaf.Open(&st.trees, &p)
+			oldest := time < r.Oldest()
+			st.scratch.Runs.AddItem(o.textColumns, &leaf.Editor, time, in.cells)
 			if oldest {
-				run(leaf.bytes()).setTie(tie)
+				run.Run(leaf.Bytes()).SetTie(tie)
 			}
-			st.closeLeaf(o, &p, &leaf)
+			st.trees.CloseLeaf(st.size(o), &p, &leaf)
 			return
 		}
-		if r.count() == 1 {
-			if r.oldest() == time {
-				tie = r.tie() + 1
+		if r.Count() == 1 {
+			if r.Oldest() == time {
+				tie = r.Tie() + 1
 			}
 			break
 		}
-		st.splitLeaf(o, &p)
+		st.trees.SplitLeaf(st.size(o), &p)
 	}
-	leaf := st.newBlock(nil, runSizesAt+in.storedBytes())
-	st.addItem(o, &leaf, time, in.cells)
-	run(leaf.bytes()).setTie(tie)
-	st.addLeaf(o, t, &leaf)
+	leaf := st.NewBlock(nil, run.HeaderBytes+in.storedBytes())
+	st.scratch.Runs.AddItem(o.textColumns, &leaf, time, in.cells)
+	run.Run(leaf.Bytes()).SetTie(tie)
+	st.trees.AddLeaf(st.size(o), t, &leaf)
 }

@@ -13,7 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -46,8 +50,8 @@ type Shard struct {
 
 // The bytes at the start of a Shard that hold all that a read, and an update, usually needs of it. A test checks that.
 const (
-	shardReadBytes   = 4*64 - allocationHeaderBytes
-	shardUpdateBytes = 12*64 - allocationHeaderBytes
+	shardReadBytes   = 5*64 - allocationHeaderBytes
+	shardUpdateBytes = 13*64 - allocationHeaderBytes
 
 	allocationHeaderBytes = 8 // Go puts these before an object of this size
 )
@@ -55,25 +59,22 @@ const (
 // store is a shard's contents. A restore replaces it whole. With hundreds of shards on a node, little of one is in
 // the cache when its turn comes, so the fields are in order of use.
 type store struct {
-	keyHasher
-	heap
+	block.Heap
 	stamp int64
 	// allCompleteFrom is no earlier than any object's completeFrom or fedFrom, or any loss. Most events and windows are
 	// later, and need no look at those.
 	allCompleteFrom int64
-	index           index
-	reshapes        uint32 // counts the moves of segments while entries are applied, which leave pointers to slots stale
-	era             uint16 // counts the changes that blocks must catch up with
-	overflows       bool   // some set has, or once had, a section of formOverflow
+	overflows       bool // some set has, or once had, a section of formOverflow
 	rules           codec.Rules
 	*parsedSchema
-	trees treeTable
+	index keyindex.Index
+	trees tree.Forest
 
-	binder   keyHasher
-	newest   int64     // event time
-	scratch  *scratch  // lent for the length of a change
-	snapshot *Snapshot // the one under way
-	sizes    []int64   // of the objects, by ordinal
+	binder   hashing.KeyHasher
+	newest   int64         // event time
+	scratch  *tree.Scratch // lent for the length of a change
+	snapshot *Snapshot     // the one under way
+	sizes    []int64       // of the objects, by ordinal
 	// streaming says that there are streams, and backlogged that their backlog has IDs.
 	streaming, backlogged bool
 	past
@@ -81,25 +82,18 @@ type store struct {
 
 	placement
 	upgradedAt int64 // the stamp at which contents from RulesV1 came under later rules, or 0
-	idHeap     idHeap
+	idHeap     dedup.Heap
 	histories  []history // by ordinal
 	notes      int64     // records that are no entity
 	erasures   bool      // some note is of an erasure
 	losses     []loss
-	retired    []*idTable // for the sweep to free
+	retired    []*dedup.Table // for the sweep to free
 	sweep      sweepCursor
-	serial     uint64 // of the latest snapshot
 	completed  uint64 // serial of the latest snapshot that ran to its end
 	released   bool   // the snapshot under way is the last user
 	shared     *Pool
 	streams    streams
 	revisions  revisions
-}
-
-type scratch struct {
-	bytes, cells []byte
-	rows         []row
-	branches     []branch
 }
 
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.
@@ -111,20 +105,36 @@ func NewShard(pool *Pool, secret [16]byte, shard, shards int) *Shard {
 
 func (st *store) init(pool *Pool, p placement) *store {
 	*st = store{
-		rules: codec.RulesV1, keyHasher: pool.secrets.keyHasher(), binder: newBinder(p.hasher), placement: p,
-		heap: heap{pool: pool.arena}, idHeap: idHeap{heap{pool: pool.arena}, &pool.secrets}, shared: pool,
+		rules: codec.RulesV1, binder: newBinder(p.hasher), placement: p,
+		Heap: block.Heap{Pool: pool.arena}, idHeap: dedup.Heap{Heap: block.Heap{Pool: pool.arena}, Secrets: pool.secrets}, shared: pool,
 	}
-	st.ids.idTable, st.streams.backlog.idTable = newIDTable(&st.idHeap, 0), newIDTable(&st.idHeap, 0)
+	st.index = keyindex.New(&st.Heap, pool.secrets, st.restartWalks)
+	st.trees = tree.NewForest(&st.Heap, st.preserveLeaf)
+	st.ids.Table, st.streams.backlog.Table = dedup.NewTable(&st.idHeap, 0), dedup.NewTable(&st.idHeap, 0)
 	return st
+}
+
+// lend gives the store scratch space for the length of a change.
+func (st *store) lend(space *tree.Scratch) {
+	st.scratch = space
+	st.trees.Scratch = space
+}
+
+// restartWalks sends the sweep and the snapshot back to the start of the index, whose order has changed.
+func (st *store) restartWalks() {
+	st.sweep.hash, st.sweep.slot = 0, 0
+	if st.snapshot != nil {
+		st.snapshot.hash = 0
+	}
 }
 
 // change runs f with the lock held and scratch space at hand.
 func (s *Shard) change(f func()) {
-	space := s.pool.scratch.Get().(*scratch)
+	space := s.pool.scratch.Get().(*tree.Scratch)
 	defer s.pool.scratch.Put(space)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.store.scratch = space
+	s.store.lend(space)
 	f()
 }
 
@@ -135,7 +145,9 @@ func (s *Shard) replaceStore() *store {
 	s.changes++
 	s.store = new(store).init(s.pool, old.placement)
 	s.store.rules = old.rules
-	s.store.stamp, s.store.scratch, old.cache = old.stamp, old.scratch, nil
+	s.store.stamp = old.stamp
+	s.store.lend(old.scratch)
+	old.Cache = nil
 	return old
 }
 
@@ -157,18 +169,17 @@ func (st *store) release() {
 	if st.snapshot != nil {
 		return
 	}
-	st.eachRecord(func(ref arena.Ref) { st.free(ref, st.block(ref).class()) })
-	st.index.eachSegment(func(s *segment) { st.free(s.ref, s.class()) })
-	for t := range st.trees.all {
-		if t.root != 0 {
-			st.freeSubtree(t.root, t.height)
+	st.index.Free()
+	for t := range st.trees.All {
+		if t.Root != 0 {
+			st.trees.FreeSubtree(t.Root, t.Height)
 		}
 	}
 	for _, table := range st.idTables() {
-		table.free()
+		table.Free()
 	}
 	for _, table := range st.retired {
-		table.free()
+		table.Free()
 	}
 	*st = store{}
 }

@@ -4,6 +4,12 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/tree"
 )
 
 // MaxPageBytes is the most that Snapshot.Next appends.
@@ -37,7 +43,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // the extra memory is what changes between two calls of Next.
 type Snapshot struct {
 	store    *store
-	queued   byteQueue
+	queued   arena.Queue
 	checksum uint32
 	page     []byte // being filled by Next
 	room     int    // in page
@@ -46,15 +52,15 @@ type Snapshot struct {
 	ids         IDRange
 	detached    pinnedLog // has no table unless the IDs are
 	logs        []pinnedLog
-	hash        keyHash
+	hash        hashing.KeyHash
 	recordsDone bool
 	tree        uint32
-	leaf        position
+	leaf        tree.Position
 }
 
 // pinnedLog is the part of an ID table that is yet to be written.
 type pinnedLog struct {
-	table  *idTable
+	table  *dedup.Table
 	number uint64 // of the object whose fill it is, backlogTable, or 0
 	end    uint64
 }
@@ -69,7 +75,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	if st.snapshot != nil {
 		panic("engine: a snapshot is already under way")
 	}
-	if st.serial-st.completed == math.MaxUint16-1 {
+	if st.Serial-st.completed == math.MaxUint16-1 {
 		// So many were given up that a block's 16-bit mark could look current. Run one to its end.
 		sn := s.beginSnapshot()
 		for page, done := []byte(nil), false; !done; {
@@ -82,14 +88,14 @@ func (s *Shard) Snapshot() *Snapshot {
 
 func (s *Shard) beginSnapshot() *Snapshot {
 	st := s.store
-	sn := &Snapshot{store: st, queued: byteQueue{pool: st.pool}}
+	sn := &Snapshot{store: st, queued: arena.NewQueue(st.Pool)}
 	st.snapshot = sn
-	st.serial++
+	st.Serial++
 	sn.write(itemHead, nil, s.appendHead(nil))
 	sn.write(itemState, nil, st.appendState(nil))
-	sn.ids = IDRange{s.stores, st.ids.head, st.ids.tail}
-	sn.pin(&st.ids.idTable, 0)
-	sn.pin(&st.streams.backlog.idTable, backlogTable)
+	sn.ids = IDRange{s.stores, st.ids.Head, st.ids.Tail}
+	sn.pin(&st.ids.Table, 0)
+	sn.pin(&st.streams.backlog.Table, backlogTable)
 	for _, o := range st.allObjects() {
 		if st.history(o).fill != nil {
 			sn.pin(st.history(o).fill, uint64(o.ID))
@@ -98,33 +104,33 @@ func (s *Shard) beginSnapshot() *Snapshot {
 	return sn
 }
 
-func (sn *Snapshot) pin(table *idTable, number uint64) {
-	table.pinnedFrom = table.head
-	sn.logs = append(sn.logs, pinnedLog{table, number, table.tail})
+func (sn *Snapshot) pin(table *dedup.Table, number uint64) {
+	table.PinnedFrom = table.Head
+	sn.logs = append(sn.logs, pinnedLog{table, number, table.Tail})
 }
 
 // snapshotNeeds reports whether a snapshot has yet to write the block.
-func (st *store) snapshotNeeds(b block) bool {
-	return st.snapshot != nil && b.snapshot() != uint16(st.serial)
+func (st *store) snapshotNeeds(b block.Block) bool {
+	return st.snapshot != nil && b.Snapshot() != uint16(st.Serial)
 }
 
 // blockSavedAt is where the part of a block that a snapshot holds begins: its era and body.
 const blockSavedAt = 5
 
 // preserveRecord must precede any change to a record.
-func (st *store) preserveRecord(b block) {
+func (st *store) preserveRecord(b block.Block) {
 	if st.snapshotNeeds(b) {
 		st.snapshot.write(itemRecord, nil, b[blockSavedAt:])
-		b.setSnapshot(uint16(st.serial))
+		b.SetSnapshot(uint16(st.Serial))
 	}
 }
 
 // preserveLeaf must precede any change to a leaf.
-func (st *store) preserveLeaf(t *tree, b block) {
+func (st *store) preserveLeaf(t *tree.Tree, b block.Block) {
 	if st.snapshotNeeds(b) {
 		var space [4 * binary.MaxVarintLen32]byte
-		st.snapshot.write(itemLeaf, appendUvarints(space[:0], uint64(t.number), uint64(t.entity), uint64(t.object), uint64(t.content)), b[blockSavedAt:])
-		b.setSnapshot(uint16(st.serial))
+		st.snapshot.write(itemLeaf, appendUvarints(space[:0], uint64(t.Number), uint64(t.Entity), uint64(t.Object), uint64(t.Content)), b[blockSavedAt:])
+		b.SetSnapshot(uint16(st.Serial))
 	}
 }
 
@@ -137,8 +143,8 @@ func (sn *Snapshot) write(kind byte, prefix, data []byte) {
 		return
 	}
 	sn.room = 0
-	sn.queued.write(header)
-	sn.queued.write(data)
+	sn.queued.Write(header)
+	sn.queued.Write(data)
 }
 
 // Next appends the next page, which may be empty, in about 100 µs. done comes with the last. It takes no lock, since
@@ -146,14 +152,14 @@ func (sn *Snapshot) write(kind byte, prefix, data []byte) {
 func (sn *Snapshot) Next(dst []byte) (page []byte, done bool) { return sn.next(dst, MaxPageBytes) }
 
 func (sn *Snapshot) next(dst []byte, limit int) (page []byte, done bool) {
-	sn.page = sn.queued.read(dst, limit)
+	sn.page = sn.queued.Read(dst, limit)
 	sn.room = limit - (len(sn.page) - len(dst))
 	const visitsPerPage = 1024
 	for visits := visitsPerPage; sn.room > 0 && visits > 0 && !sn.ended; {
 		switch st := sn.store; {
-		case !sn.recordsDone && st.index.directory != nil:
+		case !sn.recordsDone && st.index.Directory != nil:
 			visits -= sn.walkSegment()
-		case sn.tree < st.trees.len():
+		case sn.tree < st.trees.Len():
 			sn.recordsDone = true
 			visits -= sn.walkTree()
 		case len(sn.logs) > 0:
@@ -164,7 +170,7 @@ func (sn *Snapshot) next(dst []byte, limit int) (page []byte, done bool) {
 		default:
 			sn.page = append(sn.page, itemEnd, crc32.Size)
 			sn.page = binary.LittleEndian.AppendUint32(sn.page, crc32.Update(sn.checksum, castagnoli, sn.page[len(dst):]))
-			sn.ended, st.completed = true, st.serial
+			sn.ended, st.completed = true, st.Serial
 		}
 	}
 	page, sn.page, sn.room = sn.page, nil, 0
@@ -174,17 +180,17 @@ func (sn *Snapshot) next(dst []byte, limit int) (page []byte, done bool) {
 
 func (sn *Snapshot) walkSegment() (visits int) {
 	st := sn.store
-	slots := st.slots(st.index.segmentOf(sn.hash))
+	slots := st.index.Slots(st.index.SegmentOf(sn.hash))
 	for i, s := range slots {
-		st.prefetchAhead(slots, i)
+		st.index.PrefetchAhead(slots, i)
 		if s != 0 {
 			if sn.room == 0 {
 				return 0 // the marks let the next call start the segment again
 			}
-			st.preserveRecord(st.block(s.ref()))
+			st.preserveRecord(st.Block(s.Ref()))
 		}
 	}
-	sn.hash = st.index.after(sn.hash)
+	sn.hash = st.index.After(sn.hash)
 	sn.recordsDone = sn.hash == 0
 	return len(slots) * 3 / 4
 }
@@ -192,33 +198,33 @@ func (sn *Snapshot) walkSegment() (visits int) {
 func (sn *Snapshot) walkTree() (visits int) {
 	const leavesAtOnce = 16
 	st, more := sn.store, false
-	if t := st.trees.inUse(sn.tree); t != nil && t.root != 0 && (t.state == treeLive || t.diedIn == st.serial) {
-		var p path
-		for st.seek(&p, t, sn.leaf); ; st.step(&p, 1) {
-			st.preserveLeaf(t, st.block(p.leaf))
+	if t := st.trees.InUse(sn.tree); t != nil && t.Root != 0 && (t.State == tree.Live || t.DiedIn == st.Serial) {
+		var p tree.Path
+		for st.trees.Seek(&p, t, sn.leaf); ; st.trees.Step(&p, 1) {
+			st.preserveLeaf(t, st.Block(p.Leaf))
 			visits += 2
-			sn.leaf, more = st.following(&p)
+			sn.leaf, more = st.trees.Following(&p)
 			if !more || sn.room == 0 || visits == 2*leavesAtOnce {
 				break
 			}
 		}
 	}
 	if !more {
-		sn.tree, sn.leaf = sn.tree+1, position{}
+		sn.tree, sn.leaf = sn.tree+1, tree.Position{}
 	}
 	return visits + 1
 }
 
 func (sn *Snapshot) walkLog() {
 	log := &sn.logs[0]
-	if log.table.pinnedFrom >= log.end { // a restore's first page unpins the empty table that it replaces
-		log.table.pinnedFrom, sn.logs = unpinned, sn.logs[1:]
+	if log.table.PinnedFrom >= log.end { // a restore's first page unpins the empty table that it replaces
+		log.table.PinnedFrom, sn.logs = dedup.Unpinned, sn.logs[1:]
 		return
 	}
 	var space [binary.MaxVarintLen32]byte
-	ids := log.table.bytesFrom(log.table.pinnedFrom, log.end)
+	ids := log.table.BytesFrom(log.table.PinnedFrom, log.end)
 	sn.write(itemIDs, binary.AppendUvarint(space[:0], log.number), ids)
-	log.table.pinnedFrom += uint64(len(ids) / eventIDBytes)
+	log.table.PinnedFrom += uint64(len(ids) / dedup.IDBytes)
 }
 
 // Close ends the snapshot, finished or not. Calling it again does nothing.
@@ -228,10 +234,10 @@ func (sn *Snapshot) Close() {
 		return
 	}
 	for _, log := range sn.logs {
-		log.table.pinnedFrom = unpinned
+		log.table.PinnedFrom = dedup.Unpinned
 	}
-	st.ids.pinnedFrom = unpinned
-	sn.queued.free()
+	st.ids.PinnedFrom = dedup.Unpinned
+	sn.queued.Free()
 	st.snapshot = nil
 	if st.released {
 		st.release()

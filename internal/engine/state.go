@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -71,7 +73,7 @@ func (l *loader) readHead(st *store, r *codec.Reader) error {
 }
 
 func (st *store) appendState(dst []byte) []byte {
-	dst = appendUvarints(dst, uint64(st.index.records), uint64(st.newest), uint64(st.era), uint64(len(st.losses)))
+	dst = appendUvarints(dst, uint64(st.index.Records), uint64(st.newest), uint64(st.Era), uint64(len(st.losses)))
 	for _, l := range st.losses {
 		dst = appendUvarints(dst, uint64(l.Gap), uint64(l.To))
 		if st.rules >= codec.RulesV2 {
@@ -139,7 +141,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	if !r.Done() {
 		return
 	}
-	st.newest, st.era, st.losses, st.ids = newest, era, losses, ids
+	st.newest, st.Era, st.losses, st.ids = newest, era, losses, ids
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
 	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
@@ -163,7 +165,7 @@ func readGap(r *codec.Reader, format codec.Rules) codec.Gap {
 func (st *store) readHistory(h *history, r *codec.Reader, format codec.Rules) {
 	h.completeFrom, h.gap, h.fedFrom, h.fillUntil = readTime(r), readGap(r, format), readTime(r), readTime(r)
 	if r.Int(1) == 1 {
-		table := newIDTable(&st.idHeap, 0)
+		table := dedup.NewTable(&st.idHeap, 0)
 		h.fill = &table
 	}
 	h.cuts = make([]cut, r.Int(len(r.Rest())))
@@ -173,4 +175,11 @@ func (st *store) readHistory(h *history, r *codec.Reader, format codec.Rules) {
 	if format >= codec.RulesV2 {
 		h.orphans = r.Period()
 	}
+}
+
+func appendUvarints(dst []byte, values ...uint64) []byte {
+	for _, v := range values {
+		dst = binary.AppendUvarint(dst, v)
+	}
+	return dst
 }

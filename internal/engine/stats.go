@@ -25,7 +25,7 @@ func (s *Shard) Bytes() int64 {
 	return s.store.totalBytes()
 }
 
-func (st *store) totalBytes() int64 { return st.bytes + st.idHeap.bytes }
+func (st *store) totalBytes() int64 { return st.Bytes + st.idHeap.Bytes }
 
 // Stats takes time in proportion to the schema only.
 func (s *Shard) Stats() Stats {
@@ -33,8 +33,8 @@ func (s *Shard) Stats() Stats {
 	defer s.mu.RUnlock()
 	st := s.store
 	stats := Stats{
-		Bytes: st.totalBytes(), IDBytes: st.idHeap.bytes, IDs: int64(st.ids.len() + st.streams.backlog.len()),
-		Entities: st.index.records - st.notes, Newest: st.newest,
+		Bytes: st.totalBytes(), IDBytes: st.idHeap.Bytes, IDs: int64(st.ids.Len() + st.streams.backlog.Len()),
+		Entities: st.index.Records - st.notes, Newest: st.newest,
 	}
 	for _, o := range st.allObjects() {
 		if !o.hidden {

@@ -81,13 +81,13 @@ func (st *store) expireIDs() {
 		s.backlog.limitOverdue(math.MaxInt64, 0, 2*s.heldIDs)
 	}
 	s.backlog.expire(reached, st.rememberIDs+maxLateness)
-	st.backlogged = s.backlog.len() > 0
+	st.backlogged = s.backlog.Len() > 0
 }
 
 // reviewStreams follows any change to the list.
 func (st *store) reviewStreams() {
 	s := &st.streams
-	st.streaming, st.backlogged = len(s.list) > 0, s.backlog.len() > 0
+	st.streaming, st.backlogged = len(s.list) > 0, s.backlog.Len() > 0
 	s.reached, s.heldIDs = 0, 0
 	if !st.streaming {
 		return
@@ -169,7 +169,7 @@ func (st *store) recoverByStreams() {
 
 func (st *store) describeStreams(now int64) *codec.Streams {
 	s := &st.streams
-	crowded := st.ids.len()+s.backlog.len() > s.heldIDs/4
+	crowded := st.ids.Len()+s.backlog.Len() > s.heldIDs/4
 	return &codec.Streams{Now: max(now, st.stamp), Forgotten: st.forgottenUpTo(), Crowded: crowded, Streams: s.list}
 }
 

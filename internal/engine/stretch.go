@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -55,7 +57,7 @@ func (c *streamCommand) finishStretches(st *store) {
 }
 
 // apply is told whether the update is well formed, and the shard's own.
-func (c *streamCommand) apply(st *store, u *update, valid bool, s *slot, line *idLine) codec.Outcome {
+func (c *streamCommand) apply(st *store, u *update, valid bool, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	stretch, offset := &c.Stretches[c.stretch], c.Offsets[c.update]
 	p := &c.partitions[stretch.Partition]
 	outcome := codec.Invalid
@@ -79,7 +81,7 @@ func (c *streamCommand) apply(st *store, u *update, valid bool, s *slot, line *i
 }
 
 // save takes an update of a partition whose clock has come to a time.
-func (c *streamCommand) save(st *store, u *update, clock int64, s *slot, line *idLine) codec.Outcome {
+func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	outcome := c.judge(st, u, clock)
 	switch {
 	case outcome != codec.Saved:
@@ -122,7 +124,7 @@ func (c *streamCommand) judge(st *store, u *update, clock int64) codec.Outcome {
 }
 
 // admitStreamed takes note of a streamed update, and reports whether it was new.
-func (st *store) admitStreamed(u *update, line *idLine) bool {
+func (st *store) admitStreamed(u *update, line *dedup.Line) bool {
 	// An ID from far ahead of the slowest partition would keep all that follow it in the backlog.
 	if u.time >= st.stamp-st.rememberIDs || u.time > st.streams.reached+maxBacklogLead {
 		if !st.remember(u, line) {
@@ -132,14 +134,14 @@ func (st *store) admitStreamed(u *update, line *idLine) bool {
 		return true
 	}
 	backlog := &st.streams.backlog
-	if _, found := st.ids.find(u.id); found || !backlog.add(&u.id) {
+	if _, found := st.ids.Find(u.id); found || !backlog.Add(&u.id) {
 		return false
 	}
 	backlog.stampNewest(max(u.time, backlog.last()), u.time, st.rememberIDs, true)
 	// To an import this is an update without an ID, since the backlog keeps another pace than the log that it goes by.
 	st.backlogged, st.revision = true, st.revision+1
 	span := st.spanFor(u, 0)
-	span.Add(u.event, u.id.fingerprint, u.time)
+	span.Add(u.event, u.id.Fingerprint, u.time)
 	span.firstID = 0
 	return true
 }

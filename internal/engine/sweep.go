@@ -3,6 +3,11 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -10,11 +15,11 @@ import (
 type sweepCursor struct {
 	table, page int
 	tablesDone  bool
-	hash        keyHash
+	hash        hashing.KeyHash
 	slot        int
 	recordsDone bool
 	tree        uint32
-	leaf        position
+	leaf        tree.Position
 }
 
 // A slice of a sweep does sweepWork, in units of about a nanosecond.
@@ -44,14 +49,14 @@ func (st *store) sweepSlice() (more bool) {
 		return true
 	}
 	c.tablesDone = true
-	for !c.recordsDone && st.index.directory != nil {
+	for !c.recordsDone && st.index.Directory != nil {
 		budget = st.sweepSegment(budget)
 		if budget <= 0 {
 			return true
 		}
 	}
 	c.recordsDone = true
-	for c.tree < st.trees.len() {
+	for c.tree < st.trees.Len() {
 		budget -= st.sweepTree()
 		if budget <= 0 {
 			return true
@@ -71,14 +76,14 @@ func (st *store) sweepIDs() bool {
 	}
 	for len(st.retired) > 0 && st.snapshot == nil {
 		table := st.retired[0]
-		table.forget()
-		if table.sweep(new(int)) {
+		table.Forget()
+		if table.Sweep(new(int)) {
 			return true
 		}
 		st.retired = st.retired[1:]
 	}
 	for tables := st.idTables(); c.table < len(tables); c.table, c.page = c.table+1, 0 {
-		if tables[c.table].sweep(&c.page) {
+		if tables[c.table].Sweep(&c.page) {
 			return true
 		}
 	}
@@ -89,65 +94,65 @@ func (st *store) sweepIDs() bool {
 // that a change moves behind the cursor waits for the next pass.
 func (st *store) sweepSegment(budget int) int {
 	c := &st.sweep
-	slots := st.slots(st.index.segmentOf(c.hash))
-	var record editor
+	slots := st.index.Slots(st.index.SegmentOf(c.hash))
+	var record block.Editor
 	for ; c.slot < len(slots); c.slot++ {
-		st.prefetchAhead(slots, c.slot)
+		st.index.PrefetchAhead(slots, c.slot)
 		for s := &slots[c.slot]; *s != 0; {
 			if budget <= 0 {
 				return budget
 			}
-			record.open(&st.heap, s.ref())
-			budget -= recordWork + len(record.block)*byteWork/4
-			if st.snapshotNeeds(record.block) {
+			record.Open(&st.Heap, s.Ref())
+			budget -= recordWork + len(record.Block)*byteWork/4
+			if st.snapshotNeeds(record.Block) {
 				break
 			}
 			st.trimRecord(&record, true)
-			if record.block.firstSection().exists() {
-				record.compact()
-				s.set(&record)
+			if record.Block.FirstSection().Exists() {
+				record.Compact()
+				s.Set(&record)
 				break
 			}
-			record.free()
-			st.remove(c.hash, s)
+			record.Free()
+			st.index.Remove(c.hash, s)
 		}
 	}
-	next := st.index.after(c.hash)
-	st.compactSegment(c.hash)
+	next := st.index.After(c.hash)
+	st.index.CompactSegment(c.hash)
 	c.hash, c.slot, c.recordsDone = next, 0, next == 0
 	return budget - len(slots)*8*byteWork
 }
 
 // trimRecord drops a record's expired and dropped contents, and brings it into the present era. The sweep also turns
 // shrunken trees back into sections.
-func (st *store) trimRecord(record *editor, sweeping bool) {
-	if key, _ := record.block.key(); !isNote(key) {
+func (st *store) trimRecord(record *block.Editor, sweeping bool) {
+	if key, _ := record.Block.Key(); !isNote(key) {
 		e := st.entityOf(key)
-		for s := record.block.firstSection(); s.exists(); {
-			o := st.owner(e, record.block, s)
+		for s := record.Block.FirstSection(); s.Exists(); {
+			o := st.owner(e, record.Block, s)
 			if o != nil && st.trimSection(o, record, &s, sweeping) {
-				s = record.block.sectionAt(s.end)
+				s = record.Block.SectionAt(s.End)
 				continue
 			}
-			st.releaseSection(o, record.block, s)
-			record.removeSection(s)
-			s = record.block.sectionAt(s.head)
+			st.releaseSection(o, record.Block, s)
+			record.RemoveSection(s)
+			s = record.Block.SectionAt(s.Head)
 		}
 	}
-	if record.block.era() != st.era {
-		record.block.setEra(st.era)
+	if record.Block.Era() != st.Era {
+		record.Block.SetEra(st.Era)
 	}
 }
 
 // trimSection reports whether anything is left.
-func (st *store) trimSection(o *object, record *editor, s *section, sweeping bool) bool {
-	horizon, before := st.horizonFor(o, record.block), len(record.block)
-	record.narrowTo(*s)
-	switch s.form() {
-	case formOverflow:
-		return codec.LoadTime(record.bytes()) >= horizon
-	case formTree:
-		timeline := st.treeAt(record.bytes(), len(record.bytes())/4-1)
+func (st *store) trimSection(o *object, record *block.Editor, s *block.Section, sweeping bool) bool {
+	horizon, before := st.horizonFor(o, record.Block), len(record.Block)
+	record.NarrowTo(*s)
+	switch s.Form() {
+	case block.FormOverflow:
+		return codec.LoadTime(record.Bytes()) >= horizon
+	case block.FormTree:
+		timeline := st.treeAt(record.Bytes(), len(record.Bytes())/4-1)
 		if !st.hasDataFrom(o, timeline, horizon) {
 			return false
 		}
@@ -158,110 +163,94 @@ func (st *store) trimSection(o *object, record *editor, s *section, sweeping boo
 			st.demote(o, record, s)
 		}
 	default:
-		if st.hasExpired(o, o.content, record.bytes(), horizon) {
+		if st.hasExpired(o, o.content, record.Bytes(), horizon) {
 			st.trim(o, o.content, record, horizon)
 		}
 	}
-	s.end = record.end
-	st.sizes[o.ordinal] += int64(len(record.block) - before)
-	return s.end > s.start
+	s.End = record.End
+	st.sizes[o.ordinal] += int64(len(record.Block) - before)
+	return s.End > s.Start
 }
 
 // hasDataFrom reports whether a tree of buckets or items has any at or after horizon.
-func (st *store) hasDataFrom(o *object, t *tree, horizon int64) bool {
-	if t.root == 0 {
+func (st *store) hasDataFrom(o *object, t *tree.Tree, horizon int64) bool {
+	if t.Root == 0 {
 		return false
 	}
-	var p path
-	st.seek(&p, t, latest(math.MaxUint64))
-	data := st.block(p.leaf).body()
-	if t.content == holdsItems {
-		return run(data).newest() >= horizon
+	var p tree.Path
+	st.trees.Seek(&p, t, tree.Latest(math.MaxUint64))
+	data := st.Block(p.Leaf).Body()
+	if t.Content == tree.HoldsItems {
+		return run.Run(data).Newest() >= horizon
 	}
-	var rows table
-	rows.open(data)
-	return rows.key(rows.rows-1) >= uint64(horizon/o.Bucket)
+	var rows table.Table
+	rows.Open(data)
+	return rows.Key(rows.Rows-1) >= uint64(horizon/o.Bucket)
 }
 
 // sweepTree takes one step in the cursor's tree, and returns its cost.
 func (st *store) sweepTree() (work int) {
 	c, more := &st.sweep, false
-	switch t := st.trees.inUse(c.tree); {
+	switch t := st.trees.InUse(c.tree); {
 	case t == nil:
 		work = 4
-	case t.state == treeDead:
+	case t.State == tree.Dead:
 		work, more = leafWork, st.freeDeadLeaf(t)
 	default:
-		if o := st.entity(t.entity).object(t.object); o != nil && t.root != 0 {
+		if o := st.entity(t.Entity).object(t.Object); o != nil && t.Root != 0 {
 			work, more = st.sweepLeaf(o, t)
 		}
 	}
 	if !more {
-		c.tree, c.leaf = c.tree+1, position{}
+		c.tree, c.leaf = c.tree+1, tree.Position{}
 	}
 	return work
 }
 
 // freeDeadLeaf frees one leaf of a dead tree, and reports whether to go on.
-func (st *store) freeDeadLeaf(t *tree) (more bool) {
+func (st *store) freeDeadLeaf(t *tree.Tree) (more bool) {
 	switch {
-	case st.snapshot != nil && t.diedIn == st.serial:
+	case st.snapshot != nil && t.DiedIn == st.Serial:
 		return false // it was alive at the cut
-	case t.root == 0:
-		st.trees.release(t)
+	case t.Root == 0:
+		st.trees.Release(t)
 		return false
 	}
-	var p path
-	st.seek(&p, t, latest(math.MaxUint64))
-	st.freeSubtree(p.leaf, 0)
-	st.unlink(&p)
+	var p tree.Path
+	st.trees.Seek(&p, t, tree.Latest(math.MaxUint64))
+	st.trees.FreeSubtree(p.Leaf, 0)
+	st.trees.Unlink(&p)
 	return true
 }
 
-func (st *store) sweepLeaf(o *object, t *tree) (work int, more bool) {
-	var p path
+func (st *store) sweepLeaf(o *object, t *tree.Tree) (work int, more bool) {
+	var p tree.Path
 	c := &st.sweep
-	st.seek(&p, t, c.leaf)
-	leaf, at := st.block(p.leaf), c.leaf
-	c.leaf, more = st.following(&p)
+	st.trees.Seek(&p, t, c.leaf)
+	leaf, at := st.Block(p.Leaf), c.leaf
+	c.leaf, more = st.trees.Following(&p)
 	if st.snapshotNeeds(leaf) {
 		return leafWork, more
 	}
 	horizon := o.horizon(st.stamp)
-	expired := st.hasExpired(o, t.content, leaf.body(), horizon)
+	expired := st.hasExpired(o, t.Content, leaf.Body(), horizon)
 	work = leafWork
 	switch {
-	case t.content == holdsMembers && (expired || leaf.era() != st.era):
+	case t.Content == tree.HoldsMembers && (expired || leaf.Era() != st.Era):
 		work += 2 * len(leaf) * byteWork
 		st.trimMemberLeaf(o, &p)
 	case expired:
 		work += len(leaf) * byteWork
 		st.trimFront(o, t, horizon, 1)
 	}
-	if t.root == 0 {
+	if t.Root == 0 {
 		return work, false
 	}
-	st.seek(&p, t, at)
-	if t.content == holdsMembers {
+	st.trees.Seek(&p, t, at)
+	if t.Content == tree.HoldsMembers {
 		st.mergeMemberLeaf(o, &p)
-		st.seek(&p, t, at)
+		st.trees.Seek(&p, t, at)
 	}
-	st.defragmentPath(&p)
+	st.trees.DefragmentPath(&p)
 	return work, more
-}
-
-// defragmentPath moves a leaf, and the nodes of which it is the first, if they are due. That changes no contents.
-func (st *store) defragmentPath(p *path) {
-	var leaf editor
-	leaf.open(&st.heap, p.leaf)
-	level := int(p.tree.height)
-	leaf.compact()
-	if leaf.ref != p.leaf {
-		st.link(p, level, leaf.ref)
-	}
-	for level--; level >= 0 && p.at[level] == 0; level-- {
-		if moved := st.defragmentNode(p.nodes[level]); moved != p.nodes[level] {
-			st.link(p, level, moved)
-		}
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -20,15 +21,15 @@ func exactly(f float64) *big.Float { return new(big.Float).SetPrec(4096).SetFloa
 func TestAFloatSumIsRoundedOnce(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
-		var sum floatSum
+		var sum table.FloatSum
 		want, exponent, spread := exactly(0), random.IntN(2200)-1130, 1+random.IntN(1<<random.IntN(10))
 		for range random.IntN(8) {
 			// Short mantissas make ties and cancellations likely.
 			f := math.Ldexp(float64(random.Int64()>>random.IntN(64)*int64(1-2*random.IntN(2))), min(exponent+random.IntN(spread), 960))
-			sum.add(bitsOf(f), 1)
+			sum.Add(table.BitsOf(f), 1)
 			want.Add(want, exactly(f))
 		}
-		if nearest, _ := want.Float64(); sum.round() != nearest {
+		if nearest, _ := want.Float64(); sum.Round() != nearest {
 			t.Fatalf("%s was rounded wrongly", want.Text('p', 0))
 		}
 	}
@@ -57,7 +58,7 @@ func TestFloatWindowsAreExactInTreesOfAnyShape(t *testing.T) {
 	for age, value := range r.importFloats(random.Perm(buckets), random) {
 		newer = append(newer, exactly(0).Add(newer[age], exactly(value)))
 	}
-	if height := r.shard.store.trees.at(0).height; height < 3 {
+	if height := r.shard.store.trees.At(0).Height; height < 3 {
 		t.Fatalf("the tree has only %d levels of nodes", height)
 	}
 	for _, left := range []int{buckets, buckets, buckets / 3} {

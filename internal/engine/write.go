@@ -2,11 +2,14 @@ package engine
 
 import (
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/tree"
 )
 
 // write counts an update in its objects, and returns how many of them were being filled and held it already.
 // s is the slot of its record, or nil.
-func (st *store) write(u *update, s *slot, mode fillMode) (held int) {
+func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	st.newest = max(st.newest, u.time)
 	if st.mayHaveStaleInputs(u) {
 		held = st.dropStaleInputs(u, mode)
@@ -14,18 +17,18 @@ func (st *store) write(u *update, s *slot, mode fillMode) (held int) {
 	if len(u.inputs) == 0 {
 		return held
 	}
-	record := editor{heap: &st.heap}
+	record := block.Editor{Heap: &st.Heap}
 	if s != nil {
-		record.ref = s.ref()
-		record.block = blockIn(st.pool.Mem(record.ref))
+		record.Ref = s.Ref()
+		record.Block = block.In(st.Pool.Mem(record.Ref))
 	}
-	if s == nil || st.snapshot != nil || arena.MemOf(record.block).Uint16(blockEraAt) != int(st.era) {
+	if s == nil || st.snapshot != nil || arena.MemOf(record.Block).Uint16(block.EraAt) != int(st.Era) {
 		s = st.editRecord(&record, s, u.key, u.hash)
 	}
 	for i := range u.inputs {
 		st.writeObject(&record, &u.inputs[i], u.time)
 	}
-	s.set(&record)
+	s.Set(&record)
 	return held
 }
 
@@ -49,46 +52,46 @@ func (st *store) dropStaleInputs(u *update, mode fillMode) (held int) {
 	return held
 }
 
-func (st *store) writeObject(record *editor, in *input, time int64) {
-	o, before := in.object, len(record.block)
-	s := record.block.findTag(o.tag)
-	if !s.exists() {
-		s = record.addSection(o.ID, formInline)
+func (st *store) writeObject(record *block.Editor, in *input, time int64) {
+	o, before := in.object, len(record.Block)
+	s := record.Block.FindTag(o.tag)
+	if !s.Exists() {
+		s = record.AddSection(o.ID, block.FormInline)
 	}
-	record.narrowTo(s)
+	record.NarrowTo(s)
 	added := true
 	switch {
 	case o.isList() && !st.removeFromList(o, record, s, in.cells, time):
-	case s.form() == formTree:
-		added = st.writeTree(record.bytes(), in, time)
-	case o.content == holdsBuckets:
+	case s.Form() == block.FormTree:
+		added = st.writeTree(record.Bytes(), in, time)
+	case o.content == tree.HoldsBuckets:
 		st.addToBuckets(record, o, time, in.value)
-	case o.content == holdsMembers:
+	case o.content == tree.HoldsMembers:
 		added = st.addMember(o, record, uint64(in.value), time)
-	case in.storedBytes() <= holdsItems.leafBytes()/2:
+	case in.storedBytes() <= tree.HoldsItems.LeafBytes()/2:
 		st.addToRun(o, record, in.cells, time)
 	default:
 		st.promote(o, record, s)
-		st.writeTree(record.bytes(), in, time)
+		st.writeTree(record.Bytes(), in, time)
 	}
-	size := record.end - record.start // tiny, if the section names trees
-	bloatsRecord := len(record.block) > largeRecordBytes && size > tinySectionBytes
+	size := record.End - record.Start // tiny, if the section names trees
+	bloatsRecord := len(record.Block) > largeRecordBytes && size > tinySectionBytes
 	if size > o.inlineBytes || bloatsRecord {
 		st.promote(o, record, s)
 	}
 	if !added {
 		st.noteOverflow(o, record, time)
 	}
-	st.sizes[o.ordinal] += int64(len(record.block) - before)
+	st.sizes[o.ordinal] += int64(len(record.Block) - before)
 }
 
 func (st *store) writeTree(numbers []byte, in *input, time int64) (added bool) {
-	switch o, t := in.object, st.treeAt(numbers, 0); t.content {
-	case holdsBuckets:
+	switch o, t := in.object, st.treeAt(numbers, 0); t.Content {
+	case tree.HoldsBuckets:
 		st.addToTree(o, t, uint64(time)/uint64(o.unit), in.value)
-	case holdsMembers:
+	case tree.HoldsMembers:
 		return st.addMemberToTree(o, t, st.treeAt(numbers, 1), uint64(in.value), time, o.horizon(st.stamp))
-	case holdsItems:
+	case tree.HoldsItems:
 		st.addToRuns(o, t, in, time)
 	}
 	return true

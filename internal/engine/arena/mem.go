@@ -51,3 +51,25 @@ func (m Mem) Bytes(offset, n int) []byte { return (*[1 << 30]byte)(m.at(offset, 
 func (m Mem) Slice(length, capacity int) []byte {
 	return (*[1 << 30]byte)(m.at(0, capacity))[:length:capacity]
 }
+
+// Uvarint reads a valid varint that is likely to be one byte, and returns the offset after it.
+func (m Mem) Uvarint(at int) (value, next int) {
+	for shift := uint(0); ; shift += 7 {
+		c := m.Byte(at)
+		at++
+		if c < 0x80 {
+			return value | c<<(shift&63), at
+		}
+		value |= c & 0x7f << (shift & 63)
+	}
+}
+
+// SetBefore stores the low 1 to 8 bytes of v just before an offset, which is at least 8.
+func (m Mem) SetBefore(end, width int, v uint64) {
+	m.SetWord(end-8, m.Word(end-8)&Mask(8-width)|v<<(uint(-8*width)&63))
+}
+
+// Mask returns a word whose low 0 to 8 bytes are all ones.
+func Mask(width int) uint64 { return masks[width&15] }
+
+var masks = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}

@@ -1,4 +1,4 @@
-package engine
+package dedup
 
 import "golang.org/x/sys/cpu"
 
@@ -7,4 +7,4 @@ var hasAVX2 = cpu.X86.HasAVX2 //nolint:unused // the assembly reads it
 // scanLine is scanLinePortable, eight words at a time if the processor can.
 //
 //go:noescape
-func scanLine(line *idLine, tag, mask, start, length uint32) lineScan
+func scanLine(line *Line, tag, mask, start, length uint32) lineScan

@@ -1,6 +1,6 @@
 //go:build !amd64
 
-package engine
+package dedup
 
 func scanLine(line *idLine, tag, mask, start, length uint32) lineScan {
 	return scanLinePortable(line, tag, mask, start, length)

@@ -1,9 +1,11 @@
-package engine
+package dedup
 
 import (
 	"math/bits"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/hashing"
 )
 
 // idIndex is a hash table of positions in an ID log.
@@ -14,14 +16,14 @@ type idIndex struct {
 	tagMask uint32
 	tagBits uint8
 	crowded bool // an ID went over maxProbeLines past its home, so another index is due, with another secret
-	idHasher
+	hashing.IDHasher
 }
 
-// idLine is one cache line of slots. A slot holds the low bits of a position above a tag, which is never 0 and is
+// Line is one cache line of slots. A slot holds the low bits of a position above a tag, which is never 0 and is
 // taken from the ID's hash. The last word isn't a slot: it repeats the latest one that found the line full and went on to the
 // next, so a search goes on only while that one is live. Until then, while the index is being built, it counts the
 // line's slots above a tag of 0.
-type idLine [idSlotsPerLine + 1]uint32
+type Line [idSlotsPerLine + 1]uint32
 
 const (
 	idSlotsPerLine = 15
@@ -58,21 +60,21 @@ func (x *idIndex) pageClass() arena.Class {
 }
 
 // addPage allocates the next page, and reports whether one was missing.
-func (x *idIndex) addPage(h *heap) bool {
+func (x *idIndex) addPage(h *block.Heap) bool {
 	if uint64(len(x.pages))*idLinesPerPage >= x.lines {
 		return false
 	}
-	page := h.alloc(x.pageClass())
-	clear(h.pool.Bytes(page, x.pageClass().Size()))
+	page := h.Alloc(x.pageClass())
+	clear(h.Pool.Bytes(page, x.pageClass().Size()))
 	x.pages = append(x.pages, page)
 	return true
 }
 
-func (x *idIndex) window(t *idTable) idWindow {
-	return idWindow{uint32(t.head) << (x.tagBits & 31), uint32(t.len()) << (x.tagBits & 31)}
+func (x *idIndex) window(t *Table) idWindow {
+	return idWindow{uint32(t.Head) << (x.tagBits & 31), uint32(t.Len()) << (x.tagBits & 31)}
 }
 
-func (x *idIndex) hashOf(id *eventID) uint64 { return x.hash(id.low, id.high) }
+func (x *idIndex) hashOf(id *ID) uint64 { return x.Hash(id.Low, id.High) }
 
 func (x *idIndex) tag(hash uint64) uint32 { return max(uint32(hash)&x.tagMask, 1) }
 
@@ -92,8 +94,8 @@ func (x *idIndex) lineRef(number uint64) arena.Ref {
 	return x.pages[number/idLinesPerPage] + arena.Ref(number%idLinesPerPage*64)
 }
 
-func (x *idIndex) line(pool *arena.Pool, number uint64) *idLine {
-	return arena.At[idLine](pool, x.lineRef(number))
+func (x *idIndex) line(pool *arena.Pool, number uint64) *Line {
+	return arena.At[Line](pool, x.lineRef(number))
 }
 
 func (x *idIndex) slot(hash, at uint64) uint32 { return uint32(at)<<(x.tagBits&31) | x.tag(hash) }
@@ -117,13 +119,13 @@ const buildBurst = 128
 // first is at a position.
 func (x *idIndex) build(pool *arena.Pool, ids []byte, at uint64) {
 	var (
-		space  [buildBurst]*idLine
+		space  [buildBurst]*Line
 		hashes [buildBurst]uint64
 	)
-	log, lines := arena.MemOf(ids), space[:min(len(ids)/eventIDBytes, buildBurst)]
-	arena.PrefetchValue(&ids[0], 2*buildBurst*eventIDBytes) // these, and those of the next call
+	log, lines := arena.MemOf(ids), space[:min(len(ids)/IDBytes, buildBurst)]
+	arena.PrefetchValue(&ids[0], 2*buildBurst*IDBytes) // these, and those of the next call
 	for i := range lines {
-		hashes[i] = x.hash(log.Word(i*eventIDBytes), uint16(log.Uint16(i*eventIDBytes+8)))
+		hashes[i] = x.Hash(log.Word(i*IDBytes), uint16(log.Uint16(i*IDBytes+8)))
 		lines[i] = x.line(pool, x.home(hashes[i]))
 	}
 	arena.PrefetchAll(lines, 0)
@@ -169,7 +171,7 @@ func (s lineScan) firstFree() uint {
 }
 
 // scanLinePortable clears the words that aren't live, and then looks for a tag and for room.
-func scanLinePortable(line *idLine, tag, mask, start, length uint32) (scan lineScan) {
+func scanLinePortable(line *Line, tag, mask, start, length uint32) (scan lineScan) {
 	for i := range line {
 		if line[i]-start >= length {
 			line[i] = 0
@@ -182,4 +184,21 @@ func scanLinePortable(line *idLine, tag, mask, start, length uint32) (scan lineS
 		}
 	}
 	return scan
+}
+
+// Crowded reports whether the search for some ID would go through far more lines than chance allows. It reads the whole
+// index, and is for tests.
+func (t *Table) Crowded() bool {
+	x, spilled := &t.index, 0
+	for number := range x.lines {
+		line, live := *x.line(t.pool, number), x.window(t)
+		spilled++
+		if !scanLine(&line, 0, x.tagMask, live.start, live.length).spilled() {
+			spilled = 0
+		}
+		if spilled > 2*maxProbeLines {
+			return true
+		}
+	}
+	return false
 }

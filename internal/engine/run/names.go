@@ -1,22 +1,23 @@
-package engine
+package run
 
 import (
 	"bytes"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // This file keeps the strings that the items of a run share.
 
 // intern returns cells as the run in ed stores them, and counts their uses of its names.
-func (st *store) intern(o *object, ed *editor, cells []byte) []byte {
-	if len(st.scratch.cells) <= len(cells) {
-		st.scratch.cells = make([]byte, 2*len(cells)+1)
+func (w *Writer) intern(textColumns uint32, ed *block.Editor, cells []byte) []byte {
+	if len(w.cells) <= len(cells) {
+		w.cells = make([]byte, 2*len(cells)+1)
 	}
-	from, to, n := arena.MemOf(cells), arena.MemOf(st.scratch.cells), 0
-	for at, texts := 0, o.textColumns; at < len(cells); texts >>= 1 {
-		head, end := smallUvarint(from, at)
+	from, to, n := arena.MemOf(cells), arena.MemOf(w.cells), 0
+	for at, texts := 0, textColumns; at < len(cells); texts >>= 1 {
+		head, end := from.Uvarint(at)
 		if head&codec.CellFormMask == codec.CellBytes {
 			size, name := head>>codec.CellFormBits, -1
 			// Floats rarely repeat, and a name costs two moves of the items.
@@ -40,8 +41,8 @@ func (st *store) intern(o *object, ed *editor, cells []byte) []byte {
 }
 
 // useName counts a use of text as a name of the run in ed, and returns its index, or -1 if there are too many.
-func useName(ed *editor, text []byte) int {
-	m, sizes := arena.MemOf(ed.block), ed.start+runSizesAt
+func useName(ed *block.Editor, text []byte) int {
+	m, sizes := arena.MemOf(ed.Block), ed.Start+HeaderBytes
 	names := m.Byte(sizes - 1)
 	// Strings of one field often start alike, so their ends tell them apart sooner.
 	wanted := arena.MemOf(text).Uint16(len(text)-2)<<8 | len(text)
@@ -55,12 +56,12 @@ func useName(ed *editor, text []byte) int {
 			return i - sizes
 		}
 	}
-	return addName(ed, text, end-ed.start)
+	return addName(ed, text, end-ed.Start)
 }
 
 // addName is useName for a new name. at is where the names end.
-func addName(ed *editor, text []byte, at int) int {
-	r := run(ed.bytes())
+func addName(ed *block.Editor, text []byte, at int) int {
+	r := Run(ed.Bytes())
 	names := r.names()
 	i := bytes.IndexByte(r.uses(), 0)
 	if i < 0 {
@@ -70,27 +71,27 @@ func addName(ed *editor, text []byte, at int) int {
 		return -1
 	}
 	if i < names {
-		at = r.nameAt(i)
-		r = ed.splice(at, 0, len(text))
+		at = r.NameAt(i)
+		r = ed.Splice(at, 0, len(text))
 	} else {
-		r = ed.splice(at, 0, 2+len(text))
-		copy(r[runSizesAt+2*names+2:], r[runSizesAt+2*names:at])
-		copy(r[runSizesAt+names+1:], r[runSizesAt+names:runSizesAt+2*names])
+		r = ed.Splice(at, 0, 2+len(text))
+		copy(r[HeaderBytes+2*names+2:], r[HeaderBytes+2*names:at])
+		copy(r[HeaderBytes+names+1:], r[HeaderBytes+names:HeaderBytes+2*names])
 		r[runNamesAt]++
 		r.setItemsAt(at + 2)
 		at += 2
 	}
 	copy(r[at:], text)
-	r.setItemsAt(r.itemsAt() + len(text))
-	r.sizes()[i], r.uses()[i] = byte(len(text)), 1
+	r.setItemsAt(r.ItemsAt() + len(text))
+	r.Sizes()[i], r.uses()[i] = byte(len(text)), 1
 	return i
 }
 
 // releaseNames takes back the uses of a run's cells from at to end, and reports whether a name lost its last.
 func releaseNames(m arena.Mem, at, end int) (unused bool) {
-	for uses := runSizesAt + m.Byte(runNamesAt); at < end; {
+	for uses := HeaderBytes + m.Byte(runNamesAt); at < end; {
 		var head int
-		head, at = smallUvarint(m, at)
+		head, at = m.Uvarint(at)
 		switch head & codec.CellFormMask {
 		case codec.CellName:
 			left := m.Byte(uses+head>>codec.CellFormBits) - 1
@@ -103,17 +104,17 @@ func releaseNames(m arena.Mem, at, end int) (unused bool) {
 	return unused
 }
 
-func dropUnusedNames(ed *editor) {
-	r := run(ed.bytes())
-	at := runSizesAt + 2*r.names()
-	sizes, uses := r.sizes(), r.uses() // shrinking doesn't move the block
+func dropUnusedNames(ed *block.Editor) {
+	r := Run(ed.Bytes())
+	at := HeaderBytes + 2*r.names()
+	sizes, uses := r.Sizes(), r.uses() // shrinking doesn't move the block
 	for i, size := range sizes {
 		if uses[i] > 0 {
 			at += int(size)
 		} else if size > 0 {
 			sizes[i] = 0
-			r.setItemsAt(r.itemsAt() - int(size))
-			ed.splice(at, int(size), 0)
+			r.setItemsAt(r.ItemsAt() - int(size))
+			ed.Splice(at, int(size), 0)
 		}
 	}
 }

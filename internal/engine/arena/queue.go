@@ -1,23 +1,27 @@
-package engine
+package arena
 
-import "github.com/latelydb/lately/internal/engine/arena"
-
-// byteQueue is a queue of bytes in pool memory, so that it counts toward a node's budget.
-type byteQueue struct {
-	pool       *arena.Pool
-	blocks     []arena.Ref
+// Queue is a queue of bytes in pool memory, so that it counts toward a node's budget.
+type Queue struct {
+	pool       *Pool
+	blocks     []Ref
 	head, tail int // offsets in the first block and in the last
 }
 
 const queueBlockBytes = 16 << 10
 
-var queueBlockClass = arena.ClassOf(queueBlockBytes)
+var queueBlockClass = ClassOf(queueBlockBytes)
 
-func (b *byteQueue) empty() bool { return len(b.blocks) == 0 }
+// NewQueue returns an empty queue.
+func NewQueue(pool *Pool) Queue { return Queue{pool: pool} }
 
-func (b *byteQueue) write(data []byte) {
+// Size returns how much of the pool the queue takes.
+func (b *Queue) Size() int { return len(b.blocks) * queueBlockBytes }
+
+func (b *Queue) Empty() bool { return len(b.blocks) == 0 }
+
+func (b *Queue) Write(data []byte) {
 	for len(data) > 0 {
-		if b.empty() || b.tail == queueBlockBytes {
+		if b.Empty() || b.tail == queueBlockBytes {
 			b.blocks, b.tail = append(b.blocks, b.pool.Alloc(queueBlockClass)), 0
 		}
 		n := copy(b.pool.Bytes(b.blocks[len(b.blocks)-1], queueBlockBytes)[b.tail:], data)
@@ -25,9 +29,9 @@ func (b *byteQueue) write(data []byte) {
 	}
 }
 
-// read moves up to limit bytes to dst.
-func (b *byteQueue) read(dst []byte, limit int) []byte {
-	for limit > 0 && !b.empty() {
+// Read moves up to limit bytes to dst.
+func (b *Queue) Read(dst []byte, limit int) []byte {
+	for limit > 0 && !b.Empty() {
 		end := queueBlockBytes
 		if len(b.blocks) == 1 {
 			end = b.tail
@@ -43,7 +47,7 @@ func (b *byteQueue) read(dst []byte, limit int) []byte {
 	return dst
 }
 
-func (b *byteQueue) free() {
+func (b *Queue) Free() {
 	for _, ref := range b.blocks {
 		b.pool.Free(ref, queueBlockClass)
 	}

@@ -1,9 +1,10 @@
-package engine
+package table
 
 import (
 	"math/bits"
 
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -17,7 +18,7 @@ type packed struct {
 	start, widths int
 }
 
-func packedIn(ed *editor) packed { return packedAt(arena.MemOf(ed.block), ed.start) }
+func packedIn(ed *block.Editor) packed { return packedAt(arena.MemOf(ed.Block), ed.Start) }
 
 func packedAt(m arena.Mem, start int) packed { return packed{m, start, m.Uint16(start)} }
 
@@ -28,13 +29,13 @@ func (t packed) hasB() bool    { return t.widths&0xf00 != 0 }
 
 // stride is that of a table without a column b.
 func (t packed) stride() int       { return t.keyWidth() + t.aWidth() }
-func (t packed) base() uint64      { return t.Word(t.start+2) & maskOf(t.widths>>12) }
+func (t packed) base() uint64      { return t.Word(t.start+2) & arena.Mask(t.widths>>12) }
 func (t packed) first() int        { return t.start + 2 + t.widths>>12 }
-func (t packed) key(at int) uint64 { return t.Word(at) & maskOf(t.widths) }
+func (t packed) key(at int) uint64 { return t.Word(at) & arena.Mask(t.widths) }
 
 // seek returns the offset of the first row whose stored key is at least key, or end.
 func (t packed) seek(key uint64, end int) int {
-	at, stride, mask := t.first(), t.stride(), maskOf(t.widths)
+	at, stride, mask := t.first(), t.stride(), arena.Mask(t.widths)
 	// Subtracting instead of comparing leaves the processor no branch to guess.
 	for n := int(uint32(end-at)/uint32(stride)) + 1; n > 1; {
 		step := n >> 1 * stride
@@ -61,7 +62,7 @@ func (t packed) firstFrom(bucket uint64, end int) int {
 
 // sum adds up a narrow counter's rows between two offsets.
 func (t packed) sum(at, end int) (sum int64) {
-	stride, mask := t.stride(), maskOf(t.aWidth())
+	stride, mask := t.stride(), arena.Mask(t.aWidth())
 	at += t.keyWidth()
 	if t.aWidth() == 1 {
 		for ; at < end; at += stride {
@@ -75,76 +76,77 @@ func (t packed) sum(at, end int) (sum int64) {
 	return sum
 }
 
-// setBefore stores the low 1 to 8 bytes of v just before an offset, which is at least 8.
-func setBefore(m arena.Mem, end, width int, v uint64) {
-	m.SetWord(end-8, m.Word(end-8)&maskOf(8-width)|v<<(uint(-8*width)&63))
+// FirstBucket returns the oldest bucket of the counter in ed, which must not be empty.
+func FirstBucket(ed *block.Editor) uint64 {
+	t := packedIn(ed)
+	return t.base() + t.key(t.first())
 }
 
-// startTable gives an empty counter its first row.
-func (ed *editor) startTable(r row) {
-	a := codec.Zigzag(r.a)
-	baseWidth, aWidth := widthOf(r.key|1), widthOf(a|1)
-	m := ed.resize(ed.end, 2+baseWidth+1+aWidth)
-	m.SetUint16(ed.start, 1|aWidth<<4|baseWidth<<12)
-	setBefore(m, ed.start+2+baseWidth, baseWidth, r.key)
-	m.SetByte(ed.start+2+baseWidth, 0)
-	setBefore(m, ed.end, aWidth, a)
+// Start gives an empty counter its first row.
+func Start(ed *block.Editor, r Row) {
+	a := codec.Zigzag(r.A)
+	baseWidth, aWidth := widthOf(r.Key|1), widthOf(a|1)
+	m := ed.Resize(ed.End, 2+baseWidth+1+aWidth)
+	m.SetUint16(ed.Start, 1|aWidth<<4|baseWidth<<12)
+	m.SetBefore(ed.Start+2+baseWidth, baseWidth, r.Key)
+	m.SetByte(ed.Start+2+baseWidth, 0)
+	m.SetBefore(ed.End, aWidth, a)
 }
 
 // addInPlace adds a value to a bucket of the table in ed, if the result fits.
-func addInPlace(ed *editor, bucket uint64, value int64) bool {
-	if ed.start == ed.end {
+func addInPlace(ed *block.Editor, bucket uint64, value int64) bool {
+	if ed.Start == ed.End {
 		return false
 	}
 	t := packedIn(ed)
 	key, stride, shift := bucket-t.base(), t.stride(), uint(8*t.keyWidth())&63
-	if t.hasB() || stride > 8 || key > maskOf(t.widths) {
+	if t.hasB() || stride > 8 || key > arena.Mask(t.widths) {
 		return false
 	}
-	at := ed.end - stride
+	at := ed.End - stride
 	if last := t.key(at); key > last {
-		at = ed.end
+		at = ed.End
 	} else if key < last {
-		at = t.seek(key, ed.end)
+		at = t.seek(key, ed.End)
 	}
-	found := at < ed.end && t.key(at) == key
+	found := at < ed.End && t.key(at) == key
 	if found {
 		// A sum that wraps is too large to fit.
-		value += codec.Unzigzag(t.Word(at) >> shift & maskOf(t.aWidth()))
+		value += codec.Unzigzag(t.Word(at) >> shift & arena.Mask(t.aWidth()))
 	}
 	a, m := codec.Zigzag(value), t.Mem
-	if a > maskOf(t.aWidth()) {
+	if a > arena.Mask(t.aWidth()) {
 		return false
 	}
 	if !found {
-		m = ed.resize(at, stride)
+		m = ed.Resize(at, stride)
 	}
-	setBefore(m, at+stride, stride, key|a<<shift)
+	m.SetBefore(at+stride, stride, key|a<<shift)
 	return true
 }
 
-// addMemberInPlace notes a sighting in the inline set in ed, which keeps no first times. It declines if that
+// AddMemberInPlace notes a sighting in the inline set in ed, which keeps no first times. It declines if that
 // doesn't fit, or if the set is full or may have members from before trimBefore.
-func addMemberInPlace(ed *editor, o *object, member uint64, time, trimBefore int64) bool {
-	if ed.start == ed.end {
+func AddMemberInPlace(ed *block.Editor, member uint64, time, unit, trimBefore int64, maxMembers int) bool {
+	if ed.Start == ed.End {
 		return false
 	}
 	t := packedIn(ed)
 	base, width := t.base(), t.aWidth()
-	a := uint64(time)/uint64(o.unit) - base
-	if t.hasB() || a > maskOf(width) || int64(base)*o.unit < trimBefore {
+	a := uint64(time)/uint64(unit) - base
+	if t.hasB() || a > arena.Mask(width) || int64(base)*unit < trimBefore {
 		return false
 	}
-	at, m, stride := t.seek(member, ed.end), t.Mem, memberKeyWidth+width
+	at, m, stride := t.seek(member, ed.End), t.Mem, memberKeyWidth+width
 	switch {
-	case at < ed.end && t.Word(at) == member:
-		a = max(a, t.Word(at+memberKeyWidth)&maskOf(width))
-	case ed.end-t.first() >= o.MaxMembers*stride:
+	case at < ed.End && t.Word(at) == member:
+		a = max(a, t.Word(at+memberKeyWidth)&arena.Mask(width))
+	case ed.End-t.first() >= maxMembers*stride:
 		return false
 	default:
-		m = ed.resize(at, stride)
+		m = ed.Resize(at, stride)
 		m.SetWord(at, member)
 	}
-	setBefore(m, at+stride, width, a)
+	m.SetBefore(at+stride, width, a)
 	return true
 }

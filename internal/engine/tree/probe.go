@@ -1,0 +1,72 @@
+package tree
+
+import (
+	"github.com/latelydb/lately/internal/engine/arena"
+)
+
+// Probe is a descent into a tree that stops at each miss, so that the misses of several can overlap.
+type Probe struct {
+	forest *Forest
+	tree   *Tree
+	key    uint64
+	keys   keyRange
+	at     arena.Ref // 0 before the root
+	height uint8     // of at
+	opened bool      // the lines of at that the search needs have been asked for
+}
+
+// nodeBytes of a node are asked for before its size is known.
+const nodeBytes = 3 * 64
+
+func (f *Forest) AddProbe(probes []Probe, t *Tree, key uint64) []Probe {
+	arena.PrefetchValue(t, 1)
+	return append(probes, Probe{forest: f, tree: t, key: key})
+}
+
+// RunProbes advances all the probes in turns, until each has asked for its leaf.
+func RunProbes(probes []Probe) {
+	for len(probes) > 0 {
+		going := 0
+		for i := range probes {
+			if !probes[i].step() {
+				continue
+			}
+			if going < i {
+				probes[going] = probes[i]
+			}
+			going++
+		}
+		probes = probes[:going]
+	}
+}
+
+// step uses what the last step asked for, asks for more, and reports whether there is another to take.
+func (p *Probe) step() (more bool) {
+	f, t := p.forest, p.tree
+	switch {
+	case p.at == 0 && t.Root == 0:
+		return false
+	case p.at == 0 && t.Height == 0:
+		f.pool.Prefetch(t.Root, int(t.Bytes)+1)
+		return false
+	case p.at == 0:
+		p.at, p.height, p.keys = t.Root, t.Height, allKeys
+	default:
+		branches := f.branches(p.at)
+		if !p.opened && len(branches)*branchBytes > nodeBytes-64 {
+			const reach = 3 // a guess is rarely off by more
+			guess := p.keys.guess(t.Content, len(branches), p.key)
+			first := max(guess-reach, 0)
+			arena.PrefetchValue(&branches[first], (min(guess+reach+1, len(branches))-first)*branchBytes)
+			p.opened = true
+			return true
+		}
+		p.at, p.height, p.opened = branches[p.keys.choose(t.Content, branches, Latest(p.key))].child, p.height-1, false
+	}
+	if p.height == 0 {
+		f.pool.Prefetch(p.at, t.Content.LeafBytes())
+		return false
+	}
+	f.pool.Prefetch(p.at, nodeBytes)
+	return true
+}
