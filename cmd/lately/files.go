@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -100,6 +101,7 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 // openSources also returns when the newest file was written. Call release even after an error.
 func openSources(paths []string) (sources []ingest.Source, written time.Time, release func(), err error) {
 	var closers []func()
+	var opened []os.FileInfo
 	release = func() {
 		for _, closer := range closers {
 			closer()
@@ -125,6 +127,10 @@ func openSources(paths []string) (sources []ingest.Source, written time.Time, re
 		if err != nil {
 			return nil, written, release, err
 		}
+		if i := slices.IndexFunc(opened, func(other os.FileInfo) bool { return os.SameFile(info, other) }); i >= 0 {
+			return nil, written, release, fmt.Errorf("%s and %s are the same file: name it once", sources[i].Name, path)
+		}
+		opened = append(opened, info)
 		if info.ModTime().After(written) {
 			written = info.ModTime()
 		}

@@ -32,7 +32,7 @@ func BenchmarkRead(b *testing.B) {
 			m := flags(b, strings.Fields(format.flags)...)
 			b.ResetTimer()
 			for range b.N { // not b.Loop, whose first run ignores -cpu
-				r, err := NewReader(Source{"file", strings.NewReader(text.String()), int64(text.Len())}, s, &m)
+				r, err := NewFiles(s, &m).Open(Source{"file", strings.NewReader(text.String()), int64(text.Len())})
 				if err == nil {
 					err = Read(b.Context(), r, func(rows []Row) error { return rows[0].Err }, func(err error) error { return err })
 				}

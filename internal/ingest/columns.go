@@ -67,9 +67,24 @@ func (c *columns) found() (n int) {
 
 // check says what keeps the columns from making events.
 func (c *columns) check(p *plan) error {
+	for _, column := range c.all {
+		if p.opens(column.name) && !c.hasColumnInside(column.name) {
+			return fmt.Errorf("the mapping reads inside %s, but that is one column, such as JSON text, a list or a map: "+
+				"export its members as columns of their own, or export the table as JSON", api.Quote(column.name))
+		}
+	}
 	s := newSurvey(p)
 	c.describe(s, p)
 	return cmp.Or(s.checkNamed(p), c.clash)
+}
+
+func (c *columns) hasColumnInside(name string) bool {
+	return slices.ContainsFunc(c.all, func(other column) bool { return other.name != name && isWithin(other.name, name) })
+}
+
+func errInsideColumn(column, field string) error {
+	return fmt.Errorf("found no column for %s, but it is inside %s, which is read as one column: export its members as columns of their own, "+
+		"or export the table as JSON and give --flatten %s. If it is something else, give --ignore %[3]s", field, api.Quote(column), argument(column))
 }
 
 // describe enters the columns in a survey.

@@ -16,7 +16,8 @@ type Decoder struct {
 
 // NewDecoder checks the mapping against the schema.
 func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
-	p, err := newPlan(s, m)
+	m = m.merged()
+	p, err := newPlan(s, m, newEffects(m))
 	switch {
 	case err != nil:
 		return nil, err
@@ -67,12 +68,27 @@ func (s *Sample) Add(record string) {
 	for _, ignored := range samples {
 		walker.survey.sample(walker.builder, ignored.column, ignored.value, values)
 	}
-	walker.survey.records, walker.survey.nearMiss = 1, nearMiss(s.keywords, values)
+	walker.survey.records = 1
+	walker.survey.noteValid(walker.builder, s.keywords, values, 0)
 	s.survey.add(walker.survey)
 }
 
-// Check returns an error if a member that is ignored is probably a field under another name.
-func (s *Sample) Check() error { return s.survey.checkIgnored(s.decoder.json.plan, false) }
+// Check returns an error if a member that is ignored is probably a field under another name, or if --flatten or
+// --time-zone has had no effect.
+func (s *Sample) Check() error {
+	p := s.decoder.json.plan
+	if s.survey.records == 0 {
+		return nil
+	}
+	return cmp.Or(p.effects.check(p.Mapping), s.survey.checkIgnored(p, false))
+}
+
+// Missing lists the fields that objects use, and for which no record has had a value. It leaves out those that the
+// mapping calls absent.
+func (s *Sample) Missing() []string { return s.survey.missing(s.decoder.json.plan) }
 
 // Notes lists what is odd about the records.
-func (s *Sample) Notes() []string { return s.survey.notes(s.decoder.json.plan, "these records have") }
+func (s *Sample) Notes() []string {
+	p := s.decoder.json.plan
+	return append(s.survey.notes(p, "these records have"), p.effects.notes(p.Mapping)...)
+}

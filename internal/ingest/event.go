@@ -14,6 +14,8 @@ import (
 type input struct {
 	api.Value
 	origin origin
+	// narrowBits is the precision of the float that a number was stored as, if that has fewer than 64 bits; else 0.
+	narrowBits uint8
 }
 
 // origin says how far a value's text can be trusted to be what was meant.
@@ -52,6 +54,7 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 			firstErr = fmt.Errorf("%s: %w", name, err)
 		}
 	}
+	b.effects.anyRecord.mark()
 	var err error
 	event.ID, err = b.id()
 	note("id", err)

@@ -114,7 +114,7 @@ func TestABadRowNamesItsCauseAndSparesTheOthers(t *testing.T) {
 		"x,1799100000000,payment,5,":            "no entity's key",
 		"x,1799100000000,payment,5,caf\xe9":     "--encoding",
 	} {
-		o := load(t, csvFile(payments(0, 2), []string{row + "\n", `e2,1799100000002,"payment",2,"c2"` + "\n"}, payments(3, 5)), Mapping{TimeZone: "Europe/Paris"})
+		o := load(t, csvFile(payments(0, 2), []string{row + "\n", `e2,2027-01-04 23:00:00,"payment",2,"c2"` + "\n"}, payments(3, 5)), Mapping{TimeZone: "Europe/Paris"})
 		if o.err != nil || len(o.events) != 5 || len(o.bad) != 1 || !strings.HasPrefix(o.bad[0], "line 4: ") || !strings.Contains(o.bad[0], cause) {
 			t.Errorf("%s: saved %d, bad rows %q, error %v; want %q on line 4", row, len(o.events), o.bad, o.err, cause)
 		}

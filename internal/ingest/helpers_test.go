@@ -37,7 +37,18 @@ func loadFor(t testing.TB, s *schema.Schema, text string, m Mapping) outcome {
 }
 
 func loadNamed(t testing.TB, s *schema.Schema, name, text string, m Mapping) (o outcome) {
-	r, err := NewReader(Source{name, strings.NewReader(text), int64(len(text))}, s, &m)
+	files := NewFiles(s, &m)
+	o = loadNext(t, files, name, text)
+	if o.err == nil {
+		notes, err := files.Check()
+		o.notes, o.err = append(o.notes, notes...), err
+	}
+	return o
+}
+
+func loadNext(t testing.TB, files *Files, name, text string) (o outcome) {
+	s := files.schema
+	r, err := files.Open(Source{name, strings.NewReader(text), int64(len(text))})
 	if err != nil {
 		return outcome{err: err}
 	}

@@ -12,18 +12,25 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 )
 
-// idMaker gives IDs to the rows of a file that has none. An ID is a fingerprint of the row's time and key, and the
+// idMaker gives IDs to the rows of files that have none. An ID is a fingerprint of the row's time and key, and the
 // row's number among those with that fingerprint. So it stays the same if other rows are added, removed or moved, and
-// if another value of the row, or the file's time zone, is corrected. Equal rows are separate events.
+// if another value of the row, or the file's time zone, is corrected. Equal rows are separate events, in one file
+// or in several.
 //
 // Clusters remember these IDs, so the way in which they are made must never change.
 type idMaker struct {
-	keys  [][]*schema.Field // of the entity types, oldest first, so that a new type changes no ID
-	count map[uint64]uint32 // of the rows so far, by half of their fingerprint
+	keys [][]*schema.Field   // of the entity types, oldest first, so that a new type changes no ID
+	seen map[uint64]sameRows // by half of their fingerprint
+
+	file           uint32 // the number of the file that is being read
+	inEarlierFiles int    // rows whose fingerprint first came in an earlier file
 }
 
+// sameRows are the rows so far that share a fingerprint.
+type sameRows struct{ count, firstFile uint32 }
+
 func newIDMaker(s *schema.Schema) *idMaker {
-	m := &idMaker{count: map[uint64]uint32{}}
+	m := &idMaker{seen: map[uint64]sameRows{}}
 	for _, entity := range slices.SortedFunc(slices.Values(s.Entities), func(a, b schema.Entity) int { return cmp.Compare(a.ID, b.ID) }) {
 		var key []*schema.Field
 		for _, id := range entity.Key {
@@ -60,10 +67,17 @@ func appendKey(dst []byte, key []*schema.Field, values schema.Row) ([]byte, bool
 	return dst, true
 }
 
-// number must be given the rows in the file's order.
+// number must be given the rows in the files' order.
 func (m *idMaker) number(fingerprint xxh3.Uint128) uint32 {
-	m.count[fingerprint.Lo]++
-	return m.count[fingerprint.Lo]
+	rows, found := m.seen[fingerprint.Lo]
+	if !found {
+		rows.firstFile = m.file
+	} else if rows.firstFile != m.file && fingerprint != (xxh3.Uint128{}) {
+		m.inEarlierFiles++
+	}
+	rows.count++
+	m.seen[fingerprint.Lo] = rows
+	return rows.count
 }
 
 func formatID(fingerprint xxh3.Uint128, number uint32) string {

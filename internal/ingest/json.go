@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -35,7 +36,8 @@ type jsonNode struct {
 	next          *jsonNode // the one that followed this
 	depth         int
 	readInto      bool // the mapping names something inside it
-	sameNamedSlot int  // the slot of the field whose name it has, though it feeds nothing; or noSlot
+	flattened     bool
+	sameNamedSlot int // the slot of the field whose name it has, though it feeds nothing; or noSlot
 
 	sampledFor *survey
 	samples    int
@@ -78,7 +80,9 @@ func (j *jsonWalker) read(record string, samples *[]sample) error {
 	if invalid := j.cursor.Finish(); invalid != nil {
 		return errors.New(invalid.Message)
 	}
-	j.doubt = j.findDoubt()
+	if j.doubt == nil {
+		j.doubt = j.findDoubt()
+	}
 	return nil
 }
 
@@ -135,6 +139,7 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 		path = parent.name + "." + key
 	}
 	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path), sameNamedSlot: noSlot}
+	node.flattened = slices.Contains(j.Flatten, path)
 	for i, similar := range node.resembles {
 		s := &j.slots[i]
 		if !similar || !s.expected || !s.constant.IsAbsent() {
@@ -154,7 +159,7 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 
 func (j *jsonWalker) readValue(node *jsonNode) {
 	switch first := j.cursor.Peek(); {
-	case first == '{' && (node.readInto || (node.depth < maxDepth && !node.excluded)):
+	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && !node.excluded)):
 		j.put(node, api.CompositeValue())
 		j.readObject(node)
 	case first == '[' && node.readInto:
@@ -162,11 +167,45 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 		for i := range j.cursor.Elements {
 			j.readValue(j.member(node, strconv.Itoa(i)))
 		}
-	case len(node.feeds) > 0:
-		j.put(node, j.cursor.Value())
+	case first == '[' && node.flattened:
+		for range j.cursor.Elements { // an empty array is PHP's empty object
+			j.cursor.Value()
+			j.doubt = fmt.Errorf("%s: is an array, and --flatten needs an object: name an element, as %s", node.name, argument(node.name+".0"))
+		}
 	default:
-		j.skip(node, j.cursor.Value())
+		j.readScalar(node, j.cursor.Value())
 	}
+}
+
+// readScalar takes a value that the cursor doesn't enter.
+func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
+	switch {
+	case (node.readInto || node.flattened) && startsWithJSON(value.Text()):
+		j.readEmbedded(node, value.Text())
+	case len(node.feeds) > 0:
+		j.put(node, value)
+	case node.flattened && !value.IsAbsent():
+		j.doubt = fmt.Errorf("%s: %s is no JSON object, which --flatten needs", node.name, api.Quote(value.String()))
+	default:
+		j.skip(node, value)
+	}
+}
+
+func startsWithJSON(text string) bool {
+	text = strings.TrimLeft(text, " \t\r\n")
+	return strings.HasPrefix(text, "{") || strings.HasPrefix(text, "[")
+}
+
+// readEmbedded reads JSON that is held in a string, as the payload of an outbox table or of a queue's envelope is.
+func (j *jsonWalker) readEmbedded(node *jsonNode, text string) {
+	outer := j.cursor
+	j.cursor = apijson.Cursor{}
+	j.cursor.Reset(text)
+	j.readValue(node)
+	if invalid := j.cursor.Finish(); invalid != nil {
+		j.doubt = fmt.Errorf("%s: its text is %s", node.name, invalid.Message)
+	}
+	j.cursor = outer
 }
 
 // put gives a value to the slots that its name fits, unless they have one from a name that fits better.

@@ -58,7 +58,7 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&m.IDFrom, "id-from", nil, "join these `COLUMNS` to make the event's ID")
 	flags.BoolVar(&m.MakeIDs, "make-ids", false, "the file has no IDs: make them from each row's time and key")
 	flags.StringSliceVar(&m.TimeFrom, "time-from", nil, "join these `COLUMNS` to make the time, as date,time,zone")
-	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, or as '%d/%m/%Y %H:%M'")
+	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, one of those after local-, or as '%d/%m/%Y %H:%M'")
 	flags.StringVar(&m.TimeZone, "time-zone", "", "the `ZONE` of times without an offset (UTC, Europe/Paris)")
 	flags.StringSliceVar(&m.Null, "null-values", nil, "this `TEXT`, such as NA, means that a value is missing")
 	flags.StringSliceVar(&m.Verbatim, "verbatim", nil, "take this `FIELD`'s text as it is, even NA or 2.0")
@@ -93,12 +93,13 @@ func (m *Mapping) readFile(path string) error {
 	return root.Load(m.file, yaml.WithKnownFields())
 }
 
-// merged returns the file's settings with those of the flags on top.
+// merged returns a mapping with the file's settings, and those of the flags on top.
 func (m Mapping) merged() *Mapping {
 	f := m.file
 	if f == nil {
 		return &m
 	}
+	m.file = nil
 	m.Rename, m.Set = overlay(f.Rename, m.Rename), overlay(f.Set, m.Set)
 	m.Flatten = slices.Concat(f.Flatten, m.Flatten)
 	m.Ignore = slices.Concat(f.Ignore, m.Ignore)

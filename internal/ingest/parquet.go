@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-faster/jx"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/wire/api"
@@ -40,6 +41,9 @@ type parquetReader struct {
 }
 
 func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error) {
+	if err := refuseLakeTable(source.Name); err != nil {
+		return nil, err
+	}
 	defer recoverDamage(&err)
 	opened, err := parquet.OpenFile(source.Data, source.Size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(blockBytes))
 	if err != nil {
@@ -49,24 +53,71 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	var names []string
 	for _, path := range opened.Schema().Columns() {
 		leaf, _ := opened.Schema().Lookup(path...)
-		names = append(names, strings.Join(path, "."))
 		if leaf.MaxRepetitionLevel > 0 {
+			names = append(names, collectionName(opened.Root(), path))
 			r.converters = append(r.converters, nil)
 		} else {
+			names = append(names, strings.Join(path, "."))
 			r.converters = append(r.converters, converterFor(leaf.Node.Type()))
 		}
 	}
 	r.columns = resolveColumns(p, names)
 	for _, column := range r.source {
 		if column != noColumn && r.converters[column] == nil {
-			return nil, fmt.Errorf("the column %s is in a list or a map, and a field takes one value: export it on its own", api.Quote(names[column]))
+			return nil, fmt.Errorf("the column %s is a list or a map, and a field takes one value: export it on its own", api.Quote(names[column]))
 		}
+	}
+	if err := r.refuseFieldsInMaps(p); err != nil {
+		return nil, err
+	}
+	for i := range p.slots {
+		p.slots[i].mayBeCast = p.slots[i].isCompared
 	}
 	r.watched = slices.DeleteFunc(slices.Clone(r.watched), func(column int) bool { return r.converters[column] == nil })
 	r.spare.New = func() any {
 		return &parquetRows{inputs: make([][]input, len(names)), values: make([]parquet.Value, parquetChunkRows)}
 	}
 	return &file{next: r.next, ahead: parquetChunksAhead, columns: r.columns}, r.check(p)
+}
+
+// collectionName returns the name of the outermost list or map on the path to a column.
+func collectionName(root *parquet.Column, path []string) string {
+	column := root
+	for depth, name := range path {
+		column = column.Column(name)
+		switch logicalTypeOf(column.Type()).(type) {
+		case *format.ListType, *format.MapType:
+			return strings.Join(path[:depth+1], ".")
+		}
+		if column.Repeated() {
+			return strings.Join(path[:depth+1], ".")
+		}
+	}
+	return strings.Join(path, ".")
+}
+
+// refuseFieldsInMaps refuses a file that lacks a field while an ignored map has a key of that name, in its first page.
+func (r *parquetReader) refuseFieldsInMaps(p *plan) error {
+	paths := r.file.Schema().Columns()
+	for _, column := range r.watched {
+		path := paths[column]
+		if r.converters[column] != nil || path[len(path)-1] != "key" || len(r.groups) == 0 {
+			continue
+		}
+		page, err := r.groups[0].ColumnChunks()[column].Pages().ReadPage()
+		if err != nil {
+			continue // the column is otherwise never read, so its damage loses nothing
+		}
+		keys := make([]parquet.Value, parquetChunkRows)
+		n, _ := page.Values().ReadValues(keys)
+		for i, field := range p.schema.Fields {
+			isField := func(key parquet.Value) bool { return fold(key.String()) == fold(field.Name) }
+			if p.slots[i].mustArrive() && r.source[i] == noColumn && slices.ContainsFunc(keys[:n], isField) {
+				return errInsideColumn(r.all[column].name, field.Name)
+			}
+		}
+	}
+	return nil
 }
 
 func errDamaged(cause any) error {

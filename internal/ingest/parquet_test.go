@@ -104,3 +104,51 @@ func TestParquetTextThatIsCutInsideACharacter(t *testing.T) {
 		t.Errorf("got bad rows %q and error %v, want both rows bad", o.bad, o.err)
 	}
 }
+
+// parquetOf makes a file of one event, with a card_id and a country of any types.
+func parquetOf[Card, Country any](t testing.TB, card Card, country Country) string {
+	return parquetFile(t, struct {
+		ID      string  `parquet:"id"`
+		Time    int64   `parquet:"time"`
+		Card    Card    `parquet:"card_id"`
+		Country Country `parquet:"country"`
+	}{"e", 1799100000000, card, country})
+}
+
+func eventOf(card, country string) string {
+	return fmt.Sprintf(`{"id":"e","time":"2027-01-04T22:00:00Z","card_id":%q,"country":%q}`, card, country)
+}
+
+func TestAKeyThatAFloatHasRoundedIsBad(t *testing.T) {
+	for _, keyType := range []string{"string", "int"} {
+		s := parseSchema(t, []byte(strings.Replace(shopSchema, "card_id: string", "card_id: "+keyType, 1)))
+		for _, file := range []string{
+			parquetOf(t, float32(1<<24+1), "x"),
+			parquetOf(t, float64(1<<53+1), "x"),
+			`{"id":"e","time":1799100000000,"card_id":4.0000123412341235e+17}`,
+			`{"id":"e","time":1799100000000,"card_id":9007199254740992.0}`,
+			"id,time,card_id\ne,1799100000000,4.00012E+15",
+		} {
+			loadFor(t, s, file, Mapping{}).wantRefusal(t, "card_id", "rounded")
+			if o := loadFor(t, s, file, flags(t, "--verbatim", "card_id")); len(o.events) != 1 {
+				t.Errorf("with --verbatim, got %+v", o)
+			}
+		}
+	}
+	loadFor(t, parseSchema(t, []byte(shopSchema)), parquetOf(t, float32(1<<24-1), "x"), Mapping{}).want(t, eventOf("16777215", "x"))
+}
+
+func TestTextThatWasCastFromAFloatOrANull(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	loadFor(t, s, parquetOf(t, "4021.0", "NA"), Mapping{}).want(t, eventOf("4021", "NA"))
+	loadFor(t, s, parquetOf(t, "NA", "x"), Mapping{}).want(t, eventOf("NA", "x"))
+	loadFor(t, s, parquetOf(t, "4.0000123412341235e+17", "x"), Mapping{}).wantRefusal(t, "rounded")
+	for _, null := range []string{"nan", "None", "<NA>", "NaT"} {
+		loadFor(t, s, parquetOf(t, null, "x"), Mapping{}).wantRefusal(t, "--null-values "+argument(null))
+		loadFor(t, s, parquetOf(t, null, "x"), flags(t, "--verbatim", "card_id")).want(t, eventOf(null, "x"))
+		// A field that is no key or member, and any text in JSON, is saved as it would be live.
+		loadFor(t, s, parquetOf(t, "c", null), Mapping{}).wantNote(t, "--null-values "+argument(null))
+		loadFor(t, s, eventOf(null, "x"), Mapping{}).wantNote(t, "--null-values "+argument(null))
+	}
+	loadFor(t, s, eventOf("4021.0", "x"), Mapping{}).wantNote(t, "--numeric card_id")
+}

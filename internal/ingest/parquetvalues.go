@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"math"
 	"math/big"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+	"github.com/x448/float16"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -18,12 +20,16 @@ import (
 // converter sets an input for each of some values of one Parquet column. They don't refer to the values' memory.
 type converter func(dst []input, values []parquet.Value)
 
-func converterFor(t parquet.Type) converter {
-	var logical format.LogicalTypeValue
-	if t.LogicalType() != nil {
-		logical = t.LogicalType().Value
+// logicalTypeOf returns nil for a type that has no annotation.
+func logicalTypeOf(t parquet.Type) format.LogicalTypeValue {
+	if t.LogicalType() == nil {
+		return nil
 	}
-	switch logical := logical.(type) {
+	return t.LogicalType().Value
+}
+
+func converterFor(t parquet.Type) converter {
+	switch logical := logicalTypeOf(t).(type) {
 	case *format.TimestampType:
 		unit, from := logical.Unit.Value.Duration(), localTimestamp
 		if logical.IsAdjustedToUTC {
@@ -46,7 +52,7 @@ func converterFor(t parquet.Type) converter {
 			return digits[:8] + "-" + digits[8:12] + "-" + digits[12:16] + "-" + digits[16:20] + "-" + digits[20:]
 		})
 	case *format.Float16Type:
-		return each(typed, func(parquet.Value) api.Value { return api.MalformedValue() })
+		return eachAsNarrowFloat(float16Bits, halfFloat)
 	case *format.IntType:
 		if !logical.IsSigned && t.Kind() == parquet.Int32 {
 			return each(typed, func(v parquet.Value) api.Value { return api.IntValue(int64(v.Uint32())) })
@@ -68,11 +74,7 @@ func converterForKind(kind parquet.Kind) converter {
 	case parquet.Int96:
 		return each(utcTimestamp, sparkTimestamp)
 	case parquet.Float:
-		// By way of its shortest text, so that 19.99 doesn't become 19.989999771.
-		return each(typed, func(v parquet.Value) api.Value {
-			f, _ := strconv.ParseFloat(strconv.FormatFloat(float64(v.Float()), 'g', -1, 32), 64)
-			return floatOrMissing(f)
-		})
+		return eachAsNarrowFloat(float32Bits, parquet.Value.Float)
 	case parquet.Double:
 		return each(typed, func(v parquet.Value) api.Value { return floatOrMissing(v.Double()) })
 	default:
@@ -94,6 +96,31 @@ func each(from origin, convert func(parquet.Value) api.Value) converter {
 
 func eachAsText(convert func(parquet.Value) string) converter {
 	return each(typed, func(v parquet.Value) api.Value { return api.StringValue(convert(v)) })
+}
+
+// The precision of floats, in bits. They hold every whole number below two to that power.
+const (
+	float16Bits = 11
+	float32Bits = 24
+)
+
+// eachAsNarrowFloat converts by way of a float's shortest text, so that 19.99 doesn't become 19.989999771.
+func eachAsNarrowFloat(bits uint8, read func(parquet.Value) float32) converter {
+	convert := each(typed, func(v parquet.Value) api.Value {
+		f, _ := strconv.ParseFloat(strconv.FormatFloat(float64(read(v)), 'g', -1, 32), 64)
+		return floatOrMissing(f)
+	})
+	return func(dst []input, values []parquet.Value) {
+		convert(dst, values)
+		for i := range values {
+			dst[i].narrowBits = bits
+		}
+	}
+}
+
+// halfFloat reads an IEEE 754 float of 16 bits.
+func halfFloat(v parquet.Value) float32 {
+	return float16.Frombits(binary.LittleEndian.Uint16(v.ByteArray())).Float32()
 }
 
 // convertStrings copies all the strings in one allocation.

@@ -15,8 +15,9 @@ import (
 // slots, and from there on all formats are treated alike.
 type plan struct {
 	*Mapping
-	schema *schema.Schema
-	times  *timeRules
+	schema  *schema.Schema
+	times   *timeRules
+	effects *effects
 
 	slots     []slot // the schema's fields in their order, then the ID's parts, the time's parts, and the date
 	idSlots   []int  // empty with MakeIDs
@@ -39,17 +40,23 @@ type slot struct {
 	verbatim   bool
 	numeric    bool
 	identifier bool // its name says that it is an ID
+	isCompared bool // it is an event's ID, a key or a set's member, so that another spelling changes a count
+	mayBeCast  bool // its typed text may be what a data frame made of numbers and nulls; see looksCast
 	isTime     bool
 	expected   bool // objects use it, and the user hasn't said that the data lacks it
 }
 
-func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
-	p := &plan{Mapping: m.merged(), schema: s, dateSlot: noSlot}
+// mustArrive reports whether answers are short unless the records themselves bring this field.
+func (s *slot) mustArrive() bool { return s.expected && !s.inFolder && s.constant.IsAbsent() }
+
+// newPlan takes a mapping that has been merged, and records its effects in e.
+func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
+	p := &plan{Mapping: m, schema: s, effects: e, dateSlot: noSlot}
 	if err := p.check(); err != nil {
 		return nil, err
 	}
 	var err error
-	p.times, err = newTimeRules(p.TimeFormat, p.TimeZone)
+	p.times, err = newTimeRules(p.TimeFormat, p.TimeZone, e)
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +64,7 @@ func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
 		field := &s.Fields[i]
 		slot := &p.slots[p.addSlot(field.Name, field.Type, p.renamedTo(field.Name))]
 		slot.field = field
+		slot.isCompared = isKeyOrMember(s, field.ID)
 		slot.isTime = slices.Contains(p.TimeFields, field.Name)
 		slot.expected = !slices.Contains(p.Absent, field.Name) && p.need(field.ID, nil) != notNeeded
 		if text, isSet := p.Set[field.Name]; isSet {
@@ -69,11 +77,21 @@ func newPlan(s *schema.Schema, m *Mapping) (*plan, error) {
 	if !p.MakeIDs {
 		p.idSlots = p.addParts("id", p.IDFrom)
 	}
+	for _, i := range p.idSlots {
+		p.slots[i].isCompared = true
+	}
 	p.timeSlots = p.addParts("time", p.TimeFrom)
 	if len(p.TimeFrom) == 0 {
 		p.dateSlot = p.addSlot("date", schema.String, nil)
 	}
 	return p, nil
+}
+
+func isKeyOrMember(s *schema.Schema, field schema.FieldID) bool {
+	isSetOfField := func(o schema.Object) bool { return o.Kind == schema.Distinct && o.Input == field }
+	return slices.ContainsFunc(s.Entities, func(e schema.Entity) bool {
+		return slices.Contains(e.Key, field) || slices.ContainsFunc(e.Objects, isSetOfField)
+	})
 }
 
 func (p *plan) check() error {
@@ -170,13 +188,23 @@ type feed struct {
 func (p *plan) resolve(name string) column {
 	c := column{name: name}
 	local := name
-	for _, object := range p.Flatten {
-		if member, found := strings.CutPrefix(name, object+"."); found && len(member) < len(local) {
+	for i, object := range p.Flatten {
+		member, found := strings.CutPrefix(name, object+".")
+		if !found {
+			continue
+		}
+		p.effects.flatten[i].mark()
+		if len(member) < len(local) {
 			local = member
 		}
 	}
+	for i, ignored := range p.Ignore {
+		if isWithin(name, ignored) {
+			c.excluded = true
+			p.effects.ignore[i].mark()
+		}
+	}
 	_, renamed := p.Rename[name]
-	c.excluded = slices.ContainsFunc(p.Ignore, func(ignored string) bool { return isWithin(name, ignored) })
 	isOwnName := local == "id" || local == "time" || p.schema.Field(local) != nil
 	folded := fold(local)
 	for i := range p.slots {
@@ -196,6 +224,11 @@ func (p *plan) resolve(name string) column {
 		}
 	}
 	return c
+}
+
+// opens reports whether the mapping takes this column for an object or an array.
+func (p *plan) opens(name string) bool {
+	return slices.Contains(p.Flatten, name) || p.readsInside(name)
 }
 
 // readsInside reports whether the mapping names a column within this one.

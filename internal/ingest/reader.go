@@ -3,7 +3,8 @@
 //
 // A format (CSV, JSON or Parquet) cuts a file into chunks, and puts each record's values into the slots of a plan. A
 // builder makes an event of those, in the same way for every format. A survey meanwhile watches the columns that are
-// ignored, and refuses the file if one of them is probably a field.
+// ignored, and refuses the file if one of them is probably a field. After the last file, a setting of the mapping that
+// had no effect is refused too.
 package ingest
 
 import (
@@ -31,7 +32,37 @@ type Row struct {
 	Err    error
 }
 
-// Reader reads a Source once. To read it again, make another Reader.
+// Files reads the files of one command, which count as one file. Read them one after another, and then call Check. To
+// read them again, make another Files.
+type Files struct {
+	schema  *schema.Schema
+	mapping *Mapping
+	effects *effects
+	ids     *idMaker // nil unless the mapping asks for it
+}
+
+// NewFiles prepares to read files with a mapping.
+func NewFiles(s *schema.Schema, m *Mapping) *Files {
+	f := &Files{schema: s, mapping: m.merged()}
+	f.effects = newEffects(f.mapping)
+	if f.mapping.MakeIDs {
+		f.ids = newIDMaker(s)
+	}
+	return f
+}
+
+// Check follows the last Read. It refuses a mapping that doesn't fit the files, and otherwise lists what is odd about
+// them together. Nothing should be saved until it has returned no error.
+func (f *Files) Check() (notes []string, _ error) {
+	notes = f.effects.notes(f.mapping)
+	if f.ids != nil && f.ids.inEarlierFiles > 0 {
+		notes = append(notes, fmt.Sprintf("rows with the time and key of a row in an earlier file count as further events, and there are %d: "+
+			"if the files overlap, cut them so that they don't", f.ids.inEarlierFiles))
+	}
+	return notes, f.effects.check(f.mapping)
+}
+
+// Reader reads one Source once.
 type Reader struct {
 	plan     *plan
 	file     *file
@@ -53,9 +84,9 @@ type file struct {
 // chunk is a run of whole records. It passes each to the worker.
 type chunk func(*worker)
 
-// NewReader reads the top of a file, and checks the mapping against it and the schema.
-func NewReader(source Source, s *schema.Schema, m *Mapping) (*Reader, error) {
-	p, err := newPlan(s, m)
+// Open reads the top of the next file, and checks the mapping against it and the schema.
+func (f *Files) Open(source Source) (*Reader, error) {
+	p, err := newPlan(f.schema, f.mapping, f.effects)
 	if err != nil {
 		return nil, err
 	}
@@ -63,9 +94,9 @@ func NewReader(source Source, s *schema.Schema, m *Mapping) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords()}
-	if p.MakeIDs {
-		r.ids = newIDMaker(s)
+	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords(), ids: f.ids}
+	if r.ids != nil {
+		r.ids.file++
 	}
 	r.file, err = openFile(source, p, &r.read)
 	if err != nil {
@@ -96,7 +127,7 @@ func (r *Reader) Absent() []string { return r.survey.absent(r.plan) }
 // The rows, with their Fields and Values, are valid only until parse returns, but their strings stay valid. A file
 // always gives the same batches.
 //
-// Some faults of a file show only at its end, so nothing should be saved until a Read of it has returned nil.
+// Some faults of a file show only at its end, so nothing should be saved until Files.Check has passed.
 func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consume func(T) error) error {
 	type result struct {
 		parsed T

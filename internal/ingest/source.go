@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +32,7 @@ func Open(name string, file *os.File) (source Source, release func(), err error)
 	case err != nil:
 		return Source{}, nil, err
 	case info.IsDir():
-		return Source{}, nil, fmt.Errorf("%s is a directory: name the files in it", name)
+		return Source{}, nil, cmp.Or(refuseLakeTable(name), fmt.Errorf("%s is a directory: name the files in it", name))
 	case info.Mode().IsRegular():
 		return Source{name, file, info.Size()}, func() {}, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,9 +17,12 @@ import (
 type survey struct {
 	records  int
 	named    []bool // by slot: some record has a column for it
+	arrived  []bool // by field slot: some valid record has a value for it
+	valid    int    // records
 	ignored  []string
 	evidence map[string][]evidence // by ignored column, and then by field slot
 	nearMiss string
+	castText string // describes a value that looksCast
 }
 
 // evidence says whether an ignored column is a certain field.
@@ -31,6 +35,7 @@ const (
 	otherValue
 	missedInItem // a record with the column lacks the field, which a sequence would have shown
 	missedInAnswer
+	holdsField // its text is a JSON object with a member of the field's name
 )
 
 const (
@@ -41,7 +46,7 @@ const (
 )
 
 func newSurvey(p *plan) *survey {
-	return &survey{named: make([]bool, len(p.slots)), evidence: map[string][]evidence{}}
+	return &survey{named: make([]bool, len(p.slots)), arrived: make([]bool, len(p.schema.Fields)), evidence: map[string][]evidence{}}
 }
 
 // ignore lists a column, and returns its evidence, or nil if the list is full.
@@ -60,7 +65,7 @@ func (s *survey) sample(b *builder, c *column, value api.Value, row schema.Row) 
 	}
 	for i := range min(len(found), len(c.resembles)) {
 		slot := &b.slots[i]
-		if !slot.expected || slot.inFolder || !slot.constant.IsAbsent() {
+		if !slot.mustArrive() {
 			continue
 		}
 		if c.resembles[i] {
@@ -71,10 +76,60 @@ func (s *survey) sample(b *builder, c *column, value api.Value, row schema.Row) 
 			continue
 		}
 		found[i] |= b.fit(slot.field, value)
-		if found[i]&(similarName|fittingValue) != 0 {
+		if hasMember(value.Text(), slot.name) {
+			found[i] |= holdsField
+		}
+		if found[i]&(similarName|fittingValue|holdsField) != 0 {
 			found[i] |= b.need(slot.field.ID, row)
 		}
 	}
+}
+
+// hasMember reports whether text is a JSON object that has a member of some name, at any depth.
+func hasMember(text, name string) bool {
+	if !startsWithJSON(text) {
+		return false
+	}
+	return slices.ContainsFunc(memberName.FindAllString(text, -1), func(member string) bool { return fold(member) == fold(name) })
+}
+
+var memberName = regexp.MustCompile(`"[^"]+"\s*:`)
+
+// noteValid enters a valid record that b has just built. line is 0 in a stream.
+func (s *survey) noteValid(b *builder, keywords []keywords, row schema.Row, line int) {
+	s.valid++
+	for i := range b.schema.Fields {
+		slot := &b.slots[i]
+		value := &row[slot.field.ID]
+		if value.IsAbsent() {
+			continue
+		}
+		s.arrived[i] = true
+		if s.castText == "" && value.Kind() == api.KindString && !slot.verbatim && looksCast(value.Text()) {
+			s.castText = onLine(line, describeCast(slot.name, value.Text()))
+		}
+	}
+	if s.nearMiss == "" {
+		s.nearMiss = onLine(line, nearMiss(keywords, row))
+	}
+}
+
+func onLine(line int, note string) string {
+	if line == 0 || note == "" {
+		return note
+	}
+	return fmt.Sprintf("line %d: %s", line, note)
+}
+
+func describeCast(field, text string) string {
+	start := fmt.Sprintf("%s is the text %s, and is saved as that", field, api.Quote(text))
+	switch {
+	case marksMissing(text):
+		return start + ": if it stands for a missing value, give --null-values " + argument(text)
+	case looksRounded(text):
+		return start + ": if a float has rounded a long number, export it again"
+	}
+	return start + ": if it is a whole number that has been through a float, give --numeric " + field
 }
 
 func (p *plan) fit(field *schema.Field, value api.Value) evidence {
@@ -150,7 +205,12 @@ func rulesOut(where schema.Where, row schema.Row) bool {
 // add takes in the survey of the next batch.
 func (s *survey) add(batch *survey) {
 	s.records += batch.records
+	s.valid += batch.valid
 	s.nearMiss = cmp.Or(s.nearMiss, batch.nearMiss)
+	s.castText = cmp.Or(s.castText, batch.castText)
+	for i, arrived := range batch.arrived {
+		s.arrived[i] = s.arrived[i] || arrived
+	}
 	for i, named := range batch.named {
 		s.named[i] = s.named[i] || named
 	}
@@ -172,16 +232,32 @@ func (s *survey) absent(p *plan) (fields []string) {
 	return fields
 }
 
+// missing lists the fields that objects use, and for which no valid record has had a value.
+func (s *survey) missing(p *plan) (fields []string) {
+	for i, field := range p.schema.Fields {
+		if s.valid > 0 && !s.arrived[i] && p.slots[i].expected {
+			fields = append(fields, field.Name)
+		}
+	}
+	return fields
+}
+
 // notes lists what is odd about the data. subject begins a sentence about it, as "the file has".
 func (s *survey) notes(p *plan, subject string) (notes []string) {
 	if len(s.ignored) > 0 {
 		notes = append(notes, "columns that the schema doesn't declare are ignored: "+quoteAll(s.ignored))
 	}
-	if absent := s.absent(p); len(absent) > 0 && s.records > 0 {
+	absent := s.absent(p)
+	if len(absent) > 0 && s.records > 0 {
 		notes = append(notes, subject+" no column for: "+strings.Join(absent, ", "))
 	}
-	if s.nearMiss != "" {
-		notes = append(notes, s.nearMiss)
+	if empty := slices.DeleteFunc(s.missing(p), func(field string) bool { return slices.Contains(absent, field) }); len(empty) > 0 {
+		notes = append(notes, subject+" a column but never a value for: "+strings.Join(empty, ", "))
+	}
+	for _, note := range []string{s.nearMiss, s.castText} {
+		if note != "" {
+			notes = append(notes, note)
+		}
 	}
 	return notes
 }
@@ -215,6 +291,9 @@ func (s *survey) checkNamed(p *plan) error {
 // checkIgnored refuses a file in which an ignored column is probably a field, since every answer from that field
 // would be short. If the format has a header, a field with a column is not missed, even if that is empty.
 func (s *survey) checkIgnored(p *plan, hasHeader bool) error {
+	if err := s.checkEmbedded(p, hasHeader); err != nil {
+		return err
+	}
 	var missed, renames []string
 	taken := map[string]bool{}
 	for _, byName := range []bool{true, false} {
@@ -240,6 +319,24 @@ func (s *survey) checkIgnored(p *plan, hasHeader bool) error {
 	return errors.New("found no column for " + strings.Join(missed, ", ") + ", but would ignore " + quoteAll(s.ignored) +
 		". If a field is there under another name, say which, as " + strings.Join(renames, " ") +
 		"; if not, give --absent " + strings.Join(missed, ","))
+}
+
+// checkEmbedded refuses data that has a field only inside the JSON text of an ignored column.
+func (s *survey) checkEmbedded(p *plan, hasHeader bool) error {
+	for i, field := range p.schema.Fields {
+		for _, name := range s.ignored {
+			found := s.evidence[name][i]
+			switch {
+			case found&holdsField == 0 || found&(missedInItem|missedInAnswer) == 0 || s.named[i]:
+			case hasHeader:
+				return errInsideColumn(name, field.Name)
+			default:
+				return fmt.Errorf("found no column for %s, but the text of %s is JSON that has it: to take that, give --flatten %s; to leave it, --ignore %[3]s",
+					field.Name, api.Quote(name), argument(name))
+			}
+		}
+	}
+	return nil
 }
 
 // keywords are the strings that the schema's conditions compare a field with.

@@ -15,9 +15,11 @@ import (
 
 // timeRules say how times are written.
 type timeRules struct {
-	format  string         // as the user gave it
-	unit    *timeUnit      // of numbers, if the format names one
-	layouts []layout       // to try on text
+	format  string    // as the user gave it
+	unit    *timeUnit // of numbers, if the format names one
+	isLocal bool      // numbers count the time on a clock in the zone, and not in UTC
+	layouts []layout  // to try on text
+	effects *effects
 	zone    *time.Location // of times without an offset
 }
 
@@ -94,8 +96,8 @@ func translate(format string) (layouts []layout, err error) {
 	return layouts, nil
 }
 
-func newTimeRules(format, zone string) (*timeRules, error) {
-	r := &timeRules{format: format, layouts: certainLayouts()}
+func newTimeRules(format, zone string, e *effects) (*timeRules, error) {
+	r := &timeRules{format: format, layouts: certainLayouts(), effects: e}
 	var err error
 	if zone != "" {
 		r.zone, err = time.LoadLocation(zone)
@@ -103,9 +105,12 @@ func newTimeRules(format, zone string) (*timeRules, error) {
 			return nil, fmt.Errorf("--time-zone: %w", err)
 		}
 	}
-	switch unit := slices.IndexFunc(timeUnits, func(u timeUnit) bool { return u.name == format }); {
+	unitName, isLocal := strings.CutPrefix(format, "local-")
+	switch unit := slices.IndexFunc(timeUnits, func(u timeUnit) bool { return u.name == unitName }); {
+	case unit >= 0 && isLocal && zone == "":
+		return nil, fmt.Errorf("--time-format %s needs the clock's zone, as --time-zone Asia/Tokyo", format)
 	case unit >= 0:
-		r.unit = &timeUnits[unit]
+		r.unit, r.isLocal = &timeUnits[unit], isLocal
 	case strings.Contains(format, "%"):
 		r.layouts, err = translate(format)
 		if err != nil {

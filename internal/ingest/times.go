@@ -26,6 +26,9 @@ func (p *timeParser) parse(in *input) (at, written int64, err error) {
 	if err == nil && (at < api.MinTimeMillis || at >= api.MaxTimeMillis) {
 		err = api.CheckTime(time.UnixMilli(at))
 	}
+	if err == nil {
+		p.effects.anyTime.mark()
+	}
 	return at, written, err
 }
 
@@ -38,15 +41,13 @@ func (p *timeParser) parseAnyYear(in *input) (at, written int64, err error) {
 	switch {
 	case in.IsAbsent():
 		return 0, 0, errMissing
-	case in.origin == utcTimestamp:
-		return in.Int(), in.Int(), nil
+	case in.origin == utcTimestamp && p.isLocal: // as Impala and Hive write 96-bit timestamps
+		p.effects.timeFormat.mark()
+		return p.placeLocal(in.Int())
 	case in.origin == localTimestamp:
-		at, err = p.place(time.UnixMilli(in.Int()).UTC(), "")
-		if err != nil {
-			err = fmt.Errorf("%s %w", api.Quote(in.text()), err)
-		}
-		return at, in.Int(), err
-	case in.Kind() == api.KindInt && p.format == "" && isRecent(in.Int()):
+		return p.placeLocal(in.Int())
+	case in.origin == utcTimestamp, in.Kind() == api.KindInt && p.format == "" && isRecent(in.Int()):
+		p.effects.unixTime.mark()
 		return in.Int(), in.Int(), nil
 	}
 	text := trimPadding(unguard(in.String()))
@@ -59,7 +60,11 @@ func (p *timeParser) parseAnyYear(in *input) (at, written int64, err error) {
 		return 0, 0, fmt.Errorf("%s looks like a long number that a spreadsheet has rounded: export it again, with that column as text", api.Quote(text))
 	}
 	if n, _, isNumber := api.ParseDecimal(text); isNumber && !p.hasPattern() {
+		p.effects.unixTime.mark()
 		at, err = p.parseNumber(text, n)
+		if err == nil && p.isLocal {
+			return p.placeLocal(at)
+		}
 		return at, at, err
 	}
 	at, written, err = p.parseText(text)
@@ -67,6 +72,16 @@ func (p *timeParser) parseAnyYear(in *input) (at, written int64, err error) {
 		err = fmt.Errorf("%s %w", api.Quote(text), err)
 	}
 	return at, written, err
+}
+
+// placeLocal is parse for the milliseconds that a clock in the mapping's zone showed.
+func (p *timeParser) placeLocal(clock int64) (at, written int64, err error) {
+	at, err = p.place(time.UnixMilli(clock).UTC(), "")
+	if err != nil {
+		in := input{Value: api.IntValue(clock), origin: localTimestamp}
+		err = fmt.Errorf("%s %w", api.Quote(in.text()), err)
+	}
+	return at, clock, err
 }
 
 func looksLikeRFC3339(text string) bool {
@@ -79,6 +94,7 @@ func isRecent(n int64) bool { return n >= 1e12 && n < 1e13 }
 
 func (p *timeParser) parseNumber(text string, whole int64) (int64, error) {
 	if p.unit != nil {
+		p.effects.timeFormat.mark()
 		if ms, ok := p.unit.toMillis(text); ok {
 			return ms, nil
 		}
@@ -136,6 +152,9 @@ func (p *timeParser) parseClock(text string) (time.Time, bool) {
 		index := (p.lastLayout + i) % len(p.layouts)
 		if t, err := time.ParseInLocation(p.layouts[index].reference, text, time.UTC); err == nil {
 			p.lastLayout = index
+			if p.hasPattern() {
+				p.effects.timeFormat.mark()
+			}
 			return t, true
 		}
 	}

@@ -20,7 +20,7 @@ func (s *slot) takesAsIs(in *input) bool {
 	case !s.plain || in.Kind() != api.KindString || len(text) > api.MaxStringBytes:
 		return false
 	case in.origin == typed:
-		return true
+		return !s.mayBeCast || !looksCast(text)
 	}
 	var found byte
 	for i := range len(text) {
@@ -58,14 +58,13 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 	kind := s.kind
 	switch {
 	case len(b.Null) > 0 && !s.verbatim && slices.Contains(b.Null, in.text()):
+		b.effects.nullValues.mark()
 		return api.Value{}, nil
 	case s.isTime:
 		at, _, err := b.times.parse(in)
 		return api.IntValue(at), err
-	case in.Kind() != api.KindString && kind == schema.String:
-		return numberAsString(s, in)
 	case in.Kind() != api.KindString:
-		return in.Value, nil
+		return nonText(s, in)
 	}
 
 	text := in.Text()
@@ -80,9 +79,13 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 	switch {
 	case kind == schema.Bool:
 		return boolean(trimPadding(text)), nil
+	case kind == schema.Int && s.isCompared && !s.verbatim && looksRounded(text):
+		return api.Value{}, errRounded(text, s.name)
 	case kind.IsNumber():
 		return b.number(trimPadding(text), kind, in.origin)
-	case s.verbatim || (in.origin == typed && !s.numeric):
+	case s.verbatim:
+		return in.Value, nil
+	case in.origin == typed && !s.numeric && (!s.mayBeCast || !looksCast(text)):
 		return in.Value, nil
 	}
 	return cellAsString(s, text)
@@ -122,6 +125,16 @@ func marksMissing(text string) bool {
 	return false
 }
 
+// looksCast reports whether text is what a program makes of a null or a float when it casts a column to text, as pandas'
+// astype(str) does. NA and N/A are left out: no cast gives them, so a format that has a null means them as text.
+func looksCast(text string) bool {
+	if strings.HasSuffix(text, ".0") {
+		_, isWhole := cutZeroDecimals(text)
+		return isWhole
+	}
+	return looksRounded(text) || (marksMissing(text) && text != "NA" && !strings.EqualFold(text, "N/A"))
+}
+
 // cellAsString reads a cell of a string field.
 func cellAsString(s *slot, text string) (api.Value, error) {
 	switch {
@@ -134,7 +147,7 @@ func cellAsString(s *slot, text string) (api.Value, error) {
 	whole, isWhole := cutZeroDecimals(text)
 	switch {
 	case isWhole && (s.numeric || s.identifier):
-		if n, _, ok := api.ParseDecimal(whole); !ok || n > maxExactFloat || n < -maxExactFloat {
+		if api.NumberValue(whole + ".0").MayBeRounded() {
 			return api.Value{}, errRounded(text, s.name)
 		}
 		return api.StringValue(whole), nil
@@ -145,25 +158,26 @@ func cellAsString(s *slot, text string) (api.Value, error) {
 	return api.StringValue(text), nil
 }
 
-// maxExactFloat is the last whole number that no other is rounded to in a 64-bit float.
-const maxExactFloat = 1<<53 - 1
-
-// numberAsString refuses a key or the like that has been through a float which could not hold it.
-func numberAsString(s *slot, in *input) (api.Value, error) {
-	lostDigits := false
+// nonText reads a value that isn't text. It refuses a string or an int that has been through a float which could not
+// hold it, since different keys would then count as one.
+func nonText(s *slot, in *input) (api.Value, error) {
 	switch {
-	case in.origin == utcTimestamp || in.origin == localTimestamp:
+	case s.kind == schema.String && (in.origin == utcTimestamp || in.origin == localTimestamp):
 		return api.StringValue(in.text()), nil
-	case in.Kind() == api.KindFloat:
-		lostDigits = math.Abs(in.Float()) > maxExactFloat
-	case in.Kind() == api.KindNumber && strings.ContainsAny(in.Text(), "eE"):
-		n, _, ok := api.ParseDecimal(in.Text())
-		lostDigits = !ok || n > maxExactFloat || n < -maxExactFloat
+	case s.kind != schema.String && s.kind != schema.Int:
+		return in.Value, nil
 	}
-	if lostDigits && !s.verbatim {
+	isTooLargeForNarrow := in.narrowBits > 0 && math.Abs(in.Float()) >= float64(int(1)<<in.narrowBits)
+	switch {
+	case !isTooLargeForNarrow && !in.MayBeRounded():
+		return in.Value, nil
+	case !s.verbatim:
 		return api.Value{}, errRounded(in.String(), s.name)
 	}
-	return in.Value, nil
+	if whole, exact, ok := api.ParseDecimal(in.String()); ok && exact {
+		return api.IntValue(whole), nil
+	}
+	return api.StringValue(in.String()), nil
 }
 
 // cutZeroDecimals returns 4021 for 4021.0 or 4021,00.

@@ -108,12 +108,12 @@ func FuzzTheShortWayChangesNoValue(f *testing.F) {
 	for _, text := range []string{"c1", "NA", "4021.0", "4E+15", `="1"`, "'1", "\t1", "1,0", "caf\xe9", " a "} {
 		f.Add(text)
 	}
-	p, err := newPlan(parseSchema(f, []byte(shopSchema)), &Mapping{})
+	p, err := newPlan(parseSchema(f, []byte(shopSchema)), &Mapping{}, newEffects(&Mapping{}))
 	if err != nil {
 		f.Fatal(err)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		for _, in := range []input{{api.StringValue(text), csvCell}, {api.StringValue(text), typed}} {
+		for _, in := range []input{{Value: api.StringValue(text), origin: csvCell}, {Value: api.StringValue(text), origin: typed}} {
 			if value, err := newBuilder(p).value(&p.slots[0], &in); p.slots[0].takesAsIs(&in) && (err != nil || value != in.Value) {
 				t.Errorf("%q becomes %q, error %v", text, value, err)
 			}

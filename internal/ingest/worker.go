@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -89,10 +88,8 @@ func (w *worker) addRecord(line int, text string) *Row {
 		w.survey.sample(w.builder, s.column, s.value, row.Values)
 	}
 	w.samples = w.samples[:0]
-	if row.Err == nil && w.survey.nearMiss == "" {
-		if miss := nearMiss(w.reader.keywords, row.Values); miss != "" {
-			w.survey.nearMiss = fmt.Sprintf("line %d: %s", line, miss)
-		}
+	if row.Err == nil {
+		w.survey.noteValid(w.builder, w.reader.keywords, row.Values, line)
 	}
 	if w.reader.ids != nil {
 		w.fingerprints = append(w.fingerprints, w.reader.ids.fingerprint(w.written, row.Values))

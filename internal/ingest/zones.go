@@ -84,6 +84,7 @@ func (p *timeParser) place(wall time.Time, zone string) (int64, error) {
 		}
 		return inZone(wall, location, "")
 	case p.zone != nil:
+		p.effects.timeZone.mark()
 		return inZone(wall, p.zone, zone)
 	case zone != "":
 		return 0, errors.New("has an abbreviation, which several zones may share: say which zone the file is in, as --time-zone America/Los_Angeles")

@@ -21,6 +21,9 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 	if t.IsDecimal() {
 		return t.toDecimal(v)
 	}
+	if (t == String || t == Int) && v.MayBeRounded() {
+		return api.Value{}, fmt.Errorf("%s is a float that is too large to have kept its last digits: send it as text or as an integer", describe(v))
+	}
 	if v.Kind() == api.KindDecimal {
 		v = api.NumberValue(v.String())
 	}

@@ -52,18 +52,23 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 	if _, err := j.codec.NewHistoryEncoder(selected.only); err != nil {
 		return err
 	}
+	files := ingest.NewFiles(j.codec.Schema(), &j.options.Mapping)
 	for _, source := range j.sources {
-		if err := j.readFile(ctx, source, &selected, before); err != nil {
+		if err := j.readFile(ctx, files, source, &selected, before); err != nil {
 			return fmt.Errorf("%s: %w", source.Name, err)
 		}
 		before += source.Size
 	}
 	j.rows.skipped = make([]uint64, len(j.rows.fates)/64+1)
-	return nil
+	notes, err := files.Check()
+	for _, note := range notes {
+		j.note(j.sources[len(j.sources)-1].Name, "%s", note)
+	}
+	return err
 }
 
-func (j *Job) readFile(ctx context.Context, source ingest.Source, selected *selection, bytesBefore int64) error {
-	reader, err := ingest.NewReader(source, j.codec.Schema(), &j.options.Mapping)
+func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.Source, selected *selection, bytesBefore int64) error {
+	reader, err := files.Open(source)
 	if err != nil {
 		return err
 	}

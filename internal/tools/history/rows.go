@@ -120,9 +120,9 @@ func (j *Job) reportBadRows(ctx context.Context) error {
 	if j.options.OnBadRow == nil || !slices.ContainsFunc(j.rows.fates, due) {
 		return nil
 	}
-	next := 0
+	files, next := ingest.NewFiles(j.codec.Schema(), &j.options.Mapping), 0
 	for _, source := range j.sources {
-		reader, err := ingest.NewReader(source, j.codec.Schema(), &j.options.Mapping)
+		reader, err := files.Open(source)
 		if err != nil {
 			return err
 		}

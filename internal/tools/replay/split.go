@@ -79,8 +79,9 @@ func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows
 		total += source.Size
 	}
 	unseen := slices.Clone(r.labels)
+	files := ingest.NewFiles(r.input, &r.mapping)
 	for _, source := range r.Sources {
-		reader, err := ingest.NewReader(source, r.input, &r.mapping)
+		reader, err := files.Open(source)
 		if err != nil {
 			return fmt.Errorf("%s: %w", source.Name, err)
 		}
@@ -106,7 +107,13 @@ func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows
 	if len(unseen) > 0 && r.summary.Events > 0 {
 		return fmt.Errorf("--label: no file has the column %s", api.Quote(unseen[0].Name))
 	}
-	return nil
+	notes, err := files.Check()
+	for _, note := range notes {
+		if r.OnNote != nil {
+			r.OnNote(r.Sources[len(r.Sources)-1].Name, note)
+		}
+	}
+	return err
 }
 
 // take accounts for the next batch, and gives its rows to a group.

@@ -3,6 +3,7 @@ package api
 import (
 	"math"
 	"strconv"
+	"strings"
 )
 
 // ValueKind says what a Value holds.
@@ -84,6 +85,22 @@ func (v Value) Float() float64 { return math.Float64frombits(v.bits) }
 
 // Bool returns the truth of a KindBool value.
 func (v Value) Bool() bool { return v.bits != 0 }
+
+// maxExactFloat is the last whole number that no other is rounded to in a 64-bit float.
+const maxExactFloat = 1<<53 - 1
+
+// MayBeRounded reports whether v has been a 64-bit float, and is too large for such a float to keep its last digits. A
+// number literal has been one if it is written as programs write floats: with an exponent, or ending in ".0".
+func (v Value) MayBeRounded() bool {
+	switch {
+	case v.kind == KindFloat:
+		return math.Abs(v.Float()) > maxExactFloat && !math.IsInf(v.Float(), 0)
+	case v.kind == KindNumber && (strings.HasSuffix(v.text, ".0") || strings.ContainsAny(v.text, "eE")):
+		whole, _, fits := ParseDecimal(v.text)
+		return !fits || whole > maxExactFloat || whole < -maxExactFloat
+	}
+	return false
+}
 
 // String formats a value of any kind. An absent one gives "".
 func (v Value) String() string {
