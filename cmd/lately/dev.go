@@ -47,7 +47,8 @@ them, and start it again with its argv.`,
 			var wanted *schema.Schema
 			if schemaPath != "" {
 				var err error
-				wanted, options.Schema, err = loadSchema(schemaPath)
+				parse := func(file []byte) (*schema.Schema, error) { return dev.ParseSchema(options.Dir, file) }
+				wanted, options.Schema, err = loadSchemaWith(parse, schemaPath)
 				if err != nil {
 					return err
 				}

@@ -40,11 +40,15 @@ func newSchemaCommand() *cobra.Command {
 
 // loadSchema returns a file's schema and its text.
 func loadSchema(path string) (*schema.Schema, []byte, error) {
+	return loadSchemaWith(schema.Parse, path)
+}
+
+func loadSchemaWith(parse func([]byte) (*schema.Schema, error), path string) (*schema.Schema, []byte, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	s, err := schema.Parse(text)
+	s, err := parse(text)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}

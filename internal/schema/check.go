@@ -117,6 +117,8 @@ func (s *Schema) parseCheckValue(entry setting) CheckValue {
 	if err := object.CheckOptions(&question); err != nil {
 		entry.failf("%s", strings.TrimSuffix(err.Error(), " or since")) // a named check has no fixed times
 	}
+	refuseBelowBucket(options["window"], value.Window, object)
+	refuseBelowBucket(options["ago"], value.Ago, object)
 	if options["member"].given() {
 		s.standIn(options["member"], object.Input)
 	}
@@ -124,6 +126,15 @@ func (s *Schema) parseCheckValue(entry setting) CheckValue {
 		value.Key = s.parseCheckKey(options["key"], entity)
 	}
 	return value
+}
+
+// refuseBelowBucket refuses a duration that rounding to the object's bucket would swamp. A named check's reply shows
+// no from or until, so its caller could not notice.
+func refuseBelowBucket(option setting, duration Millis, object *Object) {
+	if option.given() && duration < object.Bucket {
+		option.misleadsf("%s is shorter than the bucket of %s, %s, and a window starts and ends only between buckets; ask an object with a bucket of at most %[1]s",
+			formatMillis(duration), object.Name, formatMillis(object.Bucket))
+	}
 }
 
 // asked finds what a value asks about. The object is nil if there is no such thing.

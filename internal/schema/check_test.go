@@ -101,3 +101,31 @@ func TestAnyChangeToACheckMakesAVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestMisleadingSettingsAreRefusedUnlessAClusterHasThem(t *testing.T) {
+	withWhere := func(where string) string {
+		return strings.Replace(beforeChecks, "tries:  {counter: {},", "tries:  {counter: {}, where: "+where+",", 1)
+	}
+	const comparesFields = "fields can't be compared"
+	for file, want := range map[string]string{
+		withValues("v: {ask: card.shops, window: 5s}"):                "v.window: 5s is shorter than the bucket of shops, 1m",
+		withValues("v: {ask: card.shops, window: 59s, member: shop}"): "v.window: 59s is shorter than the bucket",
+		withValues("v: {ask: card.tries, window: 1m, ago: 1ms}"):      "v.ago: 1ms is shorter than the bucket of tries, 1s",
+		withWhere("{card: {not: $other_card}}"):                       comparesFields,
+		withWhere("{card: [a, '${other_card}']}"):                     comparesFields,
+		withWhere("{card: '{{ event.other_card }}'}"):                 comparesFields,
+		withWhere("{card: event.other_card}"):                         comparesFields,
+	} {
+		if _, err := schema.Parse([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q, for %s", err, want, file)
+		}
+		if _, err := schema.ParseStored([]byte(file)); err != nil {
+			t.Errorf("a stored schema was refused: %v", err)
+		}
+	}
+	if _, err := schema.Parse([]byte(withWhere("{amount: {gt: $shop}}"))); err == nil || !strings.Contains(err.Error(), comparesFields) {
+		t.Errorf("a comparison of two numbers got %v", err)
+	}
+	mustParse(t, withWhere("{card: [$5, $USD, other_card]}"))
+	mustParse(t, withValues("a: {ask: card.shops, window: 1m}", "b: {ask: card.latest, window: 5ms, ago: 1ms}"))
+}

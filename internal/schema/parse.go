@@ -16,7 +16,13 @@ import (
 const MaxFileBytes = 1 << 20
 
 // Parse reads a schema file, as version 1. An error names the line and the cause.
-func Parse(file []byte) (*Schema, error) {
+func Parse(file []byte) (*Schema, error) { return parse(file, &reader{}) }
+
+// ParseStored is Parse for the file of a cluster that exists already. It accepts the misleading settings that earlier
+// releases accepted, so that such a cluster still starts.
+func ParseStored(file []byte) (*Schema, error) { return parse(file, &reader{acceptsMisleading: true}) }
+
+func parse(file []byte, r *reader) (*Schema, error) {
 	if len(file) > MaxFileBytes {
 		return nil, fmt.Errorf("the schema is %d bytes long, and the limit is %d", len(file), MaxFileBytes)
 	}
@@ -27,7 +33,7 @@ func Parse(file []byte) (*Schema, error) {
 	if root == nil {
 		return nil, &ParseError{Line: 1, Cause: "the schema is empty: it needs `fields` and `entities`"}
 	}
-	top := setting{r: &reader{}, node: root, line: root.Line}
+	top := setting{r: r, node: root, line: root.Line}
 	options := top.options("fields", "require", "remember_ids", "entities", "checks")
 
 	s := &Schema{Version: 1, RememberIDs: api.MinRememberIDs.Milliseconds()}

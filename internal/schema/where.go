@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -103,14 +104,14 @@ func (s *Schema) parseWhere(where setting) Where {
 	for _, entry := range where.entries() {
 		field := s.declared(entry, entry.name)
 		if !entry.is(yaml.MappingNode) {
-			conditions = append(conditions, parseCondition(field, In, entry))
+			conditions = append(conditions, s.parseCondition(field, In, entry))
 			continue
 		}
 		tests := []string{"gt", "gte", "lt", "lte", "not", "exists"}
 		options, before := entry.options(tests...), len(conditions)
 		for _, test := range tests {
 			if options[test].given() {
-				conditions = append(conditions, parseCondition(field, Op(test), options[test]))
+				conditions = append(conditions, s.parseCondition(field, Op(test), options[test]))
 			}
 		}
 		if len(conditions) == before {
@@ -120,7 +121,7 @@ func (s *Schema) parseWhere(where setting) Where {
 	return conditions
 }
 
-func parseCondition(field *Field, op Op, operand setting) Condition {
+func (s *Schema) parseCondition(field *Field, op Op, operand setting) Condition {
 	c := Condition{Field: field.ID, Op: op}
 	operands := []setting{operand}
 	switch op {
@@ -137,6 +138,9 @@ func parseCondition(field *Field, op Op, operand setting) Condition {
 		}
 	}
 	for _, element := range operands {
+		if other := s.referencedField(element); other != nil {
+			element.misleadsf("refers to the field %s, and fields can't be compared with each other; have the sender compare them, and send the outcome in a bool field", other.Name)
+		}
 		if element.isNull() {
 			element.failf("has no value; to test for an absent field, write {exists: false}")
 		} else if element.is(yaml.ScalarNode) && element.node.Style == 0 && field.Type == String && strings.Contains(element.node.Value, ",") {
@@ -154,4 +158,18 @@ func parseCondition(field *Field, op Op, operand setting) Condition {
 		}
 	}
 	return c
+}
+
+// fieldReference matches the ways in which other rule languages name a field: $f, ${f}, $.f, @f, {{ f }} and event.f.
+var fieldReference = regexp.MustCompile(`^(?:[$@{(][$.{( ]*(?:event\.)?|event\.)([^{}() ]+)[}) ]*$`)
+
+// referencedField returns the declared field that an operand is meant to stand for, or nil if it is a plain value.
+func (s *Schema) referencedField(operand setting) *Field {
+	if !operand.is(yaml.ScalarNode) {
+		return nil
+	}
+	if match := fieldReference.FindStringSubmatch(operand.node.Value); match != nil {
+		return s.Field(match[1])
+	}
+	return nil
 }

@@ -40,6 +40,8 @@ type reader struct {
 	err       *ParseError
 	visits    int
 	textBytes int
+
+	acceptsMisleading bool
 }
 
 // setting is one value in the file. node is nil if the file leaves it out.
@@ -54,6 +56,13 @@ type setting struct {
 func (s setting) failf(format string, args ...any) {
 	if s.r.err == nil {
 		s.r.err = &ParseError{Line: s.line, Path: s.path, Cause: fmt.Sprintf(format, args...)}
+	}
+}
+
+// misleadsf refuses a setting that has a meaning, but not the one that its author intends.
+func (s setting) misleadsf(format string, args ...any) {
+	if !s.r.acceptsMisleading {
+		s.failf(format, args...)
 	}
 }
 

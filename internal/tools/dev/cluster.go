@@ -68,12 +68,21 @@ type member struct {
 	child      *child
 }
 
+// ParseSchema reads the schema file that is given for the cluster in dir. A cluster that exists keeps its own schema, so
+// its file need not meet the rules for a new one.
+func ParseSchema(dir string, file []byte) (*schema.Schema, error) {
+	if dir != "" && Exists(dir) {
+		return schema.ParseStored(file)
+	}
+	return schema.Parse(file)
+}
+
 // Start starts or resumes a cluster, and returns once every shard takes writes. The context bounds only that.
 func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.Schema == nil {
 		options.Schema = examples.Tallowmere
 	}
-	first, err := schema.Parse(options.Schema)
+	first, err := ParseSchema(options.Dir, options.Schema)
 	if err != nil {
 		return nil, err
 	}
