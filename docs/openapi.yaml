@@ -348,6 +348,8 @@ components:
         error: {$ref: "#/components/schemas/Error"}
         saved_for: {type: array, items: {type: string}, description: The entity types that do hold a rejected event.}
         may_count: {type: boolean, description: "A rejected event may count all the same, by an earlier try or for another entity. Left out when false."}
+        too_long: {type: array, items: {type: string}, description: "The fields of a check's event whose strings are over 1,024 bytes."}
+        not_saved_for: {type: array, items: {type: string}, description: "The entities and objects that need those fields, and so go without the event."}
     Results:
       type: object
       additionalProperties: false

@@ -12,7 +12,7 @@ import (
 // Convert returns v as a value of type t, if that loses nothing. An absent value stays absent. Equal values come out
 // identical (-0.0 becomes 0.0), so they can be hashed. Keys and members in questions go through it too.
 func (t Type) Convert(v api.Value) (api.Value, error) {
-	if len(v.Text()) > api.MaxStringBytes {
+	if IsTooLong(v) {
 		return api.Value{}, tooLong(len(v.Text()))
 	}
 	if v.IsAbsent() || (v.Kind() == api.KindString && t == String) {

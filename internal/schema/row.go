@@ -12,6 +12,10 @@ func (s *Schema) RowLen() int { return int(s.LastField) + 1 }
 // the time, each value, the requirements, and that the event carries some entity's key. It also returns how many of
 // the event's fields are undeclared. It allocates only for an error, or to turn a number into a string.
 func (s *Schema) Bind(row Row, event *api.Event) (undeclared int, err *api.Error) {
+	return s.bind(row, event, nil)
+}
+
+func (s *Schema) bind(row Row, event *api.Event, long *LongFields) (undeclared int, err *api.Error) {
 	switch {
 	case event.ID == "":
 		return 0, api.Errorf(api.CodeInvalid, "id: is missing")
@@ -22,7 +26,7 @@ func (s *Schema) Bind(row Row, event *api.Event) (undeclared int, err *api.Error
 		return 0, api.Errorf(api.CodeInvalid, "time: %v", err)
 	}
 
-	undeclared, err = s.BindFields(row, event.Fields)
+	undeclared, err = s.bindFields(row, event.Fields, long)
 	if err != nil {
 		return undeclared, err
 	}
@@ -40,6 +44,11 @@ func (s *Schema) CheckRow(row Row) *api.Error {
 
 // BindFields is the part of Bind that converts each value. It is all that an event needs if it isn't to be saved.
 func (s *Schema) BindFields(row Row, fields []api.Field) (undeclared int, err *api.Error) {
+	return s.bindFields(row, fields, nil)
+}
+
+// bindFields accepts strings that are too long only if it has somewhere to list them.
+func (s *Schema) bindFields(row Row, fields []api.Field, long *LongFields) (undeclared int, err *api.Error) {
 	clear(row)
 	for i := range fields {
 		given := &fields[i]
@@ -49,6 +58,10 @@ func (s *Schema) BindFields(row Row, fields []api.Field) (undeclared int, err *a
 			continue
 		}
 		value, err := field.Type.Convert(given.Value)
+		if err != nil && long != nil && IsTooLong(given.Value) {
+			value, err = api.StringValue(given.Value.Text()), nil
+			long.add(field.ID)
+		}
 		switch {
 		case err != nil:
 			return undeclared, api.Errorf(api.CodeInvalid, "%s: %v", field.Name, err)

@@ -53,8 +53,10 @@ func newAsyncSave(c *checkCall, current *codec.Codec, e *encoding, undeclared in
 	s.event[0] = *c.check.Event
 	s.event[0].Fields = append([]api.Field(nil), c.check.Event.Fields...) // the caller gets its own back with the answers
 	s.predicted.ID = s.event[0].ID
+	current.Schema().ExplainLongFields(&s.event[0], &s.predicted)
 
 	w := &s.write
+	w.ofCheck = true
 	w.writer, w.events, w.done, w.codec, w.started = c.dispatcher.client.writes, s.event[:], s, current, now()
 	w.results, w.inlineResults[0].ID = w.inlineResults[:], s.event[0].ID
 	w.updates = append(w.inlineUpdates[:0], make([]update, len(e.updates))...)

@@ -84,7 +84,7 @@ func (c *checkCall) encodeAgain() {
 
 func (c *checkCall) saveFirst() {
 	// This call stays out of reach of its dispatcher's timeouts: the write has the same ones.
-	w := &writeCall{writer: c.dispatcher.client.writes, events: []api.Event{*c.check.Event}, check: c, done: c}
+	w := &writeCall{writer: c.dispatcher.client.writes, events: []api.Event{*c.check.Event}, check: c, ofCheck: true, done: c}
 	w.call = call{owner: w, ctx: c.ctx, deadline: c.deadline, only: c.only}
 	w.start(nil)
 }
@@ -138,7 +138,7 @@ func (c *checkCall) Receive(results []api.Result, err *api.Error) {
 
 func (c *checkCall) isOpen(question int) bool {
 	answer := &c.result.Answers[question]
-	return answer.Served.Role == "" && answer.Err == nil && !answer.Complete
+	return answer.Served.Role == "" && answer.Err == nil && !answer.Complete && answer.Reason == ""
 }
 
 // sendQueries sends the queries that have no answer yet, or ends a call that has failed.

@@ -44,7 +44,7 @@ func (c *checkCall) attachEvent(v *view) *api.Error {
 		undeclared int
 		invalid    *api.Error
 	)
-	e.updates, e.bytes, undeclared, invalid = e.liveEncoder(v.codec).Append(e.updates[:0], e.bytes[:0], c.check.Event)
+	e.updates, e.bytes, undeclared, invalid = e.liveEncoder(v.codec).AppendCheckEvent(e.updates[:0], e.bytes[:0], c.check.Event)
 	switch {
 	case invalid != nil:
 		return invalid

@@ -46,6 +46,7 @@ type writeCall struct {
 	events   []api.Event // nil for a call that brings its own commands
 	imported *importCall
 	check    *checkCall // that waits for it, if any
+	ofCheck  bool       // its event is a check's, though that check may not wait
 	done     Receiver[[]api.Result]
 
 	codec     *codec.Codec // that the updates were encoded with
@@ -157,6 +158,10 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 	}
 	e.updates, e.indexes, e.bytes = e.updates[:0], e.indexes[:0], e.bytes[:0]
 	undeclaredInAll, inFullBuffers := 0, 0
+	appendEvent := (*codec.Encoder).Append
+	if c.ofCheck {
+		appendEvent = (*codec.Encoder).AppendCheckEvent
+	}
 	for i := range c.events {
 		// Updates point into the buffer, and so would keep every array that it outgrew.
 		if len(e.bytes) > maxKeptBuffer {
@@ -168,7 +173,7 @@ func (c *writeCall) encode(e *encoding, encoder *codec.Encoder, firstRound bool)
 		first := len(e.updates)
 		invalid = c.pastCutOff(&c.events[i])
 		if invalid == nil {
-			e.updates, e.bytes, undeclared, invalid = encoder.Append(e.updates, e.bytes, &c.events[i])
+			e.updates, e.bytes, undeclared, invalid = appendEvent(encoder, e.updates, e.bytes, &c.events[i])
 			// The schema that this client knows may be old, so look before saying "invalid".
 			c.stale = c.stale || invalid != nil && firstRound
 		}
@@ -265,6 +270,9 @@ func (c *writeCall) finish() {
 		}
 		r := &c.results[i]
 		c.summarize(r, updates[:n])
+		if c.ofCheck && c.codec != nil {
+			c.codec.Schema().ExplainLongFields(&c.events[i], r)
+		}
 		updates = updates[n:]
 		switch r.Status {
 		case api.Unknown:

@@ -136,18 +136,24 @@ func (e *Encoder) result(prefix string, result *api.Result) {
 	if result.Err != nil {
 		e.error(`,"error":`, result.Err)
 	}
-	if len(result.SavedFor) > 0 {
-		separator := `,"saved_for":[`
-		for _, entity := range result.SavedFor {
-			e.text(separator, entity)
-			separator = ","
-		}
-		e.raw("]")
-	}
+	e.names(`,"saved_for":[`, result.SavedFor)
+	e.names(`,"too_long":[`, result.TooLong)
+	e.names(`,"not_saved_for":[`, result.NotSavedFor)
 	if result.MayCount {
 		e.raw(`,"may_count":true`)
 	}
 	e.raw("}")
+}
+
+// names writes a list, unless it is empty.
+func (e *Encoder) names(prefix string, names []string) {
+	for _, name := range names {
+		e.text(prefix, name)
+		prefix = ","
+	}
+	if len(names) > 0 {
+		e.raw("]")
+	}
 }
 
 func (e *Encoder) answer(question *api.Question, answer *api.Answer) {

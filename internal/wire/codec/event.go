@@ -44,6 +44,7 @@ type Encoder struct {
 	codec   *Codec
 	chunk   *Chunk // nil for live events
 	row     schema.Row
+	long    schema.LongFields // of the row
 	scratch []byte
 }
 
@@ -66,6 +67,17 @@ func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Up
 	return updates, buf, undeclared, nil
 }
 
+// AppendCheckEvent is Append for the event of a check. A string that is too long keeps that event only out of the
+// entities and objects that need the string.
+func (e *Encoder) AppendCheckEvent(updates []Update, buf []byte, event *api.Event) (_ []Update, _ []byte, undeclared int, err *api.Error) {
+	undeclared, e.long, err = e.codec.schema.BindCheckEvent(e.row, event)
+	if err == nil {
+		updates, buf = e.appendUpdates(updates, buf, event.Time.UnixMilli())
+	}
+	e.long = nil
+	return updates, buf, undeclared, err
+}
+
 // AppendBound is Append for an event that the schema has bound already. Values past the schema's own are ignored.
 func (e *Encoder) AppendBound(updates []Update, buf []byte, row schema.Row, time int64) ([]Update, []byte) {
 	copy(e.row, row)
@@ -77,7 +89,7 @@ func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Upd
 	skipped := e.chunk.needless(e.row, time)
 	for i := range e.codec.layout.Entities {
 		entity := &e.codec.layout.Entities[i]
-		if !entity.HasKey(e.row) || skipped&(1<<i) != 0 {
+		if !entity.HasKey(e.row) || skipped&(1<<i) != 0 || e.long.HasAny(entity.Key) {
 			continue
 		}
 		var from []int64
@@ -126,7 +138,7 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 	}
 	for i := range entity.Slots {
 		slot := &entity.Slots[i]
-		if (from != nil && time < from[i]) || !slot.Takes(e.row) {
+		if (from != nil && time < from[i]) || !slot.Takes(e.row) || e.long.NeededBy(&slot.Object) {
 			continue
 		}
 		dst[mask+i/8] |= 1 << (i % 8)

@@ -117,22 +117,29 @@ func (k *NamedCheck) Plan(p *Plan, fields []api.Field, answers []api.Answer) *ap
 	s := k.codec.schema
 	p.row = slices.Grow(p.row[:0], s.RowLen())[:s.RowLen()]
 	defer clear(p.row) // a kept plan must not keep the event's text
-	if _, err := s.BindFields(p.row, fields); err != nil {
+	if _, err := s.BindCheckFields(p.row, fields); err != nil {
 		return err
 	}
 	k.PlanRow(p, p.row, answers)
 	return nil
 }
 
+const reasonTooLong = "the event's field for this key or member is too long, so nothing is known of it"
+
 // PlanRow is Plan for an event that the schema has already bound.
 func (k *NamedCheck) PlanRow(p *Plan, row schema.Row, answers []api.Answer) {
 	p.Queries, p.Refused = p.Queries[:0], p.Refused[:0]
 	for i := range k.subjects {
 		about := &k.subjects[i]
-		hasKey := about.setKey(p, row)
+		longKey := slices.ContainsFunc(about.key, func(field schema.FieldID) bool { return schema.IsTooLong(row[field]) })
+		hasKey := !longKey && about.setKey(p, row)
 		var query *Query
 		for j := range about.questions {
 			question := &about.questions[j]
+			if longKey || question.member != 0 && schema.IsTooLong(row[question.member]) {
+				answers[question.index] = api.Answer{Kind: api.AnswerNone, Reason: reasonTooLong}
+				continue
+			}
 			if !hasKey || question.member != 0 && row[question.member].IsAbsent() {
 				answers[question.index] = api.Answer{Kind: api.AnswerNone, Complete: true}
 				continue

@@ -1,0 +1,91 @@
+package schema
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// LongFields lists the fields of a check's event whose strings are too long to be stored.
+//
+// A shopper chooses many of an event's strings. If one could make the event invalid, it would switch off every rule of
+// the check. So the event is left out only of the entities and objects that need such a field. A condition on a string
+// needs no storage, and is tested on the whole value.
+type LongFields []FieldID
+
+// IsTooLong reports whether a value is a string that Lately can't store.
+func IsTooLong(v api.Value) bool { return len(v.Text()) > api.MaxStringBytes }
+
+func (l *LongFields) add(id FieldID) {
+	if !l.Has(id) {
+		*l = append(*l, id)
+	}
+}
+
+// Has reports whether the field is too long.
+func (l LongFields) Has(id FieldID) bool { return slices.Contains(l, id) }
+
+// HasAny reports whether any of the fields is too long.
+func (l LongFields) HasAny(ids []FieldID) bool { return len(l) > 0 && slices.ContainsFunc(ids, l.Has) }
+
+// NeededBy reports whether an object would have to store one of the fields, or compare it as a number or a bool.
+func (l LongFields) NeededBy(o *Object) bool {
+	converts := func(c Condition) bool { return l.Has(c.Field) && len(c.Ints)+len(c.Floats)+len(c.Bools) > 0 }
+	return len(l) > 0 && (l.Has(o.Input) || l.HasAny(o.Fields) || slices.ContainsFunc(o.Where, converts))
+}
+
+// BindCheckEvent is Bind for the event of a check. Strings that are too long stay in the row, and it lists their fields.
+// They make the event invalid only if they leave it no entity to update.
+func (s *Schema) BindCheckEvent(row Row, event *api.Event) (undeclared int, long LongFields, err *api.Error) {
+	undeclared, err = s.bind(row, event, &long)
+	if err != nil || len(long) == 0 {
+		return undeclared, long, err
+	}
+	if slices.ContainsFunc(s.Entities, func(e Entity) bool { return e.HasKey(row) && !long.HasAny(e.Key) }) {
+		return undeclared, long, nil
+	}
+	undeclared, err = s.Bind(row, event) // for the error, which names the field
+	return undeclared, nil, err
+}
+
+// BindCheckFields is BindFields for the event of a check.
+func (s *Schema) BindCheckFields(row Row, fields []api.Field) (long LongFields, err *api.Error) {
+	_, err = s.bindFields(row, fields, &long)
+	return long, err
+}
+
+// ExplainLongFields notes in the result of a check's event which of its fields are too long, and what goes without the event.
+func (s *Schema) ExplainLongFields(event *api.Event, result *api.Result) {
+	if !slices.ContainsFunc(event.Fields, func(f api.Field) bool { return IsTooLong(f.Value) }) {
+		return
+	}
+	row := make(Row, s.RowLen())
+	_, long, err := s.BindCheckEvent(row, event)
+	if err != nil {
+		return
+	}
+	result.TooLong, result.NotSavedFor = nil, nil
+	for _, id := range long {
+		result.TooLong = append(result.TooLong, s.FieldByID(id).Name)
+	}
+	for i := range s.Entities {
+		if entity := &s.Entities[i]; entity.HasKey(row) {
+			result.NotSavedFor = append(result.NotSavedFor, long.omissionsOf(entity, row)...)
+		}
+	}
+}
+
+// omissionsOf names an entity that goes without the event in row, or else those of its objects that do.
+func (l LongFields) omissionsOf(entity *Entity, row Row) (names []string) {
+	if l.HasAny(entity.Key) {
+		return []string{entity.Name}
+	}
+	for i := range entity.Objects {
+		o := &entity.Objects[i]
+		fails := func(c Condition) bool { return (!l.Has(c.Field) || len(c.Strings) > 0) && !c.holds(row[c.Field]) }
+		if l.NeededBy(o) && !row[o.Input].IsAbsent() && !slices.ContainsFunc(o.Where, fails) {
+			names = append(names, entity.Name+"."+o.Name)
+		}
+	}
+	return names
+}

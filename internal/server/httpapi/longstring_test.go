@@ -1,0 +1,58 @@
+package httpapi_test
+
+import (
+	"strings"
+	"testing"
+)
+
+const longStringSchema = `
+fields: {card: string, device: string, agent: string, amount: int}
+require: [agent]
+entities:
+  card:
+    key: card
+    objects:
+      tries:  {counter: {}, keep: 1h, bucket: 1s}
+      people: {counter: {}, where: {agent: {not: robot}}, keep: 1h, bucket: 1s}
+      large:  {counter: {}, where: {amount: {lt: 100}}, keep: 1h, bucket: 1s}
+      agents: {distinct: {of: agent}, keep: 1h, bucket: 1s}
+      latest: {sequence: {fields: [agent], limit: 5}, keep: 1h}
+  device:
+    key: device
+    objects:
+      tries: {counter: {}, keep: 1h, bucket: 1s}
+checks:
+  pay:
+    tries:  {ask: card.tries, window: 1m}
+    people: {ask: card.people, window: 1m}
+    large:  {ask: card.large, window: 1m}
+    agents: {ask: card.agents, window: 1m}
+    known:  {ask: card.agents, window: 1m, member: agent, exclude_event: true}
+    device: {ask: device.tries, window: 1m}
+`
+
+func TestALongStringDoesNotSwitchACheckOff(t *testing.T) {
+	_, node := start(t, longStringSchema)
+	long := strings.Repeat("1", 1025)
+	for save, status := range map[string]string{"first": "saved", "after": "pending"} {
+		node.run("save "+save, func(c caller) {
+			card := fresh()
+			pay := func(fields ...any) reply {
+				c.t.Helper()
+				return c.post("/v1/checks/pay", object{"save": save, "event": set(event("card", card, "device", card, "agent", "a", "amount", 1), fields...)})
+			}
+			pay("agent", long).is(200, "values.tries", "1", "values.people", "1", "values.agents", "0", "values.known", "<nil>", "values.device", "1",
+				"result.status", status, "result.too_long", "[agent]", "result.not_saved_for", "[card.agents card.latest]").says("incomplete.known", "too long")
+			pay("device", long).is(200, "values.tries", "2", "values.agents", "1", "values.device", "<nil>", "result.not_saved_for", "[device]")
+			pay("amount", long).is(200, "values.tries", "3", "values.large", "2", "result.not_saved_for", "[card.large]")
+			pay().is(200, "values.tries", "4", "result.too_long", "-", "result.not_saved_for", "-")
+			c.post("/v1/check", object{"save": save, "event": event("card", card, "agent", long), "questions": []object{inHour("card", card, "tries")}}).
+				is(200, "answers.0.value", "5", "result.too_long", "[agent]")
+			c.eventually(func() reply { return c.ask(inHour("card", card, "tries")) }, "answers.0.value", "5")
+
+			pay("id", long).is(422, "result.error.code", "invalid")
+			pay("card", long, "device", long).is(422, "result.error.code", "invalid").says("result.error.message", "1025 bytes")
+			c.record(event("card", card, "agent", long)).is(422, "results.0.error.code", "invalid")
+		})
+	}
+}
