@@ -7,12 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/bench/report"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
@@ -70,9 +72,10 @@ func TestOwnCluster(t *testing.T) {
 
 func TestScenariosGiveTheirFigures(t *testing.T) {
 	for args, figure := range map[string]string{
-		"--scenario peak --peak-after 0s --peak-for 1s":                                  "peak_check_p99_ms",
-		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s":           "saved_share_of_capacity",
-		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s --nodes 1": "saved_share_of_capacity",
+		"--scenario peak --peak-after 0s --peak-for 1s":                                                   "peak_check_p99_ms",
+		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s":                            "saved_share_of_capacity",
+		"--scenario overload --write-capacity 200 --bot-after 1s --bot-for 1s --nodes 1":                  "saved_share_of_capacity",
+		"--scenario check-overload --check-capacity 200 --peak-after 0s --peak-for 1s --check-timeout 1m": "answered_share_of_capacity",
 		"--scenario slow-node": "settled_check_p99_ms",
 		"--scenario blocking":  "record_events_per_s",
 	} {
@@ -80,6 +83,32 @@ func TestScenariosGiveTheirFigures(t *testing.T) {
 		if s.Figures[figure] <= 0 {
 			t.Errorf("%s gave no %s:\n%s", args, figure, out)
 		}
+	}
+}
+
+func TestWorkIsCountedForNodesAndClients(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux gives the counts")
+	}
+	out, s := judged(t, append([]string{"--shards", "12"}, tiny...)...)
+	for _, work := range []probe.Work{s.ServerWork, s.ClientWork} {
+		if work.Packets < 1 || work.ContextSwitches == 0 || work.Allocations == 0 {
+			t.Errorf("too little was counted:\n%s", out)
+		}
+	}
+}
+
+func TestACheckThatOutlastsItsTimeoutFails(t *testing.T) {
+	out, s := summarized(t, slices.Concat(tiny, strings.Fields("--shards 12 --scenario freeze-two --duration 6s --check-timeout 50ms"))...)
+	if s.Series.FailedShare[0] < 0.2 || s.Series.FailedShare[2] < 0.2 || s.CheckMax != report.Never {
+		t.Errorf("two of three nodes were frozen for most of the first and third seconds:\n%s", out)
+	}
+}
+
+func TestABotThatSharesTheClientsIsJudgedApart(t *testing.T) {
+	out, s := judged(t, slices.Concat(tiny, strings.Fields("--shards 12 --scenario hot-checks --bot-rate 1000 --duration 6s --clients 20 --processes 2"))...)
+	if bot := s.Attack; bot == nil || bot.Judged < 1000 || bot.Clients != 20 || s.ChecksPerSec > 300 || s.CheckMax < 200 {
+		t.Errorf("the bot or the pause is missing, or is mixed with the ordinary traffic:\n%s", out)
 	}
 }
 
@@ -153,6 +182,8 @@ func TestBadOptionsAreRefusedBeforeAnythingStarts(t *testing.T) {
 		"--callers few":                          "--callers",
 		"--clients 2 --processes 3":              "at most --clients",
 		"--duration 1500ms":                      "--duration",
+		"--check-timeout 0s":                     "--check-timeout",
+		"--scenario check-overload":              "--check-capacity",
 		"--checks-per-s 0":                       "--checks-per-s",
 		"--server-cpus 5-1":                      "not a CPU number",
 		"--server-cpus 0 --client-cpus 0":        "overlap",

@@ -83,7 +83,7 @@ type worker struct {
 
 func (c *runner) planWorkers() []worker {
 	switch {
-	case c.scenario.bot == nil:
+	case c.scenario.bot == nil || c.scenario.botSharesClients:
 		return workersOn(c.ClientCPUs, c.processes(), 0)
 	case !c.scenario.floods:
 		return workersOn(c.ClientCPUs, c.processes(), 1)

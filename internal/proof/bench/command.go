@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -80,6 +81,12 @@ func (p *program) runRounds(cmd *cobra.Command, o options) error {
 	}
 	if scenario, known := findScenario(o.Scenario); known && scenario.defaults != nil {
 		scenario.defaults(&o, cmd.Flags().Changed)
+	}
+	if o.Scenario == "check-overload" && !(o.CheckCapacity > 0 && o.CheckCapacity >= o.ChecksPerSec) {
+		return errors.New("--scenario check-overload needs a --check-capacity that is at least --checks-per-s")
+	}
+	if o.Pause < 0 || o.Pause > time.Second {
+		return errors.New("--pause must be from 0s to 1s")
 	}
 	if err := o.chooseCPUs(); err != nil {
 		return err

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
-	"sync"
+	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/proof/bench/load"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
@@ -74,7 +76,7 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 	}
 
 	// The nodes can't tell a flood's callbacks from blocking calls, which would cost more than the load's CPUs can give.
-	calls := load.Calls{Blocking: config.Shape.Pods && !p.isBot, CheckTimeout: load.DefaultCalls.CheckTimeout, RecordTimeout: p.EventTimeout}
+	calls := load.Calls{Blocking: config.Shape.Pods && !p.isBot, CheckTimeout: p.CheckTimeout, RecordTimeout: p.EventTimeout}
 	calls.AnyFresh, calls.DisableHedging, calls.Gather = p.AnyFresh, !p.Hedge, p.Gather
 	clients, err := dialClients(ctx, p.target, p.endpoint, config.Workload, calls, clientCount)
 	if err != nil {
@@ -106,7 +108,13 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 			return nil, err
 		}
 	}
-	defer runtime.KeepAlive(steadyHeap(config.Plan.ChecksPerSec / float64(p.workers)))
+	checksPerSec := config.Plan.ChecksPerSec * p.PeakFactor
+	var bot *load.Config
+	if scenario.botSharesClients {
+		bot = p.sharedBot(scenario, config)
+		checksPerSec += p.BotRate
+	}
+	defer runtime.KeepAlive(steadyHeap(checksPerSec / float64(p.workers)))
 
 	start, err := p.startTime(cmd)
 	if err != nil {
@@ -119,9 +127,28 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 		}
 	}
 
-	part, err := runWatched(ctx, store, config, servers)
-	if err != nil {
+	var part, botPart *report.Part
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		part, err = p.runWatched(ctx, store, config, servers)
+		return err
+	})
+	if bot != nil {
+		bot.Plan.Start = start.Add(p.Warmup + p.BotAfter)
+		group.Go(func() (err error) {
+			botPart, err = load.Run(ctx, store, *bot)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	if bot != nil {
+		botPart.Callers, botPart.Clients = config.Shape.Name, clientCount
+		if p.startFlag != "-" { // the other processes may be on other machines
+			botPart.ClockSlack = p.ClockSlack
+		}
+		part.Bot = botPart
 	}
 	part.Target, part.Scenario, part.Warmup = p.Target, p.Scenario, config.Warmup
 	part.Callers, part.Clients = config.Shape.Name, clientCount
@@ -135,15 +162,15 @@ func (p *process) drive(cmd *cobra.Command, watch bool) (*report.Part, error) {
 // share returns what this process is to send, through how many clients, and how long after the run's start.
 func (p *process) share(scenario scenario) (config load.Config, clients int, delay time.Duration, err error) {
 	config = load.Config{
-		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(), Warmup: p.Warmup,
+		Workload: p.workload(), Worker: p.worker, ClockSlack: p.ClockSlack, Shape: p.shape(), Warmup: p.Warmup, CheckTimeout: p.CheckTimeout,
 		Plan: workload.Plan{Seed: p.Seed, Length: p.Warmup + p.Duration, ChecksPerSec: p.ChecksPerSec, Workers: p.workers, Peak: p.peak()},
 	}
 	clients = shareOf(p.clients(p.workers), p.worker, p.workers)
 	if !p.isBot {
 		return config, clients, 0, nil
 	}
-	if scenario.bot == nil {
-		return config, 0, 0, fmt.Errorf("--scenario %s has no bot", p.Scenario)
+	if scenario.bot == nil || scenario.botSharesClients {
+		return config, 0, 0, fmt.Errorf("--scenario %s has no process for a bot", p.Scenario)
 	}
 	config.Workload, config.Warmup = scenario.bot(&p.traffic), 0
 	if !scenario.floods {
@@ -154,32 +181,68 @@ func (p *process) share(scenario scenario) (config load.Config, clients int, del
 	return config, clients, p.Warmup + p.BotAfter, nil
 }
 
-// runWatched sends the load, and measures this process's CPU time after the warm-up. It measures the servers too, unless
-// they are nil.
-func runWatched(ctx context.Context, store load.Store, config load.Config, servers *remoteCluster) (*report.Part, error) {
-	var watchers sync.WaitGroup
+// sharedBot returns this process's share of a bot that sends through the ordinary clients. The caller sets its start.
+func (p *process) sharedBot(scenario scenario, ordinary load.Config) *load.Config {
+	bot := &load.Config{
+		Workload: scenario.bot(&p.traffic), Worker: p.worker, CheckTimeout: p.CheckTimeout,
+		Shape: load.Shape{Pods: ordinary.Shape.Pods, SaveAfter: true},
+		Plan:  workload.Plan{Seed: ^p.Seed, Length: p.botLength(), ChecksPerSec: p.BotRate, Workers: p.workers},
+	}
+	bot.Workload.FollowedShare() // the first call is slow
+	return bot
+}
+
+// runWatched sends the load, and measures this process after the warm-up. It measures the servers too, unless they are nil.
+func (p *process) runWatched(ctx context.Context, store load.Store, config load.Config, servers *remoteCluster) (*report.Part, error) {
+	var watchers errgroup.Group
 	var cpu time.Duration
+	var work probe.Work
 	var usage probe.Usage
 	from, to := config.Plan.Start.Add(config.Warmup), config.Plan.Start.Add(config.Plan.Length)
-	watchers.Go(func() {
+	watchers.Go(func() error {
+		meter := probe.NewOwnMeter()
+		defer meter.Close()
 		probe.SleepUntil(ctx, from)
-		before := probe.OwnCPU()
+		cpuBefore, workBefore := meter.Read()
 		probe.SleepUntil(ctx, to)
-		cpu = probe.OwnCPU() - before
+		cpu, work = meter.Read()
+		cpu -= cpuBefore
+		work.Add(workBefore, -1)
+		return nil
 	})
+	if p.ClientProfile != "" && p.worker == p.workers-1 && !p.isBot {
+		watchers.Go(func() error { return profileCPU(ctx, p.ClientProfile, from, to) })
+	}
 	if servers != nil {
-		watchers.Go(func() { usage = watchServers(ctx, servers, from, to, to.Sub(from)) })
+		watchers.Go(func() error {
+			usage = watchServers(ctx, servers, from, to, to.Sub(from))
+			return nil
+		})
 	}
 	part, err := load.Run(ctx, store, config)
 	if err != nil {
 		return nil, err
 	}
-	watchers.Wait()
-	part.ClientCPU = cpu
+	if err := watchers.Wait(); err != nil {
+		return nil, err
+	}
+	part.ClientCPU, part.ClientWork = cpu, work
 	if servers != nil {
 		part.Servers, part.Floors = &usage, &servers.floors
 	}
 	return part, nil
+}
+
+func profileCPU(ctx context.Context, path string, from, to time.Time) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("--client-profile: %w", err)
+	}
+	probe.SleepUntil(ctx, from)
+	err = pprof.StartCPUProfile(file)
+	probe.SleepUntil(ctx, to)
+	pprof.StopCPUProfile()
+	return errors.Join(err, file.Close())
 }
 
 // shardWatcher is a store that can tell which checks share a shard with an attack.

@@ -65,6 +65,7 @@ func failover(f fault) func(context.Context, *runner) (*report.Summary, error) {
 		c.describeOutage(run.Main, failAt, returnAt)
 		back := run.Main.Measured(run.Main.Checks).Slice(int(returnAt/time.Second), int(c.Duration/time.Second))
 		c.figures["return_worst_second_p99_ms"] = float64(back.Worst(0.99))
+		c.figures["return_worst_second_failed_share"] = back.WorstFailedShare()
 		return summary, nil
 	}
 }
@@ -74,7 +75,10 @@ func failover(f fault) func(context.Context, *runner) (*report.Summary, error) {
 func (c *runner) describeOutage(part *report.Part, from, to time.Duration) {
 	first, end := int(from/time.Second)-1, int(to/time.Second)
 	c.figures["writes_resume_ms"] = float64(part.Measured(part.Acks).Slice(first, end).Worst(1))
-	c.figures["outage_worst_second_p99_ms"] = float64(part.Measured(part.Checks).Slice(first, end).Worst(0.99))
+	checks := part.Measured(part.Checks).Slice(first, end)
+	c.figures["outage_worst_second_p99_ms"] = float64(checks.Worst(0.99))
+	c.figures["outage_worst_second_failed_share"] = checks.WorstFailedShare()
+	c.figures["outage_failed_checks"] = float64(checks.Total().Failed())
 }
 
 // timeReturn brings a node back, and notes how long it took to catch up.

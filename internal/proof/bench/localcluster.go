@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/proof/bench/probe"
@@ -25,11 +26,15 @@ type localCluster struct {
 	processes   *target.Nodes
 	network     *faults.Network // if Setup.Proxied
 	stopGateway func()
+	gatewayPID  int
 	keep        bool
+
+	metersMu sync.Mutex
+	meters   map[int]*probe.Meter // by process ID
 }
 
 func (t latelyTarget) Start(ctx context.Context, setup Setup) (_ Cluster, err error) {
-	c := &localCluster{stopGateway: func() {}, keep: setup.Keep != ""}
+	c := &localCluster{stopGateway: func() {}, keep: setup.Keep != "", meters: map[int]*probe.Meter{}}
 	defer func() {
 		if err != nil {
 			_ = c.Stop() // the first error says more
@@ -119,6 +124,7 @@ func (c *localCluster) startGateway(ctx context.Context, setup Setup) error {
 	if err != nil {
 		return err
 	}
+	c.gatewayPID = gateway.Process.Pid
 	for ready := target.NewNodes(nil, "", nil, time.Second); !ready.Ready(ctx, c.endpoint.Gateway) && ctx.Err() == nil; {
 		select {
 		case err := <-ended:
@@ -149,11 +155,33 @@ func (c *localCluster) Read(ctx context.Context) probe.Readings {
 		gateway.Levels, gateway.GatewayCPUSeconds = probe.Levels{}, gateway.CPUSeconds // it holds no copies
 		readings[c.endpoint.Gateway] = gateway
 	}
+	c.addKernelCounts(readings, c.endpoint.Gateway, c.gatewayPID)
+	for _, process := range c.Processes() {
+		c.addKernelCounts(readings, process.HTTP, process.PID)
+	}
 	return readings
+}
+
+// addKernelCounts completes the reading of the process at addr, if there is one.
+func (c *localCluster) addKernelCounts(readings probe.Readings, addr string, pid int) {
+	reading, ok := readings[addr]
+	if !ok {
+		return
+	}
+	c.metersMu.Lock()
+	defer c.metersMu.Unlock()
+	if c.meters[pid] == nil {
+		c.meters[pid] = probe.NewMeter(pid)
+	}
+	reading.Add(c.meters[pid].Read(), 1)
+	readings[addr] = reading
 }
 
 func (c *localCluster) Stop() error {
 	c.stopGateway()
+	for _, meter := range c.meters {
+		meter.Close()
+	}
 	if c.network != nil {
 		defer c.network.Close()
 	}

@@ -41,29 +41,32 @@ type traffic struct {
 
 	Callers      string
 	Clients      int
+	CheckTimeout time.Duration
 	EventTimeout time.Duration
 	Hedge        bool
 	Gather       time.Duration
 	AnyFresh     bool
 
-	Scenario     string
-	ChecksPerSec float64
-	Duration     time.Duration
-	Warmup       time.Duration
-	ClockSlack   time.Duration
-	BotRate      float64
-	BotAfter     time.Duration
-	BotFor       time.Duration
-	PeakFactor   float64
-	PeakAfter    time.Duration
-	PeakFor      time.Duration
-	Gateway      string
+	Scenario        string
+	ChecksPerSec    float64
+	Duration        time.Duration
+	Warmup          time.Duration
+	ClockSlack      time.Duration
+	BotRate         float64
+	BotAfter        time.Duration
+	BotFor          time.Duration
+	PeakFactor      float64
+	PeakEventFactor float64
+	PeakAfter       time.Duration
+	PeakFor         time.Duration
+	Gateway         string
+	ClientProfile   string
 }
 
 func defaultTraffic() traffic {
 	return traffic{
 		Target: "lately", Workload: "tallowmere", Size: "small", Nodes: 3, History: 100,
-		Callers: load.Shapes[0].Name, EventTimeout: load.DefaultCalls.RecordTimeout, Hedge: true,
+		Callers: load.Shapes[0].Name, CheckTimeout: load.DefaultCalls.CheckTimeout, EventTimeout: load.DefaultCalls.RecordTimeout, Hedge: true,
 		Scenario: "steady", ChecksPerSec: 5000, Duration: 30 * time.Second, Warmup: 3 * time.Second,
 		ClockSlack: time.Second, BotRate: 20_000, BotAfter: 30 * time.Second,
 		PeakFactor: 1, PeakAfter: 5 * time.Second, PeakFor: 5 * time.Second,
@@ -83,6 +86,7 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&t.History, "history", t.History, "events to load first, for each account")
 	flags.StringVar(&t.Callers, "callers", t.Callers, "who sends the traffic; see above")
 	flags.IntVar(&t.Clients, "clients", t.Clients, "separate clients in all (default: for pods, 10 for each node and at least 200; otherwise one for each load process)")
+	flags.DurationVar(&t.CheckTimeout, "check-timeout", t.CheckTimeout, "how long a caller waits for a check; a later answer counts as failed")
 	flags.DurationVar(&t.EventTimeout, "event-timeout", t.EventTimeout, "how long a caller waits for an acknowledgement")
 	flags.BoolVar(&t.Hedge, "hedge", t.Hedge, "Go clients also send a slow read to the shard's other copies")
 	flags.DurationVar(&t.Gather, "gather", t.Gather, "how long Go clients hold an event back to fill a packet (default that of the client)")
@@ -92,13 +96,15 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&t.Duration, "duration", t.Duration, "measured time, in whole seconds")
 	flags.DurationVar(&t.Warmup, "warmup", t.Warmup, "load before the measured time; its answers are judged, and its failures count")
 	flags.DurationVar(&t.ClockSlack, "clock-slack", t.ClockSlack, "how far the nodes' clocks may be from this one, when judging where a window starts")
-	flags.Float64Var(&t.BotRate, "bot-rate", t.BotRate, "the bot's events a second")
+	flags.Float64Var(&t.BotRate, "bot-rate", t.BotRate, "the bot's events a second; with hot-checks, each is a check")
 	flags.DurationVar(&t.BotAfter, "bot-after", t.BotAfter, "measured time before the bot starts")
 	flags.DurationVar(&t.BotFor, "bot-for", t.BotFor, "how long the bot runs (default to the end)")
 	flags.Float64Var(&t.PeakFactor, "peak-factor", t.PeakFactor, "what all traffic is multiplied by in the peak; 4 with --scenario peak")
+	flags.Float64Var(&t.PeakEventFactor, "peak-event-factor", t.PeakEventFactor, "a lower factor for the events that have no check (default --peak-factor)")
 	flags.DurationVar(&t.PeakAfter, "peak-after", t.PeakAfter, "measured time before the peak")
 	flags.DurationVar(&t.PeakFor, "peak-for", t.PeakFor, "how long the peak lasts")
 	flags.StringVar(&t.Gateway, "gateway", t.Gateway, "with --addr and --target http, the gateway's `HOST:PORT`")
+	flags.StringVar(&t.ClientProfile, "client-profile", t.ClientProfile, "the last load process writes a CPU profile of its measured time to `FILE`")
 }
 
 // args returns the flags that give another process the same options.
@@ -137,6 +143,8 @@ func (t *traffic) settle() error {
 		return fmt.Errorf("there is no --callers %q; --help lists them", t.Callers)
 	case t.Clients < 0 || t.Clients > maxClients:
 		return fmt.Errorf("--clients must be from 1 to %d", maxClients)
+	case t.CheckTimeout <= 0 || t.CheckTimeout > time.Minute:
+		return errors.New("--check-timeout must be above 0, and at most 1m")
 	case t.EventTimeout <= 0 || t.EventTimeout > time.Minute:
 		return errors.New("--event-timeout must be above 0, and at most 1m")
 	case !known:
@@ -165,6 +173,10 @@ func (t *traffic) settle() error {
 		return errors.New("--bot-for must be whole seconds, and end within --duration")
 	case !(t.PeakFactor >= 1 && t.PeakFactor <= 1000):
 		return errors.New("--peak-factor must be from 1 to 1000")
+	case !(t.PeakEventFactor >= 0 && t.PeakEventFactor <= t.PeakFactor):
+		return errors.New("--peak-event-factor may be at most --peak-factor")
+	case scenario.botSharesClients && t.Target != "lately":
+		return fmt.Errorf("--scenario %s needs --target lately", t.Scenario)
 	case t.PeakFactor > 1 && (t.PeakFor == 0 || !t.fitsInRun(t.PeakAfter, t.PeakFor)):
 		return errors.New("--peak-after and --peak-for must be whole seconds, and end within --duration")
 	}
@@ -174,7 +186,7 @@ func (t *traffic) settle() error {
 func (t *traffic) botLength() time.Duration { return cmp.Or(t.BotFor, t.Duration-t.BotAfter) }
 
 func (t *traffic) peak() workload.Peak {
-	return workload.Peak{From: t.Warmup + t.PeakAfter, To: t.Warmup + t.PeakAfter + t.PeakFor, Factor: t.PeakFactor}
+	return workload.Peak{From: t.Warmup + t.PeakAfter, To: t.Warmup + t.PeakAfter + t.PeakFor, Factor: t.PeakFactor, EventFactor: t.PeakEventFactor}
 }
 
 func wholeSeconds(d time.Duration) bool { return d >= 0 && d%time.Second == 0 }
@@ -207,7 +219,9 @@ type options struct {
 	Rates          []float64
 	LoopCallers    int
 	WriteCapacity  float64
+	CheckCapacity  float64
 	OverloadFactor float64
+	Pause          time.Duration
 	NodeDelay      time.Duration
 	TailMB         float64
 	FillRate       float64
@@ -232,9 +246,11 @@ func (o *options) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.TLS, "tls", false, "give the cluster certificates and tokens")
 	flags.Float64SliceVar(&o.Rates, "rates", nil, "capacity: try just these checks/s, in turn, instead of searching")
 	flags.IntVar(&o.LoopCallers, "loop-callers", 16, "blocking: goroutines that share one client")
+	flags.Float64Var(&o.CheckCapacity, "check-capacity", 0, "check-overload: the checks/s that the nodes can answer, as --scenario capacity finds")
 	flags.Float64Var(&o.WriteCapacity, "write-capacity", 0, "overload: the capacity in events/s (default: search for it, from --bot-rate)")
-	flags.Float64Var(&o.OverloadFactor, "overload-factor", 10, "overload: the multiple of that capacity to send")
+	flags.Float64Var(&o.OverloadFactor, "overload-factor", 10, "overload: the multiple of that capacity to send; 2 with check-overload")
 	flags.DurationVar(&o.NodeDelay, "node-delay", 8*time.Millisecond, "slow-node: the delay")
+	flags.DurationVar(&o.Pause, "pause", 0, "how long nodes are frozen (default 300ms for hot-checks, and 600ms for freeze-two); 0s leaves the pause out")
 	flags.Float64Var(&o.TailMB, "tail-mb", 3000, "long-tail: megabytes of log since the last checkpoint")
 	flags.Float64Var(&o.FillRate, "fill-checks-per-s", 40_000, "long-tail: the load that writes that log")
 	flags.Uint64Var(&o.EdgeItems, "edge-items", 20_000_000, "window-edge: buckets and set members that expire together")

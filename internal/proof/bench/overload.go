@@ -38,7 +38,46 @@ func peak(ctx context.Context, c *runner) (*report.Summary, error) {
 		report.Mark{At: c.PeakAfter.Seconds(), What: "the peak starts"},
 		report.Mark{At: (c.PeakAfter + c.PeakFor).Seconds(), What: "the peak ends"})
 	c.describeOverload("peak", run.Main, c.PeakAfter, c.PeakAfter+c.PeakFor)
+
+	inPeak := func(s report.Series) *report.Histogram {
+		return run.Main.Measured(s).Between(c.PeakAfter, c.PeakAfter+c.PeakFor).Total()
+	}
+	refusals := inPeak(run.Main.Refusals)
+	c.figures["peak_answered_checks_per_s"] = report.Ratio(float64(inPeak(run.Main.Checks).Succeeded()), c.PeakFor.Seconds())
+	c.figures["peak_refusal_p50_ms"] = float64(refusals.Quantile(0.5))
+	c.figures["peak_refusal_p99_ms"] = float64(refusals.Quantile(0.99))
+	c.figures["peak_refusals_within_8ms_share"] = report.Ratio(float64(refusals.Within(report.CheckLimit)), float64(refusals.Succeeded()))
+	c.describeChecks("2s_after_peak", run.Main.Measured(run.Main.Checks).Between(c.PeakAfter+c.PeakFor+2*time.Second, c.Duration))
 	return summary, nil
+}
+
+// checkOverloadDefaults runs at half the capacity before and after the peak. In the peak, the events that have no check
+// rise only to the capacity, so the excess is all checks.
+func checkOverloadDefaults(o *options, given func(string) bool) {
+	if !given("checks-per-s") {
+		o.ChecksPerSec = o.CheckCapacity / 2
+	}
+	if !given("overload-factor") {
+		o.OverloadFactor = 2
+	}
+	if !given("check-timeout") {
+		o.CheckTimeout = 100 * time.Millisecond
+	}
+	if !given("peak-for") {
+		o.PeakFor = 10 * time.Second
+	}
+	if !given("peak-factor") {
+		o.PeakFactor = o.OverloadFactor * o.CheckCapacity / o.ChecksPerSec
+	}
+	if !given("peak-event-factor") {
+		o.PeakEventFactor = min(o.CheckCapacity/o.ChecksPerSec, o.PeakFactor)
+	}
+}
+
+func checkOverload(ctx context.Context, c *runner) (*report.Summary, error) {
+	summary, err := peak(ctx, c)
+	c.figures["answered_share_of_capacity"] = report.Ratio(c.figures["peak_answered_checks_per_s"], c.CheckCapacity)
+	return summary, err
 }
 
 func overloadDefaults(o *options, given func(string) bool) {
@@ -144,8 +183,8 @@ func (c *runner) describeOverload(name string, part *report.Part, from, to time.
 			"after": series.Slice(end, len(series)).Total(),
 		} {
 			c.figures[when+"_"+kind+"_p99_ms"] = float64(waits.Quantile(0.99))
-			c.figures[when+"_"+kind+"_failed_share"] = report.Ratio(float64(waits.Failed()), float64(waits.Failed()+waits.Succeeded()))
+			c.figures[when+"_"+kind+"_failed_share"] = waits.FailedShare()
 		}
 	}
-	c.figures["recovered_s"] = report.SecondsToRecover(checks.Slice(end, len(checks)), acks.Slice(end, len(acks)))
+	c.describeRecovery(part, to, c.Duration)
 }

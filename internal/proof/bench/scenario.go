@@ -17,17 +17,19 @@ type scenario struct {
 	defaults    func(o *options, given func(flag string) bool)
 	run         func(context.Context, *runner) (*report.Summary, error)
 
-	bot        func(*traffic) *workload.Workload // one more load process
-	neighbours bool                              // time the checks that share the bot's shards
-	floods     bool                              // the bot has as many processes and clients as the ordinary traffic would
-	faults     bool                              // it stops or slows nodes
-	proxied    bool
-	anyTarget  bool
+	bot              func(*traffic) *workload.Workload // one more load process
+	neighbours       bool                              // time the checks that share the bot's shards
+	floods           bool                              // the bot has as many processes and clients as the ordinary traffic would
+	botSharesClients bool                              // the bot has no process of its own, and sends checks through the ordinary clients
+	faults           bool                              // it stops or slows nodes
+	proxied          bool
+	anyTarget        bool
 }
 
 func scenarios() []scenario {
 	// A bot's entities are new with each seed.
 	hotCard := func(t *traffic) *workload.Workload { return workload.HotCard(t.BotRate, t.Seed) }
+	checkingBot := func(t *traffic) *workload.Workload { return workload.HotChecks(t.Seed) }
 	cardFlood := func(t *traffic) *workload.Workload { return workload.CardFlood(t.BotRate, t.Seed) }
 	writeFlood := func(t *traffic) *workload.Workload { return workload.WriteFlood(t.BotRate, t.Accounts, t.Seed) }
 	edge := func(t *traffic) *workload.Workload { return workload.Edge(t.Seed) }
@@ -39,6 +41,10 @@ func scenarios() []scenario {
 		{name: "peak", about: "all traffic is multiplied by --peak-factor for --peak-for", run: peak, defaults: peakDefaults, anyTarget: true},
 		{name: "overload", about: "other callers send --overload-factor times the capacity in writes", run: overload,
 			defaults: overloadDefaults, bot: writeFlood, floods: true},
+		{name: "check-overload", about: "callers send --overload-factor times --check-capacity in checks, for --peak-for", run: checkOverload,
+			defaults: checkOverloadDefaults, anyTarget: true},
+		{name: "hot-checks", about: "a bot sends --bot-rate checks on one card, device and account through the ordinary clients; all nodes --pause", run: hotChecks,
+			defaults: hotChecksDefaults, bot: checkingBot, botSharesClients: true, neighbours: true, faults: true},
 		{name: "hot-card", about: "a bot pays with one card at ever new merchants, at --bot-rate", run: steady,
 			defaults: botDefaults, bot: hotCard, neighbours: true, anyTarget: true},
 		{name: "card-flood", about: "a bot tries ever new cards at one merchant, from one device", run: steady,
@@ -54,6 +60,7 @@ func scenarios() []scenario {
 		{name: "failover", about: "a node is killed, and returns", run: failover(kill), faults: true},
 		{name: "failover-freeze", about: "a node is frozen, and returns", run: failover(freeze), faults: true},
 		{name: "failover-cut", about: "a node is cut off, and returns; all traffic crosses proxies", run: failover(cut), faults: true, proxied: true},
+		{name: "freeze-two", about: "two nodes are frozen together for --pause, twice", run: freezeTwo, defaults: freezeTwoDefaults, faults: true},
 		{name: "failover-planned", about: "every node in turn is stopped with SIGTERM and restarted", run: plannedRestarts, faults: true},
 		{name: "import", about: `"lately import" loads a file of --import-events`, run: importBeside},
 	}

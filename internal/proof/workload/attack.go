@@ -22,6 +22,30 @@ func HotCard(eventsPerSec float64, space uint64) *Workload {
 	})
 }
 
+// HotChecks returns a bot whose every payment is a check. It uses one card, device and account, at a new merchant
+// each time, and asks all of Tallowmere's questions.
+func HotChecks(space uint64) *Workload {
+	w := Tallowmere(1, 0)
+	w.Name = "hot-checks"
+	w.Attack = true
+	w.EventsPerCheck = 1
+	w.LateShare, w.ResentShare = 0, 0
+	for i, q := range w.Questions {
+		if q.Object == cardAttempts || q.Object == cardMerchants || q.Object == deviceActivity {
+			w.Tallies = append(w.Tallies, i)
+		}
+	}
+	w.Draw = func(r *rand.Rand, e *Event) {
+		drawPayment(r, e, 0.5)
+		for _, field := range []int{FieldCard, FieldDevice, FieldAccount} {
+			e.Set(field, keyspace(space).key(field, outsider))
+		}
+		e.Set(FieldMerchant, r.Uint64())
+		e.Checked = true
+	}
+	return w
+}
+
 // CardFlood returns a bot that tries never-seen cards at one merchant from one
 // device, and asks about those two.
 func CardFlood(eventsPerSec float64, space uint64) *Workload {

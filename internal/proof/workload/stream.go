@@ -22,6 +22,8 @@ type Plan struct {
 type Peak struct {
 	From, To time.Duration
 	Factor   float64
+	// EventFactor, unless it is zero, is a lower factor for the events that have no check.
+	EventFactor float64
 }
 
 // Stream is one worker's part of the traffic, as a Poisson process.
@@ -104,7 +106,8 @@ func (w *Workload) estimateFollowedShare() float64 {
 func (s *Stream) Next(a *Arrival) bool {
 	for {
 		gap := s.rand.ExpFloat64() * s.meanGap
-		if s.at >= float64(s.peak.From) && s.at < float64(s.peak.To) {
+		inPeak := s.at >= float64(s.peak.From) && s.at < float64(s.peak.To)
+		if inPeak {
 			gap /= s.peak.Factor
 		}
 		s.at += gap
@@ -113,6 +116,9 @@ func (s *Stream) Next(a *Arrival) bool {
 		}
 		a.Event = Event{}
 		s.workload.Draw(s.rand, &a.Event)
+		if inPeak && s.peak.EventFactor != 0 && !a.Event.Checked && s.rand.Float64()*s.peak.Factor >= s.peak.EventFactor {
+			continue
+		}
 		followed := a.Event.Followed != 0
 		if s.judges && (followed || s.rand.Float64() < s.otherShare) || !s.judges && !followed {
 			break

@@ -136,6 +136,8 @@ type Workload struct {
 	Attack bool
 	// Flood marks an attack that may be more than its senders can send.
 	Flood bool
+	// Tallies, of a bot that sends from many processes, are the Questions whose answer is the number of its events.
+	Tallies []int
 	// OnlyAsks is set if live events aren't saved, and only say what to ask about.
 	OnlyAsks bool
 

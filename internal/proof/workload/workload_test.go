@@ -106,6 +106,17 @@ func TestAPeakMultipliesTheTrafficWhileItLasts(t *testing.T) {
 	}
 }
 
+func TestAPeakOfChecksRaisesOtherEventsLess(t *testing.T) {
+	plan := Plan{Seed: 3, Length: time.Second, ChecksPerSec: 6000, Workers: 1, Peak: Peak{To: time.Second, Factor: 4, EventFactor: 2}}
+	counts := map[bool]int{}
+	var a Arrival
+	for stream := Tallowmere(1000, 0).Stream(plan, 0); stream.Next(&a); {
+		counts[a.Event.Checked]++
+	}
+	near(t, "checks", counts[true], 4*6000)
+	near(t, "other events", counts[false], 2*34_000)
+}
+
 func TestAFloodIsSharedEvenly(t *testing.T) {
 	w, plan := WriteFlood(30_000, 1000, 1), Plan{Seed: 3, Length: time.Second, ChecksPerSec: BotChecksPerSec, Workers: 3}
 	for worker := range plan.Workers {

@@ -38,8 +38,10 @@ type Config struct {
 	Warmup     time.Duration // the start of the plan, which isn't timed
 	Model      *oracle.Model // worker 0's; it is brought up to date
 	ClockSlack time.Duration
-	Shape      Shape
-	Neighbours bool // keep a series of the checks that the store marks as Neighbour
+	// CheckTimeout, unless it is zero, fails a check whose answer comes later than this after the check was due.
+	CheckTimeout time.Duration
+	Shape        Shape
+	Neighbours   bool // keep a series of the checks that the store marks as Neighbour
 }
 
 type run struct {
@@ -189,6 +191,8 @@ func (r *run) ask(a *workload.Arrival) {
 	if r.follows(&c.Event) {
 		c.Answers = make([]oracle.Answer, len(r.Workload.Questions))
 		c.judged = r.judge.Asked(&c.Event, r.Shape.save())
+	} else if r.Workload.Tallies != nil {
+		r.beginAttempt(c)
 	}
 	r.pending.Add(1)
 	if r.checksInFlight.Add(1) > maxInFlight {
@@ -213,11 +217,20 @@ func (r *run) endCheck(c *Check) {
 			r.judge.Acked(&c.Event)
 		}
 	}
+	if c.attempt != nil && c.Failure == "" {
+		r.recordAnswers(c)
+	}
 	if c.SaveFirst {
 		r.count(r.part.Acks.At(c.due), wait, "event", c.Failure)
 	}
 	if c.Incomplete && c.Failure == "" && !r.Workload.Attack {
 		c.Failure = "incomplete"
+	}
+	if r.CheckTimeout > 0 && wait > r.CheckTimeout && c.Failure == "" {
+		c.Failure = "answered too late"
+	}
+	if c.Failure != "" {
+		r.part.Refusals.At(c.due).Record(wait)
 	}
 	r.count(r.part.Checks.At(c.due), wait, "check", c.Failure)
 	if r.Neighbours && c.Failure != "" {
@@ -231,6 +244,9 @@ func (r *run) endCheck(c *Check) {
 func (r *run) endSave(c *Check, failure string, told bool) {
 	if told && failure == "" && r.follows(&c.Event) {
 		r.judge.Acked(&c.Event)
+	}
+	if told && failure == "" && c.attempt != nil {
+		c.attempt.Acked = r.microseconds()
 	}
 	if told {
 		r.count(r.part.Acks.At(c.due), time.Since(r.start)-c.due, "event", failure)

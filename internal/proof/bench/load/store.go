@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/bench/report"
 	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/proof/workload"
 )
@@ -45,11 +46,12 @@ type Check struct {
 	Neighbour  bool   // the check touched the shard that is being watched
 	Scratch    any    // the store's own; kept when the Check is reused
 
-	due    time.Duration
-	judged *oracle.Check
-	ended  func(*Check)
-	saved  func(c *Check, failure string, told bool)
-	ends   int32 // how many of Done and Saved are yet to be called
+	due     time.Duration
+	judged  *oracle.Check
+	attempt *report.Attempt
+	ended   func(*Check)
+	saved   func(c *Check, failure string, told bool)
+	ends    int32 // how many of Done and Saved are yet to be called
 }
 
 // Done ends the batch. The store may not touch it afterwards.

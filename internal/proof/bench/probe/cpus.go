@@ -61,8 +61,8 @@ func (c CPUs) Without(other CPUs) CPUs {
 	return slices.DeleteFunc(slices.Clone(c), func(cpu int) bool { return slices.Contains(other, cpu) })
 }
 
-// OwnCPU returns the CPU time that this process has used.
-func OwnCPU() time.Duration {
+// ownCPU returns the CPU time that this process has used.
+func ownCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

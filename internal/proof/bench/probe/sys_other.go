@@ -28,3 +28,15 @@ func (c CPUs) Start(cmd *exec.Cmd) (<-chan error, error) {
 func (CPUs) PinSelf() error { return nil }
 
 func syncData(f *os.File) error { return f.Sync() }
+
+// Meter counts nothing: only Linux gives a process's counts.
+type Meter struct{}
+
+// NewMeter returns a Meter.
+func NewMeter(int) *Meter { return new(Meter) }
+
+// Read returns zeros.
+func (*Meter) Read() Work { return Work{} }
+
+// Close does nothing.
+func (*Meter) Close() {}

@@ -20,6 +20,7 @@ type Counters struct {
 	CPUSeconds, LogBytes, CheckpointBytes, Checkpoints, Elections, Handovers, Fsyncs float64
 
 	GatewayCPUSeconds float64 // part of CPUSeconds
+	Work
 }
 
 // Reading is the state of one server process.
@@ -96,6 +97,8 @@ func (c *Counters) addRise(from, to Counters) {
 	c.Fsyncs += to.Fsyncs - from.Fsyncs
 	c.Handovers += to.Handovers - from.Handovers
 	c.Elections += to.Elections - from.Elections
+	c.Add(to.Work, 1)
+	c.Add(from.Work, -1)
 }
 
 // SleepUntil returns at the given time, or when ctx ends.

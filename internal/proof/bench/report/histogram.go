@@ -72,6 +72,20 @@ func (h *Histogram) Succeeded() (n uint64) {
 // Failed returns how many requests failed.
 func (h *Histogram) Failed() uint64 { return h.failed.Load() }
 
+// FailedShare returns the share of all requests that failed. It is rounded up, so it is zero only if none did.
+func (h *Histogram) FailedShare() float64 {
+	const steps = 10_000
+	return math.Ceil(steps*float64(h.Failed())/float64(max(h.Failed()+h.Succeeded(), 1))) / steps
+}
+
+// Within returns how many of the recorded waits were no longer than limit.
+func (h *Histogram) Within(limit Millis) (n uint64) {
+	for i := range binOf(int64(limit * 1000)) {
+		n += uint64(h.counts[i].Load())
+	}
+	return n
+}
+
 // Quantile returns the wait that the share q of all requests stayed within.
 func (h *Histogram) Quantile(q float64) Millis {
 	left := int64(math.Ceil(q * float64(h.Succeeded()+h.Failed())))
@@ -156,6 +170,11 @@ func (s Series) Slice(first, end int) Series {
 	return s[min(max(first, 0), end):end]
 }
 
+// Between returns the whole seconds from one offset up to another.
+func (s Series) Between(from, to time.Duration) Series {
+	return s.Slice(int(from/time.Second), int(to/time.Second))
+}
+
 // Total returns the sum of all seconds.
 func (s Series) Total() *Histogram {
 	total := new(Histogram)
@@ -178,6 +197,14 @@ func (s Series) Quantiles(q float64) []Millis {
 func (s Series) Worst(q float64) (worst Millis) {
 	for i := range s {
 		worst = max(worst, s[i].Quantile(q))
+	}
+	return worst
+}
+
+// WorstFailedShare returns the highest of any second's FailedShare.
+func (s Series) WorstFailedShare() (worst float64) {
+	for i := range s {
+		worst = max(worst, s[i].FailedShare())
 	}
 	return worst
 }

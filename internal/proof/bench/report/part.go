@@ -15,7 +15,7 @@ import (
 )
 
 // partFormat changes whenever older files can no longer be merged.
-const partFormat = 2
+const partFormat = 3
 
 // Part is what one load process measured, or the sum of several. Seconds are
 // counted from the plan's start on each process's own clock, so a difference
@@ -34,6 +34,7 @@ type Part struct {
 	Warmup   time.Duration // left out of the waits; failures and wrong answers in it count
 
 	Checks, Acks Series
+	Refusals     Series     // how long the checks that failed took to do so
 	Neighbours   Series     `json:",omitempty"` // the checks that touched an attacked shard
 	AcksByEnd    Series     `json:",omitempty"` // of a flood, by when they came instead of when they were due
 	Skipped      uint64     // events of a flood that couldn't be sent on time
@@ -42,9 +43,16 @@ type Part struct {
 	Verdict      oracle.Verdict
 	Hedges       Hedges
 
-	ClientCPU time.Duration // after the warm-up
-	Servers   *probe.Usage  `json:",omitempty"`
-	Floors    *probe.Floors `json:",omitempty"`
+	// Bot is the traffic of a bot that shared this process's clients.
+	Bot *Part `json:",omitempty"`
+	// Attempts are the checks of such a bot, and ClockSlack is how far two processes' times of them may be off.
+	Attempts   []*Attempt `json:",omitempty"`
+	ClockSlack time.Duration
+
+	ClientCPU  time.Duration // after the warm-up
+	ClientWork probe.Work    // likewise
+	Servers    *probe.Usage  `json:",omitempty"`
+	Floors     *probe.Floors `json:",omitempty"`
 }
 
 // Hedges counts the reads, each of one entity, that Go clients also sent to the other copies. It includes the warm-up.
@@ -63,7 +71,7 @@ func (h *Hedges) Include(other Hedges) {
 func NewPart(w *workload.Workload, plan workload.Plan, worker int) *Part {
 	return &Part{
 		Format: partFormat, Workload: w.Name, Attack: w.Attack, Accounts: w.Accounts, Plan: plan, Worker: worker,
-		Checks: NewSeries(plan.Length), Acks: NewSeries(plan.Length),
+		Checks: NewSeries(plan.Length), Acks: NewSeries(plan.Length), Refusals: NewSeries(plan.Length),
 		SendLag: new(Histogram), Failures: map[string]uint64{},
 	}
 }
@@ -128,6 +136,9 @@ func Merge(parts []*Part) (*Run, error) {
 		} else {
 			main = append(main, p)
 		}
+		if p.Bot != nil {
+			attack = append(attack, p.Bot)
+		}
 	}
 	if len(main) == 0 {
 		main, attack = attack, nil
@@ -170,6 +181,8 @@ func sum(parts []*Part) (*Part, error) {
 func (p *Part) add(other *Part) {
 	p.Checks, p.Acks, p.Neighbours = p.Checks.add(other.Checks), p.Acks.add(other.Acks), p.Neighbours.add(other.Neighbours)
 	p.AcksByEnd = p.AcksByEnd.add(other.AcksByEnd)
+	p.Refusals = p.Refusals.add(other.Refusals)
+	p.Attempts = append(p.Attempts, other.Attempts...)
 	p.Skipped += other.Skipped
 	p.SendLag.Add(other.SendLag)
 	for cause, n := range other.Failures {
@@ -179,6 +192,7 @@ func (p *Part) add(other *Part) {
 	p.Hedges.Include(other.Hedges)
 	p.Clients += other.Clients
 	p.ClientCPU += other.ClientCPU
+	p.ClientWork.Add(other.ClientWork, 1)
 	if other.Servers != nil {
 		p.Servers = other.Servers
 	}

@@ -32,6 +32,22 @@ func TestRecoveryIsThreeGoodSecondsInARow(t *testing.T) {
 	}
 }
 
+func TestABotsCountsLieBetweenWhatAllProcessesSavedAndSent(t *testing.T) {
+	// The judged attempt follows two that were acknowledged, and races with a third.
+	others := []*Attempt{{Sent: 1, Acked: 5}, {Sent: 2, Acked: 9}, {Sent: 15}, {Sent: 21, Acked: 22}}
+	for _, c := range []struct {
+		lowest, highest int64
+		incomplete      bool
+		wrong           uint64
+	}{{3, 4, false, 0}, {2, 3, false, 1}, {3, 5, false, 1}, {2, 3, true, 0}, {2, 5, true, 1}} {
+		judged := &Attempt{Sent: 10, Answered: 20, Lowest: c.lowest, Highest: c.highest, Incomplete: c.incomplete}
+		verdict, approved := judgeAttempts(append(others, judged), 0)
+		if verdict.Judged != 1 || verdict.Wrong != c.wrong || (approved == 0) != c.incomplete {
+			t.Errorf("%+v gave %+v, and %d approved", c, verdict, approved)
+		}
+	}
+}
+
 func TestQuantilesAreNeverLowAndBarelyHigh(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	var h Histogram

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -56,6 +57,7 @@ type Traffic struct {
 	FailedEvents     uint64            `json:"failed_events"`
 	Failures         map[string]uint64 `json:"failures,omitempty"`
 	ClientCPUPerCall float64           `json:"client_cpu_us_per_check"` // with its share of events, the generator and the model
+	ClientWork       probe.Work        `json:"client_per_check"`        // likewise
 	oracle.Verdict
 	Hedges
 }
@@ -63,22 +65,23 @@ type Traffic struct {
 // Cost is what the servers spent. CPU for a check includes its share of events.
 // Bytes are for one copy.
 type Cost struct {
-	Nodes                   int     `json:"nodes"`
-	ServerCores             int     `json:"server_cores"`
-	ServerCoresUsed         float64 `json:"server_cores_used"`
-	ServerCPUPerCheck       float64 `json:"server_cpu_us_per_check"`
-	ChecksPerCore           float64 `json:"checks_per_s_per_core"`
-	BytesPerAccount         float64 `json:"bytes_per_account"` // resident, less remembered IDs, before the run
-	BytesPerAccountAfter    float64 `json:"bytes_per_account_after"`
-	StateBytesPerAccount    float64 `json:"state_bytes_per_account"` // before the run, as the store's allocator counts
-	BytesPerRememberedEvent float64 `json:"bytes_per_remembered_event"`
-	ResidentBytes           float64 `json:"resident_bytes"` // of all nodes, after the run
-	LogBytesPerEvent        float64 `json:"log_bytes_per_event"`
-	CheckpointBytesPerEvent float64 `json:"checkpoint_bytes_per_event"`
-	Checkpoints             float64 `json:"checkpoints"`
-	FsyncsPerSec            float64 `json:"fsyncs_per_s"` // of all nodes
-	Elections               float64 `json:"elections"`
-	Handovers               float64 `json:"handovers"`
+	Nodes                   int        `json:"nodes"`
+	ServerCores             int        `json:"server_cores"`
+	ServerCoresUsed         float64    `json:"server_cores_used"`
+	ServerCPUPerCheck       float64    `json:"server_cpu_us_per_check"`
+	ServerWork              probe.Work `json:"server_per_check"`
+	ChecksPerCore           float64    `json:"checks_per_s_per_core"`
+	BytesPerAccount         float64    `json:"bytes_per_account"` // resident, less remembered IDs, before the run
+	BytesPerAccountAfter    float64    `json:"bytes_per_account_after"`
+	StateBytesPerAccount    float64    `json:"state_bytes_per_account"` // before the run, as the store's allocator counts
+	BytesPerRememberedEvent float64    `json:"bytes_per_remembered_event"`
+	ResidentBytes           float64    `json:"resident_bytes"` // of all nodes, after the run
+	LogBytesPerEvent        float64    `json:"log_bytes_per_event"`
+	CheckpointBytesPerEvent float64    `json:"checkpoint_bytes_per_event"`
+	Checkpoints             float64    `json:"checkpoints"`
+	FsyncsPerSec            float64    `json:"fsyncs_per_s"` // of all nodes
+	Elections               float64    `json:"elections"`
+	Handovers               float64    `json:"handovers"`
 }
 
 // Mark is something that a scenario did, in seconds from the end of the warm-up.
@@ -101,6 +104,7 @@ type Step struct {
 type Timeline struct {
 	CheckP99     []Millis  `json:"check_p99_ms,omitempty"`
 	AckP99       []Millis  `json:"ack_p99_ms,omitempty"`
+	FailedShare  []float64 `json:"check_failed_share,omitempty"`
 	NeighbourP99 []Millis  `json:"neighbour_p99_ms,omitempty"`
 	BotSaved     []uint64  `json:"bot_saved,omitempty"` // from the start of a flood
 	ServerCores  []float64 `json:"server_cores_used,omitempty"`
@@ -122,8 +126,17 @@ func (r *Run) Summary() *Summary {
 			NeighbourP99: p.Measured(p.Neighbours).Quantiles(0.99),
 		},
 	}
+	checks := p.Measured(p.Checks)
+	for i := range checks {
+		s.Series.FailedShare = append(s.Series.FailedShare, checks[i].FailedShare())
+	}
 	if r.Attack != nil {
 		attack := r.Attack.traffic()
+		if len(r.Attack.Attempts) > 0 {
+			verdict, approved := judgeAttempts(r.Attack.Attempts, r.Attack.ClockSlack)
+			attack.Add(verdict)
+			s.Figures[fmt.Sprint("bot_checks_within_limit_of_", BurstLimit)] = float64(approved)
+		}
 		s.Attack = &attack
 		s.Add(attack.Verdict)
 		r.compareWithQuiet(s)
@@ -181,6 +194,7 @@ func (p *Part) traffic() Traffic {
 		FailedEvents:     p.Acks.Total().Failed(),
 		Failures:         p.Failures,
 		ClientCPUPerCall: Ratio(float64(p.ClientCPU.Microseconds()), float64(checks.Succeeded())),
+		ClientWork:       perCheck(p.ClientWork, checks.Succeeded()),
 		Verdict:          p.Verdict,
 		Hedges:           p.Hedges,
 	}
@@ -203,6 +217,7 @@ func (r *Run) cost(checksPerSec float64) Cost {
 		ServerCores:             u.Cores,
 		ServerCoresUsed:         Ratio(coresUsed, 1),
 		ServerCPUPerCheck:       Ratio(coresUsed*1e6, checksPerSec),
+		ServerWork:              perCheck(u.During.Work, p.Measured(p.Checks).Total().Succeeded()),
 		ChecksPerCore:           Ratio(checksPerSec, float64(u.Cores)),
 		BytesPerAccount:         Ratio(u.Before.Resident-u.Before.IDBytes, copies*accounts),
 		BytesPerAccountAfter:    Ratio(u.After.Resident-u.After.IDBytes, copies*accounts),
@@ -220,6 +235,16 @@ func (r *Run) cost(checksPerSec float64) Cost {
 		c.BytesPerRememberedEvent = Ratio(u.After.IDBytes, copies*remembered)
 	}
 	return c
+}
+
+func perCheck(total probe.Work, checks uint64) probe.Work {
+	n := float64(checks)
+	return probe.Work{
+		Packets:         Ratio(total.Packets, n),
+		SystemCalls:     Ratio(total.SystemCalls, n),
+		ContextSwitches: Ratio(total.ContextSwitches, n),
+		Allocations:     Ratio(total.Allocations, n),
+	}
 }
 
 // SecondsToRecover returns the first of three seconds in a row in which the load

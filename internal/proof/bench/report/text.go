@@ -5,7 +5,10 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
+
+	"github.com/latelydb/lately/internal/proof/bench/probe"
 )
 
 // WriteText writes the summary for a person.
@@ -28,6 +31,8 @@ func (s *Summary) WriteText(out io.Writer) error {
 		fmt.Fprintf(w, "disk\t%.1f B of log and %.1f B of checkpoints an event; %.0f fsyncs/s, %.0f checkpoints, %.0f elections, %.0f handovers\n",
 			s.LogBytesPerEvent, s.CheckpointBytesPerEvent, s.FsyncsPerSec, s.Checkpoints, s.Elections, s.Handovers)
 	}
+	writeWork(w, "servers", s.ServerWork)
+	writeWork(w, "callers", s.ClientWork)
 	if f := s.Floors; f != nil {
 		fmt.Fprintf(w, "floors\tround trip p50 %.2f ms, p99 %.2f ms; fsync p50 %.2f ms, p99 %.2f ms\n", f.RoundTripP50, f.RoundTripP99, f.FsyncP50, f.FsyncP99)
 	}
@@ -48,6 +53,23 @@ func (s *Summary) WriteText(out io.Writer) error {
 		fmt.Fprintf(w, "%s\t(check p99 within %v, acknowledgement p99 within %v, none failed, none wrong)\n", verdict, CheckLimit, AckLimit)
 	}
 	return w.Flush()
+}
+
+// writeWork leaves out the counts that weren't measured.
+func writeWork(w io.Writer, whose string, work probe.Work) {
+	var counts []string
+	add := func(count float64, unit string) {
+		if count > 0 {
+			counts = append(counts, fmt.Sprintf("%.2f %s", count, unit))
+		}
+	}
+	add(work.Packets, "packets sent")
+	add(work.SystemCalls, "system calls")
+	add(work.ContextSwitches, "context switches")
+	add(work.Allocations, "allocations")
+	if counts != nil {
+		fmt.Fprintf(w, "%s, for a check\t%s\n", whose, strings.Join(counts, ", "))
+	}
 }
 
 func (t *Traffic) writeText(w io.Writer, whose string) {

@@ -41,11 +41,15 @@ func Dial(ctx context.Context, config lately.Config, w *workload.Workload, calls
 	return c, nil
 }
 
-// Watch marks as Neighbour the checks that touch a shard which holds an entity that attack asks about.
+// Watch marks as Neighbour the checks that touch a shard which holds an entity that attack keeps asking about.
 func (c *Client) Watch(ctx context.Context, attack *workload.Workload) error {
-	e := attack.AppendChunk(nil, workload.History{Events: 1}, 0)[0]
+	samples := attack.AppendChunk(nil, workload.History{Events: 2}, 0)
+	e := samples[0]
 	for _, q := range attack.Questions {
 		o := &attack.Objects[q.Object]
+		if e.Values[o.Key] != samples[1].Values[o.Key] {
+			continue
+		}
 		location, err := c.client.Locate(ctx, o.Entity, string(attack.Fields[o.Key].AppendText(nil, e.Values[o.Key])))
 		if err != nil {
 			return err
@@ -64,16 +68,20 @@ func (c *Client) Hedges() report.Hedges {
 // Close closes the connections.
 func (c *Client) Close() error { return c.client.Close() }
 
-// deadlines shares one context among the calls of a tenth of a second, since a
+// deadlines shares one context among the calls of a twentieth of their timeout, since a
 // context for each would cost more than the call.
 type deadlines struct {
-	after   time.Duration
+	after time.Duration
+
+	mu      sync.Mutex // a bot may share the client
 	ctx     context.Context
 	renewAt time.Time
 }
 
 func (d *deadlines) next() context.Context {
-	const shared = 100 * time.Millisecond
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	shared := min(d.after/20, 100*time.Millisecond)
 	if time.Until(d.renewAt) <= 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), d.after+shared)
 		context.AfterFunc(ctx, cancel)
