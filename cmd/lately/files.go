@@ -23,11 +23,14 @@ import (
 // shownBadRows keeps a file in the wrong form from flooding a terminal.
 const shownBadRows = 1000
 
+const forceUsage = "trust the files where they contradict the cluster; run without it first, to see how they do"
+
 // fileCommand is what import and repair share: files of events go to a cluster.
 type fileCommand struct {
 	conn     *connection
 	options  history.Options
 	rejectTo string
+	needs    codec.Rules
 
 	schema  *schema.Schema
 	written time.Time // when the newest file was last written
@@ -38,7 +41,7 @@ type fileCommand struct {
 }
 
 func addFileFlags(cmd *cobra.Command) *fileCommand {
-	c := &fileCommand{conn: addConnectionFlags(cmd)}
+	c := &fileCommand{conn: addConnectionFlags(cmd), needs: codec.RulesV2}
 	flags := cmd.Flags()
 	addSection(flags, mappingSection, c.options.Mapping.AddFlags)
 	flags.BoolVar(&c.options.SkipBadRows, "skip-bad-rows", false, "load the good rows although others are bad")
@@ -61,8 +64,8 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 		return err
 	}
 	defer client.Close()
-	if client.Map().Rules < codec.RulesV2 {
-		return errors.New("some nodes still run an earlier release, which can't tell what it has taken; finish the upgrade first (lately status says for whom it waits)")
+	if client.Map().Rules < c.needs {
+		return errors.New("some nodes still run an earlier release, which can't compare the files with what it holds; finish the upgrade first (lately status says for whom it waits)")
 	}
 	catalog, err := c.conn.adminWithFailover(ctx)
 	if err != nil {

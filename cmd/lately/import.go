@@ -34,7 +34,9 @@ changes an event that was saved: "lately repair" does that.`,
 	flags.BoolVar(&options.UniqueIDs, "unique-ids", false, "save the nodes' memory: don't have them remember the IDs of old events")
 	flags.StringSliceVar(&fill.Objects, "only", nil, "fill only this new `OBJECT` (card.merchants, or card for its seen), and mark it complete")
 	flags.Var(timeFlag{&fill.Since}, "since", "with --only: vouch that the files have every event from this time on")
-	flags.BoolVar(&files.options.Force, "force", false, "go on although rows may count twice, or a filled object may be short")
+	flags.BoolVar(&files.options.Force, "force", false, forceUsage)
+	cmd.MarkFlagsMutuallyExclusive("only", "disjoint")
+	cmd.MarkFlagsMutuallyExclusive("only", "unique-ids")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if len(fill.Objects) == 0 && !fill.Since.IsZero() {
 			return errors.New("--since goes with --only")

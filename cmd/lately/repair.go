@@ -11,6 +11,7 @@ import (
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/history"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func newRepairCommand() *cobra.Command {
@@ -18,12 +19,13 @@ func newRepairCommand() *cobra.Command {
 		Use:   "repair FILE...",
 		Short: "Make a period, or some entities, agree with corrected history",
 		Long: `Replaces what a running cluster holds of a period with the files' events. The
-files must hold all the true events of that period: whatever they lack is removed.
+files must hold all the true events of that period. If they have less than the
+cluster, nothing changes until you confirm the loss with --force.
 With --entity and --key, it rebuilds those entities from their whole history.
 
-Erasures stay, and so do events after the period. Answers say "complete: false"
-meanwhile, and afterwards wherever they can't be exact. If the command is
-interrupted, run it again.`,
+If the period covers only a part of a bucket, the command exits with 1 and prints
+the repair that corrects that bucket. Erasures stay, and so do events after the
+period. If the command is interrupted, run it again.`,
 		Example: `  lately repair --from 2027-01-05T09:00:00Z --to 2027-01-05T09:10:00Z export.csv
   lately repair --entity card --key c1 --key c2 history.jsonl`,
 		Args: cobra.MinimumNArgs(1),
@@ -33,11 +35,12 @@ interrupted, run it again.`,
 		keys    []string
 	)
 	files, flags := addFileFlags(cmd), cmd.Flags()
+	files.needs = codec.RulesV3
 	flags.Var(startFlag{timeFlag{&options.From}}, "from", "the start of the period")
 	flags.Var(timeFlag{&options.To}, "to", "the end of the period, itself left out; for entities, by default just after the files' newest event")
 	flags.StringVar(&options.Entity, "entity", "", "the `TYPE` of the entities to rebuild")
 	flags.StringArrayVar(&keys, "key", nil, "the `KEY` of one of them; a key of several fields has commas between them, as in CSV")
-	flags.BoolVar(&files.options.Force, "force", false, "go on although an earlier import had the same IDs outside the period, or the files begin later than a restored history")
+	flags.BoolVar(&files.options.Force, "force", false, forceUsage)
 	cmd.MarkFlagsRequiredTogether("entity", "key")
 	cmd.MarkFlagsMutuallyExclusive("entity", "from")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {

@@ -49,6 +49,9 @@ func (s *Shard) Digest() uint64 {
 			d.add(uint64(h.orphans.From), uint64(h.orphans.To))
 		}
 	}
+	if st.rules >= codec.RulesV3 {
+		d.add(st.hasher.Sum64(st.split.appendTo(nil)))
+	}
 	d.addIDs(&st.ids.Table)
 	for _, o := range st.allObjects() {
 		d.add(uint64(st.history(o).completeFrom), uint64(st.history(o).fedFrom))
@@ -78,6 +81,7 @@ func (st *store) digestRecord(record block.Block) (sum uint64) {
 		var d digest
 		data := record[s.Start:s.End]
 		switch o := e.object(s.Object()); {
+		case st.isStaleNote(key):
 		case isNote(key):
 			d.addRows(data, 0)
 		case o == nil:

@@ -4,6 +4,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/engine/tree"
 )
 
@@ -63,16 +64,36 @@ func (st *store) replaceItems(key []byte, o *object, items []run.Item) {
 	}
 }
 
-// removeRow removes a counter's bucket or a set's member.
-func (st *store) removeRow(key []byte, o *object, rowKey uint64) {
+// bucketTotal returns a counter's total in one bucket.
+func (st *store) bucketTotal(key []byte, o *object, bucket uint64) (_ table.Total, found bool) {
+	v := st.viewOf(key, o)
+	if v.isTree {
+		buckets := st.treeAt(v.data, 0)
+		if buckets.Root == 0 {
+			return table.Total{}, false
+		}
+		var p tree.Path
+		st.trees.Seek(&p, buckets, tree.Latest(bucket))
+		v.data = st.Block(p.Leaf).Body()
+	}
+	var t table.Table
+	t.Open(v.data)
+	if i, found := t.Search(bucket); found && int64(bucket) >= v.from/o.Bucket {
+		return t.Row(i).Total, true
+	}
+	return table.Total{}, false
+}
+
+// replaceRow removes a counter's bucket or a set's member, if there is one. A bucket may have one replacement.
+func (st *store) replaceRow(key []byte, o *object, rowKey uint64, replacement ...table.Row) {
 	st.editObject(key, o, func(record *block.Editor, s block.Section) {
 		if s.Form() == block.FormInline {
 			before := len(record.Block)
-			st.scratch.Tables.Remove(record, rowKey)
+			st.scratch.Tables.Replace(record, rowKey, replacement...)
 			st.sizes[o.ordinal] += int64(len(record.Block) - before)
 			return
 		}
-		removed, found := st.trees.Remove(st.size(o), st.treeAt(record.Bytes(), 0), rowKey)
+		removed, found := st.trees.Replace(st.size(o), st.treeAt(record.Bytes(), 0), rowKey, replacement...)
 		if found && o.content == tree.HoldsMembers {
 			st.addToTree(o, st.treeAt(record.Bytes(), 1), o.bucketOf(removed), -1)
 		}

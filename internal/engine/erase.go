@@ -17,6 +17,7 @@ func (st *store) erase(key []byte) codec.Outcome {
 		return codec.WrongSchema // the sender's name for it may now mean a type with another ID
 	}
 	st.dropKey(key)
+	st.dropSplitTotals(e, key)
 	note := st.erasureNote(key)
 	upTo, _ := st.readNote(note, 0)
 	upTo = max(upTo, st.stamp)

@@ -32,6 +32,12 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	case q.Kind == codec.InspectContents:
 		l := &lister{store: st, period: q.Period}
 		return l.list(&q, l.listRecord).AppendTo(dst), nil
+	case q.Kind == codec.InspectRemoval:
+		preview, err := st.previewRemoval(&q, now)
+		if err != nil {
+			return nil, err
+		}
+		return preview.AppendTo(dst), nil
 	case q.Kind == codec.InspectMentions:
 		l := &lister{store: st}
 		l.mentions, err = codec.ParseMentions(q.Batch)

@@ -169,26 +169,34 @@ func (st *store) mergeSpans(l *ledger) {
 	l.spans = kept
 }
 
-// beginRepair notes what lies around a period. Spans that the repair will change in part can no longer be verified. If
-// it is of all entities, it enters those within the period anew.
+// beginRepair marks the spans that a repair will change in part as unverifiable. A repair of all entities enters the
+// period's events anew, so the spans within the period are dropped.
 func (l *ledger) beginRepair(p codec.Period, allEntities bool) {
-	l.alone = codec.Period{To: math.MaxInt64}
+	l.alone = l.around(p)
 	l.spans = slices.DeleteFunc(l.spans, func(s ledgerSpan) bool { return allEntities && p.Covers(s.period()) })
 	for i := range l.spans {
-		s := &l.spans[i]
-		if s.First < p.From {
-			l.narrow(p, min(s.Last, p.From-1))
-		}
-		if s.Last >= p.To {
-			l.narrow(p, max(s.First, p.To))
-		}
-		if p.Overlaps(s.period()) {
+		if s := &l.spans[i]; p.Overlaps(s.period()) {
 			s.Unverifiable, s.firstID = true, 0
 		}
 	}
 }
 
-// narrow keeps an update outside the repair's period out of alone.
+// around widens a period on both sides, up to the nearest times at which the shard may have an update.
+func (l *ledger) around(p codec.Period) codec.Period {
+	wide := codec.Period{To: math.MaxInt64}
+	for i := range l.spans {
+		s := &l.spans[i]
+		if s.First < p.From {
+			wide.From = min(s.Last+1, p.From)
+		}
+		if s.Last >= p.To {
+			wide.To = min(wide.To, max(s.First, p.To))
+		}
+	}
+	return wide
+}
+
+// narrow shrinks alone to exclude an update outside the repair's period.
 func (l *ledger) narrow(p codec.Period, time int64) {
 	if time < p.From {
 		l.alone.From = max(l.alone.From, time+1)

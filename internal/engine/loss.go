@@ -54,7 +54,9 @@ func (st *store) boundLosses() {
 func (st *store) recoverLosses(repaired codec.Period, entity uint64) {
 	var left []loss
 	for _, l := range st.losses {
-		if (entity != 0 && l.entity != entity) || !l.Overlaps(repaired) {
+		// Files can't show an erasure, so only the operator can say that none is still undone.
+		needsVouch := l.Gap == codec.GapUndone && st.rules >= codec.RulesV3
+		if needsVouch || (entity != 0 && l.entity != entity) || !l.Overlaps(repaired) {
 			left = append(left, l)
 			continue
 		}

@@ -8,13 +8,14 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Notes are numbers that a shard must remember for ever. They are kept as records of entity type 0, each with one
+// Notes are numbers that a shard must remember beside its entities. They are kept as records of entity type 0, each with one
 // table, so that the index, snapshots and digests need nothing more for them. A note's key holds only hashes.
 const (
 	noteErasure   = iota // of an entity: up to what event time
 	noteChunks           // of an import job: the digests of the chunks that were taken
 	noteRejection        // of an update in a chunk: its outcome, for when the chunk comes again
 	noteDoubt            // of an entity's object: what a repair has left inexact
+	noteSplit            // of a bucket or a set's member: its events by the minute, during a bucketSplit
 
 	chunksPerNote = 128
 )
@@ -40,6 +41,11 @@ func rejectionNote(chunk *codec.ChunkHeader, u *update) noteKey {
 }
 
 func (st *store) writeNote(key noteKey, number uint64, value int64) {
+	st.foldIntoNote(key, number, table.FoldNone, value)
+}
+
+// foldIntoNote combines a value with one of a note's numbers. With FoldNone, the value replaces the number.
+func (st *store) foldIntoNote(key noteKey, number uint64, fold table.Fold, value int64) {
 	hash := st.index.Hash(key[:])
 	var record block.Editor
 	s := st.editRecord(&record, st.index.Find(key[:], hash), key[:], hash)
@@ -52,19 +58,26 @@ func (st *store) writeNote(key noteKey, number uint64, value int64) {
 	var t table.Table
 	t.Open(record.Bytes())
 	i, found := t.Search(number)
-	st.scratch.Tables.Put(&record, &t, i, found, table.Row{Key: number, Total: table.Total{A: value}}, false)
+	sum := table.Total{A: value}
+	if found && fold != table.FoldNone {
+		sum = fold.Combine(t.Row(i).Total, sum)
+	}
+	st.scratch.Tables.Put(&record, &t, i, found, table.Row{Key: number, Total: sum}, false)
 	s.Set(&record)
 }
 
-func (st *store) readNote(key noteKey, number uint64) (value int64, found bool) {
-	s := st.index.Find(key[:], st.index.Hash(key[:]))
-	if s == nil {
-		return 0, false
+// noteTable returns a note's numbers, or an empty table. It is valid until the next change.
+func (st *store) noteTable(key noteKey) (t table.Table) {
+	if s := st.index.Find(key[:], st.index.Hash(key[:])); s != nil {
+		record := st.Block(s.Ref())
+		section := record.FirstSection()
+		t.Open(record[section.Start:section.End])
 	}
-	record := st.Block(s.Ref())
-	section := record.FirstSection()
-	var t table.Table
-	t.Open(record[section.Start:section.End])
+	return t
+}
+
+func (st *store) readNote(key noteKey, number uint64) (value int64, found bool) {
+	t := st.noteTable(key)
 	if i, found := t.Search(number); found {
 		return t.Row(i).A, true
 	}

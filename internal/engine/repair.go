@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -31,6 +30,11 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.Invalid
 	case step.Version != st.schema.Version:
 		return codec.WrongSchema
+	case step.Action == codec.RepairSplit && st.rules < codec.RulesV3:
+		return codec.Invalid
+	case step.Action == codec.RepairSplit:
+		st.startSplit()
+		return codec.Saved
 	case step.Action == codec.RepairBegin:
 		return st.beginRepair(step)
 	case st.itemsIn(step.Parts) > codec.MaxRemovedItems:
@@ -45,7 +49,9 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		st.endRepair()
 	}
 	for i := range step.Parts {
-		st.removePart(&step.Parts[i])
+		if part := &step.Parts[i]; st.inRepair(part.Key) {
+			st.removal().remove(part, st.stamp)
+		}
 	}
 	return codec.Saved
 }
@@ -86,6 +92,9 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.TooEarly
 	}
 	st.revision++
+	if st.splitting() { // the notes of the period's minutes are about to be outdated
+		st.split.from = st.splitPoint(p.To)
+	}
 	if st.repairedIDs <= st.ids.Head {
 		st.repaired = codec.Period{}
 	}
@@ -143,132 +152,9 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	}
 	u.inputs = slices.DeleteFunc(u.inputs, func(in input) bool {
 		o := in.object
-		return o.content == tree.HoldsBuckets && u.time >= o.horizon(st.stamp) && !st.replacesBucket(u.key, o, u.time)
+		return o.content == tree.HoldsBuckets && u.time >= o.horizon(st.stamp) && !st.removal().replacesBucket(u.key, o, u.time)
 	})
 	st.backdate(u, false)
 	st.write(u, st.findAgain(u), rewriteInFill)
 	return codec.Saved
-}
-
-// replacesBucket reports whether the true events are all that belongs in the bucket of a time. If not, the bucket stays
-// as it is, in doubt.
-func (st *store) replacesBucket(key []byte, o *object, time int64) bool {
-	bucket := codec.Period{From: o.floor(time), To: o.floor(time) + o.Bucket}
-	if st.ledgerOf(o).alone.Covers(bucket) {
-		return true
-	}
-	st.doubt(key, o, bucket)
-	st.repair.left.CutBuckets++
-	return false
-}
-
-func (st *store) ledgerOf(o *object) *ledger { return &st.ledgers[st.entity(o.entity).ordinal] }
-
-// doubtDisplaced is for an object that no longer knows what it was given in a period outside the repair's.
-func (st *store) doubtDisplaced(key []byte, o *object, p codec.Period) {
-	if !o.FirstSeen { // which outlasts the horizon
-		p.From = max(p.From, o.horizon(st.stamp))
-	}
-	if st.ledgerOf(o).overlaps(p) {
-		st.doubt(key, o, p)
-		st.repair.left.Displaced++
-	}
-}
-
-// removePart goes by what the part holds now, since live writes may have changed it since it was listed.
-func (st *store) removePart(part *codec.Part) {
-	o := st.entityOf(part.Key).object(part.Object)
-	switch {
-	case o == nil || !st.owns(part.Key) || !st.inRepair(part.Key):
-	case o.content == tree.HoldsBuckets:
-		st.repairBucket(part.Key, o, part.Row)
-	case o.content == tree.HoldsItems:
-		st.repairSequence(part.Key, o)
-	case o.FirstSeen:
-		st.repairSightings(part, o)
-	default:
-		st.repairMember(part, o)
-	}
-}
-
-func (st *store) repairBucket(key []byte, o *object, bucket uint64) {
-	p := st.repair.period
-	if bucket < uint64(max(p.From, o.horizon(st.stamp))/o.Bucket) || bucket > uint64((p.To-1)/o.Bucket) {
-		return
-	}
-	if st.replacesBucket(key, o, int64(bucket)*o.Bucket) {
-		st.removeRow(key, o, bucket)
-	}
-}
-
-// trueSighting returns the time of a member's last true sighting in the period, if it has one that counts.
-func (st *store) trueSighting(part *codec.Part) (time int64, found bool) {
-	time = part.Seen - 1
-	return time, st.repair.period.Contains(time) && !st.erased(part.Key, time)
-}
-
-// repairMember is for a set that knows only the bucket in which a member was last seen.
-func (st *store) repairMember(part *codec.Part, o *object) {
-	held, found := st.sightingOf(part.Key, o, part.Row)
-	if !found || !st.repair.period.Overlaps(codec.Period{From: held.last, To: held.last + o.Bucket}) {
-		return
-	}
-	seen, isTrue := st.trueSighting(part)
-	if (isTrue && seen >= held.last) || !st.replacesBucket(part.Key, o, held.last) {
-		return
-	}
-	st.removeRow(part.Key, o, part.Row)
-	if isTrue && seen >= o.horizon(st.stamp) {
-		st.writeInput(part.Key, &input{object: o, value: int64(part.Row)}, seen)
-	} else {
-		st.doubtDisplaced(part.Key, o, codec.Period{To: st.repair.period.From})
-	}
-}
-
-// repairSightings is for a set that knows exactly when a member was first and last seen. It keeps those of the two that
-// lie outside the period, and the true events then supply the rest.
-func (st *store) repairSightings(part *codec.Part, o *object) {
-	p := st.repair.period
-	held, found := st.sightingOf(part.Key, o, part.Row)
-	if !found || (!p.Contains(held.first) && !p.Contains(held.last)) {
-		return
-	}
-	var times []int64 // from new to old
-	seen, isTrue := st.trueSighting(part)
-	switch {
-	case held.last >= p.To && isTrue:
-		times = append(times, held.last, seen)
-	case held.last >= p.To:
-		times = append(times, held.last)
-		st.doubtDisplaced(part.Key, o, codec.Period{From: p.To, To: held.last})
-	case isTrue:
-		times = append(times, seen)
-	case held.first < p.From:
-		st.doubtDisplaced(part.Key, o, codec.Period{From: held.first + 1, To: p.From})
-	}
-	if held.first < p.From {
-		times = append(times, held.first)
-	}
-	st.removeRow(part.Key, o, part.Row)
-	if len(times) == 0 || times[0] < o.horizon(st.stamp) {
-		return
-	}
-	for _, time := range times {
-		st.writeInput(part.Key, &input{object: o, value: int64(part.Row)}, time)
-	}
-}
-
-// repairSequence builds a sequence anew, without the period's items.
-func (st *store) repairSequence(key []byte, o *object) {
-	p, v := st.repair.period, st.viewOf(key, o)
-	items := st.keptItems(&v)
-	if !slices.ContainsFunc(items, func(it run.Item) bool { return p.Contains(it.Time) }) {
-		return
-	}
-	if o.isList() { // a removed item may have displaced its member's earlier one
-		st.doubtDisplaced(key, o, codec.Period{To: p.From})
-	} else if st.cutOff(o, len(items), o.horizon(st.stamp)) {
-		st.doubtDisplaced(key, o, codec.Period{To: min(items[0].Time+1, p.From)})
-	}
-	st.replaceItems(key, o, slices.DeleteFunc(items, func(it run.Item) bool { return p.Contains(it.Time) }))
 }

@@ -89,6 +89,9 @@ func (st *store) appendState(dst []byte) []byte {
 		dst = st.streams.appendTo(st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp))
 		dst = st.revisions.appendTo(dst)
 	}
+	if st.rules >= codec.RulesV3 {
+		dst = st.split.appendTo(dst)
+	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
 		for _, c := range h.cuts {
@@ -133,6 +136,9 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			earlier.readPast(r)
 			streamed = st.readStreams(r)
 			revised = readRevisions(r)
+		}
+		if format >= codec.RulesV3 {
+			earlier.split = readBucketSplit(r)
 		}
 	}
 	for i := range histories {

@@ -108,7 +108,9 @@ func (st *store) sweepSegment(budget int) int {
 				break
 			}
 			st.trimRecord(&record, true)
-			if record.Block.FirstSection().Exists() {
+			if key, _ := record.Block.Key(); st.isStaleNote(key) {
+				st.notes--
+			} else if record.Block.FirstSection().Exists() {
 				record.Compact()
 				s.Set(&record)
 				break

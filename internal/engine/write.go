@@ -29,6 +29,9 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 		st.writeObject(&record, &u.inputs[i], u.time)
 	}
 	s.Set(&record)
+	if st.splitting() {
+		st.recordInSplit(u)
+	}
 	return held
 }
 

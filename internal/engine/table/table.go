@@ -225,7 +225,8 @@ func (w *Writer) Split(ed *block.Editor) block.Editor {
 	return upper
 }
 
-func (w *Writer) Remove(ed *block.Editor, key uint64) (removed Row, found bool) {
+// Replace removes the row with a key, if there is one, and puts the replacement in its place, if one is given.
+func (w *Writer) Replace(ed *block.Editor, key uint64, replacement ...Row) (removed Row, found bool) {
 	var t Table
 	t.Open(ed.Bytes())
 	i, found := t.Search(key)
@@ -233,7 +234,7 @@ func (w *Writer) Remove(ed *block.Editor, key uint64) (removed Row, found bool) 
 		return Row{}, false
 	}
 	removed = t.Row(i)
-	w.rows = slices.Delete(t.AppendRows(w.rows[:0]), i, i+1)
+	w.rows = slices.Replace(t.AppendRows(w.rows[:0]), i, i+1, replacement...)
 	ed.Replace(w.Encode(w.rows, t.IsSet()))
 	return removed, true
 }

@@ -212,8 +212,8 @@ func (f *Forest) DefragmentPath(p *Path) {
 	}
 }
 
-// Remove removes the row with a key from a tree of tables.
-func (f *Forest) Remove(size *int64, t *Tree, key uint64) (removed table.Row, found bool) {
+// Replace is table.Writer.Replace for a tree of tables.
+func (f *Forest) Replace(size *int64, t *Tree, key uint64, replacement ...table.Row) (removed table.Row, found bool) {
 	if t.Root == 0 {
 		return table.Row{}, false
 	}
@@ -224,7 +224,7 @@ func (f *Forest) Remove(size *int64, t *Tree, key uint64) (removed table.Row, fo
 	)
 	f.Seek(&p, t, Latest(key))
 	leaf.Open(f, &p)
-	removed, found = f.Scratch.Tables.Remove(&leaf.Editor, key)
+	removed, found = f.Scratch.Tables.Replace(&leaf.Editor, key, replacement...)
 	if t.Fold.Summarised() {
 		rest.Open(leaf.Bytes())
 		sum := t.Fold.Rows(t.Fold.Identity(), &rest, 0)

@@ -27,26 +27,35 @@ func (r *Refusal) Error() string { return r.Message + "\nNothing was changed." }
 func refuse(format string, args ...any) error { return &Refusal{Message: fmt.Sprintf(format, args...)} }
 
 // refuseForRepair ends a message with the command that repairs a period.
-func (j *Job) refuseForRepair(p codec.Period, format string, args ...any) error {
+func (j *Job) refuseForRepair(p codec.Period, format string, args ...any) *Refusal {
 	return &Refusal{fmt.Sprintf(format, args...) + "\n  " + j.repairCommand(p), j.aligned(p)}
 }
 
-// aligned widens a period to whole buckets of every object, as far as that needs no waiting.
+// aligned widens a period to whole buckets of every object. The end stays if its bucket is still open.
 func (j *Job) aligned(p codec.Period) codec.Period {
+	whole := j.wholeBuckets(p)
+	if j.staysOpen(whole.To) {
+		whole.To = p.To
+	}
+	return whole
+}
+
+// staysOpen reports whether a bucket's end is too far ahead for an operator to wait for.
+func (j *Job) staysOpen(end int64) bool { return end > j.ledgers[0].Now+api.MaxLateness.Milliseconds() }
+
+// wholeBuckets widens a period to whole buckets of every object that still keeps some of it.
+func (j *Job) wholeBuckets(p codec.Period) codec.Period {
 	step := int64(1)
 	for _, entity := range j.codec.Layout().Entities {
 		for _, slot := range entity.Slots {
-			// An object may have expired all of the period, and buckets that share no measure would widen it without end.
-			if both := lcm(step, max(slot.Bucket, 1)); horizon(&slot.Object, j.ledgers[0].Now) < p.To && both <= max(step, slot.Bucket, api.Day.Milliseconds()) {
+			both := lcm(step, max(slot.Bucket, 1))
+			// Bucket sizes that share no factor would widen the period without bound.
+			if horizon(&slot.Object, j.ledgers[0].Now) < p.To && both <= max(step, slot.Bucket, api.Day.Milliseconds()) {
 				step = both
 			}
 		}
 	}
-	aligned := codec.Period{From: p.From - p.From%step, To: p.To + (step-p.To%step)%step}
-	if aligned.To > j.ledgers[0].Now+api.MaxLateness.Milliseconds() {
-		aligned.To = p.To
-	}
-	return aligned
+	return codec.Period{From: p.From - p.From%step, To: p.To + (step-p.To%step)%step}
 }
 
 func lcm(a, b int64) int64 {
@@ -61,9 +70,17 @@ func (j *Job) repairCommand(p codec.Period) string {
 	p = j.aligned(p)
 	command := fmt.Sprintf("lately repair --from %s --to %s FILE...", formatTime(p.From), formatTime(p.To))
 	if p.To > j.ledgers[0].Settled {
-		command += fmt.Sprintf("\n  Export the files after %s: until then, late events of that period can still arrive.", formatTime(p.To+api.MaxLateness.Milliseconds()))
+		command += fmt.Sprintf("\n  Export the files after %s: until then, late events of that period can still arrive.", formatTime(j.exportAfter(p.To)))
 	}
 	return command
+}
+
+// exportAfter returns when no late event from before a time can arrive any more, if the streams keep up.
+func (j *Job) exportAfter(time int64) int64 {
+	if first := j.ledgers[0]; first.Settled < first.Now-api.MaxLateness.Milliseconds() { // only a stream holds Settled back
+		return time + 2*api.MaxLateness.Milliseconds()
+	}
+	return time + api.MaxLateness.Milliseconds()
 }
 
 const withAllEvents = "with files that hold all the true events of that period:"
@@ -102,7 +119,7 @@ func (j *Job) refuseUnderRepair(p codec.Period) error {
 	return nil
 }
 
-func (j *Job) refuseMoved(book *notebook, p codec.Period) error {
+func (j *Job) refuseMoved(book *notebook, p codec.Period) *Refusal {
 	return j.refuseForRepair(book.moved.Hull(p), "events with these IDs and keys were loaded before, with other times: one that is at %s here was at %s. "+
 		"They would count twice. If they are other events that only share their IDs, give --force. "+
 		"If the times have been corrected, run a repair %s", formatTime(book.example[1]), formatTime(book.example[0]), withAllEvents)
@@ -185,68 +202,6 @@ func refuseUncovered(field, object string) error {
 		"Name the column with --rename COLUMN=%[1]s; if no true event has that field, give --absent %[1]s.", field, object)
 }
 
-func (r *repair) refuseUnsettled() error {
-	if r.period.To <= r.settled() {
-		return nil
-	}
-	if r.settled() < r.ledgers[0].Now-2*api.MaxLateness.Milliseconds() {
-		return refuse("a stream can still bring events from %s on, and they would count twice after a repair. Run this again once every stream "+
-			"has passed the period's end by 10 minutes (lately status shows their lag), or give --to %[1]s.", formatTime(r.settled()))
-	}
-	return refuse("late events from before %s can still arrive, and a repair would drop those that the files lack. "+
-		"Export the files after %s and run this then, or give --to %s.",
-		formatTime(r.period.To), formatTime(r.period.To+api.MaxLateness.Milliseconds()), formatTime(r.settled()))
-}
-
-// compareSizes shows an operator whether the files are anywhere near as large as what they replace.
-func (r *repair) compareSizes(book *notebook) []string {
-	var held uint64
-	for _, ledger := range r.ledgers {
-		for _, spans := range ledger.Spans {
-			for _, span := range spans {
-				if r.period.Covers(codec.Period{From: span.First, To: span.Last + 1}) {
-					held += span.Count
-				}
-			}
-		}
-	}
-	if r.keys != nil || held <= book.draft.content.Count {
-		return nil
-	}
-	return []string{fmt.Sprintf("The files have at least %.0f%% less of this period than the cluster had taken. What they lack is removed.",
-		100*(1-float64(book.draft.content.Count)/float64(held)))}
-}
-
-func (r *repair) describe() []string {
-	lines := []string{fmt.Sprintf("Repaired the events from %s up to %s.", formatTime(r.period.From), formatTime(r.period.To))}
-	if r.keys != nil {
-		lines[0] = fmt.Sprintf("Rebuilt from the events before %s.", formatTime(r.period.To))
-	}
-	if r.keys == nil && r.hasLoss(codec.GapUndone) {
-		lines = append(lines, "A repair can't show that an entity was erased: repeat any erasure that the restore or the recovery has undone.")
-	}
-	if r.keptNewer.Load() {
-		lines = append(lines, "Newer events were kept. If the files are the whole truth up to a later time, give that as --to.")
-	}
-	if r.cutBuckets.Load() > 0 {
-		whole := r.aligned(r.period)
-		cure := fmt.Sprintf("--from %s --to %s", formatTime(whole.From), formatTime(whole.To))
-		if r.keys != nil {
-			cure = "--to " + formatTime(whole.To)
-		}
-		if whole == r.period {
-			cure = "a period that ends with that bucket, once it is over"
-		}
-		lines = append(lines, "The period cuts through a bucket that may hold other events. Such buckets were left as they were, and windows that "+
-			"reach them answer complete: false. To make them exact, repair whole buckets: "+cure+".")
-	}
-	if r.displaced.Load() > 0 {
-		lines = append(lines, "Some sets or sequences had given up a sighting or an item from outside the period for an event that is now gone. "+
-			"Their windows that reach so far answer complete: false. To make them exact, repair a period as long as their keep, or repair those entities.")
-	}
-	return lines
-}
-
 // describeLosses says what the cluster flags for all entities.
 func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	periods, oldest := map[codec.Gap]codec.Period{}, slices.Min(j.horizons())
@@ -263,7 +218,7 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	}
 	for _, gap := range slices.Sorted(maps.Keys(periods)) {
 		if gap == codec.GapUndone {
-			lines = append(lines, j.describeUndone(periods[gap]))
+			lines = append(lines, describeUndone)
 			continue
 		}
 		lines = append(lines, fmt.Sprintf("Some answers say complete: false, because %s. To cure that, run a repair %s\n  %s",
@@ -272,12 +227,9 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	return lines
 }
 
-func (j *Job) describeUndone(p codec.Period) string {
-	return fmt.Sprintf("Answers about earlier time say complete: false, because a restore or a recovery undoes the imports, repairs and erasures "+
-		"that were made after its backup or copy. Make those again, the erasures first. Then, or if there were none, say so:\n  lately vouch\n"+
-		"If you can't tell which imports and repairs there were, repeat the erasures, and repair all time from %s to %s from a whole export.",
-		formatTime(j.aligned(p).From), formatTime(j.aligned(p).To))
-}
+// describeUndone is the advice while a restore or a recovery waits for lately vouch.
+const describeUndone = "Answers say complete: false, because a restore or a recovery undoes the imports, repairs and erasures " +
+	"that were made after its backup or copy. Repeat those, the erasures first. Then, or if there were none, run:\n  lately vouch"
 
 // Advise returns what a cluster flags for all entities, and the repairs that would cure it.
 func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {

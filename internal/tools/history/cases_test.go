@@ -33,7 +33,7 @@ const (
 )
 
 func start(t *testing.T, lines ...string) *cluster {
-	return newCluster(t, 1, codec.RulesV2, cards(lines...))
+	return newCluster(t, 1, codec.NewestRules, cards(lines...))
 }
 
 // series returns payments of 10 on card c1, a step apart, of which the last is at a time.
@@ -73,6 +73,14 @@ func (c *cluster) repair(p codec.Period, payments []payment) Report {
 	report, err := c.job(payments).Repair(c.t.Context(), repairOf(p))
 	c.must(err)
 	return report
+}
+
+// removeBy is repair for files that have less than the cluster, which takes --force.
+func (c *cluster) removeBy(p codec.Period, payments []payment) {
+	c.t.Helper()
+	c.refused("may be the wrong ones", func() (Report, error) { return c.job(payments).Repair(c.t.Context(), repairOf(p)) })
+	_, err := c.jobOn(csvOf(payments), Options{Force: true}).Repair(c.t.Context(), repairOf(p))
+	c.must(err)
 }
 
 func (c *cluster) fill(payments []payment, options Fill) error {
@@ -152,7 +160,6 @@ func TestTheGapAfterARestore(t *testing.T) {
 	c.pass(7 * minute)
 	traffic("after")
 	c.repair(gap, all[:100])
-	c.want("c1", "n", c.now-gap.From, 150)
 	c.want("c1", "n", day, "150?")
 	c.vouch()
 	c.want("c1", "n", day, 150)
@@ -362,14 +369,14 @@ func TestImportedFirstSightingsAreThoseOfLiveEvents(t *testing.T) {
 	// The first event is more than keep before the second, so live traffic would have forgotten it.
 	file := append(series("forgotten", 1, 0, noon-300*day), series("e", 6, 40*day, noon-day)...)
 	for seed := range uint64(5) {
-		c := newCluster(t, seed, codec.RulesV2, text)
+		c := newCluster(t, seed, codec.NewestRules, text)
 		shuffled := slices.Clone(file)
 		c.random.Shuffle(len(file), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
 		c.load(shuffled, Import{})
 		first(c, noon-201*day)
 	}
 
-	c := newCluster(t, 1, codec.RulesV2, text)
+	c := newCluster(t, 1, codec.NewestRules, text)
 	c.load(file[:3], Import{})
 	if report := c.load(file[3:], Import{}); len(report.Advice) != 1 {
 		t.Errorf("the advice is %q", report.Advice)
@@ -419,14 +426,14 @@ func TestAnswersAreFlaggedUntilAKilledRepairIsFinished(t *testing.T) {
 	file, period := series("e", 5, minute, noon-hour), codec.Period{From: noon - 2*hour, To: noon - 30*minute}
 	c.load(append(series("garbage", 3, second, noon-90*minute), file...), Import{})
 	c.lives = 1 + len(c.copies)
-	if _, err := c.job(file).Repair(t.Context(), repairOf(period)); !errors.Is(err, errKilled) {
+	if _, err := c.jobOn(csvOf(file), Options{Force: true}).Repair(t.Context(), repairOf(period)); !errors.Is(err, errKilled) {
 		t.Fatalf("got %v", err)
 	}
 	c.lives = 0
 	c.want("c1", "n", day, "8?")
 	c.want("c1", "n", 30*minute, 0)
 	c.importRefused("has begun and not ended", series("more", 1, 0, noon-100*minute), Import{})
-	c.repair(period, file)
+	c.removeBy(period, file)
 	c.want("c1", "n", day, 5)
 }
 
@@ -442,7 +449,7 @@ func TestARepairFlagsOnlyWhatItCannotMakeExact(t *testing.T) {
 		garbage = append(garbage, payment{id: fmt.Sprint("garbage", n), time: noon - 2*hour + minute + n, card: "hit", shop: "s2", amount: 99})
 	}
 	c.load(append(garbage, truth...), Import{})
-	c.repair(codec.Period{From: noon - 2*hour, To: noon - hour}, truth)
+	c.removeBy(codec.Period{From: noon - 2*hour, To: noon - hour}, truth)
 	for _, card := range []string{"hit", "spared"} {
 		c.want(card, "n", day, 4)
 		c.want(card, "shops", 2*hour, 1)
@@ -468,7 +475,7 @@ func TestAfterAnUpgradeAllEarlierTimeIsTaken(t *testing.T) {
 	file := series("e", 5, hour, noon-hour)
 	c.chunk(api.Import{Job: "first release"}, file...)
 	c.pass(11 * minute)
-	c.everywhere(codec.SetRules(codec.RulesV2))
+	c.everywhere(codec.SetRules(codec.NewestRules))
 	c.importRefused("can't tell", file, Import{})
 	c.evolve(cards(extra))
 	fill := Fill{Objects: []string{"card.extra"}}

@@ -224,7 +224,7 @@ func (c *cluster) startCatalog(jobs []admin.Job) {
 	group := shardmap.Shard{Want: []shardmap.NodeID{1}, Have: []shardmap.NodeID{1}}
 	c.catalog = catalog.New()
 	c.propose(catalog.Command{Adopt: &shardmap.Map{
-		Version: 1, Rules: codec.RulesV2, Schema: c.codec.Schema(), Shards: []shardmap.Shard{group}, Catalog: group,
+		Version: 1, Rules: codec.NewestRules, Schema: c.codec.Schema(), Shards: []shardmap.Shard{group}, Catalog: group,
 		Nodes: []shardmap.Node{{ID: 1, Name: "n1", Addr: "n1:1", State: shardmap.Active}},
 	}})
 	for _, job := range jobs {

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -46,8 +45,7 @@ func (r *repair) uncoveredObjects() map[codec.ObjectRef]error {
 			for _, id := range decidingFields(&entity, &slot) {
 				field := r.codec.Schema().FieldByID(id).Name
 				if _, absent := r.absent[field]; absent && !r.given[field] && !slices.Contains(r.options.Mapping.Absent, field) {
-					name := strings.TrimSuffix(entity.Name+"."+slot.Name, ".")
-					refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] = refuseUncovered(field, name)
+					refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] = refuseUncovered(field, objectName(&entity, &slot))
 				}
 			}
 		}

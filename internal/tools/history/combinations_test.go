@@ -34,7 +34,7 @@ func TestWhatARepairRemovedIsNotAlreadySaved(t *testing.T) {
 					c.load(file, Import{})
 				}
 				c.pass(6 * minute)
-				c.repair(period, slices.Delete(slices.Clone(file), removed, removed+1))
+				c.removeBy(period, slices.Delete(slices.Clone(file), removed, removed+1))
 				c.failOver(c.shardOf("c1"))
 				c.wantOutcomes(c.chunk(api.Import{Job: "api", Disjoint: true}, file[removed]), codec.IDConflict)
 				c.repair(c.importRefused("lately repair", file, options), file)
@@ -147,7 +147,7 @@ func TestAnExportWithRoundedTimes(t *testing.T) {
 	for _, unit := range []int64{second, minute} {
 		for _, half := range []int64{0, unit / 2} {
 			for _, wait := range []int64{7 * minute, 20 * minute} {
-				c := newCluster(t, 1, codec.RulesV2, strings.Replace(cards(), "bucket: 1m", "bucket: 1s", 1))
+				c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(), "bucket: 1m", "bucket: 1s", 1))
 				sent := series("e", 2, minute, noon-minute-unit/4)
 				c.live(sent...)
 				c.pass(wait)
@@ -164,7 +164,7 @@ func TestAFileOfTheFirstReleaseComesAgainInAnotherZone(t *testing.T) {
 	file := series("e", 2, hour, noon-10*hour)
 	c.chunk(api.Import{Job: "first release"}, file...)
 	c.pass(11 * minute)
-	c.everywhere(codec.SetRules(codec.RulesV2))
+	c.everywhere(codec.SetRules(codec.NewestRules))
 	moved := changed(file, func(p *payment) { p.time += 8 * hour })
 	c.importRefused("can't tell", moved, Import{})
 }
@@ -179,4 +179,16 @@ func TestAnImportThatARecoveryLostIsNotAlreadySaved(t *testing.T) {
 	c.recoverFrom(shard, behind)
 	c.pass(11 * minute)
 	c.importRefused("can't tell", lost, Import{})
+}
+
+func TestAFillGivesASetNoRowsFromAfterItWasAdded(t *testing.T) {
+	c := start(t)
+	before, after := series("before", 1, 0, noon-hour), series("after", 1, 0, noon+minute)
+	c.load(before, Import{})
+	c.evolve(cards(shops))
+	c.pass(minute)
+	c.live(after...)
+	after[0].shop = "wrong"
+	c.must(c.fill(append(before, after...), Fill{Objects: []string{"card.shops"}}))
+	c.want("c1", "shops", day, 1)
 }

@@ -27,7 +27,7 @@ entities:
 func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	const gone, alsoGone, stays = "shop-that-left", "another-that-left", "shop-that-stays"
-	c := newCluster(t, 1, codec.RulesV2, mentions)
+	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.unsteady = true
 	var file []payment
 	for i := range 3000 { // so many that a search takes several pages, and c0's sequence is a tree
@@ -73,7 +73,7 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 }
 
 func TestAnErasureReachesTheFieldsThatAChecksKeyNames(t *testing.T) {
-	c := newCluster(t, 1, codec.RulesV2, `
+	c := newCluster(t, 1, codec.NewestRules, `
 fields: {card: string, device: string, shop: string, amount: int}
 entities:
   card: {key: card, objects: {sent: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}}}

@@ -213,9 +213,16 @@ func (t *target) disprove(o *overlap, before int64) {
 func (s *shard) sendFill(ctx context.Context, updates []update, targets []*target) error {
 	reader := engine.NewUpdateReader(s.job.codec.Schema())
 	proven := slices.MinFunc(targets, func(a, b *target) int { return cmp.Compare(a.provenSince, b.provenSince) }).provenSince
+	var lacksBefore int64
+	for _, t := range targets {
+		lacksBefore = max(lacksBefore, s.job.ledgers[s.number].Lacking[t.ref()])
+	}
 	updates = slices.DeleteFunc(updates, func(u update) bool {
 		if u.time < proven {
 			s.job.rows.mark(u.row, outside)
+			return true
+		}
+		if u.time >= lacksBefore { // the objects have had these events, and the rows were not compared with the ledger
 			return true
 		}
 		key, body, _ := codec.SplitUpdate(u.data)

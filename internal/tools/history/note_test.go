@@ -74,7 +74,8 @@ func TestADisjointImportCanFollowTheRepairThatRemovedIt(t *testing.T) {
 	c := start(t)
 	payments, logins := series("p", 30, second, noon-hour), series("l", 20, second, noon-hour-1)
 	for range 3 {
-		c.repair(periodOf(payments), payments)
+		_, err := c.jobOn(csvOf(payments), Options{Force: true}).Repair(t.Context(), repairOf(periodOf(payments)))
+		c.must(err)
 		c.pass(11 * minute)
 		c.want("c1", "n", day, 30)
 		c.load(logins, Import{Disjoint: true})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -38,7 +37,7 @@ func eachWorld(t *testing.T, test func(w *world, seed uint64)) {
 
 // TestAnyPathGivesTheRightNumber draws live events, retries, imports, fills, repairs, restores and erasures, among
 // schema changes, failovers, kills and jumps of the clock. After each, every complete answer must equal what a plain
-// list of the events gives. It follows each refusal's advice, and at the end one repair must make everything complete.
+// list of the events gives. It follows each refusal's advice, and at the end one repair and a vouch must make everything complete.
 func TestAnyPathGivesTheRightNumber(t *testing.T) {
 	eachWorld(t, func(w *world, _ uint64) {
 		steps := []func(){
@@ -50,6 +49,7 @@ func TestAnyPathGivesTheRightNumber(t *testing.T) {
 			w.check(false)
 		}
 		w.repair(codec.Period{To: w.now + 2*minute + hour})
+		w.vouch()
 		w.check(true)
 	})
 }
@@ -199,6 +199,7 @@ func (w *world) importCorrected() {
 	for _, p := range file {
 		w.times[p.time] = true
 	}
+	w.corrected = w.corrected || moved
 	w.t.Logf("%d: corrected file, moved: %v", w.now, moved)
 	if !w.load(file, Import{}) {
 		w.t.Fatal("a corrected file was not refused")
@@ -277,36 +278,77 @@ func (w *world) settle(time int64) {
 	}
 }
 
-// repair makes a period agree with the world, waiting if live events can still reach it.
+// repair makes a period agree with the world, waiting if live events can still reach it. If that cuts through buckets, it
+// may go on with the repair that the error names, while live events keep coming.
 func (w *world) repair(p codec.Period) {
+	w.revisions = append(w.revisions, func() { w.repair(p) })
+	w.finishRepair(w.repairOnce(p), w.repairOnce)
+}
+
+func (w *world) finishRepair(next codec.Period, repair func(codec.Period) codec.Period) {
+	if next.Empty() || w.chance(2) {
+		return
+	}
+	for range 3 {
+		w.sendLive()
+		w.pass(w.between(second, 2*minute))
+		if w.chance(6) {
+			w.eraseOne()
+		}
+	}
+	w.settle(next.To)
+	w.sendLive()
+	w.check(false)
+	if again := repair(next); !again.Empty() && w.now < next.To+30*minute {
+		w.t.Fatalf("the advised repair of %v cut through buckets too", next)
+	}
+}
+
+func (w *world) repairOnce(p codec.Period) (next codec.Period) {
 	w.settle(p.To)
 	payments := w.all()
 	if w.chance(2) {
 		payments = w.export(p)
 	}
 	w.t.Logf("%d: repair of %v with %d rows", w.now, p, len(payments))
-	w.must(w.persist(func() error {
-		report, err := w.job(payments).Repair(w.t.Context(), repairOf(p))
-		if err != nil && strings.Contains(err.Error(), "before all those of the files") && w.droppedFirstEvent(p) {
-			report, err = w.jobOn(csvOf(payments), Options{Force: true}).Repair(w.t.Context(), repairOf(p))
-		}
-		w.t.Log(report)
-		return err
-	}))
-	w.revisions = append(w.revisions, func() { w.repair(p) })
+	return w.runRepair(payments, repairOf(p), len(w.export(p)) == 0)
 }
 
-// droppedFirstEvent reports whether the truth no longer has the first event that a period ever had.
-func (w *world) droppedFirstEvent(p codec.Period) bool {
-	first := p.To
-	for _, payment := range w.export(p) {
-		first = min(first, payment.time)
-	}
-	return slices.ContainsFunc(slices.Collect(maps.Keys(w.times)), codec.Period{From: p.From, To: first}.Contains)
+// runRepair gives --force only if the truth may have less than the cluster, and checks that a dry run foresees the result.
+func (w *world) runRepair(payments []payment, repair Repair, empty bool) (next codec.Period) {
+	w.must(w.persist(func() error {
+		run := func(options Options) error {
+			_, err := w.jobOn(csvOf(payments), options).Repair(w.t.Context(), repair)
+			return err
+		}
+		before, force := w.digests(), false
+		foreseen := run(Options{DryRun: true})
+		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && (empty || w.corrected) {
+			foreseen, force = run(Options{DryRun: true, Force: true}), true
+		}
+		if !slices.Equal(before, w.digests()) {
+			w.t.Fatal("a dry run changed something")
+		}
+		serial := w.serial
+		err := run(Options{Force: force})
+		unfinished, isUnfinished := errors.AsType[*Unfinished](err)
+		if err != nil && !isUnfinished {
+			return err
+		}
+		if quiet := serial == w.serial; quiet && (foreseen == nil) != (err == nil) {
+			w.t.Fatalf("the dry run gave %v, and the repair %v", foreseen, err)
+		}
+		if isUnfinished {
+			next = unfinished.Repair
+		}
+		return nil
+	}))
+	return next
 }
 
 // correct changes the truth about some events of a period, and adds some.
 func (w *world) correct(p codec.Period, affects func(payment) bool) {
+	w.corrected = true
 	for _, old := range w.some(w.export(p)) {
 		switch {
 		case !affects(old):
@@ -350,13 +392,14 @@ func (w *world) repairCard() {
 }
 
 func (w *world) rebuild(card string, to int64) {
-	w.settle(to)
 	w.revisions = append(w.revisions, func() { w.rebuild(card, to) })
-	w.t.Logf("%d: repair of %s up to %d", w.now, card, to)
-	w.must(w.persist(func() error {
-		_, err := w.job(w.all()).Repair(w.t.Context(), Repair{Entity: "card", Keys: [][]string{{card}}, To: time.UnixMilli(to)})
-		return err
-	}))
+	once := func(p codec.Period) codec.Period {
+		w.settle(p.To)
+		w.t.Logf("%d: repair of %s up to %d", w.now, card, p.To)
+		empty := !slices.ContainsFunc(w.export(codec.Period{To: p.To}), func(p payment) bool { return p.card == card })
+		return w.runRepair(w.all(), Repair{Entity: "card", Keys: [][]string{{card}}, To: time.UnixMilli(p.To)}, empty)
+	}
+	w.finishRepair(once(codec.Period{To: to}), once)
 }
 
 func (w *world) eraseOne() {

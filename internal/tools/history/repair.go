@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,14 +31,17 @@ type Repair struct {
 // repair is a repair under way.
 type repair struct {
 	*Job
-	period codec.Period
-	keys   [][][]byte // by shard; nil for a repair of all entities
+	period  codec.Period
+	keys    [][][]byte // by shard; nil for a repair of all entities
+	preview *preview
 
-	cutBuckets, displaced atomic.Uint64
-	keptNewer             atomic.Bool
+	mu        sync.Mutex
+	inexact   codec.Inexact // what the shards report after their runs
+	keptNewer atomic.Bool   // a named entity has events after the period
 }
 
-// Repair replaces what the cluster holds of a period, or of some entities, with the files' events.
+// Repair replaces what the cluster holds of a period, or of some entities, with the files' events. If it has to leave
+// buckets as they were, it returns an *Unfinished along with the report.
 func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
 	r := &repair{Job: j, period: codec.Period{From: millisOf(options.From), To: periodBefore(options.To).To}}
@@ -69,15 +74,18 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 	}
 	if j.options.DryRun {
 		j.rows.markAll(fresh)
-		report.Advice = r.compareSizes(book)
-		return report, nil
+		report.Advice = r.describe(r.preview.inexact)
+		return report, r.unfinished(ctx, r.preview.inexact)
 	}
 	if err := r.run(ctx, book); err != nil {
 		return report, err
 	}
 	losses, backup, err := j.finish(ctx)
-	report.Advice = slices.Concat(r.compareSizes(book), r.describe(), losses, backup)
-	return report, err
+	if err != nil {
+		return report, err
+	}
+	report.Advice = slices.Concat(r.describe(r.inexact), losses, backup)
+	return report, r.unfinished(ctx, r.inexact)
 }
 
 func (r *repair) encodeKeys(options Repair) (selected map[string]bool, _ error) {
@@ -97,29 +105,41 @@ func (r *repair) encodeKeys(options Repair) (selected map[string]bool, _ error) 
 	return selected, nil
 }
 
-// check changes nothing. It refuses files whose events the cluster also has outside the period, that lack a column,
-// or that begin too late.
+// check previews the repair, and changes nothing. It refuses files that lack a column, that correct events which are
+// too recent to repair, or that contradict the cluster.
 func (r *repair) check(ctx context.Context, book *notebook) error {
-	err := r.survey(ctx, book, func() {}, func(_ context.Context, _ *shard, sorted []update) error {
-		for i := range sorted {
-			if u := &sorted[i]; r.period.Contains(u.time) {
-				book.recognise(u, r.period)
-			} else {
+	var tooRecent atomic.Bool
+	reset := func() { r.preview = newPreview() }
+	err := r.survey(ctx, book, reset, func(ctx context.Context, s *shard, sorted []update) error {
+		end := sort.Search(len(sorted), func(i int) bool { return sorted[i].time >= r.period.To })
+		for i := range sorted[:end] {
+			book.recognise(&sorted[i], r.period)
+		}
+		// Only a repair of entities without a given end has read updates after its period.
+		for later := range slices.Chunk(sorted[end:], codec.MaxInspectedUpdates) {
+			outcomes, err := s.try(ctx, later)
+			if err != nil {
+				return err
+			}
+			if slices.Contains(outcomes, codec.IDConflict) || slices.Contains(outcomes, codec.Saved) {
+				tooRecent.Store(true)
+			}
+			for _, u := range later {
 				r.rows.mark(u.row, outside)
 			}
 		}
-		return nil
+		return r.previewShard(ctx, s, sorted[:end])
 	})
-	switch {
-	case err != nil || r.options.Force:
-		return err
-	case !book.moved.Empty():
-		return r.refuseMoved(book, r.period)
-	}
-	if err := r.refuseShortExport(); err != nil {
+	if err != nil {
 		return err
 	}
-	return r.checkColumns(ctx)
+	if tooRecent.Load() {
+		return r.refuseTooRecent()
+	}
+	if err := r.checkColumns(ctx); err != nil || r.options.Force {
+		return err
+	}
+	return r.refuseContradictions(book)
 }
 
 func (r *repair) run(ctx context.Context, book *notebook) error {
@@ -224,35 +244,36 @@ func (r *run) complete(ctx context.Context, sorted []update) error {
 		return err
 	}
 	ledger, err := r.ledger(ctx)
-	if err == nil {
-		r.repair.cutBuckets.Add(ledger.LastRepair.CutBuckets)
-		r.repair.displaced.Add(ledger.LastRepair.Displaced)
+	if err != nil {
+		return err
 	}
-	return err
+	r.repair.mu.Lock()
+	defer r.repair.mu.Unlock()
+	r.repair.inexact.Add(ledger.LastRepair)
+	return nil
 }
 
-// member names a member of one entity's set.
-type member struct {
-	key    string
-	object schema.ObjectID
-	hash   uint64
-}
-
-// remove has the shard remove what it holds of the period. A set's member goes with its last true sighting, if it has
-// one, so that the shard can tell whether anything is lost.
-func (r *run) remove(ctx context.Context, sorted []update) error {
-	reader, seen := engine.NewUpdateReader(r.job.codec.Schema()), map[member]int64{}
-	for _, u := range r.job.withhold(sorted) {
+// lastSightings returns codec.Part.Seen for each member that the updates give to a set.
+func (r *repair) lastSightings(sorted []update) map[partID]int64 {
+	reader, seen := engine.NewUpdateReader(r.codec.Schema()), map[partID]int64{}
+	for _, u := range r.withhold(sorted) {
 		key, body, _ := codec.SplitUpdate(u.data)
-		reader.Inputs(key, body, func(object *codec.Slot, hash uint64) {
+		reader.Inputs(key, body, func(object *codec.Slot, member uint64) {
 			if object.Kind == schema.Distinct {
-				seen[member{string(key), object.ID, hash}] = u.time + 1
+				seen[partID{entityObject{string(key), object.ID}, member}] = u.time + 1
 			}
 		})
 	}
+	return seen
+}
+
+// remove has the shard remove what it holds of the period. Each member of a set is sent with its last true sighting, so
+// that the shard can tell whether the removal loses an earlier one.
+func (r *run) remove(ctx context.Context, sorted []update) error {
+	sightings := r.repair.lastSightings(sorted)
 	removals := r.newPartBatch(func(parts []codec.Part) error { return r.next(ctx, codec.RepairRemove, parts) })
 	err := r.list(ctx, r.contents(r.repair.period), func(part codec.Part) error {
-		part.Seen = seen[member{string(part.Key), part.Object, part.Row}]
+		part.Seen = sightings[idOf(part)]
 		return removals.add(part)
 	})
 	if err != nil {

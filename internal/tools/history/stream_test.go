@@ -37,6 +37,7 @@ func TestAStreamGivesTheRightNumberToo(t *testing.T) {
 		s.catchUp()
 		w.check(false)
 		w.repair(codec.Period{To: w.now + 2*minute + hour})
+		w.vouch()
 		w.check(true)
 	})
 }

@@ -91,28 +91,3 @@ func (j *Job) AdviseAfterErasure(ctx context.Context) []string {
 	}
 	return nil
 }
-
-// refuseShortExport guards the long repair that a restore invites. Given the export of the gap alone, it would remove all
-// that the backup has brought, and call that complete.
-func (r *repair) refuseShortExport() error {
-	if r.keys != nil {
-		return nil
-	}
-	horizons := r.horizons()
-	for _, ledger := range r.ledgers {
-		undone := lossOf(ledger, codec.GapUndone)
-		gap := lossOf(ledger, codec.GapRestore).Hull(lossOf(ledger, codec.GapLoss))
-		for entity, spans := range ledger.Spans {
-			for _, span := range spans {
-				kept := span.Last >= horizons[entity] && (span.Count > 0 || span.Unverifiable)
-				replaced := r.period.Contains(span.Last) && undone.Contains(span.Last) && !gap.Contains(span.Last)
-				beforeFiles := r.rows.period.Empty() || r.rows.precision.rounded(span).To <= r.rows.period.From
-				if kept && replaced && beforeFiles {
-					return refuse("the cluster has an event at %s, before all those of the files within the period, and the repair would remove it. "+
-						"Export the whole period, or give a later --from. If the files are right, give --force.", formatTime(span.Last))
-				}
-			}
-		}
-	}
-	return nil
-}

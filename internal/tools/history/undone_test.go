@@ -29,8 +29,7 @@ func loseAnImport(c *cluster, goBack func(backup)) (history, lost []payment) {
 	c.pass(20 * minute)
 	goBack(b)
 	c.pass(7 * minute)
-	c.repair(codec.Period{From: noon - 5*minute, To: noon + 22*minute}, slices.Concat(history, lost))
-	c.want("c1", "n", 30*minute, 0)
+	c.removeBy(codec.Period{From: noon - 5*minute, To: noon + 22*minute}, slices.Concat(history, lost))
 	c.want("c1", "n", day, "200?")
 	return history, lost
 }
@@ -45,15 +44,36 @@ func TestAnUndoneImportIsMadeAgainAndVouchedFor(t *testing.T) {
 	})
 }
 
-func TestARepairOfAllHistoryNeedsNobodysWord(t *testing.T) {
+func TestARepairOfAllHistoryReplacesTheUndoneImports(t *testing.T) {
 	eachLoss(t, func(c *cluster, goBack func(backup)) {
 		history, lost := loseAnImport(c, goBack)
 		all := codec.Period{From: noon - day, To: noon + 22*minute}
 		for _, tooShort := range [][]payment{nil, lost} {
-			c.refused("before all those of the files", func() (Report, error) { return c.job(tooShort).Repair(c.t.Context(), repairOf(all)) })
+			c.refused("may be the wrong ones", func() (Report, error) { return c.job(tooShort).Repair(c.t.Context(), repairOf(all)) })
 		}
 		c.repair(all, slices.Concat(history, lost))
+		c.vouch()
 		c.want("c1", "n", day, 201)
+	})
+}
+
+func TestNoRepairMakesAnUndoneErasureComplete(t *testing.T) {
+	eachLoss(t, func(c *cluster, goBack func(backup)) {
+		history := series("e", 5, minute, noon-minute)
+		c.live(history...)
+		b := c.backUp()
+		c.erase("card", "c1")
+		goBack(b)
+		c.pass(7 * minute)
+		report := c.repair(codec.Period{From: noon - 2*day, To: noon + 2*minute}, history)
+		if !slices.Contains(report.Advice, describeUndone) {
+			c.t.Fatalf("the repair said %q", report.Advice)
+		}
+		c.want("c1", "n", day, "5?")
+		c.want("c1", "n", 10*minute, "3?")
+		c.erase("card", "c1")
+		c.vouch()
+		c.want("c1", "n", day, 0)
 	})
 }
 
@@ -94,7 +114,7 @@ func TestShardsKnowWhenTheNewestBackupIsOutdated(t *testing.T) {
 				t.Fatalf("the import said %q", report.Advice)
 			}
 		},
-		func() { c.repair(periodOf(file), nil) },
+		func() { c.repair(codec.Period{From: noon - 90*minute, To: noon - 30*minute}, file) },
 		func() { c.erase("card", "c1") },
 	} {
 		backUp(func() { c.live(series("live", 1, 0, c.now)...) })

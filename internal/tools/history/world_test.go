@@ -13,14 +13,15 @@ import (
 // world is a cluster, and the events that it must have.
 type world struct {
 	*cluster
-	events   map[string]payment
-	erased   map[string]int64 // by key, the time up to which its events don't count
-	files    [][]payment      // that were imported
-	features [4]bool          // of the schema
-	scale    int              // how many events come at once; with many, objects outgrow their records
-	serial   int
-	stream   *stream        // nil if the cluster consumes none
-	times    map[int64]bool // no two events share one, so that sequences have one right order
+	events    map[string]payment
+	erased    map[string]int64 // by key, the time up to which its events don't count
+	files     [][]payment      // that were imported
+	features  [4]bool          // of the schema
+	scale     int              // how many events come at once; with many, objects outgrow their records
+	serial    int
+	corrected bool           // the truth has lost or changed events that the cluster may have
+	stream    *stream        // nil if the cluster consumes none
+	times     map[int64]bool // no two events share one, so that sequences have one right order
 	// The operator's lists of what was done since the last backup, to do it again.
 	erasures, revisions []func()
 	undone              []func() // revisions that some loss has undone, and that are still due
@@ -29,7 +30,7 @@ type world struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{events: map[string]payment{}, erased: map[string]int64{}, times: map[int64]bool{}, scale: []int{3, 12, 12, 400}[seed%4]}
 	w.features = [4]bool{seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0}
-	w.cluster = newCluster(t, seed, codec.RulesV2, w.schemaText())
+	w.cluster = newCluster(t, seed, codec.NewestRules, w.schemaText())
 	w.unsteady = true
 	return w
 }
@@ -49,6 +50,9 @@ entities:
     objects:
       count:   {counter: {}, keep: ` + pick(1, "5h", "30m") + `, bucket: 1s}
       hourly:  {counter: {sum: amount}, keep: 5h, bucket: 1h}
+      typical: {counter: {mean: amount}, keep: 5h, bucket: 1h}
+      highest: {counter: {max: amount}, keep: 5h, bucket: 20m}
+      visited: {distinct: {of: shop}, keep: 4h, bucket: 1h}
       largest: {counter: {max: amount}, keep: 2h, bucket: 1s}
       shops:   {distinct: {of: shop}, keep: 4h, bucket: 1m}
       known:   {distinct: {of: shop, first_seen: true}, keep: 2h, bucket: 1m}

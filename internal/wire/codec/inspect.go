@@ -20,6 +20,7 @@ const (
 	InspectContents                           // gets a Listing of what the entities hold in Period
 	InspectStreams                            // gets Streams
 	InspectMentions                           // gets a Listing of where the entities hold the values of the Mentions in Batch
+	InspectRemoval                            // gets a RemovalPreview of the Parts in Batch, for a repair of Period
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates holds a shard's lock.
@@ -65,6 +66,7 @@ type Part struct {
 	Object schema.ObjectID
 	Row    uint64 // the bucket's number, or the member's hash
 	// Seen is filled in by a repair, for a member: one more than the time of its last true sighting in the period, or 0.
+	// A preview also gives it for a bucket, of its last true event.
 	Seen int64
 }
 

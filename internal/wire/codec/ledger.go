@@ -95,6 +95,11 @@ func (p Period) Hull(other Period) Period {
 	return Period{min(p.From, other.From), max(p.To, other.To)}
 }
 
+// Intersect returns the times that are in both periods.
+func (p Period) Intersect(other Period) Period {
+	return Period{max(p.From, other.From), min(p.To, other.To)}
+}
+
 // AppendTo appends the period.
 func (p Period) AppendTo(dst []byte) []byte { return AppendTime(AppendTime(dst, p.From), p.To) }
 
@@ -137,6 +142,12 @@ type Ledger struct {
 type Inexact struct {
 	CutBuckets uint64 // the period's edge runs through a bucket that may hold other events
 	Displaced  uint64 // a set or a sequence had given up something from outside the period for an event within it
+}
+
+// Add adds another's counts.
+func (i *Inexact) Add(other Inexact) {
+	i.CutBuckets += other.CutBuckets
+	i.Displaced += other.Displaced
 }
 
 // Loss is a period of which a shard may have the wrong events, until a repair has covered it.

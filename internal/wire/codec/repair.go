@@ -18,7 +18,16 @@ const (
 	RepairBegin RepairAction = iota
 	RepairRemove
 	RepairEnd
+	// RepairSplit belongs to no run. It has the shard record its open buckets by the minute for an hour, so that a later
+	// repair can end inside them. It needs RulesV3.
+	RepairSplit
 )
+
+// SplitUnit is the minute, in ms, by which RepairSplit divides buckets.
+const SplitUnit = 60_000
+
+// NextSplitPoint rounds a time up to a multiple of SplitUnit.
+func NextSplitPoint(time int64) int64 { return (time + SplitUnit - 1) / SplitUnit * SplitUnit }
 
 // These bound the work of one RepairRemove: its parts, and the sum of the limits of the sequences among them.
 const (
@@ -52,7 +61,7 @@ func (s *RepairStep) Command() []byte {
 }
 
 func (s *RepairStep) read(r *Reader) {
-	s.Action, s.Version = RepairAction(r.Int(int(RepairEnd))), uint32(r.Int(maxVersion))
+	s.Action, s.Version = RepairAction(r.Int(int(RepairSplit))), uint32(r.Int(maxVersion))
 	s.Run, s.Number = r.Uint64(), r.Uvarint()
 	switch s.Action {
 	case RepairBegin:
@@ -63,4 +72,37 @@ func (s *RepairStep) read(r *Reader) {
 	if s.Run == 0 {
 		r.Fail()
 	}
+}
+
+// RemovalPreview is what a RepairRemove step would do.
+type RemovalPreview struct {
+	Inexact
+	// Split is empty unless a RepairSplit is active. A repair may then end on any whole minute from Split.From on, if it
+	// has finished by Split.To.
+	Split Period
+	// Replaced has a number for each part: how many events it would lose if it is a count or a sequence, and otherwise 1
+	// if it has events of the period that would be removed or confirmed.
+	Replaced []uint64
+}
+
+// AppendTo appends the answer to InspectRemoval.
+func (p *RemovalPreview) AppendTo(dst []byte) []byte {
+	dst = p.Split.AppendTo(binary.AppendUvarint(binary.AppendUvarint(dst, p.CutBuckets), p.Displaced))
+	for _, replaced := range p.Replaced {
+		dst = binary.AppendUvarint(dst, replaced)
+	}
+	return dst
+}
+
+// ParseRemovalPreview parses the answer to InspectRemoval about a number of parts.
+func ParseRemovalPreview(answer []byte, parts int) (RemovalPreview, error) {
+	r := NewReader(answer)
+	p := RemovalPreview{Inexact: Inexact{r.Uvarint(), r.Uvarint()}, Split: r.Period()}
+	for range parts {
+		p.Replaced = append(p.Replaced, r.Uvarint())
+	}
+	if !r.Done() {
+		return RemovalPreview{}, ErrMalformed
+	}
+	return p, nil
 }

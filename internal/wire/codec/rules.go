@@ -30,6 +30,9 @@ func RulesOfCommand(command []byte) Rules {
 	if kind == KindImport && batch.Open(command) {
 		return batch.Chunk.Rules()
 	}
+	if kind == KindRepair && len(command) > 1 && RepairAction(command[1]) == RepairSplit {
+		return RulesV3
+	}
 	return kind.Rules()
 }
 

@@ -1,0 +1,171 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// onlyObject returns a schema whose cards have one object, named x.
+func onlyObject(definition string) string {
+	return "fields: {card: string, device: string, shop: string, amount: int}\nentities: {card: {key: card, objects: {x: " + definition + "}}}"
+}
+
+func repairOfCard(card string, to int64) Repair {
+	return Repair{Entity: "card", Keys: [][]string{{card}}, To: time.UnixMilli(to)}
+}
+
+func TestARepairFromTheWrongFileIsRefusedWhateverTheObject(t *testing.T) {
+	truth := changed(series("e", 100, minute, noon-2*hour), func(p *payment) { p.shop = p.id })
+	wrongFiles := map[string][]payment{
+		"empty":         nil,
+		"another day":   changed(truth, func(p *payment) { p.id, p.time = "y"+p.id, p.time-day }),
+		"another card":  changed(truth, func(p *payment) { p.id, p.card = "y"+p.id, "c2" }),
+		"its last rows": truth[90:],
+	}
+	for _, definition := range []string{
+		"{counter: {}, keep: 24h, bucket: 1h}",
+		"{counter: {sum: amount}, keep: 24h, bucket: 1h}",
+		"{distinct: {of: shop}, keep: 24h, bucket: 1h}",
+		"{distinct: {of: shop, first_seen: true}, keep: 24h, bucket: 1h}",
+		"{sequence: {fields: [amount], limit: 50}, keep: 24h}",
+	} {
+		for _, repair := range []Repair{repairOf(codec.Period{From: noon - 12*hour, To: noon - hour}), repairOfCard("c1", noon-hour)} {
+			c := newCluster(t, 1, codec.NewestRules, onlyObject(definition))
+			c.load(truth, Import{})
+			for name, file := range wrongFiles {
+				for _, options := range []Options{{}, {DryRun: true}} {
+					t.Log(definition, repair.Entity, name)
+					c.refused("may be the wrong ones", func() (Report, error) { return c.jobOn(csvOf(file), options).Repair(t.Context(), repair) })
+				}
+			}
+			_, err := c.job(changed(truth, func(p *payment) { p.amount, p.shop = 1, p.shop+"x" })).Repair(t.Context(), repair)
+			c.must(err)
+		}
+	}
+}
+
+func TestOneMissingRowNeedsConfirmingEvenInASum(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyObject("{counter: {sum: amount}, keep: 24h, bucket: 1h}"))
+	truth := series("e", 100, second, noon-2*hour-minute)
+	c.load(truth, Import{})
+	c.removeBy(codec.Period{From: noon - 3*hour, To: noon - hour}, truth[1:])
+	c.want("c1", "x", day, 990)
+}
+
+func TestARepairOfAMistypedKeyIsRefused(t *testing.T) {
+	c := start(t)
+	file := series("e", 3, minute, noon-hour)
+	c.load(file, Import{})
+	c.refused("no event for 1 of the keys", func() (Report, error) { return c.job(file).Repair(t.Context(), repairOfCard("C1", noon-10*minute)) })
+}
+
+func TestARepairOfAnEntityDoesNotSkipARecentCorrection(t *testing.T) {
+	c := start(t)
+	old, recent := series("old", 1, 0, noon-hour), series("recent", 1, 0, noon-minute)
+	c.load(old, Import{})
+	c.live(recent...)
+	repair := Repair{Entity: "card", Keys: [][]string{{"c1"}}, Written: time.UnixMilli(noon)}
+	_, err := c.job(append(old, recent...)).Repair(t.Context(), repair)
+	c.must(err)
+	recent[0].amount = 1
+	c.refused("differ from the cluster after", func() (Report, error) { return c.job(append(old, recent...)).Repair(t.Context(), repair) })
+}
+
+// unfinished runs a repair that must cut through buckets, and returns the period of the repair that it advises.
+func (c *cluster) unfinished(payments []payment, repair Repair, options Options) codec.Period {
+	c.t.Helper()
+	_, err := c.jobOn(csvOf(payments), options).Repair(c.t.Context(), repair)
+	unfinished, ok := errors.AsType[*Unfinished](err)
+	if !ok {
+		c.t.Fatalf("got %v, want an unfinished repair", err)
+	}
+	return unfinished.Repair
+}
+
+const daily = `      total:  {counter: {sum: amount}, keep: 7d, bucket: 1d}
+      top:    {counter: {max: amount}, keep: 7d, bucket: 1d}
+      spread: {counter: {stddev: amount}, keep: 7d, bucket: 1d}
+      places: {distinct: {of: shop}, keep: 7d, bucket: 1d}`
+
+func TestARepairEndsAnIncidentInAnOpenBucketWhileEventsKeepComing(t *testing.T) {
+	for _, entity := range []bool{false, true} {
+		repairFor := func(p codec.Period) Repair {
+			if entity {
+				return repairOfCard("c1", p.To)
+			}
+			return repairOf(p)
+		}
+		c, control := start(t, daily), start(t, daily)
+		truth := []payment{{id: "incident", time: noon - 50*minute, card: "c1", shop: "right", amount: 1299}}
+		c.load(changed(truth, func(p *payment) { p.amount, p.shop = 129900, "wrong" }), Import{})
+		control.load(truth, Import{})
+		pay := func(shop string, amount int64) {
+			p := payment{id: formatTime(c.now), time: c.now, card: "c1", shop: shop, amount: amount}
+			truth = append(truth, p)
+			for _, cluster := range []*cluster{c, control} {
+				cluster.live(p)
+				cluster.pass(20 * second)
+			}
+		}
+		pay("early", 1)
+
+		minutes := repairFor(codec.Period{From: noon - 55*minute, To: noon - 45*minute})
+		c.unfinished(truth, minutes, Options{DryRun: true})
+		next := c.unfinished(truth, minutes, Options{})
+		c.want("c1", "spend", day, 1300)
+		c.want("c1", "total", day, "129901?")
+		for c.now < next.To+5*minute {
+			pay("later", 2)
+		}
+		export := truth
+		pay("after the export", 3)
+		c.failOver(c.shardOf("c1"))
+		c.onSubmit = func() { pay("during the repair", 4) }
+		_, err := c.job(export).Repair(t.Context(), repairFor(next))
+		c.must(err)
+		c.onSubmit = nil
+		if next.To > noon+2*minute {
+			t.Errorf("the second repair had to wait for %s", formatTime(next.To+5*minute))
+		}
+		for _, object := range []string{"total", "top", "spread", "places"} {
+			q := api.Question{Entity: "card", Key: "c1", Object: object, Window: 24 * time.Hour}
+			c.wantOf(q, spell(control.ask(q)))
+		}
+	}
+}
+
+func TestASplitExpiresAndItsMemoryIsFreed(t *testing.T) {
+	c := start(t, daily)
+	truth := series("e", 1, 0, noon-hour)
+	c.load(truth, Import{})
+	traffic := func(name string) {
+		payments := series(name, 1, 0, c.now)
+		c.live(payments...)
+		truth = append(truth, payments...)
+	}
+	traffic("before")
+	next := c.unfinished(truth, repairOf(codec.Period{From: noon - 2*hour, To: noon - 30*minute}), Options{})
+	c.pass(2 * minute)
+	traffic("during")
+	shard := c.shardOf("c1")
+	size := func() int { return len(slices.Concat(pagesOf(c.copies[shard][0])...)) }
+	c.pass(50 * minute)
+	c.failOver(shard)
+	active := size()
+	c.pass(10 * minute)
+	c.failOver(shard)
+	if expired := size(); expired > active-100 {
+		t.Errorf("the checkpoint went from %d bytes to %d", active, expired)
+	}
+	next = c.unfinished(truth, repairOf(next), Options{})
+	c.want("c1", "total", day, "30?")
+	c.pass(7 * minute)
+	traffic("after")
+	c.repair(next, truth)
+	c.want("c1", "total", day, 40)
+}
