@@ -13,7 +13,6 @@ type past struct {
 	wroteAt    int64    // the stamp of the last batch
 	erasedUpTo int64    // no erasure keeps a later event out
 	ahead      aheadTable
-	split      bucketSplit // from RulesV3 on
 	repair     repairState
 
 	changedAt    int64  // the time up to which the last change of the schema left objects to be filled

@@ -77,6 +77,7 @@ type store struct {
 	sizes    []int64       // of the objects, by ordinal
 	// streaming says that there are streams, and backlogged that their backlog has IDs.
 	streaming, backlogged bool
+	maySplit              bool // if not, split is inactive, and an update needn't load it
 	past
 	ids recentIDs
 
@@ -94,6 +95,7 @@ type store struct {
 	shared     *Pool
 	streams    streams
 	revisions  revisions
+	split      bucketSplit
 }
 
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.

@@ -26,7 +26,7 @@ type bucketSplit struct {
 
 const splitMillis = 60 * codec.SplitUnit
 
-func (st *store) splitting() bool { return st.stamp < st.split.until }
+func (st *store) splitting() bool { return st.maySplit && st.stamp < st.split.until }
 
 // splitsBuckets reports whether a whole minute can fall inside one of the object's buckets.
 func (o *object) splitsBuckets() bool { return o.unit > 1 && codec.SplitUnit%o.unit != 0 }
@@ -38,6 +38,7 @@ func (st *store) startSplit() {
 	}
 	from := codec.NextSplitPoint(max(st.stamp, st.newest+1))
 	st.split = bucketSplit{until: from + splitMillis, from: from, number: st.split.number + 1}
+	st.maySplit = true
 }
 
 // splitPoint returns the first time at or after end from which the notes have all events.

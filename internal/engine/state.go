@@ -122,6 +122,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		histories  []history
 		upgradedAt int64
 		revised    revisions
+		split      bucketSplit
 	)
 	if r.More() {
 		parsed = st.shared.parseSchema(r.Bytes())
@@ -138,7 +139,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			revised = readRevisions(r)
 		}
 		if format >= codec.RulesV3 {
-			earlier.split = readBucketSplit(r)
+			split = readBucketSplit(r)
 		}
 	}
 	for i := range histories {
@@ -151,6 +152,8 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
 	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
+	st.split = split
+	st.maySplit = split.until > 0
 	st.reviewStreams()
 	st.upgradeFrom(format)
 	for _, h := range histories {

@@ -63,6 +63,7 @@ func (st *store) sweepSlice() (more bool) {
 		}
 	}
 	*c = sweepCursor{}
+	st.maySplit = st.splitting()
 	return false
 }
 
