@@ -66,10 +66,9 @@ func newRestoreCommand() *cobra.Command {
 at --addr, however many they are, and loads the backup in DIR. If it is
 interrupted, run it again.
 
-Events after the backup are missing, so every window that reaches them answers
-"complete: false", until "lately repair" has filled the gap. Imports, repairs and
-erasures after the backup are undone, so the windows that reach further back also
-wait for "lately vouch".`,
+It then lists what you must redo, in order: tokens, schema changes, erasures,
+imports and repairs, and the events since the backup. Windows that start before
+the restore answer "complete: false" until you have.`,
 		Example: "  lately restore --addr 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -89,6 +88,7 @@ wait for "lately vouch".`,
 		}
 		fmt.Fprintf(out, "%s is whole: %s, as of %s.\n", dir, describeBackup(m), m.Started.Format(time.RFC3339))
 		if *onlyCheck {
+			fmt.Fprintln(out, "With --check, nothing was restored, and no node was contacted.")
 			return nil
 		}
 		progress, line = showShards(cmd, "loading")

@@ -14,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/tools/replay"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -76,4 +77,14 @@ func printReplaySummary(out io.Writer, path string, s replay.Summary, took time.
 		fmt.Fprintf(out, "; %s left out", words.Count(s.Bad, "bad row"))
 	}
 	fmt.Fprintln(out, ".")
+	var dropped []string
+	for _, status := range slices.Sorted(maps.Keys(s.Dropped)) {
+		dropped = append(dropped, humanize.Comma(int64(s.Dropped[status]))+" "+status)
+	}
+	if len(dropped) > 0 {
+		fmt.Fprintf(out, "Of the events without a row, these did not count: %s.\n", strings.Join(dropped, ", "))
+	}
+	if tooLate := string(api.CodeTooLate); s.Dropped[tooLate]+s.Statuses[tooLate] > 0 {
+		fmt.Fprintln(out, "A stream or an import saves events that are too late for a live call. To replay those rules, give --sent.")
+	}
 }

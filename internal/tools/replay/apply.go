@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -33,9 +34,11 @@ func (r *Replay) apply(ctx context.Context, byShard, byRow *shuffle) error {
 
 	done, setSchema := r.track("replaying", total), codec.SetSchema(r.codec.Schema())
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(r.workers, len(order)) {
+	players := make([]*player, min(r.workers, len(order)))
+	for i := range players {
 		group.Go(func() error {
-			p := &player{Replay: r, in: byShard.newMerger(), out: byRow.newWriter(), pool: engine.NewPool(), done: done}
+			p := &player{Replay: r, in: byShard.newMerger(), out: byRow.newWriter(), pool: engine.NewPool(), done: done, dropped: map[string]int{}}
+			players[i] = p
 			for shard := range waiting {
 				if err := p.play(ctx, shard, setSchema); err != nil {
 					return err
@@ -44,7 +47,16 @@ func (r *Replay) apply(ctx context.Context, byShard, byRow *shuffle) error {
 			return p.out.flush()
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.summary.Dropped = map[string]int{}
+	for _, p := range players {
+		for status, count := range p.dropped {
+			r.summary.Dropped[status] += count
+		}
+	}
+	return nil
 }
 
 // player takes shards through their histories, on one core.
@@ -59,6 +71,9 @@ type player struct {
 	shard   *engine.Shard
 	index   uint64 // of the shard's last entry
 	sweepAt int64  // bytes in the pool
+	// saved has the names of the shard's updates. It stands in for the comparison by which an import skips saved events.
+	saved   map[uint64]struct{}
+	dropped map[string]int // as in Summary
 
 	// The updates that wait to be applied together.
 	jobs    [jobsAtOnce]engine.Job
@@ -69,9 +84,9 @@ type player struct {
 }
 
 type waitingUpdate struct {
-	at    position
-	step  step
-	index byte // among its event's updates
+	at   position
+	step step
+	updateHeader
 }
 
 const (
@@ -85,6 +100,7 @@ const (
 func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 	p.shard, p.index, p.sweepAt = engine.NewShard(p.pool, [16]byte{}, shard, shards), 1, minSweepBytes
 	defer p.shard.Close()
+	p.saved = map[uint64]struct{}{}
 	start := []engine.Job{{Shard: p.shard, Index: p.index, Data: codec.AppendCommand(codec.AppendCommand(nil, codec.SetRules(codec.NewestRules)), setSchema)}}
 	p.applier.Apply(start)
 	if !slices.Equal(start[0].Outcomes, []codec.Outcome{codec.Saved, codec.Saved}) {
@@ -104,7 +120,8 @@ func (p *player) play(ctx context.Context, shard int, setSchema []byte) error {
 		if step == stepAsk || step == stepAskFirst {
 			return p.answer(arrival, at, payload)
 		}
-		return p.enqueue(waitingUpdate{at, step, payload[0]}, arrival, payload[1:])
+		header, entry := splitUpdateHeader(payload)
+		return p.enqueue(waitingUpdate{at, step, header}, arrival, entry)
 	})
 	if err != nil {
 		return err
@@ -124,6 +141,14 @@ func (p *player) checkProgress(ctx context.Context, read int) error {
 }
 
 func (p *player) enqueue(update waitingUpdate, arrival int64, entry []byte) error {
+	if update.imported {
+		if err := p.applyJobs(); err != nil {
+			return err
+		}
+		if _, saved := p.saved[update.name]; saved {
+			return p.record(update, codec.Duplicate)
+		}
+	}
 	p.index++
 	p.entries = append(p.entries, entry...) // if this moves them, earlier jobs keep the old copy
 	job := &p.jobs[len(p.waiting)]
@@ -138,16 +163,30 @@ func (p *player) enqueue(update waitingUpdate, arrival int64, entry []byte) erro
 func (p *player) applyJobs() error {
 	p.applier.Apply(p.jobs[:len(p.waiting)])
 	for i, update := range p.waiting {
-		outcome := p.jobs[i].Outcomes[0]
-		switch {
-		case outcome == codec.Saved:
-		case outcome.Retryable() || outcome == codec.Invalid:
-			return fmt.Errorf("the engine could not take an event: %w", outcome.Err())
-		case update.step == stepUpdateOfRow:
-			p.out.add(p.groupOf[update.at.batch()], rowKey(update.at, partOutcome, update.index), []byte{byte(outcome)})
+		if err := p.record(update, p.jobs[i].Outcomes[0]); err != nil {
+			return err
 		}
 	}
 	p.waiting, p.entries = p.waiting[:0], p.entries[:0]
+	return nil
+}
+
+// record passes an update's outcome on to its event's row. An event without a row is counted by its first update.
+func (p *player) record(update waitingUpdate, outcome codec.Outcome) error {
+	switch {
+	case outcome == codec.Saved && update.name != 0:
+		p.saved[update.name] = struct{}{}
+	case outcome == codec.Saved:
+	case outcome.Retryable() || outcome == codec.Invalid:
+		return fmt.Errorf("the engine could not apply an event: %w", outcome.Err())
+	case update.step == stepUpdateOfRow:
+		p.out.add(p.groupOf[update.at.batch()], rowKey(update.at, partOutcome, update.index), []byte{byte(outcome)})
+	case update.index > 0:
+	case outcome.OK():
+		p.dropped[api.Duplicate.String()]++
+	default:
+		p.dropped[string(outcome.Err().Code)]++
+	}
 	return nil
 }
 

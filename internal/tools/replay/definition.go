@@ -20,12 +20,13 @@ type definition struct {
 	codec *codec.Codec
 	check *codec.NamedCheck
 
-	// input is the schema by which files are read. It also declares the labels and the arrival.
+	// input is the schema by which files are read. It also declares the labels and the columns of times.
 	input      *schema.Schema
 	mapping    ingest.Mapping
 	conditions []condition
 	labels     []schema.Field
 	arrival    schema.FieldID // 0 if there is none
+	sent       schema.FieldID // 0 if there is none, or if it is the event's own time
 
 	columns []column
 }
@@ -46,8 +47,15 @@ func define(o *Options) (*definition, error) {
 	if unknown != nil {
 		return nil, errors.New(unknown.Message)
 	}
-	if err := d.addArrival(o.Arrival); err != nil {
+	var err error
+	if d.arrival, err = d.addTimeColumn(o.Arrival); err != nil {
 		return nil, fmt.Errorf("--arrival: %w", err)
+	}
+	if d.sent, err = d.addTimeColumn(o.Sent); err != nil {
+		return nil, fmt.Errorf("--sent: %w", err)
+	}
+	if o.Sent != "" && (d.arrival == 0 || d.sent == d.arrival) {
+		return nil, errors.New("--sent has no effect unless --arrival names another column")
 	}
 	for _, label := range o.Labels {
 		if err := d.addLabel(label); err != nil {
@@ -91,16 +99,17 @@ func (d *definition) declare(name string, t schema.Type) (field schema.Field, ad
 	return field, true
 }
 
-func (d *definition) addArrival(name string) error {
+// addTimeColumn declares a column that is written as the event's time is. It returns 0 for no column, and for that time itself.
+func (d *definition) addTimeColumn(name string) (schema.FieldID, error) {
 	if name == "" || name == "time" {
-		return nil
+		return 0, nil
 	}
 	field, _ := d.declare(name, schema.Int)
 	if field.Type != schema.Int {
-		return fmt.Errorf("the schema declares %s as a %s, and only an int or an undeclared column can hold the time", name, field.Type)
+		return 0, fmt.Errorf("the schema declares %s as a %s, and only an int or an undeclared column can hold the time", name, field.Type)
 	}
-	d.arrival, d.mapping.TimeFields = field.ID, []string{name}
-	return nil
+	d.mapping.TimeFields = append(d.mapping.TimeFields, name)
+	return field.ID, nil
 }
 
 func (d *definition) addLabel(text string) error {
@@ -177,7 +186,7 @@ func (d *definition) listColumns() error {
 		d.columns = append(d.columns, d.columnOf(&d.check.Values[i]))
 	}
 	for _, label := range d.labels {
-		if label.ID == d.arrival {
+		if label.ID == d.arrival || label.ID == d.sent {
 			label.Type = timeKind
 		}
 		d.columns = append(d.columns, column{name: label.Name, kind: label.Type})

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // This file has what the stages send one another.
@@ -27,7 +30,7 @@ type step uint64
 
 const (
 	stepAskFirst    step = iota // the payload is a shape's number, and a query
-	stepUpdate                  // the update's index among those of its event, and a log entry
+	stepUpdate                  // an updateHeader, and a log entry
 	stepUpdateOfRow             // the same, of an event that gets a row
 	stepAsk                     // as stepAskFirst
 
@@ -40,6 +43,29 @@ func shardKey(arrival int64, p position, s step) sortKey {
 
 func splitShardKey(key sortKey) (arrival int64, p position, s step) {
 	return int64(key.major), position(key.minor >> stepBits), step(key.minor & (1<<stepBits - 1))
+}
+
+// updateHeader is what the second stage must know of an update without parsing its log entry.
+type updateHeader struct {
+	index    byte // among its event's updates
+	imported bool // the entry is an import, which the engine saves at any age
+	// name is a hash of the update's ID, key and time, or 0 if no event of the replay can be imported.
+	name uint64
+}
+
+func nameOf(update []byte) uint64 {
+	key, body, time := codec.SplitUpdate(update)
+	id, _ := codec.IdentityOf(body)
+	return xxh3.HashSeed(key, id+uint64(time)) | 1
+}
+
+func (h updateHeader) appendTo(dst []byte) []byte {
+	return binary.AppendUvarint(append(dst, h.index, byte(varint.Flags(h.imported))), h.name)
+}
+
+func splitUpdateHeader(payload []byte) (_ updateHeader, entry []byte) {
+	name, nameBytes := binary.Uvarint(payload[2:])
+	return updateHeader{index: payload[0], imported: payload[1] != 0, name: name}, payload[2+nameBytes:]
 }
 
 // part is a part of an output row. Those are sorted by position and part.

@@ -31,6 +31,9 @@ type Options struct {
 	On      []string // FIELD=VALUE[,VALUE...]: only events that match all of these get a row
 	Labels  []string // COLUMN[:TYPE], to copy into the rows
 	Arrival string   // the column of the times at which events arrived; if empty, each arrived at its own time
+	// Sent is the column of the times by which lateness is judged: when an event reached its stream, or "time" for an
+	// import. An event with no value there is judged by its arrival, as a live one is.
+	Sent string
 	// AskFirst leaves each event out of its own answers, as if the check was made with "save: no" and the event was
 	// saved just after.
 	AskFirst bool
@@ -53,11 +56,13 @@ const DefaultBufferBytes = 8 << 20
 
 // Summary says what became of the input.
 type Summary struct {
-	Events     int // good rows of the input
-	Bad        int
-	Rows       int            // of the output
-	Statuses   map[string]int // of those
-	Incomplete int            // rows with a value that is not complete
+	Events   int // good rows of the input
+	Bad      int
+	Rows     int            // of the output
+	Statuses map[string]int // of those
+	// Dropped counts, by status, the events that get no row and were not saved.
+	Dropped    map[string]int
+	Incomplete int // rows with a value that is not complete
 }
 
 // Progress is how far a replay has come within one stage.

@@ -117,6 +117,46 @@ last,2020-01-01T10:10:00.000Z,2,2020-01-01T10:11:00.000Z,saved,
 `)
 }
 
+// delayed has a payment that a stopped consumer held up, one that reached its stream too late, a chargeback that was
+// imported twice, and one that was too late live.
+const delayed = `id,time,type,card,shop,sent,received
+held up,2020-01-01T10:00:00Z,login,c,s,2020-01-01T10:00:01Z,2020-01-01T10:06:00Z
+late for its stream,2020-01-01T10:00:00Z,login,c,s,2020-01-01T10:05:01Z,2020-01-01T10:06:00Z
+late live,2020-01-01T10:00:00Z,login,c,s,,2020-01-01T10:06:00Z
+p1,2020-01-01T10:05:59Z,payment,c,s,,2020-01-01T10:05:59Z
+p2,2020-01-01T10:07:00Z,payment,c,s,,2020-01-01T10:07:00Z
+imported,2020-01-01T10:01:00Z,chargeback,c,s,2020-01-01T10:01:00Z,2020-01-01T10:20:00Z
+imported,2020-01-01T10:01:00Z,chargeback,c,s,2020-01-01T10:01:00Z,2020-01-01T10:40:00Z
+p2,2020-01-01T10:07:00Z,login,c,s,2020-01-01T10:07:00Z,2020-01-01T10:40:00Z
+p3,2020-01-01T10:50:00Z,payment,c,s,,2020-01-01T10:50:00Z
+`
+
+func TestSentAppliesTheRulesOfStreamsAndImports(t *testing.T) {
+	hourly := strings.Replace(shopSchema, "card.count, window: 10m", "card.count, window: 1h", 1)
+	for sent, want := range map[string]string{
+		"":     "[1 2 3] map[too_late:6]",
+		"sent": "[1 3 5] map[duplicate:2 too_late:2]",
+		"time": "[1 5 7] map[duplicate:2]",
+	} {
+		o := run(t, hourly, Options{Check: "small", On: []string{"type=payment"}, Arrival: "received", Sent: sent}, delayed)
+		var counts []string
+		for _, row := range o.rows(t) {
+			counts = append(counts, row[2])
+		}
+		if got := fmt.Sprint(counts, o.Dropped); got != want {
+			t.Errorf("--sent %q: got %s, want %s", sent, got, want)
+		}
+	}
+	for want, options := range map[string]Options{
+		"no effect":              {Check: "small", Sent: "sent"},
+		"no file has the column": {Check: "small", Arrival: "received", Sent: "snet"},
+	} {
+		if err := run(t, hourly, options, delayed).err; err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: got %v", options, err)
+		}
+	}
+}
+
 func TestAnOverflowGivesNoValues(t *testing.T) {
 	row := ",1577872800000,payment,c,9223372036854775807\n"
 	rows := run(t, shopSchema, Options{Check: "wide"}, "id,time,type,card,amount\na"+row+"b"+row).rows(t)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -79,6 +80,9 @@ func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows
 		total += source.Size
 	}
 	unseen := slices.Clone(r.labels)
+	if r.sent != 0 {
+		unseen = append(unseen, *r.input.Field(r.Sent))
+	}
 	files := ingest.NewFiles(r.input, &r.mapping)
 	for _, source := range r.Sources {
 		reader, err := files.Open(source)
@@ -105,7 +109,7 @@ func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows
 		unseen = slices.DeleteFunc(unseen, func(label schema.Field) bool { return !slices.Contains(reader.Absent(), label.Name) })
 	}
 	if len(unseen) > 0 && r.summary.Events > 0 {
-		return fmt.Errorf("--label: no file has the column %s", api.Quote(unseen[0].Name))
+		return fmt.Errorf("no file has the column %s, which --label or --sent names", api.Quote(unseen[0].Name))
 	}
 	notes, err := files.Check()
 	for _, note := range notes {
@@ -167,11 +171,20 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 	if getsRow {
 		update = stepUpdateOfRow
 	}
+	imported := s.countsDespiteDelay(row, arrival)
 	for i, u := range s.updates {
-		s.builder.ResetLive(s.codec)
+		header := updateHeader{index: byte(i), imported: imported}
+		if s.Sent != "" {
+			header.name = nameOf(u.Data)
+		}
+		if imported {
+			s.builder.ResetImport(s.codec, codec.ChunkHeader{Mode: codec.Checked, Basis: codec.Basis{NextID: math.MaxInt64}})
+		} else {
+			s.builder.ResetLive(s.codec)
+		}
 		s.builder.Add(u.Data)
 		s.command = s.builder.AppendTo(s.command[:0])
-		s.payload = codec.AppendCommand(append(s.payload[:0], byte(i)), s.command)
+		s.payload = codec.AppendCommand(header.appendTo(s.payload[:0]), s.command)
 		s.out.add(u.Shard, shardKey(arrival, at, update), s.payload)
 	}
 	if !getsRow {
@@ -187,6 +200,19 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 		s.out.add(query.Shard, shardKey(arrival, at, ask), s.payload)
 	}
 	return nil
+}
+
+// countsDespiteDelay reports whether an event was too late to be saved live, but was on time for its stream or import.
+func (s *splitter) countsDespiteDelay(row *ingest.Row, arrival int64) bool {
+	deadline := row.Event.Time.Add(api.MaxLateness).UnixMilli()
+	switch {
+	case s.Sent == "" || arrival <= deadline:
+		return false
+	case s.sent == 0:
+		return true
+	}
+	sent := row.Values[s.sent]
+	return !sent.IsAbsent() && sent.Int() <= deadline
 }
 
 // planRow plans the check of the event that has just been split.
