@@ -40,7 +40,7 @@ func (s *Shard) Digest() uint64 {
 		d.add(uint64(l.Gap), uint64(l.To))
 	}
 	if st.rules >= codec.RulesV2 {
-		d.add(st.hasher.Sum64(st.streams.appendTo(st.appendPast(nil, st.stamp))), st.revisions.count, st.revisions.backedUp)
+		d.add(st.hasher.Sum64(st.appendStreams(st.appendPast(nil, st.stamp))), st.revisions.count, st.revisions.backedUp)
 		d.addIDs(&st.streams.backlog.Table)
 		for _, l := range st.losses {
 			d.add(uint64(l.From), l.entity)

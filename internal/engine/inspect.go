@@ -28,7 +28,9 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 	case q.Kind == codec.InspectStreams:
 		return st.describeStreams(now).AppendTo(dst), nil
 	case q.Kind == codec.InspectUpdates:
-		return st.tryUpdates(dst, q.Batch)
+		return st.tryUpdates(dst, q.Batch, st.tryUpdate)
+	case q.Kind == codec.InspectIDs:
+		return st.tryUpdates(dst, q.Batch, st.tryLateUpdate)
 	case q.Kind == codec.InspectContents:
 		l := &lister{store: st, period: q.Period}
 		return l.list(&q, l.listRecord).AppendTo(dst), nil
@@ -76,8 +78,8 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 	return l
 }
 
-// tryUpdates appends, for each update of a batch, whether it is new (Saved), or why it is not known to be.
-func (st *store) tryUpdates(dst, command []byte) ([]byte, error) {
+// tryUpdates appends, for each update of a batch, the outcome that try gives it.
+func (st *store) tryUpdates(dst, command []byte, try func(*update) codec.Outcome) ([]byte, error) {
 	var batch codec.Batch
 	if !batch.Open(command) || batch.Count > codec.MaxInspectedUpdates {
 		return nil, ErrInvalid
@@ -92,11 +94,20 @@ func (st *store) tryUpdates(dst, command []byte) ([]byte, error) {
 			return nil, ErrInvalid
 		}
 		u := update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))}
-		dst = append(dst, byte(st.tryUpdate(&u)))
+		dst = append(dst, byte(try(&u)))
 	}
 	return dst, nil
 }
 
+// tryLateUpdate tells whether an update that is too late to be saved counts already.
+func (st *store) tryLateUpdate(u *update) codec.Outcome {
+	if st.forgot(u.entity, u.time) {
+		return st.recognise(u, codec.TooLateForgotten)
+	}
+	return st.recognise(u, codec.TooLate)
+}
+
+// tryUpdate tells whether an imported update is new (Saved), or why it is not known to be.
 func (st *store) tryUpdate(u *update) codec.Outcome {
 	if st.erased(u.key, u.time) {
 		return codec.Erased

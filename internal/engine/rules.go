@@ -34,4 +34,7 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 		st.beginPast(len(st.entities), st.stamp, st.newest)
 		st.streams.unremembered = st.newest
 	}
+	if crosses(codec.RulesV3) && !st.streaming && st.streams.passed > 0 {
+		st.noteRetirement() // the shard had a stream, and kept no note of when it was retired
+	}
 }

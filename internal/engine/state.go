@@ -86,7 +86,7 @@ func (st *store) appendState(dst []byte) []byte {
 	}
 	dst = codec.AppendBytes(dst, st.text)
 	if st.rules >= codec.RulesV2 {
-		dst = st.streams.appendTo(st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp))
+		dst = st.appendStreams(st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp))
 		dst = st.revisions.appendTo(dst)
 	}
 	if st.rules >= codec.RulesV3 {
@@ -135,7 +135,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		if format >= codec.RulesV2 {
 			upgradedAt = readTime(r)
 			earlier.readPast(r)
-			streamed = st.readStreams(r)
+			streamed = st.readStreams(r, format)
 			revised = readRevisions(r)
 		}
 		if format >= codec.RulesV3 {

@@ -23,6 +23,9 @@ type streams struct {
 	backlog recentIDs
 	// unremembered is the latest event time among the updates that left no ID.
 	unremembered int64
+	// retiredUpTo bounds the event times that streams which are gone had brought. Their offsets went with them, so a
+	// later stream may bring the same events, whatever its Disjoint says. It is 0 before RulesV3.
+	retiredUpTo int64
 }
 
 // maxStreamLateness is how far an event may be behind its partition's clock. Half of it is the event's lateness, and
@@ -124,6 +127,7 @@ func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome
 		// Nobody can tell what was written to the old topic after the last that was read of it.
 		st.loseStreamed(codec.Period{From: max(s.list[i].Clock()-maxLateness, 0), To: math.MaxInt64})
 		s.list[i] = *opened
+		st.noteRetirement()
 	default:
 		return codec.Overtaken
 	}
@@ -137,8 +141,15 @@ func (st *store) retireStream(name string) codec.Outcome {
 	if len(s.list) == before {
 		return codec.Duplicate
 	}
+	st.noteRetirement()
 	st.reviewStreams()
 	return codec.Saved
+}
+
+func (st *store) noteRetirement() {
+	if st.rules >= codec.RulesV3 {
+		st.streams.retiredUpTo = st.stamp + maxEarliness
+	}
 }
 
 func (st *store) loseStreamed(p codec.Period) {
@@ -181,13 +192,23 @@ func (s *streams) rewind(stamp int64) {
 		}
 	}
 	s.passed, s.unremembered = min(s.passed, stamp), min(s.unremembered, stamp+maxEarliness)
+	s.retiredUpTo = min(s.retiredUpTo, stamp+maxEarliness)
 	s.backlog.rewind(stamp)
 }
 
-func (s *streams) appendTo(dst []byte) []byte {
-	return s.backlog.appendTo(appendUvarints(codec.AppendStreams(dst, s.list), uint64(s.passed), uint64(s.unremembered)))
+func (st *store) appendStreams(dst []byte) []byte {
+	s := &st.streams
+	dst = s.backlog.appendTo(appendUvarints(codec.AppendStreams(dst, s.list), uint64(s.passed), uint64(s.unremembered)))
+	if st.rules >= codec.RulesV3 {
+		dst = appendUvarints(dst, uint64(s.retiredUpTo))
+	}
+	return dst
 }
 
-func (st *store) readStreams(r *codec.Reader) streams {
-	return streams{list: r.Streams(), passed: readTime(r), unremembered: readTime(r), backlog: st.readRecentIDs(r)}
+func (st *store) readStreams(r *codec.Reader, format codec.Rules) streams {
+	s := streams{list: r.Streams(), passed: readTime(r), unremembered: readTime(r), backlog: st.readRecentIDs(r)}
+	if format >= codec.RulesV3 {
+		s.retiredUpTo = readTime(r)
+	}
+	return s
 }

@@ -115,7 +115,7 @@ func (c *streamCommand) judge(st *store, u *update, clock int64) codec.Outcome {
 		return codec.TooLateForgotten
 	case u.time < clock-maxStreamLateness:
 		return codec.TooLate
-	case unsure && (!c.Disjoint || u.time <= st.streams.backlog.forgotten):
+	case unsure && (!c.Disjoint || u.time <= max(st.streams.backlog.forgotten, st.streams.retiredUpTo)):
 		return codec.Forgotten
 	case len(st.losses) > 0 && st.underRepair(u.key, u.time):
 		return codec.UnderRepair

@@ -21,9 +21,10 @@ const (
 	InspectStreams                            // gets Streams
 	InspectMentions                           // gets a Listing of where the entities hold the values of the Mentions in Batch
 	InspectRemoval                            // gets a RemovalPreview of the Parts in Batch, for a repair of Period
+	InspectIDs                                // gets, for each update of Batch, the outcome that it would have if it were too late; needs RulesV3
 )
 
-// MaxInspectedUpdates bounds the time for which InspectUpdates holds a shard's lock.
+// MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.
 const MaxInspectedUpdates = 256
 
 // Inspection is a parsed inspection.

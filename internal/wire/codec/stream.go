@@ -262,7 +262,7 @@ func ParseStreams(answer []byte) (*Streams, error) {
 	return s, nil
 }
 
-// InspectsStreams reports whether a query is the one inspection that a consumer may make.
+// InspectsStreams reports whether a query is one of the inspections that a consumer may make.
 func InspectsStreams(query []byte) bool {
-	return IsInspection(query) && len(query) > 1 && InspectionKind(query[1]) == InspectStreams
+	return IsInspection(query) && len(query) > 1 && (InspectionKind(query[1]) == InspectStreams || InspectionKind(query[1]) == InspectIDs)
 }
