@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -23,6 +25,7 @@ type consumeCommand struct {
 	config                   consume.Config
 	kafka                    kafkaConnection
 	start, idMemory, metrics string
+	changes                  []string
 	dryRun                   bool
 }
 
@@ -45,9 +48,10 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	config.Dial = conn.dial
 	flags.StringVar(&config.Topic, "topic", "", "the topic's `NAME`")
 	flags.StringVar(&config.Name, "stream", "", "the `NAME` by which the cluster knows the topic (default: the topic's)")
-	flags.StringVar(&config.Group, "group", "", "the consumer group's `NAME` (default: lately- and the stream's)")
+	flags.StringVar(&config.Group, "group", "", "the consumer group's `NAME` (default: lately-, the stream's, and the cluster's ID)")
 	flags.StringVar(&config.DeadLetters, "dead-letter", "", "keep rejected records in this `TOPIC`, and go on")
 	flags.StringVar(&c.start, "start", "", "read a new stream from this `TIME`, or from now (default: all that the topic holds)")
+	flags.StringSliceVar(&c.changes, "changes", []string{"insert"}, "the `KINDS` of change record that are events: insert, update, delete, snapshot")
 	flags.BoolVar(&config.Disjoint, "disjoint", false, "vouch that the topic's events reach the cluster in no other way")
 	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "vouch that every event is in some stream, so that answers are complete again after a restore")
 	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted; vouch that this removes no event")
@@ -87,7 +91,6 @@ func (c *consumeCommand) run(cmd *cobra.Command) error {
 func (c *consumeCommand) configure() (err error) {
 	config := &c.config
 	config.Name = cmp.Or(config.Name, config.Topic)
-	config.Group = cmp.Or(config.Group, "lately-"+config.Name)
 	switch {
 	case config.Topic == "" || len(c.kafka.brokers) == 0:
 		return errors.New("give --brokers and --topic")
@@ -103,6 +106,13 @@ func (c *consumeCommand) configure() (err error) {
 			return fmt.Errorf("--start: %w", err)
 		}
 	}
+	for _, name := range c.changes {
+		change := ingest.Change(name)
+		if !slices.Contains([]ingest.Change{ingest.Insert, ingest.Update, ingest.Delete, ingest.Snapshot}, change) {
+			return fmt.Errorf("--changes: %s is not insert, update, delete or snapshot", api.Quote(name))
+		}
+		config.Format.Changes = append(config.Format.Changes, change)
+	}
 	config.IDMemory, err = humanize.ParseBytes(c.idMemory)
 	if err != nil || config.IDMemory < 1<<20 {
 		return errors.New("--id-memory: must be a size of at least 1MiB")
@@ -111,7 +121,7 @@ func (c *consumeCommand) configure() (err error) {
 	if err != nil {
 		return err
 	}
-	config.Registry, err = c.kafka.schemaRegistry()
+	config.Format.Registry, err = c.kafka.schemaRegistry()
 	return err
 }
 

@@ -1,201 +1,271 @@
 package ingest
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
 	"math/big"
-	"sync"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-faster/jx"
-	"github.com/twmb/avro"
-	"github.com/twmb/franz-go/pkg/sr"
 )
 
-// Registry reads records that begin with the ID of their schema in a schema registry. It writes an Avro record as JSON,
-// so that one mapping serves both. It is safe for concurrent use.
-type Registry struct {
-	client *sr.Client
-
-	mu      sync.Mutex
-	schemas map[uint32]*registered
-}
-
-type registered struct {
-	avro     *avro.Schema // nil for JSON
-	unusable error
-}
-
-// ErrRegistry marks an error that says nothing of the record: the registry could not be asked.
-var ErrRegistry = errors.New("the schema registry")
+// MaxRecordBytes bounds a stream's record as JSON, and so the memory and time that reading one can take.
+const MaxRecordBytes = 4 << 20
 
 const (
-	// registryHeaderBytes is a zero and the schema's ID.
-	registryHeaderBytes = 5
-	maxCachedSchemas    = 1024
-	maxReferences       = 256
+	maxAvroDepth = 100
+	// maxDecimalDigits bounds a decimal's bytes and its scale. No field holds a number that needs more.
+	maxDecimalDigits = 1000
 )
 
-// NewRegistry returns a reader that asks the client for each schema once.
-func NewRegistry(client *sr.Client) *Registry {
-	return &Registry{client: client, schemas: map[uint32]*registered{}}
+var (
+	errRecordTooLarge = fmt.Errorf("the record is over %d MiB as JSON", MaxRecordBytes>>20)
+	errCutShort       = errors.New("it is cut short")
+)
+
+// avroReader writes one Avro value as JSON while it decodes it. It builds no tree of values, because a few bytes of
+// Avro can stand for millions of items. After the first error, its methods read zeros and its loops end.
+type avroReader struct {
+	in  []byte
+	out jx.Encoder
+	err error
+
+	depth     int
+	path      []string // to the current value
+	marks     []mark
+	markBytes int // the length of their paths, which counts toward MaxRecordBytes
 }
 
-// JSON returns a record as JSON. One that names no schema is returned as it is, since no JSON begins with a zero.
-func (r *Registry) JSON(ctx context.Context, record []byte) ([]byte, error) {
-	if len(record) < registryHeaderBytes || record[0] != 0 {
-		return record, nil
+func avroToJSON(t *avroType, body []byte) (Record, error) {
+	r := avroReader{in: body, path: make([]string, 0, 4)}
+	r.out.Grow(min(4*len(body)+256, MaxRecordBytes))
+	r.value(t)
+	if len(r.in) > 0 {
+		r.fail(fmt.Errorf("%d bytes are left over", len(r.in)))
 	}
-	id, body := binary.BigEndian.Uint32(record[1:]), record[registryHeaderBytes:]
-	schema, err := r.schema(ctx, id)
+	return Record{JSON: r.out.Bytes(), marks: r.marks}, r.err
+}
+
+func (r *avroReader) fail(err error) {
+	if r.err == nil {
+		r.err, r.in = err, nil
+	}
+}
+
+func (r *avroReader) long() int64 {
+	n, size := binary.Varint(r.in)
+	if size <= 0 {
+		r.fail(errCutShort)
+		return 0
+	}
+	r.in = r.in[size:]
+	return n
+}
+
+func (r *avroReader) take(n int64) []byte {
 	switch {
-	case err != nil:
-		return nil, fmt.Errorf("%w: %w", ErrRegistry, err)
-	case schema.unusable != nil:
-		return nil, fmt.Errorf("schema %d: %w", id, schema.unusable)
-	case schema.avro == nil:
-		return body, nil
-	}
-	var value any
-	rest, err := schema.avro.Decode(body, &value)
-	if err == nil && len(rest) > 0 {
-		err = fmt.Errorf("%d bytes are left over", len(rest))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the record doesn't fit its Avro schema, %d: %w", id, err)
-	}
-	var e jx.Encoder
-	e.Grow(3 * len(body))
-	writeAvro(&e, value)
-	return e.Bytes(), nil
-}
-
-func (r *Registry) schema(ctx context.Context, id uint32) (*registered, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if schema := r.schemas[id]; schema != nil {
-		return schema, nil
-	}
-	found, err := r.client.SchemaByID(ctx, int(id))
-	// Any other failure, even a 404, may come from a wrong address, and must not condemn the records.
-	if refusal, ok := errors.AsType[*sr.ResponseError](err); ok && refusal.ErrorCode == sr.ErrSchemaNotFound.Code {
-		return &registered{unusable: errors.New("is not in the registry")}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	schema := new(registered)
-	switch found.Type {
-	case sr.TypeAvro:
-		var named avro.SchemaCache
-		texts, err := r.withReferences(ctx, found, map[sr.SchemaReference]bool{})
-		if err != nil {
-			return nil, err
-		}
-		for i := 0; i < len(texts) && schema.unusable == nil; i++ {
-			schema.avro, schema.unusable = named.Parse(texts[i], localTimestamps...)
-		}
-	case sr.TypeJSON:
+	case n < 0 || n > int64(len(r.in)):
+		r.fail(errCutShort)
+	case n > MaxRecordBytes:
+		r.fail(errRecordTooLarge)
 	default:
-		schema.unusable = fmt.Errorf("is %s, and only Avro and JSON are read", found.Type)
+		taken := r.in[:n]
+		r.in = r.in[n:]
+		return taken
 	}
-	if len(r.schemas) == maxCachedSchemas {
-		clear(r.schemas)
-	}
-	r.schemas[id] = schema
-	return schema, nil
+	return nil
 }
 
-// withReferences returns a schema's text, after those that it needs.
-func (r *Registry) withReferences(ctx context.Context, schema sr.Schema, seen map[sr.SchemaReference]bool) (texts []string, err error) {
-	for _, reference := range schema.References {
-		if seen[reference] {
-			continue
-		}
-		seen[reference] = true
-		if len(seen) > maxReferences {
-			return nil, fmt.Errorf("a schema refers to more than %d others", maxReferences)
-		}
-		found, err := r.client.SchemaByVersion(ctx, reference.Subject, reference.Version)
-		if err != nil {
-			return nil, err
-		}
-		needed, err := r.withReferences(ctx, found.Schema, seen)
-		if err != nil {
-			return nil, err
-		}
-		texts = append(texts, needed...)
+// word reads a little-endian number of up to 8 bytes.
+func (r *avroReader) word(size int64) uint64 {
+	var bytes [8]byte
+	copy(bytes[:], r.take(size))
+	return binary.LittleEndian.Uint64(bytes[:])
+}
+
+// choice reads an index into a union's branches or an enum's symbols.
+func (r *avroReader) choice(among int) (index int64, ok bool) {
+	if index = r.long(); index < 0 || index >= int64(among) {
+		r.fail(fmt.Errorf("it picks alternative %d of %d", index, among))
 	}
-	return append(texts, schema.Schema), nil
+	return index, r.err == nil
 }
 
-// localTimestamps are written without a zone, so that the mapping must give one. The library would take them for UTC.
-var localTimestamps = []avro.SchemaOpt{localTimestamp64("millis", 1), localTimestamp64("micros", 1e3), localTimestamp64("nanos", 1e6)}
-
-func localTimestamp64(unit string, perMillisecond int64) avro.CustomType {
-	return avro.CustomType{LogicalType: "local-timestamp-" + unit, AvroType: "long", Decode: func(value any, _ *avro.SchemaNode) (any, error) {
-		count, _ := value.(int64)
-		return time.UnixMilli(count / perMillisecond).UTC().Format("2006-01-02T15:04:05.999"), nil
-	}}
+func (r *avroReader) value(t *avroType) {
+	r.depth++
+	if r.depth > maxAvroDepth {
+		r.fail(fmt.Errorf("it is nested over %d deep", maxAvroDepth))
+	}
+	if r.err == nil {
+		r.decode(t)
+	}
+	if len(r.out.Bytes())+r.markBytes > MaxRecordBytes {
+		r.fail(errRecordTooLarge)
+	}
+	r.depth--
 }
 
-func writeAvro(e *jx.Encoder, value any) {
-	switch v := value.(type) {
-	case nil:
-		e.Null()
-	case string:
-		e.Str(v)
-	case bool:
-		e.Bool(v)
-	case int32:
-		e.Int32(v)
-	case int64:
-		e.Int64(v)
-	case float32:
-		writeFloat(e, float64(v), 32)
-	case float64:
-		writeFloat(e, v, 64)
-	case *big.Rat:
-		places, _ := v.FloatPrec()
-		e.RawStr(v.FloatString(places))
-	case time.Time:
-		e.Str(v.Format(time.RFC3339Nano))
-	case time.Duration: // a time of day
-		e.Str(time.Time{}.Add(v).Format("15:04:05.999"))
-	case []byte:
-		e.Str(hex.EncodeToString(v))
-	case [16]byte: // a UUID
-		e.Str(fmt.Sprintf("%x-%x-%x-%x-%x", v[:4], v[4:6], v[6:8], v[8:10], v[10:]))
-	case []any:
-		e.ArrStart()
-		for _, element := range v {
-			writeAvro(e, element)
+func (r *avroReader) decode(t *avroType) {
+	switch t.kind {
+	case "null":
+		r.out.Null()
+	case "boolean":
+		r.out.Bool(r.word(1) == 1)
+	case "int", "long":
+		r.integer(t.logical, r.long())
+	case "float":
+		r.float(float64(math.Float32frombits(uint32(r.word(4)))), 32)
+	case "double":
+		r.float(math.Float64frombits(r.word(8)), 64)
+	case "string":
+		r.out.ByteStr(r.take(r.long()))
+	case "bytes":
+		r.bytes(t, r.take(r.long()))
+	case "fixed":
+		r.bytes(t, r.take(int64(t.size)))
+	case "enum":
+		if index, ok := r.choice(len(t.symbols)); ok {
+			r.out.Str(t.symbols[index])
 		}
-		e.ArrEnd()
-	case map[string]any:
-		e.ObjStart()
-		for name, member := range v {
-			e.FieldStart(name)
-			writeAvro(e, member)
+	case "union":
+		if index, ok := r.choice(len(t.branches)); ok {
+			r.value(t.branches[index])
 		}
-		e.ObjEnd()
+	case "array":
+		r.out.ArrStart()
+		for index := range r.items {
+			r.child(strconv.Itoa(index), t.element)
+		}
+		r.out.ArrEnd()
+	case "map":
+		r.out.ObjStart()
+		for range r.items {
+			r.member(string(r.take(r.long())), t.element)
+		}
+		r.out.ObjEnd()
 	default:
-		e.Str(fmt.Sprint(v))
+		r.record(t)
 	}
 }
 
-// writeFloat writes as text what JSON has no number for, so that a field refuses it instead of taking it for absent.
-func writeFloat(e *jx.Encoder, v float64, bits int) {
+func (r *avroReader) record(t *avroType) {
+	if t.logical == variableScaleDecimal {
+		scale := r.long()
+		r.decimal(r.take(r.long()), scale)
+		return
+	}
+	r.out.ObjStart()
+	for _, field := range t.fields {
+		r.member(field.name, field.avroType)
+	}
+	r.out.ObjEnd()
+}
+
+func (r *avroReader) member(name string, t *avroType) {
+	r.out.FieldStart(name)
+	r.child(name, t)
+}
+
+func (r *avroReader) child(name string, t *avroType) {
+	r.path = append(r.path, name)
+	r.value(t)
+	r.path = r.path[:len(r.path)-1]
+}
+
+// items yields the index of each item of an array or a map, across its blocks.
+func (r *avroReader) items(yield func(int) bool) {
+	index := 0
+	for count := r.long(); count != 0; count = r.long() {
+		if count < 0 { // the block's size in bytes follows
+			count = -count
+			r.long()
+		}
+		for ; count > 0 && r.err == nil && yield(index); count-- {
+			index++
+		}
+	}
+}
+
+func (r *avroReader) integer(logical string, n int64) {
+	kind, unit := logical, ""
+	if dash := strings.LastIndexByte(logical, '-'); dash >= 0 {
+		kind, unit = logical[:dash], logical[dash+1:]
+	}
+	var at time.Time
+	switch unit {
+	case "millis":
+		at = time.UnixMilli(n)
+	case "micros":
+		at = time.UnixMicro(n)
+	case "nanos":
+		at = time.Unix(0, n)
+	default:
+		kind = ""
+	}
+	switch {
+	case logical == "date":
+		r.out.Str(time.Unix(0, 0).UTC().AddDate(0, 0, int(n)).Format(time.RFC3339))
+	case kind == "timestamp":
+		r.out.Str(at.UTC().Format(time.RFC3339Nano))
+	case kind == "local-timestamp": // written without a zone, so that the mapping must give one
+		r.out.Str(at.UTC().Format("2006-01-02T15:04:05.999"))
+	case kind == "time":
+		r.out.Str(at.UTC().Format("15:04:05.999"))
+	default:
+		r.out.Int64(n)
+	}
+}
+
+// float writes as text what JSON has no number for, so that a field refuses it instead of taking it for absent.
+func (r *avroReader) float(v float64, bits int) {
+	const maxExactFloat32, maxExactFloat64 = 1<<24 - 1, 1<<53 - 1
+	if size := math.Abs(v); size > maxExactFloat64 || (bits == 32 && size > maxExactFloat32) {
+		r.mark(roundedFloat)
+	}
 	switch {
 	case math.IsNaN(v) || math.IsInf(v, 0):
-		e.Str(fmt.Sprint(v))
+		r.out.Str(fmt.Sprint(v))
 	case bits == 32:
-		e.Float32(float32(v))
+		r.out.Float32(float32(v))
 	default:
-		e.Float64(v)
+		r.out.Float64(v)
 	}
+}
+
+func (r *avroReader) bytes(t *avroType, v []byte) {
+	switch {
+	case t.logical == "decimal":
+		r.decimal(v, int64(t.scale))
+	case t.logical == "uuid" && t.size == 16 && len(v) == 16:
+		r.out.Str(fmt.Sprintf("%x-%x-%x-%x-%x", v[:4], v[4:6], v[6:8], v[8:10], v[10:]))
+	default:
+		r.out.Str(hex.EncodeToString(v))
+		r.mark(hexadecimal)
+	}
+}
+
+func (r *avroReader) mark(kind markKind) {
+	path := strings.Join(r.path, ".")
+	r.marks = append(r.marks, mark{path, kind})
+	r.markBytes += len(path)
+}
+
+// decimal writes a big-endian two's complement number, divided by ten to the power of scale.
+func (r *avroReader) decimal(unscaled []byte, scale int64) {
+	if len(unscaled) > maxDecimalDigits || scale > maxDecimalDigits || scale < -maxDecimalDigits {
+		r.fail(fmt.Errorf("it has a decimal of over %d digits", maxDecimalDigits))
+		return
+	}
+	number := new(big.Int).SetBytes(unscaled)
+	if len(unscaled) > 0 && unscaled[0] >= 0x80 {
+		number.Sub(number, new(big.Int).Lsh(big.NewInt(1), 8*uint(len(unscaled))))
+	}
+	exact, _ := new(big.Rat).SetString(fmt.Sprintf("%de%d", number, -scale))
+	places, _ := exact.FloatPrec()
+	r.out.RawStr(exact.FloatString(places))
 }

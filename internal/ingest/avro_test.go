@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -9,7 +10,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twmb/avro"
 	"github.com/twmb/franz-go/pkg/sr"
 	"github.com/twmb/franz-go/pkg/sr/srfake"
 )
@@ -56,11 +59,11 @@ func TestAvroThroughARegistry(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		text, err := registry.JSON(t.Context(), record)
+		value, err := registry.Read(t.Context(), record, nil)
 		if err != nil {
 			return "", err
 		}
-		event, err := decoder.Decode(string(text), nil)
+		event, err := decoder.DecodeRecord(value, nil)
 		return Show(s, event), err
 	}
 
@@ -97,5 +100,154 @@ func TestAvroThroughARegistry(t *testing.T) {
 	}
 	if _, err := read(avroRecord(98, noon, 1, 0), ""); !errors.Is(err, ErrRegistry) {
 		t.Errorf("an outage of the registry is blamed on the record: %v", err)
+	}
+}
+
+// readAvro reads one value of a type, as the field of that name, through a registry.
+func readAvro(t *testing.T, field, avroType, value string) (string, error) {
+	t.Helper()
+	server := srfake.New()
+	defer server.Close()
+	server.SeedSchema("s", 1, 1, sr.Schema{Schema: fmt.Sprintf(`{"type": "record", "name": "Value", "namespace": "shop-db.public.payments", "fields": [
+		{"name": "id", "type": "string", "default": null}, {"name": "time", "type": "long"},
+		{"name": "account_id", "type": "string"}, {"name": %q, "type": %s}]}`, field, avroType)})
+	client, err := sr.NewClient(sr.URLs(server.URL()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	record, err := NewRegistry(client).Read(t.Context(), []byte("\x00\x00\x00\x00\x01\x02p"+varint(1799150400000)+"\x02a"+value), nil)
+	if err != nil {
+		return "", err
+	}
+	s := parseSchema(t, []byte("fields: {account_id: string, card_id: string, amount: decimal(2)}\n"+
+		"entities: {account: {key: account_id, objects: {spend: {counter: {sum: amount}, keep: 1h, bucket: 1m}}}}"))
+	decoder, err := NewDecoder(s, new(Mapping))
+	if err != nil {
+		t.Fatal(err)
+	}
+	event, err := decoder.DecodeRecord(record, nil)
+	return Show(s, event), err
+}
+
+func varint(n int64) string { return string(binary.AppendVarint(nil, n)) }
+
+func TestAvroAsRegistriesReallyHoldIt(t *testing.T) {
+	const (
+		cents         = "\x04\x13\x87" // two bytes, of 4999
+		variableScale = `{"type": "record", "name": "VariableScaleDecimal", "namespace": "io.debezium.data",
+			"fields": [{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]}`
+	)
+	twoToThe := func(power int, bits int) string {
+		if bits == 32 {
+			return string(binary.LittleEndian.AppendUint32(nil, math.Float32bits(float32(math.Ldexp(1, power)))))
+		}
+		return string(binary.LittleEndian.AppendUint64(nil, math.Float64bits(math.Ldexp(1, power))))
+	}
+	for name, c := range map[string]struct{ field, avroType, value, want string }{
+		"a variable scale":          {"amount", variableScale, "\x04" + cents, `"amount":49.99`},
+		"a negative scale":          {"amount", `["null", ` + variableScale + `]`, "\x02\x01\x02\xfb", `"amount":-50`},
+		"too small a precision":     {"amount", `{"type": "bytes", "logicalType": "decimal", "precision": 1, "scale": 2}`, cents, `"amount":49.99`},
+		"no precision":              {"amount", `{"type": "bytes", "logicalType": "decimal", "scale": "2"}`, cents, `"amount":49.99`},
+		"Kafka Connect's decimal":   {"amount", `{"type": "bytes", "connect.name": "org.apache.kafka.connect.data.Decimal", "connect.parameters": {"scale": "2"}}`, cents, `"amount":49.99`},
+		"a mistyped default":        {"amount", `"long", "default": "none"`, "\x0a", `"amount":5`},
+		"a hyphen in a symbol":      {"card_id", `{"type": "enum", "name": "a-b", "symbols": ["x", "pre-paid"]}`, "\x02", `"card_id":"pre-paid"`},
+		"bytes for a string":        {"card_id", `"bytes"`, cents, `"card_id":"1387"`},
+		"bytes for a number":        {"amount", `"bytes"`, cents, "is Avro's bytes"},
+		"fixed for a number":        {"amount", `{"type": "fixed", "name": "F", "size": 2}`, cents[1:], "is Avro's bytes"},
+		"a scale that is no number": {"amount", `{"type": "bytes", "logicalType": "decimal", "scale": "two"}`, cents, "is Avro's bytes"},
+		"a key in a float":          {"card_id", `"float"`, twoToThe(24, 32), "too large to hold every whole number"},
+		"a key in a double":         {"card_id", `"double"`, twoToThe(60, 64), "too large to hold every whole number"},
+		"a small key in a float":    {"card_id", `"float"`, twoToThe(10, 32), `"card_id":"1024"`},
+		"base64":                    {"amount", `"string"`, "\x08BNI=", "decimal.handling.mode"},
+		"a unit":                    {"amount", `"string"`, "\x08USD5", "no unit"},
+		"endless nulls":             {"other", `{"type": "array", "items": "null"}`, varint(1<<60) + "\x00", "over 4 MiB"},
+		"endless nesting":           {"other", `"Value"`, strings.Repeat("\x00\x00\x00", 200), "nested over"},
+		"an unknown branch":         {"other", `["null", "long"]`, "\x04", "alternative 2 of 2"},
+	} {
+		got, err := readAvro(t, c.field, c.avroType, c.value)
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+	if _, err := readAvro(t, "other", `"Undefined"`, ""); !errors.Is(err, ErrUnusableSchema) {
+		t.Errorf("a schema that can't be used is blamed on the record: %v", err)
+	}
+}
+
+const (
+	everyAvroType = `{"type": "record", "name": "All", "namespace": "a.b", "fields": [
+		{"name": "flag", "type": "boolean"}, {"name": "small", "type": "int"}, {"name": "real", "type": "double"},
+		{"name": "day", "type": {"type": "int", "logicalType": "date"}},
+		{"name": "clock", "type": {"type": "int", "logicalType": "time-millis"}},
+		{"name": "at", "type": {"type": "long", "logicalType": "timestamp-nanos"}},
+		{"name": "uuid", "type": {"type": "fixed", "name": "U", "size": 16, "logicalType": "uuid"}},
+		{"name": "debt", "type": {"type": "fixed", "name": "D", "size": 8, "logicalType": "decimal", "precision": 12, "scale": 3}},
+		{"name": "again", "type": "a.b.D"},
+		{"name": "lists", "type": {"type": "map", "values": {"type": "array", "items": ["null", "string", "long"]}}},
+		{"name": "tree", "type": {"type": "record", "name": "Node", "fields": [{"name": "next", "type": ["null", "Node"]}]}}]}`
+	everyAvroValue = `{"flag":true,"small":-7,"real":0.25,"day":"2027-01-05T00:00:00Z","clock":"01:00:00.5","at":"2027-01-05T12:00:00.000000001Z",` +
+		`"uuid":"00112233-4455-6677-8899-aabbccddeeff","debt":-12.345,"again":7,"lists":{"k\"":[null,"é",3]},"tree":{"next":{"next":null}}}`
+)
+
+// encodeEveryAvroType has a library write everyAvroValue.
+func encodeEveryAvroType(t testing.TB) (*avroType, []byte) {
+	var value map[string]any
+	in := json.NewDecoder(strings.NewReader(everyAvroValue))
+	in.UseNumber()
+	if err := in.Decode(&value); err != nil {
+		t.Fatal(err)
+	}
+	value["clock"] = time.Hour + 500*time.Millisecond
+	body, err := avro.MustParse(everyAvroType).Encode(value)
+	if err != nil {
+		t.Fatal(err)
+	}
+	parsed, err := avroNames{}.parse(everyAvroType)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed, body
+}
+
+func TestEveryAvroTypeIsReadAsALibraryWroteIt(t *testing.T) {
+	if got, err := avroToJSON(encodeEveryAvroType(t)); err != nil || string(got.JSON) != everyAvroValue {
+		t.Errorf("got %s and %v, want %s", got.JSON, err, everyAvroValue)
+	}
+}
+
+func FuzzAvro(f *testing.F) {
+	_, body := encodeEveryAvroType(f)
+	f.Add(everyAvroType, body)
+	f.Fuzz(func(t *testing.T, schema string, body []byte) {
+		parsed, err := avroNames{}.parse(schema)
+		if err != nil {
+			return
+		}
+		if record, err := avroToJSON(parsed, body); err == nil && !json.Valid(record.JSON) {
+			t.Errorf("%s is not JSON", record.JSON)
+		}
+	})
+}
+
+func TestChangeRecordsAreRecognised(t *testing.T) {
+	for record, want := range map[string]Change{
+		`{"before":null,"after":{"id":1},"op":"c"}`:                    Insert,
+		`{"op" : "u", "after": {"id":1}}`:                              Update,
+		`{"schema":{},"payload":{"before":{},"after":null,"op":"d"}}`:  Delete,
+		`{"after":{"id":1},"op":"r"}`:                                  Snapshot,
+		`{"id":1,"__op":"u"}`:                                          Update,
+		`{"id":1,"__deleted":"true"}`:                                  Delete,
+		`{"database":"d","table":"t","type":"update","data":{"id":1}}`: Update,
+		`{"database":"d","table":"t","type":"INSERT","data":[]}`:       Insert,
+		`{"id":1,"op":"u","shop":"s"}`:                                 NoChange,
+		`{"id":1,"type":"update","table":"7","data":{}}`:               NoChange,
+		`{"op":`: NoChange,
+	} {
+		if got := (Record{JSON: []byte(record)}).Change(); got != want {
+			t.Errorf("%s: got %q, want %q", record, got, want)
+		}
 	}
 }

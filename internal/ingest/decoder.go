@@ -3,6 +3,8 @@ package ingest
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -38,6 +40,48 @@ func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 	var event api.Event
 	err := d.json.build(&event, fields, d.values)
 	return event, cmp.Or(d.json.doubt, err)
+}
+
+// DecodeRecord is Decode for a record that may have come from Avro.
+func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, error) {
+	event, err := d.Decode(string(record.JSON), fields)
+	if errors.Is(err, errNotUTF8) {
+		return event, errors.New("the record has text that is not UTF-8")
+	}
+	for _, m := range record.marks {
+		if unfit := d.checkMark(m); unfit != nil {
+			return event, unfit
+		}
+	}
+	return event, err
+}
+
+// checkMark returns an error if a marked value of the last record went to a slot that would misread it.
+func (d *Decoder) checkMark(m mark) error {
+	for i, source := range d.json.sources {
+		if source.node == nil || source.node.name != m.path {
+			continue
+		}
+		s := &d.json.slots[i]
+		takesText := s.kind == schema.String && !slices.Contains(d.json.timeSlots, i)
+		switch {
+		case m.kind == hexadecimal && !takesText:
+			return fmt.Errorf("%s: %s is Avro's bytes, with no scale; give it the logical type decimal, or have the producer write text or a number",
+				s.name, api.Quote(m.path))
+		case m.kind == roundedFloat && (takesText || s.kind == schema.Int) && !s.verbatim:
+			return fmt.Errorf("%s: %s is a float that is too large to hold every whole number; have the producer write text or a long", s.name, api.Quote(m.path))
+		}
+	}
+	return nil
+}
+
+// Columns lists the columns that the mapping names.
+func (d *Decoder) Columns() []string {
+	columns := slices.Clone(d.json.Flatten)
+	for _, s := range d.json.slots {
+		columns = append(columns, s.columns...)
+	}
+	return columns
 }
 
 // Sample judges a mapping by some of a stream's records, as a Reader does by a whole file.

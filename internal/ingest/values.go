@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"math"
@@ -262,6 +263,9 @@ func (p *plan) advise(s *slot, value api.Value) string {
 	case isNumber && s.kind == schema.Int && strings.Contains(text, "."):
 		return ": for money with a decimal point, the schema has the type decimal"
 	case isNumber || !s.kind.IsNumber() || value.Kind() != api.KindString:
+	case !comma && !point && looksLikeBase64(text):
+		return ": this looks like base64, in which Kafka Connect writes decimals; set the connector's decimal.handling.mode to string, " +
+			"or its converter's decimal.format to NUMERIC"
 	case !comma && !point:
 		return ": a number is digits with a sign in front, and no unit or brackets"
 	case p.DecimalComma || p.DecimalPoint:
@@ -273,4 +277,10 @@ func (p *plan) advise(s *slot, value api.Value) string {
 		return ": if the file separates thousands, give --decimal-point"
 	}
 	return ""
+}
+
+// looksLikeBase64 is true of most short numbers in that encoding, and false of an amount with a unit, such as 10USD.
+func looksLikeBase64(text string) bool {
+	_, err := base64.StdEncoding.Strict().DecodeString(text)
+	return err == nil && (strings.HasSuffix(text, "=") || (!strings.ContainsAny(text[:min(1, len(text))], "0123456789") && text != strings.ToUpper(text)))
 }

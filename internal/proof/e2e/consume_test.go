@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/latelydb/lately/internal/server/security"
@@ -81,7 +80,10 @@ func TestAStreamCatchesUpOnADayAndIgnoresARewind(t *testing.T) {
 	s.wantAll(true)
 	s.interrupt(consumer)
 	admin := s.brokers.Admin()
-	committed, err := admin.FetchOffsets(t.Context(), "lately-payments")
+	groups, err := admin.ListGroups(t.Context())
+	must(t, err)
+	group := groups.Groups()[0]
+	committed, err := admin.FetchOffsets(t.Context(), group)
 	must(t, err)
 	ends, err := admin.ListEndOffsets(t.Context(), "payments")
 	must(t, err)
@@ -107,7 +109,7 @@ func TestAStreamCatchesUpOnADayAndIgnoresARewind(t *testing.T) {
 	must(t, err)
 	moved := ends.Offsets()
 	moved["payments"][0] = kadm.Offset{Topic: "payments", LeaderEpoch: -1}
-	must(t, admin.CommitAllOffsets(t.Context(), "lately-payments", moved))
+	must(t, admin.CommitAllOffsets(t.Context(), group, moved))
 	consumer = s.consume()
 	s.wantAll(true)
 
@@ -301,25 +303,6 @@ func TestATopicThatIsCreatedAgainIsReadFromItsStart(t *testing.T) {
 	s.produce(300)
 	s.waitForLog(consumer, "deleted and created again")
 	s.wantAll(false)
-}
-
-func TestALogThatWasCutShortStopsTheConsumer(t *testing.T) {
-	s := startStreamed(t)
-	consumer := s.consume()
-	s.produce(100)
-	s.wantAll(true)
-	s.interrupt(consumer)
-	// The brokers say that the epoch of those records ended at the first offset.
-	s.brokers.ControlKey(int16(kmsg.OffsetForLeaderEpoch), func(asked kmsg.Request) (kmsg.Response, error, bool) {
-		s.brokers.KeepControl()
-		response := asked.ResponseKind().(*kmsg.OffsetForLeaderEpochResponse)
-		response.Topics = []kmsg.OffsetForLeaderEpochResponseTopic{{Topic: "payments"}}
-		for _, p := range asked.(*kmsg.OffsetForLeaderEpochRequest).Topics[0].Partitions {
-			response.Topics[0].Partitions = append(response.Topics[0].Partitions, kmsg.OffsetForLeaderEpochResponseTopicPartition{Partition: p.Partition, EndOffset: 1})
-		}
-		return response, nil, true
-	})
-	s.refused("have lost records", s.consumeArgs()...)
 }
 
 func TestAConsumerWithTLSAndSASLAndItsOwnRight(t *testing.T) {

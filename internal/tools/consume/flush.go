@@ -25,6 +25,7 @@ type sender struct {
 type sentStretch struct {
 	partition *partition
 	updates   []update // the head of its queue
+	end       int64    // as an offset of Kafka's
 }
 
 // currentWithin is how far behind, in milliseconds, a stream may be and still count as live traffic.
@@ -42,6 +43,7 @@ func (f *Feed) Flush(ctx context.Context, shard int) (more bool, err error) {
 	if more && heartbeat {
 		out.heartbeat.Store(true)
 	}
+	defer clear(out.sent) // so that an idle sender keeps no records in memory
 	out.command = out.builder.AppendStream(out.command[:0], &out.progress)
 	outcomes, err := submit(ctx, f.shards, shard, out.command)
 	if err != nil {
@@ -54,8 +56,8 @@ func (f *Feed) Flush(ctx context.Context, shard int) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	for i, sent := range out.sent {
-		f.settle(sent, &out.progress.Stretches[i], shard, outcomes[:len(sent.updates)])
+	for _, sent := range out.sent {
+		f.settle(sent, shard, outcomes[:len(sent.updates)])
 		outcomes = outcomes[len(sent.updates):]
 	}
 	if len(rejections) > 0 {
@@ -66,7 +68,6 @@ func (f *Feed) Flush(ctx context.Context, shard int) (more bool, err error) {
 
 // fill makes a sender's next command, and reports whether it had to leave something out.
 func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
-	clear(out.sent)
 	out.builder.ResetLive(f.codec)
 	out.sent, out.progress = out.sent[:0], codec.Progress{
 		Stream: f.stream, Disjoint: f.settings.Disjoint, Stretches: out.progress.Stretches[:0], Offsets: out.progress.Offsets[:0],
@@ -86,16 +87,19 @@ func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
 		for n, u := range waiting {
 			// An event's updates stay together, since they share an offset.
 			if n > 0 && out.builder.Size() >= flow.FullBytes && u.event != waiting[n-1].event {
-				stretch.To = codec.Position{Offset: u.Offset, Epoch: -1, Clock: u.clock}
+				stretch.To = u.before
 				break
 			}
 			out.builder.Add(u.data)
-			out.progress.Offsets = append(out.progress.Offsets, u.Offset)
+			out.progress.Offsets = append(out.progress.Offsets, p.generation+u.Offset)
 			stretch.Updates++
 		}
 		full = out.builder.Size() >= flow.FullBytes
 		out.progress.Behind = out.progress.Behind || (stretch.Updates > 0 && stretch.To.Clock < f.now.Load()-currentWithin)
-		out.progress.Stretches, out.sent = append(out.progress.Stretches, stretch), append(out.sent, sentStretch{p, waiting[:stretch.Updates]})
+		out.sent = append(out.sent, sentStretch{p, waiting[:stretch.Updates], stretch.To.Offset})
+		stretch.From += p.generation
+		stretch.To.Offset += p.generation
+		out.progress.Stretches = append(out.progress.Stretches, stretch)
 	}
 	return full
 }
@@ -122,7 +126,7 @@ func (f *Feed) judge(out *sender, outcomes []codec.Outcome) (rejections []Reject
 }
 
 // settle takes what the shard has passed, and what it has rejected, out of a queue.
-func (f *Feed) settle(sent sentStretch, stretch *codec.Stretch, shard int, outcomes []codec.Outcome) {
+func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 	p := sent.partition
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -132,11 +136,11 @@ func (f *Feed) settle(sent sentStretch, stretch *codec.Stretch, shard int, outco
 	q := &p.queues[shard]
 	if halt := slices.IndexFunc(outcomes, isRejection); halt >= 0 {
 		q.taken = sent.updates[halt].Offset
-	} else {
-		q.taken, q.lost = stretch.To.Offset, codec.Period{}
+	} else if q.taken = sent.end; q.taken >= q.lostBefore {
+		q.lost = codec.Period{}
 	}
 	var kept []update
-	var duplicates, erased int64
+	var duplicates, erased, freed int64
 	for i, u := range sent.updates {
 		switch outcome := outcomes[i]; {
 		case outcome == codec.Forgotten || outcome == codec.UnderRepair:
@@ -145,15 +149,17 @@ func (f *Feed) settle(sent sentStretch, stretch *codec.Stretch, shard int, outco
 		case isRejection(outcome):
 		case u.Offset >= q.taken:
 			kept = append(kept, u)
+			continue
 		case outcome == codec.Duplicate:
 			duplicates++
 		case outcome == codec.Erased:
 			erased++
 		}
+		freed += u.release()
 	}
 	f.Counts.Updates.Add(int64(len(outcomes) - len(kept)))
 	f.Counts.Duplicates.Add(duplicates)
 	f.Counts.Erased.Add(erased)
-	f.queued.Add(weigh(kept) - weigh(sent.updates))
+	f.queued.Add(-freed)
 	q.updates = slices.Replace(q.updates, 0, len(sent.updates), kept...)
 }

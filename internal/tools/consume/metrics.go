@@ -11,7 +11,7 @@ import (
 
 // Counts are a consumer's totals. Lag is not among them: the nodes report it, and so it shows when no consumer runs.
 type Counts struct {
-	Records, Updates, Duplicates, Erased, Rejected atomic.Int64
+	Records, Updates, Duplicates, Erased, Skipped, Rejected, Late atomic.Int64
 }
 
 // Handler serves the counts to Prometheus, at /metrics.
@@ -26,6 +26,8 @@ func (c *Counts) Handler() http.Handler {
 	add("updates", "Updates of entities that a shard has decided on.", &c.Updates)
 	add("duplicate_updates", "Updates that their shard had already.", &c.Duplicates)
 	add("erased_updates", "Updates from before an erasure of their entity.", &c.Erased)
+	add("skipped_records", "Tombstones, and change records that are no events.", &c.Skipped)
+	add("late_records", "Records that went to the dead-letter topic as too late.", &c.Late)
 	add("dead_letters", "Records written to the dead-letter topic.", &c.Rejected)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Preview shows what would become of the first records that the brokers hold, and changes nothing. Its notes are
@@ -24,7 +25,7 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 	if !config.Start.IsZero() {
 		start = kgo.NewOffset().AfterMilli(config.Start.UnixMilli())
 	}
-	client, err := kgo.NewClient(slices.Concat(config.Kafka, []kgo.Opt{
+	client, err := kgo.NewClient(slices.Concat(config.Kafka, s.fetchOptions(), []kgo.Opt{
 		kgo.ConsumeTopics(config.Topic), kgo.ConsumeStartOffset(start), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 	})...)
 	if err != nil {
@@ -40,18 +41,37 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 	}
 	records := fetches.Records()
 	for _, record := range records[:min(count, len(records))] {
-		switch event, rejected, err := s.readers[0].Event(ctx, record); {
-		case err != nil:
+		line, err := s.preview(ctx, record)
+		if err != nil {
 			return err
-		case rejected != nil:
-			show(fmt.Sprintf("offset %d of partition %d is rejected as %s: %s", record.Offset, record.Partition, rejected.Code, rejected.Message))
-		default:
-			show(ingest.Show(s.shards.Codec().Schema(), event))
 		}
+		show(line)
 	}
 	err = s.trial.examine(ctx, fetches)
 	for _, text := range s.trial.Notes() {
 		note(text)
 	}
-	return errors.Join(err, fetches.Err())
+	if missing := s.trial.describeMissing(); missing != "" {
+		note(missing)
+	}
+	if !errors.Is(fetches.Err(), errPollIsFull) {
+		err = errors.Join(err, fetches.Err())
+	}
+	return err
+}
+
+// preview describes what would become of one record.
+func (s *session) preview(ctx context.Context, record *kgo.Record) (string, error) {
+	place := fmt.Sprintf("offset %d of partition %d", record.Offset, record.Partition)
+	event, err := s.readers[0].event(ctx, record)
+	switch _, isSkipped := errors.AsType[skipped](err); {
+	case isSkipped:
+		return fmt.Sprintf("%s is skipped: %v", place, err), nil
+	case err != nil:
+		return fmt.Sprintf("%s is rejected as %s: %v", place, api.CodeInvalid, err), halts(record, err)
+	}
+	if untimely := timeliness(&event, record); untimely != nil {
+		return fmt.Sprintf("%s is rejected as %s: %s", place, untimely.Code, untimely.Message), nil
+	}
+	return ingest.Show(s.shards.Codec().Schema(), event), nil
 }

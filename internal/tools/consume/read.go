@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -15,8 +16,9 @@ import (
 // event is a record whose updates are queued.
 type event struct {
 	*kgo.Record
-	clock        int64 // its partition's, before it
-	deadLettered bool  // it is in the dead-letter topic; under Feed.rejecting
+	batch        *batch
+	before       codec.Position // how far its partition had been read
+	deadLettered bool           // it is in the dead-letter topic; under Feed.rejecting
 }
 
 type update struct {
@@ -24,91 +26,107 @@ type update struct {
 	data []byte
 }
 
-// updateOverhead stands for what an update keeps alive beside its bytes and its record's value.
-const updateOverhead = 128
+// batch accounts for the records of one call of Add. They share their memory, so one queued update keeps all of it.
+type batch struct {
+	bytes  int64
+	queued int // updates; under their partition's lock
+}
 
-func weigh(updates []update) (bytes int64) {
-	for _, u := range updates {
-		bytes += int64(len(u.data) + len(u.Value) + updateOverhead)
+// What a record and an update take in memory, beside their bytes.
+const (
+	recordOverhead = 256
+	updateOverhead = 64
+)
+
+// release takes an update out of its batch's count, and returns the bytes that this frees.
+func (u update) release() int64 {
+	if u.batch.queued--; u.batch.queued > 0 {
+		return 0
 	}
-	return bytes
+	return u.batch.bytes
 }
 
 // Reader turns records into updates. It is for one goroutine.
 type Reader struct {
-	decoder  *ingest.Decoder
-	registry *ingest.Registry // nil if the records are plain JSON
-	encoder  *codec.Encoder
+	decoder *ingest.Decoder
+	format  Format
+	columns []string // those of the mapping's that name a record's key, headers or timestamp
+	encoder *codec.Encoder
 
 	fields  []api.Field
 	updates []codec.Update
 	bytes   []byte
-	byShard [][]update
+	// The updates of the records that are being added, by shard: those to queue, and those of untimely events.
+	byShard, untimely [][]update
 }
 
-// NewReader checks the mapping against the schema. The registry may be nil.
-func NewReader(c *codec.Codec, mapping *ingest.Mapping, registry *ingest.Registry) (*Reader, error) {
+// NewReader checks the mapping against the schema.
+func NewReader(c *codec.Codec, mapping *ingest.Mapping, format Format) (*Reader, error) {
 	decoder, err := ingest.NewDecoder(c.Schema(), mapping)
 	if err != nil {
 		return nil, stop("%v", err)
 	}
-	return &Reader{decoder: decoder, registry: registry, encoder: c.NewEncoder(), byShard: make([][]update, c.Shards())}, nil
+	r := &Reader{decoder: decoder, format: format, encoder: c.NewEncoder(), byShard: make([][]update, c.Shards()), untimely: make([][]update, c.Shards())}
+	r.columns = slices.DeleteFunc(decoder.Columns(), func(column string) bool { return !strings.HasPrefix(column, "kafka:") })
+	return r, nil
 }
 
-// asJSON returns a record's value as JSON. The registry may be nil.
-func asJSON(ctx context.Context, registry *ingest.Registry, value []byte) ([]byte, error) {
-	switch {
-	case len(value) == 0:
-		return nil, errors.New("the record has no value")
-	case registry != nil:
-		return registry.JSON(ctx, value)
-	case value[0] == 0:
-		return nil, errors.New("the record begins with a zero byte, as Avro from a schema registry does; give --schema-registry")
-	}
-	return value, nil
-}
-
-// Event returns a record's event, which is good until the next call, or else why the record is rejected. err is set
-// only if the record could not be judged.
-func (r *Reader) Event(ctx context.Context, record *kgo.Record) (event api.Event, rejected *api.Error, err error) {
-	value, err := asJSON(ctx, r.registry, record.Value)
-	if errors.Is(err, ingest.ErrRegistry) {
-		return event, nil, err
-	}
-	if err == nil {
-		event, err = r.decoder.Decode(string(value), r.fields[:0])
-		r.fields = event.Fields
-	}
+// event returns a record's event, which is good until the next call.
+func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, error) {
+	value, err := r.format.read(ctx, record, r.columns)
 	if err != nil {
-		return event, api.Errorf(api.CodeInvalid, "%v", err), nil
+		return api.Event{}, err
 	}
+	event, err := r.decoder.DecodeRecord(value, r.fields[:0])
+	r.fields = event.Fields
+	return event, err
+}
+
+// timeliness returns nil if an event's time is near enough to its record's timestamp.
+func timeliness(event *api.Event, record *kgo.Record) *api.Error {
 	switch ahead := event.Time.UnixMilli() - record.Timestamp.UnixMilli(); {
 	case ahead < -maxLateness:
-		rejected = api.Errorf(api.CodeTooLate, "time: is more than %s before the record's own timestamp, %s; load history with an import",
+		return api.Errorf(api.CodeTooLate, "time: is more than %s before the record's own timestamp, %s; load history with an import",
 			api.FormatDuration(api.MaxLateness), formatTime(record.Timestamp.UnixMilli()))
 	case ahead > maxEarliness:
-		rejected = api.Errorf(api.CodeTooEarly, "time: is more than %s after the record's own timestamp, %s; check the producer's clock and time zone",
+		return api.Errorf(api.CodeTooEarly, "time: is more than %s after the record's own timestamp, %s; check the producer's clock and time zone",
 			api.FormatDuration(api.MaxEarliness), formatTime(record.Timestamp.UnixMilli()))
 	}
-	return event, rejected, nil
+	return nil
 }
 
-// encode leaves a record's updates in r.updates.
-func (r *Reader) encode(ctx context.Context, record *kgo.Record) (rejected *api.Error, err error) {
+// encode adds a record's updates to r.byShard, or to r.untimely if it returns that the event is too late or too early.
+// err says that the record holds no valid event.
+func (r *Reader) encode(ctx context.Context, e *event) (untimely *api.Error, err error) {
 	const slabBytes, usualEventBytes = 32 << 10, 1 << 10
-	r.updates = r.updates[:0]
-	if record.Attrs.IsControl() { // it ends a transaction
-		return nil, nil
-	}
-	event, rejected, err := r.Event(ctx, record)
-	if rejected != nil || err != nil {
-		return rejected, err
+	event, err := r.event(ctx, e.Record)
+	if err != nil {
+		return nil, err
 	}
 	if cap(r.bytes)-len(r.bytes) < usualEventBytes {
 		r.bytes = make([]byte, 0, slabBytes)
 	}
-	r.updates, r.bytes, _, rejected = r.encoder.Append(r.updates, r.bytes, &event)
-	return rejected, nil
+	var invalid *api.Error
+	if r.updates, r.bytes, _, invalid = r.encoder.Append(r.updates[:0], r.bytes, &event); invalid != nil {
+		return nil, errors.New(invalid.Message)
+	}
+	lists := r.byShard
+	if untimely = timeliness(&event, e.Record); untimely != nil {
+		lists = r.untimely
+	}
+	for _, u := range r.updates {
+		lists[u.Shard] = append(lists[u.Shard], update{e, u.Data})
+		e.batch.bytes += int64(len(u.Data) + updateOverhead)
+	}
+	return untimely, nil
+}
+
+// reset lets go of the records that were last added.
+func (r *Reader) reset() {
+	for shard := range r.byShard {
+		r.byShard[shard] = slices.Delete(r.byShard[shard], 0, len(r.byShard[shard]))
+		r.untimely[shard] = nil
+	}
 }
 
 // Add queues a partition's next records. Those that it rejects are dealt with before any shard can pass them.
@@ -117,71 +135,126 @@ func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Re
 	if p == nil {
 		return nil
 	}
-	p.mu.Lock()
-	read := p.read
-	p.mu.Unlock()
-
-	var (
-		now        = f.now.Load()
-		events     = make([]event, len(records))
-		rejections []Rejection
-		stopped    error
-	)
-	for shard := range r.byShard {
-		r.byShard[shard] = r.byShard[shard][:0]
+	defer r.reset()
+	read, rejections, err := f.encodeAll(ctx, r, p, records)
+	if err == nil {
+		rejections, err = f.dropResends(ctx, r, p, rejections)
 	}
-	for i, record := range records {
-		if record.Offset < read.Offset {
-			continue
-		}
-		e := &events[i]
-		e.Record, e.clock = record, read.Clock
-		rejected, err := r.encode(ctx, record)
-		if err != nil {
-			return err
-		}
-		if rejected != nil {
-			// A shard that is past the record may have taken it, by an earlier schema or mapping.
-			rejection := Rejection{Record: record, Err: rejected, MayCount: record.Offset < p.furthest, event: e}
-			if f.DeadLetter == nil {
-				stopped = rejection.stop()
-				break
-			}
-			rejections = append(rejections, rejection)
-		}
-		for _, u := range r.updates {
-			r.byShard[u.Shard] = append(r.byShard[u.Shard], update{e, u.Data})
-		}
-		if len(r.updates) > 0 {
-			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
-		}
-		read.Offset, read.Epoch = record.Offset+1, max(record.LeaderEpoch, -1)
+	if err != nil {
+		return err
+	}
+	if f.DeadLetter == nil && len(rejections) > 0 {
+		f.enqueue(p, rejections[0].event.before, r.byShard)
+		return rejections[0].stop()
 	}
 	if err := f.reject(ctx, rejections); err != nil {
 		return err
 	}
 	f.Counts.Records.Add(int64(len(records)))
 	f.enqueue(p, read, r.byShard)
-	return stopped
+	return nil
 }
 
+// encodeAll leaves the records' updates in r, and returns the position after them.
+func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records []*kgo.Record) (read codec.Position, rejections []Rejection, err error) {
+	read = p.position()
+	now, events, shared := f.now.Load(), make([]event, len(records)), new(batch)
+	for i, record := range records {
+		shared.bytes += int64(len(record.Key) + len(record.Value) + recordOverhead)
+		for _, h := range record.Headers {
+			shared.bytes += int64(len(h.Key) + len(h.Value) + updateOverhead)
+		}
+		if record.Offset < read.Offset {
+			continue
+		}
+		e := &events[i]
+		*e = event{Record: record, batch: shared, before: read}
+		read.Offset = record.Offset + 1
+		read.Epoch = max(record.LeaderEpoch, -1)
+		if record.Attrs.IsControl() { // it ends a transaction
+			continue
+		}
+		rejected, err := r.encode(ctx, e)
+		switch skip, isSkipped := errors.AsType[skipped](err); {
+		case err == nil:
+			p.unreadable = unreadableRun{}
+		case isSkipped:
+			f.skip(record, skip)
+			continue
+		case halts(record, err) != nil:
+			return read, nil, halts(record, err)
+		default:
+			rejected = api.Errorf(api.CodeInvalid, "%v", err)
+			f.noteUnreadable(p, e, err)
+		}
+		if rejected == nil {
+			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
+			continue
+		}
+		// A shard that is past the record may have taken it, by an earlier schema or mapping.
+		rejections = append(rejections, Rejection{Record: record, Err: rejected, MayCount: record.Offset < p.furthest, event: e})
+	}
+	return read, rejections, nil
+}
+
+func (f *Feed) skip(record *kgo.Record, why skipped) {
+	f.Counts.Skipped.Add(1)
+	if _, logged := f.skipsLogged.LoadOrStore(why, true); !logged {
+		f.Log.Warn("records like this one are no events, and are skipped", "partition", record.Partition, "offset", record.Offset, "reason", why.reason)
+	}
+}
+
+// unreadableRun describes the records of a partition that have been invalid since the last valid one.
+type unreadableRun struct {
+	records int
+	since   int64 // the partition's clock before the first
+	flagged bool
+}
+
+// maxUnreadableRun is how many invalid records in a row show that the consumer is at fault, and not a producer.
+const maxUnreadableRun = 100
+
+// noteUnreadable makes answers incomplete if the dead letters are probably sound events: those of a long run of
+// invalid records, and those whose schema the registry lacks.
+func (f *Feed) noteUnreadable(p *partition, e *event, cause error) {
+	run := &p.unreadable
+	if run.records++; run.records == 1 {
+		run.since = e.before.Clock
+	}
+	if f.DeadLetter == nil || (run.records < maxUnreadableRun && !errors.Is(cause, ingest.ErrUnknownSchema)) {
+		return
+	}
+	p.lose(e.Offset+1, run.since)
+	if !run.flagged {
+		run.flagged = true
+		f.Log.Error("the consumer can't read this partition's records; windows that reach their time are incomplete until a repair",
+			"partition", p.number, "offset", e.Offset, "cause", cause)
+	}
+}
+
+// enqueue queues those of the updates that come before a position, and moves the partition there.
 func (f *Feed) enqueue(p *partition, read codec.Position, byShard [][]update) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.revoked {
 		return
 	}
-	var bytes int64
 	for shard, updates := range byShard {
 		q := &p.queues[shard]
-		if first := slices.IndexFunc(updates, func(u update) bool { return u.Offset >= q.taken }); first >= 0 {
-			q.updates, bytes = append(q.updates, updates[first:]...), bytes+weigh(updates[first:])
+		for _, u := range updates {
+			if u.Offset < q.taken || u.Offset >= read.Offset {
+				continue
+			}
+			if u.batch.queued++; u.batch.queued == 1 {
+				f.queued.Add(u.batch.bytes)
+			}
+			q.updates = append(q.updates, u)
+		}
+		if len(updates) > 0 {
 			f.senders[shard].due.Store(true)
 		}
-		clear(updates)
 	}
-	f.queued.Add(bytes)
 	read.Clock = max(read.Clock, p.read.Clock)
 	p.read = read
-	p.passWatermark()
+	p.passWatermarks()
 }

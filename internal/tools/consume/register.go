@@ -32,12 +32,20 @@ type Topic struct {
 	ID         [16]byte
 	Source     string // the ID of the brokers' cluster
 	Partitions []Extent
+	// StampedByBrokers says that the records' timestamps are the times of their arrival, and not the producers' own.
+	StampedByBrokers bool
+
+	brokers int // in the cluster
 }
 
 // Extent is what is left of one partition.
 type Extent struct {
 	First, End int64 // offsets
 	FirstTime  int64 // of the first record, or a negative number if there is none
+	Epoch      int32 // of the partition's leader, or -1
+	Err        error // why the offsets are unknown, if they are
+
+	leader int32 // the broker's ID, or -1
 }
 
 // Settings are an operator's choices for a stream.
@@ -70,12 +78,16 @@ const (
 	maxEarliness = int64(api.MaxEarliness / time.Millisecond)
 )
 
-func inspect(ctx context.Context, cluster Cluster, shard int) (*codec.Streams, error) {
-	var answer []byte
-	err := retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
-		answer, err = cluster.Query(ctx, shard, codec.Inspection{Kind: codec.InspectStreams}.Query())
+func query(ctx context.Context, cluster Cluster, shard int, q codec.Inspection) (answer []byte, err error) {
+	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
+		answer, err = cluster.Query(ctx, shard, q.Query())
 		return err
 	})
+	return answer, err
+}
+
+func inspect(ctx context.Context, cluster Cluster, shard int) (*codec.Streams, error) {
+	answer, err := query(ctx, cluster, shard, codec.Inspection{Kind: codec.InspectStreams})
 	if err != nil {
 		return nil, err
 	}
@@ -210,15 +222,20 @@ func propose(held []*codec.Streams, topic *Topic, settings *Settings) (*codec.St
 		resume(stream, known, topic)
 		return stream, nil
 	}
+	for _, p := range topic.Partitions {
+		if p.Err != nil {
+			return nil, p.Err
+		}
+	}
 	if isNew && !settings.Start.IsZero() {
 		startAt(stream, settings, held[0].Now)
 		return stream, nil
 	}
-	startAtFirst(stream, topic, held[0].Now)
-	if isNew && !settings.Disjoint && stream.Clock()-maxLateness <= forgotten {
+	oldest := startAtFirst(stream, topic, held[0].Now)
+	if isNew && !settings.Disjoint && oldest-maxLateness <= forgotten {
 		return nil, stop("the topic goes back to %s. The cluster has taken events from up to %s by other paths, and has forgotten their IDs, so it can't tell "+
 			"which of the topic's it has. Give --start %s to read only what it can tell, or --disjoint if it has none of the topic's events.",
-			formatTime(stream.Clock()), formatTime(forgotten), formatTime(forgotten+maxLateness+time.Second.Milliseconds()))
+			formatTime(oldest), formatTime(forgotten), formatTime(forgotten+maxLateness+time.Second.Milliseconds()))
 	}
 	return stream, nil
 }
@@ -246,25 +263,33 @@ func startAt(stream *codec.Stream, settings *Settings, now int64) {
 }
 
 // startAtFirst gives every partition the clock of the oldest, since a partition's first record may not be its earliest.
-func startAtFirst(stream *codec.Stream, topic *Topic, now int64) {
-	oldest := now
-	for _, p := range topic.Partitions {
-		oldest = min(oldest, p.firstTime(now))
+// It returns the timestamp of that record, or now if the topic is empty.
+func startAtFirst(stream *codec.Stream, topic *Topic, now int64) (oldest int64) {
+	oldest = now
+	clock := now
+	for number, p := range topic.Partitions {
+		if p.FirstTime >= 0 {
+			oldest = min(oldest, p.FirstTime)
+			clock = min(clock, earliestArrival(p.FirstTime, now))
+		}
 		if p.First > 0 {
-			stream.Since = max(stream.Since, p.firstTime(now))
+			stream.Since = max(stream.Since, topic.deletedBefore(number, now))
 		}
 	}
 	stream.Since = max(stream.Since, oldest)
 	for _, p := range topic.Partitions {
-		stream.Partitions = append(stream.Partitions, partitionAt(p.First, oldest))
+		stream.Partitions = append(stream.Partitions, partitionAt(p.First, clock))
 	}
+	return oldest
 }
 
-func (e Extent) firstTime(now int64) int64 {
-	if e.FirstTime < 0 {
-		return now
+// deletedBefore returns a time before which all the records that a partition has deleted had arrived. A producer's
+// timestamp proves nothing of that, since the first record that is left may bear any.
+func (t *Topic) deletedBefore(number int, now int64) int64 {
+	if first := t.Partitions[number].FirstTime; t.StampedByBrokers && first >= 0 {
+		return min(first, now)
 	}
-	return min(e.FirstTime, now)
+	return now
 }
 
 func formatTime(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339) }

@@ -2,8 +2,9 @@ package consume
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"strconv"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -35,8 +36,12 @@ func rejectionOf(e *event, outcome codec.Outcome) Rejection {
 }
 
 func (r *Rejection) stop() error {
-	return stop("offset %d of partition %d is rejected as %s: %s\nNothing was skipped. Correct the mapping, or give --dead-letter TOPIC to keep such records there and go on.",
-		r.Record.Offset, r.Record.Partition, r.Err.Code, r.Err.Message)
+	caution := ""
+	if r.MayCount {
+		caution = " It may count already, so don't import it with --disjoint."
+	}
+	return stop("offset %d of partition %d is rejected as %s: %s\nNothing was skipped.%s Correct the mapping, or give --dead-letter TOPIC to keep such records there and go on.",
+		r.Record.Offset, r.Record.Partition, r.Err.Code, r.Err.Message, caution)
 }
 
 // reject returns once each record is in the dead-letter topic. Several shards may reject one, and it goes there once.
@@ -59,19 +64,24 @@ func (f *Feed) reject(ctx context.Context, rejections []Rejection) error {
 	}
 	for _, r := range rejections {
 		r.event.deadLettered = true
+		if r.Err.Code == api.CodeTooLate {
+			f.Counts.Late.Add(1)
+		}
 	}
 	f.Counts.Rejected.Add(int64(len(rejections)))
 	return nil
 }
 
-// deadLetter is the record as it came, with headers that say from where, and why it was rejected.
-func (r *Rejection) deadLetter(topic string) *kgo.Record {
-	header := func(name, value string) kgo.RecordHeader {
-		return kgo.RecordHeader{Key: "lately-" + name, Value: []byte(value)}
+// rejectBatch passes over a batch that is too large to decompress. It returns an error in any case, since the client
+// fetches no more of that partition.
+func (f *Feed) rejectBatch(ctx context.Context, p *partition, tooLarge *kgo.ErrDecompressTooLarge) error {
+	read := p.position()
+	e := &event{Record: &kgo.Record{Topic: tooLarge.Topic, Partition: tooLarge.Partition, Offset: tooLarge.Offset, Timestamp: time.UnixMilli(read.Clock)}}
+	cause := api.Errorf(api.CodeInvalid, "the batch from here to offset %d decompresses to over %d MiB", tooLarge.NextOffset-1, maxBatchBytes>>20)
+	if err := f.reject(ctx, []Rejection{{Record: e.Record, Err: cause, event: e}}); err != nil {
+		return err
 	}
-	return &kgo.Record{Topic: topic, Key: r.Record.Key, Value: r.Record.Value, Headers: append(slices.Clone(r.Record.Headers),
-		header("code", string(r.Err.Code)), header("reason", r.Err.Message), header("may-count", strconv.FormatBool(r.MayCount)),
-		header("topic", r.Record.Topic), header("partition", strconv.Itoa(int(r.Record.Partition))),
-		header("offset", strconv.FormatInt(r.Record.Offset, 10)), header("timestamp", strconv.FormatInt(r.Record.Timestamp.UnixMilli(), 10)),
-	)}
+	p.lose(tooLarge.NextOffset, read.Clock)
+	f.enqueue(p, codec.Position{Offset: tooLarge.NextOffset, Epoch: max(tooLarge.Epoch, -1)}, nil)
+	return errors.New("a batch was too large to read, so windows that reach its time are incomplete until a repair")
 }

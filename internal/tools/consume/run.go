@@ -28,7 +28,7 @@ type Config struct {
 	// Kafka says how to reach the brokers.
 	Kafka []kgo.Opt
 	Topic string
-	Group string
+	Group string // empty for the default
 	// DeadLetters is the topic for rejected records. Without one, the first stops the consumer.
 	DeadLetters string
 	// UniqueKeys is the operator's word that compaction removes no event.
@@ -36,7 +36,7 @@ type Config struct {
 	// IDMemory is how many bytes each node may spend on IDs for a stream that is behind. It sets Settings.HeldIDs.
 	IDMemory uint64
 	Mapping  ingest.Mapping
-	Registry *ingest.Registry // nil if the records are plain JSON
+	Format   Format
 	Log      *slog.Logger
 	Counts   Counts
 }
@@ -48,7 +48,7 @@ type Config struct {
 func Run(ctx context.Context, config *Config) error {
 	started := false
 	endsRun := func(err error) bool {
-		failedToStart := !started && !errors.Is(err, ErrMoved)
+		failedToStart := !started && !errors.Is(err, ErrMoved) && !errors.Is(err, errNoLeader)
 		return failedToStart || isFinal(err)
 	}
 	err := retry.Every(time.Second, endsRun).Until(ctx, func(ctx context.Context) error {
@@ -95,15 +95,14 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	if err != nil {
 		return nil, err
 	}
-	// A dead letter is a record that the brokers have taken once already, so only they should judge its size.
-	const largestBatch = 64 << 20
-	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, []kgo.Opt{
-		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.RecordDeliveryTimeout(requestTimeout), kgo.ProducerLinger(0), kgo.ProducerBatchMaxBytes(largestBatch),
-		kgo.WithHooks(s.brokers.last),
+	s.brokers.client, err = kgo.NewClient(slices.Concat(config.Kafka, deadLetterOptions, []kgo.Opt{
+		kgo.MetadataMinAge(heartbeatInterval / 2), kgo.MaxDecompressBatchBytes(maxBatchBytes), kgo.WithHooks(s.brokers.last),
 	})...)
 	if err != nil {
 		return nil, errors.Join(err, s.cluster.Close())
 	}
+	// Only a client can make a decompressor with a bound.
+	s.unpacker.one = s.brokers.client.OptValue(kgo.WithDecompressor).(kgo.Decompressor)
 	defer func() {
 		if err != nil {
 			s.close()
@@ -114,7 +113,7 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	}
 	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec()}}
 	for range runtime.GOMAXPROCS(0) {
-		reader, err := NewReader(s.shards.Codec(), &config.Mapping, config.Registry)
+		reader, err := NewReader(s.shards.Codec(), &config.Mapping, config.Format)
 		if err != nil {
 			return nil, err
 		}
@@ -124,8 +123,8 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.trial = trial{Sample: sample, registry: config.Registry, left: trialRecords}
-	s.topic, err = s.brokers.describe(ctx)
+	s.trial = trial{Sample: sample, reader: s.readers[0], left: trialRecords}
+	s.topic, err = s.brokers.identify(ctx)
 	return s, err
 }
 
@@ -161,32 +160,64 @@ func (s *session) register(ctx context.Context) error {
 
 // findStart describes the topic afresh, and finds the offsets from which a new stream is read.
 func (s *session) findStart(ctx context.Context) (_ *Topic, err error) {
-	s.topic, err = s.brokers.describe(ctx)
+	s.topic, err = s.describe(ctx)
 	if err == nil && !s.Start.IsZero() {
-		s.StartOffsets, err = s.brokers.offsetsFrom(ctx, s.Start, len(s.topic.Partitions))
+		s.StartOffsets, err = s.brokers.offsetsFrom(ctx, s.topic, s.Start)
 	}
 	return s.topic, err
 }
 
-// checkConfigs refuses a topic that can lose records without a trace, and says whose clock lateness is judged by.
+func (s *session) describe(ctx context.Context) (*Topic, error) {
+	topic, err := s.brokers.describe(ctx)
+	if err == nil {
+		topic.StampedByBrokers = s.stampedByBrokers
+	}
+	return topic, err
+}
+
+// checkConfigs refuses to start a new stream on a topic that may be compacted, and says whose clock lateness is judged by.
 func (s *session) checkConfigs(ctx context.Context) error {
 	configs, err := s.brokers.configs(ctx)
 	switch {
 	case errors.Is(err, kerr.TopicAuthorizationFailed) && s.UniqueKeys:
 		return nil
 	case errors.Is(err, kerr.TopicAuthorizationFailed):
-		return stop("the brokers won't say whether %s is compacted. Grant DescribeConfigs on the topic, or give --unique-keys if compaction removes no event.", s.Topic)
+		return s.refuseIfNew(ctx, 0, stop("the brokers won't say whether %s is compacted. Grant DescribeConfigs on the topic, or give --unique-keys if compaction removes no event.", s.Topic))
 	case err != nil:
 		return fmt.Errorf("asking for the settings of %s: %w", s.Topic, err)
 	case strings.Contains(configs["cleanup.policy"], "compact") && !s.UniqueKeys:
-		return stop("the topic %s is compacted, so a later record with the same key can remove an event unread, and nothing would show it. "+
+		refusal := stop("the topic %s is compacted, so a later record with the same key can remove an event unread, and answers are then incomplete. "+
 			"Set its cleanup.policy to delete, or give --unique-keys if no two events share a key.", s.Topic)
+		if err := s.refuseIfNew(ctx, 0, refusal); err != nil {
+			return err
+		}
 	}
+	s.stampedByBrokers = configs["message.timestamp.type"] == "LogAppendTime"
 	clock := "the producers'"
-	if configs["message.timestamp.type"] == "LogAppendTime" {
+	if s.stampedByBrokers {
 		clock = "the brokers'"
 	}
 	s.Log.Info("lateness is judged by "+clock+" timestamps", "topic", s.Topic)
+	return nil
+}
+
+// refuseIfNew returns the refusal if the cluster has taken no more than so many of the stream's records. It only warns
+// of an established stream, since to halt that would make every answer stale.
+func (s *session) refuseIfNew(ctx context.Context, records int64, refusal error) error {
+	held, err := inspect(ctx, s.shards, 0)
+	if err != nil {
+		return err
+	}
+	var taken int64
+	if stream := held.Named(s.Name); stream != nil {
+		for _, p := range stream.Partitions {
+			taken += kafkaOffset(p.Offset) - p.Start
+		}
+	}
+	if taken <= records {
+		return refusal
+	}
+	s.Log.Warn("a new stream would be refused; this one goes on", "cause", refusal)
 	return nil
 }
 

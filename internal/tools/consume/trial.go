@@ -3,6 +3,8 @@ package consume
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -15,25 +17,25 @@ const trialRecords = 10_000
 // trial looks for a field that the records have under another name, since every answer from it would be short.
 type trial struct {
 	*ingest.Sample
-	registry *ingest.Registry
-	left     int
+	reader *Reader
+	warned bool // of missing fields
+	left   int
 }
 
 // examine returns a *Stop for such a field, and then examines nothing more.
 func (t *trial) examine(ctx context.Context, fetches kgo.Fetches) error {
-	if t.left == 0 {
-		return nil
-	}
 	for record := range fetches.RecordsAll() {
 		if t.left == 0 || record.Attrs.IsControl() {
 			continue
 		}
 		t.left--
-		value, err := asJSON(ctx, t.registry, record.Value)
+		value, err := t.reader.format.read(ctx, record, t.reader.columns)
 		if errors.Is(err, ingest.ErrRegistry) {
 			return err
 		}
-		t.Add(string(value))
+		if err == nil {
+			t.Add(string(value.JSON))
+		}
 	}
 	if err := t.Check(); err != nil {
 		t.left = 0
@@ -42,26 +44,34 @@ func (t *trial) examine(ctx context.Context, fetches kgo.Fetches) error {
 	return nil
 }
 
-// tryMapping stops a new stream whose mapping seems to lose a field. It only warns of one that is established, which a
-// guess must not bring to a halt.
+// tryMapping refuses a new stream whose mapping seems to lose a field. It warns of fields that no record has brought,
+// after the first records and again at the trial's end: a topic may rightly lack those.
 func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
-	err := s.trial.examine(ctx, fetches)
-	if _, isStop := errors.AsType[*Stop](err); !isStop {
-		return err
+	t := &s.trial
+	if t.left == 0 {
+		return nil
 	}
-	held, inspectErr := inspect(ctx, s.shards, 0)
-	if inspectErr != nil {
-		return inspectErr
+	err := t.examine(ctx, fetches)
+	if _, isStop := errors.AsType[*Stop](err); isStop {
+		return s.refuseIfNew(ctx, trialRecords, err)
 	}
-	var taken int64
-	if stream := held.Named(s.Name); stream != nil {
-		for _, p := range stream.Partitions {
-			taken += p.Offset - p.Start
+	if missing := t.describeMissing(); missing != "" && (!t.warned || t.left == 0) {
+		t.warned = true
+		s.Log.Warn(missing, "records", trialRecords-t.left)
+		for _, note := range t.Notes() {
+			s.Log.Info(note)
 		}
 	}
-	if taken < trialRecords {
-		return err
+	return err
+}
+
+// describeMissing returns "" if every field that objects use has come in some record.
+func (t *trial) describeMissing() string {
+	missing := t.Missing()
+	if len(missing) == 0 {
+		return ""
 	}
-	s.Log.Warn("the mapping may be losing a field", "cause", err)
-	return nil
+	return fmt.Sprintf("no record so far has %s, so what needs those fields counts nothing from this topic. If one is in the record's key or a header, "+
+		"give --rename %s=FIELD or --rename %s.NAME=FIELD. If the topic has none of them, give --absent %s",
+		strings.Join(missing, ", "), keyColumn, headersColumn, strings.Join(missing, ","))
 }

@@ -3,6 +3,7 @@ package consume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,13 +22,14 @@ const (
 // watcher follows the brokers and the shards for a session.
 type watcher struct {
 	*session
+	leaders       *Topic // as of the last heartbeat
 	heartbeats    int
 	aligning      bool
 	brokersSilent bool // the brokers didn't answer at the last heartbeat
 }
 
 func (s *session) watch(ctx context.Context) error {
-	w := watcher{session: s}
+	w := watcher{session: s, leaders: s.topic}
 	for gap := alignedHeartbeatInterval; retry.Sleep(ctx, gap); {
 		if err := w.heartbeat(ctx); err != nil {
 			return err
@@ -43,8 +45,6 @@ func (s *session) watch(ctx context.Context) error {
 // heartbeat tells the feed what the brokers held at a time of the cluster's clock. If either is silent, quiet partitions
 // fall behind, as they should.
 func (w *watcher) heartbeat(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
-	defer cancel()
 	var (
 		now  int64
 		ends map[int]int64
@@ -52,16 +52,20 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 	defer func() { w.feed.Heartbeat(now, ends) }()
 
 	w.heartbeats++
-	held, err := inspect(ctx, w.shards, w.heartbeats%len(w.feed.senders))
+	asking, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
+	defer cancel()
+	held, err := inspect(asking, w.shards, w.heartbeats%len(w.feed.senders))
 	if err != nil {
 		return nil
 	}
 	if stream := held.Named(w.Name); stream != nil {
 		w.align(stream.Clock(), held.Now, held.Crowded)
 	}
-	listed := w.brokers.ends(ctx)
+	listed := w.brokers.ends(ctx, w.leaders)
 	// Only afterwards is it certain that those were this topic's.
-	topic, err := w.brokers.identify(ctx)
+	asking, cancel = context.WithTimeout(ctx, 2*heartbeatInterval)
+	defer cancel()
+	topic, err := w.brokers.identify(asking)
 	if err != nil && !w.brokersSilent && !errors.Is(err, context.Canceled) {
 		w.Log.Warn("the stream falls behind", "cause", err)
 	}
@@ -72,7 +76,13 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 	if topic.ID != w.topic.ID || len(topic.Partitions) > len(w.topic.Partitions) {
 		return errRecreated
 	}
+	w.leaders = topic
 	now, ends = held.Now, listed
+	for number := range ends {
+		if _, waited := w.leaderless.Load(number); waited {
+			return fmt.Errorf("partition %d has a leader again", number)
+		}
+	}
 	return nil
 }
 

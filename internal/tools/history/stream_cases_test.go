@@ -200,7 +200,7 @@ func TestDamagedStreamCommandsDoNoHarm(t *testing.T) {
 
 func (s *stream) appendRecord(partition int, value string, timestamp int64) {
 	log := &s.logs[partition]
-	log.records = append(log.records, &kgo.Record{Value: []byte(value), Timestamp: time.UnixMilli(timestamp), Partition: int32(partition), Offset: log.end})
+	log.records = append(log.records, &kgo.Record{Value: []byte(value), Timestamp: time.UnixMilli(timestamp), Partition: int32(partition), Offset: log.end, LeaderEpoch: log.epoch()})
 	log.end++
 }
 

@@ -28,7 +28,7 @@ func TestAStreamGivesTheRightNumberToo(t *testing.T) {
 			w.sendLive, w.sendLive, w.retry, w.wait, w.wait, w.importFile, w.importChunk, w.changeSchema, w.fill, w.repairPeriod,
 			w.repairCard, w.eraseOne, w.loseCluster,
 			s.produceNew, s.produceNew, s.produceNew, s.resend, s.produceBad, s.produceLate, s.consumeSome, s.consumeSome, s.consumeSome,
-			s.catchUp, s.catchUp, s.kill, s.outage, s.expire, s.recreate, s.restoreAndWait, s.repairTooSoon,
+			s.catchUp, s.catchUp, s.kill, s.outage, s.expire, s.truncate, s.recreate, s.restoreAndWait, s.repairTooSoon,
 		}
 		for range 80 {
 			steps[w.random.IntN(len(steps))]()
@@ -58,15 +58,19 @@ type stream struct {
 }
 
 type partitionLog struct {
-	first, end int64
-	records    []*kgo.Record
+	first, end  int64
+	epochStarts []int64 // the offset at which each leader epoch after the first begins
+	records     []*kgo.Record
 }
+
+func (log *partitionLog) epoch() int32 { return int32(len(log.epochStarts)) }
 
 type consumer struct {
 	*consume.Feed
 	reader *consume.Reader
 	next   [2]int64
 	topic  byte
+	epochs [2]int32
 }
 
 func newStream(w *world, carriesAll, holdsFew bool) *stream {
@@ -95,7 +99,7 @@ func (s *stream) produce(value string, timestamp int64) {
 	if s.chance(5) {
 		log.end += s.between(1, 9) // an aborted transaction
 	}
-	log.records = append(log.records, &kgo.Record{Value: []byte(value), Timestamp: time.UnixMilli(timestamp), Partition: int32(number), Offset: log.end})
+	log.records = append(log.records, &kgo.Record{Value: []byte(value), Timestamp: time.UnixMilli(timestamp), Partition: int32(number), Offset: log.end, LeaderEpoch: log.epoch()})
 	log.end++
 	s.behind = true
 }
@@ -157,7 +161,7 @@ func (s *stream) produceLate() {
 func (s *stream) describe(context.Context) (*consume.Topic, error) {
 	topic := &consume.Topic{ID: [16]byte{1, s.topicID}}
 	for _, log := range s.logs {
-		extent := consume.Extent{First: log.first, End: log.end, FirstTime: -1}
+		extent := consume.Extent{First: log.first, End: log.end, FirstTime: -1, Epoch: log.epoch()}
 		if len(log.records) > 0 {
 			extent.FirstTime = log.records[0].Timestamp.UnixMilli()
 		}
@@ -171,9 +175,10 @@ func (s *stream) start() *consumer {
 	topic, _ := s.describe(ctx)
 	_, err := shards.Register(ctx, s.describe, &s.settings)
 	s.must(err)
-	c := &consumer{Feed: consume.NewFeed(shards, topic, &s.settings), topic: s.topicID}
+	c := &consumer{Feed: consume.NewFeed(shards, topic, &s.settings), topic: s.topicID, epochs: [2]int32{s.logs[0].epoch(), s.logs[1].epoch()}}
+	c.EpochEnds = s.epochEnds
 	c.DeadLetter = s.deadLetter
-	c.reader, err = consume.NewReader(s.codec, new(ingest.Mapping), nil)
+	c.reader, err = consume.NewReader(s.codec, new(ingest.Mapping), consume.Format{})
 	s.must(err)
 	assignments, err := c.Assign(ctx, []int{0, 1}, s.describe)
 	s.must(err)
@@ -199,7 +204,7 @@ func (s *stream) deadLetter(_ context.Context, rejections []consume.Rejection) e
 // read has a consumer read up to so many records of a partition, if the brokers can give them.
 func (s *stream) read(c *consumer, number, most int) error {
 	log := &s.logs[number]
-	if c.topic != s.topicID || c.next[number] < log.first {
+	if c.topic != s.topicID || c.epochs[number] != log.epoch() || c.next[number] < log.first {
 		return consume.ErrMoved
 	}
 	records := slices.DeleteFunc(slices.Clone(log.records), func(r *kgo.Record) bool { return r.Offset < c.next[number] })
@@ -295,6 +300,31 @@ func (s *stream) expire() {
 		s.mayLose = true
 		s.t.Logf("%d: expired up to %d", s.now, log.first)
 	}
+}
+
+// truncate is an unclean election, whose winner lacks some records, read or not.
+func (s *stream) truncate() {
+	if log := &s.logs[s.random.IntN(len(s.logs))]; len(log.records) > 0 && s.chance(3) {
+		s.catchUp() // nobody can tell of a loss of only unread records
+		s.truncateAt(log, log.records[s.random.IntN(len(log.records))].Offset)
+	}
+}
+
+func (s *stream) truncateAt(log *partitionLog, offset int64) {
+	log.records = slices.DeleteFunc(log.records, func(r *kgo.Record) bool { return r.Offset >= offset })
+	log.end = offset
+	log.epochStarts = append(log.epochStarts, offset)
+	s.mayLose, s.behind = true, true
+	s.t.Logf("%d: truncated at %d", s.now, offset)
+}
+
+func (s *stream) epochEnds(_ context.Context, epochs map[int]int32) (map[int]int64, error) {
+	ends := map[int]int64{}
+	for number, epoch := range epochs {
+		log := &s.logs[number]
+		ends[number] = slices.Min(slices.Concat(log.epochStarts[epoch:], []int64{log.end}))
+	}
+	return ends, nil
 }
 
 func (s *stream) recreate() {

@@ -1,0 +1,210 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/twmb/franz-go/pkg/sr"
+)
+
+// Record is a value of a stream, as JSON.
+type Record struct {
+	JSON  []byte
+	marks []mark
+}
+
+// mark notes what JSON can't say of an Avro value, and what makes it unfit for some fields.
+type mark struct {
+	path string
+	kind markKind
+}
+
+type markKind uint8
+
+const (
+	hexadecimal  markKind = iota // bytes, which a number field could mistake for decimal digits
+	roundedFloat                 // a float too large to tell neighbouring whole numbers apart, as a key must
+)
+
+// With returns a record, which must be an object, with one more member.
+func (r Record) With(name string, member Record) Record {
+	rest, isObject := bytes.CutPrefix(bytes.TrimSpace(r.JSON), []byte("{"))
+	if !isObject {
+		return r // the Decoder refuses it
+	}
+	with := Record{JSON: fmt.Appendf(nil, "{%q:%s", name, member.JSON), marks: slices.Clone(r.marks)}
+	if !bytes.HasPrefix(bytes.TrimSpace(rest), []byte("}")) {
+		with.JSON = append(with.JSON, ',')
+	}
+	with.JSON = append(with.JSON, rest...)
+	for _, m := range member.marks {
+		with.marks = append(with.marks, mark{strings.TrimSuffix(name+"."+m.path, "."), m.kind})
+	}
+	return with
+}
+
+// Registry reads records that name their schema in a schema registry. It writes an Avro record as JSON, so that one
+// mapping serves both. It is safe for concurrent use. A nil Registry reads only plain JSON.
+type Registry struct {
+	client *sr.Client
+
+	mu      sync.Mutex
+	schemas map[schemaID]*avroType // nil for a JSON schema
+}
+
+// schemaID names a schema by its number, or else by its GUID.
+type schemaID struct {
+	number int
+	guid   string
+}
+
+func (id schemaID) String() string {
+	if id.guid != "" {
+		return id.guid
+	}
+	return strconv.Itoa(id.number)
+}
+
+// The errors that are no fault of the record's.
+var (
+	// ErrRegistry says that the registry could not be asked. A later try may succeed.
+	ErrRegistry = errors.New("the schema registry")
+	// ErrUnusableSchema says that no record of this schema can be read.
+	ErrUnusableSchema = errors.New("can't be used")
+	// ErrUnknownSchema says that the registry lacks the schema that the record names.
+	ErrUnknownSchema = errors.New("is not in the registry; check --schema-registry")
+)
+
+const (
+	maxCachedSchemas = 1024
+	maxReferences    = 256
+)
+
+// NewRegistry returns a reader that asks the client for each schema once.
+func NewRegistry(client *sr.Client) *Registry {
+	return &Registry{client: client, schemas: map[schemaID]*avroType{}}
+}
+
+// Read returns a value as JSON. The ID of its schema is in header, if that isn't empty, or else in front of the value.
+// A value that names no schema is taken for JSON, which never begins with a zero.
+func (r *Registry) Read(ctx context.Context, value, header []byte) (Record, error) {
+	id, body, named := findSchemaID(value, header)
+	switch {
+	case !named:
+		return plainJSON(value)
+	case r == nil:
+		return Record{}, errors.New("the record names a schema in a registry, as Avro does; give --schema-registry")
+	}
+	schema, err := r.schema(ctx, id)
+	switch {
+	case err != nil:
+		return Record{}, err
+	case schema == nil && len(body) > MaxRecordBytes:
+		return Record{}, errRecordTooLarge
+	case schema == nil:
+		return Record{JSON: body}, nil
+	}
+	record, err := avroToJSON(schema, body)
+	if err != nil && !errors.Is(err, errRecordTooLarge) {
+		err = fmt.Errorf("the record doesn't fit its Avro schema, %s: %w", id, err)
+	}
+	return record, err
+}
+
+func findSchemaID(value, header []byte) (id schemaID, body []byte, found bool) {
+	var framing sr.ConfluentHeader
+	if guid, _, err := framing.DecodeGUID(header); err == nil {
+		return schemaID{guid: guid}, value, true
+	}
+	if number, _, err := framing.DecodeID(header); err == nil {
+		return schemaID{number: number}, value, true
+	}
+	number, body, err := framing.DecodeID(value)
+	return schemaID{number: number}, body, err == nil
+}
+
+var errNotJSON = errors.New("the record is neither a JSON object in UTF-8, nor Avro with a schema's ID in front or in the header __value_schema_id")
+
+func plainJSON(value []byte) (Record, error) {
+	switch {
+	case len(value) > MaxRecordBytes:
+		return Record{}, errRecordTooLarge
+	case !bytes.HasPrefix(bytes.TrimLeft(value, " \t\r\n\ufeff"), []byte("{")) || !utf8.Valid(value):
+		return Record{}, errNotJSON
+	}
+	return Record{JSON: bytes.TrimPrefix(value, []byte("\ufeff"))}, nil
+}
+
+func (r *Registry) schema(ctx context.Context, id schemaID) (parsed *avroType, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if parsed, isCached := r.schemas[id]; isCached {
+		return parsed, nil
+	}
+	found, err := r.fetch(ctx, id)
+	// Any other failure, even a 404, may come from a wrong address, and must not condemn the records.
+	if refusal, ok := errors.AsType[*sr.ResponseError](err); ok && refusal.ErrorCode == sr.ErrSchemaNotFound.Code {
+		return nil, fmt.Errorf("schema %s %w", id, ErrUnknownSchema)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRegistry, err)
+	}
+	if found.Type != sr.TypeAvro && found.Type != sr.TypeJSON {
+		return nil, fmt.Errorf("schema %s %w: it is %s, and only Avro and JSON are read", id, ErrUnusableSchema, found.Type)
+	}
+	if found.Type == sr.TypeAvro {
+		texts, err := r.withReferences(ctx, found, map[sr.SchemaReference]bool{})
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrRegistry, err)
+		}
+		names := avroNames{}
+		for _, text := range texts {
+			if parsed, err = names.parse(text); err != nil {
+				return nil, fmt.Errorf("schema %s %w: it %w", id, ErrUnusableSchema, err)
+			}
+		}
+	}
+	if len(r.schemas) == maxCachedSchemas {
+		clear(r.schemas)
+	}
+	r.schemas[id] = parsed
+	return parsed, nil
+}
+
+func (r *Registry) fetch(ctx context.Context, id schemaID) (sr.Schema, error) {
+	if id.guid == "" {
+		return r.client.SchemaByID(ctx, id.number)
+	}
+	found, err := r.client.SchemaByGUID(ctx, id.guid)
+	return found.Schema, err
+}
+
+// withReferences returns a schema's text, after those that it needs.
+func (r *Registry) withReferences(ctx context.Context, schema sr.Schema, seen map[sr.SchemaReference]bool) (texts []string, err error) {
+	for _, reference := range schema.References {
+		if seen[reference] {
+			continue
+		}
+		seen[reference] = true
+		if len(seen) > maxReferences {
+			return nil, fmt.Errorf("a schema refers to more than %d others", maxReferences)
+		}
+		found, err := r.client.SchemaByVersion(ctx, reference.Subject, reference.Version)
+		if err != nil {
+			return nil, err
+		}
+		needed, err := r.withReferences(ctx, found.Schema, seen)
+		if err != nil {
+			return nil, err
+		}
+		texts = append(texts, needed...)
+	}
+	return append(texts, schema.Schema), nil
+}

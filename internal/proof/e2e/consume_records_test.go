@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sr"
+	"github.com/twmb/franz-go/pkg/sr/srfake"
+)
+
+// sendValues produces records to the first partition, with NOW for the present in Unix milliseconds.
+func (s *streamed) sendValues(values ...string) {
+	for _, value := range values {
+		s.sendRecord(&kgo.Record{Value: []byte(value)})
+	}
+}
+
+func (s *streamed) sendRecord(record *kgo.Record) {
+	s.t.Helper()
+	record.Value = []byte(strings.ReplaceAll(string(record.Value), "NOW", fmt.Sprint(time.Now().UnixMilli())))
+	must(s.t, s.producer.ProduceSync(s.t.Context(), record).FirstErr())
+}
+
+func changeRecord(op string, id int, outcome string) string {
+	row := fmt.Sprintf(`{"id":%d,"type":"payment","outcome":%q,"card_id":"c0","amount":10}`, id, outcome)
+	if op == "d" {
+		return fmt.Sprintf(`{"before":%s,"after":null,"op":"d","ts_ms":NOW}`, row)
+	}
+	return fmt.Sprintf(`{"before":null,"after":%s,"op":%q,"ts_ms":NOW}`, row, op)
+}
+
+func TestOnlyTheInsertsAmongChangeRecordsAreEvents(t *testing.T) {
+	s := startStreamed(t)
+	// Payment 9 was inserted long ago, so no ID could keep its update or its snapshot from counting.
+	s.sendValues(changeRecord("r", 9, "ok"), changeRecord("c", 1, "ok"), changeRecord("u", 9, "ok"), changeRecord("d", 1, "ok"), "", changeRecord("c", 2, "ok"))
+	mapping := []string{"--flatten", "after", "--rename", "ts_ms=time"}
+	if out := s.lately(s.consumeArgs(append(mapping, "--dry-run")...)...); !strings.Contains(out, "offset 2 of partition 0 is skipped") {
+		t.Errorf("the dry run printed %s", out)
+	}
+	consumer := s.consume(mapping...)
+	s.spent[0] = 20
+	s.wantAll(true)
+	s.waitForLog(consumer, "change record of the kind update")
+	s.interrupt(consumer)
+
+	s.sendValues(changeRecord("c", 3, "pending"), changeRecord("u", 3, "ok"))
+	s.consume(append(mapping, "--changes", "insert,update", "--id-from", "after.id,after.outcome")...)
+	s.spent[0] += 10
+	s.wantAll(true)
+}
+
+func TestAMappingReachesARecordsKeyHeadersAndTimestamp(t *testing.T) {
+	s := startStreamed(t)
+	send := func(id, key string) {
+		headers := []kgo.RecordHeader{{Key: "ce_id", Value: []byte(id)}, {Key: "trace", Value: []byte{0xff, 0}}}
+		s.sendRecord(&kgo.Record{Key: []byte(key), Headers: headers, Value: []byte(`{"type":"payment","outcome":"ok","amount":5,"account_id":"a1"}`)})
+	}
+	mapping := []string{"--rename", "kafka:headers.ce_id=id,kafka:timestamp=time"}
+	send("e0", "c0")
+	consumer := s.consume(mapping...)
+	s.waitForLog(consumer, "no record so far has")
+	s.waitForLog(consumer, "--rename kafka:key=FIELD")
+	s.wantAll(true)
+	s.interrupt(consumer)
+
+	send("e1", "c0")
+	send("e2", `"c0"`)
+	send("e3", "\x00\x00\x00\x00\x00\x00\x0f\xb5")
+	s.consume(append(mapping, "--rename", "kafka:key=card_id", "--dead-letter", "rejected")...)
+	s.spent[0] = 10
+	s.wantAll(true)
+	if reason := headerOf(s.deadLetters(1)[0], "lately-reason"); !strings.Contains(reason, "kafka:key: is binary") {
+		t.Errorf("a binary key is rejected with %q", reason)
+	}
+}
+
+func TestAFlattenThatOpensNothingRefusesANewStream(t *testing.T) {
+	s := startStreamed(t)
+	s.sendValues(`{"id":"e1","time":NOW,"card_id":"c0","payload":"{\"type\":\"payment\",\"outcome\":\"ok\",\"amount\":10}"}`)
+	s.refused("--flatten paylod had no effect", s.consumeArgs("--flatten", "paylod")...)
+	s.consume("--flatten", "payload")
+	s.spent[0] = 10
+	s.wantAll(true)
+}
+
+func TestASchemasIDMayBeInAHeaderAndAnUnusableSchemaStopsTheConsumer(t *testing.T) {
+	const (
+		schema = `{"type": "record", "name": "Value", "namespace": "shop-db.payments", "fields": [{"name": "id", "type": "string"},
+			{"name": "time", "type": "long"}, {"name": "card_id", "type": "string"}, {"name": "amount", "type": "long"}]}`
+		guid = "01010101-0101-0101-0101-010101010101"
+	)
+	s := startStreamed(t)
+	registry := srfake.New()
+	defer registry.Close()
+	registry.SeedSchema("payments", 1, 7, sr.Schema{Schema: schema})
+	registry.SeedSchema("other", 1, 8, sr.Schema{Schema: `syntax = "proto3";`, Type: sr.TypeProtobuf})
+	registry.Intercept(func(w http.ResponseWriter, r *http.Request) (handled bool) {
+		if handled = r.URL.Path == "/schemas/guids/"+guid; handled {
+			fmt.Fprintf(w, `{"schema":%q}`, schema)
+		}
+		return handled
+	})
+	send := func(id byte, header string) {
+		value := append(binary.AppendVarint([]byte{2, id}, time.Now().UnixMilli()), "\x04c0\x0a"...)
+		record := &kgo.Record{Value: value, Headers: []kgo.RecordHeader{{Key: "__value_schema_id", Value: []byte(header)}}}
+		must(t, s.producer.ProduceSync(t.Context(), record).FirstErr())
+	}
+	send('a', "\x00\x00\x00\x00\x07")
+	send('b', strings.Repeat("\x01", 17))
+	send('c', "another registry's form")
+	s.refused("give --schema-registry", s.consumeArgs()...)
+	args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok", "--dead-letter", "rejected"}
+	consumer := s.consume(args...)
+	s.spent[0] = 10
+	s.wantAll(true)
+	if reason := headerOf(s.deadLetters(1)[0], "lately-reason"); !strings.Contains(reason, "neither a JSON object") {
+		t.Errorf("an unknown form is rejected with %q", reason)
+	}
+
+	send('d', "\x00\x00\x00\x00\x63") // which the registry lacks
+	s.wantAll(false)
+	send('e', "\x00\x00\x00\x00\x08")
+	wantExit(t, consumer)
+	if !strings.Contains(consumer.Log(), "schema 8 can't be used") {
+		t.Error("the consumer doesn't name the schema")
+	}
+}

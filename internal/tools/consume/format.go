@@ -1,0 +1,149 @@
+package consume
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Format says how a topic's records are written, and which of them are events.
+type Format struct {
+	Registry *ingest.Registry // nil if the records are plain JSON
+	// Changes are the kinds of change record that are events. The default is inserts alone.
+	Changes []ingest.Change
+}
+
+// The columns by which a mapping reaches the parts of a record outside its value.
+const (
+	keyColumn       = "kafka:key"
+	headersColumn   = "kafka:headers"
+	timestampColumn = "kafka:timestamp"
+)
+
+// skipped is the error for a routine record that is no event.
+type skipped struct{ reason string }
+
+func (s skipped) Error() string { return s.reason }
+
+var errTombstone = skipped{"it is a tombstone, which has no value"}
+
+// read returns a record as JSON, with a member for each of its other parts that columns name.
+func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) (ingest.Record, error) {
+	if len(record.Value) == 0 {
+		return ingest.Record{}, errTombstone
+	}
+	value, err := f.Registry.Read(ctx, record.Value, header(record, "__value_schema_id"))
+	if err != nil {
+		return value, err
+	}
+	change := cmp.Or(value.Change(), ingest.DebeziumChange(string(bytes.Trim(header(record, "__op"), `"`))))
+	if !f.isEvent(change) {
+		return value, skipped{fmt.Sprintf("it is a change record of the kind %s, which --changes doesn't list", change)}
+	}
+	if names(columns, keyColumn) && len(record.Key) > 0 {
+		key, err := f.readKey(ctx, record)
+		if err != nil {
+			return value, fmt.Errorf("%s: %w", keyColumn, err)
+		}
+		value = value.With(keyColumn, key)
+	}
+	if names(columns, headersColumn) {
+		headers, err := readHeaders(record, columns)
+		if err != nil {
+			return value, err
+		}
+		value = value.With(headersColumn, headers)
+	}
+	if names(columns, timestampColumn) {
+		value = value.With(timestampColumn, ingest.Record{JSON: fmt.Appendf(nil, "%q", record.Timestamp.UTC().Format(time.RFC3339Nano))})
+	}
+	return value, nil
+}
+
+func (f Format) isEvent(change ingest.Change) bool {
+	if len(f.Changes) == 0 && change == ingest.Insert {
+		return true
+	}
+	return change == ingest.NoChange || slices.Contains(f.Changes, change)
+}
+
+// names reports whether one of the columns is a part of a record, or lies within it.
+func names(columns []string, part string) bool {
+	return slices.ContainsFunc(columns, func(column string) bool {
+		rest, found := strings.CutPrefix(column, part)
+		return found && (rest == "" || rest[0] == '.')
+	})
+}
+
+// header returns the last value of a header, as Kafka's own clients do, or nil.
+func header(record *kgo.Record, name string) (value []byte) {
+	for _, h := range record.Headers {
+		if h.Key == name {
+			value = h.Value
+		}
+	}
+	return value
+}
+
+var errBinary = errors.New("is binary, and only text, JSON and Avro are read; have the producer copy it into the value")
+
+// readKey takes a key for Avro if it names a schema, for JSON if it is an object or a quoted string, and else for text.
+func (f Format) readKey(ctx context.Context, record *kgo.Record) (ingest.Record, error) {
+	key, schemaID := record.Key, header(record, "__key_schema_id")
+	switch {
+	case f.Registry != nil && (key[0] == 0 || len(schemaID) > 0):
+		return f.Registry.Read(ctx, key, schemaID)
+	case (key[0] == '{' || key[0] == '"') && jx.Valid(key):
+		return ingest.Record{JSON: key}, nil
+	case !isText(key):
+		return ingest.Record{}, errBinary
+	}
+	var e jx.Encoder
+	e.ByteStr(key)
+	return ingest.Record{JSON: e.Bytes()}, nil
+}
+
+// readHeaders returns an object of the headers that are text.
+func readHeaders(record *kgo.Record, columns []string) (ingest.Record, error) {
+	var e jx.Encoder
+	e.ObjStart()
+	for _, h := range record.Headers {
+		if isText(h.Value) && isText([]byte(h.Key)) {
+			e.FieldStart(h.Key)
+			e.ByteStr(h.Value)
+		} else if column := headersColumn + "." + h.Key; slices.Contains(columns, column) {
+			return ingest.Record{}, fmt.Errorf("%s: %w", api.Quote(column), errBinary)
+		}
+	}
+	e.ObjEnd()
+	return ingest.Record{JSON: e.Bytes()}, nil
+}
+
+func isText(value []byte) bool {
+	return utf8.Valid(value) && !bytes.ContainsFunc(value, unicode.IsControl)
+}
+
+// halts returns the error with which the consumer must wait or stop, if a record's error is no fault of that record's.
+func halts(record *kgo.Record, err error) error {
+	switch {
+	case errors.Is(err, ingest.ErrRegistry):
+		return err
+	case errors.Is(err, ingest.ErrUnusableSchema):
+		return stop("offset %d of partition %d: %v\nNothing was skipped. Correct the schema in the registry. "+
+			"If that can't be done, retire the stream, start it again with a --start after such records, and repair the period between.", record.Offset, record.Partition, err)
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package consume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// The consumer group only shares out the partitions. Two clusters in one group would each get a part of the events, so
+// the cluster's ID is in the default group's name, and in the name of the protocol that a member must speak to join.
+
+func (s *session) clusterTag() string { return fmt.Sprintf("%x", s.cluster.Map().Cluster[:4]) }
+
+func (s *session) groupName() string {
+	return cmp.Or(s.Group, "lately-"+s.Name+"-"+s.clusterTag())
+}
+
+// clusterBalancer is a balancer under a name that no other cluster's consumers have.
+type clusterBalancer struct {
+	kgo.GroupBalancer
+	tag string
+}
+
+func (b clusterBalancer) ProtocolName() string { return b.GroupBalancer.ProtocolName() + "-" + b.tag }
+
+// explainGroup adds what to do to an error of the group's.
+func (s *session) explainGroup(err error) error {
+	switch {
+	case errors.Is(err, kerr.InconsistentGroupProtocol):
+		return fmt.Errorf("the group %s has members of another cluster or of an earlier release; waiting for them to leave, "+
+			"or give another --group: %w", s.groupName(), err)
+	case errors.Is(err, kerr.GroupAuthorizationFailed):
+		return fmt.Errorf("the brokers refuse the group %s; allow it, or name one that is allowed with --group: %w", s.groupName(), err)
+	}
+	return err
+}
+
+func (s *session) groupOptions() []kgo.Opt {
+	// A killed consumer's partitions wait for this long. Nothing is lost if a live one is taken for dead.
+	const sessionTimeout = 10 * time.Second
+	revoke := func(_ context.Context, _ *kgo.Client, revoked map[string][]int32) {
+		var numbers []int
+		for _, number := range revoked[s.Topic] {
+			numbers = append(numbers, int(number))
+			s.leaderless.Delete(int(number))
+		}
+		s.feed.Revoke(numbers)
+	}
+	return []kgo.Opt{
+		kgo.ConsumerGroup(s.groupName()), kgo.Balancers(clusterBalancer{kgo.CooperativeStickyBalancer(), s.clusterTag()}),
+		kgo.ConsumeTopics(s.Topic), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
+		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval), kgo.FetchMaxWait(heartbeatInterval / 2),
+		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
+		kgo.AdjustFetchOffsetsFn(s.assign), kgo.OnPartitionsRevoked(revoke), kgo.OnPartitionsLost(revoke),
+	}
+}
+
+// assign replaces the group's offsets by the shards'.
+func (s *session) assign(ctx context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+	var numbers []int
+	for number := range offsets[s.Topic] {
+		numbers = append(numbers, int(number))
+	}
+	slices.Sort(numbers)
+	assignments, err := s.feed.Assign(ctx, numbers, s.describe)
+	if err != nil {
+		if ctx.Err() == nil { // or else the group is rebalancing, and will ask again
+			s.fail(err)
+		}
+		return nil, err
+	}
+	for number, a := range assignments {
+		if a.Err != nil {
+			s.Log.Warn("the stream falls behind, and its other partitions go on", "cause", a.Err)
+			s.leaderless.Store(number, true)
+			delete(offsets[s.Topic], int32(number))
+			continue
+		}
+		offsets[s.Topic][int32(number)] = kgo.NewOffset().At(a.Offset).WithEpoch(a.Epoch)
+	}
+	s.Log.Info("consuming", "stream", s.Name, "group", s.groupName(), "partitions", numbers)
+	return offsets, nil
+}
+
+// commit tells the group what is saved, for those who watch Kafka's own lag. Nothing else depends on it.
+func (s *session) commit(ctx context.Context) {
+	var last []*kgo.Record
+	for number, place := range s.feed.Places() {
+		last = append(last, &kgo.Record{Topic: s.Topic, Partition: int32(number), Offset: place.Saved - 1, LeaderEpoch: -1})
+	}
+	if err := s.group.CommitRecords(ctx, last...); err != nil {
+		s.Log.Debug("committing offsets", "error", err)
+	}
+}

@@ -1,0 +1,113 @@
+package consume
+
+import (
+	"context"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// dropResends takes out of the rejections each untimely event that counts already, since a producer's resend is a
+// duplicate however late it comes. It sets MayCount in those of which the shards can't tell.
+func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejections []Rejection) ([]Rejection, error) {
+	if !slices.ContainsFunc(r.untimely, func(updates []update) bool { return len(updates) > 0 }) {
+		return rejections, nil
+	}
+	outcomes := make([][]codec.Outcome, len(r.untimely))
+	err := f.shards.each(ctx, func(ctx context.Context, shard int) (err error) {
+		outcomes[shard], err = f.lookUp(ctx, p, shard, r.untimely[shard], r.byShard[shard])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	type tally struct {
+		updates, duplicates int
+		mayCount            bool
+	}
+	tallies := map[*event]tally{}
+	for shard, updates := range r.untimely {
+		for i, u := range updates {
+			t, outcome := tallies[u.event], outcomes[shard][i]
+			t.updates++
+			if outcome == codec.Duplicate {
+				t.duplicates++
+			}
+			t.mayCount = t.mayCount || outcome != codec.TooLate
+			tallies[u.event] = t
+		}
+	}
+	kept := rejections[:0]
+	for _, rejection := range rejections {
+		t := tallies[rejection.event]
+		if t.updates > 0 && t.duplicates == t.updates {
+			f.Counts.Updates.Add(int64(t.updates))
+			f.Counts.Duplicates.Add(int64(t.updates))
+			continue
+		}
+		rejection.MayCount = rejection.MayCount || t.mayCount
+		kept = append(kept, rejection)
+	}
+	return kept, nil
+}
+
+// updateIdentity is equal for two updates of one entity, from events with the same ID and values.
+type updateIdentity struct {
+	key         string
+	id          uint64
+	fingerprint uint32
+}
+
+func (u update) identity() updateIdentity {
+	key, body, _ := codec.SplitUpdate(u.data)
+	id, fingerprint := codec.IdentityOf(body)
+	return updateIdentity{string(key), id, fingerprint}
+}
+
+// lookUp returns what InspectIDs says of some updates of a shard, or Duplicate for one whose original is still on its
+// way there: in the partition's queue, or among those that are about to join it.
+func (f *Feed) lookUp(ctx context.Context, p *partition, shard int, updates, joining []update) (outcomes []codec.Outcome, err error) {
+	if len(updates) == 0 {
+		return nil, nil
+	}
+	// The queue comes first: an update that has left it by now is in the shard.
+	p.mu.Lock()
+	waiting := slices.Concat(p.queues[shard].updates, joining)
+	p.mu.Unlock()
+	onItsWay := map[updateIdentity]bool{}
+	for _, u := range waiting {
+		onItsWay[u.identity()] = true
+	}
+	for some := range slices.Chunk(updates, codec.MaxInspectedUpdates) {
+		answer, err := f.inspectIDs(ctx, shard, some)
+		if err != nil {
+			return nil, err
+		}
+		outcomes = append(outcomes, answer...)
+	}
+	for i, u := range updates {
+		if onItsWay[u.identity()] {
+			outcomes[i] = codec.Duplicate
+		}
+	}
+	return outcomes, nil
+}
+
+func (f *Feed) inspectIDs(ctx context.Context, shard int, updates []update) (outcomes []codec.Outcome, err error) {
+	if f.Rules() < codec.RulesV3 { // the nodes can't be asked
+		return slices.Repeat([]codec.Outcome{codec.TooLateForgotten}, len(updates)), nil
+	}
+	var b codec.Builder
+	b.ResetLive(f.codec)
+	for _, u := range updates {
+		b.Add(u.data)
+	}
+	answer, err := query(ctx, f.shards, shard, codec.Inspection{Kind: codec.InspectIDs, Batch: b.AppendTo(nil)})
+	if err == nil && len(answer) != len(updates) {
+		err = codec.ErrMalformed
+	}
+	for _, outcome := range answer {
+		outcomes = append(outcomes, codec.Outcome(outcome))
+	}
+	return outcomes, err
+}
