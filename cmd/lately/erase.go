@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -21,9 +23,8 @@ func newEraseCommand() *cobra.Command {
 		Use:   "erase ENTITY [KEY...]",
 		Short: "Erase entities, and their keys wherever others hold them",
 		Long: `Erases an entity, as durably as any write. No retry or import of its earlier events
-brings it back; events that happen later start it afresh. If it has an event that
-is stamped ahead of the clock, the erasure reaches as far as that stamp, so new
-events may be rejected as erased for up to a minute.
+brings it back; events that happen later start it afresh. The command says how
+many of the keys it found, and fails if it found none.
 
 It then searches the cluster for the key. Entities whose keys of several fields
 hold it are erased too, and sequences and lists lose that value. An erased card
@@ -35,7 +36,7 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	conn := addConnectionFlags(cmd)
-	path := cmd.Flags().String("file", "", "erase the keys in this CSV `FILE`, one to a line; \"-\" is standard input")
+	path := cmd.Flags().String("file", "", "erase the keys in this `FILE`: one to a line, or a CSV column that has the key field's name; \"-\" is standard input")
 	var list ingest.KeyList
 	cmd.Flags().StringVar(&list.Encoding, "encoding", "", "the `NAME` of the file's encoding, such as windows-1252 (default UTF-8)")
 	cmd.Flags().BoolVar(&list.Verbatim, "verbatim", false, "take the file's keys as they are, even 4021.0 or with spaces")
@@ -49,51 +50,79 @@ One search serves thousands of keys, so give many at once, with --file.`,
 		if err != nil {
 			return err
 		}
-		return erase(cmd, client, entity, keys, *path != "")
+		return erase(cmd, client, entity, keys)
 	}
 	return cmd
 }
 
-// erase erases the entities, searches for their keys in others, and says what it has done.
-func erase(cmd *cobra.Command, client *transport.Client, entity *schema.Entity, keys [][]string, fromFile bool) error {
-	searches := history.Mentioned(client.Codec(), entity)
+// erase erases the entities, removes their keys from others, and says what it has done.
+func erase(cmd *cobra.Command, client *transport.Client, entity *schema.Entity, keys [][]string) error {
+	ctx, rules := cmd.Context(), client.Map().Rules
+	isMentioned := history.Mentioned(client.Codec(), entity)
 	job := history.NewJob(client, nil, nil, history.Options{})
-	line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
-	err := job.Erase(cmd.Context(), entity.Name, keys)
-	var reached history.Erasure
-	var behind string
-	if err == nil && searches && client.Map().Rules >= codec.RulesV2 {
-		behind, err = job.AwaitStreams(cmd.Context())
+	if rules < codec.RulesV2 { // such shards can't be searched
+		err := job.Erase(ctx, entity.Name, keys)
 		if err == nil {
-			reached, err = job.EraseMentions(cmd.Context())
+			fmt.Fprintln(cmd.OutOrStdout(), "Any entities with these keys are erased. To check the keys and to reach other entities, run this again once every node is upgraded.")
 		}
+		return err
+	}
+	line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
+	var reached history.Erasure
+	matches, err := job.FindKeys(ctx, entity.Name, keys)
+	if err == nil {
+		err = job.Erase(ctx, entity.Name, keys)
+	}
+	if err == nil && isMentioned {
+		reached, err = job.EraseMentions(ctx, rules)
 	}
 	line.Stop()
 	if err != nil {
 		return fmt.Errorf("%w; run the same command again", err)
 	}
+
 	out := cmd.OutOrStdout()
-	if !fromFile {
-		fmt.Fprintln(out, "erased", entity.Name, display.Printable(strings.Join(keys[0], ",")))
-	} else {
-		fmt.Fprintf(out, "erased %s of %s\n", words.Count(len(keys), "key"), entity.Name)
-	}
+	printMatches(out, entity.Name, keys, matches)
 	if reached != (history.Erasure{}) {
 		fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
 			words.Count(int(reached.Entities), "longer key"), words.Count(int(reached.Sequences), "mention"))
 	}
-	if searches && client.Map().Rules < codec.RulesV2 {
-		fmt.Fprintln(out, "Other entities may still hold the key: run this again once every node is upgraded.")
+	for _, line := range job.AdviseAfterErasure(ctx) {
+		fmt.Fprintln(cmd.ErrOrStderr(), line)
 	}
-	if client.Map().Rules >= codec.RulesV2 {
-		for _, line := range job.AdviseAfterErasure(cmd.Context()) {
-			fmt.Fprintln(cmd.ErrOrStderr(), line)
-		}
+	if isMentioned && rules < codec.RulesV3 {
+		fmt.Fprintln(out, "Late events can still bring the keys into other entities: run this again once every node is upgraded.")
 	}
-	if behind != "" {
-		return fmt.Errorf("the stream %s is behind, and can still bring the key into other entities: run this again once it has caught up", behind)
+	if matches.Held+matches.Earlier == 0 && reached == (history.Erasure{}) {
+		return fmt.Errorf("nothing matched: check that these are keys of %s, written exactly as their events had them. "+
+			"If they are, nothing more is needed, since their earlier events are now rejected", entity.Name)
 	}
 	return nil
+}
+
+// shownUnknownKeys is enough to show what is wrong with a file.
+const shownUnknownKeys = 5
+
+func printMatches(out io.Writer, entity string, keys [][]string, m history.Matches) {
+	if len(keys) == 1 && m.Held == 1 {
+		fmt.Fprintln(out, "erased", entity, display.Printable(strings.Join(keys[0], ",")))
+		return
+	}
+	fmt.Fprintf(out, "found and erased %d of %s of %s\n", m.Held, words.Count(m.Held+m.Earlier+len(m.Unknown), "key"), entity)
+	if m.Earlier > 0 {
+		fmt.Fprintf(out, "%d named in an earlier erasure, with no events since\n", m.Earlier)
+	}
+	if len(m.Unknown) == 0 {
+		return
+	}
+	var shown []string
+	for _, key := range m.Unknown[:min(len(m.Unknown), shownUnknownKeys)] {
+		shown = append(shown, api.Quote(strings.Join(key, ",")))
+	}
+	if len(m.Unknown) > shownUnknownKeys {
+		shown = append(shown, "...")
+	}
+	fmt.Fprintf(out, "%d not found: %s\n", len(m.Unknown), strings.Join(shown, ", "))
 }
 
 func keysToErase(s *schema.Schema, args []string, path string, list ingest.KeyList) (*schema.Entity, [][]string, error) {

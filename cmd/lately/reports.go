@@ -27,7 +27,7 @@ func jobProgress(job *history.Job) string {
 	case history.Comparing:
 		return "comparing " + display.ProgressBar(done, total)
 	case history.Waiting:
-		return "waiting for streams " + display.ProgressBar(done, total)
+		return "waiting until no earlier event can come " + display.ProgressBar(done, total)
 	case history.Searching:
 		return "searching " + display.ProgressBar(done, total)
 	default:

@@ -76,8 +76,11 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 			st.addToLedger(u, 0, true)
 		}
 	}
-	if u.time <= st.erasedUpTo && st.rules >= codec.RulesV2 && st.erased(u.key, u.time) {
-		return codec.Erased
+	if u.time <= st.erasedUpTo && st.rules >= codec.RulesV2 {
+		if st.erasedOrExempt(u, outcome == codec.Saved) {
+			return codec.Erased
+		}
+		s = st.findAgain(u)
 	}
 	if outcome == codec.Saved {
 		st.write(u, s, noteInFill)

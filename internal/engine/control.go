@@ -62,6 +62,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Saved
 	case c.Kind == codec.KindRedact:
 		return st.redact(&c.Redaction)
+	case c.Kind == codec.KindBlock:
+		return st.block(&c.Blocking)
 	case c.Kind == codec.KindRepair:
 		return st.applyRepair(&c.Step)
 	default:
@@ -92,6 +94,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 		l.From, l.To = min(l.From, max(stamp-maxLateness, 0)), min(l.To, present)
 	}
 	st.wroteAt, st.erasedUpTo = min(st.wroteAt, stamp), min(st.erasedUpTo, stamp)
+	st.blocked.rewind(stamp)
 	st.ahead.assume(min(st.newest, present))
 	st.split.until = 0 // or an expired split, whose notes some copies have swept, would be active again
 	st.ids.rewind(stamp)

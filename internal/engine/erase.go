@@ -7,6 +7,13 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
+// The rows of an erasure's note. Erasures under RulesV1 and RulesV2 have only the first.
+const (
+	erasureReach = iota // no event that the entity had is later
+	erasureStamp        // when the entity was last erased
+	erasureCount        // how often it has been
+)
+
 // erase drops an entity, and leaves a note of the time up to which its events stay out.
 func (st *store) erase(key []byte) codec.Outcome {
 	if !st.owns(key) || codec.EntityOf(key) == 0 {
@@ -19,7 +26,7 @@ func (st *store) erase(key []byte) codec.Outcome {
 	st.dropKey(key)
 	st.dropSplitTotals(e, key)
 	note := st.erasureNote(key)
-	upTo, _ := st.readNote(note, 0)
+	upTo, _ := st.readNote(note, erasureReach)
 	upTo = max(upTo, st.stamp)
 	if st.rules >= codec.RulesV2 {
 		upTo = max(upTo, st.ahead.newest(st.boundHash(key)))
@@ -28,7 +35,12 @@ func (st *store) erase(key []byte) codec.Outcome {
 	} else {
 		upTo = max(upTo, st.newest)
 	}
-	st.writeNote(note, 0, upTo)
+	st.writeNote(note, erasureReach, upTo)
+	if st.rules >= codec.RulesV3 {
+		count, _ := st.readNote(note, erasureCount)
+		st.writeNote(note, erasureStamp, st.stamp)
+		st.writeNote(note, erasureCount, count+1)
+	}
 	st.erasures = true
 	st.noteRevision()
 	return codec.Saved
@@ -54,18 +66,71 @@ func (st *store) erasureNote(entityKey []byte) noteKey {
 	return newNoteKey(noteErasure, low, high)
 }
 
-// erased reports whether an event is from before an erasure of one of its entities.
-func (st *store) erased(key []byte, time int64) bool {
-	if !st.erasures || (st.rules >= codec.RulesV2 && time > st.erasedUpTo) {
-		return false
+// erasureEffect is what the erasures so far mean for an entity's events at one time.
+type erasureEffect uint8
+
+const (
+	erasesNone erasureEffect = iota
+	erasesAll
+	// erasesEarlier holds for the minute after an erasure, if the entity may have had events that were stamped ahead.
+	// Those stay erased, whereas events that first came after the erasure count.
+	erasesEarlier
+)
+
+// erasureAt also returns how often the entity has been erased, if the effect is erasesEarlier.
+func (st *store) erasureAt(key []byte, time int64) (_ erasureEffect, count int64) {
+	switch {
+	case st.rules >= codec.RulesV2 && time > st.erasedUpTo:
+		return erasesNone, 0
+	case len(st.blocked.entries) > 0 && st.holdsBlockedKey(key, time):
+		return erasesAll, 0
+	case !st.erasures:
+		return erasesNone, 0
 	}
-	upTo, found := st.readNote(st.erasureNote(key), 0)
-	return found && time <= upTo
+	note := st.erasureNote(key)
+	if upTo, found := st.readNote(note, erasureReach); !found || time > upTo {
+		return erasesNone, 0
+	}
+	if stamp, found := st.readNote(note, erasureStamp); !found || time <= stamp {
+		return erasesAll, 0
+	}
+	count, _ = st.readNote(note, erasureCount)
+	return erasesEarlier, count
+}
+
+// erased reports whether an update is from before an erasure of its entity. isNew says that the shard is sure never to
+// have taken the update.
+func (st *store) erased(u *update, isNew bool) bool {
+	effect, count := st.erasureAt(u.key, u.time)
+	if effect != erasesEarlier {
+		return effect == erasesAll
+	}
+	exemptFrom, _ := st.readNote(exemptionNote(u), 0)
+	return !isNew && exemptFrom != count
+}
+
+// erasedOrExempt is erased for an update that is being applied. If the update counts only because it is new, it writes
+// a note of that, so that retries and repairs count it too. Slots that were found before may have moved afterwards.
+func (st *store) erasedOrExempt(u *update, isNew bool) bool {
+	if st.erased(u, isNew) {
+		return true
+	}
+	if effect, count := st.erasureAt(u.key, u.time); effect == erasesEarlier && isNew {
+		st.writeNote(exemptionNote(u), 0, count)
+	}
+	return false
+}
+
+func exemptionNote(u *update) noteKey { return newNoteKey(noteExemption, u.id.Low, uint64(u.id.High)) }
+
+// neverTaken reports whether an imported update is new by its ID and by the ledger.
+func (st *store) neverTaken(u *update) bool {
+	return st.recognise(u, codec.Saved) == codec.Saved && !st.forgot(u.entity, u.time)
 }
 
 // aheadTable knows which entities have events that are stamped later than the present, since an erasure must keep
-// those out too, and must let in what happens next to any other entity. Entities that meet in a slot stand for all
-// of that slot's, until the present has caught up with them.
+// those out too. Entities that meet in a slot stand for all of that slot's, until the present has caught up with them.
+// So it gives only an upper bound, below which erased tells events apart by their IDs.
 type aheadTable struct{ slots *[aheadSlots]aheadSlot }
 
 type aheadSlot struct {

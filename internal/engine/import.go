@@ -106,14 +106,19 @@ func (st *store) outcomeAgain(c *codec.ChunkHeader, u *update) codec.Outcome {
 	if outcome, found := st.readNote(rejectionNote(c, u), 0); found {
 		return codec.Outcome(outcome)
 	}
-	if st.rules >= codec.RulesV2 && st.erased(u.key, u.time) {
+	if st.rules >= codec.RulesV2 && st.erased(u, false) {
 		return codec.Erased
 	}
 	return codec.Duplicate
 }
 
 func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
-	erased := st.erased(u.key, u.time)
+	erased := false
+	if u.time <= st.erasedUpTo {
+		// A repair has cleared the ledger of its period, which then can't show that an update is new.
+		erased = st.erasedOrExempt(u, c.Mode != codec.Repairing && st.neverTaken(u))
+		s = st.findAgain(u)
+	}
 	switch {
 	case u.time < 0:
 		return codec.Invalid
@@ -183,7 +188,7 @@ func (st *store) saveImportedV1(c *codec.ChunkHeader, u *update, s *keyindex.Slo
 		outcome = codec.Invalid
 	case u.time > st.stamp+maxEarliness:
 		outcome = codec.TooEarly
-	case st.erased(u.key, u.time):
+	case st.erased(u, false):
 		outcome = codec.Duplicate
 	case c.Only:
 		return st.fill(c, u, s)

@@ -59,7 +59,7 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 		Revisions: st.revisions.count, RevisedSinceBackup: st.revisions.sinceBackup(),
 		Spans: map[schema.EntityID][]codec.Span{}, Lacking: map[codec.ObjectRef]int64{},
 	}
-	if st.erasures {
+	if st.erasures || len(st.blocked.entries) > 0 {
 		l.ErasedUpTo = st.erasedUpTo
 	}
 	for i, e := range st.entities {
@@ -109,7 +109,7 @@ func (st *store) tryLateUpdate(u *update) codec.Outcome {
 
 // tryUpdate tells whether an imported update is new (Saved), or why it is not known to be.
 func (st *store) tryUpdate(u *update) codec.Outcome {
-	if st.erased(u.key, u.time) {
+	if st.erased(u, st.neverTaken(u)) {
 		return codec.Erased
 	}
 	if at, found := st.ids.Find(u.id); found {

@@ -166,6 +166,9 @@ func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
 	if !isNew {
 		return
 	}
+	if u.time <= st.erasedUpTo {
+		st.blankBlockedValues(&u)
+	}
 	if st.mayHaveStaleInputs(&u) {
 		st.dropStaleInputs(&u, lookInFill)
 	}
@@ -186,7 +189,7 @@ func (o *Overlay) admit(st *store, u *update, p *pendingUpdate, now int64) (_ co
 		o.byID[identity(p.body)] = o.judged
 	}
 	switch {
-	case st.erased(u.key, u.time):
+	case st.erased(u, outcome == codec.Saved):
 		return codec.Verdict(codec.Erased), false
 	case !repeats:
 		return codec.Verdict(outcome), outcome == codec.Saved

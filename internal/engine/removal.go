@@ -160,7 +160,8 @@ func (r removal) rewriteMember(part *codec.Part, o *object, times ...int64) {
 // trueSighting returns the time of a member's last true sighting in the period, unless that was erased.
 func (r removal) trueSighting(part *codec.Part) (time int64, found bool) {
 	time = part.Seen - 1
-	return time, r.period.Contains(time) && !r.erased(part.Key, time)
+	erasure, _ := r.erasureAt(part.Key, time)
+	return time, r.period.Contains(time) && erasure == erasesNone
 }
 
 // removeMember is for a set that knows only the bucket in which a member was last seen. It reports whether the true

@@ -96,6 +96,7 @@ type store struct {
 	streams    streams
 	revisions  revisions
 	split      bucketSplit
+	blocked    blocklist
 }
 
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.

@@ -91,6 +91,7 @@ func (st *store) appendState(dst []byte) []byte {
 	}
 	if st.rules >= codec.RulesV3 {
 		dst = st.split.appendTo(dst)
+		dst = st.blocked.appendTo(dst)
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
@@ -123,6 +124,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		upgradedAt int64
 		revised    revisions
 		split      bucketSplit
+		blocked    blocklist
 	)
 	if r.More() {
 		parsed = st.shared.parseSchema(r.Bytes())
@@ -140,6 +142,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		}
 		if format >= codec.RulesV3 {
 			split = readBucketSplit(r)
+			blocked = readBlocklist(r)
 		}
 	}
 	for i := range histories {
@@ -152,6 +155,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
 	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
+	st.blocked = blocked
 	st.split = split
 	st.maySplit = split.until > 0
 	st.reviewStreams()

@@ -91,8 +91,11 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 	case !st.admitStreamed(u, line):
 		outcome = st.recognise(u, codec.Duplicate)
 	}
-	if st.erased(u.key, u.time) {
-		return codec.Erased
+	if u.time <= st.erasedUpTo {
+		if st.erasedOrExempt(u, outcome == codec.Saved) {
+			return codec.Erased
+		}
+		s = st.findAgain(u)
 	}
 	if outcome == codec.Saved {
 		if u.time < st.stamp-maxLateness && st.entities[u.entity].keepsFirstSeen && st.backdate(u, true) {

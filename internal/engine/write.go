@@ -17,6 +17,9 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	if len(u.inputs) == 0 {
 		return held
 	}
+	if u.time <= st.erasedUpTo {
+		st.blankBlockedValues(u)
+	}
 	record := block.Editor{Heap: &st.Heap}
 	if s != nil {
 		record.Ref = s.Ref()

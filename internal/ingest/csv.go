@@ -8,10 +8,11 @@ import (
 // dialect splits CSV rows into cells. It differs from encoding/csv in that a stray quote spoils only its own line,
 // where encoding/csv takes every line up to the next quote with it; and in that cells alias the text.
 type dialect struct {
-	separator   byte
-	newline     string
-	width       int  // cells in a row; 0 while looking for the header
-	backslashes bool // a quote inside quotes is written \", and not ""
+	separator    byte
+	newline      string
+	width        int  // cells in a row; 0 while looking for the header
+	backslashes  bool // a quote inside quotes is written \", and not ""
+	keepsPadding bool // spaces around an unquoted cell are part of it
 }
 
 type cell struct {
@@ -47,9 +48,9 @@ func (d dialect) splitStrictly(text string, cells []cell) (row []cell, size int,
 		for {
 			end := strings.IndexByte(line, d.separator)
 			if end < 0 {
-				return append(cells, cell{text: trimPadding(line)}), lineSize, nil
+				return append(cells, d.unquoted(line)), lineSize, nil
 			}
-			cells, line = append(cells, cell{text: trimPadding(line[:end])}), line[end+1:]
+			cells, line = append(cells, d.unquoted(line[:end])), line[end+1:]
 		}
 	}
 
@@ -75,12 +76,13 @@ func (d dialect) splitStrictly(text string, cells []cell) (row []cell, size int,
 
 // cell reads the cell at text[at:], and returns where the separator or line break after it is.
 func (d dialect) cell(text string, at int) (c cell, end int, err error) {
+	start := at
 	for at < len(text) && text[at] == ' ' {
 		at++
 	}
 	if at == len(text) || text[at] != '"' {
 		end = d.cellEnd(text, at)
-		return cell{text: trimPadding(text[at:end])}, end, nil
+		return d.unquoted(text[start:end]), end, nil
 	}
 	closing, escapes := d.closingQuote(text, at+1)
 	if closing < 0 {
@@ -127,6 +129,13 @@ func (d dialect) cellEnd(text string, at int) int {
 		at++
 	}
 	return at
+}
+
+func (d dialect) unquoted(text string) cell {
+	if d.keepsPadding {
+		return cell{text: strings.TrimRight(text, "\r")}
+	}
+	return cell{text: trimPadding(text)}
 }
 
 func trimPadding(text string) string {

@@ -53,6 +53,9 @@ var (
 	startOfArray   = regexp.MustCompile(`^\s*\[\s*[{\]]`)
 	startOfRequest = regexp.MustCompile(`^\s*\{\s*"events"\s*:\s*\[`)
 	startOfPretty  = regexp.MustCompile(`^\s*\{[ \t]*[\r\n]`)
+	// A CSV header can begin with ORC too, but has no control characters.
+	startOfORC    = regexp.MustCompile(`^ORC(?s:.{0,32})[\x00-\x08\x0e-\x1f]`)
+	startOfMarkup = regexp.MustCompile(`(?i)^\s*<(\?xml|!doctype|html|table)`)
 )
 
 // otherFormats are those that exports come in, and that aren't read.
@@ -64,6 +67,12 @@ var otherFormats = []struct{ magic, advice string }{
 	{"\xFD7zXZ", "packed with xz: unpack it"},
 	{"\x04\x22\x4D\x18", "packed with lz4: unpack it"},
 	{"Obj\x01", "an Avro file: convert it to Parquet or JSON"},
+	{"SQLite format 3\x00", "an SQLite database: export the table as CSV"},
+	{"PGDMP", "a PostgreSQL dump: export the table as CSV"},
+	{"%PDF-", "a PDF document: export the table as CSV"},
+	{"7z\xBC\xAF", "a 7-Zip archive: unpack it"},
+	{"\xFF\x06\x00\x00sNaPpY", "packed with Snappy: unpack it"},
+	{"SEQ\x06", "a Hadoop sequence file: convert it to Parquet"},
 	{"ARROW1\x00", "an Arrow file: convert it to Parquet"},
 }
 
@@ -73,12 +82,8 @@ func hasJoinedObjects(head string) bool {
 	return whole && head[0] == '{' && strings.HasPrefix(head[size:], "{") && !strings.ContainsAny(head[:size], "\r\n")
 }
 
-// detectFormat tells blocks how to cut the text, and moves it past whatever comes before the first record.
-func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
-	blocks.newline = "\n" // which covers "\r\n"
-	if i := strings.IndexAny(head, "\r\n"); i >= 0 && head[i] == '\r' && !strings.HasPrefix(strings.TrimLeft(head[i:], "\r"), "\n") {
-		blocks.newline = "\r"
-	}
+// refuseOtherFormat names the format of a text that is neither CSV nor JSON, if it is a common one.
+func refuseOtherFormat(head string) error {
 	for _, other := range otherFormats {
 		if strings.HasPrefix(head, other.magic) {
 			return errors.New("this is " + other.advice)
@@ -90,6 +95,34 @@ func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
 		return errors.New("this is a tar archive: unpack it")
 	case len(head) > 1 && (head[0] == 0) != (head[1] == 0):
 		return errors.New("this looks like UTF-16 without a byte-order mark: give --encoding utf-16le or --encoding utf-16be")
+	case startOfORC.MatchString(head):
+		return errors.New("this is an ORC file: convert it to Parquet")
+	case startOfMarkup.MatchString(head):
+		return errors.New("this is XML or HTML: export the table as CSV")
+	case strings.ContainsRune(head[:min(len(head), binaryProbeBytes)], 0):
+		return errors.New("this is a binary file of an unknown format: export it as CSV")
+	}
+	return nil
+}
+
+// binaryProbeBytes is how far into a file a zero byte shows that it is no text. A later one spoils only its row.
+const binaryProbeBytes = 16
+
+// newlineOf returns "\n", which covers "\r\n", or "\r".
+func newlineOf(head string) string {
+	if i := strings.IndexAny(head, "\r\n"); i >= 0 && head[i] == '\r' && !strings.HasPrefix(strings.TrimLeft(head[i:], "\r"), "\n") {
+		return "\r"
+	}
+	return "\n"
+}
+
+// detectFormat tells blocks how to cut the text, and moves it past whatever comes before the first record.
+func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
+	if err := refuseOtherFormat(head); err != nil {
+		return err
+	}
+	blocks.newline = newlineOf(head)
+	switch {
 	case startOfArray.MatchString(head):
 		blocks.format, blocks.ending = jsonSequence{}, "]"
 		return nil

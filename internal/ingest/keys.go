@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +12,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// KeyList says how to read a file that has one key to a line, with commas between its parts.
+// KeyList says how to read a file of keys. That has one key to a line, with commas between its parts, or else it is a
+// CSV table whose header names the key's fields.
 type KeyList struct {
 	Entity   string
 	Fields   []string // of its key
@@ -20,52 +21,137 @@ type KeyList struct {
 	Verbatim bool     // the keys are as they are written, whatever they look like
 }
 
-// Read returns the keys. A header of the fields' names is optional, and may have them in any order.
+// keyTable says where the lines of a file have their keys.
+type keyTable struct {
+	dialect
+	header []string // the fields' names, if the file has no header
+}
+
+// Read returns the keys.
 //
-// The list is for erasing, where a misread key would reach nothing, or another entity, and still succeed. So what an
-// export seems to have done to a key is refused, and never undone as it is for an event.
+// The list is for erasing, where a misread key would reach nothing, or another entity. So what an export seems to have
+// done to a key is refused, and never undone as it is for an event.
 func (l KeyList) Read(source Source) (keys [][]string, err error) {
-	text, err := source.text(l.Encoding, new(atomic.Int64))
+	text, err := l.readText(source)
 	if err != nil {
 		return nil, err
 	}
-	reader := csv.NewReader(text)
-	reader.FieldsPerRecord = -1
-	header := l.Fields
-	for {
-		cells, err := reader.Read()
-		switch {
-		case errors.Is(err, io.EOF) && len(keys) == 0:
-			return nil, errors.New("there are no keys")
-		case errors.Is(err, io.EOF):
-			return keys, nil
-		case err != nil:
-			return nil, err
+	table, start := l.findHeader(text)
+	line := 1 + strings.Count(text[:start], table.newline)
+	for text = text[start:]; text != ""; {
+		row, size, err := table.split(text, nil)
+		if err != nil {
+			return nil, fmt.Errorf("line %d %w", line, err)
 		}
-		line, _ := reader.FieldPos(0)
-		isHeader := !slices.ContainsFunc(l.Fields, func(field string) bool { return indexOfName(cells, field) < 0 })
-		switch {
-		case strings.TrimSpace(strings.Join(cells, "")) == "":
-			continue
-		case len(cells) != len(l.Fields) || slices.Contains(cells, ""):
-			return nil, fmt.Errorf("line %d must have one key of %s (%s), and nothing else; only commas separate values",
-				line, l.Entity, strings.Join(l.Fields, ", "))
-		case isHeader && len(keys) == 0:
-			header = cells
-			continue
-		case isHeader && !l.Verbatim:
-			return nil, fmt.Errorf("line %d is a header, so the lines above it may be no keys: remove the titles, or else that header", line)
+		key, err := l.readRow(table, row, len(keys) > 0)
+		if err != nil {
+			return nil, fmt.Errorf("line %d%w", line, err)
 		}
-		var key []string
-		for _, field := range l.Fields {
-			part := cells[indexOfName(header, field)]
-			if err := l.checkPart(part); err != nil {
-				return nil, fmt.Errorf("line %d: %s: %w", line, field, err)
-			}
-			key = append(key, part)
+		if key != nil {
+			keys = append(keys, key)
 		}
-		keys = append(keys, key)
+		line += strings.Count(text[:size], table.newline)
+		text = text[size:]
 	}
+	if len(keys) == 0 {
+		return nil, errors.New("there are no keys")
+	}
+	return keys, nil
+}
+
+func (l KeyList) readText(source Source) (string, error) {
+	const wanted = "give one key to a line, or CSV"
+	if source.startsWith(parquetMagic) {
+		return "", errors.New("this is a Parquet file: " + wanted)
+	}
+	reader, err := source.text(l.Encoding, new(atomic.Int64))
+	if err != nil {
+		return "", err
+	}
+	data, err := io.ReadAll(reader)
+	if err != nil {
+		return "", fmt.Errorf("the file is damaged or cut short: %w", err)
+	}
+	text := string(data)
+	if startsWithJSON(text) && json.NewDecoder(strings.NewReader(text)).Decode(new(json.RawMessage)) == nil && !l.Verbatim {
+		return "", fmt.Errorf("this is JSON: %s, as jq -r '.[]' prints an array of keys, and jq -r .%s a member of each line", wanted, l.Fields[0])
+	}
+	return text, refuseOtherFormat(text)
+}
+
+// findHeader returns the file's table, and where its lines begin. That is after the header if the header has other
+// columns too, since then no line above it can be taken for a key.
+func (l KeyList) findHeader(text string) (table keyTable, start int) {
+	plain := dialect{separator: ',', newline: newlineOf(text), width: len(l.Fields), keepsPadding: true}
+	rest := text
+	for range headerLines {
+		var line string
+		line, rest, _ = strings.Cut(rest, plain.newline)
+		for _, separator := range []byte(separators) {
+			table.dialect = plain
+			table.separator, table.width = separator, 0
+			row, _, err := table.split(line, nil)
+			table.header = textsOf(row)
+			if err != nil || !l.isHeader(table.header) {
+				continue
+			}
+			table.width = len(row)
+			// A file that pads its header pads its keys.
+			table.keepsPadding = l.Verbatim || !slices.ContainsFunc(table.header, func(name string) bool { return name != trimPadding(name) })
+			if len(row) > len(l.Fields) && !table.hasRowAbove(text[:len(text)-len(rest)]) {
+				start = len(text) - len(rest)
+			}
+			return table, start
+		}
+	}
+	return keyTable{plain, l.Fields}, 0
+}
+
+// hasRowAbove reports whether some line of text but its last, the header, fills every column, as no title does.
+func (t keyTable) hasRowAbove(text string) bool {
+	lines := strings.Split(strings.TrimRight(text, "\r\n"), t.newline)
+	return slices.ContainsFunc(lines[:len(lines)-1], func(line string) bool {
+		row, _, err := t.split(line, nil)
+		return err == nil && len(row) == t.width && !slices.Contains(textsOf(row), "")
+	})
+}
+
+func textsOf(row []cell) (texts []string) {
+	for _, c := range row {
+		texts = append(texts, c.text)
+	}
+	return texts
+}
+
+func (l KeyList) isHeader(names []string) bool {
+	return !slices.ContainsFunc(l.Fields, func(field string) bool { return indexOfName(names, field) < 0 })
+}
+
+// readRow returns nil for a row that has no key. An error's text goes on after the line's number.
+func (l KeyList) readRow(table keyTable, row []cell, followsKeys bool) (key []string, _ error) {
+	cells := textsOf(row)
+	switch isHeader := l.isHeader(cells); {
+	case strings.TrimSpace(strings.Join(cells, "")) == "", isHeader && !followsKeys:
+		return nil, nil
+	case isHeader && !l.Verbatim:
+		return nil, errors.New(" is a header, so the lines above it may be no keys: remove the titles, or else that header")
+	case len(cells) != table.width && table.width > len(l.Fields):
+		return nil, fmt.Errorf(" has %d cells, and the header has %d", len(cells), table.width)
+	case len(cells) != table.width:
+		return nil, fmt.Errorf(" must have one key of %s (%s), and nothing else; only commas separate values, unless a header names those fields",
+			l.Entity, strings.Join(l.Fields, ", "))
+	}
+	for _, field := range l.Fields {
+		part := cells[indexOfName(table.header, field)]
+		if part == "" {
+			return nil, fmt.Errorf(" must have one key of %s, but its %s is empty", l.Entity, field)
+		}
+		if err := l.checkPart(part); err != nil {
+			return nil, fmt.Errorf(": %s: %w", field, err)
+		}
+		key = append(key, part)
+	}
+	return key, nil
 }
 
 // indexOfName prefers the very name to one that differs in case or punctuation.
@@ -85,7 +171,7 @@ func (l KeyList) checkPart(text string) error {
 	case text != strings.TrimSpace(text) || strings.Contains(text, byteOrderMark):
 		doubt = "has spaces or a byte-order mark around it"
 	case strings.ContainsAny(text, "\t\r\n;"):
-		doubt = "looks like several values"
+		doubt = "looks like several values, and no header says which is the key"
 	case unguard(text) != text || len(text) > 2 && text[0] == '\'' && text[len(text)-1] == '\'':
 		doubt = "has a spreadsheet's or a query's quotes"
 	case looksRounded(text):

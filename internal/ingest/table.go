@@ -17,10 +17,13 @@ type table struct {
 	quotedHeader bool
 }
 
+// separators are those that CSV files use.
+const separators = ",;\t|"
+
 // readHeader reads a line as a header, with the separator that makes the most of it. It returns nil if none does.
 func readHeader(line, newline string, p *plan) *table {
 	var best *table
-	for _, separator := range []byte(",;\t|") {
+	for _, separator := range []byte(separators) {
 		t := &table{dialect: dialect{separator: separator, newline: newline, backslashes: p.BackslashEscapes}, origin: csvCell}
 		cells, _, err := t.split(strings.TrimPrefix(line, byteOrderMark), nil)
 		if err != nil || len(cells) < 2 {

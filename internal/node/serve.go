@@ -233,7 +233,7 @@ func (srv *requestServer) write(s *session, r *wire.Request) {
 	}
 	switch kind {
 	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
-	case codec.KindVouch, codec.KindBackedUp:
+	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp:
 	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindRetireStream:
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd:
 		if !n.shards.Load().Restoring {

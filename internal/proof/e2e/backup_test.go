@@ -85,6 +85,7 @@ func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *test
 		must(t, err)
 		return strings.Contains(strings.Join(status.Notes, " "), outdated)
 	}
+	old.record(payment("e1", "c1", 1, time.Now()))
 	old.lately("erase", "card", "c1")
 	dir := filepath.Join(t.TempDir(), "backup")
 	old.lately("backup", dir)

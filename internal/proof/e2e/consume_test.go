@@ -228,18 +228,22 @@ func TestANewStreamWithAFieldUnderAnotherNameIsRefused(t *testing.T) {
 	s.wantAll(true)
 }
 
-func TestAnErasureWaitsForWhatAStreamStillHolds(t *testing.T) {
+func TestAStreamsBacklogCannotBringAnErasedKeyBack(t *testing.T) {
 	s := startStreamed(t)
 	consumer := s.consume()
 	s.produce(10)
 	s.wantAll(true)
 	s.interrupt(consumer)
 	s.brokers.Kcat("payments", strings.Replace(paymentJSON("e", "other", 7777, time.Now()), "}", `,"merchant_id":"m-gone"}`, 1))
-	s.refused("the stream payments is behind", "erase", "merchant", "m-gone")
+	s.refused("nothing matched", "erase", "merchant", "m-gone")
 
 	s.consume()
-	s.lately("erase", "merchant", "m-gone")
-	if out := s.lately("ask", "account", "a7777", "actions"); !strings.Contains(out, "7777") || strings.Contains(out, "m-gone") {
+	var out string
+	eventually(t, "the backlog to be saved", time.Minute, func() bool {
+		out = s.lately("ask", "account", "a7777", "actions")
+		return strings.Contains(out, "amount=7777")
+	})
+	if strings.Contains(out, "m-gone") {
 		t.Errorf("the account's actions are %s", out)
 	}
 }

@@ -74,8 +74,17 @@ func TestEraseTakesAFileAndReachesSequences(t *testing.T) {
 	c := start(t, dev.Options{})
 	c.lately("record", "type=payment", "outcome=ok", "amount=5", "card_id=c1", "account_id=a1", "merchant_id=m1")
 	c.refused("one key of merchant", "erase", "merchant", "--file", writeFile(t, "table.csv", "m1,2027-01-05\n"))
-	if out := c.lately("erase", "merchant", "--file", writeFile(t, "keys.csv", "\ufeffmerchant_id\r\nm0\r\n\r\n\"m1\"\r\n")); !strings.Contains(out, "2 keys") {
+	if out := c.lately("erase", "merchant", "--file", writeFile(t, "keys.csv", "\ufeffmerchant_id\r\nm0\r\n\r\n\"m1\"\r\n")); !strings.Contains(out, "1 of 2 keys") || !strings.Contains(out, `not found: "m0"`) {
 		t.Errorf("it printed %q", out)
+	}
+	c.refused("nothing matched", "erase", "card", "--file", writeFile(t, "list.txt", "- c1\nC1\na1\n"))
+	c.want("c1", "attempts", 1, true)
+	c.lately("erase", "merchant", "m1") // as after an interruption
+
+	late := payment("late", "c1", 5, time.Now().Add(-time.Minute))
+	late.Fields = []lately.Field{lately.String("type", "payment"), lately.String("account_id", "a1"), lately.String("merchant_id", "m1")}
+	if results, _ := c.client.Record(t.Context(), late); results[0].Status != lately.Rejected || results[0].Err.Code != lately.CodeErased {
+		t.Errorf("an event from before the erasure got %+v", results[0])
 	}
 	if actions := c.lately("ask", "account", "a1", "actions"); strings.Contains(actions, "m1") || !strings.Contains(actions, "amount=5") {
 		t.Errorf("the account's actions are %q", actions)

@@ -275,6 +275,7 @@ func csvOf(payments []payment) string {
 func (c *cluster) jobOn(text string, options Options) *Job {
 	j := NewJob(c, c, []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}, options)
 	j.atOnce, j.erasingAtOnce = 1, 1
+	j.sleep = func(d time.Duration) { c.pass(d.Milliseconds()) }
 	return j
 }
 

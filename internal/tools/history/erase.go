@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,20 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
+// An erasure has four steps, and each is safe to repeat:
+//
+//  1. FindKeys looks the keys up, so that the command can say how many of them matched.
+//  2. Erase drops the entities. From then on their shards reject their earlier events.
+//  3. EraseMentions adds the keys to every shard's blocklist, so that no earlier event can bring them into other entities.
+//  4. It then searches every shard for the keys that other entities hold already.
+
+// Matches says which of the keys to erase the cluster knows. A key that is given twice counts once.
+type Matches struct {
+	Held    int        // it has their entities
+	Earlier int        // it has none, and an earlier erasure named them
+	Unknown [][]string // in the order given
+}
+
 // Erasure says how far an erasure has reached.
 type Erasure struct {
 	Entities  int64 // whose keys of several fields held an erased key, and which were erased too
@@ -24,79 +39,186 @@ type Erasure struct {
 // erasuresAtOnce fills the nodes' rounds.
 const erasuresAtOnce = 512
 
-// Erase erases entities of one type.
-func (j *Job) Erase(ctx context.Context, entityName string, keys [][]string) error {
-	erased := j.erasures.keys
-	for _, parts := range keys { // all are checked before any is erased
+// eachKey calls work once for each different key, on several at a time. It first checks all the keys.
+func (j *Job) eachKey(ctx context.Context, stage Stage, entityName string, keys [][]string, work func(_ context.Context, _ *shard, index int, key []byte) error) error {
+	indexes := map[string]int{}
+	for i, parts := range slices.Backward(keys) {
 		key, err := j.codec.Key(entityName, parts)
 		if err != nil {
 			return err
 		}
-		erased[string(key)] = api.MaxTimeMillis
+		indexes[string(key)] = i
 	}
-	j.enter(Sending, int64(len(erased)))
-	group, groupCtx := errgroup.WithContext(ctx)
+	j.enter(stage, int64(len(indexes)))
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(j.erasingAtOnce)
-	for key := range erased {
+	for key, index := range indexes {
 		group.Go(func() error {
 			defer j.done.Add(1)
-			return (&shard{job: j, number: j.codec.ShardOfKey([]byte(key))}).command(groupCtx, codec.EraseKey([]byte(key)))
+			return work(ctx, &shard{job: j, number: j.codec.ShardOfKey([]byte(key))}, index, []byte(key))
 		})
 	}
 	return group.Wait()
 }
 
-// AwaitStreams follows Erase. It waits until every stream has brought what it held by then, since that may mention the
-// erased keys. It returns the name of a stream that hasn't in time, if there is one.
-func (j *Job) AwaitStreams(ctx context.Context) (behind string, _ error) {
-	const timeout, pause = 15 * time.Second, 200 * time.Millisecond
-	var (
-		erasedBy atomic.Int64 // the clock of the shard that answers first
-		slowest  atomic.Value
-	)
-	deadline := time.Now().Add(timeout)
-	j.enter(Waiting, int64(j.codec.Shards()))
-	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		defer j.done.Add(1)
-		for ; ; time.Sleep(pause) {
-			answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectStreams})
-			if err != nil {
-				return err
-			}
-			held, err := codec.ParseStreams(answer)
-			if err != nil {
-				return err
-			}
-			erasedBy.CompareAndSwap(0, held.Now)
-			i := slices.IndexFunc(held.Streams, func(stream codec.Stream) bool { return stream.Clock() < erasedBy.Load() })
-			if i < 0 {
-				return nil
-			}
-			if time.Now().After(deadline) {
-				slowest.Store(held.Streams[i].Name)
-				return nil
-			}
+// FindKeys looks up entities of one type, and changes nothing.
+func (j *Job) FindKeys(ctx context.Context, entityName string, keys [][]string) (Matches, error) {
+	var held, earlier atomic.Int64
+	unknown := make([]bool, len(keys))
+	err := j.eachKey(ctx, Comparing, entityName, keys, func(ctx context.Context, s *shard, index int, key []byte) error {
+		errHeld := errors.New("the entity has contents")
+		contents := codec.Inspection{Kind: codec.InspectContents, Period: codec.Period{To: api.MaxTimeMillis}, Key: key}
+		err := s.list(ctx, contents, func(codec.Part) error { return errHeld })
+		if errors.Is(err, errHeld) {
+			held.Add(1)
+			return nil
+		} else if err != nil {
+			return err
 		}
+		outcomes, err := s.try(ctx, []update{{data: codec.AppendProbe(nil, api.MinTimeMillis, key, [codec.IDBytes]byte{})}})
+		switch {
+		case err != nil:
+			return err
+		case outcomes[0] == codec.Erased:
+			earlier.Add(1)
+		default:
+			unknown[index] = true
+		}
+		return nil
 	})
-	behind, _ = slowest.Load().(string)
-	return behind, err
+	matches := Matches{Held: int(held.Load()), Earlier: int(earlier.Load())}
+	for i, key := range keys {
+		if unknown[i] {
+			matches.Unknown = append(matches.Unknown, key)
+		}
+	}
+	return matches, err
 }
 
-// EraseMentions follows Erase, and searches every shard for the erased keys.
-func (j *Job) EraseMentions(ctx context.Context) (Erasure, error) { return j.removeMentions(ctx, true) }
+// Erase erases entities of one type, whether or not the cluster has them.
+func (j *Job) Erase(ctx context.Context, entityName string, keys [][]string) error {
+	return j.eachKey(ctx, Sending, entityName, keys, func(ctx context.Context, s *shard, _ int, key []byte) error {
+		j.erasures.add(key, api.MaxTimeMillis)
+		return s.command(ctx, codec.EraseKey(key))
+	})
+}
 
-// erasedKeys has, for encoded keys, the time before which their events don't count.
-type erasedKeys map[string]int64
+// EraseMentions follows Erase. It removes the erased keys from other entities, and keeps them out from then on. Shards
+// that still follow the rules of an earlier release have no blocklist, so rules says whether to fill one.
+//
+// If a blocklist has no room, it searches a second time once no earlier event can come any more. That takes five
+// minutes, or as long as a stream is behind.
+func (j *Job) EraseMentions(ctx context.Context, rules codec.Rules) (reached Erasure, _ error) {
+	erasedBy, err := j.latestClock(ctx)
+	if err != nil {
+		return reached, err
+	}
+	allBlocked := true
+	if rules >= codec.RulesV3 {
+		allBlocked, err = j.block(ctx, erasedBy)
+		if err != nil {
+			return reached, err
+		}
+	}
+	if err := j.removeMentions(ctx, true, &reached); err != nil || allBlocked {
+		return reached, err
+	}
+	if err := j.awaitSettled(ctx, erasedBy); err != nil {
+		return reached, err
+	}
+	return reached, j.removeMentions(ctx, true, &reached)
+}
+
+// latestClock returns a time that is no earlier than any erasure so far.
+func (j *Job) latestClock(ctx context.Context) (now int64, _ error) {
+	ledgers, err := j.readLedgers(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, ledger := range ledgers {
+		now = max(now, ledger.Now)
+	}
+	return now, nil
+}
+
+// block adds the erased keys to every shard's blocklist, and reports whether all had room.
+func (j *Job) block(ctx context.Context, upTo int64) (allBlocked bool, _ error) {
+	var commands [][]byte
+	total := 0
+	for _, r := range j.erasures.references {
+		hashes := r.blockedHashes(j.codec, j.erasures.keysOf(r.entity.ID))
+		total += len(hashes)
+		for hashes := range slices.Chunk(hashes, codec.MaxMentions) {
+			blocking := codec.Blocking{Version: j.codec.Schema().Version, Reference: r.Reference, UpTo: upTo, Hashes: hashes}
+			commands = append(commands, blocking.Command())
+		}
+	}
+	if total > codec.MaxBlocked {
+		return false, nil
+	}
+	var isFull atomic.Bool
+	j.enter(Sending, int64(j.codec.Shards()))
+	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		defer j.done.Add(1)
+		for _, command := range commands {
+			outcomes, err := s.submit(ctx, command)
+			switch {
+			case err != nil:
+				return err
+			case outcomes[0] == codec.BlocklistFull:
+				isFull.Store(true)
+			case !outcomes[0].OK():
+				return outcomes[0].Err()
+			}
+		}
+		return nil
+	})
+	return !isFull.Load(), err
+}
+
+// awaitSettled waits until no live event or stream can bring an event of a time, or of an earlier one, to any shard.
+func (j *Job) awaitSettled(ctx context.Context, upTo int64) error {
+	j.enter(Waiting, int64(j.codec.Shards()))
+	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		defer j.done.Add(1)
+		for {
+			ledger, err := s.ledger(ctx)
+			if err != nil || ledger.Settled > upTo {
+				return err
+			}
+			j.sleep(time.Second)
+		}
+	})
+}
+
+// erasures are the entities that a job erases, or the erased ones that its files have events of.
+type erasures struct {
+	references []reference
+
+	mu   sync.Mutex
+	keys map[string]int64 // by encoded key, the time before which its events don't count
+}
+
+func (e *erasures) add(key []byte, before int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.keys[string(key)] = max(e.keys[string(key)], before)
+}
+
+// keysOf lists the keys of one entity type, in order.
+func (e *erasures) keysOf(entity schema.EntityID) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.keys)), func(key string) bool { return codec.EntityOf([]byte(key)) != entity })
+}
 
 // within returns the latest time of the erased keys that are part of a key of several fields, or 0.
 func (j *Job) within(key []byte) (before int64) {
 	holder := j.codec.Schema().EntityByID(codec.EntityOf(key))
 	for _, r := range j.erasures.references {
-		if holder == nil || !r.inKeyOf(holder) {
+		if holder == nil || !r.InKeyOf(holder.ID, holder.Key) {
 			continue
 		}
 		var parts []string
-		for _, field := range r.fields {
+		for _, field := range r.Fields {
 			parts = append(parts, string(codec.KeyPart(key, slices.Index(holder.Key, field), len(holder.Key))))
 		}
 		if heldKey, err := j.codec.Key(r.entity.Name, parts); err == nil {
@@ -115,36 +237,36 @@ type search struct {
 	erasedToo, redacted atomic.Int64
 }
 
-func (j *Job) removeMentions(ctx context.Context, entities bool) (reached Erasure, _ error) {
-	erased := j.erasures.keys
+// removeMentions searches every shard for the erased keys, and adds what it has changed to reached.
+func (j *Job) removeMentions(ctx context.Context, entities bool, reached *Erasure) error {
 	for _, r := range j.erasures.references {
 		if !entities && !r.inItems(j.codec) {
 			continue
 		}
-		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(erased)), func(key string) bool { return codec.EntityOf([]byte(key)) != r.entity.ID })
-		for keys := range slices.Chunk(keys, codec.MaxMentions/2) {
+		for keys := range slices.Chunk(j.erasures.keysOf(r.entity.ID), codec.MaxMentions/2) {
 			s := &search{before: map[uint64]int64{}, entities: entities}
 			var hashes []uint64
 			for _, key := range keys {
-				inKey, inCell, err := j.codec.MentionHashes(r.fields[0], string(codec.KeyPart([]byte(key), 0, len(r.fields))))
+				inKey, inCell, err := j.codec.MentionHashes(r.Fields[0], string(codec.KeyPart([]byte(key), 0, len(r.Fields))))
 				if err != nil {
-					return reached, err
+					continue // the field's type can't hold this key
 				}
 				hashes = append(hashes, inKey)
-				if len(r.fields) == 1 {
-					hashes, s.before[inCell] = append(hashes, inCell), erased[key]
+				if len(r.Fields) == 1 {
+					hashes, s.before[inCell] = append(hashes, inCell), j.erasures.keys[key]
 				}
 			}
-			s.mentions = codec.NewMentions(r.fields[0], hashes)
+			s.mentions = codec.NewMentions(r.Fields[0], hashes)
 			j.enter(Searching, int64(j.codec.Shards()))
 			err := j.eachShard(ctx, s.run)
-			reached.Entities, reached.Sequences = reached.Entities+s.erasedToo.Load(), reached.Sequences+s.redacted.Load()
+			reached.Entities += s.erasedToo.Load()
+			reached.Sequences += s.redacted.Load()
 			if err != nil {
-				return reached, err
+				return err
 			}
 		}
 	}
-	return reached, nil
+	return nil
 }
 
 func (s *search) run(ctx context.Context, sh *shard) error {
@@ -169,74 +291,4 @@ func (s *search) run(ctx context.Context, sh *shard) error {
 		return err
 	}
 	return redactions.flush()
-}
-
-// erasures are the erased entities that a job's files have events of. Those events must not bring the keys back into
-// other entities either, and only the erased entity's own shard knows of it.
-type erasures struct {
-	references []reference
-
-	mu   sync.Mutex
-	keys erasedKeys
-}
-
-// findErased asks a shard about those of its updates whose keys other entities can hold.
-func (s *shard) findErased(ctx context.Context, sorted []update) error {
-	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo
-	mentioned := map[schema.EntityID]bool{}
-	for _, r := range s.job.erasures.references {
-		mentioned[r.entity.ID] = true
-	}
-	var asked []update
-	for _, u := range sorted {
-		if u.time <= erasedUpTo && mentioned[codec.EntityOf(u.key())] {
-			asked = append(asked, u)
-		}
-	}
-	for updates := range slices.Chunk(asked, codec.MaxInspectedUpdates) {
-		outcomes, err := s.try(ctx, updates)
-		if err != nil {
-			return err
-		}
-		s.job.erasures.note(updates, outcomes)
-	}
-	return nil
-}
-
-func (e *erasures) note(sorted []update, outcomes []codec.Outcome) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for i, outcome := range outcomes {
-		if outcome == codec.Erased {
-			e.keys[string(sorted[i].key())] = sorted[i].time + 1
-		}
-	}
-}
-
-// withhold empties the updates whose keys hold one that was erased after them. They still go to their shard, so that its
-// ledger agrees with the files.
-func (j *Job) withhold(updates []update) []update {
-	if len(j.erasures.keys) == 0 {
-		return updates
-	}
-	updates = slices.Clone(updates)
-	for i := range updates {
-		if u := &updates[i]; u.time < j.within(u.key()) {
-			u.data = j.codec.WithoutInputs(u.data)
-		}
-	}
-	return updates
-}
-
-// finish ends a job that has sent events. It removes erased keys from the items that those have added, and returns
-// what the cluster still flags for all entities, and any advice on backups.
-func (j *Job) finish(ctx context.Context) (losses, backup []string, _ error) {
-	if _, err := j.removeMentions(ctx, false); err != nil {
-		return nil, nil, err
-	}
-	ledgers, err := j.readLedgers(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	return j.describeLosses(ledgers), adviseBackup(ledgers...), nil
 }

@@ -3,10 +3,13 @@ package history
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -24,6 +27,16 @@ entities:
       shops: {distinct: {of: shop, list: 3}, keep: 24h, bucket: 1m}
 `
 
+// payees has cards in the field shop too.
+const payees = `
+fields: {card: string, device: string, shop: string, amount: int}
+entities:
+  card: {key: card, objects: {sent: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}}}
+  route: {key: [device, shop], objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}
+checks:
+  transfer: {payee: {ask: card.sent, key: shop}}
+`
+
 func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	const gone, alsoGone, stays = "shop-that-left", "another-that-left", "shop-that-stays"
@@ -37,7 +50,7 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 	c.load(file[1500:], Import{})
 	job := c.job(nil)
 	c.must(job.Erase(t.Context(), "shop", [][]string{{gone}, {alsoGone}}))
-	reached, err := job.EraseMentions(t.Context())
+	reached, err := job.EraseMentions(t.Context(), codec.RulesV2)
 	c.must(err)
 	if reached.Entities != 502 {
 		t.Errorf("reached %+v", reached)
@@ -73,21 +86,165 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 }
 
 func TestAnErasureReachesTheFieldsThatAChecksKeyNames(t *testing.T) {
-	c := newCluster(t, 1, codec.NewestRules, `
-fields: {card: string, device: string, shop: string, amount: int}
-entities:
-  card: {key: card, objects: {sent: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}}}
-  route: {key: [device, shop], objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}
-checks:
-  transfer: {payee: {ask: card.sent, key: shop}}
-`)
+	c := newCluster(t, 1, codec.NewestRules, payees)
 	c.live(payment{id: "1", time: c.now, card: "c0", device: "d", shop: "gone", amount: 1}, payment{id: "2", time: c.now, card: "c0", device: "d", shop: "stays", amount: 2})
 	job := c.job(nil)
 	c.must(job.Erase(t.Context(), "card", [][]string{{"gone"}}))
-	_, err := job.EraseMentions(t.Context())
+	_, err := job.EraseMentions(t.Context(), codec.RulesV2)
 	c.must(err)
 	c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "sent", Last: 3}, "2stays 1")
 	for payee, want := range map[string]int{"gone": 0, "stays": 1} {
 		c.wantOf(api.Question{Entity: "route", KeyParts: []string{"d", payee}, Object: "n", Window: api.Day}, want)
+	}
+}
+
+// eraseEverywhere does what the command does. The keys join the blocklists only if rules says that the shards have them.
+func (c *cluster) eraseEverywhere(rules codec.Rules, entity string, keys ...string) {
+	c.t.Helper()
+	var parts [][]string
+	for _, key := range keys {
+		parts = append(parts, []string{key})
+	}
+	job := c.job(nil)
+	c.must(job.Erase(c.t.Context(), entity, parts))
+	_, err := job.EraseMentions(c.t.Context(), rules)
+	c.must(err)
+}
+
+// wantNowhere checks that no checkpoint holds some text.
+func (c *cluster) wantNowhere(text string) {
+	c.t.Helper()
+	for shard := range c.copies {
+		c.failOver(shard)
+		if bytes.Contains(slices.Concat(pagesOf(c.copies[shard][0])...), []byte(text)) {
+			c.t.Errorf("shard %d holds %q", shard, text)
+		}
+	}
+}
+
+func TestAnEarlierEventCannotBringAnErasedKeyBack(t *testing.T) {
+	late := payment{id: "late", time: noon - minute, card: "c0", shop: "shop-that-left", amount: 2}
+	for name, send := range map[string]func(*cluster){
+		"live":  func(c *cluster) { c.live(late) },
+		"chunk": func(c *cluster) { c.pass(hour); c.chunk(api.Import{Job: "j"}, late) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, codec.RulesV3, mentions)
+			c.live(payment{id: "first", time: noon - 3*minute, card: "c0", shop: late.shop, amount: 1})
+			c.eraseEverywhere(codec.RulesV3, "shop", late.shop)
+			c.wantNowhere(late.shop) // which also reloads each blocklist from a checkpoint
+			send(c)
+			c.wantNowhere(late.shop)
+			c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "short", Last: 3}, "2 1")
+
+			c.pass(second)
+			c.wantOutcomes(c.live(payment{id: "new", time: c.now, card: "c0", shop: late.shop, amount: 3}), codec.Saved, codec.Saved, codec.Saved)
+			c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "short", Last: 1}, "3"+late.shop)
+			c.wantOf(api.Question{Entity: "visit", KeyParts: []string{"c0", late.shop}, Object: "n", Window: api.Day}, 1)
+		})
+	}
+}
+
+// These erasures fill no blocklist, as those of an earlier release didn't, so the jobs alone must keep the key out.
+func TestAJobForOtherEntitiesCannotBringAnErasedKeyBack(t *testing.T) {
+	const gone = "key-that-left"
+	file := []payment{{id: "e", time: noon - hour, card: "c0", shop: gone, amount: 1}}
+	t.Run("repair of an entity", func(t *testing.T) {
+		c := newCluster(t, 1, codec.RulesV2, mentions)
+		c.load(file, Import{})
+		c.eraseEverywhere(codec.RulesV2, "shop", gone)
+		for entity, key := range map[string][]string{"card": {"c0"}, "visit": {"c0", gone}} {
+			_, err := c.job(file).Repair(t.Context(), Repair{Entity: entity, Keys: [][]string{key}, To: time.UnixMilli(noon - 30*minute)})
+			c.must(err)
+		}
+		c.wantNowhere(gone)
+	})
+	t.Run("fill", func(t *testing.T) {
+		c := newCluster(t, 1, codec.RulesV2, mentions)
+		c.load(file, Import{})
+		c.eraseEverywhere(codec.RulesV2, "shop", gone)
+		c.evolve(mentions + "      added: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}\n")
+		c.pass(20 * minute)
+		_, err := c.job(file).Fill(t.Context(), Fill{Objects: []string{"card.added"}})
+		c.must(err)
+		c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "added", Last: 3}, "1")
+		c.wantNowhere(gone)
+	})
+	t.Run("import that names it as a payee", func(t *testing.T) {
+		c := newCluster(t, 1, codec.RulesV2, payees)
+		c.eraseEverywhere(codec.RulesV2, "card", gone)
+		c.load(file, Import{})
+		c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "sent", Last: 3}, "1")
+		c.wantNowhere(gone)
+	})
+}
+
+func TestEventsThatAreStampedAheadBlockNoLaterOnes(t *testing.T) {
+	c := newCluster(t, 1, codec.RulesV3, cards())
+	var others, ahead, next []payment
+	for i := range 6000 {
+		others = append(others, payment{id: fmt.Sprint("other", i), time: noon + 50*second, card: fmt.Sprint("other", i)})
+	}
+	for i := range 100 {
+		card := fmt.Sprint("c", i)
+		ahead = append(ahead, payment{id: "ahead", time: noon + 40*second, card: card})
+		next = append(next, payment{id: "next", time: noon + second, card: card})
+	}
+	ahead = ahead[:50] // the other cards have no such event of their own
+	c.live(slices.Concat(others, ahead)...)
+	for _, p := range next {
+		c.erase("card", p.card)
+	}
+	c.pass(second)
+	c.wantOutcomes(c.live(next[:99]...), slices.Repeat([]codec.Outcome{codec.Saved}, 99)...)
+	c.wantSummary(c.load(next[99:], Import{}), Summary{Saved: 1})
+	c.wantOutcomes(c.live(next...), slices.Repeat([]codec.Outcome{codec.Duplicate}, 100)...)
+	c.wantOutcomes(c.live(ahead...), slices.Repeat([]codec.Outcome{codec.Erased}, 50)...)
+	c.erase("card", "c1") // again, which takes its new event too
+
+	c.pass(hour) // the IDs are forgotten
+	c.repair(codec.Period{From: noon - hour, To: noon + 5*minute}, slices.Concat(others, ahead, next))
+	for card, want := range map[string]int{"c0": 1, "c1": 0, "c98": 1, "c99": 1} {
+		c.want(card, "n", day, want)
+	}
+}
+
+func TestAnErasureWaitsWhileTheBlocklistsAreFull(t *testing.T) {
+	c := newCluster(t, 1, codec.RulesV3, mentions)
+	for from := 0; from < codec.MaxBlocked; from += codec.MaxMentions {
+		filler := codec.Blocking{Version: 1, Reference: codec.Reference{Entity: 1, Fields: []schema.FieldID{1}}, UpTo: c.now}
+		for hash := range codec.MaxMentions {
+			filler.Hashes = append(filler.Hashes, uint64(from+hash))
+		}
+		c.everywhere(filler.Command())
+	}
+	job := c.job(nil)
+	job.sleep = func(time.Duration) {
+		c.live(payment{id: "late", time: noon - second, card: "c0", shop: "first-to-leave", amount: 1})
+		c.pass(minute)
+	}
+	c.must(job.Erase(t.Context(), "shop", [][]string{{"first-to-leave"}}))
+	_, err := job.EraseMentions(t.Context(), codec.RulesV3)
+	c.must(err)
+	c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "short", Last: 3}, "1")
+	c.wantNowhere("first-to-leave")
+
+	// The old entries have settled by now, so they make room.
+	began := c.now
+	c.eraseEverywhere(codec.RulesV3, "shop", "next-to-leave")
+	c.live(payment{id: "later", time: began - second, card: "c0", shop: "next-to-leave"})
+	c.wantNowhere("next-to-leave")
+	if c.now != began {
+		t.Errorf("the second erasure waited for %d ms", c.now-began)
+	}
+}
+
+func TestFindKeysTellsWhichKeysMatch(t *testing.T) {
+	c := newCluster(t, 1, codec.RulesV3, mentions)
+	c.live(payment{id: "1", time: c.now, card: "c1", shop: "s1"}, payment{id: "2", time: c.now, card: "c2", shop: "s1"})
+	c.erase("card", "c2")
+	got, err := c.job(nil).FindKeys(t.Context(), "card", [][]string{{"C1"}, {"c1"}, {"c2"}, {"s1"}, {"c1"}, {"C1"}})
+	if want := (Matches{Held: 1, Earlier: 1, Unknown: [][]string{{"C1"}, {"s1"}}}); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v and %v, want %+v", got, err, want)
 	}
 }

@@ -70,7 +70,7 @@ const (
 	Reading   Stage = iota // counts bytes
 	Comparing              // counts shards
 	Sending                // counts shards, or erasures
-	Waiting                // for streams; counts shards
+	Waiting                // until no earlier event can come; counts shards
 	Searching              // counts shards
 )
 
@@ -81,8 +81,9 @@ type Job struct {
 	codec         *codec.Codec // the whole job keeps to one version of the schema
 	sources       []ingest.Source
 	options       Options
-	atOnce        int // shards; tests set 1, so that a seed decides their order
-	erasingAtOnce int // keys; likewise
+	atOnce        int                 // shards; tests set 1, so that a seed decides their order
+	erasingAtOnce int                 // keys; likewise
+	sleep         func(time.Duration) // tests move their clock instead
 
 	ledgers    []*codec.Ledger // by shard, from before the files were read
 	revised    codec.Period    // spans the earlier fills and repairs
@@ -101,7 +102,8 @@ type Job struct {
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
 	return &Job{
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
-		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{references: heldReferences(cluster.Codec()), keys: erasedKeys{}},
+		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{references: heldReferences(cluster.Codec()), keys: map[string]int64{}},
+		sleep: time.Sleep,
 	}
 }
 

@@ -25,7 +25,7 @@ func (w *world) check(mustBeComplete bool) {
 	for _, entity := range w.codec.Layout().Entities {
 		for n := range 3 {
 			key := fmt.Sprint(entity.Name[:1], n)
-			own := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.card != key && p.device != key || p.time <= w.erased[key] })
+			own := slices.DeleteFunc(slices.Clone(payments), func(p payment) bool { return p.card != key && p.device != key || w.isErased(key, p) })
 			for i := range entity.Slots {
 				for _, q := range w.questions(entity.Name, key, &entity.Slots[i]) {
 					answer := w.ask(q)

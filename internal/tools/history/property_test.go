@@ -62,6 +62,9 @@ func (w *world) wait() {
 func (w *world) sendLive() {
 	payments := w.invent(w.now-4*minute, w.now+50*second)
 	w.t.Logf("%d: %d live events", w.now, len(payments))
+	for _, p := range payments {
+		w.sentLive[p.id] = true
+	}
 	for _, outcome := range w.live(payments...) {
 		if outcome != codec.Saved && outcome != codec.Erased {
 			w.t.Fatalf("a new event got %v", outcome)
@@ -414,15 +417,17 @@ func (w *world) eraseOne() {
 
 func (w *world) eraseKey(entity, key string) {
 	w.erasures = append(w.erasures, func() { w.eraseKey(entity, key) })
-	// Which events that are stamped ahead an erasure covers depends on whether the entity ever had them.
-	if w.lacksSome(codec.Period{From: w.now, To: w.now + minute}) || entity == "device" || w.stream != nil {
+	// An erasure covers an event that is stamped ahead only if the entity has had it. The list of events doesn't show
+	// that after a loss, for a type that was added later, or while a stream is behind.
+	if w.lacksSome(codec.Period{From: w.now, To: w.now + minute}) || entity == "device" || w.stream.isBehind() {
 		w.pass(minute + second)
 	}
 	w.erase(entity, key)
 	w.erased[key] = max(w.erased[key], w.now)
 	for _, p := range w.events {
 		if p.card == key || p.device == key {
-			w.erased[key] = max(w.erased[key], p.time)
+			w.erasedAhead[[2]string{key, p.id}] = p.time > w.now
+			w.reach[key] = max(w.reach[key], p.time)
 		}
 	}
 	w.t.Logf("%d: erased %s up to %d", w.now, key, w.erased[key])
@@ -440,6 +445,7 @@ func (w *world) loseCluster() {
 		w.wait()
 	}
 	w.stream.beforeRestore()
+	clear(w.sentLive)
 	if w.chance(3) {
 		shard := w.random.IntN(len(w.copies))
 		w.recoverFrom(shard, b.pages[shard])

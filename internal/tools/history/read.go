@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -25,6 +26,7 @@ type selection struct {
 type encoded struct {
 	fates     []fate
 	runs      []spoolRun // by shard
+	probes    []spoolRun // likewise; see addProbes
 	period    codec.Period
 	newest    int64
 	precision precision
@@ -52,9 +54,11 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 	if _, err := j.codec.NewHistoryEncoder(selected.only); err != nil {
 		return err
 	}
+	probes := newSpool(j.codec.Shards())
+	defer probes.close()
 	files := ingest.NewFiles(j.codec.Schema(), &j.options.Mapping)
 	for _, source := range j.sources {
-		if err := j.readFile(ctx, files, source, &selected, before); err != nil {
+		if err := j.readFile(ctx, files, source, &selected, probes, before); err != nil {
 			return fmt.Errorf("%s: %w", source.Name, err)
 		}
 		before += source.Size
@@ -64,10 +68,13 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 	for _, note := range notes {
 		j.note(j.sources[len(j.sources)-1].Name, "%s", note)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return j.askProbes(ctx, probes)
 }
 
-func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.Source, selected *selection, bytesBefore int64) error {
+func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.Source, selected *selection, probes *spool, bytesBefore int64) error {
 	reader, err := files.Open(source)
 	if err != nil {
 		return err
@@ -87,7 +94,7 @@ func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.S
 			j.options.OnEvent(event)
 			shown++
 		}
-		return j.keep(batch)
+		return j.keep(batch, probes)
 	})
 	for _, note := range reader.Notes() {
 		j.note(source.Name, "%s", note)
@@ -103,7 +110,7 @@ func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.S
 	return err
 }
 
-func (j *Job) keep(batch *encoded) error {
+func (j *Job) keep(batch *encoded, probes *spool) error {
 	first := len(j.rows.fates)
 	if int64(first+len(batch.fates)) > math.MaxUint32 {
 		return fmt.Errorf("there are more than %d rows: give fewer files at a time", uint32(math.MaxUint32))
@@ -113,7 +120,7 @@ func (j *Job) keep(batch *encoded) error {
 	j.rows.newest = max(j.rows.newest, batch.newest)
 	j.rows.precision = max(j.rows.precision, batch.precision)
 	for shard := range batch.runs {
-		if err := j.spool.add(shard, first, &batch.runs[shard]); err != nil {
+		if err := errors.Join(j.spool.add(shard, first, &batch.runs[shard]), probes.add(shard, first, &batch.probes[shard])); err != nil {
 			return fmt.Errorf("writing a temporary file in %s, which TMPDIR can change: %w", os.TempDir(), err)
 		}
 	}
@@ -126,6 +133,7 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 	b.reset(j.codec.Shards())
 	encoder, _ := j.codec.NewHistoryEncoder(selected.only) // read has seen that it works
 	horizons := j.horizons()
+	hasErasures := slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return l.ErasedUpTo > 0 })
 	for i := range rows {
 		row := &rows[i]
 		f, err := j.encodeRow(b, encoder, row, selected)
@@ -141,6 +149,9 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 			for _, u := range b.updates {
 				b.runs[u.Shard].add(i, u.Data)
 			}
+			if hasErasures {
+				j.addProbes(b, i, row.Values, time)
+			}
 			if !slices.ContainsFunc(b.updates, func(u codec.Update) bool { return time >= horizons[u.Entity] }) {
 				f = tooOld
 			}
@@ -154,10 +165,16 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 }
 
 func (b *encoded) reset(shards int) {
-	*b = encoded{fates: b.fates[:0], runs: slices.Grow(b.runs[:0], shards)[:shards], updates: b.updates, bytes: b.bytes}
-	for i := range b.runs {
-		b.runs[i] = spoolRun{records: b.runs[i].records[:0]}
+	*b = encoded{fates: b.fates[:0], runs: emptyRuns(b.runs, shards), probes: emptyRuns(b.probes, shards), updates: b.updates, bytes: b.bytes}
+}
+
+// emptyRuns reuses the memory of some runs.
+func emptyRuns(runs []spoolRun, shards int) []spoolRun {
+	runs = slices.Grow(runs[:0], shards)[:shards]
+	for i := range runs {
+		runs[i] = spoolRun{records: runs[i].records[:0]}
 	}
+	return runs
 }
 
 // encodeRow sets b's updates to a row's selected ones, or says why it has none.

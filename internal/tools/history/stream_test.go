@@ -385,7 +385,7 @@ func (s *stream) checkLag() {
 		answer := s.ask(api.Question{Entity: "card", Key: card, Object: "count", Window: 30 * time.Minute})
 		var least, most int64
 		for _, p := range s.events {
-			if p.card == card && p.time >= answer.From.UnixMilli() && p.time > s.erased[card] {
+			if p.card == card && p.time >= answer.From.UnixMilli() && !s.isErased(card, p) {
 				most++
 				if s.arrived[p.id] < reached {
 					least++

@@ -37,6 +37,7 @@ const (
 	KindRedact
 	KindVouch
 	KindBackedUp
+	KindBlock
 	kinds
 )
 
@@ -172,6 +173,7 @@ type Control struct {
 	Rules     Rules  // of KindSetRules
 	Step      RepairStep
 	Redaction Redaction
+	Blocking  Blocking
 	Stream    Stream
 	Version   uint32 // the rest is of KindMarkFilled
 	Since     int64
@@ -208,6 +210,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.Number, c.Stream = r.Uint64(), r.stream(MaxPartitions)
 	case KindRedact:
 		c.Redaction.read(&r)
+	case KindBlock:
+		c.Blocking.read(&r)
 	case KindRepair:
 		c.Step.read(&r)
 	case KindVouch:

@@ -32,6 +32,12 @@ func SplitUpdate(data []byte) (key, body []byte, time int64) {
 	return data[updateKeyAt:bodyAt], data[bodyAt:], LoadTime(data)
 }
 
+// AppendProbe appends the Data of an update that has only a time, a key and an ID, for an inspection to try.
+func AppendProbe(dst []byte, time int64, key []byte, id [IDBytes]byte) []byte {
+	dst = binary.LittleEndian.AppendUint16(AppendTime(dst, time), uint16(len(key)))
+	return append(append(dst, key...), id[:]...)
+}
+
 // WithoutInputs returns a copy of an Update's Data that gives nothing to any object.
 func (c *Codec) WithoutInputs(data []byte) []byte {
 	key, body, _ := SplitUpdate(data)

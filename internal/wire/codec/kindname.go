@@ -16,6 +16,7 @@ var kindNames = [kinds]string{
 	KindRestorePage:   "restore page",
 	KindRestoreEnd:    "end restore",
 	KindRedact:        "remove erased keys",
+	KindBlock:         "block erased keys",
 	KindRepair:        "repair",
 	KindStream:        "consume",
 	KindAdvanceStream: "advance stream",

@@ -29,11 +29,15 @@ const (
 	Forgotten        // not applied: it is history, and the same holds of it or of another update of its chunk
 	UnderRepair      // not applied: it is history, of a period whose repair has not ended
 	Overtaken        // not applied: the shard's history has changed since the sender looked at it
+
+	// RulesV3 adds these.
+	BlocklistFull // not applied: the shard has no room for more erased keys
 )
 
 var outcomeNames = [...]string{
 	"unavailable", "saved", "duplicate", "too_late", "too_early", "id_conflict", "invalid", "wrong_schema",
 	"overloaded", "filled", "repeated", "erased", "too_late_forgotten", "forgotten", "under_repair", "overtaken",
+	"blocklist_full",
 }
 
 func (o Outcome) String() string {
@@ -74,6 +78,8 @@ func (o Outcome) Err() *api.Error {
 		return api.Errorf(api.CodeTooLate, "time: this chunk reaches into a period whose repair has not ended; run that lately repair again first")
 	case Overtaken:
 		return api.Errorf(api.CodeUnavailable, "another import or repair has changed the shard meanwhile")
+	case BlocklistFull:
+		return api.Errorf(api.CodeOverloaded, "the shard has no room for more erased keys until their late events can no longer come")
 	case TooEarly:
 		return api.Errorf(api.CodeTooEarly, "time: is more than %s ahead of the cluster's clock; check the sender's clock and time zone",
 			api.FormatDuration(api.MaxEarliness))

@@ -1,0 +1,173 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// blocklist holds hashes of keys that were erased on any shard. The erased entity's own shard rejects its earlier
+// events, but each such event also reaches the shards of its other entities. There the blocklist keeps the key out of
+// sequences, lists and longer keys.
+//
+// It holds up to codec.MaxBlocked hashes. To make room it drops the oldest, but only once no live event or stream can
+// be older than their erasure.
+type blocklist struct {
+	references []codec.Reference
+	entries    []blockedValue // in order of hash
+}
+
+// blockedValue is an erased key, in the form in which a key or an item holds it.
+type blockedValue struct {
+	hash uint64 // see blockedHash
+	upTo int64  // events until then lose the value
+}
+
+// maxReferences is far more than any schema needs.
+const maxReferences = 1024
+
+// blockedHash tells equal values of different references apart.
+func blockedHash(reference int, valueHash uint64) uint64 { return valueHash ^ mix(uint64(reference)) }
+
+func (b *blocklist) has(reference int, valueHash uint64, time int64) bool {
+	i, found := slices.BinarySearchFunc(b.entries, blockedHash(reference, valueHash), func(v blockedValue, hash uint64) int {
+		return cmp.Compare(v.hash, hash)
+	})
+	return found && time <= b.entries[i].upTo
+}
+
+// block applies a command of codec.KindBlock. Applying it again changes nothing.
+func (st *store) block(c *codec.Blocking) codec.Outcome {
+	switch {
+	case st.rules < codec.RulesV3:
+		return codec.Invalid
+	case c.Version != st.schema.Version:
+		return codec.WrongSchema
+	}
+	b := &st.blocked
+	reference := slices.IndexFunc(b.references, c.Equal)
+	if reference < 0 {
+		reference = len(b.references)
+	}
+	upTo := min(c.UpTo, st.stamp+maxEarliness)
+	added := make([]blockedValue, len(c.Hashes))
+	for i, hash := range c.Hashes {
+		added[i] = blockedValue{blockedHash(reference, hash), upTo}
+	}
+	entries, fits := dropOldest(mergeBlocked(b.entries, added), st.settled(st.stamp))
+	if !fits || reference == maxReferences {
+		return codec.BlocklistFull
+	}
+	if reference == len(b.references) {
+		b.references = append(b.references, c.Reference)
+	}
+	b.entries = entries
+	st.erasedUpTo = max(st.erasedUpTo, upTo)
+	return codec.Saved
+}
+
+// mergeBlocked returns a new list in order of hash. Of two entries with one hash, it keeps the later.
+func mergeBlocked(sorted, added []blockedValue) []blockedValue {
+	slices.SortFunc(added, func(a, b blockedValue) int { return cmp.Compare(a.hash, b.hash) })
+	merged := make([]blockedValue, 0, len(sorted)+len(added))
+	for len(sorted) > 0 || len(added) > 0 {
+		from := &added
+		if len(added) == 0 || len(sorted) > 0 && sorted[0].hash <= added[0].hash {
+			from = &sorted
+		}
+		next := (*from)[0]
+		*from = (*from)[1:]
+		if last := len(merged) - 1; last >= 0 && merged[last].hash == next.hash {
+			merged[last].upTo = max(merged[last].upTo, next.upTo)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// dropOldest brings a list down to codec.MaxBlocked entries, unless that would drop one which isn't settled.
+func dropOldest(entries []blockedValue, settled int64) (_ []blockedValue, fits bool) {
+	excess := len(entries) - codec.MaxBlocked
+	if excess <= 0 {
+		return entries, true
+	}
+	times := make([]int64, len(entries))
+	for i := range entries {
+		times[i] = entries[i].upTo
+	}
+	slices.Sort(times)
+	newestDropped := times[excess-1]
+	if newestDropped >= settled {
+		return nil, false
+	}
+	return slices.DeleteFunc(entries, func(v blockedValue) bool { return v.upTo <= newestDropped }), true
+}
+
+// holdsBlockedKey reports whether a key of several fields holds a key that was erased after a time.
+func (st *store) holdsBlockedKey(key []byte, time int64) bool {
+	e := st.entityOf(key)
+	if e == nil {
+		return false
+	}
+	for i, reference := range st.blocked.references {
+		if !reference.InKeyOf(e.id, e.Key) {
+			continue
+		}
+		var room [128]byte
+		if st.blocked.has(i, st.hasher.Sum64(reference.AppendHeldKey(room[:0], key, e.Key)), time) {
+			return true
+		}
+	}
+	return false
+}
+
+// blankBlockedValues takes the keys that were erased after an update out of its items.
+func (st *store) blankBlockedValues(u *update) {
+	for i, reference := range st.blocked.references {
+		for n := range u.inputs {
+			in := &u.inputs[n]
+			column := in.object.columnOf(reference.Fields[0])
+			if column < 0 || len(reference.Fields) > 1 {
+				continue
+			}
+			hash, start, end := st.mentionAt(in.object, in.cells, column)
+			if end > 0 && st.blocked.has(i, hash, u.time) {
+				// The cells are a part of the log entry, so they are copied.
+				in.cells = slices.Concat(in.cells[:start], []byte{codec.CellNumber}, in.cells[end:])
+			}
+		}
+	}
+}
+
+// rewind follows a clock that is set back, so that no entry blocks the events that are still to happen.
+func (b *blocklist) rewind(stamp int64) {
+	for i := range b.entries {
+		b.entries[i].upTo = min(b.entries[i].upTo, stamp)
+	}
+}
+
+func (b *blocklist) appendTo(dst []byte) []byte {
+	dst = appendUvarints(dst, uint64(len(b.references)))
+	for _, reference := range b.references {
+		dst = reference.AppendTo(dst)
+	}
+	dst = appendUvarints(dst, uint64(len(b.entries)))
+	for _, v := range b.entries {
+		dst = codec.AppendTime(binary.LittleEndian.AppendUint64(dst, v.hash), v.upTo)
+	}
+	return dst
+}
+
+func readBlocklist(r *codec.Reader) (b blocklist) {
+	for range r.Int(maxReferences) {
+		b.references = append(b.references, r.Reference())
+	}
+	b.entries = make([]blockedValue, r.Int(codec.MaxBlocked))
+	for i := range b.entries {
+		b.entries[i] = blockedValue{r.Uint64(), r.Time()}
+	}
+	return b
+}

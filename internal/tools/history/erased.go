@@ -1,0 +1,109 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// This file keeps an import, a fill or a repair from bringing erased keys back into other entities. The shards'
+// blocklists do that only for recent erasures, so the job asks each erased entity's own shard, which never forgets.
+//
+// Usually a row has an update for the entity that it names, and the job asks with that. Otherwise it asks with a probe:
+// when the job is for other entities or objects only, or when the row names the entity in a field such as a payee.
+
+// addProbes adds a probe for each entity that a row names, that may have been erased since, and for which b's updates
+// have none.
+func (j *Job) addProbes(b *encoded, index int, row schema.Row, time int64) {
+	for _, r := range j.erasures.references {
+		isForEntity := func(u codec.Update) bool { return u.Entity == r.entity.ID }
+		if r.isOwnKey() && slices.ContainsFunc(b.updates, isForEntity) {
+			continue
+		}
+		var parts []string
+		for _, field := range r.Fields {
+			parts = append(parts, row[field].String())
+		}
+		key, err := j.codec.Key(r.entity.Name, parts)
+		if err != nil {
+			continue // the row lacks the key
+		}
+		if shard := j.codec.ShardOfKey(key); time <= j.ledgers[shard].ErasedUpTo {
+			_, body, _ := codec.SplitUpdate(b.updates[0].Data)
+			b.probes[shard].add(index, codec.AppendProbe(nil, time, key, [codec.IDBytes]byte(body)))
+		}
+	}
+}
+
+// askProbes finds the erased entities among those for which the files gave probes.
+func (j *Job) askProbes(ctx context.Context, probes *spool) error {
+	for number := range j.codec.Shards() {
+		updates, err := probes.load(number, &j.rows, new(loadBuffer))
+		if err != nil {
+			return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
+		}
+		if err := (&shard{job: j, number: number}).findErased(ctx, updates); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findErased asks a shard about those of its updates whose keys other entities can hold.
+func (s *shard) findErased(ctx context.Context, updates []update) error {
+	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo
+	mentioned := map[schema.EntityID]bool{}
+	for _, r := range s.job.erasures.references {
+		mentioned[r.entity.ID] = true
+	}
+	var asked []update
+	for _, u := range updates {
+		if u.time <= erasedUpTo && mentioned[codec.EntityOf(u.key())] {
+			asked = append(asked, u)
+		}
+	}
+	for updates := range slices.Chunk(asked, codec.MaxInspectedUpdates) {
+		outcomes, err := s.try(ctx, updates)
+		if err != nil {
+			return err
+		}
+		for i, outcome := range outcomes {
+			if outcome == codec.Erased {
+				s.job.erasures.add(updates[i].key(), updates[i].time+1)
+			}
+		}
+	}
+	return nil
+}
+
+// withhold empties the updates whose keys hold one that was erased after them. They still go to their shard, so that its
+// ledger agrees with the files.
+func (j *Job) withhold(updates []update) []update {
+	if len(j.erasures.keys) == 0 {
+		return updates
+	}
+	updates = slices.Clone(updates)
+	for i := range updates {
+		if u := &updates[i]; u.time < j.within(u.key()) {
+			u.data = j.codec.WithoutInputs(u.data)
+		}
+	}
+	return updates
+}
+
+// finish ends a job that has sent events. It removes erased keys from the items that those have added, and returns
+// what the cluster still flags for all entities, and any advice on backups.
+func (j *Job) finish(ctx context.Context) (losses, backup []string, _ error) {
+	if err := j.removeMentions(ctx, false, new(Erasure)); err != nil {
+		return nil, nil, err
+	}
+	ledgers, err := j.readLedgers(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return j.describeLosses(ledgers), adviseBackup(ledgers...), nil
+}

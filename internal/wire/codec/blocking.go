@@ -1,0 +1,106 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// MaxBlocked is how many hashes of erased keys a shard holds, at 16 bytes each.
+const MaxBlocked = 64 << 10
+
+// Reference is the fields by which an event can name an entity: those of its type's key, or others that a named check
+// takes for that key, as a payee is an account.
+type Reference struct {
+	Entity schema.EntityID
+	Fields []schema.FieldID // at least one
+}
+
+// Equal reports whether two references are the same.
+func (r Reference) Equal(other Reference) bool {
+	return r.Entity == other.Entity && slices.Equal(r.Fields, other.Fields)
+}
+
+// InKeyOf reports whether the key of another entity type has all the reference's fields, among several.
+func (r Reference) InKeyOf(holder schema.EntityID, holderKey []schema.FieldID) bool {
+	return holder != r.Entity && len(holderKey) > 1 &&
+		!slices.ContainsFunc(r.Fields, func(field schema.FieldID) bool { return !slices.Contains(holderKey, field) })
+}
+
+// AppendHeldKey appends the parts of a longer encoded key that make up the reference, joined as in a key.
+func (r Reference) AppendHeldKey(dst, key []byte, holderKey []schema.FieldID) []byte {
+	for n, field := range r.Fields {
+		part := KeyPart(key, slices.Index(holderKey, field), len(holderKey))
+		if n < len(r.Fields)-1 {
+			dst = binary.AppendUvarint(dst, uint64(len(part)))
+		}
+		dst = append(dst, part...)
+	}
+	return dst
+}
+
+// HeldKeyHash returns the hash of what AppendHeldKey gives for a longer key that holds an encoded key.
+func (c *Codec) HeldKeyHash(r Reference, key []byte) (uint64, *api.Error) {
+	var joined []byte
+	for n, field := range r.Fields {
+		value, err := c.schema.FieldByID(field).Type.Convert(api.StringValue(string(KeyPart(key, n, len(r.Fields)))))
+		if err != nil {
+			return 0, api.Errorf(api.CodeInvalid, "key: %v", err)
+		}
+		joined = appendKeyPart(joined, value, n == len(r.Fields)-1)
+	}
+	return c.hasher.Sum64(joined), nil
+}
+
+// AppendTo appends the reference's encoding.
+func (r Reference) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Entity)), uint64(len(r.Fields)))
+	for _, field := range r.Fields {
+		dst = binary.AppendUvarint(dst, uint64(field))
+	}
+	return dst
+}
+
+// Reference reads what Reference.AppendTo wrote.
+func (r *Reader) Reference() Reference {
+	reference := Reference{Entity: schema.EntityID(r.Int(math.MaxUint16))}
+	for range r.Int(schema.MaxKeyFields) {
+		reference.Fields = append(reference.Fields, schema.FieldID(r.Int(math.MaxUint16)))
+	}
+	if len(reference.Fields) == 0 {
+		r.Fail()
+	}
+	return reference
+}
+
+// Blocking is a command of KindBlock, which goes to every shard. From then on, an event no later than UpTo can't bring
+// the erased keys into that shard's sequences, lists or longer keys.
+type Blocking struct {
+	Version uint32 // of the schema
+	Reference
+	UpTo   int64
+	Hashes []uint64 // up to MaxMentions, from HeldKeyHash and of the keys as cells
+}
+
+// Command encodes the blocking.
+func (b *Blocking) Command() []byte {
+	dst := binary.AppendUvarint([]byte{byte(KindBlock)}, uint64(b.Version))
+	dst = binary.AppendUvarint(AppendTime(b.AppendTo(dst), b.UpTo), uint64(len(b.Hashes)))
+	for _, hash := range b.Hashes {
+		dst = binary.LittleEndian.AppendUint64(dst, hash)
+	}
+	return dst
+}
+
+func (b *Blocking) read(r *Reader) {
+	b.Version = uint32(r.Int(maxVersion))
+	b.Reference = r.Reference()
+	b.UpTo = r.Time()
+	b.Hashes = make([]uint64, r.Int(MaxMentions))
+	for i := range b.Hashes {
+		b.Hashes[i] = r.Uint64()
+	}
+}
