@@ -409,6 +409,7 @@ components:
         staleness_ms: {type: integer, minimum: 1, maximum: 2000, description: The most of any secondary that answered.}
         stream_lag_ms: {type: integer, description: How far behind the slowest stream is. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while any shard that answered is turning events away.}
+        may_miss_concurrent: {type: boolean, description: Present if any value may lack attempts that raced with this check.}
         role: {type: string, enum: [quorum], description: Present if other copies answered in place of any primary.}
         result: {$ref: "#/components/schemas/Result"}
         error: {$ref: "#/components/schemas/Error"}
@@ -467,6 +468,7 @@ components:
         staleness_ms: {type: integer, minimum: 0, maximum: 2000}
         stream_lag_ms: {type: integer, description: How far behind the slowest stream is on this shard. Present if the cluster consumes one.}
         refusing_writes: {type: boolean, description: Present while the shard is turning events away.}
+        may_miss_concurrent: {type: boolean, description: Present if the answer may lack attempts that raced with its check.}
 
     Error:
       type: object

@@ -37,9 +37,9 @@ type view struct {
 	until  int64 // this and what is later is outside it too
 
 	// For the whole query:
-	pending       []pendingInput // of all the entity's objects
-	lacksPending  bool           // the entity has more pending updates than a read counts
-	holdsOwnEvent bool           // the state has the event that the query is to leave out
+	pending       *pendingTotals // nil unless the query counts what is pending
+	lacksPending  bool           // the entity has pending updates that the read can't count
+	holdsOwnEvent bool           // the answers have the event that the query is to leave out
 	maxLength     int            // of the buffer that takes its answers
 	unwritten     int            // bytes of items that didn't fit
 	leaves        int            // of sequences, visited so far

@@ -2,10 +2,10 @@ package engine
 
 import (
 	"bytes"
+	"iter"
+	"slices"
 
 	"github.com/latelydb/lately/internal/engine/dedup"
-	"github.com/latelydb/lately/internal/engine/table"
-	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -14,94 +14,111 @@ import (
 // A read counts them as if it had, and changes nothing. The shard's memory of IDs tells which of them it holds
 // already, so it doesn't matter how a read and the applier interleave.
 //
-// An overlay keeps what it has worked out for as long as its shard stays the same, so each read of a hot entity pays
-// only for the updates that are new, and for a scan. It serves one read at a time. The zero value is ready to use.
+// An overlay keeps running totals, so a read pays only for the updates that were added or applied since the last one.
+// It learns what was applied from the end of the shard's ID log, and the applier need not know of it.
+//
+// It serves one read at a time. The zero value is ready to use.
 type Overlay struct {
-	updates []pendingUpdate
-	// truncated says that the entity has more than MaxPending updates, and these are the first.
-	truncated bool
+	// CatchUp, if set, must add every live update of the entity that the shard may have applied by now. A read calls it
+	// under the shard's lock. Without it, the totals are worked out anew whenever the shard has changed.
+	CatchUp func()
+	// Incomplete says that the entity has pending updates that the overlay lacks. Add sets it once the overlay is full.
+	Incomplete bool
 
-	// The rest is about the first judged of the updates, and holds for one state of one shard, at about one time.
-	shard   *Shard
-	changes uint64
-	now     int64
-	judged  int
-	inputs  []pendingInput
-	byID    map[identity]int             // the update that counts for each ID
-	members map[setMember]int            // the last of the inputs for each
-	added   map[*object]int64            // how many members each set has gained
-	parsed  [schema.MaxObjects + 1]input // scratch space
+	updates []pendingUpdate
+	// settled is how many of the updates were found to add nothing to the shard's state.
+	settled int
+
+	// The rest is about the first judged of the updates.
+	basis  overlayBasis
+	judged int
+	inputs []input        // of the counted updates
+	byID   map[uint64]int // the counted update of each ID
+	// unreadable says that an update is of a schema version that the shard no longer knows.
+	unreadable bool
+	totals     pendingTotals
+	parsed     [schema.MaxObjects + 1]input // scratch space
 }
 
 type pendingUpdate struct {
 	body    []byte
 	time    int64
 	version uint32
+	// taken says that the node has admitted it as a write.
+	taken bool
 	// Set when it is judged:
-	verdict     codec.Verdict
-	inputsStart int
-	// transient marks one that no later update is judged against.
-	transient bool
+	saved                  bool // the shard holds its ID
+	fingerprint            uint32
+	inputsStart, inputsEnd int
 }
 
-type identity [codec.IDHashBytes]byte
-
-type setMember struct {
-	set    *object
-	member uint64
+// overlayBasis is the state of a shard that an overlay's totals were last brought up to date with.
+type overlayBasis struct {
+	history  shardHistory
+	changes  uint64
+	idsEnd   uint64
+	judgedAt int64 // the "now" at which the first update was judged
 }
 
-// pendingInput is an input that a write would count.
-type pendingInput struct {
-	input
-	time int64
-	// Of a set's member:
-	lastBefore int64    // when it was last seen before this, or -1
-	seen       sighting // with this
-	keptOut    bool     // by max_members
+// shardHistory changes with everything that can change an entity's answers, other than a live update.
+type shardHistory struct {
+	shard                        *Shard
+	schema                       *parsedSchema
+	stores, revisions, streamIDs uint64
+	era                          uint16
 }
 
-// MaxPending bounds the work that a read does under its shard's lock. It is 200 ms of an entity with 20,000 events a second.
-const MaxPending = 4096
+func (s *Shard) history() shardHistory {
+	st := s.store
+	return shardHistory{s, st.parsedSchema, s.stores, st.revisions.count, st.streams.backlog.Tail, st.Era}
+}
 
-// Add appends an update that was encoded for a version of the schema, and keeps body until Reset. Once the overlay is
-// full it reports false. Reads then count their own event beside the updates that fit, and say that they are incomplete.
-func (o *Overlay) Add(version uint32, time int64, body []byte) bool {
-	if len(o.updates) == MaxPending {
-		o.truncated = true
+// MaxPending bounds the work of judging all of an overlay's updates. It is 0.8 s of an entity with 20,000 events a second.
+const MaxPending = 16384
+
+// maxRejudgedForRetry is the size up to which an overlay starts over in order to leave out an event that it has counted.
+const maxRejudgedForRetry = 256
+
+// Add appends an update that was encoded for a version of the schema, and keeps body until Reset. taken says that the
+// node has admitted it as a write. Once the overlay is full, Add reports false, and reads say that they are incomplete.
+func (o *Overlay) Add(version uint32, time int64, body []byte, taken bool) bool {
+	if o.Len() >= MaxPending {
+		o.Incomplete = true
 		return false
 	}
-	o.updates = append(o.updates, pendingUpdate{body: body, time: time, version: version})
+	o.updates = append(o.updates, pendingUpdate{body: body, time: time, version: version, taken: taken})
 	return true
 }
 
-// Len returns the number of updates.
-func (o *Overlay) Len() int { return len(o.updates) }
+// Len returns the number of updates that may still count.
+func (o *Overlay) Len() int { return len(o.updates) - o.settled }
+
+// Saved yields the bodies of the updates whose IDs the last read found in the shard.
+func (o *Overlay) Saved() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for i := range o.updates {
+			if u := &o.updates[i]; u.saved && !yield(u.body) {
+				return
+			}
+		}
+	}
+}
 
 // Reset empties the overlay.
 func (o *Overlay) Reset() {
 	// Clearing a map takes as long as it ever was large, which the next entity shouldn't pay for.
-	const smallMap = 8
-	if len(o.updates) > smallMap || len(o.members) > smallMap {
-		o.byID, o.members = nil, nil
+	const smallOverlay = 8
+	if len(o.updates) > smallOverlay {
+		o.byID, o.totals.members = nil, nil
 	}
-	clear(o.updates)
-	o.updates, o.truncated, o.shard = o.updates[:0], false, nil
+	o.updates, o.inputs = emptied(o.updates), emptied(o.inputs)
+	o.CatchUp = nil
+	o.Incomplete = false
+	o.settled = 0
+	o.basis = overlayBasis{}
 }
 
-// forget discards what was worked out for another state.
-func (o *Overlay) forget() {
-	if o.byID == nil {
-		o.byID, o.members = make(map[identity]int, len(o.updates)), make(map[setMember]int, len(o.updates))
-	}
-	if o.added == nil {
-		o.added = map[*object]int64{}
-	}
-	clear(o.byID)
-	clear(o.members)
-	clear(o.added)
-	o.judged, o.inputs = 0, o.inputs[:0]
-}
+func emptied[T any](s []T) []T { return slices.Delete(s, 0, len(s)) }
 
 // stampDoubt is how far an entry's stamp may be from the "now" of a read that counts its updates. Near the limits of
 // lateness an update gets the benefit of the doubt, so a read never calls an event rejected that is then saved.
@@ -109,178 +126,269 @@ const stampDoubt = 1000
 
 // verdictsLastMs is how far "now" may move before an overlay judges its updates again. A read under a clock that has
 // jumped finds them all late or early. That read is refused, and what it found must not outlast the jump.
-const verdictsLastMs = stampDoubt / 10
+const verdictsLastMs = stampDoubt / 2
 
-// cover judges the new updates, points the view at those that it counts, and returns what will become of its own event.
+// overlayRead is an overlay during one read, under its shard's lock.
+type overlayRead struct {
+	*Overlay
+	st     *store
+	view   *view
+	entity *entity
+	bound  uint64 // binds an ID to the entity
+}
+
+// cover brings the totals up to date, points the view at them, and returns what will become of the read's own event.
+// It adds that event, unless it has it already or the event would count for nothing.
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
-	st := s.store
-	if o.shard != s || o.changes != s.changes || max(v.now-o.now, o.now-v.now) > verdictsLastMs {
-		o.forget()
-		o.shard, o.changes, o.now = s, s.changes, v.now
+	r := overlayRead{o, s.store, v, e, s.store.boundHash(v.key)}
+	if o.CatchUp != nil {
+		o.CatchUp()
 	}
-	for o.judged < len(o.updates) {
-		end := min(o.judged+groupSize, len(o.updates))
-		st.prefetchPending(v.key, o.updates[o.judged:end])
-		for ; o.judged < end; o.judged++ {
-			o.judge(st, v, e, &o.updates[o.judged])
-		}
+	r.follow(s)
+	verdict := codec.Verdict(codec.Saved) | codec.VerdictTaken
+	update := pendingUpdate{body: own.Body, time: own.Time, version: s.store.schema.Version}
+	switch {
+	case len(own.Body) == 0:
+		r.judgeUpTo(len(o.updates))
+	case own.Use == codec.CountEvent:
+		verdict = r.countOwn(update)
+	default:
+		verdict = r.leaveOutOwn(update)
 	}
-	v.pending, v.lacksPending = o.inputs, o.truncated
-	if len(own.Body) == 0 {
-		return codec.Verdict(codec.Saved)
-	}
-	if own.Use != codec.CountEvent {
-		if i, counted := o.byID[identity(own.Body)]; counted {
-			v.pending = o.inputs[:o.updates[i].inputsStart]
-		}
-	}
-	for i := len(o.updates) - 1; i >= 0; i-- {
-		if u := &o.updates[i]; u.time == own.Time && u.version == st.schema.Version && bytes.Equal(u.body, own.Body) {
-			return u.verdict
-		}
-	}
-	// The event didn't fit, so it is judged for this read alone.
-	last := pendingUpdate{body: own.Body, time: own.Time, version: st.schema.Version, transient: true}
-	o.judge(st, v, e, &last)
-	if own.Use == codec.CountEvent {
-		v.pending = o.inputs
-	}
-	o.inputs = o.inputs[:last.inputsStart]
-	return last.verdict
+	v.pending = &o.totals
+	v.lacksPending = o.Incomplete || o.unreadable
+	return verdict
 }
 
-func (o *Overlay) judge(st *store, v *view, e *entity, p *pendingUpdate) {
-	p.inputsStart = len(o.inputs)
-	if p.version != st.schema.Version {
-		p.verdict = codec.Verdict(codec.WrongSchema)
-		return
+// follow takes the updates that the shard has applied since the last read out of the totals, or else starts over.
+func (r *overlayRead) follow(s *Shard) {
+	b, ids := &r.basis, &r.st.ids
+	switch age := r.view.now - b.judgedAt; {
+	case b.history != s.history() || max(age, -age) > verdictsLastMs:
+		r.startOver()
+	case b.changes == s.changes:
+	// Looking a new ID up costs about a twentieth of judging an update.
+	case r.CatchUp == nil || b.idsEnd < ids.Head || ids.Tail-b.idsEnd > 20*uint64(r.Len()):
+		r.startOver()
+	case !r.retireSince(b.idsEnd):
+		r.startOver()
 	}
-	n := e.parseInputs(p.body, o.parsed[:])
-	if n < 0 {
-		p.verdict = codec.Verdict(codec.Invalid)
-		return
+	b.history, b.changes, b.idsEnd = s.history(), s.changes, ids.Tail
+}
+
+func (r *overlayRead) startOver() {
+	r.updates = slices.DeleteFunc(r.updates, func(u pendingUpdate) bool { return u.saved })
+	if r.byID == nil {
+		r.byID = make(map[uint64]int, len(r.updates))
 	}
-	u := update{key: v.key, inputs: o.parsed[:n], time: p.time, id: dedup.NewID(p.body, st.boundHash(v.key)), entity: e.ordinal}
-	var isNew bool
-	p.verdict, isNew = o.admit(st, &u, p, v.now)
-	if !isNew {
-		return
-	}
-	if u.time <= st.erasedUpTo {
-		st.blankBlockedValues(&u)
-	}
-	if st.mayHaveStaleInputs(&u) {
-		st.dropStaleInputs(&u, lookInFill)
-	}
-	for _, in := range u.inputs {
-		pending := pendingInput{input: in, time: u.time}
-		if in.object.content == tree.HoldsMembers {
-			o.sight(st, v, &pending, p.transient)
+	clear(r.byID)
+	r.totals.reset(r.entity)
+	r.inputs = r.inputs[:0]
+	r.judged, r.settled = 0, 0
+	r.unreadable = false
+	r.basis.judgedAt = r.view.now
+}
+
+// retireSince takes out the counted updates whose IDs stand in the shard's log from a position on. It reports false
+// if the shard has saved other values under one of those IDs, since a minimum or maximum can't be taken back.
+func (r *overlayRead) retireSince(position uint64) bool {
+	for ids := &r.st.ids; position < ids.Tail; {
+		for log := ids.BytesFrom(position, ids.Tail); len(log) > 0; log, position = log[dedup.IDBytes:], position+1 {
+			id := dedup.LoadID(log)
+			i, counted := r.byID[id.Low]
+			if !counted {
+				continue
+			}
+			u := &r.updates[i]
+			if u.fingerprint != id.Fingerprint && u.version == r.st.schema.Version {
+				return false
+			}
+			for _, in := range r.inputs[u.inputsStart:u.inputsEnd] {
+				r.subtract(in, u.time, i)
+			}
+			delete(r.byID, id.Low)
+			u.saved = true
+			r.settled++
 		}
-		o.inputs = append(o.inputs, pending)
+	}
+	return true
+}
+
+func (r *overlayRead) judgeUpTo(end int) {
+	for r.judged < end {
+		groupEnd := min(r.judged+groupSize, end)
+		r.st.prefetchPending(r.view.key, r.updates[r.judged:groupEnd])
+		for ; r.judged < groupEnd; r.judged++ {
+			var u update
+			if _, isNew := r.judge(&r.updates[r.judged], &u); isNew {
+				r.count(r.judged, &u)
+			} else {
+				r.settled++
+			}
+		}
 	}
 }
 
-// admit is what batchState.apply would decide about now. An update that repeats a pending one is Saved too, but isn't new.
-func (o *Overlay) admit(st *store, u *update, p *pendingUpdate, now int64) (_ codec.Verdict, isNew bool) {
-	outcome := st.recognise(u, st.timeliness(u, now, stampDoubt))
-	first, repeats := o.byID[identity(p.body)]
-	if outcome == codec.Saved && !repeats && !p.transient {
-		o.byID[identity(p.body)] = o.judged
+func (r *overlayRead) countOwn(own pendingUpdate) codec.Verdict {
+	r.judgeUpTo(len(r.updates))
+	var u update
+	verdict, isNew := r.judge(&own, &u)
+	if isNew {
+		r.addOwn(own)
+		r.judgeUpTo(len(r.updates))
 	}
+	return verdict
+}
+
+// leaveOutOwn counts the updates that came before the read's own event.
+func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
+	if _, counted := r.byID[dedup.NewID(own.body, r.bound).Low]; counted && r.Len() > maxRejudgedForRetry {
+		r.view.holdsOwnEvent = true
+		return r.countOwn(own)
+	} else if counted {
+		r.startOver()
+	}
+	ownAt := r.judged
+	for ownAt < len(r.updates) && !bytes.Equal(r.updates[ownAt].body[:codec.IDHashBytes], own.body[:codec.IDHashBytes]) {
+		ownAt++
+	}
+	r.judgeUpTo(ownAt)
+	verdict, isNew := r.judge(&own, new(update))
+	switch {
+	case !isNew:
+		r.judgeUpTo(len(r.updates))
+	case ownAt == len(r.updates):
+		r.addOwn(own)
+	case r.updates[ownAt].taken:
+		verdict |= codec.VerdictTaken
+	}
+	return verdict
+}
+
+// addOwn copies the event, whose bytes belong to the query.
+func (r *overlayRead) addOwn(own pendingUpdate) {
+	own.body = bytes.Clone(own.body)
+	r.updates = append(r.updates, own)
+}
+
+// judge parses an update into u, and returns what batchState.apply would decide about it now. An update that repeats a
+// counted one is Saved too, but isn't new.
+func (r *overlayRead) judge(p *pendingUpdate, u *update) (_ codec.Verdict, isNew bool) {
+	st := r.st
+	u.key, u.time, u.entity = r.view.key, p.time, r.entity.ordinal
+	u.id = dedup.NewID(p.body, r.bound)
+	if outcome := r.parse(p, u); outcome != codec.Saved {
+		return codec.Verdict(outcome), false
+	}
+	outcome := st.recognise(u, st.timeliness(u, r.view.now, stampDoubt))
+	p.saved = outcome == codec.Duplicate || outcome == codec.IDConflict
+	if p.saved {
+		r.reviewMembers(u.inputs)
+	}
+	first, repeats := r.byID[u.id.Low]
 	switch {
 	case st.erased(u, outcome == codec.Saved):
-		return codec.Verdict(codec.Erased), false
+		u.inputs = nil // only its ID is saved
+		return codec.Verdict(codec.Erased), outcome == codec.Saved && !repeats
+	case outcome == codec.Duplicate:
+		return codec.Verdict(outcome) | codec.VerdictTaken, false
 	case !repeats:
-		return codec.Verdict(outcome), outcome == codec.Saved
-	case bytes.Equal(o.updates[first].body[:codec.IDBytes], p.body[:codec.IDBytes]):
-		return codec.Verdict(codec.Saved), false
+		return takenIf(p.taken, outcome), outcome == codec.Saved
 	}
-	return codec.Verdict(codec.IDConflict) | codec.VerdictTentative, false
+	// A change of the schema's fields changes an event's fingerprint.
+	counted := &r.updates[first]
+	if counted.fingerprint != u.id.Fingerprint && counted.version == p.version {
+		return codec.Verdict(codec.IDConflict) | codec.VerdictTentative, false
+	}
+	counted.taken = counted.taken || p.taken && p.version == st.schema.Version
+	return takenIf(counted.taken, codec.Saved), false
 }
 
-// sight works out what addMember would do.
-func (o *Overlay) sight(st *store, v *view, in *pendingInput, transient bool) {
-	set, at := in.object, in.time-in.time%in.object.unit
-	stored := view{record: v.record}
-	st.selectObject(&stored, set, set.horizon(v.now))
-
-	member := setMember{set, uint64(in.value)}
-	var before sighting
-	i, found := o.members[member]
-	if found {
-		before = o.inputs[i].seen
-	} else {
-		before, found = st.storedSighting(&stored, member.member)
+func takenIf(taken bool, outcome codec.Outcome) codec.Verdict {
+	if taken {
+		return codec.Verdict(outcome) | codec.VerdictTaken
 	}
-	switch {
-	case found:
-		in.lastBefore, in.seen = before.last, sighting{min(before.first, at), max(before.last, at)}
-	case st.hasMembers(&stored, int64(set.MaxMembers)-o.added[set]):
-		in.keptOut = true
-		return
-	default:
-		in.lastBefore, in.seen = -1, sighting{at, at}
-	}
-	if transient {
-		return
-	}
-	if !found {
-		o.added[set]++
-	}
-	o.members[member] = len(o.inputs)
+	return codec.Verdict(outcome)
 }
 
-// hasMembers reports whether a view's set holds at least so many.
-func (st *store) hasMembers(v *view, n int64) bool {
-	if v.isTree && st.treeAt(v.data, 0).Rows < n {
-		return false
-	}
-	return st.storedMembers(v) >= n
-}
-
-// addPending folds the pending inputs of a view's counter into its sum.
-func (v *view) addPending(s *table.WindowSum) {
-	for i := range v.pending {
-		in := &v.pending[i]
-		if in.object != v.object || in.time < v.start || in.time >= v.until {
-			continue
+// parse sets u.inputs, and returns Saved if it could.
+//
+// The shard will refuse an update of an earlier schema version, and its sender will encode it again. Meanwhile it must go
+// on counting, in those of its objects that the present version still has.
+func (r *overlayRead) parse(p *pendingUpdate, u *update) codec.Outcome {
+	layout := r.entity
+	if p.version != r.st.schema.Version {
+		p.taken = false
+		earlier := r.st.earlierSchema(p.version)
+		if earlier == nil {
+			r.unreadable = r.unreadable || p.version < r.st.schema.Version && !r.st.holdsID(u.id)
+			return codec.WrongSchema
 		}
-		s.Found = true
-		if s.Fold == table.FoldFloat {
-			s.Floats.Add(in.value, 1)
-		} else {
-			s.Total = s.Fold.Combine(s.Total, table.Total{A: in.value})
+		layout = earlier.entity(r.entity.id)
+	}
+	n := layout.parseInputs(p.body, r.parsed[:])
+	if n < 0 {
+		return codec.Invalid
+	}
+	u.inputs = r.parsed[:n]
+	if layout != r.entity {
+		u.inputs = r.entity.adoptInputs(u.inputs)
+	}
+	return codec.Saved
+}
+
+func (st *store) holdsID(id dedup.ID) bool {
+	return st.recognise(&update{id: id}, codec.Saved) != codec.Saved
+}
+
+// adoptInputs points inputs of an earlier schema version at the entity's objects, and drops those of objects that are gone.
+func (e *entity) adoptInputs(inputs []input) []input {
+	kept := inputs[:0]
+	for _, in := range inputs {
+		if present := e.object(in.object.ID); present != nil && present.AddedIn == in.object.AddedIn {
+			in.object = present
+			kept = append(kept, in)
 		}
 	}
+	return kept
 }
 
-// pendingMembers counts the members that only pending inputs bring into a set's window.
-func (v *view) pendingMembers() (n int64) {
-	for i := range v.pending {
-		if in := &v.pending[i]; in.object == v.object && in.time >= v.start && in.lastBefore < v.start && !in.keptOut {
-			n++
+// count adds the i-th update, which judge has parsed into u, to the totals.
+func (r *overlayRead) count(i int, u *update) {
+	if r.st.mayHaveStaleInputs(u) {
+		r.st.dropStaleInputs(u, lookInFill)
+	}
+	if u.time <= r.st.erasedUpTo {
+		r.st.blankBlockedValues(u)
+	}
+	p := &r.updates[i]
+	p.fingerprint = u.id.Fingerprint
+	p.inputsStart = len(r.inputs)
+	for _, in := range u.inputs {
+		if r.add(in, u.time, i) {
+			r.inputs = append(r.inputs, in)
 		}
 	}
-	return n
+	p.inputsEnd = len(r.inputs)
+	r.byID[u.id.Low] = i
 }
 
-// pendingSighting returns a member's sighting, if a pending input has the last word on it.
-func (v *view) pendingSighting(member uint64) (_ sighting, found bool) {
-	for i := len(v.pending) - 1; i >= 0; i-- {
-		if in := &v.pending[i]; in.object == v.object && uint64(in.value) == member && !in.keptOut {
-			return in.seen, true
-		}
+// maxEarlierSchemas is how many changes of the schema a pending update can be counted through.
+const maxEarlierSchemas = 8
+
+// rememberSchema keeps the schema that is about to be replaced. Only reads depend on this, so snapshots leave it out.
+func (st *store) rememberSchema() {
+	if st.parsedSchema != nil {
+		st.earlierSchemas = append(st.earlierSchemas, st.parsedSchema)
+		st.earlierSchemas = slices.Delete(st.earlierSchemas, 0, max(len(st.earlierSchemas)-maxEarlierSchemas, 0))
 	}
-	return sighting{}, false
 }
 
-// pendingOverflow reports whether max_members keeps a pending input out of a set's window.
-func (v *view) pendingOverflow() bool {
-	for i := range v.pending {
-		if in := &v.pending[i]; in.keptOut && in.object == v.object && in.time >= v.start {
-			return true
+func (st *store) earlierSchema(version uint32) *parsedSchema {
+	for _, earlier := range st.earlierSchemas {
+		if earlier.schema.Version == version {
+			return earlier
 		}
 	}
-	return false
+	return nil
 }

@@ -3,8 +3,10 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -24,7 +26,7 @@ func (r *rig) wait(events ...api.Event) *waitingEvents {
 
 func (w *waitingEvents) overlayOf(key []byte) *Overlay {
 	if w.overlays[string(key)] == nil {
-		w.overlays[string(key)] = new(Overlay)
+		w.overlays[string(key)] = &Overlay{CatchUp: func() {}} // the tests add each event before they apply it
 	}
 	return w.overlays[string(key)]
 }
@@ -41,7 +43,7 @@ func (w *waitingEvents) add(events ...api.Event) {
 	for _, e := range events {
 		for _, u := range w.updatesOf(e) {
 			key, body, time := codec.SplitUpdate(u.Data)
-			w.overlayOf(key).Add(w.codec.Schema().Version, time, body)
+			w.overlayOf(key).Add(w.codec.Schema().Version, time, body, true)
 		}
 	}
 }
@@ -153,12 +155,15 @@ func (w *world) race() {
 		w.t.Fatalf("entry %d: an event got %v, and %v was foreseen", w.index, outcome, foreseen)
 	}
 	halfApplied := askAll(waiting)
-	if split < len(events) {
-		w.apply(w.live(events[split:]...))
+	for rest := events[split:]; len(rest) > 0; {
+		n := 1 + w.random.IntN(len(rest))
+		w.apply(w.live(rest[:n]...))
+		halfApplied, rest = append(halfApplied, askAll(waiting)...), rest[n:]
 	}
-	for i, q := range questions {
-		if want := show(w.ask(q.question)); !alike(&q.object, unapplied[i], want) || !alike(&q.object, halfApplied[i], want) {
-			w.t.Fatalf("entry %d: %+v got\n%s while all waited,\n%s while some did, and\n%s in the end", w.index, q.question, unapplied[i], halfApplied[i], want)
+	for n := range halfApplied {
+		i, q := n%len(questions), questions[n%len(questions)]
+		if want := show(w.ask(q.question)); !alike(&q.object, unapplied[i], want) || !alike(&q.object, halfApplied[n], want) {
+			w.t.Fatalf("entry %d: %+v got\n%s while all waited,\n%s while some did, and\n%s in the end", w.index, q.question, unapplied[i], halfApplied[n], want)
 		}
 	}
 }
@@ -248,70 +253,107 @@ func TestAFullOverlayCountsTheChecksEventAndSaysThatItIsIncomplete(t *testing.T)
 	}
 	expect(card("attempts", hour), MaxPending-1, fmt.Sprint(MaxPending))
 
-	waiting.add(attempt(MaxPending), attempt(MaxPending+1))
+	waiting.add(attempt(MaxPending), attempt(MaxPending+1), attempt(MaxPending+2))
 	for _, object := range []string{"attempts", "merchants"} {
-		q := card(object, hour)
-		expect(q, MaxPending, fmt.Sprint(MaxPending+1, "+"))
-		expect(q, MaxPending+1, fmt.Sprint(MaxPending+1, "+"))
-		expect(q, MaxPending, fmt.Sprint(MaxPending+1, "+"))
-		expect(q, 0, fmt.Sprint(MaxPending, "+"))
-		q.ExcludeEvent = true
-		expect(q, MaxPending, fmt.Sprint(MaxPending, "+"))
+		expect(card(object, hour), MaxPending, fmt.Sprint(MaxPending+1, "+"))
+		expect(card(object, hour), 0, fmt.Sprint(MaxPending+1, "+"))
 	}
+	without := card("attempts", hour)
+	without.ExcludeEvent = true
+	expect(without, MaxPending+1, fmt.Sprint(MaxPending+1, "+"))
+	expect(card("merchants", hour), MaxPending+1, fmt.Sprint(MaxPending+2, "+"))
 }
 
-// BenchmarkReadOverPending asks five questions of a card that has so many pending payments, each at another merchant.
-// After the shard has changed, the overlay judges them all again.
-func BenchmarkReadOverPending(b *testing.B) {
-	for _, pending := range []int{1, 600, MaxPending, 25 * MaxPending} {
-		for _, changed := range []bool{false, true} {
-			b.Run(fmt.Sprintf("pending=%d/changed=%v", pending, changed), func(b *testing.B) {
-				r := tallowmere(b)
-				r.must(codec.SetRules(codec.RulesV2))
-				waiting := r.wait()
-				var own api.Event
-				for n := range pending {
-					own = payment(fmt.Sprint("e", n), noon, "c1", fmt.Sprint("m", n), 1)
-					waiting.add(own)
-				}
-				var plan codec.Plan
-				r.codec.Plan(&plan, []api.Question{
-					card("attempts", minute), card("attempts", hour), card("spend", hour), card("declines", hour), card("merchants", hour),
-				})
-				r.codec.SaveAfter(&plan, r.updatesOf(own))
-				query := &plan.Queries[0]
-				overlay, room := waiting.overlayOf(query.Key()), make([]byte, 0, 256)
-				for b.Loop() {
-					if changed {
-						r.shard.changes++
-					}
-					if _, _, err := r.shard.ReadOver(room, query.Data, overlay, r.now); err != nil {
-						b.Fatal(err)
-					}
-				}
-			})
-		}
-	}
-}
-
-func BenchmarkReadItemsOverPending(b *testing.B) {
-	r := tallowmere(b)
+func TestPendingUpdatesCountThroughAChangeOfTheSchema(t *testing.T) {
+	r := tallowmere(t)
 	r.must(codec.SetRules(codec.RulesV2))
-	waiting := r.wait()
-	var own api.Event
-	for n := range int64(MaxPending) {
-		own = payment(fmt.Sprint("e", n), noon+n/4-n%7*5, "c1", "m1", 1) // from several senders, so not quite in order
-		own.Fields = append(own.Fields, api.String("account_id", "a1"))
-		waiting.add(own)
+	first, second := payment("e1", noon, "c1", "m1", 1), payment("e2", noon, "c1", "m2", 20)
+	waiting := r.wait(first, second)
+	r.evolve(strings.NewReplacer(
+		"fields:\n", "fields:\n  added: string\n",
+		"      attempts:", "      ahead: {counter: {sum: amount}, keep: 1h, bucket: 1m}\n      attempts:",
+	).Replace(string(examples.Tallowmere)))
+	first.Fields = append(first.Fields, api.String("added", "it changes the fingerprint"))
+	if got, verdict := waiting.verdict(card("spend", hour), first); got != "21" || verdict != codec.Verdict(codec.Saved) {
+		t.Errorf("an event that is encoded again got %s and the verdict %#x, want 21, and saved but not taken", got, verdict)
 	}
-	var plan codec.Plan
-	r.codec.Plan(&plan, []api.Question{{Entity: "account", Key: "a1", Object: "actions", Last: 50}})
-	r.codec.SaveAfter(&plan, r.updatesOf(own))
-	query := &plan.Queries[0]
-	overlay, room := waiting.overlayOf(query.Key()), make([]byte, 0, 4096)
-	for b.Loop() {
-		if _, _, err := r.shard.ReadOver(room, query.Data, overlay, r.now); err != nil {
-			b.Fatal(err)
+	waiting.add(first)
+	if got, verdict := waiting.verdict(card("merchants", hour), first); got != "2" || !verdict.Taken() {
+		t.Errorf("once it was taken, it got %s and the verdict %#x", got, verdict)
+	}
+
+	r.shard.store.earlierSchemas = nil // as on a copy that was loaded since
+	r.now += 2 * minute
+	if got, _ := waiting.ask(card("spend", hour), first); got != "1+" {
+		t.Errorf("with an update that can't be read, the answer is %s, and should be an incomplete 1", got)
+	}
+}
+
+// backlog is a card whose oldest pending payment is applied for each new one, as under a bot whose shard lags.
+type backlog struct {
+	*waitingEvents
+	commands [][]byte
+	sent     int
+	plan     codec.Plan
+}
+
+func newBacklog(t testing.TB, pending int) *backlog {
+	r := tallowmere(t)
+	r.must(codec.SetRules(codec.RulesV2))
+	b := &backlog{waitingEvents: r.wait()}
+	for range pending {
+		b.send()
+	}
+	return b
+}
+
+func (b *backlog) send() {
+	own := payment(fmt.Sprint("e", b.sent), noon+int64(b.sent/20), "c1", fmt.Sprint("m", b.sent), 1)
+	b.sent++
+	b.add(own)
+	b.commands = append(b.commands, b.live(own))
+	b.codec.Plan(&b.plan, []api.Question{
+		card("attempts", minute), card("attempts", hour), card("spend", hour), card("declines", hour), card("merchants", hour),
+	})
+	b.codec.SaveAfter(&b.plan, b.updatesOf(own))
+}
+
+// check applies the oldest payment, sends a new one, and asks five questions.
+func (b *backlog) check() *Overlay {
+	b.apply(b.commands[0])
+	b.commands = b.commands[1:]
+	b.send()
+	query := &b.plan.Queries[0]
+	overlay := b.overlayOf(query.Key())
+	if _, _, err := b.shard.ReadOver(nil, query.Data, overlay, b.now); err != nil {
+		b.t.Fatal(err)
+	}
+	return overlay
+}
+
+func TestACheckJudgesOnlyTheUpdatesThatAreNew(t *testing.T) {
+	const pending = 6000
+	b := newBacklog(t, pending)
+	before := len(b.check().updates)
+	for n := 1; n <= 100; n++ {
+		// Starting over would drop the applied updates.
+		if overlay := b.check(); len(overlay.updates) != before+n || overlay.Len() != pending {
+			t.Fatalf("after %d checks the overlay has %d updates, of which %d count", n, len(overlay.updates), overlay.Len())
 		}
+	}
+	if got, _ := b.ask(card("merchants", hour), payment("last", noon, "c1", "m0", 1)); got != fmt.Sprint(b.sent) {
+		t.Errorf("the card has %s merchants, want %d", got, b.sent)
+	}
+}
+
+// BenchmarkCheckBehindABacklog includes the encoding and the applying of one payment.
+func BenchmarkCheckBehindABacklog(b *testing.B) {
+	for _, pending := range []int{1, 600, 6000} {
+		b.Run(fmt.Sprint("pending=", pending), func(b *testing.B) {
+			lagging := newBacklog(b, pending)
+			for b.Loop() {
+				lagging.check()
+			}
+		})
 	}
 }

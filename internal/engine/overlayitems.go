@@ -10,59 +10,19 @@ import (
 
 // pendingItem is an item that is in no run. Its cells use no names.
 type pendingItem struct {
-	time  int64
-	cells []byte
-}
-
-// pendingItems appends the pending items of a view's sequence to dst, in the order in which they came.
-func (v *view) pendingItems(dst []pendingItem) []pendingItem {
-	for i := range v.pending {
-		if in := &v.pending[i]; in.object == v.object && in.time >= v.start {
-			dst = append(dst, pendingItem{in.time, in.cells})
-		}
-	}
-	return dst
-}
-
-// newestPendingItems is pendingItems without most of those that the limit cuts off, and in order only among equal times.
-// Sorting thousands for every read would keep a backlog up.
-func (v *view) newestPendingItems(dst []pendingItem) []pendingItem {
-	room, floor := v.Limit+1, v.start // one more shows that the limit was passed
-	for i := len(v.pending) - 1; i >= 0; i-- {
-		in := &v.pending[i]
-		if in.object != v.object || in.time < floor {
-			continue
-		}
-		dst = append(dst, pendingItem{in.time, in.cells})
-		if len(dst) == 2*room {
-			slices.SortStableFunc(dst, func(a, b pendingItem) int { return cmp.Compare(b.time, a.time) })
-			dst = dst[:room]
-			floor = dst[room-1].time + 1 // of equal times, what came earlier is the older
-		}
-	}
-	slices.Reverse(dst)
-	return dst
-}
-
-func sortByTime(items []pendingItem) {
-	slices.SortStableFunc(items, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
+	time   int64
+	cells  []byte
+	update int // in its overlay
 }
 
 // eachRange is eachRun with the pending items in their places. It visits a run's items from low up to high, or else
 // one loose item. Each visitor says whether it wants more.
 func (st *store) eachRange(v *view, visitRun func(r run.Run, low, high int) bool, visitLoose func(pendingItem) bool) {
-	var space [8]pendingItem
-	var loose []pendingItem
-	if v.isList() {
-		loose = v.pendingItems(space[:0])
-	} else {
-		loose = v.newestPendingItems(space[:0])
-	}
+	loose := v.pendingItems()
 	if len(loose) > 0 && v.isList() {
 		loose = st.relist(v, loose)
 		v.data, v.isTree = nil, false
 	}
-	sortByTime(loose)
 	moreStored, moreLoose := true, true
 	st.eachRun(v, func(r run.Run) bool {
 		high := r.Count()
@@ -80,7 +40,7 @@ func (st *store) eachRange(v *view, visitRun func(r run.Run, low, high int) bool
 	}
 }
 
-// relist returns all the items of a set's list as they would be after the pending ones, of equal times the later saved last.
+// relist returns all the items of a set's list as they would be after the pending ones, in the order of time and then of saving.
 func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
 	var runs []run.Run
 	st.eachRun(v, func(r run.Run) bool {
@@ -97,7 +57,7 @@ func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
 			}
 			at = end
 			if time >= v.from {
-				items = append(items, pendingItem{time, r[cellsAt:end]})
+				items = append(items, pendingItem{time: time, cells: r[cellsAt:end]})
 			}
 		}
 	}
@@ -114,6 +74,7 @@ func (st *store) relist(v *view, pending []pendingItem) []pendingItem {
 			kept = append(kept, item)
 		}
 	}
+	slices.SortStableFunc(kept, func(a, b pendingItem) int { return cmp.Compare(a.time, b.time) })
 	return kept
 }
 

@@ -87,6 +87,8 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		return nil, ErrInvalid
 	case own.Use != codec.NoEvent && version != st.schema.Version:
 		return nil, ErrWrongSchema
+	case own.Use != codec.NoEvent && e == nil:
+		return nil, ErrInvalid
 	case own.Use != codec.NoEvent:
 		dst = append(dst, 0) // for the verdict
 	}
@@ -111,7 +113,8 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		} else if len(own.Body) > 0 {
 			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: ownID}, codec.Saved))
 		}
-		dst[start], v.holdsOwnEvent = byte(verdict), verdict.Outcome() == codec.Duplicate && own.Use != codec.CountEvent
+		dst[start] = byte(verdict)
+		v.holdsOwnEvent = v.holdsOwnEvent || verdict.Outcome() == codec.Duplicate && own.Use != codec.CountEvent
 	}
 	for n := 0; r.More(); n++ {
 		r.Ask(&v.ask)

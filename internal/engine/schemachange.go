@@ -67,6 +67,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 			st.retired = append(st.retired, dropped.fill)
 		}
 	}
+	st.rememberSchema()
 	st.parsedSchema, st.histories, st.sizes, st.ledgers = next, histories, sizes, ledgers
 	return codec.Saved
 }

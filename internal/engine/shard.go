@@ -97,6 +97,8 @@ type store struct {
 	revisions  revisions
 	split      bucketSplit
 	blocked    blocklist
+
+	earlierSchemas []*parsedSchema // oldest first, for the pending updates that were encoded with them
 }
 
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.

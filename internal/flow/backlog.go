@@ -58,7 +58,7 @@ func (b *backlog) limit(now Instant) int {
 // takesLive lets a shard hold only as much as is still free, so that a stuck one leaves room for the others. But
 // a client may always have its equal share of the limit, so that a flood is paid for by those who send it.
 //
-// The event of a check competes only with its like. Refusing it saves no work, since it must be counted for UntakenFor
+// The event of a check competes only with its like. Refusing it saves no work, since it must be counted
 // all the same, and that slows its entity's checks just when the node is short of time.
 func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, from *Sender, size load) bool {
 	rivals := b.live

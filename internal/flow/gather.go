@@ -36,7 +36,7 @@ type EntryNumber uint64
 // Observer is told which live updates a Gatherer has in hand, so that checks can count them.
 type Observer interface {
 	// Taken gets all the commands that an entry has so far, of which those that are [codec.IsCurrent] count. The bytes
-	// stay as they are until Finished says that the entry was applied.
+	// are valid only during the call.
 	Taken(shard shardmap.ShardID, entry EntryNumber, commands []byte)
 	Finished(now Instant, shard shardmap.ShardID, entry EntryNumber, applied bool)
 }
@@ -232,9 +232,6 @@ func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
 	}
 	if e.urgent {
 		g.urgentInFlight--
-	}
-	if !applied {
-		e.buffer = nil // the observer may still point into it
 	}
 	if len(g.spare) < 2*len(g.open) {
 		clear(e.Replies)

@@ -62,14 +62,6 @@ const (
 	starvedWakeUps, maxGrace = 16, 4 * time.Second
 )
 
-// Checks that save their events afterwards.
-const (
-	// A node goes on counting an event that it didn't take for UntakenFor, by when a retry has usually got through.
-	UntakenFor = 2 * MaxWait
-	// MaxUntaken bounds the number of such events for a shard, and so the work of a check.
-	MaxUntaken = 2048
-)
-
 // Hedged reads. journal/hedged-reads.md has the measurements.
 const (
 	// wastedHedges is the share of reads that may be hedged in vain, at two requests each.

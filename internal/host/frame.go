@@ -7,7 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// Frame is all that one step has to say to one node: a heartbeat, or messages of any groups.
+// Frame is all that one step has to say to one node: a heartbeat, a shard's pending events, or messages of any groups.
 type Frame struct {
 	From, To    shardmap.NodeID
 	Incarnation uint64
@@ -16,6 +16,8 @@ type Frame struct {
 	Messages    []replica.Message
 	// DeferSync lets the receiver put off the fsync for these entries until its own next round.
 	DeferSync bool
+	// Pending is sent only once every node has RulesV3.
+	Pending *PendingTransfer
 
 	entries []replica.Entry
 }
@@ -23,28 +25,35 @@ type Frame struct {
 // AppendHead encodes all but the messages, which follow it to the end of the
 // frame. From and To are known from the connection.
 func (f *Frame) AppendHead(dst []byte) []byte {
-	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.DeferSync), uint64(len(f.Known)))
+	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Pending != nil), uint64(len(f.Known)))
 	for _, k := range f.Known {
 		dst = varint.Append(dst, uint64(k.Node), k.Incarnation)
 	}
 	if f.Heartbeat != nil {
 		dst = f.Heartbeat.append(dst)
 	}
+	if f.Pending != nil {
+		dst = f.Pending.append(dst)
+	}
 	return dst
 }
 
 // Decode fills in all but From and To, reusing the frame's slices. Entries' data are views of the input.
 func (f *Frame) Decode(data []byte) error {
-	var hasHeartbeat bool
+	var hasHeartbeat, hasPending bool
 	r := varint.NewReader(data)
 	f.Incarnation = r.Uvarint()
-	r.Flags(&hasHeartbeat, &f.DeferSync)
+	r.Flags(&hasHeartbeat, &f.DeferSync, &hasPending)
 	f.Known, f.Heartbeat, f.Messages, f.entries = f.Known[:0], nil, emptied(f.Messages), emptied(f.entries)
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
 	if hasHeartbeat {
 		f.Heartbeat = readHeartbeat(&r)
+	}
+	f.Pending = nil
+	if hasPending {
+		f.Pending = readPendingTransfer(&r)
 	}
 	for r.More() {
 		f.Messages = append(f.Messages, replica.Message{})

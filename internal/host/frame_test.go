@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine/bloom"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 )
@@ -26,6 +27,10 @@ func fullFrame() *Frame {
 			Nonce: 4, SentAt: 5, WallMs: 6, EchoNonce: 7, EchoAt: 8, Held: 9, Supports: []Support{{10, 11}},
 			Claims:     []replica.Claim{{Group: shardmap.Catalog, Epoch: 12, Applied: 13, Commit: 14, Leased: true}},
 			MapVersion: 15, Yours: 16, Room: Room{Memory: pressure.Severe, DiskFull: true}, Needed: true, Fit: true, FindsYouSlow: true,
+		},
+		Pending: &PendingTransfer{
+			Group: 33, Epoch: 34, MayMissFor: 35, dropped: [2]bloom.Filter{{}, {}},
+			updates: []transferredUpdate{{pendingUpdate{key: []byte("key"), body: []byte("an ID and inputs"), time: 36, version: 37}, 38}},
 		},
 		Messages: []replica.Message{{
 			Group: 17, Kind: replica.Append, Trust: replica.Unproven, Refused: true, Leads: true, Successor: 18, Epoch: 30,

@@ -48,6 +48,7 @@ type group struct {
 	schemaVersion uint64
 	rules         shardRules
 	pairing       pairing
+	succession    pendingSuccession
 
 	checkpoint store.Checkpoint
 	// checkpointWanted asks for a checkpoint out of turn; unreadable, for the log before it to be forgotten.
@@ -153,6 +154,7 @@ func (h *Host) flushGroup(g *group) {
 	g.copy.Evict()
 	h.publish(g)
 	h.publishSettled(g)
+	h.sendTransfer(g)
 	if len(g.proposals) > 0 && (!g.view.Leads || g.view.Epoch != g.proposals[0].at.Epoch) {
 		g.abandon(g.view.Epoch)
 	}

@@ -139,6 +139,7 @@ func (h *Host) Advance(now Time) { h.now = now }
 func (h *Host) SetMap(m *shardmap.Map) {
 	h.shards = m
 	h.readPath.restoring.Store(m.Restoring)
+	h.readPath.noteSchemaVersion(m.Schema.Version)
 	for id, place := range m.Groups() {
 		if g := h.group(id); g != nil {
 			g.copy.Place(place)
@@ -172,6 +173,7 @@ func (h *Host) Tick() {
 	if h.now.Mono >= h.beatAt {
 		h.dropUnwanted()
 		h.logHousekeeping()
+		h.sweepPending()
 		h.beat()
 	}
 	h.startFetches()

@@ -117,6 +117,9 @@ func (h *Host) Receive(f *Frame) {
 	if f.Heartbeat != nil {
 		h.onHeartbeat(p, f.Heartbeat)
 	}
+	if f.Pending != nil {
+		h.receiveTransfer(f.Pending)
+	}
 	h.Prefetch(len(f.Messages), func(i int) shardmap.ShardID { return f.Messages[i].Group })
 	backlogged := h.diskBacklogged()
 	for i := range f.Messages {

@@ -2,285 +2,255 @@ package host
 
 import (
 	"bytes"
-	"encoding/binary"
-	"hash/maphash"
-	"slices"
+	"cmp"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// pendingList holds the live updates of one shard that this node has taken and not yet applied, in order, so that a
-// check that saves its event afterwards can count them.
+// pendingList knows the live updates of one shard that this node has not applied, so that checks can count them.
 //
-// It also holds the event of such a check that the node did not take, or then failed to log: the node may be refusing
-// writes, or be standing in for the primary. Its sender is trying again meanwhile. Otherwise each of a burst of
-// attempts would be the first, whenever writes are in trouble.
+// An update is in one of two places. It is in a taken entry from when the node admits it as a write until that entry
+// is finished (pendinginbox.go). It is kept if a check has counted it and no write of it is under way, because the node
+// refused it, failed to log it or stands in for the primary (pendingkept.go). Otherwise each attempt of a burst would be
+// the first, whenever writes are in trouble.
+//
+// Only reads wait for mu, which is held while one is answered. Writes go through the inbox, and the host only tries mu.
 type pendingList struct {
-	mu      sync.Mutex
-	entries []takenEntry // oldest first
-	hashes  []updateHash // apart, for a quick scan
-	updates []pendingUpdate
-	// untaken is how many of the updates are, and forgetAt is no later than the first of their deadlines.
-	untaken  int
-	forgetAt flow.Instant
-	// busy keeps the overlays of entities that have many updates, until any update leaves the list.
-	busy map[string]*entityOverlay
-	slab []byte // for the untaken
+	inbox pendingInbox
+	// schemaVersion is the newest that the node knows of. The shard will refuse an update of an earlier one.
+	schemaVersion *atomic.Uint32
+
+	mu sync.Mutex
+	// entries are the unfinished ones, as of the last look at the inbox.
+	entries []*takenEntry
+	kept    keptUpdates
+	// busy has the overlays of entities with many updates. They last until the next sweep.
+	busy map[string]*engine.Overlay
+	// busyEpoch is the epoch in which this node led the shard when they were made, or 0 if it didn't.
+	busyEpoch replica.Epoch
+	sweepAt   replica.Instant
+	news      inboxNews // scratch space
 }
 
-// takenEntry has an entry's commands, in the gatherer's buffer. Their updates are listed only when a check needs them.
-type takenEntry struct {
-	number   flow.EntryNumber
-	commands []byte
-	listed   int // how many of those bytes
-}
-
+// pendingUpdate is an update, as a batch or a query carries it.
 type pendingUpdate struct {
 	key, body []byte
 	time      int64
-	entry     flow.EntryNumber // 0 if it isn't taken
-	forgetAt  flow.Instant     // for when it isn't taken; 0 unless it is the event of a check
 	version   uint32
 }
 
-// updateHash lets a scan pass over other entities' updates, and over an entity's other updates, without fetching them.
-type updateHash struct{ key, id uint32 }
+// hashKey is the same on every node, since filters of these hashes are handed over.
+func hashKey(key []byte) uint64 { return xxh3.Hash(key) }
 
-func (u *pendingUpdate) hash() updateHash {
-	h := updateHash{key: uint32(maphash.Bytes(keySeed, u.key))}
-	if len(u.body) > 0 {
-		h.id = binary.LittleEndian.Uint32(u.body)
-	}
-	return h
-}
-
-// entityOverlay has an entity's updates among the first scanned of the list.
-type entityOverlay struct {
-	engine.Overlay
-	scanned int
-}
-
-// busyUpdates is the size from which an overlay is worth keeping for its entity's next read.
-const busyUpdates = 4
-
-var (
-	overlays = sync.Pool{New: func() any { return new(entityOverlay) }}
-	keySeed  = maphash.MakeSeed()
+const (
+	// busyUpdates is the size from which an overlay is worth keeping for its entity's next read.
+	busyUpdates = 8
+	// sweepInterval is how long an overlay is kept, and so how long it may count an update that was rejected.
+	sweepInterval = 500 * time.Millisecond
 )
 
-func (o *entityOverlay) release() {
+var overlays = sync.Pool{New: func() any { return new(engine.Overlay) }}
+
+func releaseOverlay(o *engine.Overlay) {
 	o.Reset()
-	o.scanned = 0
 	overlays.Put(o)
 }
 
-// Taken implements flow.Observer.
-func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, commands []byte) {
-	p := &rp.pending[shard]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if n := len(p.entries); n == 0 || p.entries[n-1].number != entry {
-		p.entries = append(p.entries, takenEntry{number: entry})
-	}
-	p.entries[len(p.entries)-1].commands = commands
-}
-
-// listTaken adds the updates of the commands that were taken since it last ran.
-func (p *pendingList) listTaken() {
-	for i := range p.entries {
-		e := &p.entries[i]
-		for command := range codec.Commands(e.commands[e.listed:]) {
-			p.listCommand(e.number, command)
+// readShard answers a query from a copy's state, and from what is pending if the query asks for that.
+func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []byte, clock Clock, wallMs int64, large bool) (answer []byte, position uint64, countsPending bool, err error) {
+	read := func(pending *engine.Overlay) (codec.Verdict, bool) {
+		if large {
+			answer, position, err = v.Machine.Shard.ReadOver(dst, query, pending, wallMs)
+		} else {
+			answer, position, err = v.Machine.Shard.ReadWithin(dst, query, pending, wallMs, SmallAnswerBytes)
 		}
-		e.listed = len(e.commands)
+		if err != nil || pending == nil {
+			return 0, false
+		}
+		return codec.Verdict(answer[len(dst)]), true
 	}
+	version, key, event := codec.EventOfQuery(query)
+	if event.Use.CountsPending() {
+		rp.pending[id].read(clock.Mono(), v, pendingUpdate{key: key, body: event.Body, time: event.Time, version: version}, read)
+	} else {
+		read(nil)
+	}
+	return answer, position, event.Use.CountsPending(), err
 }
 
-func (p *pendingList) listCommand(entry flow.EntryNumber, command []byte) {
-	var batch codec.Batch
-	if !codec.IsCurrent(command) || !batch.Open(command) {
+// read calls answer with the pending updates of a check's entity, and then keeps the check's own unless it is taken.
+//
+// No update leaves the list meanwhile, and one that left earlier is in the shard's state, so none is missed.
+func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answer func(*engine.Overlay) (_ codec.Verdict, answered bool)) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.refresh(now, v)
+
+	hash := hashKey(own.key)
+	o, wasBusy := p.busy[string(own.key)]
+	if !wasBusy {
+		o = p.newOverlay(own.key, hash)
+	}
+	o.Incomplete = o.Incomplete || p.kept.mayHaveDropped(hash)
+	verdict, answered := answer(o)
+	if answered && verdict.Outcome() == codec.Saved && !verdict.Taken() {
+		p.kept.add(hash, own, now+keptFor(v))
+	}
+	if wasBusy {
 		return
 	}
-	for range batch.Count {
-		key, body, time := batch.Next()
-		update := pendingUpdate{key: key, body: body, time: time, entry: entry, version: batch.Version}
-		if key != nil && !p.adopt(&update) {
-			p.add(update)
-		}
+	for body := range o.Saved() {
+		p.kept.remove(hash, body)
 	}
-}
-
-// keep returns a copy of some bytes.
-func (p *pendingList) keep(data []byte) []byte {
-	const slabBytes = 4 << 10
-	if len(data) > slabBytes/2 {
-		return bytes.Clone(data)
-	}
-	if len(data) > cap(p.slab)-len(p.slab) {
-		p.slab = make([]byte, 0, slabBytes)
-	}
-	p.slab = append(p.slab, data...)
-	return p.slab[len(p.slab)-len(data):]
-}
-
-func (p *pendingList) add(u pendingUpdate) {
-	p.hashes, p.updates = append(p.hashes, u.hash()), append(p.updates, u)
-}
-
-// adopt reports whether the list ends, or nearly, with the same update untaken, which it then marks as taken. That is
-// how a check that leaves its event out arrives. Missing one costs only room, since an overlay counts each ID once.
-func (p *pendingList) adopt(taken *pendingUpdate) bool {
-	const reach = 8
-	if p.untaken == 0 {
-		return false
-	}
-	for i := max(len(p.updates)-reach, 0); i < len(p.updates); i++ {
-		if u := &p.updates[i]; u.entry == 0 && u.equals(taken) {
-			u.entry = taken.entry
-			p.untaken--
-			return true
-		}
-	}
-	return false
-}
-
-func (u *pendingUpdate) equals(other *pendingUpdate) bool {
-	return u.time == other.time && u.version == other.version && bytes.Equal(u.body, other.body) && bytes.Equal(u.key, other.key)
-}
-
-// Finished implements flow.Observer.
-func (rp *ReadPath) Finished(now flow.Instant, shard shardmap.ShardID, entry flow.EntryNumber, applied bool) {
-	p := &rp.pending[shard]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.untaken > 0 {
-		p.listTaken() // the entry may adopt some
-	}
-	p.entries = slices.DeleteFunc(p.entries, func(e takenEntry) bool { return e.number == entry })
-	if len(p.updates) == 0 {
+	if o.Len() < busyUpdates {
+		releaseOverlay(o)
 		return
 	}
-	p.prune(now, func(u *pendingUpdate) bool {
-		if u.entry != entry {
-			return false
-		}
-		u.entry = 0
-		return applied
-	})
+	// Only on a primary does every write come through this list.
+	if p.busyEpoch != 0 {
+		o.CatchUp = p.listNewlyTaken
+	}
+	if p.busy == nil {
+		p.busy = map[string]*engine.Overlay{}
+	}
+	p.busy[string(own.key)] = o
 }
 
-// prune drops the updates that are done, and the untaken ones that no check brought or that have been kept long enough.
-func (p *pendingList) prune(now flow.Instant, done func(*pendingUpdate) bool) {
-	kept, surplus := 0, 0
-	if p.untaken > flow.MaxUntaken {
-		surplus = p.untaken - flow.MaxUntaken/2
-	}
-	p.untaken, p.forgetAt = 0, flow.Never
-	for i := range p.updates {
-		u := &p.updates[i]
-		switch {
-		case done(u), u.entry == 0 && now >= u.forgetAt:
-			continue
-		case u.entry == 0 && surplus > 0:
-			surplus--
-			continue
-		case u.entry == 0:
-			p.untaken, p.forgetAt = p.untaken+1, min(p.forgetAt, u.forgetAt)
+// unlock lets the inbox drop the entries that finish unseen, unless the list has something that they could concern.
+func (p *pendingList) unlock() {
+	p.inbox.watched.Store(p.isWatching())
+	p.mu.Unlock()
+}
+
+func (p *pendingList) isWatching() bool { return len(p.busy) > 0 || !p.kept.isEmpty() }
+
+// newOverlay collects an entity's updates. It goes through the hashes of all taken updates, which takes less time than
+// keeping an index of them would.
+func (p *pendingList) newOverlay(key []byte, hash uint64) *engine.Overlay {
+	o := overlays.Get().(*engine.Overlay)
+	for _, u := range p.kept.ofEntity(hash) {
+		if bytes.Equal(u.key, key) && !o.Add(u.version, u.time, u.body, false) {
+			return o
 		}
-		p.hashes[kept], p.updates[kept] = p.hashes[i], *u
-		kept++
 	}
-	p.hashes, p.updates = p.hashes[:kept], slices.Delete(p.updates, kept, len(p.updates))
-	if kept == 0 && cap(p.updates) > flow.MaxUntaken {
-		p.hashes, p.updates = nil, nil
+	for _, e := range p.entries {
+		for i, other := range e.hashes {
+			if other == hash && bytes.Equal(e.updates[i].key, key) {
+				e.updates[i].countIn(o)
+			}
+		}
 	}
+	return o
+}
+
+// refresh acts on what has come into the inbox, and on the time.
+func (p *pendingList) refresh(now replica.Instant, v *View) {
+	var epoch replica.Epoch
+	if v.LeaseUntil != 0 {
+		epoch = v.Epoch
+	}
+	if epoch != p.busyEpoch || now >= p.sweepAt {
+		p.dropBusy()
+		p.busyEpoch = epoch
+	}
+	p.inbox.take(&p.news)
+	p.entries = emptied(p.entries)
+	for _, state := range p.news.entries {
+		if state.finished {
+			p.finish(now, state)
+		} else {
+			p.list(state)
+			p.entries = append(p.entries, state.entry)
+		}
+	}
+	for _, transfer := range p.news.transfers {
+		p.inherit(now, transfer)
+	}
+	if now >= p.sweepAt {
+		p.sweepAt = now + sweepInterval
+		p.kept.sweep(now, v.Leads && v.Writes.refusesEverything())
+	}
+}
+
+// listNewlyTaken adds to the busy overlays what was taken since refresh. A read that has been held up would otherwise
+// find the shard changed by an update that its overlay has never seen.
+func (p *pendingList) listNewlyTaken() {
+	p.inbox.peek(&p.news)
+	for _, state := range p.news.entries {
+		p.list(state)
+	}
+}
+
+func (p *pendingList) dropBusy() {
 	for _, o := range p.busy {
-		o.release()
+		releaseOverlay(o)
 	}
 	clear(p.busy)
 }
 
-// read calls its argument with the updates of a check's entity, its own among them. taken says that the event is in the node's hands as a write.
-//
-// No update leaves the list meanwhile, and one that left earlier is in the state, so none is missed.
-func (p *pendingList) read(now flow.Instant, own pendingUpdate, read func(*engine.Overlay)) (taken bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.listTaken()
-	// While writes are refused, an event is due at nearly every read, and each pruning costs all the overlays.
-	if p.untaken > flow.MaxUntaken || p.untaken > 0 && now-p.forgetAt >= flow.MaxBacklog {
-		p.prune(now, func(*pendingUpdate) bool { return false })
-	}
-	hash := own.hash()
-	taken = len(own.body) == 0 || p.noteCheck(now, hash, own)
-
-	o, wasBusy := p.busy[string(own.key)]
-	if !wasBusy {
-		o = overlays.Get().(*entityOverlay)
-	}
-	hashes, i := p.hashes, o.scanned
-	for ; i < len(hashes); i++ {
-		if hashes[i].key != hash.key {
+// list parses the commands that an entry has gained.
+func (p *pendingList) list(state entryState) {
+	e := state.entry
+	for command := range codec.Commands(state.commands[e.listedBytes:]) {
+		var batch codec.Batch
+		if !codec.IsCurrent(command) || !batch.Open(command) {
 			continue
 		}
-		if u := &p.updates[i]; bytes.Equal(u.key, own.key) && !o.Add(u.version, u.time, u.body) {
-			break
+		for range batch.Count {
+			key, body, time := batch.Next()
+			if key == nil {
+				break
+			}
+			e.hashes = append(e.hashes, hashKey(key))
+			e.updates = append(e.updates, takenUpdate{pendingUpdate: pendingUpdate{key, body, time, batch.Version}})
+			if o := p.busy[string(key)]; o != nil {
+				e.updates[len(e.updates)-1].countIn(o)
+			}
 		}
 	}
-	o.scanned = i
-	read(&o.Overlay)
-	switch {
-	case wasBusy:
-	case o.Len() < busyUpdates:
-		o.release()
-	case p.busy == nil:
-		p.busy = map[string]*entityOverlay{string(own.key): o}
-	default:
-		p.busy[string(own.key)] = o
-	}
-	return taken
+	e.listedBytes = len(state.commands)
 }
 
-// noteCheck makes sure that the list has a check's event, and reports whether it is taken.
-func (p *pendingList) noteCheck(now flow.Instant, hash updateHash, own pendingUpdate) (taken bool) {
-	own.forgetAt = now + flow.UntakenFor
-	for i, other := range slices.Backward(p.hashes) {
-		if u := &p.updates[i]; other == hash && u.equals(&own) {
-			u.forgetAt = own.forgetAt
-			return u.entry != 0
+// finish keeps those of an entry's counted updates that the shard has not saved, since their senders will try again.
+func (p *pendingList) finish(now replica.Instant, state entryState) {
+	e, version := state.entry, p.schemaVersion.Load()
+	if p.isWatching() {
+		p.list(state)
+	}
+	for i := range e.updates {
+		switch u := &e.updates[i]; {
+		case state.applied && u.version >= version:
+			p.kept.remove(e.hashes[i], u.body)
+		case u.counted:
+			p.kept.add(e.hashes[i], u.pendingUpdate, now+KeptFor)
 		}
 	}
-	if p.untaken == 0 {
-		p.forgetAt = own.forgetAt
+	if !state.applied {
+		p.dropBusy() // they say that its updates are taken
 	}
-	own.key, own.body = p.keep(own.key), p.keep(own.body)
-	p.add(own)
-	p.untaken++
-	return false
+	if len(p.busy) == 0 { // or they may point into it
+		state.recycle()
+	}
 }
 
-// readShard answers a query from a copy's state, and from what is pending if the query asks for that.
-func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, shard *engine.Shard, query []byte, clock Clock, wallMs int64, large bool) (answer []byte, position uint64, err error) {
-	read := func(pending *engine.Overlay) {
-		if large {
-			answer, position, err = shard.ReadOver(dst, query, pending, wallMs)
-		} else {
-			answer, position, err = shard.ReadWithin(dst, query, pending, wallMs, SmallAnswerBytes)
+// sweepPending lets go of what the shards that nobody reads no longer need.
+func (h *Host) sweepPending() {
+	var noCopy View
+	for id := range h.readPath.pending {
+		// A reader that holds the lock sweeps by itself.
+		if p := &h.readPath.pending[id]; p.mu.TryLock() {
+			if h.now.Mono >= p.sweepAt {
+				p.refresh(h.now.Mono, cmp.Or(h.readPath.View(shardmap.ShardID(id)), &noCopy))
+			}
+			p.unlock()
 		}
 	}
-	version, key, event := codec.EventOfQuery(query)
-	if !event.Use.CountsPending() {
-		read(nil)
-		return answer, position, err
-	}
-	own := pendingUpdate{key: key, body: event.Body, time: event.Time, version: version}
-	taken := rp.pending[id].read(clock.Mono(), own, read)
-	if err == nil && (taken || codec.Outcome(answer[len(dst)]) == codec.Duplicate) {
-		answer[len(dst)] |= byte(codec.VerdictTaken)
-	}
-	return answer, position, err
 }

@@ -1,87 +1,251 @@
 package host
 
 import (
-	"bytes"
-	"encoding/binary"
-	"slices"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// oneUpdate returns a live command with one update, whose key and ID repeat a byte.
-func oneUpdate(fill byte) (command []byte, update pendingUpdate) {
-	update = pendingUpdate{key: bytes.Repeat([]byte{fill}, 8), body: bytes.Repeat([]byte{fill}, codec.IDBytes), time: 1, version: 1}
-	command = []byte{byte(codec.KindLive), 0, 0, 1, 1}
-	command = append(codec.AppendTime(command, update.time), byte(len(update.key)))
-	command = append(binary.AppendUvarint(command, uint64(2*len(update.body))), update.key...)
-	return append(append(command, 0), update.body...), update
+const (
+	cardSchema = `
+fields: {card: string, note: string}
+entities:
+  card:
+    key: card
+    objects:
+      attempts: {counter: {}, keep: 1h, bucket: 1s}
+      notes: {sequence: {fields: [note], limit: 1}, keep: 1h}
+`
+	noon = 1_800_000_000_000
+)
+
+// primary is the read path and the gatherer of a node that leads one shard.
+type primary struct {
+	*testing.T
+	readPath *ReadPath
+	gatherer *flow.Gatherer[int]
+	view     *View
+	codec    *codec.Codec
+	applier  engine.Applier
+	now      replica.Instant
+	events   int
 }
 
-func TestLaterEntriesLeaveTheBytesOfPendingUpdatesAlone(t *testing.T) {
-	rp := NewReadPath(1)
-	p, gatherer := &rp.pending[0], flow.NewGatherer[int](1, rp)
-	propose := func(fill byte) (*flow.Entry[int], pendingUpdate) {
-		command, update := oneUpdate(fill)
-		if !gatherer.Admit(0, flow.Write[int]{Command: command}) {
-			t.Fatal("a write was refused")
-		}
-		return gatherer.Seal(0, flow.FullRound, nil)[0], update
+func newPrimary(t *testing.T) *primary {
+	p := &primary{T: t, readPath: NewReadPath(1), now: time.Second}
+	p.gatherer = flow.NewGatherer[int](1, p.readPath)
+	p.view = &View{Machine: &store.Machine{Shard: engine.NewShard(engine.NewPool(), [16]byte{}, 0, 1)}}
+	t.Cleanup(p.view.Machine.Shard.Close)
+	p.view.Leads, p.view.Epoch, p.view.LeaseUntil = true, 1, flow.Never
+	p.apply(codec.AppendCommand(nil, codec.SetRules(codec.NewestRules)))
+	p.setSchema(1)
+	return p
+}
+
+func (p *primary) WallMs() int64         { return noon + p.now.Milliseconds() }
+func (p *primary) Mono() replica.Instant { return p.now }
+
+func (p *primary) setSchema(version uint32) {
+	s, err := schema.Parse([]byte(cardSchema))
+	if err != nil {
+		p.Fatal(err)
 	}
-	failing, failed := propose(1)
-	_, inFlight := propose(2)
-	p.listTaken()
-	if !p.noteCheck(0, failed.hash(), failed) {
-		t.Fatal("the check's event was not taken")
+	s.Version = version
+	p.codec = codec.New(s, [16]byte{}, 1)
+	p.readPath.noteSchemaVersion(version)
+	p.apply(codec.AppendCommand(nil, codec.SetSchema(s)))
+}
+
+func (p *primary) apply(data []byte) {
+	shard := p.view.Machine.Shard
+	p.applier.Apply([]engine.Job{{Shard: shard, Index: shard.Index() + 1, Stamp: p.WallMs(), Data: data}})
+}
+
+func (p *primary) newEvent(card, note string) []codec.Update {
+	p.events++
+	event := api.Event{ID: fmt.Sprint(p.events), Time: time.UnixMilli(p.WallMs()), Fields: []api.Field{api.String("card", card), api.String("note", note)}}
+	updates, _, _, err := p.codec.NewEncoder().Append(nil, nil, &event)
+	if err != nil {
+		p.Fatal(err)
 	}
-	gatherer.Finish(0, failing, false)
-	buffers := map[*byte]bool{}
-	for fill := byte(3); fill < 10; fill++ {
-		entry, checked := propose(fill)
-		buffers[&p.entries[len(p.entries)-1].commands[0]] = true
-		p.listTaken()
-		p.noteCheck(0, checked.hash(), checked) // even a check's event must leave once it is applied
-		gatherer.Finish(0, entry, true)
+	return updates
+}
+
+// take admits an event, and returns its entry.
+func (p *primary) take(event []codec.Update) *flow.Entry[int] {
+	var builder codec.Builder
+	builder.ResetLive(p.codec)
+	builder.Add(event[0].Data)
+	if !p.gatherer.Admit(p.now, flow.Write[int]{Command: builder.AppendTo(nil)}) {
+		p.Fatal("a write was refused")
 	}
-	if len(buffers) != 1 {
-		t.Errorf("the later entries took %d buffers, and should share one", len(buffers))
+	return p.gatherer.Seal(p.now, flow.FullRound, nil)[0]
+}
+
+func (p *primary) commit(entry *flow.Entry[int]) {
+	p.apply(entry.Data)
+	p.gatherer.Finish(p.now, entry, true)
+}
+
+// check returns a card's attempts with the event, followed by + if they are incomplete, and by ! if the event is taken.
+func (p *primary) check(card string, event []codec.Update) string {
+	var plan codec.Plan
+	p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: card, Object: "attempts", Window: time.Hour}})
+	p.codec.SaveAfter(&plan, event)
+	query, answers := &plan.Queries[0], make([]api.Answer, 1)
+	data, _, _, err := p.readPath.readShard(nil, 0, p.view, query.Data, p, p.WallMs(), false)
+	clear(query.Data) // a node reuses its buffer
+	if err != nil || query.Decode(data, answers) != nil {
+		p.Fatalf("the check failed: %v", err)
 	}
-	if len(p.updates) != 2 || !p.updates[0].equals(&failed) || !p.updates[1].equals(&inFlight) {
-		t.Errorf("the list holds %+v, want %+v and %+v", p.updates, failed, inFlight)
-	}
-	if len(p.entries) != 1 {
-		t.Errorf("there are %d entries, want one", len(p.entries))
+	marks := map[bool]string{false: "+"}[answers[0].Complete] + map[bool]string{true: "!"}[query.Verdict.Taken()]
+	return fmt.Sprint(answers[0].Value, marks)
+}
+
+func (p *primary) expect(card string, event []codec.Update, want any) {
+	p.Helper()
+	if got := p.check(card, event); got != fmt.Sprint(want) {
+		p.Fatalf("at %v, %s has %s attempts, want %v", p.now, card, got, want)
 	}
 }
 
-func TestTheEventOfACheckOutlivesItsRequest(t *testing.T) {
-	p := &NewReadPath(1).pending[0]
-	_, request := oneUpdate(1)
-	p.noteCheck(0, request.hash(), request)
-	clear(request.key)
-	clear(request.body)
-	if _, want := oneUpdate(1); len(p.updates) != 1 || !p.updates[0].equals(&want) {
-		t.Errorf("the list holds %+v, want only %+v", p.updates, want)
+func (p *primary) expectNothingKept() {
+	p.Helper()
+	if used := p.readPath.keptBudget.used.Load(); used != 0 {
+		p.Errorf("%d bytes are still kept", used)
 	}
+}
+
+func TestRefusedEventsCountForAsLongAsTheirSendersTry(t *testing.T) {
+	p := newPrimary(t)
+	for n := 1; n <= 140; n++ {
+		p.expect("c", p.newEvent("c", ""), n)
+		p.now += 250 * time.Millisecond
+	}
+	p.view.Writes = DiskExhausted // no sender can have windows marked
+	p.now += 2 * KeptFor
+	p.expect("c", p.newEvent("c", ""), 141)
+	p.view.Writes = Accepted
+	p.now += KeptFor
+	p.expect("c", p.newEvent("other", ""), "0!")
+	p.expectNothingKept()
+}
+
+func TestAKeptEventLeavesOnceItIsSaved(t *testing.T) {
+	p := newPrimary(t)
+	var events [][]codec.Update
+	for n := 1; n <= 3*busyUpdates; n++ {
+		events = append(events, p.newEvent("c", ""))
+		p.expect("c", events[n-1], n)
+	}
+	for _, event := range events {
+		entry := p.take(event)
+		p.expect("c", event, fmt.Sprint(len(events), "!"))
+		p.commit(entry)
+		p.expect("c", event, fmt.Sprint(len(events), "!"))
+	}
+	p.expectNothingKept()
+}
+
+func TestACountedEventOutlastsItsEntry(t *testing.T) {
+	for name, spoil := range map[string]func(*primary, *flow.Entry[int]){
+		"that fails":                  func(p *primary, e *flow.Entry[int]) { p.gatherer.Finish(p.now, e, false) },
+		"that a new schema overtakes": func(p *primary, e *flow.Entry[int]) { p.setSchema(p.codec.Schema().Version + 1); p.commit(e) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPrimary(t)
+			for n := 1; n <= 6; n++ {
+				event := p.newEvent("c", "")
+				entry := p.take(event)
+				p.expect("c", event, fmt.Sprint(n, "!"))
+				spoil(p, entry)
+				for range 3 { // these reuse the buffers
+					other := p.newEvent("other", "")
+					entry = p.take(other)
+					p.check("other", other)
+					p.commit(entry)
+				}
+			}
+		})
+	}
+}
+
+func TestAnEntityWhoseEventsWereDroppedIsIncomplete(t *testing.T) {
+	p := newPrimary(t)
+	p.expect("early", p.newEvent("early", ""), 1)
+	long := strings.Repeat("x", 1000)
+	for n := range maxKeptBytes / len(long) {
+		card := fmt.Sprint("flood", n)
+		p.check(card, p.newEvent(card, long))
+	}
+	if used := p.readPath.keptBudget.used.Load(); used > maxKeptBytes {
+		t.Errorf("%d bytes are kept", used)
+	}
+	p.expect("untouched", p.newEvent("untouched", ""), 1)
+	p.now += KeptFor - time.Second
+	p.expect("early", p.newEvent("early", ""), "1+")
+	for range 2 {
+		p.now += KeptFor
+		p.check("other", p.newEvent("other", ""))
+	}
+	p.expect("early", p.newEvent("early", ""), 1)
+}
+
+func TestAReadThatIsHeldUpDelaysNoWrite(t *testing.T) {
+	p := newPrimary(t)
+	for n := 1; n <= busyUpdates; n++ {
+		p.expect("c", p.newEvent("c", ""), n)
+	}
+	key, _, _ := codec.SplitUpdate(p.newEvent("c", "")[0].Data)
+	p.readPath.pending[0].read(p.now, p.view, pendingUpdate{key: key}, func(*engine.Overlay) (codec.Verdict, bool) {
+		// Each of these would wait for this very goroutine, if it needed the list's lock.
+		p.commit(p.take(p.newEvent("c", "")))
+		(&Host{readPath: p.readPath, now: Time{Mono: p.now + time.Second}}).sweepPending()
+		return 0, false
+	})
+	p.expect("c", p.newEvent("c", ""), busyUpdates+2)
+}
+
+func TestASuccessorCountsWhatItIsHanded(t *testing.T) {
+	old, successor := newPrimary(t), newPrimary(t)
+	long := strings.Repeat("x", 1000)
+	old.expect("dropped", old.newEvent("dropped", ""), 1)
+	for range maxTransferBytes / len(long) {
+		old.check("flood", old.newEvent("flood", long))
+	}
+	old.expect("c", old.newEvent("c", ""), 1)
+	gathered := old.newEvent("c", "")
+	old.take(gathered)
+	old.expect("c", gathered, "2!")
+
+	r := varint.NewReader(old.readPath.pending[0].transfer(old.now).append(nil))
+	successor.readPath.pending[0].inbox.addTransfer(readPendingTransfer(&r))
+	if !r.Done() {
+		t.Fatal("the transfer is malformed")
+	}
+	successor.events = old.events
+	successor.expect("c", successor.newEvent("c", ""), 3)
+	successor.expect("c", gathered, 3)
+	successor.expect("dropped", successor.newEvent("dropped", ""), "1+")
 }
 
 func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
-	live, update := oneUpdate(2)
-	var chunk codec.Builder
-	chunk.ResetImport(codec.New(&schema.Schema{Version: 1}, [16]byte{}, 1), codec.ChunkHeader{})
-	data := binary.LittleEndian.AppendUint16(codec.AppendTime(nil, update.time), uint16(len(update.key)))
-	chunk.Add(slices.Concat(data, update.key, update.body))
-	imported := chunk.AppendTo(nil)
-	if !new(codec.Batch).Open(imported) {
-		t.Fatal("the import is malformed")
-	}
-	rp := NewReadPath(1)
-	rp.Taken(0, 1, codec.AppendCommand(codec.AppendCommand(nil, imported), live))
-	p := &rp.pending[0]
-	p.listTaken()
-	if len(p.updates) != 1 || !p.updates[0].equals(&update) {
-		t.Errorf("the list holds %+v, want only %+v", p.updates, update)
-	}
+	p := newPrimary(t)
+	var chunk, live codec.Builder
+	chunk.ResetImport(p.codec, codec.ChunkHeader{})
+	chunk.Add(p.newEvent("c", "")[0].Data)
+	live.ResetLive(p.codec)
+	live.Add(p.newEvent("c", "")[0].Data)
+	p.readPath.Taken(0, 1, codec.AppendCommand(codec.AppendCommand(nil, chunk.AppendTo(nil)), live.AppendTo(nil)))
+	p.expect("c", p.newEvent("c", ""), 2)
 }

@@ -23,6 +23,7 @@ const (
 	DiskBehind
 	DiskExhausted
 	OldRules
+	OldSchema
 	TooFewCopies
 	Restoring
 	MemoryShort // only of imports, and of the updates that package pressure picks
@@ -42,6 +43,7 @@ var refusals = [...]struct {
 	DiskBehind:    {wire.Overloaded, "disk_behind", "the primary's disk is not keeping up"},
 	DiskExhausted: {wire.Overloaded, "disk_full", "a disk that the shard needs is full, and its reserve is used up"},
 	OldRules:      {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
+	OldSchema:     {wire.WrongSchema, "old_schema", "the shard has yet to apply the schema that the events were encoded with"},
 	TooFewCopies:  {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:     {wire.Unavailable, "restoring", "a backup is being restored"},
 	MemoryShort:   {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},
@@ -59,6 +61,8 @@ func (r Refusal) Status() wire.Status { return refusals[r].status }
 
 // OnlyEvents reports whether commands other than events may still be proposed.
 func (r Refusal) OnlyEvents() bool { return r > TooFewCopies }
+
+func (r Refusal) refusesEverything() bool { return r > NotPrimary && !r.OnlyEvents() }
 
 // Lasting reports whether the refusal is likely to outlast a caller's timeout.
 func (r Refusal) Lasting() bool { return r >= TooFewCopies || r == DiskExhausted }

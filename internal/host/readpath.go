@@ -29,6 +29,10 @@ type View struct {
 	Rules codec.Rules
 	// MembershipDigest is set if the copy may answer half of a pair read.
 	MembershipDigest uint64
+	// SchemaVersion, of a serving primary, is the one that the shard has applied, as far as the map has called for it.
+	SchemaVersion uint32
+	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
+	MayMissUntil replica.Instant
 }
 
 // ReadPath decides whether a copy may answer. It is safe for concurrent use, and takes a lock only for what is pending.
@@ -39,15 +43,26 @@ type ReadPath struct {
 	settled       []atomic.Uint64 // each view's MembershipDigest, while the copy has applied all that it has fsynced
 	skew          atomic.Int64
 	restoring     atomic.Bool
+	schemaVersion atomic.Uint32 // the newest that the map or a shard has shown
+	keptBudget    keptBudget
 }
 
 // NewReadPath returns the read path of a node that has no copies yet.
 func NewReadPath(shards int) *ReadPath {
 	rp := &ReadPath{views: make([]atomic.Pointer[View], shards+1), refusingUntil: make([]atomic.Int64, shards+1)}
 	rp.pending = make([]pendingList, shards)
+	rp.keptBudget.share = int64(maxKeptBytes / max(shards, 1))
+	for i := range rp.pending {
+		rp.pending[i].schemaVersion, rp.pending[i].kept.budget = &rp.schemaVersion, &rp.keptBudget
+	}
 	rp.settled = make([]atomic.Uint64, shards+1)
 	rp.skew.Store(inDoubt)
 	return rp
+}
+
+// noteSchemaVersion is called only by the host.
+func (rp *ReadPath) noteSchemaVersion(version uint32) {
+	rp.schemaVersion.Store(max(version, rp.schemaVersion.Load()))
 }
 
 // slot numbers the shards, and then the catalog.
@@ -70,6 +85,8 @@ func (h *Host) publish(g *group) {
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
 	v.Room, v.MembershipDigest = h.roomOf(g), h.pairDigest(g)
+	v.SchemaVersion = h.appliedSchema(g, &v)
+	v.MayMissUntil = h.mayMissUntil(g, &v)
 	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {
 		return
@@ -83,6 +100,7 @@ func (h *Host) publish(g *group) {
 		}
 		h.seekLease(g)
 	}
+	h.noteHandover(g, g.view, &v)
 	published := v
 	g.view = &published
 	slot, _ := h.readPath.slot(g.id)
@@ -173,10 +191,13 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 	}
 
 	now, streamsReached := Time{WallMs: clock.WallMs()}, v.Machine.Shard.StreamsReached()
-	var err error
+	var (
+		countsPending bool
+		err           error
+	)
 	reply.Body = dst
 	if len(r.Query) > 0 {
-		reply.Body, reply.Position, err = rp.readShard(dst, r.Shard, v.Machine.Shard, r.Query, clock, now.WallMs, large)
+		reply.Body, reply.Position, countsPending, err = rp.readShard(dst, r.Shard, v, r.Query, clock, now.WallMs, large)
 	}
 	// The process may have been paused at any point so far, so time is checked last.
 	now.Mono = clock.Mono()
@@ -209,6 +230,7 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 	if streamsReached != 0 {
 		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
 	}
+	reply.MayMissConcurrent = countsPending && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil)
 	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono)
 	return reply, Reply
 }

@@ -22,6 +22,19 @@ func (h *Host) appliedRules(g *group) codec.Rules {
 	return g.rules.applied.OrFirst()
 }
 
+// appliedSchema returns the View's SchemaVersion. It takes the shard's lock only in a new epoch, or while the shard is behind the map.
+func (h *Host) appliedSchema(g *group, v *View) uint32 {
+	if g.id == shardmap.Catalog || v.LeaseUntil == 0 {
+		return 0
+	}
+	if last := g.view; last != nil && last.Epoch == v.Epoch && last.SchemaVersion >= h.shards.Schema.Version {
+		return last.SchemaVersion
+	}
+	version := g.machine.Shard.SchemaVersion()
+	h.readPath.noteSchemaVersion(version)
+	return version
+}
+
 // logRules puts the map's rules into a primary's log, unless they are there. It runs before any other proposal, so a
 // new shard takes them while it is empty, and a schema never comes before the rules that it needs.
 func (h *Host) logRules(g *group) {
@@ -38,10 +51,15 @@ func (h *Host) logRules(g *group) {
 	}
 }
 
-// RefusalOf is Writes for one command, which may need rules that the shard lacks, or memory that is kept for live events.
+// RefusalOf is Writes for one command, which may need rules or a schema that the shard lacks, or memory that is kept for live events.
 func (v *View) RefusalOf(command []byte) Refusal {
 	if v.Writes != NotPrimary && codec.RulesOfCommand(command) > v.Rules {
 		return OldRules
+	}
+	// The shard might reach that schema before it applied the event, whose check it has just refused to answer. The check
+	// would then ask again, and find its own event saved.
+	if v.Writes == Accepted && v.SchemaVersion != 0 && codec.SchemaOfLive(command) > v.SchemaVersion {
+		return OldSchema
 	}
 	if v.Writes == Accepted && v.Memory > pressure.None && codec.KindOf(command) == codec.KindImport {
 		return MemoryShort

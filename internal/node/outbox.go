@@ -16,6 +16,8 @@ type outbox struct {
 	stream *socket.Stream
 	// firstRelease marks a client that would take Reply.RefusingWrites or StreamLagMs for a malformed reply.
 	firstRelease bool
+	// secondRelease marks one that would do so with Reply.MayMissConcurrent.
+	secondRelease bool
 	// sent is called after each write to the stream.
 	sent func()
 	// sender belongs to the writeQueue's lock.
@@ -47,6 +49,7 @@ func (o *outbox) append(r wire.Reply) {
 	if o.firstRelease {
 		r.RefusingWrites, r.StreamLagMs = false, 0
 	}
+	r.MayMissConcurrent = r.MayMissConcurrent && !o.secondRelease
 	if len(o.waiting)+len(r.Body) > idleBufferBytes/2 && cap(o.waiting) < len(largeBuffer{}) {
 		o.waiting = append(largeBuffers.Get().(*largeBuffer)[:0], o.waiting...)
 	}

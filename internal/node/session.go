@@ -68,7 +68,7 @@ func (n *Node) ServeClient(conn net.Conn, rules codec.Rules, rights func() wire.
 		node: n, stream: stream, in: wire.NewReader(stream, wire.MaxMessageBytes), buffers: connBuffers{conn: stream},
 		currentRights: rights, audit: audit, nodesChanged: n.nodesChanged.Load(), returned: newSignal(),
 	}
-	s.out = &outbox{stream: stream, firstRelease: rules < codec.RulesV2, sent: func() { n.countBuffers(&s.buffers) }}
+	s.out = &outbox{stream: stream, firstRelease: rules < codec.RulesV2, secondRelease: rules < codec.RulesV3, sent: func() { n.countBuffers(&s.buffers) }}
 	defer n.buffers.forget(&s.buffers)
 	s.in.Large = s.reserve
 	defer func() { n.largeRequests.Release(s.reserved) }()

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,10 @@ type asyncSave struct {
 	predicted api.Result
 	rejected  atomic.Pointer[api.Result]
 
+	// awaited is how many of the first attempt and the check must still end before the event may be sent again. A check
+	// that excludes its event may have to ask again, and the retry must not overtake that.
+	awaited atomic.Int32
+
 	event          [1]api.Event
 	inlineAttempts [4]firstAttempt
 }
@@ -50,6 +55,9 @@ type firstAttempt struct {
 func newAsyncSave(c *checkCall, current *codec.Codec, e *encoding, undeclared int) *asyncSave {
 	s := &asyncSave{dispatcher: c.dispatcher, onResult: c.check.OnResult, undeclared: undeclared}
 	s.call = call{owner: s, ctx: context.Background(), only: c.only}
+	if c.excludes {
+		s.awaited.Store(2)
+	}
 	s.event[0] = *c.check.Event
 	s.event[0].Fields = append([]api.Field(nil), c.check.Event.Fields...) // the caller gets its own back with the answers
 	s.predicted.ID = s.event[0].ID
@@ -152,6 +160,19 @@ func (s *asyncSave) encodeAgain() {}
 
 // finish ends the first attempt.
 func (s *asyncSave) finish() {
+	undecided := slices.ContainsFunc(s.write.updates, func(u update) bool { return u.outcome.Retryable() })
+	if !undecided || s.awaited.Add(-1) <= 0 {
+		s.retryUndecided()
+	}
+}
+
+func (s *asyncSave) checkEnded() {
+	if s.awaited.Add(-1) == 0 {
+		s.retryUndecided()
+	}
+}
+
+func (s *asyncSave) retryUndecided() {
 	w := &s.write
 	var undecided []int
 	inDoubt := false

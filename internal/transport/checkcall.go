@@ -32,10 +32,12 @@ type checkCall struct {
 	planned    bool // at least once
 	stale      bool // a shard has another schema version
 
-	upgraded    bool       // the cluster has RulesV2
-	savesAfter  bool       // the event is saved behind the answers
-	save        *asyncSave // which does that
-	beforeEvent bool       // it is asking the questions that exclude an event that is yet to be saved first
+	upgraded    bool              // the cluster has RulesV2
+	savesAfter  bool              // the event is saved behind the answers
+	excludes    bool              // some question leaves the event out
+	named       *codec.NamedCheck // that the answers are of
+	save        *asyncSave        // which does that
+	beforeEvent bool              // it is asking the questions that exclude an event that is yet to be saved first
 
 	inlineQueries [4]query
 }
@@ -231,6 +233,7 @@ func (c *checkCall) finish() {
 	savesLater := c.savesAfter && !c.mustSave()
 	if savesLater {
 		c.predictResult()
+		defer c.save.checkEnded()
 	}
 	if c.err == nil && c.check.Name != "" {
 		c.stampNamed()

@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -11,17 +12,25 @@ import (
 // for questions that exclude the event.
 
 // chooseDispatcher decides how long the check waits for a primary. Only a primary knows the events that race with a
-// check, so one with SaveAfter doesn't leave a primary that is merely slow: whoever could slow one down could then pass
+// check, so one that saves after or excludes its event doesn't leave a primary that is merely slow: whoever could slow one down could then pass
 // a limit.
 //
 // A cluster that is being upgraded saves first, which promises more.
 func (c *checkCall) chooseDispatcher(client *Client) {
 	c.upgraded = client.directory.view().Rules >= codec.RulesV2
 	c.savesAfter = c.check.Save == api.SaveAfter && c.check.Event != nil && c.upgraded
+	c.excludes = c.check.Saves() && hasExcludingQuestion(&c.check, client.directory.view().Schema)
 	c.dispatcher = client.reads
-	if c.check.Read == api.ReadPrimaryOnly || c.savesAfter && c.check.Read == api.ReadPrimary {
+	if c.check.Read == api.ReadPrimaryOnly || c.check.Read == api.ReadPrimary && (c.savesAfter || c.excludes) {
 		c.dispatcher = client.primaryReads
 	}
+}
+
+func hasExcludingQuestion(check *api.Check, s *schema.Schema) bool {
+	if named := s.Check(check.Name); named != nil {
+		return slices.ContainsFunc(named.Values, func(v schema.CheckValue) bool { return v.ExcludeEvent })
+	}
+	return slices.ContainsFunc(check.Questions, func(q api.Question) bool { return q.ExcludeEvent })
 }
 
 func excludesEvent(q codec.Query) bool { return q.ExcludesEvent }

@@ -83,6 +83,8 @@ func (c *checkCall) decode(planned *codec.Query, answers []byte, reply *wire.Rep
 		Role: reply.Role.String(), Node: from.name, Shard: planned.Shard, Epoch: reply.Epoch, Position: reply.Position,
 		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond, RefusingWrites: reply.RefusingWrites,
 		StreamLag: time.Duration(reply.StreamLagMs) * time.Millisecond,
+		// A node of the second release doesn't say so.
+		MayMissConcurrent: reply.MayMissConcurrent || planned.Use.CountsPending() && reply.Role != wire.RolePrimary,
 	}
 	for _, i := range planned.Questions {
 		answer := &c.result.Answers[i]

@@ -64,8 +64,9 @@ const (
 const (
 	refusingWritesBit = 0x80
 	streamLagBit      = 0x40
+	mayMissBit        = 0x20
 
-	roleBits = streamLagBit - 1
+	roleBits = mayMissBit - 1
 )
 
 var roleNames = [...]string{"primary", "quorum", "secondary", "half"}
@@ -186,6 +187,9 @@ type Reply struct {
 	// StreamLagMs, of an answer, is how far behind the shard's slowest stream is. It is 0 only if there is none, and
 	// is never sent to a client of the first release.
 	StreamLagMs uint64
+	// MayMissConcurrent, of an answer that counts pending events, says that another copy may have counted some that this
+	// one doesn't know. It is sent only to a client that knows RulesV3.
+	MayMissConcurrent bool
 	// Membership, with RoleHalf, stands for the voters as the copy knows them.
 	Membership uint64
 	Body       []byte // if OK, the answer or one outcome an update; else a message for people
@@ -277,6 +281,9 @@ func AppendReply(dst []byte, r Reply) []byte {
 	if r.StreamLagMs != 0 {
 		role |= streamLagBit
 	}
+	if r.MayMissConcurrent {
+		role |= mayMissBit
+	}
 	dst = append(dst, byte(r.Status), role)
 	dst = binary.AppendUvarint(dst, r.Tag)
 	dst = binary.AppendUvarint(dst, uint64(r.Primary))
@@ -302,14 +309,15 @@ func ParseReply(message []byte) (Reply, error) {
 	}
 	d := varint.NewReader(message[2:])
 	r := Reply{
-		Status:         Status(message[0]),
-		Role:           Role(message[1] & roleBits),
-		RefusingWrites: message[1]&refusingWritesBit != 0,
-		Tag:            d.Uvarint(),
-		Primary:        shardmap.NodeID(d.AtMost(math.MaxUint32)),
-		Epoch:          d.Uvarint(),
-		Position:       d.Uvarint(),
-		StalenessMs:    uint32(d.AtMost(math.MaxUint32)),
+		Status:            Status(message[0]),
+		Role:              Role(message[1] & roleBits),
+		RefusingWrites:    message[1]&refusingWritesBit != 0,
+		MayMissConcurrent: message[1]&mayMissBit != 0,
+		Tag:               d.Uvarint(),
+		Primary:           shardmap.NodeID(d.AtMost(math.MaxUint32)),
+		Epoch:             d.Uvarint(),
+		Position:          d.Uvarint(),
+		StalenessMs:       uint32(d.AtMost(math.MaxUint32)),
 	}
 	if message[1]&streamLagBit != 0 {
 		r.StreamLagMs = d.Uvarint()

@@ -101,7 +101,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(AppendRead(AppendPing(nil, 9), Read{Tag: 1 << 63, Shard: 7, Mode: Secondary, Query: []byte("query")}))
 	f.Add(AppendWrite(nil, Write{Tag: 2, Shard: 1 << 24, Urgent: true, Command: []byte("command")}))
 	f.Add(AppendWrite(nil, Write{Tag: 2, Command: []byte("command"), Query: []byte("query")}))
-	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, 6, 0, []byte("body")}))
+	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, 6, true, 0, []byte("body")}))
 	f.Add(AppendReply(nil, Reply{Role: RoleHalf, Membership: 1<<64 - 1}))
 	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {

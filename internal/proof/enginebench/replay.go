@@ -137,12 +137,8 @@ func (r *replayer) check(kind int, queries []message) (err error) {
 		for _, q := range group {
 			var pending *engine.Overlay
 			if kind == checkingWithEvent {
-				version, _, event := codec.EventOfQuery(q.data)
 				pending = &r.overlay
-				pending.Reset()
-				if len(event.Body) > 0 {
-					pending.Add(version, event.Time, event.Body)
-				}
+				pending.Reset() // the read adds the query's own event
 			}
 			if r.results, _, err = r.shards[q.shard].ReadOver(r.results, q.data, pending, r.round.now); err != nil {
 				return err

@@ -3,14 +3,14 @@ package sim
 import (
 	"time"
 
-	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // stillCountedFor is how long a node must go on counting the event of a check that it has answered, with room for a fast clock.
-const stillCountedFor = flow.UntakenFor * 4 / 5
+const stillCountedFor = host.KeptByStandInFor * 4 / 5
 
 // newCheck returns a check that saves a new event after it has answered.
 func (l *clients) newCheck(shard shardID, mode wire.Mode, age time.Duration) *read {
@@ -68,6 +68,8 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 			c.fail("fresh", "a check lacks %v, which its node has taken", e)
 		case checked && c.now-checkedAt < stillCountedFor:
 			c.fail("fresh", "a check lacks %v, which its node counted at %v", e, checkedAt)
+		case !r.reply.MayMissConcurrent && e.counted.binds(r, c.now):
+			c.fail("fresh", "a check of epoch %d lacks %v without saying that it may, though epoch %d counted it at %v", r.reply.Epoch, e, e.counted.epoch, e.counted.at)
 		}
 	}
 	if taken := r.query.Verdict.Taken(); taken && own.logged == 0 && p.inHand[own] == 0 {
@@ -77,4 +79,29 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 		c.fail("late", "%v was foreseen to be %v", own, outcome)
 	}
 	p.checked[own] = c.now
+	switch {
+	case r.reply.Role == wire.RolePrimary:
+		own.counted = countedEvent{r.reply.Epoch, c.now}
+	case !r.reply.MayMissConcurrent:
+		c.fail("fresh", "a copy that stood in didn't say that it may miss concurrent attempts")
+	}
+	if r.reply.MayMissConcurrent {
+		c.stats["checks that may miss concurrent attempts"]++
+	}
+}
+
+// countedEvent is the last time that a primary answered the check of an event.
+type countedEvent struct {
+	epoch uint64
+	at    time.Duration
+}
+
+// binds reports whether an answer that claims to miss nothing must count the event. A later primary that wasn't handed
+// the event may drop that claim for host.MayMissFor, and then relies on its sender. Both times leave room for a fast clock.
+func (e countedEvent) binds(r *read, now time.Duration) bool {
+	limit := host.MayMissFor
+	if e.epoch == r.reply.Epoch {
+		limit = host.KeptFor
+	}
+	return e.epoch != 0 && now-e.at < limit*4/5
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -115,5 +116,52 @@ func TestOnlyAPrimaryAnswersACheckThatAsksForOne(t *testing.T) {
 			s.ask(s.n2, wire.PrimaryOnly)
 		}
 		s.expect(s.leads(s.n2), "there was no handover")
+	})
+}
+
+// countRefused has n1 answer checks whose writes never reach it, so that it alone knows their events.
+func (s *story) countRefused(checks int) {
+	for range checks {
+		r := s.clients.newCheck(0, wire.PrimaryOnly, 0)
+		r.arrivedAt = s.now
+		s.n1.process.readWith(r, s.n1)
+		s.expect(r.answered() && !r.reply.MayMissConcurrent, "the first primary of a cluster replied %+v", r.reply)
+	}
+}
+
+// checkAt returns how many events a check saw at a node, and whether it says that it may have missed some.
+func (s *story) checkAt(m *machine) (seen int, mayMiss bool) {
+	s.until("a lease", func() bool { return m.view(0).LeaseUntil != 0 })
+	r := s.clients.newCheck(0, wire.PrimaryOnly, 0)
+	r.send(s.cluster, m)
+	s.until("an answer", r.answered)
+	return bits.OnesCount64(r.shown), r.reply.MayMissConcurrent
+}
+
+func TestASuccessorIsHandedTheEventsThatChecksHaveCounted(t *testing.T) {
+	tell(t, withRounds, func(s *story) {
+		s.countRefused(5)
+		before, _ := s.checkAt(s.n1)
+		s.planner.want(0, 2, 1, 3)
+		after, mayMiss := s.checkAt(s.n2)
+		s.expect(after == before+1 && !mayMiss, "a check saw %d events, and the next %d; it may miss some: %t", before, after, mayMiss)
+	})
+}
+
+func TestANewPrimarySaysForAWhileThatItMayMissAttempts(t *testing.T) {
+	tell(t, withRounds, func(s *story) {
+		s.countRefused(5)
+		s.keepFromStanding(s.n3)
+		s.n1.kill()
+		_, mayMiss := s.checkAt(s.n2)
+		s.expect(mayMiss, "after a crash, the new primary claimed to miss nothing")
+		elected := s.now
+
+		s.planner.want(0, 3, 2, 1)
+		_, mayMiss = s.checkAt(s.n3)
+		s.expect(mayMiss && s.now-elected < host.MayMissFor*4/5, "%v later, its successor may miss attempts: %t", s.now-elected, mayMiss)
+		s.run(elected + host.MayMissFor*5/4 - s.now)
+		_, mayMiss = s.checkAt(s.n3)
+		s.expect(!mayMiss, "the successor goes on saying that it may miss attempts")
 	})
 }

@@ -40,9 +40,10 @@ type key struct {
 }
 
 type event struct {
-	key    *key
-	bit    uint64
-	timeMs int64
+	counted countedEvent
+	key     *key
+	bit     uint64
+	timeMs  int64
 	// logged counts the times that a primary took it, and saved those that it was called new.
 	logged, saved int
 	firstLoggedMs int64

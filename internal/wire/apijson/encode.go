@@ -219,6 +219,9 @@ func (e *Encoder) server(served *api.Served) {
 	if served.RefusingWrites {
 		e.raw(`,"refusing_writes":true`)
 	}
+	if served.MayMissConcurrent {
+		e.raw(`,"may_miss_concurrent":true`)
+	}
 	e.raw("}}")
 	e.served, e.servedText = *served, append(e.servedText[:0], e.w.Buf[start:]...)
 }

@@ -30,6 +30,9 @@ func (e *Encoder) Values(checked *api.CheckResult) {
 	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.RefusingWrites }) {
 		e.raw(`,"refusing_writes":true`)
 	}
+	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.MayMissConcurrent }) {
+		e.raw(`,"may_miss_concurrent":true`)
+	}
 	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.Role == api.RoleQuorum }) {
 		e.text(`,"role":`, api.RoleQuorum)
 	}

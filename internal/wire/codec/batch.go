@@ -97,6 +97,15 @@ func (h *BatchHeader) appendTo(dst []byte) []byte {
 // HasUpdates reports whether the commands of a kind are batches.
 func (k Kind) HasUpdates() bool { return k == KindLive || k == KindImport || k == KindStream }
 
+// SchemaOfLive returns the schema version of a live batch, or 0 for any other command.
+func SchemaOfLive(command []byte) uint32 {
+	var b Batch
+	if KindOf(command) != KindLive || !b.Open(command) {
+		return 0
+	}
+	return b.Version
+}
+
 // MaxSalt is the highest salt.
 const MaxSalt = 1<<15 - 1
 

@@ -1,0 +1,350 @@
+package engine
+
+import (
+	"cmp"
+	"hash/maphash"
+	"slices"
+	"sort"
+
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/engine/tree"
+)
+
+// pendingTotals is what an overlay's counted updates add to each object of their entity. A question goes through the
+// buckets of its window, or a sequence's limit, and never through the updates.
+type pendingTotals struct {
+	objects      []objectTotals
+	firstOrdinal int // of the entity's objects
+	// members has those of the sets, and those of the sets' lists by a hash of their cells.
+	members   map[setMember]pendingMember
+	spareSums []*table.FloatSum
+}
+
+type objectTotals struct {
+	// buckets are in the order of time. A set's count by how many members a window grows if it has that bucket: each
+	// member adds 1 where it is last seen, and takes 1 away where the stored set last saw it.
+	buckets []pendingBucket
+	// items, of a sequence or a list, are in the order of time and then of arrival.
+	items []pendingItem
+	// gained is how many members a set has that the stored one lacks.
+	gained int64
+	// keptOutAt is the latest time of an input that max_members keeps out of a set, or 0.
+	keptOutAt int64
+}
+
+type pendingBucket struct {
+	start  int64
+	count  int64 // of a counter's inputs
+	total  table.Total
+	floats *table.FloatSum // takes the place of total for FoldFloat
+}
+
+type setMember struct {
+	set    *object
+	member uint64
+}
+
+type pendingMember struct {
+	seen       sighting // by the stored set and the pending inputs together
+	storedLast int64    // when the stored set last saw it, or notStored
+	inputs     int      // how many are pending
+	update     int      // of a list's member: the one whose item is listed
+}
+
+const notStored = -1
+
+var cellsSeed = maphash.MakeSeed()
+
+func (t *pendingTotals) reset(e *entity) {
+	for i := range t.objects {
+		o := &t.objects[i]
+		for _, b := range o.buckets {
+			t.recycle(b.floats)
+		}
+		*o = objectTotals{buckets: o.buckets[:0], items: emptied(o.items)}
+	}
+	t.objects = slices.Grow(t.objects[:0], len(e.objects))[:len(e.objects)]
+	if len(e.objects) > 0 {
+		t.firstOrdinal = e.objects[0].ordinal
+	}
+	if t.members == nil {
+		t.members = map[setMember]pendingMember{}
+	}
+	clear(t.members)
+}
+
+func (t *pendingTotals) of(o *object) *objectTotals { return &t.objects[o.ordinal-t.firstOrdinal] }
+
+func (t *pendingTotals) recycle(sum *table.FloatSum) {
+	const maxSpareSums = 16
+	if sum != nil && len(t.spareSums) < maxSpareSums {
+		*sum = table.FloatSum{}
+		t.spareSums = append(t.spareSums, sum)
+	}
+}
+
+func (t *pendingTotals) newSum() *table.FloatSum {
+	n := len(t.spareSums)
+	if n == 0 {
+		return new(table.FloatSum)
+	}
+	sum := t.spareSums[n-1]
+	t.spareSums = t.spareSums[:n-1]
+	return sum
+}
+
+// add counts an input of an update, and reports false if max_members keeps it out.
+func (r *overlayRead) add(in input, time int64, update int) bool {
+	switch in.object.content {
+	case tree.HoldsBuckets:
+		r.totals.fold(in, time, 1)
+	case tree.HoldsItems:
+		r.totals.addItem(in.object, pendingItem{time, in.cells, update})
+	default:
+		return r.addMember(setMember{in.object, uint64(in.value)}, time)
+	}
+	return true
+}
+
+// subtract undoes add, for an update that the shard has applied.
+func (r *overlayRead) subtract(in input, time int64, update int) {
+	switch in.object.content {
+	case tree.HoldsBuckets:
+		r.totals.fold(in, time, -1)
+	case tree.HoldsItems:
+		r.totals.removeItem(in.object, pendingItem{time, in.cells, update})
+	default:
+		r.reviewMember(setMember{in.object, uint64(in.value)}, 1)
+	}
+}
+
+// fold adds a counter's input if sign is 1, and takes it away if sign is -1. A minimum or a maximum keeps a value that
+// is taken away, which does no harm, since the stored bucket has it by then.
+func (t *pendingTotals) fold(in input, time, sign int64) {
+	o, totals := in.object, t.of(in.object)
+	i := totals.bucketOf(o, time)
+	b := &totals.buckets[i]
+	switch {
+	case o.fold == table.FoldFloat:
+		if b.floats == nil {
+			b.floats = t.newSum()
+		}
+		b.floats.Add(in.value, sign)
+	case sign > 0:
+		b.total = o.fold.Combine(b.total, table.Total{A: in.value})
+	case o.fold == table.FoldAdd: // in two steps, since the lowest int64 has no negative
+		b.total = o.fold.Combine(o.fold.Combine(b.total, table.Total{A: ^in.value}), table.Total{A: 1})
+	}
+	t.recycle(totals.changeCount(i, sign))
+}
+
+// bucketOf returns the index of a time's bucket, which it adds if there is none.
+func (t *objectTotals) bucketOf(o *object, time int64) int {
+	start := o.floor(time)
+	i := t.firstBucketFrom(start)
+	if i == len(t.buckets) || t.buckets[i].start != start {
+		t.buckets = slices.Insert(t.buckets, i, pendingBucket{start: start, total: o.fold.Identity()})
+	}
+	return i
+}
+
+func (t *objectTotals) firstBucketFrom(time int64) int {
+	return sort.Search(len(t.buckets), func(i int) bool { return t.buckets[i].start >= time })
+}
+
+// changeCount drops a bucket whose count comes to zero, and then returns its floats.
+func (t *objectTotals) changeCount(i int, by int64) (unused *table.FloatSum) {
+	b := &t.buckets[i]
+	b.count += by
+	if b.count == 0 {
+		unused = b.floats
+		t.buckets = removeAt(t.buckets, i)
+	}
+	return unused
+}
+
+// removeAt moves the shorter side of a slice, so that removing the oldest element takes constant time.
+func removeAt[T any](s []T, i int) []T {
+	if i >= len(s)/2 {
+		return slices.Delete(s, i, i+1)
+	}
+	copy(s[1:], s[:i])
+	clear(s[:1])
+	return s[1:]
+}
+
+// addMember works out what store.addMember would do.
+func (r *overlayRead) addMember(key setMember, time int64) bool {
+	totals, at := r.totals.of(key.set), time-time%key.set.unit
+	m, pending := r.totals.members[key]
+	if pending {
+		totals.countMember(key.set, m, -1)
+	} else {
+		m = pendingMember{seen: sighting{at, at}}
+		stored := r.storedSet(key.set)
+		r.lookUp(&m, &stored, key.member)
+		if m.storedLast == notStored && r.st.hasMembers(&stored, int64(key.set.MaxMembers)-totals.gained) {
+			totals.keptOutAt = max(totals.keptOutAt, time)
+			return false
+		}
+	}
+	m.seen = sighting{min(m.seen.first, at), max(m.seen.last, at)}
+	m.inputs++
+	totals.countMember(key.set, m, 1)
+	r.totals.members[key] = m
+	return true
+}
+
+// reviewMembers is for the inputs of an update that the shard applied before the overlay had counted it.
+func (r *overlayRead) reviewMembers(inputs []input) {
+	for _, in := range inputs {
+		if in.object.content == tree.HoldsMembers {
+			r.reviewMember(setMember{in.object, uint64(in.value)}, 0)
+		}
+	}
+}
+
+// reviewMember looks a pending member up in the stored set again, which has taken so many of its pending inputs.
+func (r *overlayRead) reviewMember(key setMember, applied int) {
+	m, pending := r.totals.members[key]
+	if !pending {
+		return
+	}
+	totals := r.totals.of(key.set)
+	totals.countMember(key.set, m, -1)
+	m.inputs -= applied
+	if m.inputs == 0 {
+		delete(r.totals.members, key)
+		return
+	}
+	stored := r.storedSet(key.set)
+	r.lookUp(&m, &stored, key.member)
+	totals.countMember(key.set, m, 1)
+	r.totals.members[key] = m
+}
+
+func (r *overlayRead) storedSet(set *object) (stored view) {
+	stored.record = r.view.record
+	r.st.selectObject(&stored, set, set.horizon(r.view.now))
+	return stored
+}
+
+// lookUp adds what the stored set knows of a member.
+func (r *overlayRead) lookUp(m *pendingMember, stored *view, member uint64) {
+	m.storedLast = notStored
+	if seen, found := r.st.storedSighting(stored, member); found {
+		m.storedLast, m.seen = seen.last, sighting{min(m.seen.first, seen.first), max(m.seen.last, seen.last)}
+	}
+}
+
+// countMember adds a member to a set's totals if sign is 1, and takes it away if sign is -1.
+func (t *objectTotals) countMember(set *object, m pendingMember, sign int64) {
+	if m.storedLast == m.seen.last {
+		return
+	}
+	t.changeCount(t.bucketOf(set, m.seen.last), sign)
+	if m.storedLast == notStored {
+		t.gained += sign
+	} else {
+		t.changeCount(t.bucketOf(set, m.storedLast), -sign)
+	}
+}
+
+// hasMembers reports whether a view's set holds at least so many.
+func (st *store) hasMembers(v *view, n int64) bool {
+	if v.isTree && st.treeAt(v.data, 0).Rows < n {
+		return false
+	}
+	return st.storedMembers(v) >= n
+}
+
+// addItem adds an item to a sequence. In a list it takes the place of the same member's earlier item.
+func (t *pendingTotals) addItem(o *object, item pendingItem) {
+	totals := t.of(o)
+	if o.isList() {
+		key := setMember{o, maphash.Bytes(cellsSeed, item.cells)}
+		if listed, found := t.members[key]; found && listed.seen.last > item.time {
+			return
+		} else if found {
+			t.removeItem(o, pendingItem{listed.seen.last, item.cells, listed.update})
+		}
+		t.members[key] = pendingMember{seen: sighting{last: item.time}, update: item.update}
+	}
+	i, _ := totals.findItem(item)
+	totals.items = slices.Insert(totals.items, i, item)
+}
+
+func (t *pendingTotals) removeItem(o *object, item pendingItem) {
+	totals := t.of(o)
+	i, found := totals.findItem(item)
+	if !found {
+		return
+	}
+	totals.items = removeAt(totals.items, i)
+	if o.isList() {
+		delete(t.members, setMember{o, maphash.Bytes(cellsSeed, item.cells)})
+	}
+}
+
+func (t *objectTotals) findItem(item pendingItem) (int, bool) {
+	return slices.BinarySearchFunc(t.items, item, func(a, b pendingItem) int {
+		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.update, b.update))
+	})
+}
+
+// pendingBuckets returns those of a view's object from the start of its window on.
+func (v *view) pendingBuckets() []pendingBucket {
+	if v.pending == nil {
+		return nil
+	}
+	totals := v.pending.of(v.object)
+	return totals.buckets[totals.firstBucketFrom(v.start):]
+}
+
+// addPending folds the pending inputs of a view's counter into its sum.
+func (v *view) addPending(s *table.WindowSum) {
+	for _, b := range v.pendingBuckets() {
+		if b.start >= v.until {
+			return
+		}
+		s.Found = true
+		if s.Fold == table.FoldFloat {
+			s.Floats.AddSum(b.floats)
+		} else {
+			s.Total = s.Fold.Combine(s.Total, b.total)
+		}
+	}
+}
+
+// pendingMembers counts the members that only pending inputs bring into a set's window.
+func (v *view) pendingMembers() (n int64) {
+	for _, b := range v.pendingBuckets() {
+		n += b.count
+	}
+	return n
+}
+
+// pendingSighting returns a member's sighting, if it has a pending input.
+func (v *view) pendingSighting(member uint64) (_ sighting, found bool) {
+	if v.pending == nil {
+		return sighting{}, false
+	}
+	m, found := v.pending.members[setMember{v.object, member}]
+	return m.seen, found
+}
+
+// pendingOverflow reports whether max_members keeps a pending input out of a set's window.
+func (v *view) pendingOverflow() bool {
+	return v.pending != nil && v.pending.of(v.object).keptOutAt >= max(v.start, 1)
+}
+
+// pendingItems returns the pending items in a view's window, oldest first, as far as its limit reaches and one further.
+// The caller must not change them.
+func (v *view) pendingItems() []pendingItem {
+	if v.pending == nil {
+		return nil
+	}
+	totals := v.pending.of(v.object)
+	first, _ := totals.findItem(pendingItem{time: v.start})
+	return totals.items[max(first, len(totals.items)-v.Limit-1):]
+}

@@ -1,0 +1,126 @@
+package host
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/flow"
+)
+
+// pendingInbox is where the write path leaves word for a pendingList. Its lock is held only to copy, so a slow read
+// never delays a write.
+type pendingInbox struct {
+	// watched says that the list must also hear of the entries that finish before it has seen them.
+	watched atomic.Bool
+
+	mu        sync.Mutex
+	entries   []entryState // oldest first
+	transfers []*PendingTransfer
+}
+
+// entryState is what the write path has said of an entry.
+type entryState struct {
+	entry  *takenEntry
+	number flow.EntryNumber
+	// commands is a copy that only grows, since the gatherer reuses its buffer while a read may still need the bytes.
+	commands          []byte
+	seen              bool // by the list
+	finished, applied bool
+}
+
+// takenEntry has an entry's updates, which are listed only when a check needs them. It belongs to the list's lock.
+type takenEntry struct {
+	listedBytes int
+	hashes      []uint64 // of the updates' keys; apart, for a quick scan
+	updates     []takenUpdate
+	spare       []byte // for the commands of the next entry that gets this memory
+}
+
+type takenUpdate struct {
+	pendingUpdate
+	// counted says that a check has counted it, so it must not vanish if its entry fails.
+	counted bool
+}
+
+func (u *takenUpdate) countIn(o *engine.Overlay) {
+	u.counted = true
+	o.Add(u.version, u.time, u.body, true)
+}
+
+var takenEntries = sync.Pool{New: func() any { return new(takenEntry) }}
+
+func (s *entryState) recycle() {
+	if e := s.entry; cap(s.commands) <= flow.FullBytes {
+		*e = takenEntry{hashes: e.hashes[:0], updates: emptied(e.updates), spare: s.commands[:0]}
+		takenEntries.Put(e)
+	}
+}
+
+// Taken implements flow.Observer.
+func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, commands []byte) {
+	in := &rp.pending[shard].inbox
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if n := len(in.entries); n == 0 || in.entries[n-1].number != entry {
+		e := takenEntries.Get().(*takenEntry)
+		in.entries = append(in.entries, entryState{entry: e, number: entry, commands: e.spare})
+	}
+	s := &in.entries[len(in.entries)-1]
+	s.commands = append(s.commands, commands[len(s.commands):]...)
+}
+
+// Finished implements flow.Observer.
+func (rp *ReadPath) Finished(_ flow.Instant, shard shardmap.ShardID, entry flow.EntryNumber, applied bool) {
+	in := &rp.pending[shard].inbox
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	i := slices.IndexFunc(in.entries, func(s entryState) bool { return s.number == entry })
+	if i < 0 {
+		return
+	}
+	s := &in.entries[i]
+	s.finished, s.applied = true, applied
+	if !s.seen && !in.watched.Load() {
+		s.recycle()
+		in.entries = slices.Delete(in.entries, i, i+1)
+	}
+}
+
+func (in *pendingInbox) addTransfer(t *PendingTransfer) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.transfers = append(in.transfers, t)
+}
+
+// inboxNews is a copy of an inbox's contents.
+type inboxNews struct {
+	entries   []entryState
+	transfers []*PendingTransfer
+}
+
+// peek copies the state of the entries.
+func (in *pendingInbox) peek(news *inboxNews) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.copyEntries(news)
+}
+
+// take is peek, but also removes the finished entries and the transfers.
+func (in *pendingInbox) take(news *inboxNews) {
+	in.watched.Store(true)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.copyEntries(news)
+	in.entries = slices.DeleteFunc(in.entries, func(s entryState) bool { return s.finished })
+	news.transfers, in.transfers = in.transfers, nil
+}
+
+func (in *pendingInbox) copyEntries(news *inboxNews) {
+	for i := range in.entries {
+		in.entries[i].seen = true
+	}
+	news.entries = append(emptied(news.entries), in.entries...)
+}

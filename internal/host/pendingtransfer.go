@@ -1,0 +1,177 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/engine/bloom"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// A new primary has the whole log, but not the events that checks have counted and the log lacks. A primary that hands
+// a shard over sends those to its successor. Any other new primary has to wait for their senders to try again, and its
+// answers meanwhile say that they may miss concurrent attempts.
+
+const (
+	// MayMissFor is how long they say so.
+	MayMissFor = 3 * time.Second
+	// maxTransferBytes bounds the updates of a transfer. The successor treats any older ones as dropped.
+	maxTransferBytes = 1 << 20
+)
+
+// PendingTransfer is what the primary of an epoch knew of a shard's pending events, once it had stopped answering.
+type PendingTransfer struct {
+	Group shardmap.ShardID
+	Epoch replica.Epoch
+	// MayMissFor is how much longer its own answers would have said that they may miss concurrent attempts.
+	MayMissFor time.Duration
+
+	updates []transferredUpdate // oldest first
+	dropped [2]bloom.Filter
+}
+
+type transferredUpdate struct {
+	pendingUpdate
+	keepFor time.Duration
+}
+
+// pendingSuccession is a group's part in that.
+type pendingSuccession struct {
+	// owedTo is the successor that has yet to be sent the transfer of owedEpoch.
+	owedTo    shardmap.NodeID
+	owedEpoch replica.Epoch
+	// servedEpoch is the last in which this copy has served as primary. Its answers may miss attempts until mayMissUntil.
+	servedEpoch  replica.Epoch
+	mayMissUntil replica.Instant
+	// inheritedEpoch is that of the newest transfer received, whose sender may have missed attempts until inheritedDoubt.
+	inheritedEpoch replica.Epoch
+	inheritedDoubt replica.Instant
+}
+
+// mayMissUntil returns the View's MayMissUntil.
+func (h *Host) mayMissUntil(g *group, v *View) replica.Instant {
+	s := &g.succession
+	if v.LeaseUntil == 0 || g.id == shardmap.Catalog {
+		return 0
+	}
+	if s.servedEpoch != v.Epoch {
+		s.servedEpoch, s.mayMissUntil = v.Epoch, h.now.Mono+MayMissFor
+		if v.SchemaVersion == 0 { // no earlier primary can have answered
+			s.mayMissUntil = 0
+		}
+	}
+	if s.inheritedEpoch+1 == v.Epoch {
+		s.mayMissUntil = min(s.mayMissUntil, s.inheritedDoubt)
+	}
+	return s.mayMissUntil
+}
+
+// noteHandover notes that a transfer is owed, if the step from one view to the next is a primary's naming a successor.
+func (h *Host) noteHandover(g *group, before, after *View) {
+	handedOver := before != nil && before.Leads && !after.Leads && before.Epoch == after.Epoch && after.Primary != 0
+	if handedOver && g.succession.servedEpoch == after.Epoch && h.shards.Rules >= codec.RulesV3 {
+		g.succession.owedTo, g.succession.owedEpoch = after.Primary, after.Epoch
+	}
+}
+
+// sendTransfer runs after the view without a lease is published, so no later answer of this epoch adds to the list.
+func (h *Host) sendTransfer(g *group) {
+	s := &g.succession
+	if s.owedTo == 0 {
+		return
+	}
+	p := &h.readPath.pending[g.id]
+	if !p.mu.TryLock() {
+		h.tickSoon()
+		return
+	}
+	defer p.unlock()
+	p.refresh(h.now.Mono, g.view)
+	t := p.transfer(h.now.Mono)
+	t.Group, t.Epoch, t.MayMissFor = g.id, s.owedEpoch, max(s.mayMissUntil-h.now.Mono, 0)
+	h.frameTo(h.peer(s.owedTo)).Pending = t
+	s.owedTo = 0
+}
+
+// transfer also has the counted updates of unfinished entries, since those that are not proposed yet will be refused.
+func (p *pendingList) transfer(now replica.Instant) *PendingTransfer {
+	for _, e := range p.entries {
+		for i, u := range e.updates {
+			if u.counted {
+				p.kept.add(e.hashes[i], u.pendingUpdate, now+KeptFor)
+			}
+		}
+	}
+	t, bytes := new(PendingTransfer), 0
+	for i, filter := range p.kept.dropped {
+		t.dropped[i].Merge(filter)
+	}
+	for _, u := range slices.Backward(p.kept.queue) {
+		bytes += len(u.key) + len(u.body)
+		switch {
+		case u.isGone():
+		case bytes > maxTransferBytes:
+			t.dropped[0].Add(u.id.entity)
+		default:
+			t.updates = append(t.updates, transferredUpdate{u.pendingUpdate, max(u.forgetAt-now, markingTime)})
+		}
+	}
+	slices.Reverse(t.updates)
+	return t
+}
+
+func (h *Host) receiveTransfer(t *PendingTransfer) {
+	g := h.group(t.Group)
+	if g == nil || g.id == shardmap.Catalog || t.Epoch <= g.succession.inheritedEpoch {
+		return
+	}
+	h.readPath.pending[g.id].inbox.addTransfer(t)
+	g.succession.inheritedEpoch, g.succession.inheritedDoubt = t.Epoch, h.now.Mono+t.MayMissFor
+	h.touch(g)
+}
+
+func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
+	p.dropBusy()
+	for _, u := range t.updates {
+		p.kept.add(hashKey(u.key), u.pendingUpdate, now+u.keepFor)
+	}
+	// The two nodes rotate their filters at different times, so both count as new.
+	for _, filter := range t.dropped {
+		p.kept.dropped[0].Merge(filter)
+	}
+}
+
+func (t *PendingTransfer) append(dst []byte) []byte {
+	dst = varint.Append(dst, uint64(t.Group), uint64(t.Epoch), uint64(t.MayMissFor), uint64(len(t.updates)))
+	for _, u := range t.updates {
+		dst = varint.Append(dst, uint64(u.version), uint64(u.time), uint64(u.keepFor))
+		dst = codec.AppendBytes(codec.AppendBytes(dst, u.key), u.body)
+	}
+	return codec.AppendBytes(codec.AppendBytes(dst, t.dropped[0]), t.dropped[1])
+}
+
+func readPendingTransfer(r *varint.Reader) *PendingTransfer {
+	t := &PendingTransfer{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), MayMissFor: time.Duration(r.AtMost(uint64(MayMissFor)))}
+	for range r.Count() {
+		var u transferredUpdate
+		u.version = uint32(r.Uvarint())
+		u.time = int64(r.Uvarint())
+		u.keepFor = min(time.Duration(r.Uvarint()), KeptFor)
+		u.key, u.body = r.Bytes(), r.Bytes()
+		if len(u.key) == 0 || len(u.body) < codec.IDBytes {
+			r.Fail()
+			return t
+		}
+		t.updates = append(t.updates, u)
+	}
+	for i := range t.dropped {
+		t.dropped[i] = r.Bytes()
+		if !t.dropped[i].Valid() {
+			r.Fail()
+		}
+	}
+	return t
+}
