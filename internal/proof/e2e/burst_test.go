@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,8 +57,22 @@ func (r burstRule) attempt(t *testing.T, client *lately.Client, id, card string)
 	return client.Check(t.Context(), lately.Check{Name: r.check, Event: &event, Save: r.save})
 }
 
-// burstOutcome counts the attempts that the rule lets pass, and the answers with may_miss_concurrent, which are not among them.
-type burstOutcome struct{ approved, flagged int }
+// burstOutcome has the counts that the attempts saw, with their own. Answers with may_miss_concurrent are only counted.
+type burstOutcome struct {
+	seen    []int64
+	flagged int
+}
+
+// passesALimit reports whether, for any limit, more attempts than that saw a count within it.
+func (o burstOutcome) passesALimit() bool {
+	slices.Sort(o.seen)
+	for k, count := range o.seen {
+		if count <= int64(k) {
+			return true
+		}
+	}
+	return false
+}
 
 // burst sends the attempts in two waves. between runs once the first has its answers, when its events are likely still pending.
 func (r burstRule) burst(t *testing.T, client *lately.Client, card string, between func()) (outcome burstOutcome) {
@@ -79,8 +94,8 @@ func (r burstRule) burst(t *testing.T, client *lately.Client, card string, betwe
 				}
 				if answer.Served.MayMissConcurrent {
 					outcome.flagged++
-				} else if answer.Value <= burstLimit {
-					outcome.approved++
+				} else {
+					outcome.seen = append(outcome.seen, answer.Value)
 				}
 			})
 			time.Sleep(gap)
@@ -138,13 +153,14 @@ func (c *cluster) keepBursting(name string, fault func()) (flagged int64) {
 			for round := 0; round == 0 || !over.Load(); round++ {
 				card := fmt.Sprint(name, "-", n, "-", round)
 				outcome := rule.burst(c.t, c.client, card, func() {})
-				if outcome.approved > burstLimit {
-					c.t.Errorf("%v: %d attempts on %s were approved", rule, outcome.approved, card)
+				if outcome.passesALimit() {
+					c.t.Errorf("%v: the attempts on %s saw %v", rule, card, outcome.seen)
 				}
 				total.Add(int64(outcome.flagged))
 			}
 		})
 	}
+	time.Sleep(20 * time.Millisecond) // so that the fault finds them in their second waves
 	defer func() {
 		over.Store(true)
 		bursts.Wait()
@@ -216,8 +232,8 @@ func TestAnswersThatMayMissABurstSaySo(t *testing.T) {
 	rule := burstRules[0]
 	victim := c.primaryOf("c")
 	outcome := rule.burst(t, c.client, "c", func() { must(t, c.Kill(victim)) })
-	if outcome.approved > burstLimit || outcome.flagged == 0 {
-		t.Errorf("through a crash, %d attempts were approved and %d answers flagged", outcome.approved, outcome.flagged)
+	if outcome.passesALimit() || outcome.flagged == 0 {
+		t.Errorf("through a crash, the attempts saw %v, and %d answers were flagged", outcome.seen, outcome.flagged)
 	}
 
 	survivor, probes := c.Addrs()[c.primaryOf("c")], 0
