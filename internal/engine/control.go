@@ -97,6 +97,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	st.blocked.rewind(stamp)
 	st.ahead.assume(min(st.newest, present))
 	st.split.until = 0 // or an expired split, whose notes some copies have swept, would be active again
+	st.lastChange.recent = nil
 	st.ids.rewind(stamp)
 	st.streams.rewind(stamp)
 	st.reviewStreams()

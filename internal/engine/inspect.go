@@ -40,6 +40,12 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 			return nil, err
 		}
 		return preview.AppendTo(dst), nil
+	case q.Kind == codec.InspectLastChange:
+		change, err := st.describeLastChange(q.Batch)
+		if err != nil {
+			return nil, err
+		}
+		return change.AppendTo(dst), nil
 	case q.Kind == codec.InspectMentions:
 		l := &lister{store: st}
 		l.mentions, err = codec.ParseMentions(q.Batch)
@@ -80,23 +86,28 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 
 // tryUpdates appends, for each update of a batch, the outcome that try gives it.
 func (st *store) tryUpdates(dst, command []byte, try func(*update) codec.Outcome) ([]byte, error) {
+	err := st.eachInspected(command, func(u *update) { dst = append(dst, byte(try(u))) })
+	return dst, err
+}
+
+// eachInspected parses the key, time and ID of each update in an inspection's batch.
+func (st *store) eachInspected(command []byte, visit func(*update)) error {
 	var batch codec.Batch
 	if !batch.Open(command) || batch.Count > codec.MaxInspectedUpdates {
-		return nil, ErrInvalid
+		return ErrInvalid
 	}
 	if batch.Version != st.schema.Version {
-		return nil, ErrWrongSchema
+		return ErrWrongSchema
 	}
 	for range batch.Count {
 		key, body, time := batch.Next()
 		e := st.entityOf(key)
 		if e == nil {
-			return nil, ErrInvalid
+			return ErrInvalid
 		}
-		u := update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))}
-		dst = append(dst, byte(try(&u)))
+		visit(&update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))})
 	}
-	return dst, nil
+	return nil
 }
 
 // tryLateUpdate tells whether an update that is too late to be saved counts already.

@@ -92,6 +92,9 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.TooEarly
 	}
 	st.revision++
+	if slices.ContainsFunc(st.lastChange.recent, func(s codec.Span) bool { return s.First < p.To && p.From <= s.Last }) {
+		st.lastChange.recent = nil
+	}
 	if st.splitting() { // the notes of the period's minutes are about to be outdated
 		st.split.from = st.splitPoint(p.To)
 	}

@@ -6,12 +6,12 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Imports, repairs and erasures revise the past: they change events of any age. A shard that goes back to an earlier
-// state, by a restore or a recovery, can't know which of them it has undone. So it flags all of its past until a repair
-// has covered that, or an operator has vouched for it. To make that word easy to give, a shard knows whether the newest
-// backup has its last revision.
+// Imports, repairs, erasures and schema changes are revisions: they change what a shard holds of any age. A restore or a
+// recovery takes a shard back to an earlier state, and the shard can't know which revisions that has undone. So it marks
+// all of its past incomplete, until an operator has repeated them and run lately vouch. A shard also knows whether the
+// newest backup has its last revision, so that an operator can keep the list to repeat empty.
 
-// revisions counts the commands that have revised the past under RulesV2.
+// revisions counts the commands that have made a revision, from RulesV2 on.
 type revisions struct {
 	count uint64
 	// backedUp is one more than the count that the newest backup has, or 0 if there was none.
@@ -32,14 +32,14 @@ func (st *store) noteBackup(count uint64) {
 
 func (r *revisions) sinceBackup() bool { return r.backedUp != 0 && r.backedUp <= r.count }
 
-// RevisedSinceBackup reports whether the shard has been backed up, and has taken an import, a repair or an erasure since.
+// RevisedSinceBackup reports whether the shard has been backed up, and has applied a revision since.
 func (s *Shard) RevisedSinceBackup() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.store.revisions.sinceBackup()
 }
 
-// vouch ends the doubt about undone revisions. A command that was held up leaves that of a later loss alone.
+// vouch clears the mark for undone revisions. upTo keeps a delayed command from clearing the mark of a later loss.
 func (st *store) vouch(upTo int64) {
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapUndone && l.To <= upTo })
 }

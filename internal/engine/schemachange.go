@@ -68,7 +68,12 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		}
 	}
 	st.rememberSchema()
+	isChange := st.parsedSchema != nil
 	st.parsedSchema, st.histories, st.sizes, st.ledgers = next, histories, sizes, ledgers
+	if isChange && st.rules >= codec.RulesV3 {
+		st.noteSchemaChange()
+		st.noteRevision() // restoring an earlier backup would undo the change
+	}
 	return codec.Saved
 }
 

@@ -97,6 +97,7 @@ type store struct {
 	revisions  revisions
 	split      bucketSplit
 	blocked    blocklist
+	lastChange lastChange
 
 	earlierSchemas []*parsedSchema // oldest first, for the pending updates that were encoded with them
 }

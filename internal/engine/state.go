@@ -92,6 +92,7 @@ func (st *store) appendState(dst []byte) []byte {
 	if st.rules >= codec.RulesV3 {
 		dst = st.split.appendTo(dst)
 		dst = st.blocked.appendTo(dst)
+		dst = st.lastChange.appendTo(dst)
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
@@ -123,6 +124,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		histories  []history
 		upgradedAt int64
 		revised    revisions
+		changed    lastChange
 		split      bucketSplit
 		blocked    blocklist
 	)
@@ -143,6 +145,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		if format >= codec.RulesV3 {
 			split = readBucketSplit(r)
 			blocked = readBlocklist(r)
+			changed = readLastChange(r, len(parsed.entities))
 		}
 	}
 	for i := range histories {
@@ -156,6 +159,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
 	st.blocked = blocked
+	st.lastChange = changed
 	st.split = split
 	st.maySplit = split.until > 0
 	st.reviewStreams()

@@ -192,6 +192,8 @@ func (c *cluster) vouch() {
 
 func (c *cluster) Codec() *codec.Codec { return c.codec }
 
+func (c *cluster) Map() *shardmap.Map { return &shardmap.Map{Rules: c.copies[0][0].Rules()} }
+
 func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	if c.onSubmit != nil {
 		c.onSubmit()

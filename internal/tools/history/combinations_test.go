@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -191,4 +192,50 @@ func TestAFillGivesASetNoRowsFromAfterItWasAdded(t *testing.T) {
 	after[0].shop = "wrong"
 	c.must(c.fill(append(before, after...), Fill{Objects: []string{"card.shops"}}))
 	c.want("c1", "shops", day, 1)
+}
+
+func TestAFillIsNotHeldUpByLateEvents(t *testing.T) {
+	for _, added := range []string{extra, devices} {
+		c := start(t)
+		onBoth := func(payments []payment) []payment { return changed(payments, func(p *payment) { p.device = "d1" }) }
+		before, exported, missed := onBoth(series("e", 9, 20*second, noon-second)), onBoth(series("exported", 2, minute, noon-30*second)), onBoth(series("missed", 3, minute, noon-10*second))
+		fill, q := Fill{Objects: []string{"card.extra"}}, api.Question{Entity: "card", Key: "c1", Object: "extra", Window: time.Hour}
+		if added == devices {
+			fill, q = Fill{Objects: []string{"device.uses"}}, api.Question{Entity: "device", Key: "d1", Object: "uses", Window: time.Hour}
+		}
+		c.live(before...)
+		c.evolve(cards(added))
+		c.pass(second)
+		c.live(exported...)
+		c.live(missed...)
+		c.failOver(c.shardOf("c1"))
+		// As many rows as the spans had at the change, but a late one stands in for one that the object lacks.
+		c.refused("can't be filled", func() (Report, error) { return c.job(slices.Concat(before[1:], exported[:1])).Fill(t.Context(), fill) })
+		c.must(c.fill(slices.Concat(before, exported), fill))
+		c.wantOf(q, 14)
+	}
+}
+
+func TestAFileThatHasGrownInAnyOrderIsImportedOnce(t *testing.T) {
+	for _, options := range []Import{{UniqueIDs: true}, {}} {
+		c := start(t)
+		const rows = 6000 // several commands' worth
+		all := series("e", rows, 1, noon-hour-second)
+		c.random.Shuffle(rows-2, func(i, j int) { all[i+1], all[j+1] = all[j+1], all[i+1] })
+		all[1], all[rows-1] = all[rows-1], all[1]
+		c.load(all[:2], options)
+		c.pass(11 * minute)
+		c.wantSummary(c.load(all[:3], options), Summary{Saved: 1, Earlier: 2})
+		c.pass(11 * minute)
+		c.lives = 2
+		if _, err := c.job(all).Import(t.Context(), options); !errors.Is(err, errKilled) {
+			t.Fatalf("got %v", err)
+		}
+		c.lives = 0
+		c.pass(11 * minute)
+		if report := c.load(all, options); report.Saved == 0 || report.Earlier <= 3 {
+			t.Fatalf("the import was not killed midway: %+v", report)
+		}
+		c.want("c1", "n", day, rows)
+	}
 }

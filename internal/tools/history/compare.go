@@ -83,10 +83,30 @@ func sortByTime(updates []update) {
 // overlap is a span of a ledger, and the files' updates that lie in it.
 type overlap struct {
 	codec.Span
-	indexes []int // among the shard's updates, in order
-	// first is the tally of as many of them as the span has. A job sends them in this order, so one that was cut off
-	// has left just these.
-	first codec.Tally
+	// indexes are among the shard's updates, and begin with those that the span most likely holds. They are in order of
+	// time, in which an import that was killed has sent them, or else in the files' order, for a file that has grown.
+	indexes     []int
+	inFileOrder bool
+	first       codec.Tally // of as many of them as the span has
+}
+
+// tallyFirst orders the indexes, and sums up the first of them.
+func (o *overlap) tallyFirst(sorted []update) {
+	tally := func(indexes []int) (t codec.Tally) {
+		for _, i := range indexes[:min(o.Count, uint64(len(indexes)))] {
+			sorted[i].addTo(&t)
+		}
+		return t
+	}
+	o.first = tally(o.indexes)
+	if o.sameEvents() || uint64(len(o.indexes)) <= o.Count {
+		return
+	}
+	byRow := slices.SortedStableFunc(slices.Values(o.indexes), func(a, b int) int { return cmp.Compare(sorted[a].row, sorted[b].row) })
+	if first := tally(byRow); first.Identity == o.Identity {
+		o.indexes, o.first = byRow, first
+		o.inFileOrder = true
+	}
 }
 
 // sameEvents reports whether the span holds the first of the updates, and no others.
@@ -113,11 +133,10 @@ func findOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]o
 			if len(list) == 0 || u.time < list[0].First || codec.EntityOf(u.key()) != entity {
 				continue
 			}
-			o := &list[0]
-			o.indexes = append(o.indexes, i)
-			if o.first.Count < o.Count {
-				u.addTo(&o.first)
-			}
+			list[0].indexes = append(list[0].indexes, i)
+		}
+		for n := range overlaps[entity] {
+			overlaps[entity][n].tallyFirst(sorted)
 		}
 	}
 	return overlaps
@@ -144,12 +163,14 @@ func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update
 			}
 		}
 		for _, o := range overlaps {
+			// A fill extends a span without counting its rows, so the span may hold more than its tally shows.
+			mayHoldMore := o.sameEvents() && sorted[slices.Max(o.indexes[:o.Count])].time < o.Last
 			for n, i := range o.indexes {
 				switch {
 				case !o.sameEvents():
 					verdicts[i] = isUnknown
-				case uint64(n) >= o.Count && (s.job.revised.Contains(sorted[i].time) || sorted[o.indexes[o.Count-1]].time < o.Last):
-					verdicts[i] = isUnknown // a span doesn't count what only a fill has brought
+				case uint64(n) >= o.Count && (s.job.revised.Contains(sorted[i].time) || mayHoldMore):
+					verdicts[i] = isUnknown
 				case uint64(n) >= o.Count:
 					continue
 				case o.sameValues():
@@ -233,13 +254,7 @@ func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verd
 
 // try returns what would become of some updates, and changes nothing.
 func (s *shard) try(ctx context.Context, updates []update) ([]codec.Outcome, error) {
-	var builder codec.Builder
-	builder.ResetImport(s.job.codec, codec.ChunkHeader{})
-	for _, u := range updates {
-		_, body, _ := codec.SplitUpdate(u.data)
-		builder.Add(u.data[:len(u.data)-len(body)+codec.IDBytes]) // only the ID matters, and the inputs may be large
-	}
-	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: builder.AppendTo(nil)})
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: s.idsOf(updates)})
 	if err != nil {
 		return nil, err
 	}
@@ -251,4 +266,18 @@ func (s *shard) try(ctx context.Context, updates []update) ([]codec.Outcome, err
 		outcomes[i] = codec.Outcome(outcome)
 	}
 	return outcomes, nil
+}
+
+// idsOf encodes updates for an inspection, without their inputs, which may be large.
+func (s *shard) idsOf(updates []update) []byte {
+	if len(updates) == 0 {
+		return nil
+	}
+	var builder codec.Builder
+	builder.ResetImport(s.job.codec, codec.ChunkHeader{})
+	for _, u := range updates {
+		_, body, _ := codec.SplitUpdate(u.data)
+		builder.Add(u.data[:len(u.data)-len(body)+codec.IDBytes])
+	}
+	return builder.AppendTo(nil)
 }

@@ -158,6 +158,10 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 		return err
 	}
 	overlaps := findOverlaps(ledger, sorted)
+	atChange, err := s.overlapsAtLastChange(ctx, sorted)
+	if err != nil {
+		return err
+	}
 	for _, t := range targets {
 		lacksBefore := ledger.Lacking[t.ref()]
 		if t.entity.AddedIn > 1 && ledger.DroppedUpTo > 0 && since.IsZero() {
@@ -168,16 +172,65 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 			if witness.ID != t.entity.ID && t.entity.AddedIn == 1 {
 				continue
 			}
+			lenient := !since.IsZero() || witness.AddedIn > 1
 			for _, o := range overlaps[witness.ID] {
+				// The object has itself received the late events that have entered a span since the change.
+				if slices.ContainsFunc(atChange[witness.ID], func(earlier overlap) bool {
+					return earlier.First <= o.First && o.Last <= earlier.Last && !earlier.Unverifiable && s.job.accountsFor(&earlier, t, lenient)
+				}) {
+					continue
+				}
 				// Of a span that began before the files do, they can't be expected to have everything.
 				straddles := !o.Unverifiable && o.First < millisOf(since) && len(o.indexes) > 0
-				if o.First < lacksBefore && !straddles && !s.job.accountsFor(&o, t, !since.IsZero() || witness.AddedIn > 1) {
+				if o.First < lacksBefore && !straddles && !s.job.accountsFor(&o, t, lenient) {
 					t.disprove(&o, min(o.Last+1, lacksBefore))
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// overlapsAtLastChange compares the files with the shard's recent spans as they were at the last schema change. It leaves
+// out the updates that the shard has saved since.
+func (s *shard) overlapsAtLastChange(ctx context.Context, sorted []update) (map[schema.EntityID][]overlap, error) {
+	if s.job.cluster.Map().Rules < codec.RulesV3 {
+		return nil, nil
+	}
+	change, err := s.lastChange(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	ledger := &codec.Ledger{Spans: map[schema.EntityID][]codec.Span{}}
+	for entity, span := range change.Recent {
+		ledger.Spans[entity] = []codec.Span{span}
+	}
+	var recent, savedBefore []update
+	for _, u := range sorted {
+		if span, known := change.Recent[codec.EntityOf(u.key())]; known && span.First <= u.time && u.time <= span.Last {
+			recent = append(recent, u)
+		}
+	}
+	for updates := range slices.Chunk(recent, codec.MaxInspectedUpdates) {
+		change, err := s.lastChange(ctx, updates)
+		if err != nil {
+			return nil, err
+		}
+		for i, u := range updates {
+			if !change.SavedSince[i] {
+				savedBefore = append(savedBefore, u)
+			}
+		}
+	}
+	return findOverlaps(ledger, savedBefore), nil
+}
+
+func (s *shard) lastChange(ctx context.Context, updates []update) (*codec.LastChange, error) {
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectLastChange, Batch: s.idsOf(updates)})
+	if err != nil {
+		return nil, err
+	}
+	return codec.ParseLastChange(answer, len(updates))
 }
 
 // accountsFor reports whether the files have all the events of a span. If lenient, it is enough that nothing speaks

@@ -207,10 +207,29 @@ func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []upda
 		return nil, s.job.refuseMidway()
 	}
 	unsent := make([]update, 0, len(sorted))
-	for i, v := range verdicts {
-		if v == isNew {
+	for _, i := range sendingOrder(ledger, sorted) {
+		if verdicts[i] == isNew {
 			unsent = append(unsent, sorted[i])
 		}
 	}
 	return unsent, nil
+}
+
+// sendingOrder is the order of time, except within a span that holds the files' first rows. That gets the others in the
+// files' order, so that it still holds their first rows if the import is killed.
+func sendingOrder(ledger *codec.Ledger, sorted []update) (indexes []int) {
+	for i := range sorted {
+		indexes = append(indexes, i)
+	}
+	for _, overlaps := range findOverlaps(ledger, sorted) {
+		for _, o := range overlaps {
+			if !o.inFileOrder {
+				continue
+			}
+			for n, place := range slices.Sorted(slices.Values(o.indexes)) {
+				indexes[place] = o.indexes[n]
+			}
+		}
+	}
+	return indexes
 }

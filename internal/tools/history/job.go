@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -30,6 +31,7 @@ import (
 // Cluster is what a job needs of the shards. *transport.Client is one.
 type Cluster interface {
 	Codec() *codec.Codec
+	Map() *shardmap.Map
 	Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error)
 	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
 }

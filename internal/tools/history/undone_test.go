@@ -116,6 +116,7 @@ func TestShardsKnowWhenTheNewestBackupIsOutdated(t *testing.T) {
 		},
 		func() { c.repair(codec.Period{From: noon - 90*minute, To: noon - 30*minute}, file) },
 		func() { c.erase("card", "c1") },
+		func() { c.evolve(cards(extra)) },
 	} {
 		backUp(func() { c.live(series("live", 1, 0, c.now)...) })
 		want(false)

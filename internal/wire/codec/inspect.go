@@ -15,13 +15,14 @@ type InspectionKind byte
 
 // The kinds of inspection.
 const (
-	InspectLedger   InspectionKind = 1 + iota // gets a Ledger
-	InspectUpdates                            // gets, for each update of Batch, the outcome that importing it would have
-	InspectContents                           // gets a Listing of what the entities hold in Period
-	InspectStreams                            // gets Streams
-	InspectMentions                           // gets a Listing of where the entities hold the values of the Mentions in Batch
-	InspectRemoval                            // gets a RemovalPreview of the Parts in Batch, for a repair of Period
-	InspectIDs                                // gets, for each update of Batch, the outcome that it would have if it were too late; needs RulesV3
+	InspectLedger     InspectionKind = 1 + iota // gets a Ledger
+	InspectUpdates                              // gets, for each update of Batch, the outcome that importing it would have
+	InspectContents                             // gets a Listing of what the entities hold in Period
+	InspectStreams                              // gets Streams
+	InspectMentions                             // gets a Listing of where the entities hold the values of the Mentions in Batch
+	InspectRemoval                              // gets a RemovalPreview of the Parts in Batch, for a repair of Period
+	InspectIDs                                  // gets, for each update of Batch, the outcome that it would have if it were too late; needs RulesV3
+	InspectLastChange                           // gets a LastChange, about the updates of Batch, which may be empty
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

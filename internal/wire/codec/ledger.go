@@ -204,3 +204,41 @@ func ParseLedger(answer []byte) (*Ledger, error) {
 	}
 	return l, nil
 }
+
+// LastChange is what a shard had applied when its schema last changed.
+type LastChange struct {
+	// Recent has, by entity type, the sum of the spans that late events could still enter. It is empty if the shard
+	// doesn't know.
+	Recent map[schema.EntityID]Span
+	// SavedSince says of each inspected update whether the shard remembers saving it after the change.
+	SavedSince []bool
+}
+
+// AppendTo appends the answer to InspectLastChange.
+func (c *LastChange) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(c.Recent)))
+	for entity, span := range c.Recent {
+		dst = span.AppendTo(binary.AppendUvarint(dst, uint64(entity)))
+	}
+	for _, saved := range c.SavedSince {
+		dst = appendBool(dst, saved)
+	}
+	return dst
+}
+
+// ParseLastChange parses the answer to InspectLastChange about a number of updates.
+func ParseLastChange(answer []byte, updates int) (*LastChange, error) {
+	r := NewReader(answer)
+	c := &LastChange{Recent: map[schema.EntityID]Span{}}
+	for range r.Int(schema.MaxEntities) {
+		entity := schema.EntityID(r.Int(math.MaxUint16))
+		c.Recent[entity] = r.Span()
+	}
+	for range updates {
+		c.SavedSince = append(c.SavedSince, r.Int(1) == 1)
+	}
+	if !r.Done() {
+		return nil, ErrMalformed
+	}
+	return c, nil
+}
