@@ -132,7 +132,7 @@ groups:
         for: 1h
         labels: {severity: warn}
         annotations:
-          summary: "The newest backup is older than the last import, repair or erasure, which a restore would undo. Run lately backup."
+          summary: "The newest backup is older than the last import, repair, erasure or schema change, which a restore would undo. Run lately backup."
 
   # A count that is short because its events never arrived looks just like a quiet card.
   - name: lately-producers

@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/tools/backup"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
@@ -66,7 +68,7 @@ func newRestoreCommand() *cobra.Command {
 at --addr, however many they are, and loads the backup in DIR. If it is
 interrupted, run it again.
 
-It then lists what you must redo, in order: tokens, schema changes, erasures,
+It then lists what you must redo, in order: schema changes, tokens, erasures,
 imports and repairs, and the events since the backup. Windows that start before
 the restore answer "complete: false" until you have.`,
 		Example: "  lately restore --addr 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 backups/monday",
@@ -98,14 +100,55 @@ the restore answer "complete: false" until you have.`,
 			return err
 		}
 		fmt.Fprintf(out, "Restored to %s.\n", words.Count(len(config.Addrs), "node"))
-		client, err := conn.dial(ctx)
+		if err := printStepsAfterRestore(cmd, conn, m); err != nil {
+			return fmt.Errorf("the restore is done, but listing what you must redo failed; follow docs/backup.md: %w", err)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func printStepsAfterRestore(cmd *cobra.Command, conn *connection, m *backup.Manifest) error {
+	client, err := conn.dial(cmd.Context())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if client.Map().Rules < codec.RulesV2 {
+		return printGaps(cmd, client)
+	}
+	gapRepair, err := history.RestoreGapRepair(cmd.Context(), client)
+	if err != nil {
+		return err
+	}
+	return conn.withAdmin(cmd.Context(), func(ctx context.Context, cluster *admin.Client) error {
+		tokens, err := cluster.Tokens(ctx)
 		if err != nil {
 			return err
 		}
-		defer client.Close()
-		return printGaps(cmd, client)
+		fmt.Fprintln(cmd.OutOrStdout(), "Now, in this order:")
+		for i, step := range backup.StepsAfterRestore(m, backup.TokenNames(tokens), gapRepair) {
+			fmt.Fprintf(cmd.OutOrStdout(), "%d. %s\n", i+1, strings.ReplaceAll(step, "\n", "\n   "))
+		}
+		return nil
+	})
+}
+
+// printIfBackupOutdated follows a schema change. The change has succeeded, so a failure here is not reported.
+func printIfBackupOutdated(cmd *cobra.Command, conn *connection) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), 5*time.Second)
+	defer cancel()
+	client, err := conn.dial(ctx)
+	if err != nil {
+		return
 	}
-	return cmd
+	defer client.Close()
+	if client.Map().Rules < codec.RulesV3 {
+		return
+	}
+	for _, line := range history.AdviseAfterSchemaChange(ctx, client) {
+		fmt.Fprintln(cmd.OutOrStdout(), line)
+	}
 }
 
 // printGaps says what makes a restored or recovered cluster complete.

@@ -111,7 +111,7 @@ add one under a new name.`,
 			// IfVersion makes sure that what is applied is the difference that was shown. Even without one, the call
 			// waits for any shard that an earlier change hasn't reached.
 			request := admin.SchemaRequest{YAML: string(wanted.YAML()), AllowDrop: allowDrop, IfVersion: running.Version}
-			return conn.withAdmin(ctx, func(ctx context.Context, cluster *admin.Client) error {
+			err = conn.withAdmin(ctx, func(ctx context.Context, cluster *admin.Client) error {
 				result, err := cluster.ApplySchema(ctx, request)
 				if err == nil && len(changes) == 0 {
 					fmt.Fprintf(out, "No difference: the schema stays at version %d.\n", result.Version)
@@ -120,6 +120,10 @@ add one under a new name.`,
 				}
 				return err
 			})
+			if err == nil && len(changes) > 0 {
+				printIfBackupOutdated(cmd, conn)
+			}
+			return err
 		},
 	}
 	cmd.Flags().BoolVar(&allowDrop, "allow-drop", false, "allow changes that discard saved data")

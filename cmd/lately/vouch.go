@@ -14,15 +14,15 @@ import (
 func newVouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "vouch",
-		Short: "Say that a restore or a recovery has left no import, repair or erasure undone",
+		Short: "Confirm that you have repeated the changes that a restore or a recovery undid",
 		Long: `A restore undoes the imports, repairs and erasures that were made after its backup
 began, and "lately recover" may undo the last ones. The cluster can't know whether
 there were any, so its answers about all earlier time say "complete: false".
 
-Make them again, the erasures first. Then, or if there were none, run this command.
+Repeat them, the erasures first. Then, or if there were none, run this command.
 If one is still missing, answers will be wrong and say that they are complete.
 
-The live events that the cluster has missed still take a repair, or a stream.`,
+The live events that the cluster has missed still need a repair, or a stream.`,
 		Args: cobra.NoArgs,
 	}
 	conn := addConnectionFlags(cmd)
@@ -40,7 +40,7 @@ The live events that the cluster has missed still take a repair, or a stream.`,
 		case err != nil:
 			return fmt.Errorf("%w; run the same command again", err)
 		case shards == 0:
-			fmt.Fprintln(cmd.OutOrStdout(), "No shard needed that.")
+			fmt.Fprintln(cmd.OutOrStdout(), "No shard was waiting for lately vouch.")
 		default:
 			fmt.Fprintf(cmd.OutOrStdout(), "Vouched for the history of %s.\n", words.Count(shards, "shard"))
 		}

@@ -53,4 +53,4 @@ tests:
         eval_time: 105m
         exp_alerts:
           - exp_labels: {job: lately, severity: warn}
-            exp_annotations: {summary: "The newest backup is older than the last import, repair or erasure, which a restore would undo. Run lately backup."}
+            exp_annotations: {summary: "The newest backup is older than the last import, repair, erasure or schema change, which a restore would undo. Run lately backup."}

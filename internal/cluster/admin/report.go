@@ -30,7 +30,7 @@ type Vitals struct {
 	// Leaving is set while the node hands its primaries over to stop.
 	Leaving bool `json:"leaving,omitempty"`
 
-	// RevisedSinceBackup counts the shards led by the node whose last import, repair or erasure the newest backup lacks.
+	// RevisedSinceBackup counts the shards led by the node whose last import, repair, erasure or schema change the newest backup lacks.
 	RevisedSinceBackup int `json:"changed_since_backup,omitempty"`
 
 	Hottest []HotEntity `json:"hottest,omitempty"`

@@ -66,6 +66,16 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 			m.Jobs = append(m.Jobs, job)
 		}
 	}
+	err = retry.Within(ctx, retryTimeout, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+		defer cancel()
+		tokens, err := cluster.Tokens(ctx)
+		m.Tokens = TokenNames(tokens)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("listing the tokens' names: %w", err)
+	}
 	newest := newestMap(ctx, cluster, clusterMap)
 	m.Schema, m.Format = newest.Schema, newest.Rules.OrFirst()
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()

@@ -43,6 +43,7 @@ type Manifest struct {
 	Shards  int            `json:"shards"`
 	Schema  *schema.Schema `json:"schema"`
 	Jobs    []admin.Job    `json:"jobs,omitempty"`
+	Tokens  []TokenName    `json:"tokens,omitempty"`
 }
 
 func readManifest(dir string) (*Manifest, error) {

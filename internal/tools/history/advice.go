@@ -31,11 +31,11 @@ func (j *Job) refuseForRepair(p codec.Period, format string, args ...any) *Refus
 	return &Refusal{fmt.Sprintf(format, args...) + "\n  " + j.repairCommand(p), j.aligned(p)}
 }
 
-// aligned widens a period to whole buckets of every object. The end stays if its bucket is still open.
+// aligned widens a period to whole buckets of every object. If the last is still open, it ends on a whole minute.
 func (j *Job) aligned(p codec.Period) codec.Period {
 	whole := j.wholeBuckets(p)
 	if j.staysOpen(whole.To) {
-		whole.To = p.To
+		whole.To = codec.NextSplitPoint(p.To)
 	}
 	return whole
 }
@@ -202,8 +202,8 @@ func refuseUncovered(field, object string) error {
 		"Name the column with --rename COLUMN=%[1]s; if no true event has that field, give --absent %[1]s.", field, object)
 }
 
-// describeLosses says what the cluster flags for all entities.
-func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
+// lossPeriods returns, for each cause, the period that the shards mark incomplete and that some object still keeps.
+func (j *Job) lossPeriods(ledgers []*codec.Ledger) map[codec.Gap]codec.Period {
 	periods, oldest := map[codec.Gap]codec.Period{}, slices.Min(j.horizons())
 	if keepsFirstSeen(j.codec) {
 		oldest = 0
@@ -216,6 +216,12 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 			}
 		}
 	}
+	return periods
+}
+
+// describeLosses says why the shards mark answers incomplete, and which commands end that.
+func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
+	periods := j.lossPeriods(ledgers)
 	for _, gap := range slices.Sorted(maps.Keys(periods)) {
 		if gap == codec.GapUndone {
 			lines = append(lines, describeUndone)
@@ -239,4 +245,14 @@ func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {
 		return nil, err
 	}
 	return j.describeLosses(j.ledgers), nil
+}
+
+// RestoreGapRepair returns the command that loads the events which a restored cluster has missed.
+func RestoreGapRepair(ctx context.Context, cluster Cluster) (command string, err error) {
+	j := NewJob(cluster, nil, nil, Options{})
+	j.ledgers, err = j.readLedgers(ctx)
+	if err != nil {
+		return "", err
+	}
+	return j.repairCommand(j.lossPeriods(j.ledgers)[codec.GapRestore]), nil
 }

@@ -80,6 +80,15 @@ func adviseBackup(ledgers ...*codec.Ledger) []string {
 	return nil
 }
 
+// AdviseAfterSchemaChange says if restoring the newest backup would undo a change that has reached every shard.
+func AdviseAfterSchemaChange(ctx context.Context, cluster Cluster) []string {
+	ledger, err := (&shard{job: NewJob(cluster, nil, nil, Options{})}).anyLedger(ctx)
+	if err != nil {
+		return nil // the change stands, and the cluster's status says the same
+	}
+	return adviseBackup(ledger)
+}
+
 // AdviseAfterErasure follows Erase, and says if a restore would bring the entities back.
 func (j *Job) AdviseAfterErasure(ctx context.Context) []string {
 	for key := range j.erasures.keys {
