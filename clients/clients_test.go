@@ -31,19 +31,24 @@ import (
 // python is Debian's, which sees the libraries that Debian installs.
 const python = "/usr/bin/python3"
 
+// slowHandshake is also the timeout of the tests that use it, so no handshake fits in their calls.
+const slowHandshake = 750 * time.Millisecond
+
 func TestPython(t *testing.T) {
+	t.Parallel()
 	b := setUp(t, "python")
 	// Debian lacks a dependency of hatchling that only editable installs need.
 	b.run(python, "-m", "build", "--wheel", "--no-isolation", "--skip-dependency-check", "--outdir", "dist", "source")
 	b.run(python, "-m", "venv", "--system-site-packages", "venv") // which has the dependencies
 	b.run("venv/bin/python", "-m", "pip", "install", "--no-index", "--find-links", "dist", "latelydb[asyncio]")
 	b.run("venv/bin/python", "-m", "pytest", "-q", "source/tests")
-	b.run("venv/bin/python", "-m", "mypy", "--strict", "source/tests") // against the installed types
+	b.run("venv/bin/python", "-m", "mypy", "--config-file", "source/pyproject.toml", "source/tests") // against the installed types
 	b.throughFailovers("venv/bin/python", "source/tests/steady.py", "blocking")
 	b.throughFailovers("venv/bin/python", "source/tests/steady.py", "asyncio")
 }
 
 func TestJava(t *testing.T) {
+	t.Parallel()
 	b := setUp(t, "java")
 	b.run("cp", "-rL", "/usr/share/maven-repo", "repository") // Debian's, in place of Maven Central
 	b.run("mvn", "--offline", "--batch-mode", "--quiet", "-Dmaven.repo.local="+filepath.Join(b.dir, "repository"), "-f", "source", "package")
@@ -56,7 +61,8 @@ func TestJava(t *testing.T) {
 	path, tests := strings.Join(classes, ":"), "io.github.latelydb.lately.test"
 	sources := b.glob("source/src/test/java/" + strings.ReplaceAll(tests, ".", "/") + "/*.java")
 	b.run(append([]string{"javac", "-encoding", "UTF-8", "-proc:none", "-cp", path, "-d", "tests"}, sources...)...)
-	b.run("java", "-cp", path, "org.junit.platform.console.ConsoleLauncher", "--select-package", tests, "--fail-if-no-tests", "--details", "summary")
+	b.must(os.WriteFile(filepath.Join(b.dir, "hosts"), []byte("127.0.0.1 lately_gateway\n"), 0o600))
+	b.run("java", "-Djdk.net.hosts.file=hosts", "-cp", path, "org.junit.platform.console.ConsoleLauncher", "--select-package", tests, "--fail-if-no-tests", "--details", "summary")
 	b.throughFailovers("java", "-cp", path, tests+".Steady")
 }
 
@@ -95,17 +101,20 @@ func setUp(t *testing.T, language string) *bed {
 	t.Cleanup(func() { _ = b.client.Close() })
 	b.env = append(os.Environ(),
 		"LATELY_ADDR="+strings.Join(config.Addrs, ","), "LATELY_CERTS="+certs,
-		"LATELY_UNLISTED_ADDR="+b.unlisted(config.Addrs[0]), "LATELY_OTHER_CA="+filepath.Join(otherCerts, security.CAFile))
+		"LATELY_SLOW_ADDR="+b.relay(config.Addrs[0], slowHandshake)+","+b.relay(config.Addrs[1], slowHandshake),
+		"LATELY_UNLISTED_ADDR="+b.relay(config.Addrs[0], 0), "LATELY_OTHER_CA="+filepath.Join(otherCerts, security.CAFile))
 	return b
 }
 
-// unlisted returns a loopback address that leads to a node, and that its certificate doesn't list.
-func (b *bed) unlisted(node string) string {
+// relay returns a loopback address that leads to a node, and that its certificate doesn't list. A new connection carries
+// nothing from the node until the delay has passed.
+func (b *bed) relay(node string, delay time.Duration) string {
 	listener, err := net.Listen("tcp", "127.0.0.2:0")
 	b.must(err)
 	b.t.Cleanup(func() { _ = listener.Close() })
-	relay := func(to, from net.Conn) {
+	relay := func(to, from net.Conn, delay time.Duration) {
 		defer to.Close()
+		time.Sleep(delay)
 		_, _ = io.Copy(to, from) // either end may hang up
 	}
 	go func() {
@@ -119,8 +128,8 @@ func (b *bed) unlisted(node string) string {
 				_ = in.Close()
 				continue
 			}
-			go relay(in, out)
-			go relay(out, in)
+			go relay(in, out, delay)
+			go relay(out, in, 0)
 		}
 	}()
 	return listener.Addr().String()

@@ -1,5 +1,5 @@
 # The schema of the clients' tests.
-fields: {card: string, payee: string, shop: string, price: decimal(2), amount: int}
+fields: {card: string, payee: string, shop: string, price: decimal(2), amount: int, score: float, trusted: bool}
 entities:
   card:
     key: card
@@ -8,6 +8,8 @@ entities:
       tries:  {counter: {}, keep: 1h, bucket: 1s}
       spend:  {counter: {sum: price}, keep: 1h, bucket: 1s}
       total:  {counter: {sum: amount}, keep: 1h, bucket: 1s}
+      scores: {counter: {sum: score}, keep: 1h, bucket: 1s}
+      rows:   {sequence: {fields: [amount, score, trusted, shop], limit: 1000}, keep: 1h}
       shops:  {distinct: {of: shop, max_members: 1}, keep: 1h, bucket: 1s}
       latest: {sequence: {fields: [price, shop], limit: 5}, keep: 1h}
 checks:
@@ -15,9 +17,12 @@ checks:
     tries:       {ask: card.tries, window: 1h}
     spend:       {ask: card.spend, window: 1h}
     total:       {ask: card.total, window: 1h}
+    scores:      {ask: card.scores, window: 1h}
     shops:       {ask: card.shops, window: 1h}
     latest:      {ask: card.latest, last: 2}
     first:       {ask: card, seen: first}
     payee_tries: {ask: card.tries, key: payee, window: 1h}
+  rows:
+    rows: {ask: card.rows, last: 1000}
   prüfung:
     tries: {ask: card.tries, window: 1h}

@@ -40,7 +40,7 @@ paths:
       operationId: check
       summary: Ask questions, and save an event if there is one
       description: Needs the read right, and to save an event the write right too.
-      parameters: [{$ref: "#/components/parameters/Forward"}]
+      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}]
       requestBody:
         required: true
         content:
@@ -75,6 +75,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: "#/components/parameters/Forward"}
+        - {$ref: "#/components/parameters/Numbers"}
       requestBody:
         required: true
         content:
@@ -273,6 +274,11 @@ components:
       in: header
       description: With `no`, the node uses only its own copies, or fails with `not_primary`.
       schema: {type: string, enum: ["yes", "no"]}
+    Numbers:
+      name: Lately-Numbers
+      in: header
+      description: With `typed`, a whole decimal or float is written `100.0`, so that a parser gives all of a field's values one type.
+      schema: {type: string, enum: [typed]}
 
   responses:
     AllSaved:

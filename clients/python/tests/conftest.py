@@ -4,8 +4,9 @@ import asyncio
 import json
 import os
 import threading
+import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, cast
@@ -25,6 +26,7 @@ class Awaited:
 
         self._runner = asyncio.Runner()
         self._client = self._runner.run(make())
+        self._runner.run(self._client.connect())
 
     def __getattr__(self, method: str) -> Callable[..., Any]:
         return lambda *args, **options: self._runner.run(getattr(self._client, method)(*args, **options))
@@ -59,7 +61,10 @@ def as_role(connect: Callable[..., lately.Client]) -> Callable[..., lately.Clien
 
 
 class ScriptedNode(ThreadingHTTPServer):
-    """Gives its replies in turn, and then the last again. A reply is (status, body), "hang up", "silent" or "stall"."""
+    """Gives its replies in turn, and then the last again.
+
+    A reply is (status, body), (status, body, seconds to wait first), "hang up", "silent", "stall" or "drip".
+    """
 
     def __init__(self, replies: tuple[Any, ...]) -> None:
         super().__init__(("127.0.0.1", 0), ScriptedHandler)
@@ -74,17 +79,26 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     server: ScriptedNode
 
+    def do_GET(self) -> None:
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
     def do_POST(self) -> None:
         node = self.server
         node.callers.add(self.client_address[1])
         node.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
         reply = node.replies[min(len(node.requests), len(node.replies)) - 1]
         if isinstance(reply, tuple):
+            time.sleep(reply[2] if len(reply) > 2 else 0)
             body = json.dumps(reply[1]).encode()
             self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (reply[0], len(body), body))
             return
         if reply == "stall":
             self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{")
+        if reply == "drip":
+            with suppress(OSError):
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 100000\r\n\r\n")
+                while not node.stopping.wait(0.01):
+                    self.wfile.write(b" ")
         if reply != "hang up":
             node.stopping.wait()
         self.close_connection = True

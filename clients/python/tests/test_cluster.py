@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any
 from uuid import uuid4
 
+import numpy
+import pandas
 import pytest
 
 import lately
@@ -41,6 +43,63 @@ def test_a_check_gives_typed_values(as_role: Connect) -> None:
     assert "max_members" in client.check("pay", payment(event["card"], shop="another")).incomplete["shops"]
     looked = as_role("read").check("prüfung", {"card": event["card"]}, save="no")
     assert (looked["tries"], looked.result) == (2, None)
+
+
+def test_a_field_has_one_type_whatever_its_value(as_role: Connect) -> None:
+    checked = as_role("write").check("pay", payment(str(uuid4()), price=Decimal("100.00"), score=1e20, amount=100))
+    numbers = [checked["spend"], checked["scores"], checked["total"], (checked.items("latest") or [])[0]["price"]]
+    assert [(type(n), n) for n in numbers] == [(Decimal, 100), (Decimal, 10**20), (int, 100), (Decimal, 100)]
+
+
+@pytest.mark.parametrize("as_rows", ["iloc", "records"])
+def test_a_data_frames_rows_are_saved_with_gaps_absent(as_role: Connect, as_rows: str) -> None:
+    client, card, now = as_role("write"), str(uuid4()), pandas.Timestamp.now("UTC").floor("s")
+    frame = pandas.DataFrame(
+        {
+            "id": ["e1", "e2"],
+            "time": [now, now],
+            "card": card,
+            "amount": pandas.array([2**53 + 1, None], dtype="Int64"),
+            "score": numpy.array([0.5, numpy.nan], dtype=numpy.float32),
+            "trusted": [True, False],
+            "shop": ["a", pandas.NaT],
+        }
+    )
+    client.record([frame.iloc[0], frame.iloc[1]] if as_rows == "iloc" else frame.to_dict("records"))
+    client.record([payment(card, time=now, score=numpy.float32(19.99), shop=numpy.datetime64("NaT"))])
+    assert client.check("rows", {"card": card}, save="no")["rows"] == [
+        {"time": now, "score": Decimal("19.99")},
+        {"time": now, "trusted": False},
+        {"time": now, "amount": 2**53 + 1, "score": Decimal("0.5"), "trusted": True, "shop": "a"},
+    ]
+    with pytest.raises(TypeError, match="to_dict"):
+        client.record(frame)
+
+
+@pytest.mark.parametrize("value", [numpy.float32(20_000_001), numpy.inf, b"c1", numpy.datetime64(0, "s"), object()])
+def test_a_value_that_cant_be_sent_names_its_field(as_role: Connect, value: object) -> None:
+    with pytest.raises((TypeError, ValueError), match="field 'payee'"):
+        as_role("write").record([payment("c1", payee=value)])
+
+
+def test_large_requests_and_replies(as_role: Connect) -> None:
+    client, card, shop = as_role("write"), str(uuid4()), "s" * 1000
+    client.record(payment(card, shop=shop) for _ in range(300))
+    assert [row["shop"] for row in client.check("rows", {"card": card}, save="no").items("rows") or []] == [shop] * 300
+    with pytest.raises(lately.Error, match="too_large"):
+        client.record([payment(card, shop="s" * (17 << 20))])
+
+
+def test_no_handshake_counts_against_a_timeout(connect: Connect) -> None:
+    certs, addrs = Path(os.environ["LATELY_CERTS"]), os.environ["LATELY_SLOW_ADDR"].split(",")
+    client = connect(addrs, token=(certs / "read.token").read_text(), ca=certs / "ca.crt", timeout=0.75)
+    assert [client.check("pay", {"card": "unseen"}, save="no")["tries"] for _ in range(4)] == [0] * 4
+
+
+def test_a_callers_context_gains_no_authorities(as_role: Connect) -> None:
+    context = ssl.create_default_context(cafile=Path(os.environ["LATELY_CERTS"]) / "ca.crt")
+    as_role("write", ca=None, tls=context).check("pay", payment(str(uuid4())))
+    assert len(context.get_ca_certs()) == 1
 
 
 def test_a_uuid_and_any_integer_are_sent_as_their_plain_forms(as_role: Connect) -> None:

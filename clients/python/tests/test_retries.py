@@ -1,6 +1,7 @@
 """Calls to nodes that misbehave on cue."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import pytest
@@ -56,7 +57,7 @@ def test_a_check_keeps_the_result_of_the_try_that_saved(connect: Connect, script
     assert connect([node.addr], timeout=30).check("pay", EVENT).result == lately.Result("e1", "saved")
 
 
-@pytest.mark.parametrize("fault", ["silent", "stall", "hang up"])
+@pytest.mark.parametrize("fault", ["silent", "stall", "drip", "hang up"])
 def test_at_its_deadline_an_event_is_unknown(connect: Connect, scripted: Scripted, fault: str) -> None:
     node = scripted(fault)
     with pytest.raises(lately.Error, match=node.addr) as failure:
@@ -66,6 +67,30 @@ def test_at_its_deadline_an_event_is_unknown(connect: Connect, scripted: Scripte
         ("e1", "unknown", "unavailable")
     ]
     assert all(request["timeout_ms"] < 500 for request in node.requests)
+
+
+def test_a_try_may_take_all_of_the_time_that_its_call_has_left(connect: Connect, scripted: Scripted) -> None:
+    nodes = [scripted((*CHECKED, 1.2)) for _ in range(3)]
+    assert connect([node.addr for node in nodes], timeout=3).check("pay", EVENT)["n"] == 1
+    first, second = sorted((request["timeout_ms"] for node in nodes for request in node.requests), reverse=True)[:2]
+    assert 2000 < first <= 2700 and second <= 1800
+
+
+def test_second_tries_stop_while_replies_are_usually_slow(connect: Connect, scripted: Scripted) -> None:
+    nodes = [scripted((*CHECKED, 0.2)) for _ in range(2)]
+    client = connect([node.addr for node in nodes], timeout=0.5)
+    for _ in range(12):
+        with suppress(lately.Error):  # on a busy machine
+            client.check("pay", EVENT)
+    assert sum(len(node.requests) for node in nodes) < 24
+
+
+def test_a_late_reply_is_never_given_to_a_later_call(connect: Connect, scripted: Scripted) -> None:
+    node = scripted((*ANSWERED, 0.7), (200, ANSWERED[1] | {"values": {"n": 2}}, 0.3))
+    client = connect([node.addr], timeout=30)
+    with pytest.raises(lately.Error, match="no reply within 0.3 s"):
+        client.check("pay", EVENT, save="no", timeout=0.3)
+    assert [client.check("pay", EVENT, save="no")["n"] for _ in range(4)] == [2] * 4
 
 
 @pytest.mark.parametrize("addrs", [[], ["n1"], ["http://n1:7400"], ["n1:7400,n2:7400"], ["n1:7400/v1"]])
@@ -83,6 +108,11 @@ def test_a_streams_lag_is_reported(connect: Connect, scripted: Scripted) -> None
 def test_a_shard_that_refuses_writes_is_reported(connect: Connect, scripted: Scripted) -> None:
     client = connect([scripted(ANSWERED, (200, ANSWERED[1] | {"refusing_writes": True})).addr])
     assert [client.check("pay", EVENT, save="no").refusing_writes for _ in range(2)] == [False, True]
+
+
+def test_missed_concurrent_attempts_are_reported(connect: Connect, scripted: Scripted) -> None:
+    client = connect([scripted(ANSWERED, (200, ANSWERED[1] | {"may_miss_concurrent": True})).addr])
+    assert [client.check("pay", EVENT, save="no").may_miss_concurrent for _ in range(2)] == [False, True]
 
 
 def test_saving_afterwards_does_not_wait_for_an_unknown_event(connect: Connect, scripted: Scripted) -> None:

@@ -67,6 +67,9 @@ func newExchange(h *Handler, w http.ResponseWriter, r *http.Request) *exchange {
 	}
 	x.pool, x.h, x.w, x.r, x.start, x.status = pool, h, w, r, time.Now(), http.StatusOK
 	x.out.Reset(x)
+	if r.Header.Get("Lately-Numbers") == "typed" {
+		x.out.UseTypedNumbers()
+	}
 	return x
 }
 

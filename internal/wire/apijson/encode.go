@@ -1,6 +1,7 @@
 package apijson
 
 import (
+	"bytes"
 	"io"
 	"strings"
 	"time"
@@ -20,6 +21,8 @@ type Encoder struct {
 	spill io.Writer
 	err   error
 
+	typedNumbers bool
+
 	day      int64  // of the last time written, in days since the Unix epoch
 	dateText []byte // that day, as `"2027-01-05T`
 
@@ -30,7 +33,12 @@ type Encoder struct {
 // Reset starts a new reply. If it grows large, its first parts go to spill; with a nil spill, all of it is kept.
 func (e *Encoder) Reset(spill io.Writer) {
 	e.w.Buf, e.spill, e.err = e.w.Buf[:0], spill, nil
+	e.typedNumbers = false
 }
+
+// UseTypedNumbers makes this reply write a whole decimal or float as 100.0, so that a JSON parser gives all of a field's
+// values one type.
+func (e *Encoder) UseTypedNumbers() { e.typedNumbers = true }
 
 // Bytes returns the part of the reply that has not been spilled.
 func (e *Encoder) Bytes() []byte { return e.w.Buf }
@@ -190,15 +198,35 @@ func (e *Encoder) value(answer *api.Answer) {
 	case api.AnswerInt:
 		e.w.Int64(answer.Value)
 	case api.AnswerFloat:
-		e.w.Float64(answer.Float)
+		e.float(answer.Float)
 	case api.AnswerDecimal:
-		e.w.Buf = api.AppendUnits(e.w.Buf, answer.Value, int(answer.Places))
+		e.decimal(answer.Value, int(answer.Places))
 	case api.AnswerItems:
 		e.Items(answer.Items)
 	case api.AnswerTime:
 		e.time("", answer.Time)
 	case api.AnswerNone:
 		e.raw("null")
+	}
+}
+
+func (e *Encoder) float(f float64) {
+	start := len(e.w.Buf)
+	e.w.Float64(f)
+	e.ensurePoint(start)
+}
+
+func (e *Encoder) decimal(units int64, places int) {
+	start := len(e.w.Buf)
+	e.w.Buf = api.AppendUnits(e.w.Buf, units, places)
+	e.ensurePoint(start)
+}
+
+// ensurePoint appends ".0" to the number written from start on, if numbers are typed and it would read as an integer.
+// The n is that of null, which stands for a float that isn't finite.
+func (e *Encoder) ensurePoint(start int) {
+	if e.typedNumbers && !bytes.ContainsAny(e.w.Buf[start:], ".en") {
+		e.raw(".0")
 	}
 }
 
@@ -263,9 +291,9 @@ func (e *Encoder) field(field *api.Field) {
 	case api.KindInt:
 		e.w.Int64(v.Int())
 	case api.KindFloat:
-		e.w.Float64(v.Float())
+		e.float(v.Float())
 	case api.KindDecimal:
-		e.w.Buf = api.AppendUnits(e.w.Buf, v.Int(), int(v.Places()))
+		e.decimal(v.Int(), int(v.Places()))
 	case api.KindBool:
 		e.w.Bool(v.Bool())
 	default:

@@ -1,36 +1,55 @@
 """The blocking client."""
 
+import functools
 import os
-import socket
 import ssl
+import threading
 import time
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from queue import Empty, SimpleQueue
 from typing import Self, TypeVar
 
-import urllib3
-
-from ._calls import Call, Check, Record
-from ._nodes import Node, Nodes
+from ._calls import Call, Check, Lost, Record, Reply
+from ._nodes import CONNECT_SECONDS, PING_INTERVAL_SECONDS, Nodes
+from ._pool import Pool
+from ._process import current_process
+from ._tries import Tries, Try
 from ._types import CheckResult, Event, Read, Result, Save
 
 T = TypeVar("T")
 
 
-class _NamedContext:
-    """Has a context check one name. By itself, urllib3 1.26 gives it none if the host is an IP address."""
+class _Connections:
+    """One process's pools, and a thread that pings over them until this object is closed or collected."""
 
-    def __init__(self, context: ssl.SSLContext, name: str) -> None:
-        self._context, self._name = context, name
+    def __init__(self, nodes: Nodes, size: int) -> None:
+        self.process = current_process()
+        self.pools = {node.addr: Pool(nodes, node, size) for node in nodes.all}
+        self._stop: SimpleQueue[None] = SimpleQueue()  # unlike an Event, it may be used in __del__
+        threading.Thread(target=_keep_connected, args=(self.pools, self._stop), name="lately-ping", daemon=True).start()
 
-    def __getattr__(self, attribute: str) -> object:
-        return getattr(self._context, attribute)
+    def close(self) -> None:
+        if self.process == current_process():  # even testing an inherited connection would read the parent's reply
+            self._stop.put(None)
+            for pool in self.pools.values():
+                pool.close()
 
-    def wrap_socket(self, connection: socket.socket, **_: object) -> ssl.SSLSocket:
-        return self._context.wrap_socket(connection, server_hostname=self._name)
+    __del__ = close
+
+
+def _keep_connected(pools: dict[str, Pool], stop: "SimpleQueue[None]") -> None:
+    while True:
+        with suppress(Empty):
+            return stop.get(timeout=PING_INTERVAL_SECONDS)
+        for pool in pools.values():
+            pool.ping(lambda _: None)
 
 
 class Client:
-    """A pool of connections to a cluster. Make one for the process and share it among threads.
+    """A pool of connections to a cluster. Make one and share it among threads. A forked child opens its own.
+
+    The constructor calls connect, so make the client at start-up and not inside a request.
 
     Args:
         addrs: The HOST:PORT of a gateway, or of any nodes. Calls take turns among those that answer.
@@ -53,7 +72,24 @@ class Client:
     ) -> None:
         self._nodes = Nodes(addrs, token, tls, ca)
         self._timeout = timeout
-        self._pools = {node.addr: self._pool(node, pool_size) for node in self._nodes.all}
+        self._pool_size = pool_size
+        self._closed = False
+        self._connections = _Connections(self._nodes, pool_size)
+        self.connect()
+
+    def connect(self) -> None:
+        """Opens a connection to each address, so that no call spends its time on that. Call it after a fork.
+
+        It waits at most 2 seconds. It doesn't fail: a call reports an address that can't be reached.
+        """
+        deadline = time.monotonic() + CONNECT_SECONDS
+        pools = self._pools().values()
+        outcomes: SimpleQueue[Reply | Lost] = SimpleQueue()
+        for pool in pools:
+            pool.ping(outcomes.put)
+        with suppress(Empty):
+            for _ in pools:
+                outcomes.get(timeout=max(0, deadline - time.monotonic()))
 
     def check(
         self,
@@ -81,8 +117,8 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections."""
-        for pool in self._pools.values():
-            pool.close()
+        self._closed = True
+        self._connections.close()
 
     def __enter__(self) -> Self:
         return self
@@ -90,31 +126,33 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _pool(self, node: Node, size: int) -> urllib3.HTTPConnectionPool:
-        nodes = self._nodes
-        if nodes.tls is None:
-            return urllib3.HTTPConnectionPool(node.host, node.port, maxsize=size, headers=nodes.headers)
-        return urllib3.HTTPSConnectionPool(
-            node.host,
-            node.port,
-            maxsize=size,
-            headers=nodes.headers,
-            ssl_context=_NamedContext(nodes.tls, nodes.server_name or node.host),
-        )
+    def _pools(self) -> dict[str, Pool]:
+        if self._closed:
+            raise RuntimeError("the client is closed")
+        if self._connections.process != current_process():
+            self._connections = _Connections(self._nodes, self._pool_size)
+        return self._connections.pools
 
     def _run(self, call: Call[T], timeout: float | None) -> T:
-        for attempt in self._nodes.attempts(self._timeout if timeout is None else timeout):
-            if attempt.pause:
-                time.sleep(attempt.pause)
-            pool, limit = self._pools[attempt.node.addr], urllib3.Timeout(total=attempt.timeout)
-            try:
-                reply = pool.urlopen("POST", call.path, call.body(attempt), retries=False, timeout=limit)
-                over = call.replied(attempt, reply.status, reply.data)
-            except urllib3.exceptions.ClosedPoolError:
-                raise RuntimeError("the client is closed") from None
-            except urllib3.exceptions.HTTPError as failure:
-                untrusted = any(isinstance(cause, ssl.SSLCertVerificationError) for cause in failure.args)
-                over = call.lost(attempt, failure, retryable=not untrusted)
-            if over:
-                break
+        if self._connections.process != current_process():
+            self._nodes.note_cold_start()
+            for pool in self._pools().values():
+                pool.ping(lambda _: None)
+        outcomes: SimpleQueue[tuple[Try, Reply | Lost]] = SimpleQueue()
+
+        def report(attempt: Try, outcome: Reply | Lost) -> None:
+            attempt.ended(outcome)
+            outcomes.put((attempt, outcome))
+
+        with Tries(self._nodes, call, self._timeout if timeout is None else timeout) as tries:
+            while not tries.over:
+                if attempt := tries.start_due():
+                    # With two tries in flight, the caller must be free to take either reply.
+                    block_until = time.monotonic() + tries.wait_seconds() if tries.in_flight == [attempt] else None
+                    pool = self._pools()[attempt.node.addr]
+                    pool.send(attempt, functools.partial(report, attempt), block_until=block_until)
+                try:
+                    tries.ended(*outcomes.get(timeout=tries.wait_seconds()))
+                except Empty:
+                    tries.waited()
         return call.outcome()

@@ -2,68 +2,92 @@
 
 import json
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
-from dataclasses import replace
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 from decimal import Decimal
-from typing import Any, Generic, SupportsIndex, TypeVar
+from typing import Any, Generic, TypeVar
 from urllib.parse import quote
-from uuid import UUID
 
-from ._nodes import Attempt
+from ._events import plain_event
 from ._types import CheckResult, Error, Event, Read, Result, Save, Value
 
 T = TypeVar("T")
 Json = dict[str, Any]
 
 SERVER_SHARE = 0.9
-"""The part of a try's time that the node gets, so that its reason for giving up arrives."""
+"""The part of a call's remaining time that the node gets, so that its reason for giving up arrives."""
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    path: str
+    body: bytes
+    events: Sequence[int]
+    """The index of each event that this try is to save."""
+
+
+@dataclass(frozen=True, slots=True)
+class Reply:
+    status: int
+    body: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Lost:
+    """Why a try got no reply."""
+
+    cause: object
+    retryable: bool = True
 
 
 class Call(ABC, Generic[T]):
     """One call, through all of its tries."""
 
-    def __init__(self, path: str, saved_events: list[Event]) -> None:
-        self.path = path
+    def __init__(self, path: str, saved_events: Sequence[Event]) -> None:
+        self._path = path
         self._results = [Result(str(event.get("id", "")), "unknown") for event in saved_events]
         self._error: Error | None = None
         self._tries = 0
 
     @abstractmethod
-    def _request(self) -> Json:
+    def _members(self, events: Sequence[int]) -> Json:
         ...
 
     @abstractmethod
-    def _take(self, reply: Json) -> None:
+    def _read(self, events: Sequence[int], reply: Json) -> None:
         ...
 
     @abstractmethod
     def _value(self) -> T:
         ...
 
-    def body(self, attempt: Attempt) -> bytes:
+    def request(self, seconds_left: float) -> Request:
+        """Returns the next try's request."""
         self._tries += 1
-        timeout_ms = max(1, int(attempt.timeout * SERVER_SHARE * 1000))
-        return _encoder.encode(self._request() | {"timeout_ms": timeout_ms}).encode()
+        unknown = [index for index, result in enumerate(self._results) if result.status == "unknown"]
+        timeout_ms = max(1, round(seconds_left * SERVER_SHARE * 1000))
+        body = _encoder.encode(self._members(unknown) | {"timeout_ms": timeout_ms})
+        return Request(self._path, body.encode(), unknown)
 
-    def replied(self, attempt: Attempt, status: int, body: bytes) -> bool:
-        """Takes a reply, and returns whether the call is over."""
+    def replied(self, addr: str, request: Request, reply: Reply) -> bool:
+        """Reads a reply, and returns whether the call is over."""
         try:
-            reply = _decoder.decode(body.decode())
-            self._error = None if status == 200 else _error(reply["error"])
-            self._take(reply)
+            members = _decoder.decode(reply.body.decode())
+            self._error = None if reply.status == 200 else _error(members["error"])
+            self._read(request.events, members)
         except (ValueError, LookupError, TypeError, AttributeError):  # such as a proxy's own page
-            cause = f"HTTP {status} with {body[:100]!r}"
-            return self.lost(attempt, cause, retryable=not 300 <= status < 500 or status == 429)
-        over = self._error is None or not self._error.retryable
-        attempt.node.note(served=over)
-        return over
+            retryable = not 300 <= reply.status < 500 or reply.status == 429
+            return self.lost(addr, Lost(f"HTTP {reply.status} with {reply.body[:100]!r}", retryable))
+        return self._error is None or not self._error.retryable
 
-    def lost(self, attempt: Attempt, cause: object, *, retryable: bool) -> bool:
-        """Takes the reason that a try got no reply, and returns whether the call is over."""
-        attempt.node.note(served=False)
-        self._error = Error("unavailable", f"{attempt.node.addr}: {cause}", retryable)
-        return not retryable
+    def lost(self, addr: str, lost: Lost) -> bool:
+        """Notes why a try got no reply, and returns whether the call is over."""
+        self._error = Error("unavailable", f"{addr}: {lost.cause}", lost.retryable)
+        return not lost.retryable
+
+    def has_failed(self) -> bool:
+        return self._error is not None
 
     def outcome(self) -> T:
         """Returns the call's value, or raises its Error."""
@@ -89,18 +113,15 @@ class Record(Call[list[Result]]):
     """Saves events. Each try sends those that are still unknown."""
 
     def __init__(self, events: Iterable[Event]) -> None:
-        self._events: list[Event] = [dict(event) for event in events]  # a retry must send the same
+        self._events = [plain_event(event) for event in events]
         super().__init__("/v1/events", self._events)
 
-    def _undecided(self) -> list[int]:
-        return [index for index, result in enumerate(self._results) if result.status == "unknown"]
+    def _members(self, events: Sequence[int]) -> Json:
+        return {"events": [self._events[index] for index in events]}
 
-    def _request(self) -> Json:
-        return {"events": [self._events[index] for index in self._undecided()]}
-
-    def _take(self, reply: Json) -> None:
+    def _read(self, events: Sequence[int], reply: Json) -> None:
         if self._error is None or "results" in reply:
-            for index, result in zip(self._undecided(), reply["results"], strict=True):
+            for index, result in zip(events, reply["results"], strict=True):
                 self._settle(index, result)
 
     def _value(self) -> list[Result]:
@@ -111,13 +132,14 @@ class Check(Call[CheckResult]):
     """Runs a named check."""
 
     def __init__(self, name: str, event: Event, save: Save, read: Read, partial: bool) -> None:
+        event = plain_event(event)
         super().__init__("/v1/checks/" + quote(name, safe=""), [] if save == "no" else [event])
-        self._options = {"event": dict(event), "save": save, "read": read, "partial": partial}
+        self._options = {"event": event, "save": save, "read": read, "partial": partial}
 
-    def _request(self) -> Json:
+    def _members(self, events: Sequence[int]) -> Json:
         return self._options
 
-    def _take(self, reply: Json) -> None:
+    def _read(self, events: Sequence[int], reply: Json) -> None:
         if "result" in reply:
             self._settle(0, reply["result"])
         if "values" in reply:  # with save="after" they come even if the event is unknown, and don't wait for it
@@ -131,6 +153,7 @@ class Check(Call[CheckResult]):
                 at=datetime.fromisoformat(reply["at"]),
                 staleness=timedelta(milliseconds=reply.get("staleness_ms", 0)),
                 by_quorum=reply.get("role") == "quorum",
+                may_miss_concurrent=reply.get("may_miss_concurrent", False),
                 refusing_writes=reply.get("refusing_writes", False),
                 stream_lag=timedelta(milliseconds=reply["stream_lag_ms"]) if "stream_lag_ms" in reply else None,
                 result=self._results[0] if self._results else None,
@@ -153,17 +176,5 @@ def _value(value: int | Decimal | str | list[Any] | None) -> Value:
     return value
 
 
-def _as_json(value: object) -> str | int:
-    if isinstance(value, datetime):
-        return value.isoformat()
-    if isinstance(value, Decimal):
-        return format(value, "f")
-    if isinstance(value, UUID):
-        return str(value)
-    if isinstance(value, SupportsIndex):  # such as NumPy's integers
-        return value.__index__()
-    raise TypeError(f"an event can't hold a {type(value).__name__}")
-
-
-_encoder = json.JSONEncoder(default=_as_json, allow_nan=False, separators=(",", ":"))
+_encoder = json.JSONEncoder(allow_nan=False, separators=(",", ":"))
 _decoder = json.JSONDecoder(parse_float=Decimal)

@@ -1,11 +1,11 @@
-"""Which node gets each try of a call, and for how long."""
+"""A client's settings, and what it has learnt about each node."""
 
 import itertools
 import os
 import random
 import ssl
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
@@ -14,8 +14,14 @@ NODE_NAME = "node.lately.internal"
 """The name in every node's certificate, whatever its address."""
 
 AVOID_SECONDS = 5.0
-FIRST_PAUSE_SECONDS = 0.01
-LONGEST_PAUSE_SECONDS = 0.2
+
+PING_PATH = "/healthz"
+PING_INTERVAL_SECONDS = 20.0
+"""A ping keeps a connection to each address open. Nodes close one that is idle for two minutes."""
+CONNECT_SECONDS = 2.0
+"""How long a ping, and so connect, may take."""
+COLD_START_SECONDS = 0.1
+"""What a process's first calls may take whatever their timeout, if it has not called connect."""
 
 
 @dataclass(slots=True)
@@ -27,14 +33,6 @@ class Node:
 
     def note(self, *, served: bool) -> None:
         self.avoid_until = 0.0 if served else time.monotonic() + AVOID_SECONDS
-
-
-@dataclass(frozen=True, slots=True)
-class Attempt:
-    node: Node
-    pause: float
-    """Seconds to wait first."""
-    timeout: float
 
 
 class _ClusterContext(ssl.SSLContext):
@@ -51,7 +49,7 @@ def _cluster_context(ca: str | os.PathLike[str]) -> ssl.SSLContext:
 
 
 class Nodes:
-    """A client's settings, and its opinion of each node. Threads may race here, at the cost of one try."""
+    """The addresses of a client. Threads may race here, at the cost of one try."""
 
     def __init__(
         self, addrs: Sequence[str], token: str | None, tls: ssl.SSLContext | None, ca: str | os.PathLike[str] | None
@@ -63,28 +61,32 @@ class Nodes:
         self.all = [_parse(addr) for addr in ([addrs] if isinstance(addrs, str) else addrs)]
         self.tls = _cluster_context(ca) if ca else tls
         self.server_name = NODE_NAME if ca else None
-        self.headers = {"Content-Type": "application/json"}
+        self.headers = {"Content-Type": "application/json", "Lately-Numbers": "typed"}
         if token:
+            if not (token.isascii() and token.strip().isprintable()):
+                raise ValueError("the token has a character that no token has, such as a line break inside it")
             self.headers["Authorization"] = "Bearer " + token.strip()
         self._turns = itertools.count(random.randrange(len(self.all)))
+        self._usual_share = 0.0
+        self.cold_until = 0.0
+        """No call times out before this reading of time.monotonic."""
 
-    def attempts(self, timeout: float) -> Iterator[Attempt]:
-        """Yields tries until the time is up. Each gets only a share of it, so that a silent node can't take it all."""
-        if not timeout > 0:
-            raise ValueError("timeout must be positive")
-        deadline = time.monotonic() + timeout
-        share = timeout / min(len(self.all), 3)
-        pause = 0.0
-        for tries, node in enumerate(itertools.cycle(self._order())):
-            left = deadline - time.monotonic() - pause if tries else timeout
-            if left <= 0:
-                return
-            if node.avoid_until:  # while this call finds out whether it is back, others keep away
-                node.note(served=False)
-            yield Attempt(node, pause, min(share, left))
-            pause = random.uniform(0.5, 1) * min(FIRST_PAUSE_SECONDS * 2 ** min(tries, 10), LONGEST_PAUSE_SECONDS)
+    def note_cold_start(self) -> None:
+        self.cold_until = time.monotonic() + COLD_START_SECONDS
 
-    def _order(self) -> list[Node]:
+    def note_duration(self, share: float) -> None:
+        """Adds the share of its call's timeout that a reply took to a moving average."""
+        self._usual_share += (min(share, 1.0) - self._usual_share) / 8
+
+    def patience(self) -> float:
+        """Returns the share of a call's timeout after which a try is overdue, and another is sent beside it.
+
+        It rises when replies are usually slow, because second tries would then only add to the load.
+        """
+        return max(1 / 3, 2 * self._usual_share)
+
+    def order(self) -> list[Node]:
+        """Returns the order in which one call tries the nodes: in turn, with those that have lately failed last."""
         first, now = next(self._turns) % len(self.all), time.monotonic()
         return sorted(self.all[first:] + self.all[:first], key=lambda node: node.avoid_until > now)
 

@@ -7,13 +7,16 @@ from decimal import Decimal
 from typing import Literal, TypeAlias
 
 Event: TypeAlias = Mapping[str, object]
-"""An event's "id", "time" and fields: each a str, int, float, bool, Decimal, UUID, None, or datetime with a zone."""
+"""An event's "id", "time" and fields: each a str, int, float, bool, Decimal, UUID, or datetime with a zone.
+
+NumPy's scalars are accepted too. None, NaN, pandas.NA and NaT mean that the field is absent.
+"""
 
 Item: TypeAlias = Mapping[str, str | int | Decimal | datetime]
 """One event of a sequence: its "time" and those of its fields that it had."""
 
 Value: TypeAlias = int | Decimal | datetime | list[Item] | None
-"""A value of a check. A number with a fraction is a Decimal, so that no digit is lost."""
+"""A value of a check. One from a decimal or float field is a Decimal, even when it is whole, and so is a mean."""
 
 Save: TypeAlias = Literal["first", "after", "no"]
 """When a check saves its event. With "after" the values count it, and the call doesn't wait for it to be durable."""
@@ -78,6 +81,8 @@ class CheckResult:
     """How far behind any value may be. It is zero unless secondaries answered."""
     by_quorum: bool
     """A majority of some shard's copies answered in place of its primary."""
+    may_miss_concurrent: bool
+    """The values may lack attempts that raced with this check, because a primary has just failed."""
     refusing_writes: bool
     """A shard that answered is turning events away, so its counts may lack some that were sent."""
     stream_lag: timedelta | None

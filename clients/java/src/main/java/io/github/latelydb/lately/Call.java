@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** One call through all of its tries: what each sends, and what the replies add up to. It does no I/O. */
 abstract class Call<T> {
-    final String path;
+    private final String path;
     /** One for each event that is to be saved. */
     final List<Result> results = new ArrayList<>();
     /** Of the last try, or null if that succeeded. */
@@ -27,39 +26,48 @@ abstract class Call<T> {
         savedEvents.forEach(event -> results.add(unknown(event.id(), null)));
     }
 
-    abstract Map<String, Object> request();
+    /** What one try sends, and the index of each event that it is to save. */
+    record Request(String path, byte[] body, int[] events) {}
 
-    abstract void take(JsonNode reply);
+    abstract Map<String, Object> members(int[] events);
+
+    abstract void read(int[] events, JsonNode reply);
 
     abstract T value();
 
-    /** Returns the next try's body. The node gets a little less time, so that its reason for giving up arrives. */
-    byte[] body(Duration timeout) {
+    /** Returns the next try's request. The node gets a little less time, so that its reason for giving up arrives. */
+    Request request(long nanosLeft) {
         tries++;
-        var request = new HashMap<>(request());
-        request.put("timeout_ms", Math.max(1, timeout.toMillis() * 9 / 10));
+        int[] unknown = IntStream.range(0, results.size())
+                .filter(index -> results.get(index).status() == Result.Status.UNKNOWN)
+                .toArray();
+        var members = new HashMap<>(members(unknown));
+        members.put("timeout_ms", Math.max(1, Math.round(nanosLeft * 0.9 / 1e6)));
         try {
-            return Json.MAPPER.writeValueAsBytes(request);
+            return new Request(path, Json.MAPPER.writeValueAsBytes(members), unknown);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Takes the reply to a try. */
-    void replied(String addr, int status, byte[] body) {
+    /** Reads the reply to a try. */
+    void replied(String addr, Request request, Try.Reply reply) {
+        int status = reply.status();
+        byte[] body = reply.body();
         try {
-            JsonNode reply = Json.MAPPER.readTree(body);
-            failure = status == 200 ? null : Json.failure(reply.required("error"));
-            take(reply);
+            JsonNode members = Json.MAPPER.readTree(body);
+            failure = status == 200 ? null : Json.failure(members.required("error"));
+            read(request.events(), members);
         } catch (IOException | IllegalArgumentException | DateTimeException e) { // such as a proxy's own page
             String start = new String(body, 0, Math.min(body.length, 100), StandardCharsets.UTF_8).strip();
-            lost(addr, "HTTP " + status + " with " + start, status < 300 || status >= 500 || status == 429);
+            boolean retryable = status < 300 || status >= 500 || status == 429;
+            lost(addr, new Try.Lost("HTTP " + status + " with " + start, retryable));
         }
     }
 
-    /** Takes the reason that a try got no reply. */
-    void lost(String addr, String cause, boolean retryable) {
-        failure = new Failure("unavailable", addr + ": " + cause, retryable);
+    /** Notes why a try got no reply. */
+    void lost(String addr, Try.Lost lost) {
+        failure = new Failure("unavailable", addr + ": " + lost.cause(), lost.retryable());
     }
 
     boolean isOver() {
@@ -101,21 +109,14 @@ abstract class Call<T> {
             this.events = events;
         }
 
-        private int[] undecided() {
-            return IntStream.range(0, events.size())
-                    .filter(index -> results.get(index).status() == Result.Status.UNKNOWN)
-                    .toArray();
+        @Override
+        Map<String, Object> members(int[] sent) {
+            return Map.of("events", IntStream.of(sent).mapToObj(index -> events.get(index).members()).toList());
         }
 
         @Override
-        Map<String, Object> request() {
-            return Map.of("events", IntStream.of(undecided()).mapToObj(index -> events.get(index).members()).toList());
-        }
-
-        @Override
-        void take(JsonNode reply) {
+        void read(int[] sent, JsonNode reply) {
             if (failure == null || reply.has("results")) {
-                int[] sent = undecided();
                 for (int i = 0; i < sent.length; i++) {
                     settle(sent[i], reply.required("results").required(i));
                 }
@@ -142,12 +143,12 @@ abstract class Call<T> {
         }
 
         @Override
-        Map<String, Object> request() {
+        Map<String, Object> members(int[] events) {
             return request;
         }
 
         @Override
-        void take(JsonNode reply) {
+        void read(int[] events, JsonNode reply) {
             if (!results.isEmpty() && (failure == null || reply.has("result"))) {
                 settle(0, reply.required("result"));
             }

@@ -28,6 +28,7 @@ public final class CheckResult {
     private final Instant at;
     private final Duration staleness;
     private final boolean byQuorum;
+    private final boolean mayMissConcurrent;
     private final boolean refusingWrites;
     private final Optional<Duration> streamLag;
     private final Optional<Result> result;
@@ -40,6 +41,7 @@ public final class CheckResult {
         this.at = Instant.parse(reply.required("at").asText());
         this.staleness = Duration.ofMillis(reply.path("staleness_ms").asLong());
         this.byQuorum = reply.path("role").asText().equals("quorum");
+        this.mayMissConcurrent = reply.path("may_miss_concurrent").asBoolean();
         this.refusingWrites = reply.path("refusing_writes").asBoolean();
         this.streamLag = Optional.ofNullable(reply.get("stream_lag_ms")).map(lag -> Duration.ofMillis(lag.asLong()));
         this.result = result;
@@ -47,7 +49,7 @@ public final class CheckResult {
 
     /** Returns a count, the size of a set, 1 or 0 for a member, or the total of an int field. */
     public OptionalLong getLong(String name) {
-        return value(name, JsonNode::isIntegralNumber, "a whole number")
+        return value(name, value -> value.isIntegralNumber() && value.canConvertToLong(), "a long: use getDecimal")
                 .map(value -> OptionalLong.of(value.longValue()))
                 .orElse(OptionalLong.empty());
     }
@@ -99,6 +101,11 @@ public final class CheckResult {
     /** Returns whether a majority of some shard's copies answered in place of its primary. */
     public boolean byQuorum() {
         return byQuorum;
+    }
+
+    /** Returns whether the values may lack attempts that raced with this check, because a primary has just failed. */
+    public boolean mayMissConcurrent() {
+        return mayMissConcurrent;
     }
 
     /** Returns whether a shard that answered is turning events away, so that its counts may lack some. */

@@ -2,37 +2,21 @@ package io.github.latelydb.lately;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.util.Collection;
-import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509ExtendedTrustManager;
-import javax.net.ssl.X509TrustManager;
 
-/**
- * Trusts a certificate that the cluster's authority signed for the name that all nodes share. HttpClient itself can
- * check only the name in the address.
- */
-final class ClusterTrust extends X509ExtendedTrustManager {
-    private static final int DNS_NAME = 2;
-    private static final String NODE_NAME = "node.lately.internal";
+/** Trusts only the cluster's own authority. */
+final class ClusterTrust {
+    /** The name in every node's certificate, whatever its address. */
+    static final String NODE_NAME = "node.lately.internal";
 
-    private final X509TrustManager authority;
-
-    private ClusterTrust(X509TrustManager authority) {
-        this.authority = authority;
-    }
+    private ClusterTrust() {}
 
     static SSLContext context(Path ca) throws IOException {
         try (InputStream file = Files.newInputStream(ca)) {
@@ -47,54 +31,10 @@ final class ClusterTrust extends X509ExtendedTrustManager {
             var factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(roots);
             var context = SSLContext.getInstance("TLS");
-            var trust = new ClusterTrust((X509TrustManager) factory.getTrustManagers()[0]);
-            context.init(null, new TrustManager[] {trust}, null);
+            context.init(null, factory.getTrustManagers(), null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IOException(ca + ": " + e.getMessage(), e);
         }
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        authority.checkServerTrusted(chain, authType);
-        Collection<List<?>> names = chain[0].getSubjectAlternativeNames();
-        if (names == null || !names.contains(List.of(DNS_NAME, NODE_NAME))) {
-            throw new CertificateException("the certificate is not for " + NODE_NAME);
-        }
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
-            throws CertificateException {
-        checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
-            throws CertificateException {
-        checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        throw new CertificateException("this is a client");
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
-            throws CertificateException {
-        checkClientTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
-            throws CertificateException {
-        checkClientTrusted(chain, authType);
-    }
-
-    @Override
-    public X509Certificate[] getAcceptedIssuers() {
-        return authority.getAcceptedIssuers();
     }
 }

@@ -1,70 +1,80 @@
 package io.github.latelydb.lately;
 
-import java.net.URI;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The addresses of a client, and its opinion of each. */
+/** The addresses of a client. Threads may race here, at the cost of one try. */
 final class Nodes {
-    private static final long AVOID_NANOS = Duration.ofSeconds(5).toNanos();
+    /** Pings keep connections open. Nodes close one that is idle for two minutes. */
+    private static final Duration PING_INTERVAL = Duration.ofSeconds(20);
 
-    private final List<Node> all;
+    final List<Node> all;
     private final AtomicInteger turns = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+    private volatile double usualShare;
 
-    Nodes(String scheme, List<String> addrs) {
-        if (addrs.isEmpty()) {
+    Nodes(List<Node> all) {
+        if (all.isEmpty()) {
             throw new IllegalArgumentException("give the HOST:PORT of a gateway or of some nodes");
         }
-        all = addrs.stream().map(addr -> new Node(scheme, addr)).toList();
+        this.all = all;
     }
 
-    /** Returns the order in which one call should try them: in turn, with those that have lately failed last. */
-    List<Node> order() {
-        var order = new ArrayList<Node>(all.size());
+    int size() {
+        return all.size();
+    }
+
+    /** Returns how many connections each address has before any call needs them. */
+    int readyConnections() {
+        return Math.max(2, 18 / all.size());
+    }
+
+    /** Returns the order in which one call tries the nodes: in turn, with those that have lately failed last. */
+    Deque<Node> order() {
+        var order = new ArrayDeque<Node>(all.size());
+        var avoided = new ArrayList<Node>();
         int first = Math.floorMod(turns.getAndIncrement(), all.size());
-        int good = 0;
         for (int i = 0; i < all.size(); i++) {
             Node node = all.get((first + i) % all.size());
-            order.add(node.isAvoided() ? order.size() : good++, node);
+            (node.isAvoided() ? avoided : order).add(node);
         }
+        order.addAll(avoided);
         return order;
     }
 
-    /** One address. Threads may race here, at the cost of one try. */
-    static final class Node {
-        final String addr;
-        final String url;
-        private volatile boolean failed;
-        private volatile long failedAt;
+    /** Adds the share of its call's timeout that a reply took to a moving average. */
+    void noteDuration(double share) {
+        usualShare += (Math.min(share, 1) - usualShare) / 8;
+    }
 
-        private Node(String scheme, String addr) {
-            this.addr = addr;
-            this.url = scheme + "://" + addr;
-            URI parsed = URI.create(url);
-            if (parsed.getPort() < 1 || !addr.equals(parsed.getHost() + ":" + parsed.getPort())) {
-                throw new IllegalArgumentException(addr + " is not HOST:PORT");
+    /**
+     * Returns the share of a call's timeout after which a try is overdue, and another is sent beside it. It rises when
+     * replies are usually slow, because second tries would then only add to the load.
+     */
+    double patience() {
+        return Math.max(1.0 / 3, 2 * usualShare);
+    }
+
+    /** Pings every node at intervals. Once the client is garbage, it closes the connections instead. */
+    void keepConnected() {
+        keepConnected(new WeakReference<>(this), all, readyConnections());
+    }
+
+    private static void keepConnected(WeakReference<Nodes> owner, List<Node> all, int ready) {
+        CompletableFuture.delayedExecutor(PING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Pool.THREADS).execute(() -> {
+            if (owner.get() == null) {
+                all.forEach(node -> node.pool.closeIdle());
+                return;
             }
-        }
-
-        /** Notes the start of a try. While one call finds out whether a node is back, others keep away. */
-        void trying() {
-            if (failed) {
-                failedAt = System.nanoTime();
-            }
-        }
-
-        void tried(boolean served) {
-            if (!served) {
-                failedAt = System.nanoTime();
-            }
-            failed = !served;
-        }
-
-        private boolean isAvoided() {
-            return failed && System.nanoTime() - failedAt < AVOID_NANOS;
-        }
+            all.forEach(node -> Pool.THREADS.execute(() -> node.pool.keepConnected(ready)));
+            keepConnected(owner, all, ready);
+        });
     }
 }

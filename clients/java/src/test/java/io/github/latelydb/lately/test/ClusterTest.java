@@ -18,12 +18,16 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClusterTest {
@@ -64,6 +68,58 @@ class ClusterTest {
         CheckResult looked = Cluster.as("read").build().check("prüfung", keys, CheckOption.NO_SAVE);
         assertEquals(OptionalLong.of(2), looked.getLong("tries"));
         assertEquals(Optional.empty(), looked.result());
+    }
+
+    @Test
+    void aFieldHasOneTypeWhateverItsValue() {
+        CheckResult checked = client.check("pay", payment(now).with("price", 100).with("score", 1e20));
+        assertThrows(ClassCastException.class, () -> checked.getLong("spend"));
+        assertThrows(ClassCastException.class, () -> checked.getLong("scores"));
+        assertEquals(0, checked.getDecimal("scores").orElseThrow().compareTo(new BigDecimal("1e20")));
+        assertEquals(new BigDecimal("100.0"), checked.getItems("latest").orElseThrow().get(0).fields().get("price"));
+    }
+
+    @Test
+    void largeRequestsAndReplies() {
+        String shop = "s".repeat(1000);
+        client.record(Stream.generate(() -> payment(now).with("shop", shop)).limit(300).toList());
+        List<Item> rows = client.check("rows", keys, CheckOption.NO_SAVE).getItems("rows").orElseThrow();
+        assertEquals(300, rows.stream().filter(row -> row.fields().get("shop").equals(shop)).count());
+        var tooLarge = List.of(payment(now).with("shop", "s".repeat(17 << 20)));
+        assertEquals("too_large", assertThrows(LatelyException.class, () -> client.record(tooLarge)).failure().code());
+    }
+
+    @Test
+    void noHandshakeCountsAgainstATimeout() throws IOException {
+        var slow = Cluster.at(System.getenv("LATELY_SLOW_ADDR"), "read").timeout(Duration.ofMillis(750)).build();
+        for (int i = 0; i < 4; i++) {
+            assertEquals(OptionalLong.of(0), slow.check("pay", keys, CheckOption.NO_SAVE).getLong("tries"));
+        }
+    }
+
+    @Test
+    void aHostsNameMayHaveAnUnderscore() throws IOException {
+        String addrs = System.getenv("LATELY_ADDR").replace("127.0.0.1", "lately_gateway");
+        LatelyClient named = Cluster.at(addrs, "write").build();
+        assertEquals(OptionalLong.of(1), named.check("pay", payment(now)).getLong("tries"));
+    }
+
+    @Test
+    void manyThreadsGetTheirOwnAnswers() throws InterruptedException, ExecutionException {
+        var callers = new ArrayList<FutureTask<Void>>();
+        for (int i = 1; i <= 40; i++) {
+            long amount = i;
+            callers.add(new FutureTask<>(() -> {
+                for (long count = 1; count <= 10; count++) {
+                    Event event = payment(now).with("card", card + amount).with("amount", amount);
+                    assertEquals(OptionalLong.of(count * amount), client.check("pay", event).getLong("total"));
+                }
+            }, null));
+            new Thread(callers.get(i - 1)).start();
+        }
+        for (FutureTask<Void> caller : callers) {
+            caller.get();
+        }
     }
 
     @Test

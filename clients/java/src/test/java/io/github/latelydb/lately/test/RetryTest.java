@@ -103,7 +103,7 @@ class RetryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"silent", "stall", "hang up"})
+    @ValueSource(strings = {"silent", "stall", "drip", "hang up"})
     void atItsDeadlineAnEventIsUnknown(String fault) throws IOException {
         try (var node = new ScriptedNode(fault)) {
             LatelyClient shortTimeout = retryingClient(node).withTimeout(Duration.ofMillis(500));
@@ -135,6 +135,51 @@ class RetryTest {
             for (boolean refusing : new boolean[] {false, true}) {
                 assertEquals(refusing, retryingClient(node).check("pay", event("e1")).refusingWrites());
             }
+        }
+    }
+
+    @Test
+    void missedConcurrentAttemptsAreReported() throws IOException {
+        String checked = ANSWERED + result("e1", "saved");
+        try (var node = new ScriptedNode(checked + "}", checked + ", 'may_miss_concurrent': true}")) {
+            LatelyClient client = retryingClient(node);
+            for (boolean mayMiss : new boolean[] {false, true}) {
+                assertEquals(mayMiss, client.check("pay", event("e1")).mayMissConcurrent());
+            }
+        }
+    }
+
+    @Test
+    void aTryMayTakeAllOfTheTimeThatItsCallHasLeft() throws IOException {
+        try (var node = new ScriptedNode(ANSWERED + result("e1", "saved") + "}")) {
+            node.delayMillis = 1200;
+            var client = LatelyClient.builder(node.addr(), node.addr(), node.addr()).build();
+            client.withTimeout(Duration.ofSeconds(3)).check("pay", event("e1"));
+            assertTrue(node.requests.get(0).get("timeout_ms").asLong() > 2000);
+            assertTrue(node.requests.get(1).get("timeout_ms").asLong() <= 1800);
+        }
+    }
+
+    @Test
+    void aLateReplyIsNeverGivenToALaterCall() throws IOException {
+        String checked = ANSWERED + result("e1", "saved") + "}";
+        try (var node = new ScriptedNode(checked, checked.replace("'n': 1", "'n': 2"))) {
+            node.delayMillis = 500;
+            LatelyClient client = retryingClient(node);
+            LatelyClient hasty = client.withTimeout(Duration.ofMillis(300));
+            assertThrows(LatelyException.class, () -> hasty.check("pay", event("e1")));
+            for (int i = 0; i < 3; i++) {
+                assertEquals(2, client.check("pay", event("e1")).getLong("n").orElseThrow());
+            }
+        }
+    }
+
+    @Test
+    void aWholeNumberThatNoLongHoldsIsRefused() throws IOException {
+        String checked = ANSWERED.replace("'n': 1", "'n': 100000000000000000000") + result("e1", "saved") + "}";
+        try (var node = new ScriptedNode(checked)) {
+            var values = retryingClient(node).check("pay", event("e1"));
+            assertThrows(ClassCastException.class, () -> values.getLong("n"));
         }
     }
 

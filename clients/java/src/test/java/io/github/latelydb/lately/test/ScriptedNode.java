@@ -11,20 +11,27 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
- * Gives its replies in turn, and then the last again. A reply is "hang up", "silent", "stall", or a status, a space and
- * a body in which ' stands for a double quote.
+ * Gives its replies in turn, and then the last again. A reply is "hang up", "silent", "stall", "drip", or a status, a
+ * space and a body in which ' stands for a double quote. It answers a client's pings and warm-up outside the script.
  */
 final class ScriptedNode implements AutoCloseable {
     final List<JsonNode> requests = new CopyOnWriteArrayList<>();
     final Set<Integer> callers = ConcurrentHashMap.newKeySet();
+    volatile long delayMillis;
+    private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     private final String[] replies;
 
     ScriptedNode(String... replies) throws IOException {
         this.replies = replies;
-        server.createContext("/", this::serve);
+        server.createContext("/", exchange -> respond(exchange, "200 {}"));
+        server.createContext("/v1/events", this::serve);
+        server.createContext("/v1/checks/", this::serve);
+        server.setExecutor(threads);
         server.start();
     }
 
@@ -36,22 +43,43 @@ final class ScriptedNode implements AutoCloseable {
         callers.add(exchange.getRemoteAddress().getPort());
         requests.add(new ObjectMapper().readTree(exchange.getRequestBody().readAllBytes()));
         String reply = replies[Math.min(requests.size(), replies.length) - 1];
+        sleep(delayMillis);
         if (reply.equals("hang up")) {
             throw new IOException("on cue");
         } else if (reply.equals("stall")) {
             exchange.sendResponseHeaders(200, 100);
             exchange.getResponseBody().write('{');
             exchange.getResponseBody().flush();
+        } else if (reply.equals("drip")) {
+            exchange.sendResponseHeaders(200, 100_000);
+            while (true) {
+                exchange.getResponseBody().write(' ');
+                exchange.getResponseBody().flush();
+                sleep(10);
+            }
         } else if (!reply.equals("silent")) {
-            byte[] body = reply.substring(4).replace('\'', '"').getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(Integer.parseInt(reply.substring(0, 3)), body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
+            respond(exchange, reply);
+        }
+    }
+
+    private static void respond(HttpExchange exchange, String reply) throws IOException {
+        byte[] body = reply.substring(4).replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        exchange.sendResponseHeaders(Integer.parseInt(reply.substring(0, 3)), body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+
+    private static void sleep(long millis) throws IOException {
+        try {
+            Thread.sleep(millis);
+        } catch (InterruptedException e) {
+            throw new IOException("the node is closed", e);
         }
     }
 
     @Override
     public void close() {
         server.stop(0);
+        threads.shutdownNow();
     }
 }

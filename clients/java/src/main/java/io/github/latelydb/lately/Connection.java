@@ -1,0 +1,147 @@
+package io.github.latelydb.lately;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+
+/**
+ * One HTTP connection, whose wait for a reply ends at a deadline and can be resumed later. Deadlines are readings of
+ * System.nanoTime.
+ *
+ * <p>The JDK's HttpClient can't open a connection ahead of a request, and passes each request through several threads.
+ */
+final class Connection {
+    /** A request that fits in an idle socket's buffer, so that sending it can't block. */
+    static final int SMALL_BYTES = 8 << 10;
+
+    private final TimedSocket tcp = new TimedSocket();
+    private final Socket socket;
+    private final String headers;
+    private final ReplyReader replies;
+
+    /**
+     * Where and how to connect.
+     *
+     * @param tls null for plain HTTP
+     * @param serverName the name that the certificate must have
+     * @param headers those of every request, each ending in CRLF
+     */
+    record Target(String host, int port, SSLContext tls, String serverName, String headers) {}
+
+    Connection(Target target, long deadline) throws IOException {
+        headers = target.headers();
+        tcp.setDeadline(deadline);
+        try {
+            tcp.connect(new InetSocketAddress(target.host(), target.port()), millisUntil(deadline));
+            tcp.setTcpNoDelay(true);
+            socket = target.tls() == null ? tcp : handshake(target);
+            replies = new ReplyReader(socket.getInputStream());
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private Socket handshake(Target target) throws IOException {
+        var factory = target.tls().getSocketFactory();
+        var tls = (SSLSocket) factory.createSocket(tcp, target.serverName(), target.port(), true);
+        SSLParameters parameters = tls.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        tls.setSSLParameters(parameters);
+        tls.startHandshake();
+        return tls;
+    }
+
+    /** Posts the body, or makes a GET request if it is empty. */
+    void send(String path, byte[] body, long deadline) throws IOException {
+        var head = new StringBuilder(body.length == 0 ? "GET " : "POST ").append(path).append(" HTTP/1.1\r\n");
+        head.append(headers).append("Content-Length: ").append(body.length).append("\r\n\r\n");
+        byte[] headBytes = head.toString().getBytes(StandardCharsets.US_ASCII);
+        byte[] request = Arrays.copyOf(headBytes, head.length() + body.length);
+        System.arraycopy(body, 0, request, head.length(), body.length);
+        if (body.length <= SMALL_BYTES) {
+            socket.getOutputStream().write(request);
+        } else {
+            sendLarge(request, deadline);
+        }
+    }
+
+    /** A socket's writes have no timeout, so a timer closes it. */
+    private void sendLarge(byte[] request, long deadline) {
+        var sent = new CompletableFuture<Void>().orTimeout(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+        sent.exceptionally(timeout -> {
+            close();
+            return null;
+        });
+        try {
+            socket.getOutputStream().write(request);
+        } catch (IOException e) { // a node refuses a body that is too large before reading it, so look for its reply
+            replies.reusable = false;
+        } finally {
+            sent.complete(null);
+        }
+    }
+
+    /** Returns the reply. After a SocketTimeoutException it may be called again. */
+    Try.Reply receive(long deadline) throws IOException {
+        tcp.setDeadline(deadline);
+        return replies.read();
+    }
+
+    boolean isReusable() {
+        return replies.reusable;
+    }
+
+    void close() {
+        try {
+            tcp.close(); // closing the TLS socket could wait for the other end
+        } catch (IOException e) {
+            // The descriptor is released all the same.
+        }
+    }
+
+    private static int millisUntil(long deadline) {
+        return (int) Math.max(1, Math.min(Integer.MAX_VALUE, Math.round((deadline - System.nanoTime()) / 1e6)));
+    }
+
+    /** Applies the deadline beneath TLS, which may make any number of reads for one of its own. */
+    private static final class TimedSocket extends Socket {
+        private long deadline;
+        private boolean expired;
+
+        TimedSocket() {
+            super(Proxy.NO_PROXY);
+        }
+
+        void setDeadline(long deadline) {
+            this.deadline = deadline;
+            expired = false;
+        }
+
+        @Override
+        public InputStream getInputStream() throws IOException {
+            return new FilterInputStream(super.getInputStream()) {
+                @Override
+                public int read(byte[] buffer, int offset, int length) throws IOException {
+                    if (expired && available() == 0) { // a reply that came while this thread was paused is still read
+                        throw new SocketTimeoutException("Read timed out");
+                    }
+                    expired = System.nanoTime() - deadline > 0;
+                    setSoTimeout(millisUntil(deadline));
+                    return super.read(buffer, offset, length);
+                }
+            };
+        }
+    }
+}

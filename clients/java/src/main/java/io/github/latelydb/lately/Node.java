@@ -1,0 +1,49 @@
+package io.github.latelydb.lately;
+
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+
+/** One address, and whether it has lately failed. Threads may race here, at the cost of one try. */
+final class Node {
+    private static final long AVOID_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final Pattern HOST_PORT = Pattern.compile("(?:([\\w.-]+)|\\[([\\w:.%]+)]):(\\d{1,5})");
+
+    final String addr;
+    final Pool pool;
+    private volatile boolean failed;
+    private volatile long failedAt;
+
+    /** Any setting but the address may be null. The server's name is then the host's. */
+    Node(String addr, String token, SSLContext tls, String serverName) {
+        Matcher parts = HOST_PORT.matcher(addr);
+        int port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
+        if (port < 1 || port > 65535) {
+            throw new IllegalArgumentException(addr + " is not HOST:PORT");
+        }
+        String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
+        String headers = "Host: " + addr + "\r\nContent-Type: application/json\r\nLately-Numbers: typed\r\n"
+                + (token == null ? "" : "Authorization: Bearer " + token + "\r\n");
+        this.addr = addr;
+        this.pool = new Pool(new Connection.Target(host, port, tls, serverName == null ? host : serverName, headers));
+    }
+
+    /** Notes the start of a try. While one call finds out whether a node is back, others keep away. */
+    void trying() {
+        if (failed) {
+            failedAt = System.nanoTime();
+        }
+    }
+
+    void note(boolean served) {
+        if (!served) {
+            failedAt = System.nanoTime();
+        }
+        failed = !served;
+    }
+
+    boolean isAvoided() {
+        return failed && System.nanoTime() - failedAt < AVOID_NANOS;
+    }
+}

@@ -1,0 +1,40 @@
+package io.github.latelydb.lately;
+
+import java.util.Queue;
+
+/** One request of a call, to one node. Whichever thread learns its outcome hands it back to the call. */
+final class Try {
+    final Node node;
+    final Call.Request request;
+    /** A reading of System.nanoTime, as is the call's deadline. */
+    final long began;
+    final long deadline;
+    /** False once the call is over. A try that is still waiting for a connection is then dropped. */
+    volatile boolean wanted = true;
+    /** Set by {@link #end}. */
+    Outcome outcome;
+    private final Queue<Try> ended;
+
+    Try(Node node, Call.Request request, long began, long deadline, Queue<Try> ended) {
+        this.node = node;
+        this.request = request;
+        this.began = began;
+        this.deadline = deadline;
+        this.ended = ended;
+    }
+
+    void end(Outcome outcome) {
+        node.note(outcome instanceof Reply reply && reply.status() == 200); // even a late reply shows that it is alive
+        this.outcome = outcome;
+        ended.add(this);
+    }
+
+    /** A reply, or the reason that there was none. */
+    interface Outcome {}
+
+    /** What the node, or a proxy, sent back. */
+    record Reply(int status, byte[] body) implements Outcome {}
+
+    /** Why there was no reply. */
+    record Lost(String cause, boolean retryable) implements Outcome {}
+}

@@ -1,0 +1,87 @@
+"""One blocking HTTP connection, whose wait for a reply ends at a deadline and can be resumed later."""
+
+import http.client
+import io
+import socket
+import ssl
+import time
+from typing import Any, cast
+
+from ._calls import Reply
+from ._nodes import Node, Nodes
+
+FAILURES = (OSError, http.client.HTTPException, UnicodeError)
+"""What a connection raises. It must then be closed, unless receive raised TimeoutError."""
+
+
+class Connection:
+    def __init__(self, nodes: Nodes, node: Node, deadline: float) -> None:
+        self.reusable = True
+        self._headers = "".join(f"{name}: {value}\r\n" for name, value in ({"Host": node.addr} | nodes.headers).items())
+        self._received = bytearray()
+        self._socket = socket.create_connection((node.host, node.port), _seconds_until(deadline))
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if nodes.tls:
+            self._socket = nodes.tls.wrap_socket(self._socket, server_hostname=nodes.server_name or node.host)
+
+    def is_open(self) -> bool:
+        """Returns whether an idle connection is fit for a request: the other end has neither closed it nor written."""
+        self._socket.setblocking(False)
+        try:
+            self._socket.recv(1)
+        except OSError as failure:
+            return isinstance(failure, BlockingIOError | ssl.SSLWantReadError)
+        return False
+
+    def send(self, method: str, path: str, body: bytes, deadline: float) -> None:
+        self._received.clear()
+        self._socket.settimeout(_seconds_until(deadline))
+        head = f"{method} {path} HTTP/1.1\r\n{self._headers}Content-Length: {len(body)}\r\n\r\n"
+        try:
+            self._socket.sendall(head.encode() + body)
+        except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+            self.reusable = False  # a node refuses a body that is too large before reading it, so look for its reply
+
+    def receive(self, deadline: float) -> Reply:
+        """Returns the reply. After a TimeoutError it may be called again, and loses nothing."""
+        reply = http.client.HTTPResponse(cast(socket.socket, _ReplyStream(self._socket, self._received, deadline)))
+        reply.begin()
+        body = reply.read()
+        self._received.clear()
+        self.reusable = self.reusable and not reply.will_close
+        return Reply(reply.status, body)
+
+    def close(self) -> None:
+        self._socket.close()
+
+
+class _ReplyStream(io.RawIOBase):
+    """Yields the bytes received so far and then the socket's, which it adds to them. HTTPResponse takes it for one."""
+
+    def __init__(self, source: socket.socket, received: bytearray, deadline: float) -> None:
+        self._source = source
+        self._received = received
+        self._deadline = deadline
+        self._position = 0
+
+    def makefile(self, _mode: str) -> io.BufferedReader:
+        return io.BufferedReader(self)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        if self._position == len(self._received):
+            # Past the deadline it still reads once, since the reply may have arrived while this thread was paused.
+            if self._received and time.monotonic() > self._deadline:
+                raise TimeoutError("timed out")
+            self._source.settimeout(_seconds_until(self._deadline))
+            self._received += self._source.recv(1 << 16)
+        start = self._position
+        end = self._position = min(start + len(buffer), len(self._received))
+        buffer[: end - start] = self._received[start:end]
+        return end - start
+
+
+def _seconds_until(deadline: float) -> float:
+    return max(deadline - time.monotonic(), 1e-6)  # zero would mean a non-blocking socket, with other errors
