@@ -83,6 +83,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Streams](streams.md) | How does each event of a Kafka topic count once, at any lag? |
 | [Repair](repair.md) | How are wrong events taken out of a running cluster? |
 | [Erasing mentions](erasing-mentions.md) | How is a key erased where other entities hold it? |
+| [Repairing an open bucket](repairing-an-open-bucket.md) | How is today's total corrected while events keep coming, and how is a wrong file noticed? |
 | [Replay](replay.md) | How does training data get the values that live checks gave? |
 
 ## Clients and interfaces

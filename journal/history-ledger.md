@@ -74,6 +74,15 @@ with `--skip-bad-rows`, and then with the `--make-ids` that the message advised,
 of live traffic twice. Where the IDs of either side come from `--make-ids` or `--id-from`, a known one still means "held", and an unknown
 one now means "can't tell". A live copy that came *after* a row with a made ID couldn't be recognised, so `--make-ids` refuses rows that recent.
 
+**Comparing a fill with spans that late events still enter.** Spans don't join across a schema change, but an event that is stamped before the change
+and saved after the export still enters one. With 3% of events late, every fill in the first five minutes was refused. Excusing as many missing rows as
+there were late events would be wrong: an export with one late event and without one older event has the right count. A list of the late events
+has no bound, since every event is "late" for a minute after an entity type is added. So the shard keeps the sum of its last spans as they were at the
+change, and the tool leaves out the rows whose IDs were saved since. The checksum decides, so a mistake in that choice can only cause a refusal.
+
+**Assuming that a span holds the earliest rows.** That is what a killed import leaves, but a file that has grown by a row of an earlier second
+was refused. The tool now also tries the files' first rows, and sends the rest of such a span in the files' order, so that this import can be killed too.
+
 ## First sightings
 
 A first sighting outlives `keep`, but an expired event can't be stored: copies sweep at different moments, and must agree. It can

@@ -31,7 +31,8 @@ Instead each listed member travels with its last true sighting from the files. O
 own entity, and only if the ledger has anything from before the period. Filling the gap after a restore removes nothing that
 doesn't come back, so it leaves no doubt at all.
 
-A bucket that the period cuts through is replaced only if the ledger shows nothing in the rest of it. Otherwise it is left and flagged.
+A bucket that the period cuts through is replaced only if the ledger shows nothing in the rest of it. Otherwise it is left and flagged,
+and [a second repair](repairing-an-open-bucket.md) can replace it.
 
 ## Waiting or refusing
 

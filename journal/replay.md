@@ -31,6 +31,13 @@ second sort needs no sampling, and the output lines up with its source.
 
 A rejected event keeps its row, without values and with a status. Dropping it would hide how many checks fail live.
 
+## Streams and imports
+
+With `--arrival`, replay applied the live rule to everything: after a consumer's six-minute outage the cluster had served 1 and the replay gave 0, and
+with `--on` nothing said that events had been dropped. A flag for each path (live, stream, import) would not have covered a history that mixes them.
+The three differ only in the time by which lateness is judged: the arrival, the Kafka timestamp, or the event's own. So `--sent` names that column. Such
+an event goes to the engine as an import, and a set of the shard's saved events stands in for the importer's comparison with the ledger.
+
 ## The test against a live cluster
 
 The hard part is the clock. Each shard reads its own, so one check has up to three moments a fraction of a millisecond
