@@ -14,7 +14,6 @@ import (
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/transport"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -39,7 +38,7 @@ every write that was acknowledged before it began.`,
 		}
 		defer client.Close()
 		var finish func(context.Context) error
-		if m := client.Map(); m.Rules >= codec.RulesV2 && !m.Restoring {
+		if !client.Map().Restoring {
 			finish = history.BeginBackup(cmd.Context(), client)
 		}
 		progress, line := showShards(cmd, "copying")
@@ -153,10 +152,6 @@ func printIfBackupOutdated(cmd *cobra.Command, conn *connection) {
 
 // printGaps says what makes a restored or recovered cluster complete.
 func printGaps(cmd *cobra.Command, client *transport.Client) error {
-	if client.Map().Rules < codec.RulesV2 {
-		fmt.Fprintln(cmd.OutOrStdout(), "Repeat any erasure or import that was made after the backup began.")
-		return nil
-	}
 	advice, err := history.Advise(cmd.Context(), client)
 	for _, line := range advice {
 		fmt.Fprintln(cmd.OutOrStdout(), line)

@@ -41,7 +41,7 @@ type fileCommand struct {
 }
 
 func addFileFlags(cmd *cobra.Command) *fileCommand {
-	c := &fileCommand{conn: addConnectionFlags(cmd), needs: codec.RulesV2}
+	c := &fileCommand{conn: addConnectionFlags(cmd)}
 	flags := cmd.Flags()
 	addSection(flags, mappingSection, c.options.Mapping.AddFlags)
 	flags.BoolVar(&c.options.SkipBadRows, "skip-bad-rows", false, "load the good rows although others are bad")

@@ -1,13 +1,11 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/latelydb/lately/internal/tools/history"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -32,9 +30,6 @@ The live events that the cluster has missed still need a repair, or a stream.`,
 			return err
 		}
 		defer client.Close()
-		if client.Map().Rules < codec.RulesV2 {
-			return errors.New("some nodes still run an earlier release; finish the upgrade first (lately status says for whom it waits)")
-		}
 		shards, err := history.Vouch(cmd.Context(), client)
 		switch {
 		case err != nil:

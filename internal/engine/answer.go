@@ -12,7 +12,7 @@ import (
 
 func (o *object) canAnswer(ask *codec.Ask) bool {
 	switch {
-	case !ask.Since && ask.Span > o.keep, ask.FromV1 && o.needsV2:
+	case !ask.Since && ask.Span > o.keep:
 		return false
 	case ask.Op == codec.OpItems:
 		return o.content == tree.HoldsItems || (o.List > 0 && !ask.All && ask.End == 0)
@@ -67,7 +67,7 @@ func (st *store) answer(dst []byte, v *view) []byte {
 		v.until = o.floor(ask.Until(v.now))
 		dst = codec.AppendUntil(dst, v.until)
 	}
-	gap := st.gap(st.selectObject(v, o, from), from).For(ask)
+	gap := st.gap(st.selectObject(v, o, from), from)
 	var (
 		form  codec.Form
 		value int64
@@ -81,7 +81,7 @@ func (st *store) answer(dst []byte, v *view) []byte {
 	case ask.Op != codec.OpValue:
 		form, value = st.member(v, ask)
 		if ask.Op == codec.OpFirst && form == codec.FormTime && gap == codec.GapNone && st.rules >= codec.RulesV2 {
-			gap = st.firstSeenGap(v, value).For(ask)
+			gap = st.firstSeenGap(v, value)
 		}
 	case o.fold != table.FoldNone && len(o.parts) > 0:
 		form, value = st.statistic(v, from)

@@ -38,7 +38,6 @@ type object struct {
 	tag          uint32 // for findTag
 	inlineBytes  int
 	textColumns  uint32 // a bit for each of a sequence's fields that is a string
-	needsV2      bool
 }
 
 // inputKind is what an update carries for an object.
@@ -111,7 +110,7 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 	default:
 		o.content = tree.HoldsBuckets
 	}
-	o.keep, o.bucket, o.needsV2 = slot.Keep, slot.Bucket, slot.NeedsV2()
+	o.keep, o.bucket = slot.Keep, slot.Bucket
 	o.tag, o.inlineBytes = block.TagOf(slot.ID, block.FormTree), o.content.InlineBytes()
 	for i, column := range slot.Columns {
 		if column.Type == schema.String {

@@ -176,22 +176,6 @@ func TestAFullSequenceFromTheOldRulesIsNotCalledWhole(t *testing.T) {
 	r.wantItems(api.Question{Window: time.Hour}, 3, true)
 }
 
-func TestAClientOfTheFirstReleaseGetsNothingThatItWouldMisread(t *testing.T) {
-	r := newRig(t, shortSequence)
-	r.saveEverySecond(5)
-	r.want(question("e", "k", "sum", hour), "99.95")
-	r.want(api.Question{Entity: "e", Key: "k", Object: "prices", Last: 1}, fmt.Sprint("1 items\n", r.now, " x=19.99"))
-	for object, want := range map[string]error{"log": nil, "prices": ErrInvalid, "sum": ErrInvalid} {
-		const questionBytes = 11
-		query := r.query(question("e", "k", object, hour))
-		query[len(query)-questionBytes] &= 15
-		answer, _, err := r.shard.Read(nil, query, r.now)
-		if !errors.Is(err, want) || (err == nil && codec.Gap(answer[0]>>4) > codec.GapRestore) {
-			t.Errorf("%s: got %x, %v", object, answer, err)
-		}
-	}
-}
-
 func TestASequenceOfAnySizeCanBeReadInParts(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	const items, part = 9000, 2500

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // env is a group as its copy sees it.
@@ -24,8 +23,6 @@ func (e *env) Health(id replica.NodeID) replica.Health {
 }
 
 func (e *env) DisksFull() bool { return e.host.roomOf((*group)(e)).DiskFull }
-
-func (e *env) Upgraded() bool { return e.host.shards.Rules >= codec.RulesV2 }
 
 func (e *env) Grace() time.Duration { return e.host.starvation.Grace() }
 

@@ -63,7 +63,6 @@ func (f *Frame) Decode(data []byte) error {
 }
 
 func (b *Heartbeat) append(dst []byte) []byte {
-	// The first release ignores the flags after DiskFull.
 	memory := b.Room.Memory
 	flags := varint.Flags(b.Needed, b.Urgent, b.Fit, b.CaughtUp, memory == pressure.Full, b.Room.DiskFull,
 		memory == pressure.Moderate, memory == pressure.Severe, b.Slow, b.FindsYouSlow)

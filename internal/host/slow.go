@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A node that is alive but slow hands its shards over, and takes them back once it has recovered.
@@ -83,8 +82,7 @@ type slowPeriod struct {
 
 func (h *Host) slow() bool { return h.now.Mono < h.slowSpell.until }
 
-// judgeSpeed takes the peers' latest word. A node of the first release would hand the shards straight back, so
-// nothing is done during an upgrade.
+// judgeSpeed takes the peers' latest word.
 func (h *Host) judgeSpeed() {
 	alive, findSlow := 0, 0
 	for _, p := range h.peers {
@@ -96,7 +94,7 @@ func (h *Host) judgeSpeed() {
 			findSlow++
 		}
 	}
-	if findSlow < 2 || 2*findSlow <= alive || h.shards.Rules < codec.RulesV2 {
+	if findSlow < 2 || 2*findSlow <= alive {
 		return
 	}
 	s := &h.slowSpell

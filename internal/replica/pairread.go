@@ -19,7 +19,7 @@ type pairReads struct {
 // giveNotice tells the other voters how far the primary has fsynced.
 func (c *Copy) giveNotice() {
 	membership := c.log.membership()
-	if !c.env.Upgraded() || membership.majority() > 2 || c.stored <= c.applied {
+	if membership.majority() > 2 || c.stored <= c.applied {
 		return
 	}
 	for _, f := range c.lead.followers {

@@ -33,7 +33,7 @@ type deposit struct {
 func (c *Copy) LeaveReceipt() (waiting bool) {
 	if !c.deposit.made {
 		holder, ok := c.onlyLivePartner()
-		if !ok || !c.trusted() || !c.env.Upgraded() {
+		if !ok || !c.trusted() {
 			return false
 		}
 		c.deposit.made = true

@@ -35,7 +35,7 @@ func (c *Copy) beginOverlap(l *leadership, successor *follower) {
 		c.fresh.asOf = now
 	}
 	c.promisedUntil = now + LeaseTime
-	if !c.env.Upgraded() || !c.meetsEveryMajority(successor.id) {
+	if !c.meetsEveryMajority(successor.id) {
 		return
 	}
 	c.outgoing = outgoingHandover{successor: successor.id, epoch: c.ballot.Epoch, promisedUntil: c.promisedUntil, renewUntil: now + successionWait}

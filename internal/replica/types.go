@@ -136,8 +136,6 @@ type Env interface {
 	Grace() time.Duration
 	// DisksFull reports whether every majority of the group includes a node whose disk is full.
 	DisksFull() bool
-	// Upgraded reports whether every node knows the second version of the rules.
-	Upgraded() bool
 
 	Send(Message)
 	// SendDurable holds the message until all saves so far are fsynced. It may

@@ -13,7 +13,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -56,9 +55,6 @@ func (m *member) giveUp(r *http.Request, request admin.GiveUpRequest) (admin.Giv
 func nodesToGiveUp(current *shardmap.Map, names []string) ([]shardmap.NodeID, error) {
 	if len(names) == 0 {
 		return nil, api.Errorf(api.CodeInvalid, "nodes: name at least one")
-	}
-	if current.Rules < codec.RulesV2 {
-		return nil, api.Errorf(api.CodeInvalid, "the cluster's upgrade isn't finished; start a node on an empty directory under the lost one's name instead")
 	}
 	ids := make([]shardmap.NodeID, len(names))
 	for i, name := range names {

@@ -30,12 +30,21 @@ func (m *member) raiseRules(ctx context.Context) {
 		if m.fence.required() < codec.NewestRules {
 			unready = m.findUnreadyNode(ctx, unready)
 			if unready != 0 {
+				m.leaveFirstRules(ctx)
 				continue
 			}
 		}
 		if m.proposeAsLeader(ctx, catalog.Command{Rules: codec.NewestRules}) {
 			m.log.Info("the upgrade is complete", "rules", codec.NewestRules)
 		}
+	}
+}
+
+// leaveFirstRules moves a cluster with the first release's data to RulesV2 without waiting for an absent node. Every
+// release that can connect to this one knows RulesV2, so no other code has to allow for a cluster that lacks them.
+func (m *member) leaveFirstRules(ctx context.Context) {
+	if m.latest.Load().Rules < codec.RulesV2 {
+		m.proposeAsLeader(ctx, catalog.Command{Rules: codec.RulesV2})
 	}
 }
 
@@ -75,14 +84,14 @@ func checkRules(current *shardmap.Map, command catalog.Command) *api.Error {
 
 // checkRelease refuses a node whose release doesn't know the cluster's rules.
 func (m *member) checkRelease(r *http.Request) error {
-	required, known := max(m.fence.required(), m.latest.Load().Rules), wire.RulesIn(r.Header, wire.HeaderNewestRules)
+	required, known := max(m.fence.required(), m.latest.Load().Rules, codec.RulesV2), wire.RulesIn(r.Header, wire.HeaderNewestRules)
 	if known < required {
 		// An old release on an empty directory keeps the refusal to itself.
 		if minute := time.Now().Unix() / 60; m.oldReleaseWarned.Swap(minute) != minute {
 			m.log.Warn("refusing a node that runs an older release; upgrade it", "addr", r.Header.Get(wire.HeaderFromAddr))
 		}
 		return api.Errorf(api.CodeForbidden,
-			"the cluster has switched to rules %d, and the calling node's release of Lately knows those up to %d; upgrade it", required, known)
+			"the cluster has switched to rules %d, and the calling node's release of Lately knows those up to %d; upgrade it", required, known.OrFirst())
 	}
 	return nil
 }

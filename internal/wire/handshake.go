@@ -167,13 +167,17 @@ func upgrade(conn net.Conn, request *http.Request) (codec.Rules, error) {
 	if got := response.Header.Get("Upgrade"); got != Protocol {
 		return 0, fmt.Errorf("the node speaks %q, not %q", got, Protocol)
 	}
-	return RulesIn(response.Header, headerRules), nil
+	rules := RulesIn(response.Header, headerRules)
+	if rules == 0 {
+		return 0, errors.New("the node runs the first release of Lately, which this one can't talk to; upgrade it")
+	}
+	return rules, nil
 }
 
-// RulesIn reads a header that names rules. The first release sends none.
+// RulesIn reads a header that names rules. It returns zero for the first release, which sends none.
 func RulesIn(header http.Header, name string) codec.Rules {
 	rules, _ := strconv.ParseUint(header.Get(name), 10, 8) // zero if it is missing
-	return codec.Rules(rules).OrFirst()
+	return codec.Rules(rules)
 }
 
 // ParseHello reads the headers of an upgrade request.
@@ -183,6 +187,9 @@ func ParseHello(r *http.Request) (Hello, error) {
 	}
 	hello := Hello{FromAddr: r.Header.Get(HeaderFromAddr), Purpose: Purpose(r.Header.Get(headerPurpose))}
 	hello.Rules = RulesIn(r.Header, headerRules)
+	if hello.Rules == 0 {
+		return Hello{}, errors.New("the caller was built with the first release of Lately, which this node can't talk to; upgrade it")
+	}
 	switch hello.Purpose {
 	case Client, Log, Heartbeat, Pages:
 	default:

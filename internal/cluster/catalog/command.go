@@ -3,7 +3,6 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -47,15 +46,6 @@ type Command struct {
 func (c Command) Needs() (rules codec.Rules, feature string) {
 	if c.Schema != nil {
 		return codec.RulesOfSchema(c.Schema)
-	}
-	if c.AddToken != nil && slices.Contains(c.AddToken.Rights, "stream") {
-		return codec.RulesV2, "the stream right"
-	}
-	if c.Job != nil && c.Job.ShortNote != 0 {
-		return codec.RulesV2, "a job's short note"
-	}
-	if c.GiveUp != nil {
-		return codec.RulesV2, "giving a node up"
 	}
 	return codec.RulesV1, ""
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // GiveUp is what it takes to go on without some nodes and lose nothing.
@@ -87,9 +86,6 @@ func (s *Survey) recoveryAdvice() string {
 	slices.Sort(lost)
 	lost = slices.Compact(lost)
 	step := fmt.Sprintf(`run "lately give-up %s"`, strings.Join(s.names(lost), " "))
-	if s.m.Rules < codec.RulesV2 {
-		step = "start a node on an empty directory under the same name"
-	}
 	advice := fmt.Sprintf("If %s, %s. Then %s can go on from the other disks, with nothing lost.",
 		s.clause(lost, "is lost for good", "are lost for good")[0], step, Groups(whole))
 	if damaged != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
-	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 // payAndSaveAfter makes each payment with a check, which must count exactly that payment and the earlier ones.
@@ -32,36 +31,6 @@ func (c *cluster) payAndSaveAfter(card string, from int64) error {
 		}
 	}
 	return nil
-}
-
-func TestChecksThatSaveAfterGoOnThroughAnUpgrade(t *testing.T) {
-	first, present := released(t), devtest.Binary(t)
-	c := startReleased(t, first, dev.Options{}).using(present)
-	payments := startLoadOf(c, "after", c.payAndSaveAfter)
-	statusOf := func(id string) lately.Status {
-		event := payment(id, "probe", 1, time.Now())
-		checked, err := c.client.Check(t.Context(), lately.Check{Event: &event, Save: lately.SaveAfter})
-		must(t, err)
-		return checked.Result.Status
-	}
-	for i := range 3 {
-		payments.advance(t)
-		if status := statusOf(fmt.Sprint("mixed", i)); status != lately.Saved {
-			t.Errorf("with %d nodes upgraded the event was %v, and not saved first", i, status)
-		}
-		c.stopGracefully(i)
-		c.run(i, present)
-		c.awaitReady()
-	}
-	c.awaitNewestRules()
-	tries := 0
-	eventually(t, "the client to save after", waitTimeout, func() bool {
-		tries++
-		return statusOf(fmt.Sprint("upgraded", tries)) == lately.Pending
-	})
-	payments.advance(t)
-	payments.finish(c)
-	c.wantEqualCopies()
 }
 
 func TestANodeThatStopsSavesItsPendingEventsFirst(t *testing.T) {

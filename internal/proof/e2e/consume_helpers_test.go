@@ -36,7 +36,11 @@ type streamed struct {
 
 func startStreamed(t *testing.T) *streamed {
 	t.Parallel()
-	s := &streamed{cluster: start(t, dev.Options{Schema: slices.Concat(examples.Tallowmere, examples.Checkout)}), brokers: kafkatest.Start(t, streamPartitions, []string{"payments", "rejected"})}
+	return streamTo(start(t, dev.Options{Schema: slices.Concat(examples.Tallowmere, examples.Checkout)}))
+}
+
+func streamTo(c *cluster) *streamed {
+	s := &streamed{cluster: c, brokers: kafkatest.Start(c.t, streamPartitions, []string{"payments", "rejected"})}
 	s.producer = s.newProducer()
 	return s
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -18,11 +19,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// released returns the first release's program, for a parallel test.
-func released(t *testing.T) string {
+// released returns a release's program, for a parallel test.
+func released(t *testing.T, release devtest.Release) string {
 	t.Helper()
 	t.Parallel()
-	return devtest.Released(t)
+	return release.Binary(t)
 }
 
 // using returns the same cluster, with another program for its commands.
@@ -73,14 +74,42 @@ func (c *cluster) run(i int, program string) {
 // awaitNewestRules returns once the upgrade has ended, and every shard has had time to log that.
 func (c *cluster) awaitNewestRules() {
 	c.t.Helper()
-	for _, addr := range c.Addrs() {
-		eventually(c.t, "the switch of rules", waitTimeout, func() bool {
-			m, err := c.Admin().At(addr).Map(c.t.Context())
-			return err == nil && m.Rules == codec.NewestRules
-		})
-	}
+	c.awaitRules(codec.NewestRules, c.Addrs()...)
 	time.Sleep(500 * time.Millisecond)
 	c.awaitReady()
+}
+
+func (c *cluster) awaitRules(rules codec.Rules, addrs ...string) {
+	c.t.Helper()
+	for _, addr := range addrs {
+		eventually(c.t, fmt.Sprint("rules ", rules), waitTimeout, func() bool {
+			m, err := c.Admin().At(addr).Map(c.t.Context())
+			return err == nil && m.Rules == rules
+		})
+	}
+}
+
+// checkpointer has a cluster's nodes write checkpoints. They must have been started with its args.
+type checkpointer struct{ hurry atomic.Bool }
+
+func (k *checkpointer) args(int) []string {
+	if k.hurry.Load() {
+		return []string{"--erase-within", "1s"}
+	}
+	return nil
+}
+
+func (k *checkpointer) force(c *cluster) {
+	c.t.Helper()
+	nodes := []int{0, 1, 2}[:len(c.Addrs())]
+	k.hurry.Store(true)
+	c.restart(nodes...)
+	time.Sleep(2 * time.Second)
+	k.hurry.Store(false)
+	c.restart(nodes...)
+	if !c.holds("LATELYCP") {
+		c.t.Fatal("no checkpoint was written")
+	}
 }
 
 // wantEqualCopies compares what the nodes have made of the same entries. Each must hold every shard.

@@ -7,17 +7,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -39,178 +33,73 @@ func collisions(n int) (secret [16]byte, users []string) {
 	return secret, users
 }
 
-func everyKind(t *testing.T) string {
-	text, err := os.ReadFile("testdata/every-kind.yaml")
-	must(t, err)
-	return string(text)
-}
+func TestEveryReleasesDataGivesTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	for _, release := range devtest.Releases {
+		t.Run(string(release), func(t *testing.T) {
+			oldProgram, present := released(t, release), devtest.Binary(t)
+			var checkpoints checkpointer
+			old := startLife(startEmpty(t, oldProgram, dev.Options{NodeArgs: checkpoints.args}), release)
+			c := old.using(present)
 
-func (c *cluster) initEveryKind(secret [16]byte, shards int) {
-	c.t.Helper()
-	parsed, err := schema.Parse([]byte(everyKind(c.t)))
-	must(c.t, err)
-	_, err = c.Admin().Init(c.t.Context(), admin.InitRequest{Schema: parsed, Shards: shards, Secret: secret})
-	must(c.t, err)
-	c.awaitReady()
-}
+			// The backup is taken first, as it leaves checkpoints, and the second round is to be in the log alone.
+			old.round()
+			backup := filepath.Join(t.TempDir(), "backup")
+			old.lately("backup", backup)
+			backedUp := old.transcript()
+			checkpoints.force(c)
+			old.round()
+			want := old.transcript()
+			if got := c.eventsOf("big1"); got != fmt.Sprint(bigRows+1) {
+				t.Fatalf("the release counted %s of %d events", got, bigRows+1)
+			}
 
-func visitsOf(round string, users ...string) object {
-	var events []object
-	for i, user := range users {
-		events = append(events, object{
-			"id": fmt.Sprint(round, user), "time": time.Now().UnixMilli() - int64(i), "user": user, "shop": fmt.Sprint("s", i%7),
-			"amount": i % 20, "score": float64(i) / 10, "risky": i%3 == 0,
+			// While one node is down, the cluster gets no further than the last release's rules.
+			for i := range 3 {
+				must(t, c.Kill(i))
+			}
+			c.run(0, present)
+			c.run(1, present)
+			c.awaitRules(codec.RulesV2, c.Addrs()[:2]...)
+			c.wantAnswers("after the replay", want)
+
+			c.run(2, present)
+			c.awaitNewestRules()
+			c.wantAnswers("after the switch", want)
+			c.restart(0, 1, 2)
+			c.wantAnswers("after a replay of the switch", want)
+			checkpoints.force(c)
+			c.wantAnswers("from new checkpoints", want)
+			c.wantEqualCopies()
+
+			restored := startEmpty(t, present, dev.Options{Nodes: 1})
+			restored.lately("restore", backup)
+			restored.wantAnswers("after a restore", backedUp, "complete", "reason")
+			if rules := restored.status().Rules; rules != codec.NewestRules {
+				t.Errorf("the restored cluster has rules %d", rules)
+			}
 		})
 	}
-	return object{"events": events}
 }
 
-// life takes the first release through every kind of entry, and returns the users that it touched.
-func (c *cluster) life(round string, colliding []string, from int) []string {
-	c.t.Helper()
-	name := func(user string) string { return user + round }
-	file := func(user string, rows int) string {
-		return writeFile(c.t, "h.csv", sampleHistory(name(user), from, from+rows))
-	}
-	save := func(request object) { must(c.t, post(c.t.Context(), c.Addrs()[0], "/v1/events", request, new(object))) }
-	apply := func(text string) {
-		c.lately("schema", "apply", "--allow-drop", "--yes", writeFile(c.t, "s.yaml", text))
-	}
+func TestTheFirstReleaseIsRefusedAndCanBeRolledBackTo(t *testing.T) {
+	first, present := released(t, devtest.FirstRelease), devtest.Binary(t)
+	old := startEmpty(t, first, dev.Options{})
+	old.initWith(everyKind(t, devtest.FirstRelease), [16]byte{1}, 2)
+	old.stopGracefully(0)
+	old.run(0, present)
+	eventually(t, "the upgraded node to say why it is alone", waitTimeout, func() bool {
+		return strings.Contains(old.Processes()[0].LogTail(), "runs the first release of Lately")
+	})
+	must(t, old.Kill(0))
+	old.run(0, first)
+	old.awaitReady()
 
-	big := file("big", 2000)
-	c.lately("import", big)
-	c.lately("import", big)
-	c.lately("import", "--unique-ids", "--disjoint", file("small", 2))
-	c.lately("import", file("gone", 5))
-	live := visitsOf(round, slices.Concat(colliding, []string{name("live"), name("gone"), name("back")})...)
-	save(live)
-	for _, user := range []string{name("gone"), name("back"), colliding[from%len(colliding)]} {
-		c.lately("erase", "user", user)
-	}
-	save(live)
-	save(visitsOf(round+"again", name("back")))
-	c.lately("import", file("gone", 9))
-
-	// One object loses its past, one is dropped and added again, and two are added, of which one is filled.
-	whole := everyKind(c.t)
-	apply(strings.NewReplacer("sum: amount}, keep: 7320d", "sum: amount}, keep: 30d", "      lowest:", "      #").Replace(whole))
-	save(visitsOf(round+"between", name("live"), name("big")))
-	added := "      filled:  {counter: {}, keep: 7320d, bucket: 1d}\n      unfilled: {counter: {}, keep: 7320d, bucket: 1d}\n"
-	apply(strings.Replace(whole, "      events:  ", added+"      events:  ", 1))
-	c.lately("import", "--only", "user.filled", big)
-	save(visitsOf(round+"last", name("live"), name("small")))
-	return []string{name("big"), name("small"), name("gone"), name("back"), name("live")}
-}
-
-func questionsAbout(users []string) (questions []object) {
-	for _, user := range users {
-		ask := func(q object) {
-			q["entity"], q["key"] = "user", user
-			questions = append(questions, q)
-		}
-		for _, since := range []int64{sampleStart - 86_400_000, time.Now().Add(-time.Hour).UnixMilli()} {
-			for _, name := range []string{"events", "spend", "lowest", "largest", "shops", "filled", "unfilled"} {
-				ask(object{"object": name, "since": since})
-			}
-			ask(object{"object": "recent", "since": since, "last": 20})
-		}
-		for _, end := range []string{"first", "last"} {
-			ask(object{"seen": end})
-			ask(object{"object": "shops", "member": "s1", "seen": end})
-		}
-		questions = append(questions, object{"entity": "visit", "key": []string{user, "s1"}, "object": "events", "since": sampleStart})
-	}
-	return questions
-}
-
-func (c *cluster) answers(questions []object) (answers []object) {
-	c.t.Helper()
-	for some := range slices.Chunk(questions, 200) {
-		var reply struct{ Answers []object }
-		must(c.t, post(c.t.Context(), c.Addrs()[0], "/v1/check", object{"questions": some}, &reply))
-		answers = append(answers, reply.Answers...)
-	}
-	return answers
-}
-
-// wantAnswers compares all that the first release said, but for who served it. A later one may say more.
-func (c *cluster) wantAnswers(when string, questions, want []object, ignored ...string) {
-	c.t.Helper()
-	for i, got := range c.answers(questions) {
-		for field, value := range want[i] {
-			// An answer without a window starts where the present time puts it.
-			moves := field == "served" || field == "from" && questions[i]["since"] == nil
-			if !moves && !slices.Contains(ignored, field) && !reflect.DeepEqual(got[field], value) {
-				c.t.Fatalf("%s, %v gets\n%v, and the first release gave\n%v", when, questions[i], got, want[i])
-			}
-		}
-	}
-}
-
-func TestTheFirstReleasesDataGivesTheSameAnswers(t *testing.T) {
-	first, present := released(t), devtest.Binary(t)
-	var quickCheckpoints atomic.Bool
-	old := startEmpty(t, first, dev.Options{NodeArgs: func(int) []string {
-		if quickCheckpoints.Load() {
-			return []string{"--erase-within", "1s"}
-		}
-		return nil
-	}})
-	c := old.using(present)
-	checkpoint := func() {
-		quickCheckpoints.Store(true)
-		c.restart(0, 1, 2)
-		time.Sleep(2 * time.Second)
-		quickCheckpoints.Store(false)
-		c.restart(0, 1, 2)
-	}
-	// Just too few to split a segment of the index, which the first release couldn't do.
-	secret, colliding := collisions(300)
-	old.initEveryKind(secret, 2)
-
-	// The backup is taken first, as it leaves checkpoints, and the second round is to be in the log alone.
-	users := slices.Concat(old.life("A", colliding, 0), colliding[:40])
-	backup, backupQuestions := filepath.Join(t.TempDir(), "backup"), questionsAbout(users)
-	old.lately("backup", backup)
-	backupAnswers := c.answers(backupQuestions)
-	checkpoint()
-	users = append(users, old.life("B", colliding, 3001)...)
-	questions := questionsAbout(users)
-	want := c.answers(questions)
-	if got := fmt.Sprint(want[0]["value"]); got != "2001" {
-		t.Fatalf("the first release counted %s of 2001 events", got)
-	}
-
-	// While one node stays behind, the cluster keeps the first rules.
-	for i := range 3 {
-		must(t, c.Kill(i))
-	}
-	for i, program := range []string{present, present, first} {
-		c.run(i, program)
-	}
-	c.awaitReady()
-	c.wantAnswers("after the replay", questions, want)
-	c.wantEqualCopies()
-
-	c.run(2, present)
-	c.awaitNewestRules()
-	c.wantAnswers("after the switch", questions, want)
-	c.restart(0, 1, 2)
-	c.wantAnswers("after a replay of the switch", questions, want)
-	checkpoint()
-	c.wantAnswers("from new checkpoints", questions, want)
-	c.wantEqualCopies()
-
-	restored := startEmpty(t, present, dev.Options{Nodes: 1})
-	restored.lately("restore", backup)
-	restored.wantAnswers("after a restore", backupQuestions, backupAnswers, "complete", "reason")
-	if rules := restored.status().Rules; rules != codec.NewestRules {
-		t.Errorf("the restored cluster has rules %d", rules)
-	}
+	start(t, dev.Options{Nodes: 1}).using(first).refused("built with the first release of Lately", "ask", "card", "c1", "attempts", "--window", "1m")
 }
 
 func TestAnEntryThatKilledTheFirstReleaseApplies(t *testing.T) {
-	first, present := released(t), devtest.Binary(t)
+	first, present := released(t, devtest.FirstRelease), devtest.Binary(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("needs a limit on a process's memory")
 	}
@@ -221,7 +110,7 @@ func TestAnEntryThatKilledTheFirstReleaseApplies(t *testing.T) {
 	}
 	c := startEmpty(t, limited(first), dev.Options{Nodes: 1})
 	secret, users := collisions(1000)
-	c.initEveryKind(secret, 1)
+	c.initWith(everyKind(t, devtest.FirstRelease), secret, 1)
 
 	// It is sent once only, so whatever counts later comes from the log.
 	body, err := json.Marshal(visitsOf("", users...))

@@ -18,10 +18,10 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func startReleased(t *testing.T, first string, options dev.Options) *cluster {
+func startReleased(t *testing.T, last string, options dev.Options) *cluster {
 	t.Helper()
-	c := startEmpty(t, first, options)
-	c.lately("init", "--shards", "12", "--schema", writeFile(t, "first.yaml", string(examples.Tallowmere)))
+	c := startEmpty(t, last, options)
+	c.lately("init", "--shards", "12", "--schema", writeFile(t, "schema.yaml", string(examples.Tallowmere)))
 	c.awaitReady()
 	c.client = dial(t, c.Addrs())
 	return c
@@ -47,13 +47,18 @@ func checkSpend(from, got int64, complete bool) error {
 	return nil
 }
 
-// gatewayPayer does the same through a gateway, which is a program's Go client behind JSON.
-func (c *cluster) gatewayPayer() payer {
+// gateway runs a gateway, which is the Go client of c's program behind JSON, and returns its address.
+func (c *cluster) gateway() string {
 	addr, err := dev.FreeAddr()
 	must(c.t, err)
 	gateway := c.command("gateway", "--listen", addr)
 	must(c.t, gateway.Start())
 	c.t.Cleanup(func() { _ = gateway.Wait() }) // the test's end kills it
+	return addr
+}
+
+// gatewayPayer is payAndCheck through a gateway. Unless save is empty, the check brings the last payment with that option.
+func (c *cluster) gatewayPayer(addr, save string) payer {
 	return func(card string, from int64) error {
 		var events []object
 		for k := from; k < from+eventsAtOnce; k++ {
@@ -61,7 +66,16 @@ func (c *cluster) gatewayPayer() payer {
 				"id": paymentID(card, k), "time": time.Now().UnixMilli(), "type": "payment", "outcome": "ok", "amount": k, "card_id": card,
 			})
 		}
-		if err := post(c.t.Context(), addr, "/v1/events", object{"events": events}, new(object)); err != nil {
+		record := func(events []object) error {
+			return post(c.t.Context(), addr, "/v1/events", object{"events": events}, new(object))
+		}
+		check := object{"questions": []object{{"entity": "card", "key": card, "object": "spend", "window": "1h"}}}
+		earlier := events
+		if save != "" {
+			earlier = events[:eventsAtOnce-1]
+			check["event"], check["save"] = events[eventsAtOnce-1], save
+		}
+		if err := record(earlier); err != nil {
 			return err
 		}
 		var reply struct {
@@ -70,20 +84,32 @@ func (c *cluster) gatewayPayer() payer {
 				Complete bool
 			}
 		}
-		question := object{"entity": "card", "key": card, "object": "spend", "window": "1h"}
-		if err := post(c.t.Context(), addr, "/v1/check", object{"questions": []object{question}}, &reply); err != nil {
+		if err := post(c.t.Context(), addr, "/v1/check", check, &reply); err != nil {
 			return err
+		}
+		if save == "after" {
+			// HTTP never says when a pending event is durable, but an acknowledged retry does.
+			if err := record(events[eventsAtOnce-1:]); err != nil {
+				return err
+			}
 		}
 		return checkSpend(from, reply.Answers[0].Value, reply.Answers[0].Complete)
 	}
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	first, present := released(t), devtest.Binary(t)
+	last, present := released(t, devtest.LastRelease), devtest.Binary(t)
 	// With so short a log, a node that starts empty needs its peers' checkpoints.
-	old := startReleased(t, first, dev.Options{NodeArgs: func(int) []string { return []string{"--log-tail", "1MiB"} }})
+	old := startReleased(t, last, dev.Options{NodeArgs: func(int) []string { return []string{"--log-tail", "1MiB"} }})
 	c := old.using(present)
-	loads := []*load{startLoadOf(c, "new", c.payAndCheck), startLoadOf(c, "old", old.gatewayPayer())}
+	oldClient := old.gateway()
+	loads := []*load{
+		startLoadOf(c, "new", c.payAndCheck),
+		startLoadOf(c, "new-after", c.payAndSaveAfter),
+		startLoadOf(c, "old", c.gatewayPayer(oldClient, "")),
+		startLoadOf(c, "old-first", c.gatewayPayer(oldClient, "first")),
+		startLoadOf(c, "old-after", c.gatewayPayer(oldClient, "after")),
+	}
 	advance := func() {
 		t.Helper()
 		c.awaitReady()
@@ -116,7 +142,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	advance()
 	old.lately("import", writeFile(t, "history.csv", historyOf(20_000, 100)))
 	replace(0, present)
-	replace(0, first) // rolling back
+	replace(0, last) // rolling back
 	replace(0, present)
 	replace(1, present)
 
@@ -124,16 +150,16 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	old.lately("erase", "card", "c1")
 	c.lately("erase", "card", "c2")
 	c.lately("schema", "apply", withNewObject(t))
-	replaceWithDisk(2, first)
+	replaceWithDisk(2, last)
 	replaceWithDisk(1, present)
 	compareCopies()
 
-	newFeature := withDecimalField(t)
-	c.refused("until every node has been upgraded", "schema", "apply", "--addr", c.Addrs()[0], newFeature)
+	repair := []string{"repair", "--entity", "card", "--key", "c3", writeFile(t, "c3.csv", historyOf(4, 4))}
+	c.refused("upgrade", repair...) // this release's repair needs its own rules
 	if out := c.lately("status", "--addr", c.Addrs()[0]); !strings.Contains(out, "The upgrade is waiting: n3 runs an older release") {
 		t.Errorf("the status doesn't say what the upgrade waits for:\n%s", out)
 	}
-	if status := c.status(); status.Rules != codec.RulesV1 || !slices.Equal(status.UpgradeWaitsFor, []string{"n3"}) {
+	if status := c.status(); status.Rules != codec.RulesV2 || !slices.Equal(status.UpgradeWaitsFor, []string{"n3"}) {
 		t.Errorf("the cluster has rules %d, and waits for %q", status.Rules, status.UpgradeWaitsFor)
 	}
 
@@ -152,18 +178,55 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	for card, n := range map[string]int64{"c0": 200, "c1": 0, "c2": 0} {
 		c.want(card, "attempts", n, true)
 	}
-	c.lately("schema", "apply", newFeature)
 }
 
-func withDecimalField(t *testing.T) string {
-	text, err := os.ReadFile(withNewObject(t))
-	must(t, err)
-	return writeFile(t, "decimal.yaml", strings.Replace(string(text), "\nfields:\n", "\nfields:\n  price: decimal\n", 1))
+// The copies of both releases must make the same of every kind of entry, whichever of them is the primary.
+func TestBothReleasesApplyEveryEntryAlike(t *testing.T) {
+	last, present := released(t, devtest.LastRelease), devtest.Binary(t)
+	l := startLife(startEmpty(t, last, dev.Options{}), devtest.LastRelease)
+	for i := range 2 {
+		l.stopGracefully(i)
+		l.run(i, present)
+		l.awaitReady()
+		l.round()
+		l.wantEqualCopies()
+	}
+	before := l.transcript()
+	l.stopGracefully(2)
+	l.run(2, present)
+	l.awaitNewestRules()
+	l.wantAnswers("after the switch", before)
+
+	l.round() // the last release's commands go on working
+	l.wantEqualCopies()
 }
 
-func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
-	first, present := released(t), devtest.Binary(t)
-	c := startReleased(t, first, dev.Options{}).using(present)
+func TestAStreamGoesOnThroughAnUpgrade(t *testing.T) {
+	last, present := released(t, devtest.LastRelease), devtest.Binary(t)
+	s := streamTo(startReleased(t, last, dev.Options{}))
+	oldConsumer := s.consume()
+	for i := range 3 {
+		s.produce(200)
+		s.stopGracefully(i)
+		s.run(i, present)
+		s.produce(200)
+		s.awaitReady()
+		s.wantAll(true)
+	}
+	s.awaitNewestRules()
+	s.produce(200)
+	s.wantAll(true)
+
+	s.interrupt(oldConsumer)
+	s.produce(200)
+	s.program = present
+	s.consume()
+	s.wantAll(true)
+}
+
+func TestTheLastReleaseIsShutOutAfterTheSwitch(t *testing.T) {
+	last, present := released(t, devtest.LastRelease), devtest.Binary(t)
+	c := startReleased(t, last, dev.Options{}).using(present)
 	c.record(payment("before", "c1", 1, time.Now()))
 	node, oldDisk := c.Processes()[2], filepath.Join(t.TempDir(), "old")
 	for i := range 3 {
@@ -171,7 +234,7 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 		if i == 2 {
 			// A node that is down might come back with the old release, so it holds the switch up.
 			time.Sleep(2500 * time.Millisecond)
-			if status := c.status(); status.Rules != codec.RulesV1 {
+			if status := c.status(); status.Rules != codec.RulesV2 {
 				t.Fatalf("the cluster took rules %d while n3 was down", status.Rules)
 			}
 			must(t, os.CopyFS(oldDisk, os.DirFS(node.Data)))
@@ -193,11 +256,11 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 	must(t, err)
 	wantExit(stranger, turnedAway)
 
-	c.run(2, first)
+	c.run(2, last)
 	wantExit(2, "was written by a newer version of Lately")
 
 	must(t, os.RemoveAll(node.Data))
-	c.run(2, first)
+	c.run(2, last)
 	eventually(t, "the empty node to start", waitTimeout, func() bool { // the peers' warning may be about the stranger
 		_, err := os.Stat(node.Data)
 		return err == nil
@@ -213,11 +276,11 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 
 	must(t, os.CopyFS(node.Data, os.DirFS(oldDisk)))
 	must(t, os.Remove(node.Log))
-	c.run(2, first)
+	c.run(2, last)
 	eventually(t, "the peers to refuse the old disk", waitTimeout, func() bool { return strings.Contains(node.LogTail(), turnedAway) })
 	entries := func() (total uint64) {
 		var report admin.Report
-		must(t, c.Admin().At(node.HTTP).Call(t.Context(), http.MethodGet, "/v1/peer/report", nil, &report))
+		must(t, c.Admin().At(node.HTTP).From("a test").Call(t.Context(), http.MethodGet, "/v1/peer/report", nil, &report))
 		for _, held := range report.Copies {
 			total += held.EndIndex
 		}
@@ -237,12 +300,12 @@ func TestTheFirstReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 	// The present release takes the same old disk back, and closes it before it gets an entry.
 	c.run(2, present)
 	c.awaitReady()
-	c.run(2, first)
+	c.run(2, last)
 	wantExit(2, "was written by a newer version of Lately")
 
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.lately("backup", backup)
-	oldNodes := startEmpty(t, first, dev.Options{Nodes: 1})
+	oldNodes := startEmpty(t, last, dev.Options{Nodes: 1})
 	oldNodes.refused("needs a newer version of Lately", "restore", backup)
 	oldNodes.using(present).refused("too old for this backup", "restore", backup)
 }

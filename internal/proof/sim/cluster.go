@@ -49,9 +49,9 @@ type shape struct {
 	perPacket time.Duration
 	// drift is how far a clock's rate may be from true.
 	drift float64
-	// firstRules starts the cluster as the first release did. If upgradeAt isn't zero, it takes the newest rules then.
-	firstRules bool
-	upgradeAt  time.Duration
+	// oldRules, unless it is zero, starts the cluster with an earlier release's rules. If upgradeAt isn't zero, it takes the newest then.
+	oldRules  codec.Rules
+	upgradeAt time.Duration
 }
 
 // cluster is one simulated world.

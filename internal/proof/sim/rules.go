@@ -1,15 +1,21 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// withRulesOf has one seed in four keep the first rules, and one switch from them in the midst of its faults.
+// withRulesOf has one seed in four keep the last release's rules, and one switch from an earlier release's in the midst of its faults.
 func (s shape) withRulesOf(seed uint64) shape {
-	s.firstRules = seed%4 < 2
+	if seed%4 < 2 {
+		s.oldRules = codec.NewestRules - 1
+	}
+	if seed%8 == 1 {
+		s.oldRules = codec.RulesV1
+	}
 	if seed%4 == 1 {
 		s.upgradeAt = time.Duration(1+seed/4%100) * 50 * time.Millisecond
 	}
@@ -17,9 +23,8 @@ func (s shape) withRulesOf(seed uint64) shape {
 }
 
 func (p *planner) planRules() {
-	if !p.c.firstRules {
-		p.latest.Rules = codec.NewestRules
-	} else if p.c.upgradeAt != 0 {
+	p.latest.Rules = cmp.Or(p.c.oldRules, codec.NewestRules)
+	if p.c.upgradeAt != 0 {
 		p.c.after(p.c.upgradeAt, p.raiseRules)
 	}
 }
@@ -51,7 +56,7 @@ func (a *audit) rules(p *process, t *store.Task) {
 			switch kind := codec.KindOf(command); {
 			case kind == codec.KindSetRules:
 				a.ruled[t.Group] = true
-			case kind != codec.KindAcceptLoss && !a.c.firstRules && !a.ruled[t.Group]:
+			case kind != codec.KindAcceptLoss && a.c.oldRules != codec.RulesV1 && !a.ruled[t.Group]:
 				a.c.fail("rules", "%v applied a command of kind %d in %v before its rules", p, kind, t.Group)
 			}
 		}

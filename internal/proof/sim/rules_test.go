@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-var beforeUpgrade = threeNodes.with(func(s *shape) { s.firstRules = true })
+var beforeUpgrade = threeNodes.with(func(s *shape) { s.oldRules = codec.RulesV1 })
 
 func (s *story) rulesAt(m *machine) codec.Rules { return m.view(0).Machine.Shard.Rules() }
 

@@ -139,13 +139,3 @@ func TestSlowNodeLeadsWhatNoOtherCan(t *testing.T) {
 		s.n3.kill()
 	})
 }
-
-func TestSlowNodeKeepsItsPrimariesDuringAnUpgrade(t *testing.T) {
-	tell(t, nearby.with(func(s *shape) { s.shards, s.firstRules = 1, true }), func(s *story) {
-		s.warmUp()
-		s.slowDown(s.n1)
-		s.run(2 * time.Second)
-		s.expect(s.leads(s.n1), "n1 handed over")
-		s.expectService()
-	})
-}

@@ -48,15 +48,6 @@ const (
 	Gaps
 )
 
-// For returns the gap as the sender of a question can read it. A client of the first release fails on a reason that it
-// doesn't know, so it gets the nearest that it does.
-func (g Gap) For(ask *Ask) Gap {
-	if ask.FromV1 && g > GapRestore {
-		return GapLoss
-	}
-	return g
-}
-
 var gapReasons = [Gaps]string{
 	GapAdded:      "the object was added after the window began",
 	GapKeepRaised: "the object's keep was raised, and the window reaches events that had expired by then",

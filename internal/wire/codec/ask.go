@@ -17,8 +17,7 @@ const (
 	OpLast             // when it was last seen
 	OpItems            // the Last items of a sequence
 
-	// A question with an End or a Skip travels under one of these. Nodes of the first release refuse them, where they
-	// would take no notice of a flag.
+	// A question with an End or a Skip travels under one of these.
 	opBoundedValue
 	opBoundedItems
 )
@@ -27,7 +26,7 @@ const (
 const (
 	opMask    = 7
 	flagSince = 8
-	flagV2    = 16 // the sender reads every answer of RulesV2
+	flagV2    = 16 // always set: without it, nodes of the second release withhold decimals and some reasons
 	flagAll   = 32
 	flagAgo   = 64
 )
@@ -39,7 +38,6 @@ type Ask struct {
 	Since  bool // Span is the window's start, and not how long ago that was
 	Ago    bool // End is how long ago the window ended, and not when
 	All    bool // it asks for every item of the window, and not only for the Last
-	FromV1 bool // the sender is of the first release
 	Span   int64
 	End    int64 // 0 if the window has none
 	Member uint64
@@ -118,7 +116,7 @@ func (r *Reader) Ask(a *Ask) {
 	b := (*[askBytes]byte)(data[at : at+askBytes])
 	head := b[0]
 	a.Op, a.Object = Op(head&opMask), schema.ObjectID(binary.LittleEndian.Uint16(b[1:]))
-	a.Since, a.Ago, a.All, a.FromV1 = head&flagSince != 0, head&flagAgo != 0, head&flagAll != 0, head&flagV2 == 0
+	a.Since, a.Ago, a.All = head&flagSince != 0, head&flagAgo != 0, head&flagAll != 0
 	a.Span, a.Last, a.End, a.Skip = LoadTime(b[3:]), int(binary.LittleEndian.Uint16(b[3+TimeBytes:])), 0, 0
 	switch a.Op {
 	case OpValue, OpItems:

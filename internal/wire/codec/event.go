@@ -171,8 +171,8 @@ func (e *Encoder) appendInputs(dst []byte, entity *EntityLayout, from []int64, t
 	return dst
 }
 
-// appendListed appends the value of a member, for a set that has a list. It repeats the hash first: a client of the
-// first release sends no value, and what it sends next must not pass for one.
+// appendListed appends the value of a member, for a set that has a list. It repeats the hash first, so that the
+// bytes after an input which lacks its value can't pass for one.
 func appendListed(dst []byte, member uint64, cell []byte) []byte {
 	return AppendBytes(binary.LittleEndian.AppendUint64(dst, member), cell)
 }

@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"slices"
 
 	"github.com/latelydb/lately/internal/schema"
 )
@@ -25,14 +24,6 @@ type Slot struct {
 	schema.Object
 	InputType schema.Type
 	Columns   []schema.Field // of a sequence, or of a set's list
-}
-
-// NeedsV2 reports whether a client of the first release would misread the object's answers.
-func (s *Slot) NeedsV2() bool {
-	if s.Kind.IsCounter() {
-		return s.InputType.IsDecimal()
-	}
-	return s.Kind == schema.Sequence && slices.ContainsFunc(s.Columns, func(column schema.Field) bool { return column.Type.IsDecimal() })
 }
 
 // MaskBytes returns the size of the mask that says which objects an update is for.

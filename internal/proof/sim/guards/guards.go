@@ -86,8 +86,6 @@ var guards = []guard{
 		"p.urgent || h.standsOut(p, roundTrip)", "p.urgent || false"},
 	{"a relapse lengthens the probation", simulator, "host/slow.go",
 		"min(2*s.probation, maxProbation)", "minProbation"},
-	{"no node is slow during an upgrade", simulator, "host/slow.go",
-		"h.shards.Rules < codec.RulesV2", "h.shards.Rules > codec.RulesV2"},
 
 	// The switch of rules.
 	{"a primary logs the rules before a client's command", simulator, "host/propose.go",
@@ -263,7 +261,7 @@ var guards = []guard{
 	{"a failed successor isn't tried again at once", simulator, "replica/handover.go",
 		" && (unfit || !c.failedHandover(id))", ""},
 	{"a primary that hands over backs only its successor", simulator, "replica/succession.go",
-		"c.promisedUntil = now + LeaseTime\n\tif !c.env.Upgraded() ||", "if true ||"},
+		"c.promisedUntil = now + LeaseTime\n\tif !", "if true || !"},
 	{"it keeps the promise that it renews", simulator, "replica/succession.go",
 		"\tc.promisedUntil = o.promisedUntil\n", ""},
 	{"it renews the promise", simulator, "replica/lease.go",

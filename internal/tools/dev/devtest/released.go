@@ -5,21 +5,29 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 )
 
-// releasedCommit is the first release, whose data and clusters every later one must take over.
-const releasedCommit = "9dbbff6c4003066ed6dcead02b36f9e23f14cd33"
+// Release names a release by its commit.
+type Release string
 
-var errNoHistory = errors.New("this checkout lacks the first release; get it with \"git fetch --unshallow\"")
+// Every later version must open the data and backups of all Releases, and upgrade a serving cluster of LastRelease.
+const (
+	FirstRelease Release = "9dbbff6"
+	LastRelease  Release = "063c2de"
+)
 
-// Released returns the path of the first release's program, built from the repository's history. Without that
+// Releases lists them, the oldest first.
+var Releases = []Release{FirstRelease, LastRelease}
+
+var errNoHistory = errors.New("this checkout lacks the earlier releases; get them with \"git fetch --unshallow\"")
+
+// Binary returns the path of the release's program, built from the repository's history. Without that
 // history the test is skipped, unless $CI is set: then it fails.
-func Released(t testing.TB) string {
+func (r Release) Binary(t testing.TB) string {
 	t.Helper()
 	skipIfShort(t)
-	path, err := buildReleased()
+	path, err := r.build()
 	if errors.Is(err, errNoHistory) && os.Getenv("CI") == "" {
 		t.Skip(err)
 	} else if err != nil {
@@ -28,8 +36,8 @@ func Released(t testing.TB) string {
 	return path
 }
 
-var buildReleased = sync.OnceValues(func() (string, error) {
-	return buildShared("lately-"+releasedCommit[:7], func(root, path string) error {
+func (r Release) build() (string, error) {
+	return buildShared("lately-"+string(r), func(root, path string) error {
 		if _, err := os.Stat(path); err == nil {
 			return nil
 		}
@@ -39,7 +47,7 @@ var buildReleased = sync.OnceValues(func() (string, error) {
 		}
 		defer func() { _ = os.RemoveAll(source) }()
 		archive := filepath.Join(source, "source.tar")
-		if err := run(root, "git", "archive", "--output", archive, releasedCommit); err != nil {
+		if err := run(root, "git", "archive", "--output", archive, string(r)); err != nil {
 			return fmt.Errorf("%w: %w", errNoHistory, err)
 		}
 		if err := run(source, "tar", "-xf", archive); err != nil {
@@ -50,4 +58,4 @@ var buildReleased = sync.OnceValues(func() (string, error) {
 		}
 		return os.Rename(path+".draft", path)
 	})
-})
+}

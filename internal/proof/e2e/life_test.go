@@ -1,0 +1,236 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+)
+
+// This file takes a cluster through every kind of log entry that a release has, with that release's own commands.
+
+const (
+	historyStart = 1_700_000_000_000
+	// bigRows are enough for an entity to take the engine's large forms.
+	bigRows = 1200
+	// streamedRows are the events of each round that come from a Kafka topic.
+	streamedRows = 30
+)
+
+// life is a cluster with the schema testdata/every-kind.yaml.
+type life struct {
+	*cluster
+	release devtest.Release
+	// colliding are users that each round visits, and erases one of.
+	colliding []string
+	rounds    int
+	users     []string // that the rounds have touched
+}
+
+// startLife initializes c, whose commands must run the release's program.
+func startLife(c *cluster, release devtest.Release) *life {
+	c.t.Helper()
+	// Just too few to split a segment of the index, which the first release couldn't do.
+	secret, colliding := collisions(300)
+	c.initWith(everyKind(c.t, release), secret, 2)
+	return &life{cluster: c, release: release, colliding: colliding, users: slices.Clone(colliding[:20])}
+}
+
+// everyKind leaves out the lines that are marked as being for a later release.
+func everyKind(t *testing.T, release devtest.Release) string {
+	text, err := os.ReadFile("testdata/every-kind.yaml")
+	must(t, err)
+	lines := slices.Collect(strings.Lines(string(text)))
+	if release == devtest.FirstRelease {
+		lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasSuffix(line, "# second release\n") })
+	}
+	return strings.Join(lines, "")
+}
+
+func (c *cluster) initWith(schemaText string, secret [16]byte, shards int) {
+	c.t.Helper()
+	parsed, err := schema.Parse([]byte(schemaText))
+	must(c.t, err)
+	_, err = c.Admin().Init(c.t.Context(), admin.InitRequest{Schema: parsed, Shards: shards, Secret: secret})
+	must(c.t, err)
+	c.awaitReady()
+}
+
+// rowTime is the time of a numbered row of history. Rows are a minute apart.
+func rowTime(row int) time.Time { return time.UnixMilli(historyStart + int64(row)*60_000).UTC() }
+
+// firstRowOf gives each round a period of history to itself.
+func firstRowOf(round int) int { return (round - 1) * 10_000 }
+
+// historyFile writes a user's rows from one number up to another. A row's amount is its number times scale.
+func historyFile(t *testing.T, user string, from, to, scale int) string {
+	var text strings.Builder
+	text.WriteString("id,time,user,shop,amount,score,risky,price\n")
+	for i := from; i < to; i++ {
+		fmt.Fprintf(&text, "%s%d,%d,%[1]s,s%[2]d,%[4]d,%[2]d.5,%[5]v,%[2]d.25\n", user, i, rowTime(i).UnixMilli(), i*scale, i%2 == 0)
+	}
+	return writeFile(t, "history.csv", text.String())
+}
+
+func visitsOf(round string, users ...string) object {
+	var events []object
+	for i, user := range users {
+		events = append(events, object{
+			"id": fmt.Sprint(round, user), "time": time.Now().UnixMilli() - int64(i), "user": user, "shop": fmt.Sprint("s", i%7),
+			"amount": i % 20, "score": float64(i) / 10, "risky": i%3 == 0, "price": "1.25",
+		})
+	}
+	return object{"events": events}
+}
+
+func (l *life) save(request object) {
+	l.t.Helper()
+	must(l.t, post(l.t.Context(), l.Addrs()[0], "/v1/events", request, new(object)))
+}
+
+// round makes new users, such as big1 in the first round.
+func (l *life) round() {
+	l.t.Helper()
+	l.rounds++
+	round, from := fmt.Sprint(l.rounds), firstRowOf(l.rounds)
+	name := func(user string) string { return user + round }
+	apply := func(text string) {
+		l.lately("schema", "apply", "--allow-drop", "--yes", writeFile(l.t, "s.yaml", text))
+	}
+	for _, user := range []string{"big", "small", "gone", "back", "live", "mended", "rebuilt", "streamed"} {
+		l.users = append(l.users, name(user))
+	}
+
+	if l.release != devtest.FirstRelease && l.rounds > 1 {
+		l.lately("consume", "retire", fmt.Sprint("streamed", l.rounds-1)) // an erasure would wait for it
+	}
+
+	big := historyFile(l.t, name("big"), from, from+bigRows, 1)
+	l.lately("import", big)
+	l.lately("import", big)
+	l.lately("import", "--unique-ids", "--disjoint", historyFile(l.t, name("small"), from, from+2, 1))
+	l.lately("import", "--disjoint", historyFile(l.t, name("gone"), from, from+5, 1))
+	live := visitsOf(round, slices.Concat(l.colliding, []string{name("live"), name("gone"), name("back")})...)
+	l.save(live)
+	for _, user := range []string{name("gone"), name("back"), l.colliding[l.rounds]} {
+		l.lately("erase", "user", user)
+	}
+	// The second release rejects the erased users' events, and the first takes them for duplicates.
+	if err := post(l.t.Context(), l.Addrs()[0], "/v1/events", live, new(object)); err != nil && !strings.Contains(err.Error(), "status 422") {
+		l.t.Fatal(err)
+	}
+	l.save(visitsOf(round+"again", name("back")))
+	l.lately("import", "--disjoint", historyFile(l.t, name("gone"), from+5, from+9, 1))
+
+	// One object loses its past, one is dropped and added again, and two are added, of which one is filled.
+	whole := everyKind(l.t, l.release)
+	apply(strings.NewReplacer("sum: amount}, keep: 7320d", "sum: amount}, keep: 30d", "      lowest:", "      #").Replace(whole))
+	l.save(visitsOf(round+"between", name("live"), name("big")))
+	added := "      filled:  {counter: {}, keep: 7320d, bucket: 1d}\n      unfilled: {counter: {}, keep: 7320d, bucket: 1d}\n"
+	apply(strings.Replace(whole, "      events:  ", added+"      events:  ", 1))
+	l.lately("import", "--only", "user.filled", "--force", big)
+	l.save(visitsOf(round+"last", name("live"), name("small")))
+
+	if l.release != devtest.FirstRelease {
+		l.repair(name("mended"), name("rebuilt"), from+5000)
+		l.stream(name("streamed"))
+	}
+}
+
+// repair corrects the amounts of a period that cuts through buckets, and then those of one entity.
+func (l *life) repair(mended, rebuilt string, from int) {
+	l.t.Helper()
+	l.lately("import", historyFile(l.t, mended, from, from+100, 1))
+	l.lately("repair", "--from", rowTime(from+20).Format(time.RFC3339), "--to", rowTime(from+60).Format(time.RFC3339),
+		historyFile(l.t, mended, from+20, from+55, 100))
+	l.lately("import", historyFile(l.t, rebuilt, from+3000, from+3050, 1))
+	l.lately("repair", "--entity", "user", "--key", rebuilt, historyFile(l.t, rebuilt, from+3000, from+3050, 100))
+}
+
+// stream consumes a topic of the user's events, and kills the consumer. The next round retires the stream.
+func (l *life) stream(user string) {
+	l.t.Helper()
+	brokers := kafkatest.Start(l.t, 2, []string{user})
+	producer := brokers.Client(kgo.DefaultProduceTopic(user))
+	for i := range streamedRows {
+		value := fmt.Sprintf(`{"id":"%s-%d","time":%d,"user":%[1]q,"shop":"s%[2]d","amount":%[2]d,"score":0.5,"risky":true,"price":2.5}`,
+			user, i, time.Now().UnixMilli())
+		must(l.t, producer.ProduceSync(l.t.Context(), &kgo.Record{Key: []byte{byte(i)}, Value: []byte(value)}).FirstErr())
+	}
+	consumer := kafkatest.Spawn(l.t, l.command("consume", "--brokers", brokers.Addrs(), "--topic", user))
+	eventually(l.t, "the stream's events", streamTimeout, func() bool { return l.eventsOf(user) == fmt.Sprint(streamedRows) })
+	consumer.Kill()
+}
+
+func (c *cluster) eventsOf(user string) string {
+	c.t.Helper()
+	return fmt.Sprint(c.answers([]object{{"entity": "user", "key": user, "object": "events", "since": historyStart - 60_000}})[0]["value"])
+}
+
+// transcript holds questions, and the answers that a release gave.
+type transcript struct{ Questions, Answers []object }
+
+// transcript asks about every object of every user.
+func (l *life) transcript() (t transcript) {
+	l.t.Helper()
+	objects := []string{"events", "spend", "lowest", "largest", "shops", "filled", "unfilled"}
+	if l.release != devtest.FirstRelease {
+		objects = append(objects, "paid", "average", "spread")
+	}
+	for _, user := range l.users {
+		ask := func(q object) {
+			q["entity"], q["key"] = "user", user
+			t.Questions = append(t.Questions, q)
+		}
+		for _, since := range []int64{historyStart - 86_400_000, time.Now().Add(-time.Hour).UnixMilli()} {
+			for _, name := range objects {
+				ask(object{"object": name, "since": since})
+			}
+			ask(object{"object": "recent", "since": since, "last": 20})
+			if l.release != devtest.FirstRelease {
+				ask(object{"object": "listed", "since": since, "last": 3})
+			}
+		}
+		for _, end := range []string{"first", "last"} {
+			ask(object{"seen": end})
+			ask(object{"object": "shops", "member": "s1", "seen": end})
+		}
+		t.Questions = append(t.Questions, object{"entity": "visit", "key": []string{user, "s1"}, "object": "events", "since": historyStart})
+	}
+	t.Answers = l.answers(t.Questions)
+	return t
+}
+
+func (c *cluster) answers(questions []object) (answers []object) {
+	c.t.Helper()
+	for some := range slices.Chunk(questions, 200) {
+		var reply struct{ Answers []object }
+		must(c.t, post(c.t.Context(), c.Addrs()[0], "/v1/check", object{"questions": some}, &reply))
+		answers = append(answers, reply.Answers...)
+	}
+	return answers
+}
+
+// wantAnswers compares all that the release said, but for who served it. A later one may say more.
+func (c *cluster) wantAnswers(when string, want transcript, ignored ...string) {
+	c.t.Helper()
+	for i, got := range c.answers(want.Questions) {
+		for field, value := range want.Answers[i] {
+			// An answer without a window starts where the present time puts it.
+			moves := field == "served" || field == "from" && want.Questions[i]["since"] == nil
+			if !moves && !slices.Contains(ignored, field) && !reflect.DeepEqual(got[field], value) {
+				c.t.Fatalf("%s, %v gets\n%v, and the release gave\n%v", when, want.Questions[i], got, want.Answers[i])
+			}
+		}
+	}
+}
