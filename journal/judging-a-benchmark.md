@@ -100,3 +100,19 @@ a scenario that goes on after the failover itself. [Scenarios](../docs/scenarios
 
 One test of the judge was itself wrong. It doubled the first followed payment, and now and then that payment reached
 only a distinct set, where doubling changes nothing. It now doubles one that a counter sees.
+
+## A bot in every process
+
+The bot of `hot-checks` must share everybody's clients, since its harm was done inside them. So no process knows all of its events.
+
+| option | verdict |
+| --- | --- |
+| Send it from one process | 20,000 blocking checks a second need about three cores, and reach an eighth of the clients. |
+| Each process regenerates the others' events from the seed | That gives the upper bound. The lower one would hold only its own acknowledgements, so an answer with an eighth of the count would pass. |
+| **Record three times and two counts for each check, and judge after the merge** | Chosen. All of the bot's events are alike, so an answer is one number. On one machine the clocks agree; between machines the bounds widen by `--clock-slack`. |
+
+## Counting system calls
+
+The counts must be read from outside, or an earlier release can't be measured with the same tool. `/proc/PID/io` needs no rights, and we tried it first.
+It counts only `read` and `write` and their kin, and the sockets use other calls: it showed 0.27 calls for a check where there were 16.5. The tracepoint
+counts them all, and needs root. Packets are read from each socket, since the machine's own totals mix nodes with clients.

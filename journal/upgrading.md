@@ -39,10 +39,29 @@ write followed by a check took under 100 ms in two runs.
 One guess was wrong: that the first release, refused on an empty directory, would exit with our message. It does if it is a
 stranger. If it is a member, its peers dial it so often that it never gets to the step that exits, and it waits in silence. So the peers log the refusal.
 
+## The third version
+
+The gate was written for two versions, and one step assumed that: the code that adapts a shard's contents ran at any rise of the rules. From 2 to 3
+it would have restarted the shard's record of its past, and counted all earlier time as taken. Each step now tests whether its own version is crossed.
+
+Only the last release is owed a rolling upgrade, but the data of all must open. For a cluster with the first release's data:
+
+| option | verdict |
+| --- | --- |
+| Stay at version 1 until every node is up, as before | Replication, six commands and the client must each keep a path for a cluster that stays at 1, although no node that needs it can connect. |
+| Require version 2 of peers from start-up | It closes the directory at once. An operator who upgrades one node without reading the changelog can then neither go on nor roll back. |
+| **Refuse the first release at the handshake, and move to 2 as soon as the catalog has a primary** | Chosen. Every node that can connect knows 2, so there is nobody to wait for. One node that was upgraded by mistake has no quorum, says why, and can be rolled back. |
+
+The engine and the catalog keep version 1, since old logs are replayed under it.
+
 ## Testing with the real program
 
-The tests build the first release from the repository's history. They compare its answers with ours after imports, fills, erasures, schema
-changes and colliding keys, and compare the digests of old and new copies at one position. Another has it commit the entry that runs it out of
+The tests build each release from the repository's history. They compare its answers with ours after imports, fills, erasures, repairs, streams, schema
+changes and colliding keys, and compare the digests of old and new copies at one position. Another has the first release commit the entry that runs it out of
 memory, and then applies that. Without the history they skip, but under `$CI` they fail.
 
-The kept sample of the first formats used to be skipped on a machine whose clock was earlier than its date. It is now written with the clock set back.
+In the rolling upgrade from the second release, with five kinds of caller on a busy machine, the longest write followed by a check took 0.45 s in one run.
+
+A kept sample used to be skipped on a machine whose clock was earlier than its date, so samples are written with the clock set back. The second sample was
+written by a commit that was never released, and held only imports, an erasure and a schema change. Each release's own program now writes one, and records its
+answers, so the test needs no expected values of its own. A backup makes the node write checkpoints, so it is taken before the entries that are to be in the log alone.

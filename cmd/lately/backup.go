@@ -14,6 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -113,9 +114,6 @@ func printStepsAfterRestore(cmd *cobra.Command, conn *connection, m *backup.Mani
 		return err
 	}
 	defer client.Close()
-	if client.Map().Rules < codec.RulesV2 {
-		return printGaps(cmd, client)
-	}
 	gapRepair, err := history.RestoreGapRepair(cmd.Context(), client)
 	if err != nil {
 		return err

@@ -60,13 +60,6 @@ func erase(cmd *cobra.Command, client *transport.Client, entity *schema.Entity, 
 	ctx, rules := cmd.Context(), client.Map().Rules
 	isMentioned := history.Mentioned(client.Codec(), entity)
 	job := history.NewJob(client, nil, nil, history.Options{})
-	if rules < codec.RulesV2 { // such shards can't be searched
-		err := job.Erase(ctx, entity.Name, keys)
-		if err == nil {
-			fmt.Fprintln(cmd.OutOrStdout(), "Any entities with these keys are erased. To check the keys and to reach other entities, run this again once every node is upgraded.")
-		}
-		return err
-	}
 	line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
 	var reached history.Erasure
 	matches, err := job.FindKeys(ctx, entity.Name, keys)

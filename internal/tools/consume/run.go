@@ -108,9 +108,6 @@ func connect(ctx context.Context, config *Config) (_ *session, err error) {
 			s.close()
 		}
 	}()
-	if s.cluster.Map().Rules < codec.RulesV2 {
-		return nil, errors.New("some nodes still run an earlier release, which has no streams; finish the upgrade first (lately status says for whom it waits)")
-	}
 	s.shards = Shards{Cluster: pinned{s.cluster, s.cluster.Codec()}}
 	for range runtime.GOMAXPROCS(0) {
 		reader, err := NewReader(s.shards.Codec(), &config.Mapping, config.Format)
