@@ -22,10 +22,11 @@ type screening struct {
 // update of it is then noted, so the chunk can come again with its sender's word.
 func (st *store) needsScreening(h *codec.BatchHeader) bool {
 	c := &h.Chunk
-	return h.Kind == codec.KindImport && c.Mode == codec.Numbered && st.rules >= codec.RulesV2 && (!vouched(c) || len(st.losses) > 0)
+	return h.Kind == codec.KindImport && c.Mode == codec.Numbered && st.rules >= codec.RulesV2 && (!statedNew(c) || len(st.losses) > 0)
 }
 
-func vouched(c *codec.ChunkHeader) bool { return c.Disjoint || c.Unique || c.Only }
+// statedNew reports whether the sender has stated that a chunk can't count twice, so that the ledger need not show it.
+func statedNew(c *codec.ChunkHeader) bool { return c.Disjoint || c.Unique || c.Only }
 
 func writerOf(c *codec.ChunkHeader) uint32 { return uint32(c.Job) | 1 }
 
@@ -73,7 +74,7 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 			return codec.Saved
 		case screened.underRepair:
 			return codec.UnderRepair
-		case screened.overlaps && screened.firstID <= st.ids.Head && !vouched(c):
+		case screened.overlaps && screened.firstID <= st.ids.Head && !statedNew(c):
 			return codec.Forgotten
 		}
 		st.writeNote(key, number, int64(int32(c.Digest)))
@@ -152,7 +153,7 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot,
 
 // admitImported takes note of an imported update whose ID is new, and then returns Saved.
 func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *dedup.Line) codec.Outcome {
-	// A live retry or a stream can still bring a recent event, whatever the sender vouches for.
+	// A live retry or a stream can still bring a recent event, whatever the sender has stated.
 	remember := !c.Unique || u.time >= st.settled(st.stamp)
 	if remember {
 		dated := *u

@@ -8,13 +8,13 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// ledger knows at which event times a shard has taken updates of one entity type, long after their IDs are forgotten.
-// One rule rests on it: a shard takes an old event only if it has forgotten the ID of no event from that time, or if
-// the sender has made sure of the event, or vouches for it.
+// ledger records at which event times a shard has saved updates of one entity type, and outlasts their IDs. A shard saves
+// an old event only if it has forgotten no ID of that event's time, if the sender has compared its files with the ledger,
+// or if the sender states that the event is new.
 //
 // Updates are summed up in spans, of a minute at first. At maxSpans, neighbours are merged so that a span's length
-// stays in proportion to its age. A merged span also claims the time between its parts, so merging makes the ledger
-// refuse more, and never less.
+// stays in proportion to its age. A merged span also covers the time between its parts, so merging can only make the
+// shard refuse more.
 type ledger struct {
 	spans []ledgerSpan // in order of time, and apart
 	// alone is set while a repair runs: the repair's period, and as much around it as holds no update.
@@ -36,7 +36,7 @@ const (
 	spanMillis = 60_000
 )
 
-// forgot reports whether the shard may have taken an update at a time, and no longer has its ID.
+// forgot reports whether the shard may have saved an update at a time, and no longer has its ID.
 func (st *store) forgot(entity int, time int64) bool {
 	s := st.ledgers[entity].find(time)
 	return s != nil && s.firstID <= st.ids.Head
@@ -81,15 +81,15 @@ func (st *store) addToLedger(u *update, writer uint32, remembered bool) {
 	}
 }
 
-// claim marks an update's time as taken without counting it, because only some of the entity's objects have it.
+// claim extends the ledger to an update's time without counting the update, because a fill gives it to only some objects.
 func (st *store) claim(u *update, writer uint32) {
 	st.spanFor(u, writer).firstID = 0
-	if !st.streaming || u.time < st.settled(st.stamp) { // or else the objects' fills outlast the streams' coming
+	if !st.streaming || u.time < st.settled(st.stamp) { // otherwise the filled objects remember its ID until the streams have passed it
 		st.streams.unremembered = max(st.streams.unremembered, u.time)
 	}
 }
 
-// spanFor notes that an update is being taken. It returns the span for its time, which it makes or extends if need be.
+// spanFor is called for each update that is saved. It returns the span for its time, which it makes or extends if need be.
 func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 	l, time := &st.ledgers[u.entity], u.time
 	if time > st.stamp {
@@ -110,7 +110,7 @@ func (st *store) spanFor(u *update, writer uint32) *ledgerSpan {
 	return st.placeInLedger(l, time, writer)
 }
 
-// placeInLedger is spanFor for a time that the newest span can't take.
+// placeInLedger is spanFor for a time that doesn't belong in the newest span.
 func (st *store) placeInLedger(l *ledger, time int64, writer uint32) *ledgerSpan {
 	i := l.search(time)
 	switch {
@@ -126,12 +126,13 @@ func (st *store) placeInLedger(l *ledger, time int64, writer uint32) *ledgerSpan
 	return &l.spans[i]
 }
 
-// adjoin reports whether two times, in order, belong in one span from the start.
+// adjoin reports whether two times, in order, may share a span before any merging.
 func (st *store) adjoin(earlier, later int64) bool {
 	return uint64(earlier)/spanMillis == uint64(later)/spanMillis && !st.separates(earlier, later)
 }
 
-// separates reports whether two times, in order, lie on either side of a line that a fill or a repair will compare by.
+// separates reports whether two times, in order, lie on either side of the last schema change, or of an edge of the
+// running repair. No span may cross those, since a fill or a repair compares only one side with its files.
 func (st *store) separates(earlier, later int64) bool {
 	between := codec.Period{From: earlier + 1, To: later + 1}
 	r := &st.repair

@@ -50,7 +50,7 @@ func (st *store) boundLosses() {
 	}
 }
 
-// recoverLosses takes a period that a repair has made right out of the losses. entity is as in a loss.
+// recoverLosses removes a repaired period from the losses. entity is as in a loss.
 func (st *store) recoverLosses(repaired codec.Period, entity uint64) {
 	var left []loss
 	for _, l := range st.losses {
@@ -93,7 +93,7 @@ func (st *store) lossCovers(l loss, key []byte) bool {
 	return l.entity == 0 || l.entity == st.lossKey(key)
 }
 
-// underRepair reports whether history must stay out of a time, because a repair has begun there and has not ended.
+// underRepair reports whether a repair of a time has begun and not ended, so that old events of that time must be rejected.
 func (st *store) underRepair(key []byte, time int64) bool {
 	return slices.ContainsFunc(st.losses, func(l loss) bool {
 		return l.Gap == codec.GapRepairing && l.Contains(time) && st.lossCovers(l, key)

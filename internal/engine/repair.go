@@ -8,11 +8,12 @@ import (
 )
 
 // A repair makes a period of a shard agree with a list of its true events. It removes what the entities hold of the
-// period, and adds the true events. Every step is small, and the tool drives them all, so that no copy's own order of
-// records can matter. From the first step to the last, a loss flags the answers and keeps other history out.
+// period, and then adds the true events. The repair tool names every bucket and member to remove, in small steps, because
+// each replica orders its records differently. From the first step to the last, a loss marks the period's answers
+// incomplete, and makes the shard reject imports and streamed events of that period.
 //
-// What the removed events had displaced is gone: a member's earlier sighting, the items that they pushed out of a
-// sequence, the rest of a bucket that the period cuts through. Where that may matter, the entity gets a doubt.
+// A repair can't bring back what a removed event had displaced, such as a member's earlier sighting or a sequence's oldest
+// item, and it can't divide a bucket. Where either may matter, the entity's object gets a doubt.
 
 // repairState is the last run that began.
 type repairState struct {
@@ -65,7 +66,7 @@ func (st *store) itemsIn(parts []codec.Part) (items int) {
 	return items
 }
 
-// takeStep returns Saved if a step is the one that is due.
+// takeStep returns Saved, and counts the step, if it is the next one of the run that began last.
 func (st *store) takeStep(run, number uint64) codec.Outcome {
 	r := &st.repair
 	switch {
@@ -141,7 +142,7 @@ func (st *store) inRepair(key []byte) bool {
 	return st.repair.entity == 0 || st.repair.entity == st.lossKey(key)
 }
 
-// saveRepaired adds one of the true events.
+// saveRepaired adds one of the true events, except to the buckets that the repair has had to leave as they were.
 func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	if !st.repair.period.Contains(u.time) || !st.inRepair(u.key) {
 		return codec.Invalid

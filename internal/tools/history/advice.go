@@ -13,7 +13,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// This file has what a job says when it refuses, or can't make everything right. Each message names the command that can.
+// This file has the messages of a job that refuses, or that leaves answers incomplete. Each names the command to run next.
 
 // Refusal is the error of a job that has changed nothing.
 type Refusal struct {
@@ -98,7 +98,7 @@ func (j *Job) refuseBadRows(count int, moved codec.Period) error {
 	return refuse("%s", message)
 }
 
-// refuseUseless is for files of which nothing would count, which most likely have their times misread.
+// refuseUseless refuses files whose events have all expired, since their times were most likely misread.
 func (j *Job) refuseUseless() error {
 	s := j.rows.summary()
 	if s.TooOld == 0 || s.Saved+s.Earlier+s.Erased > 0 || keepsFirstSeen(j.codec) {
@@ -135,7 +135,7 @@ func (j *Job) refuseUnknown(p codec.Period) error {
 	if !j.goesByIDs(p) {
 		cause = "their IDs or the rows' are made from other columns"
 	}
-	return j.refuseForRepair(p, "the cluster has taken events from %s to %s that aren't just those of these files, and %s, "+
+	return j.refuseForRepair(p, "the cluster has saved events from %s to %s that aren't exactly those of these files, and %s, "+
 		"so it can't tell which rows are new. If it has none of these rows, give --disjoint. Otherwise run a repair %s",
 		formatTime(p.From), formatTime(p.To-1), cause, withAllEvents)
 }
@@ -175,18 +175,18 @@ func (j *Job) refuseUnproven(targets []*target, options Fill) error {
 			continue
 		}
 		span := t.unproven
-		problem := "the files have other events or values there than the cluster has taken. If they are right, and whole from some time on, give that as --since"
+		problem := "the files have other events or values there than the cluster has saved. If they are right, and whole from some time on, give that as --since"
 		switch {
 		case span.Unverifiable && options.Since.IsZero():
-			problem = "the cluster has no count of its events there, which is so after an upgrade or a repair, or if an entity type was dropped. If the files are whole from some time on, give that as --since"
+			problem = "the cluster has no count of its events there, because of an upgrade, a repair or a dropped entity type. If the files are whole from some time on, give that as --since"
 		case span.Unverifiable || uint64(len(span.indexes)) < span.Count:
-			problem = "the files lack events that the cluster has taken there. Export them all, up to the present, and run this again; " +
+			problem = "the files lack events that the cluster has saved there. Export them all, up to the present, and run this again; " +
 				"if the missing ones mean nothing to this object, give --force"
 			if t.provenSince < t.lacksBefore {
 				problem += "; to fill only the later windows, give --since " + formatTime(t.provenSince)
 			}
 		case !options.Since.IsZero():
-			problem = "the files have other events there than the cluster has taken. If they are right, give --force"
+			problem = "the files have other events there than the cluster has saved. If they are right, give --force"
 		}
 		problems = append(problems, fmt.Sprintf("%s can't be filled for windows that start before %s. From %s to %s, %s.",
 			t.name, formatTime(t.provenSince), formatTime(span.First), formatTime(span.Last), problem))
@@ -227,7 +227,7 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 			lines = append(lines, describeUndone)
 			continue
 		}
-		lines = append(lines, fmt.Sprintf("Some answers say complete: false, because %s. To cure that, run a repair %s\n  %s",
+		lines = append(lines, fmt.Sprintf("Some answers say complete: false, because %s. To make them complete, run a repair %s\n  %s",
 			gap.Reason(), withAllEvents, j.repairCommand(periods[gap])))
 	}
 	return lines
@@ -237,7 +237,7 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 const describeUndone = "Answers say complete: false, because a restore or a recovery undoes the imports, repairs and erasures " +
 	"that were made after its backup or copy. Repeat those, the erasures first. Then, or if there were none, run:\n  lately vouch"
 
-// Advise returns what a cluster flags for all entities, and the repairs that would cure it.
+// Advise says why a cluster marks answers incomplete for all entities, and which commands end that.
 func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {
 	j := NewJob(cluster, nil, nil, Options{})
 	j.ledgers, err = j.readLedgers(ctx)

@@ -114,7 +114,7 @@ func TestALateRetryMayCountAndAnImportTells(t *testing.T) {
 	c.want("c1", "n", day, 2)
 }
 
-func TestAChunkThatWasRefusedCanBeVouchedFor(t *testing.T) {
+func TestAChunkThatWasRefusedCanComeAgainAsDisjoint(t *testing.T) {
 	c := start(t)
 	c.load(series("a", 3, second, noon-hour), Import{})
 	c.pass(11 * minute)

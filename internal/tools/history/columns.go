@@ -37,7 +37,7 @@ func (r *repair) checkColumns(ctx context.Context) error {
 	})
 }
 
-// uncoveredObjects returns a refusal for each object to which the files can give nothing.
+// uncoveredObjects returns a refusal for each object that needs a field for which no file has a column.
 func (r *repair) uncoveredObjects() map[codec.ObjectRef]error {
 	refusals := map[codec.ObjectRef]error{}
 	for _, entity := range r.codec.Layout().Entities {

@@ -70,7 +70,7 @@ func TestAFillFromAWrongFileLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-func TestAFillTakesOnlyTheRowsThatAreVouchedFor(t *testing.T) {
+func TestAFillSendsOnlyTheRowsFromSince(t *testing.T) {
 	const total = "      total: {counter: {sum: amount}, keep: 24h, bucket: 1s}"
 	c := start(t)
 	file, fill := series("e", 3, hour, noon-hour), Fill{Objects: []string{"card.total"}}

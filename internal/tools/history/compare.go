@@ -23,7 +23,7 @@ func (u *update) name() uint64 {
 	return id ^ xxh3.Hash(key)
 }
 
-// dropRepeats marks and drops each of a shard's updates whose ID an earlier one has brought to the same entity.
+// dropRepeats drops each update that has the ID and the key of an earlier one, and marks its row as a copy or a conflict.
 func (t *rowTable) dropRepeats(updates []update) []update {
 	firsts, kept := nameTables.Get().(*nameTable), updates[:0]
 	defer nameTables.Put(firsts)
@@ -60,7 +60,7 @@ func (t *nameTable) reset(names int) {
 	clear(t.entries)
 }
 
-// find returns the place for a name's position, which is 0 until it is set.
+// find returns a pointer to a name's position, which is 0 for a new name.
 func (t *nameTable) find(name uint64) *int {
 	for i := name; ; i++ {
 		if entry := &t.entries[i&uint64(len(t.entries)-1)]; entry.position == 0 || entry.name == name {
@@ -70,7 +70,7 @@ func (t *nameTable) find(name uint64) *int {
 	}
 }
 
-// sortByTime keeps the files' order among equal times, as a sequence must.
+// sortByTime keeps the files' order among equal times, which is the order in which a sequence lists them.
 func sortByTime(updates []update) {
 	slices.SortFunc(updates, func(a, b update) int {
 		if a.time != b.time {
@@ -109,11 +109,12 @@ func (o *overlap) tallyFirst(sorted []update) {
 	}
 }
 
-// sameEvents reports whether the span holds the first of the updates, and no others.
+// sameEvents reports whether the span holds exactly the first Count of the updates, going by their IDs and times.
 func (o *overlap) sameEvents() bool {
 	return !o.Unverifiable && o.Count > 0 && o.first.Count == o.Count && o.first.Identity == o.Identity
 }
 
+// sameValues is sameEvents, but also compares the events' fields.
 func (o *overlap) sameValues() bool { return o.sameEvents() && o.first.Content == o.Content }
 
 // findOverlaps returns an overlap for every span of a ledger, by entity type.
@@ -142,19 +143,19 @@ func findOverlaps(ledger *codec.Ledger, sorted []update) map[schema.EntityID][]o
 	return overlaps
 }
 
-// verdict is what a shard's ledger and IDs say of an update.
+// verdict says whether a shard has an update.
 type verdict uint8
 
 const (
 	isNew     verdict = iota
-	isHeld            // or its row is bad, or erased: there is nothing to send
-	isUnknown         // the shard has forgotten the IDs of its time, and has other events then than the files
-	isChanged         // the shard has the same events then as the files, and some have other values
-	isRounded         // it may be an event of a span beside it, with its time rounded
+	isHeld            // the shard has it, or its row is bad or erased, so it is not sent
+	isUnknown         // its span doesn't match the files, and the shard has forgotten that span's IDs
+	isChanged         // its span has the same IDs and times as the files, but other values
+	isRounded         // it lies just outside a span, and may be one of that span's events with its time rounded
 )
 
-// judge returns the verdict on each of a shard's updates, and marks the rows that it finds erased or differing.
-func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update) ([]verdict, error) {
+// classify returns the verdict on each of a shard's updates. It marks the rows that are erased, or that conflict with a saved event.
+func (s *shard) classify(ctx context.Context, ledger *codec.Ledger, sorted []update) ([]verdict, error) {
 	verdicts, toAsk := make([]verdict, len(sorted)), make([]bool, len(sorted))
 	for entity, overlaps := range findOverlaps(ledger, sorted) {
 		for _, o := range overlaps {
@@ -184,7 +185,7 @@ func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update
 	}
 	var asked []int
 	for i := range sorted {
-		// The shard may still remember the ID of an event that a repair has removed, and would not take it.
+		// The shard may still remember the ID of an event that a repair has removed, and would then reject it.
 		if toAsk[i] || verdicts[i] == isNew && s.job.revised.Contains(sorted[i].time) {
 			asked = append(asked, i)
 		}
@@ -197,7 +198,8 @@ func (s *shard) judge(ctx context.Context, ledger *codec.Ledger, sorted []update
 	return verdicts, nil
 }
 
-// markRounded marks the updates beside a span that may be its events. Their IDs tell, as long as the shard has those.
+// markRounded finds the updates that may be a span's events with rounded times. Their IDs decide, if the shard still
+// remembers the span's. Otherwise their verdict is isRounded.
 func (j *Job) markRounded(ledger *codec.Ledger, entity schema.EntityID, span codec.Span, sorted []update, verdicts []verdict, toAsk []bool) {
 	remembered := span.First-api.MaxEarliness.Milliseconds() > ledger.Now-j.codec.Schema().RememberIDs
 	rounded := j.rows.precision.rounded(span)
@@ -224,7 +226,7 @@ func (j *Job) derivesIDs() bool {
 // IDs were made from other columns, since the same event may have another ID on the other side.
 func (j *Job) goesByIDs(p codec.Period) bool { return !j.derivesIDs() && !j.derivedIDs.Overlaps(p) }
 
-// askIDs settles the verdicts on some updates where the shard remembers enough.
+// askIDs looks up some updates' IDs, and replaces the verdicts on those for which the shard's answer is conclusive.
 func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
 	asked := make([]update, len(indexes))
 	for n, i := range indexes {
@@ -252,7 +254,7 @@ func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verd
 	return nil
 }
 
-// try returns what would become of some updates, and changes nothing.
+// try returns the outcomes that importing some updates would have, and changes nothing.
 func (s *shard) try(ctx context.Context, updates []update) ([]codec.Outcome, error) {
 	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: s.idsOf(updates)})
 	if err != nil {

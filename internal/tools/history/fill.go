@@ -14,12 +14,12 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Fill says which objects to give the events from before they were added, or from beyond their earlier keep.
+// Fill names the objects to fill. Each lacks the events from before it was added, or from beyond its earlier keep.
 type Fill struct {
 	Objects []string  // as "card.merchants", or "card" for an entity type's own first and last times
 	Before  time.Time // rows from this time on are left out; zero means none
-	// Since is the caller's word that the files have every event from then on. It stands in where the ledgers can't
-	// show that, and not where they show the opposite.
+	// Since is the operator's statement that the files have every event from then on. The fill relies on it where a
+	// ledger has no count, and is still refused where a ledger shows that events are missing.
 	Since time.Time
 }
 
@@ -28,19 +28,20 @@ type target struct {
 	name   string
 	entity *codec.EntityLayout
 	*codec.Slot
-	lacksBefore int64 // the latest of the shards' times
+	lacksBefore int64 // it lacks events before this time, on some shard
 
 	mu sync.Mutex
-	// provenSince is the time from which the files have all that the shards have ever taken.
+	// provenSince is the time from which the files have every event that the shards have saved.
 	provenSince int64
-	// unproven is the span that ends then, if one does.
+	// unproven is the latest span that the files don't match, if there is one.
 	unproven overlap
 }
 
 func (t *target) ref() codec.ObjectRef { return codec.ObjectRef{Entity: t.entity.ID, Object: t.ID} }
 
 // Fill gives objects the events that they lack. It changes nothing unless the files are shown to have every event that
-// the cluster has taken in the objects' keep, or from Since on: a wrong row, once taken, would keep the right one out.
+// the cluster has saved within the objects' keep, or from Since on. An object remembers the IDs that a fill gives it, so
+// after a fill from a wrong file it would skip the right rows as duplicates.
 func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
 	j.ledgers, err = j.readLedgers(ctx)
@@ -113,7 +114,7 @@ func millisOf(t time.Time) int64 {
 	return max(t.UnixMilli(), 0)
 }
 
-// findTargets leaves out the objects that lack nothing.
+// findTargets returns the named objects that lack events, and adds a line to the report for each of the others.
 func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ error) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		entity, slot, err := j.codec.FindObject(name)
@@ -139,7 +140,7 @@ func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ 
 // neededFrom returns the start of the target's longest window.
 func (j *Job) neededFrom(t *target) int64 { return horizon(&t.Object, j.ledgers[0].Now) }
 
-// decidingFields returns the fields without which an object takes nothing from an event.
+// decidingFields returns the fields that decide whether an event counts for an object.
 func decidingFields(entity *codec.EntityLayout, object *codec.Slot) []schema.FieldID {
 	fields := append(slices.Clone(entity.Key), object.Input)
 	for _, condition := range object.Where {
@@ -148,7 +149,8 @@ func decidingFields(entity *codec.EntityLayout, object *codec.Slot) []schema.Fie
 	return fields
 }
 
-// prove compares the files with what a shard has taken before each target was added.
+// prove compares the files with the events that a shard saved before each target was added. It raises the target's
+// provenSince past every span that they don't match.
 func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, since time.Time) error {
 	if s.job.options.Force {
 		return nil
@@ -168,7 +170,7 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 			t.disprove(&overlap{Span: codec.Span{Last: ledger.DroppedUpTo, Unverifiable: true}}, min(ledger.DroppedUpTo+1, lacksBefore))
 		}
 		for _, witness := range s.job.codec.Schema().Entities {
-			// The ledger of an entity type that was added has only what came since. The others speak for it.
+			// An entity type that was added has no ledger of earlier events, so the other types' ledgers are checked too.
 			if witness.ID != t.entity.ID && t.entity.AddedIn == 1 {
 				continue
 			}
@@ -180,7 +182,7 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 				}) {
 					continue
 				}
-				// Of a span that began before the files do, they can't be expected to have everything.
+				// The files can't be expected to have all of a span that starts before Since.
 				straddles := !o.Unverifiable && o.First < millisOf(since) && len(o.indexes) > 0
 				if o.First < lacksBefore && !straddles && !s.job.accountsFor(&o, t, lenient) {
 					t.disprove(&o, min(o.Last+1, lacksBefore))
@@ -233,8 +235,8 @@ func (s *shard) lastChange(ctx context.Context, updates []update) (*codec.LastCh
 	return codec.ParseLastChange(answer, len(updates))
 }
 
-// accountsFor reports whether the files have all the events of a span. If lenient, it is enough that nothing speaks
-// against it.
+// accountsFor reports whether the files have all the events of a span. If lenient, it also accepts a span that has no
+// count, one whose values differ, and one for which the files have more events.
 func (j *Job) accountsFor(o *overlap, t *target, lenient bool) bool {
 	switch {
 	case o.Unverifiable:
@@ -255,11 +257,13 @@ func (j *Job) fingerprintsComparable() bool {
 	return !added && int(s.LastField) == len(s.Fields) && len(j.absent) == 0
 }
 
+// disprove records that the files may lack events before a time.
 func (t *target) disprove(o *overlap, before int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if before > t.provenSince {
-		t.provenSince, t.unproven = before, *o
+		t.provenSince = before
+		t.unproven = *o
 	}
 }
 
@@ -315,7 +319,7 @@ func (j *Job) describeFilled(targets []*target, losses bool) (lines []string) {
 	case len(whole) == 0:
 		return lines
 	case losses:
-		return append(lines, fmt.Sprintf("Filled %s, but for what follows.", strings.Join(whole, ", ")))
+		return append(lines, fmt.Sprintf("Filled %s. Some of its windows stay incomplete, for the reasons below.", strings.Join(whole, ", ")))
 	default:
 		return append(lines, fmt.Sprintf("Marked %s complete.", strings.Join(whole, ", ")))
 	}

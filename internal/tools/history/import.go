@@ -16,24 +16,24 @@ import (
 // Import says how to import files.
 type Import struct {
 	Before    time.Time // rows from this time on are left out; zero means none
-	UniqueIDs bool      // the cluster needn't remember the IDs
-	Disjoint  bool      // the cluster has none of these events, though it has others of their period
+	UniqueIDs bool      // the shards need not remember the IDs of old events
+	Disjoint  bool      // the operator states that the cluster has none of these events, though it has others of their period
 }
 
 // Report says how a job ended.
 type Report struct {
 	Summary
-	// Advice says what is still incomplete or inexact, and how to cure it.
+	// Advice says what is still incomplete or inexact, and which command ends that.
 	Advice []string
 }
 
-// doubts sums up the updates of an import that the cluster can't tell to be new or held.
-type doubts struct {
+// undecided sums up the updates of an import of which the shards can't tell whether they have them.
+type undecided struct {
 	mu         sync.Mutex
 	period     codec.Period
-	changed    codec.Period // the part in which it has the same events with other values
-	held       bool         // it has some of the other updates
-	recognised bool         // an earlier job had one of the doubtful ones
+	changed    codec.Period // the part of period in which they have the same events with other values
+	held       bool         // they certainly have some of the files' other updates
+	recognised bool         // an earlier job's note has one of the undecided updates
 }
 
 // Import saves those events of the files that the cluster doesn't have. If it can't tell, it changes nothing.
@@ -43,8 +43,8 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	if err != nil {
 		return report, err
 	}
-	var found *doubts
-	err = j.survey(ctx, book, func() { found = new(doubts) }, func(ctx context.Context, s *shard, sorted []update) error {
+	var found *undecided
+	err = j.survey(ctx, book, func() { found = new(undecided) }, func(ctx context.Context, s *shard, sorted []update) error {
 		return s.surveyImport(ctx, sorted, book, found)
 	})
 	if err != nil {
@@ -94,7 +94,7 @@ func periodBefore(before time.Time) codec.Period {
 	return codec.Period{To: before.UnixMilli()}
 }
 
-func (s *shard) surveyImport(ctx context.Context, sorted []update, book *notebook, found *doubts) error {
+func (s *shard) surveyImport(ctx context.Context, sorted []update, book *notebook, found *undecided) error {
 	if len(sorted) == 0 {
 		return nil
 	}
@@ -102,11 +102,11 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	if err != nil {
 		return err
 	}
-	verdicts, err := s.judge(ctx, ledger, sorted)
+	verdicts, err := s.classify(ctx, ledger, sorted)
 	if err != nil {
 		return err
 	}
-	var own doubts
+	var own undecided
 	for i, v := range verdicts {
 		u := &sorted[i]
 		if v == isHeld && !s.job.rows.has(u.row, differs) {
@@ -118,49 +118,52 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 			moment = s.job.rows.precision.unrounded(u.time)
 		}
 		switch v {
-		case isHeld: // its row is bad, and the refusal needs only to know of an earlier time
+		case isHeld: // its row conflicts with a saved event; recognise has noted whether its time has moved
 		case isNew:
 			s.job.rows.mark(u.row, fresh)
 		case isChanged:
 			own.changed = own.changed.Hull(moment)
 			fallthrough
 		default:
-			own.period, own.recognised = own.period.Hull(moment), own.recognised || sameTime
+			own.period = own.period.Hull(moment)
+			own.recognised = own.recognised || sameTime
 			s.job.rows.mark(u.row, doubtful)
 		}
 	}
 	found.mu.Lock()
 	defer found.mu.Unlock()
-	found.period, found.changed = found.period.Hull(own.period), found.changed.Hull(own.changed)
-	found.held, found.recognised = found.held || own.held, found.recognised || own.recognised
+	found.period = found.period.Hull(own.period)
+	found.changed = found.changed.Hull(own.changed)
+	found.held = found.held || own.held
+	found.recognised = found.recognised || own.recognised
 	return nil
 }
 
-// chooseNote decides whether the import may go ahead, and returns the note under which it does.
-func (j *Job) chooseNote(book *notebook, found *doubts, options Import) (*note, error) {
+// chooseNote refuses the import, or returns its note. That is an earlier import's note if this one resumes it.
+func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*note, error) {
 	same := book.same()
 	if same != nil && same.Done && (j.hasLoss(codec.GapLoss) || j.hasLoss(codec.GapUndone)) {
-		same = nil // its note may have outlasted its events
+		same = nil // a restore or a recovery may have kept the note and lost its events
 	}
-	vouched := func() (*note, error) {
+	unverified := func() (*note, error) {
 		j.rows.replace(doubtful, fresh)
-		return book.finish(noteVouchedImport), nil
+		return book.finish(noteUnverifiedImport), nil
 	}
 	switch {
-	case same != nil && (same.Done || same.kind == noteVouchedImport || found.period.Empty()):
+	case same != nil && (same.Done || same.kind == noteUnverifiedImport || found.period.Empty()):
 		return same, nil
 	case !book.moved.Empty() && !j.options.Force:
 		return nil, j.refuseMoved(book, j.rows.period)
 	case found.period.Empty():
 		return book.finish(noteImport), nil
 	case j.options.Force:
-		return vouched()
+		return unverified()
 	case !found.changed.Empty():
 		return nil, j.refuseChanged(found.changed)
 	case options.Disjoint && (same != nil || found.held || found.recognised):
 		return nil, j.refuseDisjoint(found.period)
 	case options.Disjoint:
-		return vouched()
+		return unverified()
 	default:
 		return nil, j.refuseUnknown(found.period)
 	}
@@ -168,8 +171,8 @@ func (j *Job) chooseNote(book *notebook, found *doubts, options Import) (*note, 
 
 func (s *shard) sendImport(ctx context.Context, sorted []update, n *note, uniqueIDs bool) error {
 	header := codec.ChunkHeader{Job: xxh3.HashString(n.Name), Unique: uniqueIDs, Backdates: true}
-	if n.kind == noteVouchedImport {
-		// The ledger can't show how far such an import has come, so the shard keeps the numbers of its chunks.
+	if n.kind == noteUnverifiedImport {
+		// Its updates share spans with other events, so the ledger can't show which were sent. The shard remembers its chunks' numbers instead.
 		header.Mode, header.Disjoint = codec.Numbered, true
 		return s.send(ctx, sorted, &header, func() { header.Number++ })
 	}
@@ -196,10 +199,10 @@ func (s *shard) sendImport(ctx context.Context, sorted []update, n *note, unique
 	return nil
 }
 
-// findNew compares again, since the shard may have changed. If an import of just these events has ended before, the
-// shard has those of which its ledger can't tell.
+// findNew returns the updates to send. It compares again, since the shard may have changed since the first comparison.
+// endedBefore says that an import of exactly these events has finished, so that the shard has the undecided ones.
 func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []update, endedBefore bool) ([]update, error) {
-	verdicts, err := s.judge(ctx, ledger, sorted)
+	verdicts, err := s.classify(ctx, ledger, sorted)
 	if err != nil {
 		return nil, err
 	}

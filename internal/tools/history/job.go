@@ -1,14 +1,20 @@
-// Package history brings files of past events into a cluster: it imports them, fills new objects from them, and
-// repairs a period or an entity to agree with them.
+// Package history changes what a cluster holds of the past. A job imports files of events, fills a new object from them,
+// repairs a period or an entity to agree with them, or erases entities.
 //
-// It also erases entities, and their keys wherever others hold them.
+// Import, fill and repair have the same three stages:
 //
-// Import, fill and repair read the files once, and sort their updates by shard and time. Each shard's updates are then compared with
-// its ledger, which has a count and checksums for every span of time of which the shard has taken anything. So the
-// cluster itself says what it has, whichever path that came by, and a job that was killed needs no record of its own:
-// run again, it finds what it had sent.
+//  1. Read parses the files once, turns each row into an update for each of its entities, and spools those by shard.
+//  2. Compare checks each shard's updates against its ledger. A ledger is a list of spans of event time, each with a
+//     count and checksums of the updates that the shard has saved in it, by whatever path they came. Where a span doesn't
+//     match, the job asks whether the shard still remembers the updates' IDs. If it can't tell what the shard has, it
+//     returns a Refusal, and nothing has changed.
+//  3. Send submits the updates, one command at a time to each shard.
 //
-// Nothing is sent until every row has been read and every shard compared.
+// A job records no progress of its own. If it is killed and run again, the comparison finds what it had sent.
+//
+// The operator can settle a refusal in three ways. Disjoint and Since state a fact that the cluster can't check, and are
+// refused where it can see that they are false. Force trusts the files where they contradict the cluster. Vouch is no
+// option of a job: it confirms that the changes which a restore has undone have been repeated.
 package history
 
 import (
@@ -36,7 +42,7 @@ type Cluster interface {
 	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
 }
 
-// Catalog keeps the notes that jobs leave. *admin.Client is one.
+// Catalog stores each job's note. *admin.Client is one.
 type Catalog interface {
 	Jobs(context.Context) ([]admin.Job, error)
 	Job(context.Context, admin.Job) (admin.Job, error)
@@ -46,12 +52,12 @@ type Catalog interface {
 type Options struct {
 	Mapping     ingest.Mapping
 	SkipBadRows bool // load the good rows although others are bad
-	Force       bool // go on where the cluster's records speak against it
+	Force       bool // trust the files where they contradict the cluster
 	DryRun      bool // change nothing
 
 	// The callbacks are optional, and never run at the same time.
 	OnBadRow func(BadRow)
-	OnNote   func(file, note string) // something odd, which doesn't stop the job
+	OnNote   func(file, note string) // a warning, which doesn't stop the job
 	OnEvent  func(event string)      // the first few events of a dry run, as they would be saved
 }
 
@@ -60,7 +66,7 @@ type BadRow struct {
 	File   string
 	Line   int
 	Text   string // as in the file, with its line break
-	Header string // under which Text makes a file like its own
+	Header string // the file's header, without which Text can't be read again
 	Cause  string
 }
 
@@ -80,7 +86,7 @@ const (
 type Job struct {
 	cluster       Cluster
 	catalog       Catalog
-	codec         *codec.Codec // the whole job keeps to one version of the schema
+	codec         *codec.Codec // for one version of the schema; the job fails if that changes
 	sources       []ingest.Source
 	options       Options
 	atOnce        int                 // shards; tests set 1, so that a seed decides their order
@@ -88,8 +94,8 @@ type Job struct {
 	sleep         func(time.Duration) // tests move their clock instead
 
 	ledgers    []*codec.Ledger // by shard, from before the files were read
-	revised    codec.Period    // spans the earlier fills and repairs
-	derivedIDs codec.Period    // spans the earlier jobs that made their IDs from other columns
+	revised    codec.Period    // covers the periods of all earlier fills and repairs
+	derivedIDs codec.Period    // covers those of the earlier jobs that made their IDs from other columns
 	spool      *spool
 	rows       rowTable
 	erasures   erasures
@@ -100,7 +106,7 @@ type Job struct {
 	done, total atomic.Int64
 }
 
-// NewJob prepares a job on some files, which count as one.
+// NewJob prepares a job. It treats the sources as one file.
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
 	return &Job{
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
@@ -127,7 +133,7 @@ func (j *Job) note(file, format string, args ...any) {
 }
 
 const (
-	// shardsAtOnce hides the wait for three copies' disks, since each shard has one command under way.
+	// shardsAtOnce is how many shards a job works on together. Each waits for its replicas' disks after every command.
 	shardsAtOnce = 32
 	// loadedBytes bounds the updates that are in memory at once, unless one shard alone has more.
 	loadedBytes = 512 << 20

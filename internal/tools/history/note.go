@@ -16,14 +16,14 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// A ledger goes by time, so it can't know a file whose times have been corrected. For that, each job leaves a note in
-// the catalog, with a sample of its events by ID. Any two files have the same lowest hashes among the events that they
-// share, so a sample of those finds even a small overlap.
+// A ledger finds events by their time, so it can't recognise a file whose times have been corrected. For that, each job
+// stores a note in the catalog, with the times of a sample of its updates. The sample is of those with the lowest
+// hashes of ID and key, so two files that share events also share a part of their samples.
 
 const (
 	// sampleSize is how many events a note names. A smaller file has them all.
 	sampleSize = 256
-	// shortSampleSize is how many of them the catalog keeps in an old note, which is enough to know the same file.
+	// shortSampleSize is how many of them the catalog keeps in an old note, which is enough to recognise the same file.
 	shortSampleSize = 8
 )
 
@@ -36,8 +36,8 @@ type sampled struct {
 type noteKind byte
 
 const (
-	noteImport noteKind = iota
-	noteVouchedImport
+	noteImport           noteKind = iota
+	noteUnverifiedImport          // with Disjoint or Force, of rows that the ledger couldn't show to be new
 	notePeriodRepair
 	noteEntityRepair
 	noteFill
@@ -46,7 +46,7 @@ const (
 // noteDerivedIDs is a flag beside the kind, in a note's first byte.
 const noteDerivedIDs = 0x80
 
-func (k noteKind) isImport() bool { return k == noteImport || k == noteVouchedImport }
+func (k noteKind) isImport() bool { return k == noteImport || k == noteUnverifiedImport }
 
 type note struct {
 	admin.Job
@@ -57,7 +57,7 @@ type note struct {
 	sample     []sampled
 }
 
-// notePrefix tells notes from the records of jobs that came by the API, or from the first release.
+// notePrefix distinguishes notes from the catalog's records of HTTP imports, and of the first release's imports.
 const notePrefix = "history-2-"
 
 // encode writes the note with its first events, so that a shorter sample gives a prefix of a longer one.
@@ -84,7 +84,7 @@ func decodeNote(job admin.Job) (n *note, ok bool) {
 	return n, r.Done() && strings.HasPrefix(job.Name, notePrefix)
 }
 
-// notebook is the notes of earlier jobs, and the one that this job is drawing up.
+// notebook has the notes of earlier jobs, and the draft of this job's note.
 type notebook struct {
 	earlier []*note // oldest first
 	newest  string  // the name of the catalog's last job
@@ -92,7 +92,7 @@ type notebook struct {
 
 	mu    sync.Mutex
 	draft note
-	moved codec.Period // spans the earlier jobs that had an event of these files at another time
+	moved codec.Period // covers the periods of the earlier jobs that had an event of these files at another time
 	// example is one such event's earlier time, and its time now.
 	example [2]int64
 }
@@ -171,8 +171,8 @@ func lowest(sample []sampled) []sampled {
 	return sample[:min(len(sample), sampleSize)]
 }
 
-// recognise reports whether an earlier job had an update at the same time. If it had it at another, outside a period
-// that is about to be replaced, that is noted in moved.
+// recognise reports whether an earlier job's sample has the update, with the same time. If it has another time, the event
+// would count twice, so recognise extends moved, unless a repair is about to remove that time as part of replaced.
 func (b *notebook) recognise(u *update, replaced codec.Period) (sameTime bool) {
 	if len(b.known) == 0 {
 		return false
@@ -186,7 +186,7 @@ func (b *notebook) recognise(u *update, replaced codec.Period) (sameTime bool) {
 	return found && event.time == u.time
 }
 
-// same returns the note of an import of just these events, unless a repair may have undone it since.
+// same returns the note of an import of exactly these events, unless a repair may have undone it since.
 func (b *notebook) same() *note {
 	for _, n := range slices.Backward(b.earlier) {
 		isRepair := n.kind == notePeriodRepair || n.kind == noteEntityRepair
@@ -200,17 +200,18 @@ func (b *notebook) same() *note {
 	return nil
 }
 
-// finish makes the draft a note of its own.
+// finish encodes and names the draft.
 func (b *notebook) finish(kind noteKind) *note {
 	n := &b.draft
 	n.kind = kind
 	n.Note, n.ShortNote = n.encode(sampleSize), len(n.encode(shortSampleSize))
-	// Shards know an import's chunks by its name for good. So two runs at once must choose the same, and a later one another.
+	// Shards remember an import's chunks under this name for ever. Hashing the catalog's last job into it gives two
+	// concurrent runs the same name, and gives a new name to a run that follows a repair.
 	n.Name = fmt.Sprintf("%s%016x", notePrefix, xxh3.Hash(append([]byte(b.newest), n.Note...)))
 	return n
 }
 
-// saveNote writes a note to the catalog, which keeps the first that it gets of a name, but for Done.
+// saveNote writes a note to the catalog. If that has a note of this name already, only Done changes.
 func (j *Job) saveNote(ctx context.Context, n *note, done bool) error {
 	job := admin.Job{Name: n.Name, Note: n.Note, ShortNote: n.ShortNote, Done: done}
 	if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error {

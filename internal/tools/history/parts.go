@@ -31,9 +31,9 @@ func (s *shard) list(ctx context.Context, q codec.Inspection, visit func(codec.P
 	}
 }
 
-// partBatch gathers parts into commands whose work is within a shard's bounds.
+// partBatch groups parts into commands that stay within codec.MaxRemovedParts and codec.MaxRemovedItems.
 type partBatch struct {
-	limits map[schema.ObjectID]int // of sequences, and of the lists that follow their sets
+	limits map[schema.ObjectID]int // of sequences, and of sets' lists, whose ID is their set's plus one
 	send   func([]codec.Part) error
 	parts  []codec.Part
 	items  int

@@ -2,8 +2,8 @@ package history
 
 import "github.com/latelydb/lately/internal/wire/codec"
 
-// precision is how finely the files give their times. An export often drops the milliseconds that an event had when it
-// came live, and the row then lies beside the ledger's span, as if it were new.
+// precision is how finely the files give their times. An export often drops the milliseconds that a live event had.
+// The row then lies just outside its span of the ledger, and would be taken for a new event.
 type precision uint8
 
 const (

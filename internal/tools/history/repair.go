@@ -16,13 +16,13 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Repair says what to bring into agreement with the files: a period, or the whole history of some entities.
+// Repair says what to replace with the files' events: a period, or the whole history of some entities.
 type Repair struct {
 	From time.Time
 	// To is the end of the period. For entities it may be zero, and is then just after the files' newest event, or
 	// earlier if a late event could still have come after they were written.
 	To      time.Time
-	Written time.Time // when the newest of the files was
+	Written time.Time // when the newest of the files was last written
 
 	Entity string
 	Keys   [][]string // each with a part for each field of the key
@@ -152,7 +152,7 @@ func (r *repair) run(ctx context.Context, book *notebook) error {
 	if err := r.saveNote(ctx, n, false); err != nil {
 		return err
 	}
-	// Every shard flags its answers from the start, since those that are last are the longest wrong.
+	// Begin on all shards first, so that those which are repaired last mark their answers incomplete meanwhile.
 	runs := make([]*run, r.codec.Shards())
 	if r.keys == nil {
 		if err := r.eachShard(ctx, func(ctx context.Context, s *shard) (err error) {
@@ -227,7 +227,7 @@ func (r *run) next(ctx context.Context, action codec.RepairAction, parts []codec
 	return r.command(ctx, r.step.Command())
 }
 
-// complete takes the steps after the first.
+// complete sends every step after RepairBegin: the removals, the true events and RepairEnd.
 func (r *run) complete(ctx context.Context, sorted []update) error {
 	if err := r.remove(ctx, sorted); err != nil {
 		return err
@@ -282,7 +282,7 @@ func (r *run) remove(ctx context.Context, sorted []update) error {
 	return removals.flush()
 }
 
-// contents asks what the run's entities hold of a period.
+// contents returns the inspection that lists what the run's entities hold of a period.
 func (r *run) contents(period codec.Period) codec.Inspection {
 	return codec.Inspection{Kind: codec.InspectContents, Period: period, Key: r.key}
 }

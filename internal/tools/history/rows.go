@@ -9,21 +9,21 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// fate is what has become of a row. Its updates go to different shards, and each adds its own flags.
+// fate is a set of flags that says what has happened to a row. Each of the row's updates can add flags, from its own shard.
 type fate = uint32
 
 const (
 	invalid  fate = 1 << iota // it can't be read, or is in the future
-	outside                   // of the period or the entities that the job is for
-	tooOld                    // for any object to keep
+	outside                   // it is not in the period, or of the entities, that the job is for
+	tooOld                    // every object has expired its time
 	repeated                  // an earlier row is the same
 	reusesID                  // an earlier row has its ID, with another time or other values
 	differs                   // the cluster remembers its ID, with another time or other values
 	erased                    // one of its entities was erased after it
 	fresh                     // some entity didn't have it
 	doubtful                  // some entity may or may not have it
-	beside                    // a span of other events, which may be so only because its time is rounded
-	reported                  // as bad
+	beside                    // it lies just outside a span, perhaps only because its time is rounded
+	reported                  // it has been reported as bad
 
 	bad     = invalid | reusesID | differs
 	leftOut = bad | outside | repeated
@@ -36,7 +36,7 @@ func causeOf(f fate) string {
 	return "id: was saved before with another time or other values, or before a repair of its time; only lately repair can replace it"
 }
 
-// rowTable has the fate of every row of a job's files, numbered through.
+// rowTable has the fate of every row of a job's files, numbered across all of them.
 type rowTable struct {
 	fates []fate
 	// skipped has a bit for each row that was spooled and is left out. Every load reads it, and unlike fates it stays in the cache.
@@ -50,7 +50,7 @@ func (t *rowTable) mark(row uint32, f fate) {
 	if f&leftOut != 0 {
 		atomic.OrUint64(&t.skipped[row/64], 1<<(row%64))
 	}
-	if !t.has(row, f) { // a load leaves the line shared between cores
+	if !t.has(row, f) { // testing first avoids a write to a cache line that other cores read
 		atomic.OrUint32(&t.fates[row], f)
 	}
 }
@@ -65,7 +65,7 @@ func (t *rowTable) any(f fate) bool {
 	return slices.ContainsFunc(t.fates, func(held fate) bool { return held&f != 0 })
 }
 
-// replace gives the rows that have any of some flags another one instead.
+// replace clears the flags old, and sets the flags by on each row that had any of them.
 func (t *rowTable) replace(old, by fate) {
 	for i, f := range t.fates {
 		if f&old != 0 {
@@ -82,12 +82,12 @@ func (t *rowTable) markAll(f fate) {
 
 // Summary says what became of the rows, other than blank ones. Each is counted once.
 type Summary struct {
-	Saved    int // now; in a dry run, those that would be
+	Saved    int // by this run; in a dry run, those that would be
 	Earlier  int // the cluster had them already
 	Erased   int // from before an erasure, so they count only for their other entities, if they have any
-	TooOld   int // for any object to keep
+	TooOld   int // older than any object keeps
 	Repeated int // copies of an earlier row
-	Outside  int // the period or the entities that the job is for
+	Outside  int // not in the period, or of the entities, that the job is for
 	Bad      int
 }
 
@@ -113,8 +113,8 @@ func (t *rowTable) summary() (s Summary) {
 	return s
 }
 
-// reportBadRows reads the files again for the lines of the rows that have turned out bad since. Keeping every row's
-// text would cost more.
+// reportBadRows reports the rows that the comparison has found bad. It reads the files again for their text, which costs
+// less than keeping the text of every row.
 func (j *Job) reportBadRows(ctx context.Context) error {
 	due := func(f fate) bool { return f&(reusesID|differs) != 0 && f&reported == 0 }
 	if j.options.OnBadRow == nil || !slices.ContainsFunc(j.rows.fates, due) {

@@ -15,17 +15,18 @@ import (
 const (
 	// requestTimeout is how long one request may take. History yields to live traffic, so it is generous.
 	requestTimeout = time.Minute
-	// batchBytes is the size at which a command ends. With the mode Numbered, it is part of what a chunk's number means.
+	// batchBytes is the size at which a command ends. Shards remember numbered chunks, so changing it would make an
+	// interrupted import of an earlier release conflict with its own chunks.
 	batchBytes = 64 << 10
 )
 
-// Both are final for a retry.
+// Both have a code that retry.Within doesn't retry.
 var (
 	errSchemaChanged = api.Errorf(api.CodeInvalid, "the schema has changed meanwhile; run the same command again")
 	errOvertaken     = api.Errorf(api.CodeInvalid, "another import or repair has changed the same shard meanwhile; run the same command again once that has ended")
 )
 
-// shard is a job's way to one shard. It is for one goroutine.
+// shard sends a job's commands and queries to one shard. It is for one goroutine.
 type shard struct {
 	job    *Job
 	number int
@@ -56,7 +57,7 @@ func (s *shard) anyLedger(ctx context.Context) (*codec.Ledger, error) {
 	return codec.ParseLedger(answer)
 }
 
-// ledger waits for a shard that has yet to get the job's version of the schema.
+// ledger reads the ledger. It first waits for the shard to get the job's version of the schema.
 func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
 	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		ledger, err = s.anyLedger(ctx)
@@ -74,7 +75,7 @@ func (s *shard) ledger(ctx context.Context) (ledger *codec.Ledger, err error) {
 	return ledger, err
 }
 
-// submit logs a command until the shard has decided on it. Every command of a job is safe to repeat.
+// submit sends a command until every outcome is final. Every command of a job is safe to repeat.
 func (s *shard) submit(ctx context.Context, command []byte) (outcomes []codec.Outcome, err error) {
 	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
 		tried, err := s.job.cluster.Submit(ctx, s.number, command)
@@ -95,7 +96,7 @@ func (s *shard) submit(ctx context.Context, command []byte) (outcomes []codec.Ou
 	return outcomes, err
 }
 
-// command submits a command that is no batch.
+// command submits a command that has one outcome, and returns an error unless that is a success.
 func (s *shard) command(ctx context.Context, command []byte) error {
 	outcomes, err := s.submit(ctx, command)
 	if err == nil && !outcomes[0].OK() {
@@ -153,8 +154,8 @@ func (t *rowTable) record(updates []update, outcomes []codec.Outcome, mode codec
 	return nil
 }
 
-// backdate sends the expired sightings among a shard's updates again, from new to old, so that each can extend a first
-// sighting. It comes after all else, and can be repeated.
+// backdate sends a shard's expired updates again, from new to old, so that each can move a first sighting further back.
+// Call it after all other updates have been sent. It is safe to repeat.
 func (s *shard) backdate(ctx context.Context, sorted []update) error {
 	if !keepsFirstSeen(s.job.codec) || len(sorted) == 0 {
 		return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// update is what one row means for one entity.
+// update is one row's effect on one of its entities.
 type update struct {
 	data []byte // as codec.Update has it
 	time int64
@@ -29,8 +29,8 @@ func (u *update) addTo(tally *codec.Tally) {
 	tally.Add(id, fingerprint, u.time)
 }
 
-// spool sorts updates by shard. What doesn't fit its buffers goes to one temporary file, which has no name, so that
-// not even a kill leaves it behind.
+// spool sorts updates by shard. What doesn't fit its buffers goes to one temporary file, which is unlinked at once,
+// so that a killed job leaves nothing behind.
 type spool struct {
 	shards []spooled
 	file   *os.File
@@ -86,7 +86,8 @@ func (s *spool) add(shard, firstRow int, r *spoolRun) error {
 	}
 	written, err := s.file.Write(part.buffer)
 	part.extents = append(part.extents, extent{s.end, int64(written)})
-	part.buffer, s.end = part.buffer[:0], s.end+int64(written)
+	part.buffer = part.buffer[:0]
+	s.end += int64(written)
 	return err
 }
 
@@ -113,7 +114,8 @@ func (s *spool) load(shard int, rows *rowTable, into *loadBuffer) ([]update, err
 	part := &s.shards[shard]
 	size := int(s.size(shard))
 	into.data, into.updates = slices.Grow(into.data[:0], size), slices.Grow(into.updates[:0], part.count)
-	data, updates, at := into.data[:size], into.updates, int64(0)
+	data, updates := into.data[:size], into.updates
+	var at int64
 	for _, e := range part.extents {
 		if _, err := s.file.ReadAt(data[at:at+e.length], e.at); err != nil {
 			return nil, err
@@ -133,7 +135,9 @@ func (s *spool) load(shard int, rows *rowTable, into *loadBuffer) ([]update, err
 			if !rows.skips(row) {
 				updates = append(updates, update{})
 				u := &updates[len(updates)-1] // filled in place, which saves a slow copy
-				u.data, u.time, u.row = encoded, codec.LoadTime(encoded), row
+				u.data = encoded
+				u.time = codec.LoadTime(encoded)
+				u.row = row
 			}
 		}
 	}

@@ -19,20 +19,20 @@ func (j *Job) prepare(ctx context.Context, selected selection) (book *notebook, 
 	return book, j.read(ctx, selected)
 }
 
-// survey looks at every shard's updates without changing anything. It finds the rows that repeat others, draws up the
-// job's note, and calls compare with the updates in order of time. It fails if any row is bad, unless those are to be
-// skipped.
+// survey is the comparison stage, and changes nothing in the cluster. For each shard it drops repeated rows, adds the
+// updates to the job's note, and calls compare with them in order of time. It fails if any row is bad, unless
+// SkipBadRows is set.
 //
-// A row that one shard finds bad must be left out at the others too, so then it starts again. reset comes before each
-// round.
+// A row that one shard finds bad must be left out on the other shards too, so survey then makes another pass. It calls
+// reset before each pass.
 func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare func(context.Context, *shard, []update) error) error {
-	for round := 0; ; round++ {
+	for pass := 0; ; pass++ {
 		badBefore := j.rows.summary().Bad
 		book.reset(j.rows.period, j.derivesIDs())
 		j.rows.replace(fresh|doubtful, 0)
 		reset()
 		err := j.eachLoadedShard(ctx, Comparing, func(ctx context.Context, s *shard, updates []update) error {
-			if round == 0 {
+			if pass == 0 {
 				updates = j.rows.dropRepeats(updates)
 			}
 			sortByTime(updates)
@@ -59,7 +59,7 @@ func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare 
 	}
 }
 
-// end frees the job's temporary file, and sums it up.
+// end frees the job's temporary file, and counts its rows.
 func (j *Job) end() Summary {
 	j.spool.close()
 	return j.rows.summary()

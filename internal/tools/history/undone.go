@@ -8,14 +8,14 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A restore or a recovery undoes the imports, repairs and erasures that came after the state to which it goes back. This
-// file has what the tools do about that, before and after.
+// A restore undoes the schema changes, imports, repairs and erasures that followed its backup, and a recovery may undo the
+// latest ones. This file has the warning that a backup is outdated, and the confirmation that all have been repeated.
 
-// outdatedBackup is said after a job that the newest backup lacks.
+// outdatedBackup is printed after a change that the newest backup lacks.
 const outdatedBackup = "The newest backup is from before this change, and restoring it would undo the change. Take another with lately backup."
 
-// BeginBackup comes before a backup. Once that is whole, call finish to tell the shards how much it has. A
-// failure must not stop the backup, so only finish reports it.
+// BeginBackup reads how many revisions each shard has made. Call it before a backup starts, and call finish once the backup
+// is complete, to tell the shards that those revisions are backed up. A failure must not stop the backup, so only finish reports it.
 func BeginBackup(ctx context.Context, cluster Cluster) (finish func(context.Context) error) {
 	return NewJob(cluster, nil, nil, Options{}).beginBackup(ctx)
 }
@@ -37,13 +37,14 @@ func (j *Job) beginBackup(ctx context.Context) (finish func(context.Context) err
 	}
 }
 
-// Vouch gives the operator's word that no import, repair or erasure is still undone. It returns how many shards had doubted that.
+// Vouch confirms that the operator has repeated every undone import, repair and erasure, so that older windows can be complete
+// again. It returns how many shards were waiting for that.
 func Vouch(ctx context.Context, cluster Cluster) (shards int, _ error) {
 	return NewJob(cluster, nil, nil, Options{}).vouch(ctx)
 }
 
 func (j *Job) vouch(ctx context.Context) (shards int, _ error) {
-	var doubting atomic.Int64
+	var waiting atomic.Int64
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		ledger, err := s.anyLedger(ctx)
 		if err != nil {
@@ -53,13 +54,13 @@ func (j *Job) vouch(ctx context.Context) (shards int, _ error) {
 		if undone.Empty() {
 			return nil
 		}
-		doubting.Add(1)
+		waiting.Add(1)
 		return s.command(ctx, codec.Vouch(undone.To))
 	})
-	return int(doubting.Load()), err
+	return int(waiting.Load()), err
 }
 
-// lossOf spans a shard's losses of one kind.
+// lossOf returns the period that covers a shard's losses of one kind.
 func lossOf(ledger *codec.Ledger, gap codec.Gap) (period codec.Period) {
 	for _, loss := range ledger.Losses {
 		if loss.Gap == gap {

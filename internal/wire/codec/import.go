@@ -32,7 +32,7 @@ type ChunkHeader struct {
 
 	Only      bool // the updates are for chosen objects
 	Unique    bool // the IDs needn't be remembered
-	Disjoint  bool // the sender vouches that no other chunk or path has brought these events
+	Disjoint  bool // the sender states that no other chunk or path has brought these events
 	Backdates bool // the sender will bring expired events again in the mode Backdating
 }
 
