@@ -7,16 +7,21 @@ import (
 	"time"
 )
 
-func TestASmallQueuePassesOnWhatIsLeftOfItsDeadline(t *testing.T) {
-	var q SendQueue
-	q.Add(start, 100)
-	q.Add(start+3*ms, 100)
-	if q.Due(Gather) != start+Gather || q.Take(start+4*ms, Gather) != Gather+NodeDeadline-4*ms || !q.Empty() {
-		t.Error("the wait isn't counted from the oldest update")
-	}
-	q.Add(start, smallQueueBytes+1)
-	if q.Take(start, Gather) != 0 {
-		t.Error("the replies to a large queue may be held")
+func TestThePaceFollowsTheClustersSizeUnlessTheUserSetsIt(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		nodes  int
+		gather time.Duration
+		want   Pace
+	}{
+		{12, 0, Pace{10 * ms, 40 * ms, 30 * ms}},
+		{13, 0, Pace{40 * ms, 80 * ms, 900 * ms}},
+		{3, 25 * ms, Pace{25 * ms, 100 * ms, 30 * ms}},
+		{96, -1, Pace{0, 0, 900 * ms}},
+	} {
+		if got := PaceFor(c.nodes, c.gather); got != c.want {
+			t.Errorf("%d nodes and a gather of %v: %+v, want %+v", c.nodes, c.gather, got, c.want)
+		}
 	}
 }
 

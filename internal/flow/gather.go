@@ -14,6 +14,8 @@ type Write[R any] struct {
 	Shard   shardmap.ShardID
 	Command []byte
 	Urgent  bool
+	// Lone says that its client had no other write in flight.
+	Lone bool
 	// Counted marks the event of a check that saves after.
 	Counted bool
 	// From, if set, is its client.
@@ -65,6 +67,9 @@ type Gatherer[R any] struct {
 	entries  EntryNumber // how many there have been
 	backlog  backlog
 	writes   decayingSum
+	// alone is the recent share of arrivals that found no other write in flight on either side, and arrivedAt is when the last came.
+	alone     float64
+	arrivedAt Instant
 
 	open    []*Entry[R] // by shard
 	pending []*Entry[R] // the open entries, oldest first
@@ -159,6 +164,7 @@ func (g *Gatherer[R]) fits(w *Write[R]) bool {
 }
 
 func (g *Gatherer[R]) add(now Instant, w *Write[R], size load) {
+	g.noteArrival(now, w.Lone)
 	open := g.open[w.Shard]
 	if open == nil {
 		g.entries++
@@ -181,6 +187,24 @@ func (g *Gatherer[R]) add(now Instant, w *Write[R], size load) {
 	g.writes.add(now, 1)
 }
 
+// noteArrival counts the writes of one moment, such as the updates of one call, as one arrival.
+func (g *Gatherer[R]) noteArrival(now Instant, lone bool) {
+	if now == g.arrivedAt {
+		return
+	}
+	g.arrivedAt = now
+	g.alone *= 7.0 / 8
+	if lone && g.backlog.total() == 0 {
+		g.alone += 1.0 / 8
+	}
+}
+
+// quiet reports whether a round would gain nothing by waiting: writes are rare, or each comes only after the last was
+// acknowledged, as from a caller that loops over the nodes.
+func (g *Gatherer[R]) quiet(now Instant) bool {
+	return g.alone > 0.75 || g.writes.value(now) < quietWrites
+}
+
 func (g *Gatherer[R]) newEntry(shard shardmap.ShardID) *Entry[R] {
 	if len(g.spare) == 0 {
 		return &Entry[R]{Shard: shard}
@@ -192,7 +216,7 @@ func (g *Gatherer[R]) newEntry(shard shardmap.ShardID) *Entry[R] {
 
 // Waiting describes what the next round would take.
 func (g *Gatherer[R]) Waiting(now Instant) Waiting {
-	return Waiting{Bytes: g.gathered, Urgent: g.urgentOpen > 0, UrgentInFlight: g.urgentInFlight > 0, Quiet: g.writes.value(now) < quietWrites}
+	return Waiting{Bytes: g.gathered, Urgent: g.urgentOpen > 0, UrgentInFlight: g.urgentInFlight > 0, Quiet: g.quiet(now)}
 }
 
 // Seal appends the entries of a round to dst. Each must come back to Finish.

@@ -31,7 +31,7 @@ func (h *Hedging) PrimaryAnswered(now Instant, roundTrip time.Duration) {
 	h.surplus.add(now, maxWastedHedges)
 	h.median = trackQuantile(cmp.Or(h.median, roundTrip), roundTrip, 0.5)
 	delay := min(trackQuantile(h.Delay(), roundTrip, 1-wastedHedges), maxHedgeMedians*h.median)
-	h.delay = max(delay, minHedgeDelay)
+	h.delay = max(delay, MinHedgeDelay)
 }
 
 // trackQuantile moves an estimate by a step, so that it settles where that share of the samples are below it.

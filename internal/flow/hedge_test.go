@@ -93,7 +93,7 @@ func TestHedging(t *testing.T) {
 	t.Run("the delay is never shorter than a timer's step", func(t *testing.T) {
 		var h Hedging
 		h.PrimaryAnswered(time.Second, time.Microsecond)
-		if h.Delay() != minHedgeDelay {
+		if h.Delay() != MinHedgeDelay {
 			t.Errorf("the delay is %v", h.Delay())
 		}
 	})

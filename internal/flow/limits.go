@@ -19,12 +19,22 @@ const (
 	promisedAcknowledgement = 50 * time.Millisecond
 )
 
+// The waits of a write in a fleet, where packets are scarce and acknowledgements are promised later.
+const (
+	// A fleet has more than maxSmallCluster nodes.
+	maxSmallCluster = 12
+	// fleetGather replaces Gather, and the acknowledgement leaves within fleetAcknowledge of the call.
+	fleetGather, fleetAcknowledge = 40 * time.Millisecond, 80 * time.Millisecond
+	// The acknowledgement of a check's event waits for the client's next answer, for up to fleetAcknowledgeCheck.
+	fleetAcknowledgeCheck = 900 * time.Millisecond
+)
+
 // What counts as quiet, small or full.
 const (
 	// A node with fewer than quietWrites in a DecayTime starts a round for each.
 	quietWrites = 200
-	// A send queue of up to smallQueueBytes costs less than its packet.
-	smallQueueBytes = 2 << 10
+	// A send queue of up to SmallQueueBytes costs less than its packet.
+	SmallQueueBytes = 2 << 10
 	// A round of up to smallRoundBytes costs less than its fsyncs.
 	smallRoundBytes = 32 << 10
 	// FullBytes is a batch, a flight, a turn, or a connection's input or output, that gains nothing by growing.
@@ -76,21 +86,31 @@ const (
 	quantileStep = 0.03
 	// firstHedgeDelay holds until a client has measured its round trips.
 	firstHedgeDelay = 10 * time.Millisecond
-	// minHedgeDelay is the resolution of an idle process's timers.
-	minHedgeDelay = time.Millisecond
+	// MinHedgeDelay is the resolution of an idle process's timers.
+	MinHedgeDelay = time.Millisecond
 	// HedgePause is how long a node that has declined a hedge gets none. It is the time that its backlog may take.
 	HedgePause = MaxBacklog
-	// HedgesPerDelay bounds how often a busy client wakes to send hedges.
-	HedgesPerDelay = 4
 )
 
-// Applying.
+// Silence and waiting.
 const (
-	// applyBytes is a few hundred microseconds of applying, after which an applier lets reads have its core.
-	applyBytes = 24 << 10
-	// Appliers that are behindBy late get more cores, all but one, and reads are answered in turns that are
-	// ReadInterval apart.
-	behindBy, ReadInterval = 8 * time.Millisecond, time.Millisecond
+	// MinSilence is the least time for which a node must owe a reply before a client asks another copy, unless
+	// the check's timeout is less than twice as long.
+	MinSilence = 10 * time.Millisecond
+	// MaxHold is the longest that a node holds a read which it can't answer yet.
+	MaxHold = 250 * time.Millisecond
+)
+
+// Event loops. journal/event-loops.md has the measurements.
+const (
+	// A loop spends between MinSlice and maxSlice on other work before it looks for reads again.
+	MinSlice, maxSlice = 150 * time.Microsecond, time.Millisecond
+	// AnswerBudget is how long a turn answers reads while the node has more of them than it can answer.
+	AnswerBudget = 4 * time.Millisecond
+	// applyTimePerByte is about what applying costs, and maxBatchTime is a batch that gains nothing by growing.
+	applyTimePerByte, maxBatchTime = 16 * time.Nanosecond, 400 * time.Microsecond
+	// A node whose oldest task has waited for behindBy is short of CPU.
+	behindBy = 8 * time.Millisecond
 	// SecondaryLag is how long entries that nobody waits for give way to those that clients do. It rides out a slow
 	// second. A node with CPU to spare applies them at once.
 	SecondaryLag = 400 * time.Millisecond
@@ -108,5 +128,5 @@ const (
 	_ = uint64(MaxWait - maxBackoff*3/2)
 	// A full batch never counts as a large write, and a small queue is a sliver of one.
 	_ = uint64(largeWriteBytes - 2*FullBytes)
-	_ = uint64(FullBytes - 16*smallQueueBytes)
+	_ = uint64(FullBytes - 16*SmallQueueBytes)
 )

@@ -174,15 +174,22 @@ func TestAFullNodeStillTakesAClientsEqualShare(t *testing.T) {
 	}
 }
 
-func TestATurnIsFullOfFewLargePacketsOrSomeSmallOnes(t *testing.T) {
-	for bytes, want := range map[int]int{50: FullBytes / smallQueueBytes, FullBytes / 2: 2} {
-		var turn Turn
-		packets := 0
-		for ; !turn.Full(); packets++ {
-			turn.Received(bytes)
+func TestANodeWhoseWritesComeOneAtATimeIsQuietAtAnyRate(t *testing.T) {
+	for _, overlapping := range []bool{false, true} {
+		g := NewGatherer[int](1, unwatched{})
+		now := time.Second
+		for i := range 2000 {
+			now += time.Millisecond
+			if !overlapping || i%12 == 0 {
+				finishAll(g, now)
+			}
+			lone := live(0, 50)
+			lone.Lone = true
+			g.Admit(now, lone)
+			g.Admit(now, lone) // another update of the same call
 		}
-		if packets != want {
-			t.Errorf("a turn took %d packets of %d bytes, want %d", packets, bytes, want)
+		if quiet := g.Waiting(now).Quiet; quiet == overlapping {
+			t.Errorf("with overlapping writes %t, the node is quiet: %t", overlapping, quiet)
 		}
 	}
 }
@@ -285,48 +292,27 @@ func TestImportsWaitForRoomWithinBounds(t *testing.T) {
 	}
 }
 
-func TestRepliesWaitOnlyIfAnotherPacketIsLikely(t *testing.T) {
-	deadline := start + NodeDeadline
-	var r Replies
-	r.Requested(start, 3, false)
-	if r.Acknowledged(start, start) {
-		t.Error("a reply without time to spare was held")
-	}
-	if !r.Acknowledged(start, deadline) || r.Due(deadline-ShortWait-1) || !r.Due(deadline-ShortWait) {
-		t.Error("a reply wasn't held for the next, or not until just before its deadline")
-	}
-	if r.Acknowledged(start, deadline) {
-		t.Error("the last reply was held, with nothing to come")
-	}
-	r.Sent()
-	r.Requested(start, 1, true)
-	if r.Holding() || !r.Acknowledged(start+ms, deadline) {
-		t.Error("a reply wasn't held for the next read")
-	}
-}
-
 func TestAwaitedTasksGoFirstUntilOthersHaveWaitedLong(t *testing.T) {
 	for waited, want := range map[time.Duration]string{SecondaryLag / 2: "awaited", 2 * SecondaryLag: "other"} {
-		q := ApplyQueue[string]{Cores: 1}
-		q.Push(start-waited, "other", applyBytes, false)
-		q.Push(start, "awaited", applyBytes, true)
-		if batch, _ := q.Take(start, nil); !slices.Equal(batch, []string{want}) {
+		q := ApplyQueue[string]{}
+		q.Push(start-waited, "other", FullBytes, false)
+		q.Push(start, "awaited", FullBytes, true)
+		if batch := q.Take(start, nil, MinSlice); !slices.Equal(batch, []string{want}) {
 			t.Errorf("after %v, the first batch was %v", waited, batch)
 		}
 	}
 }
 
 func TestOthersGiveWayForLessUntilTheAppliersHaveCaughtUp(t *testing.T) {
-	q, now := ApplyQueue[string]{Cores: 1}, start
+	q, now := ApplyQueue[string]{}, start
 	// first returns which of two tasks goes first, given how long each has waited.
 	first := func(other, awaited time.Duration) string {
 		now += DecayTime * 3 / 4
-		q.Push(now-other, "other", applyBytes, false)
-		q.Push(now-awaited, "awaited", applyBytes, true)
+		q.Push(now-other, "other", FullBytes, false)
+		q.Push(now-awaited, "awaited", FullBytes, true)
 		var order []string
 		for range 2 {
-			order, _ = q.Take(now, order)
-			q.Done()
+			order = q.Take(now, order, MinSlice)
 		}
 		return order[0]
 	}
@@ -339,34 +325,7 @@ func TestOthersGiveWayForLessUntilTheAppliersHaveCaughtUp(t *testing.T) {
 	}
 }
 
-func TestAppliersTakeMoreCoresAsTheyFallBehind(t *testing.T) {
-	for lag, want := range map[time.Duration]int{0: 1, behindBy + 1: 3, NodeDeadline: 4} {
-		q, running := ApplyQueue[int]{Cores: 4}, 0
-		for i := range 10 {
-			q.Push(start, i, applyBytes, true)
-		}
-		for ; running < q.Cores && q.WantsApplier(start+lag); running++ {
-			q.Take(start+lag, nil)
-		}
-		if running != want {
-			t.Errorf("%v behind, %d appliers run, want %d", lag, running, want)
-		}
-	}
-}
-
 type unwatched struct{}
 
 func (unwatched) Taken(shardmap.ShardID, EntryNumber, []byte)           {}
 func (unwatched) Finished(Instant, shardmap.ShardID, EntryNumber, bool) {}
-
-func TestHedgesWaitOnlyForAppliersThatKeepUp(t *testing.T) {
-	var q ApplyQueue[int]
-	q.Push(0, 1, 100, false)
-	if !q.HasRoomForHedges(behindBy) || q.HasRoomForHedges(behindBy+1) {
-		t.Error("hedges must have room until the oldest task is late, and no longer")
-	}
-	q.Importing = true
-	if q.HasRoomForHedges(0) {
-		t.Error("a hedge may put an import ahead of live writes")
-	}
-}

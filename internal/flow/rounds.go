@@ -11,7 +11,7 @@ type Waiting struct {
 	Bytes int
 	// Urgent says that a caller is blocked on one of them, and UrgentInFlight that an earlier such write is unanswered.
 	Urgent, UrgentInFlight bool
-	// Quiet says that writes have lately come too seldom to share rounds.
+	// Quiet says that writes have lately come too seldom, or too strictly one after another, to share rounds.
 	Quiet bool
 }
 

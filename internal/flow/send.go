@@ -2,58 +2,30 @@ package flow
 
 import "time"
 
-// SendQueue is the updates that a client has gathered for one node.
-type SendQueue struct {
-	// Backlogged says that the node's Window has a bound. The queue then leaves only in a flight that the window allows.
-	Backlogged bool
-
-	since Instant
-	bytes int
+// Pace is how long a client's writes may wait to share packets. Each time counts from the call.
+type Pace struct {
+	// Gather is how long a busy client holds an update back.
+	Gather time.Duration
+	// Acknowledge is how long a node may hold the acknowledgement of a small batch.
+	Acknowledge time.Duration
+	// AcknowledgeCheck is the same for the event of a check that saves after, which no caller is blocked on.
+	AcknowledgeCheck time.Duration
 }
 
-// Add notes an update.
-func (q *SendQueue) Add(now Instant, bytes int) {
-	if q.bytes == 0 {
-		q.since = now
+// PaceFor returns the pace for a cluster of so many nodes. The more nodes there are, the fewer updates a client has for
+// each, and the longer it takes to fill a packet. A gather other than zero is the user's choice: acknowledgements then
+// wait in proportion, so that one setting trades packets for waits.
+func PaceFor(nodes int, gather time.Duration) Pace {
+	pace := Pace{Gather: Gather, Acknowledge: Gather + NodeDeadline, AcknowledgeCheck: NodeDeadline}
+	if nodes > maxSmallCluster {
+		pace = Pace{Gather: fleetGather, Acknowledge: fleetAcknowledge, AcknowledgeCheck: fleetAcknowledgeCheck}
 	}
-	q.bytes += bytes
-}
-
-// Empty reports whether nothing waits.
-func (q *SendQueue) Empty() bool { return q.bytes == 0 }
-
-// Bytes is the size of what waits.
-func (q *SendQueue) Bytes() int { return q.bytes }
-
-// Small reports whether the queue is worth less than a packet of its own, and delays no read that it is sent with.
-func (q *SendQueue) Small() bool { return q.bytes <= smallQueueBytes && !q.Backlogged }
-
-// PiggybackFrom returns when the queue may leave with a read, if it is small. Before that it can't tell whether it will
-// stay so.
-func (q *SendQueue) PiggybackFrom(gather time.Duration) Instant { return q.since + gather/4 }
-
-// Due returns when the queue must leave.
-func (q *SendQueue) Due(gather time.Duration) Instant {
-	if q.Backlogged {
-		return Never
-	}
-	return q.since + gather
-}
-
-// Take empties the queue, and returns how long its node may hold the replies. Those to a large queue fill a packet
-// anyway. A client that gathers for longer than usual gives the node more time in proportion, so one setting trades
-// packets for waits.
-func (q *SendQueue) Take(now Instant, gather time.Duration) (replyWithin time.Duration) {
-	switch {
-	case q.Backlogged:
-		replyWithin = MaxBacklog
-	case q.Small():
+	if gather != 0 {
 		const nodeDeadlinePerGather = int64(NodeDeadline / Gather)
-		deadline := q.since + gather + gather*time.Duration(nodeDeadlinePerGather)
-		replyWithin = max(deadline-now, 0)
+		pace.Gather = max(gather, 0)
+		pace.Acknowledge = pace.Gather * time.Duration(1+nodeDeadlinePerGather)
 	}
-	q.bytes = 0
-	return replyWithin
+	return pace
 }
 
 // Callers tells callers that are blocked on their writes from a stream that only passes through. A stream gains from

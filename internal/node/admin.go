@@ -27,17 +27,14 @@ func (NotPrimaryError) Error() string { return "this node is not the primary" }
 // adminCall is a proposal that one goroutine waits for.
 type adminCall chan wire.Reply
 
-func (c adminCall) done(_ *Node, _ replica.Position, result []byte, _ *flushList) {
-	c <- wire.Reply{Body: bytes.Clone(result)}
-}
-
-func (c adminCall) fail(_ *Node, reply wire.Reply) { c <- reply }
+func (c adminCall) succeed(result []byte) { c <- wire.Reply{Body: bytes.Clone(result)} }
+func (c adminCall) fail(reply wire.Reply) { c <- reply }
 
 func (n *Node) call(ctx context.Context, group shardmap.ShardID, propose func(*host.Host, adminCall) host.Refusal) ([]byte, error) {
 	c := make(adminCall, 1)
 	n.step(func(h *host.Host) {
 		if refusal := propose(h, c); refusal != host.Accepted {
-			c.fail(n, n.refusalReply(group, refusal))
+			c.fail(n.server.RefusalReply(group, refusal))
 		}
 	})
 	select {

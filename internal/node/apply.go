@@ -2,71 +2,92 @@ package node
 
 import (
 	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/serve"
 	"github.com/latelydb/lately/internal/store"
-	"github.com/latelydb/lately/internal/wire"
 )
 
-// waiter is the token of a proposal. Exactly one of its methods is called, and neither blocks.
-type waiter interface {
-	// done gets the entry's result, and notes which clients now have replies to be sent.
-	done(n *Node, at replica.Position, result []byte, toFlush *flushList)
-	fail(n *Node, reply wire.Reply)
+// taskQueue holds the committed entries that wait for a loop to apply them.
+type taskQueue struct {
+	count atomic.Int64
+
+	mu    sync.Mutex
+	tasks flow.ApplyQueue[*store.Task]
 }
 
-func (q *taskQueue) runApplier() {
-	n := q.node
-	var (
-		toFlush flushList
-		batch   []*store.Task
-	)
-	applier := store.Applier{Store: n.store, Done: func(token any, at replica.Position, result []byte) {
-		token.(waiter).done(n, at, result, &toFlush)
-	}}
-	for {
-		select {
-		case <-n.ctx.Done():
+func (q *taskQueue) empty() bool { return q.count.Load() == 0 }
+
+func (q *taskQueue) push(at flow.Instant, tasks []*store.Task) {
+	if len(tasks) == 0 {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, t := range tasks {
+		q.tasks.Push(at, t, t.Bytes(), t.Awaited)
+	}
+	q.count.Add(int64(len(tasks)))
+}
+
+// take fills an empty batch with about as many tasks as take the time to apply.
+func (q *taskQueue) take(at flow.Instant, batch []*store.Task, within time.Duration) []*store.Task {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch = q.tasks.Take(at, batch, within)
+	q.count.Add(-int64(len(batch)))
+	return batch
+}
+
+func (q *taskQueue) backlog(at flow.Instant) flow.ApplyBacklog {
+	if q.empty() {
+		return flow.ApplyBacklog{}
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.tasks.Backlog(at)
+}
+
+// apply runs at least one batch of tasks, if there is any, and more until a time.
+func (l *loop) apply(until flow.Instant) {
+	n := l.node
+	for at := now().Mono; !n.tasks.empty(); {
+		l.batch = n.tasks.take(at, l.batch, max(until-at, flow.MinSlice))
+		l.applier.Run(l.batch)
+		for _, t := range l.batch {
+			n.finishTask(t)
+		}
+		n.inbox.addApplied(l.batch)
+		l.batch = slices.Delete(l.batch, 0, len(l.batch))
+		if at = now().Mono; until-at < flow.MinSlice/2 {
 			return
-		case <-q.due:
 		}
-		for turn := 0; n.ctx.Err() == nil; turn++ {
-			var more bool
-			batch, more = q.take(batch[:0], turn > 0)
-			if len(batch) == 0 {
-				break
-			}
-			applier.Run(batch)
-			if !more || toFlush.due(now().Mono) {
-				toFlush.flush()
-			}
-			n.finishTasks(batch)
-			if more {
-				yieldCore()
-			}
-		}
-		toFlush.flush()
 	}
 }
 
-func (n *Node) finishTasks(batch []*store.Task) {
-	for _, t := range batch {
-		if t.Snapshot != nil {
-			n.snapshots <- t.Snapshot // there is only ever one
-		}
-		if t.Err != nil && !errors.Is(t.Err, store.ErrRetired) {
-			n.log.Error("a copy's log can't be read back", "group", t.Group.String(), "error", t.Err)
-		}
-		n.announceCatalog(t.Machine)
+// entryApplied passes an entry's result to whoever proposed it on this node.
+func (l *loop) entryApplied(token any, at replica.Position, result []byte) {
+	switch token := token.(type) {
+	case *serve.Proposal:
+		l.worker.Applied(token, at, result)
+	case adminCall:
+		token.succeed(result)
 	}
-	n.step(func(h *host.Host) {
-		h.Prefetch(len(batch), func(i int) shardmap.ShardID { return batch[i].Group })
-		for _, t := range batch {
-			h.Applied(t)
-		}
-	})
+}
+
+func (n *Node) finishTask(t *store.Task) {
+	if t.Snapshot != nil {
+		n.snapshots <- t.Snapshot // there is only ever one
+	}
+	if t.Err != nil && !errors.Is(t.Err, store.ErrRetired) {
+		n.log.Error("a copy's log can't be read back", "group", t.Group.String(), "error", t.Err)
+	}
+	n.announceCatalog(t.Machine)
 }
 
 func (n *Node) announceCatalog(m *store.Machine) {

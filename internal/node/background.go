@@ -79,12 +79,12 @@ type sweeper struct {
 
 // isUrgent reports whether memory is short, or has grown and the node has nothing better to do. Records that grow
 // leave holes, which take three passes to close.
-func (s *sweeper) isUrgent(now time.Time) bool {
+func (s *sweeper) isUrgent(at time.Time) bool {
 	n := s.node
-	if since := now.Sub(s.loggedAt); since >= time.Second {
+	if since := at.Sub(s.loggedAt); since >= time.Second {
 		end := n.store.End()
-		s.quiet, s.logEnd, s.loggedAt = float64(end-s.logEnd) < quietLogBytesPerSecond*since.Seconds(), end, now
-		s.quiet = s.quiet && !n.tasks.behind(systemClock{}.Mono()) // a replay writes no log either
+		s.quiet, s.logEnd, s.loggedAt = float64(end-s.logEnd) < quietLogBytesPerSecond*since.Seconds(), end, at
+		s.quiet = s.quiet && !n.tasks.backlog(now().Mono).Behind() // a replay writes no log either
 	}
 	return pressure.Moderate.Next(n.pool.Used(), n.config.MemoryBudget) > pressure.None || s.quiet && n.pool.Resident() > s.packed+s.packed/64+pressure.PackingGain
 }

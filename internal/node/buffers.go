@@ -6,13 +6,9 @@ import (
 	"sync/atomic"
 )
 
-const (
-	// idleBufferBytes is the largest buffer that a connection keeps while it has no use for it.
-	idleBufferBytes = 16 << 10
-	// maxBufferedBytes bounds the unfinished requests and untaken replies of all connections together,
-	// apart from the requests that reserve their memory.
-	maxBufferedBytes = 32 << 20
-)
+// maxBufferedBytes bounds the unfinished requests and untaken replies of all connections together,
+// apart from the requests that reserve their memory.
+const maxBufferedBytes = 32 << 20
 
 // bufferedConn is a connection that may hold memory while it waits for its client.
 type bufferedConn interface {
@@ -86,6 +82,6 @@ func (l *bufferTracker) forget(c *connBuffers) {
 
 func (n *Node) countBuffers(c *connBuffers) {
 	if closed := n.buffers.update(c); closed > 0 {
-		n.metrics.refuse("stalled_connection", closed)
+		n.metrics.Refused("stalled_connection", closed)
 	}
 }

@@ -1,12 +1,11 @@
 package node
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/serve"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -21,12 +20,10 @@ const (
 	largeReadPauseFactor = 3
 )
 
-// largeRead is a read whose answer passes host.SmallAnswerBytes.
+// largeRead is a read whose answer passes host.SmallAnswerBytes, or whose client is slow to take its replies.
 type largeRead struct {
-	wire.Read
-	out    *outbox
-	ticket replica.Ticket
-	until  time.Time
+	serve.DeferredRead
+	until time.Time
 }
 
 // largeReader builds large answers one at a time, on a part of one core. So however many callers
@@ -34,7 +31,7 @@ type largeRead struct {
 type largeReader struct {
 	node    *Node
 	due     signal
-	sending []*outbox // that may not have taken their answers yet; it belongs to run
+	sending []*serve.Session // that may not have taken their answers yet; it belongs to run
 
 	mu      sync.Mutex
 	waiting []largeRead
@@ -42,23 +39,21 @@ type largeReader struct {
 
 func (l *largeReader) init(n *Node) { l.node, l.due = n, newSignal() }
 
-// add never blocks, and doesn't keep r.Query.
-func (l *largeReader) add(out *outbox, r wire.Read, ticket replica.Ticket) {
+// add never blocks.
+func (l *largeReader) add(r serve.DeferredRead) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == maxLargeReads {
-		l.refuse(out, r.Tag)
+		l.refuse(r)
 		return
 	}
-	r.Query = bytes.Clone(r.Query)
-	l.waiting = append(l.waiting, largeRead{r, out, ticket, time.Now().Add(largeReadMaxWait)})
+	l.waiting = append(l.waiting, largeRead{r, time.Now().Add(largeReadMaxWait)})
 	l.due.raise()
 }
 
-func (l *largeReader) refuse(out *outbox, tag uint64) {
-	l.node.metrics.refuse("large_answers", 1)
-	out.add(wire.Reply{Tag: tag, Status: wire.Overloaded, Body: []byte("too many large answers are being asked for; ask for fewer items")})
-	out.flush()
+func (l *largeReader) refuse(r serve.DeferredRead) {
+	l.node.metrics.Refused("large_answers", 1)
+	r.Session.Refuse(r.Tag, wire.Overloaded, "too many large answers are being asked for; ask for fewer items")
 }
 
 func (l *largeReader) run() {
@@ -69,7 +64,8 @@ func (l *largeReader) run() {
 		switch {
 		case found:
 			started := time.Now()
-			l.answer(r)
+			l.node.server.AnswerDeferred(r.DeferredRead)
+			l.sending = append(l.sending, r.Session)
 			owed += largeReadPauseFactor * time.Since(started)
 		case othersWait:
 			owed = shortestPause
@@ -89,8 +85,8 @@ func (l *largeReader) run() {
 // next refuses the reads that have waited too long, and takes the oldest whose client is taking its replies.
 func (l *largeReader) next() (r largeRead, found, othersWait bool) {
 	unsent := 0
-	l.sending = slices.DeleteFunc(l.sending, func(o *outbox) bool {
-		bytes := o.stream.Unsent()
+	l.sending = slices.DeleteFunc(l.sending, func(s *serve.Session) bool {
+		bytes := s.Unsent()
 		unsent += bytes
 		return bytes == 0
 	})
@@ -100,24 +96,15 @@ func (l *largeReader) next() (r largeRead, found, othersWait bool) {
 	l.waiting = slices.DeleteFunc(l.waiting, func(r largeRead) bool {
 		expired := now.After(r.until)
 		if expired {
-			l.refuse(r.out, r.Tag)
+			l.refuse(r.DeferredRead)
 		}
 		return expired
 	})
-	i := slices.IndexFunc(l.waiting, func(r largeRead) bool { return !slices.Contains(l.sending, r.out) })
+	i := slices.IndexFunc(l.waiting, func(r largeRead) bool { return r.Session.Unsent() == 0 })
 	if i < 0 || unsent >= maxUnsentBytes {
 		return r, false, len(l.waiting) > 0
 	}
 	r = l.waiting[i]
 	l.waiting = slices.Delete(l.waiting, i, i+1)
 	return r, true, len(l.waiting) > 0
-}
-
-// answer passes a refusal on even if a small read would have been held, and the client asks again.
-func (l *largeReader) answer(r largeRead) {
-	reply := l.node.readPath.ReadLarge(r.Read, r.ticket, systemClock{})
-	l.node.metrics.countRead(r.Shard, reply.Status)
-	r.out.add(reply)
-	r.out.flush()
-	l.sending = append(l.sending, r.out)
 }

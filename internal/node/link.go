@@ -36,6 +36,9 @@ type linkKey struct {
 // that they never wait behind entries. When in trouble it drops frames, which
 // the protocol survives.
 //
+// Whoever steps the host also sends its frames. The link's own goroutine takes over when that would mean waiting:
+// for a connection, for room in the socket, or for entries that must be read back from the log.
+//
 // Either end may dial, and both send on that connection. TCP's acknowledgements
 // are then piggybacked on frames, where a one-way connection needs a packet for each.
 type link struct {
@@ -45,10 +48,14 @@ type link struct {
 
 	mu    sync.Mutex
 	queue []*host.Frame
+	// flushing says that some goroutine is to empty the queue, and used that one has since the last look for idle links.
+	flushing, used bool
 	// conn is the connection to send on, if any, and dialedAt is zero if the peer made it.
-	conn     net.Conn
+	conn     *socket.Stream
 	dialedAt time.Time
 
+	// The rest belongs to the goroutine that is flushing.
+	frames        []*host.Frame
 	out, scratch  []byte
 	redialAt      time.Time
 	reportedError bool
@@ -65,18 +72,9 @@ func (n *Node) link(key linkKey) *link {
 	return l
 }
 
-// send is called under the node's lock. It wakes no link before all frames are queued, so that a peer's share a packet.
-func (n *Node) send(frames []*host.Frame) {
-	links := make([]*link, 0, 32)
-	for _, f := range frames {
-		links = append(links, n.enqueue(f))
-	}
-	for _, l := range links {
-		l.due.raise()
-	}
-}
-
-func (n *Node) enqueue(f *host.Frame) *link {
+// enqueue is called under the node's lock. It reports whether the caller is to flush the link once all of the step's
+// frames are queued, so that a peer's share a packet.
+func (n *Node) enqueue(f *host.Frame) (_ *link, mustFlush bool) {
 	key := linkKey{f.To, wire.Log}
 	if f.Heartbeat != nil {
 		key.purpose = wire.Heartbeat
@@ -90,44 +88,85 @@ func (n *Node) enqueue(f *host.Frame) *link {
 	if len(l.queue) < maxQueuedFrames {
 		l.queue = append(l.queue, f)
 	}
-	return l
+	mustFlush = !l.flushing
+	l.flushing, l.used = true, true
+	return l, mustFlush
+}
+
+// flush sends frames until the queue is empty. Unless mayWait is set, it leaves what needs waiting to the link's goroutine.
+func (l *link) flush(mayWait bool) {
+	for {
+		l.mu.Lock()
+		conn := l.conn
+		switch {
+		case len(l.queue) == 0:
+			l.flushing = false
+			l.mu.Unlock()
+			return
+		case !mayWait && (conn == nil || conn.Unsent() > 0 || areSlowToSend(l.queue)):
+			l.mu.Unlock()
+			l.due.raise()
+			return
+		case conn == nil:
+			l.mu.Unlock()
+			conn = l.connect()
+			l.mu.Lock()
+		}
+		l.frames, l.queue = l.queue, l.frames
+		l.mu.Unlock()
+		if conn != nil {
+			l.send(conn, mayWait)
+		}
+		l.frames = slices.Delete(l.frames, 0, len(l.frames))
+	}
+}
+
+// areSlowToSend reports whether the frames are large, or have entries that must be read back from the log.
+func areSlowToSend(frames []*host.Frame) bool {
+	bytes := 0
+	for _, f := range frames {
+		for i := range f.Messages {
+			for j := range f.Messages[i].Entries {
+				entry := &f.Messages[i].Entries[j]
+				bytes += len(entry.Data)
+				if entry.Evicted || bytes > 2*linkWriteBytes {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (l *link) run() {
 	defer func() { l.forget(l.current()) }()
 	idle := time.NewTicker(linkIdle)
 	defer idle.Stop()
-	var frames []*host.Frame
-	for used := false; ; {
+	for {
 		select {
 		case <-l.node.ctx.Done():
 			return
 		case <-idle.C:
-			// A log link stays for as long as its peer gets heartbeats, so that an election needn't dial.
-			if !used && l.retire() {
+			if l.retire() {
 				return
 			}
-			used = false
-			continue
 		case <-l.due:
+			l.flush(true)
 		}
-		conn := l.connect()
-		l.mu.Lock()
-		frames, l.queue = l.queue, frames
-		l.mu.Unlock()
-		used = true
-		if conn != nil {
-			l.send(frames)
-		}
-		frames = slices.Delete(frames, 0, len(frames))
 	}
 }
 
+// retire removes a link that has been unused since the last call. A log link stays for as long as its peer gets
+// heartbeats, so that an election needn't dial.
 func (l *link) retire() bool {
 	n := l.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(l.due) > 0 || l.purpose == wire.Log && n.links[linkKey{l.to, wire.Heartbeat}] != nil {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	used := l.used || l.flushing
+	l.used = false
+	if used || l.purpose == wire.Log && n.links[linkKey{l.to, wire.Heartbeat}] != nil {
 		return false
 	}
 	delete(n.links, l.linkKey)
@@ -151,11 +190,8 @@ func (n *Node) dial(to shardmap.NodeID, purpose wire.Purpose) (net.Conn, error) 
 	return conn, nil
 }
 
-// connect returns the connection to send on, or nil if there is none to be had.
-func (l *link) connect() net.Conn {
-	if conn := l.current(); conn != nil {
-		return conn
-	}
+// connect dials the peer. It returns the connection to send on, or nil if there is none to be had.
+func (l *link) connect() *socket.Stream {
 	if !l.node.sleep(time.Until(l.redialAt)) {
 		return nil
 	}
@@ -164,9 +200,13 @@ func (l *link) connect() net.Conn {
 	}
 	l.redialAt = time.Now().Add(redialWait)
 	conn, err := l.node.dial(l.to, l.purpose)
+	var stream *socket.Stream
 	if err == nil {
-		l.offer(conn, true)
-		go l.receive(conn)
+		stream, err = detachPeer(conn)
+	}
+	if err == nil {
+		l.offer(stream, true)
+		go l.receive(stream)
 	} else if !l.reportedError && l.purpose == wire.Heartbeat && l.node.ctx.Err() == nil {
 		l.node.log.Warn("can't reach a peer", "peer", l.node.shards.Load().Name(l.to), "error", err)
 	}
@@ -174,7 +214,7 @@ func (l *link) connect() net.Conn {
 	return l.current()
 }
 
-func (l *link) current() net.Conn {
+func (l *link) current() *socket.Stream {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.conn
@@ -183,7 +223,7 @@ func (l *link) current() net.Conn {
 // offer takes a new connection. A peer only dials when it has none, so the new
 // one wins, unless both ends dialed at once: then that of the lower ID does. The
 // loser stays open for a while, for the frames that are on their way.
-func (l *link) offer(conn net.Conn, dialed bool) {
+func (l *link) offer(conn *socket.Stream, dialed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	crossed := l.conn != nil && (dialed || time.Since(l.dialedAt) < 2*dialTimeout)
@@ -195,12 +235,12 @@ func (l *link) offer(conn net.Conn, dialed bool) {
 		}
 	}
 	if loser != nil {
-		time.AfterFunc(linkTimeout, func() { _ = loser.Close() })
+		time.AfterFunc(linkTimeout, loser.Shutdown)
 	}
 }
 
-// forget closes a connection, if there is one, and sends no more on it.
-func (l *link) forget(conn net.Conn) {
+// forget shuts down a connection, if there is one, and sends no more on it.
+func (l *link) forget(conn *socket.Stream) {
 	if conn == nil {
 		return
 	}
@@ -209,20 +249,29 @@ func (l *link) forget(conn net.Conn) {
 		l.conn = nil
 	}
 	l.mu.Unlock()
-	_ = conn.Close()
+	conn.Shutdown()
 }
 
-func (l *link) send(frames []*host.Frame) {
-	for _, f := range frames {
+func (l *link) send(conn *socket.Stream, mayWait bool) {
+	write := func() {
+		if mayWait {
+			conn.AwaitSent()
+		}
+		if _, err := conn.Write(l.out); err != nil {
+			l.forget(conn)
+		}
+		l.out = l.out[:0]
+	}
+	for _, f := range l.frames {
 		for rest, first := f.Messages, true; first || len(rest) > 0; first = false {
 			rest = l.encode(f, rest)
-			if len(l.out) >= linkWriteBytes && !l.write() {
-				return
+			if len(l.out) >= linkWriteBytes {
+				write()
 			}
 		}
 	}
 	if len(l.out) > 0 {
-		l.write()
+		write()
 	}
 }
 
@@ -242,29 +291,6 @@ func (l *link) encode(f *host.Frame, messages []replica.Message) []replica.Messa
 	}
 	l.out = wire.EndFrame(out, start)
 	return messages
-}
-
-// write sends what has been encoded, and reports whether it could.
-func (l *link) write() bool {
-	out := l.out
-	l.out = l.out[:0]
-	conn := l.connect()
-	if conn == nil {
-		return false
-	}
-	err := writeWithin(conn, out, linkTimeout)
-	if err != nil {
-		l.forget(conn)
-	}
-	return err == nil
-}
-
-func writeWithin(conn net.Conn, data []byte, limit time.Duration) error {
-	if err := conn.SetWriteDeadline(time.Now().Add(limit)); err != nil {
-		return err
-	}
-	_, err := conn.Write(data)
-	return err
 }
 
 func (n *Node) unreadable(group shardmap.ShardID, err error) {

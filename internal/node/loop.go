@@ -1,66 +1,141 @@
 package node
 
 import (
-	"context"
-	"errors"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
-// clientLoop serves many clients on one goroutine. A small caller's packet holds one or two requests, and waking a
-// goroutine for it would cost more than they do. In a loop's turn, all the packets that have come share one wake-up,
-// and their reads share their waits for memory.
+// loop is an event loop. It runs everything on a request's way to completion on one thread, except file writes and
+// fsyncs. Each turn has these steps:
 //
-// It must never be held up, so it gives a session with anything large in it back to that session's own goroutine.
-type clientLoop struct {
-	poller *socket.Poller[*session]
-	server requestServer
+//  1. Poll the sockets. If there is nothing to do, sleep there until a packet comes or something is due.
+//  2. Answer every check that has arrived.
+//  3. Step the host with the peers' frames, and with the round or tick that is due.
+//  4. For one slice of time, admit batches of writes and apply committed entries.
+//  5. Send the acknowledgements that are due.
+//
+// So a check waits for at most one slice, and nothing is handed to another goroutine. All of a node's loops share one
+// poller and one queue of entries, and loopGroup decides how many of them run.
+type loop struct {
+	node   *Node
+	worker *serve.Worker
+
+	events socket.Events
+	ready  []source
+	// These hold the connections that the loop has claimed and not yet drained, in the order of their turns.
+	askers, writers []*session
+	peers           []*peerConn
+
+	applier store.Applier
+	batch   []*store.Task
+	// busySince is when the loop last woke, or last asked for another loop.
+	busySince flow.Instant
 }
 
-// startLoops starts one for each core. Without any, each session is served by its own goroutine.
-func (n *Node) startLoops() {
-	for range cores() {
-		poller, err := socket.NewPoller[*session]()
-		if err != nil {
-			if !errors.Is(err, errors.ErrUnsupported) {
-				n.log.Warn("clients will cost more CPU, as their sockets can't be polled together", "error", err)
+func newLoop(n *Node) *loop {
+	l := &loop{node: n, worker: n.server.NewWorker()}
+	l.applier = store.Applier{Store: n.store, Done: l.entryApplied}
+	return l
+}
+
+// run returns once the loop has nothing to do and another is watching the sockets, or the node has stopped.
+func (l *loop) run() {
+	n, group := l.node, &l.node.loops
+	l.busySince = now().Mono
+	for n.ctx.Err() == nil {
+		at := now().Mono
+		switch {
+		case l.hasConnections() || n.nextDue() <= at:
+			l.poll(0)
+			if at-l.busySince > inviteAfter {
+				l.busySince = at
+				group.invite()
 			}
+		case group.beginSleep():
+			l.poll(group.planSleep(at, n.nextDue))
+			group.endSleep()
+			l.busySince = now().Mono
+		default:
+			n.wakeLoop() // this loop may have scheduled something that the sleeping one doesn't know of
 			return
 		}
-		l := &clientLoop{poller: poller, server: requestServer{node: n}}
-		n.loops = append(n.loops, l)
-		context.AfterFunc(n.ctx, poller.Interrupt)
-		n.goroutines.Go(l.run)
+		l.turn()
 	}
 }
 
-// serve returns once the session has ended or become heavy, or the node has stopped.
-func (l *clientLoop) serve(s *session) {
-	if l.poller.Add(s.stream, s) == nil {
-		<-s.returned
+func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }
+
+// poll claims the connections that have new bytes, unless another loop is reading them.
+func (l *loop) poll(limit time.Duration) {
+	group := &l.node.loops
+	notBefore := flow.Instant(group.polledAt.Load())
+	l.ready = group.poller.Wait(l.ready, &l.events, limit)
+	group.polledAt.Store(int64(now().Mono))
+	for _, s := range l.ready {
+		if s.reading().claim(notBefore) {
+			s.joinQueue(l)
+		}
+	}
+	l.ready = slices.Delete(l.ready, 0, len(l.ready))
+}
+
+func (l *loop) turn() {
+	n, began := l.node, now().Mono
+	backlog := n.tasks.backlog(began)
+	l.worker.Busy = backlog.Behind() || n.server.Importing()
+	l.answerChecks(began)
+
+	answered := now().Mono
+	slice := flow.Slice(backlog.Lag, answered-began)
+	l.readPeers()
+	n.stepIfDue()
+	l.admitWrites(slice / 2)
+	l.apply(answered + slice)
+	n.stepIfDue()
+
+	at := now().Mono
+	l.worker.RunDue(at, !n.tasks.backlog(at).Awaited)
+}
+
+// answerChecks serves a share of what each connection with questions has sent.
+func (l *loop) answerChecks(began flow.Instant) {
+	l.worker.Begin(began)
+	for _, s := range l.askers {
+		s.receive(l.worker, flow.TurnShare(len(l.askers)))
+	}
+	l.worker.End()
+	if len(l.askers) > 0 {
+		l.node.metrics.readSeconds.Observe((now().Mono - began).Seconds())
+		l.askers = slices.DeleteFunc(l.askers, (*session).leavesLoop)
 	}
 }
 
-func (l *clientLoop) run() {
-	n := l.server.node
-	var ready []*session
-	for n.ctx.Err() == nil {
-		ready = l.poller.Wait(ready[:0])
-		started := l.server.turn(ready)
-		for _, s := range ready {
-			if s.ended || s.heavy {
-				l.poller.Remove(s.stream)
-				s.returned.raise()
-			}
-		}
-		clear(ready)
-		if n.tasks.behind(started) {
-			time.Sleep(started + flow.ReadInterval - now().Mono)
+// admitWrites serves the connections without questions in rotation: at least one, and more until the time is up.
+func (l *loop) admitWrites(within time.Duration) {
+	if len(l.writers) == 0 {
+		return
+	}
+	served := 0
+	for until := now().Mono + within; served < len(l.writers) && (served == 0 || now().Mono < until); served++ {
+		l.writers[served].receive(l.worker, flow.FullBytes/2)
+	}
+	l.worker.Flush()
+	for i := range served {
+		if s := l.writers[i]; !s.leavesLoop() {
+			s.joinQueue(l)
 		}
 	}
-	for _, s := range l.poller.Close() {
-		s.returned.raise()
-	}
+	l.writers = slices.Delete(l.writers, 0, served)
+}
+
+func (l *loop) readPeers() {
+	l.peers = slices.DeleteFunc(l.peers, func(p *peerConn) bool {
+		p.receive()
+		return p.leavesLoop()
+	})
 }

@@ -28,7 +28,7 @@ func (n *Node) runMaintenance() {
 			err = errors.Join(err, n.store.Scrub())
 		case <-second.C:
 			n.metrics.sample()
-			n.hot.rotate()
+			n.server.EndHotPeriod(time.Now())
 			if replaying && n.Ready() {
 				replaying, err = false, errors.Join(err, n.store.Log().Unmap())
 			}
@@ -45,7 +45,7 @@ func (n *Node) manageDiskSpace() error {
 	before := n.store.Space()
 	err := n.store.ManageSpace(machines)
 	if space := n.store.Space(); space.Full != before.Full {
-		n.tick() // peers hear of it at once
+		n.step(n.tick) // peers hear of it at once
 		if space.Full {
 			n.log.Warn("the disk is full; the node lives on its reserve", "free_bytes", space.Free)
 		} else {

@@ -51,7 +51,7 @@ func newMetrics(n *Node) *metrics {
 	}
 	shards := len(n.config.Map.Shards)
 	m := &metrics{
-		readSeconds:     histogram("lately_read_seconds", "Time to answer the reads that arrived together on a connection."),
+		readSeconds:     histogram("lately_read_seconds", "Time to answer the reads that arrived for one turn of an event loop."),
 		writeSeconds:    histogram("lately_write_seconds", "Time from proposing an entry to acknowledging it."),
 		syncSeconds:     histogram("lately_log_sync_seconds", "Time to write and fsync a batch of the log."),
 		logBytes:        counter("lately_log_written_bytes_total", "Bytes written to the log."),
@@ -61,26 +61,22 @@ func newMetrics(n *Node) *metrics {
 		unsaved:         counters("lately_unsaved_updates_total", "Logged updates that added nothing.", "outcome"),
 		byShard:         make([]shardCounts, shards), last: make([][2]uint64, shards), sampledAt: time.Now(),
 	}
-	m.refuse(wire.Overloaded.String(), 0)
+	m.Refused(wire.Overloaded.String(), 0)
 	m.rates.Store(&rates{})
 	return m
 }
 
 func label(words string) string { return strings.ReplaceAll(words, " ", "_") }
 
-func (m *metrics) refuse(cause string, count int) {
+// Refused implements serve.Metrics, as do the next three methods.
+func (m *metrics) Refused(cause string, count int) {
 	m.refusals.WithLabelValues(label(cause)).Add(float64(count))
 }
 
-func (m *metrics) countRead(shard shardmap.ShardID, status wire.Status) {
-	if status == wire.OK {
-		m.byShard[shard].reads.Add(1)
-	} else {
-		m.refuse(status.String(), 1)
-	}
-}
+func (m *metrics) Answered(shard shardmap.ShardID) { m.byShard[shard].reads.Add(1) }
+func (m *metrics) AskedQuorum()                    { m.quorumReads.Inc() }
 
-func (m *metrics) countWrite(shard shardmap.ShardID, outcomes []byte, took time.Duration) {
+func (m *metrics) Acknowledged(shard shardmap.ShardID, outcomes []byte, took time.Duration) {
 	m.byShard[shard].updates.Add(uint64(len(outcomes)))
 	m.writeSeconds.Observe(took.Seconds())
 	for _, outcome := range outcomes {

@@ -1,21 +1,15 @@
 // Package node is the shell around a host: sockets, files, goroutines and clocks.
 //
-// It carries out what packages host and flow decide. Package flow tells the story of a write.
+// It carries out what packages host, serve and flow decide. Event loops do all that a request waits for, apart from
+// the fsync. Other goroutines do only what may block, or what nobody waits for:
 //
-// Whichever goroutine has an input takes the host's lock, runs one step (step.go), and
-// queues the step's output for the goroutines that may block:
-//
-//	client loops      read many clients' sockets, answer reads, and gather writes (loop.go, serve.go, writes.go)
-//	client session    does that for one client, while its requests or answers are large (session.go)
-//	timer             steps the host when a round or a tick is due (step.go)
-//	peer connection   steps the host with each frame (peer.go)
-//	link              sends frames to one peer (link.go)
-//	syncer            writes and fsyncs the log (syncer.go)
-//	appliers          run committed entries, and acknowledge them (apply.go)
-//	read holder       retries reads that wait for an election or a quorum (hold.go)
-//	large reader      builds large answers, one at a time (largeread.go)
-//	background        writes checkpoints and sweeps, in slices (background.go)
-//	maintenance       frees what the host has finished with, and manages disk space (maintenance.go, cleanup.go)
+//	loops          read clients and peers, answer checks, step the host and apply entries (loop.go, loopgroup.go)
+//	syncer         writes and fsyncs the log, and then steps the host (syncer.go)
+//	session        reads one client while its request is large, or it is slow to take its replies (session.go)
+//	link           dials one peer, and sends it what must be read back from the log (link.go)
+//	large reader   builds large answers, one at a time (largeread.go)
+//	background     writes checkpoints and sweeps, in slices (background.go)
+//	maintenance    frees what the host has finished with, and manages disk space (maintenance.go, cleanup.go)
 package node
 
 import (
@@ -35,9 +29,9 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/serve"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/mark"
@@ -81,8 +75,7 @@ type Node struct {
 	store    *store.Store
 	readPath *host.ReadPath
 	shards   atomic.Pointer[shardmap.Map]
-	// nodesChanged is the map's NodesChanged, which every turn of a session looks at.
-	nodesChanged atomic.Uint64
+	server   *serve.Server
 
 	ctx        context.Context
 	stop       context.CancelCauseFunc
@@ -93,26 +86,24 @@ type Node struct {
 	host     *host.Host
 	closed   bool
 	links    map[linkKey]*link
-	timer    *time.Timer
-	tickAt   time.Duration
+	inputs   inputs
 	pressure pressure.Level
 
-	stepDue, syncDue, maintenanceDue signal
-	snapshots                        chan *store.Snapshot
-	bulk                             bulkLimiter
-	cleanup                          cleanupQueue
-	tasks                            taskQueue
-	writes                           writeQueue
-	heldReplies                      heldReplies
-	loops                            []*clientLoop
-	sessions                         atomic.Uint64
-	readHolder                       readHolder
-	hot                              hotEntities
-	largeReader                      largeReader
-	memoryPressure                   memoryPressure
-	buffers                          bufferTracker
-	metrics                          *metrics
-	largeRequests                    *semaphore.Weighted
+	// stepping says that a step of the host is under way, and tickAt is when the last one asked for the next.
+	stepping atomic.Bool
+	tickAt   atomic.Int64
+
+	syncDue, maintenanceDue signal
+	snapshots               chan *store.Snapshot
+	loops                   loopGroup
+	inbox                   inbox
+	tasks                   taskQueue
+	bulk                    bulkLimiter
+	cleanup                 cleanupQueue
+	largeReader             largeReader
+	buffers                 bufferTracker
+	metrics                 *metrics
+	largeRequests           *semaphore.Weighted
 }
 
 // signal wakes one goroutine, however often it is raised meanwhile.
@@ -133,13 +124,17 @@ func Open(config Config) (*Node, error) {
 	config.EraseWithin = cmp.Or(config.EraseWithin, DefaultEraseWithin)
 	n := &Node{
 		config: config, log: config.Logger, pool: engine.NewPool(), links: map[linkKey]*link{},
-		stepDue: newSignal(), syncDue: newSignal(), maintenanceDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
+		syncDue: newSignal(), maintenanceDue: newSignal(), snapshots: make(chan *store.Snapshot, 1),
 		largeRequests: semaphore.NewWeighted(largeRequestBytes),
 	}
-	n.storeMap(config.Map)
+	n.shards.Store(config.Map)
+	if err := n.loops.open(); err != nil {
+		return nil, err
+	}
 	started := time.Now()
 	state, err := n.openStore()
 	if err != nil {
+		n.loops.poller.Close()
 		return nil, err
 	}
 	for _, doubt := range state.Doubts {
@@ -156,16 +151,14 @@ func Open(config Config) (*Node, error) {
 	}, now())
 	n.readPath = n.host.ReadPath()
 	n.metrics = newMetrics(n)
-	n.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), n.readPath)
-	n.readHolder.init(n)
 	n.largeReader.init(n)
-	n.memoryPressure.demand = pressure.NewDemand(config.MemoryBudget)
-	n.tasks.init(n)
-	n.timer = time.NewTimer(0)
-	n.tick()
-	n.startLoops()
+	n.server = serve.New(serve.Config{
+		Self: config.Self, Map: config.Map, ReadPath: n.readPath, Clock: systemClock{}, MemoryBudget: config.MemoryBudget,
+		Metrics: n.metrics, Defer: n.largeReader.add,
+	})
+	n.step(n.tick)
 	config.Metrics.MustRegister(collector{n})
-	for _, run := range []func(){func() { n.runSyncer(opened) }, n.runTimer, n.runMaintenance, n.runBackground, n.readHolder.run, n.largeReader.run} {
+	for _, run := range []func(){func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.runBackground, n.largeReader.run} {
 		n.goroutines.Go(run)
 	}
 	if v := n.readPath.View(shardmap.Catalog); v != nil {
@@ -202,14 +195,10 @@ func inParallel(n int, work func(int)) {
 // SetMap takes a newer map, which the caller has made durable.
 func (n *Node) SetMap(m *shardmap.Map) {
 	n.step(func(h *host.Host) {
-		n.storeMap(m)
+		n.shards.Store(m)
+		n.server.SetMap(m)
 		h.SetMap(m)
 	})
-}
-
-func (n *Node) storeMap(m *shardmap.Map) {
-	n.shards.Store(m)
-	n.nodesChanged.Store(m.NodesChanged())
 }
 
 // Done is closed once the node has failed or been closed.
@@ -229,6 +218,7 @@ func (n *Node) Close() error {
 		return nil
 	}
 	n.goroutines.Wait()
+	n.loops.poller.Close()
 	n.eachView(func(_ shardmap.ShardID, v *host.View) { v.Machine.Close() })
 	return errors.Join(n.store.Close(), n.mark.Close())
 }

@@ -2,19 +2,16 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"net"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
 
-const (
-	// maxPeerFrameBytes holds the largest entry, and what shares its frame.
-	maxPeerFrameBytes = wire.MaxMessageBytes + 8<<20
-	framesPerStep     = 16
-)
+// maxPeerFrameBytes holds the largest entry, and what shares its frame.
+const maxPeerFrameBytes = wire.MaxMessageBytes + 8<<20
 
 // ServePeer serves a connection from another node until it ends, and closes it.
 func (n *Node) ServePeer(conn net.Conn, from shardmap.NodeID, purpose wire.Purpose) {
@@ -23,47 +20,87 @@ func (n *Node) ServePeer(conn net.Conn, from shardmap.NodeID, purpose wire.Purpo
 		n.servePages(conn)
 		return
 	}
-	var l *link
-	n.mu.Lock()
-	if !n.closed && socket.LimitUnacknowledged(conn, linkTimeout) == nil {
-		l = n.link(linkKey{from, purpose})
-		l.offer(conn, false)
-	}
-	n.mu.Unlock()
-	if l == nil {
+	if socket.LimitUnacknowledged(conn, linkTimeout) != nil {
 		_ = conn.Close()
 		return
 	}
-	l.receive(conn)
+	stream, err := detachPeer(conn)
+	if err != nil {
+		return
+	}
+	var l *link
+	n.mu.Lock()
+	if !n.closed {
+		l = n.link(linkKey{from, purpose})
+		l.offer(stream, false)
+	}
+	n.mu.Unlock()
+	if l == nil {
+		_ = stream.Close()
+		return
+	}
+	l.receive(stream)
 }
 
-// receive steps the host with each frame until the connection ends, and closes it.
-func (l *link) receive(conn net.Conn) {
-	n := l.node
-	defer n.closeWithNode(conn)()
-	defer l.forget(conn)
-	in := wire.NewReader(conn, maxPeerFrameBytes)
-	frames := make([]host.Frame, framesPerStep)
-	for {
-		count := 0
-		for count == 0 || count < len(frames) && in.Buffered() {
-			data, err := in.Next()
-			if err != nil {
-				return
-			}
-			f := &frames[count]
-			f.From, f.To = l.to, n.config.Self
-			// The host keeps the entries, so they can't stay in the reader's buffer.
-			if err := f.Decode(bytes.Clone(data)); err != nil {
-				n.log.Warn("a peer sent a malformed frame", "peer", n.shards.Load().Name(l.to))
-				return
-			}
-			count++
-		}
-		n.step(func(h *host.Host) {
-			for i := range count {
-				h.Receive(&frames[i])
-			}
-		})
+// detachPeer closes the connection if it fails.
+func detachPeer(conn net.Conn) (*socket.Stream, error) {
+	stream, err := socket.Detach(conn)
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
 	}
+	stream.DelayAcks()
+	return stream, nil
+}
+
+// peerConn is the receiving half of a connection to another node.
+type peerConn struct {
+	readState
+	link *link
+	in   *wire.Reader
+}
+
+// receive has the loops read a connection until it ends, and then closes it.
+func (l *link) receive(stream *socket.Stream) {
+	loops := &l.node.loops
+	defer stream.Close()
+	defer l.forget(stream)
+	p := &peerConn{readState: readState{stream: stream, returned: newSignal()}, link: l, in: wire.NewReader(stream, maxPeerFrameBytes)}
+	if loops.poller.Add(stream, p) == nil {
+		loops.awaitReturn(&p.readState)
+		loops.poller.Remove(stream)
+	}
+}
+
+func (p *peerConn) joinQueue(l *loop) { l.peers = append(l.peers, p) }
+
+// receive puts the frames that have arrived into the host's inbox.
+func (p *peerConn) receive() {
+	n := p.link.node
+	p.allow(linkWriteBytes)
+	for {
+		data, err := p.in.Next()
+		if err != nil {
+			p.ended = !errors.Is(err, socket.ErrNotReady)
+			return
+		}
+		f := n.inbox.newFrame()
+		f.From, f.To = p.link.to, n.config.Self
+		// The host keeps the entries, so they can't stay in the reader's buffer.
+		if err := f.Decode(bytes.Clone(data)); err != nil {
+			n.log.Warn("a peer sent a malformed frame", "peer", n.shards.Load().Name(p.link.to))
+			p.ended = true
+			return
+		}
+		n.inbox.addFrame(f)
+	}
+}
+
+// leavesLoop reports false if the loop is to read the connection again.
+func (p *peerConn) leavesLoop() bool {
+	if p.ended {
+		p.returned.raise()
+		return true
+	}
+	return p.release()
 }

@@ -5,11 +5,9 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Placement is a group's committed voters, and the position of the entry that named them.
@@ -47,13 +45,7 @@ func (n *Node) Status() admin.Report {
 	for _, p := range from.Peers {
 		r.Peers = append(r.Peers, admin.PeerReport{ID: p.ID, SilentMs: p.Silent.Milliseconds(), ClockAheadMs: p.ClockAheadMs})
 	}
-	for _, e := range n.hot.hottest() {
-		entity, key := codec.DescribeKey(n.shards.Load().Schema, []byte(e.key))
-		r.Hottest = append(r.Hottest, admin.HotEntity{
-			Entity: entity, Key: key, Shard: e.shard, UpdatesPerSecond: e.perSecond,
-			PushedBack: flow.IsHot(e.share) && n.writes.refusesHot(e.shard),
-		})
-	}
+	r.Hottest = n.server.Hottest()
 	return r
 }
 

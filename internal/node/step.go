@@ -1,34 +1,158 @@
 package node
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
 )
 
-// step gives the host some input and passes its output on. Nothing in it blocks.
-// It reports false if the node has stopped.
+// inbox holds the loops' inputs to the host until its next step. So a loop never waits for the host's lock.
+type inbox struct {
+	filled atomic.Bool
+
+	mu sync.Mutex
+	inputs
+	// spare are frames that the host has finished with.
+	spare []*host.Frame
+}
+
+type inputs struct {
+	frames  []*host.Frame
+	applied []*store.Task
+}
+
+func (b *inbox) newFrame() *host.Frame {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	last := len(b.spare) - 1
+	if last < 0 {
+		return new(host.Frame)
+	}
+	f := b.spare[last]
+	b.spare = b.spare[:last]
+	return f
+}
+
+func (b *inbox) addFrame(f *host.Frame) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.frames = append(b.frames, f)
+	b.filled.Store(true)
+}
+
+func (b *inbox) addApplied(tasks []*store.Task) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.applied = append(b.applied, tasks...)
+	b.filled.Store(true)
+}
+
+// exchange takes the inputs that wait, and gives back those of the last step.
+func (b *inbox) exchange(used inputs) inputs {
+	const maxSpareFrames = 32
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.spare = append(b.spare, used.frames[:min(len(used.frames), maxSpareFrames-len(b.spare))]...)
+	taken := b.inputs
+	b.inputs = inputs{slices.Delete(used.frames, 0, len(used.frames)), slices.Delete(used.applied, 0, len(used.applied))}
+	b.filled.Store(false)
+	return taken
+}
+
+// stepDue returns when the host next needs a step. While one is under way, whoever runs it sees to the next.
+func (n *Node) stepDue() flow.Instant {
+	switch {
+	case n.stepping.Load():
+		return now().Mono + stuckAfter
+	case n.inbox.filled.Load() || n.server.WantsStep():
+		return 0
+	}
+	return flow.Instant(n.tickAt.Load())
+}
+
+// stepIfDue is a loop's way to step the host. It does nothing while another goroutine does.
+func (n *Node) stepIfDue() {
+	if n.stepDue() <= now().Mono && n.mu.TryLock() {
+		n.stepAndUnlock(nil)
+	}
+}
+
+// step gives the host some input from a goroutine other than a loop. It reports false if the node has stopped.
 func (n *Node) step(input func(*host.Host)) bool {
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	defer n.wakeLoop()
+	return n.stepAndUnlock(input)
+}
+
+// stepAndUnlock runs one step, and then sends its frames outside the lock. Nothing in it blocks.
+func (n *Node) stepAndUnlock(input func(*host.Host)) bool {
 	if n.closed {
+		n.mu.Unlock()
 		return false
 	}
-	at := now()
-	n.host.Advance(at)
-	input(n.host)
-	n.proposeRound(at.Mono)
-	out := n.host.Flush()
+	n.stepping.Store(true)
+	n.inputs = n.inbox.exchange(n.inputs)
+	at, h := now(), n.host // read after the inputs arrived
+	h.Advance(at)
+	n.feed(h)
+	if input != nil {
+		input(h)
+	}
+	if at.Mono >= flow.Instant(n.tickAt.Load()) {
+		n.tick(h)
+	}
+	n.server.Step(h, at.Mono, n.tasks.backlog(at.Mono))
+	var space [16]*link
+	links := n.carryOut(at.Mono, h.Flush(), space[:0])
+	n.stepping.Store(false)
+	n.mu.Unlock()
+	for _, l := range links {
+		l.flush(false)
+	}
+	return true
+}
 
-	n.tasks.push(at.Mono, out.Tasks)
-	n.send(out.Frames)
+func (n *Node) feed(h *host.Host) {
+	for _, f := range n.inputs.frames {
+		h.Receive(f)
+	}
+	applied := n.inputs.applied
+	h.Prefetch(len(applied), func(i int) shardmap.ShardID { return applied[i].Group })
+	for _, t := range applied {
+		h.Applied(t)
+	}
+}
+
+func (n *Node) tick(h *host.Host) {
+	n.pressure = n.pressure.Next(n.pool.Used(), n.config.MemoryBudget)
+	h.SetRoom(host.Room{Memory: n.pressure, DiskFull: n.store.Space().Full})
+	h.Tick()
+}
+
+// carryOut queues what a step asks for, and appends the links that the caller is to flush.
+func (n *Node) carryOut(at time.Duration, out *host.Output, links []*link) []*link {
+	n.tasks.push(at, out.Tasks)
+	for _, f := range out.Frames {
+		if l, mustFlush := n.enqueue(f); mustFlush {
+			links = append(links, l)
+		}
+	}
 	if out.Sync {
 		n.syncDue.raise()
 	}
+	n.server.Stepped(at, out)
 	for _, token := range out.Abandoned {
-		token.(waiter).fail(n, wire.Reply{Status: wire.Unknown, Body: []byte("the primary changed, or ran out of disk, before the write was known to be saved")})
-	}
-	if len(out.Changed) > 0 {
-		n.readHolder.viewsChanged()
+		if call, ok := token.(adminCall); ok {
+			call.fail(wire.Reply{Status: wire.Unknown, Body: []byte(serve.Abandoned)})
+		}
 	}
 	for _, f := range out.Fetches {
 		n.goroutines.Go(func() { n.fetch(f) })
@@ -39,33 +163,6 @@ func (n *Node) step(input func(*host.Host)) bool {
 	if out.NewerMap != 0 {
 		n.config.OnNewerMap(out.NewerMap)
 	}
-	if out.TickAt != n.tickAt {
-		n.tickAt = out.TickAt
-		n.timer.Reset(out.TickAt - at.Mono)
-	}
-	return true
-}
-
-// runTimer steps the host when that has asked for it, or when writes have begun to gather.
-func (n *Node) runTimer() {
-	defer n.timer.Stop()
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-n.timer.C:
-			n.tick()
-		case <-n.stepDue:
-			n.step(func(*host.Host) {})
-		}
-	}
-}
-
-func (n *Node) tick() {
-	n.step(func(h *host.Host) {
-		n.tickAt = 0
-		n.pressure = n.pressure.Next(n.pool.Used(), n.config.MemoryBudget)
-		h.SetRoom(host.Room{Memory: n.pressure, DiskFull: n.store.Space().Full})
-		h.Tick()
-	})
+	n.tickAt.Store(int64(out.TickAt))
+	return links
 }

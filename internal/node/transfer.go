@@ -120,3 +120,11 @@ func (n *Node) sendCheckpoint(group shardmap.ShardID, out io.Writer) error {
 	}
 	return err
 }
+
+func writeWithin(conn net.Conn, data []byte, limit time.Duration) error {
+	if err := conn.SetWriteDeadline(time.Now().Add(limit)); err != nil {
+		return err
+	}
+	_, err := conn.Write(data)
+	return err
+}

@@ -44,7 +44,7 @@ func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
 		return api.Errorf(api.CodeOverloaded, "%s has %d clients already", m.self.Name, m.maxConnections)
 	}
 	if conn, err := wire.Accept(w); err == nil {
-		m.node.ServeClient(conn, wire.RulesIn(r.Header, wire.HeaderNewestRules), m.auth.rights(r), m.commandAuditor(r))
+		m.node.ServeClient(conn, m.auth.rights(r), m.commandAuditor(r))
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func (n *fencedNode) closedToTheFirstRelease() bool {
 func TestARaisedFenceSpreadsBeforeAnyEntryCan(t *testing.T) {
 	a, b, c := newFencedNode(t), newFencedNode(t), newFencedNode(t)
 	firstRelease := listen(t, func(w http.ResponseWriter, _ *http.Request) {
-		if conn, err := wire.Accept(w); err == nil {
+		if conn, err := wire.AcceptRequiring(w, codec.RulesV1); err == nil {
 			echo(conn)
 		}
 	})

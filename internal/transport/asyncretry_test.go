@@ -22,7 +22,7 @@ func startUpgraded(t *testing.T) (*fakeCluster, *transport.Client) {
 func checkWhileCongested(t *testing.T, f *fakeCluster, client *transport.Client, checks int) (<-chan api.Result, *atomic.Int64) {
 	results, refusals := make(chan api.Result, 2*checks), new(atomic.Int64)
 	f.setScript(func(x *exchange) bool {
-		if x.Kind != wire.KindWrite {
+		if x.Kind != kindWrite {
 			return false
 		}
 		refusals.Add(1)

@@ -90,9 +90,9 @@ func TestAnswersComeWithTheSaveOnlyIfTheyIncludeIt(t *testing.T) {
 				var reads, writes int
 				f.setScript(func(x *exchange) bool {
 					switch x.Kind {
-					case wire.KindRead:
+					case kindRead:
 						reads++
-					case wire.KindWrite:
+					case kindWrite:
 						writes++
 						return writes == 1 && c.firstWrite(x)
 					}
@@ -143,7 +143,7 @@ func TestAnEventThatIsNotSavedGetsNoAnswers(t *testing.T) {
 			ctx := t.Context()
 			if want != "rejected too_late" {
 				ctx = briefly(t)
-				f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
+				f.setScript(func(x *exchange) bool { return x.Kind == kindWrite })
 			}
 			result, err := client.Check(ctx, check)
 			wantResults(t, []api.Result{*result.Result}, want)

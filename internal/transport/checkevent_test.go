@@ -14,7 +14,6 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
-	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -285,7 +284,7 @@ func TestAWriteThatWaitsForItsCommitDrawsNoPings(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
 		f := startFake(t, fakeOptions{nodes: 3, shards: 3, rules: codec.RulesV2})
 		client := f.dial(t, transport.Config{})
-		f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite })
+		f.setScript(func(x *exchange) bool { return x.Kind == kindWrite })
 		check, _ := savingAfter(attempt("e1", "c1"), "c1")
 		check.Read = api.ReadAnyFresh
 		if _, err := client.Check(t.Context(), check); err != nil {

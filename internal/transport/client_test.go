@@ -126,7 +126,7 @@ func TestCloseEndsCallsAndGoroutines(t *testing.T) {
 		check.Event = &event
 		client.CheckAsync(t.Context(), check, func(_ api.CheckResult, err error) { ended <- err })
 		wait := recordLater(t, client, event)
-		eventually(t, "both dispatchers are connected", func() bool { return client.Stats().Connections >= 2 })
+		eventually(t, "all three calls are sent", func() bool { return client.Stats().Connections > 0 && client.Stats().Requests == 3 })
 
 		if err := client.Close(); err != nil {
 			t.Fatal(err)

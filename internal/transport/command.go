@@ -2,9 +2,8 @@ package transport
 
 import (
 	"context"
-	"slices"
 
-	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -26,8 +25,8 @@ func (c *Client) Submit(ctx context.Context, shard int, command []byte) ([]codec
 	if err := c.checkShard(shard); err != nil {
 		return nil, err
 	}
-	if len(command) > maxCallBytes {
-		return nil, api.Errorf(api.CodeTooLarge, "the command takes more than %d MiB", maxCallBytes>>20)
+	if len(command) > client.MaxCallBytes {
+		return nil, api.Errorf(api.CodeTooLarge, "the command takes more than %d MiB", client.MaxCallBytes>>20)
 	}
 	outcomes, err := c.submit(ctx, []int{shard}, command)
 	if err != nil {
@@ -57,7 +56,7 @@ func (c *Client) command(ctx context.Context, encode encoder) error {
 	isFinal := func(error) bool { return last != errSchemaDiffers }
 	return retry.Every(awaitedRefreshGap, isFinal).Until(ctx, func(ctx context.Context) error {
 		if last != nil {
-			_ = c.directory.refresh(ctx, true) // if it fails, so does this try
+			_ = c.refresh(ctx, true) // if it fails, so does this try
 		}
 		last = c.tryCommand(ctx, encode)
 		if last != nil {
@@ -94,47 +93,43 @@ func (c *Client) tryCommand(ctx context.Context, encode encoder) *api.Error {
 
 // submit sends one command to each of the shards.
 func (c *Client) submit(ctx context.Context, shards []int, command []byte) ([]codec.Outcome, *api.Error) {
-	finished := make(chan struct{})
-	w := &writeCall{writer: c.writes, done: callback[[]api.Result](func([]api.Result, error) { close(finished) })}
-	var err *api.Error
-	w.call, err = c.newCall(ctx, w)
-	if err != nil {
+	var call *client.Write
+	_, _ = await(ctx, c, &c.recordWaiters, func(options client.Options, done client.Receiver[[]api.Result]) client.Call { // Outcomes has the error
+		call = client.NewCommand(options, shards, command, done)
+		return call
+	})
+	return call.Outcomes()
+}
+
+// ErrWrongSchema is client.ErrWrongSchema, which Query returns.
+var ErrWrongSchema = client.ErrWrongSchema
+
+// Query has a shard's primary answer an encoded query, and returns the answer's bytes. It serves Lately's own tools,
+// and tries until ctx ends.
+func (c *Client) Query(ctx context.Context, shard int, query []byte) ([]byte, error) {
+	if err := c.checkShard(shard); err != nil {
 		return nil, err
 	}
-	var batches []*batch
-	for _, shard := range shards {
-		b := c.writes.newBatch(shard, w.only)
-		// A consumer has many commands under way, and no caller is blocked on one.
-		b.command, b.urgent = append(b.command, command...), !codec.KindOf(command).FromConsumer()
-		if !b.urgent {
-			b.replyWithin = flow.NodeDeadline
-		}
-		b.members, w.updates = slices.Grow(b.members, codec.Count(command)), slices.Grow(w.updates, codec.Count(command))
-		for range codec.Count(command) {
-			b.members, w.updates = append(b.members, member{w, len(w.updates)}), append(w.updates, update{})
-		}
-		batches = append(batches, b)
+	if len(query) > client.MaxCallBytes {
+		return nil, api.Errorf(api.CodeTooLarge, "the query takes more than %d MiB", client.MaxCallBytes>>20)
 	}
-	c.writes.sendUnshared(w, batches)
-	<-finished
+	result, err := c.queryPrimary(ctx, shard, query)
+	return result.Answer, err
+}
 
-	outcomes := make([]codec.Outcome, len(w.updates))
-	for i, u := range w.updates {
-		if u.err != nil {
-			return nil, u.err
-		}
-		outcomes[i] = u.outcome
-	}
-	return outcomes, nil
+func (c *Client) queryPrimary(ctx context.Context, shard int, query []byte) (client.QueryResult, error) {
+	return await(ctx, c, &c.queryWaiters, func(options client.Options, done client.Receiver[client.QueryResult]) client.Call {
+		return client.NewQuery(options, shard, query, done)
+	})
 }
 
 // withFreshSchema calls f, and again after refreshing the map if f refuses.
 func (c *Client) withFreshSchema(ctx context.Context, f func(*codec.Codec) *api.Error) *api.Error {
-	if f(c.directory.view().codec) == nil {
+	if f(c.directory.view().Codec) == nil {
 		return nil
 	}
-	_ = c.directory.refresh(ctx, true) // f's own refusal says more
-	return f(c.directory.view().codec)
+	_ = c.refresh(ctx, true) // f's own refusal says more
+	return f(c.directory.view().Codec)
 }
 
 // withTimeout applies Config.Timeout to a call of several steps.

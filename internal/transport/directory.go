@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -28,29 +29,15 @@ const (
 	refreshTimeout      = 2 * time.Second
 )
 
-// nodeBits leaves room for the large step that each recovery adds to an epoch.
-const nodeBits = 22
-
-// view is one version of the map, with the codec of its schema.
-type view struct {
-	*shardmap.Map
-	codec *codec.Codec
-}
-
-// directory knows where things are: the map, which comes from any node, and
-// each shard's primary, which only replies reveal.
+// directory keeps the cluster's map, which it fetches from any node.
 type directory struct {
 	seeds      []string
 	httpClient jsonhttp.Client
+	current    atomic.Pointer[client.View]
+	wake       chan struct{}
 
-	current   atomic.Pointer[view]
-	primaries []atomic.Uint64 // by shard: the epoch, then the node in nodeBits
-
-	wake      chan struct{}
-	suggested atomic.Bool
-	mu        sync.Mutex
-	waiters   []func() (after func())
-	announced uint64 // the newest version that a node has told of
+	mu     sync.Mutex
+	wanted client.Refresh
 }
 
 func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) {
@@ -59,99 +46,68 @@ func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) 
 		d.httpClient.Close()
 		return nil, typedError(err)
 	}
-	d.primaries = make([]atomic.Uint64, len(d.view().Shards))
 	return d, nil
 }
 
-func (d *directory) view() *view { return d.current.Load() }
+func (d *directory) view() *client.View { return d.current.Load() }
 
-// primary returns the best guess at a shard's primary.
-func (d *directory) primary(v *view, shard shardmap.ShardID) shardmap.NodeID {
-	if node := shardmap.NodeID(d.primaries[shard].Load() & (1<<nodeBits - 1)); node != 0 {
-		return node
-	}
-	return v.Shards[shard].Want[0]
-}
-
-// learn takes a node's word for who leads a shard, unless a later epoch is known.
-func (d *directory) learn(shard shardmap.ShardID, primary shardmap.NodeID, epoch uint64) {
-	next := epoch<<nodeBits | uint64(primary)
-	for primary != 0 {
-		known := d.primaries[shard].Load()
-		if known == next || known>>nodeBits > next>>nodeBits || d.primaries[shard].CompareAndSwap(known, next) {
-			return
-		}
-	}
-}
-
-// suggestRefresh notes a sign that the map is stale.
-func (d *directory) suggestRefresh() {
-	if !d.suggested.Swap(true) {
+// request notes a reason to refresh the map. It doesn't block.
+func (d *directory) request(why client.Refresh) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	was := d.wanted
+	d.wanted = client.Refresh{Awaited: was.Awaited || why.Awaited, Suggested: was.Suggested || why.Suggested, Announced: max(was.Announced, why.Announced)}
+	if d.wanted != was {
 		signal(d.wake)
 	}
 }
 
-// suggestVersion notes that the map has reached a version. A node says so only once, and a refresh may ask another
-// that is behind, so refreshes go on until one brings that version.
-func (d *directory) suggestVersion(version uint64) {
+// takeIfDue returns how long the next refresh must still wait. If it needn't, it takes the reasons for it. A node
+// announces a version only once, and a refresh may ask another that is behind, so refreshes go on until one brings it.
+func (d *directory) takeIfDue(sinceLast, routine time.Duration) (wait time.Duration, awaited bool) {
 	d.mu.Lock()
-	d.announced = max(d.announced, version)
-	d.mu.Unlock()
-	signal(d.wake)
+	defer d.mu.Unlock()
+	gap, awaited := routine, d.wanted.Awaited
+	if awaited {
+		gap = awaitedRefreshGap
+	} else if d.wanted.Suggested || d.wanted.Announced > d.view().Version {
+		gap = suggestedRefreshGap
+	}
+	if sinceLast >= gap {
+		d.wanted.Awaited, d.wanted.Suggested = false, false
+	}
+	return gap - sinceLast, awaited
 }
 
-// beforeRefresh asks for a refresh soon. It calls f before that begins, and
-// f's result once it has succeeded or failed.
-func (d *directory) beforeRefresh(f func() (after func())) {
-	d.mu.Lock()
-	d.waiters = append(d.waiters, f)
-	d.mu.Unlock()
-	signal(d.wake)
-}
-
-// run refreshes the map, one request at a time however many calls want it.
-func (d *directory) run(ctx context.Context) {
+// runRefresher refreshes the map until the client is closed, one request at a time however many calls want it.
+func (c *Client) runRefresher() {
+	d, ctx := c.directory, c.lifetime
 	defer d.httpClient.Close()
 	routine := routineRefreshGap - rand.N(routineRefreshGap/2) // so that clients which start together don't ask together
 	for last := now(); ctx.Err() == nil; {
-		d.mu.Lock()
-		gap := routine
-		if len(d.waiters) > 0 {
-			gap = awaitedRefreshGap
-		} else if d.suggested.Load() || d.announced > d.view().Version {
-			gap = suggestedRefreshGap
-		}
-		if left := last + gap - now(); left > 0 {
-			d.mu.Unlock()
+		wait, awaited := d.takeIfDue(now()-last, routine)
+		if wait > 0 {
 			select {
-			case <-time.After(left):
+			case <-time.After(wait):
 			case <-d.wake:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		waiters := d.waiters
-		d.waiters = nil
-		d.mu.Unlock()
-
-		var afterwards []func()
-		for _, f := range waiters {
-			afterwards = append(afterwards, f())
-		}
-		d.suggested.Store(false)
 		last = now()
+		c.lock(last).BeginRefresh()
+		c.unlock(thisGoroutine)
 		attempt, cancel := context.WithTimeout(ctx, refreshTimeout)
-		_ = d.refresh(attempt, len(waiters) > 0) // an old map still works, and whoever needs a newer one asks again
+		_ = c.refresh(attempt, awaited) // an old map still works, and whoever needs a newer one asks again
 		cancel()
-		for _, f := range afterwards {
-			f()
-		}
+		c.lock(now()).EndRefresh()
+		c.unlock(thisGoroutine)
 	}
 }
 
-// refresh fetches and merges the changes since the present view.
-func (d *directory) refresh(ctx context.Context, newest bool) *api.Error {
-	return typedError(d.fetch(ctx, newest))
+// refresh fetches the changes since the present view. With newest, it asks the node that hears of a change first.
+func (c *Client) refresh(ctx context.Context, newest bool) *api.Error {
+	return typedError(c.directory.fetch(ctx, newest))
 }
 
 func (d *directory) fetch(ctx context.Context, newest bool) error {
@@ -222,7 +178,7 @@ func (d *directory) post(ctx context.Context, path string, request, reply any) *
 func (d *directory) merge(delta *shardmap.Delta) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var old view
+	var old client.View
 	if v := d.view(); v != nil {
 		old = *v
 	}
@@ -233,9 +189,9 @@ func (d *directory) merge(delta *shardmap.Delta) error {
 	case old.Map != nil && len(merged.Shards) != len(old.Shards):
 		return errors.New("the number of shards has changed")
 	}
-	next := &view{Map: merged, codec: old.codec}
+	next := &client.View{Map: merged, Codec: old.Codec}
 	if old.Map == nil || merged.Schema != old.Schema {
-		next.codec = codec.New(merged.Schema, merged.Secret, len(merged.Shards))
+		next.Codec = codec.New(merged.Schema, merged.Secret, len(merged.Shards))
 	}
 	d.current.Store(next)
 	return nil

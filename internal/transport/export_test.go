@@ -12,16 +12,15 @@ func init() {
 }
 
 // PendingBytes returns what unfinished requests are charged, for leak checks.
-func (c *Client) PendingBytes() (bytes int) {
-	for _, d := range []*dispatcher{c.reads, c.writes.dispatcher} {
-		d.mu.Lock()
-		bytes += d.pending + d.sent + len(d.backingOff)
-		d.mu.Unlock()
-	}
-	return bytes
+func (c *Client) PendingBytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.Pending()
 }
 
 // GuessPrimary returns the node that the client would ask first.
 func (c *Client) GuessPrimary(shard shardmap.ShardID) shardmap.NodeID {
-	return c.directory.primary(c.directory.view(), shard)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.Primary(shard)
 }

@@ -22,7 +22,7 @@ func TestChecksGoOnWhileThePrimaryIsDown(t *testing.T) {
 		"killed": (*fakeNode).kill,
 		"frozen": (*fakeNode).freeze,
 		"holding reads for want of a lease": func(n *fakeNode) {
-			n.cluster.setScript(func(x *exchange) bool { return x.node == n && (x.Kind == wire.KindRead || x.refuse(wire.Unknown)) })
+			n.cluster.setScript(func(x *exchange) bool { return x.node == n && (x.Kind == kindRead || x.refuse(wire.Unknown)) })
 		},
 		"cut off from its peers": func(n *fakeNode) {
 			n.cluster.setScript(func(x *exchange) bool { return x.node == n && x.refuse(wire.Unavailable) })
@@ -173,7 +173,7 @@ func TestRandomFaultsCostOnlyTime(t *testing.T) {
 			return true
 		case 1:
 			x.serve()
-			return x.Kind != wire.KindWrite || x.reply.Status != wire.OK || x.refuse(wire.Unknown)
+			return x.Kind != kindWrite || x.reply.Status != wire.OK || x.refuse(wire.Unknown)
 		case 2, 3, 4:
 			return x.refuse(wire.Unavailable)
 		case 5:

@@ -66,12 +66,26 @@ type fakeNode struct {
 	conns   map[net.Conn]bool
 }
 
-// exchange is one request at one node.
+type exchangeKind int
+
+const (
+	kindPing exchangeKind = iota
+	kindRead
+	kindWrite
+)
+
+// exchange is one read or write at one node. An operation that saves the event of its query is a write, and then a read.
 type exchange struct {
-	wire.Request
-	node   *fakeNode
-	reply  *wire.Reply // nil for none
-	hangUp bool
+	wire.Op
+	Kind exchangeKind
+	Tag  uint64
+	// Body is the query of a read, or the command of a write.
+	Body []byte
+	// withReads says that its connection has carried reads.
+	withReads bool
+	node      *fakeNode
+	reply     *wire.Reply // nil for none
+	hangUp    bool
 }
 
 type fakeOptions struct {
@@ -307,36 +321,34 @@ func (n *fakeNode) serve(conn net.Conn) {
 	defer f.locked(func() { delete(n.conns, conn) })
 	defer conn.Close()
 	var out []byte
-	var announced uint64
+	withReads := false
+	told := toldNews{epochs: map[shardmap.ShardID]uint64{}}
 	for reader := wire.NewReader(conn, wire.MaxMessageBytes); ; {
 		message, err := reader.Next()
 		if err != nil {
 			return
 		}
-		x := exchange{node: n}
-		x.Request, err = wire.ParseRequest(message)
-		if err != nil {
-			panic(err)
-		}
-		n.lockAwake()
-		switch {
-		case n.dead:
-			x.hangUp = true
-		case x.Kind == wire.KindPing:
-			x.reply = &wire.Reply{Tag: x.Tag}
-			n.pings++
-		case f.script == nil || !f.script(&x):
-			x.serve()
-		}
-		if changed := f.shardMap.NodesChanged(); changed > announced {
-			announced, out = changed, wire.AppendReply(out, wire.Reply{Tag: wire.TagNodesChanged, Position: changed})
-		}
-		f.mu.Unlock()
-		if x.hangUp {
-			return
-		}
-		if x.reply != nil {
-			out = wire.AppendReply(out, *x.reply)
+		for _, x := range n.exchangesOf(message) {
+			withReads = withReads || x.Kind == kindRead
+			x.withReads = withReads
+			n.lockAwake()
+			switch {
+			case n.dead:
+				x.hangUp = true
+			case x.Kind == kindPing:
+				x.reply = &wire.Reply{Tag: x.Tag}
+				n.pings++
+			case f.script == nil || !f.script(&x):
+				x.serve()
+			}
+			out = n.appendNews(out, &told)
+			f.mu.Unlock()
+			if x.hangUp {
+				return
+			}
+			if x.reply != nil {
+				out = wire.AppendReply(out, *x.reply)
+			}
 		}
 		if !reader.Buffered() && len(out) > 0 {
 			if _, err := conn.Write(out); err != nil {
@@ -345,6 +357,58 @@ func (n *fakeNode) serve(conn net.Conn) {
 			out = out[:0]
 		}
 	}
+}
+
+func (n *fakeNode) exchangesOf(message []byte) (exchanges []exchange) {
+	var request wire.Request
+	if err := request.Open(message); err != nil {
+		panic(err)
+	}
+	for request.More() {
+		var op wire.Op
+		if err := request.Next(&op); err != nil {
+			panic(err)
+		}
+		write := exchange{Op: op, node: n, Kind: kindWrite, Tag: op.AckTag, Body: op.Command}
+		read := exchange{Op: op, node: n, Kind: kindRead, Tag: op.AnswerTag, Body: op.Query}
+		switch {
+		case op.SavesEvent:
+			write.Asks, write.Body = false, codec.AppendCommandOfQuery(nil, op.Query, op.Salt)
+			exchanges = append(exchanges, write, read)
+		case op.Writes():
+			exchanges = append(exchanges, write)
+		case op.Asks:
+			exchanges = append(exchanges, read)
+		default:
+			exchanges = append(exchanges, exchange{node: n, Tag: op.AnswerTag})
+		}
+	}
+	return exchanges
+}
+
+// toldNews is what a connection has been told of: the last change to the nodes, and each shard's epoch.
+type toldNews struct {
+	nodes  uint64
+	epochs map[shardmap.ShardID]uint64
+}
+
+func (n *fakeNode) appendNews(out []byte, told *toldNews) []byte {
+	f := n.cluster
+	if changed := f.shardMap.NodesChanged(); changed > told.nodes {
+		told.nodes = changed
+		out = wire.AppendReply(out, wire.Reply{Tag: wire.TagNodesChanged, Position: changed})
+	}
+	var body []byte
+	for i, s := range f.shards {
+		if shard := shardmap.ShardID(i); s.epoch > max(told.epochs[shard], 1) && f.shardMap.Shards[i].Holds(n.id) {
+			told.epochs[shard] = s.epoch
+			body = wire.Leadership{Shard: shard, Primary: s.primary, Epoch: s.epoch}.Append(body)
+		}
+	}
+	if body != nil {
+		out = wire.AppendReply(out, wire.Reply{Tag: wire.TagPrimaries, Body: body})
+	}
+	return out
 }
 
 func (x *exchange) refuse(status wire.Status) bool {
@@ -360,11 +424,11 @@ func (x *exchange) serve() {
 	leads, holds := s.primary == x.node.id, f.shardMap.Shards[x.Shard].Holds(x.node.id)
 	x.refuse(wire.OK)
 	switch {
-	case x.Kind == wire.KindWrite && leads:
+	case x.Kind == kindWrite && leads:
 		x.reply.Body = f.apply(s, x.Body)
 		x.answerAlong()
 		return
-	case x.Kind == wire.KindWrite || !holds || leads == (x.Mode == wire.Secondary) && x.Mode != wire.Quorum:
+	case x.Kind == kindWrite || !holds || leads == (x.Mode == wire.Secondary) && x.Mode != wire.Quorum:
 		x.reply.Status = wire.NotPrimary
 		return
 	case len(x.Body) == 0:
@@ -383,7 +447,7 @@ func (x *exchange) serve() {
 
 // answerAlong adds the answer to a write's query, if it has one.
 func (x *exchange) answerAlong() {
-	if f := x.node.cluster; x.Query != nil {
+	if f := x.node.cluster; x.Asks {
 		x.reply.Body, _, _ = f.shards[x.Shard].engine.Read(x.reply.Body, x.Query, f.now())
 	}
 }
@@ -394,7 +458,7 @@ func (x *exchange) pushBack(key string) bool {
 	for encoded := range codec.Keys(x.Body) {
 		hot = append(hot, bytes.HasSuffix(encoded, []byte(key)))
 	}
-	if x.Kind != wire.KindWrite || !slices.Contains(hot, true) {
+	if x.Kind != kindWrite || !slices.Contains(hot, true) {
 		return false
 	}
 	var served []byte

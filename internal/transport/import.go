@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -32,31 +34,10 @@ func (c *Client) Import(ctx context.Context, chunk api.Import) ([]api.Result, er
 	if err != nil && !err.Retryable {
 		return nil, err
 	}
-	return wait(func(done func([]api.Result, error)) {
-		w := &writeCall{writer: c.writes, events: chunk.Events, imported: &importCall{chunk, job.Recorded}, done: callback[[]api.Result](done)}
-		if err == nil {
-			w.call, err = c.newCall(ctx, w)
-		}
-		w.start(err)
+	return await(ctx, c, &c.recordWaiters, func(options client.Options, done client.Receiver[[]api.Result]) client.Call {
+		options.Failure = cmp.Or(options.Failure, err)
+		return client.NewImport(c.directory.view(), options, client.Import{Import: chunk, Recorded: job.Recorded}, done)
 	})
-}
-
-// importCall is what a writeCall knows of its chunk.
-type importCall struct {
-	api.Import
-	recorded time.Time // its job's
-}
-
-func (c *importCall) encoder(current *codec.Codec) (*codec.Encoder, *api.Error) {
-	chunk, err := current.NewChunk(&c.Import)
-	if err != nil {
-		return nil, err
-	}
-	// Trusting one clock alone, if it ran ahead, would lose events.
-	if !c.recorded.IsZero() && c.recorded.Before(time.Now().Add(time.Second)) {
-		chunk.SkipExpired(c.recorded)
-	}
-	return chunk.NewEncoder(), nil
 }
 
 // importJob is the catalog's record of a job.
@@ -81,13 +62,6 @@ func (c *Client) job(ctx context.Context, name string, before time.Time) (import
 			api.Quote(name), job.Before.UTC().Format(time.RFC3339Nano))
 	}
 	return *job, nil
-}
-
-func (c *writeCall) pastCutOff(event *api.Event) *api.Error {
-	if c.imported == nil || event.Time.UnixMilli() < c.imported.Before.UnixMilli() || api.CheckTime(event.Time) != nil {
-		return nil
-	}
-	return api.Errorf(api.CodeTooEarly, "time: is not before the job's cut-off, %s", c.imported.Before.UTC().Format(time.RFC3339Nano))
 }
 
 // MarkFilled declares that an import has filled objects such as "card.merchants"

@@ -27,14 +27,14 @@ func (c *Client) Locate(ctx context.Context, entity string, key ...string) (Loca
 	if err != nil {
 		return Location{}, err
 	}
-	read, err := c.readPrimary(ctx, shard, nil) // only a serving primary answers a read with no query
-	if err != nil {
-		return Location{}, err
+	read, failure := c.queryPrimary(ctx, shard, nil)
+	if failure != nil {
+		return Location{}, failure
 	}
 
-	_ = c.directory.refresh(ctx, false) // copies may have moved; if this fails, the old map is the best there is
+	_ = c.refresh(ctx, false) // copies may have moved; if this fails, the old map is the best there is
 	v := c.directory.view()
-	location := Location{Shard: shard, Epoch: read.epoch, Primary: read.primary, Secondaries: []string{}}
+	location := Location{Shard: shard, Epoch: read.Epoch, Primary: read.Primary, Secondaries: []string{}}
 	for _, id := range v.Shards[shard].Have {
 		if name := v.Name(id); name != location.Primary {
 			location.Secondaries = append(location.Secondaries, name)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/transport"
-	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -35,7 +34,7 @@ func streamBesideChecks(t *testing.T, client *transport.Client, stop func() bool
 func keepStreaming(t *testing.T, f *fakeCluster, client *transport.Client, then func(*exchange) bool) {
 	held := false
 	f.setScript(func(x *exchange) bool {
-		if x.Kind != wire.KindWrite {
+		if x.Kind != kindWrite {
 			return false
 		}
 		first := !held
@@ -46,7 +45,7 @@ func keepStreaming(t *testing.T, f *fakeCluster, client *transport.Client, then 
 	eventually(t, "the first write is held", func() (ok bool) { f.locked(func() { ok = held }); return ok })
 }
 
-func piggybacked(x *exchange) bool { return x.Tag&1 == 1 }
+func piggybacked(x *exchange) bool { return x.Kind == kindWrite && x.withReads }
 
 func TestSmallBatchesPiggybackOnReadsAndLeaveWithoutThem(t *testing.T) {
 	f, client := startThree(t)

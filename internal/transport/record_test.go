@@ -160,7 +160,7 @@ func TestABatchKeepsItsOrderThroughRetries(t *testing.T) {
 	f, client := startThree(t)
 	random := rand.New(rand.NewPCG(3, 4)) // a fixed cycle can fall in step with the retries, and fail them all
 	f.setScript(func(x *exchange) bool {
-		if x.Kind != wire.KindWrite {
+		if x.Kind != kindWrite {
 			return false
 		}
 		switch random.IntN(5) {
@@ -236,7 +236,7 @@ func TestACheckDoesNotWaitForABatch(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, fakeOptions{nodes: 3, shards: 12})
 	client := f.dial(t, transport.Config{Gather: time.Hour})
-	f.setScript(func(x *exchange) bool { return x.Kind == wire.KindWrite && !x.Urgent }) // never answered
+	f.setScript(func(x *exchange) bool { return x.Kind == kindWrite && !x.Urgent }) // never answered
 	recordLater(t, client, attempt("in flight", "c2"))
 	check, event := attemptsOf("c1"), attempt("e1", "c1")
 	check.Event = &event

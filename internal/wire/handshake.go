@@ -74,14 +74,13 @@ type Dialer struct {
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
-// Dial connects to node to at addr and upgrades the connection. It returns the
-// bare TCP or TLS connection, which outlives ctx.
-func (d *Dialer) Dial(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose) (net.Conn, error) {
-	conn, _, err := d.DialRequiring(ctx, addr, to, purpose, codec.RulesV1)
-	return conn, err
+// Dial connects to node to at addr and upgrades the connection. It returns the bare TCP or TLS connection, which
+// outlives ctx. To a client, a node names the newest rules that it knows, and a node of version 2 names lower ones.
+func (d *Dialer) Dial(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose) (net.Conn, codec.Rules, error) {
+	return d.DialRequiring(ctx, addr, to, purpose, codec.RulesV1)
 }
 
-// DialRequiring is Dial for a node that requires these rules of its peers. It also returns those that the peer requires.
+// DialRequiring is Dial for a node that requires these rules of its peers. It returns those that the peer requires.
 func (d *Dialer) DialRequiring(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose, ours codec.Rules) (net.Conn, codec.Rules, error) {
 	request, err := d.request(ctx, addr, to, purpose)
 	if err != nil {
@@ -97,7 +96,7 @@ func (d *Dialer) DialRequiring(ctx context.Context, addr string, to shardmap.Nod
 	if err != nil {
 		return nil, 0, err
 	}
-	conn := socket.Direct(raw)
+	conn := socket.Wrap(raw)
 	if d.TLS != nil {
 		config := d.TLS.Clone()
 		config.NextProtos = []string{"http/1.1"}
@@ -219,9 +218,9 @@ func nodeHeader(r *http.Request, name string) (shardmap.NodeID, error) {
 	return shardmap.NodeID(id), nil
 }
 
-// Accept completes the upgrade and returns the bare TCP or TLS connection,
+// Accept completes a client's upgrade and returns the bare TCP or TLS connection,
 // with no deadline. The caller closes it.
-func Accept(w http.ResponseWriter) (net.Conn, error) { return AcceptRequiring(w, codec.RulesV1) }
+func Accept(w http.ResponseWriter) (net.Conn, error) { return AcceptRequiring(w, codec.NewestRules) }
 
 // AcceptRequiring is Accept for a node that requires these rules of its peers.
 func AcceptRequiring(w http.ResponseWriter, ours codec.Rules) (net.Conn, error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"strconv"
-	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/varint"
@@ -13,22 +12,6 @@ import (
 
 // ErrMalformed reports a message that can't be decoded.
 var ErrMalformed = errors.New("malformed message")
-
-// Kind says what a request asks for.
-type Kind byte
-
-// The kinds of request.
-const (
-	KindRead Kind = iota + 1
-	KindWrite
-	// KindPing asks for an empty OK reply, at once and with any rights. It
-	// tells a silent node from one that is holding a request.
-	KindPing
-)
-
-// TagNodesChanged marks a reply to no request. It says that the cluster's nodes changed in the version of the map that
-// is its Position. It is never sent to a client of the first release.
-const TagNodesChanged = 1 << 33
 
 // Mode says which copy may answer a read.
 type Mode byte
@@ -126,50 +109,6 @@ type Read struct {
 	Query []byte
 }
 
-// MaxReplyWithin is the longest that a write can let its node hold the reply.
-const MaxReplyWithin = 100 * time.Millisecond
-
-// Write asks one shard's primary to log a command.
-type Write struct {
-	Tag     uint64
-	Shard   shardmap.ShardID
-	Urgent  bool // a caller is blocked on it: don't gather
-	Command []byte
-	// Query, of an urgent write, is asked as soon as the command is applied. If the
-	// primary can answer it at once, the answer follows the outcomes in the reply.
-	Query []byte
-	// ReplyWithin, of a write that isn't urgent, is how long after its arrival the node may still hold the reply
-	// for company. Only a cluster with RulesV2 takes one that isn't zero.
-	ReplyWithin time.Duration
-	// Counted marks the event of a check that saves after, which the node counts whether or not it takes the write.
-	Counted bool
-}
-
-// The options of a write.
-const (
-	writeGathered byte = iota
-	writeUrgent
-	writeThenAsk
-	// This and all higher options are a ReplyWithin, in milliseconds.
-	writeWithin
-
-	// writeCountedBit may be added to any of them.
-	writeCountedBit = 0x80
-)
-
-// Request is a decoded Read, Write or ping.
-type Request struct {
-	Kind        Kind
-	Tag         uint64
-	Shard       shardmap.ShardID
-	Mode        Mode          // of a read
-	Urgent      bool          // of a write
-	ReplyWithin time.Duration // of a write
-	Counted     bool          // of a write
-	Query       []byte        // of a write
-	Body        []byte        // the query or the command
-}
-
 // Reply answers the request with the same tag.
 type Reply struct {
 	Tag         uint64
@@ -193,82 +132,6 @@ type Reply struct {
 	// Membership, with RoleHalf, stands for the voters as the copy knows them.
 	Membership uint64
 	Body       []byte // if OK, the answer or one outcome an update; else a message for people
-}
-
-// AppendRead appends a whole frame.
-func AppendRead(dst []byte, r Read) []byte {
-	dst, start := beginRequest(dst, KindRead, byte(r.Mode), r.Tag, r.Shard)
-	return EndFrame(append(dst, r.Query...), start)
-}
-
-// AppendWrite appends a whole frame.
-func AppendWrite(dst []byte, w Write) []byte {
-	option := writeGathered
-	if len(w.Query) > 0 {
-		option = writeThenAsk
-	} else if w.Urgent {
-		option = writeUrgent
-	} else if ms := min(w.ReplyWithin, MaxReplyWithin).Milliseconds(); ms >= int64(writeWithin) {
-		option = byte(ms)
-	}
-	if w.Counted {
-		option |= writeCountedBit
-	}
-	dst, start := beginRequest(dst, KindWrite, option, w.Tag, w.Shard)
-	if len(w.Query) > 0 {
-		dst = append(binary.AppendUvarint(dst, uint64(len(w.Query))), w.Query...)
-	}
-	return EndFrame(append(dst, w.Command...), start)
-}
-
-// AppendPing appends a whole frame.
-func AppendPing(dst []byte, tag uint64) []byte {
-	return EndFrame(beginRequest(dst, KindPing, 0, tag, 0))
-}
-
-func beginRequest(dst []byte, kind Kind, option byte, tag uint64, shard shardmap.ShardID) (out []byte, start int) {
-	dst, start = BeginFrame(dst)
-	dst = append(dst, byte(kind), option)
-	dst = binary.AppendUvarint(dst, tag)
-	return binary.AppendUvarint(dst, uint64(shard)), start
-}
-
-// ParseRequest decodes a message from Reader.Next. Body is a view of it.
-func ParseRequest(message []byte) (Request, error) {
-	if len(message) < 2 {
-		return Request{}, ErrMalformed
-	}
-	d := varint.NewReader(message[2:])
-	r := Request{
-		Kind:  Kind(message[0]),
-		Tag:   d.Uvarint(),
-		Shard: shardmap.ShardID(d.AtMost(math.MaxUint32)),
-	}
-	option := message[1]
-	if r.Kind == KindWrite {
-		r.Counted, option = option&writeCountedBit != 0, option&^writeCountedBit
-	}
-	switch {
-	case d.Failed():
-		return Request{}, ErrMalformed
-	case r.Kind == KindRead && Mode(option) <= Half:
-		r.Mode = Mode(option)
-	case r.Kind == KindWrite && option <= writeUrgent:
-		r.Urgent = option == writeUrgent
-	case r.Kind == KindWrite && option == writeThenAsk:
-		r.Query = d.Bytes()
-		if len(r.Query) == 0 {
-			return Request{}, ErrMalformed
-		}
-		r.Urgent = true
-	case r.Kind == KindWrite:
-		r.ReplyWithin = min(time.Duration(option)*time.Millisecond, MaxReplyWithin)
-	case r.Kind == KindPing && option == 0:
-	default:
-		return Request{}, ErrMalformed
-	}
-	r.Body = d.Rest()
-	return r, nil
 }
 
 // AppendReply appends a whole frame.

@@ -55,7 +55,7 @@ func TestReaderBoundsMemory(t *testing.T) {
 
 	sources := []io.Reader{bytes.NewReader(AppendFrame(nil, make([]byte, 4<<20)))}
 	for range 2 * shrinkAfterReads {
-		sources = append(sources, bytes.NewReader(AppendPing(nil, 1)))
+		sources = append(sources, bytes.NewReader(request(Op{})))
 	}
 	r = NewReader(io.MultiReader(sources...), MaxMessageBytes)
 	for range sources {
@@ -69,7 +69,7 @@ func TestReaderBoundsMemory(t *testing.T) {
 }
 
 func TestBufferedMeansAWholeMessage(t *testing.T) {
-	stream := AppendPing(AppendPing(AppendPing(nil, 1), 2), 3)
+	stream := bytes.Repeat(request(Op{}), 3)
 	r := NewReader(bytes.NewReader(stream[:len(stream)-1]), 100)
 	for i, want := range []bool{true, false} {
 		if _, err := r.Next(); err != nil || r.Buffered() != want {
@@ -78,16 +78,75 @@ func TestBufferedMeansAWholeMessage(t *testing.T) {
 	}
 }
 
+// request returns the frame of a request that was sent at 7 µs.
+func request(ops ...Op) []byte {
+	frame, start := BeginRequest(nil, 7*time.Microsecond)
+	for i := range ops {
+		frame = AppendOp(frame, &ops[i])
+	}
+	return EndFrame(frame, start)
+}
+
+var (
+	read      = Op{AnswerTag: 10, AckTag: 11, Shard: 17, Asks: true, Mode: Quorum, TimeLeft: 5 * time.Millisecond, Query: []byte("q")}
+	write     = Op{AnswerTag: 10, AckTag: 11, Shard: 17, Command: []byte("c"), AckWithin: 30 * time.Millisecond}
+	saveFirst = Op{AnswerTag: 10, AckTag: 11, Shard: 17, Asks: true, Query: []byte("q"), Command: []byte("c"), Urgent: true}
+	saveAfter = Op{
+		AnswerTag: 10, AckTag: 11, Shard: 17, Asks: true, Mode: PrimaryOnly, Query: []byte("q"),
+		SavesEvent: true, Salt: 9, FromCheck: true, AckWithin: 30 * time.Millisecond,
+	}
+)
+
+// opsOf decodes a message as far as it is valid.
+func opsOf(message []byte) (ops []Op, isV2 bool) {
+	var r Request
+	var o Op
+	for err := r.Open(message); err == nil && r.More() && r.Next(&o) == nil; {
+		ops = append(ops, o)
+	}
+	return ops, r.V2
+}
+
+func TestOperationsComeBackAsTheyWereSent(t *testing.T) {
+	want := []Op{read, write, saveFirst, saveAfter}
+	if got, _ := opsOf(request(want...)[PrefixBytes:]); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestMessagesOfVersion2BecomeOperations(t *testing.T) {
+	query, command := []byte("q"), []byte("c")
+	for _, c := range []struct {
+		message []byte
+		want    Op
+	}{
+		{[]byte{1, 1, 5, 17, 'q'}, Op{Asks: true, Mode: Quorum, Query: query}},
+		{[]byte{1, 4, 5, 17, 'q'}, Op{Asks: true, Mode: Quorum, Hedge: true, Query: query}},
+		{[]byte{2, 128 + 30, 5, 17, 'c'}, Op{Command: command, FromCheck: true, AckWithin: 30 * time.Millisecond}},
+		{[]byte{2, 1, 5, 17, 'c'}, Op{Command: command, Urgent: true}},
+		{[]byte{2, 2, 5, 17, 1, 'q', 'c'}, Op{Asks: true, Query: query, Command: command, Urgent: true}},
+		{[]byte{3, 0, 5, 17}, Op{}},
+	} {
+		c.want.AnswerTag, c.want.AckTag, c.want.Shard = 5, 5, 17
+		if got, isV2 := opsOf(c.message); !isV2 || !reflect.DeepEqual(got, []Op{c.want}) {
+			t.Errorf("% x gave %+v, want %+v", c.message, got, c.want)
+		}
+	}
+}
+
 // The bytes are those of the examples in docs/internals/protocol.md.
 func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 	for _, c := range []struct{ got, want []byte }{
-		{AppendRead(nil, Read{Tag: 300, Shard: 17, Mode: Quorum, Query: []byte("q")}), []byte{6, 0, 0, 0, 1, 1, 0xac, 2, 17, 'q'}},
-		{AppendWrite(nil, Write{Tag: 5, Shard: 17, ReplyWithin: 30 * time.Millisecond, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 30, 5, 17, 'c'}},
-		{AppendWrite(nil, Write{Tag: 5, Shard: 17, ReplyWithin: 30 * time.Millisecond, Counted: true, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 128 + 30, 5, 17, 'c'}},
-		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Urgent: true, Command: []byte("c")}), []byte{5, 0, 0, 0, 2, 1, 5, 17, 'c'}},
-		{AppendWrite(nil, Write{Tag: 5, Shard: 17, Command: []byte("c"), Query: []byte("q")}), []byte{7, 0, 0, 0, 2, 2, 5, 17, 1, 'q', 'c'}},
+		{request(read), []byte{10, 0, 0, 0, 4, 7, 1, 5, 17, 1, 0x88, 0x27, 1, 'q'}},
+		{request(write), []byte{8, 0, 0, 0, 4, 7, 2, 5, 17, 30, 1, 'c'}},
+		{request(saveAfter), []byte{12, 0, 0, 0, 4, 7, 0x45, 5, 17, 3, 0, 1, 'q', 30, 9, 0}},
+		{request(saveFirst), []byte{12, 0, 0, 0, 4, 7, 0x0b, 5, 17, 0, 0, 1, 'q', 0, 1, 'c'}},
+		{request(Op{AnswerTag: 12}), []byte{5, 0, 0, 0, 4, 7, 0, 6, 0}},
+		{AppendAsV2(nil, request(read)), []byte{5, 0, 0, 0, 1, 1, 10, 17, 'q'}},
+		{AppendAsV2(nil, request(write)), []byte{5, 0, 0, 0, 2, 30, 11, 17, 'c'}},
+		{AppendAsV2(nil, request(saveFirst)), []byte{7, 0, 0, 0, 2, 2, 11, 17, 1, 'q', 'c'}},
+		{AppendAsV2(nil, request(Op{AnswerTag: 12})), []byte{4, 0, 0, 0, 3, 0, 12, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: Overloaded, Congested: true, Primary: 2}), []byte{7, 0, 0, 0, 5, 0, 5, 2, 0, 0, 1}},
-		{AppendPing(nil, 6), []byte{4, 0, 0, 0, 3, 0, 6, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Role: RoleSecondary, RefusingWrites: true}), []byte{7, 0, 0, 0, 0, 0x82, 5, 0, 0, 0, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: NotPrimary, Primary: 2, Epoch: 3}), []byte{7, 0, 0, 0, 1, 0, 5, 2, 3, 0, 0}},
 	} {
@@ -98,9 +157,8 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add(AppendRead(AppendPing(nil, 9), Read{Tag: 1 << 63, Shard: 7, Mode: Secondary, Query: []byte("query")}))
-	f.Add(AppendWrite(nil, Write{Tag: 2, Shard: 1 << 24, Urgent: true, Command: []byte("command")}))
-	f.Add(AppendWrite(nil, Write{Tag: 2, Command: []byte("command"), Query: []byte("query")}))
+	f.Add(request(read, write, saveFirst, saveAfter, Op{}))
+	f.Add(AppendAsV2(nil, request(read, write, saveFirst, Op{})))
 	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, 6, true, 0, []byte("body")}))
 	f.Add(AppendReply(nil, Reply{Role: RoleHalf, Membership: 1<<64 - 1}))
 	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
@@ -117,15 +175,9 @@ func FuzzMessages(f *testing.F) {
 					t.Fatalf("%+v came back as %+v, %v", reply, again, err)
 				}
 			}
-			if q, err := ParseRequest(message); err == nil {
-				encoded, start := beginRequest(nil, q.Kind, message[1], q.Tag, q.Shard)
-				encoded = EndFrame(append(encoded, q.Body...), start)
-				if q.Kind == KindWrite {
-					encoded = AppendWrite(nil, Write{q.Tag, q.Shard, q.Urgent, q.Body, q.Query, q.ReplyWithin, q.Counted})
-				}
-				again, err := ParseRequest(encoded[PrefixBytes:])
-				if err != nil || !reflect.DeepEqual(again, q) {
-					t.Fatalf("%+v came back as %+v, %v", q, again, err)
+			if ops, isV2 := opsOf(message); !isV2 {
+				if again, _ := opsOf(request(ops...)[PrefixBytes:]); !reflect.DeepEqual(again, ops) {
+					t.Fatalf("%+v came back as %+v", ops, again)
 				}
 			}
 		}
@@ -157,7 +209,7 @@ func TestHandshake(t *testing.T) {
 		if server.TLS != nil {
 			dialer.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
 		}
-		conn, err := dialer.Dial(t.Context(), addr, want.To, Log)
+		conn, _, err := dialer.Dial(t.Context(), addr, want.To, Log)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -167,7 +219,7 @@ func TestHandshake(t *testing.T) {
 		_ = conn.Close()
 
 		dialer.Token = "bad"
-		_, err = dialer.Dial(t.Context(), addr, want.To, Log)
+		_, _, err = dialer.Dial(t.Context(), addr, want.To, Log)
 		if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.StatusCode != 401 || refused.Message != "no such token" {
 			t.Errorf("with a bad token: %v", err)
 		}
@@ -182,7 +234,7 @@ func TestDialToASilentNodeEndsWithItsContext(t *testing.T) {
 	defer func() { _ = listener.Close() }()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
-	if _, err := new(Dialer).Dial(ctx, listener.Addr().String(), 1, Client); !errors.Is(err, context.DeadlineExceeded) {
+	if _, _, err := new(Dialer).Dial(ctx, listener.Addr().String(), 1, Client); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
 }

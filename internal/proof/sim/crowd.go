@@ -42,14 +42,14 @@ type crowdClient struct {
 type crowdConn struct {
 	*crowdClient
 	node     *machine
-	queue    flow.SendQueue
+	queue    sendQueue
 	gathered []*crowdUpdate
 	window   flow.Window
 	refused  []*crowdUpdate
 	waiting  flow.Waitlist[*crowdEvent]
 
 	sender  flow.Sender
-	replies flow.Replies
+	replies heldReplies
 	outbox  []func()
 }
 
@@ -312,7 +312,7 @@ func (p *process) queueTasks(tasks []*store.Task) {
 	if p.applying {
 		return
 	}
-	batch, _ := p.tasks.Take(p.Mono(), nil)
+	batch := p.tasks.Take(p.Mono(), nil, time.Millisecond)
 	if len(batch) == 0 {
 		return
 	}
@@ -327,7 +327,6 @@ func (p *process) queueTasks(tasks []*store.Task) {
 	p.applying = true
 	p.later(took, func() {
 		p.applying = false
-		p.tasks.Done()
 		p.apply(batch)
 		p.queueTasks(nil)
 	})

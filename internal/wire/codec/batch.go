@@ -109,6 +109,13 @@ func SchemaOfLive(command []byte) uint32 {
 // MaxSalt is the highest salt.
 const MaxSalt = 1<<15 - 1
 
+// SetSalt gives a live batch its salt. It leaves other commands alone.
+func SetSalt(command []byte, salt uint16) {
+	if _, _, rest := Unsalt(command); rest != nil {
+		binary.LittleEndian.PutUint16(command[1:], salt)
+	}
+}
+
 // MarkResent notes, in a live batch, that an earlier try may have been applied. It leaves other commands alone.
 func MarkResent(command []byte) {
 	if salt, _, _ := Unsalt(command); salt != 0 {

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -60,6 +61,27 @@ func EventOfQuery(query []byte) (version uint32, key []byte, event OwnEvent) {
 	version, key = r.QueryHeader()
 	r.ReadOwnEvent(&event)
 	return version, key, event
+}
+
+// AppendCommandOfQuery appends the live command that saves the event inside a query. It appends nothing if the query
+// has no update. Equal queries and salts give equal bytes, by which a shard recognises a resent command.
+func AppendCommandOfQuery(dst, query []byte, salt uint16) []byte {
+	version, key, event := EventOfQuery(query)
+	if len(event.Body) == 0 {
+		return dst
+	}
+	header := BatchHeader{Kind: KindLive, Version: version, Count: 1, Salt: salt, baseTime: event.Time, keyBytes: len(key)}
+	dst = binary.AppendUvarint(header.appendTo(dst), uint64(len(event.Body))<<1)
+	dst = append(append(dst, key...), 0) // the update's time is the batch's
+	return append(dst, event.Body...)
+}
+
+// EventOnly returns the start of the query's Data: a query that brings the same event, and has no questions.
+func (q *Query) EventOnly() []byte {
+	r := NewReader(q.Data)
+	r.QueryHeader()
+	r.ReadOwnEvent(new(OwnEvent))
+	return q.Data[:len(q.Data)-len(r.Rest())]
 }
 
 // Verdict is what a copy expects to become of a check's event at one entity.

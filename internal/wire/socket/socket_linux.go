@@ -36,7 +36,6 @@ type direct struct {
 	*net.TCPConn
 	raw           syscall.RawConn
 	reads, writes direction
-	wroteAt       time.Time // under the lock of writes
 }
 
 // direction holds the arguments and results of one call, so that none allocates.
@@ -48,9 +47,6 @@ type direction struct {
 	moved int
 	errno syscall.Errno
 }
-
-// maxCallBytes keeps a call short, since the garbage collector can't interrupt it.
-const maxCallBytes = 256 << 10
 
 // transfer sends or receives without blocking, and without telling Go's scheduler. Unlike write and read, these calls
 // skip the kernel's checks for files.
@@ -102,7 +98,6 @@ func (c *direct) Write(p []byte) (written int, _ error) {
 	d := &c.writes
 	d.Lock()
 	defer d.Unlock()
-	c.delayAcknowledgements()
 	for ; written < len(p); written += d.moved {
 		d.data = p[written:]
 		err := c.raw.Write(d.try)
@@ -114,22 +109,9 @@ func (c *direct) Write(p []byte) (written int, _ error) {
 	return written, nil
 }
 
-// acknowledgementDelay is how long Linux holds an acknowledgement back, for a packet that might carry it.
-const acknowledgementDelay = 40 * time.Millisecond
-
-// delayAcknowledgements lets the next request carry the acknowledgement of this one's reply. Once Linux has held one back
-// in vain it sends them at once, and on a connection that is seldom used that is a third packet for each request.
-func (c *direct) delayAcknowledgements() {
-	now := time.Now()
-	if now.Sub(c.wroteAt) >= acknowledgementDelay {
-		_ = c.raw.Control(turnOffQuickAck) // if the socket is closed, the write says so
-	}
-	c.wroteAt = now
-}
-
-func turnOffQuickAck(fd uintptr) {
+func turnOffQuickAck(fd int) {
 	var off int32
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
 }
 
 // failure words an error as package net would. net/http looks at its Op.

@@ -7,14 +7,17 @@ import (
 )
 
 func TestAWriteAfterAPauseDelaysTheAcknowledgementOfItsReply(t *testing.T) {
-	near, _ := pair(t)
-	quickAck := func() (value int) {
-		var optionErr error
-		err := near.(*direct).raw.Control(func(fd uintptr) {
-			value, optionErr = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK)
-		})
-		if err != nil || optionErr != nil {
-			t.Fatal(err, optionErr)
+	_, accepted := pair(t)
+	near, err := Detach(accepted)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	near.DelayAcks()
+	quickAck := func() int {
+		value, err := unix.GetsockoptInt(near.raw.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+		if err != nil {
+			t.Fatal(err)
 		}
 		return value
 	}

@@ -3,55 +3,77 @@
 package socket
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Listener accepts TCP connections that have been through Direct, and that Detach can take.
+// Listener accepts TCP connections that have been through Wrap.
 type Listener struct{ net.Listener }
 
 // Accept waits for the next connection.
 func (l Listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	return Wrap(conn), err
+}
+
+// Wrap returns a TCP connection that has been through Direct, and that Detach can take, also from underneath TLS.
+// Any other kind of connection comes back as it is.
+func Wrap(conn net.Conn) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		return &accepted{TCPConn: tcp, io: Direct(tcp)}, nil
+		return &detachable{TCPConn: tcp, direct: Direct(tcp)}
 	}
-	return conn, err
+	return conn
 }
 
-// accepted lets Detach change how a connection reads and writes, underneath TLS.
-type accepted struct {
+// detachable reads and writes through a Stream's socket, once it has one.
+type detachable struct {
 	*net.TCPConn
-	io io.ReadWriter
+	direct   net.Conn
+	detached atomic.Pointer[rawStream]
 }
 
-func (c *accepted) Read(p []byte) (int, error)  { return c.io.Read(p) }
-func (c *accepted) Write(p []byte) (int, error) { return c.io.Write(p) }
+func (c *detachable) Read(p []byte) (int, error) {
+	if raw := c.detached.Load(); raw != nil {
+		return raw.Read(p)
+	}
+	return c.direct.Read(p)
+}
 
-// ErrNotReady says that a Stream has nothing more to give until it is ready again. It is temporary, so TLS carries on after it.
-var ErrNotReady net.Error = notReady{}
+func (c *detachable) Write(p []byte) (int, error) {
+	if raw := c.detached.Load(); raw != nil {
+		return raw.Write(p)
+	}
+	return c.direct.Write(p)
+}
 
-type notReady struct{}
-
-func (notReady) Error() string   { return "nothing to read yet" }
-func (notReady) Timeout() bool   { return true }
-func (notReady) Temporary() bool { return true }
+// Close also shuts down the Stream that was made of the connection.
+func (c *detachable) Close() error {
+	err := c.TCPConn.Close()
+	if raw := c.detached.Load(); raw != nil {
+		raw.Shutdown()
+		return nil
+	}
+	return err
+}
 
 const (
-	// TurnBytes is the most that a Stream reads each time that it is ready, so that a flood on one starves no other.
-	TurnBytes = 64 << 10
 	// sendTimeout ends a stream whose peer takes no bytes.
 	sendTimeout = 10 * time.Second
+	// ackDelay is how long Linux holds a TCP acknowledgement back, for a packet that might carry it.
+	ackDelay = 40 * time.Millisecond
 )
 
 // Stream is a connection, plain or TLS, whose reads and writes never block. Go's scheduler doesn't watch it, so a packet
-// wakes only whoever waits in a Poller or in Await. One goroutine at a time may read, and another write.
+// wakes only whoever waits in a Poller, in Await or in Watch. One goroutine at a time may read, and another write.
 type Stream struct {
 	io.ReadWriter
 	raw rawStream
@@ -60,21 +82,29 @@ type Stream struct {
 // rawStream is the socket under a Stream.
 type rawStream struct {
 	fd int
-	// allowance is how much may be read before the stream must be ready again.
+	// file owns fd once Watch has run.
+	file *os.File
+	// allowance is how much may be read before the next Allow, and drained says that a read has emptied the socket since the last.
 	allowance int
+	drained   bool
+	// hungUp says that the end of the stream waits behind its bytes, so a short read hasn't emptied the socket.
+	hungUp atomic.Bool
 
 	mu     sync.Mutex
 	closed bool
 	// unsent is what the socket had no room for. While there is any, a goroutine waits for room.
-	unsent []byte
-	sent   sync.Cond
+	unsent      []byte
+	unsentBytes atomic.Int64
+	sent        sync.Cond
+	delaysAcks  bool
+	wroteAt     time.Time
 }
 
-// Detach makes a Stream of a connection that came from a Listener. Only the stream is then to be used or closed.
+// Detach makes a Stream of a connection that has been through Wrap. The caller then uses and closes only the stream.
 func Detach(conn net.Conn) (*Stream, error) {
-	inner, ok := innermost(conn).(*accepted)
+	inner, ok := innermost(conn).(*detachable)
 	if !ok {
-		return nil, errors.New("the connection did not come from a socket.Listener")
+		return nil, errors.New("the connection is not a TCP socket from socket.Wrap")
 	}
 	raw, err := inner.SyscallConn()
 	if err != nil {
@@ -87,30 +117,43 @@ func Detach(conn net.Conn) (*Stream, error) {
 	if err := errors.Join(err, dupErr); err != nil {
 		return nil, err
 	}
-	inner.io = &s.raw
-	_ = inner.Close() // the socket stays open, under its other descriptor
+	inner.detached.Store(&s.raw)
+	// The socket stays open under its other descriptor. An error means that somebody has just closed the connection.
+	if err := inner.TCPConn.Close(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	return s, nil
+}
+
+func detachForClient(conn net.Conn) (Duplex, bool) {
+	stream, err := Detach(conn)
+	if err != nil {
+		return nil, false
+	}
+	stream.DelayAcks()
+	return stream, true
 }
 
 // Read makes no second call after a short one, since that would nearly always find nothing.
 func (r *rawStream) Read(p []byte) (int, error) {
-	if r.allowance <= 0 {
+	if r.allowance <= 0 || r.drained {
 		return 0, ErrNotReady
 	}
-	p = p[:min(len(p), r.allowance)]
+	p = p[:min(len(p), r.allowance, maxCallBytes)]
 	n, err := read(r.fd, p)
-	r.allowance -= n
-	if n < len(p) {
-		r.allowance = 0
-	}
 	switch {
-	case isTransient(err):
+	case errors.Is(err, unix.EINTR):
+		return r.Read(p)
+	case errors.Is(err, unix.EAGAIN):
+		r.drained = true
 		return 0, ErrNotReady
 	case err != nil:
 		return 0, os.NewSyscallError("read", err)
 	case n == 0:
 		return 0, io.EOF
 	}
+	r.allowance -= n
+	r.drained = n < len(p) && !r.hungUp.Load()
 	return n, nil
 }
 
@@ -126,12 +169,29 @@ func (r *rawStream) Write(p []byte) (int, error) {
 	case len(r.unsent) > 0:
 		r.unsent = append(r.unsent, p...)
 	default:
+		r.delayAck()
 		if rest := r.send(p); len(rest) > 0 {
 			r.unsent = append(r.unsent, rest...)
 			go r.sendRest()
 		}
 	}
+	r.unsentBytes.Store(int64(len(r.unsent)))
 	return len(p), nil
+}
+
+// DelayAcks lets each write carry the TCP acknowledgement of the reply to the last one. Once Linux has held an
+// acknowledgement back in vain it sends them at once, which on a seldom used connection is a third packet for each request.
+func (s *Stream) DelayAcks() { s.raw.delaysAcks = true }
+
+func (r *rawStream) delayAck() {
+	if !r.delaysAcks {
+		return
+	}
+	now := time.Now()
+	if now.Sub(r.wroteAt) >= ackDelay {
+		turnOffQuickAck(r.fd)
+	}
+	r.wroteAt = now
 }
 
 // send writes once, and returns what is left.
@@ -157,6 +217,7 @@ func (r *rawStream) sendRest() {
 		} else {
 			r.unsent = r.send(r.unsent)
 		}
+		r.unsentBytes.Store(int64(len(r.unsent)))
 		more = len(r.unsent) > 0
 		if !more {
 			r.unsent = nil
@@ -194,20 +255,36 @@ func (r *rawStream) await(event int16, deadline time.Time) error {
 }
 
 // Await waits until the stream is ready to read, or else returns os.ErrDeadlineExceeded. It costs more than a Poller does.
-func (s *Stream) Await(deadline time.Time) error {
-	s.raw.allowance = TurnBytes
-	return s.raw.await(unix.POLLIN, deadline)
+func (s *Stream) Await(deadline time.Time) error { return s.raw.await(unix.POLLIN, deadline) }
+
+// Watch calls receive at once, and then whenever bytes arrive, until it returns an error. receive must read until
+// ErrNotReady. The goroutine waits in Go's scheduler, without the read that would only find the socket empty.
+//
+// So Watch can miss the end of a stream that arrives together with its last bytes, until the next write or Shutdown.
+func (s *Stream) Watch(receive func() error) (err error) {
+	s.raw.mu.Lock()
+	s.raw.file = os.NewFile(uintptr(s.raw.fd), "socket")
+	s.raw.mu.Unlock()
+	raw, err := s.raw.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	waitErr := raw.Read(func(uintptr) bool {
+		s.Allow(math.MaxInt)
+		err = receive()
+		return err != nil
+	})
+	return cmp.Or(err, waitErr)
 }
 
-// Limit lowers what may be read until the stream is ready again.
-func (s *Stream) Limit(bytes int) { s.raw.allowance = min(s.raw.allowance, bytes) }
+// Allow lets the reader take up to so many bytes from the socket, after which reads return ErrNotReady.
+func (s *Stream) Allow(bytes int) { s.raw.allowance, s.raw.drained = bytes, false }
+
+// Drained reports whether the reader has emptied the socket since it called Allow.
+func (s *Stream) Drained() bool { return s.raw.drained }
 
 // Unsent returns how many written bytes the socket has yet to take.
-func (s *Stream) Unsent() int {
-	s.raw.mu.Lock()
-	defer s.raw.mu.Unlock()
-	return len(s.raw.unsent)
-}
+func (s *Stream) Unsent() int { return int(s.raw.unsentBytes.Load()) }
 
 // AwaitSent waits until the socket has taken all that was written, or has failed.
 func (s *Stream) AwaitSent() {
@@ -219,15 +296,21 @@ func (s *Stream) AwaitSent() {
 }
 
 // Shutdown ends the stream from any goroutine. Its reader finds the end, and then closes it.
-func (s *Stream) Shutdown() {
-	s.raw.mu.Lock()
-	defer s.raw.mu.Unlock()
-	s.raw.shutdown()
+func (s *Stream) Shutdown() { s.raw.Shutdown() }
+
+func (r *rawStream) Shutdown() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shutdown()
 }
 
 func (r *rawStream) shutdown() {
 	if !r.closed {
+		r.hungUp.Store(true)
 		_ = unix.Shutdown(r.fd, unix.SHUT_RDWR) // it fails only if the peer has ended the stream already
+	}
+	if r.file != nil {
+		_ = r.file.SetReadDeadline(time.Unix(1, 0)) // it ends Watch, and fails only once the file is closed
 	}
 }
 
@@ -237,5 +320,8 @@ func (s *Stream) Close() error {
 	defer s.raw.mu.Unlock()
 	s.raw.shutdown()
 	s.raw.closed = true
+	if s.raw.file != nil {
+		return s.raw.file.Close()
+	}
 	return unix.Close(s.raw.fd)
 }

@@ -47,7 +47,7 @@ func randomBytes(size int) []byte {
 }
 
 func TestAStreamIsReadInBoundedTurnsAndLosesNothing(t *testing.T) {
-	testBoundedTurns(t, TurnBytes, 2*TurnBytes)
+	testBoundedTurns(t, 64<<10, 128<<10)
 }
 
 // TLS hands over a record of up to 16 KiB in the turn that completes it.
@@ -58,13 +58,13 @@ func testBoundedTurns(t *testing.T, limit int, most int64) {
 		if err := stream.Await(time.Now().Add(time.Millisecond)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("waiting on a silent stream: %v", err)
 		}
-		await := func() { _ = stream.Await(time.Now().Add(time.Minute)) }
-		if poller, err := NewPoller[int](); err == nil {
-			defer poller.Close()
-			if err := poller.Add(stream, 7); err != nil {
-				t.Fatal(err)
-			}
-			await = func() { poller.Wait(nil) }
+		poller, err := NewPoller[int]()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer poller.Close()
+		if err := poller.Add(stream, 7); err != nil {
+			t.Fatal(err)
 		}
 		want := randomBytes(4 << 20)
 		go func() {
@@ -73,8 +73,9 @@ func testBoundedTurns(t *testing.T, limit int, most int64) {
 		}()
 		var got bytes.Buffer
 		for err := error(ErrNotReady); errors.Is(err, ErrNotReady); {
-			await()
-			stream.Limit(limit)
+			for stream.Drained() && len(poller.Wait(nil, new(Events), time.Minute)) == 0 {
+			}
+			stream.Allow(limit)
 			var turn int64
 			turn, err = io.CopyBuffer(struct{ io.Writer }{&got}, stream, make([]byte, 4096))
 			if turn > most {
@@ -108,6 +109,7 @@ func TestAWriteToAStreamNeverWaitsForItsReader(t *testing.T) {
 		if err := stream.Await(time.Now().Add(time.Minute)); err != nil {
 			t.Fatal(err)
 		}
+		stream.Allow(len(got))
 		if _, err := stream.Read(got); err == nil || errors.Is(err, ErrNotReady) {
 			t.Errorf("a read after Shutdown: %v", err)
 		}

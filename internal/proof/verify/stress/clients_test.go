@@ -65,20 +65,18 @@ func TestGarbage(t *testing.T) {
 		replies := wire.NewReader(conn, wire.MaxMessageBytes)
 		for i := range 1000 {
 			shard := shardmap.ShardID(random.IntN(len(s.shards.Shards) + 2))
-			request := wire.AppendRead(nil, wire.Read{Shard: shard, Query: garbage()})
+			request := requestOf(wire.Op{Shard: shard, Asks: true, Query: garbage()})
 			var command []byte
 			if i%2 == 0 {
 				command = garbage()
 				if i%8 > 0 {
 					command[0] %= byte(codec.KindRedact + 1) // so that every kind gets its share
 				}
-				request = wire.AppendWrite(nil, wire.Write{Shard: shard, Urgent: true, Command: command})
+				request = requestOf(wire.Op{Shard: shard, Urgent: true, Command: command})
 			}
 			_, err := conn.Write(request)
 			s.must(err)
-			message, err := replies.Next()
-			s.must(err)
-			reply, err := wire.ParseReply(message)
+			reply, err := nextReply(replies)
 			s.must(err)
 			if reply.Status == wire.OK && (command == nil || !fitsGarbage(codec.KindOf(command), reply.Body)) {
 				t.Fatalf("%.40x got %v %x", request, reply.Status, reply.Body)
@@ -89,14 +87,14 @@ func TestGarbage(t *testing.T) {
 	// One stray byte spells the start of a restore, which would empty a live shard.
 	for node := range s.shards.Nodes {
 		for shard := range s.shards.Shards {
-			throw(s.upgrade(node), wire.AppendWrite(nil, wire.Write{Shard: shardmap.ShardID(shard), Command: codec.RestoreBegin()}))
+			throw(s.upgrade(node), requestOf(wire.Op{Shard: shardmap.ShardID(shard), Command: codec.RestoreBegin()}))
 		}
 	}
 
 	for _, stranger := range []wire.Dialer{{Cluster: [16]byte{1}, From: 2}, {Cluster: s.shards.Cluster, From: 99}} {
 		to := s.shards.Nodes[0]
 		var refused *wire.RefusedError
-		if _, err := stranger.Dial(t.Context(), to.Addr, to.ID, wire.Log); !errors.As(err, &refused) {
+		if _, _, err := stranger.Dial(t.Context(), to.Addr, to.ID, wire.Log); !errors.As(err, &refused) {
 			t.Errorf("node %d of cluster %x, posing as a peer, got %v", stranger.From, stranger.Cluster, err)
 		}
 	}
@@ -140,7 +138,7 @@ func TestSlowAndVanishedClients(t *testing.T) {
 	head := fmt.Sprintf("POST /v1/events HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n", api.MaxRequestBytes)
 	unfinishedBody := append([]byte(head), bytes.Repeat([]byte{' '}, held)...)
 	unfinishedFrame := append(binary.LittleEndian.AppendUint32(nil, held+1), make([]byte, held)...)
-	question := wire.AppendRead(nil, wire.Read{Shard: 999, Query: []byte{0}})
+	question := requestOf(wire.Op{Shard: 999, Asks: true, Query: []byte{0}})
 	unreadReplies := bytes.Repeat(question, held/len(question))
 
 	var conns []tcpConn

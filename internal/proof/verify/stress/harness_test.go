@@ -129,8 +129,25 @@ func (s *subject) dial(node int) tcpConn {
 func (s *subject) upgrade(node int) tcpConn {
 	s.Helper()
 	to := s.shards.Nodes[node%len(s.shards.Nodes)]
-	conn, err := (&wire.Dialer{Cluster: s.shards.Cluster}).Dial(s.Context(), to.Addr, to.ID, wire.Client)
+	conn, _, err := (&wire.Dialer{Cluster: s.shards.Cluster}).Dial(s.Context(), to.Addr, to.ID, wire.Client)
 	s.must(err)
 	s.Cleanup(func() { _ = conn.Close() })
 	return conn.(tcpConn)
+}
+
+// requestOf returns the frame of a request with one operation.
+func requestOf(op wire.Op) []byte {
+	frame, start := wire.BeginRequest(nil, 0)
+	return wire.EndFrame(wire.AppendOp(frame, &op), start)
+}
+
+// nextReply skips a node's news.
+func nextReply(replies *wire.Reader) (reply wire.Reply, err error) {
+	for reply.Tag = wire.TagPrimaries; err == nil && reply.Tag >= wire.TagNodesChanged; {
+		var message []byte
+		if message, err = replies.Next(); err == nil {
+			reply, err = wire.ParseReply(message)
+		}
+	}
+	return reply, err
 }

@@ -45,8 +45,7 @@ func TestOverload(t *testing.T) {
 			})
 			clients.Go(func() {
 				replies := wire.NewReader(conn, wire.MaxMessageBytes)
-				for message, err := replies.Next(); err == nil; message, err = replies.Next() {
-					reply, err := wire.ParseReply(message)
+				for reply, err := nextReply(replies); err == nil || errors.Is(err, wire.ErrMalformed); reply, err = nextReply(replies) {
 					if err != nil || reply.Status == wire.Invalid {
 						t.Errorf("a valid write got %v, %v: %s", reply.Status, err, reply.Body)
 						return
@@ -104,7 +103,7 @@ func (s *subject) writesByPrimary() [][]byte {
 	requests := make([][]byte, len(s.shards.Nodes))
 	for shard := range commands {
 		node := s.shards.Shards[shard].Want[0] - 1
-		requests[node] = wire.AppendWrite(requests[node], wire.Write{Shard: shardmap.ShardID(shard), Command: commands[shard].AppendTo(nil)})
+		requests[node] = append(requests[node], requestOf(wire.Op{Shard: shardmap.ShardID(shard), Command: commands[shard].AppendTo(nil)})...)
 	}
 	return requests
 }

@@ -1,0 +1,232 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Call is one Record, Check or other call. Its constructor encodes it, which needs no lock. The shell then passes it to
+// Client.Start, and gets it back exactly once in Output.Finished.
+type Call interface {
+	base() *call
+	// encode encodes the call again, for a newer schema.
+	encode(*View)
+	// submit sends what encode has prepared.
+	submit(*Client)
+	// abort gives up on whatever is unfinished.
+	abort(c *Client, reason *api.Error)
+	// finish runs the caller's callback.
+	finish()
+}
+
+// A Receiver takes a call's outcome, exactly once, and must not block. It is an interface so that the public package
+// can adapt its callers' callbacks without allocating a closure for each call.
+type Receiver[T any] interface {
+	Receive(result T, err *api.Error)
+}
+
+// Options are the settings that every call has.
+type Options struct {
+	// Began is when the call was made, by the clock of Client.Advance, and Wall is the same moment by the calendar.
+	Began flow.Instant
+	Wall  time.Time
+	// Timeout is how long the caller waits, or zero if it has set no limit. Reads carry what is left of it.
+	Timeout time.Duration
+	// Expires has the client end the call once Timeout has passed. Otherwise the shell calls Cancel then.
+	Expires bool
+	// Only, if not zero, is the one node that may be asked.
+	Only shardmap.NodeID
+	// Failure, if set, ends the call as soon as it starts, with nothing encoded or sent.
+	Failure *api.Error
+}
+
+// call is what the client keeps of every Call.
+type call struct {
+	Options
+	self       Call
+	state      callState
+	list       *callList
+	prev, next *call
+	// release, if set, is the shell's. It runs before the caller's callback.
+	release func() bool
+}
+
+type callState uint8
+
+const (
+	callNew callState = iota
+	callWaiting
+	callEnded
+)
+
+func (k *call) base() *call            { return k }
+func (k *call) waiting() bool          { return k.state == callWaiting }
+func (k *call) deadline() flow.Instant { return k.Began + k.Timeout }
+
+// halfTimeout is how long a check waits for a silent primary before it is about to fail.
+func (k *call) halfTimeout() time.Duration {
+	if k.Timeout == 0 {
+		return flow.Never
+	}
+	return k.Timeout / 2
+}
+
+// callLists holds the calls that have not ended.
+type callLists struct {
+	// timed and saves are in the order of their deadlines. saves has the events of checks with SaveAfter.
+	timed, untimed, saves callList
+	// awaitingMap wait for the next refresh of the map, and refreshing for the one that is under way.
+	awaitingMap, refreshing []*call
+}
+
+type callList struct{ head, tail *call }
+
+func (l *callLists) nextDeadline() flow.Instant {
+	deadline := flow.Never
+	for _, head := range [...]*call{l.timed.head, l.saves.head} {
+		if head != nil {
+			deadline = min(deadline, head.deadline())
+		}
+	}
+	return deadline
+}
+
+// Start sends a call. release, if not nil, runs when the call has ended, outside the shell's lock.
+func (c *Client) Start(call Call, release func() bool) {
+	k, list := call.base(), &c.calls.untimed
+	if k.Expires {
+		list = &c.calls.timed
+	}
+	k.release = release
+	c.register(k, list)
+	failure := k.Failure
+	if check, ok := call.(*Check); c.closed || c.closing && ok && check.savesAfter() {
+		failure = ErrClosed
+	}
+	if failure != nil {
+		c.abort(k, failure)
+	} else {
+		call.submit(c)
+	}
+}
+
+// Cancel ends a call that has been started, unless it has ended already.
+func (c *Client) Cancel(call Call, reason *api.Error) { c.abort(call.base(), reason) }
+
+func (c *Client) register(k *call, list *callList) {
+	k.state, k.list, k.prev = callWaiting, list, list.tail
+	for k.Expires && k.prev != nil && k.prev.deadline() > k.deadline() {
+		k.prev = k.prev.prev
+	}
+	if k.prev == nil {
+		k.next, list.head = list.head, k
+	} else {
+		k.next, k.prev.next = k.prev.next, k
+	}
+	if k.next == nil {
+		list.tail = k
+	} else {
+		k.next.prev = k
+	}
+}
+
+// end hands a waiting call back to the shell.
+func (c *Client) end(k *call) {
+	if k.prev == nil {
+		k.list.head = k.next
+	} else {
+		k.prev.next = k.next
+	}
+	if k.next == nil {
+		k.list.tail = k.prev
+	} else {
+		k.next.prev = k.prev
+	}
+	k.state, k.prev, k.next = callEnded, nil, nil
+	c.out.Finished.add(k)
+}
+
+func (c *Client) abort(k *call, reason *api.Error) {
+	if k.waiting() {
+		k.self.abort(c, reason)
+	}
+}
+
+func (c *Client) abortAll(reason *api.Error) {
+	for _, list := range [...]*callList{&c.calls.timed, &c.calls.untimed, &c.calls.saves} {
+		for list.head != nil {
+			c.abort(list.head, reason)
+		}
+	}
+}
+
+var errTimedOut = &api.Error{Code: api.CodeUnavailable, Message: "the client's timeout passed", Retryable: true, Cause: context.DeadlineExceeded}
+
+func (c *Client) expireCalls() {
+	for _, list := range [...]*callList{&c.calls.timed, &c.calls.saves} {
+		for list.head != nil && list.head.deadline() <= c.now {
+			c.abort(list.head, errTimedOut)
+		}
+	}
+}
+
+// awaitMap has a waiting call encoded again after the next refresh of the map.
+func (c *Client) awaitMap(k *call) {
+	const bytesPerCall = 1 << 10
+	if len(c.calls.awaitingMap) > c.config.MaxPendingBytes/bytesPerCall {
+		c.abort(k, errQueueFull)
+		return
+	}
+	c.calls.awaitingMap = append(c.calls.awaitingMap, k)
+	c.out.Refresh.Awaited = true
+}
+
+// BeginRefresh is called before the shell asks for the map. A call that needs a newer one from now on waits for the next.
+func (c *Client) BeginRefresh() {
+	c.calls.refreshing = append(c.calls.refreshing, c.calls.awaitingMap...)
+	c.calls.awaitingMap = nil
+}
+
+// EndRefresh is called once that request has succeeded or failed, and after SetView.
+func (c *Client) EndRefresh() {
+	calls := c.calls.refreshing
+	c.calls.refreshing = nil
+	for _, k := range calls {
+		if k.waiting() {
+			k.self.encode(c.view)
+			k.self.submit(c)
+		}
+	}
+}
+
+// Finished is a list of calls that have ended.
+type Finished struct{ head, tail *call }
+
+func (f *Finished) add(k *call) {
+	if f.head == nil {
+		f.head = k
+	} else {
+		f.tail.next = k
+	}
+	f.tail = k
+}
+
+// Finish runs the calls' callbacks, in the order in which they ended.
+func (f Finished) Finish() {
+	for k := f.head; k != nil; {
+		next := k.next
+		k.next = nil
+		if k.release != nil {
+			k.release()
+		}
+		k.self.finish()
+		k = next
+	}
+}
+
+// Failed reports whether a call has Options.Failure, and so will end as soon as it starts.
+func Failed(call Call) bool { return call.base().Failure != nil }

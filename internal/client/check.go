@@ -1,0 +1,339 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+var plans = sync.Pool{New: func() any { return new(codec.Plan) }}
+
+// Check is the call that answers questions. It has one read for each entity, and goes through these steps:
+//
+//  1. If it saves its event first and has questions that exclude the event, it asks those.
+//  2. If it saves its event first, it waits for that write. Most answers come with the acknowledgements.
+//  3. It asks the questions that are still open. If it saves its event after, these reads carry the event.
+//
+// When a shard has another schema version, the check waits for the map and repeats its present step.
+type Check struct {
+	call
+	check  api.Check
+	done   Receiver[api.CheckResult]
+	result api.CheckResult
+	err    *api.Error
+	// holdAnswer, if set, is asked for room before each entity's answers are kept.
+	holdAnswer func(bytes int) *api.Error
+
+	plan  *codec.Plan
+	named *codec.NamedCheck // whose definition gave the answers
+	// planned says that it has been planned before, and needsMap that a newer schema might accept what this one refuses.
+	planned, needsMap bool
+	// excludes says that some question leaves the event out, and askingBeforeSave that the check is in step 1.
+	excludes, askingBeforeSave bool
+
+	reads      []read
+	unanswered int
+	stale      bool // a shard has another schema version
+
+	// At most one of these is set, if the check saves its event.
+	saveFirst *Write
+	saveAfter *eventSave
+
+	inlineReads [4]read
+}
+
+// NewCheck returns a call that answers a check. Until done has the result, the questions and the event must not be
+// changed. holdAnswer may be nil. It must not block, and an error from it fails the questions of one entity.
+func NewCheck(view *View, options Options, check api.Check, holdAnswer func(bytes int) *api.Error, done Receiver[api.CheckResult]) *Check {
+	k := &Check{check: check, done: done, holdAnswer: holdAnswer, err: validate(&check)}
+	k.Options, k.self = options, k
+	if k.err == nil {
+		k.err = options.Failure
+	}
+	if k.err == nil {
+		k.plan = plans.Get().(*codec.Plan)
+		k.result.Answers = k.newAnswers(len(check.Questions))
+		k.encode(view)
+	}
+	return k
+}
+
+// validate finds what is wrong with a check under any schema.
+func validate(check *api.Check) *api.Error {
+	switch {
+	case len(check.Questions) > api.MaxQuestions:
+		return api.Errorf(api.CodeTooLarge, "questions: there are %d, and the limit is %d", len(check.Questions), api.MaxQuestions)
+	case check.Read > api.ReadAnyFresh:
+		return api.Errorf(api.CodeInvalid, "read: must be primary, primary_only, any_fresh or secondary")
+	case check.Save > api.SaveAfter:
+		return api.Errorf(api.CodeInvalid, "save: must be first, after or no")
+	case check.Read == api.ReadSecondary && check.Saves():
+		return api.Errorf(api.CodeInvalid, "read: secondary can't go with an event that is saved, since the answers might lack it")
+	case check.Name != "" && len(check.Questions) > 0:
+		return api.Errorf(api.CodeInvalid, "questions: can't go with a name, since the schema has that check's questions")
+	case check.Name != "" && check.Event == nil:
+		return api.Errorf(api.CodeInvalid, "event: is missing, and a named check takes its keys from it")
+	}
+	return nil
+}
+
+func (k *Check) newAnswers(n int) []api.Answer {
+	return append(k.check.Into[:0:len(k.check.Into)], make([]api.Answer, n)...)
+}
+
+func (k *Check) savesAfter() bool { return k.check.Save == api.SaveAfter && k.check.Event != nil }
+
+// mustSave reports whether the check has an event that it has yet to send, or whose write it still waits for.
+func (k *Check) mustSave() bool { return k.check.Saves() && k.result.Result == nil }
+
+func (k *Check) submit(c *Client) {
+	switch {
+	case k.needsMap:
+		c.awaitMap(&k.call)
+	case k.err != nil:
+		k.end(c)
+	case k.mustSave() && !k.savesAfter() && !k.askingBeforeSave:
+		k.saveFirst.state = callWaiting
+		k.saveFirst.submit(c)
+	default:
+		k.ask(c)
+	}
+}
+
+func (k *Check) policy() readPolicy {
+	switch {
+	case k.check.Read == api.ReadSecondary:
+		return secondaryOnly
+	case k.check.Read == api.ReadPrimaryOnly:
+		return primaryOnly
+	case k.check.Read == api.ReadPrimary && (k.savesAfter() || k.excludes):
+		return leaveAtHalfTimeout
+	}
+	return leaveWhenSilent
+}
+
+// ask sends the queries that have no answer yet. A node serves a connection's operations in order, so those that exclude
+// the event go first: the node answers them before it can have applied the event.
+func (k *Check) ask(c *Client) {
+	if k.reads == nil && len(k.plan.Queries) <= len(k.inlineReads) {
+		k.reads = k.inlineReads[:0]
+	} else { // a silent node's slots may still point at the last step's
+		k.reads = make([]read, 0, len(k.plan.Queries))
+	}
+	var save *eventSave
+	if k.savesAfter() && k.mustSave() {
+		save = k.saveAfter
+		k.result.Result = &save.predicted
+		save.start(c, k.excludes)
+	}
+	k.unanswered = 1 // or a read that fails at once would end the check before the rest are sent
+	for _, excluding := range [...]bool{true, false} {
+		for i := range k.plan.Queries {
+			if query := &k.plan.Queries[i]; query.ExcludesEvent == excluding && k.isDue(query) && k.waiting() {
+				k.sendQuery(c, query, save)
+			}
+		}
+	}
+	if save != nil {
+		save.sendRest(c)
+	}
+	k.settleOne(c)
+}
+
+// isDue reports whether a query is to be sent in this step.
+func (k *Check) isDue(query *codec.Query) bool {
+	if k.askingBeforeSave && !query.ExcludesEvent {
+		return false
+	}
+	return query.Use == codec.CountEvent || slices.ContainsFunc(query.Questions, k.isOpen)
+}
+
+func (k *Check) isOpen(question int) bool {
+	answer := &k.result.Answers[question]
+	return answer.Served.Role == "" && answer.Err == nil && !answer.Complete && answer.Reason == ""
+}
+
+func (k *Check) sendQuery(c *Client, query *codec.Query, save *eventSave) {
+	k.reads = k.reads[:len(k.reads)+1]
+	r := &k.reads[len(k.reads)-1]
+	r.init(k, &k.call, query, k.policy())
+	// Other copies may have applied an event that is already on its way, and then could not leave it out.
+	r.hedgeable = r.policy == leaveWhenSilent && r.only == 0 && (!k.savesAfter() || !query.ExcludesEvent)
+	if save != nil && query.Use == codec.CountEvent && query.Update >= 0 && !save.writes[query.Update].done {
+		r.event = &save.writes[query.Update]
+	}
+	k.unanswered++
+	c.submit(&r.op, len(query.Data)+len(query.Questions)*bytesPerQuestion)
+	r.event = nil
+}
+
+func (k *Check) answered(c *Client, r *read, reply *wire.Reply, from *node) {
+	c.retire(&r.op)
+	switch reply.Status {
+	case wire.OK:
+		k.decode(c, r.query, reply.Body, reply, from)
+	case wire.WrongSchema:
+		k.stale = true
+	case wire.Overloaded: // asking again, here or elsewhere, would only add to the load
+		c.stats.PushedBack++
+		fallthrough
+	default:
+		k.refuseAll(r.query, from.refusal(reply))
+	}
+	k.settleOne(c)
+}
+
+func (k *Check) refused(c *Client, r *read, reason *api.Error) {
+	k.refuseAll(r.query, reason)
+	k.settleOne(c)
+}
+
+func (k *Check) decode(c *Client, query *codec.Query, answers []byte, reply *wire.Reply, from *node) {
+	var err *api.Error
+	if k.holdAnswer != nil {
+		err = k.holdAnswer(len(answers))
+	}
+	if err == nil {
+		err = query.Decode(answers, k.result.Answers)
+	}
+	if err != nil {
+		k.refuseAll(query, err)
+		return
+	}
+	if reply.Role == wire.RoleQuorum {
+		c.stats.QuorumReads++
+	}
+	served := api.Served{
+		Role: reply.Role.String(), Node: from.name, Shard: query.Shard, Epoch: reply.Epoch, Position: reply.Position,
+		Staleness: time.Duration(reply.StalenessMs) * time.Millisecond, RefusingWrites: reply.RefusingWrites,
+		StreamLag: time.Duration(reply.StreamLagMs) * time.Millisecond,
+		// A node of version 2 doesn't say so.
+		MayMissConcurrent: reply.MayMissConcurrent || query.Use.CountsPending() && reply.Role != wire.RolePrimary,
+	}
+	for _, i := range query.Questions {
+		answer := &k.result.Answers[i]
+		answer.Served = served
+		if answer.Err != nil {
+			k.refuse(i, answer.Err, false)
+		}
+	}
+}
+
+func (k *Check) refuseAll(query *codec.Query, reason *api.Error) {
+	for _, i := range query.Questions {
+		k.refuse(i, reason, false)
+	}
+}
+
+// refuse fails one question, and with it the check unless that is partial.
+func (k *Check) refuse(question int, err *api.Error, evenIfPartial bool) {
+	switch {
+	case k.check.Partial && !evenIfPartial:
+		k.result.Answers[question] = api.Answer{Err: err}
+	case k.err != nil:
+	case err.Code != api.CodeInvalid && err.Code != api.CodeOverflow:
+		k.err = err
+	case k.check.Name != "":
+		k.err = api.Errorf(err.Code, "values.%s: %s", k.result.Names[question], err.Message)
+	default:
+		k.err = api.Errorf(err.Code, "questions[%d]: %s", question, err.Message)
+	}
+}
+
+// settleOne notes that a read has ended, and takes the next step after the last.
+func (k *Check) settleOne(c *Client) {
+	k.unanswered--
+	switch {
+	case !k.waiting() || k.err == nil && k.unanswered > 0:
+	case k.err == nil && k.stale:
+		c.awaitMap(&k.call)
+	case k.err == nil && k.askingBeforeSave:
+		k.askingBeforeSave = false
+		k.submit(c)
+	default:
+		k.end(c)
+	}
+}
+
+// queryToSendAlong returns one of the check's queries for a shard that its event is saved in first, or nil.
+func (k *Check) queryToSendAlong(shard int) *codec.Query {
+	for i := range k.plan.Queries {
+		if query := &k.plan.Queries[i]; query.Shard == shard && !query.ExcludesEvent {
+			return query
+		}
+	}
+	return nil
+}
+
+// eventSettled takes the result of the event that the check saves first.
+func (k *Check) eventSettled(c *Client, result *api.Result, err *api.Error) {
+	k.result.Result = result
+	if err != nil { // else an answer that came with the write may have failed the check
+		k.err = err
+	}
+	k.submit(c)
+}
+
+func (k *Check) abort(c *Client, reason *api.Error) {
+	if k.saveFirst != nil {
+		c.abort(&k.saveFirst.call, reason)
+	}
+	if !k.waiting() {
+		return
+	}
+	for i := range k.reads {
+		if r := &k.reads[i]; !r.done {
+			k.refuseAll(r.query, c.explain(&r.op, reason))
+		}
+	}
+	if k.stale && reason != ErrClosed {
+		changing := *reason
+		changing.Message += " while the schema was changing"
+		reason = &changing
+	}
+	if k.err == nil && (k.mustSave() || k.check.Name != "" && k.result.Names == nil) { // even if it is partial
+		k.err = reason
+	}
+	for i := range k.result.Answers {
+		if k.isOpen(i) {
+			k.refuse(i, reason, false)
+		}
+	}
+	k.end(c)
+}
+
+func (k *Check) end(c *Client) {
+	c.end(&k.call)
+	if k.savesAfter() && !k.mustSave() {
+		k.err = k.saveAfter.checkHasEnded(c, k.plan, k.err)
+	}
+}
+
+func (k *Check) finish() {
+	if k.err == nil && k.check.Name != "" {
+		k.stampNamed()
+	}
+	if k.plan != nil {
+		plans.Put(k.plan)
+	}
+	result, done := k.result, k.done
+	if k.mustSave() { // it was never sent
+		result.Result = &api.Result{ID: k.check.Event.ID, Status: api.Unknown, Err: k.err}
+		if k.err.Code == api.CodeInvalid || k.err.Code == api.CodeNotFound {
+			result.Result.Status = api.Rejected
+		}
+		if k.savesAfter() && k.check.OnResult != nil {
+			k.check.OnResult(*result.Result)
+		}
+	}
+	if k.err != nil {
+		result = api.CheckResult{Result: result.Result}
+	}
+	// A silent node's slots may keep the check alive, and must not keep its caller's data.
+	k.check, k.result, k.done, k.holdAnswer = api.Check{}, api.CheckResult{}, nil, nil
+	done.Receive(result, k.err)
+}

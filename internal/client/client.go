@@ -1,0 +1,186 @@
+// Package client is the Go client's logic: routing, batching, retries and failover.
+//
+// It is a state machine without sockets, goroutines or clocks. Package transport runs it on real connections, and the
+// simulator on simulated ones. The shell repeats three steps under one lock:
+//
+//  1. [Client.Advance], with the present time.
+//  2. Any inputs: Start, Cancel, Connected, Receive, Disconnected, Tick, and those for the map.
+//  3. [Client.Flush], and then what the [Output] asks for.
+//
+// A [Call] becomes operations, each a read or a write for one shard (op.go). An operation is queued, sent or done, and
+// every failure passes it to one function, which picks the next copy or queues it (route.go). Each node has one failure
+// detector (silence.go) and one window for writes (window.go). Writes gather into batches (gather.go), and reads never wait.
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Config sets up a Client. The root package's Config explains the first four fields.
+type Config struct {
+	// Gather is zero to let the client choose by the size of the cluster.
+	Gather          time.Duration
+	MaxPendingBytes int
+	IdleTimeout     time.Duration
+	DisableHedging  bool
+
+	Rand *rand.Rand
+	// OnGiveUp gets the result of each event of a check with SaveAfter that the client has stopped trying to save.
+	// It runs in Finished.Finish.
+	OnGiveUp func(api.Result)
+}
+
+// View is one version of the map, with the codec of its schema. It never changes.
+type View struct {
+	*shardmap.Map
+	Codec *codec.Codec
+}
+
+// Stats holds counts since New. The root package's Stats explains them.
+type Stats struct {
+	UndeclaredFields, Retries, QuorumReads, Hedges, HedgesWon, Silences, PushedBack, AbandonedEvents, Requests, Flushes uint64
+
+	Connections int
+}
+
+// Output is what the shell must do after a step. Its slices are valid until the next step.
+type Output struct {
+	// Dial lists new connections. The shell reports each to Connected or Disconnected.
+	Dial []*Conn
+	// Send lists connections that have bytes for Client.TakeFrames.
+	Send []*Conn
+	// Close lists connections that the client has dropped. It ignores all further input from them.
+	Close []*Conn
+	// Finished lists the calls that have ended. The shell calls Finish on them outside its lock.
+	Finished Finished
+	// Refresh says how soon the shell should fetch the map.
+	Refresh Refresh
+	// TickAt is when to call Tick, or flow.Never.
+	TickAt flow.Instant
+}
+
+// Refresh says why the client wants a newer map.
+type Refresh struct {
+	// Awaited says that calls wait for it, between BeginRefresh and EndRefresh.
+	Awaited bool
+	// Suggested says that an operation found no copy, which may have moved.
+	Suggested bool
+	// Announced, if not zero, is a version of the map that a node has told of.
+	Announced uint64
+}
+
+// Client is the state of one client. It is not safe for concurrent use.
+type Client struct {
+	config Config
+	view   *View
+	now    flow.Instant
+	// closing says that no further check may save after.
+	closing, closed bool
+
+	nodes  []*node // in the order of their first use, so that a simulation repeats exactly
+	byID   map[shardmap.NodeID]*node
+	shards []shardState
+	calls  callLists
+	// pending is the memory of unfinished reads and writes, indexed by opKind.
+	pending [2]int
+	// unsaved counts the events of checks with SaveAfter whose results have yet to be reported, and abandoned those that
+	// were reported as Unknown. Calls change them as they finish, outside the shell's lock.
+	unsaved   atomic.Int64
+	abandoned atomic.Uint64
+
+	retries  retryState
+	gatherer gatherer
+	hedger   hedger
+	detector detector
+	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
+	maintainAt       flow.Instant
+	predialedVersion uint64
+
+	stats        Stats
+	out, flushed Output
+}
+
+// New returns a client that has no connections.
+func New(config Config, view *View, now flow.Instant) *Client {
+	c := &Client{
+		config: config, view: view, now: now, byID: map[shardmap.NodeID]*node{}, shards: make([]shardState, len(view.Shards)),
+		maintainAt: flow.Never, predialedVersion: view.Version,
+	}
+	c.retries.due, c.gatherer.due = flow.Never, flow.Never
+	c.detector.readsDue, c.detector.writesDue = flow.Never, flow.Never
+	c.gatherer.salts = config.Rand.Uint32()
+	return c
+}
+
+// Advance sets the time for the calls that follow. It is a reading of a clock that never steps, and is never zero.
+func (c *Client) Advance(now flow.Instant) { c.now = max(c.now, now) }
+
+// Now returns the latest time that Advance has set.
+func (c *Client) Now() flow.Instant { return c.now }
+
+// Tick does all that is due by the clock.
+func (c *Client) Tick() {
+	c.expireCalls()
+	c.detectSilence()
+	c.sendHedges()
+	c.retryDue()
+	c.sendGatheredIfDue()
+	if c.now >= c.maintainAt {
+		c.maintain()
+	}
+}
+
+// Flush ends a step.
+func (c *Client) Flush() *Output {
+	c.sendThrottled()
+	c.sendGatheredIfIdle()
+	c.out.TickAt = min(c.calls.nextDeadline(), c.detector.due(), c.hedgesDue(), c.retries.due, c.gatherer.due, c.maintainAt)
+	c.out, c.flushed = c.flushed, c.out
+	clear(c.out.Dial)
+	clear(c.out.Send)
+	clear(c.out.Close)
+	c.out = Output{Dial: c.out.Dial[:0], Send: c.out.Send[:0], Close: c.out.Close[:0]}
+	return &c.flushed
+}
+
+// SetView takes a newer map.
+func (c *Client) SetView(view *View) {
+	if view.Version > c.view.Version {
+		c.view = view
+	}
+}
+
+// ErrClosed ends the calls of a client that has been closed.
+var ErrClosed = &api.Error{Code: api.CodeUnavailable, Message: "the client is closed"}
+
+// BeginClose refuses further checks with SaveAfter, so that the shell can wait until none is Unsaved.
+func (c *Client) BeginClose() { c.closing = true }
+
+// Close ends all calls and drops all connections.
+func (c *Client) Close() {
+	c.closed = true
+	c.abortAll(ErrClosed)
+	for _, n := range c.nodes {
+		c.dropAll(n, ErrClosed)
+	}
+	c.retries.due, c.gatherer.due, c.maintainAt = flow.Never, flow.Never, flow.Never
+}
+
+// Unsaved returns how many events of checks with SaveAfter have no result yet. Any goroutine may call it.
+func (c *Client) Unsaved() int { return int(c.unsaved.Load()) }
+
+// Stats returns the client's counts.
+func (c *Client) Stats() Stats {
+	c.stats.AbandonedEvents = c.abandoned.Load()
+	return c.stats
+}
+
+// Pending returns the memory that unfinished operations are charged.
+func (c *Client) Pending() int { return c.pending[readOp] + c.pending[writeOp] }

@@ -1,0 +1,274 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Conn is one connection to a node. The client has at most two to each, so that no read waits behind a large write:
+// one for reads and the small writes that share their packets, and one for other writes.
+type Conn struct {
+	Node shardmap.NodeID
+	// Shell is for the shell's own state of the connection.
+	Shell any
+
+	node               *node
+	connected, dropped bool
+
+	// frames holds the requests that the shell has yet to take. The last began at frameStart, at the time frameAt.
+	frames     []byte
+	frameStart int
+	frameAt    flow.Instant
+	// listed says that the shell has been told of the frames.
+	listed bool
+
+	// A slot holds operations until their replies come, and only then are its tags used again.
+	slots []slot
+	free  []uint32
+	// owed counts the reads and pings that have no reply, and unacknowledged the writes, whose size is unacknowledgedBytes.
+	owed, unacknowledged, unacknowledgedBytes int
+	// pingedAt is when its unanswered ping left, or zero.
+	pingedAt flow.Instant
+	// heardAt is when bytes last came, and usedAt when an operation was last sent.
+	heardAt, usedAt flow.Instant
+}
+
+type slot struct {
+	read       *read
+	write      *write
+	writeBytes int
+	sentAt     flow.Instant
+	serial     uint64
+}
+
+// pingSlot is no slot's index.
+const pingSlot = 1<<31 - 1
+
+// send adds one operation to the connection's request. It has a read, a write, or both.
+func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
+	index := uint32(len(conn.slots))
+	if n := len(conn.free); n > 0 {
+		index, conn.free = conn.free[n-1], conn.free[:n-1]
+	} else {
+		conn.slots = append(conn.slots, slot{})
+	}
+	c.stats.Requests++
+	conn.slots[index] = slot{read: r, write: w, writeBytes: len(encoded.Command), sentAt: c.now, serial: c.stats.Requests}
+	conn.usedAt = c.now
+	if r != nil {
+		r.conn, r.slot = conn, index
+		c.expectAnswer(conn, r.patience(conn.node))
+	}
+	if w != nil {
+		w.conn, w.slot = conn, index
+		conn.unacknowledged++
+		conn.unacknowledgedBytes += len(encoded.Command)
+		c.expectAck(conn.node, encoded.AckWithin)
+		if !w.fromCheck {
+			c.gatherer.inFlight++
+		}
+	}
+	encoded.SetSlot(index)
+	c.appendOp(conn, encoded)
+}
+
+func (c *Client) appendOp(conn *Conn, encoded *wire.Op) {
+	size := len(conn.frames) - conn.frameStart + len(encoded.Command) + len(encoded.Query)
+	if len(conn.frames) == 0 || conn.frameAt != c.now || size > flow.FullBytes/4 {
+		conn.frames, conn.frameStart = wire.BeginRequest(conn.frames, c.now)
+		conn.frameAt = c.now
+	}
+	conn.frames = wire.EndFrame(wire.AppendOp(conn.frames, encoded), conn.frameStart)
+	c.listToSend(conn)
+}
+
+func (c *Client) listToSend(conn *Conn) {
+	if conn.connected && !conn.listed && len(conn.frames) > 0 {
+		conn.listed = true
+		c.out.Send = append(c.out.Send, conn)
+	}
+}
+
+// TakeFrames returns the bytes to send on a connection, if there are any, and keeps an empty buffer in exchange. The
+// shell calls it for each of Output.Send, at once or in a later step.
+func (c *Client) TakeFrames(conn *Conn, empty []byte) []byte {
+	frames := conn.frames
+	conn.frames, conn.frameStart, conn.listed = empty[:0], 0, false
+	if len(frames) > 0 {
+		c.stats.Flushes++
+	}
+	return frames
+}
+
+// leaveAttempt notes that an operation no longer waits for its present attempt.
+func (c *Client) leaveAttempt(o *op) {
+	if o.conn == nil {
+		return
+	}
+	o.conn = nil
+	if w, ok := o.self.(*write); ok && !w.fromCheck {
+		c.gatherer.inFlight--
+	}
+}
+
+// Connected reports that a connection of Output.Dial is open.
+func (c *Client) Connected(conn *Conn) {
+	if conn.dropped {
+		return
+	}
+	conn.connected = true
+	conn.node.redialGap, conn.node.predial = 0, false
+	c.stats.Connections++
+	c.Heard(conn)
+	c.listToSend(conn)
+}
+
+// Disconnected reports that a connection has ended, or could not be made. gone says that the node's machine refused it,
+// so the node's process isn't running.
+func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
+	if conn.dropped {
+		return
+	}
+	n := conn.node
+	switch {
+	case reason.Code == api.CodeUnauthenticated || reason.Code == api.CodeForbidden:
+		n.down, n.owedSince, n.predial = nil, 0, false
+	case conn.connected:
+		n.predial = true
+		if owed, _ := n.count(); owed == conn.owed && n.silent == nil {
+			n.owedSince = 0
+		}
+	default:
+		n.down, n.gone, n.predial = reason, gone, true
+		n.redialGap = min(max(2*n.redialGap, minRedialGap), maxRedialGap)
+		n.redialAt = c.now + n.redialGap
+		c.out.Refresh.Suggested = c.out.Refresh.Suggested || len(conn.slots) > 0
+	}
+	// A node whose connection broke is dialed again at once, which shows whether its process is gone.
+	c.drop(conn, reason, conn.connected)
+}
+
+// drop closes a connection and sends its operations elsewhere, or with askAgain first to the same node.
+func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
+	n := conn.node
+	conn.dropped, conn.frames = true, nil
+	n.conns[slices.Index(n.conns[:], conn)] = nil
+	c.out.Close = append(c.out.Close, conn)
+	if conn.connected {
+		c.stats.Connections--
+	}
+	c.detector.owed -= conn.owed
+	final := reason.Code == api.CodeUnauthenticated || reason.Code == api.CodeForbidden
+	for _, o := range conn.waitingOps() {
+		if w, ok := o.self.(*write); ok {
+			w.inDoubt = w.inDoubt || conn.connected
+		}
+		if askAgain && !o.rerouted && o.only == 0 {
+			o.tries = 0
+		}
+		if final {
+			c.fail(o, reason)
+		} else if o.conn == conn { // ending an earlier one may have ended this one
+			c.retry(o, reason)
+		}
+	}
+}
+
+// waitingOps lists the operations whose present attempts are on the connection, oldest first.
+func (conn *Conn) waitingOps() (ops []*op) {
+	for i := range conn.slots {
+		s := &conn.slots[i]
+		if s.write != nil && s.write.isAt(conn, uint32(i)) {
+			ops = append(ops, &s.write.op)
+		}
+		if s.read != nil && s.read.isAt(conn, uint32(i)) {
+			ops = append(ops, &s.read.op)
+		}
+	}
+	slices.SortStableFunc(ops, func(a, b *op) int { return int(conn.slots[a.slot].serial - conn.slots[b.slot].serial) })
+	return ops
+}
+
+func (o *op) isAt(conn *Conn, slot uint32) bool { return o.conn == conn && o.slot == slot }
+
+var errStrayReply = errors.New("a reply to no request")
+
+// Receive takes a reply, whose body it doesn't keep. Call Heard first. After an error, call Disconnected.
+func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
+	index, isAck := wire.SlotOf(reply.Tag)
+	switch {
+	case conn.dropped:
+	case reply.Tag == wire.TagNodesChanged:
+		c.out.Refresh.Announced = max(c.out.Refresh.Announced, reply.Position)
+	case reply.Tag == wire.TagPrimaries:
+		for leadership := range wire.Leaderships(reply.Body) {
+			c.learn(leadership)
+		}
+	case index == pingSlot && conn.pingedAt != 0:
+		conn.pingedAt = 0
+		c.gotAnswer(conn)
+	case index >= uint64(len(conn.slots)):
+		return errStrayReply
+	case isAck && conn.slots[index].write != nil:
+		c.receiveAck(conn, uint32(index), reply)
+	case !isAck && conn.slots[index].read != nil:
+		c.receiveAnswer(conn, uint32(index), reply)
+	default:
+		return errStrayReply
+	}
+	return nil
+}
+
+func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
+	s, n := conn.slots[index], conn.node
+	r, present := s.read, s.read.isAt(conn, index)
+	if conn.slots[index].read = nil; s.write == nil {
+		conn.free = append(conn.free, index)
+	}
+	c.gotAnswer(conn)
+	if reply.Status == wire.OK && reply.Role == wire.RolePrimary {
+		reply.Primary = n.id
+		c.notePrimaryAnswered(r, n, c.now-s.sentAt)
+	}
+	c.learn(wire.Leadership{Shard: r.shard, Primary: reply.Primary, Epoch: reply.Epoch})
+	switch {
+	case r.done:
+	case present:
+		c.handle(&r.op, reply, n, s.sentAt)
+	case reply.Status == wire.OK: // a node that was given up on has answered after all
+		c.deliver(&r.op, reply, n)
+	}
+}
+
+func (c *Client) notePrimaryAnswered(r *read, n *node, roundTrip time.Duration) {
+	s := &c.shards[r.shard]
+	s.refusingSince, s.refusedAt, s.standIn = 0, 0, 0
+	if !r.rerouted {
+		n.measure(roundTrip)
+		c.hedger.primaryAnswered(c.now, r, roundTrip)
+	}
+}
+
+func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
+	s, n := conn.slots[index], conn.node
+	w, present := s.write, s.write.isAt(conn, index)
+	if conn.slots[index].write = nil; s.read == nil {
+		conn.free = append(conn.free, index)
+	}
+	conn.unacknowledged--
+	conn.unacknowledgedBytes -= s.writeBytes
+	c.learn(wire.Leadership{Shard: w.shard, Primary: reply.Primary, Epoch: reply.Epoch})
+	switch {
+	case w.done:
+	case present:
+		c.handle(&w.op, reply, n, s.sentAt)
+	case w.acceptsLateReply(reply):
+		c.deliver(&w.op, reply, n)
+	}
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+const (
+	minRedialGap, maxRedialGap = 10 * time.Millisecond, 250 * time.Millisecond
+	// A node that answers pings but has sat on an operation for maxReplyWait is broken.
+	maxReplyWait = 30 * time.Second
+)
+
+// node is what the client knows of one node, and has waiting for it.
+type node struct {
+	id   shardmap.NodeID
+	name string
+	// conns is indexed by opKind. Each is nil until it is needed.
+	conns [2]*Conn
+
+	// down says why the last dial failed, and gone that the node's machine refused it. Any word from the node clears both.
+	down      *api.Error
+	gone      bool
+	redialAt  flow.Instant
+	redialGap time.Duration
+	// predial says that the node is to be dialed before any operation needs it.
+	predial bool
+
+	liveness
+	sendQueue
+	throttle
+
+	// Refusals come in runs, so the last one's error is kept.
+	lastRefusal struct {
+		status wire.Status
+		body   string
+		err    *api.Error
+	}
+	// hedgeAt is when it may be sent hedges again, after it was too busy for one.
+	hedgeAt flow.Instant
+}
+
+// node returns nil for a node that the map doesn't have.
+func (c *Client) node(id shardmap.NodeID) *node {
+	if n := c.byID[id]; n != nil {
+		return n
+	}
+	member, ok := c.view.Node(id)
+	if !ok {
+		c.out.Refresh.Suggested = true
+		return nil
+	}
+	n := &node{id: id, name: member.Name}
+	c.byID[id], c.nodes = n, append(c.nodes, n)
+	return n
+}
+
+// connTo returns a node's connection for reads or for writes, and dials it if need be.
+func (c *Client) connTo(n *node, kind opKind) *Conn {
+	if n.conns[kind] == nil {
+		n.conns[kind] = &Conn{Node: n.id, node: n, usedAt: c.now, heardAt: c.now}
+		c.out.Dial = append(c.out.Dial, n.conns[kind])
+		if c.maintainAt == flow.Never {
+			// Each client maintains at another moment, so that a thousand don't dial a new node together.
+			c.maintainAt = c.now + time.Duration(c.config.Rand.Int64N(int64(c.maintenanceInterval())))
+		}
+	}
+	return n.conns[kind]
+}
+
+// redial dials a node that operations are avoiding, so that the client learns when it is back.
+func (c *Client) redial(n *node, kind opKind) {
+	if n.conns == [2]*Conn{} && c.now >= n.redialAt && !c.closed {
+		c.connTo(n, kind)
+	}
+}
+
+func (n *node) isDialing() bool {
+	return slices.ContainsFunc(n.conns[:], func(conn *Conn) bool { return conn != nil && !conn.connected })
+}
+
+func (c *Client) dropAll(n *node, reason *api.Error) {
+	for kind := range n.conns {
+		if conn := n.conns[kind]; conn != nil {
+			c.drop(conn, reason, false)
+		}
+	}
+}
+
+func (c *Client) maintenanceInterval() time.Duration { return min(time.Second, c.config.IdleTimeout) }
+
+// maintain closes the connections that are idle or stuck, and forgets nodes that have left.
+//
+// It also dials the nodes that have joined, or whose connection broke. Such a node soon gets primaries, and if every
+// client dialed it only then, checks would wait behind a thousand handshakes.
+func (c *Client) maintain() {
+	var inUse [2]bool
+	for _, n := range c.nodes {
+		for kind := range n.conns {
+			if conn := n.conns[kind]; conn != nil {
+				inUse[kind] = inUse[kind] || len(conn.slots) > 0 && c.now-conn.usedAt <= c.maintenanceInterval()
+				c.dropIfIdleOrStuck(conn)
+			}
+		}
+	}
+	for _, member := range c.view.Nodes {
+		if member.Changed > c.predialedVersion {
+			c.node(member.ID).predial = true
+		}
+	}
+	c.predialedVersion = c.view.Version
+	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool {
+		_, member := c.view.Node(n.id)
+		if member || n.conns != [2]*Conn{} {
+			return false
+		}
+		delete(c.byID, n.id)
+		return true
+	})
+	c.maintainAt = flow.Never
+	for _, n := range c.nodes {
+		for kind, used := range inUse {
+			if used && n.predial {
+				c.connTo(n, opKind(kind))
+			}
+		}
+		if n.conns != [2]*Conn{} {
+			c.maintainAt = c.now + c.maintenanceInterval()
+		}
+	}
+}
+
+func (c *Client) dropIfIdleOrStuck(conn *Conn) {
+	idle := conn.owed+conn.unacknowledged == 0 && c.now-conn.usedAt >= c.config.IdleTimeout
+	stuck := slices.ContainsFunc(conn.slots, func(s slot) bool { return (s.read != nil || s.write != nil) && c.now-s.sentAt > maxReplyWait })
+	if idle || stuck {
+		c.drop(conn, api.Errorf(api.CodeUnavailable, "%s did not reply", conn.node.name), false)
+	}
+}
+
+var refusalCodes = map[wire.Status]api.Code{
+	wire.NotPrimary:  api.CodeNotPrimary,
+	wire.Unavailable: api.CodeUnavailable,
+	wire.Unknown:     api.CodeUnavailable,
+	wire.TooStale:    api.CodeTooStale,
+	wire.Overloaded:  api.CodeOverloaded,
+	wire.WrongSchema: api.CodeUnavailable,
+	wire.Invalid:     api.CodeInvalid,
+	wire.Forbidden:   api.CodeForbidden,
+}
+
+// refusal turns a reply into an error.
+func (n *node) refusal(reply *wire.Reply) *api.Error {
+	last := &n.lastRefusal
+	if last.err == nil || last.status != reply.Status || last.body != string(reply.Body) {
+		last.status, last.body = reply.Status, string(reply.Body)
+		last.err = api.Errorf(refusalCodes[reply.Status], "%s said %v", n.name, reply.Status)
+		if last.body != "" {
+			last.err.Message += ": " + last.body
+		}
+	}
+	return last.err
+}

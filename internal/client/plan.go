@@ -1,0 +1,129 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// encode plans the check's queries with a view's schema, and encodes its event.
+func (k *Check) encode(view *View) {
+	firstPlan := !k.planned
+	k.planned, k.stale = true, false
+	var unplanned *api.Error
+	if k.check.Name != "" {
+		unplanned = k.planNamed(view.Codec)
+	} else {
+		view.Codec.Plan(k.plan, k.check.Questions)
+	}
+	if unplanned == nil && k.check.Saves() {
+		unplanned = k.planEvent(view)
+	}
+	if k.mustSave() {
+		k.refuseSincePastKeep(view)
+	}
+	// The schema that this client knows may be old, so it looks before it says "invalid".
+	k.needsMap = firstPlan && (unplanned != nil || slices.ContainsFunc(k.plan.Refused, func(r codec.Refusal) bool { return r.Stale }))
+	switch {
+	case k.needsMap:
+	case unplanned != nil:
+		k.err = unplanned
+	default:
+		for _, refusal := range k.plan.Refused {
+			k.refuse(refusal.Question, refusal.Err, k.mustSave())
+		}
+	}
+}
+
+// planEvent puts the event into the queries that need it, and prepares its write unless that has been sent.
+func (k *Check) planEvent(view *View) *api.Error {
+	k.excludes = slices.ContainsFunc(k.plan.Queries, func(q codec.Query) bool { return q.ExcludesEvent })
+	if !k.savesAfter() && k.mustSave() {
+		k.askingBeforeSave = k.excludes
+		k.saveFirst = &Write{events: []api.Event{*k.check.Event}, ofCheck: true, check: k}
+		k.saveFirst.begin(view, k.Options)
+	}
+	if !k.savesAfter() && !k.excludes {
+		return nil
+	}
+	e := newEncoding()
+	defer e.recycle()
+	var (
+		undeclared int
+		invalid    *api.Error
+	)
+	e.updates, e.bytes, undeclared, invalid = e.liveEncoder(view.Codec).AppendCheckEvent(e.updates, e.bytes, k.check.Event)
+	switch {
+	case invalid != nil:
+		return invalid
+	case !k.savesAfter():
+		view.Codec.SaveFirst(k.plan, e.updates)
+		return nil
+	}
+	view.Codec.SaveAfter(k.plan, e.updates)
+	if k.mustSave() {
+		k.saveAfter = newEventSave(k, view.Codec, e.updates, undeclared)
+	}
+	return nil
+}
+
+// refuseSincePastKeep finds questions that only the shard's clock could refuse exactly, but that plainly will be, before
+// the event is saved.
+func (k *Check) refuseSincePastKeep(view *View) {
+	for i := range k.check.Questions {
+		q := &k.check.Questions[i]
+		if q.Since.IsZero() {
+			continue
+		}
+		if entity := view.Schema.Entity(q.Entity); entity != nil {
+			o := entity.Object(q.Object)
+			if o != nil && (k.Wall.Sub(q.Since)-api.MaxEarliness).Milliseconds() > o.Keep+o.Bucket {
+				err := api.Errorf(api.CodeInvalid, "since: is further back than the object's keep, %s",
+					api.FormatDuration(time.Duration(o.Keep)*time.Millisecond))
+				k.plan.Refused = append(k.plan.Refused, codec.Refusal{Question: i, Err: err, Stale: true})
+			}
+		}
+	}
+}
+
+// planNamed plans a named check as a version of the schema defines it. It drops the answers of any earlier plan, so
+// that all of a result's values come from one definition. It keeps those that exclude the event and are defined as
+// before, since the event may be saved by now.
+func (k *Check) planNamed(current *codec.Codec) *api.Error {
+	earlier := slices.Clone(k.result.Answers)
+	k.result = api.CheckResult{Result: k.result.Result}
+	named, err := current.Check(k.check.Name)
+	if err != nil {
+		return err
+	}
+	answers := k.newAnswers(len(named.Names))
+	if err := named.Plan(k.plan, k.check.Event.Fields, answers); err != nil {
+		return err
+	}
+	for i := 0; len(earlier) > 0 && i < len(answers); i++ {
+		value := &named.Values[i]
+		same := slices.IndexFunc(k.named.Values, func(was schema.CheckValue) bool { return was.String() == value.String() })
+		if value.ExcludeEvent && same >= 0 && earlier[same].Err == nil {
+			answers[i] = earlier[same]
+		}
+	}
+	k.named = named
+	k.result.Answers, k.result.Names, k.result.SchemaVersion = answers, named.Names, current.Schema().Version
+	return nil
+}
+
+// stampNamed gives a named check's result its moment: the latest by the clock of a shard that answered, so that every
+// value covers at least its window before that. If no shard answered, it is the client's own.
+func (k *Check) stampNamed() {
+	var latest int64
+	for i := range k.plan.Queries {
+		latest = max(latest, k.plan.Queries[i].Now)
+	}
+	if latest == 0 {
+		latest = k.Wall.UnixMilli()
+	}
+	k.result.At = time.UnixMilli(latest).UTC()
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+const (
+	// Probes of a shard that no copy serves are minProbeGap apart at first, and further as the outage wears on.
+	minProbeGap, maxProbeGap = 2 * time.Millisecond, 100 * time.Millisecond
+	// The client asks for the map once a shard has been unserved for suggestMapAfter. Copies that have just fallen
+	// silent are likelier busy than gone, and all clients asking for the map would keep them so.
+	suggestMapAfter = 500 * time.Millisecond
+)
+
+// retryState holds the operations that wait to be sent again. All of their attempts come out of one budget.
+type retryState struct {
+	budget flow.RetryBudget
+	// outages are the queues that have operations, and backingOff are the operations that a busy node has refused.
+	outages    []*outageQueue
+	backingOff backoffHeap
+	due        flow.Instant
+}
+
+// outageQueue holds a shard's operations while no copy serves them. They go out one at a time, as probes, so an outage
+// costs the cluster the same at any load. The first that is served releases the rest, as does news of a new primary.
+type outageQueue struct {
+	waiting []*op
+	listed  bool // it is among the outages
+	// since is when the shard stopped being served, or zero.
+	since, probeAt flow.Instant
+	// sweepAt is when the queue is next searched for operations that have ended, or that another copy may now serve.
+	sweepAt flow.Instant
+}
+
+// queueOf returns nil for an operation that is tied to certain copies, whose caller would rather ask elsewhere than wait.
+func (c *Client) queueOf(o *op) *outageQueue {
+	copies := o.self.copies(c)
+	if o.only != 0 || copies == anySecondary {
+		return nil
+	}
+	return &c.shards[o.shard].queues[copies]
+}
+
+func (c *Client) enqueue(q *outageQueue, o *op) {
+	c.markRerouted(o)
+	if q.since == 0 {
+		q.since, q.probeAt, q.sweepAt = c.now, c.now+minProbeGap, c.now+maxProbeGap
+	}
+	if o.refusal != nil && (!isSilence(o.refusal) || c.now-q.since > suggestMapAfter) {
+		c.out.Refresh.Suggested = true
+	}
+	if !q.listed {
+		q.listed = true
+		c.retries.outages = append(c.retries.outages, q)
+	}
+	q.waiting = append(q.waiting, o)
+	c.scheduleSweep(q, o)
+	c.retries.due = min(c.retries.due, q.probeAt, q.sweepAt)
+}
+
+// scheduleSweep makes sure that a check which saves after leaves the queue once another copy may answer it.
+func (c *Client) scheduleSweep(q *outageQueue, o *op) {
+	if r, ok := o.self.(*read); ok && r.policy == leaveAtHalfTimeout && r.copies(c) == primaryToRead {
+		wait := r.call.halfTimeout() - c.primaryAwayFor(o.shard)
+		q.sweepAt = min(q.sweepAt, c.now+min(max(wait, time.Millisecond), maxProbeGap))
+	}
+}
+
+// release sends all the operations in a queue.
+func (c *Client) release(q *outageQueue) {
+	waiting := q.waiting
+	q.waiting, q.since = nil, 0
+	for _, o := range waiting {
+		if !c.discard(o) {
+			c.tryNextCopy(o)
+		}
+	}
+}
+
+func (c *Client) releaseAll(shard shardmap.ShardID) {
+	for i := range c.shards[shard].queues {
+		c.release(&c.shards[shard].queues[i])
+	}
+}
+
+// retryDue sends the probes that are due, and the operations whose backoff has ended, as far as the budget allows.
+func (c *Client) retryDue() {
+	r := &c.retries
+	if c.now < r.due {
+		return
+	}
+	r.due = flow.Never
+	outages := r.outages
+	r.outages = nil
+	// While the budget is short, the shards take turns.
+	slices.SortStableFunc(outages, func(a, b *outageQueue) int { return int(a.probeAt - b.probeAt) })
+	for _, q := range outages {
+		c.sweep(q)
+		c.probe(q)
+		if q.listed = len(q.waiting) > 0; q.listed {
+			r.outages = append(r.outages, q)
+			r.due = min(r.due, max(q.probeAt, c.now+minProbeGap), q.sweepAt)
+		}
+	}
+	for len(r.backingOff) > 0 {
+		o := r.backingOff[0].op
+		if c.now < o.retryAt || !c.discard(o) && !c.payForRetry(o) {
+			r.due = min(r.due, max(o.retryAt, c.now+minProbeGap))
+			return
+		}
+		c.shards[o.shard].backingOff -= heap.Pop(&r.backingOff).(pausedOp).bytes
+		if !o.done {
+			c.stats.Retries++
+			c.route(o)
+		}
+	}
+}
+
+func (c *Client) sweep(q *outageQueue) {
+	if c.now < q.sweepAt {
+		return
+	}
+	q.sweepAt = c.now + maxProbeGap
+	var moved []*op
+	q.waiting = slices.DeleteFunc(q.waiting, func(o *op) bool {
+		if c.discard(o) {
+			return true
+		}
+		if c.queueOf(o) != q {
+			moved = append(moved, o)
+			return true
+		}
+		c.scheduleSweep(q, o)
+		return false
+	})
+	for _, o := range moved {
+		c.route(o)
+	}
+}
+
+func (c *Client) probe(q *outageQueue) {
+	for c.now >= q.probeAt && len(q.waiting) > 0 {
+		oldest := q.waiting[0]
+		if !c.discard(oldest) && !c.payForRetry(oldest) {
+			return
+		}
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		if !oldest.done {
+			q.probeAt = c.now + min(max((c.now-q.since)/16, minProbeGap), maxProbeGap)
+			c.tryNextCopy(oldest)
+		}
+	}
+}
+
+// payForRetry reports whether the budget has room for one more attempt of an operation.
+func (c *Client) payForRetry(o *op) bool {
+	paid := c.retries.budget.Spend(c.now)
+	o.paid = o.paid || paid
+	return paid
+}
+
+// backOff sends an operation again after a growing pause, since its node was too busy or too full for it.
+//
+// The room for such operations is small, so that a hot entity's retries don't crowd out its neighbours. The event of a
+// check may always wait, since its caller has gone and can't send it again.
+func (c *Client) backOff(o *op, reason *api.Error) {
+	s, limit := &c.shards[o.shard], c.config.MaxPendingBytes
+	o.refusal, o.tries, o.backoff = reason, 0, flow.Backoff(o.backoff)
+	w, isWrite := o.self.(*write)
+	full := s.backingOff > limit/256 || c.pending[o.kind] > limit/2
+	if !o.self.wanted() || full && (!isWrite || !w.fromCheck) {
+		c.fail(o, reason)
+		return
+	}
+	s.backingOff += o.bytes
+	o.retryAt = c.now + o.backoff/2 + time.Duration(c.config.Rand.Int64N(int64(o.backoff)))
+	heap.Push(&c.retries.backingOff, pausedOp{o, o.bytes})
+	c.retries.due = min(c.retries.due, o.retryAt)
+}
+
+// pausedOp has its size beside it, since a late reply to an earlier attempt may end the operation meanwhile.
+type pausedOp struct {
+	*op
+	bytes int
+}
+
+// backoffHeap is a container/heap by retryAt.
+type backoffHeap []pausedOp
+
+func (h *backoffHeap) Len() int           { return len(*h) }
+func (h *backoffHeap) Less(i, j int) bool { return (*h)[i].retryAt < (*h)[j].retryAt }
+func (h *backoffHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *backoffHeap) Push(x any)         { *h = append(*h, x.(pausedOp)) }
+
+func (h *backoffHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}

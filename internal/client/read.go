@@ -1,0 +1,122 @@
+package client
+
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// read is the operation that asks one query.
+type read struct {
+	op
+	policy readPolicy
+	// mode is that of its present attempt.
+	mode  wire.Mode
+	call  *call
+	owner reader
+	// query is valid while the call waits.
+	query *codec.Query
+	// event, until the first attempt, is the write that saves the event inside the query. The two leave as one operation.
+	event *write
+	// hedgeable says that other copies may also be asked while the primary is merely slow.
+	hedgeable bool
+}
+
+// reader is a call that has reads.
+type reader interface {
+	// answered takes a reply that another copy would not improve on.
+	answered(c *Client, r *read, reply *wire.Reply, from *node)
+	refused(c *Client, r *read, reason *api.Error)
+}
+
+// readPolicy says which copies may answer a read.
+type readPolicy uint8
+
+const (
+	// leaveWhenSilent lets a secondary answer for a quorum as soon as the primary is silent, or refuses.
+	leaveWhenSilent readPolicy = iota
+	// leaveAtHalfTimeout is for a check that saves after. Only the primary knows the attempts that race with it, so it
+	// takes a quorum's answer only once it is about to fail, or the primary's process is gone.
+	leaveAtHalfTimeout
+	primaryOnly
+	secondaryOnly
+	// askOnce goes to one secondary, in quorum mode, and any reply settles it.
+	askOnce
+)
+
+func (r *read) init(owner reader, k *call, query *codec.Query, policy readPolicy) {
+	r.self, r.kind, r.shard, r.only = r, readOp, shardOf(query.Shard), k.Only
+	r.owner, r.call, r.query, r.policy = owner, k, query, policy
+}
+
+func (r *read) wanted() bool { return r.call.waiting() }
+
+func (r *read) copies(c *Client) copies {
+	switch {
+	case r.policy == secondaryOnly:
+		return anySecondary
+	case r.policy == primaryOnly || r.only != 0:
+		return primaryToRead
+	case r.policy == leaveAtHalfTimeout && c.primaryAwayFor(r.shard) < r.call.halfTimeout():
+		return primaryToRead
+	}
+	return anyFreshCopy
+}
+
+func (r *read) patience(n *node) time.Duration {
+	switch r.policy {
+	case leaveWhenSilent, secondaryOnly:
+		return min(n.readPatience(), r.call.halfTimeout())
+	case leaveAtHalfTimeout:
+		return min(maxSilence, r.call.halfTimeout())
+	}
+	return maxSilence
+}
+
+func (r *read) chooseMode(c *Client) wire.Mode {
+	switch {
+	case r.policy == askOnce:
+		return wire.Quorum
+	case r.policy == secondaryOnly:
+		return wire.Secondary
+	case r.policy == leaveWhenSilent && (!r.rerouted || r.only != 0):
+		return wire.Primary
+	case r.rerouted && r.copies(c) == anyFreshCopy:
+		return wire.Quorum
+	}
+	return wire.PrimaryOnly
+}
+
+func (r *read) sendTo(c *Client, n *node) {
+	conn := c.connTo(n, readOp)
+	r.mode = r.chooseMode(c)
+	if r.mode == wire.Quorum && r.policy != askOnce && r.query.Use.CountsPending() && n.id != c.Primary(r.shard) {
+		c.handEventsTo(n, r.shard)
+	}
+	encoded := wire.Op{Shard: r.shard, Asks: true, Mode: r.mode, Query: r.query.Data, Hedge: r.policy == askOnce && r.hedgeable}
+	if r.call.Timeout > 0 {
+		encoded.TimeLeft = max(r.call.deadline()-c.now, 1)
+	}
+	var event *write
+	if r.event != nil && !r.rerouted {
+		event, r.event = r.event, nil
+		event.tried[0], event.tries = n.id, 1
+		event.describe(&encoded)
+		encoded.SavesEvent, encoded.Salt = true, event.salt
+	}
+	c.send(conn, r, event, &encoded)
+	c.hedger.watch(c, r, conn)
+	c.sendGatheredAlong(n)
+}
+
+func (r *read) served(c *Client, reply *wire.Reply, from *node) {
+	if !r.wanted() {
+		c.retire(&r.op)
+		return
+	}
+	r.owner.answered(c, r, reply, from)
+}
+
+func (r *read) failed(c *Client, reason *api.Error) { r.owner.refused(c, r, reason) }

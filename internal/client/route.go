@@ -1,0 +1,247 @@
+package client
+
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// shardState is what the client knows of one shard, and has waiting for it.
+type shardState struct {
+	// primary is zero until a node has named one. The client then guesses the one that the map prefers.
+	primary shardmap.NodeID
+	epoch   uint64
+	// The primary has refused reads from refusingSince to refusedAt, as it does without a lease. Both are zero if it hasn't.
+	refusingSince, refusedAt flow.Instant
+	// standIn is the secondary that has been handed the client's unacknowledged events, while the primary is away.
+	standIn shardmap.NodeID
+
+	// pending is the memory of its unfinished operations, by opKind, and backingOff is the part that a busy node refused.
+	pending    [2]int
+	backingOff int
+	// queues hold the operations that no copy serves, by their copies. refusal is the latest reason.
+	queues  [anySecondary]outageQueue
+	refusal *api.Error
+	// open is the batch that is gathering, if any.
+	open openBatch
+}
+
+// avoidFor is how long reads that another copy may answer skip a primary that has refused one.
+const avoidFor = 50 * time.Millisecond
+
+// Primary returns the node that the client takes for a shard's primary.
+func (c *Client) Primary(shard shardmap.ShardID) shardmap.NodeID {
+	if primary := c.shards[shard].primary; primary != 0 {
+		return primary
+	}
+	return c.view.Shards[shard].Want[0]
+}
+
+// learn takes a node's word for who leads a shard, unless a later epoch is known.
+func (c *Client) learn(l wire.Leadership) {
+	if l.Primary == 0 || int(l.Shard) >= len(c.shards) {
+		return
+	}
+	s := &c.shards[l.Shard]
+	if l.Epoch < s.epoch || l.Epoch == s.epoch && l.Primary == s.primary {
+		return
+	}
+	newEpoch := l.Epoch > s.epoch
+	s.primary, s.epoch = l.Primary, l.Epoch
+	s.refusingSince, s.refusedAt = 0, 0
+	// Within an epoch, copies may name the old primary and its successor in turn. Only probes follow those.
+	if newEpoch {
+		c.releaseAll(l.Shard)
+	}
+}
+
+// route sends an operation, or queues it behind those that wait for its shard.
+func (c *Client) route(o *op) {
+	if q := c.queueOf(o); q != nil && len(q.waiting) > 0 {
+		c.enqueue(q, o)
+		return
+	}
+	c.tryNextCopy(o)
+}
+
+var errNoCopy = api.Errorf(api.CodeUnavailable, "no copy could serve it")
+
+// tryNextCopy sends an operation to the best copy that it hasn't asked. If none is left, it queues the operation.
+func (c *Client) tryNextCopy(o *op) {
+	n := c.choose(o, false)
+	if n == nil {
+		n = c.choose(o, true)
+	}
+	if n != nil {
+		if n.id != c.Primary(o.shard) && o.only == 0 {
+			c.markRerouted(o)
+		}
+		o.tried[o.tries] = n.id
+		o.tries++
+		o.self.sendTo(c, n)
+		return
+	}
+	o.tries = 0
+	if q := c.queueOf(o); q != nil {
+		c.enqueue(q, o)
+		return
+	}
+	c.out.Refresh.Suggested = true
+	c.fail(o, c.explain(o, errNoCopy))
+}
+
+// choose returns the next node to ask, or nil. A lenient choice also takes a node that has only just fallen silent.
+func (c *Client) choose(o *op, lenient bool) *node {
+	if int(o.tries) == len(o.tried) {
+		return nil
+	}
+	if o.only != 0 {
+		if o.hasTried(o.only) {
+			return nil
+		}
+		return c.node(o.only)
+	}
+	primary, copies := c.Primary(o.shard), o.self.copies(c)
+	s := &c.shards[o.shard]
+	avoided := copies == anyFreshCopy && s.refusedAt != 0 && c.now-s.refusedAt < avoidFor
+	primaryLast := copies == anySecondary || avoided
+	if !primaryLast {
+		if n := c.usable(o, primary, lenient); n != nil {
+			return n
+		}
+	}
+	// All clients ask the same secondary, so that racing attempts still meet in one place and share its quorum rounds.
+	first := int(o.shard)
+	if copies == anySecondary {
+		first = c.config.Rand.IntN(1 << 16)
+	}
+	group := &c.view.Shards[o.shard]
+	for _, ids := range [...][]shardmap.NodeID{group.Have, group.Want} {
+		for i := range ids {
+			if id := ids[(first+i)%len(ids)]; id != primary {
+				if n := c.usable(o, id, lenient); n != nil {
+					return n
+				}
+			}
+		}
+	}
+	if primaryLast && lenient {
+		return c.usable(o, primary, lenient) // it may be serving again or have been deposed, and otherwise says why not
+	}
+	return nil
+}
+
+// usable returns a node unless the operation has asked it, or it seems down.
+func (c *Client) usable(o *op, id shardmap.NodeID, lenient bool) *node {
+	n := c.node(id)
+	if n == nil || o.hasTried(id) {
+		return nil
+	}
+	silence := n.silence(c.now)
+	if n.down == nil && (silence == 0 || silence < o.self.patience(n) || lenient && silence < maxSilence) {
+		return n
+	}
+	c.redial(n, o.kind)
+	// A read that can't queue would otherwise fail for an outage that is over.
+	if lenient && n.down != nil && n.isDialing() && o.self.copies(c) == anySecondary {
+		return n
+	}
+	if o.refusal == nil {
+		c.noteRefusal(o, c.whyUnusable(n))
+	}
+	return nil
+}
+
+func (c *Client) markRerouted(o *op) {
+	o.rerouted = true
+	if w, ok := o.self.(*write); ok {
+		w.leaveWindow() // it now waits for something other than its node's speed
+	}
+}
+
+func (c *Client) noteRefusal(o *op, refusal *api.Error) {
+	// "Not the primary" is the least that a copy can say about what is wrong.
+	if o.refusal == nil || refusal.Code != api.CodeNotPrimary {
+		o.refusal = refusal
+	}
+	c.shards[o.shard].refusal = o.refusal
+}
+
+// retry is where every failed attempt ends: it moves the operation on to the next copy.
+func (c *Client) retry(o *op, refusal *api.Error) {
+	c.leaveAttempt(o)
+	if c.discard(o) {
+		return
+	}
+	c.stats.Retries++
+	c.markRerouted(o)
+	c.noteRefusal(o, refusal)
+	c.tryNextCopy(o)
+}
+
+// handle acts on the reply to an operation's present attempt.
+func (c *Client) handle(o *op, reply *wire.Reply, from *node, sentAt flow.Instant) {
+	r, isRead := o.self.(*read)
+	if isRead && r.policy == askOnce {
+		c.deliver(o, reply, from)
+		return
+	}
+	// A stand-in may reveal that the node which is away was no longer the primary. Racing attempts must meet at the real one.
+	if isRead && r.mode == wire.Quorum && reply.Role == wire.RoleQuorum && r.copies(c) == primaryToRead && !o.hasTried(c.Primary(o.shard)) {
+		c.retry(o, from.whyHolding())
+		return
+	}
+	switch reply.Status {
+	case wire.Unknown, wire.NotPrimary, wire.Unavailable, wire.TooStale:
+		if w, ok := o.self.(*write); ok {
+			w.inDoubt = w.inDoubt || reply.Status == wire.Unknown
+		} else if reply.Status != wire.TooStale && from.id == c.Primary(o.shard) {
+			c.shards[o.shard].notePrimaryRefused(sentAt, c.now)
+		}
+		c.retry(o, from.refusal(reply))
+	default:
+		c.deliver(o, reply, from)
+	}
+}
+
+// deliver passes a reply to its operation. It shows that the shard is being served, so the operations that wait follow.
+func (c *Client) deliver(o *op, reply *wire.Reply, from *node) {
+	c.leaveAttempt(o)
+	if reply.Status == wire.OK {
+		c.retries.budget.Served(c.now, o.paid)
+		o.paid = false
+	}
+	var q *outageQueue
+	if o.rerouted {
+		q = c.queueOf(o)
+	}
+	o.self.served(c, reply, from)
+	if q != nil {
+		c.release(q)
+	}
+}
+
+func (s *shardState) notePrimaryRefused(askedAt, now flow.Instant) {
+	if s.refusedAt == 0 || askedAt-s.refusedAt > maxProbeGap+avoidFor {
+		s.refusingSince = askedAt
+	}
+	s.refusedAt = now
+}
+
+// primaryAwayFor returns how long a shard's primary has been silent or refusing reads, or flow.Never if its process is gone.
+func (c *Client) primaryAwayFor(shard shardmap.ShardID) time.Duration {
+	s, away := &c.shards[shard], time.Duration(0)
+	if n := c.node(c.Primary(shard)); n != nil {
+		if n.gone {
+			return flow.Never
+		}
+		away = n.silence(c.now)
+	}
+	if s.refusedAt != 0 && c.now-s.refusedAt <= maxProbeGap+avoidFor {
+		away = max(away, c.now-s.refusingSince)
+	}
+	return away
+}

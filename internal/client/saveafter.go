@@ -1,0 +1,182 @@
+package client
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// SaveAfterTimeout bounds the retries of an event whose check has ended. A shard may refuse writes for 10 s.
+const SaveAfterTimeout = 30 * time.Second
+
+// eventSave saves the event of a check with SaveAfter, and outlives that check. It has a write for each of the event's
+// entities. The first attempt of each travels inside that entity's query, and from then on it is a write like any other.
+type eventSave struct {
+	Write
+	client   *Client
+	onResult func(api.Result)
+	writes   []write
+	// predicted is the result that the check returns.
+	predicted  api.Result
+	checkEnded bool
+
+	event         [1]api.Event
+	eventBytes    int
+	inlineWrites  [4]write
+	inlineMembers [4]member
+}
+
+func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undeclared int) *eventSave {
+	s := &eventSave{onResult: k.check.OnResult}
+	s.Options, s.self = Options{Began: k.Began, Wall: k.Wall, Timeout: SaveAfterTimeout, Expires: true, Only: k.Only}, s
+	s.event[0], s.eventBytes = copyEvent(k.check.Event, current.Schema())
+	s.events, s.ofCheck, s.codec, s.undeclared = s.event[:], true, current, undeclared
+	s.results = s.inlineResults[:]
+	s.results[0].ID, s.predicted.ID = s.event[0].ID, s.event[0].ID
+	current.Schema().ExplainLongFields(&s.event[0], &s.predicted)
+
+	s.updates = append(s.inlineUpdates[:0], make([]update, len(updates))...)
+	s.writes = append(s.inlineWrites[:0], make([]write, len(updates))...)
+	members := append(s.inlineMembers[:0], make([]member, len(updates))...)
+	size := 0
+	for i := range updates {
+		size += len(updates[i].Data) + 8 // with the rest of a query's header
+	}
+	queries := make([]byte, 0, size)
+	for i := range k.plan.Queries {
+		query := &k.plan.Queries[i]
+		if query.Use != codec.CountEvent || query.Update < 0 {
+			continue
+		}
+		w, start := &s.writes[query.Update], len(queries)
+		queries = append(queries, query.EventOnly()...)
+		members[query.Update] = member{&s.Write, query.Update}
+		w.init(query.Shard, k.Only)
+		w.fromCheck, w.eventQuery, w.members = true, queries[start:], members[query.Update:query.Update+1]
+		s.updates[query.Update].entity = updates[query.Update].Entity
+	}
+	return s
+}
+
+// copyEvent copies an event, which the client encodes again if the schema changes, and returns its size. Of a large one it
+// keeps only the declared fields, and of a string that is too long only enough to show that.
+func copyEvent(event *api.Event, declared *schema.Schema) (_ api.Event, bytes int) {
+	const largeBytes = 4 << 10
+	kept := api.Event{ID: event.ID, Time: event.Time, Fields: slices.Clone(event.Fields)}
+	size := func() (bytes int) {
+		for _, f := range kept.Fields {
+			bytes += len(f.Name) + len(f.Value.Text()) + 48
+		}
+		return bytes
+	}
+	if bytes = size(); bytes <= largeBytes {
+		return kept, bytes
+	}
+	// The clones let go of the request that the strings may be part of.
+	kept.ID, kept.Fields = strings.Clone(event.ID), nil
+	for _, f := range event.Fields {
+		if declared.Field(f.Name) != nil {
+			kept.Fields = append(kept.Fields, api.Field{Name: strings.Clone(f.Name), Value: f.Value.CloneUpTo(api.MaxStringBytes + 1)})
+		}
+	}
+	return kept, size()
+}
+
+// start registers the save and its writes. The check then sends those along with its reads. If the check excludes its
+// event, it may have to ask again, so no retry of the event may overtake it.
+func (s *eventSave) start(c *Client, checkExcludesEvent bool) {
+	s.client, s.retriesWait = c, checkExcludesEvent
+	c.unsaved.Add(1)
+	c.stats.UndeclaredFields += uint64(s.undeclared)
+	s.undeclared = 0
+	c.register(&s.call, &c.calls.saves)
+	s.unsettled++ // until sendRest
+	for i := range s.writes {
+		w := &s.writes[i]
+		s.expect(w)
+		w.salt, w.ackWithin = c.newSalt(), c.pace().AcknowledgeCheck
+		if c.hasRoom(writeOp, w.shard) {
+			c.charge(&w.op, 2*bytesPerUpdate+s.eventBytes/len(s.writes))
+		} else {
+			c.fail(&w.op, errQueueFull)
+		}
+	}
+}
+
+// sendRest routes the writes that no read has taken along, as when their primary is away.
+func (s *eventSave) sendRest(c *Client) {
+	for i := range s.writes {
+		if w := &s.writes[i]; !w.done && w.conn == nil {
+			c.route(&w.op)
+		}
+	}
+	s.unsettled--
+	s.endIfSettled(c)
+}
+
+var errNotTaken = api.Errorf(api.CodeUnavailable, "a primary has not taken the event yet: it is busy, or is being replaced")
+
+// checkHasEnded sums up what the copies that answered expect of the event, and returns the check's error. A rejection fails the check.
+func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *api.Error {
+	r := &s.predicted
+	r.Status = api.Pending
+	var rejection *api.Error
+	mayCount := false
+	for i := range plan.Queries {
+		q := &plan.Queries[i]
+		switch outcome := q.Verdict.Outcome(); {
+		case q.Use != codec.CountEvent || q.Update < 0:
+		case outcome.OK() || outcome.Retryable():
+			mayCount = true // for this entity
+			if !q.Verdict.Taken() {
+				r.Status = api.Unknown
+			}
+		default:
+			mayCount = mayCount || q.Verdict.MayCount()
+			if rejection == nil || rejection.Code == api.CodeErased {
+				rejection = outcome.Err()
+			}
+		}
+	}
+	switch {
+	case rejection != nil:
+		r.Status, r.Err, r.MayCount, err = api.Rejected, rejection, mayCount, rejection
+		if s.waiting() {
+			s.rejected = new(*r)
+		}
+	case err != nil:
+		r.Status, r.Err = api.Unknown, err
+	case r.Status == api.Unknown:
+		r.Err = errNotTaken
+	}
+	s.checkEnded, s.retriesWait = true, false
+	for _, o := range s.waitingRetries {
+		if !c.discard(o) {
+			c.route(o)
+		}
+	}
+	s.waitingRetries = nil
+	return err
+}
+
+func (s *eventSave) finish() {
+	_ = s.summarizeAll() // the error is the result's own
+	result := s.results[0]
+	if result.Status == api.Unknown && s.rejected != nil {
+		result = *s.rejected
+	}
+	if result.Status == api.Unknown {
+		s.client.abandoned.Add(1)
+		if onGiveUp := s.client.config.OnGiveUp; onGiveUp != nil {
+			onGiveUp(result)
+		}
+	}
+	if s.onResult != nil {
+		s.onResult(result)
+	}
+	s.client.unsaved.Add(-1)
+}

@@ -1,0 +1,269 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// The failure detector measures one thing: how long a node has sent nothing at all while it owed a prompt reply. So a
+// busy node that is answering anything is alive. Each operation has its own patience with that silence.
+//
+// A node may hold a read or an acknowledgement for a good reason. So the client pings before it gives up on a node, which
+// also keeps it from blaming the node for a pause of its own process.
+const (
+	// maxSilence is the patience of an operation that needs the primary. It gains nothing elsewhere before an election.
+	maxSilence = flow.MaxHold
+	// A connection takes several round trips, and perhaps a TLS handshake.
+	minDialSilence = 50 * time.Millisecond
+	// A ping queues behind the writes that were sent before it. This allows for 40 Mbit/s.
+	silencePerByte = 200 * time.Nanosecond
+	// TCP backs off for a long time after a cut, so a new connection finds a returning node sooner than a silent one does.
+	reconnectAfter = time.Second + maxSilence
+)
+
+// detector schedules the looks at the nodes' silences.
+type detector struct {
+	// owed counts the reads and pings that have no reply, on all connections.
+	owed                int
+	readsDue, writesDue flow.Instant
+}
+
+// due ignores readsDue while nothing is owed, so a client whose reads all come in time never wakes for them.
+func (d *detector) due() flow.Instant {
+	if d.owed == 0 {
+		d.readsDue = flow.Never
+	}
+	return min(d.readsDue, d.writesDue)
+}
+
+// liveness is the failure detector's state for one node.
+type liveness struct {
+	// owedSince is when the node's present silence began. It is zero if the node owes no prompt reply.
+	owedSince flow.Instant
+	// leastPatience is the least among the operations that wait for it.
+	leastPatience time.Duration
+	// pingAt is when its acknowledgements are overdue, and ackWithin is the longest that it may hold one.
+	pingAt    flow.Instant
+	ackWithin time.Duration
+	roundTrip time.Duration // smoothed
+	// silent is the error for operations that avoid it. It is nil unless some do, in this silence.
+	silent *api.Error
+}
+
+var errSilent = errors.New("no reply")
+
+func isSilence(err *api.Error) bool { return errors.Is(err.Cause, errSilent) }
+
+func (c *Client) whyUnusable(n *node) *api.Error {
+	if n.down != nil {
+		return n.down
+	}
+	if n.silent == nil {
+		n.silent = api.Errorf(api.CodeUnavailable, "%s is silent", n.name)
+		n.silent.Cause = errSilent
+		c.stats.Silences++
+	}
+	return n.silent
+}
+
+// silence returns how long the node has been silent. It is zero until a ping or a dial has gone unanswered too, and is
+// at most four times as long as that has.
+func (n *node) silence(now flow.Instant) time.Duration {
+	if n.owedSince == 0 {
+		return 0
+	}
+	silence, unanswered := now-n.owedSince, time.Duration(0)
+	if n.silent != nil {
+		return silence
+	}
+	for _, conn := range n.conns {
+		if conn != nil && conn.pingedAt != 0 {
+			unanswered = max(unanswered, now-conn.pingedAt-conn.sendTime())
+		}
+	}
+	return min(silence, 4*unanswered)
+}
+
+func (conn *Conn) sendTime() time.Duration {
+	return time.Duration(conn.unacknowledgedBytes) * silencePerByte
+}
+
+// readPatience is how long a read that another copy may answer waits for the node. A loaded node has a long round
+// trip, which earns it more time: its peers are likely as busy, and more reads would slow them all.
+func (n *node) readPatience() time.Duration {
+	if conn := n.conns[readOp]; conn == nil || !conn.connected {
+		return minDialSilence
+	}
+	return min(max(flow.MinSilence, 4*n.roundTrip), maxSilence)
+}
+
+// measure takes a sample of the round trip. One slow reply counts for little.
+func (n *node) measure(sample time.Duration) {
+	n.roundTrip += (min(sample, max(flow.MinSilence, 4*n.roundTrip)) - n.roundTrip) / 8
+}
+
+func (n *node) count() (owed, unacknowledged int) {
+	for _, conn := range n.conns {
+		if conn != nil {
+			owed, unacknowledged = owed+conn.owed, unacknowledged+conn.unacknowledged
+		}
+	}
+	return owed, unacknowledged
+}
+
+// expectAnswer notes a read or a ping.
+func (c *Client) expectAnswer(conn *Conn, patience time.Duration) {
+	n := conn.node
+	if n.owedSince == 0 {
+		n.owedSince, n.leastPatience = c.now, patience
+	}
+	if conn.owed == 0 {
+		conn.heardAt = c.now
+	}
+	conn.owed++
+	c.detector.owed++
+	n.leastPatience = min(n.leastPatience, patience)
+	c.detector.readsDue = min(c.detector.readsDue, max(n.owedSince+n.leastPatience/2, c.now+patience/4))
+}
+
+func (c *Client) gotAnswer(conn *Conn) {
+	conn.owed--
+	c.detector.owed--
+	if owed, _ := conn.node.count(); owed == 0 {
+		conn.node.owedSince = 0
+	}
+}
+
+// expectAck notes a write, whose acknowledgement the node may hold for so long.
+func (c *Client) expectAck(n *node, ackWithin time.Duration) {
+	overdue := c.now + ackWithin + maxSilence/2
+	if _, unacknowledged := n.count(); unacknowledged == 1 {
+		n.pingAt, n.ackWithin = overdue, 0
+	}
+	n.pingAt, n.ackWithin = min(n.pingAt, overdue), max(n.ackWithin, ackWithin)
+	c.detector.writesDue = min(c.detector.writesDue, n.pingAt)
+}
+
+// Heard reports that bytes have arrived on a connection, be they only part of a reply.
+func (c *Client) Heard(conn *Conn) {
+	if conn.dropped {
+		return
+	}
+	n := conn.node
+	wasAvoided := n.silent != nil || n.down != nil
+	n.down, n.gone, n.silent, n.owedSince = nil, false, nil, 0
+	conn.heardAt, n.pingAt = c.now, c.now+n.ackWithin+maxSilence/2
+	if owed, _ := n.count(); owed > 0 {
+		n.owedSince = c.now
+	}
+	for _, conn := range n.conns {
+		if conn != nil && conn.pingedAt != 0 {
+			conn.pingedAt = c.now
+		}
+	}
+	if wasAvoided {
+		c.returnReads(n)
+	}
+}
+
+// returnReads sends back to a primary that has spoken again the reads that wait for a quorum in its place. Under load, a
+// quorum round can take far longer than the pause that caused it.
+func (c *Client) returnReads(primary *node) {
+	for _, n := range c.nodes {
+		if n == primary || n.conns[readOp] == nil {
+			continue
+		}
+		for _, o := range n.conns[readOp].waitingOps() {
+			r, isRead := o.self.(*read)
+			if isRead && r.mode == wire.Quorum && r.policy != askOnce && c.Primary(o.shard) == primary.id && !o.hasTried(primary.id) {
+				c.retry(o, n.whyHolding())
+			}
+		}
+	}
+}
+
+func (n *node) whyHolding() *api.Error {
+	return api.Errorf(api.CodeUnavailable, "%s is waiting for a majority of the copies", n.name)
+}
+
+// detectSilence pings the nodes that are late, and moves operations off those that are silent.
+func (c *Client) detectSilence() {
+	d := &c.detector
+	if c.now < d.due() {
+		return
+	}
+	d.readsDue, d.writesDue = flow.Never, flow.Never
+	for i := 0; i < len(c.nodes); i++ { // the list may grow meanwhile
+		n := c.nodes[i]
+		owed, unacknowledged := n.count()
+		readsLate := owed > 0 && c.now-n.owedSince >= n.leastPatience/2
+		writesLate := unacknowledged > 0 && c.now >= n.pingAt
+		for _, conn := range n.conns {
+			if conn != nil && conn.pingedAt == 0 && (readsLate && conn.owed > 0 || writesLate && conn.unacknowledged > 0) {
+				c.ping(conn)
+			}
+		}
+		if n.owedSince != 0 {
+			c.leaveIfSilent(n)
+			// Until the least patience ends the looks fall on its quarters, and after that they grow rarer.
+			d.readsDue = min(d.readsDue, max(n.owedSince+n.leastPatience/2, c.now+max(n.leastPatience, (c.now-n.owedSince)/2)/4))
+		}
+		if unacknowledged > 0 {
+			d.writesDue = min(d.writesDue, max(n.pingAt, c.now+maxSilence/8))
+		}
+	}
+}
+
+func (c *Client) ping(conn *Conn) {
+	var ping wire.Op
+	ping.SetSlot(pingSlot)
+	conn.pingedAt = c.now
+	c.expectAnswer(conn, maxSilence)
+	c.appendOp(conn, &ping)
+}
+
+// leaveIfSilent retries the operations whose patience with a node has run out.
+func (c *Client) leaveIfSilent(n *node) {
+	silence := n.silence(c.now)
+	for kind := range n.conns {
+		conn := n.conns[kind]
+		switch {
+		case conn == nil:
+		case conn.connected && conn.pingedAt != 0 && c.now-conn.heardAt > reconnectAfter+conn.sendTime() && c.now-conn.pingedAt > maxSilence:
+			n.predial = true
+			c.drop(conn, c.whyUnusable(n), false)
+		case silence >= n.leastPatience:
+			for _, o := range conn.waitingOps() {
+				if o.conn == conn && c.mayLeave(o, n, silence) {
+					c.leave(o, n)
+				}
+			}
+		}
+	}
+}
+
+// mayLeave reports whether an operation should stop waiting for a silent node. Before maxSilence it leaves only for
+// another copy that seems well. A read that could still wait pays for that from the retry budget.
+func (c *Client) mayLeave(o *op, n *node, silence time.Duration) bool {
+	switch {
+	case o.only != 0 || silence < o.self.patience(n):
+		return false
+	case silence >= maxSilence || !o.self.wanted():
+		return true
+	case c.choose(o, false) == nil:
+		return false
+	}
+	r, isRead := o.self.(*read)
+	return isRead && silence >= r.call.halfTimeout() || c.payForRetry(o)
+}
+
+func (c *Client) leave(o *op, n *node) {
+	if w, ok := o.self.(*write); ok {
+		w.inDoubt = true
+	}
+	c.retry(o, c.whyUnusable(n))
+}

@@ -1,0 +1,228 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// write is the operation that logs one command in one shard. All that a call has for a shard is in one write, in the
+// call's order. A shard logs a command whole, so that order holds through any retry, and writes need no order among themselves.
+type write struct {
+	op
+	command []byte
+	members []member // one for each outcome that the command yields
+	// inDoubt says that some attempt got no reply, or Unknown, and so may take effect.
+	inDoubt bool
+
+	// gathered says that the gatherer made it, and may use it again.
+	gathered bool
+	// small says that it may share a connection with reads.
+	small bool
+	// These are as in wire.Op.
+	urgent, lone bool
+	ackWithin    time.Duration
+
+	// fromCheck marks the event of a check that saves after. Its first attempt travels inside the check's query. A later
+	// one builds the same command from eventQuery and salt.
+	fromCheck  bool
+	salt       uint16
+	eventQuery []byte
+	// along is the query of a check that saves first. Its answer follows the outcomes.
+	along *codec.Query
+	check *Check
+
+	// window, if set, counts windowBytes of it as in flight.
+	window      *flow.Window
+	windowBytes int
+}
+
+// member points at one update of a call.
+type member struct {
+	call  *Write
+	index int
+}
+
+func (m member) waiting() bool { return m.call.waiting() }
+
+func shardOf(number int) shardmap.ShardID { return shardmap.ShardID(number) }
+
+func (w *write) init(shard int, only shardmap.NodeID) {
+	w.self, w.kind, w.shard, w.only = w, writeOp, shardOf(shard), only
+}
+
+// newSalt lets a shard tell a write's own retry from a caller's. A client counts on from a random start, so that only
+// writes far apart, or from different clients, can have the same.
+func (c *Client) newSalt() uint16 {
+	c.gatherer.salts++
+	return uint16(1 + c.gatherer.salts%codec.MaxSalt)
+}
+
+func (w *write) wanted() bool                 { return slices.ContainsFunc(w.members, member.waiting) }
+func (w *write) copies(*Client) copies        { return primaryToWrite }
+func (w *write) patience(*node) time.Duration { return maxSilence }
+
+// describe sets the fields of an operation that concern the write, apart from its command.
+func (w *write) describe(encoded *wire.Op) {
+	encoded.Urgent = w.urgent
+	encoded.Lone = w.lone
+	encoded.AckWithin = w.ackWithin
+	encoded.FromCheck = w.fromCheck
+	encoded.Retry = w.backoff > 0
+}
+
+func (w *write) sendTo(c *Client, n *node) {
+	if w.fromCheck && !w.maySendAlone(c) {
+		return
+	}
+	if len(w.command) == 0 {
+		w.command = codec.AppendCommandOfQuery(nil, w.eventQuery, w.salt)
+	}
+	if w.inDoubt {
+		codec.MarkResent(w.command)
+	}
+	encoded := wire.Op{Shard: w.shard, Command: w.command}
+	w.describe(&encoded)
+	if w.along != nil && w.check.waiting() {
+		encoded.Asks, encoded.Query = true, w.along.Data
+	}
+	lane := writeOp
+	if w.fromCheck || w.along != nil || w.small && n.conns[readOp] != nil {
+		lane = readOp
+	}
+	c.send(c.connTo(n, lane), nil, w, &encoded)
+}
+
+// maySendAlone reports whether the event of a check may be sent apart from its query. If not, it has been dealt with.
+func (w *write) maySendAlone(c *Client) bool {
+	switch call := w.members[0].call; {
+	case call.rejected != nil: // an event that was too early might be saved by now
+		c.fail(&w.op, call.rejected.Err)
+	case call.retriesWait:
+		w.tries, call.waitingRetries = 0, append(call.waitingRetries, &w.op)
+	default:
+		return true
+	}
+	return false
+}
+
+// acceptsLateReply reports whether a reply from a node that was given up on still settles the write, which spares a
+// false alarm the wait for a second reply. Pushback rewrites a write, so with any of that the outcomes might not match its
+// members. And a duplicate may be the work of a later attempt, which overtook this one.
+func (w *write) acceptsLateReply(reply *wire.Reply) bool {
+	outcomes := reply.Body[:min(len(reply.Body), len(w.members))]
+	return reply.Status == wire.OK && w.backoff == 0 && !slices.ContainsFunc(outcomes, mustResend) && !slices.Contains(outcomes, byte(codec.Duplicate))
+}
+
+func mustResend(outcome byte) bool {
+	return codec.Outcome(outcome) == codec.Overloaded || codec.Outcome(outcome) == codec.Unavailable
+}
+
+func (w *write) failed(c *Client, reason *api.Error) {
+	for _, m := range w.members {
+		w.settle(c, m, codec.Unavailable, reason)
+	}
+}
+
+func (w *write) settle(c *Client, m member, outcome codec.Outcome, reason *api.Error) {
+	if !m.waiting() {
+		return
+	}
+	u := &m.call.updates[m.index]
+	u.write, u.outcome, u.err = nil, outcome, reason
+	u.inDoubt = u.inDoubt || w.inDoubt
+	m.call.stale = m.call.stale || outcome == codec.WrongSchema
+	m.call.unsettled--
+	m.call.endIfSettled(c)
+}
+
+func (w *write) served(c *Client, reply *wire.Reply, from *node) {
+	if reply.RefusingWrites && w.check != nil && (reply.Status == wire.Overloaded || slices.ContainsFunc(w.outcomesIn(reply), mustResend)) {
+		// The shard won't take the event for a while. A check's caller can't wait for memory or disk space, as Record's may.
+		w.refusal = codec.Overloaded.Err()
+		if reply.Status == wire.Overloaded {
+			w.refusal = from.refusal(reply)
+		}
+		c.abort(&w.check.call, w.refusal)
+	}
+	switch {
+	case reply.Congested:
+		c.stats.PushedBack += uint64(len(w.members))
+		c.throttle(from, w, from.refusal(reply))
+	case reply.Status == wire.Overloaded:
+		w.pushBack(c, from.refusal(reply))
+	case reply.Status == wire.WrongSchema:
+		c.retire(&w.op)
+		for _, m := range w.members {
+			w.settle(c, m, codec.WrongSchema, nil)
+		}
+	case reply.Status != wire.OK:
+		c.fail(&w.op, from.refusal(reply))
+	case len(reply.Body) < len(w.members), len(reply.Body) > len(w.members) && w.along == nil:
+		w.inDoubt = true
+		c.fail(&w.op, api.Errorf(api.CodeUnavailable, "%s sent a malformed reply", from.name))
+	default:
+		w.takeAnswer(c, reply, from)
+		w.applied(c, w.outcomesIn(reply))
+	}
+}
+
+func (w *write) outcomesIn(reply *wire.Reply) []byte {
+	if reply.Status != wire.OK {
+		return nil
+	}
+	return reply.Body[:min(len(reply.Body), len(w.members))]
+}
+
+// takeAnswer keeps an answer only if no update that it should include may yet be sent again.
+func (w *write) takeAnswer(c *Client, reply *wire.Reply, from *node) {
+	undecided := func(outcome byte) bool { return codec.Outcome(outcome).Retryable() }
+	answer := reply.Body[len(w.members):]
+	if len(answer) > 0 && w.check.waiting() && w.backoff == 0 && !slices.ContainsFunc(w.outcomesIn(reply), undecided) {
+		w.check.decode(c, w.along, answer, reply, from)
+	}
+}
+
+func (w *write) applied(c *Client, outcomes []byte) {
+	if w.window != nil {
+		w.window.Served(c.now, w.windowBytes)
+	}
+	first := slices.IndexFunc(outcomes, mustResend)
+	if first < 0 {
+		c.retire(&w.op)
+		for i, m := range w.members {
+			w.settle(c, m, codec.Outcome(outcomes[i]), nil)
+		}
+		c.gatherer.recycle(w)
+		return
+	}
+	if codec.KindOf(w.command) == codec.KindLive {
+		// A node pushes back all of one entity's updates or none, so the order among the rest is kept.
+		var rest []member
+		w.command = codec.Filter(nil, w.command, func(i int) bool {
+			m := w.members[i]
+			if mustResend(outcomes[i]) && m.waiting() {
+				rest = append(rest, m)
+				return true
+			}
+			w.settle(c, m, codec.Outcome(outcomes[i]), nil)
+			return false
+		})
+		w.members = rest
+		c.charge(&w.op, len(w.command)+len(rest)*bytesPerUpdate-w.bytes)
+	}
+	w.pushBack(c, codec.Outcome(outcomes[first]).Err())
+}
+
+// pushBack is for a refusal that sending less to the node would not help: a hot entity, or want of memory or disk space.
+func (w *write) pushBack(c *Client, reason *api.Error) {
+	c.stats.PushedBack += uint64(len(w.members))
+	w.leaveWindow()
+	w.small = false
+	c.backOff(&w.op, reason)
+}

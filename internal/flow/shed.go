@@ -1,0 +1,57 @@
+package flow
+
+import "time"
+
+// Shedder decides which reads an event loop refuses. A loop serves all the reads that have arrived in one turn, so its
+// turns grow longer when more arrive than it can answer.
+//
+// A read whose deadline has passed is always refused. A backlog that a stall has left is otherwise worked off. But once
+// turns have been too long for half of a read's timeout, the load is lasting, and that read is answered only within a
+// turn's first AnswerBudget. So the node answers as many reads as it can, and refuses the others at once.
+type Shedder struct {
+	turnBegan Instant
+	// overloadedSince is when the first of the turns ended that have since all been too long. It is zero if the last was not.
+	overloadedSince Instant
+}
+
+// BeginTurn notes the start of a turn.
+func (s *Shedder) BeginTurn(now Instant) { s.turnBegan = now }
+
+// EndTurn notes its end.
+func (s *Shedder) EndTurn(now Instant) {
+	switch {
+	case now-s.turnBegan <= AnswerBudget/2:
+		s.overloadedSince = 0
+	case s.overloadedSince == 0:
+		s.overloadedSince = now
+	}
+}
+
+// Sheds reports whether to refuse a read, whose caller waits for timeLeft after its arrival. Zero means no limit.
+func (s *Shedder) Sheds(now, arrival Instant, timeLeft time.Duration) bool {
+	patience := MaxWait
+	if timeLeft > 0 {
+		if now-arrival >= timeLeft {
+			return true
+		}
+		patience = min(patience, timeLeft/2)
+	}
+	return s.overloadedSince != 0 && now-s.turnBegan > AnswerBudget && now-s.overloadedSince > patience
+}
+
+// Slice returns how long a loop works on writes, peers and applying before it looks for reads again. lag is how long
+// the oldest of that work has waited, and answering is how long the turn has just spent on reads.
+//
+// A node with CPU to spare answers within MinSlice. One that is behind takes longer slices, so that reads share their
+// system calls, and gives that work at least a third of its time, so that a flood of checks can't stop the saving of their events.
+func Slice(lag, answering time.Duration) time.Duration {
+	slice := min(max(lag/8, MinSlice), maxSlice)
+	if lag > behindBy {
+		return max(slice, min(answering, AnswerBudget)/2)
+	}
+	return slice
+}
+
+// TurnShare is how much a turn reads from each of so many connections that are ready. After a stall every client has a
+// backlog. A turn that read each one whole would keep the others waiting until they gave the node up as silent.
+func TurnShare(connections int) int { return max(4*FullBytes/connections, 2*SmallQueueBytes) }

@@ -1,0 +1,204 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire/socket"
+)
+
+const (
+	// A loop that has had work for inviteAfter without a break starts another.
+	inviteAfter = time.Millisecond
+	// If no loop has polled the sockets for stuckAfter, another starts. One may be waiting for a shard's lock or the disk.
+	stuckAfter = 20 * time.Millisecond
+)
+
+// cores is how many cores the process may use.
+var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
+
+// openNodes counts the nodes of this process, of which only tests run more than one.
+var openNodes struct {
+	sync.Mutex
+	count int
+}
+
+// reserveThreads sets how many threads Go may run at once. A loop keeps its thread even while it sleeps. So beside one
+// for each loop, Go needs one for each core to serve HTTP, and spare ones so that an fsync never waits for a thread.
+func reserveThreads(nodes int) {
+	openNodes.Lock()
+	defer openNodes.Unlock()
+	openNodes.count += nodes
+	runtime.GOMAXPROCS(2*cores() + 1 + openNodes.count)
+}
+
+// loopGroup runs as few event loops as the node's load needs, and at most one for each core. At most one loop sleeps
+// in the poller. Another that runs out of work parks, so a node with little to do wakes one thread for all that is due.
+type loopGroup struct {
+	poller *socket.Poller[source]
+	// polledAt is when a loop last looked at the sockets.
+	polledAt atomic.Int64
+	// sleepUntil is when the sleeping loop will wake by itself, or zero if none sleeps.
+	sleepUntil atomic.Int64
+	running    atomic.Int64
+	invited    chan struct{}
+	// stopped is closed once every loop has ended, and so reads no connection.
+	stopped chan struct{}
+}
+
+func (g *loopGroup) open() (err error) {
+	g.invited, g.stopped = make(chan struct{}), make(chan struct{})
+	g.poller, err = socket.NewPoller[source]()
+	return err
+}
+
+// run returns once the node has stopped.
+func (g *loopGroup) run(n *Node) {
+	reserveThreads(1)
+	defer reserveThreads(-1)
+	defer close(g.stopped)
+	defer context.AfterFunc(n.ctx, g.poller.Wake)()
+	watchdog := time.NewTicker(stuckAfter) // each tick goes to one of the parked loops
+	defer watchdog.Stop()
+	var loops sync.WaitGroup
+	for i := range cores() + 1 { // the last stands in for a stuck one
+		loops.Go(func() {
+			var l *loop
+			for first := i == 0; first || g.park(n.ctx, watchdog.C); first = false {
+				if l == nil {
+					l = newLoop(n)
+				}
+				g.running.Add(1)
+				l.run()
+				g.running.Add(-1)
+			}
+			g.poller.Wake() // another loop may have taken the wake-up that was meant for the sleeping one
+		})
+	}
+	loops.Wait()
+}
+
+// park waits until the loop is needed, and reports false if the node stopped first.
+func (g *loopGroup) park(ctx context.Context, watchdog <-chan time.Time) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-g.invited:
+			return true
+		case <-watchdog:
+			if g.sleepUntil.Load() == 0 && now().Mono-flow.Instant(g.polledAt.Load()) > stuckAfter/2 {
+				return true
+			}
+		}
+	}
+}
+
+// invite gets one more loop working, if a core is free for it.
+func (g *loopGroup) invite() {
+	if g.sleepUntil.Load() != 0 {
+		g.poller.Wake()
+		return
+	}
+	if g.running.Load() < int64(cores()) {
+		select {
+		case g.invited <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// beginSleep reports whether the caller is now the one loop that may sleep in the poller.
+func (g *loopGroup) beginSleep() bool { return g.sleepUntil.CompareAndSwap(0, int64(flow.Never)) }
+
+// planSleep returns how long to sleep. It asks what is due only now that wakeBy can see the sleeper, so none is missed.
+func (g *loopGroup) planSleep(at flow.Instant, nextDue func() flow.Instant) time.Duration {
+	due := max(nextDue(), at)
+	g.sleepUntil.Store(int64(due))
+	return due - at
+}
+
+func (g *loopGroup) endSleep() { g.sleepUntil.Store(0) }
+
+// wakeBy makes sure that a loop takes a turn by a time.
+func (g *loopGroup) wakeBy(due flow.Instant) {
+	if until := flow.Instant(g.sleepUntil.Load()); until > due {
+		g.poller.Wake()
+	}
+}
+
+// nextDue returns when a loop next has something to do, packets aside.
+func (n *Node) nextDue() flow.Instant {
+	if !n.tasks.empty() {
+		return 0
+	}
+	return min(n.stepDue(), n.server.Due())
+}
+
+// wakeLoop is for a goroutine other than a running loop, after it has done something that may have given the loops work.
+func (n *Node) wakeLoop() { n.loops.wakeBy(n.nextDue()) }
+
+// source is a connection that loops read.
+type source interface {
+	reading() *readState
+	joinQueue(l *loop)
+}
+
+// readState lets one goroutine at a time read a connection, and loses none of the poller's reports meanwhile.
+type readState struct {
+	stream *socket.Stream
+	state  atomic.Int32
+	// notBefore is the earliest that the connection's unread bytes can have arrived.
+	notBefore flow.Instant
+	// ended says that the connection has failed or was closed. A loop then raises returned, and keeps no claim on it.
+	ended    bool
+	returned signal
+}
+
+// The states of a connection.
+const (
+	unclaimed int32 = iota
+	claimed
+	// claimedAndReady says that more bytes came after it was claimed.
+	claimedAndReady
+)
+
+func (r *readState) reading() *readState { return r }
+
+// claim reports whether the caller is now the connection's reader. If not, the present reader will look again.
+func (r *readState) claim(notBefore flow.Instant) bool {
+	if r.state.Swap(claimedAndReady) != unclaimed {
+		return false
+	}
+	r.notBefore = notBefore
+	return true
+}
+
+// allow starts a read of up to so many bytes.
+func (r *readState) allow(bytes int) {
+	r.state.Store(claimed)
+	r.stream.Allow(bytes)
+}
+
+// release gives up the claim, unless bytes are left to read.
+func (r *readState) release() bool {
+	if !r.stream.Drained() {
+		return false
+	}
+	r.notBefore = 0 // it says nothing of later bytes, which the client's own clock then dates
+	return r.state.CompareAndSwap(claimed, unclaimed)
+}
+
+// awaitReturn waits until a loop gives the connection back to its goroutine, and reports false if the loops stopped first.
+func (g *loopGroup) awaitReturn(r *readState) bool {
+	select {
+	case <-r.returned:
+		return true
+	case <-g.stopped:
+		return false
+	}
+}

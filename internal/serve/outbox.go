@@ -1,0 +1,175 @@
+package serve
+
+import (
+	"container/heap"
+	"sync"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+// IdleBufferBytes is the largest buffer that a connection keeps while it has no use for it.
+const IdleBufferBytes = 16 << 10
+
+// outbox gathers the replies for one client. Any goroutine may add to it or flush it, and neither blocks.
+// At most one goroutine sends at a time, and takes all that has gathered.
+type outbox struct {
+	conn Conn
+	// v2 marks a client of version 2, which would take Reply.MayMissConcurrent for a malformed reply.
+	v2 atomic.Bool
+	// unacknowledged counts the client's writes that are admitted and have no reply yet.
+	unacknowledged atomic.Int64
+
+	mu             sync.Mutex
+	waiting, spare []byte
+	// sending says that a goroutine is sending, and again that it must look at waiting once more.
+	sending, again bool
+	// due is when the waiting acknowledgements must leave, and scheduled is the earliest time under which the
+	// ackSchedule lists the outbox. Each is zero if there is none.
+	due, scheduled flow.Instant
+}
+
+// largeBuffers lends room to the outboxes that are busy now, so that thousands of idle ones don't each keep some.
+var largeBuffers = sync.Pool{New: func() any { return new(largeBuffer) }}
+
+type largeBuffer [2 * flow.FullBytes]byte
+
+// add returns how many bytes are waiting.
+func (o *outbox) add(r wire.Reply) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.append(r)
+	return len(o.waiting)
+}
+
+func (o *outbox) append(r wire.Reply) {
+	if len(o.waiting)+len(r.Body) > IdleBufferBytes/2 && cap(o.waiting) < len(largeBuffer{}) {
+		o.waiting = append(largeBuffers.Get().(*largeBuffer)[:0], o.waiting...)
+	}
+	r.MayMissConcurrent = r.MayMissConcurrent && !o.v2.Load()
+	o.waiting = wire.AppendReply(o.waiting, r)
+}
+
+func (o *outbox) flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.again = true
+	if o.sending {
+		return
+	}
+	o.sending = true
+	for o.again && len(o.waiting) > 0 {
+		frames := o.waiting
+		o.waiting, o.spare = o.spare[:0], nil
+		o.again, o.due = false, 0
+		o.mu.Unlock()
+		o.conn.Send(frames)
+		o.mu.Lock()
+		if cap(frames) <= IdleBufferBytes {
+			o.spare = frames
+		} else if cap(frames) == len(largeBuffer{}) {
+			largeBuffers.Put((*largeBuffer)(frames[:cap(frames)]))
+		}
+	}
+	o.sending = false
+}
+
+// ackSchedule lists the outboxes whose acknowledgements wait to share a packet with an answer, or with one another.
+type ackSchedule struct {
+	// due is the earliest time in the queue, or flow.Never.
+	due atomic.Int64
+
+	mu    sync.Mutex
+	queue ackQueue
+}
+
+type scheduledOutbox struct {
+	at  flow.Instant
+	out *outbox
+}
+
+// acknowledge adds the reply to an admitted write. The reply waits for the write's deadline if another packet is likely
+// to go the same way. Otherwise it only waits for the entries that are being applied with its own.
+func (a *ackSchedule) acknowledge(now flow.Instant, w *pendingWrite, r wire.Reply) {
+	o := &w.session.out
+	due := now + flow.ShortWait
+	if othersFollow := o.unacknowledged.Add(-1) > 0; othersFollow || w.sessionAsks {
+		due = max(due, w.deadline)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.append(r)
+	if o.due == 0 || due < o.due {
+		o.due = due
+	}
+	a.schedule(o)
+}
+
+// schedule is called under the outbox's lock.
+func (a *ackSchedule) schedule(o *outbox) {
+	if o.due == 0 || o.scheduled != 0 && o.scheduled <= o.due {
+		return
+	}
+	o.scheduled = o.due
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.queue = append(a.queue, scheduledOutbox{o.due, o})
+	heap.Fix(&a.queue, len(a.queue)-1)
+	a.due.Store(int64(a.queue[0].at))
+}
+
+// flushUntil sends the acknowledgements that are due by a time.
+func (a *ackSchedule) flushUntil(limit flow.Instant) {
+	for flow.Instant(a.due.Load()) <= limit {
+		next, found := a.pop(limit)
+		if !found {
+			return
+		}
+		o := next.out
+		o.mu.Lock()
+		isDue := o.due != 0 && o.due <= limit
+		if o.scheduled == next.at {
+			o.scheduled = 0
+		}
+		if !isDue {
+			a.schedule(o) // an answer took the earlier acknowledgements along, and later ones may be waiting
+		}
+		o.mu.Unlock()
+		if isDue {
+			o.flush()
+		}
+	}
+}
+
+func (a *ackSchedule) pop(limit flow.Instant) (next scheduledOutbox, found bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.queue) == 0 || a.queue[0].at > limit {
+		return next, false
+	}
+	next = a.queue[0]
+	heap.Pop(&a.queue)
+	due := flow.Never
+	if len(a.queue) > 0 {
+		due = a.queue[0].at
+	}
+	a.due.Store(int64(due))
+	return next, true
+}
+
+// ackQueue is a heap by time. Callers append and call heap.Fix, and Pop returns nothing, since an element would be
+// allocated to pass through an interface.
+type ackQueue []scheduledOutbox
+
+func (q *ackQueue) Len() int           { return len(*q) }
+func (q *ackQueue) Less(i, j int) bool { return (*q)[i].at < (*q)[j].at }
+func (q *ackQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
+func (q *ackQueue) Push(x any)         { *q = append(*q, x.(scheduledOutbox)) }
+
+func (q *ackQueue) Pop() any {
+	last := len(*q) - 1
+	(*q)[last] = scheduledOutbox{}
+	*q = (*q)[:last]
+	return nil
+}

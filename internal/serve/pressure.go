@@ -1,0 +1,73 @@
+package serve
+
+import (
+	"sync"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// memoryPressure applies package pressure to the writes of shards that are short of memory on some copy's node.
+// Keys are spread by a hash, so a primary sees the same mix of traffic as that node, and needs only its level.
+type memoryPressure struct {
+	mu     sync.Mutex
+	demand *pressure.Demand
+}
+
+// refusedForMemory marks the updates of a live command that there is no memory for. It returns nil if there are none.
+// A retry is no new demand: counting it would keep the refusals going after the flood has ended.
+func (s *Server) refusedForMemory(shard shardmap.ShardID, command []byte, retry bool) []bool {
+	view := s.readPath.View(shard)
+	if view == nil || view.Memory == pressure.None {
+		return nil
+	}
+	// A refusal covers all of an entity's updates in the command, so that their order is kept.
+	classOf := map[string]pressure.Class{}
+	for key := range codec.Keys(command) {
+		if _, seen := classOf[string(key)]; seen {
+			continue
+		}
+		class := pressure.Class{Type: uint32(knownType(s.shards.Load().Schema, key)), Kind: pressure.Known}
+		if !view.Machine.Shard.Holds(key) {
+			class.Kind = pressure.New
+		} else if s.hot.isHot(shard, key) {
+			class.Kind = pressure.Hot
+		}
+		classOf[string(key)] = class
+	}
+
+	m, at := &s.memory, s.config.Clock.Mono()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.demand.Advance(at)
+	for key, bytes := range codec.Keys(command) {
+		if !retry {
+			m.demand.Add(classOf[string(key)], bytes)
+		}
+	}
+	var refused []bool
+	count := 0
+	for key := range codec.Keys(command) {
+		refuses := m.demand.Refuses(view.Memory, classOf[string(key)])
+		refused = append(refused, refuses)
+		if refuses {
+			count++
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	s.config.Metrics.Refused("memory_short_updates", count)
+	s.readPath.NoteRefusal(shard, at)
+	return refused
+}
+
+// knownType returns 0 for a type that the schema lacks, so that a client can't make up classes.
+func knownType(s *schema.Schema, key []byte) schema.EntityID {
+	if entity := s.EntityByID(codec.EntityOf(key)); entity != nil {
+		return entity.ID
+	}
+	return 0
+}

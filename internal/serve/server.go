@@ -1,0 +1,143 @@
+// Package serve carries out the operations that clients send to a node: it answers reads, admits writes, and decides
+// when replies leave.
+//
+// It owns no socket, goroutine or clock, so the simulator runs it as a node does. The shell around it has four duties:
+//
+//  1. It gives each connection a [Session], and each of its event loops a [Worker].
+//  2. In each turn of a loop, it passes the messages that have arrived to [Worker.Receive].
+//  3. In each step of the host, it calls [Server.Step] before the host's Flush, and [Server.Stepped] after it.
+//  4. It passes applied entries to [Worker.Applied], and calls [Worker.RunDue] by the time that [Server.Due] returns.
+//
+// Several workers may run at once. Package flow tells the story of a write.
+package serve
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+// Config sets up a Server.
+type Config struct {
+	Self         shardmap.NodeID
+	Map          *shardmap.Map
+	ReadPath     *host.ReadPath
+	Clock        host.Clock
+	MemoryBudget int64
+	Metrics      Metrics
+	// Defer takes a read that would delay other clients if a worker answered it: its answer is large, or its client is
+	// slow to take replies. The shell later calls Server.AnswerDeferred or Session.Refuse. Defer must not block.
+	Defer func(DeferredRead)
+}
+
+// Metrics counts what a Server does. Its methods must be safe for concurrent use.
+type Metrics interface {
+	Refused(cause string, count int)
+	Answered(shard shardmap.ShardID)
+	AskedQuorum()
+	Acknowledged(shard shardmap.ShardID, outcomes []byte, took time.Duration)
+}
+
+// Server is the state that a node's workers share.
+type Server struct {
+	config   Config
+	readPath *host.ReadPath
+	shards   atomic.Pointer[shardmap.Map]
+
+	writes writeQueue
+	memory memoryPressure
+	hot    hotEntities
+	held   heldReads
+	acks   ackSchedule
+	news   news
+}
+
+// New returns a server without sessions.
+func New(config Config) *Server {
+	s := &Server{config: config, readPath: config.ReadPath}
+	s.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), s.readPath)
+	s.memory.demand = pressure.NewDemand(config.MemoryBudget)
+	s.held.due.Store(int64(flow.Never))
+	s.acks.due.Store(int64(flow.Never))
+	s.news.primaries = make([]announcedPrimary, len(config.Map.Shards))
+	s.SetMap(config.Map)
+	return s
+}
+
+// SetMap takes a newer map.
+func (s *Server) SetMap(m *shardmap.Map) {
+	s.shards.Store(m)
+	s.news.nodesChanged.Store(m.NodesChanged())
+}
+
+// Step proposes the round that is due, and starts the quorum rounds that reads wait for. The shell calls it under the
+// host's lock, after a step's inputs. applying describes the committed entries that wait to be applied.
+func (s *Server) Step(h *host.Host, now flow.Instant, applying flow.ApplyBacklog) {
+	s.held.takeTickets(h, s.config.Metrics)
+	s.proposeRound(h, now, applying)
+}
+
+// Stepped acts on what the host's Flush returned, except for the abandoned tokens that aren't a *Proposal.
+func (s *Server) Stepped(now flow.Instant, out *host.Output) {
+	for _, token := range out.Abandoned {
+		if p, ok := token.(*Proposal); ok {
+			s.fail(now, p, wire.Reply{Status: wire.Unknown, Body: []byte(Abandoned)})
+		}
+	}
+	if len(out.Changed) > 0 {
+		s.news.notePrimaries(s.readPath, out.Changed)
+		s.held.viewsChanged()
+	}
+}
+
+// Abandoned explains why a proposal has no outcome.
+const Abandoned = "the primary changed, or ran out of disk, before the write was known to be saved"
+
+// WantsStep reports whether the host should be stepped now, since a round has come forward or a read needs a ticket.
+func (s *Server) WantsStep() bool { return s.writes.roundMoved.Load() || s.held.needTickets.Load() }
+
+// Due returns when Worker.RunDue next has something to do.
+func (s *Server) Due() flow.Instant { return flow.Instant(min(s.held.due.Load(), s.acks.due.Load())) }
+
+// DeferredRead is a read that a worker has passed to Config.Defer. It owns its Query.
+type DeferredRead struct {
+	wire.Read
+	Session *Session
+	ticket  replica.Ticket
+}
+
+// AnswerDeferred builds an answer of any legal size, and sends it. It passes a refusal on even where a worker would
+// have held the read, and the client then asks again.
+func (s *Server) AnswerDeferred(r DeferredRead) {
+	reply := s.readPath.ReadLarge(r.Read, r.ticket, s.config.Clock)
+	s.countRead(r.Shard, reply.Status)
+	r.Session.out.add(reply)
+	r.Session.out.flush()
+}
+
+func (s *Server) countRead(shard shardmap.ShardID, status wire.Status) {
+	if status == wire.OK {
+		s.config.Metrics.Answered(shard)
+	} else {
+		s.config.Metrics.Refused(status.String(), 1)
+	}
+}
+
+// RefusalReply counts a refused write, and returns its reply without a tag.
+func (s *Server) RefusalReply(shard shardmap.ShardID, refusal host.Refusal) wire.Reply {
+	s.config.Metrics.Refused(refusal.Label(), 1)
+	reply := wire.Reply{Status: refusal.Status(), RefusingWrites: refusal.Lasting(), Body: []byte(refusal.String())}
+	if v := s.readPath.View(shard); v != nil {
+		reply.Primary, reply.Epoch = v.Primary, uint64(v.Epoch)
+		if v.Successor != 0 {
+			reply.Primary = v.Successor
+		}
+	}
+	return reply
+}

@@ -1,0 +1,96 @@
+package serve
+
+import (
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Conn is the sending half of a client's connection. Neither method may block.
+type Conn interface {
+	// Send takes all of the bytes, and doesn't keep them.
+	Send(frames []byte)
+	// Unsent returns how many of the sent bytes the network has yet to take.
+	Unsent() int
+}
+
+// Session is the state of one client's connection. The shell gives it to one worker at a time.
+type Session struct {
+	out           outbox
+	currentRights func() wire.Rights
+	audit         func(command []byte)
+	// sender is the client's share of the backlog of writes. It belongs to the writeQueue's lock.
+	sender flow.Sender
+
+	asks bool
+	// clockOffset is the node's clock less the client's, plus the fastest delivery of a request.
+	clockOffset time.Duration
+	// toldNodes and toldPrimaries are the versions of the news that the client has had.
+	toldNodes, toldPrimaries uint64
+
+	// The rest describes the present turn.
+	inTurn  bool
+	rights  wire.Rights
+	replied bool
+	// excludingWaits says that a read which leaves its check's event out has been held or deferred.
+	excludingWaits bool
+}
+
+// NewSession returns the session of a new connection. Workers call rights once in each turn, so a revoked token stops
+// working. They call audit with each administrative command that they admit, and audit must not keep it.
+func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(command []byte)) *Session {
+	return &Session{out: outbox{conn: conn}, currentRights: rights, audit: audit, toldNodes: s.news.nodesChanged.Load(), clockOffset: flow.Never}
+}
+
+// Asks reports whether the connection has ever carried a question. A client sends large batches of writes on another
+// connection, which the shell serves after those that ask.
+func (s *Session) Asks() bool { return s.asks }
+
+// Unsent returns how many bytes of replies the client has yet to take.
+func (s *Session) Unsent() int { return s.out.conn.Unsent() }
+
+// Refuse sends a refusal at once. Any goroutine may call it.
+func (s *Session) Refuse(tag uint64, status wire.Status, why string) {
+	s.out.add(wire.Reply{Tag: tag, Status: status, Body: []byte(why)})
+	s.out.flush()
+}
+
+// arrival estimates when a request reached the node's socket, which was between notBefore and now. Requests that wait
+// in the socket together are told apart by the client's clock. Clamping the offset corrects it for drift.
+func (s *Session) arrival(r *wire.Request, notBefore, now flow.Instant) flow.Instant {
+	if r.V2 {
+		return now
+	}
+	s.clockOffset = min(max(s.clockOffset, notBefore-r.SentAt), now-r.SentAt)
+	return r.SentAt + s.clockOffset
+}
+
+// rightToAsk returns the rights that a query needs.
+func rightToAsk(query []byte) wire.Rights {
+	if len(query) == 0 {
+		return 0 // it only finds the primary
+	}
+	_, _, event := codec.EventOfQuery(query)
+	switch {
+	case codec.InspectsStreams(query):
+		return wire.RightStream
+	case codec.IsInspection(query):
+		return wire.RightAdmin // it lists keys
+	case event.Use.CountsPending():
+		return wire.RightRead | wire.RightWrite // other checks will count its event
+	}
+	return wire.RightRead
+}
+
+// rightToWrite returns the rights that a command needs.
+func rightToWrite(kind codec.Kind) wire.Rights {
+	switch {
+	case kind == codec.KindLive:
+		return wire.RightWrite
+	case kind.FromConsumer(), kind == codec.KindOpenStream:
+		return wire.RightStream
+	}
+	return wire.RightAdmin
+}

@@ -1,0 +1,283 @@
+package serve
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// writeQueue shares a flow.Gatherer between the workers that admit writes, propose them and acknowledge them.
+type writeQueue struct {
+	// roundMoved says that a write has brought the next round forward since the host's last step.
+	roundMoved atomic.Bool
+	// importing says that imports were in flight at the host's last step.
+	importing atomic.Bool
+
+	mu       sync.Mutex
+	gatherer *flow.Gatherer[pendingWrite]
+	// reported is what the host last heard to be waiting.
+	reported flow.Waiting
+
+	// round belongs to the host's lock.
+	round []*flow.Entry[pendingWrite]
+}
+
+// pendingWrite is what it takes to acknowledge an admitted write.
+type pendingWrite struct {
+	session  *Session
+	tag      uint64
+	outcomes int
+	// deadline is how long the acknowledgement may wait to share a packet, and sessionAsks says that answers go its way.
+	deadline    flow.Instant
+	sessionAsks bool
+	// query is that of a check that saves first.
+	query []byte
+	// pushedBack, if set, marks the updates of the client's command that were left out, for want of memory or as hot.
+	pushedBack    []bool
+	shortOfMemory bool
+}
+
+// write admits an operation's command, or else refuses it.
+func (w *Worker) write(s *Session, op *wire.Op) {
+	command := op.Command
+	if op.SavesEvent {
+		w.commandBuffer = codec.AppendCommandOfQuery(w.commandBuffer[:0], op.Query, op.Salt)
+		command = w.commandBuffer
+	}
+	if status, why := w.server.vet(s, op.Shard, command); status != wire.OK {
+		w.refuse(s, op.AckTag, status, why)
+		return
+	}
+	if op.SavesEvent && s.excludingWaits {
+		// The event could be applied before that read is answered. The client sends it again once the check has ended.
+		w.refuse(s, op.AckTag, wire.Unavailable, "a question that excludes the event is waiting")
+		return
+	}
+	if reply, admitted := w.server.admit(w.now, s, op, command); !admitted {
+		reply.Tag = op.AckTag
+		w.send(s, reply)
+		return
+	}
+	if kind := codec.KindOf(command); kind != codec.KindLive && !kind.FromConsumer() {
+		s.audit(command)
+	}
+}
+
+// vet finds the faults of a command that don't depend on the shard's state.
+func (s *Server) vet(from *Session, shard shardmap.ShardID, command []byte) (status wire.Status, why string) {
+	kind := codec.KindOf(command)
+	if int(shard) >= len(s.config.Map.Shards) {
+		return wire.Invalid, noSuchShard
+	}
+	if !from.rights.Has(rightToWrite(kind)) {
+		return wire.Forbidden, lacksRight
+	}
+	if err := codec.Validate(command); err != nil {
+		return wire.Invalid, err.Error()
+	}
+	switch kind {
+	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
+	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp:
+	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindRetireStream:
+	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd:
+		if !s.shards.Load().Restoring {
+			return wire.Invalid, "a backup can only be restored into a cluster that was created for it"
+		}
+	default:
+		return wire.Invalid, "only the cluster itself sends this command"
+	}
+	return wire.OK, ""
+}
+
+// admit puts a valid command into the next round, or else returns its reply without a tag.
+func (s *Server) admit(now flow.Instant, from *Session, op *wire.Op, command []byte) (reply wire.Reply, admitted bool) {
+	kind, refusal := codec.KindOf(command), host.NotPrimary
+	if view := s.readPath.View(op.Shard); view != nil {
+		refusal = view.RefusalOf(command)
+	}
+	if refusal != host.Accepted && (!refusal.OnlyEvents() || kind.HasUpdates()) {
+		return s.RefusalReply(op.Shard, refusal), false
+	}
+	w := flow.Write[pendingWrite]{
+		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, Counted: op.FromCheck, From: &from.sender,
+		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: from.asks},
+	}
+	// If the client may not ask this query, it gets no answer here, and a refusal when it asks again as a read.
+	if len(op.Command) > 0 && len(op.Query) > 0 && from.rights.Has(rightToAsk(op.Query)) {
+		w.Reply.query = bytes.Clone(op.Query)
+	}
+	if kind == codec.KindLive {
+		s.hot.sample(op.Shard, command)
+		w.Reply.pushedBack = s.refusedForMemory(op.Shard, command, op.Retry)
+	}
+	if refused := w.Reply.pushedBack; refused != nil {
+		w.Reply.shortOfMemory = true
+		w.Command = codec.Filter(nil, command, func(i int) bool { return !refused[i] })
+		if len(w.Command) == 0 {
+			return s.RefusalReply(op.Shard, host.MemoryShort), false
+		}
+	}
+	return s.gather(now, &w, kind == codec.KindLive)
+}
+
+// gather offers a write to the gatherer, without the updates of hot entities if the node is behind.
+func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], live bool) (reply wire.Reply, admitted bool) {
+	q, metrics := &s.writes, s.config.Metrics
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// A check's event is never pushed back as hot: its entity's later checks would have to count it all the same.
+	if live && !w.Counted && !w.Reply.shortOfMemory && q.gatherer.RefusesHot(now, w.Shard) {
+		w.Command, w.Reply.pushedBack = s.hot.pushBack(w.Shard, w.Command)
+	}
+	if len(w.Command) > 0 {
+		w.Reply.outcomes = codec.Count(w.Command)
+	}
+	if w.Reply.pushedBack != nil && !w.Reply.shortOfMemory {
+		s.readPath.NoteRefusal(w.Shard, now)
+		metrics.Refused("hot_entity", len(w.Reply.pushedBack)-w.Reply.outcomes)
+	}
+	if len(w.Command) == 0 {
+		return wire.Reply{Primary: s.config.Self, Body: w.Reply.expandOutcomes(nil)}, false
+	}
+	if q.reported.Quiet {
+		w.Reply.deadline = now // a packet of its own costs a quiet node nothing that it needs
+	}
+	if !q.gatherer.Admit(now, *w) {
+		if !live {
+			return s.importRefusal(), false
+		}
+		s.readPath.NoteRefusal(w.Shard, now)
+		metrics.Refused("write_backlog", 1)
+		return wire.Reply{Status: wire.Overloaded, Congested: true, Primary: s.config.Self, Body: tooManyWrites}, false
+	}
+	w.Reply.session.out.unacknowledged.Add(1)
+	if q.reported.Bytes == 0 || w.Urgent && !q.reported.Urgent {
+		q.roundMoved.Store(true)
+	}
+	return reply, true
+}
+
+var tooManyWrites = []byte("too many writes are waiting")
+
+func (s *Server) importRefusal() wire.Reply {
+	s.config.Metrics.Refused("import_backlog", 1)
+	return wire.Reply{Status: wire.Overloaded, Primary: s.config.Self, Body: []byte("the node is busy; live traffic goes first")}
+}
+
+// Proposal is the token of an entry of clients' writes.
+type Proposal flow.Entry[pendingWrite]
+
+func (s *Server) proposeRound(h *host.Host, now flow.Instant, applying flow.ApplyBacklog) {
+	q := &s.writes
+	q.mu.Lock()
+	q.roundMoved.Store(false)
+	expired := q.gatherer.AdmitWaiting(now, applying)
+	q.round = q.gatherer.Seal(now, h.BeginRound(q.gatherer.Waiting(now)), q.round[:0])
+	q.reported = q.gatherer.Waiting(now)
+	_, importing := q.gatherer.InFlight()
+	q.mu.Unlock()
+	q.importing.Store(importing)
+
+	h.Prefetch(len(q.round), func(i int) shardmap.ShardID { return q.round[i].Shard })
+	for _, e := range q.round {
+		p := (*Proposal)(e)
+		if refusal := h.Propose(p.Shard, p.Data, p); refusal != host.Accepted {
+			s.fail(now, p, s.RefusalReply(p.Shard, refusal))
+		}
+	}
+	for i := range expired {
+		s.refuseAdmitted(now, &expired[i], s.importRefusal())
+	}
+}
+
+// fail gives each write of an entry the same reply.
+func (s *Server) fail(now flow.Instant, p *Proposal, reply wire.Reply) {
+	for i := range p.Replies {
+		s.refuseAdmitted(now, &p.Replies[i], reply)
+	}
+	s.writes.finish(now, p, false)
+}
+
+func (s *Server) refuseAdmitted(now flow.Instant, w *pendingWrite, reply wire.Reply) {
+	w.deadline, reply.Tag = now, w.tag
+	s.acks.acknowledge(now, w, reply)
+}
+
+func (q *writeQueue) finish(now flow.Instant, p *Proposal, applied bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.gatherer.Finish(now, (*flow.Entry[pendingWrite])(p), applied)
+}
+
+// Applied acknowledges the writes of an entry that has been applied. The replies leave in RunDue, or with an answer.
+func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte) {
+	s := w.server
+	now := s.config.Clock.Mono()
+	s.config.Metrics.Acknowledged(p.Shard, outcomes, now-p.ProposedAt)
+	for i := range p.Replies {
+		write := &p.Replies[i]
+		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
+		reply.RefusingWrites = write.shortOfMemory
+		reply.Body = write.expandOutcomes(outcomes[:write.outcomes])
+		outcomes = outcomes[write.outcomes:]
+		if write.query != nil {
+			reply = w.answerAfterSaving(p.Shard, write, reply)
+		}
+		s.acks.acknowledge(now, write, reply)
+	}
+	s.writes.finish(now, p, true)
+}
+
+// answerAfterSaving adds the answer to a write's query, unless that would have to wait. The client then asks again, as a read.
+func (w *Worker) answerAfterSaving(shard shardmap.ShardID, write *pendingWrite, saved wire.Reply) wire.Reply {
+	if write.session.Unsent() > 0 {
+		return saved
+	}
+	s, read := w.server, wire.Read{Tag: write.tag, Shard: shard, Query: write.query}
+	reply, _ := s.readPath.Read(append(w.answerBuffer[:0], saved.Body...), read, 0, s.config.Clock)
+	if reply.Status != wire.OK || len(reply.Body) > flow.FullBytes {
+		return saved
+	}
+	s.config.Metrics.Answered(shard)
+	w.answerBuffer = reply.Body
+	return reply
+}
+
+// expandOutcomes returns one outcome for each update that the client sent.
+func (w *pendingWrite) expandOutcomes(outcomes []byte) []byte {
+	if w.pushedBack == nil {
+		return outcomes
+	}
+	all := slices.Repeat([]byte{byte(codec.Overloaded)}, len(w.pushedBack))
+	for i, left := range w.pushedBack {
+		if !left {
+			all[i], outcomes = outcomes[0], outcomes[1:]
+		}
+	}
+	return all
+}
+
+// InFlight returns the size of the writes that are admitted and not yet acknowledged.
+func (s *Server) InFlight() int {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	bytes, _ := s.writes.gatherer.InFlight()
+	return bytes
+}
+
+// Importing reports whether imports are among those writes.
+func (s *Server) Importing() bool { return s.writes.importing.Load() }
+
+func (s *Server) refusesHot(shard shardmap.ShardID) bool {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	return s.writes.gatherer.RefusesHot(s.config.Clock.Mono(), shard)
+}

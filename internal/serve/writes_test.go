@@ -1,0 +1,190 @@
+package serve
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// recordingConn keeps the replies that a session has sent.
+type recordingConn struct{ replies []wire.Reply }
+
+func (c *recordingConn) Unsent() int { return 0 }
+
+func (c *recordingConn) Send(frames []byte) {
+	for in := wire.NewReader(bytes.NewReader(frames), wire.MaxMessageBytes); ; {
+		message, err := in.Next()
+		if err != nil {
+			return
+		}
+		reply, err := wire.ParseReply(slices.Clone(message))
+		if err != nil {
+			panic(err)
+		}
+		c.replies = append(c.replies, reply)
+	}
+}
+
+type stoppedClock struct{}
+
+func (stoppedClock) WallMs() int64      { return 1 }
+func (stoppedClock) Mono() flow.Instant { return time.Second }
+
+type noMetrics struct{}
+
+func (noMetrics) Refused(string, int)                                  {}
+func (noMetrics) Answered(shardmap.ShardID)                            {}
+func (noMetrics) AskedQuorum()                                         {}
+func (noMetrics) Acknowledged(shardmap.ShardID, []byte, time.Duration) {}
+
+// admitting is a server with one shard and one client. It admits writes and never proposes them.
+type admitting struct {
+	t       *testing.T
+	server  *Server
+	codec   *codec.Codec
+	conn    recordingConn
+	session *Session
+}
+
+func newAdmitting(t *testing.T) *admitting {
+	s, err := schema.Parse(examples.Tallowmere)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := &admitting{t: t, codec: codec.New(s, [16]byte{1}, 1)}
+	a.server = New(Config{
+		Self: 1, Map: &shardmap.Map{Schema: s, Shards: make([]shardmap.Shard, 1)},
+		ReadPath: host.NewReadPath(1), Clock: stoppedClock{}, Metrics: noMetrics{},
+	})
+	a.session = a.server.NewSession(&a.conn, func() wire.Rights { return wire.AllRights }, nil)
+	return a
+}
+
+// write returns one payment for each card, as one command.
+func (a *admitting) write(cards ...string) *flow.Write[pendingWrite] {
+	var builder codec.Builder
+	encoder := a.codec.NewEncoder()
+	builder.Reset(encoder)
+	for i, card := range cards {
+		event := api.Event{ID: fmt.Sprint(i), Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", card)}}
+		updates, _, _, err := encoder.Append(nil, nil, &event)
+		if err != nil {
+			a.t.Fatal(err)
+		}
+		builder.Add(updates[0].Data)
+	}
+	return &flow.Write[pendingWrite]{Command: builder.AppendTo(nil), From: &a.session.sender, Reply: pendingWrite{session: a.session}}
+}
+
+func (a *admitting) offer(cards ...string) (wire.Reply, bool) {
+	w := a.write(cards...)
+	a.server.hot.sample(0, w.Command)
+	return a.server.gather(time.Second, w, true)
+}
+
+// apply applies the gathered entry as if every update were new.
+func (a *admitting) apply() {
+	entry := a.server.writes.gatherer.Seal(time.Second, flow.FullRound, nil)[0]
+	var outcomes []byte
+	for command := range codec.Commands(entry.Data) {
+		outcomes = append(outcomes, slices.Repeat([]byte{byte(codec.Saved)}, codec.Count(command))...)
+	}
+	a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, outcomes)
+}
+
+// commit applies the gathered entry, and returns the body of the last reply.
+func (a *admitting) commit() (last []byte) {
+	a.apply()
+	a.server.NewWorker().RunDue(time.Second, true)
+	return a.conn.replies[len(a.conn.replies)-1].Body
+}
+
+func TestAClientOfVersion2IsNotToldThatAnAnswerMayMissAttempts(t *testing.T) {
+	for _, v2 := range []bool{false, true} {
+		a := newAdmitting(t)
+		a.session.out.v2.Store(v2)
+		a.session.out.add(wire.Reply{MayMissConcurrent: true})
+		a.session.out.flush()
+		if told := a.conn.replies[0].MayMissConcurrent; told == v2 {
+			t.Errorf("with v2 %t, the client was told: %t", v2, told)
+		}
+	}
+}
+
+func TestAnAcknowledgementWaitsOnlyIfAnotherPacketIsLikely(t *testing.T) {
+	const deadline = time.Second + 30*time.Millisecond
+	for asks, want := range map[bool]flow.Instant{false: time.Second + flow.ShortWait, true: deadline} {
+		a := newAdmitting(t)
+		w := a.write("c1")
+		w.Reply.deadline, w.Reply.sessionAsks = deadline, asks
+		a.server.gather(time.Second, w, true)
+		a.apply()
+		worker := a.server.NewWorker()
+		worker.RunDue(want-1, false)
+		if due := a.server.Due(); due != want || len(a.conn.replies) != 0 {
+			t.Fatalf("with asks %t, it is due at %v and %d replies have left; want %v", asks, due, len(a.conn.replies), want)
+		}
+		worker.RunDue(want, false)
+		if len(a.conn.replies) != 1 || a.server.Due() != flow.Never {
+			t.Errorf("with asks %t, %d replies left when it was due", asks, len(a.conn.replies))
+		}
+	}
+}
+
+func TestUnderPressureOnlyTheHotEntityIsPushedBack(t *testing.T) {
+	a := newAdmitting(t)
+	flood := slices.Repeat([]string{"hot"}, 1000)
+	for !a.server.refusesHot(0) {
+		if _, taken := a.offer(flood...); !taken {
+			t.Fatal("a hot entity was refused before there was any pressure")
+		}
+	}
+	a.server.EndHotPeriod(time.Now())
+
+	reply, taken := a.offer("hot", "hot")
+	if want := []byte{byte(codec.Overloaded), byte(codec.Overloaded)}; taken || reply.Status != wire.OK || !slices.Equal(reply.Body, want) {
+		t.Errorf("the hot entity alone: taken %v, reply %+v", taken, reply)
+	}
+	if _, taken := a.offer("calm", "hot", "quiet", "hot"); !taken {
+		t.Fatal("the neighbours were refused with the hot entity")
+	}
+	want := []byte{byte(codec.Saved), byte(codec.Overloaded), byte(codec.Saved), byte(codec.Overloaded)}
+	if got := a.commit(); !slices.Equal(got, want) {
+		t.Errorf("outcomes %v, want %v", got, want)
+	}
+	if left := a.server.InFlight(); left != 0 {
+		t.Errorf("%d bytes are still counted as in flight", left)
+	}
+	if _, taken := a.offer("hot"); !taken {
+		t.Error("the hot entity is still refused after the pressure has gone")
+	}
+}
+
+func TestAFullNodeTellsItsClientsToSendLess(t *testing.T) {
+	a := newAdmitting(t)
+	cards := make([]string, 1000)
+	for i := range cards {
+		cards[i] = fmt.Sprint("card", i)
+	}
+	for a.server.InFlight() < 4<<20 {
+		if reply, taken := a.offer(cards...); !taken {
+			if reply.Status != wire.Overloaded || !reply.Congested {
+				t.Errorf("refused with %+v", reply)
+			}
+			return
+		}
+	}
+	t.Error("the backlog grew past its bound")
+}

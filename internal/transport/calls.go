@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// Record saves events, in order, and returns a result for each. The root package's Client.Record has the details.
+func (c *Client) Record(ctx context.Context, events ...api.Event) ([]api.Result, error) {
+	return await(ctx, c, &c.recordWaiters, func(options client.Options, done client.Receiver[[]api.Result]) client.Call {
+		return client.NewRecord(c.directory.view(), options, events, done)
+	})
+}
+
+// RecordAsync is Record with a callback, and never blocks. It calls done exactly once, perhaps before it returns.
+// Until then the events must not be changed. done must not block, since it holds up other calls' replies.
+func (c *Client) RecordAsync(ctx context.Context, events []api.Event, done func([]api.Result, error)) {
+	c.StartRecord(ctx, events, callback[[]api.Result](done))
+}
+
+// StartRecord is RecordAsync with a Receiver.
+func (c *Client) StartRecord(ctx context.Context, events []api.Event, done client.Receiver[[]api.Result]) {
+	c.startAsync(ctx, client.NewRecord(c.directory.view(), c.optionsOf(ctx), events, done))
+}
+
+// Check answers questions, each in one hop to its entity's primary. The root package's Client.Check has the details.
+func (c *Client) Check(ctx context.Context, check api.Check) (api.CheckResult, error) {
+	return c.CheckWithin(ctx, check, nil)
+}
+
+// CheckWithin is Check for a caller that bounds its memory. It calls holdAnswer, which must not block, with the size
+// of each entity's answers, one call at a time. An error from it drops those answers, and fails their questions.
+func (c *Client) CheckWithin(ctx context.Context, check api.Check, holdAnswer func(bytes int) *api.Error) (api.CheckResult, error) {
+	return await(ctx, c, &c.checkWaiters, func(options client.Options, done client.Receiver[api.CheckResult]) client.Call {
+		return client.NewCheck(c.directory.view(), options, check, holdAnswer, done)
+	})
+}
+
+// CheckAsync is Check with a callback, and never blocks. It calls done exactly once, perhaps before it returns. Until
+// then the questions and the event must not be changed. done must not block, since it holds up other calls' replies.
+func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.CheckResult, error)) {
+	c.StartCheck(ctx, check, callback[api.CheckResult](done))
+}
+
+// StartCheck is CheckAsync with a Receiver.
+func (c *Client) StartCheck(ctx context.Context, check api.Check, done client.Receiver[api.CheckResult]) {
+	c.startAsync(ctx, client.NewCheck(c.directory.view(), c.optionsOf(ctx), check, nil, done))
+}
+
+var (
+	errPastDeadline = &api.Error{Code: api.CodeUnavailable, Message: "the context's deadline passed", Retryable: true, Cause: context.DeadlineExceeded}
+	errCanceled     = &api.Error{Code: api.CodeUnavailable, Message: "the context was canceled", Retryable: true, Cause: context.Canceled}
+)
+
+// contextError returns nil unless ctx has ended.
+func contextError(ctx context.Context) *api.Error {
+	switch err := ctx.Err(); {
+	case err == nil:
+		return nil
+	case errors.Is(err, context.Canceled):
+		return errCanceled
+	default:
+		return errPastDeadline
+	}
+}
+
+type onlyNodeKey struct{}
+
+// WithOnlyNode makes calls with the returned context use only the named node's
+// copies, and fail as not_primary or too_stale where those can't serve them.
+func WithOnlyNode(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, onlyNodeKey{}, name)
+}
+
+// optionsOf takes from ctx all that a call needs of it.
+func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
+	options.Failure = contextError(ctx)
+	options.Wall = time.Now()
+	options.Began = options.Wall.Sub(clockOrigin)
+	options.Timeout, options.Expires = c.config.Timeout, c.config.Timeout > 0
+	if deadline, ok := ctx.Deadline(); ok {
+		if left := max(deadline.Sub(options.Wall), 1); !options.Expires || left < options.Timeout {
+			options.Timeout, options.Expires = left, false
+		}
+	}
+	if name, ok := ctx.Value(onlyNodeKey{}).(string); ok {
+		node, known := c.directory.view().NodeNamed(name)
+		if !known {
+			c.directory.request(client.Refresh{Suggested: true})
+			options.Failure = api.Errorf(api.CodeNotPrimary, "the cluster has no node named %s", api.Quote(name))
+		}
+		options.Only = node.ID
+	}
+	return options
+}
+
+// startAsync starts a call that ends with ctx.
+func (c *Client) startAsync(ctx context.Context, call client.Call) {
+	core := c.lock(now())
+	defer c.unlock(flusher)
+	var stopWatching func() bool
+	if ctx.Done() != nil && !client.Failed(call) { // this costs the same however many calls wait, which polling their contexts would not
+		stopWatching = context.AfterFunc(ctx, func() { c.cancel(ctx, call) })
+	}
+	core.Start(call, stopWatching)
+}
+
+func (c *Client) cancel(ctx context.Context, call client.Call) {
+	c.lock(now()).Cancel(call, contextError(ctx))
+	c.unlock(thisGoroutine)
+}
+
+// waiter is the Receiver of a blocking call.
+type waiter[T any] struct {
+	result T
+	err    *api.Error
+	done   chan struct{}
+}
+
+func (w *waiter[T]) Receive(result T, err *api.Error) {
+	w.result, w.err = result, err
+	w.done <- struct{}{}
+}
+
+// await runs a call on its caller's goroutine, which also sends the requests and watches the context.
+func await[T any](ctx context.Context, c *Client, waiters *sync.Pool, newCall func(client.Options, client.Receiver[T]) client.Call) (T, error) {
+	w, pooled := waiters.Get().(*waiter[T])
+	if !pooled {
+		w = &waiter[T]{done: make(chan struct{}, 1)}
+	}
+	call := newCall(c.optionsOf(ctx), w)
+	c.lock(now()).Start(call, nil)
+	c.unlock(thisGoroutine)
+	if ended := ctx.Done(); ended == nil {
+		<-w.done
+	} else {
+		select {
+		case <-w.done:
+		case <-ended:
+			c.cancel(ctx, call)
+			<-w.done
+		}
+	}
+	result, err := w.result, w.err
+	*w = waiter[T]{done: w.done}
+	waiters.Put(w)
+	return result, asError(err)
+}
+
+// asError keeps a nil *api.Error from becoming an error that isn't nil.
+func asError(err *api.Error) error {
+	if err == nil {
+		return nil
+	}
+	return err
+}
+
+// callback makes a Receiver of a function.
+type callback[T any] func(T, error)
+
+func (done callback[T]) Receive(result T, err *api.Error) { done(result, asError(err)) }

@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/socket"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// A buffer that grew past maxKeptBuffer is left to the garbage collector.
+	maxKeptBuffer = 1 << 20
+	// The reader ends a step after repliesPerStep replies, to run callbacks.
+	repliesPerStep = 32
+)
+
+// connection is the socket of a client.Conn. One goroutine dials it and then reads it. Any goroutine may write to it.
+type connection struct {
+	core *client.Conn
+	// These belong to the client's lock. socket is nil until the connection is open, and doesn't change after that.
+	socket  socket.Duplex
+	dropped bool
+	// v2 says that the node runs version 2, as during a rolling upgrade.
+	v2 bool
+
+	// writing is held from taking the frames until they are written, which keeps them in order.
+	writing sync.Mutex
+	frames  []byte
+}
+
+// beginWrite takes the connection's frames for write, unless another goroutine is writing. It runs under the client's lock.
+func (conn *connection) beginWrite(core *client.Client) bool {
+	if !conn.writing.TryLock() {
+		return false
+	}
+	conn.frames = core.TakeFrames(conn.core, conn.frames)
+	return true
+}
+
+func (conn *connection) write() {
+	defer conn.writing.Unlock()
+	frames := conn.frames
+	if conn.v2 {
+		frames = wire.AppendAsV2(nil, frames)
+	}
+	if len(frames) > 0 {
+		if _, err := conn.socket.Write(frames); err != nil {
+			conn.socket.Shutdown()
+		}
+	}
+	if cap(conn.frames) > maxKeptBuffer {
+		conn.frames = nil
+	}
+}
+
+// drop runs under the client's lock.
+func (conn *connection) drop() {
+	conn.dropped = true
+	if conn.socket != nil {
+		conn.socket.Shutdown()
+	}
+}
+
+// runConnection dials a connection, and acts on its replies until it ends.
+func (c *Client) runConnection(conn *connection) {
+	view, name := c.directory.view(), "a node"
+	err := errors.New("it has left the cluster")
+	if node, ok := view.Node(conn.core.Node); ok {
+		name, err = node.Name, c.dialAndReceive(conn, node.Addr)
+	}
+	c.lock(now()).Disconnected(conn.core, connectionError(name, err), errors.Is(err, syscall.ECONNREFUSED))
+	c.unlock(thisGoroutine)
+}
+
+func (c *Client) dialAndReceive(conn *connection, addr string) error {
+	ctx, cancel := context.WithTimeout(c.lifetime, dialTimeout)
+	dialed, nodeRules, err := c.dialer.Dial(ctx, addr, conn.core.Node, wire.Client)
+	cancel()
+	if err != nil {
+		return err
+	}
+	duplex := socket.NewDuplex(dialed)
+	defer duplex.Close()
+
+	core := c.lock(now())
+	dropped := conn.dropped
+	conn.socket, conn.v2 = duplex, nodeRules < codec.RulesV3
+	core.Connected(conn.core)
+	c.unlock(thisGoroutine)
+	if dropped {
+		return net.ErrClosed
+	}
+	r := &replyReader{client: c, conn: conn}
+	r.in = wire.NewReader(r, wire.MaxMessageBytes)
+	return duplex.Watch(r.receive)
+}
+
+// replyReader passes a connection's replies to the client's state machine.
+type replyReader struct {
+	client *Client
+	conn   *connection
+	in     *wire.Reader
+	reply  wire.Reply
+	// unreported says that bytes have come which the state machine hasn't heard of.
+	unreported bool
+}
+
+// Read tells the state machine of bytes that make no whole reply, so that a long reply isn't taken for silence.
+func (r *replyReader) Read(p []byte) (int, error) {
+	if r.unreported {
+		r.client.lock(now()).Heard(r.conn.core)
+		r.client.unlock(thisGoroutine)
+	}
+	n, err := r.conn.socket.Read(p)
+	r.unreported = n > 0
+	return n, err
+}
+
+// receive acts on the replies that have arrived.
+func (r *replyReader) receive() error {
+	for {
+		message, err := r.in.Next()
+		if err == nil {
+			err = r.step(message)
+		}
+		if errors.Is(err, socket.ErrNotReady) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// step takes a reply, and those that have come with it.
+func (r *replyReader) step(message []byte) error {
+	core := r.client.lock(now())
+	defer r.client.unlock(thisGoroutine)
+	r.unreported = false
+	core.Heard(r.conn.core)
+	for n := 1; ; n++ {
+		var err error
+		if r.reply, err = wire.ParseReply(message); err == nil {
+			err = core.Receive(r.conn.core, &r.reply)
+		}
+		if err != nil || n == repliesPerStep || !r.in.Buffered() {
+			return err
+		}
+		if message, err = r.in.Next(); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package transport_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire"
+)
+
+func TestOneRedirectFindsAllThatANodeGaveUp(t *testing.T) {
+	t.Parallel()
+	t.Run("in time", func(t *testing.T) { onFakeTime(t, func(t *testing.T) { testRedirect(t, false) }) })
+	t.Run("after another copy has answered", func(t *testing.T) { onFakeTime(t, func(t *testing.T) { testRedirect(t, true) }) })
+}
+
+func testRedirect(t *testing.T, late bool) {
+	const shards = 30
+	f := startFake(t, fakeOptions{nodes: 3, shards: shards})
+	client := f.dial(t, transport.Config{})
+	old := f.nodes[0]
+	var cards []string
+	for i := 0; len(cards) < 50; i++ {
+		if _, primary := f.cardShard(fmt.Sprint("c", i)); primary == old {
+			cards = append(cards, fmt.Sprint("c", i))
+		}
+	}
+	f.depose(old)
+	if late {
+		old.freeze()
+	}
+	ask(t, client, cards[0])
+	old.resume()
+	time.Sleep(time.Millisecond) // in which it serves what it was sent while it was frozen
+	eventually(t, "the client knows every primary", func() bool {
+		for _, card := range cards {
+			if shard, primary := f.cardShard(card); client.GuessPrimary(shard) != primary.id {
+				return false
+			}
+		}
+		return true
+	})
+
+	var misled atomic.Int32
+	f.setScript(func(x *exchange) bool {
+		// The old primary is still a copy, and is rightly asked in other modes if the new one is slow.
+		if x.node == old && x.Kind == kindRead && x.Mode == wire.Primary && len(x.Body) > 0 {
+			misled.Add(1)
+		}
+		return false
+	})
+	for _, card := range cards {
+		ask(t, client, card)
+	}
+	if misled.Load() != 0 {
+		t.Errorf("%d checks went to the old primary", misled.Load())
+	}
+}

@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"iter"
+	"math"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// These tags mark replies to no request. A node sends such news ahead of its next reply to each client.
+const (
+	// TagNodesChanged says that the cluster's nodes changed in the version of the map that is the reply's Position.
+	TagNodesChanged = 1 << 33
+	// TagPrimaries lists in its body the shards that have a new primary. It is never sent to a client of version 2.
+	TagPrimaries = 1 << 34
+)
+
+// Leadership names the primary that a shard has in an epoch.
+type Leadership struct {
+	Shard   shardmap.ShardID
+	Primary shardmap.NodeID
+	Epoch   uint64
+}
+
+// Append adds the leadership to the body of a reply with TagPrimaries.
+func (l Leadership) Append(dst []byte) []byte {
+	return varint.Append(dst, uint64(l.Shard), uint64(l.Primary), l.Epoch)
+}
+
+// Leaderships yields those in the body of a reply with TagPrimaries.
+func Leaderships(body []byte) iter.Seq[Leadership] {
+	return func(yield func(Leadership) bool) {
+		for d := varint.NewReader(body); d.More(); {
+			l := Leadership{shardmap.ShardID(d.AtMost(math.MaxUint32)), shardmap.NodeID(d.AtMost(math.MaxUint32)), d.Uvarint()}
+			if d.Failed() || !yield(l) {
+				return
+			}
+		}
+	}
+}

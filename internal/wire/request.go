@@ -1,0 +1,183 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// kindRequest is the first byte of a request. Lower values begin the messages of version 2 (see v2node.go).
+const kindRequest = 4
+
+// MaxAckWithin is the longest that a client can let a node delay an acknowledgement.
+const MaxAckWithin = time.Second
+
+// Op is one operation of a request. It addresses one shard, and has a read, a write, both or neither:
+//
+//   - A read has Asks set. The node sends its answer under AnswerTag.
+//   - A write has a Command. The node sends its outcomes under AckTag, once it has applied the command.
+//   - A check that saves after has Asks and SavesEvent set. The node logs the event that is inside the query, and sends
+//     both replies.
+//   - A check that saves first has Asks and a Command. The node sends one reply, under AckTag. If it could answer
+//     the query right after applying the command, the answer follows the outcomes.
+//   - A ping has neither. The node sends an empty reply under AnswerTag.
+type Op struct {
+	AnswerTag, AckTag uint64
+	Shard             shardmap.ShardID
+
+	Asks bool
+	Mode Mode
+	// TimeLeft is how long after the request was sent the caller still wants the answer. Zero means no limit.
+	TimeLeft time.Duration
+	// Query may be empty, which only asks whether the copy is the serving primary.
+	Query []byte
+	// Hedge marks a read that the primary may still answer, so a busy node declines it.
+	Hedge bool
+
+	Command    []byte
+	SavesEvent bool
+	// Salt is that of the command which the node builds for SavesEvent.
+	Salt uint16
+	// Urgent says that a caller is blocked on the write, so the node starts a round for it at once.
+	Urgent bool
+	// Lone says that the client had no other write in flight. If that is true of most writes, the node gathers none.
+	Lone bool
+	// AckWithin is how long after the write's arrival the node may delay the acknowledgement, to share a packet.
+	AckWithin time.Duration
+	// Retry marks a write that a node has refused before, so that it doesn't count as new demand for memory.
+	Retry bool
+	// FromCheck marks the event of a check that saves after. A node refuses those last.
+	FromCheck bool
+}
+
+// Writes reports whether the operation changes its shard.
+func (o *Op) Writes() bool { return o.SavesEvent || len(o.Command) > 0 }
+
+// SetSlot gives the operation the two tags of a client's slot.
+func (o *Op) SetSlot(slot uint32) { o.AnswerTag, o.AckTag = uint64(slot)<<1, uint64(slot)<<1|1 }
+
+// SlotOf undoes SetSlot for the tag of a reply.
+func SlotOf(tag uint64) (slot uint64, isAck bool) { return tag >> 1, tag&1 != 0 }
+
+// The bits of an operation's first byte.
+const (
+	opAsks = 1 << iota
+	opCommand
+	opSavesEvent
+	opUrgent
+	opRetry
+	opHedge
+	opFromCheck
+	opLone
+)
+
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// BeginRequest starts a frame. The caller appends operations, and then passes start to EndFrame.
+// sentAt is a reading of the client's monotonic clock.
+func BeginRequest(dst []byte, sentAt time.Duration) (out []byte, start int) {
+	dst, start = BeginFrame(dst)
+	return binary.AppendUvarint(append(dst, kindRequest), uint64(sentAt.Microseconds())), start
+}
+
+// AppendOp appends an operation whose tags came from SetSlot.
+func AppendOp(dst []byte, o *Op) []byte {
+	flags := flagIf(o.Asks, opAsks) | flagIf(len(o.Command) > 0, opCommand) | flagIf(o.SavesEvent, opSavesEvent) |
+		flagIf(o.Urgent, opUrgent) | flagIf(o.Retry, opRetry) | flagIf(o.Hedge, opHedge) | flagIf(o.FromCheck, opFromCheck) | flagIf(o.Lone, opLone)
+	dst = binary.AppendUvarint(append(dst, flags), o.AnswerTag>>1)
+	dst = binary.AppendUvarint(dst, uint64(o.Shard))
+	if o.Asks {
+		microseconds := (o.TimeLeft + time.Microsecond - 1) / time.Microsecond // rounded up, since zero means no limit
+		dst = binary.AppendUvarint(append(dst, byte(o.Mode)), uint64(microseconds))
+		dst = append(binary.AppendUvarint(dst, uint64(len(o.Query))), o.Query...)
+	}
+	if o.Writes() {
+		dst = binary.AppendUvarint(dst, uint64(min(o.AckWithin, MaxAckWithin).Milliseconds()))
+	}
+	if o.SavesEvent {
+		dst = binary.LittleEndian.AppendUint16(dst, o.Salt)
+	}
+	if len(o.Command) > 0 {
+		dst = append(binary.AppendUvarint(dst, uint64(len(o.Command))), o.Command...)
+	}
+	return dst
+}
+
+// Request reads the operations of one message from a client. Their queries and commands are views of the message.
+type Request struct {
+	// SentAt is when the client sent the request, by its own monotonic clock. It is zero in a message of version 2.
+	SentAt time.Duration
+	// V2 says that the message came from a client of version 2, which can't decode what was added since.
+	V2 bool
+
+	ops       varint.Reader
+	v2Message []byte
+}
+
+// Open starts on a message from Reader.Next.
+func (r *Request) Open(message []byte) error {
+	if len(message) == 0 || message[0] > kindRequest {
+		return ErrMalformed
+	}
+	if message[0] < kindRequest {
+		*r = Request{V2: true, v2Message: message}
+		return nil
+	}
+	*r = Request{ops: varint.NewReader(message[1:])}
+	r.SentAt = time.Duration(r.ops.AtMost(math.MaxInt64/1000)) * time.Microsecond
+	if r.ops.Failed() {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// More reports whether an operation is left.
+func (r *Request) More() bool { return r.v2Message != nil || r.ops.More() }
+
+// Next decodes the next operation into o.
+func (r *Request) Next(o *Op) error {
+	*o = Op{}
+	if message := r.v2Message; message != nil {
+		r.v2Message = nil
+		return parseV2(o, message)
+	}
+	d := &r.ops
+	flags := d.Byte()
+	o.SetSlot(uint32(d.AtMost(math.MaxUint32)))
+	o.Shard = shardmap.ShardID(d.AtMost(math.MaxUint32))
+	o.Asks = flags&opAsks != 0
+	o.SavesEvent = flags&opSavesEvent != 0
+	o.Urgent = flags&opUrgent != 0
+	o.Retry = flags&opRetry != 0
+	o.Hedge = flags&opHedge != 0
+	o.FromCheck = flags&opFromCheck != 0
+	o.Lone = flags&opLone != 0
+	if o.Asks {
+		o.Mode = Mode(d.Byte())
+		o.TimeLeft = time.Duration(d.AtMost(math.MaxInt64/2000)) * time.Microsecond
+		o.Query = d.Bytes()
+	}
+	hasCommand := flags&opCommand != 0
+	if hasCommand || o.SavesEvent {
+		o.AckWithin = time.Duration(d.AtMost(uint64(MaxAckWithin.Milliseconds()))) * time.Millisecond
+	}
+	if o.SavesEvent {
+		o.Salt = uint16(d.Byte()) | uint16(d.Byte())<<8
+	}
+	if hasCommand {
+		o.Command = d.Bytes()
+	}
+	contradictory := o.SavesEvent && (hasCommand || !o.Asks) || hasCommand && len(o.Command) == 0
+	if d.Failed() || o.Mode > PrimaryOnly || contradictory {
+		return ErrMalformed
+	}
+	return nil
+}
