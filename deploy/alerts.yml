@@ -154,6 +154,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $value | humanizePercentage }} of a topic's records go to its dead-letter topic. Each one's headers say why."
+      - alert: LatelyLateRecords
+        expr: sum by (job) (increase(lately_consumer_late_records_total[30m])) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "Records reached a topic too late to count, and are in its dead-letter topic. Load them, as docs/kafka.md shows."
       - alert: LatelyEventsRejected
         expr: sum by (job, outcome) (rate(lately_unsaved_updates_total{outcome!="duplicate"}[5m])) / on (job) group_left sum by (job) (rate(lately_updates_total[5m])) > 0.001
         for: 5m

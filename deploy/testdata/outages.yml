@@ -43,6 +43,18 @@ tests:
           - exp_labels: {job: lately, stream: payments, severity: page}
             exp_annotations: {summary: "The stream payments is 4m 0s behind, so answers lack its newest events. Check its consumers."}
 
+  - name: one burst of late records warns, however busy the topic
+    interval: 1m
+    input_series:
+      - {series: 'lately_consumer_late_records_total{job="lately", instance="c1"}', values: 0x9 60x50}
+    alert_rule_test:
+      - {alertname: LatelyLateRecords, eval_time: 9m, exp_alerts: []}
+      - alertname: LatelyLateRecords
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: lately, severity: warn}
+            exp_annotations: {summary: "Records reached a topic too late to count, and are in its dead-letter topic. Load them, as docs/kafka.md shows."}
+
   - name: a backup soon after an import warns nobody, and none for an hour does
     interval: 1m
     input_series:

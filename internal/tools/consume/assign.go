@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -128,8 +129,8 @@ func (f *Feed) followTruncations(ctx context.Context, numbers []int, places map[
 		if !isTruncated {
 			continue
 		}
-		f.Log.Error("the brokers have lost records, as in an unclean election; the stream goes on from the cut, and windows that reach its time are incomplete until a repair",
-			"partition", number, "offset", cut)
+		clock := slices.MinFunc(places[number], func(a, b codec.Position) int { return cmp.Compare(a.Clock, b.Clock) }).Clock
+		f.logLoss("the brokers have lost records, as in an unclean election", number, lostSince(clock), "offset", cut)
 		next := generationStart(places[number].furthest().Offset) + offsetsPerGeneration
 		if err := f.startGeneration(ctx, number, places[number], next+cut); err != nil {
 			return err
@@ -190,16 +191,27 @@ func lostSince(clock int64) codec.Period {
 	return codec.Period{From: max(clock-2*maxLateness, 0), To: api.MaxTimeMillis}
 }
 
+// logLoss gives the period that a repair must cover, in whole minutes.
+func (f *Feed) logLoss(cause string, number int, lost codec.Period, details ...any) {
+	const minute = int64(time.Minute / time.Millisecond)
+	from := lost.From / minute * minute
+	to := (min(lost.To, time.Now().UnixMilli()+2*maxEarliness)/minute + 1) * minute
+	f.Log.Error(cause+"; the stream goes on, and windows that reach this period are incomplete until a repair",
+		append([]any{"from", formatTime(from), "to", formatTime(to), "partition", number}, details...)...)
+}
+
 // resumePartition is given places that are all of one generation.
 func (f *Feed) resumePartition(number int, places shardPlaces, topic *Topic, now int64) *partition {
 	furthest, first := places.furthest().Offset, topic.Partitions[number].First
 	p := &partition{number: number, generation: generationStart(furthest), furthest: kafkaOffset(furthest), read: codec.Position{Offset: math.MaxInt64}}
+	var lost codec.Period
 	for _, place := range places {
 		place.Offset = kafkaOffset(place.Offset)
 		q := queue{taken: place.Offset}
 		if place.Offset < first {
 			q.lost = lostSince(place.Clock)
 			q.lost.To = max(topic.deletedBefore(number, now), place.Clock) + maxLateness
+			lost = lost.Hull(q.lost)
 		}
 		if place.Offset < p.read.Offset {
 			p.read = place
@@ -207,8 +219,7 @@ func (f *Feed) resumePartition(number int, places shardPlaces, topic *Topic, now
 		p.queues = append(p.queues, q)
 	}
 	if p.read.Offset < first {
-		f.Log.Error("the brokers deleted records before they were read; windows that reach their time are incomplete until a repair",
-			"partition", number, "offsets", first-p.read.Offset, "since", formatTime(p.read.Clock))
+		f.logLoss("the brokers deleted records before they were read", number, lost, "offsets", first-p.read.Offset)
 		p.read.Offset = first
 		p.read.Epoch = -1
 	}

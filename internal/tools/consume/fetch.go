@@ -181,8 +181,7 @@ func (s *session) checkGaps(ctx context.Context, p *partition, fetched *kgo.Fetc
 	}
 	whole, err := s.brokers.holdsAll(ctx, topic, p.number, from, to)
 	if err == nil && !whole {
-		s.Log.Error("compaction removed records before they were read; windows that reach their time are incomplete until a repair",
-			"partition", p.number, "from", from, "to", to)
+		s.feed.logLoss("compaction removed records before they were read", p.number, lostSince(read.Clock), "offset", from)
 		p.lose(to, read.Clock)
 	}
 	return err

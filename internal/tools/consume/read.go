@@ -82,8 +82,9 @@ func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, erro
 	return event, err
 }
 
-// timeliness returns nil if an event's time is near enough to its record's timestamp.
-func timeliness(event *api.Event, record *kgo.Record) *api.Error {
+// timeliness returns nil if an event's time is near enough to its record's timestamp, and to its partition's clock.
+// The shards apply the second rule too, but each by the clock that it last heard, so they could disagree about one event.
+func timeliness(event *api.Event, record *kgo.Record, clock int64) *api.Error {
 	switch ahead := event.Time.UnixMilli() - record.Timestamp.UnixMilli(); {
 	case ahead < -maxLateness:
 		return api.Errorf(api.CodeTooLate, "time: is more than %s before the record's own timestamp, %s; load history with an import",
@@ -91,6 +92,8 @@ func timeliness(event *api.Event, record *kgo.Record) *api.Error {
 	case ahead > maxEarliness:
 		return api.Errorf(api.CodeTooEarly, "time: is more than %s after the record's own timestamp, %s; check the producer's clock and time zone",
 			api.FormatDuration(api.MaxEarliness), formatTime(record.Timestamp.UnixMilli()))
+	case event.Time.UnixMilli() < clock-2*maxLateness:
+		return errBehindPartition
 	}
 	return nil
 }
@@ -111,7 +114,7 @@ func (r *Reader) encode(ctx context.Context, e *event) (untimely *api.Error, err
 		return nil, errors.New(invalid.Message)
 	}
 	lists := r.byShard
-	if untimely = timeliness(&event, e.Record); untimely != nil {
+	if untimely = timeliness(&event, e.Record, e.before.Clock); untimely != nil {
 		lists = r.untimely
 	}
 	for _, u := range r.updates {
@@ -227,8 +230,7 @@ func (f *Feed) noteUnreadable(p *partition, e *event, cause error) {
 	p.lose(e.Offset+1, run.since)
 	if !run.flagged {
 		run.flagged = true
-		f.Log.Error("the consumer can't read this partition's records; windows that reach their time are incomplete until a repair",
-			"partition", p.number, "offset", e.Offset, "cause", cause)
+		f.logLoss("the consumer can't read this partition's records", p.number, lostSince(run.since), "offset", e.Offset, "cause", cause)
 	}
 }
 

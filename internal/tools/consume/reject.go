@@ -21,11 +21,14 @@ type Rejection struct {
 	event *event
 }
 
+var errBehindPartition = api.Errorf(api.CodeTooLate, "time: is too far behind the records that came before it in its partition; load history with an import")
+
 func rejectionOf(e *event, outcome codec.Outcome) Rejection {
 	r := Rejection{Record: e.Record, Err: outcome.Err(), MayCount: outcome.MayCount(), event: e}
 	switch outcome {
 	case codec.TooLate, codec.TooLateForgotten:
-		r.Err = api.Errorf(api.CodeTooLate, "time: is too far behind the records that came before it in its partition; load history with an import")
+		r.Err = errBehindPartition
+		r.MayCount = true // the event's other shards may have taken it
 	case codec.Forgotten:
 		r.Err = api.Errorf(api.CodeTooLate, "time: the cluster has taken events of this time and has forgotten their IDs, so this one may count already; "+
 			"lately repair makes that period exact")
@@ -83,5 +86,6 @@ func (f *Feed) rejectBatch(ctx context.Context, p *partition, tooLarge *kgo.ErrD
 	}
 	p.lose(tooLarge.NextOffset, read.Clock)
 	f.enqueue(p, codec.Position{Offset: tooLarge.NextOffset, Epoch: max(tooLarge.Epoch, -1)}, nil)
-	return errors.New("a batch was too large to read, so windows that reach its time are incomplete until a repair")
+	f.logLoss("a batch was too large to read", p.number, lostSince(read.Clock), "offset", tooLarge.Offset)
+	return errors.New("a batch was skipped")
 }
