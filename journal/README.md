@@ -81,6 +81,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [The speed of an import](import-speed.md) | What limits an import beside live traffic? |
 | [Reading files](reading-files.md) | How are real exports read without guessing? |
 | [Streams](streams.md) | How does each event of a Kafka topic count once, at any lag? |
+| [Streams that go wrong](streams-that-go-wrong.md) | What does a consumer do about a truncated log, compaction, a wrong clock or a huge backlog? |
 | [Repair](repair.md) | How are wrong events taken out of a running cluster? |
 | [Erasing mentions](erasing-mentions.md) | How is a key erased where other entities hold it? |
 | [Repairing an open bucket](repairing-an-open-bucket.md) | How is today's total corrected while events keep coming, and how is a wrong file noticed? |

@@ -75,7 +75,7 @@ records in a row from one of them are normal. Two tests showed what followed.
   schema change restarts the consumer just when the shards are at different offsets, and can make a record invalid that only some
   have. The others lost it without a trace. It is now always a dead letter, with `may-count`.
 - The manual said not to compact the topic. A record that compaction removed looks like an aborted one, so nothing would ever have
-  shown the loss. The consumer now refuses such a topic.
+  shown the loss. The consumer now refuses such a topic, and has since [learnt to tell the two apart](streams-that-go-wrong.md#gaps).
 
 ## Judging it
 

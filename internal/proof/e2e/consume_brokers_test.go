@@ -18,6 +18,7 @@ import (
 
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 func TestALogThatWasCutShortIsReadOnFromTheCut(t *testing.T) {
@@ -75,6 +76,23 @@ func TestTwoClustersEachGetAllOfOneTopic(t *testing.T) {
 	other.wantAll(true)
 }
 
+func TestAStreamKeepsItsPlaceWhenItsConsumersAreUpgraded(t *testing.T) {
+	s := startStreamed(t)
+	old := kafkatest.Spawn(t, commandOf(t, devtest.LastRelease.Binary(t), s.Addrs(), s.consumeArgs()...))
+	s.produce(300)
+	s.wantAll(true)
+	metrics := valueOf(dev.FreeAddr())
+	s.waitForLog(s.consume("--metrics", metrics), "consuming")
+	s.produce(100) // which both read, each in its own group
+	s.wantAll(true)
+	s.interrupt(old)
+	s.produce(100)
+	s.wantAll(true)
+	if !strings.Contains(s.get(metrics, "/metrics"), "\nlately_consumer_records_total 200\n") {
+		t.Error("the new consumer didn't start where the old one was")
+	}
+}
+
 func TestCompactionThatIsTurnedOnAndOffUnseenIsFlagged(t *testing.T) {
 	s := startStreamed(t)
 	consumer := s.consume()
@@ -92,7 +110,15 @@ func TestCompactionThatIsTurnedOnAndOffUnseenIsFlagged(t *testing.T) {
 	s.sendRecord(&kgo.Record{Key: []byte("last")}) // the newest batch is never compacted
 	s.brokers.Compact()
 	s.configureTopic("cleanup.policy", "delete")
-	s.waitForLog(s.consume(), "compaction removed records")
+	consumer = s.consume()
+	s.waitForLog(consumer, "compaction removed records")
+	s.wantAll(false)
+	s.interrupt(consumer)
+
+	// To stop an established stream would only make its answers stale.
+	s.configureTopic("cleanup.policy", "compact")
+	s.waitForLog(s.consume(), "is compacted")
+	s.sendRecord(&kgo.Record{Key: []byte("later"), Value: s.invent(1, time.Now())[0].Value})
 	s.wantAll(false)
 }
 
