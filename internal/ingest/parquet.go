@@ -15,6 +15,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -30,14 +31,17 @@ const (
 type parquetReader struct {
 	*columns
 	file       *parquet.File
-	converters []converter // by column
+	data       io.ReaderAt
+	extents    [][]chunkExtent // by row group and column
+	excess     []int64         // by column; see maxExcessBytes
+	converters []converter     // by column
 	read       *atomic.Int64
 	spare      sync.Pool // of *parquetRows
 
-	groups  []parquet.RowGroup // those not begun
-	cursors []*parquetCursor   // by column, in the current group
-	left    int64              // rows in the current group
-	done    int64              // rows so far
+	begun   int              // row groups
+	cursors []*parquetCursor // by column, in the current group; nil for those that aren't read
+	left    int64            // rows in the current group
+	done    int64            // rows so far
 }
 
 func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error) {
@@ -49,7 +53,7 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	if err != nil {
 		return nil, errDamaged(err)
 	}
-	r := &parquetReader{file: opened, groups: opened.RowGroups(), read: read}
+	r := &parquetReader{file: opened, data: source.Data, extents: takeExtents(opened), read: read}
 	var names []string
 	for _, path := range opened.Schema().Columns() {
 		leaf, _ := opened.Schema().Lookup(path...)
@@ -62,6 +66,7 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 		}
 	}
 	r.columns = resolveColumns(p, names)
+	r.excess = make([]int64, len(names))
 	for _, column := range r.source {
 		if column != noColumn && r.converters[column] == nil {
 			return nil, fmt.Errorf("the column %s is a list or a map, and a field takes one value: export it on its own", api.Quote(names[column]))
@@ -77,7 +82,7 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	r.spare.New = func() any {
 		return &parquetRows{inputs: make([][]input, len(names)), values: make([]parquet.Value, parquetChunkRows)}
 	}
-	return &file{next: r.next, ahead: parquetChunksAhead, columns: r.columns}, r.check(p)
+	return &file{next: r.next, ahead: parquetChunksAhead, columns: r.columns, notes: r.readBinaryAsHex(p)}, r.check(p)
 }
 
 // collectionName returns the name of the outermost list or map on the path to a column.
@@ -96,28 +101,67 @@ func collectionName(root *parquet.Column, path []string) string {
 	return strings.Join(path, ".")
 }
 
-// refuseFieldsInMaps refuses a file that lacks a field while an ignored map has a key of that name, in its first page.
+// firstValues returns a column's first values that aren't null. It returns none if it can't read them, which shows
+// again if the column is used.
+func (r *parquetReader) firstValues(column int) (found []parquet.Value) {
+	var excess int64
+	values := make([]parquet.Value, parquetChunkRows)
+	for group := 0; group < len(r.extents) && len(found) == 0; group++ {
+		pages, _ := r.openPages(group, column, &excess)
+		for len(found) == 0 {
+			page, err := pages.ReadPage()
+			if err != nil {
+				break
+			}
+			for reader := page.Values(); err == nil && len(found) == 0; {
+				var n int
+				n, err = reader.ReadValues(values)
+				found = slices.DeleteFunc(values[:n], parquet.Value.IsNull)
+			}
+		}
+	}
+	return found
+}
+
+// refuseFieldsInMaps refuses a file that lacks a field while an ignored map begins with a key of that name.
 func (r *parquetReader) refuseFieldsInMaps(p *plan) error {
 	paths := r.file.Schema().Columns()
 	for _, column := range r.watched {
-		path := paths[column]
-		if r.converters[column] != nil || path[len(path)-1] != "key" || len(r.groups) == 0 {
+		if path := paths[column]; r.converters[column] != nil || path[len(path)-1] != "key" {
 			continue
 		}
-		page, err := r.groups[0].ColumnChunks()[column].Pages().ReadPage()
-		if err != nil {
-			continue // the column is otherwise never read, so its damage loses nothing
-		}
-		keys := make([]parquet.Value, parquetChunkRows)
-		n, _ := page.Values().ReadValues(keys)
+		keys := r.firstValues(column)
 		for i, field := range p.schema.Fields {
 			isField := func(key parquet.Value) bool { return fold(key.String()) == fold(field.Name) }
-			if p.slots[i].mustArrive() && r.source[i] == noColumn && slices.ContainsFunc(keys[:n], isField) {
+			if p.slots[i].mustArrive() && r.source[i] == noColumn && slices.ContainsFunc(keys, isField) {
 				return errInsideColumn(r.all[column].name, field.Name)
 			}
 		}
 	}
 	return nil
+}
+
+// readBinaryAsHex has the columns of bytes that feed strings read as hexadecimal, as a stream's Avro is. Some writers
+// store text as plain bytes too, so a column is binary only if most of its first values are no text. It returns a note
+// for each.
+func (r *parquetReader) readBinaryAsHex(p *plan) (notes []string) {
+	paths := r.file.Schema().Columns()
+	for column, path := range paths {
+		leaf, _ := r.file.Schema().Lookup(path...)
+		t := leaf.Node.Type()
+		isBytes := (t.Kind() == parquet.ByteArray || t.Kind() == parquet.FixedLenByteArray) && logicalTypeOf(t) == nil
+		// A number field would take some hexadecimal digits for decimal ones.
+		feedsOnlyStrings := !slices.ContainsFunc(r.all[column].feeds, func(f feed) bool { return p.slots[f.slot].kind != schema.String })
+		if !isBytes || !slices.Contains(r.source, column) || !feedsOnlyStrings {
+			continue
+		}
+		values := r.firstValues(column)
+		if all := len(values); 2*len(slices.DeleteFunc(values, isText)) > all {
+			r.converters[column] = convertToHex
+			notes = append(notes, fmt.Sprintf("the column %s is binary, and is read as hexadecimal", api.Quote(r.all[column].name)))
+		}
+	}
+	return notes
 }
 
 func errDamaged(cause any) error {
@@ -133,19 +177,17 @@ func recoverDamage(err *error) {
 
 func (r *parquetReader) next() (chunk, error) {
 	for r.left <= 0 {
-		if len(r.groups) == 0 {
+		if r.begun == len(r.extents) {
 			r.read.Store(r.file.Size())
 			return nil, io.EOF
 		}
-		r.cursors = make([]*parquetCursor, len(r.all))
-		for i, column := range r.groups[0].ColumnChunks() {
-			r.cursors[i] = &parquetCursor{chunk: column}
+		if err := r.beginGroup(); err != nil {
+			return nil, err
 		}
-		r.left, r.groups = r.groups[0].NumRows(), r.groups[1:]
 	}
 
 	rows, first := int(min(r.left, parquetChunkRows)), int(r.done)+1
-	pages, err := r.slicePages(rows, first == 1)
+	pages, err := r.slicePages(rows)
 	if err != nil {
 		return nil, err
 	}
@@ -161,18 +203,40 @@ func (r *parquetReader) next() (chunk, error) {
 	}, nil
 }
 
-// slicePages takes the next rows of the columns that are used, and at the top of the file also of those that are watched.
-func (r *parquetReader) slicePages(rows int, isTop bool) (pages [][]parquet.Page, err error) {
+// beginGroup opens the next row group's columns that are used, and at the top of the file also those that are watched.
+func (r *parquetReader) beginGroup() (err error) {
+	defer recoverDamage(&err)
+	r.cursors = make([]*parquetCursor, len(r.all))
+	for i := range r.all {
+		if slices.Contains(r.source, i) || (r.done == 0 && slices.Contains(r.watched, i)) {
+			pages, filter := r.openPages(r.begun, i, &r.excess[i])
+			r.cursors[i] = &parquetCursor{name: r.all[i].name, pages: pages, filter: filter}
+		}
+	}
+	r.left = r.file.RowGroups()[r.begun].NumRows()
+	r.begun++
+	return nil
+}
+
+// slicePages takes the next rows of the open columns. Of a column that is only watched, it takes just the first.
+func (r *parquetReader) slicePages(rows int) (pages [][]parquet.Page, err error) {
 	pages = make([][]parquet.Page, len(r.cursors))
 	var group errgroup.Group
 	for i, cursor := range r.cursors {
+		isUsed := slices.Contains(r.source, i)
+		if !isUsed {
+			r.cursors[i] = nil
+		}
 		take := func() (err error) {
 			defer recoverDamage(&err)
 			pages[i], err = cursor.take(int64(rows))
+			if !isUsed && errors.Is(err, errHugeValues) {
+				return nil // such a column is no field
+			}
 			return err
 		}
-		switch isWanted := slices.Contains(r.source, i) || (isTop && slices.Contains(r.watched, i)); {
-		case !isWanted:
+		switch {
+		case cursor == nil:
 		case cursor.left < int64(rows):
 			group.Go(take)
 		default: // nothing needs unpacking, and a goroutine would wait for a core
@@ -248,6 +312,8 @@ func (r *parquetReader) asJSON(inputs [][]input, index int) string {
 		switch in := inputs[column][index]; {
 		case in.IsAbsent():
 			e.Null()
+		case in.Kind() == api.KindComposite: // as an object, so that the description can't be loaded as the value
+			e.Obj(func(e *jx.Encoder) { e.Field("unreadable", func(e *jx.Encoder) { e.Str(in.Text()) }) })
 		case in.origin == typed && in.Kind() != api.KindString && jx.Valid([]byte(in.String())):
 			e.RawStr(in.String())
 		default:
@@ -260,21 +326,22 @@ func (r *parquetReader) asJSON(inputs [][]input, index int) string {
 
 // parquetCursor reads one column of one row group.
 type parquetCursor struct {
-	chunk parquet.ColumnChunk
-	pages parquet.Pages
-	page  parquet.Page
-	left  int64 // rows of the page
+	name   string
+	pages  parquet.Pages
+	filter *pageFilter
+	page   parquet.Page
+	left   int64 // rows of the page
 }
 
 // take returns slices of pages that hold the next rows.
 func (c *parquetCursor) take(rows int64) (taken []parquet.Page, err error) {
-	if c.pages == nil {
-		c.pages = c.chunk.Pages()
-	}
 	for rows > 0 {
 		if c.left == 0 {
 			c.page, err = c.pages.ReadPage()
-			if err != nil {
+			switch {
+			case errors.Is(c.filter.err, errHugeValues):
+				return nil, fmt.Errorf("the column %s %w", api.Quote(c.name), errHugeValues)
+			case err != nil:
 				return nil, errDamaged(err)
 			}
 			c.left = c.page.NumRows()

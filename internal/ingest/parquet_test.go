@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 	"github.com/parquet-go/parquet-go/deprecated"
 
 	"github.com/latelydb/lately/internal/proof/slowtest"
@@ -151,4 +154,76 @@ func TestTextThatWasCastFromAFloatOrANull(t *testing.T) {
 		loadFor(t, s, eventOf(null, "x"), Mapping{}).wantNote(t, "--null-values "+argument(null))
 	}
 	loadFor(t, s, eventOf("4021.0", "x"), Mapping{}).wantNote(t, "--numeric card_id")
+}
+
+// otherWriter is Snappy as another program's writer uses it.
+type otherWriter struct {
+	compress.Codec
+	padding []byte
+}
+
+func (w otherWriter) Encode(dst, page []byte) ([]byte, error) {
+	if len(page) == 0 {
+		return dst[:0], nil
+	}
+	return w.Codec.Encode(dst, slices.Concat(page, w.padding))
+}
+
+func TestPagesAsOtherProgramsWriteThem(t *testing.T) {
+	type row struct {
+		ID      string           `parquet:"id,plain"`
+		Time    deprecated.Int96 `parquet:"time,plain"`
+		Card    string           `parquet:"card_id,plain"`
+		Country *string          `parquet:"country,plain"`
+	}
+	for name, options := range map[string][]parquet.WriterOption{
+		"fastparquet pads its pages": {
+			parquet.Compression(otherWriter{&parquet.Snappy, make([]byte, 8)}), parquet.DataPageVersion(1), parquet.CreatedBy("fastparquet-python", "2025.12.0", "0"),
+		},
+		"parquet-mr writes no bytes for nulls": {parquet.Compression(otherWriter{&parquet.Snappy, nil}), parquet.DataPageVersion(2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var file strings.Builder
+			if err := parquet.Write(&file, []row{{"e", deprecated.Int96{0, 0, 2461411}, "c", nil}}, options...); err != nil {
+				t.Fatal(err)
+			}
+			loadFor(t, parseSchema(t, []byte(shopSchema)), file.String(), Mapping{}).want(t, `{"id":"e","time":"2027-01-05T00:00:00Z","card_id":"c"}`)
+		})
+	}
+}
+
+func TestBinaryColumnsAreReadAsHexadecimal(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	loadFor(t, s, parquetOf(t, [4]byte{0xfa, 0x3c, 0, 1}, []byte{0, 0, 'A'}), Mapping{}).want(t, eventOf("fa3c0001", "000041"))
+	// Impala stores text as plain bytes.
+	loadFor(t, s, parquetOf(t, [2]byte{'c', '1'}, []byte("Türkiye")), Mapping{}).want(t, eventOf("c1", "Türkiye"))
+}
+
+func TestAHugeParquetValueIsNeverUnpacked(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	type row struct {
+		ID   string `parquet:"id"`
+		Time int64  `parquet:"time"`
+		Card string `parquet:"card_id"`
+		Blob string `parquet:"blob,zstd"`
+	}
+	s := parseSchema(t, []byte(shopSchema))
+	var file strings.Builder
+	huge := []row{{"e", 1799100000000, "c", strings.Repeat("x", maxExcessBytes+1<<20)}}
+	if err := parquet.Write(&file, huge, parquet.SkipPageBounds("blob"), parquet.DataPageStatistics(false)); err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	loadFor(t, s, file.String(), flags(t, "--rename", "blob=country")).wantRefusal(t, `"blob" has values far over the limit`)
+	loadFor(t, s, file.String(), Mapping{}).want(t, `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c"}`)
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > maxExcessBytes/2 {
+		t.Errorf("reading allocated %d bytes", allocated)
+	}
+
+	// A shorter one spoils only its row, and can't be loaded from the rejects either.
+	o := loadFor(t, s, parquetOf(t, "c", strings.Repeat("x", 1<<20)), Mapping{})
+	o.wantRefusal(t, "country: text far over the limit")
+	loadFor(t, s, o.rejects, Mapping{}).wantRefusal(t, "country")
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
@@ -123,23 +125,49 @@ func halfFloat(v parquet.Value) float32 {
 	return float16.Frombits(binary.LittleEndian.Uint16(v.ByteArray())).Float32()
 }
 
+// maxCopiedBytes is the longest value that is copied out of its page. One of a dictionary can be in every row. It is above
+// the limit for a field, so that the survey can look inside JSON text.
+const maxCopiedBytes = 8 * api.MaxStringBytes
+
+// copiedBytes returns nil for a value over maxCopiedBytes.
+func copiedBytes(v parquet.Value) []byte {
+	if len(v.ByteArray()) > maxCopiedBytes {
+		return nil
+	}
+	return v.ByteArray()
+}
+
+func isText(v parquet.Value) bool {
+	return utf8.Valid(v.ByteArray()) && !bytes.ContainsFunc(v.ByteArray(), func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) })
+}
+
+var convertToHex = each(typed, func(v parquet.Value) api.Value {
+	if len(v.ByteArray()) > maxCopiedBytes {
+		return api.OversizedValue()
+	}
+	return api.StringValue(hex.EncodeToString(v.ByteArray()))
+})
+
 // convertStrings copies all the strings in one allocation.
 func convertStrings(dst []input, values []parquet.Value) {
 	size := 0
 	for i := range values {
-		size += len(values[i].ByteArray())
+		size += len(copiedBytes(values[i]))
 	}
 	var joined strings.Builder
 	joined.Grow(size)
 	for i := range values {
-		joined.Write(values[i].ByteArray())
+		joined.Write(copiedBytes(values[i]))
 	}
 	rest := joined.String()
 	allValid := utf8.ValidString(rest)
 	for i := range values {
-		text := rest[:len(values[i].ByteArray())]
+		text := rest[:len(copiedBytes(values[i]))]
 		rest = rest[len(text):]
 		dst[i].Value, dst[i].origin = api.StringValue(text), typed
+		if len(text) < len(values[i].ByteArray()) {
+			dst[i].Value = api.OversizedValue()
+		}
 		// A part of valid text is valid, unless it is cut inside a character.
 		if (!allValid || !startsWithCharacter(text) || !startsWithCharacter(rest)) && !utf8.ValidString(text) {
 			dst[i].Value = api.MalformedValue()
@@ -174,10 +202,10 @@ func decimalText(v parquet.Value, places int) string {
 	case parquet.Int64:
 		units.SetInt64(v.Int64())
 	default:
-		bytes := v.ByteArray()
-		units.SetBytes(bytes)
-		if len(bytes) > 0 && bytes[0] >= 0x80 {
-			units.Sub(units, new(big.Int).Lsh(big.NewInt(1), uint(8*len(bytes))))
+		data := v.ByteArray()
+		units.SetBytes(data)
+		if len(data) > 0 && data[0] >= 0x80 {
+			units.Sub(units, new(big.Int).Lsh(big.NewInt(1), uint(8*len(data))))
 		}
 	}
 	digits, negative := strings.CutPrefix(units.String(), "-")

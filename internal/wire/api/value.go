@@ -66,6 +66,11 @@ func CompositeValue() Value { return Value{kind: KindComposite, text: "an object
 // MalformedValue stands for a JSON string that is not Unicode text. Repairing it could make two keys one.
 func MalformedValue() Value { return Value{kind: KindComposite, text: "text that is not valid UTF-8"} }
 
+// OversizedValue stands for text that is far over MaxStringBytes, and that its reader has not copied.
+func OversizedValue() Value {
+	return Value{kind: KindComposite, text: "text far over the limit of 1,024 bytes"}
+}
+
 // Kind says what v holds.
 func (v Value) Kind() ValueKind { return v.kind }
 
