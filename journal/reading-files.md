@@ -36,11 +36,28 @@ counted for nothing, and no single `--set` could replay two types together. So t
 A rename is exclusive, in JSON too. Falling back to the plain name where the renamed one is missing would be convenient for
 mixed files, but an envelope's `type` would then stand in for its payload's.
 
+## A flag that had no effect
+
+`--flatten payload` on JSON inside a string, or on a Parquet map, opened nothing, and the import saved events without their amounts.
+`--time-zone` beside Debezium's microseconds was dropped without a word. Both are one fault: the user stated something about the data that
+never proved true. So each setting now records whether it applied, over all the files of a command.
+
+| option | verdict |
+| --- | --- |
+| Refuse every unused setting | A daily job with `--null-values NA` would fail on a day without gaps. Two existing tests also gave a zone beside times with offsets, which is harmless. |
+| Apply `--time-zone` to Unix times | It would silently move the events of everyone who gives the flag out of habit. |
+| Read Parquet maps and JSON in CSV cells | A table's columns are resolved once, from its header, and these differ by row. The refusal names the column, and an export as JSON is read. |
+| **Refuse where an answer can be wrong, and otherwise write a note** | Kept. `local-microseconds` names the other meaning, as Avro does. |
+
+A Delta table is refused for the same reason as other ambiguous data. Following its log would also need checkpoints and deletion vectors,
+and a reader that missed one would count deleted rows again.
+
 ## Values that may be what they look like
 
 `NA` is Namibia, and `2.0` is a version. So neither is converted, unless the file or the schema says more. R quotes all
-text, so there a bare `NA` is missing. A field that is named `..._id` never holds `4021.0` on purpose. JSON strings get none of
-this, since history must agree with what the same record does live.
+text, so there a bare `NA` is missing. A field that is named `..._id` never holds `4021.0` on purpose. JSON strings get only a
+note, since history must agree with what the same record does live. Parquet has a real null, but `astype(str)` makes `nan` and `4021.0` there
+too, so its keys and members get the same checks, except for `NA`.
 
 Unix seconds could be told from milliseconds by their size. They need a flag all the same, since a count of something else
 can fall in that range too: `202612011000` used to load as a day in 1976.
@@ -54,7 +71,10 @@ all the others are read. The price is that `\\` in a row without `\"` stays two 
 | --- | --- |
 | the line number | a row is inserted or deleted, or two files are imported |
 | a hash of the row | a value is corrected, so the event counts twice; or two payments are really equal, so one is lost |
-| **a hash of the time and key, and a count of the rows that share them** | rows with one time and key are reordered, or split between files |
+| **a hash of the time and key, and a count of the rows that share them** | rows with one time and key are reordered, or split between commands |
+
+The count at first began anew in each file, which lost one of two equal payments that Spark had put in different parts. It now runs through
+a command's files. Nothing can tell such parts from exports that overlap, since the two parts were equal byte for byte, so a note counts those rows.
 
 The hash takes a local time as it is written, so correcting `--time-zone` keeps the IDs. The count is the one step that must
 run in the file's order. It holds 8 cores to about 2.2 million rows a second.
@@ -78,6 +98,24 @@ the cache, but blocks of a quarter the size changed nothing.
 
 Parquet is read through parquet-go. Its pages are unpacked a column to a goroutine, and their values are converted on the
 core that makes the events. Files from pandas, pyarrow (with Spark's 96-bit timestamps too) and DuckDB were tried by hand.
+
+parquet-go rejects two kinds of valid page: fastparquet's, which end with eight bytes of padding, and parquet-mr's empty page of nulls. It also
+unpacks whatever size a page claims, so a file of 17 KB with one value of 500 MiB ran the importer out of memory. It has no hook for a
+page, and its headers can't be built from outside. A codec of our own would have missed uncompressed files, and decoding pages ourselves would have
+lost its checks. So a filter rewrites the page stream before the library reads it. A fixed limit on a page's size would have refused
+fastparquet's files, which have a whole column in one page. The limit is on the bytes beyond what the page's count of values allows.
+
+## Memory
+
+The manual said that an import needs memory for one shard. Peak resident sizes were these, for 5 million CSV rows of the example schema, with 192 shards, on 32 cores:
+
+| | MiB |
+| --- | --- |
+| at first | 1,480 |
+| reading on 8 cores, a budget that counts each update's slices and tables as well as its bytes, and garbage held to 30% | 557 |
+| **without the pools of buffers** | 382 |
+
+The pools were the surprise. `sync.Pool` keeps a buffer for each core, each as large as the largest shard that it had served, and no budget saw them.
 
 ## Keys to erase
 

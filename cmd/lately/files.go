@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ import (
 const shownBadRows = 1000
 
 const forceUsage = "trust the files where they contradict the cluster; run without it first, to see how they do"
+
+// jobGarbagePercent keeps a job's garbage small beside its large buffers, which Go's default would double.
+const jobGarbagePercent = 30
 
 // fileCommand is what import and repair share: files of events go to a cluster.
 type fileCommand struct {
@@ -53,6 +57,9 @@ func addFileFlags(cmd *cobra.Command) *fileCommand {
 // run opens the files, has work do the job, and reports on it. verb says what becomes of an event.
 func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work func(context.Context, *history.Job) (history.Report, error)) (err error) {
 	ctx := cmd.Context()
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(jobGarbagePercent))
+	}
 	sources, written, release, err := openSources(paths)
 	defer release()
 	if err != nil {

@@ -210,7 +210,7 @@ func TestAHugeParquetValueIsNeverUnpacked(t *testing.T) {
 	s := parseSchema(t, []byte(shopSchema))
 	var file strings.Builder
 	huge := []row{{"e", 1799100000000, "c", strings.Repeat("x", maxExcessBytes+1<<20)}}
-	if err := parquet.Write(&file, huge, parquet.SkipPageBounds("blob"), parquet.DataPageStatistics(false)); err != nil {
+	if err := parquet.Write(&file, huge, parquet.SkipPageBounds("blob"), parquet.SkipPageStatistics("blob")); err != nil {
 		t.Fatal(err)
 	}
 	var before, after runtime.MemStats

@@ -123,7 +123,10 @@ func (r *Reader) Notes() []string {
 // Absent lists the declared fields that have neither a column nor a value from the mapping. It is complete after Read.
 func (r *Reader) Absent() []string { return r.survey.absent(r.plan) }
 
-// Read hands the file's rows to parse, in batches and on every core, and the results to consume in the file's order.
+// maxCores bounds the memory for the chunks that are read ahead. So many cores read faster than a cluster can save.
+const maxCores = 8
+
+// Read hands the file's rows to parse, in batches and on several cores, and the results to consume in the file's order.
 // The rows, with their Fields and Values, are valid only until parse returns, but their strings stay valid. A file
 // always gives the same batches.
 //
@@ -141,7 +144,7 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 		turn    turn
 		done    chan result
 	}
-	cores := runtime.GOMAXPROCS(0)
+	cores := min(runtime.GOMAXPROCS(0), maxCores)
 	tasks, inOrder := make(chan task, r.file.ahead*cores), make(chan chan result, r.file.ahead*cores)
 	group.Go(func() error {
 		defer close(inOrder)

@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,9 +24,7 @@ func (u *update) name() uint64 {
 
 // dropRepeats drops each update that has the ID and the key of an earlier one, and marks its row as a copy or a conflict.
 func (t *rowTable) dropRepeats(updates []update) []update {
-	firsts, kept := nameTables.Get().(*nameTable), updates[:0]
-	defer nameTables.Put(firsts)
-	firsts.reset(len(updates))
+	firsts, kept := newNameTable(len(updates)), updates[:0]
 	for _, u := range updates {
 		first := firsts.find(u.name())
 		switch {
@@ -51,13 +48,8 @@ type nameEntry struct {
 	position int
 }
 
-// nameTables are recycled, since filling fresh memory took longer than the search.
-var nameTables = sync.Pool{New: func() any { return new(nameTable) }}
-
-func (t *nameTable) reset(names int) {
-	size := 1 << bits.Len(uint(names+names/4))
-	t.entries = slices.Grow(t.entries[:0], size)[:size]
-	clear(t.entries)
+func newNameTable(names int) *nameTable {
+	return &nameTable{make([]nameEntry, 1<<bits.Len(uint(names+names/4)))}
 }
 
 // find returns a pointer to a name's position, which is 0 for a new name.

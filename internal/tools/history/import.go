@@ -209,8 +209,12 @@ func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []upda
 	if !endedBefore && slices.ContainsFunc(verdicts, func(v verdict) bool { return v != isNew && v != isHeld }) {
 		return nil, s.job.refuseMidway()
 	}
+	order := sendingOrder(ledger, sorted)
+	if slices.IsSorted(order) && !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != isNew }) {
+		return sorted, nil // as in most imports, which are spared a copy
+	}
 	unsent := make([]update, 0, len(sorted))
-	for _, i := range sendingOrder(ledger, sorted) {
+	for _, i := range order {
 		if verdicts[i] == isNew {
 			unsent = append(unsent, sorted[i])
 		}
@@ -221,8 +225,9 @@ func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []upda
 // sendingOrder is the order of time, except within a span that holds the files' first rows. That gets the others in the
 // files' order, so that it still holds their first rows if the import is killed.
 func sendingOrder(ledger *codec.Ledger, sorted []update) (indexes []int) {
-	for i := range sorted {
-		indexes = append(indexes, i)
+	indexes = make([]int, len(sorted))
+	for i := range indexes {
+		indexes[i] = i
 	}
 	for _, overlaps := range findOverlaps(ledger, sorted) {
 		for _, o := range overlaps {

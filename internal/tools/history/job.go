@@ -135,8 +135,8 @@ func (j *Job) note(file, format string, args ...any) {
 const (
 	// shardsAtOnce is how many shards a job works on together. Each waits for its replicas' disks after every command.
 	shardsAtOnce = 32
-	// loadedBytes bounds the updates that are in memory at once, unless one shard alone has more.
-	loadedBytes = 512 << 20
+	// loadedBytes bounds the memory for the shards' updates that are loaded at once, unless one shard alone needs more.
+	loadedBytes = 192 << 20
 )
 
 // eachShard calls work for every shard, on several at a time, until one fails.
@@ -149,21 +149,18 @@ func (j *Job) eachShard(ctx context.Context, work func(context.Context, *shard) 
 	return group.Wait()
 }
 
-// eachLoadedShard is eachShard for a stage that needs the shard's updates, in the order of the files. They are valid
-// until work returns.
+// eachLoadedShard is eachShard for a stage that needs the shard's updates, in the order of the files.
 func (j *Job) eachLoadedShard(ctx context.Context, stage Stage, work func(context.Context, *shard, []update) error) error {
 	j.enter(stage, int64(j.codec.Shards()))
 	memory := semaphore.NewWeighted(loadedBytes)
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		weight := min(j.spool.size(s.number), loadedBytes)
+		weight := min(j.spool.loadedSize(s.number), loadedBytes)
 		if err := memory.Acquire(ctx, weight); err != nil {
 			return err
 		}
 		defer memory.Release(weight)
 		defer j.done.Add(1)
-		buffer := loadBuffers.Get().(*loadBuffer)
-		defer loadBuffers.Put(buffer)
-		updates, err := j.spool.load(s.number, &j.rows, buffer)
+		updates, err := j.spool.load(s.number, &j.rows)
 		if err != nil {
 			return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
 		}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
-	"slices"
-	"sync"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -46,7 +44,12 @@ type spooled struct {
 
 type extent struct{ at, length int64 }
 
-const spoolBufferBytes = 128 << 10
+// The shards' buffers share spoolBytes, within these bounds for each.
+const (
+	spoolBytes     = 16 << 20
+	minBufferBytes = 8 << 10
+	maxBufferBytes = 128 << 10
+)
 
 var errDamagedSpool = errors.New("it is damaged")
 
@@ -71,7 +74,7 @@ func (s *spool) add(shard, firstRow int, r *spoolRun) error {
 	part := &s.shards[shard]
 	part.buffer = codec.AppendBytes(binary.AppendUvarint(part.buffer, uint64(firstRow)), r.records)
 	part.count += r.count
-	if len(part.buffer) < spoolBufferBytes {
+	if len(part.buffer) < min(max(spoolBytes/len(s.shards), minBufferBytes), maxBufferBytes) {
 		return nil
 	}
 	if s.file == nil {
@@ -101,20 +104,20 @@ func (s *spool) size(shard int) int64 {
 	return size
 }
 
-// loadBuffer is the memory for one shard's updates.
-type loadBuffer struct {
-	data    []byte
-	updates []update
+// bytesPerUpdate is the memory that a loaded update takes beyond its record: the update itself, and its share of the
+// tables and lists of indexes that a comparison needs.
+const bytesPerUpdate = 96
+
+// loadedSize estimates the memory that work on all of a shard's updates takes.
+func (s *spool) loadedSize(shard int) int64 {
+	return s.size(shard) + bytesPerUpdate*int64(s.shards[shard].count)
 }
 
-var loadBuffers = sync.Pool{New: func() any { return new(loadBuffer) }}
-
 // load returns a shard's updates in the order in which they were added, less those of rows that are left out.
-func (s *spool) load(shard int, rows *rowTable, into *loadBuffer) ([]update, error) {
+func (s *spool) load(shard int, rows *rowTable) ([]update, error) {
 	part := &s.shards[shard]
-	size := int(s.size(shard))
-	into.data, into.updates = slices.Grow(into.data[:0], size), slices.Grow(into.updates[:0], part.count)
-	data, updates := into.data[:size], into.updates
+	data := make([]byte, s.size(shard))
+	updates := make([]update, 0, part.count)
 	var at int64
 	for _, e := range part.extents {
 		if _, err := s.file.ReadAt(data[at:at+e.length], e.at); err != nil {
