@@ -113,3 +113,17 @@ election after a power cut needs every voter, one such node kept all its shards 
 | **Small files of zeros, renamed into segments** | Chosen. No block is freed or allocated. Six of 256 KiB last for three starts, and are made again once there is room. |
 
 A copy-on-write file system needs new blocks to overwrite old ones, so there the reserves may not help.
+
+## Testing without the right to mount
+
+The tests of full disks mounted a small `tmpfs` for each node, and skipped where that is forbidden, as in most containers.
+
+| option | verdict |
+| --- | --- |
+| Mount inside a user namespace | It worked for an ordinary user, but a container's filter of system calls may forbid that too. |
+| A limit on the size of files (`RLIMIT_FSIZE`) | It bounds each file and not their sum, and `statfs` would still show room. |
+| A flag that makes a node limit itself | Test code in the product. |
+| **Build the test's nodes with a quota around `disk.OS`** | Chosen, for when a mount fails. It counts the lengths of a directory's files, so it doesn't see metadata or deleted files that are still open. |
+
+The test once filled all but 48 MiB of every disk beforehand, so that they became full together. It no longer does, and passed 11 runs of 11 on a
+busy machine: 7 on `tmpfs` and 4 under the quota, six of them on two cores.

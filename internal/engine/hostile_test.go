@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/hashing"
 	"github.com/latelydb/lately/internal/engine/keyindex"
@@ -222,19 +224,29 @@ func TestOversizedCommandsAreRefusedAtAdmission(t *testing.T) {
 	}
 }
 
-// underCaps fails if applying so many bytes takes time or Go memory out of all proportion. The time is a hundred
-// times the usual, and is there to catch what grows with the square.
+// underCaps fails if applying so many bytes takes CPU time or Go memory out of all proportion. The time is a hundred
+// times the usual, and is there to catch what grows with the square. It is the thread's own, so a busy machine adds none.
 func underCaps(t testing.TB, size int, apply func()) {
 	t.Helper()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	started := time.Now()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	started := threadCPUTime(t)
 	apply()
-	took := time.Since(started)
+	took := threadCPUTime(t) - started
 	runtime.ReadMemStats(&after)
 	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > uint64(32<<20+16*size) || took > 2*time.Second+time.Duration(size)*3*time.Microsecond {
 		t.Fatalf("%d bytes took %v, and allocated %d", size, took, allocated)
 	}
+}
+
+func threadCPUTime(t testing.TB) time.Duration {
+	var used unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(used.Nano())
 }
 
 // pattern returns a sequence of numbers of a kind that upsets hash tables or search trees.

@@ -241,10 +241,16 @@ func TestCallsThroughFailures(t *testing.T) {
 	// One copy alone may neither save nor answer. Its lease, if it has one, ends during the first call.
 	must(cluster.Kill(second))
 	doubtful := payment(card)
-	began := time.Now()
-	c.record(doubtful, payment(card, "amount", 0.5)).is(503, "results.*.status", "unknown rejected", "results.0.error.retryable", "true")
-	if took := time.Since(began); took < 2*time.Second || took > 5*time.Second {
-		t.Errorf("the default timeout took %v", took)
+	// A busy machine can only make a call end later. So no call may end before the default timeout, and the quickest
+	// shows the timeout itself.
+	quickest := time.Hour
+	for try := 0; try < 10 && quickest > 3*time.Second; try++ {
+		began := time.Now()
+		c.record(doubtful, payment(card, "amount", 0.5)).is(503, "results.*.status", "unknown rejected", "results.0.error.retryable", "true")
+		quickest = min(quickest, time.Since(began))
+	}
+	if quickest < 2*time.Second || quickest > 3*time.Second {
+		t.Errorf("the default timeout took %v", quickest)
 	}
 	check := func(options ...any) reply {
 		return c.post("/v1/check", set(object{"questions": []object{attempts(card)}, "timeout_ms": 200}, options...))

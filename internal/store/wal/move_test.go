@@ -65,7 +65,7 @@ func TestCrashAtEveryStepOfAMove(t *testing.T) {
 		for crashAt, crashed := 1, true; crashed && !t.Failed(); crashAt++ {
 			crashed = false
 			t.Run(fmt.Sprintf("%s/crash=%d", name, crashAt), func(t *testing.T) {
-				for seed := range uint64(2) {
+				for seed := range uint64(4) {
 					f := newRoomyFixture(t, seed)
 					shorten(f)
 					f.append(startupFileBytes)

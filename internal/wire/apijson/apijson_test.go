@@ -50,6 +50,13 @@ func TestUnreadableEventsKeepTheirPlaces(t *testing.T) {
 	}
 }
 
+func TestACallWithoutATimeoutGetsTwoSeconds(t *testing.T) {
+	request, err := new(apijson.Buffers).DecodeEvents([]byte(`{"events":[{"id":"a","time":1799143200250}]}`))
+	if err != nil || request.Timeout != 2*time.Second {
+		t.Errorf("got %v, %v", request.Timeout, err)
+	}
+}
+
 func TestDeepNestingGetsAShortRefusal(t *testing.T) {
 	_, err := new(apijson.Buffers).DecodeEvents([]byte(`{"events":[{"a":` + strings.Repeat("[", 1<<20)))
 	if err == nil || len(err.Message) > 100 || !strings.Contains(err.Message, "depth") {

@@ -20,7 +20,6 @@ func (s *subject) burst(client *lately.Client, card string) (untaken int) {
 		answered int
 		approved = map[lately.Served]int{}
 	)
-	began := time.Now()
 	for i := range attempts {
 		callers.Go(func() {
 			event := lately.Event{ID: fmt.Sprint(card, "-", i), Time: time.Now(), Fields: []lately.Field{
@@ -30,8 +29,7 @@ func (s *subject) burst(client *lately.Client, card string) (untaken int) {
 				Event: &event, Save: lately.SaveAfter,
 				Questions: []lately.Question{{Entity: "card", Key: card, Object: "attempts", Window: time.Hour}},
 			})
-			// A primary counts an event that it refused for 2 s, so later answers are not bound by it.
-			if err != nil || time.Since(began) > 2*time.Second {
+			if err != nil {
 				return
 			}
 			mu.Lock()

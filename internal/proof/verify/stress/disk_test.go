@@ -17,17 +17,18 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/proof/verify/stress/quota"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 var (
-	fileSystem = flag.String("fs", "tmpfs", "the small disks' file system; any other is made by mkfs on a loop device")
+	fileSystem = flag.String("fs", "tmpfs", `the small disks' file system: tmpfs, or without the right to mount, "quota"; any other is made by mkfs on a loop device`)
 	program    = flag.String("program", "", "the lately program for the tests of small disks, in place of the present one")
 )
 
-// onSmallDisks gives each of three nodes a file system of its own, and returns where they are mounted.
+// onSmallDisks gives each of three nodes a small disk of its own, and returns their roots.
 func onSmallDisks(t *testing.T, options *dev.Options, mibs int) (disks []string) {
 	if testing.Short() {
 		t.Skip("fills disks")
@@ -41,16 +42,27 @@ func onSmallDisks(t *testing.T, options *dev.Options, mibs int) (disks []string)
 	for _, name := range []string{"n1", "n2", "n3"} {
 		root := filepath.Join(options.Dir, "disk-"+name)
 		run("mkdir", root)
-		if image := root + ".image"; *fileSystem != "tmpfs" {
+		var err error
+		switch image := root + ".image"; *fileSystem {
+		case "quota":
+		case "tmpfs":
+			err = syscall.Mount("tmpfs", root, "tmpfs", 0, fmt.Sprint("size=", mibs, "m"))
+		default:
 			run("truncate", "--size", fmt.Sprint(mibs, "M"), image)
 			run("mkfs", "-t", *fileSystem, image)
 			run("mount", "-o", "loop", image, root)
-		} else if err := syscall.Mount("tmpfs", root, "tmpfs", 0, fmt.Sprint("size=", mibs, "m")); errors.Is(err, syscall.EPERM) {
-			t.Skip("a small disk needs the right to mount one")
-		} else if err != nil {
-			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = syscall.Unmount(root, syscall.MNT_DETACH) })
+		if *fileSystem == "quota" || err != nil {
+			if *program != "" {
+				t.Fatal("-program needs a mounted file system:", err)
+			}
+			t.Logf("%s gets a quota in place of a file system (mounting: %v)", name, err)
+			options.Binary = devtest.BinaryImporting(t, "github.com/latelydb/lately/internal/proof/verify/stress/quota")
+			if err := os.WriteFile(filepath.Join(root, quota.Marker), fmt.Append(nil, mibs*mib), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
 		run("mkdir", filepath.Join(root, "data"))
 		run("ln", "-s", filepath.Join(root, "data"), filepath.Join(options.Dir, name))
 		disks = append(disks, root)
@@ -62,18 +74,17 @@ func onSmallDisks(t *testing.T, options *dev.Options, mibs int) (disks []string)
 func (s *subject) keepFull(disks []string) (stop func()) {
 	ctx, cancel := context.WithCancel(s.Context())
 	var fillers sync.WaitGroup
-	// A disk that filled long before the others would rightly leave its node behind, so all but the end is taken first.
-	for _, root := range disks {
-		free, err := disk.OS.Free(root)
-		s.must(errors.Join(err, disk.OS.Allocate(filepath.Join(root, "runaway"), max(free-48*mib, 0))))
-	}
 	for _, root := range disks {
 		path := filepath.Join(root, "runaway")
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		s.must(disk.OS.Allocate(path, 0))
+		file, err := disk.OS.Open(path)
 		s.must(err)
 		fillers.Go(func() {
-			for block := make([]byte, mib); ctx.Err() == nil; {
-				if _, err := file.Write(block); err != nil {
+			block := make([]byte, mib)
+			for size := int64(0); ctx.Err() == nil; {
+				written, err := file.WriteAt(block, size)
+				size += int64(written)
+				if err != nil {
 					time.Sleep(5 * time.Millisecond)
 				}
 			}

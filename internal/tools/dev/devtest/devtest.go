@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -35,6 +36,26 @@ func Example(t testing.TB, name string) string {
 	skipIfShort(t)
 	path, err := buildShared("example-"+name, func(root, path string) error {
 		return errors.Join(dependOnSource(root), compile(root, "./examples/"+name, path))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// BinaryImporting is Binary with one more package, whose init function can replace a part of the program.
+func BinaryImporting(t testing.TB, importPath string) string {
+	t.Helper()
+	skipIfShort(t)
+	source, overlay := filepath.Join(t.TempDir(), "import.go"), filepath.Join(t.TempDir(), "overlay.json")
+	path, err := buildShared("lately-with-"+filepath.Base(importPath), func(root, path string) error {
+		added := filepath.Join(root, mainPackage, "testimport.go")
+		return errors.Join(
+			dependOnSource(root),
+			os.WriteFile(source, fmt.Appendf(nil, "package main\nimport _ %q\n", importPath), 0o600),
+			os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, added, source), 0o600),
+			compile(root, mainPackage, path, "-overlay", overlay),
+		)
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -82,8 +103,8 @@ func buildShared(name string, build func(root, path string) error) (string, erro
 
 const mainPackage = "./cmd/lately"
 
-func compile(source, pkg, path string) error {
-	return run(source, "go", "build", "-buildvcs=false", "-o", path, pkg)
+func compile(source, pkg, path string, flags ...string) error {
+	return run(source, slices.Concat([]string{"go", "build", "-buildvcs=false", "-o", path}, flags, []string{pkg})...)
 }
 
 func run(dir string, argv ...string) error {
