@@ -121,4 +121,5 @@ The pools were the surprise. `sync.Pool` keeps a buffer for each core, each as l
 
 A list of keys had a reader of its own, which took `4021.0` or a key in the wrong encoding as it stood: the erasure reached
 nothing, and succeeded. Undoing such changes, as for events, was no cure, since a wrong guess would erase another entity
-for good. So the list is refused on the same evidence, and `--verbatim` settles it.
+for good. So the list is refused on the same evidence, and `--verbatim` settles it. Spaces around a key are the exception,
+because typed lists are full of them. They are dropped once a lookup has shown that no entity has the key with its spaces.

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -46,7 +48,7 @@ One search serves thousands of keys, so give many at once, with --file.`,
 			return err
 		}
 		defer client.Close()
-		entity, keys, err := keysToErase(client.Schema(), args, *path, list)
+		entity, keys, err := keysToErase(cmd.Context(), client, args, *path, list)
 		if err != nil {
 			return err
 		}
@@ -118,7 +120,8 @@ func printMatches(out io.Writer, entity string, keys [][]string, m history.Match
 	fmt.Fprintf(out, "%d not found: %s\n", len(m.Unknown), strings.Join(shown, ", "))
 }
 
-func keysToErase(s *schema.Schema, args []string, path string, list ingest.KeyList) (*schema.Entity, [][]string, error) {
+func keysToErase(ctx context.Context, client *transport.Client, args []string, path string, list ingest.KeyList) (*schema.Entity, [][]string, error) {
+	s := client.Schema()
 	entity := s.Entity(args[0])
 	if path == "" || entity == nil {
 		entity, key, rest, err := splitKey(s, args)
@@ -139,9 +142,26 @@ func keysToErase(s *schema.Schema, args []string, path string, list ingest.KeyLi
 	for _, field := range entity.Key {
 		list.Fields = append(list.Fields, s.FieldByID(field).Name)
 	}
-	keys, err := list.Read(sources[0])
+	keys, padded, err := list.Read(sources[0])
+	if err == nil {
+		err = refuseKnownPadded(ctx, client, entity.Name, padded)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return entity, keys, nil
+}
+
+// refuseKnownPadded returns an error if the spaces around a key are part of it. Dropping them would erase another entity.
+func refuseKnownPadded(ctx context.Context, client *transport.Client, entity string, padded [][]string) error {
+	padded = slices.DeleteFunc(padded, func(key []string) bool {
+		_, invalid := client.Codec().Key(entity, key) // as a number with spaces is
+		return invalid != nil
+	})
+	matches, err := history.NewJob(client, nil, nil, history.Options{}).FindKeys(ctx, entity, padded)
+	if known := matches.Held + matches.Earlier; err == nil && known > 0 {
+		return fmt.Errorf("the cluster knows %s with the spaces around it that the file has: remove the spaces, or give --verbatim to keep them",
+			words.Count(known, "key"))
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,42 +22,50 @@ type KeyList struct {
 	Verbatim bool     // the keys are as they are written, whatever they look like
 }
 
+// separatorHint is a first line by which some exports tell Excel their separator.
+var separatorHint = regexp.MustCompile(`^sep=[` + separators + `]`)
+
 // keyTable says where the lines of a file have their keys.
 type keyTable struct {
 	dialect
 	header []string // the fields' names, if the file has no header
 }
 
-// Read returns the keys.
+// Read returns the keys, without the spaces around unquoted cells. padded lists the keys that had such spaces, as they
+// are written, so that the caller can make sure that no entity has such a key.
 //
-// The list is for erasing, where a misread key would reach nothing, or another entity. So what an export seems to have
-// done to a key is refused, and never undone as it is for an event.
-func (l KeyList) Read(source Source) (keys [][]string, err error) {
+// The list is for erasing, where a misread key would reach nothing, or another entity. So whatever else an export seems
+// to have done to a key is refused, and never undone as it is for an event.
+func (l KeyList) Read(source Source) (keys, padded [][]string, err error) {
 	text, err := l.readText(source)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	text = separatorHint.ReplaceAllString(text, "")
 	table, start := l.findHeader(text)
 	line := 1 + strings.Count(text[:start], table.newline)
 	for text = text[start:]; text != ""; {
 		row, size, err := table.split(text, nil)
 		if err != nil {
-			return nil, fmt.Errorf("line %d %w", line, err)
+			return nil, nil, fmt.Errorf("line %d %w", line, err)
 		}
-		key, err := l.readRow(table, row, len(keys) > 0)
+		key, written, err := l.readRow(table, row, len(keys) > 0)
 		if err != nil {
-			return nil, fmt.Errorf("line %d%w", line, err)
+			return nil, nil, fmt.Errorf("line %d%w", line, err)
 		}
 		if key != nil {
 			keys = append(keys, key)
+		}
+		if !slices.Equal(key, written) {
+			padded = append(padded, written)
 		}
 		line += strings.Count(text[:size], table.newline)
 		text = text[size:]
 	}
 	if len(keys) == 0 {
-		return nil, errors.New("there are no keys")
+		return nil, nil, errors.New("there are no keys")
 	}
-	return keys, nil
+	return keys, padded, nil
 }
 
 func (l KeyList) readText(source Source) (string, error) {
@@ -96,8 +105,6 @@ func (l KeyList) findHeader(text string) (table keyTable, start int) {
 				continue
 			}
 			table.width = len(row)
-			// A file that pads its header pads its keys.
-			table.keepsPadding = l.Verbatim || !slices.ContainsFunc(table.header, func(name string) bool { return name != trimPadding(name) })
 			if len(row) > len(l.Fields) && !table.hasRowAbove(text[:len(text)-len(rest)]) {
 				start = len(text) - len(rest)
 			}
@@ -127,31 +134,36 @@ func (l KeyList) isHeader(names []string) bool {
 	return !slices.ContainsFunc(l.Fields, func(field string) bool { return indexOfName(names, field) < 0 })
 }
 
-// readRow returns nil for a row that has no key. An error's text goes on after the line's number.
-func (l KeyList) readRow(table keyTable, row []cell, followsKeys bool) (key []string, _ error) {
+// readRow returns a row's key and how it is written, or nil for a row that has none. An error's text goes on after the line's number.
+func (l KeyList) readRow(table keyTable, row []cell, followsKeys bool) (key, written []string, _ error) {
 	cells := textsOf(row)
 	switch isHeader := l.isHeader(cells); {
 	case strings.TrimSpace(strings.Join(cells, "")) == "", isHeader && !followsKeys:
-		return nil, nil
+		return nil, nil, nil
 	case isHeader && !l.Verbatim:
-		return nil, errors.New(" is a header, so the lines above it may be no keys: remove the titles, or else that header")
+		return nil, nil, errors.New(" is a header, so the lines above it may be no keys: remove the titles, or else that header")
 	case len(cells) != table.width && table.width > len(l.Fields):
-		return nil, fmt.Errorf(" has %d cells, and the header has %d", len(cells), table.width)
+		return nil, nil, fmt.Errorf(" has %d cells, and the header has %d", len(cells), table.width)
 	case len(cells) != table.width:
-		return nil, fmt.Errorf(" must have one key of %s (%s), and nothing else; only commas separate values, unless a header names those fields",
+		return nil, nil, fmt.Errorf(" must have one key of %s (%s), and nothing else; only commas separate values, unless a header names those fields",
 			l.Entity, strings.Join(l.Fields, ", "))
 	}
 	for _, field := range l.Fields {
-		part := cells[indexOfName(table.header, field)]
+		c := row[indexOfName(table.header, field)]
+		written = append(written, c.text)
+		part := c.text
+		if !c.quoted && !l.Verbatim {
+			part = strings.TrimSpace(part)
+		}
 		if part == "" {
-			return nil, fmt.Errorf(" must have one key of %s, but its %s is empty", l.Entity, field)
+			return nil, nil, fmt.Errorf(" must have one key of %s, but its %s is empty", l.Entity, field)
 		}
 		if err := l.checkPart(part); err != nil {
-			return nil, fmt.Errorf(": %s: %w", field, err)
+			return nil, nil, fmt.Errorf(": %s: %w", field, err)
 		}
 		key = append(key, part)
 	}
-	return key, nil
+	return key, written, nil
 }
 
 // indexOfName prefers the very name to one that differs in case or punctuation.

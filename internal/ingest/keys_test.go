@@ -28,7 +28,9 @@ func TestKeyLists(t *testing.T) {
 		{card, "'0042\n", "quotes"},
 		{card, "'c1'\n", "quotes"},
 		{card, `"=""0042"""`, "quotes"},
-		{card, "c1 \n", "spaces"},
+		{card, "c1 \n\u00A0c2\n", "[[c1] [c2]] padded [[c1 ] [\u00A0c2]]"},
+		{card, `"c1 "`, "spaces"},
+		{card, "sep=,\ncard_id\nc1\n", "[[c1]]"},
 		{card, "c1\n\uFEFFc2\n", "byte-order mark"},
 		{card, "c1;2026-12-01\n", "several values"},
 		{card, "c1\rc2\r", "[[c1] [c2]]"},
@@ -37,8 +39,7 @@ func TestKeyLists(t *testing.T) {
 		{card, "card_id|reason\nc1|request\n", "[[c1]]"},
 		{card, "Requests\r\rwhen;Card ID\r1,5;c1\r;\r", "[[c1]]"},
 		{card, "note\tcard_id\r\n\"two\nlines\"\tc1\r\n", "[[c1]]"},
-		{card, "reason, card_id\nrequest, c1\n", "[[c1]]"},
-		{card, "reason,card_id\nrequest, c1\n", "spaces"},
+		{card, "reason, card_id\nrequest, c1\n", "[[c1]] padded [[ c1]]"},
 		{card, "c0,request\ncard_id,reason\nc1,request\n", "line 2 is a header"},
 		{card, "reason,card_id\nmoved, left,c1\n", "line 2 has 3 cells"},
 		{card, "reason,card_id\nrequest,\n", "card_id is empty"},
@@ -49,9 +50,13 @@ func TestKeyLists(t *testing.T) {
 		{card, "PK\x03\x04\x14\"", "this is a spreadsheet"},
 		{card, "PAR1\x15", "this is a Parquet file"},
 	} {
-		keys, err := c.list.Read(Source{Data: strings.NewReader(c.file), Size: int64(len(c.file))})
-		if err != nil && !strings.Contains(err.Error(), c.want) || err == nil && fmt.Sprint(keys) != c.want {
-			t.Errorf("%q gave %q and %v, want %s", c.file, keys, err, c.want)
+		keys, padded, err := c.list.Read(Source{Data: strings.NewReader(c.file), Size: int64(len(c.file))})
+		got := fmt.Sprint(keys)
+		if len(padded) > 0 {
+			got += fmt.Sprint(" padded ", padded)
+		}
+		if err != nil && !strings.Contains(err.Error(), c.want) || err == nil && got != c.want {
+			t.Errorf("%q gave %q and %v, want %s", c.file, got, err, c.want)
 		}
 	}
 }

@@ -154,6 +154,8 @@ func TestTextThatWasCastFromAFloatOrANull(t *testing.T) {
 		loadFor(t, s, eventOf(null, "x"), Mapping{}).wantNote(t, "--null-values "+argument(null))
 	}
 	loadFor(t, s, eventOf("4021.0", "x"), Mapping{}).wantNote(t, "--numeric card_id")
+	loadFor(t, s, parquetOf(t, "c1    ", "x"), Mapping{}).wantNote(t, "without the spaces")
+	loadFor(t, s, "id,time,card_id\ne,1799100000000,c1\x00", Mapping{}).wantNote(t, "control characters")
 }
 
 // otherWriter is Snappy as another program's writer uses it.

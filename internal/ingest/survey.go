@@ -22,7 +22,7 @@ type survey struct {
 	ignored  []string
 	evidence map[string][]evidence // by ignored column, and then by field slot
 	nearMiss string
-	castText string // describes a value that looksCast
+	castText string // describes a value that looksCast or isPadded
 }
 
 // evidence says whether an ignored column is a certain field.
@@ -105,7 +105,7 @@ func (s *survey) noteValid(b *builder, keywords []keywords, row schema.Row, line
 			continue
 		}
 		s.arrived[i] = true
-		if s.castText == "" && value.Kind() == api.KindString && !slot.verbatim && looksCast(value.Text()) {
+		if s.castText == "" && value.Kind() == api.KindString && !slot.verbatim && (looksCast(value.Text()) || isPadded(value.Text())) {
 			s.castText = onLine(line, describeCast(slot.name, value.Text()))
 		}
 	}
@@ -121,9 +121,14 @@ func onLine(line int, note string) string {
 	return fmt.Sprintf("line %d: %s", line, note)
 }
 
+// isPadded spots the spaces or zero bytes that a column of fixed width leaves. text is not empty.
+func isPadded(text string) bool { return text[0] <= ' ' || text[len(text)-1] <= ' ' }
+
 func describeCast(field, text string) string {
 	start := fmt.Sprintf("%s is the text %s, and is saved as that", field, api.Quote(text))
 	switch {
+	case isPadded(text):
+		return start + ": it won't match a value without the spaces or control characters around it"
 	case marksMissing(text):
 		return start + ": if it stands for a missing value, give --null-values " + argument(text)
 	case looksRounded(text):

@@ -90,3 +90,32 @@ func TestEraseTakesAFileAndReachesSequences(t *testing.T) {
 		t.Errorf("the account's actions are %q", actions)
 	}
 }
+
+func TestEraseDropsSpacesOnlyIfTheyAreNoPartOfAKey(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	c.record(payment("e1", "c1", 1, time.Now()), payment("e2", "c2", 1, time.Now()), payment("e3", " c2", 1, time.Now()))
+	c.refused("--verbatim", "erase", "card", "--file", writeFile(t, "both.txt", "c1 \n c2\n"))
+	c.lately("erase", "card", "--file", writeFile(t, "one.txt", "c1 \n"))
+	c.want("c1", "attempts", 0, true)
+	c.want("c2", "attempts", 1, true)
+}
+
+func TestACheckAfterAnErasureIsAnsweredThoughEventsAreStampedAhead(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	ahead := payment("ahead", "c1", 100, time.Now().Add(50*time.Second))
+	c.record(ahead)
+	c.lately("erase", "card", "c1")
+	next := payment("next", "c1", 1, time.Now().Add(time.Second))
+	checked, err := c.client.Check(t.Context(), lately.Check{
+		Event: &next, Save: lately.SaveAfter,
+		Questions: []lately.Question{{Entity: "card", Key: "c1", Object: "spend", Window: time.Hour}},
+	})
+	if err != nil || checked.Answers[0].Value != 1 {
+		t.Errorf("got %+v and %v", checked, err)
+	}
+	if results, _ := c.client.Record(t.Context(), ahead); results[0].Status != lately.Rejected || results[0].Err.Code != lately.CodeErased {
+		t.Errorf("a retry of the erased event got %+v", results[0])
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/tools/consume"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -209,6 +210,22 @@ func (s *stream) appendBatch(partition int, card string, ahead int64) {
 	for range 200 {
 		s.serial++
 		s.appendRecord(partition, jsonOf(payment{id: fmt.Sprint("batched", s.serial), time: s.now + ahead, card: card}), s.now+ahead)
+	}
+}
+
+func TestAStreamBringsNewEventsButNoErasedOneThatWasStampedAhead(t *testing.T) {
+	s := steadyStream(t, 1000)
+	ahead := payment{id: "ahead", time: s.now + 50*second, card: "erased"}
+	s.live(ahead)
+	s.erase("card", ahead.card)
+	s.pass(second)
+	s.appendRecord(0, jsonOf(ahead), s.now)
+	s.appendRecord(0, jsonOf(payment{id: "next", time: s.now, card: ahead.card}), s.now)
+	s.catchUp()
+	s.pass(minute)
+	s.catchUp()
+	if got := s.ask(api.Question{Entity: "card", Key: ahead.card, Object: "count", Window: time.Hour}); got.Value != 1 {
+		t.Errorf("got %+v", got)
 	}
 }
 
