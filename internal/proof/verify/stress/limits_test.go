@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -138,23 +138,9 @@ func TestMemoryBudget(t *testing.T) {
 func TestFullDisk(t *testing.T) {
 	budget := 256 * mib
 	options := withBudget(&budget)
-	options.Dir = t.TempDir()
 	var ballast []string
-	for _, name := range []string{"n1", "n2", "n3"} {
-		disk := filepath.Join(options.Dir, "disk-"+name)
-		if err := os.Mkdir(disk, 0o700); err != nil {
-			t.Fatal(err)
-		}
-		if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=384m"); errors.Is(err, syscall.EPERM) {
-			t.Skip("a small disk needs the right to mount one")
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = syscall.Unmount(disk, syscall.MNT_DETACH) })
-		if err := errors.Join(os.Mkdir(filepath.Join(disk, "data"), 0o700), os.Symlink(filepath.Join(disk, "data"), filepath.Join(options.Dir, name))); err != nil {
-			t.Fatal(err)
-		}
-		ballast = append(ballast, filepath.Join(disk, "ballast"))
+	for _, root := range onSmallDisks(t, &options, 384) {
+		ballast = append(ballast, filepath.Join(root, "ballast"))
 	}
 	s := start(t, options)
 	f := s.newFlood()
@@ -193,13 +179,15 @@ func TestFullDisk(t *testing.T) {
 // fill writes a file until its disk is full.
 func (s *subject) fill(path string) {
 	s.Helper()
-	file, err := os.Create(path)
+	s.must(disk.OS.Allocate(path, 0))
+	file, err := disk.OS.Open(path)
 	s.must(err)
 	defer file.Close()
-	for block := make([]byte, mib); err == nil; {
-		_, err = file.Write(block)
+	block := make([]byte, mib)
+	for offset := int64(0); err == nil; offset += mib {
+		_, err = file.WriteAt(block, offset)
 	}
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !errors.Is(err, disk.ErrFull) {
 		s.Fatal(err)
 	}
 }
