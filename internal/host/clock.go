@@ -2,8 +2,10 @@ package host
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
 )
 
@@ -17,6 +19,8 @@ const (
 	// futureStampMs is how far a shard's stamp may be ahead of a sane clock. Beyond
 	// that, all clocks were wrong together, and live data may have expired.
 	futureStampMs = 5000
+	// clockWitnesses is how many nodes are asked for their clocks by one that has no peers.
+	clockWitnesses = 3
 	// inDoubt is the skew of a clock that may not be used.
 	inDoubt = math.MinInt64 / 2
 )
@@ -83,6 +87,23 @@ func (h *Host) judgeClock() {
 		h.clock.doubtedSince = 0
 	} else if h.clock.doubtedSince == 0 {
 		h.clock.doubtedSince = h.now.Mono
+	}
+}
+
+// seekClockWitnesses makes a few nodes into peers while the clock is in doubt, if this node holds no copy and so has none.
+// They are the next active nodes in the map, so that many new nodes don't all ask the same ones.
+func (h *Host) seekClockWitnesses() {
+	if len(h.groups) > 0 || h.readPath.clockAgrees(h.now) {
+		return
+	}
+	nodes := h.shards.Nodes
+	self := slices.IndexFunc(nodes, func(n shardmap.Node) bool { return n.ID == h.self })
+	asked := 0
+	for i := 1; i <= len(nodes) && asked < clockWitnesses; i++ {
+		if n := nodes[(self+i)%len(nodes)]; n.ID != h.self && n.State == shardmap.Active {
+			h.peer(n.ID).neededAt = h.now.Mono
+			asked++
+		}
 	}
 }
 

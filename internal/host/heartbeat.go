@@ -61,6 +61,7 @@ func (h *Host) beat() {
 			h.caughtUp = h.caughtUp && wait != replica.WaitForCatchUp && wait != replica.WaitForPages
 		}
 	}
+	h.seekClockWitnesses()
 	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
 		return now-max(p.neededAt, p.askedAt) > peerLinger && len(p.outbox) == 0
 	})

@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"syscall"
@@ -154,6 +156,31 @@ func TestSchemaIsInForceWhenApplyReturns(t *testing.T) {
 			t.Errorf("the new object of card %d missed an event", i)
 		}
 	}
+}
+
+// Such a node shares no shard with any other, and must still compare its clock with someone's.
+func TestADrainedNodeIsReadyAfterARestart(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 4})
+	c.succeeds("drain", "n2")
+	c.awaitNote("n2 is drained")
+	awaitPage := func(node int, path, text string) {
+		c.await(fmt.Sprintf("%q in %s of n%d", text, path, node), func(*admin.Status) bool {
+			response, err := http.Get("http://" + c.Cluster.Addrs()[node-1] + path)
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			page, err := io.ReadAll(response.Body)
+			return err == nil && strings.Contains(string(page), text)
+		})
+	}
+	c.kill("n2")
+	for _, node := range []int{1, 3, 4} { // until they no longer send it heartbeats
+		awaitPage(node, "/metrics", "\nlately_peers 2\n")
+	}
+	c.restart("n2")
+	awaitPage(2, "/readyz", `"ready"`)
+	awaitPage(2, "/metrics", "\nlately_clock_agrees 1\n")
 }
 
 func TestDrainIsUndone(t *testing.T) {
