@@ -22,6 +22,12 @@ shown at 64 a second or more.
 In the test, a card at 10 a second is the only entry, at exactly 10, in every one of 20 seconds, among 0, 400 or 17,000
 entities that are seen once.
 
+## Bursts
+
+A card that sent 20 events every 2 seconds was never listed for long: its rate ignored the period in which it entered, the next one was empty, and
+so it left as a stranger does. The entry period now counts too, wherever it gives the higher mean. It can only understate a steady rate, so steady
+cards still show exactly theirs.
+
 ## The cost
 
 Every update is now looked up in a map. `go test ./internal/node -bench HotSketch` gave 61 ns an update at 17,000 a second,

@@ -135,18 +135,25 @@ func (h *hotEntities) rotateAt(now time.Time) {
 	h.began, h.updates, h.bytes, h.admissions = now, 0, 0, 0
 }
 
-// endPeriod works out the entity's rate and share, and returns the number of updates behind the rate. The period in
-// which it entered serves only until there is a whole one, and gives a rate that is too low rather than too high.
+// endPeriod computes the entity's rate and share, and returns the number of its updates in the last periods.
+//
+// The period in which it entered was counted only in part, so including it can only understate a steady rate. But it may
+// hold the only burst so far of an entity that pauses between bursts. The rate is the higher of the two means.
 func (e *heldEntity) endPeriod(lengths *[hotPeriods]time.Duration, nodeBytes, weight int) (updates int) {
 	copy(e.history[1:], e.history[:])
 	e.history[0] = e.updates * weight
 	e.periods++
+	e.perSecond = 0
 	var seconds float64
-	for i := range min(max(e.periods-1, 1), hotPeriods) {
+	for i := range min(e.periods, hotPeriods) {
+		if i > 0 && i == e.periods-1 {
+			e.perSecond = float64(updates) / seconds
+		}
 		updates += e.history[i]
 		seconds += lengths[i].Seconds()
 	}
-	e.perSecond, e.share = float64(updates)/seconds, float64(e.bytes)/float64(max(nodeBytes, 1))
+	e.perSecond = max(e.perSecond, float64(updates)/seconds)
+	e.share = float64(e.bytes) / float64(max(nodeBytes, 1))
 	e.updates, e.bytes = 0, 0
 	return updates
 }

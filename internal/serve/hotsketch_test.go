@@ -66,6 +66,26 @@ func TestACardAtTenASecondAlwaysTopsTheListAtItsRate(t *testing.T) {
 	}
 }
 
+func TestACardThatSendsInBurstsStaysListed(t *testing.T) {
+	for every := 2; every <= hotPeriods; every++ {
+		traffic := newHotTraffic()
+		for second := range 30 {
+			burst := 0
+			if second%every == 0 {
+				burst = 10 * every
+			}
+			traffic.second(burst, 400)
+			top := traffic.hottest()
+			if len(top) != 1 || top[0].key != "card" {
+				t.Fatalf("with a burst every %d s, after %d s the list is %+v", every, second, top)
+			}
+			if second >= hotPeriods && (top[0].perSecond < 6 || top[0].perSecond > 16) {
+				t.Errorf("with a burst every %d s, a card at 10 a second shows %v", every, top[0].perSecond)
+			}
+		}
+	}
+}
+
 func TestAFloodShowsItsShareInItsFirstSecondAndTheTableStaysSmall(t *testing.T) {
 	traffic := newHotTraffic()
 	traffic.second(100_000, 300_000)
