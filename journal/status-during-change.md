@@ -30,6 +30,10 @@ A restarted node gets no grace until it has been ready once. Its copies really w
 Nor does a copy that is cut off from its majority: a first version gave it the grace too, and a test that expects such a node to be
 unready at once rightly failed.
 
+A rebuild still flashed `waiting`, because a handover counted as one only with every voter present, and the dead node is a voter until its copy
+is replaced. Asking only for a majority would hide a primary that dies just after a handover. So a voter may be missing if it has been silent for
+longer than a failover takes, and the shard is then `degraded`.
+
 ## A grace alone was not enough
 
 We took the failures at a peak to be short lapses. To check, we polled `/readyz` on three nodes that shared one core, while `lately bench`

@@ -118,6 +118,24 @@ func TestVerdicts(t *testing.T) {
 			"a handover", func(s scene) { s.copyOn(1).Serving, s.copyOn(2).Settling = false, true },
 			admin.Moving, "has just moved", "n1 n2 n3", "",
 		},
+		{
+			"a handover during a rebuild",
+			func(s scene) {
+				s.copyOn(1).Serving, s.copyOn(2).Settling = false, true
+				s.silence(3)
+				s.answers[0].Peers = []admin.PeerReport{{ID: 3, SilentMs: 60_000}}
+			},
+			admin.Degraded, "n3 doesn't answer", "n1 n2", "",
+		},
+		{
+			"a primary dies just after a handover",
+			func(s scene) {
+				s.copyOn(2).Settling = true
+				s.silence(1)
+				s.answers[1].Peers = []admin.PeerReport{{ID: 1, SilentMs: 200}}
+			},
+			admin.Waiting, "no primary serves yet", "n2 n3", "",
+		},
 		{"a fourth copy is added", func(s scene) { s.m.Shards[0].Want = ids{1, 2, 3, 4} }, admin.Moving, "moving", "", ""},
 		{"a third copy is added", func(s scene) { s.copyOn(1).Voters = ids{1, 2} }, admin.Degraded, "being made", "n1 n2", ""},
 		{"a restore is unfinished", func(s scene) { s.m.Restoring = true }, admin.Waiting, "being restored", "", ""},

@@ -27,6 +27,8 @@ func (g *group) judge() (admin.Condition, string) {
 	switch {
 	case g.m.Restoring && (g.primary != nil || g.handingOver()) && g.id != shardmap.Catalog:
 		return admin.Waiting, `a backup is being restored, and every call is refused until "lately restore" finishes. If it was interrupted, run it again`
+	case g.handingOver() && len(g.absent()) > 0:
+		return admin.Degraded, g.clause(g.absent(), "doesn't answer", "don't answer")[0]
 	case g.handingOver():
 		return admin.Moving, whySettling
 	case g.primary == nil:
@@ -59,10 +61,25 @@ func (g *group) judge() (admin.Condition, string) {
 
 const whySettling = "its primary or a copy has just moved"
 
-// handingOver reports whether a group lacks a primary only because one has just been succeeded, with all its nodes there.
+// handingOver reports whether a group lacks a primary only because one has just been succeeded. Its voters must all be
+// there, except for a minority that is long gone, as during a rebuild. A voter that has just gone may have been the primary.
 func (g *group) handingOver() bool {
-	return g.primary == nil && len(g.working())+len(g.settling()) == len(g.voters) &&
+	present := len(g.working()) + len(g.settling())
+	longGone := g.votersThat(func(id shardmap.NodeID, _ *admin.CopyReport) bool { return g.isLongGone(id) })
+	return g.primary == nil && present+len(longGone) == len(g.voters) && g.isMajority(present) &&
 		slices.ContainsFunc(g.held, func(c copyAt) bool { return c.Settling })
+}
+
+// failoverTime is more than it takes to replace a primary that has gone.
+const failoverTime = 4 * replica.LeaseTime
+
+// isLongGone reports whether a node gave no answer, and has been silent to some copy's node for longer than a failover.
+func (g *group) isLongGone(id shardmap.NodeID) bool {
+	if g.answers[id] != nil {
+		return false
+	}
+	isSilent := func(p admin.PeerReport) bool { return p.ID == id && p.SilentMs > failoverTime.Milliseconds() }
+	return slices.ContainsFunc(g.held, func(c copyAt) bool { return slices.ContainsFunc(g.answers[c.node].Peers, isSilent) })
 }
 
 func (g *group) whyNoWrites() []string {
