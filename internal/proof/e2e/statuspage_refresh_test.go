@@ -97,6 +97,44 @@ func TestHotKeysAreListedAndAskedAsTheyAre(t *testing.T) {
 	}
 }
 
+func TestAClickOnAHotKeyDropsTheLastQuestionsLimits(t *testing.T) {
+	b, cluster := visit(t)
+	sendEvery(t, cluster, map[string]time.Duration{"hot": 100 * time.Millisecond})
+	b.await("#hottest", "hot")
+	for object, limit := range map[string]string{"merchants": "#member", "attempts": "#ago"} {
+		b.fill("#entity", "card")
+		b.fill("#object", object)
+		b.fill(limit, "1m")
+		b.click("#hottest button")
+		b.await("#answer", "as primary of shard")
+		if left := b.eval(`$(%q).value`, limit); left != "" {
+			t.Errorf("the hot card was asked about with %s %s", limit, left)
+		}
+	}
+}
+
+func TestThePageFitsAPhone(t *testing.T) {
+	b, cluster := visit(t)
+	b.call("Emulation.setDeviceMetricsOverride", params{"width": 360, "height": 740, "deviceScaleFactor": 2, "mobile": true}, nil)
+	const uuid = "0f8fad5b-d9cb-469f-a165-70867728950e"
+	sendEvery(t, cluster, map[string]time.Duration{uuid: 50 * time.Millisecond, strings.Repeat("long ", 200): 200 * time.Millisecond})
+	b.await("#hottest", "long long")
+	b.await("#hottest tr", uuid)
+	b.keep("phone.png")
+	b.eval(`$('#nodes .name').textContent = 'lately-0.lately.payments.svc.cluster.local:7400'
+		window.stateEnd = $('#nodes td.good').getBoundingClientRect().right`)
+	for flaw, script := range map[string]string{
+		"scrolls sideways":     `document.documentElement.scrollWidth > 360`,
+		"hides a node's state": `stateEnd > 340`,
+		"cuts a UUID short":    `const key = $('#hottest button'); key.scrollWidth > key.clientWidth || key.scrollHeight > key.clientHeight`,
+		"has a very tall row":  `[...$('#hottest').rows].some(row => row.offsetHeight > 80)`,
+	} {
+		if b.eval("%s", script) != "false" {
+			t.Errorf("on a phone, the page %s", flaw)
+		}
+	}
+}
+
 func TestThePageFollowsItsNodeAndCluster(t *testing.T) {
 	b, cluster := visit(t)
 	const question = `['#entity', '#keys input', '#object', '#window', '#member'].map(s => $(s).value).join()`

@@ -119,11 +119,17 @@ func TestStatusPage(t *testing.T) {
 	b.click("#sign-out")
 	b.await("#verdict", "needs a token")
 	must(t, cluster.Kill(0))
-	b.fill("#token", token("read"))
+	b.fill("#token", "mistyped")
 	b.click("#sign-in button")
 	b.await("#verdict", "does not answer")
+	b.await("#sign-in", "A token")
+	b.fill("#token", token("read"))
+	b.click("#sign-in button")
 	must(t, cluster.Restart(0))
 	b.await("#legend", "24 waiting")
+	if form := b.text("#sign-in"); form != "" {
+		t.Errorf("with a good token, the page still shows %q", form)
+	}
 }
 
 // flood sends one card a few thousand events a second.

@@ -27,7 +27,7 @@ export async function followSchema(cluster, version) {
   }
 }
 
-// askAbout fills in an entity, as from the list of the hottest.
+// askAbout asks about an entity from the list of the hottest. A member or an end left by the last question would give 0.
 export function askAbout(name, key) {
   if (!schema.entities.some(e => e.name === name)) return; // it has just been dropped
   if (byId('entity').value !== name) {
@@ -35,6 +35,7 @@ export function askAbout(name, key) {
     showEntity();
   }
   keyInputs().forEach((input, i) => input.value = quoteIfNeeded(key[i]));
+  byId('member').value = byId('ago').value = '';
   byId('ask').requestSubmit();
 }
 

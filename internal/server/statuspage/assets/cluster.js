@@ -102,9 +102,9 @@ function showNodes(nodes) {
   const urgency = n => ['bad', 'warn', 'good'].indexOf(stateOf(n).tone);
   const sorted = nodes.toSorted((a, b) => urgency(a) - urgency(b) || byName(a.zone ?? '', b.zone ?? '') || byName(a.name, b.name));
   update(byId('nodes'), ...sorted.map(n => withId(n.name, el('tr', {},
-    el('td', {className: 'quiet'}, n.zone ?? '–'),
-    el('td', {}, n.name),
-    el('td', {className: 'quiet'}, n.addr),
+    el('td', {className: 'quiet detail'}, n.zone ?? '–'),
+    el('td', {}, el('span', {className: 'name'}, n.name)),
+    el('td', {className: 'quiet detail'}, n.addr),
     el('td', {className: stateOf(n).tone}, stateOf(n).words),
     number(n.primaries),
     number(n.copies),
@@ -150,9 +150,9 @@ function hotRow(e) {
   const title = disabled ? 'This key is not valid UTF-8. Ask about it through the Go client.' : `Ask about ${key}`;
   return withId([e.entity, e.key], el('tr', {},
     el('td', {}, e.entity),
-    el('td', {}, el('button', {className: 'key', title, disabled, onclick: () => askAbout(e.entity, e.key)}, key),
+    el('td', {className: 'fill'}, el('button', {className: 'key', title, disabled, onclick: () => askAbout(e.entity, e.key)}, key),
       el('span', {className: 'warn'}, e.pushed_back ? ' pushed back' : '')),
-    number(e.shard),
+    el('td', {className: 'number detail'}, e.shard),
     number(whole(e.updates_per_s)),
   ));
 }

@@ -10,6 +10,7 @@ const lateMs = 2500;
 
 let shownAt; // when the figures on the page arrived
 let turn = 0;
+let awaitingToken = false; // the node has refused the last one, so asking again is pointless
 
 function showVerdict(tone, words) {
   byId('verdict').className = tone;
@@ -40,15 +41,19 @@ async function refresh() {
     shownAt = Date.now();
     Object.assign(byId('cluster'), {hidden: false, className: ''});
     byId('sign-out').hidden = !token.get();
+    byId('sign-in').hidden = true;
   } catch (error) {
     if (mine !== turn) return;
     if (error.code === 'unauthenticated' || error.code === 'forbidden') {
       showVerdict('warn', token.get() ? `Refused: ${error.message}.` : 'This cluster needs a token.');
       token.forget();
+      awaitingToken = true;
       byId('cluster').hidden = byId('sign-out').hidden = true;
       byId('sign-in').hidden = false;
     } else {
       showTrouble('bad', error.code ? `No status: ${error.message}.` : `${error.message}.`);
+      // During an outage a node may be unable to judge the token, so the user must be able to correct it.
+      if (token.get() && byId('cluster').hidden) byId('sign-in').hidden = false;
     }
   } finally {
     clearTimeout(late);
@@ -57,7 +62,7 @@ async function refresh() {
 }
 
 async function keepCurrent() {
-  if (!document.hidden && byId('sign-in').hidden) await refresh();
+  if (!document.hidden && !awaitingToken) await refresh();
   setTimeout(keepCurrent, refreshMs);
 }
 
@@ -65,7 +70,7 @@ byId('sign-in').onsubmit = event => {
   event.preventDefault();
   token.set(encodeURIComponent(byId('token').value.trim())); // a header takes no stray character from a paste
   byId('token').value = '';
-  byId('sign-in').hidden = true; // until the token is refused; a node that is down is asked again
+  awaitingToken = false;
   refresh();
 };
 byId('sign-out').onclick = () => {
@@ -73,7 +78,7 @@ byId('sign-out').onclick = () => {
   location.reload();
 };
 document.onvisibilitychange = () => {
-  if (document.hidden || !byId('sign-in').hidden) return;
+  if (document.hidden || awaitingToken) return;
   if (Date.now() - shownAt > refreshMs + lateMs) showTrouble('quiet', 'Loading…'); // a hidden tab doesn't refresh
   refresh();
 };
