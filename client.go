@@ -20,6 +20,7 @@ package lately
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,8 @@ type Config struct {
 	// DisableHedging stops the client from also sending a slow read to the shard's
 	// other two copies. They still answer for a primary that is down or silent.
 	DisableHedging bool
+	// Logger gets the ID of each event of a check with SaveAfter that the client gives up. The default is slog.Default.
+	Logger *slog.Logger
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -32,9 +33,9 @@ type Config struct {
 	DisableHedging  bool
 
 	Rand *rand.Rand
-	// OnGiveUp gets the result of each event of a check with SaveAfter that the client has stopped trying to save.
-	// It runs in Finished.Finish.
-	OnGiveUp func(api.Result)
+	// OnGiveUp gets each event of a check with SaveAfter that the client has stopped trying to save, with the reason and
+	// the types of entity that are known to hold it. It runs in Finished.Finish.
+	OnGiveUp func(event *api.Event, reason *api.Error, savedFor []schema.EntityID)
 }
 
 // View is one version of the map, with the codec of its schema. It never changes.

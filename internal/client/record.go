@@ -261,7 +261,7 @@ func (w *Write) summarize(r *api.Result, updates []update) {
 		switch {
 		case u.outcome.OK():
 			fresh = fresh || u.outcome == codec.Saved || u.outcome == codec.Repeated
-		case u.outcome.Retryable():
+		case u.outcome.Retryable(), u.outcome == codec.Unattributed:
 			r.Status, r.Err = api.Unknown, u.failure()
 			return
 		case u.inDoubt && !w.settlesEarlierAttempt(u.outcome):

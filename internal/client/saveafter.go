@@ -150,8 +150,14 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		}
 	case err != nil:
 		r.Status, r.Err = api.Unknown, err
-	case r.Status == api.Unknown:
-		r.Err = errNotTaken
+	case r.Status == api.Unknown || slices.ContainsFunc(s.updates, func(u update) bool { return u.err != nil }):
+		r.Status, r.Err = api.Unknown, errNotTaken
+	case s.waiting():
+		// A pending event must be saved, even if its check was for one node and that is then deposed.
+		s.Only = 0
+		for i := range s.writes {
+			s.writes[i].only = 0
+		}
 	}
 	s.checkEnded, s.retriesWait = true, false
 	for _, o := range s.waitingRetries {
@@ -169,14 +175,29 @@ func (s *eventSave) finish() {
 	if result.Status == api.Unknown && s.rejected != nil {
 		result = *s.rejected
 	}
-	if result.Status == api.Unknown {
-		s.client.abandoned.Add(1)
-		if onGiveUp := s.client.config.OnGiveUp; onGiveUp != nil {
-			onGiveUp(result)
-		}
+	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
+	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) {
+		s.giveUp(result.Err)
 	}
 	if s.onResult != nil {
 		s.onResult(result)
 	}
 	s.client.unsaved.Add(-1)
+}
+
+// giveUp reports an event whose result is unknown, unless all that is unknown is who saved it.
+func (s *eventSave) giveUp(reason *api.Error) {
+	var savedFor []schema.EntityID
+	for _, u := range s.updates {
+		if u.outcome.OK() || u.outcome == codec.Unattributed {
+			savedFor = append(savedFor, u.entity)
+		}
+	}
+	if len(savedFor) > 0 && len(savedFor) == len(s.updates) {
+		return
+	}
+	s.client.abandoned.Add(1)
+	if onGiveUp := s.client.config.OnGiveUp; onGiveUp != nil {
+		onGiveUp(&s.event[0], reason, savedFor)
+	}
 }

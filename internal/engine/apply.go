@@ -308,7 +308,11 @@ func (a *Applier) begin(job *Job) {
 func (j *Job) stamp() int64 { return min(max(j.Stamp, 0), api.MaxTimeMillis) }
 
 func (st *store) advance(stamp int64) {
+	before := st.stamp
 	st.stamp = max(st.stamp, stamp)
+	if st.hasMissing {
+		st.expireMissing(before)
+	}
 	if st.parsedSchema != nil {
 		st.expireIDs()
 	}

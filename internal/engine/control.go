@@ -54,6 +54,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.retireStream(c.Stream.Name)
 	case c.Kind == codec.KindAdvanceStream:
 		return new(streamCommand).open(st, c.Data, 0)
+	case c.Kind == codec.KindMarkMissing:
+		return st.markMissing(&c.Missing)
 	case c.Kind == codec.KindVouch:
 		st.vouch(c.UpTo)
 		return codec.Saved

@@ -53,6 +53,7 @@ func (s *Shard) Digest() uint64 {
 		d.add(st.hasher.Sum64(st.split.appendTo(nil)))
 		d.add(st.hasher.Sum64(st.blocked.appendTo(nil)))
 		d.add(st.hasher.Sum64(st.lastChange.appendTo(nil)))
+		d.add(st.hasher.Sum64(st.missing.appendTo(nil)))
 	}
 	d.addIDs(&st.ids.Table)
 	for _, o := range st.allObjects() {

@@ -37,6 +37,7 @@ func (st *store) erase(key []byte) codec.Outcome {
 	}
 	st.writeNote(note, erasureReach, upTo)
 	if st.rules >= codec.RulesV3 {
+		st.clearMissing(codec.Period{To: upTo + 1}, st.lossKey(key))
 		count, _ := st.readNote(note, erasureCount)
 		st.writeNote(note, erasureStamp, st.stamp)
 		st.writeNote(note, erasureCount, count+1)

@@ -109,6 +109,9 @@ func (st *store) periodGap(v *view, p codec.Period, firstSeen bool) codec.Gap {
 	if gap := st.lossGap(v.key, p, firstSeen); gap != codec.GapNone {
 		return gap
 	}
+	if st.lacksEventIn(v.key, p) {
+		return codec.GapPending
+	}
 	if doubt := st.doubtIn(v.key, v.object, p); !doubt.Empty() && !st.answersAfter(v, doubt) {
 		return codec.GapInexact
 	}

@@ -124,6 +124,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 func (st *store) endRepair() {
 	r := &st.repair
 	st.recoverLosses(r.period, r.entity)
+	st.clearMissing(r.period, r.entity)
 	if r.entity == 0 {
 		st.repairs = append(st.repairs, repairRecord{r.period, r.revision})
 		st.repairs = slices.Delete(st.repairs, 0, max(len(st.repairs)-maxRepairRecords, 0))

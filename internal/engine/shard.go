@@ -70,11 +70,12 @@ type store struct {
 	index keyindex.Index
 	trees tree.Forest
 
-	binder   hashing.KeyHasher
-	newest   int64         // event time
-	scratch  *tree.Scratch // lent for the length of a change
-	snapshot *Snapshot     // the one under way
-	sizes    []int64       // of the objects, by ordinal
+	binder     hashing.KeyHasher
+	newest     int64         // event time
+	scratch    *tree.Scratch // lent for the length of a change
+	snapshot   *Snapshot     // the one under way
+	sizes      []int64       // of the objects, by ordinal
+	hasMissing bool          // missing isn't empty
 	// streaming says that there are streams, and backlogged that their backlog has IDs.
 	streaming, backlogged bool
 	maySplit              bool // if not, split is inactive, and an update needn't load it
@@ -98,6 +99,7 @@ type store struct {
 	split      bucketSplit
 	blocked    blocklist
 	lastChange lastChange
+	missing    missingEvents
 
 	earlierSchemas []*parsedSchema // oldest first, for the pending updates that were encoded with them
 }

@@ -93,6 +93,7 @@ func (st *store) appendState(dst []byte) []byte {
 		dst = st.split.appendTo(dst)
 		dst = st.blocked.appendTo(dst)
 		dst = st.lastChange.appendTo(dst)
+		dst = st.missing.appendTo(dst)
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
@@ -127,6 +128,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		changed    lastChange
 		split      bucketSplit
 		blocked    blocklist
+		missing    missingEvents
 	)
 	if r.More() {
 		parsed = st.shared.parseSchema(r.Bytes())
@@ -146,6 +148,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			split = readBucketSplit(r)
 			blocked = readBlocklist(r)
 			changed = readLastChange(r, len(parsed.entities))
+			missing = readMissingEvents(r)
 		}
 	}
 	for i := range histories {
@@ -162,6 +165,8 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.lastChange = changed
 	st.split = split
 	st.maySplit = split.until > 0
+	st.missing = missing
+	st.reviewMissing()
 	st.reviewStreams()
 	st.upgradeFrom(format)
 	for _, h := range histories {

@@ -14,6 +14,10 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	if st.mayHaveStaleInputs(u) {
 		held = st.dropStaleInputs(u, mode)
 	}
+	// An event that is sent again may have another time, so any update may be one that is marked as missing.
+	if st.hasMissing && mode == noteInFill {
+		st.clearMarkOf(u)
+	}
 	if len(u.inputs) == 0 {
 		return held
 	}

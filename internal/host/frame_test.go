@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/engine/bloom"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/bloom"
 )
 
 func encode(f *Frame) []byte {

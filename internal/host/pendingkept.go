@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/latelydb/lately/internal/engine/bloom"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/bloom"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/engine/bloom"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
 )

@@ -87,7 +87,7 @@ func rightToAsk(query []byte) wire.Rights {
 // rightToWrite returns the rights that a command needs.
 func rightToWrite(kind codec.Kind) wire.Rights {
 	switch {
-	case kind == codec.KindLive:
+	case kind == codec.KindLive, kind == codec.KindMarkMissing:
 		return wire.RightWrite
 	case kind.FromConsumer(), kind == codec.KindOpenStream:
 		return wire.RightStream

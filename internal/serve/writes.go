@@ -66,7 +66,7 @@ func (w *Worker) write(s *Session, op *wire.Op) {
 		w.send(s, reply)
 		return
 	}
-	if kind := codec.KindOf(command); kind != codec.KindLive && !kind.FromConsumer() {
+	if kind := codec.KindOf(command); kind != codec.KindLive && kind != codec.KindMarkMissing && !kind.FromConsumer() {
 		s.audit(command)
 	}
 }
@@ -85,7 +85,7 @@ func (s *Server) vet(from *Session, shard shardmap.ShardID, command []byte) (sta
 	}
 	switch kind {
 	case codec.KindLive, codec.KindImport, codec.KindErase, codec.KindMarkFilled, codec.KindRepair, codec.KindRedact:
-	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp:
+	case codec.KindBlock, codec.KindVouch, codec.KindBackedUp, codec.KindMarkMissing:
 	case codec.KindStream, codec.KindAdvanceStream, codec.KindOpenStream, codec.KindRetireStream:
 	case codec.KindRestoreBegin, codec.KindRestorePage, codec.KindRestoreEnd:
 		if !s.shards.Load().Restoring {

@@ -82,12 +82,13 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 	promauto.With(s.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "lately_shards", Help: "The number of the cluster's shards.",
 	}).Set(float64(len(saved.Map.Shards)))
+	m.newStandby()
 	return m, nil
 }
 
 // start runs the member's background work until the context ends.
 func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
-	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.watchReadiness} {
+	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.data.standbySender.Run, m.watchReadiness} {
 		background.Go(func() { loop(ctx) })
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/latelydb/lately/internal/server/httpapi"
+	"github.com/latelydb/lately/internal/server/standby"
 	"github.com/latelydb/lately/internal/server/statuspage"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -86,6 +87,7 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST /v1/peer/vouch", memberPost(s, (*member).vouchHere))
 	peerRoute("POST /v1/peer/recover", memberPost(s, (*member).recoverHere))
 	peerRoute("GET /v1/peer/report", get(s.report))
+	route("POST "+standby.Path, nodesOnly, memberPost(s, (*member).holdForPeer)) // it is no traffic of the catalog
 
 	route("GET /debug/pprof/", admins, plain(http.HandlerFunc(pprof.Index)))
 	route("GET /debug/pprof/profile", admins, plain(http.HandlerFunc(pprof.Profile)))

@@ -7,24 +7,26 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A generation of batches ends at whichever comes first. The one before it is kept too.
-const (
-	generationMs   = 5000
-	generationSize = 4096
-)
+// generationSize ends a generation of batches. The one before it is kept too.
+const generationSize = 4096
 
 // RecentBatches remembers the batches that a shard has applied lately. A client whose
 // reply was lost sends the same bytes again, and can't tell by itself whether the
 // duplicates that it then hears of are its own work or another caller's.
 //
 // Every copy keeps them, so they outlast a failover. They decide only what is
-// said, never what is counted, and so checkpoints leave them out.
+// said, never what is counted, and so checkpoints leave them out. Where the first
+// try may be among those that it has forgotten or never saw, it says that it can't tell.
 type RecentBatches struct {
 	opened       int64 // the stamp at which newer began
 	newer, older generation
+	// unknownUpTo is the latest stamp that a batch may have had without being here, or 0.
+	unknownUpTo int64
+	started     bool
 }
 
 // generation keeps its batches' duplicates apart from their hashes, so that a search takes no longer after a large batch.
@@ -34,7 +36,10 @@ type generation struct {
 }
 
 // duplicate names an update by its batch's number in the generation, and its own in the batch.
-type duplicate struct{ batch, update int32 }
+type duplicate struct {
+	batch, update int32
+	outcome       codec.Outcome // Duplicate or Unattributed
+}
 
 // duplicatesFrom returns the duplicates of a batch, and those of all later ones.
 func (g *generation) duplicatesFrom(batch int) []duplicate {
@@ -43,8 +48,12 @@ func (g *generation) duplicatesFrom(batch int) []duplicate {
 }
 
 // Review notes an applied entry's batches. In one that was resent, it changes to
-// Repeated each Duplicate that wasn't one when the batch first came.
+// Repeated each Duplicate that wasn't one when the batch first came, or else to Unattributed.
 func (r *RecentBatches) Review(job *engine.Job) {
+	if !r.started && job.Index > 1 { // the copy was loaded from a checkpoint
+		r.unknownUpTo = job.Stamp
+	}
+	r.started = true
 	// Without duplicates no batch needs to be opened.
 	anyDuplicate, rest := slices.Contains(job.Outcomes, codec.Duplicate), job.Outcomes
 	for command := range codec.Commands(job.Data) {
@@ -53,10 +62,31 @@ func (r *RecentBatches) Review(job *engine.Job) {
 			count := codec.Count(command)
 			outcomes, rest = rest[:count], rest[count:]
 		}
-		if salt, resent, body := codec.Unsalt(command); salt != 0 {
-			if hash := xxh3.Hash(body) ^ uint64(salt)<<48; !resent || !r.recognise(hash, outcomes) {
-				r.add(hash, job.Stamp, outcomes)
-			}
+		salt, resent, body := codec.Unsalt(command)
+		if salt == 0 {
+			continue
+		}
+		hash := xxh3.Hash(body) ^ uint64(salt)<<48
+		if resent && r.recognise(hash, outcomes) {
+			continue
+		}
+		if resent {
+			r.doubt(command, outcomes)
+		}
+		r.add(hash, job.Stamp, outcomes)
+	}
+}
+
+// doubt changes to Unattributed each Duplicate that a forgotten first try may have saved. No try can have saved an
+// event while that was too early.
+func (r *RecentBatches) doubt(command []byte, outcomes []codec.Outcome) {
+	var batch codec.Batch
+	if r.unknownUpTo == 0 || !batch.Open(command) {
+		return
+	}
+	for i, outcome := range outcomes {
+		if _, _, time := batch.Next(); outcome == codec.Duplicate && time-api.MaxEarliness.Milliseconds() <= r.unknownUpTo {
+			outcomes[i] = codec.Unattributed
 		}
 	}
 }
@@ -69,7 +99,10 @@ func (r *RecentBatches) recognise(hash uint64, outcomes []codec.Outcome) bool {
 		}
 		duplicates := g.duplicatesFrom(at)
 		for i, outcome := range outcomes {
-			if len(duplicates) > 0 && duplicates[0] == (duplicate{int32(at), int32(i)}) {
+			if len(duplicates) > 0 && int(duplicates[0].batch) == at && int(duplicates[0].update) == i {
+				if outcome == codec.Duplicate {
+					outcomes[i] = duplicates[0].outcome
+				}
 				duplicates = duplicates[1:]
 			} else if outcome == codec.Duplicate {
 				outcomes[i] = codec.Repeated
@@ -84,15 +117,18 @@ func (r *RecentBatches) add(hash uint64, stamp int64, outcomes []codec.Outcome) 
 	if len(outcomes) > 0 && !slices.Contains(outcomes, codec.Saved) {
 		return // it has nothing to claim
 	}
-	if stamp-r.opened >= generationMs || len(r.newer.hashes)+len(r.newer.duplicates) >= generationSize {
+	if len(r.newer.hashes)+len(r.newer.duplicates) >= generationSize {
+		if len(r.older.hashes) > 0 {
+			r.unknownUpTo = r.opened
+		}
 		emptied := generation{hashes: r.older.hashes[:0]}
 		r.opened, r.older, r.newer = stamp, r.newer, emptied
 	}
 	g := &r.newer
 	g.hashes = append(g.hashes, hash)
 	for i, outcome := range outcomes {
-		if outcome == codec.Duplicate {
-			g.duplicates = append(g.duplicates, duplicate{int32(len(g.hashes) - 1), int32(i)})
+		if outcome == codec.Duplicate || outcome == codec.Unattributed {
+			g.duplicates = append(g.duplicates, duplicate{int32(len(g.hashes) - 1), int32(i), outcome})
 		}
 	}
 }

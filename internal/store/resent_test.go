@@ -35,16 +35,33 @@ func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 	apply(3, []uint16{1}, known, known)
 	apply(4, []uint16{3}, known, known)
 
-	// An outage of any length ends one generation only.
-	apply(60_000, []uint16{4}, fresh, fresh)
-	apply(60_002, []uint16{1}, known, own)
-	apply(60_000+generationMs, []uint16{5}, fresh, fresh)
-	apply(60_000+generationMs, []uint16{1, 4}, slices.Repeat(known, 2), slices.Concat(known, own))
+	// No length of time makes it forget.
+	for stamp := int64(60_000); stamp < 600_000; stamp += 60_000 {
+		apply(stamp, []uint16{uint16(stamp / 1000)}, fresh, fresh)
+	}
+	apply(600_000, []uint16{1}, known, own)
 
 	for salt := range uint16(2 * generationSize) {
-		apply(60_000+generationMs, []uint16{100 + salt}, fresh, fresh)
+		apply(600_001, []uint16{1000 + salt}, fresh, fresh)
 	}
-	apply(60_000+generationMs, []uint16{5, 100 + generationSize}, slices.Repeat(known, 2), slices.Concat(known, own))
+	unsure := outcomes{codec.Unattributed, codec.Unattributed}
+	apply(600_002, []uint16{1, 1000 + generationSize}, slices.Repeat(known, 2), slices.Concat(unsure, own))
+	apply(600_003, []uint16{1}, known, known)
+}
+
+func TestACopyThatWasLoadedCannotAttributeEarlierEvents(t *testing.T) {
+	const loadedAt = 1_000_000
+	var recent RecentBatches
+	recent.Review(&engine.Job{Index: 100, Stamp: loadedAt})
+	for time, want := range map[int64]codec.Outcome{loadedAt + 60_000: codec.Unattributed, loadedAt + 60_001: codec.Duplicate} {
+		command := append(codec.AppendTime([]byte{byte(codec.KindLive), 1, 0, 1, 1}, time), 1, 2*codec.IDBytes, 'k', 0)
+		codec.MarkResent(command)
+		job := engine.Job{Index: 101, Stamp: time, Outcomes: []codec.Outcome{codec.Duplicate}}
+		job.Data = codec.AppendCommand(nil, append(command, make([]byte, codec.IDBytes)...))
+		if recent.Review(&job); job.Outcomes[0] != want {
+			t.Errorf("a resent event from %d ms after the load is %v, want %v", time-loadedAt, job.Outcomes[0], want)
+		}
+	}
 }
 
 func TestALargeBatchDoesNotLengthenLaterSearches(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -34,6 +35,7 @@ type Config struct {
 	IdleTimeout     time.Duration
 	DialContext     func(ctx context.Context, network, addr string) (net.Conn, error)
 	DisableHedging  bool
+	Logger          *slog.Logger
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -42,6 +44,7 @@ type Client struct {
 	directory *directory
 	dialer    wire.Dialer
 	lastJob   atomic.Pointer[importJob]
+	missing   missingEvents
 	// lifetime ends when the client is closed, and with it all background work.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -77,8 +80,10 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, 256<<20)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 2*time.Minute)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 
 	c := &Client{config: config, flushDue: make(chan struct{}, 1), tickAt: flow.Never}
+	c.missing.byShard = map[int]*codec.Missing{}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	dir, err := openDirectory(ctx, config)
@@ -90,7 +95,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.lifetime, c.stop = context.WithCancel(context.Background())
 	c.core = client.New(client.Config{
 		Gather: config.Gather, MaxPendingBytes: config.MaxPendingBytes, IdleTimeout: config.IdleTimeout, DisableHedging: config.DisableHedging,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), OnGiveUp: c.giveUp,
 	}, dir.view(), now())
 	c.timer = time.AfterFunc(flow.Never, c.onTimer)
 	go c.runFlusher()

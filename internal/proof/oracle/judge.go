@@ -202,7 +202,6 @@ func (j *Judge) forFollowed(c *Check, judge func(*Object, *Question, *Answer) er
 			continue
 		}
 		asked, object := j.model.lookUp(q, &c.event)
-		asked.SavesAfter = c.save == SaveAfter
 		err := judge(object, &asked, &c.answers[i])
 		if err == nil {
 			continue

@@ -99,18 +99,21 @@ func TestAFlagNeedsAFullSet(t *testing.T) {
 	}
 }
 
-func TestOnlyACheckThatSavesAfterMayLackPendingEvents(t *testing.T) {
+func TestTheFlagForPendingEventsExcusesNoWrongValue(t *testing.T) {
 	for _, save := range []Save{SaveNo, SaveFirst, SaveAfter} {
 		for gap := range codec.Gaps {
 			for value := range int64(5) {
-				got := wrong(workload.Object{Kind: workload.Count}, func(s *story) {
-					s.saved(0, 0)
-					own, pending := s.event(0, 0), s.event(0, 0)
-					s.Sent(own)
-					s.Sent(pending)
-					s.answer(s.Asked(own, save), Answer{Value: value, LowerBound: true, Reason: gap.Reason()})
-				})
-				if right := save == SaveAfter && gap == codec.GapPending && (value == 2 || value == 3); got == right {
+				isWrong := func(answer Answer) bool {
+					return wrong(workload.Object{Kind: workload.Count}, func(s *story) {
+						s.saved(0, 0)
+						own, pending := s.event(0, 0), s.event(0, 0)
+						s.Sent(own)
+						s.Sent(pending)
+						s.answer(s.Asked(own, save), answer)
+					})
+				}
+				got := isWrong(Answer{Value: value, LowerBound: true, Reason: gap.Reason()})
+				if right := gap == codec.GapPending && !isWrong(Answer{Value: value}); got == right {
 					t.Errorf("save mode %d, %d flagged with %q: judged wrong: %t", save, value, gap.Reason(), got)
 				}
 			}

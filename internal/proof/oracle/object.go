@@ -24,8 +24,6 @@ type Question struct {
 	// AboutMember asks whether a set holds Member.
 	AboutMember bool
 	Member      uint64
-	// SavesAfter says that its check saves after, and so counts pending events.
-	SavesAfter bool
 }
 
 func (q *Question) room() int {
@@ -49,10 +47,8 @@ type Answer struct {
 const tooManyPending = "some of the entity's events are not saved and could not be counted: they were refused or given up, or too many are waiting"
 
 // lacksOnlyPending reports whether an answer is flagged for no more than that. Pending events are
-// not acknowledged, so both bounds hold for it.
-func (q *Question) lacksOnlyPending(a *Answer) bool {
-	return q.SavesAfter && a.Reason == tooManyPending
-}
+// not acknowledged, so both bounds hold for it. Any check may get it, once a sender has given such an event up.
+func (a *Answer) lacksOnlyPending() bool { return a.Reason == tooManyPending }
 
 // Bound names one of an Object's two summaries.
 type Bound int
@@ -130,7 +126,7 @@ func (o *Object) AtMost(q *Question, a *Answer) error {
 	if a.Value > most {
 		return fmt.Errorf("%d is too high: only %d had been sent", a.Value, most)
 	}
-	if a.LowerBound && !q.lacksOnlyPending(a) && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
+	if a.LowerBound && !a.lacksOnlyPending() && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
 		return fmt.Errorf("%d is flagged as incomplete, though no limit was reached", a.Value)
 	}
 	return nil
@@ -148,7 +144,7 @@ func (o *Object) AtLeast(q *Question, own *workload.Event, a *Answer) error {
 		}
 		return itemsAreShown(a.Items, required, q.room(), a.From)
 	}
-	if a.LowerBound && !q.lacksOnlyPending(a) {
+	if a.LowerBound && !a.lacksOnlyPending() {
 		return nil
 	}
 	if ownCounts && spec.Kind == workload.Distinct {

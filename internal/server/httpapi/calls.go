@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func (x *exchange) events() *api.Error {
@@ -91,8 +92,7 @@ func (x *exchange) check() *api.Error {
 		checked.Result = &api.Result{ID: request.Check.Event.ID, Status: api.Rejected, Err: err}
 	} else {
 		var failure error
-		request.Check.Into, request.Check.OnResult = x.answers, x.h.metrics.laterResult
-		checked, failure = x.client.CheckWithin(ctx, request.Check, x.holdAnswer)
+		checked, failure = x.askCluster(ctx, request.Check)
 		x.answers = checked.Answers
 		err = asError(failure)
 	}
@@ -118,6 +118,29 @@ func (x *exchange) check() *api.Error {
 	}
 	x.finish()
 	return nil
+}
+
+// askCluster runs a check. In a node, it lets the check's event be called pending only once that would outlive the node.
+func (x *exchange) askCluster(ctx context.Context, check api.Check) (api.CheckResult, error) {
+	check.Into, check.OnResult = x.answers, x.h.metrics.laterResult
+	// While a cluster is being upgraded, some of its nodes can't be standbys.
+	if check.Save != api.SaveAfter || x.h.options.Standby == nil || x.client.Map().Rules < codec.RulesV3 {
+		return x.client.CheckWithin(ctx, check, x.holdAnswer)
+	}
+	ticket, count := x.h.options.Standby.NewTicket(), check.OnResult
+	check.OnResult = func(result api.Result) {
+		count(result)
+		ticket.Settle(result)
+	}
+	checked, err := x.client.CheckWithin(ctx, check, x.holdAnswer)
+	if err == nil && checked.Result != nil && checked.Result.Status == api.Pending {
+		if unsafe := ticket.Secure(ctx, x.checkName, x.body); unsafe != nil {
+			result := *checked.Result
+			result.Status, result.Err = api.Unknown, unsafe
+			checked.Result = &result
+		}
+	}
+	return checked, err
 }
 
 // checkStatus is the status of a failed check: that of its event if the event is at fault, else that of the error.

@@ -38,6 +38,7 @@ const (
 	KindVouch
 	KindBackedUp
 	KindBlock
+	KindMarkMissing
 	kinds
 )
 
@@ -173,6 +174,7 @@ type Control struct {
 	Rules     Rules  // of KindSetRules
 	Step      RepairStep
 	Redaction Redaction
+	Missing   Missing
 	Blocking  Blocking
 	Stream    Stream
 	Version   uint32 // the rest is of KindMarkFilled
@@ -212,6 +214,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.Redaction.read(&r)
 	case KindBlock:
 		c.Blocking.read(&r)
+	case KindMarkMissing:
+		c.Missing.read(&r)
 	case KindRepair:
 		c.Step.read(&r)
 	case KindVouch:

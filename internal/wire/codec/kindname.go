@@ -24,6 +24,7 @@ var kindNames = [kinds]string{
 	KindRetireStream:  "retire stream",
 	KindVouch:         "vouch for history",
 	KindBackedUp:      "note backup",
+	KindMarkMissing:   "mark missing events",
 	KindSetRules:      "set rules",
 }
 

@@ -34,6 +34,10 @@ const (
 	BlocklistFull // not applied: the shard has no room for more erased keys
 )
 
+// Unattributed is a Duplicate in a batch that was sent again, where the shard no longer knows whether the batch's own first
+// try saved it. It is only ever reported, so it needs no rules: a client of any release makes its event unknown.
+const Unattributed Outcome = 0x3f
+
 var outcomeNames = [...]string{
 	"unavailable", "saved", "duplicate", "too_late", "too_early", "id_conflict", "invalid", "wrong_schema",
 	"overloaded", "filled", "repeated", "erased", "too_late_forgotten", "forgotten", "under_repair", "overtaken",
@@ -41,6 +45,9 @@ var outcomeNames = [...]string{
 }
 
 func (o Outcome) String() string {
+	if o == Unattributed {
+		return "unattributed"
+	}
 	if int(o) < len(outcomeNames) {
 		return outcomeNames[o]
 	}
@@ -63,6 +70,8 @@ func (o Outcome) Err() *api.Error {
 	switch o {
 	case Saved, Duplicate, Repeated:
 		return nil
+	case Unattributed:
+		return api.Errorf(api.CodeUnavailable, "the event is saved, but a reply was lost, and the shard can't tell whether this call or another saved it")
 	case TooLate:
 		return api.Errorf(api.CodeTooLate, "time: is more than %s behind the cluster's clock; load history with an import",
 			api.FormatDuration(api.MaxLateness))

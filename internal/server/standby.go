@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/server/standby"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
+	"github.com/latelydb/lately/internal/wire/jsonhttp"
+)
+
+// newStandby prepares both of a node's parts in package standby.
+func (m *member) newStandby() {
+	peers := jsonhttp.New("", m.peerTLS, nil)
+	m.data.standbyHolder = standby.NewHolder(m.saveOrphans)
+	m.data.standbySender = standby.NewSender(func(ctx context.Context, n int, message standby.Message) error {
+		return m.postToStandby(ctx, peers, n, message)
+	})
+}
+
+// postToStandby counts from the node after this one, so that each node is the standby of one other.
+func (m *member) postToStandby(ctx context.Context, peers jsonhttp.Client, n int, message standby.Message) error {
+	nodes := m.latest.Load().Nodes
+	self := max(slices.IndexFunc(nodes, func(node shardmap.Node) bool { return node.ID == m.id }), 0)
+	others := slices.Concat(nodes[self+1:], nodes[:self])
+	if len(others) == 0 {
+		return errors.New("the cluster has no other node")
+	}
+	body, err := jsonhttp.Encode(message)
+	if err != nil {
+		return err
+	}
+	reply, err := peers.Open(ctx, m.addresses.of(others[n%len(others)]), http.MethodPost, standby.Path, body)
+	if err != nil {
+		return err
+	}
+	_, err = jsonhttp.Decode(reply, new(struct{}))
+	return err
+}
+
+func (m *member) holdForPeer(_ *http.Request, message standby.Message) (struct{}, error) {
+	return struct{}{}, m.data.standbyHolder.Receive(message)
+}
+
+// saveOrphans becomes the sender of the events of another node's checks.
+func (m *member) saveOrphans(checks []standby.Check) {
+	m.log.Info("saving the pending events of a node that has fallen silent", "events", len(checks))
+	client, failure := m.openData(context.Background())
+	for _, check := range checks {
+		request, malformed := new(apijson.Buffers).DecodeCheck(check.Body, check.Name)
+		switch {
+		case malformed != nil || request.Check.Event == nil:
+			m.log.Error("a peer handed over a check that can't be read", "error", malformed)
+		case failure != nil:
+			m.log.Error("gave up a peer's pending event; send it again, or repair its period", "id", request.Check.Event.ID, "error", failure)
+		default:
+			ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
+			client.CheckAsync(ctx, api.Check{Event: request.Check.Event, Save: api.SaveAfter}, func(api.CheckResult, error) { cancel() })
+		}
+	}
+}
