@@ -35,6 +35,8 @@ type Header struct {
 	ConsumerFaults int `json:"consumer_faults,omitempty"`
 	// HedgesWon is how many of the Go client's reads the other copies answered before a slow primary did.
 	HedgesWon int `json:"hedges_won,omitempty"`
+	// GuardsPending says that all nodes were of a release that stops a burst across epochs, and loses no pending event unflagged.
+	GuardsPending bool `json:"guards_pending,omitempty"`
 }
 
 // WallMs returns the recorder's wall clock at an instant, in Unix milliseconds.
@@ -198,6 +200,7 @@ type Read struct {
 	// AtMs is set for a named check over HTTP, which gives it in place of FromMs, and doesn't say who answered.
 	AtMs        int64  `json:"at,omitempty"`
 	Incomplete  bool   `json:"incomplete,omitempty"`
+	MayMiss     bool   `json:"may_miss_concurrent,omitempty"`
 	Role        string `json:"role"`
 	Node        string `json:"node"`
 	Shard       int    `json:"shard"`

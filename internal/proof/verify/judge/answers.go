@@ -23,6 +23,7 @@ func (j *judge) judgeAnswers(l *entityHistory) {
 	for _, name := range slices.Sorted(maps.Keys(byObject)) {
 		spec, readings := specOf(l.entity, name), byObject[name]
 		j.judgeBounds(l, spec, readings)
+		j.judgePending(l, spec, readings)
 		if spec.Kind == workload.Sequence {
 			j.judgeTies(l, withoutProvisional(readings))
 			continue

@@ -42,6 +42,7 @@ func (j *judge) judgeCalls() {
 			}
 			j.judgeLabels(r, spec)
 			l := j.entity(r.Entity, r.Key)
+			j.expect(WellFormed, !r.Incomplete || l.mayLackAnEvent(r), func() string { return j.describe(r) + " is marked incomplete" })
 			l.readings = append(l.readings, r)
 		}
 	}
@@ -62,7 +63,7 @@ func (j *judge) judgeLabels(r reading, spec *workload.Object) {
 		})
 	}
 	j.expect(WellFormed, r.call.Only == "" || r.call.Only == r.Node, func() string { return j.describe(r) + " was forwarded" })
-	j.expect(WellFormed, !r.Incomplete, func() string { return j.describe(r) + " is marked incomplete" })
+	j.judgeMayMiss(r)
 
 	q := j.toOracle(r, spec)
 	j.expectNil(Durable, r, q.CheckWindow(q.answer.From, j.WallMs(r.call.Start-clockTolerance), j.WallMs(r.call.End+clockTolerance)))

@@ -25,6 +25,10 @@ type update struct {
 	offered  history.Instant // as sent, but never only if it was plainly out of time
 	produced history.Instant // when it first reached a topic, or never
 	acked    history.Instant // when the first acknowledgement arrived, or never
+	// pending is when a check was first told so, unless the promise that goes with that may not hold; or never.
+	pending history.Instant
+	// flaggable is when a sender may first have given it up, and so have had its windows marked incomplete; or never.
+	flaggable history.Instant
 }
 
 // reading is an answered question with the call that asked it.

@@ -56,7 +56,7 @@ func (by server) traced(attempts, spend int64) []history.Read {
 
 func newStory() *story {
 	s := &story{named: map[string]int{}}
-	s.Header = history.Header{Format: history.Format, Start: time.UnixMilli(1_800_000_000_000).UTC(), RefusalLimit: 10 * time.Second}
+	s.Header = history.Header{Format: history.Format, Start: time.UnixMilli(1_800_000_000_000).UTC(), RefusalLimit: 10 * time.Second, GuardsPending: true}
 	t0 := s.WallMs(0)
 	s.Events = []history.Event{
 		0: {TimeMs: t0, Card: "t", Amount: 1, Traced: true},
@@ -99,17 +99,28 @@ func newStory() *story {
 	s.call("named", history.Call{Named: true, Reads: []history.Read{server{}.answer("card", "c", "attempts", 2)}})
 	s.at("named").Reads[0].FromMs, s.at("named").Reads[0].AtMs = 0, s.WallMs(s.now)
 	s.Events = append(s.Events, history.Event{TimeMs: t0, Card: "burst", Amount: 104}, history.Event{TimeMs: t0, Card: "burst", Amount: 105})
-	for i, name := range []string{"after 1", "after 2"} { // neither event is ever saved
+	for i, name := range []string{"after 1", "after 2"} { // both events are saved only later
 		seen := successor.answer("card", "burst", "attempts", int64(i+1))
 		s.call(name, history.Call{SaveAfter: true, Writes: wrote(9+i, history.Pending, ""), Reads: []history.Read{seen}})
 	}
 	s.call("read after both", history.Call{Reads: []history.Read{successor.answer("card", "burst", "attempts", 0)}})
 	s.call("retry after", history.Call{SaveAfter: true, Writes: slices.Clone(s.at("race 1").Writes), Reads: []history.Read{successor.answer("card", "c", "attempts", 2)}})
 	s.at("retry after").Writes[0].Status = history.Pending
-	s.now += 20 * time.Second
+	s.Events = append(s.Events, history.Event{TimeMs: t0, Card: "crash", Amount: 106}, history.Event{TimeMs: t0, Card: "crash", Amount: 107})
+	next := server{"n3", history.RolePrimary, 3, 30}
+	for i, by := range []server{successor, next} { // the first event is given up
+		seen := by.answer("card", "crash", "attempts", 1)
+		seen.MayMiss = by == next
+		s.call("crash "+by.node, history.Call{SaveAfter: true, Writes: wrote(11+i, history.Pending, ""), Reads: []history.Read{seen}})
+	}
+	successor = next
+	actions.Node, actions.Epoch, actions.Position = next.node, next.epoch, next.position
+	s.now += 30 * time.Second
 	s.call("audit", history.Call{Purpose: history.Audit, Reads: append(successor.traced(3, 7),
 		successor.answer("card", "c", "attempts", 2), successor.answer("card", "c", "merchants", 1), actions,
-		successor.answer("merchant", "m", "cards", 1), successor.answer("card", "probe", "attempts", 1))})
+		successor.answer("merchant", "m", "cards", 1), successor.answer("card", "probe", "attempts", 1),
+		successor.answer("card", "burst", "attempts", 2), successor.answer("card", "crash", "attempts", 1))})
+	s.at("audit").Reads[8].Incomplete = true
 	return s
 }
 
@@ -171,7 +182,16 @@ func TestViolationsAreCaught(t *testing.T) {
 			s.at("race 2").Start, s.at("race 2").Reads[0].Value = s.at("race 1").Start, 1
 		}, Fresh, "2 checks each saved"},
 		{"check that saves after lacks its own event", func(s *story) { s.at("after 1").Reads[0].Value = 0 }, Fresh, "is short"},
-		{"checks that save after miss each other", func(s *story) { s.at("after 2").Reads[0].Value = 1 }, Fresh, "raced it"},
+		{"checks that save after miss each other", func(s *story) { s.at("after 2").Reads[0].Value = 1 }, Bursts, "raced it in its epoch"},
+		{"new primary misses an attempt unflagged", func(s *story) { s.at("crash n3").Reads[0].MayMiss = false }, Bursts, "raced it in any epoch"},
+		{"stand-in claims to miss nothing", func(s *story) { s.at("after 1").Reads[0].Role = history.RoleQuorum }, Bursts, "doesn't say"},
+		{"plain read says that it may miss attempts", func(s *story) { s.at("later read").Reads[0].MayMiss = true }, WellFormed, "counts none"},
+		{"pending event lost", func(s *story) { s.at("audit").Reads[7].Value = 1 }, PendingCounts, "is short"},
+		{"pending event lost with its node", func(s *story) {
+			s.at("after 2").Via, s.at("audit").Reads[7].Value = "http", 1
+		}, PendingCounts, "is short"},
+		{"event given up without a flag", func(s *story) { s.at("audit").Reads[8].Incomplete = false }, PendingCounts, "is short"},
+		{"flag while the sender still tries", func(s *story) { s.at("read after both").Reads[0].Incomplete = true }, WellFormed, "incomplete"},
 		{"check that saves after counts its event twice", func(s *story) { s.at("after 1").Reads[0].Value = 2 }, Once, "too high"},
 		{"check that saves after counts a saved event again", func(s *story) { s.at("retry after").Reads[0].Value = 3 }, Once, "too high"},
 		{"check that saves after lacks an acknowledged event", func(s *story) { s.at("retry after").Reads[0].Value = 1 }, Fresh, "is short"},
@@ -255,5 +275,16 @@ func TestRecordRoundTrip(t *testing.T) {
 	}
 	if _, err := history.Decode(bytes.NewReader(file.Bytes()[:file.Len()-4])); err == nil {
 		t.Fatal("a record that was cut short was accepted")
+	}
+}
+
+func TestLosingSeveralProcessesExcusesOnlyTheEventsThatANodeWasSending(t *testing.T) {
+	for via, excused := range map[string]bool{"http": true, "go": false} {
+		s := newStory()
+		s.at("after 2").Via, s.at("audit").Reads[7].Value = via, 1
+		s.Faults[0].Majority = true
+		if report := Judge(&s.History); (report.Err() == nil) != excused {
+			t.Errorf("a pending event that was sent by %s is lost: %v", via, report.Err())
+		}
 	}
 }

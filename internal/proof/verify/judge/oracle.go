@@ -55,7 +55,7 @@ type oracleReading struct {
 	answer, widest *oracle.Answer
 }
 
-// toOracle leaves out whether the answer is flagged: none of a run may be, so a flag excuses nothing.
+// toOracle leaves out whether the answer is flagged: only events that were never acknowledged may cause a flag, so it excuses nothing.
 func (j *judge) toOracle(r reading, spec *workload.Object) oracleReading {
 	q := &oracle.Question{Spec: spec, Window: r.Window, Last: r.Last, AboutMember: r.Member != "", Member: j.number(r.Member)}
 	a := &oracle.Answer{Value: r.Value, From: r.FromMs, At: r.AtMs}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/oracle"
 	"github.com/latelydb/lately/internal/proof/verify/history"
 	"github.com/latelydb/lately/internal/proof/workload"
 )
@@ -15,6 +16,10 @@ const (
 	latenessDoubt = time.Second
 	// raceSpan is within the time for which a primary counts a check's event, whatever becomes of the write.
 	raceSpan = 1500 * time.Millisecond
+	// triesFor is a little less than the time for which a sender tries an event that its primaries have taken.
+	triesFor = 25 * time.Second
+	// settleTime is how long a pending event may take to be saved or flagged, once its sender and its shards are well.
+	settleTime = 2 * time.Second
 )
 
 // provisional reports whether the answer may count events that are never saved, so that no other answer is bound by it.
@@ -35,8 +40,19 @@ func (j *judge) perhapsOnTime(u *update) bool {
 	return j.WallMs(u.sent-doubt-lateLimit) <= u.TimeMs && u.TimeMs <= j.WallMs(u.sent+doubt+earlyLimit)
 }
 
-// judgeRacingAfter checks that, of the checks that save after on one card and that one primary answers in one epoch, the
-// k-th sees at least k events beyond those that were acknowledged before.
+// judgeMayMiss checks that only answers that count pending events say that they may miss some, and that other copies' all do.
+func (j *judge) judgeMayMiss(r reading) {
+	if r.MayMiss {
+		j.Seen["answers that may miss concurrent attempts"]++
+		j.expect(WellFormed, r.provisional(), func() string { return j.describe(r) + " may miss concurrent attempts, though it counts none" })
+	}
+	if j.GuardsPending && r.provisional() && r.Role == history.RoleQuorum {
+		j.expect(Bursts, r.MayMiss, func() string { return j.describe(r) + " doesn't say that it may miss concurrent attempts" })
+	}
+}
+
+// judgeRacingAfter checks that, of the checks that save after on one card, the k-th sees at least k events beyond those that
+// were acknowledged before. That holds of one primary's answers in one epoch, and of all that don't say that they may miss some.
 func (j *judge) judgeRacingAfter(l *entityHistory, spec *workload.Object, totals []reading) {
 	type racer struct {
 		reading
@@ -52,23 +68,88 @@ func (j *judge) judgeRacingAfter(l *entityHistory, spec *workload.Object, totals
 	}
 	slices.SortFunc(racers, func(a, b racer) int { return cmp.Compare(a.Value, b.Value) })
 	for _, first := range racers {
-		start, least := first.call.Start, int64(0)
+		start, acknowledged := first.call.Start, int64(0)
 		for _, u := range l.updates {
 			if u.acked < start && spec.Takes(u.restated) {
+				acknowledged++
+			}
+		}
+		judgeRace := func(with string, takesPart func(racer) bool) {
+			least := acknowledged
+			for _, r := range racers {
+				if !takesPart(r) || r.call.Start < start || r.call.End > start+raceSpan || r.own.acked < start {
+					continue
+				}
 				least++
+				if r.Epoch != first.Epoch {
+					j.Seen["races of checks that save after, across epochs"]++
+				} else if r.own != first.own {
+					j.Seen["races of checks that save after"]++
+				}
+				j.expect(Bursts, r.Value >= least, func() string {
+					return fmt.Sprintf("%s: with the checks that raced it %s, it should have seen %d", j.describe(r.reading), with, least)
+				})
 			}
 		}
-		for _, r := range racers {
-			if r.Epoch != first.Epoch || r.call.Start < start || r.call.End > start+raceSpan || r.own.acked < start {
-				continue
-			}
-			least++
-			if r.own != first.own {
-				j.Seen["races of checks that save after"]++
-			}
-			j.expect(Fresh, r.Value >= least, func() string {
-				return fmt.Sprintf("%s: with the checks that raced it in its epoch, it should have seen %d", j.describe(r.reading), least)
-			})
+		judgeRace("in its epoch", func(r racer) bool { return r.Epoch == first.Epoch })
+		if j.GuardsPending && !first.MayMiss {
+			judgeRace("in any epoch", func(r racer) bool { return !r.MayMiss })
 		}
+	}
+}
+
+// pendingSince returns when a check was first told that its event is pending, if from then on the event must come to count.
+// It need not if it might turn too late or too early, or if more than one process failed while a node was its sender.
+func (j *judge) pendingSince(e *history.Event, tries []attempt) history.Instant {
+	since := never
+	for _, t := range tries {
+		const retried = 2 * triesFor
+		onTime := j.WallMs(t.call.End+retried-lateLimit) < e.TimeMs && e.TimeMs < j.WallMs(t.call.Start-clockTolerance+earlyLimit)
+		senderMayBeLost := t.call.Via == "http" && slices.ContainsFunc(j.History.Faults, func(f history.Fault) bool {
+			return f.Majority && f.Start <= t.call.End+settleTime && t.call.Start <= f.End
+		})
+		acknowledged := slices.ContainsFunc(tries, func(other attempt) bool { return other.Acknowledged() })
+		if t.Status == history.Pending && onTime && (acknowledged || j.GuardsPending && !senderMayBeLost) {
+			since = min(since, t.call.End)
+		}
+	}
+	return since
+}
+
+// flaggableSince returns when a sender may first have given an event up.
+func flaggableSince(tries []attempt) history.Instant {
+	since := never
+	for _, t := range tries {
+		switch {
+		case !t.call.SaveAfter || !t.Open():
+		case t.Status == history.Pending && t.call.Only == "":
+			since = min(since, t.call.Start+triesFor)
+		default:
+			since = min(since, t.call.Start)
+		}
+	}
+	return since
+}
+
+// mayLackAnEvent reports whether a reading may be incomplete, because of an event that was given up and not saved since.
+func (l *entityHistory) mayLackAnEvent(r reading) bool {
+	return slices.ContainsFunc(l.updates, func(u *update) bool { return u.flaggable < r.call.End && u.acked >= r.owed() })
+}
+
+// judgePending checks that the audit counts every event that was called pending, unless it says that it is incomplete.
+func (j *judge) judgePending(l *entityHistory, spec *workload.Object, readings []reading) {
+	if !slices.ContainsFunc(l.updates, func(u *update) bool { return u.pending != never }) {
+		return
+	}
+	audits := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.call.Purpose != history.Audit || r.Incomplete })
+	dueAt := func(u *update) history.Instant {
+		if u.pending == never {
+			return u.acked
+		}
+		return min(u.acked, u.pending+settleTime)
+	}
+	for r, object := range l.replay(oracle.Acknowledged, dueAt, spec, audits) {
+		q := j.toOracle(r, spec)
+		j.expectNil(PendingCounts, r, object.AtLeast(q.Question, nil, q.answer))
 	}
 }

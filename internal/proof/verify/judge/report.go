@@ -9,20 +9,23 @@ import (
 // Promise is one thing that a history is judged against.
 type Promise int
 
-// The five promises, and two conditions without which they would be hollow.
+// The five promises, the two of a check that saves after, and two conditions without which they would be hollow.
 const (
 	Durable Promise = iota
 	Once
 	Fresh
 	Fenced
 	Late
+	Bursts
+	PendingCounts
 	WellFormed
 	Recovers
 	promiseCount
 )
 
 var promiseNames = [promiseCount]string{
-	"Saved means durable", "Once", "Fresh", "Fenced", "Late is explicit", "Well-formed replies", "Recovers by itself",
+	"Saved means durable", "Once", "Fresh", "Fenced", "Late is explicit", "Bursts are stopped", "Pending events count",
+	"Well-formed replies", "Recovers by itself",
 }
 
 func (p Promise) String() string { return promiseNames[p] }

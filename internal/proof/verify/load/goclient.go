@@ -135,7 +135,7 @@ func goQuestions(questions []history.Question) []lately.Question {
 
 func goRead(q history.Question, a *lately.Answer) history.Read {
 	read := history.Read{
-		Question: q, Value: a.Value, FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
+		Question: q, Value: a.Value, FromMs: a.From.UnixMilli(), Incomplete: !a.Complete, MayMiss: a.Served.MayMissConcurrent,
 		Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
 		Position: a.Served.Position, StalenessMs: a.Served.Staleness.Milliseconds(), StreamLagMs: a.Served.StreamLag.Milliseconds(),
 	}

@@ -59,6 +59,7 @@ type (
 			Shard           int
 			Epoch, Position uint64
 			StalenessMs     int64 `json:"staleness_ms"`
+			MayMiss         bool  `json:"may_miss_concurrent"`
 		}
 	}
 )
@@ -202,7 +203,7 @@ func readReply(r *request, status int, body []byte, call *history.Call) error {
 		read := history.Read{
 			Question: r.questions[i], Value: a.Value, Items: historyItems(a.Items), FromMs: a.From.UnixMilli(), Incomplete: !a.Complete,
 			Role: a.Served.Role, Node: a.Served.Node, Shard: a.Served.Shard, Epoch: a.Served.Epoch,
-			Position: a.Served.Position, StalenessMs: a.Served.StalenessMs,
+			Position: a.Served.Position, StalenessMs: a.Served.StalenessMs, MayMiss: a.Served.MayMiss,
 		}
 		call.Reads = append(call.Reads, read)
 	}

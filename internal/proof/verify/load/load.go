@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -64,7 +65,10 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 	}
 	dialing, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	client, err := lately.Dial(dialing, lately.Config{Addrs: addrs, Token: options.Token, TLS: options.TLS})
+	client, err := lately.Dial(dialing, lately.Config{
+		Addrs: addrs, Token: options.Token, TLS: options.TLS,
+		Logger: slog.New(slog.DiscardHandler), // the record has each event that is given up
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +138,10 @@ func (l *Load) Finish(ctx context.Context) *history.History {
 	l.audit(ctx)
 	l.close()
 	return &history.History{
-		Header: history.Header{Format: history.Format, Seed: l.options.Seed, Start: l.start, HedgesWon: int(l.client.Stats().HedgesWon)},
+		Header: history.Header{
+			Format: history.Format, Seed: l.options.Seed, Start: l.start, HedgesWon: int(l.client.Stats().HedgesWon),
+			GuardsPending: l.options.Map.Rules >= codec.RulesV3,
+		},
 		Events: l.events,
 		Calls:  l.calls,
 	}

@@ -51,6 +51,7 @@ type httpValues struct {
 	Incomplete  map[string]string
 	At          time.Time
 	StalenessMs int64 `json:"staleness_ms"`
+	MayMiss     bool  `json:"may_miss_concurrent"`
 }
 
 func (v *httpValues) reads(questions []history.Question) ([]history.Read, error) {
@@ -70,7 +71,7 @@ func (v *httpValues) reads(questions []history.Question) ([]history.Read, error)
 		}
 		reads[i] = history.Read{
 			Question: questions[i], Items: historyItems(items), AtMs: v.At.UnixMilli(),
-			Incomplete: v.Incomplete[name] != "", StalenessMs: v.StalenessMs,
+			Incomplete: v.Incomplete[name] != "", StalenessMs: v.StalenessMs, MayMiss: v.MayMiss,
 		}
 		if value != nil {
 			reads[i].Value = *value

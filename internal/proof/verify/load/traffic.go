@@ -17,7 +17,7 @@ const (
 	maxRetryDelay = 20 * time.Second
 )
 
-// retry is a write to be sent again.
+// retry is a write to be sent later, and usually not for the first time.
 type retry struct {
 	due history.Instant
 	history.Write
@@ -101,10 +101,11 @@ func (l *Load) askAndSaveAfter(r *request) {
 	l.ask(r, l.events[r.writes[0].Event])
 }
 
-// race starts a burst of checks that bring payments with one card, each on a route of its own.
+// race starts a burst of checks that bring payments with one card, each on a route of its own. Half of them start
+// at once. The others follow over a second, so that some bursts span a handover or an election.
 func (l *Load) race(nodes []Node, card string) {
-	const burst = 4
-	for range burst {
+	const halfBurst = 4
+	for range halfBurst {
 		r, e := l.route(nodes), l.population.payment()
 		e.Card = card
 		if l.inFlight[r.routeKey()] < maxInFlight {
@@ -112,6 +113,10 @@ func (l *Load) race(nodes []Node, card string) {
 			l.askAndSaveAfter(r)
 			l.launch(r)
 		}
+		e = l.population.payment()
+		e.Card = card
+		due := l.Now() + time.Duration(l.rand.Int64N(int64(time.Second)))
+		l.retries = append(l.retries, retry{due: due, Write: l.addEvent(e, 0), byCheck: true})
 	}
 }
 
