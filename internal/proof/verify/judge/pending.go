@@ -122,7 +122,7 @@ func flaggableSince(tries []attempt) history.Instant {
 	for _, t := range tries {
 		switch {
 		case !t.call.SaveAfter || !t.Open():
-		case t.Status == history.Pending && t.call.Only == "":
+		case t.Status == history.Pending:
 			since = min(since, t.call.Start+triesFor)
 		default:
 			since = min(since, t.call.Start)

@@ -98,8 +98,9 @@ func noteResult(w *history.Write, result lately.Result) {
 }
 
 // awaitResult returns the callback that records the final result of a check's event, as a call that began with the check.
+// Even if the check was for one node, the event may have been saved at another.
 func (l *Load) awaitResult(check *history.Call) func(lately.Result) {
-	call := history.Call{Via: check.Via, Only: check.Only, Start: check.Start, Writes: slices.Clone(check.Writes)}
+	call := history.Call{Via: check.Via, Start: check.Start, Writes: slices.Clone(check.Writes)}
 	l.running.Add(1)
 	return func(result lately.Result) {
 		defer l.running.Done()
