@@ -21,6 +21,9 @@ The first version wanted five late heartbeats in a row. When a whole cluster bec
 | 5 | 23 of 4,000 |
 | **7** | 1 of 4,000 |
 
+That rate still failed a test of 200 onsets after one change in twenty. So a peer now stands out only if its shortest round trip is also longer than
+the others' longest. That took 12,000 onsets from 5 false alarms to 1.
+
 In the simulator, a node whose messages are 8 ms late leads nothing after a second. Nothing moves during an upgrade, since a node of the first release would
 hand the shards straight back.
 

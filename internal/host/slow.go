@@ -14,7 +14,7 @@ import (
 // everywhere, makes no node slow. journal/slow-nodes.md has the measurements behind the numbers.
 const (
 	// A peer stands out if each of its last slowSamples round trips took slowFactor times as long as is usual for
-	// the other peers, and slowMargin more.
+	// the other peers, and slowMargin more. None of their recent round trips may have been as long.
 	slowSamples, slowFactor, slowMargin = 7, 2, 2 * time.Millisecond
 	// A node stays slow for a probation after its peers last said so. That doubles with each relapse, which is a
 	// new slow period within maxProbation of the last one's end.
@@ -43,6 +43,8 @@ func (r *roundTrips) add(sentAt replica.Instant, roundTrip time.Duration) {
 // shortest is zero until there are enough samples.
 func (r *roundTrips) shortest() time.Duration { return slices.Min(r.last[:]) }
 
+func (r *roundTrips) longest() time.Duration { return slices.Max(r.last[:]) }
+
 // usual errs on the long side. The average is steady, but lags when the whole cluster has just become slow.
 func (r *roundTrips) usual() time.Duration {
 	var sum time.Duration
@@ -67,7 +69,7 @@ func (h *Host) standsOut(p *peer, roundTrip time.Duration) bool {
 			continue
 		}
 		others++
-		if roundTrip > slowFactor*other.roundTrips.usual()+slowMargin {
+		if roundTrip > max(slowFactor*other.roundTrips.usual()+slowMargin, other.roundTrips.longest()) {
 			faster++
 		}
 	}
