@@ -1,8 +1,9 @@
 # Hedged reads
 
-**Decision.** When a primary is slow to answer a read, the client also asks both of the shard's other copies. Each first applies all that it has
-fsynced, and the later of the two answers has every acknowledged write. The delay follows the client's own round trips, and hedges come out of
-a budget. The numbers are in [package flow](../internal/flow/limits.go).
+**Decision.** When a primary is slow to answer a read, the client also sends it to one secondary, as a quorum read. The delay follows the client's
+own round trips, and hedges come out of a budget. The numbers are in [package flow](../internal/flow/limits.go).
+
+The second release hedged with *pair reads*, which this page compares and measures. [They have been removed](#why-pair-reads-went).
 
 ## The problem
 
@@ -17,7 +18,7 @@ rejected hedging every slow read, because it would double the load just when the
 | One secondary | It may lack an acknowledged write, so the answer would be weaker than the one that it replaces. |
 | The quorum read that serves a failover | It is fresh, but the secondaries first level their logs, which takes a further round trip. |
 | A secondary that holds a read lease | One request in place of two, a caller could stay in its zone, and a hot merchant's reads would spread. But every write then waits for the slowest copy until its lease is taken back, so one slow machine would hold up the writes of three times as many shards. |
-| **Both secondaries, each by itself** | Chosen. Every committed entry is on the disk of one of any two voters of three. It needs no lease and no clock, and no write waits for it. |
+| **Both secondaries, each by itself: a pair read** | Chosen then. Each applies all that it has fsynced and answers a *half*, and the client takes the later one. Every committed entry is on the disk of one of any two voters of three. It needs no lease and no clock, and no write waits for it. |
 
 These were compared by reasoning, and only the last was built for hedging. It needs both other zones, so it can neither keep a caller in its own nor spread a hot entity's reads.
 
@@ -58,5 +59,14 @@ On 24 machines of two cores, with the `bulk` callers at 15,000 checks a second, 
 The gain is in the far tail, and single runs don't establish one as small as that in the p99. `lately bench --scenario slow-node`, with and without
 `--hedge=false`, compares the two beside a node that is slowed on purpose.
 
-`TestHedging` plays the rule against made-up round trips, and the simulator's `TestPairRead...` scripts cover its safety. `lately verify` has a fault
-that slows a primary and also cuts it from one secondary, so that one half of each hedge lacks acknowledged writes.
+`TestHedging` plays the rule against made-up round trips. `lately verify` has a fault that slows a primary and also cuts it from one secondary,
+so that this secondary lacks acknowledged writes when a hedge reaches it.
+
+## Why pair reads went
+
+They were a second way for other copies to answer, beside the quorum read that a failover needs anyway. They saved one round trip between the
+secondaries, and cost a message to each secondary after every fsync of a primary, a second rule by which an entry commits, 10 rules in the model and
+18 guards in the simulator. The gain above is too small to establish, and no run on a fleet showed any. The two kinds of hedge were not measured against each other.
+
+During a rolling upgrade, a node drops the notices of an older primary. An older secondary that gets none commits on the primary's word, as it
+did whenever a notice was lost, so its halves wait longer and stay right. A node answers an older client's request for a half with a whole quorum read.

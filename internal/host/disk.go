@@ -58,14 +58,11 @@ func (h *Host) releaseDurable() {
 	d, n := &h.disk, 0
 	for ; n < len(d.held) && d.held[n].until <= d.synced; n++ {
 		m := d.held[n].message
-		g := h.group(m.Group)
 		if m.To != h.self {
 			h.send(m)
-		} else if g != nil {
+		} else if g := h.group(m.Group); g != nil {
 			g.copy.Step(&m)
-		}
-		if g != nil {
-			h.touch(g) // pair reads must learn of the fsync before any peer does
+			h.touch(g)
 		}
 	}
 	if n > 0 {

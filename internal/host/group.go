@@ -47,7 +47,6 @@ type group struct {
 	schemaEpoch   replica.Epoch
 	schemaVersion uint64
 	rules         shardRules
-	pairing       pairing
 	succession    pendingSuccession
 
 	checkpoint store.Checkpoint
@@ -122,7 +121,6 @@ func (h *Host) drop(g *group) {
 	h.disk.held = slices.DeleteFunc(h.disk.held, func(m heldMessage) bool { return m.message.Group == g.id })
 	slot, _ := h.readPath.slot(g.id)
 	h.byID[slot], h.groups = nil, slices.Delete(h.groups, h.findGroup(g.id), h.findGroup(g.id)+1)
-	h.readPath.settled[slot].Store(0)
 	h.readPath.views[slot].Store(nil)
 	h.out.Changed = append(h.out.Changed, g.id)
 }
@@ -153,7 +151,6 @@ func (h *Host) flushGroup(g *group) {
 	}
 	g.copy.Evict()
 	h.publish(g)
-	h.publishSettled(g)
 	h.sendTransfer(g)
 	if len(g.proposals) > 0 && (!g.view.Leads || g.view.Epoch != g.proposals[0].at.Epoch) {
 		g.abandon(g.view.Epoch)

@@ -135,6 +135,9 @@ func (h *Host) Receive(f *Frame) {
 }
 
 func (h *Host) deliver(m *replica.Message) {
+	if m.Kind == replica.Notice {
+		return
+	}
 	g := h.group(m.Group)
 	if g == nil {
 		g = h.deliverToNoCopy(m)
@@ -145,7 +148,7 @@ func (h *Host) deliver(m *replica.Message) {
 	g = h.inLineage(g, m.Epoch)
 	g.copy.Step(m)
 	h.touch(g)
-	if m.Kind != replica.Append && m.Kind != replica.Ack && m.Kind != replica.Notice {
+	if m.Kind != replica.Append && m.Kind != replica.Ack {
 		h.tickSoon()
 		h.requestSync()
 	}

@@ -26,7 +26,6 @@ func (h *Host) Prefetch(count int, groupOf func(i int) shardmap.ShardID) {
 	for _, g := range groups {
 		arena.PrefetchValue(g.view, int(unsafe.Sizeof(*g.view)))
 		arena.PrefetchValue(g.task, int(unsafe.Sizeof(*g.task)))
-		arena.PrefetchValue(unsafe.SliceData(g.pairing.incarnations), 1)
 	}
 	for depth := range replica.PrefetchDepth + 1 {
 		for _, g := range groups {

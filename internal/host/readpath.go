@@ -27,8 +27,6 @@ type View struct {
 	StampAhead bool
 	// Rules are those that the shard has applied, as far as the map has called for them.
 	Rules codec.Rules
-	// MembershipDigest is set if the copy may answer half of a pair read.
-	MembershipDigest uint64
 	// SchemaVersion, of a serving primary, is the one that the shard has applied, as far as the map has called for it.
 	SchemaVersion uint32
 	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
@@ -38,9 +36,8 @@ type View struct {
 // ReadPath decides whether a copy may answer. It is safe for concurrent use, and takes a lock only for what is pending.
 type ReadPath struct {
 	views         []atomic.Pointer[View]
-	refusingUntil []atomic.Int64  // a replica.Instant for each view
-	pending       []pendingList   // by shard
-	settled       []atomic.Uint64 // each view's MembershipDigest, while the copy has applied all that it has fsynced
+	refusingUntil []atomic.Int64 // a replica.Instant for each view
+	pending       []pendingList  // by shard
 	skew          atomic.Int64
 	restoring     atomic.Bool
 	schemaVersion atomic.Uint32 // the newest that the map or a shard has shown
@@ -55,7 +52,6 @@ func NewReadPath(shards int) *ReadPath {
 	for i := range rp.pending {
 		rp.pending[i].schemaVersion, rp.pending[i].kept.budget = &rp.schemaVersion, &rp.keptBudget
 	}
-	rp.settled = make([]atomic.Uint64, shards+1)
 	rp.skew.Store(inDoubt)
 	return rp
 }
@@ -84,7 +80,7 @@ func (rp *ReadPath) View(id shardmap.ShardID) *View {
 func (h *Host) publish(g *group) {
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
-	v.Room, v.MembershipDigest = h.roomOf(g), h.pairDigest(g)
+	v.Room = h.roomOf(g)
 	v.SchemaVersion = h.appliedSchema(g, &v)
 	v.MayMissUntil = h.mayMissUntil(g, &v)
 	v.Writes = h.refusal(g, &v)
@@ -152,7 +148,6 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 	}
 	// Freshness and tickets speak of what was applied when the view was
 	// published, so the view is loaded before the state is read.
-	settled := rp.settledUnder(r)
 	v := rp.View(r.Shard)
 	if v == nil || v.Machine.Shard == nil {
 		return reply, Reply
@@ -168,14 +163,6 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 		reply.Role = wire.RoleSecondary
 	case r.Mode == wire.Secondary:
 		return refuse(wire.TooStale, "this copy has not caught up", Reply)
-	case r.Mode == wire.Half && v.MembershipDigest == 0:
-		return refuse(wire.Unavailable, "this copy is not one of three voters that are caught up", Reply)
-	case r.Mode == wire.Half && (settled == v.MembershipDigest || ticket != 0 && v.Reached >= ticket):
-		reply.Role, reply.Membership = wire.RoleHalf, v.MembershipDigest
-	case r.Mode == wire.Half && ticket == 0:
-		return reply, AskTicket
-	case r.Mode == wire.Half:
-		return refuse(wire.Unavailable, "this copy has entries that it doesn't know to be committed", Hold)
 	case ticket != 0 && v.Confirmed >= ticket:
 		reply.Role = wire.RoleQuorum
 	case v.InterimUntil != 0 && len(r.Query) > 0 && r.Mode != wire.PrimaryOnly:
@@ -217,7 +204,7 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 		return refuse(wire.Unavailable, Restoring.String(), Reply)
 	case errors.Is(err, engine.ErrWrongSchema):
 		return refuse(wire.WrongSchema, err.Error(), Reply)
-	case err != nil && r.Mode != wire.Half && errors.As(err, new(engine.NeedsRoom)): // no hedge is worth a large answer
+	case err != nil && errors.As(err, new(engine.NeedsRoom)):
 		return refuse(wire.Overloaded, "the answer is large", Large)
 	case errors.Is(err, engine.ErrInvalid):
 		return refuse(wire.Invalid, err.Error(), Reply)
@@ -235,16 +222,13 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 	return reply, Reply
 }
 
-// TicketFor starts what a read that has arrived must wait for. The ticket is zero if the copy is gone.
-func (h *Host) TicketFor(id shardmap.ShardID, mode wire.Mode) replica.Ticket {
+// TicketFor starts the quorum round that a read which has arrived must wait for. The ticket is zero if the copy is gone.
+func (h *Host) TicketFor(id shardmap.ShardID) replica.Ticket {
 	g := h.group(id)
 	if g == nil {
 		return 0
 	}
 	h.touch(g)
-	if mode == wire.Half {
-		return g.copy.AwaitSynced()
-	}
 	h.tickSoon()
 	return g.copy.AskQuorum()
 }

@@ -45,14 +45,13 @@ type Copy struct {
 	incoming  incomingHandover
 	handed    handover
 
-	lead      *leadership // nil unless primary
-	recovery  *recovery   // nil once trusted
-	deposit   deposit
-	held      heldReceipt
-	removal   removal
-	election  election
-	quorum    quorumReads
-	pairReads pairReads
+	lead     *leadership // nil unless primary
+	recovery *recovery   // nil once trusted
+	deposit  deposit
+	held     heldReceipt
+	removal  removal
+	election election
+	quorum   quorumReads
 }
 
 // New starts a copy as a secondary.
@@ -139,8 +138,6 @@ func (c *Copy) stepInEpoch(m *Message) {
 		c.onLevel(m)
 	case LevelReply:
 		c.onLevelReply(m)
-	case Notice:
-		c.onNotice(m)
 	}
 }
 
@@ -232,9 +229,6 @@ func (c *Copy) onStored(end Position) {
 	c.stored = max(c.stored, end.Index)
 	if c.lead != nil {
 		c.advanceCommit()
-		c.giveNotice()
-	} else {
-		c.commitNoticed()
 	}
 	c.tryTrust()
 	c.commitLevelled()

@@ -40,7 +40,7 @@ const (
 	// Deposit leaves the receipt Token, for the voters that were named at Prev. DepositReply echoes Token.
 	Deposit
 	DepositReply
-	// Notice says that the primary's log is fsynced up to End.
+	// Notice comes only from a primary of version 2, after each of its fsyncs. It was a hint, and the host drops it.
 	Notice
 	// Stored is a copy's note to itself that its log is fsynced up to End.
 	Stored

@@ -1,6 +1,6 @@
 package replica
 
-// Ticket is what a held read waits for: a round of quorum reads, or the index that half of a pair read needs.
+// Ticket is the number of the round of quorum reads that a held read waits for.
 type Ticket uint64
 
 // quorumReads lets a secondary answer with every acknowledged write while the
@@ -151,6 +151,16 @@ func (c *Copy) onLevelReply(m *Message) {
 	}
 	q.level = m.End.Index
 	c.commitLevelled()
+}
+
+// isMajorityWith reports whether this copy and the other are a majority of every membership that may be in force.
+func (c *Copy) isMajorityWith(other NodeID) bool {
+	for _, r := range c.log.membershipsFrom(c.commit) {
+		if !r.has(c.self) || !r.has(other) || r.majority() > 2 {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Copy) commitLevelled() {

@@ -8,7 +8,7 @@
 //     committed in an earlier epoch (election.go).
 //  2. An entry is committed once it, or a later entry, is fsynced on a majority
 //     of trusted voters during the epoch that the later entry bears (lead.go,
-//     quorum.go, pairread.go). Only committed entries are applied.
+//     quorum.go). Only committed entries are applied.
 //  3. No epoch begins while an earlier primary's lease runs (lease.go), and
 //     nothing commits while either side of a handover answers (succession.go).
 //  4. A copy that may have forgotten a vote or an acknowledgement counts toward

@@ -17,15 +17,12 @@ type View struct {
 	FreshAsOf Instant
 	// Confirmed is the last quorum round whose entries are applied.
 	Confirmed Ticket
-	// Reached is how far the copy has applied, as far as pair reads have waited for it.
-	Reached Ticket
-	Trusted bool
+	Trusted   bool
 }
 
 // View returns the copy's present view.
 func (c *Copy) View() View {
 	v := View{Epoch: c.ballot.Epoch, Primary: c.primary, Leads: c.lead != nil, Standing: c.election.votes != nil, Trusted: c.trusted()}
-	v.Reached = Ticket(min(c.applied, c.pairReads.awaited))
 	if v.Primary == 0 {
 		v.Primary = c.election.expected
 	}

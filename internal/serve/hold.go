@@ -97,7 +97,7 @@ func (h *heldReads) takeTickets(from *host.Host, metrics Metrics) {
 	defer h.mu.Unlock()
 	h.needTickets.Store(false)
 	for _, r := range h.asking {
-		r.ticket, r.needsTicket = from.TicketFor(r.Shard, r.Mode), false
+		r.ticket, r.needsTicket = from.TicketFor(r.Shard), false
 		metrics.AskedQuorum()
 	}
 	h.asking = slices.Delete(h.asking, 0, len(h.asking))

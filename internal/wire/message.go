@@ -27,8 +27,6 @@ const (
 	Secondary
 	// PrimaryOnly is Primary, but lets no copy stand in during a handover. It takes RulesV2.
 	PrimaryOnly
-	// Half asks for all that the copy has fsynced. Two such answers make one (see JoinHalves). It takes RulesV2.
-	Half
 )
 
 // Role says what kind of copy answered.
@@ -39,8 +37,6 @@ const (
 	RolePrimary Role = iota
 	RoleQuorum
 	RoleSecondary
-	// RoleHalf answers only a read of mode Half, and is no answer by itself.
-	RoleHalf
 )
 
 // These share the role's byte.
@@ -52,7 +48,7 @@ const (
 	roleBits = mayMissBit - 1
 )
 
-var roleNames = [...]string{"primary", "quorum", "secondary", "half"}
+var roleNames = [...]string{"primary", "quorum", "secondary"}
 
 func (r Role) String() string { return name(roleNames[:], "role", byte(r)) }
 
@@ -129,9 +125,7 @@ type Reply struct {
 	// MayMissConcurrent, of an answer that counts pending events, says that another copy may have counted some that this
 	// one doesn't know. It is sent only to a client that knows RulesV3.
 	MayMissConcurrent bool
-	// Membership, with RoleHalf, stands for the voters as the copy knows them.
-	Membership uint64
-	Body       []byte // if OK, the answer or one outcome an update; else a message for people
+	Body              []byte // if OK, the answer or one outcome an update; else a message for people
 }
 
 // AppendReply appends a whole frame.
@@ -159,15 +153,12 @@ func AppendReply(dst []byte, r Reply) []byte {
 	if r.StreamLagMs != 0 {
 		dst = binary.AppendUvarint(dst, r.StreamLagMs)
 	}
-	if r.Role == RoleHalf {
-		dst = binary.AppendUvarint(dst, r.Membership)
-	}
 	return EndFrame(append(dst, r.Body...), start)
 }
 
 // ParseReply decodes a message from Reader.Next. Body is a view of it.
 func ParseReply(message []byte) (Reply, error) {
-	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&roleBits) > RoleHalf {
+	if len(message) < 2 || Status(message[0]) > Forbidden || Role(message[1]&roleBits) > RoleSecondary {
 		return Reply{}, ErrMalformed
 	}
 	d := varint.NewReader(message[2:])
@@ -184,9 +175,6 @@ func ParseReply(message []byte) (Reply, error) {
 	}
 	if message[1]&streamLagBit != 0 {
 		r.StreamLagMs = d.Uvarint()
-	}
-	if r.Role == RoleHalf {
-		r.Membership = d.Uvarint()
 	}
 	if d.Failed() {
 		return Reply{}, ErrMalformed

@@ -14,7 +14,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
-// slowPrimary is a client's network. It delays what one node sends, and counts the halves that the others decline.
+// slowPrimary is a client's network. It delays what one node sends, and counts the hedges that the others decline.
 type slowPrimary struct {
 	addr     string
 	delaying atomic.Bool
@@ -44,7 +44,7 @@ func (c *slowPrimaryConn) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// Imports make every node busy. So the secondaries decline the halves of hedged reads, and the check of a card that is
+// Imports make every node busy. So the secondaries decline hedged reads, and the check of a card that is
 // paying must wait for its slow primary.
 func TestACheckIsAnsweredRightlyWhenABusyNodeDeclinesItsHedge(t *testing.T) {
 	t.Parallel()
@@ -101,7 +101,7 @@ func TestACheckIsAnsweredRightlyWhenABusyNodeDeclinesItsHedge(t *testing.T) {
 			network.delaying.Store(true) // now that it is connected
 		}
 	}
-	eventually(t, "busy nodes to decline halves", waitTimeout, func() bool {
+	eventually(t, "busy nodes to decline hedges", waitTimeout, func() bool {
 		checkWithNewClient()
 		return network.declined.Load() >= enough || t.Failed()
 	})

@@ -125,7 +125,7 @@ func (r *run) learnCommit(n node, index uint8) {
 	c := &r.copies[n]
 	before := c.commit
 	r.commit(n, index)
-	if !r.QuorumReads && !r.PairReads {
+	if !r.QuorumReads {
 		c.commit = before
 	}
 }

@@ -122,26 +122,5 @@ const (
 	// QuorumIsMajority: the two are a majority of the voters.
 	QuorumIsMajority
 
-	// NoticeAfterSync: a primary gives notice only of entries that it has fsynced.
-	NoticeAfterSync
-	// NoticeOwnSync: a secondary commits on that notice only what it has fsynced too.
-	NoticeOwnSync
-	// NoticeOwnEpoch: and only up to an entry of their epoch.
-	NoticeOwnEpoch
-	// NoticeTrusted: and only if it is trusted.
-	NoticeTrusted
-	// NoticeIsMajority: and only if the two are a majority of the voters.
-	NoticeIsMajority
-	// PairAppliesStored: a copy answers half of a pair read once it has applied as much as it had fsynced.
-	PairAppliesStored
-	// PairTrusted: it is trusted.
-	PairTrusted
-	// PairAreVoters: it is a voter, as of what it has applied.
-	PairAreVoters
-	// PairIsMajority: two of those voters are a majority.
-	PairIsMajority
-	// PairSameVoters: both halves name the same membership.
-	PairSameVoters
-
 	endOfGuards
 )

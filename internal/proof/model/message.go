@@ -17,14 +17,12 @@ const (
 	level
 	levelReply
 	deposit
-	synced
 )
 
 var kindNames = [...]string{
 	appendEntries: "entries", ack: "acknowledgement", vote: "request for a vote", voteReply: "vote",
 	heartbeat: "heartbeat", support: "answer to a heartbeat", release: "release",
 	probe: "probe", probeReply: "reply to a probe", level: "quorum request", levelReply: "quorum reply", deposit: "receipt",
-	synced: "notice of an fsync",
 }
 
 // message carries the sender's whole log where the product sends a part of it,
@@ -137,8 +135,6 @@ func (r *run) receive(m message) {
 		r.onLevel(m)
 	case levelReply:
 		r.onLevelReply(m)
-	case synced:
-		r.onSynced(m)
 	}
 }
 

@@ -29,7 +29,6 @@ var scenarios = []struct {
 	{"a receipt and its old disk", false, three(Bounds{Epochs: 2, Entries: 2, Stops: 1, Losses: 1, OnlyStoppedDisk: true})},
 	{"membership", false, four(Bounds{Epochs: 2, Entries: 3, Changes: 2})},
 	{"quorum reads", false, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, QuorumReads: true})},
-	{"pair reads", false, three(Bounds{Epochs: 2, Entries: 3, Crashes: 1, PairReads: true})},
 
 	{"more elections", true, three(Bounds{Epochs: 4, Entries: 4, Crashes: 1})},
 	{"elections with a delay", true, three(Bounds{Epochs: 3, Entries: 3, Crashes: 1, Delays: 1})},
@@ -63,14 +62,6 @@ var scenarios = []struct {
 	{"membership with quorum reads", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, QuorumReads: true})},
 	{"quorum reads with a delay", true, three(Bounds{Epochs: 3, Entries: 3, Delays: 1, QuorumReads: true})},
 	{"quorum reads with a lost disk", true, three(Bounds{Epochs: 3, Entries: 3, Losses: 1, QuorumReads: true})},
-	{"pair reads with a delay", true, three(Bounds{Epochs: 2, Entries: 3, Delays: 1, PairReads: true})},
-	{"pair reads with more elections", true, three(Bounds{Epochs: 4, Entries: 3, PairReads: true})},
-	{"pair reads with a lost disk", true, three(Bounds{Epochs: 2, Entries: 3, Losses: 1, PairReads: true})},
-	{"pair reads with a lost disk and a delay", true, three(Bounds{Epochs: 2, Entries: 2, Losses: 1, Delays: 1, PairReads: true})},
-	{"pair reads with leases", true, three(Bounds{Epochs: 2, Entries: 3, Leases: true, PairReads: true})},
-	{"pair reads with membership", true, four(Bounds{Epochs: 2, Entries: 3, Changes: 2, PairReads: true})},
-	{"pair reads with more changes", true, four(Bounds{Fewest: 2, Epochs: 1, Entries: 5, Changes: 3, PairReads: true})},
-	{"pair reads with two voters", true, three(Bounds{Fewest: 2, Epochs: 2, Entries: 3, Changes: 2, Losses: 1, PairReads: true})},
 }
 
 func TestPromisesHold(t *testing.T) {
@@ -163,16 +154,6 @@ var needs = []struct {
 	{"quorum-own-epoch", QuorumOwnEpoch, three(Bounds{Epochs: 3, Entries: 3, QuorumReads: true})},
 	{"quorum-sync", QuorumSync, three(Bounds{Epochs: 2, Entries: 2, Crashes: 2, QuorumReads: true})},
 	{"quorum-is-majority", QuorumIsMajority, four(Bounds{Epochs: 1, Entries: 2, QuorumReads: true})},
-	{"notice-after-sync", NoticeAfterSync, three(Bounds{Epochs: 2, Entries: 2, Crashes: 1, PairReads: true})},
-	{"notice-own-sync", NoticeOwnSync, three(Bounds{Epochs: 2, Entries: 2, Crashes: 1, PairReads: true})},
-	{"notice-own-epoch", NoticeOwnEpoch, three(Bounds{Epochs: 4, Entries: 3, Crashes: 1, PairReads: true})},
-	{"notice-trusted", NoticeTrusted, three(Bounds{Epochs: 2, Entries: 2, Losses: 1, PairReads: true})},
-	{"notice-is-majority", NoticeIsMajority, four(Bounds{Epochs: 2, Entries: 2, PairReads: true})},
-	{"pair-applies-stored", PairAppliesStored, three(Bounds{Epochs: 1, Entries: 2, PairReads: true})},
-	{"pair-trusted", PairTrusted, three(Bounds{Epochs: 1, Entries: 2, Losses: 1, PairReads: true})},
-	{"pair-are-voters", PairAreVoters, four(Bounds{Epochs: 1, Entries: 2, PairReads: true})},
-	{"pair-is-majority", PairIsMajority, Bounds{Nodes: 5, Voters: 5, Epochs: 1, Entries: 2, PairReads: true}},
-	{"pair-same-voters", PairSameVoters, four(Bounds{Epochs: 1, Entries: 5, Changes: 3, PairReads: true})},
 }
 
 // TestEveryRuleIsNeeded replays, for each rule, a story that breaks a promise

@@ -27,8 +27,6 @@ type Bounds struct {
 	QuorumReads bool
 	// OnlyStoppedDisk keeps the states few: a receipt is left before anything else happens, and its disk is the only old one.
 	OnlyStoppedDisk bool
-	// PairReads adds reads of two copies by a client, and secondaries that commit on the primary's notice of its fsync.
-	PairReads bool
 	// Vouching lets an operator speak for disks.
 	Vouching bool
 	// Without is the rule that is taken out, if any.
@@ -65,8 +63,6 @@ var actions = []struct {
 	{true, (*run).dismiss},
 	{false, (*run).deleteCopy},
 	{true, (*run).askQuorum},
-	{true, (*run).tellSynced},
-	{false, (*run).answerHalf},
 	{false, (*run).deliverDelayed},
 }
 

@@ -3,7 +3,7 @@
 //
 // It restates the rules of internal/replica in a form small enough to exhaust:
 // commit, fencing, promotion, leases, secondary reads, suspect disks, changes of
-// membership, receipts, quorum reads and pair reads. Each rule has a [Guard] that can be taken out,
+// membership, receipts and quorum reads. Each rule has a [Guard] that can be taken out,
 // to show that the checker notices and that the rule is needed.
 //
 // A message arrives at once, is lost, or is delayed. [Bounds.Delays] limits how
@@ -180,7 +180,6 @@ type state struct {
 	committed log   // the longest log that any copy has taken as committed
 	shown     uint8 // the highest index that a primary has acknowledged or shown
 	won       uint8 // a bit for each epoch that has had a primary
-	firstHalf firstHalf
 }
 
 // initial is a running shard: copy 0 leads epoch 1, whose first entry all have

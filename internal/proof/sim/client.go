@@ -79,8 +79,6 @@ func (l *clients) request() {
 		if c.chance(0.05) {
 			c.after(c.between(0, 4*time.Second), func() { w.keepTrying(3) })
 		}
-	} else if n == 4 && c.planner.latest.Rules >= codec.RulesV2 {
-		l.askHalves(c.oracle.anyKey(shard), pick(c.rand, 0, 0, 20*time.Millisecond, time.Second))
 	} else {
 		mode := pick(c.rand, wire.Primary, wire.Quorum, wire.Secondary)
 		r := &read{key: c.oracle.anyKey(shard), mode: mode}

@@ -17,8 +17,6 @@ type read struct {
 	// A check that saves an event after it has answered has that write, and a query of its own.
 	saves *write
 	query *codec.Query
-	// pair is set on one of several halves.
-	pair *pairRead
 
 	arrivedAt time.Duration
 	ticket    replica.Ticket
@@ -65,14 +63,12 @@ func (p *process) readWith(r *read, clock host.Clock) {
 		if c.trace != nil {
 			c.logf("%v reads %s in mode %v: %v, role %v, epoch %d, position %d", p, r.key.name, r.mode, reply.Status, reply.Role, reply.Epoch, reply.Position)
 		}
-		if reply.Status == wire.OK && reply.Role == wire.RoleHalf {
-			r.pair.take(p, r, newestEpoch)
-		} else if reply.Status == wire.OK {
+		if reply.Status == wire.OK {
 			c.oracle.shown(p, r, newestEpoch)
 		}
 	default:
 		if next == host.AskTicket {
-			p.later(0, func() { p.step(func() { r.ticket = p.host.TicketFor(r.key.shard, r.mode) }) })
+			p.later(0, func() { p.step(func() { r.ticket = p.host.TicketFor(r.key.shard) }) })
 		}
 		p.held = append(p.held, r)
 		if len(p.held) == 1 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
@@ -267,5 +268,19 @@ func TestRefusedLevellingIsNotRepeatedAtOnce(t *testing.T) {
 		s.untilLeads(s.n1)
 		s.network.duplication = 0.3
 		s.readEverywhere(time.Second)
+	})
+}
+
+// A primary of version 2 sends a notice after each fsync. Taking one for a commit would apply an entry that one copy holds.
+func TestNoticeOfAnOlderPrimaryChangesNothing(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		s.intercept(1, 3, replica.Append)
+		s.n1.diskStalled = true
+		s.offer(s.n1)
+		before := s.state(s.n2)
+		notice := replica.Message{Kind: replica.Notice, Epoch: before.Epoch, Trust: replica.Trusted, End: before.End}
+		s.network.send(s.n1, &host.Frame{From: 1, To: 2, Incarnation: s.n1.process.incarnation, Messages: []replica.Message{notice}})
+		s.run(20 * time.Millisecond)
+		s.expect(before.Commit < before.End.Index && s.state(s.n2).Commit == before.Commit, "n2 went from %+v to %+v", before, s.state(s.n2))
 	})
 }

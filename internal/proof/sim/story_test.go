@@ -176,7 +176,6 @@ func (s *story) readEverywhere(span time.Duration) map[wire.Role]int {
 		for _, m := range s.machines {
 			reads = append(reads, s.ask(m, wire.Primary), s.ask(m, wire.Quorum), s.ask(m, wire.Secondary))
 		}
-		s.askPair(s.machines...)
 	}
 	roles := map[wire.Role]int{}
 	for _, r := range reads {
