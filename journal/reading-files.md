@@ -111,11 +111,13 @@ The manual said that an import needs memory for one shard. Peak resident sizes w
 
 | | MiB |
 | --- | --- |
-| at first | 1,480 |
+| at first, in three runs | 1,254 to 1,480 |
 | reading on 8 cores, a budget that counts each update's slices and tables as well as its bytes, and garbage held to 30% | 557 |
-| **without the pools of buffers** | 382 |
+| **without the pools of buffers**, in three runs | 364 to 435 |
 
 The pools were the surprise. `sync.Pool` keeps a buffer for each core, each as large as the largest shard that it had served, and no budget saw them.
+The price is the importer's CPU: 48 and 50 s against 36 and 37 s, in alternate runs. The machine was too busy to compare elapsed times, which were
+14 and 16 s before, and 18 and 15 s after.
 
 ## Keys to erase
 
