@@ -32,6 +32,9 @@ type sendQueue struct {
 	isFilling      bool
 }
 
+// The gatherer keeps up to maxSpare writes for reuse, and no buffer of more than maxSpareBytes.
+const maxSpare, maxSpareBytes = 1024, 16 << 10
+
 // openBatch is the write that is gathering for a shard.
 type openBatch struct {
 	*write
@@ -108,7 +111,6 @@ func (g *gatherer) newWrite() *write {
 
 // recycle keeps a write that is done for reuse, if it came from newWrite and no earlier attempt or queue can still name it.
 func (g *gatherer) recycle(w *write) {
-	const maxSpare, maxSpareBytes = 1024, 8 << 10
 	if !w.gathered || w.rerouted || w.backoff > 0 || cap(w.command) > maxSpareBytes || len(g.spare) == maxSpare {
 		return
 	}
@@ -138,6 +140,9 @@ func (c *Client) seal(shard int) {
 	if w := open.write; w != nil {
 		open.write, w.gathered = nil, true
 		w.command = open.builder.AppendTo(w.command)
+		if len(w.command) > maxSpareBytes {
+			open.builder = codec.Builder{} // or each shard would keep the room of its largest batch
+		}
 		c.route(&w.op)
 	}
 }

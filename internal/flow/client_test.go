@@ -14,9 +14,9 @@ func TestThePaceFollowsTheClustersSizeUnlessTheUserSetsIt(t *testing.T) {
 		gather time.Duration
 		want   Pace
 	}{
-		{12, 0, Pace{10 * ms, 40 * ms, 30 * ms}},
+		{12, 0, Pace{10 * ms, 40 * ms, 40 * ms}},
 		{13, 0, Pace{40 * ms, 80 * ms, 900 * ms}},
-		{3, 25 * ms, Pace{25 * ms, 100 * ms, 30 * ms}},
+		{3, 25 * ms, Pace{25 * ms, 100 * ms, 40 * ms}},
 		{96, -1, Pace{0, 0, 900 * ms}},
 	} {
 		if got := PaceFor(c.nodes, c.gather); got != c.want {

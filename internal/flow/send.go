@@ -16,7 +16,7 @@ type Pace struct {
 // each, and the longer it takes to fill a packet. A gather other than zero is the user's choice: acknowledgements then
 // wait in proportion, so that one setting trades packets for waits.
 func PaceFor(nodes int, gather time.Duration) Pace {
-	pace := Pace{Gather: Gather, Acknowledge: Gather + NodeDeadline, AcknowledgeCheck: NodeDeadline}
+	pace := Pace{Gather: Gather, Acknowledge: Gather + NodeDeadline, AcknowledgeCheck: Gather + NodeDeadline}
 	if nodes > maxSmallCluster {
 		pace = Pace{Gather: fleetGather, Acknowledge: fleetAcknowledge, AcknowledgeCheck: fleetAcknowledgeCheck}
 	}

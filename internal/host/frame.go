@@ -38,20 +38,25 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 	return dst
 }
 
+// Release empties the frame, and lets go of the input that it was decoded from. It keeps its slices for the next Decode.
+func (f *Frame) Release() {
+	f.Known, f.Messages, f.entries = f.Known[:0], emptied(f.Messages), emptied(f.entries)
+	f.Heartbeat, f.Pending = nil, nil
+}
+
 // Decode fills in all but From and To, reusing the frame's slices. Entries' data are views of the input.
 func (f *Frame) Decode(data []byte) error {
 	var hasHeartbeat, hasPending bool
 	r := varint.NewReader(data)
 	f.Incarnation = r.Uvarint()
 	r.Flags(&hasHeartbeat, &f.DeferSync, &hasPending)
-	f.Known, f.Heartbeat, f.Messages, f.entries = f.Known[:0], nil, emptied(f.Messages), emptied(f.entries)
+	f.Release()
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
 	if hasHeartbeat {
 		f.Heartbeat = readHeartbeat(&r)
 	}
-	f.Pending = nil
 	if hasPending {
 		f.Pending = readPendingTransfer(&r)
 	}

@@ -60,7 +60,10 @@ func (b *inbox) exchange(used inputs) inputs {
 	const maxSpareFrames = 32
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.spare = append(b.spare, used.frames[:min(len(used.frames), maxSpareFrames-len(b.spare))]...)
+	for _, f := range used.frames[:min(len(used.frames), maxSpareFrames-len(b.spare))] {
+		f.Release()
+		b.spare = append(b.spare, f)
+	}
 	taken := b.inputs
 	b.inputs = inputs{slices.Delete(used.frames, 0, len(used.frames)), slices.Delete(used.applied, 0, len(used.applied))}
 	b.filled.Store(false)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -18,6 +19,7 @@ const (
 	dialTimeout = 3 * time.Second
 	// A buffer that grew past maxKeptBuffer is left to the garbage collector.
 	maxKeptBuffer = 1 << 20
+	pieceBytes    = 256 << 10
 	// The reader ends a step after repliesPerStep replies, to run callbacks.
 	repliesPerStep = 32
 )
@@ -36,28 +38,36 @@ type connection struct {
 	frames  []byte
 }
 
-// beginWrite takes the connection's frames for write, unless another goroutine is writing. It runs under the client's lock.
-func (conn *connection) beginWrite(core *client.Client) bool {
-	if !conn.writing.TryLock() {
-		return false
-	}
-	conn.frames = core.TakeFrames(conn.core, conn.frames)
-	return true
-}
-
+// write sends the frames that were taken, and releases conn.writing. It never blocks: if the socket may lack room for
+// them, another goroutine sends them piece by piece, so that they aren't copied once more.
 func (conn *connection) write() {
-	defer conn.writing.Unlock()
 	frames := conn.frames
 	if conn.v2 {
 		frames = wire.AppendAsV2(nil, frames)
 	}
-	if len(frames) > 0 {
-		if _, err := conn.socket.Write(frames); err != nil {
-			conn.socket.Shutdown()
-		}
-	}
 	if cap(conn.frames) > maxKeptBuffer {
 		conn.frames = nil
+	}
+	if len(frames) <= pieceBytes {
+		conn.writePiece(frames)
+		conn.writing.Unlock()
+		return
+	}
+	go func() {
+		defer conn.writing.Unlock()
+		for piece := range slices.Chunk(frames, pieceBytes) {
+			conn.socket.AwaitSent()
+			conn.writePiece(piece)
+		}
+	}()
+}
+
+func (conn *connection) writePiece(piece []byte) {
+	if len(piece) == 0 {
+		return
+	}
+	if _, err := conn.socket.Write(piece); err != nil {
+		conn.socket.Shutdown()
 	}
 }
 

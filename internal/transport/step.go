@@ -46,14 +46,13 @@ func (c *Client) unlock(by sender) {
 	}
 	c.setTimer(out.TickAt)
 
+	for _, conn := range out.Send {
+		c.unflushed = append(c.unflushed, conn.Shell.(*connection))
+	}
 	var space [8]*connection
 	writing := space[:0]
-	for _, conn := range out.Send {
-		if shell := conn.Shell.(*connection); by == thisGoroutine && shell.beginWrite(c.core) {
-			writing = append(writing, shell)
-		} else {
-			c.unflushed = append(c.unflushed, shell)
-		}
+	if by == thisGoroutine && len(out.Send) > 0 {
+		writing = c.beginWrites(writing)
 	}
 	wakeFlusher := len(c.unflushed) > 0 && !c.flusherAwake
 	c.flusherAwake = c.flusherAwake || wakeFlusher
@@ -90,31 +89,49 @@ func (c *Client) onTimer() {
 
 // runFlusher writes the requests that their own goroutines have left to it, until the client is closed.
 func (c *Client) runFlusher() {
-	var waiting []*connection
+	var writing []*connection
 	for {
 		select {
 		case <-c.lifetime.Done():
 			return
 		case <-c.flushDue:
 		}
-		for {
+		for awake := true; awake; {
 			c.mu.Lock()
-			waiting, c.unflushed = c.unflushed, waiting
-			c.flusherAwake = len(waiting) > 0
+			writing = c.beginWrites(writing[:0])
+			awake = len(writing) > 0
+			c.flusherAwake = awake
 			c.mu.Unlock()
-			if len(waiting) == 0 {
-				break
-			}
-			for _, conn := range waiting {
-				conn.writing.Lock() // another goroutine may be in the middle of a write
-				c.mu.Lock()
-				conn.frames = c.core.TakeFrames(conn.core, conn.frames)
-				c.mu.Unlock()
+			for _, conn := range writing {
 				conn.write()
 			}
-			waiting = slices.Delete(waiting, 0, len(waiting))
+			clear(writing)
 		}
 	}
+}
+
+// beginWrites takes the frames of the unflushed connections, and appends those on which the caller is to call write.
+// It runs under the client's lock.
+func (c *Client) beginWrites(writing []*connection) []*connection {
+	for _, conn := range c.unflushed {
+		if conn.writing.TryLock() {
+			conn.frames = c.core.TakeFrames(conn.core, conn.frames)
+			writing = append(writing, conn)
+		} else {
+			go c.writeWhenFree(conn)
+		}
+	}
+	c.unflushed = slices.Delete(c.unflushed, 0, len(c.unflushed))
+	return writing
+}
+
+// writeWhenFree waits for the goroutine that is writing to a connection, and then sends all that has gathered meanwhile.
+func (c *Client) writeWhenFree(conn *connection) {
+	conn.writing.Lock()
+	c.mu.Lock()
+	conn.frames = c.core.TakeFrames(conn.core, conn.frames)
+	c.mu.Unlock()
+	conn.write()
 }
 
 // signal wakes the goroutine that receives from a channel of capacity 1.

@@ -10,6 +10,8 @@ import (
 // which Watch then reports.
 type Duplex interface {
 	io.ReadWriter
+	// AwaitSent waits until the network has taken all that was written, or the connection has failed.
+	AwaitSent()
 	// Watch calls receive until it returns an error. receive reads until Read fails, and returns nil for ErrNotReady.
 	Watch(receive func() error) error
 	// Shutdown ends Watch from any goroutine.
@@ -24,7 +26,9 @@ func NewDuplex(conn net.Conn) Duplex {
 	if stream, ok := detachForClient(conn); ok {
 		return stream
 	}
-	return &blockingDuplex{Conn: conn}
+	d := &blockingDuplex{Conn: conn}
+	d.sent.L = &d.mu
+	return d
 }
 
 type blockingDuplex struct {
@@ -33,6 +37,7 @@ type blockingDuplex struct {
 	mu      sync.Mutex
 	unsent  []byte
 	writing bool
+	sent    sync.Cond
 }
 
 func (d *blockingDuplex) Write(p []byte) (int, error) {
@@ -54,11 +59,20 @@ func (d *blockingDuplex) writeUnsent() {
 		d.writing = len(bytes) > 0
 		d.mu.Unlock()
 		if len(bytes) == 0 {
+			d.sent.Broadcast()
 			return
 		}
 		if _, err := d.Conn.Write(bytes); err != nil {
 			d.Shutdown()
 		}
+	}
+}
+
+func (d *blockingDuplex) AwaitSent() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.writing {
+		d.sent.Wait()
 	}
 }
 
