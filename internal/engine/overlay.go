@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -132,15 +133,19 @@ const verdictsLastMs = stampDoubt / 2
 type overlayRead struct {
 	*Overlay
 	st     *store
-	view   *view
 	entity *entity
 	bound  uint64 // binds an ID to the entity
+	// These are as in the read's view. A pointer to that would move it to the heap, for every read.
+	key           []byte
+	record        block.Block
+	now           int64
+	holdsOwnEvent bool
 }
 
 // cover brings the totals up to date, points the view at them, and returns what will become of the read's own event.
 // It adds that event, unless it has it already or the event would count for nothing.
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
-	r := overlayRead{o, s.store, v, e, s.store.boundHash(v.key)}
+	r := overlayRead{Overlay: o, st: s.store, entity: e, bound: s.store.boundHash(v.key), key: v.key, record: v.record, now: v.now}
 	if o.CatchUp != nil {
 		o.CatchUp()
 	}
@@ -156,6 +161,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 		verdict = r.leaveOutOwn(update)
 	}
 	v.pending = &o.totals
+	v.holdsOwnEvent = r.holdsOwnEvent
 	v.lacksPending = o.Incomplete || o.unreadable
 	return verdict
 }
@@ -163,7 +169,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 // follow takes the updates that the shard has applied since the last read out of the totals, or else starts over.
 func (r *overlayRead) follow(s *Shard) {
 	b, ids := &r.basis, &r.st.ids
-	switch age := r.view.now - b.judgedAt; {
+	switch age := r.now - b.judgedAt; {
 	case b.history != s.history() || max(age, -age) > verdictsLastMs:
 		r.startOver()
 	case b.changes == s.changes:
@@ -186,7 +192,7 @@ func (r *overlayRead) startOver() {
 	r.inputs = r.inputs[:0]
 	r.judged, r.settled = 0, 0
 	r.unreadable = false
-	r.basis.judgedAt = r.view.now
+	r.basis.judgedAt = r.now
 }
 
 // retireSince takes out the counted updates whose IDs stand in the shard's log from a position on. It reports false
@@ -217,7 +223,7 @@ func (r *overlayRead) retireSince(position uint64) bool {
 func (r *overlayRead) judgeUpTo(end int) {
 	for r.judged < end {
 		groupEnd := min(r.judged+groupSize, end)
-		r.st.prefetchPending(r.view.key, r.updates[r.judged:groupEnd])
+		r.st.prefetchPending(r.key, r.updates[r.judged:groupEnd])
 		for ; r.judged < groupEnd; r.judged++ {
 			var u update
 			if _, isNew := r.judge(&r.updates[r.judged], &u); isNew {
@@ -243,7 +249,7 @@ func (r *overlayRead) countOwn(own pendingUpdate) codec.Verdict {
 // leaveOutOwn counts the updates that came before the read's own event.
 func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
 	if _, counted := r.byID[dedup.NewID(own.body, r.bound).Low]; counted && r.Len() > maxRejudgedForRetry {
-		r.view.holdsOwnEvent = true
+		r.holdsOwnEvent = true
 		return r.countOwn(own)
 	} else if counted {
 		r.startOver()
@@ -275,12 +281,12 @@ func (r *overlayRead) addOwn(own pendingUpdate) {
 // counted one is Saved too, but isn't new.
 func (r *overlayRead) judge(p *pendingUpdate, u *update) (_ codec.Verdict, isNew bool) {
 	st := r.st
-	u.key, u.time, u.entity = r.view.key, p.time, r.entity.ordinal
+	u.key, u.time, u.entity = r.key, p.time, r.entity.ordinal
 	u.id = dedup.NewID(p.body, r.bound)
 	if outcome := r.parse(p, u); outcome != codec.Saved {
 		return codec.Verdict(outcome), false
 	}
-	outcome := st.recognise(u, st.timeliness(u, r.view.now, stampDoubt))
+	outcome := st.recognise(u, st.timeliness(u, r.now, stampDoubt))
 	p.saved = outcome == codec.Duplicate || outcome == codec.IDConflict
 	if p.saved {
 		r.reviewMembers(u.inputs)

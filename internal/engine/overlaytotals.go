@@ -224,8 +224,8 @@ func (r *overlayRead) reviewMember(key setMember, applied int) {
 }
 
 func (r *overlayRead) storedSet(set *object) (stored view) {
-	stored.record = r.view.record
-	r.st.selectObject(&stored, set, set.horizon(r.view.now))
+	stored.record = r.record
+	r.st.selectObject(&stored, set, set.horizon(r.now))
 	return stored
 }
 

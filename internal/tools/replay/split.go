@@ -219,7 +219,7 @@ func (s *splitter) countsDespiteDelay(row *ingest.Row, arrival int64) bool {
 func (s *splitter) planRow(plan *codec.Plan, row *ingest.Row) {
 	s.check.PlanRow(plan, row.Values, s.answers)
 	if !s.AskFirst {
-		s.codec.SaveFirst(plan, s.updates)
+		s.codec.SaveFirstAlone(plan, s.updates)
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	NoEvent       EventUse = iota // the answer shows only what is applied
 	CountEvent                    // it counts the event, and all the others
 	LeaveOutEvent                 // it counts only those that came before the event
-	UnsentEvent                   // of the second release's clients: it shows only what is applied, and is incomplete if that includes the event
+	UnsentEvent                   // it shows only what is applied, and is incomplete if that includes the event
 )
 
 // CountsPending reports whether the answer counts updates that aren't durable yet.
@@ -126,10 +126,15 @@ func (c *Codec) SaveAfter(p *Plan, updates []Update) {
 
 // SaveFirst readies the queries that exclude the event, which are asked before it is sent. They count the events
 // of the checks that came earlier, saved or not, or else all the attempts of a burst would find none.
-func (c *Codec) SaveFirst(p *Plan, updates []Update) {
+func (c *Codec) SaveFirst(p *Plan, updates []Update) { p.exclude(LeaveOutEvent, updates) }
+
+// SaveFirstAlone is SaveFirst for a shard that has no pending events, as in a replay.
+func (c *Codec) SaveFirstAlone(p *Plan, updates []Update) { p.exclude(UnsentEvent, updates) }
+
+func (p *Plan) exclude(use EventUse, updates []Update) {
 	for i := range p.Queries {
 		if p.Queries[i].ExcludesEvent {
-			p.Queries[i].bring(p, LeaveOutEvent, updates)
+			p.Queries[i].bring(p, use, updates)
 		}
 	}
 }
