@@ -99,6 +99,9 @@ func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *test
 	if noted() {
 		t.Error("the note outlasts the next backup")
 	}
+	if out := old.lately("schema", "apply", withNewObject(t)); !strings.Contains(out, outdated) || !noted() {
+		t.Errorf("the schema change printed %q, and the status has a note: %v", out, noted())
+	}
 	must(t, old.Destroy())
 
 	restored := start(t, dev.Options{NoInit: true})

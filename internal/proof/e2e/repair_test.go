@@ -45,3 +45,13 @@ func TestRepairThroughAKillAndAFailover(t *testing.T) {
 	c.want("c4999", "spend", 300*events/cards, true)
 	c.want("c4999", "attempts", events/cards, true)
 }
+
+func TestAFillRefusesFlagsThatItWouldIgnore(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"disjoint", "unique-ids"} {
+		out, err := command(t, nil, "import", "--only", "card.spend", "--"+flag, "history.csv").CombinedOutput()
+		if err == nil || !strings.Contains(string(out), flag) {
+			t.Errorf("--%s gave error %v and %q", flag, err, out)
+		}
+	}
+}

@@ -39,6 +39,7 @@ func TestCommandsOnSecuredClusters(t *testing.T) {
 		{"import", writeFile(t, "history.csv", historyOf(10, 2))},
 		{"schema", "apply", withNewObject(t)},
 		{"erase", "card", "c1"},
+		{"token", "create", "checkout", "--rights", "read,write"},
 		{"backup", dir},
 	} {
 		c.refused("forbidden", as("write", args...)...)
@@ -46,7 +47,9 @@ func TestCommandsOnSecuredClusters(t *testing.T) {
 	}
 
 	restored, as := startSecured(t, true)
-	restored.lately(as("admin", "restore", dir)...)
+	if out := restored.lately(as("admin", "restore", dir)...); !strings.Contains(out, "lately token create checkout --rights read,write") {
+		t.Errorf("the restore printed %q", out)
+	}
 	for card, want := range map[string]string{"c0": "5", "c1": "0"} {
 		if got := restored.lately(as("read", "ask", "card", card, "attempts")...); got != want {
 			t.Errorf("%s has %s attempts, want %s", card, got, want)
