@@ -42,6 +42,9 @@ Only the last was built. The others were reasoned about.
 With 200,000 cards that each got one payment, in a schema of one daily sum, a copy took 80 bytes a card without a split and 152 with one.
 Encoding and applying those payments on two copies took 0.6 s and 1.1 s, on a busy machine. Without a split, an update tests one more flag.
 
+On three real nodes, 200 cards with wrong amounts went on getting about 340 events a second, 3% of them late. Following the printed commands took
+351 s from the first repair to the end of the second. All 600 sums, counts and sets were then right and complete.
+
 ## The wrong file
 
 A repair from an empty file, or from another day's, removed the period and exited with 0. It compared sizes only after it had run, only for
@@ -57,6 +60,8 @@ Now the tool first asks each shard to preview the removal, through the same code
 Both are used. Any shortfall is refused, since a threshold would let a truncated export through. Comparing bucket by bucket was rejected
 because every correction of a time zone would then need `--force`, and a flag that is always needed confirms nothing. What remains is a
 repair of one entity from a file that lacks some rows of a bucket, where that entity has no count or sequence.
+
+The preview's cost was lost in the noise of a busy machine: a repair of a million events took 9.4 and 8.1 s with it, and 10.7 and 9.8 s in the release before.
 
 The preview also lets `--dry-run` say whether a bucket would be cut. The property test compares that with the real run, and found that the preview
 counted the events of erased entities, which the real run skips.
