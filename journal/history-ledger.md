@@ -78,7 +78,8 @@ one now means "can't tell". A live copy that came *after* a row with a made ID c
 and saved after the export still enters one. With 3% of events late, every fill in the first five minutes was refused. Excusing as many missing rows as
 there were late events would be wrong: an export with one late event and without one older event has the right count. A list of the late events
 has no bound, since every event is "late" for a minute after an entity type is added. So the shard keeps the sum of its last spans as they were at the
-change, and the tool leaves out the rows whose IDs were saved since. The checksum decides, so a mistake in that choice can only cause a refusal.
+change, and the tool leaves out the rows whose IDs were saved since. The other rows must match exactly. My first version let further rows pass, as the
+comparison with whole spans does, and the property test then filled a set with a late event's wrong member.
 
 **Assuming that a span holds the earliest rows.** That is what a killed import leaves, but a file that has grown by a row of an earlier second
 was refused. The tool now also tries the files' first rows, and sends the rest of such a span in the files' order, so that this import can be killed too.

@@ -239,3 +239,12 @@ func TestAFileThatHasGrownInAnyOrderIsImportedOnce(t *testing.T) {
 		c.want("c1", "n", day, rows)
 	}
 }
+
+func TestAFillIsRefusedIfALateEventHasOtherValues(t *testing.T) {
+	c := start(t)
+	c.evolve(cards(shops))
+	late := series("late", 1, 0, noon-minute)
+	c.live(late...)
+	late[0].shop = "wrong"
+	c.refused("can't be filled", func() (Report, error) { return c.job(late).Fill(t.Context(), Fill{Objects: []string{"card.shops"}}) })
+}

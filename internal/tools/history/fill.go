@@ -178,7 +178,7 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 			for _, o := range overlaps[witness.ID] {
 				// The object has itself received the late events that have entered a span since the change.
 				if slices.ContainsFunc(atChange[witness.ID], func(earlier overlap) bool {
-					return earlier.First <= o.First && o.Last <= earlier.Last && !earlier.Unverifiable && s.job.accountsFor(&earlier, t, lenient)
+					return earlier.First <= o.First && o.Last <= earlier.Last && s.job.accountsForChange(&earlier, t, lenient)
 				}) {
 					continue
 				}
@@ -248,6 +248,12 @@ func (j *Job) accountsFor(o *overlap, t *target, lenient bool) bool {
 	default:
 		return lenient && uint64(len(o.indexes)) > o.Count
 	}
+}
+
+// accountsForChange is accountsFor, for a span as it was at the last schema change. Unless lenient, the files may have no
+// further rows there, since those could be late events with wrong values, which a set would accept.
+func (j *Job) accountsForChange(o *overlap, t *target, lenient bool) bool {
+	return !o.Unverifiable && (lenient || uint64(len(o.indexes)) == o.Count) && j.accountsFor(o, t, lenient)
 }
 
 // fingerprintsComparable reports whether a row must have the fingerprint that its event had when it was saved.
