@@ -55,6 +55,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Threads and gathering](threads-and-gathering.md) | Which goroutine runs a read, and how long does a node gather writes? |
 | [Checks that save first](checks-that-save-first.md) | What does it cost to make an event durable before its check is answered? |
 | [Checks that save after](save-after.md) | How does a check count its own event, and those that race with it, without waiting for the disk? |
+| [Bursts](bursts.md) | How is a burst stopped, and a pending event kept, when writes are refused, primaries change and processes die? |
 | [Whose duplicate is it?](whose-duplicate.md) | After a lost reply, does a retry get `saved` or `duplicate`? |
 | [The cost of a check](cost-of-a-check.md) | Where does the time of a check go, and why did a peak outlast its cause? |
 | [The fleet](fleet.md) | What did separate machines show that one machine didn't? |

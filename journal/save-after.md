@@ -2,7 +2,7 @@
 
 **Decision.** With `save: after`, a check's write and its questions leave in one packet to each node. The primary answers from
 its state plus an overlay of the entity's pending updates, and changes no state. It counts a check's event even when it
-refuses the write. By default such a check never leaves a primary that is merely slow. [Guarantees](../docs/guarantees.md#checks-that-save-after)
+refuses the write. By default such a check never leaves a primary that is merely slow. [Bursts](bursts.md) has what was changed since, for refusals, failures and hot entities. [Guarantees](../docs/guarantees.md#checks-that-save-after)
 has the promise.
 
 ## The problem
@@ -56,12 +56,12 @@ bursts had 11 approvals. An idle node commits at once, so almost nothing was pen
 ## When writes are refused
 
 If only admitted writes counted, every attempt would be the first whenever a node is overloaded or short of memory, and an
-attacker can cause both. So a copy keeps the event of each check for 2 seconds, whether or not it takes the write. In the stress
+attacker can cause both. So a copy kept the event of each check for 2 seconds, whether or not it takes the write. In the stress
 tests, ten bursts met a flood that had 10 to 50 of each burst's events refused, and one met a full memory that refused all 50.
 None had more than 10 approvals.
 
 We considered keeping such events for all the 30 s in which a client retries. At the full rate the bound on their number is
-reached within a few seconds anyway, and a hot entity would go on paying for them long after the overload.
+reached within a few seconds anyway, and a hot entity would go on paying for them long after the overload. That was [the wrong choice](bursts.md#refused-events).
 
 ## What it costs
 
@@ -80,8 +80,8 @@ in the index of IDs, at 2%, so we stopped there.
 
 ## A hot entity
 
-An overlay keeps what it has judged until its shard changes, and then judges everything again, under the shard's lock.
-`go test ./internal/engine -bench ReadOverPending` asks a card's five questions:
+Up to commit 063c2de, an overlay kept what it had judged until its shard changed, and then judged everything again, under the shard's lock.
+That commit's `go test ./internal/engine -bench ReadOverPending` asks a card's five questions:
 
 | pending updates | the shard is unchanged | it has changed |
 | --- | --- | --- |

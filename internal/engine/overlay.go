@@ -220,23 +220,35 @@ func (r *overlayRead) retireSince(position uint64) bool {
 	return true
 }
 
-func (r *overlayRead) judgeUpTo(end int) {
+// judgeUpTo returns the verdict on the last update that it judges.
+func (r *overlayRead) judgeUpTo(end int) (last codec.Verdict) {
 	for r.judged < end {
 		groupEnd := min(r.judged+groupSize, end)
 		r.st.prefetchPending(r.key, r.updates[r.judged:groupEnd])
 		for ; r.judged < groupEnd; r.judged++ {
 			var u update
-			if _, isNew := r.judge(&r.updates[r.judged], &u); isNew {
+			verdict, isNew := r.judge(&r.updates[r.judged], &u)
+			last = verdict
+			if isNew {
 				r.count(r.judged, &u)
 			} else {
 				r.settled++
 			}
 		}
 	}
+	return last
+}
+
+func (p *pendingUpdate) equals(other *pendingUpdate) bool {
+	return p.time == other.time && p.version == other.version && bytes.Equal(p.body, other.body)
 }
 
 func (r *overlayRead) countOwn(own pendingUpdate) codec.Verdict {
-	r.judgeUpTo(len(r.updates))
+	n := len(r.updates)
+	justTaken := r.judged < n && r.updates[n-1].equals(&own) // as is usual
+	if last := r.judgeUpTo(n); justTaken {
+		return last
+	}
 	var u update
 	verdict, isNew := r.judge(&own, &u)
 	if isNew {

@@ -81,12 +81,16 @@ func (p *primary) newEvent(card, note string) []codec.Update {
 	return updates
 }
 
-// take admits an event, and returns its entry.
-func (p *primary) take(event []codec.Update) *flow.Entry[int] {
+func (p *primary) commandOf(event []codec.Update) []byte {
 	var builder codec.Builder
 	builder.ResetLive(p.codec)
 	builder.Add(event[0].Data)
-	if !p.gatherer.Admit(p.now, flow.Write[int]{Command: builder.AppendTo(nil)}) {
+	return builder.AppendTo(nil)
+}
+
+// take admits an event, and returns its entry.
+func (p *primary) take(event []codec.Update) *flow.Entry[int] {
+	if !p.gatherer.Admit(p.now, flow.Write[int]{Command: p.commandOf(event)}) {
 		p.Fatal("a write was refused")
 	}
 	return p.gatherer.Seal(p.now, flow.FullRound, nil)[0]
@@ -180,6 +184,14 @@ func TestACountedEventOutlastsItsEntry(t *testing.T) {
 	}
 }
 
+func TestAnUpdateIsPendingUntilItsOwnEntryIsFinished(t *testing.T) {
+	p := newPrimary(t)
+	p.take(p.newEvent("c", ""))
+	p.gatherer.Finish(p.now, p.take(p.newEvent("other", "")), false)
+	p.expect("c", p.newEvent("c", ""), 2)
+	p.expect("other", p.newEvent("other", ""), 1)
+}
+
 func TestAnEntityWhoseEventsWereDroppedIsIncomplete(t *testing.T) {
 	p := newPrimary(t)
 	p.expect("early", p.newEvent("early", ""), 1)
@@ -237,6 +249,19 @@ func TestASuccessorCountsWhatItIsHanded(t *testing.T) {
 	successor.expect("c", successor.newEvent("c", ""), 3)
 	successor.expect("c", gathered, 3)
 	successor.expect("dropped", successor.newEvent("dropped", ""), "1+")
+}
+
+func TestANewPrimaryCountsTheRetriesThatItRefuses(t *testing.T) {
+	p := newPrimary(t)
+	p.view.MayMissUntil = p.now + MayMissFor
+	p.readPath.views[0].Store(p.view)
+	for n := 1; n <= busyUpdates; n++ {
+		retry := p.commandOf(p.newEvent("c", ""))
+		p.readPath.NoteRefusedRetry(0, retry, p.now)
+		p.readPath.NoteRefusedRetry(0, retry, p.now)
+		clear(retry)
+		p.expect("c", p.newEvent("c", ""), 2*n)
+	}
 }
 
 func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {

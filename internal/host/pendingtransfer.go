@@ -133,10 +133,28 @@ func (h *Host) receiveTransfer(t *PendingTransfer) {
 	h.touch(g)
 }
 
+// NoteRefusedRetry takes a write that brings the event of a check without its query, and that the node has refused.
+// A new primary counts that event from now on, since an earlier one may have, and only the sender could tell it.
+func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now replica.Instant) {
+	var batch codec.Batch
+	if v := rp.View(id); v == nil || now >= v.MayMissUntil || !batch.Open(slices.Clone(command)) || batch.Kind != codec.KindLive {
+		return
+	}
+	t := new(PendingTransfer)
+	for range batch.Count {
+		if key, body, time := batch.Next(); key != nil {
+			t.updates = append(t.updates, transferredUpdate{pendingUpdate{key, body, time, batch.Version}, KeptFor})
+		}
+	}
+	rp.pending[id].inbox.addTransfer(t)
+}
+
 func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
-	p.dropBusy()
 	for _, u := range t.updates {
 		p.kept.add(hashKey(u.key), u.pendingUpdate, now+u.keepFor)
+		if o := p.busy[string(u.key)]; o != nil {
+			o.Add(u.version, u.time, u.body, false)
+		}
 	}
 	// The two nodes rotate their filters at different times, so both count as new.
 	for _, filter := range t.dropped {

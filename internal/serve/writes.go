@@ -62,6 +62,9 @@ func (w *Worker) write(s *Session, op *wire.Op) {
 		return
 	}
 	if reply, admitted := w.server.admit(w.now, s, op, command); !admitted {
+		if op.FromCheck && !op.SavesEvent {
+			w.server.readPath.NoteRefusedRetry(op.Shard, command, w.now)
+		}
 		reply.Tag = op.AckTag
 		w.send(s, reply)
 		return

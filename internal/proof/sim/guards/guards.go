@@ -82,7 +82,7 @@ var guards = []guard{
 	// Checks that save after.
 	{"a check counts other callers' pending updates", simulator, "flow/gather.go",
 		"g.observer.Taken(w.Shard, g.open[w.Shard].number, g.open[w.Shard].buffer)", ""},
-	{"an update is pending until its own entry is applied", simulator, "host/pendinginbox.go",
+	{"an update is pending until its own entry is applied", "host", "host/pendinginbox.go",
 		"return s.number == entry })", "return !s.finished })"},
 	{"a check's event is counted on though it wasn't taken", simulator, "host/pending.go",
 		"own, now+keptFor(v))", "own, now)"},
