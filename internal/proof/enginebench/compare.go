@@ -3,11 +3,13 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 )
@@ -51,10 +53,20 @@ func (c *contender) takeTurn() bool {
 
 // compare prints each contender's mean cost, and the median over the turns of its ratio to the first contender's.
 func compare(args []string) (err error) {
-	contenders := make([]*contender, len(args))
-	for i, arg := range args {
+	flags := flag.NewFlagSet("compare BINARY=PREFIX...", flag.ExitOnError)
+	core := flags.String("core", "0", "the core that all run on, once they have loaded their state")
+	_ = flags.Parse(args) // it exits on an error
+	contenders := make([]*contender, flags.NArg())
+	for i, arg := range flags.Args() {
 		if contenders[i], err = startContender(arg); err != nil {
 			return err
+		}
+	}
+	for _, c := range contenders {
+		c.takeTurn()
+		pin := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", *core, strconv.Itoa(c.process.Process.Pid))
+		if output, err := pin.CombinedOutput(); err != nil {
+			return fmt.Errorf("pinning %s: %w: %s", c.name, err, output)
 		}
 	}
 	for going := len(contenders) > 0; going; {

@@ -1,7 +1,7 @@
 // Command enginebench compares builds of the engine on one recorded workload, to about 2% even on a busy machine.
 //
 //	enginebench record -workload tallowmere /tmp/share
-//	taskset -c 3 enginebench compare ./old=/tmp/share ./new=/tmp/share
+//	enginebench compare -core 3 ./old=/tmp/share ./new=/tmp/share
 //
 // record saves the state of a node whose IDs are full and expiring, and a trace of the traffic that follows. compare
 // starts each binary on a recording, and lets them replay it in short turns, so that all share every disturbance. It

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -17,11 +18,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// The recording doesn't depend on the number of cores, so these are fixed.
-const (
-	workers      = 4
-	roundsAtOnce = 20
-)
+// roundsAtOnce are drawn in parallel, and then applied in parallel.
+const roundsAtOnce = 20
+
+// The recording does not depend on the number of workers.
+var workers = min(runtime.GOMAXPROCS(0), roundsAtOnce)
 
 // recorder builds the state of a node.
 type recorder struct {
@@ -29,7 +30,7 @@ type recorder struct {
 	codec    *codec.Codec
 	pool     *engine.Pool
 	shards   []*engine.Shard
-	appliers [workers]engine.Applier
+	appliers [roundsAtOnce]engine.Applier
 	now      int64
 }
 

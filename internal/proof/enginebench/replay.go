@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -22,6 +23,7 @@ const (
 	roundsPerTurn  = 12
 	queriesAtOnce  = 4 // that a node finds in its sockets, and looks ahead through
 	sweepsPerRound = 2
+	digestedShards = 16
 )
 
 // The kinds of work that are timed.
@@ -36,7 +38,7 @@ const (
 type turn struct {
 	CPU   [workKinds]time.Duration
 	Count [workKinds]int // updates, or checks
-	// Checksum covers every outcome and answer so far.
+	// Checksum covers every outcome so far, and after the last turn the digests of some shards.
 	Checksum uint32
 }
 
@@ -92,7 +94,6 @@ func (r *replayer) takeTurn() (err error) {
 	r.turn = turn{Checksum: r.turn.Checksum}
 	for i := 0; i < roundsPerTurn && r.trace.More() && err == nil; i++ {
 		r.buffer = r.round.read(&r.trace, r.buffer[:0])
-		r.results = r.results[:0]
 		// A copy answers for the third of its shards that it leads, and a read leaves the record in the cache.
 		switch i % 6 {
 		case 0:
@@ -101,14 +102,22 @@ func (r *replayer) takeTurn() (err error) {
 			err = r.check(checkingWithEvent, r.round.withEvent)
 		}
 		r.apply()
-		r.turn.Checksum = crc32.Update(r.turn.Checksum, crc32.IEEETable, r.results)
 		for range sweepsPerRound {
 			if !r.shards[r.sweeping].Sweep() {
 				r.sweeping = (r.sweeping + 1) % shardCount
 			}
 		}
 	}
+	if !r.trace.More() {
+		for _, shard := range r.shards[:digestedShards] {
+			r.addToChecksum(binary.LittleEndian.AppendUint64(nil, shard.Digest()))
+		}
+	}
 	return err
+}
+
+func (r *replayer) addToChecksum(data []byte) {
+	r.turn.Checksum = crc32.Update(r.turn.Checksum, crc32.IEEETable, data)
 }
 
 func (r *replayer) apply() {
@@ -119,12 +128,14 @@ func (r *replayer) apply() {
 	started := threadCPU()
 	r.applier.Apply(jobs)
 	r.turn.CPU[updating] += threadCPU() - started
+	r.results = r.results[:0]
 	for _, job := range jobs {
 		r.turn.Count[updating] += len(job.Outcomes)
 		for _, outcome := range job.Outcomes {
 			r.results = append(r.results, byte(outcome))
 		}
 	}
+	r.addToChecksum(r.results)
 }
 
 func (r *replayer) check(kind int, queries []message) (err error) {
@@ -140,7 +151,7 @@ func (r *replayer) check(kind int, queries []message) (err error) {
 				pending = &r.overlay
 				pending.Reset() // the read adds the query's own event
 			}
-			if r.results, _, err = r.shards[q.shard].ReadOver(r.results, q.data, pending, r.round.now); err != nil {
+			if r.results, _, err = r.shards[q.shard].ReadOver(r.results[:0], q.data, pending, r.round.now); err != nil {
 				return err
 			}
 		}
