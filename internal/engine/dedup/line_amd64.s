@@ -14,7 +14,7 @@
 	VMOVMSKPS Y1, matches    \
 	VMOVMSKPS Y0, free
 
-// func scanLine(line *idLine, tag, mask, start, length uint32) lineScan
+// func scanLine(line *Line, tag, mask, start, length uint32) lineScan
 TEXT ·scanLine(SB), NOSPLIT, $0-28
 	CMPB         ·hasAVX2(SB), $0
 	JEQ          portable

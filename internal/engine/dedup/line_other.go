@@ -2,6 +2,6 @@
 
 package dedup
 
-func scanLine(line *idLine, tag, mask, start, length uint32) lineScan {
+func scanLine(line *Line, tag, mask, start, length uint32) lineScan {
 	return scanLinePortable(line, tag, mask, start, length)
 }
