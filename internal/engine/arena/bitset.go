@@ -7,25 +7,34 @@ import (
 
 // bitset is a set of slab or chunk numbers that finds its lowest member quickly.
 type bitset struct {
-	words []uint64
-	low   int // no word before this one has a member
+	words   []uint64
+	summary []uint64 // has a bit for each word that isn't 0
 }
 
 func (b *bitset) add(n int) {
 	for n/64 >= len(b.words) {
+		if len(b.words)%64 == 0 {
+			b.summary = append(b.summary, 0)
+		}
 		b.words = append(b.words, 0)
 	}
 	b.words[n/64] |= 1 << (n % 64)
-	b.low = min(b.low, n/64)
+	b.summary[n/64/64] |= 1 << (n / 64 % 64)
 }
 
-func (b *bitset) remove(n int) { b.words[n/64] &^= 1 << (n % 64) }
+func (b *bitset) remove(n int) {
+	b.words[n/64] &^= 1 << (n % 64)
+	if b.words[n/64] == 0 {
+		b.summary[n/64/64] &^= 1 << (n / 64 % 64)
+	}
+}
 
 // lowest returns 0, which is no slab's or chunk's number, for an empty set.
 func (b *bitset) lowest() int {
-	for ; b.low < len(b.words); b.low++ {
-		if word := b.words[b.low]; word != 0 {
-			return b.low*64 + bits.TrailingZeros64(word)
+	for i, filled := range b.summary {
+		if filled != 0 {
+			word := i*64 + bits.TrailingZeros64(filled)
+			return word*64 + bits.TrailingZeros64(b.words[word])
 		}
 	}
 	return 0

@@ -5,18 +5,20 @@ import (
 	"sync"
 )
 
-// Cache keeps a few freed blocks of each class for one goroutine. Records that grow trade blocks with one another, so
-// most find one here that is still in the processor's cache, and take no lock. Its blocks count as used.
+// Cache keeps a few free blocks of each class for one goroutine. Records that grow trade blocks with one another, so
+// most find one here that is still in the processor's cache, and take no lock. It trades with the pool in batches, whose
+// cache misses overlap. Its blocks count as used.
 type Cache struct {
 	pool    *Pool
-	classes [classCount]struct {
-		count int
-		refs  [15]Ref
-	}
+	counts  [classCount]uint8
+	classes [classCount][cachedBlocks]Ref
 }
 
-// maxCachedBytes bounds the blocks that a Cache keeps.
-const maxCachedBytes = 2048
+const (
+	cachedBlocks   = 32 // of each class
+	maxCachedBytes = 4096
+	refillBlocks   = 8
+)
 
 // idleCaches are those that nobody has borrowed.
 type idleCaches struct {
@@ -58,31 +60,50 @@ func (p *Pool) DrainCaches() {
 
 // Alloc is Pool.Alloc.
 func (c *Cache) Alloc(class Class) Ref {
-	kept := &c.classes[class]
-	if kept.count == 0 {
+	if c.counts[class] == 0 {
+		return c.refill(class)
+	}
+	c.counts[class]--
+	return c.classes[class][c.counts[class]%cachedBlocks]
+}
+
+// refill is Alloc for a class of which the cache has no block.
+func (c *Cache) refill(class Class) Ref {
+	if class.Size() > maxCachedBytes {
 		return c.pool.Alloc(class)
 	}
-	kept.count--
-	return kept.refs[kept.count]
+	refs := c.classes[class][:refillBlocks]
+	c.pool.allocAll(refs, class)
+	var starts [refillBlocks]*byte
+	for i, ref := range refs {
+		starts[i] = At[byte](c.pool, ref)
+	}
+	PrefetchAll(starts[:], class.Size()-1)
+	c.counts[class] = refillBlocks - 1
+	return refs[refillBlocks-1]
 }
 
 // Free is Pool.Free.
 func (c *Cache) Free(ref Ref, class Class) {
-	kept := &c.classes[class]
-	if kept.count == len(kept.refs) || class.Size() > maxCachedBytes {
+	if class.Size() > maxCachedBytes {
 		c.pool.Free(ref, class)
 		return
 	}
-	kept.refs[kept.count] = ref
-	kept.count++
+	refs := &c.classes[class]
+	if c.counts[class] == cachedBlocks {
+		// The older half is the less likely to be in the processor's cache.
+		c.pool.freeAll(refs[:cachedBlocks/2], class)
+		c.counts[class] = uint8(copy(refs[:], refs[cachedBlocks/2:]))
+	}
+	refs[c.counts[class]%cachedBlocks] = ref
+	c.counts[class]++
 }
 
 func (c *Cache) drain() {
-	for class := range c.classes {
-		kept := &c.classes[class]
-		for _, ref := range kept.refs[:kept.count] {
-			c.pool.Free(ref, Class(class))
+	for class, count := range c.counts {
+		if count > 0 {
+			c.pool.freeAll(c.classes[class][:count], Class(class))
 		}
-		kept.count = 0
 	}
+	clear(c.counts[:])
 }

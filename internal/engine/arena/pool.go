@@ -10,7 +10,8 @@
 package arena
 
 import (
-	"encoding/binary"
+	"math"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -40,11 +41,28 @@ type Pool struct {
 	idle    idleCaches
 }
 
-// slab is guarded by the lock of its class.
+// slab is guarded by the lock of its class. It lists its free blocks apart from them, so that neither allocating nor
+// freeing a block touches it.
 type slab struct {
-	used  uint16 // blocks handed out
-	fresh uint16 // blocks ever handed out; those beyond are untouched
-	freed uint16 // one more than the offset in grains of a freed block, which starts with the next such number
+	used, capacity int32    // in blocks
+	taken          []uint64 // a bit for each block
+}
+
+func newSlab(class Class) slab {
+	capacity := slabBytes / class.Size()
+	return slab{capacity: int32(capacity), taken: make([]uint64, (capacity+63)/64)}
+}
+
+// take returns the index of the lowest free block. The slab must have one.
+func (s *slab) take() int {
+	word := 0
+	for s.taken[word] == math.MaxUint64 {
+		word++
+	}
+	bit := bits.TrailingZeros64(^s.taken[word])
+	s.taken[word] |= 1 << bit
+	s.used++
+	return word*64 + bit
 }
 
 type sizeClass struct {
@@ -86,57 +104,66 @@ func At[T any](p *Pool, ref Ref) *T { return (*T)(p.address(ref)) }
 
 // Alloc returns a block of the class, with arbitrary contents. A block whose size is a power of two is aligned to it.
 func (p *Pool) Alloc(class Class) Ref {
-	c, size := &p.classes[class], class.Size()
+	var refs [1]Ref
+	p.allocAll(refs[:], class)
+	return refs[0]
+}
+
+// allocAll fills refs with blocks of the class.
+func (p *Pool) allocAll(refs []Ref, class Class) {
+	c := &p.classes[class]
 	c.mu.Lock()
-	number := c.partial.lowest()
+	defer c.mu.Unlock()
+	c.blocks += len(refs)
+	for len(refs) > 0 {
+		number := p.slabToFill(class)
+		s := p.slab(number)
+		for ; len(refs) > 0 && s.used < s.capacity; refs = refs[1:] {
+			refs[0] = Ref(number*slabBytes + s.take()*class.Size())
+		}
+		if s.used == s.capacity {
+			c.partial.remove(number)
+		}
+	}
+}
+
+// slabToFill returns the class's lowest slab that has a free block. If that stands in the way of freeing a chunk, it
+// prefers a lower one from the supply.
+func (p *Pool) slabToFill(class Class) (number int) {
+	c := &p.classes[class]
+	number = c.partial.lowest()
 	if number == 0 || number >= p.supply.boundary() {
 		if lower := p.supply.take(p, number); lower != 0 {
 			number = lower
-			*p.slab(number) = slab{}
+			*p.slab(number) = newSlab(class)
 			c.partial.add(number)
 			c.owned.add(number)
 		}
 	}
-	s, ref := p.slab(number), Ref(number)*slabBytes
-	if s.freed != 0 {
-		ref += Ref(s.freed-1) * grain
-		s.freed = binary.LittleEndian.Uint16(p.Bytes(ref, 2))
-	} else {
-		ref += Ref(int(s.fresh) * size)
-		s.fresh++
-	}
-	s.used++
-	if (int(s.used)+1)*size > slabBytes {
-		c.partial.remove(number)
-	} else {
-		// The block that goes out next is cold, and will be read for its link and then written.
-		next := Ref(int(s.fresh) * size)
-		if s.freed != 0 {
-			next = Ref(s.freed-1) * grain
-		}
-		p.Prefetch(Ref(number)*slabBytes+next, min(size, 768))
-	}
-	c.blocks++
-	c.mu.Unlock()
-	return ref
+	return number
 }
 
 // Free takes back a block of the class.
-func (p *Pool) Free(ref Ref, class Class) {
-	c, number := &p.classes[class], int(ref/slabBytes)
+func (p *Pool) Free(ref Ref, class Class) { p.freeAll([]Ref{ref}, class) }
+
+func (p *Pool) freeAll(refs []Ref, class Class) {
+	c := &p.classes[class]
 	c.mu.Lock()
-	s := p.slab(number)
-	binary.LittleEndian.PutUint16(p.Bytes(ref, 2), s.freed)
-	s.freed = uint16(ref%slabBytes/grain) + 1
-	c.partial.add(number)
-	c.blocks--
-	s.used--
-	if s.used == 0 {
-		c.partial.remove(number)
-		c.owned.remove(number)
-		p.supply.give(number)
+	defer c.mu.Unlock()
+	c.blocks -= len(refs)
+	for _, ref := range refs {
+		number, block := int(ref/slabBytes), uint32(ref%slabBytes)/uint32(class.Size())
+		s := p.slab(number)
+		s.taken[block/64] &^= 1 << (block % 64)
+		s.used--
+		c.partial.add(number)
+		if s.used == 0 {
+			*s = slab{}
+			c.partial.remove(number)
+			c.owned.remove(number)
+			p.supply.give(number)
+		}
 	}
-	c.mu.Unlock()
 }
 
 // Stranded reports whether a block stands in the way of freeing a slab or a chunk, so that its owner should copy it

@@ -138,3 +138,34 @@ func BenchmarkTendWhileFragmented(b *testing.B) {
 		p.Maintain()
 	}
 }
+
+func TestACacheHandsEachBlockOutOnce(t *testing.T) {
+	p, random := NewPool(), rand.New(rand.NewPCG(1, 3))
+	cache := p.BorrowCache(nil)
+	for _, size := range []int{16, 200, maxCachedBytes, maxCachedBytes + 1} {
+		class, out := ClassOf(size), map[Ref]bool{}
+		var refs []Ref
+		for range 50 {
+			for range random.IntN(4 * cachedBlocks) {
+				ref := cache.Alloc(class)
+				if out[ref] {
+					t.Fatalf("the block at %#x was handed out twice", ref)
+				}
+				out[ref], refs = true, append(refs, ref)
+			}
+			random.Shuffle(len(refs), func(i, j int) { refs[i], refs[j] = refs[j], refs[i] })
+			kept := random.IntN(len(refs) + 1)
+			for _, ref := range refs[kept:] {
+				cache.Free(ref, class)
+				delete(out, ref)
+			}
+			refs = refs[:kept]
+		}
+		p.freeAll(refs, class)
+	}
+	cache.Return()
+	p.DrainCaches()
+	if p.Used() != 0 {
+		t.Errorf("%d bytes are used after freeing everything", p.Used())
+	}
+}
