@@ -6,7 +6,6 @@ import (
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/hashing"
-	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -33,12 +32,8 @@ type Applier struct {
 	slices  []batchSlice
 	pool    *Pool // of the shards in the group
 	updates [groupSize]update
-	inputs  [4*groupSize + schema.MaxObjects + 1]input
-	// For each update: its home slot and then its likely one, what that held, and its line of the ID index. Any may be
-	// nil or 0.
-	slots  [groupSize]*keyindex.Slot
-	likely [groupSize + updatesAhead]keyindex.Slot
-	lines  [groupSize]*dedup.Line
+	inputs  [maxGroupInputs + schema.MaxObjects + 1]input
+	places
 	// How many of the updates and inputs are in use.
 	updateCount, inputCount int
 
@@ -52,20 +47,23 @@ type Applier struct {
 }
 
 const (
-	groupSize    = 64 // also bounds how long a shard's lock is held
-	updatesAhead = 4  // time enough for a miss
-	jobsAhead    = 3
+	groupSize      = 64            // also bounds how long a shard's lock is held
+	maxGroupInputs = 4 * groupSize // past this, the group takes no further update
+	updatesAhead   = 4             // time enough for a miss
+	jobsAhead      = 3
 )
 
 // batchSlice is the part of a batch that is in the group, or a tick.
 type batchSlice struct {
-	job         *Job
-	store       *store
-	header      batchHeader
-	from, to    int    // its updates
-	shape       uint32 // of its store when they were located
-	startsBatch bool
-	endsJob     bool
+	job      *Job
+	store    *store
+	header   batchHeader
+	from, to int    // its updates
+	shape    uint32 // of its store when they were located
+	// These have a bit for each entity type that has an update, and that has a late one.
+	entities, lateEntities uint32
+	startsBatch            bool
+	endsJob                bool
 }
 
 // batchHeader is what a slice needs of its batch. A live batch often has a single update, so what only other kinds
@@ -86,15 +84,14 @@ type batchExtras struct {
 
 // update is one update of a batch.
 type update struct {
-	key     []byte // nil if it is malformed
-	inputs  []input
-	time    int64
-	hash    hashing.KeyHash
-	id      dedup.ID
-	idHash  uint64 // places id in the shard's ID index
-	event   uint64 // a hash of the event's ID alone
-	entity  int    // the ordinal of its type
-	segment keyindex.Segment
+	key    []byte // nil if it is malformed
+	inputs []input
+	time   int64
+	hash   hashing.KeyHash
+	id     dedup.ID
+	idHash uint64 // places id in the shard's ID index
+	event  uint64 // a hash of the event's ID alone
+	entity int    // the ordinal of its type
 }
 
 // Apply applies jobs in order. Malformed bytes give the outcome Invalid. It never reads a job after it returns.
@@ -120,7 +117,7 @@ func (a *Applier) Apply(jobs []Job) {
 }
 
 func (a *Applier) full() bool {
-	return a.updateCount == groupSize || a.inputCount > len(a.inputs)-schema.MaxObjects-1
+	return a.updateCount == groupSize || a.inputCount > maxGroupInputs
 }
 
 // addSlice starts a slice with no updates. Its other fields are left from an earlier one, for the caller to set.
@@ -134,6 +131,7 @@ func (a *Applier) addSlice(job *Job) *batchSlice {
 	p := &a.slices[n]
 	// Only this goroutine changes the shard, so it may look without the lock.
 	p.job, p.store, p.from, p.to = job, job.Shard.store, a.updateCount, a.updateCount
+	p.shape, p.entities, p.lateEntities = p.store.shape(), 0, 0
 	return p
 }
 
@@ -157,36 +155,50 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 			*h.extras = batchExtras{batch.Chunk, screened, batch.Progress}
 		}
 		p.startsBatch = left == batch.Count
-		for ; left > 0 && !a.full(); left-- {
-			u := &a.updates[uint(a.updateCount)%groupSize]
-			a.updateCount++
-			a.parseUpdate(p.store, &batch, u)
-		}
+		a.parseUpdates(p, &batch, arena.MemOf(command), min(p.from+left, groupSize))
+		left -= a.updateCount - p.from
 		p.to, p.endsJob = a.updateCount, last && left == 0
 	}
 }
 
-// parseUpdate fills u from the next of a batch's updates. It stores each field as soon as it has it, since what is
-// kept across a call goes through the stack.
-func (a *Applier) parseUpdate(st *store, batch *codec.Batch, u *update) {
-	var body []byte
-	u.key, body, u.time = batch.Next()
-	e := st.entityOf(u.key)
-	if e == nil {
-		u.key = nil
-		return
+// parseUpdates adds a batch's next updates to a slice, until the group has end of them or is full. It stores each field
+// as soon as it has it, since what is kept across a call goes through the stack.
+func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.Mem, end int) {
+	for st := p.store; a.updateCount < end && a.inputCount <= maxGroupInputs; {
+		i := uint(a.updateCount) % groupSize
+		u := &a.updates[i]
+		a.updateCount++
+		keyAt, keyBytes, bodyAt, bodyBytes, time := batch.NextOffsets()
+		u.key, u.time = command.Bytes(keyAt, keyBytes), time
+		e, body := st.entityOf(u.key), command.From(bodyAt)
+		inputs := a.inputs[a.inputCount:][:schema.MaxObjects+1]
+		n := e.parsePlainInputs(body, bodyBytes, inputs)
+		if n < 0 {
+			n = e.parseAnyInputs(body.Bytes(0, bodyBytes), inputs)
+		}
+		if n < 0 {
+			u.key = nil
+			continue
+		}
+		u.inputs, u.entity = inputs[:n:n], e.ordinal
+		a.inputCount += n
+		p.entities |= 1 << (e.ordinal & 31)
+		if u.time < st.stamp-spanMillis/8 {
+			p.lateEntities |= 1 << (e.ordinal & 31)
+		}
+		id := body.Bytes(0, codec.IDBytes)
+		var bound uint64
+		u.hash, bound = hashing.Both(&st.index.KeyHasher, &st.binder, u.key)
+		u.id = dedup.NewID(id, bound)
+		u.event, _ = codec.IdentityOf(id)
+		if st.index.Directory != nil {
+			a.segments[i] = st.index.SegmentOf(u.hash)
+		}
+		if st.ids.Indexed() && !p.header.uniqueIDs {
+			u.idHash = st.ids.Hash(&u.id)
+			a.idPages[i], a.idOffsets[i] = st.ids.Locate(u.idHash)
+		}
 	}
-	var bound uint64
-	u.hash, bound = hashing.Both(&st.index.KeyHasher, &st.binder, u.key)
-	u.id, u.entity = dedup.NewID(body, bound), e.ordinal
-	u.event, _ = codec.IdentityOf(body)
-	u.inputs = a.inputs[a.inputCount:]
-	n := e.parseInputs(body, u.inputs)
-	if n < 0 {
-		u.key = nil
-		return
-	}
-	u.inputs, a.inputCount = u.inputs[:n], a.inputCount+n
 }
 
 func (a *Applier) applyControl(job *Job, command []byte, last bool) {
@@ -225,39 +237,18 @@ func (a *Applier) flush() {
 		shard.mu.Unlock()
 	}
 	a.cache.Return()
+	a.clearPlaces(a.updateCount)
 	a.slices, a.updateCount, a.inputCount = a.slices[:0], 0, 0
 }
 
-// locate finds where the searches of a slice's updates begin, from one of them on.
-func (a *Applier) locate(p *batchSlice, from int) {
-	st, updates := p.store, a.updates[from:p.to]
-	slots, lines, pool := a.slots[from:][:len(updates)], a.lines[from:][:len(updates)], st.Pool
-	p.shape = st.shape()
-	if x := &st.index; x.Directory == nil {
-		clear(slots)
-	} else {
-		for i := range updates {
-			u := &updates[i]
-			u.segment = *x.SegmentOf(u.hash)
-			slots[i] = u.segment.At(pool, u.segment.Home(uint64(u.hash)))
-		}
-	}
-	if !st.ids.Indexed() || p.header.uniqueIDs {
-		clear(lines)
-	} else {
-		for i := range updates {
-			lines[i] = st.ids.Home(updates[i].idHash)
-		}
-	}
-}
-
-// relocate is locate after a change of shape, which may have given either index another secret.
-func (a *Applier) relocate(p *batchSlice, from int) {
+// forgetPlaces discards what was found for a slice's updates from one on, after a change of shape. That may also have
+// given the index another secret.
+func (a *Applier) forgetPlaces(p *batchSlice, from int) {
+	p.shape = p.store.shape()
 	for i := from; i < p.to; i++ {
-		u := &a.updates[i]
-		u.hash, u.idHash = p.store.index.Hash(u.key), p.store.ids.Hash(&u.id)
+		a.updates[i].hash = p.store.index.Hash(a.updates[i].key)
+		a.slots[i], a.lines[i] = nil, nil
 	}
-	a.locate(p, from)
 }
 
 // shape changes whenever a pointer to a slot or to an ID line may have gone stale.
@@ -272,16 +263,19 @@ func (a *Applier) applySlice(p *batchSlice) {
 	taken := len(job.Outcomes)
 	job.Outcomes = slices.Grow(job.Outcomes, p.to-p.from)[:taken+p.to-p.from]
 	outcomes := job.Outcomes[taken:]
+	usual := a.batch.usualTimes(st)
 	for n := range outcomes {
 		i := uint(p.from+n) % groupSize
-		// Its first line has come, and with it the page's translation.
-		if ahead := a.likely[i+updatesAhead]; ahead != 0 {
-			st.Pool.Prefetch(ahead.Ref(), ahead.Bytes())
-		}
+		a.records[i+updatesAhead].Prefetch() // its ends have come, and with them its pages' translations
 		if st.shape() != p.shape {
-			a.relocate(p, int(i))
+			a.forgetPlaces(p, int(i))
 		}
-		outcomes[n] = a.batch.apply(st, &a.updates[i], a.slots[i], a.lines[i])
+		if u := &a.updates[i]; usual.Contains(u.time) && st.saveUsual(u, a.slots[i], a.lines[i]) {
+			a.batch.newestUnstamped = max(a.batch.newestUnstamped, u.time)
+			outcomes[n] = codec.Saved
+		} else {
+			outcomes[n] = a.batch.apply(st, u, a.slots[i], a.lines[i])
+		}
 	}
 	a.batch.stampIDs(st)
 	if p.header.kind == codec.KindStream {

@@ -34,6 +34,7 @@ type benchNode struct {
 	jobs     []Job
 	command  []byte
 	applier  Applier
+	ahead    Lookahead
 	random   *rand.Rand
 	now      int64
 	cost
@@ -194,6 +195,8 @@ func (n *benchNode) run(rate, seconds int) {
 			started := time.Now()
 			for i := range r.queries {
 				var err error
+				n.ahead.Add(n.shards[r.queries[i].Shard], r.queries[i].Data)
+				n.ahead.Fetch()
 				answer, _, err = n.shards[r.queries[i].Shard].Read(answer[:0], r.queries[i].Data, r.now)
 				if err != nil {
 					n.b.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -24,60 +25,90 @@ func (in *input) storedBytes() int {
 
 // parseInputs checks the whole of an update's body, so that nothing can fail once it has begun to count. It returns
 // how many of inputs it filled, or -1. e may be nil.
-func (e *entity) parseInputs(body []byte, inputs []input) (n int) {
-	if e == nil {
+func (e *entity) parseInputs(body []byte, inputs []input) int {
+	if n := e.parsePlainInputs(arena.MemOf(body), len(body), inputs); n >= 0 {
+		return n
+	}
+	return e.parseAnyInputs(body, inputs)
+}
+
+func (e *entity) parseAnyInputs(body []byte, inputs []input) int {
+	if e == nil || len(body) < codec.IDBytes+e.maskBytes {
 		return -1
 	}
-	at := codec.IDBytes + int(uint(e.slots+7)/8)
-	if at > len(body) {
-		return -1
-	}
-	for i, set := range body[codec.IDBytes:at] {
-		for ; set != 0; set &= set - 1 {
+	r, n := codec.NewReader(body[codec.IDBytes+e.maskBytes:]), 0
+	for i, set := range body[codec.IDBytes:][:e.maskBytes] {
+		for ; set != 0 && !r.Failed(); set &= set - 1 {
 			slot := 8*i + bits.TrailingZeros8(set)
 			if slot >= e.slots {
 				return -1
 			}
-			in, o := &inputs[n], &e.objects[slot]
-			in.object = o
+			in := &inputs[n]
+			in.object = &e.objects[slot]
+			in.parse(&r)
 			n++
-			switch {
-			case o.inputKind <= inputOne:
-				in.value = int64(o.inputKind)
-			case o.inputKind == inputMember && at+8 <= len(body):
-				in.value, at = int64(binary.LittleEndian.Uint64(body[at:at+8])), at+8
-			case o.inputKind == inputItem && o.last:
-				in.cells, at = body[at:], len(body)
-				if !o.validCells(in.cells) {
-					return -1
-				}
-			default:
-				r := codec.NewReader(body[at:])
-				in.parse(&r)
-				if r.Failed() {
-					return -1
-				}
-				at = len(body) - len(r.Rest())
-			}
-			if len(o.parts) > 0 {
-				r := codec.NewReader(body[at:])
+			if len(in.object.parts) > 0 && !r.Failed() {
 				n += in.feedParts(&r, inputs[n:])
-				if r.Failed() {
-					return -1
-				}
-				at = len(body) - len(r.Rest())
 			}
 		}
 	}
-	if at != len(body) {
+	if !r.Done() {
 		return -1
 	}
 	return n
 }
 
-// parse reads the rarer kinds of input.
+// parsePlainInputs is parseInputs for a valid body that feeds only e.plainSlots, and returns -1 for any other. It takes
+// half the instructions, since it needs no reader and calls nothing inside its loop.
+func (e *entity) parsePlainInputs(body arena.Mem, end int, inputs []input) (n int) {
+	if e == nil || e.plainSlots == 0 || end < codec.IDBytes+e.maskBytes {
+		return -1
+	}
+	at, mask := codec.IDBytes+1, uint64(body.Byte(codec.IDBytes))
+	for ; at < codec.IDBytes+e.maskBytes; at++ {
+		mask |= uint64(body.Byte(at)) << (8 * uint(at-codec.IDBytes) & 63)
+	}
+	if mask&^e.plainSlots != 0 {
+		return -1
+	}
+	var item *input
+	for ; mask != 0 && at <= end; mask &= mask - 1 {
+		in, o := &inputs[n], &e.objects[bits.TrailingZeros64(mask)]
+		in.object = o
+		n++
+		switch {
+		case o.inputKind <= inputOne:
+			in.value = int64(o.inputKind)
+		case o.inputKind == inputItem && at < end:
+			in.cells, at, item = body.Bytes(at, end-at), end, in
+		case o.inputKind == inputMember && at+8 <= end:
+			in.value, at = int64(body.Word(at)), at+8
+		case o.inputKind == inputInt:
+			var number uint64
+			number, at = body.CheckedUvarint(at, end)
+			in.value = codec.Unzigzag(number)
+		default:
+			return -1
+		}
+	}
+	if at != end || (item != nil && !item.object.validCells(item.cells)) {
+		return -1
+	}
+	return n
+}
+
+// isPlain reports whether parsePlainInputs can read the object's input.
+func (o *object) isPlain() bool {
+	return len(o.parts) == 0 && o.inputKind != inputFloat && (o.inputKind != inputItem || o.last)
+}
+
+// parse reads the input of in.object.
 func (in *input) parse(r *codec.Reader) {
 	switch o := in.object; o.inputKind {
+	case inputNone, inputOne:
+		in.value = int64(o.inputKind)
+	case inputMember:
+		in.value = int64(r.Uint64())
 	case inputInt:
 		in.value = r.Varint()
 	case inputFloat:
@@ -89,12 +120,14 @@ func (in *input) parse(r *codec.Reader) {
 			in.value = table.Ordered(in.value)
 		}
 	case inputItem:
-		in.cells = r.Bytes()
+		if o.last {
+			in.cells = r.Take(uint64(len(r.Rest())))
+		} else {
+			in.cells = r.Bytes()
+		}
 		if !o.validCells(in.cells) {
 			r.Fail()
 		}
-	default:
-		r.Fail()
 	}
 }
 

@@ -11,23 +11,20 @@ import (
 
 // A field that lies past the prefetched bytes costs every small entry, or every read, a cache miss.
 func TestPrefetchCoversBusyFields(t *testing.T) {
-	for limit, paths := range map[uintptr]string{
-		shardReadBytes: `mu store index restore loader first.Heap first.stamp first.allCompleteFrom first.overflows first.rules
-			first.parsedSchema first.index.KeyHasher first.index.pool first.index.Directory first.index.depth first.trees.pages`,
-		shardUpdateBytes: `changes pool first.binder first.newest first.scratch first.snapshot first.sizes first.streaming
-			first.backlogged first.maySplit first.ledgers first.wroteAt first.erasedUpTo first.changedAt first.repair.active
-			first.ids.periods first.ids.oldestStamp first.ids.forgotten first.ids.Head first.ids.Tail first.ids.index
-			first.ids.Rebuilds first.ids.pages first.ids.lastPage first.ids.next.lines`,
-	} {
-		for path := range strings.FieldsSeq(paths) {
-			field := reflect.ValueOf(new(Shard)).Elem()
-			start := field.UnsafeAddr()
-			for name := range strings.SplitSeq(path, ".") {
-				field = field.FieldByName(name)
-			}
-			if end := field.UnsafeAddr() - start + field.Type().Size(); end > limit {
-				t.Errorf("%s ends at byte %d, and only %d are prefetched", path, end, limit)
-			}
+	const paths = `mu store index restore loader first.Heap first.stamp first.allCompleteFrom first.overflows first.rules
+		first.parsedSchema first.index.KeyHasher first.index.pool first.index.Directory first.index.depth
+		first.trees.pages changes pool first.binder first.newest first.scratch first.snapshot first.sizes
+		first.streaming first.backlogged first.maySplit first.ledgers first.wroteAt first.erasedUpTo first.changedAt
+		first.repair.active first.ids.periods first.ids.oldestStamp first.ids.forgotten first.ids.Head first.ids.Tail
+		first.ids.index first.ids.Rebuilds first.ids.pages first.ids.lastPage first.ids.next.lines`
+	for path := range strings.FieldsSeq(paths) {
+		field := reflect.ValueOf(new(Shard)).Elem()
+		start := field.UnsafeAddr()
+		for name := range strings.SplitSeq(path, ".") {
+			field = field.FieldByName(name)
+		}
+		if end := field.UnsafeAddr() - start + field.Type().Size(); end > shardHotBytes {
+			t.Errorf("%s ends at byte %d, and only %d are prefetched", path, end, shardHotBytes)
 		}
 	}
 }

@@ -14,11 +14,11 @@ func (o *object) isList() bool { return o.hidden && o.content == tree.HoldsItems
 
 // removeFromList removes a member's item from the list that record is narrowed to. It reports whether to add the new
 // item, which is so unless the member has a later one.
-func (st *store) removeFromList(o *object, record *block.Editor, s block.Section, cell []byte, time int64) (add bool) {
+func (st *store) removeFromList(o *object, record *block.Editor, form block.Form, cell []byte, time int64) (add bool) {
 	if cell[0] == 0 {
 		return true // it stands for a member whose value was erased, and there may be several
 	}
-	if s.Form() != block.FormTree {
+	if form != block.FormTree {
 		i, seen := run.Run(record.Bytes()).IndexOf(cell)
 		if i >= 0 && seen <= time {
 			run.RemoveItem(record, i)

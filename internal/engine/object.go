@@ -15,8 +15,10 @@ type entity struct {
 	objects        []object // in the order of the layout's slots, and then their parts
 	objectNumbers  []uint8  // by ID: one more than the index in objects, or 0
 	slots          int
-	ordinal        int  // among the schema's
-	keepsFirstSeen bool // some object does
+	maskBytes      int    // of an update's body
+	plainSlots     uint64 // a bit for each slot whose object isPlain; 0 if there are over 64 slots
+	ordinal        int    // among the schema's
+	keepsFirstSeen bool   // some object does
 	*codec.EntityLayout
 }
 
@@ -75,6 +77,16 @@ func (e *entity) object(id schema.ObjectID) *object {
 		return nil
 	}
 	return &e.objects[e.objectNumbers[id]-1]
+}
+
+// describeMask sets maskBytes and plainSlots.
+func (e *entity) describeMask() {
+	e.maskBytes = (e.slots + 7) / 8
+	for i := range e.objects[:e.slots] {
+		if e.objects[i].isPlain() && e.slots <= 64 {
+			e.plainSlots |= 1 << i
+		}
+	}
 }
 
 // numberObjects fills objectNumbers.

@@ -20,85 +20,125 @@ func prefetchJob(jobs []Job, i int) {
 	}
 	job := &jobs[i]
 	if i == 0 || job.Shard != jobs[i-1].Shard {
-		arena.PrefetchValue(job.Shard, shardUpdateBytes)
+		arena.PrefetchValue(job.Shard, shardHotBytes)
 	}
 	if len(job.Data) > 0 {
 		arena.PrefetchValue(&job.Data[0], min(len(job.Data), 1024))
 	}
 }
 
-// prefetch asks for what the group needs, in rounds of which each uses what the last one brought.
+// places has what the look-ahead finds for each update of a group. An update that lacks something has a zero there.
+type places struct {
+	segments  [groupSize]*keyindex.Segment
+	idPages   [groupSize]*arena.Ref
+	idOffsets [groupSize]arena.Ref
+	slots     [groupSize]*keyindex.Slot // its home, and then the likely one
+	lines     [groupSize]*dedup.Line
+	records   [groupSize + updatesAhead]arena.Span
+	withTrees uint64 // a bit for each update whose likely record has some
+}
+
+func (p *places) clearPlaces(updates int) {
+	clear(p.segments[:updates])
+	clear(p.idPages[:updates])
+	clear(p.slots[:updates])
+	clear(p.lines[:updates])
+	clear(p.records[:updates])
+	p.withTrees = 0
+}
+
+// prefetch asks for what the group needs, in bursts of which each uses what the last one brought.
 func (a *Applier) prefetch(pool *arena.Pool) {
+	n := a.updateCount
 	for i := range a.slices {
-		p := &a.slices[i]
-		if i == 0 || p.store != a.slices[i-1].store {
-			a.hintShard(p.store)
-		}
-		a.hintUpdates(p)
+		a.hintSlice(&a.slices[i], i == 0 || a.slices[i].store != a.slices[i-1].store)
 	}
 	a.hints.Flush()
+	arena.PrefetchAll(a.segments[:n], 0)
+	arena.PrefetchAll(a.idPages[:n], 0)
+
 	for i := range a.slices {
-		a.locate(&a.slices[i], a.slices[i].from)
 		a.hintSpans(&a.slices[i])
 	}
-	n := a.updateCount
+	a.findHomes(pool)
+	a.hints.Flush()
 	arena.PrefetchAll(a.lines[:n], 0)
 	arena.PrefetchAll(a.slots[:n], keyindex.SlotReach)
 
-	for _, line := range a.lines[:n] {
-		line.HintSpill(&a.hints)
-	}
-	var all keyindex.Slot
-	for i, home := range a.slots[:n] {
-		var likely keyindex.Slot
-		if u := &a.updates[i]; home != nil {
-			s := u.segment.Likely(pool, u.hash)
-			a.slots[i], likely = s, *s
-		}
-		a.likely[i], all = likely, all|likely
-		if likely != 0 {
-			a.hints.Add(pool, likely.Ref())
-		}
-	}
-	clear(a.likely[n : n+updatesAhead])
+	a.findRecords(pool)
 	a.hints.Flush()
-	for _, s := range a.likely[:updatesAhead] {
-		s.Prefetch(pool)
+	for _, record := range a.records[:updatesAhead] {
+		record.Prefetch()
 	}
-	if all&keyindex.SlotHasTrees != 0 {
-		a.probe(pool)
+	if a.withTrees != 0 {
+		a.probe()
 	}
 }
 
-// hintSpans asks for the newest span of each update's ledger, where it most likely belongs. For a late update it asks
-// for all that a search within the limit of lateness visits.
-func (a *Applier) hintSpans(p *batchSlice) {
-	const lateSpans = 8
-	st, updates := p.store, a.updates[p.from:p.to]
-	var hinted uint64
-	for i := range updates {
-		u := &updates[i]
-		late := u.time < st.stamp-spanMillis/8
-		if (hinted>>(u.entity&63)&1 != 0 && !late) || u.entity >= len(st.ledgers) {
+// findHomes sets the slot and the line at which each update's searches start.
+func (a *Applier) findHomes(pool *arena.Pool) {
+	for i, segment := range a.segments[:a.updateCount] {
+		if segment != nil {
+			a.slots[i] = segment.At(pool, segment.Home(uint64(a.updates[i].hash)))
+		}
+		if page := a.idPages[i]; page != nil {
+			a.lines[i] = arena.At[dedup.Line](pool, *page+a.idOffsets[i])
+		}
+	}
+}
+
+// findRecords sets each update's likely slot and record, and hints at the record.
+func (a *Applier) findRecords(pool *arena.Pool) {
+	for i, segment := range a.segments[:a.updateCount] {
+		if line := a.lines[i]; line != nil {
+			line.HintSpill(&a.hints)
+		}
+		if segment == nil {
 			continue
 		}
-		hinted |= 1 << (u.entity & 63)
-		spans, wanted := st.ledgers[u.entity].spans, 1
-		if late && p.header.kind == codec.KindLive {
-			wanted = lateSpans
-		}
-		for j := max(len(spans)-wanted, 0); j < len(spans); j++ {
-			arena.HintValue(&a.hints, &spans[j])
+		s := segment.Likely(pool, a.updates[i].hash)
+		a.slots[i] = s
+		if *s != 0 {
+			a.records[i] = pool.Span(s.Ref(), s.Bytes())
+			a.hints.AddEnds(a.records[i])
+			a.withTrees |= uint64(*s&keyindex.SlotHasTrees) / keyindex.SlotHasTrees << (i & 63)
 		}
 	}
 }
 
-// hintShard asks for the parts of a shard that lie outside its struct, and that any update needs.
-func (a *Applier) hintShard(st *store) {
-	hintEnds(&a.hints, st.sizes)
-	st.trees.Hint(&a.hints)
-	if n := len(st.ids.periods); n > 0 {
-		arena.HintValue(&a.hints, &st.ids.periods[n-1])
+// hintSpans asks for the newest span of each ledger that a slice adds to. For a late update it asks for all that a
+// search within the limit of lateness visits.
+func (a *Applier) hintSpans(p *batchSlice) {
+	const lateSpans = 8
+	for entities := p.entities; entities != 0; entities &= entities - 1 {
+		entity := bits.TrailingZeros32(entities)
+		spans, wanted := p.store.ledgers[entity].spans, 1
+		if p.lateEntities>>entity&1 != 0 && p.header.kind == codec.KindLive {
+			wanted = lateSpans
+		}
+		for i := max(len(spans)-wanted, 0); i < len(spans); i++ {
+			arena.HintValue(&a.hints, &spans[i])
+		}
+	}
+}
+
+// hintSlice asks for what a slice's updates need outside the first shardHotBytes of their shard.
+func (a *Applier) hintSlice(p *batchSlice, firstOfShard bool) {
+	st, hints := p.store, &a.hints
+	if firstOfShard {
+		hintEnds(hints, st.sizes)
+		if n := len(st.ids.periods); n > 0 {
+			arena.HintValue(hints, &st.ids.periods[n-1])
+		}
+	}
+	for entities := p.entities; entities != 0; entities &= entities - 1 {
+		arena.HintValue(hints, &st.ledgers[bits.TrailingZeros32(entities)])
+	}
+	if cap(p.job.Outcomes) > 0 {
+		arena.HintValue(hints, &p.job.Outcomes[:1][0])
+	}
+	if st.ids.Indexed() && !p.header.uniqueIDs {
+		st.ids.HintTail(hints, p.to-p.from)
 	}
 }
 
@@ -106,35 +146,6 @@ func hintEnds[T any](hints *arena.Hints, values []T) {
 	if n := len(values); n > 0 {
 		arena.HintValue(hints, &values[0])
 		arena.HintValue(hints, &values[n-1])
-	}
-}
-
-// hintUpdates asks for what locate will read, and for where a slice's IDs and outcomes will go. A malformed update
-// keeps an earlier one's hash and ID, which do as well as any, here and in locate.
-func (a *Applier) hintUpdates(p *batchSlice) {
-	st, hints, updates := p.store, &a.hints, a.updates[p.from:p.to]
-	if cap(p.job.Outcomes) > 0 {
-		arena.HintValue(hints, &p.job.Outcomes[:1][0])
-	}
-	ids := &st.ids
-	needsIDs := ids.Indexed() && !p.header.uniqueIDs
-	var entities uint64
-	for i := range updates {
-		u := &updates[i]
-		if st.index.Directory != nil {
-			arena.HintValue(hints, st.index.SegmentOf(u.hash))
-		}
-		if needsIDs {
-			u.idHash = ids.Hash(&u.id)
-			ids.HintHome(hints, u.idHash)
-		}
-		entities |= 1 << (u.entity & 63)
-	}
-	for entities &= 1<<len(st.ledgers) - 1; entities != 0; entities &= entities - 1 {
-		arena.HintValue(hints, &st.ledgers[bits.TrailingZeros64(entities)])
-	}
-	if needsIDs {
-		ids.HintTail(hints, len(updates))
 	}
 }
 
@@ -153,57 +164,36 @@ func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
 }
 
 // probe fetches the nodes and leaves that the group will need.
-func (a *Applier) probe(pool *arena.Pool) {
-	for _, s := range a.likely[:a.updateCount] {
-		if s&keyindex.SlotHasTrees != 0 {
-			s.Prefetch(pool)
-		}
+func (a *Applier) probe() {
+	for rest := a.withTrees; rest != 0; rest &= rest - 1 {
+		a.records[bits.TrailingZeros64(rest)].Prefetch()
 	}
 	a.probes = a.probes[:0]
-	for i := range a.slices {
-		p := &a.slices[i]
-		for j := p.from; j < p.to; j++ {
-			if s := a.likely[j]; s&keyindex.SlotHasTrees != 0 && a.updates[j].key != nil && p.job.Shard.serving() {
-				a.probes = p.store.probeUpdate(a.probes, p.store.Block(s.Ref()), &a.updates[j])
-			}
+	slices := a.slices
+	for rest := a.withTrees; rest != 0; rest &= rest - 1 {
+		i := bits.TrailingZeros64(rest)
+		for slices[0].to <= i {
+			slices = slices[1:]
+		}
+		if p := &slices[0]; p.job.Shard.serving() {
+			a.probes = p.store.probeUpdate(a.probes, p.store.Block(a.slots[i].Ref()), &a.updates[i])
 		}
 	}
-	tree.RunProbes(a.probes)
+	tree.RunProbes(a.probes, &a.hints)
 }
 
 // probeUpdate adds a probe for each tree that an update will change.
 func (st *store) probeUpdate(probes []tree.Probe, record block.Block, u *update) []tree.Probe {
-	inputs := u.inputs
-	for i := range inputs {
-		o := inputs[i].object
-		if section := record.FindTag(o.tag); section.Form() == block.FormTree {
-			numbers := record[section.Start:section.End]
-			if len(numbers) > 4 {
-				probes = st.trees.AddProbe(probes, st.treeAt(numbers, 0), uint64(inputs[i].value))
-			}
-			probes = st.trees.AddProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(u.time/max(o.bucket, 1)))
-		}
-	}
-	return probes
-}
-
-// probeQuery fetches what a query's first few questions need of a record's trees.
-func (st *store) probeQuery(e *entity, record block.Block, r codec.Reader, now int64) {
-	var space [8]tree.Probe
-	probes := space[:0]
-	for ask := (codec.Ask{}); r.More() && len(probes) < len(space); {
-		r.Ask(&ask)
-		o, section := e.object(ask.Object), record.Find(ask.Object)
-		if o == nil || section.Form() != block.FormTree {
+	for i := range u.inputs {
+		in := &u.inputs[i]
+		numbers := record.TreeNumbers(in.object.tag)
+		if numbers == nil {
 			continue
 		}
-		switch numbers := record[section.Start:section.End]; ask.Op {
-		case codec.OpValue:
-			probes = st.trees.AddProbe(probes, st.treeAt(numbers, len(numbers)/4-1), uint64(ask.Start(now)/max(o.bucket, 1)))
-		case codec.OpItems:
-		default:
-			probes = st.trees.AddProbe(probes, st.treeAt(numbers, 0), ask.Member)
+		if in.object.content == tree.HoldsMembers {
+			probes = st.trees.AddProbe(probes, st.treeAt(numbers, 0), uint64(in.value))
 		}
+		probes = st.trees.AddProbe(probes, st.timeline(numbers), uint64(u.time/max(in.object.bucket, 1)))
 	}
-	tree.RunProbes(probes)
+	return probes
 }

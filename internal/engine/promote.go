@@ -30,8 +30,21 @@ func (o *object) emptyTree(number uint32, c tree.Content) tree.Tree {
 	return t
 }
 
+// promoteIfLarge promotes the section that record is narrowed to, if it is too large by itself or for its record. A
+// section that names trees is never that.
+func (st *store) promoteIfLarge(o *object, record *block.Editor) {
+	// An object may hold expired rows or items, but they must not be what promotes it.
+	if horizon := o.horizon(st.stamp); record.End-record.Start > o.inlineBytes && st.hasExpired(o, o.content, record.Bytes(), horizon) {
+		st.trim(o, o.content, record, horizon)
+	}
+	size := record.End - record.Start
+	if size > o.inlineBytes || (len(record.Block) > largeRecordBytes && size > tinySectionBytes) {
+		st.promote(o, record)
+	}
+}
+
 // promote turns the inline section that record is narrowed to into a tree.
-func (st *store) promote(o *object, record *block.Editor, s block.Section) {
+func (st *store) promote(o *object, record *block.Editor) {
 	if o.content == tree.HoldsItems {
 		run.DropItems(record, st.retained(o), 0)
 	}
@@ -50,7 +63,9 @@ func (st *store) promote(o *object, record *block.Editor, s block.Section) {
 		if o.Kind == schema.Distinct {
 			st.countMembers(o, st.treeAt(numbers, 1), leaf.Bytes())
 		}
+		st.trees.SplitLargeLeaves(st.size(o), st.treeAt(numbers, 0))
 	}
+	s := record.Block.FindTag(o.tag)
 	record.SetForm(&s, block.FormTree, numbers)
 	record.Block[2] |= block.HasTrees
 }
@@ -58,17 +73,30 @@ func (st *store) promote(o *object, record *block.Editor, s block.Section) {
 // demote turns the tree section that record is narrowed to back into an inline one, if it has shrunk well enough.
 func (st *store) demote(o *object, record *block.Editor, s *block.Section) {
 	t := st.treeAt(record.Bytes(), 0)
-	if t.Height > 0 || t.Root == 0 || int(t.Bytes) > t.Content.LeafBytes()/2 || len(record.Block) > largeRecordBytes/2 {
+	limit := o.inlineBytes / 2
+	if t.Root == 0 || int(t.Bytes) > limit || len(record.Block) > largeRecordBytes/2 {
 		return
 	}
-	leaf := st.Block(t.Root)
-	if t.Content == tree.HoldsMembers && leaf.Era() != st.Era {
-		return // it has yet to be trimmed
+	var space [16][]byte
+	leaves, trimmed := space[:0], true
+	st.trees.EachLeaf(t, func(leaf block.Block) {
+		leaves = append(leaves, leaf.Body())
+		trimmed = trimmed && (t.Content != tree.HoldsMembers || leaf.Era() == st.Era)
+	})
+	if !trimmed || (t.Content == tree.HoldsItems && len(leaves) > 1) {
+		return
+	}
+	data := leaves[0]
+	if len(leaves) > 1 {
+		data = st.scratch.Tables.Join(leaves...)
+	}
+	if len(data) > limit { // its columns are as wide as the widest leaf's
+		return
 	}
 	for i := range o.contents() {
 		st.markDead(st.treeAt(record.Bytes(), i), o)
 	}
-	record.SetForm(s, block.FormInline, leaf.Body())
+	record.SetForm(s, block.FormInline, data)
 }
 
 // markDead leaves a tree to the sweep. o is nil if its object was dropped.

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/dedup"
-	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -42,7 +40,6 @@ func (n NeedsRoom) Error() string { return fmt.Sprintf("the answer needs %d byte
 
 // ReadWithin is ReadOver, but only measures an answer whose items would take it past room bytes.
 func (s *Shard) ReadWithin(dst, query []byte, pending *Overlay, now int64, room int) (answer []byte, index uint64, err error) {
-	arena.PrefetchValue(s, shardReadBytes)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if !s.serving() {
@@ -65,20 +62,8 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 	if !r.More() {
 		return nil, ErrInvalid
 	}
-	hash := st.index.Hash(key)
 	var own codec.OwnEvent
 	r.ReadOwnEvent(&own)
-	var ownID dedup.ID
-	if len(own.Body) > 0 {
-		arena.PrefetchValue(s, shardUpdateBytes)
-		ownID = dedup.NewID(own.Body, st.boundHash(key))
-		st.ids.Prefetch(&ownID)
-	}
-	var likely *keyindex.Slot
-	if x := &st.index; x.Directory != nil {
-		likely = x.SegmentOf(hash).Likely(st.Pool, hash)
-		likely.Prefetch(st.Pool)
-	}
 	e, start := st.entityOf(key), len(dst)
 	var v view
 	v.key, v.now, v.maxLength = key, min(max(now, st.stamp), api.MaxTimeMillis), start+room
@@ -98,11 +83,8 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		}
 		dst = codec.AppendTime(dst, v.now)
 	}
-	if slot := st.index.FindAt(likely, key, hash); slot != nil {
+	if slot := st.index.Find(key, st.index.Hash(key)); slot != nil {
 		v.record = st.Block(slot.Ref())
-		if *slot&keyindex.SlotHasTrees != 0 {
-			st.probeQuery(e, v.record, r, v.now)
-		}
 	} else if !st.owns(key) {
 		return nil, ErrInvalid
 	}
@@ -111,7 +93,7 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		if own.Use.CountsPending() {
 			verdict = pending.cover(s, &v, e, own)
 		} else if len(own.Body) > 0 {
-			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: ownID}, codec.Saved))
+			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: dedup.NewID(own.Body, st.boundHash(key))}, codec.Saved))
 		}
 		dst[start] = byte(verdict)
 		v.holdsOwnEvent = v.holdsOwnEvent || verdict.Outcome() == codec.Duplicate && own.Use != codec.CountEvent

@@ -23,6 +23,11 @@ func (st *store) treeAt(sectionBytes []byte, i int) *tree.Tree {
 	return st.trees.At(binary.LittleEndian.Uint32(sectionBytes[4*i:]))
 }
 
+// timeline returns the tree of a section that is ordered by time: a set's counts, or any other object's only tree.
+func (st *store) timeline(sectionBytes []byte) *tree.Tree {
+	return st.treeAt(sectionBytes, len(sectionBytes)/4-1)
+}
+
 // editRecord opens the record in slot s for a change, or adds one if s is nil. Set the slot from the editor afterwards.
 func (st *store) editRecord(record *block.Editor, s *keyindex.Slot, key []byte, hash hashing.KeyHash) *keyindex.Slot {
 	if s != nil {

@@ -146,6 +146,7 @@ func (p *parsedSchema) compile() {
 			p.objects, p.shortestKeep = append(p.objects, o), min(p.shortestKeep, o.Keep)
 		}
 		e.numberObjects()
+		e.describeMask()
 		p.entities = append(p.entities, e)
 	}
 	for id := range p.byKeyByte {

@@ -25,9 +25,6 @@ func (o *object) seenAt(r table.Row, at int64) table.Row {
 
 // addMember notes a sighting in the inline set in ed, unless the set is full.
 func (st *store) addMember(o *object, ed *block.Editor, member uint64, time int64) (added bool) {
-	if !o.FirstSeen && table.AddMemberInPlace(ed, member, time, o.unit, o.trimThreshold(st.stamp), o.MaxMembers) {
-		return true
-	}
 	var t table.Table
 	horizon := o.horizon(st.stamp)
 	t.Open(ed.Bytes())

@@ -48,13 +48,10 @@ type Shard struct {
 	closed  bool
 }
 
-// The bytes at the start of a Shard that hold all that a read, and an update, usually needs of it. A test checks that.
-const (
-	shardReadBytes   = 5*64 - allocationHeaderBytes
-	shardUpdateBytes = 13*64 - allocationHeaderBytes
+// shardHotBytes, at the start of a Shard, hold all that a read or an update usually needs of it. A test checks that.
+const shardHotBytes = 16*64 - allocationHeaderBytes
 
-	allocationHeaderBytes = 8 // Go puts these before an object of this size
-)
+const allocationHeaderBytes = 8 // Go puts these before an object of this size
 
 // store is a shard's contents. A restore replaces it whole. With hundreds of shards on a node, little of one is in
 // the cache when its turn comes, so the fields are in order of use.
@@ -117,7 +114,7 @@ func (st *store) init(pool *Pool, p placement) *store {
 		Heap: block.Heap{Pool: pool.arena}, idHeap: dedup.Heap{Heap: block.Heap{Pool: pool.arena}, Secrets: pool.secrets}, shared: pool,
 	}
 	st.index = keyindex.New(&st.Heap, pool.secrets, st.restartWalks)
-	st.trees = tree.NewForest(&st.Heap, st.preserveLeaf)
+	st.trees.Init(&st.Heap, st)
 	st.ids.Table, st.streams.backlog.Table = dedup.NewTable(&st.idHeap, 0), dedup.NewTable(&st.idHeap, 0)
 	return st
 }

@@ -125,8 +125,8 @@ func (st *store) preserveRecord(b block.Block) {
 	}
 }
 
-// preserveLeaf must precede any change to a leaf.
-func (st *store) preserveLeaf(t *tree.Tree, b block.Block) {
+// PreserveLeaf must precede any change to a leaf.
+func (st *store) PreserveLeaf(t *tree.Tree, b block.Block) {
 	if st.snapshotNeeds(b) {
 		var space [4 * binary.MaxVarintLen32]byte
 		st.snapshot.write(itemLeaf, appendUvarints(space[:0], uint64(t.Number), uint64(t.Entity), uint64(t.Object), uint64(t.Content)), b[blockSavedAt:])
@@ -201,7 +201,7 @@ func (sn *Snapshot) walkTree() (visits int) {
 	if t := st.trees.InUse(sn.tree); t != nil && t.Root != 0 && (t.State == tree.Live || t.DiedIn == st.Serial) {
 		var p tree.Path
 		for st.trees.Seek(&p, t, sn.leaf); ; st.trees.Step(&p, 1) {
-			st.preserveLeaf(t, st.Block(p.Leaf))
+			st.PreserveLeaf(t, st.Block(p.Leaf))
 			visits += 2
 			sn.leaf, more = st.trees.Following(&p)
 			if !more || sn.room == 0 || visits == 2*leavesAtOnce {

@@ -155,7 +155,7 @@ func (st *store) trimSection(o *object, record *block.Editor, s *block.Section, 
 	case block.FormOverflow:
 		return codec.LoadTime(record.Bytes()) >= horizon
 	case block.FormTree:
-		timeline := st.treeAt(record.Bytes(), len(record.Bytes())/4-1)
+		timeline := st.timeline(record.Bytes())
 		if !st.hasDataFrom(o, timeline, horizon) {
 			return false
 		}

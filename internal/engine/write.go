@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/engine/tree"
 )
 
@@ -24,14 +24,8 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	if u.time <= st.erasedUpTo {
 		st.blankBlockedValues(u)
 	}
-	record := block.Editor{Heap: &st.Heap}
-	if s != nil {
-		record.Ref = s.Ref()
-		record.Block = block.In(st.Pool.Mem(record.Ref))
-	}
-	if s == nil || st.snapshot != nil || arena.MemOf(record.Block).Uint16(block.EraAt) != int(st.Era) {
-		s = st.editRecord(&record, s, u.key, u.hash)
-	}
+	var record block.Editor
+	s = st.editRecord(&record, s, u.key, u.hash)
 	for i := range u.inputs {
 		st.writeObject(&record, &u.inputs[i], u.time)
 	}
@@ -62,6 +56,8 @@ func (st *store) dropStaleInputs(u *update, mode fillMode) (held int) {
 	return held
 }
 
+// writeObject counts an input in its object, and moves the object to a tree if it has outgrown the record. It first tries
+// the edits in place that serve nearly every input.
 func (st *store) writeObject(record *block.Editor, in *input, time int64) {
 	o, before := in.object, len(record.Block)
 	s := record.Block.FindTag(o.tag)
@@ -69,30 +65,48 @@ func (st *store) writeObject(record *block.Editor, in *input, time int64) {
 		s = record.AddSection(o.ID, block.FormInline)
 	}
 	record.NarrowTo(s)
-	added := true
+	form, done := s.Form(), false
 	switch {
-	case o.isList() && !st.removeFromList(o, record, s, in.cells, time):
-	case s.Form() == block.FormTree:
-		added = st.writeTree(record.Bytes(), in, time)
-	case o.content == tree.HoldsBuckets:
-		st.addToBuckets(record, o, time, in.value)
-	case o.content == tree.HoldsMembers:
-		added = st.addMember(o, record, uint64(in.value), time)
-	case in.storedBytes() <= tree.HoldsItems.LeafBytes()/2:
+	case form != block.FormInline || s.Start == s.End:
+	case o.fold == table.FoldAdd:
+		done = table.AddInPlace(record, uint64(time)/uint64(o.unit), in.value, o.unit, o.trimThreshold(st.stamp))
+	case o.content == tree.HoldsMembers && !o.FirstSeen:
+		done = table.AddMemberInPlace(record, uint64(in.value), time, o.unit, o.trimThreshold(st.stamp), o.MaxMembers)
+	case o.content == tree.HoldsItems && !o.hidden && len(in.cells) <= smallItemBytes:
 		st.addToRun(o, record, in.cells, time)
-	default:
-		st.promote(o, record, s)
-		st.writeTree(record.Bytes(), in, time)
+		done = true
 	}
-	size := record.End - record.Start // tiny, if the section names trees
-	bloatsRecord := len(record.Block) > largeRecordBytes && size > tinySectionBytes
-	if size > o.inlineBytes || bloatsRecord {
-		st.promote(o, record, s)
+	added := done || st.writeAnyObject(record, form, in, time)
+	if record.End-record.Start > o.inlineBytes || len(record.Block) > largeRecordBytes {
+		st.promoteIfLarge(o, record)
 	}
 	if !added {
 		st.noteOverflow(o, record, time)
 	}
 	st.sizes[o.ordinal] += int64(len(record.Block) - before)
+}
+
+// smallItemBytes of cells fit an inline run, however many fields they have.
+const smallItemBytes = 512
+
+// writeAnyObject is the part of writeObject that takes every case. record is narrowed to the object's section. It
+// reports false if a full set has refused the input.
+func (st *store) writeAnyObject(record *block.Editor, form block.Form, in *input, time int64) (added bool) {
+	switch o := in.object; {
+	case o.isList() && !st.removeFromList(o, record, form, in.cells, time):
+	case form == block.FormTree:
+		return st.writeTree(record.Bytes(), in, time)
+	case o.content == tree.HoldsBuckets:
+		st.addToBuckets(record, o, time, in.value)
+	case o.content == tree.HoldsMembers:
+		return st.addMember(o, record, uint64(in.value), time)
+	case in.storedBytes() <= tree.HoldsItems.LeafBytes()/2:
+		st.addToRun(o, record, in.cells, time)
+	default:
+		st.promote(o, record)
+		st.writeTree(record.Bytes(), in, time)
+	}
+	return true
 }
 
 func (st *store) writeTree(numbers []byte, in *input, time int64) (added bool) {

@@ -23,6 +23,9 @@ func (m Mem) at(offset, n int) unsafe.Pointer {
 	return unsafe.Add(m.start, offset)
 }
 
+// From views the bytes from an offset on.
+func (m Mem) From(offset int) Mem { return Mem{m.bounds.from(offset), m.at(offset, 0)} }
+
 // Byte returns the byte at an offset.
 func (m Mem) Byte(offset int) int { return int(*(*byte)(m.at(offset, 1))) }
 
@@ -66,10 +69,35 @@ func (m Mem) Uvarint(at int) (value, next int) {
 
 // SetBefore stores the low 1 to 8 bytes of v just before an offset, which is at least 8.
 func (m Mem) SetBefore(end, width int, v uint64) {
-	m.SetWord(end-8, m.Word(end-8)&Mask(8-width)|v<<(uint(-8*width)&63))
+	if width >= 4 {
+		binary.LittleEndian.PutUint32((*[4]byte)(m.at(end-width, 4))[:], uint32(v))
+		binary.LittleEndian.PutUint32((*[4]byte)(m.at(end-4, 4))[:], uint32(v>>(uint(8*width-32)&63)))
+		return
+	}
+	m.SetByte(end-width, int(v))
+	m.SetByte(end-width+width>>1, int(v>>(uint(width>>1*8)&63)))
+	m.SetByte(end-1, int(v>>(uint(8*width-8)&63)))
 }
 
 // Mask returns a word whose low 0 to 8 bytes are all ones.
 func Mask(width int) uint64 { return masks[width&15] }
 
 var masks = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
+
+// In views the value at an offset. T must hold no pointers.
+func In[T any](m Mem, offset int) *T {
+	var value *T
+	return (*T)(m.at(offset, int(unsafe.Sizeof(*value))))
+}
+
+// CheckedUvarint is Uvarint for untrusted bytes. If the number doesn't end before end and within nine bytes, next is past end.
+func (m Mem) CheckedUvarint(at, end int) (value uint64, next int) {
+	for shift := uint(0); at < end && shift < 63; at, shift = at+1, shift+7 {
+		c := uint64(m.Byte(at))
+		value |= c & 0x7f << (shift & 63)
+		if c < 0x80 {
+			return value, at + 1
+		}
+	}
+	return 0, end + 1
+}

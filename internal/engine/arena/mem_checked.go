@@ -25,3 +25,5 @@ func (m Mem) Word(offset int) uint64 {
 	copy(word[:], m.Bytes(offset, int(m.bounds)-offset))
 	return binary.LittleEndian.Uint64(word[:])
 }
+
+func (b bounds) from(offset int) bounds { return b - bounds(offset) }

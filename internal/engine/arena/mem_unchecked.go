@@ -9,9 +9,10 @@ import (
 
 type bounds struct{}
 
-func boundsOf([]byte) bounds  { return bounds{} }
-func slabBounds(Ref) bounds   { return bounds{} }
-func (bounds) check(_, _ int) {}
+func boundsOf([]byte) bounds   { return bounds{} }
+func slabBounds(Ref) bounds    { return bounds{} }
+func (bounds) from(int) bounds { return bounds{} }
+func (bounds) check(_, _ int)  {}
 
 // Word returns eight bytes, least significant first. Those past the end of a pool's block are arbitrary; a region is
 // mapped with room for them.

@@ -1,17 +1,20 @@
 #include "textflag.h"
 
-// func prefetch(address unsafe.Pointer, bytes int)
+// func prefetch(address uintptr, bytes int)
 TEXT ·prefetch(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ bytes+8(FP), CX
-	ADDQ AX, CX
+	LEAQ -1(AX)(CX*1), CX
 	ANDQ $-64, AX
 
+	// It works inward from both ends, which halves the iterations.
 next:
 	PREFETCHT0 (AX)
+	PREFETCHT0 (CX)
 	ADDQ       $64, AX
+	SUBQ       $64, CX
 	CMPQ       AX, CX
-	JCS        next
+	JLS        next
 	RET
 
 // func prefetchEach(addresses *uintptr, count, further int)

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func prefetch(address unsafe.Pointer, bytes int)
+// func prefetch(address uintptr, bytes int)
 TEXT ·prefetch(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
 	MOVD bytes+8(FP), R1

@@ -2,12 +2,10 @@
 
 package arena
 
-import "unsafe"
-
 // prefetch hints at the cache lines of one or more bytes. It never faults.
 //
 //go:noescape
-func prefetch(address unsafe.Pointer, bytes int)
+func prefetch(address uintptr, bytes int)
 
 // prefetchEach hints at the lines of one or more addresses, and at those some bytes further.
 //

@@ -2,8 +2,6 @@
 
 package arena
 
-import "unsafe"
-
-func prefetch(unsafe.Pointer, int) {}
+func prefetch(uintptr, int) {}
 
 func prefetchEach(*uintptr, int, int) {}

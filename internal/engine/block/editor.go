@@ -13,8 +13,11 @@ type Editor struct {
 }
 
 // Open points ed at a block's whole body. Editors are filled in place, since copying one costs more than an edit.
-func (ed *Editor) Open(h *Heap, ref arena.Ref) {
-	b := In(h.Pool.Mem(ref))
+func (ed *Editor) Open(h *Heap, ref arena.Ref) { ed.OpenAt(h, ref, h.Pool.Mem(ref)) }
+
+// OpenAt is Open for a caller that has the block's memory at hand.
+func (ed *Editor) OpenAt(h *Heap, ref arena.Ref, m arena.Mem) {
+	b := In(m)
 	ed.Heap, ed.Ref, ed.Block = h, ref, b
 	ed.Start, ed.End, ed.hasLength = HeaderBytes, len(b), false
 }

@@ -90,6 +90,14 @@ func (b Block) FindTag(want uint32) Section {
 	return Section{}
 }
 
+// TreeNumbers returns the bytes of the section that FindTag finds, or nil unless that names trees.
+func (b Block) TreeNumbers(want uint32) []byte {
+	if s := b.FindTag(want); s.Form() == FormTree {
+		return b[s.Start:s.End]
+	}
+	return nil
+}
+
 // NarrowTo narrows a record's editor to a section's bytes.
 func (ed *Editor) NarrowTo(s Section) { ed.Start, ed.End, ed.hasLength = s.Start, s.End, true }
 

@@ -76,7 +76,10 @@ func (x *idIndex) window(t *Table) idWindow {
 
 func (x *idIndex) hashOf(id *ID) uint64 { return x.Hash(id.Low, id.High) }
 
-func (x *idIndex) tag(hash uint64) uint32 { return max(uint32(hash)&x.tagMask, 1) }
+func (x *idIndex) tag(hash uint64) uint32 {
+	tag := uint32(hash) & x.tagMask
+	return tag | (tag-1)>>31 // never 0
+}
 
 func (x *idIndex) home(hash uint64) uint64 {
 	number, _ := bits.Mul64(hash, x.lines)

@@ -10,13 +10,12 @@ func (t *Table) Indexed() bool { return t.index.lines != 0 }
 // Hash places an ID in the index, until Rebuilds changes.
 func (t *Table) Hash(id *ID) uint64 { return t.index.hashOf(id) }
 
-// HintHome asks for what Home will read.
-func (t *Table) HintHome(hints *arena.Hints, hash uint64) {
-	arena.HintValue(hints, &t.index.pages[t.index.home(hash)/idLinesPerPage])
+// Locate says where the search for a hash starts: at the Line that is offset bytes into the block *page. It reads
+// nothing outside the table itself.
+func (t *Table) Locate(hash uint64) (page *arena.Ref, offset arena.Ref) {
+	home := t.index.home(hash)
+	return &t.index.pages[home/idLinesPerPage], arena.Ref(home % idLinesPerPage * 64)
 }
-
-// Home returns the line at which the search for a hash starts.
-func (t *Table) Home(hash uint64) *Line { return t.index.line(t.pool, t.index.home(hash)) }
 
 // HintTail asks for the part of the log that so many more IDs will take.
 func (t *Table) HintTail(hints *arena.Hints, ids int) {
@@ -28,7 +27,7 @@ func (t *Table) HintTail(hints *arena.Hints, ids int) {
 
 // HintSpill asks for the lines that a full line spills into.
 func (line *Line) HintSpill(hints *arena.Hints) {
-	if line != nil && line[idSlotsPerLine-1] != 0 {
+	if line[idSlotsPerLine-1] != 0 {
 		// It is full, or was, and the next lines often are too.
 		arena.HintAfter(hints, line, 1)
 		arena.HintAfter(hints, line, 2)

@@ -79,8 +79,9 @@ func (s *Segment) At(pool *arena.Pool, i uint) *Slot {
 
 // Likely returns the slot that a hash most likely stands for, or an empty one.
 func (s *Segment) Likely(pool *arena.Pool, hash hashing.KeyHash) *Slot {
+	slots := pool.Mem(s.ref)
 	for i := s.Home(uint64(hash)); ; i = s.after(i) {
-		if held := s.At(pool, i); *held == 0 || held.mayHold(hash) {
+		if held := arena.In[Slot](slots, int(8*i)); *held == 0 || held.mayHold(hash) {
 			return held
 		}
 	}
@@ -120,14 +121,6 @@ func (x *Index) Find(key []byte, hash hashing.KeyHash) *Slot {
 			return s
 		}
 	}
-}
-
-// FindAt is find, given a guess at the slot, which may be nil.
-func (x *Index) FindAt(guess *Slot, key []byte, hash hashing.KeyHash) *Slot {
-	if guess != nil && *guess != 0 && block.HasKey(x.pool.Mem(guess.Ref()), key) {
-		return guess
-	}
-	return x.Find(key, hash)
 }
 
 // Insert adds a record whose key isn't in the index.

@@ -9,7 +9,7 @@ import (
 
 // Add folds a value into a bucket of the table in ed.
 func (w *Writer) Add(ed *block.Editor, f Fold, bucket uint64, value int64) {
-	if f == FoldAdd && addInPlace(ed, bucket, value) {
+	if f == FoldAdd && ed.Start < ed.End && AddInPlace(ed, bucket, value, 0, 0) {
 		return
 	}
 	var t Table

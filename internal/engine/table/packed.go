@@ -93,14 +93,12 @@ func Start(ed *block.Editor, r Row) {
 	m.SetBefore(ed.End, aWidth, a)
 }
 
-// addInPlace adds a value to a bucket of the table in ed, if the result fits.
-func addInPlace(ed *block.Editor, bucket uint64, value int64) bool {
-	if ed.Start == ed.End {
-		return false
-	}
+// AddInPlace adds a value to a bucket of the counter in ed, which must not be empty. It declines if the result doesn't
+// fit, or if the counter has a bucket from before the time trimBefore.
+func AddInPlace(ed *block.Editor, bucket uint64, value, unit, trimBefore int64) bool {
 	t := packedIn(ed)
 	key, stride, shift := bucket-t.base(), t.stride(), uint(8*t.keyWidth())&63
-	if t.hasB() || stride > 8 || key > arena.Mask(t.widths) {
+	if t.hasB() || stride > 8 || key > arena.Mask(t.widths) || int64(t.base()+t.key(t.first()))*unit < trimBefore {
 		return false
 	}
 	at := ed.End - stride
@@ -125,12 +123,9 @@ func addInPlace(ed *block.Editor, bucket uint64, value int64) bool {
 	return true
 }
 
-// AddMemberInPlace notes a sighting in the inline set in ed, which keeps no first times. It declines if that
+// AddMemberInPlace notes a sighting in the inline set in ed, which keeps no first times and isn't empty. It declines if that
 // doesn't fit, or if the set is full or may have members from before trimBefore.
 func AddMemberInPlace(ed *block.Editor, member uint64, time, unit, trimBefore int64, maxMembers int) bool {
-	if ed.Start == ed.End {
-		return false
-	}
 	t := packedIn(ed)
 	base, width := t.base(), t.aWidth()
 	a := uint64(time)/uint64(unit) - base

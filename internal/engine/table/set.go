@@ -29,13 +29,3 @@ func MembersSince(data []byte, from int64) (count int64) {
 	}
 	return count
 }
-
-// Join returns the table of two sets' members, in scratch space. All of the first one's must sort before the second one's.
-func (w *Writer) Join(first, second []byte) []byte {
-	var t Table
-	t.Open(first)
-	w.rows = t.AppendRows(w.rows[:0])
-	t.Open(second)
-	w.rows = t.AppendRows(w.rows)
-	return w.Encode(w.rows, true)
-}

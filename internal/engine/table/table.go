@@ -268,3 +268,14 @@ func Valid(data []byte, set bool) bool {
 	}
 	return true
 }
+
+// Join returns one table with the rows of several, in scratch space. Each one's keys must come before the next one's.
+func (w *Writer) Join(tables ...[]byte) []byte {
+	var t Table
+	w.rows = w.rows[:0]
+	for _, data := range tables {
+		t.Open(data)
+		w.rows = t.AppendRows(w.rows)
+	}
+	return w.Encode(w.rows, t.IsSet())
+}

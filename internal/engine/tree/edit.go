@@ -17,7 +17,7 @@ type LeafEdit struct {
 
 func (leaf *LeafEdit) Open(f *Forest, p *Path) {
 	leaf.Editor.Open(f.heap, p.Leaf)
-	f.preserve(p.Tree, leaf.Block)
+	f.snapshots.PreserveLeaf(p.Tree, leaf.Block)
 	leaf.bytesBefore, leaf.RowsBefore = len(leaf.Block), p.Tree.Content.RowsIn(leaf.Bytes())
 	f.trackLeaf(p, leaf.Bytes(), -1)
 }
@@ -79,6 +79,19 @@ func (f *Forest) SplitLeaf(size *int64, p *Path) {
 	f.countLeaf(size, p.Tree, &upper)
 	f.trackLeaf(p, upper.Bytes(), 1)
 	f.replaceLeafWithTwo(p, f.branchTo(p.Tree, p.Leaf), f.branchTo(p.Tree, upper.Ref))
+}
+
+// SplitLargeLeaves splits a new tree's leaves until each is within LeafBytes, or has a single row.
+func (f *Forest) SplitLargeLeaves(size *int64, t *Tree) {
+	var p Path
+	for at, more := (Position{}), true; more; {
+		f.Seek(&p, t, at)
+		if data := f.block(p.Leaf).Body(); len(data) > t.Content.LeafBytes() && t.Content.RowsIn(data) > 1 {
+			f.SplitLeaf(size, &p)
+		} else {
+			at, more = f.Following(&p)
+		}
+	}
 }
 
 func (f *Forest) countLeaf(size *int64, t *Tree, leaf *block.Editor) {

@@ -43,7 +43,7 @@ type Tree struct {
 }
 
 const (
-	treesPerPage = 32
+	treesPerPage = 64
 	MaxTrees     = 1 << 26
 )
 
@@ -55,9 +55,16 @@ type Forest struct {
 	scanned uint32 // every free number below this is in freed
 
 	// Scratch must be set before any change.
-	Scratch  *Scratch
-	heap     *block.Heap
-	preserve func(*Tree, block.Block)
+	Scratch   *Scratch
+	heap      *block.Heap
+	snapshots Preserver
+	// firstPages backs pages while it can, which saves each write to a tree a TLB miss.
+	firstPages [8][]Tree
+}
+
+// Preserver is told before each change to a leaf, so that a snapshot can save the leaf first.
+type Preserver interface {
+	PreserveLeaf(t *Tree, leaf block.Block)
 }
 
 // Scratch is the space that edits of leaves and nodes need. It serves one goroutine at a time.
@@ -67,19 +74,12 @@ type Scratch struct {
 	branches []Branch
 }
 
-// NewForest returns a forest without trees. It calls preserve before each change to a leaf.
-func NewForest(heap *block.Heap, preserve func(*Tree, block.Block)) Forest {
-	return Forest{pool: heap.Pool, heap: heap, preserve: preserve}
+// Init prepares an empty forest, which must not be copied afterwards.
+func (f *Forest) Init(heap *block.Heap, snapshots Preserver) {
+	*f = Forest{pool: heap.Pool, pages: f.firstPages[:0], heap: heap, snapshots: snapshots}
 }
 
 func (f *Forest) block(ref arena.Ref) block.Block { return block.In(f.pool.Mem(ref)) }
-
-// Hint asks for what At will read.
-func (f *Forest) Hint(hints *arena.Hints) {
-	if len(f.pages) > 0 {
-		arena.HintValue(hints, &f.pages[0])
-	}
-}
 
 func (f *Forest) Len() uint32 { return uint32(len(f.pages)) * treesPerPage }
 

@@ -19,16 +19,18 @@ type Probe struct {
 const nodeBytes = 3 * 64
 
 func (f *Forest) AddProbe(probes []Probe, t *Tree, key uint64) []Probe {
-	arena.PrefetchValue(t, 1)
 	return append(probes, Probe{forest: f, tree: t, key: key})
 }
 
 // RunProbes advances all the probes in turns, until each has asked for its leaf.
-func RunProbes(probes []Probe) {
-	for len(probes) > 0 {
+func RunProbes(probes []Probe, hints *arena.Hints) {
+	for i := range probes {
+		arena.HintValue(hints, probes[i].tree)
+	}
+	for hints.Flush(); len(probes) > 0; hints.Flush() {
 		going := 0
 		for i := range probes {
-			if !probes[i].step() {
+			if !probes[i].step(hints) {
 				continue
 			}
 			if going < i {
@@ -41,13 +43,13 @@ func RunProbes(probes []Probe) {
 }
 
 // step uses what the last step asked for, asks for more, and reports whether there is another to take.
-func (p *Probe) step() (more bool) {
+func (p *Probe) step(hints *arena.Hints) (more bool) {
 	f, t := p.forest, p.tree
 	switch {
 	case p.at == 0 && t.Root == 0:
 		return false
 	case p.at == 0 && t.Height == 0:
-		f.pool.Prefetch(t.Root, int(t.Bytes)+1)
+		hints.AddSpan(f.pool.Span(t.Root, int(t.Bytes)+1))
 		return false
 	case p.at == 0:
 		p.at, p.height, p.keys = t.Root, t.Height, allKeys
@@ -57,16 +59,16 @@ func (p *Probe) step() (more bool) {
 			const reach = 3 // a guess is rarely off by more
 			guess := p.keys.guess(t.Content, len(branches), p.key)
 			first := max(guess-reach, 0)
-			arena.PrefetchValue(&branches[first], (min(guess+reach+1, len(branches))-first)*branchBytes)
+			hints.AddSpan(f.pool.Span(p.at+arena.Ref(nodeHeaderBytes+first*branchBytes), (min(guess+reach+1, len(branches))-first)*branchBytes))
 			p.opened = true
 			return true
 		}
 		p.at, p.height, p.opened = branches[p.keys.choose(t.Content, branches, Latest(p.key))].child, p.height-1, false
 	}
 	if p.height == 0 {
-		f.pool.Prefetch(p.at, t.Content.LeafBytes())
+		hints.AddSpan(f.pool.Span(p.at, t.Content.LeafBytes()))
 		return false
 	}
-	f.pool.Prefetch(p.at, nodeBytes)
+	hints.AddSpan(f.pool.Span(p.at, nodeBytes))
 	return true
 }

@@ -184,34 +184,46 @@ func (b *Batch) openUsual(command []byte) bool {
 // Next returns the next of the batch's Count updates. The body holds at least IDBytes. If the update is malformed,
 // the key is nil, as is every later one.
 func (b *Batch) Next() (key, body []byte, time int64) {
-	data, at := b.updates.Cursor()
-	// The usual update has a short body, a key of the usual length, and a time within 8 s of the first one's.
-	if timeAt := at + 1 + b.keyBytes; timeAt+2 <= len(data) && data[at]&0x81 == 0 && data[timeAt]&data[timeAt+1] < 0x80 {
-		gap := uint64(binary.LittleEndian.Uint16(data[timeAt : timeAt+2]))
-		long := gap >> 7 & 1
-		bodyAt := timeAt + 1 + int(long)
-		if end := bodyAt + int(data[at]>>1); end <= len(data) && end >= bodyAt+IDBytes && b.keyBytes > 0 {
-			b.updates.SkipTo(end)
-			return data[at+1 : timeAt], data[bodyAt:end], b.baseTime + Unzigzag(gap&0x7f|gap>>8<<7&-long)
-		}
+	keyAt, keyBytes, bodyAt, bodyBytes, time := b.NextOffsets()
+	if keyBytes == 0 {
+		return nil, nil, 0
 	}
-	return b.next()
+	command, _ := b.updates.Cursor()
+	return command[keyAt : keyAt+keyBytes], command[bodyAt : bodyAt+bodyBytes], time
 }
 
-func (b *Batch) next() (key, body []byte, time int64) {
+// NextOffsets is Next, but says where the key and the body lie in the command. keyBytes is 0 for a malformed update.
+func (b *Batch) NextOffsets() (keyAt, keyBytes, bodyAt, bodyBytes int, time int64) {
+	data, at := b.updates.Cursor()
+	// The usual update has a short body, a key of the usual length, and a time within 8 s of the first one's.
+	if timeAt := at + 1 + b.keyBytes; uint(timeAt+1) < uint(len(data)) && uint(at) < uint(len(data)) {
+		head, low, high := int(data[at]), uint64(data[timeAt]), uint64(data[timeAt+1])
+		long := low >> 7
+		bodyAt, bodyBytes = timeAt+1+int(long), head>>1
+		if head&0x81|int(low&high&0x80) == 0 && bodyBytes >= IDBytes && bodyAt+bodyBytes <= len(data) && b.keyBytes > 0 {
+			b.updates.SkipTo(bodyAt + bodyBytes)
+			return at + 1, b.keyBytes, bodyAt, bodyBytes, b.baseTime + Unzigzag(low&0x7f|high<<7&-long)
+		}
+	}
+	return b.nextOfAnyShape()
+}
+
+func (b *Batch) nextOfAnyShape() (keyAt, keyBytes, bodyAt, bodyBytes int, time int64) {
 	r := &b.updates
 	head, keyBytes := r.Uvarint(), b.keyBytes
 	if head&1 != 0 {
 		keyBytes = r.Int(MaxKeyBytes)
 	}
-	key = r.Take(uint64(keyBytes))
+	_, keyAt = r.Cursor()
+	key := r.Take(uint64(keyBytes))
 	time = b.baseTime + Unzigzag(r.Uvarint())
-	body = r.Take(head >> 1)
+	_, bodyAt = r.Cursor()
+	body := r.Take(head >> 1)
 	if len(key) == 0 || len(body) < IDBytes {
 		r.Fail()
-		return nil, nil, 0
+		return 0, 0, 0, 0, 0
 	}
-	return key, body, time
+	return keyAt, len(key), bodyAt, len(body), time
 }
 
 // Keys yields the encoded key and the size in bytes of each update of a batch. Other commands yield nothing.

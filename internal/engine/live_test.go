@@ -1,0 +1,119 @@
+package engine
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A shard with a snapshot under way never takes the short way, so it shows what the long way does.
+func TestTheShortWayForLiveUpdatesAgreesWithTheLongWay(t *testing.T) {
+	w := newWorld(t, 7)
+	w.must(codec.SetRules(codec.NewestRules))
+	long := w.other.Snapshot()
+	defer long.Close()
+	var sent []api.Event
+	for range 300 {
+		w.pass(int64(w.skewed(20_000)))
+		switch {
+		case w.chance(40):
+			w.erase("user", w.user())
+		case w.chance(40):
+			w.evolve(randomSchema(w.random))
+		}
+		events := make([]api.Event, 20)
+		for i := range events {
+			events[i] = w.newEvent(w.now + int64(w.skewed(int(2*minute))-w.skewed(int(7*minute))))
+			if len(sent) > 0 && w.chance(10) {
+				events[i] = sent[w.random.IntN(len(sent))]
+			}
+		}
+		sent = append(sent, events...)
+		w.apply(w.live(events...)) // the world compares the two shards' outcomes
+	}
+	if w.shard.Digest() != w.other.Digest() {
+		t.Fatal("the digests differ")
+	}
+}
+
+func TestBothParsersOfInputsAgree(t *testing.T) {
+	r := newRig(t, `
+fields: {k: string, m: string, n: int}
+entities:
+  e:
+    key: k
+    seen: {keep: 1h}
+    objects:
+      count: {counter: {}, keep: 1h, bucket: 1s}
+      sum: {counter: {sum: n}, keep: 1h, bucket: 1s}
+      set: {distinct: {of: m}, keep: 1h, bucket: 1s}
+      log: {sequence: {fields: [m, n], limit: 10}, keep: 1h}
+`)
+	e, random, accepted := &r.shard.store.entities[0], rand.New(rand.NewPCG(1, 1)), 0
+	for range 100_000 {
+		body := make([]byte, codec.IDBytes+random.IntN(24))
+		for i := range body {
+			body[i] = byte(random.Uint32() >> random.IntN(32))
+		}
+		var plain, general [schema.MaxObjects + 1]input
+		n := e.parsePlainInputs(arena.MemOf(body[:len(body):len(body)]), len(body), plain[:])
+		if n < 0 {
+			continue
+		}
+		accepted++
+		same := func(a, b input) bool {
+			return a.object == b.object && a.value == b.value && bytes.Equal(a.cells, b.cells)
+		}
+		if e.parseAnyInputs(body, general[:]) != n || !slices.EqualFunc(plain[:], general[:], same) {
+			t.Fatalf("they differ on %x", body)
+		}
+	}
+	if accepted < 100 {
+		t.Fatalf("only %d bodies were valid", accepted)
+	}
+}
+
+func TestASetMovesToSmallLeavesAndBackIntoItsRecord(t *testing.T) {
+	r := newRig(t, "{fields: {k: string, m: int}, entities: {e: {key: k, objects: {set: {distinct: {of: m}, keep: 1h, bucket: 1m}}}}}")
+	members := 0
+	add := func(count int) {
+		for ; count > 0; count, members = count-1, members+1 {
+			r.must(r.live(event(strconv.Itoa(members), r.now, api.String("k", "key"), api.Int("m", int64(members)))))
+		}
+	}
+	leafSizes := func() (sizes []int) {
+		st := r.shard.store
+		if v := st.viewOf([]byte("\x01key"), st.objects[0]); v.isTree {
+			st.trees.EachLeaf(st.treeAt(v.data, 0), func(leaf block.Block) { sizes = append(sizes, len(leaf.Body())) })
+		}
+		return sizes
+	}
+	add(150)
+	r.pass(40 * minute)
+	add(70)
+	if sizes := leafSizes(); sizes != nil {
+		t.Fatalf("220 members are in leaves of %v bytes", sizes)
+	}
+	add(10)
+	if sizes := leafSizes(); sizes == nil || slices.Max(sizes) > tree.HoldsMembers.LeafBytes() {
+		t.Fatalf("230 members are in leaves of %v bytes", sizes)
+	}
+	r.want(hits("set", hour), "230")
+
+	r.pass(30 * minute)
+	sweepAll(r.shard)
+	sweepAll(r.shard)
+	if sizes := leafSizes(); sizes != nil {
+		t.Fatalf("80 members are still in leaves of %v bytes", sizes)
+	}
+	r.want(hits("set", hour), "80")
+}
