@@ -174,13 +174,17 @@ func TestADrainedNodeIsReadyAfterARestart(t *testing.T) {
 			return err == nil && strings.Contains(string(page), text)
 		})
 	}
-	c.kill("n2")
-	for _, node := range []int{1, 3, 4} { // until they no longer send it heartbeats
-		awaitPage(node, "/metrics", "\nlately_peers 2\n")
+	for range 2 { // at the first restart it may still find its old copies on disk
+		awaitPage(2, "/metrics", "\nlately_peers 0\n")
+		c.must(c.Signal(1, syscall.SIGTERM))
+		c.must(c.Wait(c.ctx(), 1))
+		for _, node := range []int{1, 3, 4} { // until they no longer send it heartbeats
+			awaitPage(node, "/metrics", "\nlately_peers 2\n")
+		}
+		c.restart("n2")
+		awaitPage(2, "/readyz", `"ready"`)
+		awaitPage(2, "/metrics", "\nlately_clock_agrees 1\n")
 	}
-	c.restart("n2")
-	awaitPage(2, "/readyz", `"ready"`)
-	awaitPage(2, "/metrics", "\nlately_clock_agrees 1\n")
 }
 
 func TestDrainIsUndone(t *testing.T) {
