@@ -46,8 +46,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The clock of {{ $labels.instance }} is over a second from its peers', so it serves nothing. Check NTP."
+      # Once is a clock that was behind at a restart. increase would extrapolate that to more than 1.
       - alert: LatelyNodeRanTwice
-        expr: increase(lately_superseded_total[10m]) > 1
+        expr: lately_superseded_total - min_over_time(lately_superseded_total[10m]) > 1
         labels: {severity: page}
         annotations:
           summary: "Peers keep seeing a later start of {{ $labels.instance }}. A clone of its disk may be running."
@@ -63,6 +64,29 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it with lately certs."
 
+  - name: lately-callers
+    rules:
+      - alert: LatelyCallsFailing
+        expr: |
+          sum by (job, path) (rate(lately_http_requests_total{path=~"/v1/(check.*|events)", status!="200"}[2m]))
+            / sum by (job, path) (rate(lately_http_requests_total[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls to {{ $labels.path }} fail. Look at lately_http_requests_total by status."
+      - alert: LatelyHandshakesFailing
+        expr: sum by (job) (rate(lately_failed_handshakes_total[2m])) > 0.5
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} TLS handshakes a second fail, so some callers reach no node. Check their ca.crt, and that they connect outside a call's timeout."
+      - alert: LatelyCallersDenied
+        expr: sum by (job) (rate(lately_access_refusals_total[2m])) > 0.5
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} calls a second are denied. A caller's token is wrong, was revoked, or lacks a right."
+
   - name: lately-latency
     rules:
       - alert: LatelyReadsSlow
@@ -71,6 +95,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Reads take {{ $value | humanizeDuration }} at p99 inside {{ $labels.instance }}, over half of a check's 8 ms."
+      - alert: LatelyCPUThrottled
+        expr: rate(lately_cpu_throttled_periods_total[2m]) > 0.1
+        for: 3m
+        labels: {severity: warn}
+        annotations:
+          summary: "A CPU quota stops {{ $labels.instance }} {{ $value | humanize }} times a second, for up to 100 ms each. Remove the quota, or pin whole cores."
       - alert: LatelyWritesSlow
         expr: histogram_quantile(0.99, rate(lately_write_seconds_bucket[5m])) > 0.05
         for: 5m
@@ -142,6 +172,29 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The newest event is {{ $value | humanizeDuration }} old. Check the producers."
+      # An object stands for the events that its "where" matches. The rule watches those that usually had one within 10
+      # seconds during the last hour. Its reference to ALERTS keeps it firing when that hour has passed.
+      - alert: LatelyEventTypeSilent
+        expr: |
+          min by (job, entity, object) (timestamp(lately_object_saved_timestamp_seconds) - lately_object_saved_timestamp_seconds) > 240
+          and on (job, entity, object) (
+            quantile_over_time(0.5,
+              min by (job, entity, object) (timestamp(lately_object_saved_timestamp_seconds) - lately_object_saved_timestamp_seconds)[1h:1m] offset 4m
+            ) < 10
+            or ALERTS{alertname="LatelyEventTypeSilent"}
+          )
+        labels: {severity: page}
+        annotations:
+          summary: "No event has counted in {{ $labels.entity }}.{{ $labels.object }} for {{ $value | humanizeDuration }}, so its answers look quiet. Check the producer of its events."
+      # A stream whose producer has stopped has no lag. The rule watches those that had over 300 records in the last hour.
+      - alert: LatelyStreamSilent
+        expr: |
+          changes(max by (job, stream) (lately_stream_offset)[4m:15s]) == 0
+          and on (job, stream) (delta(max by (job, stream) (lately_stream_offset)[1h:1m]) > 300 or ALERTS{alertname="LatelyStreamSilent"})
+          unless on (job, stream) lately_stream_lag_seconds > 60
+        labels: {severity: page}
+        annotations:
+          summary: "The stream {{ $labels.stream }} has had no record for 4 minutes, though its consumers keep up. Check the topic's producers."
       - alert: LatelyStreamBehind
         expr: max by (job, stream) (lately_stream_lag_seconds) > 60
         for: 2m

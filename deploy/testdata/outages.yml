@@ -66,3 +66,63 @@ tests:
         exp_alerts:
           - exp_labels: {job: lately, severity: warn}
             exp_annotations: {summary: "The newest backup is older than the last import, repair, erasure or schema change, which a restore would undo. Run lately backup."}
+
+  - name: one later start pages nobody, and a clone that keeps running does
+    interval: 15s
+    input_series:
+      - {series: 'lately_superseded_total{job="lately", instance="once"}', values: 0x49 1x30}
+      - {series: 'lately_superseded_total{job="lately", instance="restarted"}', values: 0x49 1x4 0x25}
+      - {series: 'lately_superseded_total{job="lately", instance="cloned"}', values: 0x49 1x4 2x25}
+    promql_expr_test:
+      - expr: 'count by (instance) (count_over_time(ALERTS{alertname="LatelyNodeRanTwice"}[20m]))'
+        eval_time: 20m
+        exp_samples: [{labels: '{instance="cloned"}', value: 1}]
+
+  - name: a stream that goes silent after 10 minutes pages until it resumes at 100, and one that was always quiet doesn't
+    interval: 15s
+    input_series:
+      - {series: 'lately_stream_offset{job="lately", instance="n1", stream="logins"}', values: 0+100x40 4000x359 4100+100x20}
+      - {series: 'lately_stream_offset{job="lately", instance="n1", stream="payments"}', values: 0+100x420}
+      - {series: 'lately_stream_offset{job="lately", instance="n1", stream="chargebacks"}', values: 90000x39 90001x380}
+    promql_expr_test:
+      - {expr: 'count by (stream) (ALERTS{alertname="LatelyStreamSilent"})', eval_time: 13m, exp_samples: []}
+      - &loginsSilent
+        expr: 'count by (stream) (ALERTS{alertname="LatelyStreamSilent", alertstate="firing"})'
+        eval_time: 15m
+        exp_samples: [{labels: '{stream="logins"}', value: 1}]
+      - {<<: *loginsSilent, eval_time: 99m}
+      - {<<: *loginsSilent, eval_time: 102m, exp_samples: []}
+
+  - name: the same for an event type, while the others go on and one node is behind
+    interval: 15s
+    input_series:
+      - {series: 'lately_object_saved_timestamp_seconds{job="lately", instance="n1", entity="card", object="declines"}', values: 0+15x40 600x359 6015+15x20}
+      - {series: 'lately_object_saved_timestamp_seconds{job="lately", instance="n1", entity="card", object="attempts"}', values: 0+15x420}
+      - {series: 'lately_object_saved_timestamp_seconds{job="lately", instance="n2", entity="card", object="attempts"}', values: 0+15x40 600x380}
+      - {series: 'lately_object_saved_timestamp_seconds{job="lately", instance="n1", entity="card", object="disputes"}', values: 0x19 290x400}
+    promql_expr_test:
+      - {expr: 'count by (object) (ALERTS{alertname="LatelyEventTypeSilent"})', eval_time: 13m, exp_samples: []}
+      - &declinesSilent
+        expr: 'count by (object) (ALERTS{alertname="LatelyEventTypeSilent", alertstate="firing"})'
+        eval_time: 15m
+        exp_samples: [{labels: '{object="declines"}', value: 1}]
+      - {<<: *declinesSilent, eval_time: 99m}
+      - {<<: *declinesSilent, eval_time: 102m, exp_samples: []}
+
+  - name: half a minute of failures and throttling alerts nobody, and five minutes do
+    interval: 15s
+    input_series:
+      - {series: 'lately_http_requests_total{job="lately", instance="n1", path="/v1/checks/{name}", status="200"}', values: 0+1000x80}
+      - {series: 'lately_http_requests_total{job="lately", instance="n1", path="/v1/checks/{name}", status="503"}', values: &failures 0x8 500 1000x31 1100+100x40}
+      - {series: 'lately_failed_handshakes_total{job="lately", instance="n1"}', values: *failures}
+      - {series: 'lately_access_refusals_total{job="lately", instance="n1"}', values: *failures}
+      - {series: 'lately_cpu_throttled_periods_total{job="lately", instance="n1"}', values: *failures}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing", alertname!="LatelyClusterDown"}[10m])', eval_time: 10m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing", alertname!="LatelyClusterDown"})'
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="LatelyCallsFailing"}', value: 1}
+          - {labels: '{alertname="LatelyHandshakesFailing"}', value: 1}
+          - {labels: '{alertname="LatelyCallersDenied"}', value: 1}
+          - {labels: '{alertname="LatelyCPUThrottled"}', value: 1}

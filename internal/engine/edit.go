@@ -90,7 +90,7 @@ func (st *store) replaceRow(key []byte, o *object, rowKey uint64, replacement ..
 		if s.Form() == block.FormInline {
 			before := len(record.Block)
 			st.scratch.Tables.Replace(record, rowKey, replacement...)
-			st.sizes[o.ordinal] += int64(len(record.Block) - before)
+			st.usage[o.ordinal].bytes += int64(len(record.Block) - before)
 			return
 		}
 		removed, found := st.trees.Replace(st.size(o), st.treeAt(record.Bytes(), 0), rowKey, replacement...)

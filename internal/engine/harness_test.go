@@ -307,8 +307,8 @@ func checkAccounts(t testing.TB, s *Shard) {
 		}
 	}
 	for _, o := range st.allObjects() {
-		if st.sizes[o.ordinal] != bytes[o] {
-			t.Fatalf("%s counts %d bytes, and has %d", o.Name, st.sizes[o.ordinal], bytes[o])
+		if st.usage[o.ordinal].bytes != bytes[o] {
+			t.Fatalf("%s counts %d bytes, and has %d", o.Name, st.usage[o.ordinal].bytes, bytes[o])
 		}
 	}
 }

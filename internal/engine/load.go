@@ -235,7 +235,7 @@ func (st *store) adoptSections(e *entity, record *block.Editor) bool {
 				t.Referenced = true
 			}
 		}
-		st.sizes[o.ordinal] += int64(s.End - s.Head)
+		st.usage[o.ordinal].bytes += int64(s.End - s.Head)
 		s = record.Block.SectionAt(s.End)
 	}
 	return true

@@ -70,9 +70,9 @@ func (in *input) feedParts(r *codec.Reader, inputs []input) int {
 
 // sizeOf returns the bytes of an object and its parts, over all entities.
 func (st *store) sizeOf(o *object) int64 {
-	size := st.sizes[o.ordinal]
+	size := st.usage[o.ordinal].bytes
 	for i := range o.parts {
-		size += st.sizes[o.parts[i].ordinal]
+		size += st.usage[o.parts[i].ordinal].bytes
 	}
 	return size
 }

@@ -126,7 +126,10 @@ func (a *Applier) hintSpans(p *batchSlice) {
 func (a *Applier) hintSlice(p *batchSlice, firstOfShard bool) {
 	st, hints := p.store, &a.hints
 	if firstOfShard {
-		hintEnds(hints, st.sizes)
+		hintEnds(hints, st.usage)
+		for i := usagesPerLine; i < min(len(st.usage)-1, 4*usagesPerLine); i += usagesPerLine {
+			arena.HintValue(hints, &st.usage[i])
+		}
 		if n := len(st.ids.periods); n > 0 {
 			arena.HintValue(hints, &st.ids.periods[n-1])
 		}

@@ -103,7 +103,7 @@ func (st *store) demote(o *object, record *block.Editor, s *block.Section) {
 func (st *store) markDead(t *tree.Tree, o *object) {
 	t.State, t.DiedIn = tree.Dead, st.Serial
 	if o != nil {
-		st.sizes[o.ordinal] -= t.Bytes
+		st.usage[o.ordinal].bytes -= t.Bytes
 	}
 }
 

@@ -59,7 +59,7 @@ func (st *store) dropRecord(record *block.Editor) {
 // releaseSection subtracts the size, and gives up the trees, of a section that is about to go. o is nil if the object was dropped.
 func (st *store) releaseSection(o *object, record block.Block, s block.Section) {
 	if o != nil {
-		st.sizes[o.ordinal] -= int64(s.End - s.Head)
+		st.usage[o.ordinal].bytes -= int64(s.End - s.Head)
 	}
 	if s.Form() == block.FormTree {
 		for i := range (s.End - s.Start) / 4 {
@@ -69,4 +69,4 @@ func (st *store) releaseSection(o *object, record block.Block, s block.Section) 
 }
 
 // size returns the running total of an object's bytes, over all entities.
-func (st *store) size(o *object) *int64 { return &st.sizes[o.ordinal] }
+func (st *store) size(o *object) *int64 { return &st.usage[o.ordinal].bytes }

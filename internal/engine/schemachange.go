@@ -37,7 +37,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 			st.ids.fieldsSince, st.streams.backlog.fieldsSince = st.ids.Tail, st.streams.backlog.Tail
 		}
 	}
-	histories, sizes := make([]history, len(next.objects)), make([]int64, len(next.objects))
+	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
 	for i, o := range next.objects {
 		e := st.predecessor(next.entity(o.entity))
 		old := e.object(o.ID)
@@ -46,7 +46,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		}
 		histories[i] = st.inherit(o, e, old)
 		if old != nil {
-			sizes[i] = st.sizes[old.ordinal]
+			usage[i] = st.usage[old.ordinal]
 		}
 	}
 	ledgers := make([]ledger, len(next.entities))
@@ -69,7 +69,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	}
 	st.rememberSchema()
 	isChange := st.parsedSchema != nil
-	st.parsedSchema, st.histories, st.sizes, st.ledgers = next, histories, sizes, ledgers
+	st.parsedSchema, st.histories, st.usage, st.ledgers = next, histories, usage, ledgers
 	if isChange && st.rules >= codec.RulesV3 {
 		st.noteSchemaChange()
 		st.noteRevision() // restoring an earlier backup would undo the change

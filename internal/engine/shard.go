@@ -71,7 +71,7 @@ type store struct {
 	newest     int64         // event time
 	scratch    *tree.Scratch // lent for the length of a change
 	snapshot   *Snapshot     // the one under way
-	sizes      []int64       // of the objects, by ordinal
+	usage      []objectUsage // of the objects, by ordinal
 	hasMissing bool          // missing isn't empty
 	// streaming says that there are streams, and backlogged that their backlog has IDs.
 	streaming, backlogged bool

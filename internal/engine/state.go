@@ -158,7 +158,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		return
 	}
 	st.newest, st.Era, st.losses, st.ids = newest, era, losses, ids
-	st.parsedSchema, st.histories, st.sizes = parsed, histories, make([]int64, len(histories))
+	st.parsedSchema, st.histories, st.usage = parsed, histories, make([]objectUsage, len(histories))
 	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
 	st.blocked = blocked

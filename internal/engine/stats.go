@@ -16,7 +16,15 @@ type Stats struct {
 type ObjectStats struct {
 	Entity, Object string // Object is "(seen)" for the entity's own first and last times
 	Bytes          int64
+	// LastSaved is when an event that was not history last counted in it, or 0 if none has since the shard was loaded.
+	LastSaved int64
 }
+
+// objectUsage is what a shard keeps for ObjectStats. It is in no checkpoint and no digest.
+type objectUsage struct{ bytes, lastSaved int64 }
+
+// usagesPerLine is how many of those a cache line holds.
+const usagesPerLine = 4
 
 // Bytes is Stats().Bytes, without a look at each object.
 func (s *Shard) Bytes() int64 {
@@ -38,7 +46,9 @@ func (s *Shard) Stats() Stats {
 	}
 	for _, o := range st.allObjects() {
 		if !o.hidden {
-			stats.Objects = append(stats.Objects, ObjectStats{st.entity(o.entity).Name, cmp.Or(o.Name, "(seen)"), st.sizeOf(o)})
+			stats.Objects = append(stats.Objects, ObjectStats{
+				Entity: st.entity(o.entity).Name, Object: cmp.Or(o.Name, "(seen)"), Bytes: st.sizeOf(o), LastSaved: st.usage[o.ordinal].lastSaved,
+			})
 		}
 	}
 	return stats

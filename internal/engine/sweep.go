@@ -171,7 +171,7 @@ func (st *store) trimSection(o *object, record *block.Editor, s *block.Section, 
 		}
 	}
 	s.End = record.End
-	st.sizes[o.ordinal] += int64(len(record.Block) - before)
+	st.usage[o.ordinal].bytes += int64(len(record.Block) - before)
 	return s.End > s.Start
 }
 

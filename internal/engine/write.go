@@ -83,7 +83,11 @@ func (st *store) writeObject(record *block.Editor, in *input, time int64) {
 	if !added {
 		st.noteOverflow(o, record, time)
 	}
-	st.sizes[o.ordinal] += int64(len(record.Block) - before)
+	usage := &st.usage[o.ordinal]
+	usage.bytes += int64(len(record.Block) - before)
+	if time >= st.stamp-maxLateness {
+		usage.lastSaved = st.stamp
+	}
 }
 
 // smallItemBytes of cells fit an inline run, however many fields they have.

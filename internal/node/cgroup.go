@@ -33,39 +33,83 @@ type cgroupHierarchy struct {
 	fileSystem string
 	// controller is how /proc/self/cgroup and the mount's options name the hierarchy. Version 2 has no name.
 	controller string
-	limitFiles []string
+	files      []string
 }
 
-var cgroupHierarchies = []cgroupHierarchy{
-	// Above memory.high the kernel stalls the process, which is as bad as an outage.
-	{"cgroup2", "", []string{"memory.max", "memory.high"}},
-	{"cgroup", "memory", []string{"memory.limit_in_bytes"}},
-}
+var (
+	memoryLimitFiles = []cgroupHierarchy{
+		// Above memory.high the kernel stalls the process, which is as bad as an outage.
+		{"cgroup2", "", []string{"memory.max", "memory.high"}},
+		{"cgroup", "memory", []string{"memory.limit_in_bytes"}},
+	}
+	cpuStatFiles = []cgroupHierarchy{
+		{"cgroup2", "", []string{"cpu.stat"}},
+		{"cgroup", "cpu", []string{"cpu.stat"}},
+	}
+)
 
 func cgroupLimit(root fs.FS) (uint64, error) {
-	groups, err := fs.ReadFile(root, "proc/self/cgroup")
-	if errors.Is(err, fs.ErrNotExist) {
-		return noMemoryLimit, nil
-	} else if err != nil {
-		return 0, err
-	}
-	mounts, err := fs.ReadFile(root, "proc/self/mountinfo")
+	files, err := cgroupFiles(root, memoryLimitFiles)
 	if err != nil {
 		return 0, err
 	}
 	least := uint64(noMemoryLimit)
-	for _, h := range cgroupHierarchies {
-		for _, dir := range h.directories(string(groups), string(mounts)) {
-			for _, name := range h.limitFiles {
-				limit, err := readCgroupLimit(root, path.Join(".", dir, name))
+	for _, name := range files {
+		limit, err := readCgroupLimit(root, name)
+		if err != nil {
+			return 0, err
+		}
+		least = min(least, limit)
+	}
+	return least, nil
+}
+
+// throttledPeriods counts the scheduling periods in which the CPU quota of any of the process's control groups ran out.
+func throttledPeriods(root fs.FS) (uint64, error) {
+	files, err := cgroupFiles(root, cpuStatFiles)
+	if err != nil {
+		return 0, err
+	}
+	var total uint64
+	for _, name := range files {
+		stat, err := fs.ReadFile(root, name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
+		}
+		for line := range strings.Lines(string(stat)) {
+			if text, found := strings.CutPrefix(line, "nr_throttled "); found {
+				periods, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
 				if err != nil {
-					return 0, err
+					return 0, fmt.Errorf("/%s: %w", name, err)
 				}
-				least = min(least, limit)
+				total += periods
 			}
 		}
 	}
-	return least, nil
+	return total, nil
+}
+
+// cgroupFiles gives the paths of the hierarchies' files in each group that binds the process. They need not exist.
+func cgroupFiles(root fs.FS, hierarchies []cgroupHierarchy) ([]string, error) {
+	groups, err := fs.ReadFile(root, "proc/self/cgroup")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	mounts, err := fs.ReadFile(root, "proc/self/mountinfo")
+	if err != nil {
+		return nil, err
+	}
+	var files []string
+	for _, h := range hierarchies {
+		for _, dir := range h.directories(string(groups), string(mounts)) {
+			for _, name := range h.files {
+				files = append(files, path.Join(".", dir, name))
+			}
+		}
+	}
+	return files, nil
 }
 
 // directories lists the process's group and those of its ancestors that are mounted, since each one's limit binds it.

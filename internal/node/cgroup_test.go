@@ -41,6 +41,29 @@ func TestTheLeastLimitOfAnyEnclosingGroupCounts(t *testing.T) {
 	}
 }
 
+func TestThrottlingByAnyEnclosingGroupCounts(t *testing.T) {
+	file := func(text string) *fstest.MapFile { return &fstest.MapFile{Data: []byte(text)} }
+	for name, root := range map[string]fstest.MapFS{
+		"version 2": {
+			"proc/self/cgroup":          file("0::/pod/app\n"),
+			"proc/self/mountinfo":       file("30 23 0:26 / /cgroup rw - cgroup2 cgroup2 rw\n"),
+			"cgroup/pod/app/cpu.stat":   file("usage_usec 9\nnr_periods 100\nnr_throttled 30\nthrottled_usec 5\n"),
+			"cgroup/pod/cpu.stat":       file("nr_throttled 2\n"),
+			"cgroup/cpu.stat":           file("usage_usec 9\n"),
+			"cgroup/pod/other/cpu.stat": file("nr_throttled 1000\n"),
+		},
+		"version 1": {
+			"proc/self/cgroup":    file("6:cpuset:/\n5:cpu,cpuacct:/docker/a1\n"),
+			"proc/self/mountinfo": file("41 30 0:34 /docker/a1 /cgroup/cpu ro - cgroup cgroup rw,cpu,cpuacct\n"),
+			"cgroup/cpu/cpu.stat": file("nr_periods 100\nnr_throttled 32\nthrottled_time 5\n"),
+		},
+	} {
+		if got, err := throttledPeriods(root); got != 32 || err != nil {
+			t.Errorf("%s: got %d and %v, want 32", name, got, err)
+		}
+	}
+}
+
 func TestASystemWithoutControlGroupsHasNoLimit(t *testing.T) {
 	if got, err := cgroupLimit(fstest.MapFS{}); got != noMemoryLimit || err != nil {
 		t.Errorf("got %d and %v", got, err)

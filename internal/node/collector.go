@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -59,8 +61,23 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("lately_shards_changed_since_backup", "Shards led here whose last import, repair or erasure the newest backup lacks.", float64(n.revisedSinceBackup()))
 	c.collectCopies(s, status)
 	c.collectShards(s)
-	for _, stream := range n.streams() {
+	c.collectStreams(s)
+	c.collectThrottling(s)
+}
+
+func (c collector) collectStreams(s scrape) {
+	for _, stream := range c.node.streams() {
 		s.gauge("lately_stream_lag_seconds", "How far behind a stream is, on the shards that this node leads.", float64(stream.LagMs)/1000, "stream", stream.Name)
+	}
+	for name, offset := range c.node.streamOffsets() {
+		s.gauge("lately_stream_offset", "The sum of a stream's offsets over its partitions, which rises by one for each record read.", float64(offset), "stream", name)
+	}
+}
+
+func (collector) collectThrottling(s scrape) {
+	periods, err := throttledPeriods(os.DirFS("/"))
+	if err == nil { // an absent series is better than a zero that isn't known
+		s.counter("lately_cpu_throttled_periods_total", "Scheduling periods, usually of 100 ms, in which a CPU quota stopped this process.", periods)
 	}
 }
 
@@ -94,19 +111,24 @@ func (c collector) collectShards(s scrape) {
 	s.counter("lately_updates_total", "Updates acknowledged, of one entity each.", updates)
 
 	var ids, idBytes, entities, newest int64
-	byObject := map[[2]string]int64{}
+	byObject, lastSaved := map[[2]string]int64{}, map[[2]string]int64{}
 	c.node.eachView(func(_ shardmap.ShardID, v *host.View) {
 		if v.Machine.Shard != nil {
 			stats := v.Machine.Shard.Stats()
 			ids, idBytes, entities = ids+stats.IDs, idBytes+stats.IDBytes, entities+stats.Entities
 			newest = max(newest, stats.Newest)
 			for _, o := range stats.Objects {
-				byObject[[2]string{o.Entity, o.Object}] += o.Bytes
+				name := [2]string{o.Entity, o.Object}
+				byObject[name] += o.Bytes
+				lastSaved[name] = max(lastSaved[name], o.LastSaved)
 			}
 		}
 	})
 	for name, bytes := range byObject {
 		s.gauge("lately_object_memory_bytes", "Bytes that an object holds, over all entities.", float64(bytes), "entity", name[0], "object", name[1])
+		if at := lastSaved[name]; at > 0 {
+			s.gauge("lately_object_saved_timestamp_seconds", "When a live event last counted in an object.", float64(at)/1000, "entity", name[0], "object", name[1])
+		}
 	}
 	s.gauge("lately_remembered_ids", "Event IDs remembered, once for each entity.", float64(ids))
 	s.gauge("lately_id_memory_bytes", "Bytes that remembered IDs take.", float64(idBytes))

@@ -22,3 +22,21 @@ func (n *Node) streams() (reports []admin.StreamReport) {
 	})
 	return admin.WorstStreams(reports)
 }
+
+// streamOffsets gives each stream's sum of offsets, from the copy on this node that has read furthest.
+func (n *Node) streamOffsets() map[string]int64 {
+	offsets := map[string]int64{}
+	n.eachView(func(_ shardmap.ShardID, v *host.View) {
+		if v.Machine.Shard == nil {
+			return
+		}
+		for _, s := range v.Machine.Shard.Streams() {
+			var sum int64
+			for _, p := range s.Partitions {
+				sum += p.Offset
+			}
+			offsets[s.Name] = max(offsets[s.Name], sum)
+		}
+	})
+	return offsets
+}

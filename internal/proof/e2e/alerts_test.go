@@ -62,6 +62,11 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	for node := range 3 {
 		exported += call(node, http.MethodGet, "/metrics", token, "")
 	}
+	// The payment has no outcome, so it is an attempt and no decline.
+	saved := `lately_object_saved_timestamp_seconds{entity="card",object=`
+	if !strings.Contains(exported, saved+`"attempts"}`) || strings.Contains(exported, saved+`"declines"}`) {
+		t.Errorf("after one attempt, the objects that have had events are %q", regexp.MustCompile(regexp.QuoteMeta(saved)+`.*`).FindAllString(exported, -1))
+	}
 	if strings.Contains(exported, "secret-card") {
 		t.Error("a key is in the metrics")
 	}

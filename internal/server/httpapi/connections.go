@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"container/list"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -38,6 +39,8 @@ type Connections struct {
 	limit   int
 	log     *slog.Logger
 	evicted prometheus.Counter
+	// failedHandshakes shows callers whose calls fail before any handler can count them.
+	failedHandshakes prometheus.Counter
 
 	mu               sync.Mutex
 	anonymous, known list.List // of *connection, the next to be closed first
@@ -60,6 +63,9 @@ func NewConnections(limit int, log *slog.Logger, metrics prometheus.Registerer) 
 		evicted: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "lately_evicted_connections_total", Help: "HTTP connections closed to make room for new ones.",
 		}),
+		failedHandshakes: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+			Name: "lately_failed_handshakes_total", Help: "TLS handshakes that a caller began and that didn't finish, as when it timed out or distrusted the certificate.",
+		}),
 	}
 }
 
@@ -67,6 +73,9 @@ func NewConnections(limit int, log *slog.Logger, metrics prometheus.Registerer) 
 func (c *Connections) Track(conn net.Conn, state http.ConnState) {
 	if state == http.StateActive || state == http.StateIdle {
 		return
+	}
+	if state == http.StateClosed && handshakeFailed(conn) {
+		c.failedHandshakes.Inc()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -82,6 +91,16 @@ func (c *Connections) Track(conn net.Conn, state http.ConnState) {
 	added := &connection{Conn: conn, remoteAddr: conn.RemoteAddr().String(), list: &c.anonymous}
 	added.element = c.anonymous.PushBack(added)
 	c.byConn[conn], c.byRemoteAddr[added.remoteAddr] = added, added
+}
+
+// handshakeFailed is false for a connection that sent no TLS greeting, such as a load balancer's probe.
+func handshakeFailed(conn net.Conn) bool {
+	secured, isTLS := conn.(*tls.Conn)
+	if !isTLS {
+		return false
+	}
+	state := secured.ConnectionState()
+	return state.Version != 0 && !state.HandshakeComplete
 }
 
 // Authenticated notes that a request had valid credentials, or needed none.

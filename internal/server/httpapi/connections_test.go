@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"bufio"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +15,44 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 )
+
+func TestOnlyHandshakesThatBeganAndFailedAreCounted(t *testing.T) {
+	connections := NewConnections(16, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	closed := make(chan struct{})
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)
+	server.Config.ConnState = func(conn net.Conn, state http.ConnState) {
+		connections.Track(conn, state)
+		if state == http.StateClosed {
+			closed <- struct{}{}
+		}
+	}
+	server.StartTLS()
+	defer server.Close()
+	authority := x509.NewCertPool()
+	authority.AddCert(server.Certificate())
+	for _, c := range []struct {
+		caller string
+		trusts *x509.CertPool
+		total  float64
+	}{{"a probe", nil, 0}, {"a good caller", authority, 0}, {"a caller with another authority", x509.NewCertPool(), 1}} {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c.trusts != nil {
+			_ = tls.Client(conn, &tls.Config{RootCAs: c.trusts, ServerName: "127.0.0.1"}).Handshake() // the count shows its outcome
+		}
+		_ = conn.Close()
+		<-closed
+		var count dto.Metric
+		if err := connections.failedHandshakes.Write(&count); err != nil || count.GetCounter().GetValue() != c.total {
+			t.Errorf("after %s the count is %v (%v), want %v", c.caller, count.GetCounter().GetValue(), err, c.total)
+		}
+	}
+}
 
 func TestIdleConnectionsLockNobodyOut(t *testing.T) {
 	const limit = 16
