@@ -29,8 +29,12 @@ final class WarmUp {
     static void run(Nodes nodes) {
         var pings = new LinkedBlockingQueue<Boolean>();
         for (Node node : nodes.all) {
+            node.note(false); // calls avoid it until it has replied
             for (int i = 0; i < nodes.readyConnections(); i++) {
-                node.pool.open(pings::add);
+                node.pool.open(replied -> {
+                    node.note(replied);
+                    pings.add(replied);
+                });
             }
         }
         for (int i = 0; i < ROUNDS; i++) {
