@@ -28,6 +28,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [The control plane](control-plane.md) | How does a cluster start, spread its map and decide that a node is dead? |
 | [Placement](placement.md) | Where do copies and primaries go? |
 | [Status during change](status-during-change.md) | When is a node ready, and a shard healthy, while things move? |
+| [Silent producers](silent-producers.md) | How does an alert notice that one stream or event type has stopped? |
 | [Upgrading](upgrading.md) | How do two releases share a cluster without ever applying an entry differently? |
 | [Schema changes](schema-change.md) | What may a schema change, and when has a change happened? |
 | [Backup and restore](backup-and-restore.md) | What is in a backup, and how does it get into a new cluster? |
