@@ -56,6 +56,7 @@ func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undecl
 		queries = append(queries, query.EventOnly()...)
 		members[query.Update] = member{&s.Write, query.Update}
 		w.init(query.Shard, k.Only)
+		w.urgent = k.AwaitsEvent
 		w.fromCheck, w.eventQuery, w.members = true, queries[start:], members[query.Update:query.Update+1]
 		s.updates[query.Update].entity = updates[query.Update].Entity
 	}
@@ -98,7 +99,10 @@ func (s *eventSave) start(c *Client, checkExcludesEvent bool) {
 	for i := range s.writes {
 		w := &s.writes[i]
 		s.expect(w)
-		w.salt, w.ackWithin = c.newSalt(), c.pace().AcknowledgeCheck
+		w.salt = c.newSalt()
+		if !w.urgent {
+			w.ackWithin = c.pace().AcknowledgeCheck
+		}
 		if c.hasRoom(writeOp, w.shard) {
 			c.charge(&w.op, 2*bytesPerUpdate+s.eventBytes/len(s.writes))
 		} else {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/server/standby"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
 	"github.com/latelydb/lately/internal/wire/jsonhttp"
@@ -16,6 +17,8 @@ import (
 // newStandby prepares both of a node's parts in package standby.
 func (m *member) newStandby() {
 	peers := jsonhttp.New("", m.peerTLS, nil)
+	peers.Header = http.Header{}
+	peers.Header.Set(wire.HeaderFromAddr, m.self.Addr)
 	m.data.standbyHolder = standby.NewHolder(m.saveOrphans)
 	m.data.standbySender = standby.NewSender(func(ctx context.Context, n int, message standby.Message) error {
 		return m.postToStandby(ctx, peers, n, message)

@@ -77,6 +77,13 @@ func WithOnlyNode(ctx context.Context, name string) context.Context {
 	return context.WithValue(ctx, onlyNodeKey{}, name)
 }
 
+type awaitsEventKey struct{}
+
+// WithAwaitedEvent has the event of a check with SaveAfter saved at once, for a caller that goes on to wait for it.
+func WithAwaitedEvent(ctx context.Context) context.Context {
+	return context.WithValue(ctx, awaitsEventKey{}, true)
+}
+
 // optionsOf takes from ctx all that a call needs of it.
 func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 	options.Failure = contextError(ctx)
@@ -88,6 +95,7 @@ func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 			options.Timeout, options.Expires = left, false
 		}
 	}
+	options.AwaitsEvent = ctx.Value(awaitsEventKey{}) != nil
 	if name, ok := ctx.Value(onlyNodeKey{}).(string); ok {
 		node, known := c.directory.view().NodeNamed(name)
 		if !known {

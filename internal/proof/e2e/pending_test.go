@@ -113,3 +113,32 @@ func TestAnEventThatIsGivenUpIsLoggedAndFlaggedUntilItIsSaved(t *testing.T) {
 	c.record(lost)
 	c.want("c", "attempts", 2, true)
 }
+
+// A check's event is pending for as long as its primary's lease outlasts the two others.
+func TestThePendingEventOfACheckForOneNodeIsSavedAtAnother(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	for try := 0; ; try++ {
+		card := fmt.Sprint("c", try)
+		primary := c.primaryOf(card)
+		others := []int{(primary + 1) % 3, (primary + 2) % 3}
+		for _, node := range others {
+			must(t, c.Kill(node))
+		}
+		event := payment("e", card, 1, time.Now())
+		checked, err := c.client.Check(lately.WithOnlyNode(t.Context(), c.Processes()[primary].Name), lately.Check{Event: &event, Save: lately.SaveAfter})
+		must(t, c.Kill(primary))
+		for _, node := range others {
+			must(t, c.Restart(node))
+		}
+		if err == nil && checked.Result.Status == lately.Pending {
+			eventually(t, "the event to count", waitTimeout, func() bool { return ask(t, c.client, attemptsOn(card)).Value == 1 })
+			return
+		}
+		if try == 10 {
+			t.Fatalf("no event was pending: %v", err)
+		}
+		c.restart(primary)
+		must(t, c.WaitAtRest(t.Context()))
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
@@ -126,6 +127,9 @@ func (x *exchange) askCluster(ctx context.Context, check api.Check) (api.CheckRe
 	// While a cluster is being upgraded, some of its nodes can't be standbys.
 	if check.Save != api.SaveAfter || x.h.options.Standby == nil || x.client.Map().Rules < codec.RulesV3 {
 		return x.client.CheckWithin(ctx, check, x.holdAnswer)
+	}
+	if len(x.client.Map().Nodes) == 1 { // it has no standby
+		ctx = transport.WithAwaitedEvent(ctx)
 	}
 	ticket, count := x.h.options.Standby.NewTicket(), check.OnResult
 	check.OnResult = func(result api.Result) {
