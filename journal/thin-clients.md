@@ -25,6 +25,9 @@ its connections never got one back: against three nodes, both clients failed 2,0
    would triple the load whenever replies usually take 4 ms, so the wait is at least twice the recent average.
 3. **Clients connect before their first call,** and ping so that a quiet night doesn't close their connections.
 
+The very first call still often failed, while a gateway dialled its cluster, a forked child shook hands, or a JVM ran new code. It took 20 to 50 ms. So no call
+times out in the first 100 ms, since a late answer is of more use to a checkout than none.
+
 The first attempt kept the HTTP libraries, and ran each try on a pool of threads. It was right, but too slow. These runs shared a machine with other
 work, at a load of 20 to 70 on 32 cores, so only the ratios mean much.
 

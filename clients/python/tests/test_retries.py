@@ -85,6 +85,13 @@ def test_second_tries_stop_while_replies_are_usually_slow(connect: Connect, scri
     assert sum(len(node.requests) for node in nodes) < 24
 
 
+def test_only_the_first_calls_outlast_a_short_timeout(connect: Connect, scripted: Scripted) -> None:
+    client = connect([scripted("silent").addr], timeout=0.01)
+    for limit in "0.1 s", "0.01 s":
+        with pytest.raises(lately.Error, match=f"no reply within {limit}"):
+            client.check("pay", EVENT)
+
+
 def test_a_late_reply_is_never_given_to_a_later_call(connect: Connect, scripted: Scripted) -> None:
     node = scripted((*ANSWERED, 0.7), (200, ANSWERED[1] | {"values": {"n": 2}}, 0.3))
     client = connect([node.addr], timeout=30)

@@ -130,12 +130,12 @@ class Client:
         if self._closed:
             raise RuntimeError("the client is closed")
         if self._connections.process != current_process():
+            self._nodes.note_new_process()
             self._connections = _Connections(self._nodes, self._pool_size)
         return self._connections.pools
 
     def _run(self, call: Call[T], timeout: float | None) -> T:
         if self._connections.process != current_process():
-            self._nodes.note_cold_start()
             for pool in self._pools().values():
                 pool.ping(lambda _: None)
         outcomes: SimpleQueue[tuple[Try, Reply | Lost]] = SimpleQueue()

@@ -21,7 +21,7 @@ PING_INTERVAL_SECONDS = 20.0
 CONNECT_SECONDS = 2.0
 """How long a ping, and so connect, may take."""
 COLD_START_SECONDS = 0.1
-"""What a process's first calls may take whatever their timeout, if it has not called connect."""
+"""No call times out this soon after its process's first began. Those also pay for caches and connections on the way."""
 
 
 @dataclass(slots=True)
@@ -68,11 +68,15 @@ class Nodes:
             self.headers["Authorization"] = "Bearer " + token.strip()
         self._turns = itertools.count(random.randrange(len(self.all)))
         self._usual_share = 0.0
-        self.cold_until = 0.0
-        """No call times out before this reading of time.monotonic."""
+        self._cold_until: float | None = None
 
-    def note_cold_start(self) -> None:
-        self.cold_until = time.monotonic() + COLD_START_SECONDS
+    def note_new_process(self) -> None:
+        self._cold_until = None
+
+    def allowed_seconds(self, timeout: float, now: float) -> float:
+        """Returns how long a call that begins now may take."""
+        cold_until = self._cold_until = self._cold_until or now + COLD_START_SECONDS
+        return max(timeout, cold_until - now)
 
     def note_duration(self, share: float) -> None:
         """Adds the share of its call's timeout that a reply took to a moving average."""

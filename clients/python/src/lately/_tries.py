@@ -46,7 +46,7 @@ class Tries(Generic[T]):
         self._nodes = nodes
         self._call = call
         self._next_at = time.monotonic()
-        self._timeout = max(timeout, nodes.cold_until - self._next_at)
+        self._timeout = nodes.allowed_seconds(timeout, self._next_at)
         self._deadline = self._next_at + self._timeout
         self._free = nodes.order()  # those without a try in flight, the next first
         self.in_flight: list[Try] = []

@@ -164,6 +164,7 @@ class Client:
         if inherited.loop is asyncio.get_running_loop():
             raise RuntimeError("this event loop is shared with the parent process: start a new one after a fork")
         inherited.leave_to_parent()
+        self._nodes.note_new_process()
         self._connections = None
 
     def _own_connections(self) -> _Connections:
@@ -177,7 +178,6 @@ class Client:
     async def _run(self, call: Call[T], timeout: float | None) -> T:
         self._forget_inherited()
         if self._connections is None:
-            self._nodes.note_cold_start()
             self._own_connections().ping()
         in_flight: dict[asyncio.Task[Reply | Lost], Try] = {}
         with Tries(self._nodes, call, self._timeout if timeout is None else timeout) as tries:

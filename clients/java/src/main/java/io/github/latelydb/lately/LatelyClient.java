@@ -57,7 +57,7 @@ public final class LatelyClient {
     }
 
     private <T> T run(Call<T> call) {
-        new Tries(nodes, call, timeout).run();
+        new Tries(nodes, call, nodes.allowedTime(timeout)).run();
         return call.outcome();
     }
 

@@ -16,9 +16,14 @@ final class Nodes {
     /** Pings keep connections open. Nodes close one that is idle for two minutes. */
     private static final Duration PING_INTERVAL = Duration.ofSeconds(20);
 
+    /** No call times out this soon after the first began. Those also pay for caches and connections on the way. */
+    private static final Duration COLD_START = Duration.ofMillis(100);
+
     final List<Node> all;
     private final AtomicInteger turns = new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private volatile double usualShare;
+    /** A reading of System.nanoTime, or null before the first call. */
+    private volatile Long coldUntil;
 
     Nodes(List<Node> all) {
         if (all.isEmpty()) {
@@ -34,6 +39,15 @@ final class Nodes {
     /** Returns how many connections each address has before any call needs them. */
     int readyConnections() {
         return Math.max(2, 18 / all.size());
+    }
+
+    /** Returns how long a call that begins now may take. */
+    Duration allowedTime(Duration timeout) {
+        long now = System.nanoTime();
+        if (coldUntil == null) {
+            coldUntil = now + COLD_START.toNanos();
+        }
+        return Duration.ofNanos(Math.max(timeout.toNanos(), coldUntil - now));
     }
 
     /** Returns the order in which one call tries the nodes: in turn, with those that have lately failed last. */

@@ -161,6 +161,17 @@ class RetryTest {
     }
 
     @Test
+    void onlyTheFirstCallsOutlastAShortTimeout() throws IOException {
+        try (var node = new ScriptedNode("silent")) {
+            LatelyClient client = retryingClient(node).withTimeout(Duration.ofMillis(10));
+            for (String limit : List.of("within 100.0 ms", "within 10.0 ms")) {
+                var failed = assertThrows(LatelyException.class, () -> client.check("pay", event("e1")));
+                assertTrue(failed.getMessage().endsWith(limit), failed.getMessage());
+            }
+        }
+    }
+
+    @Test
     void aLateReplyIsNeverGivenToALaterCall() throws IOException {
         String checked = ANSWERED + result("e1", "saved") + "}";
         try (var node = new ScriptedNode(checked, checked.replace("'n': 1", "'n': 2"))) {
