@@ -42,6 +42,7 @@ func record(args []string) error {
 	rate := flags.Int("rate", 66_667, "live events a second")
 	live := flags.Duration("live", 11*time.Minute, "live traffic before the state is saved")
 	traced := flags.Duration("trace", 40*time.Second, "live traffic in the trace")
+	rules := flags.Uint("rules", uint(codec.NewestRules), "the format version, which every contender must know")
 	_ = flags.Parse(args) // it exits on an error
 	newWorkload := map[string]func(accounts, seed uint64) *workload.Workload{
 		"tallowmere": workload.Tallowmere, "api": workload.APIGateway, "game": workload.Game,
@@ -50,7 +51,7 @@ func record(args []string) error {
 		return errors.New("record needs a known workload, and the prefix of its files")
 	}
 	debug.SetGCPercent(800)
-	r, err := newRecorder(newWorkload(*accounts, 1))
+	r, err := newRecorder(newWorkload(*accounts, 1), codec.Rules(*rules))
 	if err != nil {
 		return err
 	}
@@ -72,7 +73,7 @@ func record(args []string) error {
 	})
 }
 
-func newRecorder(w *workload.Workload) (*recorder, error) {
+func newRecorder(w *workload.Workload, rules codec.Rules) (*recorder, error) {
 	parsed, err := schema.Parse(w.Schema)
 	if err != nil {
 		return nil, err
@@ -82,7 +83,7 @@ func newRecorder(w *workload.Workload) (*recorder, error) {
 		now: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC).UnixMilli(),
 	}
 	setUp := round{now: r.now}
-	entry := codec.AppendCommand(codec.AppendCommand(nil, codec.SetRules(codec.NewestRules)), codec.SetSchema(parsed))
+	entry := codec.AppendCommand(codec.AppendCommand(nil, codec.SetRules(rules)), codec.SetSchema(parsed))
 	for i := range shardCount {
 		r.shards = append(r.shards, engine.NewShard(r.pool, secret, i, shardCount))
 		setUp.entries = append(setUp.entries, message{i, entry})
