@@ -6,6 +6,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/hashing"
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -183,7 +184,7 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.
 		u.inputs, u.entity = inputs[:n:n], e.ordinal
 		a.inputCount += n
 		p.entities |= 1 << (e.ordinal & 31)
-		if u.time < st.stamp-spanMillis/8 {
+		if u.time < st.stamp-ledger.SpanMillis/8 {
 			p.lateEntities |= 1 << (e.ordinal & 31)
 		}
 		id := body.Bytes(0, codec.IDBytes)

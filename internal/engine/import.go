@@ -38,8 +38,8 @@ func (st *store) screen(batch codec.Batch) screening {
 		if e == nil {
 			continue
 		}
-		if s := st.ledgers[e.ordinal].find(time); s != nil {
-			found.overlaps, found.firstID = true, min(found.firstID, s.firstID)
+		if s := st.ledgers[e.ordinal].Find(time); s != nil {
+			found.overlaps, found.firstID = true, min(found.firstID, s.FirstID)
 		}
 		found.underRepair = found.underRepair || st.underRepair(key, time)
 	}
@@ -161,7 +161,7 @@ func (st *store) admitImported(c *codec.ChunkHeader, u *update, line *dedup.Line
 		if !st.remember(&dated, line) {
 			return st.recogniseImported(u)
 		}
-	} else if c.Mode == codec.Checked && st.ledgers[u.entity].find(u.time) != nil {
+	} else if c.Mode == codec.Checked && st.ledgers[u.entity].Find(u.time) != nil {
 		if _, found := st.ids.Find(u.id); found {
 			return st.recogniseImported(u)
 		}
@@ -176,7 +176,7 @@ func (st *store) recogniseImported(u *update) codec.Outcome {
 	l := &st.ledgers[u.entity]
 	at, _ := st.ids.Find(u.id)
 	mayBeRemoved := at < st.repairedIDs && st.repaired.Contains(u.time)
-	if at >= l.startID && (l.find(u.time) == nil || mayBeRemoved) {
+	if at >= l.StartID && (l.Find(u.time) == nil || mayBeRemoved) {
 		return codec.IDConflict
 	}
 	return st.recognise(u, codec.Duplicate)

@@ -69,8 +69,8 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 		l.ErasedUpTo = st.erasedUpTo
 	}
 	for i, e := range st.entities {
-		for _, s := range st.ledgers[i].spans {
-			l.Spans[e.id] = append(l.Spans[e.id], s.Span)
+		for s := range st.ledgers[i].All {
+			l.Spans[e.id] = append(l.Spans[e.id], s)
 		}
 	}
 	for _, o := range st.objects {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -17,13 +18,13 @@ type lastChange struct {
 
 func (st *store) noteSchemaChange() {
 	st.lastChange = lastChange{nextID: st.ids.Tail}
-	from := max(st.stamp-maxStreamLateness, 0) / spanMillis * spanMillis
+	from := max(st.stamp-maxStreamLateness, 0) / ledger.SpanMillis * ledger.SpanMillis
 	if st.changedAt <= from {
 		return
 	}
 	for i := range st.ledgers {
 		sum := codec.Span{First: from, Last: st.changedAt - 1}
-		for _, s := range st.ledgers[i].spans {
+		for s := range st.ledgers[i].All {
 			if s.Last >= from && s.First < st.changedAt {
 				sum.First, sum.Last = min(sum.First, s.First), max(sum.Last, s.Last)
 				sum.Unverifiable = sum.Unverifiable || s.Unverifiable

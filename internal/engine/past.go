@@ -3,15 +3,16 @@ package engine
 import (
 	"math"
 
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // past is what RulesV2 keeps of the history that a shard has taken, beyond its objects' histories and its losses. Under
 // RulesV1 nothing depends on it. What a live update needs comes first.
 type past struct {
-	ledgers    []ledger // by the ordinal of the entity type
-	wroteAt    int64    // the stamp of the last batch
-	erasedUpTo int64    // no erasure keeps a later event out
+	ledgers    []ledger.Ledger // by the ordinal of the entity type
+	wroteAt    int64           // the stamp of the last batch
+	erasedUpTo int64           // no erasure keeps a later event out
 	ahead      aheadTable
 	repair     repairState
 
@@ -31,23 +32,19 @@ type past struct {
 // beginPast starts the record of a shard that has contents from RulesV1. All time until now counts as taken, since an
 // event that they hold may come again with its time corrected.
 func (p *past) beginPast(entities int, stamp, newest int64) {
-	*p = past{ledgers: make([]ledger, entities), wroteAt: max(newest-maxEarliness, 0), erasedUpTo: max(stamp, newest)}
+	*p = past{ledgers: make([]ledger.Ledger, entities), wroteAt: max(newest-maxEarliness, 0), erasedUpTo: max(stamp, newest)}
 	if newest == 0 {
 		return
 	}
 	p.ahead.assume(newest)
 	for i := range p.ledgers {
-		l := &p.ledgers[i]
-		l.spans = []ledgerSpan{{Span: codec.Span{Last: newest, Unverifiable: true}}}
-		if stamp > newest { // a fill needs no rows of this part
-			l.spans = append(l.spans, ledgerSpan{Span: codec.Span{First: newest + 1, Last: stamp}})
-		}
+		p.ledgers[i] = ledger.Unverified(newest, stamp)
 	}
 }
 
 func (p *past) appendPast(dst []byte, stamp int64) []byte {
 	for i := range p.ledgers {
-		dst = p.ledgers[i].appendTo(dst)
+		dst = p.ledgers[i].AppendTo(dst)
 	}
 	dst = appendUvarints(dst, uint64(p.wroteAt), uint64(p.erasedUpTo), uint64(p.changedAt), uint64(p.doubtsBefore), p.revision, p.lastUnique)
 	dst = appendUvarints(p.repaired.AppendTo(dst), p.repairedIDs, uint64(p.droppedUpTo))
@@ -63,7 +60,7 @@ func (p *past) appendPast(dst []byte, stamp int64) []byte {
 
 func (p *past) readPast(r *codec.Reader) {
 	for i := range p.ledgers {
-		p.ledgers[i].read(r)
+		p.ledgers[i].Read(r)
 	}
 	p.wroteAt, p.erasedUpTo, p.changedAt = readTime(r), readTime(r), readTime(r)
 	p.doubtsBefore, p.revision, p.lastUnique = int64(r.Int(math.MaxInt64)), r.Uvarint(), r.Uvarint()

@@ -112,13 +112,11 @@ func (a *Applier) hintSpans(p *batchSlice) {
 	const lateSpans = 8
 	for entities := p.entities; entities != 0; entities &= entities - 1 {
 		entity := bits.TrailingZeros32(entities)
-		spans, wanted := p.store.ledgers[entity].spans, 1
+		wanted := 1
 		if p.lateEntities>>entity&1 != 0 && p.header.kind == codec.KindLive {
 			wanted = lateSpans
 		}
-		for i := max(len(spans)-wanted, 0); i < len(spans); i++ {
-			arena.HintValue(&a.hints, &spans[i])
-		}
+		p.store.ledgers[entity].Hint(&a.hints, wanted)
 	}
 }
 

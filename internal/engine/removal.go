@@ -39,7 +39,7 @@ func (st *store) previewRemoval(q *codec.Inspection, now int64) (*codec.RemovalP
 	}
 	r := removal{store: st, period: q.Period, inexact: &answer.Inexact, preview: make([]codec.Period, len(st.ledgers))}
 	for i := range st.ledgers {
-		r.preview[i] = st.ledgers[i].around(q.Period)
+		r.preview[i] = st.ledgers[i].Around(q.Period)
 	}
 	for i := range parts {
 		answer.Replaced = append(answer.Replaced, r.remove(&parts[i], max(now, st.stamp)))
@@ -107,7 +107,7 @@ func (r removal) removeFromBucket(part *codec.Part, o *object, horizon int64) (r
 // or in the notes of a split. Otherwise the bucket stays as it is, and gets a doubt.
 func (r removal) replacesBucket(key []byte, o *object, time int64) bool {
 	ordinal := r.entity(o.entity).ordinal
-	known := r.ledgers[ordinal].alone
+	known := r.ledgers[ordinal].Alone
 	if r.preview != nil {
 		known = r.preview[ordinal]
 	}
@@ -131,7 +131,7 @@ func (r removal) doubtDisplaced(key []byte, o *object, p codec.Period) {
 	if !o.FirstSeen { // a first sighting outlasts the horizon
 		p.From = max(p.From, o.horizon(r.stamp))
 	}
-	if r.ledgers[r.entity(o.entity).ordinal].overlaps(p) {
+	if r.ledgers[r.entity(o.entity).ordinal].Overlaps(p) {
 		r.addDoubt(key, o, p)
 		r.inexact.Displaced++
 	}

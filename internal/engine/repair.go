@@ -106,12 +106,12 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	st.repair = repairState{run: step.Run, nextStep: 1, revision: st.revision, active: true, period: p, entity: st.lossKey(step.Key)}
 	st.addLoss(loss{codec.Loss{Gap: codec.GapRepairing, Period: p}, st.repair.entity})
 	if e != nil {
-		st.ledgers[e.ordinal].beginRepair(p, false)
+		st.ledgers[e.ordinal].BeginRepair(p, false)
 		st.dropDoubts(e, step.Key, p)
 		return codec.Saved
 	}
 	for i := range st.ledgers {
-		st.ledgers[i].beginRepair(p, true)
+		st.ledgers[i].BeginRepair(p, true)
 	}
 	for i := range st.histories {
 		if h := &st.histories[i]; p.Covers(h.orphans) {
@@ -150,7 +150,7 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 	}
 	st.addToLedger(u, uint32(st.repair.run)|1, false)
 	if st.repair.entity != 0 {
-		st.ledgers[u.entity].find(u.time).Unverifiable = true // other entities may hold other events of this time
+		st.ledgers[u.entity].Find(u.time).Unverifiable = true // other entities may hold other events of this time
 	}
 	if erased {
 		return codec.Erased

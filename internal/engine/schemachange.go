@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -49,17 +50,17 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 			usage[i] = st.usage[old.ordinal]
 		}
 	}
-	ledgers := make([]ledger, len(next.entities))
+	ledgers := make([]ledger.Ledger, len(next.entities))
 	for i := range next.entities {
 		if e := st.predecessor(&next.entities[i]); e != nil {
 			ledgers[i] = st.ledgers[e.ordinal]
 		} else {
-			ledgers[i].startID = st.ids.Tail
+			ledgers[i].StartID = st.ids.Tail
 		}
 	}
 	for i, l := range st.ledgers {
-		if kept := next.entity(st.entities[i].id); len(l.spans) > 0 && (kept == nil || st.predecessor(kept) == nil) {
-			st.droppedUpTo = max(st.droppedUpTo, l.spans[len(l.spans)-1].Last)
+		if kept := next.entity(st.entities[i].id); kept == nil || st.predecessor(kept) == nil {
+			st.droppedUpTo = max(st.droppedUpTo, l.Last())
 		}
 	}
 	for _, dropped := range st.histories {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/latelydb/lately/internal/engine/dedup"
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -137,7 +138,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			return
 		}
 		histories = make([]history, len(parsed.objects))
-		earlier.ledgers = make([]ledger, len(parsed.entities))
+		earlier.ledgers = make([]ledger.Ledger, len(parsed.entities))
 		if format >= codec.RulesV2 {
 			upgradedAt = readTime(r)
 			earlier.readPast(r)

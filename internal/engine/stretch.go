@@ -145,6 +145,6 @@ func (st *store) admitStreamed(u *update, line *dedup.Line) bool {
 	st.backlogged, st.revision = true, st.revision+1
 	span := st.spanFor(u, 0)
 	span.Add(u.event, u.id.Fingerprint, u.time)
-	span.firstID = 0
+	span.FirstID = 0
 	return true
 }

@@ -1,0 +1,240 @@
+// Package ledger records at which event times a shard has saved updates, for long after their IDs are forgotten.
+package ledger
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/varint"
+)
+
+// Ledger records at which event times a shard has saved updates of one entity type, and outlasts their IDs. A shard saves
+// an old event only if it has forgotten no ID of that event's time, if the sender has compared its files with the ledger,
+// or if the sender states that the event is new.
+//
+// Updates are summed up in spans, of a minute at first. At maxSpans, neighbours are merged so that a span's length
+// stays in proportion to its age. A merged span also covers the time between its parts, so merging can only make the
+// shard refuse more.
+type Ledger struct {
+	spans []Span // in order of time, and apart
+	// Alone is set while a repair runs: the repair's period, and as much around it as holds no update.
+	Alone codec.Period
+	// StartID is where the ID log stood when the entity type was added. Earlier IDs are of a type that was dropped.
+	StartID uint64
+}
+
+// Span sums up the updates of a stretch of event time.
+type Span struct {
+	codec.Span
+	// FirstID is one more than the position in the ID log of the span's oldest ID, or 0 if some update left no ID.
+	FirstID uint64
+	// writer is 0 for live events, or else names an import. Keeping them apart lets a file find just its own events.
+	writer uint32
+}
+
+const (
+	maxSpans   = 256
+	SpanMillis = 60_000
+)
+
+// Unverified returns a ledger for contents from before there were ledgers. All time up to now counts as taken.
+func Unverified(newest, now int64) Ledger {
+	spans := []Span{{Span: codec.Span{Last: newest, Unverifiable: true}}}
+	if now > newest { // a fill needs no rows of this part
+		spans = append(spans, Span{Span: codec.Span{First: newest + 1, Last: now}})
+	}
+	return Ledger{spans: spans}
+}
+
+// All yields the spans in order of time.
+func (l *Ledger) All(yield func(codec.Span) bool) {
+	for i := range l.spans {
+		if !yield(l.spans[i].Span) {
+			return
+		}
+	}
+}
+
+// Last returns the latest time in the ledger, or 0.
+func (l *Ledger) Last() int64 {
+	if len(l.spans) == 0 {
+		return 0
+	}
+	return l.spans[len(l.spans)-1].Last
+}
+
+// Hint asks for the newest spans, up to so many.
+func (l *Ledger) Hint(hints *arena.Hints, spans int) {
+	for i := max(len(l.spans)-spans, 0); i < len(l.spans); i++ {
+		arena.HintValue(hints, &l.spans[i])
+	}
+}
+
+// search returns the index of the first span that doesn't end before a time. It gallops back from the newest, since a
+// late event is a few minutes old at most, and each span that it looks at is a cache miss.
+func (l *Ledger) search(time int64) int {
+	low, high := len(l.spans)-1, len(l.spans)
+	for step := 1; low >= 0 && l.spans[low].Last >= time; step *= 2 {
+		low, high = low-step, low
+	}
+	low = max(low+1, 0)
+	return low + sort.Search(high-low, func(i int) bool { return l.spans[low+i].Last >= time })
+}
+
+// Find returns the span that holds a time, or nil.
+func (l *Ledger) Find(time int64) *Span {
+	if n := len(l.spans); n == 0 || time > l.spans[n-1].Last {
+		return nil
+	}
+	if s := &l.spans[l.search(time)]; s.First <= time {
+		return s
+	}
+	return nil
+}
+
+// Overlaps reports whether any span reaches into a period.
+func (l *Ledger) Overlaps(p codec.Period) bool {
+	i := l.search(p.From)
+	return !p.Empty() && i < len(l.spans) && l.spans[i].First < p.To
+}
+
+// NewestFor returns the newest span if, outside a repair, SpanFor would choose it and do no more than extend it. That
+// holds for nearly every live update. Otherwise it returns nil.
+func (l *Ledger) NewestFor(time int64, writer uint32, schemaChange int64) *Span {
+	if n := len(l.spans); n > 0 && n < maxSpans {
+		s := &l.spans[n-1]
+		if startsInMinute := uint64(time-s.First) <= uint64(time)%SpanMillis; startsInMinute && s.writer == writer && s.Last >= schemaChange {
+			return s
+		}
+	}
+	return nil
+}
+
+// SpanFor returns the span for a time, which it makes or extends if need be. writer is 0 for a live update, or else
+// names an import.
+func (l *Ledger) SpanFor(time int64, writer uint32, now int64, edges Edges) *Span {
+	if len(l.spans) == maxSpans {
+		l.merge(now, edges)
+	}
+	i := l.search(time)
+	switch {
+	case i < len(l.spans) && l.spans[i].First <= time:
+	case i > 0 && l.spans[i-1].writer == writer && edges.adjoin(l.spans[i-1].Last, time):
+		i--
+		l.spans[i].Last = time
+	case i < len(l.spans) && l.spans[i].writer == writer && edges.adjoin(time, l.spans[i].First):
+		l.spans[i].First = time
+	default:
+		l.spans = slices.Insert(l.spans, i, Span{codec.Span{First: time, Last: time}, math.MaxUint64, writer})
+	}
+	return &l.spans[i]
+}
+
+// Edges are the times that no span may cross, since a fill or a repair compares only one side of them with its files.
+type Edges struct {
+	SchemaChange int64
+	Repair       codec.Period // of the running one, or zero
+}
+
+// adjoin reports whether two times, in order, may share a span before any merging.
+func (e Edges) adjoin(earlier, later int64) bool {
+	return uint64(earlier)/SpanMillis == uint64(later)/SpanMillis && !e.separate(earlier, later)
+}
+
+// separate reports whether two times, in order, lie on either side of an edge.
+func (e Edges) separate(earlier, later int64) bool {
+	between := codec.Period{From: earlier + 1, To: later + 1}
+	crossesRepair := between.Contains(e.Repair.From) || between.Contains(e.Repair.To)
+	return crossesRepair || between.Contains(e.SchemaChange)
+}
+
+// merge makes room in a full ledger, by joining the neighbours that make the shortest spans for their age. It joins
+// many at once, so that an import of sparse history doesn't pay for a pass at each span.
+func (l *Ledger) merge(now int64, edges Edges) {
+	var costs [maxSpans - 1]float64
+	for i := range costs {
+		first, second := &l.spans[i], &l.spans[i+1]
+		costs[i] = float64(second.Last-first.First) / float64(max(now-second.Last, 0)+SpanMillis)
+		if edges.separate(first.Last, second.First) {
+			costs[i] = math.Inf(1)
+		} else if first.writer != second.writer {
+			costs[i] = maxSpans * (costs[i] + 1.0/maxSpans) // as a last resort
+		}
+	}
+	sorted := costs
+	slices.Sort(sorted[:])
+	kept := l.spans[:0]
+	for i := 0; i < maxSpans; i++ {
+		s := l.spans[i]
+		if i < len(costs) && costs[i] <= sorted[maxSpans/4] {
+			i++
+			next := &l.spans[i]
+			s.Merge(next.Tally)
+			s.Last, s.writer, s.FirstID = next.Last, next.writer, min(s.FirstID, next.FirstID)
+			s.Unverifiable = s.Unverifiable || next.Unverifiable
+		}
+		kept = append(kept, s)
+	}
+	l.spans = kept
+}
+
+// BeginRepair marks the spans that a repair will change in part as unverifiable. A repair of all entities enters the
+// period's events anew, so the spans within the period are dropped.
+func (l *Ledger) BeginRepair(p codec.Period, allEntities bool) {
+	l.Alone = l.Around(p)
+	l.spans = slices.DeleteFunc(l.spans, func(s Span) bool { return allEntities && p.Covers(s.period()) })
+	for i := range l.spans {
+		if s := &l.spans[i]; p.Overlaps(s.period()) {
+			s.Unverifiable, s.FirstID = true, 0
+		}
+	}
+}
+
+// Around widens a period on both sides, up to the nearest times at which the shard may have an update.
+func (l *Ledger) Around(p codec.Period) codec.Period {
+	wide := codec.Period{To: math.MaxInt64}
+	for i := range l.spans {
+		s := &l.spans[i]
+		if s.First < p.From {
+			wide.From = min(s.Last+1, p.From)
+		}
+		if s.Last >= p.To {
+			wide.To = min(wide.To, max(s.First, p.To))
+		}
+	}
+	return wide
+}
+
+// Narrow shrinks alone to exclude an update outside the repair's period.
+func (l *Ledger) Narrow(p codec.Period, time int64) {
+	if time < p.From {
+		l.Alone.From = max(l.Alone.From, time+1)
+	} else if time >= p.To {
+		l.Alone.To = min(l.Alone.To, time)
+	}
+}
+
+func (s *Span) period() codec.Period { return codec.Period{From: s.First, To: s.Last + 1} }
+
+func (l *Ledger) AppendTo(dst []byte) []byte {
+	dst = varint.Append(dst, uint64(l.Alone.From), uint64(l.Alone.To), l.StartID, uint64(len(l.spans)))
+	for i := range l.spans {
+		dst = varint.Append(l.spans[i].AppendTo(dst), l.spans[i].FirstID, uint64(l.spans[i].writer))
+	}
+	return dst
+}
+
+func (l *Ledger) Read(r *codec.Reader) {
+	l.Alone = codec.Period{From: int64(r.Int(math.MaxInt64)), To: int64(r.Int(math.MaxInt64))}
+	l.StartID = r.Uvarint()
+	l.spans = make([]Span, r.Int(maxSpans))
+	for i := range l.spans {
+		l.spans[i] = Span{r.Span(), r.Uvarint(), uint32(r.Uvarint())}
+		if i > 0 && l.spans[i].First <= l.spans[i-1].Last {
+			r.Fail()
+		}
+	}
+}
