@@ -58,7 +58,7 @@ func (a *Applier) prefetch(pool *arena.Pool) {
 	arena.PrefetchAll(a.idPages[:n], 0)
 
 	for i := range a.slices {
-		a.hintSpans(&a.slices[i])
+		a.hintLateSpans(&a.slices[i])
 	}
 	a.findHomes(pool)
 	a.hints.Flush()
@@ -106,17 +106,10 @@ func (a *Applier) findRecords(pool *arena.Pool) {
 	}
 }
 
-// hintSpans asks for the newest span of each ledger that a slice adds to. For a late update it asks for all that a
-// search within the limit of lateness visits.
-func (a *Applier) hintSpans(p *batchSlice) {
-	const lateSpans = 8
-	for entities := p.entities; entities != 0; entities &= entities - 1 {
-		entity := bits.TrailingZeros32(entities)
-		wanted := 1
-		if p.lateEntities>>entity&1 != 0 && p.header.kind == codec.KindLive {
-			wanted = lateSpans
-		}
-		p.store.ledgers[entity].Hint(&a.hints, wanted)
+// hintLateSpans asks for the ledgers' spans that a slice's late updates may belong in.
+func (a *Applier) hintLateSpans(p *batchSlice) {
+	for entities := p.lateEntities; entities != 0 && p.header.kind == codec.KindLive; entities &= entities - 1 {
+		p.store.ledgers[bits.TrailingZeros32(entities)].HintLate(&a.hints)
 	}
 }
 
@@ -133,7 +126,7 @@ func (a *Applier) hintSlice(p *batchSlice, firstOfShard bool) {
 		}
 	}
 	for entities := p.entities; entities != 0; entities &= entities - 1 {
-		arena.HintValue(hints, &st.ledgers[bits.TrailingZeros32(entities)])
+		hints.AddEnds(arena.SpanOf(&st.ledgers[bits.TrailingZeros32(entities)], 64))
 	}
 	if cap(p.job.Outcomes) > 0 {
 		arena.HintValue(hints, &p.job.Outcomes[:1][0])

@@ -71,6 +71,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	st.rememberSchema()
 	isChange := st.parsedSchema != nil
 	st.parsedSchema, st.histories, st.usage, st.ledgers = next, histories, usage, ledgers
+	st.moveNear()
 	if isChange && st.rules >= codec.RulesV3 {
 		st.noteSchemaChange()
 		st.noteRevision() // restoring an earlier backup would undo the change

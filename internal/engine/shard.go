@@ -17,6 +17,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/hashing"
 	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -99,6 +100,16 @@ type store struct {
 	missing    missingEvents
 
 	earlierSchemas []*parsedSchema // oldest first, for the pending updates that were encoded with them
+
+	// These back usage and ledgers for a small schema. They share the shard's page, which saves each entry two TLB misses.
+	nearUsage   [24]objectUsage
+	nearLedgers [6]ledger.Ledger
+}
+
+// moveNear follows any replacement of usage or ledgers.
+func (st *store) moveNear() {
+	st.usage = append(st.nearUsage[:0], st.usage...)
+	st.ledgers = append(st.nearLedgers[:0], st.ledgers...)
 }
 
 // NewShard returns an empty copy of one of a cluster's shards. It takes no pool memory until it holds something.

@@ -168,6 +168,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.maySplit = split.until > 0
 	st.missing = missing
 	st.reviewMissing()
+	st.moveNear()
 	st.reviewStreams()
 	st.upgradeFrom(format)
 	for _, h := range histories {

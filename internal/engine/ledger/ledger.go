@@ -19,7 +19,11 @@ import (
 // stays in proportion to its age. A merged span also covers the time between its parts, so merging can only make the
 // shard refuse more.
 type Ledger struct {
-	spans []Span // in order of time, and apart
+	// The spans are in order of time, and apart. The newest is kept here and not with the older ones, since a cache and TLB
+	// miss for it would be most of the ledger's cost.
+	newest Span
+	count  int
+	older  []Span
 	// Alone is set while a repair runs: the repair's period, and as much around it as holds no update.
 	Alone codec.Period
 	// StartID is where the ID log stood when the entity type was added. Earlier IDs are of a type that was dropped.
@@ -41,18 +45,41 @@ const (
 )
 
 // Unverified returns a ledger for contents from before there were ledgers. All time up to now counts as taken.
-func Unverified(newest, now int64) Ledger {
+func Unverified(newest, now int64) (l Ledger) {
 	spans := []Span{{Span: codec.Span{Last: newest, Unverifiable: true}}}
 	if now > newest { // a fill needs no rows of this part
 		spans = append(spans, Span{Span: codec.Span{First: newest + 1, Last: now}})
 	}
-	return Ledger{spans: spans}
+	l.setSpans(spans)
+	return l
+}
+
+func (l *Ledger) at(i int) *Span {
+	if i == l.count-1 {
+		return &l.newest
+	}
+	return &l.older[i]
+}
+
+// spans returns all the spans in one slice, for a change that ends with setSpans.
+func (l *Ledger) spans() []Span {
+	if l.count == 0 {
+		return l.older
+	}
+	return append(l.older, l.newest)
+}
+
+func (l *Ledger) setSpans(spans []Span) {
+	l.count, l.older = len(spans), spans
+	if l.count > 0 {
+		l.older, l.newest = spans[:l.count-1], spans[l.count-1]
+	}
 }
 
 // All yields the spans in order of time.
 func (l *Ledger) All(yield func(codec.Span) bool) {
-	for i := range l.spans {
-		if !yield(l.spans[i].Span) {
+	for i := range l.count {
+		if !yield(l.at(i).Span) {
 			return
 		}
 	}
@@ -60,36 +87,37 @@ func (l *Ledger) All(yield func(codec.Span) bool) {
 
 // Last returns the latest time in the ledger, or 0.
 func (l *Ledger) Last() int64 {
-	if len(l.spans) == 0 {
+	if l.count == 0 {
 		return 0
 	}
-	return l.spans[len(l.spans)-1].Last
+	return l.at(l.count - 1).Last
 }
 
-// Hint asks for the newest spans, up to so many.
-func (l *Ledger) Hint(hints *arena.Hints, spans int) {
-	for i := max(len(l.spans)-spans, 0); i < len(l.spans); i++ {
-		arena.HintValue(hints, &l.spans[i])
+// HintLate asks for the spans that a search for a late event visits.
+func (l *Ledger) HintLate(hints *arena.Hints) {
+	const lateSpans = 7
+	for i := max(len(l.older)-lateSpans, 0); i < len(l.older); i++ {
+		arena.HintValue(hints, &l.older[i])
 	}
 }
 
 // search returns the index of the first span that doesn't end before a time. It gallops back from the newest, since a
 // late event is a few minutes old at most, and each span that it looks at is a cache miss.
 func (l *Ledger) search(time int64) int {
-	low, high := len(l.spans)-1, len(l.spans)
-	for step := 1; low >= 0 && l.spans[low].Last >= time; step *= 2 {
+	low, high := l.count-1, l.count
+	for step := 1; low >= 0 && l.at(low).Last >= time; step *= 2 {
 		low, high = low-step, low
 	}
 	low = max(low+1, 0)
-	return low + sort.Search(high-low, func(i int) bool { return l.spans[low+i].Last >= time })
+	return low + sort.Search(high-low, func(i int) bool { return l.at(low+i).Last >= time })
 }
 
 // Find returns the span that holds a time, or nil.
 func (l *Ledger) Find(time int64) *Span {
-	if n := len(l.spans); n == 0 || time > l.spans[n-1].Last {
+	if n := l.count; n == 0 || time > l.at(n-1).Last {
 		return nil
 	}
-	if s := &l.spans[l.search(time)]; s.First <= time {
+	if s := l.at(l.search(time)); s.First <= time {
 		return s
 	}
 	return nil
@@ -98,14 +126,13 @@ func (l *Ledger) Find(time int64) *Span {
 // Overlaps reports whether any span reaches into a period.
 func (l *Ledger) Overlaps(p codec.Period) bool {
 	i := l.search(p.From)
-	return !p.Empty() && i < len(l.spans) && l.spans[i].First < p.To
+	return !p.Empty() && i < l.count && l.at(i).First < p.To
 }
 
 // NewestFor returns the newest span if, outside a repair, SpanFor would choose it and do no more than extend it. That
 // holds for nearly every live update. Otherwise it returns nil.
 func (l *Ledger) NewestFor(time int64, writer uint32, schemaChange int64) *Span {
-	if n := len(l.spans); n > 0 && n < maxSpans {
-		s := &l.spans[n-1]
+	if s := &l.newest; l.count > 0 && l.count < maxSpans {
 		if startsInMinute := uint64(time-s.First) <= uint64(time)%SpanMillis; startsInMinute && s.writer == writer && s.Last >= schemaChange {
 			return s
 		}
@@ -116,21 +143,21 @@ func (l *Ledger) NewestFor(time int64, writer uint32, schemaChange int64) *Span 
 // SpanFor returns the span for a time, which it makes or extends if need be. writer is 0 for a live update, or else
 // names an import.
 func (l *Ledger) SpanFor(time int64, writer uint32, now int64, edges Edges) *Span {
-	if len(l.spans) == maxSpans {
+	if l.count == maxSpans {
 		l.merge(now, edges)
 	}
 	i := l.search(time)
 	switch {
-	case i < len(l.spans) && l.spans[i].First <= time:
-	case i > 0 && l.spans[i-1].writer == writer && edges.adjoin(l.spans[i-1].Last, time):
+	case i < l.count && l.at(i).First <= time:
+	case i > 0 && l.at(i-1).writer == writer && edges.adjoin(l.at(i-1).Last, time):
 		i--
-		l.spans[i].Last = time
-	case i < len(l.spans) && l.spans[i].writer == writer && edges.adjoin(time, l.spans[i].First):
-		l.spans[i].First = time
+		l.at(i).Last = time
+	case i < l.count && l.at(i).writer == writer && edges.adjoin(time, l.at(i).First):
+		l.at(i).First = time
 	default:
-		l.spans = slices.Insert(l.spans, i, Span{codec.Span{First: time, Last: time}, math.MaxUint64, writer})
+		l.setSpans(slices.Insert(l.spans(), i, Span{codec.Span{First: time, Last: time}, math.MaxUint64, writer}))
 	}
-	return &l.spans[i]
+	return l.at(i)
 }
 
 // Edges are the times that no span may cross, since a fill or a repair compares only one side of them with its files.
@@ -154,9 +181,10 @@ func (e Edges) separate(earlier, later int64) bool {
 // merge makes room in a full ledger, by joining the neighbours that make the shortest spans for their age. It joins
 // many at once, so that an import of sparse history doesn't pay for a pass at each span.
 func (l *Ledger) merge(now int64, edges Edges) {
+	spans := l.spans()
 	var costs [maxSpans - 1]float64
 	for i := range costs {
-		first, second := &l.spans[i], &l.spans[i+1]
+		first, second := &spans[i], &spans[i+1]
 		costs[i] = float64(second.Last-first.First) / float64(max(now-second.Last, 0)+SpanMillis)
 		if edges.separate(first.Last, second.First) {
 			costs[i] = math.Inf(1)
@@ -166,38 +194,39 @@ func (l *Ledger) merge(now int64, edges Edges) {
 	}
 	sorted := costs
 	slices.Sort(sorted[:])
-	kept := l.spans[:0]
+	kept := spans[:0]
 	for i := 0; i < maxSpans; i++ {
-		s := l.spans[i]
+		s := spans[i]
 		if i < len(costs) && costs[i] <= sorted[maxSpans/4] {
 			i++
-			next := &l.spans[i]
+			next := &spans[i]
 			s.Merge(next.Tally)
 			s.Last, s.writer, s.FirstID = next.Last, next.writer, min(s.FirstID, next.FirstID)
 			s.Unverifiable = s.Unverifiable || next.Unverifiable
 		}
 		kept = append(kept, s)
 	}
-	l.spans = kept
+	l.setSpans(kept)
 }
 
 // BeginRepair marks the spans that a repair will change in part as unverifiable. A repair of all entities enters the
 // period's events anew, so the spans within the period are dropped.
 func (l *Ledger) BeginRepair(p codec.Period, allEntities bool) {
 	l.Alone = l.Around(p)
-	l.spans = slices.DeleteFunc(l.spans, func(s Span) bool { return allEntities && p.Covers(s.period()) })
-	for i := range l.spans {
-		if s := &l.spans[i]; p.Overlaps(s.period()) {
+	spans := slices.DeleteFunc(l.spans(), func(s Span) bool { return allEntities && p.Covers(s.period()) })
+	for i := range spans {
+		if s := &spans[i]; p.Overlaps(s.period()) {
 			s.Unverifiable, s.FirstID = true, 0
 		}
 	}
+	l.setSpans(spans)
 }
 
 // Around widens a period on both sides, up to the nearest times at which the shard may have an update.
 func (l *Ledger) Around(p codec.Period) codec.Period {
 	wide := codec.Period{To: math.MaxInt64}
-	for i := range l.spans {
-		s := &l.spans[i]
+	for i := range l.count {
+		s := l.at(i)
 		if s.First < p.From {
 			wide.From = min(s.Last+1, p.From)
 		}
@@ -220,9 +249,9 @@ func (l *Ledger) Narrow(p codec.Period, time int64) {
 func (s *Span) period() codec.Period { return codec.Period{From: s.First, To: s.Last + 1} }
 
 func (l *Ledger) AppendTo(dst []byte) []byte {
-	dst = varint.Append(dst, uint64(l.Alone.From), uint64(l.Alone.To), l.StartID, uint64(len(l.spans)))
-	for i := range l.spans {
-		dst = varint.Append(l.spans[i].AppendTo(dst), l.spans[i].FirstID, uint64(l.spans[i].writer))
+	dst = varint.Append(dst, uint64(l.Alone.From), uint64(l.Alone.To), l.StartID, uint64(l.count))
+	for i := range l.count {
+		dst = varint.Append(l.at(i).AppendTo(dst), l.at(i).FirstID, uint64(l.at(i).writer))
 	}
 	return dst
 }
@@ -230,11 +259,12 @@ func (l *Ledger) AppendTo(dst []byte) []byte {
 func (l *Ledger) Read(r *codec.Reader) {
 	l.Alone = codec.Period{From: int64(r.Int(math.MaxInt64)), To: int64(r.Int(math.MaxInt64))}
 	l.StartID = r.Uvarint()
-	l.spans = make([]Span, r.Int(maxSpans))
-	for i := range l.spans {
-		l.spans[i] = Span{r.Span(), r.Uvarint(), uint32(r.Uvarint())}
-		if i > 0 && l.spans[i].First <= l.spans[i-1].Last {
+	spans := make([]Span, r.Int(maxSpans))
+	for i := range spans {
+		spans[i] = Span{r.Span(), r.Uvarint(), uint32(r.Uvarint())}
+		if i > 0 && spans[i].First <= spans[i-1].Last {
 			r.Fail()
 		}
 	}
+	l.setSpans(spans)
 }
