@@ -17,7 +17,7 @@ paths:
       operationId: record
       summary: Save events
       description: Needs the write right. One bad event doesn't stop the others.
-      parameters: [{$ref: "#/components/parameters/Forward"}]
+      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/RequestID"}]
       requestBody:
         required: true
         content:
@@ -40,7 +40,7 @@ paths:
       operationId: check
       summary: Ask questions, and save an event if there is one
       description: Needs the read right, and to save an event the write right too.
-      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}]
+      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}, {$ref: "#/components/parameters/RequestID"}]
       requestBody:
         required: true
         content:
@@ -76,6 +76,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {$ref: "#/components/parameters/Forward"}
         - {$ref: "#/components/parameters/Numbers"}
+        - {$ref: "#/components/parameters/RequestID"}
       requestBody:
         required: true
         content:
@@ -89,6 +90,7 @@ paths:
                 save: {$ref: "#/components/schemas/Save"}
                 read: {$ref: "#/components/schemas/Read"}
                 partial: {$ref: "#/components/schemas/Partial"}
+                explain: {type: boolean, description: The reply also says where each value came from.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
       responses:
         "200":
@@ -279,6 +281,11 @@ components:
       in: header
       description: With `typed`, a whole decimal or float is written `100.0`, so that a parser gives all of a field's values one type.
       schema: {type: string, enum: [typed]}
+    RequestID:
+      name: X-Request-ID
+      in: header
+      description: On any call. The reply has the same header, and the log of slow and failed calls has its first 128 bytes.
+      schema: {type: string}
 
   responses:
     AllSaved:
@@ -417,8 +424,21 @@ components:
         refusing_writes: {type: boolean, description: Present while any shard that answered is turning events away.}
         may_miss_concurrent: {type: boolean, description: Present if any value may lack attempts that raced with this check.}
         role: {type: string, enum: [quorum], description: Present if other copies answered in place of any primary.}
+        explain:
+          type: object
+          description: Present if the request asked for it. It leaves out the values for which no node was asked, and those in `errors`.
+          additionalProperties: {$ref: "#/components/schemas/Explanation"}
         result: {$ref: "#/components/schemas/Result"}
         error: {$ref: "#/components/schemas/Error"}
+    Explanation:
+      type: object
+      additionalProperties: false
+      required: [from, served, took_ms]
+      properties:
+        from: {type: string, format: date-time, description: The value covers exactly the saved events from this time on.}
+        until: {type: string, format: date-time, description: "Where the window ends, if the value is defined with ago."}
+        served: {$ref: "#/components/schemas/Served"}
+        took_ms: {type: number, minimum: 0, description: From the start of the check until this value's answer reached the node or gateway that took the call.}
     Question:
       type: object
       additionalProperties: false

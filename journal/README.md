@@ -94,6 +94,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | page | the question that it settles |
 | --- | --- |
 | [Named checks](named-checks.md) | Who plans a named check, and when does a change to one take effect? |
+| [Explaining an answer](explaining-an-answer.md) | How does one see into a check without slowing the others? |
 | [JSON in front of the client](json-front.md) | How is HTTP served, and what does it cost? |
 | [The public types](public-types.md) | Why does the Go client declare twins of internal types? |
 | [The Python and Java clients](thin-clients.md) | Why do they speak HTTP, and what logic do they keep? |

@@ -22,7 +22,8 @@ func newCheckCommand() *cobra.Command {
 each value. The event is given as for "lately record". It is saved only with
 --save first or --save after, so that looking at a rule changes no count.`,
 		Example: `  lately check checkout card_id=c1 device_id=d1 account_id=a1
-  lately check checkout --save first type=payment amount=1299 card_id=c1`,
+  lately check checkout --save first type=payment amount=1299 card_id=c1
+  lately check checkout --explain card_id=c1`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) < 2 {
 				return errors.New("name a check and give an event, as in: lately check checkout card_id=c1")
@@ -33,6 +34,7 @@ each value. The event is given as for "lately record". It is saved only with
 	conn := addConnectionFlags(cmd)
 	save := cmd.Flags().String("save", "no", "when to save the event: `first|after|no`")
 	secondary := cmd.Flags().Bool("secondary", false, "ask secondaries, which may be up to 2 s behind")
+	explain := cmd.Flags().Bool("explain", false, "also print each value's window, the copy that answered, and how long it took")
 	asJSON := cmd.Flags().Bool("json", false, "print what POST /v1/checks/NAME would return")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		check, err := namedCheck(args[0], args[1:], *save)
@@ -62,9 +64,11 @@ each value. The event is given as for "lately record". It is saved only with
 			return err
 		case *asJSON:
 			var encoder apijson.Encoder
-			encoder.Values(&result)
+			encoder.Values(&result, *explain)
 			_, err = cmd.OutOrStdout().Write(encoder.Bytes())
 			return err
+		case *explain:
+			return display.ExplainedValues(cmd.OutOrStdout(), &result)
 		default:
 			return display.NamedValues(cmd.OutOrStdout(), &result)
 		}

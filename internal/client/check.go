@@ -217,6 +217,7 @@ func (k *Check) decode(c *Client, query *codec.Query, answers []byte, reply *wir
 	for _, i := range query.Questions {
 		answer := &k.result.Answers[i]
 		answer.Served = served
+		answer.Took = c.now - k.Began
 		if answer.Err != nil {
 			k.refuse(i, answer.Err, false)
 		}

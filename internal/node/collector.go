@@ -58,7 +58,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("lately_memory_used_bytes", "Bytes that the copies hold, remembered IDs included.", float64(n.pool.Used()))
 	s.gauge("lately_memory_budget_bytes", "Bytes at which events are refused.", float64(n.config.MemoryBudget))
 	s.gauge("lately_writes_in_flight_bytes", "Bytes admitted and not yet answered.", float64(n.server.InFlight()))
-	s.gauge("lately_shards_changed_since_backup", "Shards led here whose last import, repair or erasure the newest backup lacks.", float64(n.revisedSinceBackup()))
+	s.gauge("lately_shards_changed_since_backup", "Shards led here whose last import, repair, erasure or schema change the newest backup lacks.", float64(n.revisedSinceBackup()))
 	c.collectCopies(s, status)
 	c.collectShards(s)
 	c.collectStreams(s)

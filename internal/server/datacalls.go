@@ -61,7 +61,7 @@ func (m *member) openData(ctx context.Context) (*transport.Client, error) {
 	d.client = client
 	d.handler.Store(httpapi.New(client, httpapi.Options{
 		Self: m.self.Name, Authorize: m.auth.authorize, Browsers: m.auth.browsers, Metrics: m.metrics,
-		BudgetBytes: m.config.MemoryBudget / 16, Standby: d.standbySender,
+		BudgetBytes: m.config.MemoryBudget / 16, Standby: d.standbySender, Log: m.log,
 	}))
 	return client, nil
 }

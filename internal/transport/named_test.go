@@ -69,7 +69,7 @@ func TestANamedCheckAnswersAsItsQuestionsDo(t *testing.T) {
 				want = plain.Answers[0]
 			}
 			got := result.Answers[i]
-			got.From, got.Served = want.From, want.Served // the clock and the log have moved on
+			got.From, got.Served, got.Took = want.From, want.Served, want.Took // the clock and the log have moved on
 			if !reflect.DeepEqual(got, want) || result.Names[i] != value.Name {
 				t.Fatalf("event %v, %s: got %+v, want %+v", fields, value.Name, got, want)
 			}

@@ -22,6 +22,9 @@ func TestNamedCheckCommand(t *testing.T) {
 		{[]string{"check", "checkout", "type=payment", "card_id=c1"}, "attempts_1m        1\n"},
 		{[]string{"check", "checkout", `{"card_id": "c1"}`}, "known_device       none\n"},
 		{[]string{"check", "checkout", "card_id=c1", "--json"}, `{"values":{"attempts_1m":1,`},
+		{[]string{"check", "checkout", "card_id=c1", "--explain"}, " ms  primary n"},
+		{[]string{"check", "checkout", "card_id=c1", "--explain"}, "not asked: the event has no usable key or member\n"},
+		{[]string{"check", "checkout", "card_id=c1", "--explain", "--json"}, `"explain":{"attempts_1m":{"took_ms":`},
 		{[]string{"check", "checkout", "--save", "after", "id=e2", "type=payment", "card_id=c1"}, "; saved e2"},
 		{[]string{"check", "checkout", "--save", "after", "id=e2", "type=payment", "card_id=c1"}, "attempts_1m        2\n"},
 	} {

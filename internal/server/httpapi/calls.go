@@ -21,6 +21,7 @@ func (x *exchange) events() *api.Error {
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
+	x.slowAfter = slowWrite
 	results, failure := x.client.Record(ctx, request.Events...)
 	return x.replyResults(&request.Batch, results, failure)
 }
@@ -54,6 +55,7 @@ func (x *exchange) replyResults(batch *apijson.Batch, results []api.Result, fail
 			x.status, worst = status, result.Err
 		}
 	}
+	x.failure = worst
 	x.out.Results(results, worst)
 	x.finish()
 	return nil
@@ -79,6 +81,10 @@ func (x *exchange) check() *api.Error {
 	if err != nil {
 		return err
 	}
+	x.slowAfter = slowCheck
+	if request.Check.Saves() && request.Check.Save == api.SaveFirst {
+		x.slowAfter = slowWrite
+	}
 	if request.Check.Saves() {
 		if err := x.authorize(wire.RightWrite); err != nil {
 			return err
@@ -95,6 +101,7 @@ func (x *exchange) check() *api.Error {
 		var failure error
 		checked, failure = x.askCluster(ctx, request.Check)
 		x.answers = checked.Answers
+		x.answered = failure == nil
 		err = asError(failure)
 	}
 	if denied(err) && (checked.Result == nil || !checked.Result.Status.OK()) {
@@ -106,13 +113,15 @@ func (x *exchange) check() *api.Error {
 	}
 	if err == nil && checked.Result != nil {
 		x.status = statusOf(checked.Result) // an event that is saved after the answers may be unknown beside them
+		x.failure = checked.Result.Err
 	}
 	switch {
 	case err != nil:
 		x.status = checkStatus(err, checked.Result)
+		x.failure = err
 		x.out.Failure(err, checked.Result)
 	case x.checkName != "":
-		x.out.Values(&checked)
+		x.out.Values(&checked, request.Explain)
 	default:
 		questions, answers := request.Answers(checked.Answers)
 		x.out.Answers(questions, api.CheckResult{Answers: answers, Result: checked.Result})

@@ -44,8 +44,11 @@ type exchange struct {
 	oversized   bool  // it is the one request outside the budget
 	answerBytes int
 	status      int
-	started     bool // the reply's header is sent
-	read        bool // the body is read to its end
+	failure     *api.Error    // why the status is not 200
+	answered    bool          // the check has answers, which it may have beside an unknown event
+	slowAfter   time.Duration // a call that takes longer is logged; zero for those that no user waits for
+	started     bool          // the reply's header is sent
+	read        bool          // the body is read to its end
 
 	body    []byte
 	buffers apijson.Buffers
@@ -151,6 +154,7 @@ func (x *exchange) discardBody() {
 
 func (x *exchange) fail(err *api.Error) {
 	x.status = wire.HTTPStatus(err.Code)
+	x.failure = err
 	x.out.Failure(err, nil)
 	x.finish()
 }

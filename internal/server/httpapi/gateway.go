@@ -64,6 +64,7 @@ func NewGateway(config transport.Config, options Options, connections *Connectio
 		config: config, nodes: admin.NewClient(config.Addrs, "", config.TLS), connections: connections, log: log,
 		byToken: map[string]*tokenClient{},
 	}
+	options.Log = log
 	g.Handler = newHandler(g, options)
 	return g
 }

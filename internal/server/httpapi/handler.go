@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
@@ -36,6 +37,8 @@ type Options struct {
 	Standby *standby.Sender
 	// Metrics, if set, gets the handler's metrics.
 	Metrics prometheus.Registerer
+	// Log gets the slow and failed calls. The default is slog.Default.
+	Log *slog.Logger
 }
 
 // Handler serves Paths.
@@ -47,6 +50,8 @@ type Handler struct {
 	oversized       atomic.Bool // a request is being served outside the budget
 	transferTimeout time.Duration
 	metrics         *metrics
+	checkMetrics    *checkMetrics
+	callLog         *callLog
 }
 
 // clientSource lends the client that acts for a request's sender.
@@ -87,6 +92,8 @@ func newHandler(clients clientSource, options Options) *Handler {
 		arriving:        budget{limit: limit * 2 / 5},
 		transferTimeout: transferTimeout,
 		metrics:         newMetrics(options.Metrics, clients.counts),
+		checkMetrics:    newCheckMetrics(options.Metrics),
+		callLog:         newCallLog(cmp.Or(options.Log, slog.Default())),
 	}
 }
 
@@ -141,7 +148,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method != e.method {
 		w.Header().Set("Allow", e.method)
 		x.status = http.StatusMethodNotAllowed
-		x.out.Failure(api.Errorf(api.CodeInvalid, "%s takes %s", path, e.method), nil)
+		x.failure = api.Errorf(api.CodeInvalid, "%s takes %s", path, e.method)
+		x.out.Failure(x.failure, nil)
 		x.finish()
 	} else if err := x.serve(e); err != nil {
 		x.fail(err)
@@ -149,7 +157,12 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if x.status == http.StatusServiceUnavailable {
 		h.clients.noteUnavailable()
 	}
-	h.metrics.request(path, x.status, time.Since(x.start))
+	took := time.Since(x.start)
+	h.metrics.request(path, x.status, took)
+	if x.checkName != "" {
+		h.checkMetrics.count(x, took)
+	}
+	h.callLog.add(x, path, took)
 }
 
 // serve admits the request and runs it. It returns an error only if it has sent no reply.

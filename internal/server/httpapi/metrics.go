@@ -12,6 +12,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
+var durationBuckets = []float64{.0005, .001, .002, .004, .008, .016, .025, .05, .1, .25, .5, 1, 2, 10}
+
 type metrics struct {
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
@@ -52,7 +54,7 @@ func newMetrics(registerer prometheus.Registerer, counts func() clientCounts) *m
 		seconds: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "lately_http_request_duration_seconds",
 			Help:    "Time from a data request's header to the end of its reply.",
-			Buckets: []float64{.0005, .001, .002, .004, .008, .016, .025, .05, .1, .25, .5, 1, 2, 10},
+			Buckets: durationBuckets,
 		}, []string{"path"}),
 		results: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "lately_http_events_total",

@@ -19,7 +19,7 @@ import (
 // NewServer returns the HTTP server of a node or a gateway, with limits on what a slow or idle caller can hold.
 func NewServer(handler http.Handler, connections *Connections, log *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler:           handler,
+		Handler:           echoRequestID(handler),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    32 << 10,

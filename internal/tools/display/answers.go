@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"text/tabwriter"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/words"
@@ -47,12 +48,60 @@ func NamedValues(out io.Writer, result *api.CheckResult) error {
 			return err
 		}
 	}
+	printFooter(table, result)
+	return table.Flush()
+}
+
+// ExplainedValues is NamedValues with each value's window, the copy that answered and its time, and without items.
+func ExplainedValues(out io.Writer, result *api.CheckResult) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tVALUE\tFROM\tUNTIL\tTOOK\tSERVED")
+	for i, answer := range result.Answers {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t", result.Names[i], answerText(answer), timeOrDash(answer.From), timeOrDash(answer.Until))
+		if answer.Served.Node == "" {
+			fmt.Fprint(table, "-\tnot asked: the event has no usable key or member")
+		} else {
+			fmt.Fprintf(table, "%.2f ms\t%s", answer.Took.Seconds()*1000, servedText(&answer.Served))
+		}
+		if !answer.Complete {
+			fmt.Fprintf(table, "  (incomplete: %s)", answer.Reason)
+		}
+		fmt.Fprintln(table)
+	}
+	printFooter(table, result)
+	return table.Flush()
+}
+
+func timeOrDash(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.UTC().Format(timeLayout)
+}
+
+func servedText(served *api.Served) string {
+	text := fmt.Sprintf("%s %s, shard %d, epoch %d, position %d", served.Role, Printable(served.Node), served.Shard, served.Epoch, served.Position)
+	if served.Staleness > 0 {
+		text += fmt.Sprintf(", %v stale", served.Staleness)
+	}
+	if served.StreamLag > 0 {
+		text += fmt.Sprintf(", stream %v behind", served.StreamLag)
+	}
+	if served.RefusingWrites {
+		text += ", refusing writes"
+	}
+	if served.MayMissConcurrent {
+		text += ", may miss concurrent attempts"
+	}
+	return text
+}
+
+func printFooter(table io.Writer, result *api.CheckResult) {
 	fmt.Fprintf(table, "\nby schema version %d, at %s", result.SchemaVersion, result.At.Format(timeLayout))
 	if result.Result != nil {
 		fmt.Fprintf(table, "; %v %s", result.Result.Status, Printable(result.Result.ID))
 	}
 	fmt.Fprintln(table)
-	return table.Flush()
 }
 
 func printRow(table io.Writer, label string, answer api.Answer) error {

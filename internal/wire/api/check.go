@@ -124,14 +124,17 @@ type Answer struct {
 	Float    float64
 	Kind     AnswerKind
 	Places   uint8 // of an AnswerDecimal, which is Value divided by ten to this power
+	Complete bool  // false when the value may be inexact
 	Time     time.Time
 	Items    Items
 	From     time.Time // the answer covers exactly the saved events at or after this time
 	Until    time.Time // and before this one, if the question has Until or Ago
-	Complete bool      // false when the value is only a lower bound
 	Reason   string    // why it is not Complete
 	Served   Served
-	Err      *Error // only in a Partial check; the rest of the Answer is then meaningless
+	// Took is the time from the start of the check until this answer arrived. It includes the network, any retries, and
+	// the wait for an event that is saved first. It is zero if no node was asked.
+	Took time.Duration
+	Err  *Error // only in a Partial check; the rest of the Answer is then meaningless
 }
 
 // Number returns an int, float or decimal answer as a Value, which prints exactly. Any other answer gives an absent one.

@@ -15,6 +15,7 @@ type CheckRequest struct {
 	Check    api.Check  // with those of its questions that could be read
 	EventErr *api.Error // Check.Event could not be read, and has only its ID
 	Timeout  time.Duration
+	Explain  bool // the reply to a named check is to say where each value came from
 
 	questions  []api.Question // all of them, if some are unreadable
 	unreadable []badQuestion
@@ -50,6 +51,8 @@ func (buffers *Buffers) DecodeCheck(body []byte, name string) (CheckRequest, *ap
 			check.Read = api.ReadModes[o.choice("primary", "primary_only", "any_fresh", "secondary")]
 		case "partial":
 			check.Partial = o.flag()
+		case "explain":
+			request.Explain = o.flag()
 		case "timeout_ms":
 			request.Timeout = o.timeout()
 		}
@@ -115,7 +118,7 @@ func (d *decoder) questions(buffers *Buffers) []api.Question {
 
 var (
 	checkOptions      = []string{"questions", "event", "save", "read", "partial", "timeout_ms"}
-	namedCheckOptions = checkOptions[1:]
+	namedCheckOptions = []string{"event", "save", "read", "partial", "explain", "timeout_ms"}
 	questionOptions   = []string{"entity", "key", "object", "window", "last", "member", "since", "until", "ago", "skip", "seen", "exclude_event"}
 )
 

@@ -179,18 +179,22 @@ func (e *Encoder) answer(question *api.Question, answer *api.Answer) {
 		e.raw(`{"value":`)
 	}
 	e.value(answer)
-	if !answer.From.IsZero() {
-		e.time(`,"from":`, answer.From)
-	}
-	if !answer.Until.IsZero() {
-		e.time(`,"until":`, answer.Until)
-	}
+	e.window(answer)
 	if answer.Complete {
 		e.raw(`,"complete":true`)
 	} else {
 		e.text(`,"complete":false,"reason":`, answer.Reason)
 	}
 	e.server(&answer.Served)
+}
+
+func (e *Encoder) window(answer *api.Answer) {
+	if !answer.From.IsZero() {
+		e.time(`,"from":`, answer.From)
+	}
+	if !answer.Until.IsZero() {
+		e.time(`,"until":`, answer.Until)
+	}
 }
 
 func (e *Encoder) value(answer *api.Answer) {

@@ -8,8 +8,8 @@ import (
 )
 
 // Values writes the reply to a named check. A value that could not be answered is under "errors" alone, so that it can't
-// be taken for the null of a missing key.
-func (e *Encoder) Values(checked *api.CheckResult) {
+// be taken for the null of a missing key. With explain, it also writes where each value came from.
+func (e *Encoder) Values(checked *api.CheckResult, explain bool) {
 	e.byName(`{"values":`, checked, wasAnswered, (*Encoder).value)
 	e.byName(`,"incomplete":`, checked, isIncomplete, func(e *Encoder, answer *api.Answer) { e.quoted(answer.Reason) })
 	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Err != nil }) {
@@ -36,10 +36,21 @@ func (e *Encoder) Values(checked *api.CheckResult) {
 	if slices.ContainsFunc(checked.Answers, func(answer api.Answer) bool { return answer.Served.Role == api.RoleQuorum }) {
 		e.text(`,"role":`, api.RoleQuorum)
 	}
+	if explain {
+		e.byName(`,"explain":`, checked, wasServed, (*Encoder).explanation)
+	}
 	e.endCheck(checked.Result)
 }
 
+func (e *Encoder) explanation(answer *api.Answer) {
+	e.raw(`{"took_ms":`)
+	e.decimal(answer.Took.Microseconds(), 3)
+	e.window(answer)
+	e.server(&answer.Served)
+}
+
 func wasAnswered(answer *api.Answer) bool  { return answer.Err == nil }
+func wasServed(answer *api.Answer) bool    { return answer.Served.Node != "" }
 func hasFailed(answer *api.Answer) bool    { return answer.Err != nil }
 func isIncomplete(answer *api.Answer) bool { return answer.Err == nil && !answer.Complete }
 
