@@ -71,6 +71,7 @@ class ScriptedNode(ThreadingHTTPServer):
         self.addr = f"127.0.0.1:{self.server_port}"
         self.replies = replies
         self.requests: list[Any] = []
+        self.request_ids: list[str | None] = []
         self.callers: set[int] = set()
         self.stopping = threading.Event()
 
@@ -85,6 +86,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         node = self.server
         node.callers.add(self.client_address[1])
+        node.request_ids.append(self.headers["X-Request-ID"])
         node.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
         reply = node.replies[min(len(node.requests), len(node.replies)) - 1]
         if isinstance(reply, tuple):

@@ -176,3 +176,14 @@ def test_ca_checks_the_name_that_all_nodes_share(connect: Connect) -> None:
     for trust in by_address, other_authority:
         with pytest.raises(lately.Error, match="certificate verify failed"):
             connect(addrs, token=token, timeout=30, **trust).check("pay", payment("c1"))
+
+
+def test_a_check_explains_its_values_if_asked(as_role: Connect) -> None:
+    client, event = as_role("write"), payment(str(uuid4()))
+    assert client.check("pay", event).explain == {}
+    checked = client.check("pay", event, read="primary_only", explain=True)
+    tries = checked.explain["tries"]
+    assert (tries.from_, tries.until) == (checked.at.replace(microsecond=0) - timedelta(hours=1), None)
+    assert tries.served.role == "primary" and tries.served.position > 0
+    assert timedelta(0) < tries.took < timedelta(minutes=1)
+    assert checked.explain.keys() == checked.values.keys() - {"payee_tries"}

@@ -29,6 +29,16 @@ def test_a_bad_node_is_passed_over_and_then_avoided(connect: Connect, scripted: 
     assert len(good.callers) == 1
 
 
+def test_each_try_has_the_request_id_as_text(connect: Connect, scripted: Scripted) -> None:
+    node = scripted((503, {"error": BUSY}), CHECKED, CHECKED, (200, {"results": [SAVED]}))
+    client = connect([node.addr], timeout=30)
+    client.check("pay", EVENT, request_id="r1\r\nEvil: é")
+    client.check("pay", EVENT)
+    client.record([EVENT], request_id="x" * 100_000)
+    assert node.request_ids == ["r1??Evil: ?", "r1??Evil: ?", None, "x" * 128]
+    assert not any("explain" in request for request in node.requests)
+
+
 def test_only_unknown_events_are_sent_again(connect: Connect, scripted: Scripted) -> None:
     unknown = [{"id": name, "status": "unknown", "error": BUSY} for name in ("e2", "e3")]
     second = [{"id": "e2", "status": "duplicate"}, {"id": "e3", "status": "rejected", "error": EARLY}]

@@ -7,6 +7,18 @@
 """
 
 from ._blocking import Client
-from ._types import CheckResult, Error, Event, Item, Read, Result, Save, Value
+from ._types import CheckResult, Error, Event, Explanation, Item, Read, Result, Save, Served, Value
 
-__all__ = ["CheckResult", "Client", "Error", "Event", "Item", "Read", "Result", "Save", "Value"]
+__all__ = [
+    "CheckResult",
+    "Client",
+    "Error",
+    "Event",
+    "Explanation",
+    "Item",
+    "Read",
+    "Result",
+    "Save",
+    "Served",
+    "Value",
+]

@@ -99,21 +99,26 @@ class Client:
         save: Save = "first",
         read: Read = "primary",
         partial: bool = False,
+        explain: bool = False,
+        request_id: str | None = None,
         timeout: float | None = None,
     ) -> CheckResult:
         """Runs the schema's check of this name, about the keys in the event.
 
         By default the event is saved first, and the values include it. A value that can't be answered raises Error,
-        or with partial goes in the result's errors.
+        or with partial goes in the result's errors. With explain, the result says where each value came from. If the
+        call is slow or fails, its node logs the request_id.
         """
-        return self._run(Check(name, event, save, read, partial), timeout)
+        return self._run(Check(name, event, save, read, partial, explain, request_id), timeout)
 
-    def record(self, events: Iterable[Event], *, timeout: float | None = None) -> list[Result]:
+    def record(
+        self, events: Iterable[Event], *, request_id: str | None = None, timeout: float | None = None
+    ) -> list[Result]:
         """Saves events, and returns a result for each.
 
         Raises Error, with the results, unless every one is saved or a duplicate. One bad event doesn't stop the others.
         """
-        return self._run(Record(events), timeout)
+        return self._run(Record(events, request_id), timeout)
 
     def close(self) -> None:
         """Closes the connections."""

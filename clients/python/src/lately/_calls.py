@@ -1,8 +1,9 @@
 """What each call sends, and what it makes of the replies. There is no I/O here, so both clients share it."""
 
 import json
+import re
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, timedelta
 from decimal import Decimal
@@ -10,7 +11,7 @@ from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
 from ._events import plain_event
-from ._types import CheckResult, Error, Event, Read, Result, Save, Value
+from ._types import CheckResult, Error, Event, Explanation, Read, Result, Save, Served, Value
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -18,13 +19,21 @@ Json = dict[str, Any]
 SERVER_SHARE = 0.9
 """The part of a call's remaining time that the node gets, so that its reason for giving up arrives."""
 
+MAX_REQUEST_ID = 128
+"""As much of a request's ID as a node logs."""
+
 
 @dataclass(frozen=True, slots=True)
 class Request:
+    method: str
     path: str
+    headers: Mapping[str, str]
     body: bytes
     events: Sequence[int]
     """The index of each event that this try is to save."""
+
+
+PING = Request("GET", "/healthz", {}, b"", ())
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,8 +53,9 @@ class Lost:
 class Call(ABC, Generic[T]):
     """One call, through all of its tries."""
 
-    def __init__(self, path: str, saved_events: Sequence[Event]) -> None:
+    def __init__(self, path: str, saved_events: Sequence[Event], request_id: str | None) -> None:
         self._path = path
+        self._headers = {"X-Request-ID": re.sub("[^ -~]", "?", request_id[:MAX_REQUEST_ID])} if request_id else {}
         self._results = [Result(str(event.get("id", "")), "unknown") for event in saved_events]
         self._error: Error | None = None
         self._tries = 0
@@ -68,7 +78,7 @@ class Call(ABC, Generic[T]):
         unknown = [index for index, result in enumerate(self._results) if result.status == "unknown"]
         timeout_ms = max(1, round(seconds_left * SERVER_SHARE * 1000))
         body = _encoder.encode(self._members(unknown) | {"timeout_ms": timeout_ms})
-        return Request(self._path, body.encode(), unknown)
+        return Request("POST", self._path, self._headers, body.encode(), unknown)
 
     def replied(self, addr: str, request: Request, reply: Reply) -> bool:
         """Reads a reply, and returns whether the call is over."""
@@ -112,9 +122,9 @@ class Call(ABC, Generic[T]):
 class Record(Call[list[Result]]):
     """Saves events. Each try sends those that are still unknown."""
 
-    def __init__(self, events: Iterable[Event]) -> None:
+    def __init__(self, events: Iterable[Event], request_id: str | None) -> None:
         self._events = [plain_event(event) for event in events]
-        super().__init__("/v1/events", self._events)
+        super().__init__("/v1/events", self._events, request_id)
 
     def _members(self, events: Sequence[int]) -> Json:
         return {"events": [self._events[index] for index in events]}
@@ -131,10 +141,14 @@ class Record(Call[list[Result]]):
 class Check(Call[CheckResult]):
     """Runs a named check."""
 
-    def __init__(self, name: str, event: Event, save: Save, read: Read, partial: bool) -> None:
+    def __init__(
+        self, name: str, event: Event, save: Save, read: Read, partial: bool, explain: bool, request_id: str | None
+    ) -> None:
         event = plain_event(event)
-        super().__init__("/v1/checks/" + quote(name, safe=""), [] if save == "no" else [event])
+        super().__init__("/v1/checks/" + quote(name, safe=""), [] if save == "no" else [event], request_id)
         self._options = {"event": event, "save": save, "read": read, "partial": partial}
+        if explain:  # a node of an earlier release refuses the option, even if it is false
+            self._options["explain"] = True
 
     def _members(self, events: Sequence[int]) -> Json:
         return self._options
@@ -157,6 +171,7 @@ class Check(Call[CheckResult]):
                 refusing_writes=reply.get("refusing_writes", False),
                 stream_lag=timedelta(milliseconds=reply["stream_lag_ms"]) if "stream_lag_ms" in reply else None,
                 result=self._results[0] if self._results else None,
+                explain={name: _explanation(value) for name, value in reply.get("explain", {}).items()},
             )
 
     def _value(self) -> CheckResult:
@@ -165,6 +180,25 @@ class Check(Call[CheckResult]):
 
 def _error(reply: Json) -> Error:
     return Error(reply["code"], reply["message"], reply["retryable"])
+
+
+def _explanation(reply: Json) -> Explanation:
+    served = reply["served"]
+    return Explanation(
+        from_=datetime.fromisoformat(reply["from"]),
+        until=datetime.fromisoformat(reply["until"]) if "until" in reply else None,
+        served=Served(
+            role=served["role"],
+            node=served["node"],
+            shard=served["shard"],
+            epoch=served["epoch"],
+            position=served["position"],
+            staleness=timedelta(milliseconds=served["staleness_ms"]),
+            may_miss_concurrent=served.get("may_miss_concurrent", False),
+            refusing_writes=served.get("refusing_writes", False),
+        ),
+        took=timedelta(milliseconds=float(reply["took_ms"])),
+    )
 
 
 def _value(value: int | Decimal | str | list[Any] | None) -> Value:

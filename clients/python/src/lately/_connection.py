@@ -5,9 +5,10 @@ import io
 import socket
 import ssl
 import time
+from collections.abc import Mapping
 from typing import Any, cast
 
-from ._calls import Reply
+from ._calls import Reply, Request
 from ._nodes import Node, Nodes
 
 FAILURES = (OSError, http.client.HTTPException, UnicodeError)
@@ -17,7 +18,7 @@ FAILURES = (OSError, http.client.HTTPException, UnicodeError)
 class Connection:
     def __init__(self, nodes: Nodes, node: Node, deadline: float) -> None:
         self.reusable = True
-        self._headers = "".join(f"{name}: {value}\r\n" for name, value in ({"Host": node.addr} | nodes.headers).items())
+        self._headers = _header_lines({"Host": node.addr} | nodes.headers)
         self._received = bytearray()
         self._socket = socket.create_connection((node.host, node.port), _seconds_until(deadline))
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -33,12 +34,13 @@ class Connection:
             return isinstance(failure, BlockingIOError | ssl.SSLWantReadError)
         return False
 
-    def send(self, method: str, path: str, body: bytes, deadline: float) -> None:
+    def send(self, request: Request, deadline: float) -> None:
         self._received.clear()
         self._socket.settimeout(_seconds_until(deadline))
-        head = f"{method} {path} HTTP/1.1\r\n{self._headers}Content-Length: {len(body)}\r\n\r\n"
+        headers = self._headers + _header_lines(request.headers) if request.headers else self._headers
+        head = f"{request.method} {request.path} HTTP/1.1\r\n{headers}Content-Length: {len(request.body)}\r\n\r\n"
         try:
-            self._socket.sendall(head.encode() + body)
+            self._socket.sendall(head.encode() + request.body)
         except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
             self.reusable = False  # a node refuses a body that is too large before reading it, so look for its reply
 
@@ -81,6 +83,10 @@ class _ReplyStream(io.RawIOBase):
         end = self._position = min(start + len(buffer), len(self._received))
         buffer[: end - start] = self._received[start:end]
         return end - start
+
+
+def _header_lines(headers: Mapping[str, str]) -> str:
+    return "".join(f"{name}: {value}\r\n" for name, value in headers.items())
 
 
 def _seconds_until(deadline: float) -> float:

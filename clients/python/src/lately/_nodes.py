@@ -15,7 +15,6 @@ NODE_NAME = "node.lately.internal"
 
 AVOID_SECONDS = 5.0
 
-PING_PATH = "/healthz"
 PING_INTERVAL_SECONDS = 20.0
 """A ping keeps a connection to each address open. Nodes close one that is idle for two minutes."""
 CONNECT_SECONDS = 2.0

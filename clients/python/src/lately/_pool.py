@@ -12,9 +12,9 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from ._calls import Lost, Reply
+from ._calls import PING, Lost, Reply, Request
 from ._connection import FAILURES, Connection
-from ._nodes import CONNECT_SECONDS, PING_PATH, Node, Nodes
+from ._nodes import CONNECT_SECONDS, Node, Nodes
 from ._tries import Try
 
 SMALL_BYTES = 8 << 10
@@ -39,7 +39,7 @@ class Pool:
             self._in_background(partial(self._post, attempt), report)
             return
         try:
-            connection.send("POST", attempt.request.path, attempt.request.body, attempt.give_up_at)
+            connection.send(attempt.request, attempt.give_up_at)
             reply = self._receive(connection, block_until)
         except TimeoutError:
             if not self._in_background(partial(self._finish, connection, attempt.give_up_at), report):
@@ -79,20 +79,20 @@ class Pool:
         if not attempt.wanted:
             self._give_back(connection)
             return Lost("the call was over before the connection was open")
-        return self._finish(connection, attempt.give_up_at, ("POST", attempt.request.path, attempt.request.body))
+        return self._finish(connection, attempt.give_up_at, attempt.request)
 
     def _ping_all(self) -> Reply:
         for _ in range(max(1, len(self._idle))):
             deadline = time.monotonic() + CONNECT_SECONDS
             connection = self._take_idle(oldest=True) or Connection(self._nodes, self._node, deadline)
-            reply = self._finish(connection, deadline, ("GET", PING_PATH, b""))
+            reply = self._finish(connection, deadline, PING)
         return reply
 
-    def _finish(self, connection: Connection, deadline: float, request: tuple[str, str, bytes] | None = None) -> Reply:
+    def _finish(self, connection: Connection, deadline: float, request: Request | None = None) -> Reply:
         """Sends the request, if there is one, and reads the reply. Any failure closes the connection."""
         try:
             if request:
-                connection.send(*request, deadline)
+                connection.send(request, deadline)
             return self._receive(connection, deadline)
         except FAILURES:
             connection.close()

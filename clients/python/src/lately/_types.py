@@ -1,7 +1,7 @@
 """What callers give and get."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from decimal import Decimal
 from typing import Literal, TypeAlias
@@ -63,6 +63,33 @@ class Result:
 
 
 @dataclass(frozen=True, slots=True)
+class Served:
+    """The copy that answered, and its place in the shard's log."""
+
+    role: Literal["primary", "secondary", "quorum"]
+    node: str
+    shard: int
+    epoch: int
+    position: int
+    staleness: timedelta
+    may_miss_concurrent: bool
+    refusing_writes: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Explanation:
+    """Where one value of a check came from."""
+
+    from_: datetime
+    """The start of its window, rounded down to a bucket."""
+    until: datetime | None
+    """The end of its window, if the value is defined with "ago"."""
+    served: Served
+    took: timedelta
+    """From the start of the check until this answer reached the node or gateway that was called."""
+
+
+@dataclass(frozen=True, slots=True)
 class CheckResult:
     """The values of a named check.
 
@@ -89,6 +116,8 @@ class CheckResult:
     """How far behind the slowest stream is, if the cluster consumes any."""
     result: Result | None
     """What became of the event, if it was to be saved."""
+    explain: Mapping[str, Explanation] = field(default_factory=dict)
+    """With explain=True, where each value came from. It lacks those for which no node was asked."""
 
     def __getitem__(self, name: str) -> Value:
         """Returns a value. Raises its Error if it wasn't answered, and KeyError if the check has no such value."""

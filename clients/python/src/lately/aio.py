@@ -9,8 +9,8 @@ from typing import Any, Self, TypeVar
 
 import aiohttp
 
-from ._calls import Call, Check, Lost, Record, Reply
-from ._nodes import CONNECT_SECONDS, PING_INTERVAL_SECONDS, PING_PATH, Node, Nodes
+from ._calls import PING, Call, Check, Lost, Record, Reply, Request
+from ._nodes import CONNECT_SECONDS, PING_INTERVAL_SECONDS, Node, Nodes
 from ._process import current_process
 from ._tries import Tries, Try
 from ._types import CheckResult, Event, Read, Result, Save
@@ -56,7 +56,7 @@ class _Connections:
         """Opens a connection to each address that lacks one, and schedules the next ping."""
         self._next_ping.cancel()
         self._next_ping = self.loop.call_later(PING_INTERVAL_SECONDS, self.ping)
-        return [self._start(self._exchange(node, "GET", PING_PATH, None, CONNECT_SECONDS)) for node in self._nodes.all]
+        return [self._start(self._exchange(node, PING, CONNECT_SECONDS)) for node in self._nodes.all]
 
     async def close(self) -> None:
         self._next_ping.cancel()
@@ -78,19 +78,18 @@ class _Connections:
         async with self._places[attempt.node.addr]:
             if not attempt.wanted:
                 return Lost("the call is over")
-            request = attempt.request
-            outcome = await self._exchange(
-                attempt.node, "POST", request.path, request.body, attempt.give_up_at - time.monotonic()
-            )
+            outcome = await self._exchange(attempt.node, attempt.request, attempt.give_up_at - time.monotonic())
         attempt.ended(outcome)
         return outcome
 
-    async def _exchange(self, node: Node, method: str, path: str, body: bytes | None, seconds: float) -> Reply | Lost:
-        url = f"{'https' if self._nodes.tls else 'http'}://{node.addr}{path}"
+    async def _exchange(self, node: Node, request: Request, seconds: float) -> Reply | Lost:
+        url = f"{'https' if self._nodes.tls else 'http'}://{node.addr}{request.path}"
         try:
             async with (
                 asyncio.timeout(seconds),
-                self._session.request(method, url, data=body, allow_redirects=False) as reply,
+                self._session.request(
+                    request.method, url, headers=request.headers, data=request.body or None, allow_redirects=False
+                ) as reply,
             ):
                 return Reply(reply.status, await reply.read())
         except TimeoutError:
@@ -134,14 +133,18 @@ class Client:
         save: Save = "first",
         read: Read = "primary",
         partial: bool = False,
+        explain: bool = False,
+        request_id: str | None = None,
         timeout: float | None = None,
     ) -> CheckResult:
         """Runs a named check, as lately.Client.check does."""
-        return await self._run(Check(name, event, save, read, partial), timeout)
+        return await self._run(Check(name, event, save, read, partial, explain, request_id), timeout)
 
-    async def record(self, events: Iterable[Event], *, timeout: float | None = None) -> list[Result]:
+    async def record(
+        self, events: Iterable[Event], *, request_id: str | None = None, timeout: float | None = None
+    ) -> list[Result]:
         """Saves events, as lately.Client.record does."""
-        return await self._run(Record(events), timeout)
+        return await self._run(Record(events, request_id), timeout)
 
     async def close(self) -> None:
         """Closes the connections."""

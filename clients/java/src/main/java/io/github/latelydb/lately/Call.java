@@ -19,6 +19,8 @@ abstract class Call<T> {
     final List<Result> results = new ArrayList<>();
     /** Of the last try, or null if that succeeded. */
     Failure failure;
+    /** Header lines that each try adds to those of its connection. */
+    String headers = "";
     private int tries;
 
     Call(String path, List<Event> savedEvents) {
@@ -27,7 +29,7 @@ abstract class Call<T> {
     }
 
     /** What one try sends, and the index of each event that it is to save. */
-    record Request(String path, byte[] body, int[] events) {}
+    record Request(String path, String headers, byte[] body, int[] events) {}
 
     abstract Map<String, Object> members(int[] events);
 
@@ -44,7 +46,7 @@ abstract class Call<T> {
         var members = new HashMap<>(members(unknown));
         members.put("timeout_ms", Math.max(1, Math.round(nanosLeft * 0.9 / 1e6)));
         try {
-            return new Request(path, Json.MAPPER.writeValueAsBytes(members), unknown);
+            return new Request(path, headers, Json.MAPPER.writeValueAsBytes(members), unknown);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -17,7 +17,9 @@ public enum CheckOption {
     /** Secondaries answer, and may be up to 2 seconds behind. It needs {@link #NO_SAVE}. */
     SECONDARY("read", "secondary"),
     /** A value that can't be answered goes in {@link CheckResult#failures}, and the others are answered. */
-    PARTIAL("partial", true);
+    PARTIAL("partial", true),
+    /** {@link CheckResult#explain} says where each value came from. */
+    EXPLAIN("explain", true);
 
     private final String member;
     private final Object value;

@@ -32,6 +32,7 @@ public final class CheckResult {
     private final boolean refusingWrites;
     private final Optional<Duration> streamLag;
     private final Optional<Result> result;
+    private final Map<String, Explanation> explain;
 
     CheckResult(JsonNode reply, Optional<Result> result) {
         this.values = reply.required("values");
@@ -45,6 +46,7 @@ public final class CheckResult {
         this.refusingWrites = reply.path("refusing_writes").asBoolean();
         this.streamLag = Optional.ofNullable(reply.get("stream_lag_ms")).map(lag -> Duration.ofMillis(lag.asLong()));
         this.result = result;
+        this.explain = reply.has("explain") ? Json.members(reply.get("explain"), Json::explanation) : Map.of();
     }
 
     /** Returns a count, the size of a set, 1 or 0 for a member, or the total of an int field. */
@@ -121,6 +123,11 @@ public final class CheckResult {
     /** Returns what became of the event, if it was to be saved. */
     public Optional<Result> result() {
         return result;
+    }
+
+    /** With {@link CheckOption#EXPLAIN}, returns where each value came from, unless no node was asked for it. */
+    public Map<String, Explanation> explain() {
+        return explain;
     }
 
     private Optional<JsonNode> value(String name, Predicate<JsonNode> hasType, String type) {

@@ -64,9 +64,9 @@ final class Connection {
     }
 
     /** Posts the body, or makes a GET request if it is empty. */
-    void send(String path, byte[] body, long deadline) throws IOException {
+    void send(String path, String callHeaders, byte[] body, long deadline) throws IOException {
         var head = new StringBuilder(body.length == 0 ? "GET " : "POST ").append(path).append(" HTTP/1.1\r\n");
-        head.append(headers).append("Content-Length: ").append(body.length).append("\r\n\r\n");
+        head.append(headers).append(callHeaders).append("Content-Length: ").append(body.length).append("\r\n\r\n");
         byte[] headBytes = head.toString().getBytes(StandardCharsets.US_ASCII);
         byte[] request = Arrays.copyOf(headBytes, head.length() + body.length);
         System.arraycopy(body, 0, request, head.length(), body.length);

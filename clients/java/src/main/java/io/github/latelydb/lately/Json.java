@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Reads the parts of a reply. A part that is malformed throws IllegalArgumentException. */
@@ -37,6 +39,23 @@ final class Json {
                 result.has("error") ? failure(result.get("error")) : null,
                 List.copyOf(savedFor),
                 result.path("may_count").asBoolean() || status == Result.Status.REJECTED && triedBefore);
+    }
+
+    static Explanation explanation(JsonNode explanation) {
+        JsonNode served = explanation.required("served");
+        return new Explanation(
+                Instant.parse(explanation.required("from").asText()),
+                Optional.ofNullable(explanation.get("until")).map(until -> Instant.parse(until.asText())),
+                new Explanation.Served(
+                        served.required("role").asText(),
+                        served.required("node").asText(),
+                        served.required("shard").asInt(),
+                        served.required("epoch").asLong(),
+                        served.required("position").asLong(),
+                        Duration.ofMillis(served.required("staleness_ms").asLong()),
+                        served.path("may_miss_concurrent").asBoolean(),
+                        served.path("refusing_writes").asBoolean()),
+                Duration.ofNanos(Math.round(explanation.required("took_ms").asDouble() * 1e6)));
     }
 
     static Item item(JsonNode item) {

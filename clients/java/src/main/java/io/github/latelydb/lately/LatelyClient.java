@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -19,15 +20,21 @@ import javax.net.ssl.SSLContext;
  * if it fails. That is also how it ends if its thread is interrupted, and the thread stays interrupted.
  */
 public final class LatelyClient {
+    /** As much of a request's ID as a node logs. */
+    private static final int MAX_REQUEST_ID = 128;
+    private static final Pattern UNPRINTABLE = Pattern.compile("\\P{Print}");
+
     private final Nodes nodes;
     private final Duration timeout;
+    private final String headers;
 
-    private LatelyClient(Nodes nodes, Duration timeout) {
+    private LatelyClient(Nodes nodes, Duration timeout, String headers) {
         if (timeout.isNegative() || timeout.isZero()) {
             throw new IllegalArgumentException("the timeout must be positive");
         }
         this.nodes = nodes;
         this.timeout = timeout;
+        this.headers = headers;
     }
 
     /** Starts a client of a gateway, or of any nodes, each given as HOST:PORT. */
@@ -37,7 +44,13 @@ public final class LatelyClient {
 
     /** Returns a client with another timeout that shares this one's connections. It is cheap enough for each call. */
     public LatelyClient withTimeout(Duration timeout) {
-        return new LatelyClient(nodes, timeout);
+        return new LatelyClient(nodes, timeout, headers);
+    }
+
+    /** Like {@link #withTimeout}, but gives the calls an ID, which a node logs if one is slow or fails. */
+    public LatelyClient withRequestId(String id) {
+        String text = UNPRINTABLE.matcher(id.substring(0, Math.min(id.length(), MAX_REQUEST_ID))).replaceAll("?");
+        return new LatelyClient(nodes, timeout, "X-Request-ID: " + text + "\r\n");
     }
 
     /**
@@ -57,6 +70,7 @@ public final class LatelyClient {
     }
 
     private <T> T run(Call<T> call) {
+        call.headers = headers;
         new Tries(nodes, call, nodes.allowedTime(timeout)).run();
         return call.outcome();
     }
@@ -108,7 +122,7 @@ public final class LatelyClient {
          */
         public LatelyClient build() {
             var nodes = new Nodes(addrs.stream().map(addr -> new Node(addr, token, tls, serverName)).toList());
-            var client = new LatelyClient(nodes, timeout);
+            var client = new LatelyClient(nodes, timeout, "");
             WarmUp.run(nodes);
             nodes.keepConnected();
             return client;

@@ -110,7 +110,7 @@ final class Pool {
     private boolean ping(Connection connection) {
         long deadline = System.nanoTime() + GRACE_NANOS;
         try {
-            connection.send("/healthz", NO_BODY, deadline);
+            connection.send("/healthz", "", NO_BODY, deadline);
             connection.receive(deadline);
         } catch (IOException e) {
             release(connection, false);
@@ -122,7 +122,8 @@ final class Pool {
 
     private void post(Connection connection, Try attempt, long blockUntil) {
         try {
-            connection.send(attempt.request.path(), attempt.request.body(), attempt.deadline + GRACE_NANOS);
+            Call.Request request = attempt.request;
+            connection.send(request.path(), request.headers(), request.body(), attempt.deadline + GRACE_NANOS);
         } catch (IOException e) {
             fail(connection, attempt, e);
             return;

@@ -71,6 +71,18 @@ class ClusterTest {
     }
 
     @Test
+    void aCheckExplainsItsValuesIfAsked() {
+        assertEquals(Map.of(), client.check("pay", payment(now)).explain());
+        CheckResult checked = client.check("pay", payment(now), CheckOption.EXPLAIN, CheckOption.PRIMARY_ONLY);
+        var tries = checked.explain().get("tries");
+        assertEquals(Instant.ofEpochSecond(checked.at().getEpochSecond() - 3600), tries.from());
+        assertEquals(Optional.empty(), tries.until());
+        assertEquals("primary", tries.served().role());
+        assertTrue(tries.served().position() > 0 && tries.took().toNanos() > 0 && tries.took().toMinutes() < 1);
+        assertFalse(checked.explain().containsKey("payee_tries"));
+    }
+
+    @Test
     void aFieldHasOneTypeWhateverItsValue() {
         CheckResult checked = client.check("pay", payment(now).with("price", 100).with("score", 1e20));
         assertThrows(ClassCastException.class, () -> checked.getLong("spend"));

@@ -54,6 +54,16 @@ class RetryTest {
     }
 
     @Test
+    void eachTryHasTheRequestIdAsText() throws IOException {
+        try (var node = new ScriptedNode("503 {" + BUSY + "}", ANSWERED + result("e1", "saved") + "}")) {
+            LatelyClient client = retryingClient(node);
+            client.withRequestId("r1\r\nEvil: é").withTimeout(Duration.ofMinutes(1)).check("pay", event("e1"));
+            client.check("pay", event("e1"));
+            assertEquals(List.of("r1??Evil: ?", "r1??Evil: ?", "null"), node.requestIds);
+        }
+    }
+
+    @Test
     void onlyUnknownEventsAreSentAgain() throws IOException {
         String first = String.join(
                 ",", result("e1", "saved"), result("e2", "unknown", BUSY), result("e3", "unknown", BUSY));

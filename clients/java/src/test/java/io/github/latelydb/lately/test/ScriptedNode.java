@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
  */
 final class ScriptedNode implements AutoCloseable {
     final List<JsonNode> requests = new CopyOnWriteArrayList<>();
+    final List<String> requestIds = new CopyOnWriteArrayList<>();
     final Set<Integer> callers = ConcurrentHashMap.newKeySet();
     volatile long delayMillis;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -41,6 +42,7 @@ final class ScriptedNode implements AutoCloseable {
 
     private void serve(HttpExchange exchange) throws IOException {
         callers.add(exchange.getRemoteAddress().getPort());
+        requestIds.add(String.valueOf(exchange.getRequestHeaders().getFirst("X-Request-ID")));
         requests.add(new ObjectMapper().readTree(exchange.getRequestBody().readAllBytes()));
         String reply = replies[Math.min(requests.size(), replies.length) - 1];
         sleep(delayMillis);
