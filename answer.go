@@ -66,7 +66,7 @@ type Served struct {
 const (
 	RolePrimary   = "primary"
 	RoleSecondary = "secondary"
-	RoleQuorum    = "quorum" // a majority of copies, while the primary is silent
+	RoleQuorum    = "quorum" // a majority of copies, while the primary is slow or silent
 )
 
 // Items are the events of a sequence, newest first. They are decoded when read, so unread ones cost nothing.

@@ -73,7 +73,7 @@ const (
 	SaveFirst SaveMode = iota // it is durable before the questions are answered
 	SaveNo                    // it only supplies the keys and members of a named check, and needs no ID or Time
 	// SaveAfter answers without waiting for the disk. The answers count the event. They also count the entity's
-	// other events that its primary has taken and not yet made durable, though one of these may never be saved.
+	// other events that its primary has admitted and not yet made durable, though one of these may never be saved.
 	SaveAfter
 )
 
@@ -101,15 +101,17 @@ func (r *CheckResult) Get(name string) (Answer, error) {
 
 // Check answers questions, each in one hop to its entity's primary. While a
 // primary is down, the shard's other copies answer together, with the same
-// guarantee. It tries until ctx ends.
+// guarantee. It tries until ctx ends, unless a node refuses it as overloaded.
 //
 // If check.Event is set, it is saved first and the answers include it. Its
 // Result is returned also with an error. An invalid question saves nothing.
 //
-// With SaveAfter the answers don't wait for the disk. The Result is then Pending
-// if the event's primaries have taken it, Rejected with an error and no answers,
-// or else Unknown. Unless it is rejected, the client goes on saving the event,
-// and gives its final Result to check.OnResult.
+// With SaveAfter the answers don't wait for the disk. If a primary has been silent
+// for half of the check's timeout, another copy answers, and sets
+// Served.MayMissConcurrent. The Result is Pending if the event's primaries have
+// admitted it, Rejected with an error and no answers, or else Unknown. Unless it
+// is rejected, the client goes on saving the event, and gives its final Result to
+// check.OnResult.
 //
 // With check.Name, the questions are those of the schema's check of that name.
 // Read its values with [CheckResult.Get].

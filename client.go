@@ -6,7 +6,7 @@
 // sets and sequences. A check asks questions about them, each over a window of time.
 //
 // Entities are spread over shards. A shard has three copies on different nodes:
-// a primary, which takes its writes, and two secondaries.
+// a primary, which accepts its writes, and two secondaries.
 //
 // A [Client] learns where each shard lives and talks straight to its primary.
 // It batches by itself, keeps answering checks while a primary is down, and
@@ -38,13 +38,15 @@ type Config struct {
 	TLS *tls.Config
 
 	// Timeout ends each call, and Dial, as a context's deadline would, but at no
-	// cost for each call. By default only the context ends a call.
+	// cost for each call. By default only the context ends a call. A check tells
+	// its nodes the earlier of the two, and one that can't answer in time refuses.
 	Timeout time.Duration
 	// Gather is the longest that a busy client holds an event back to fill a
-	// batch. The default is 10 ms, and a negative value turns gathering off. An
-	// idle client sends at once, as does one whose callers all wait for their
-	// events. A small batch is acknowledged within four times as long, so a higher
-	// value saves packets in both directions. Checks are never held back.
+	// batch. The default is 10 ms, or 40 ms in a cluster of more than 12 nodes, and
+	// a negative value turns gathering off. An idle client sends at once, as does
+	// one whose callers all wait for their events. If Gather is set, a node may hold
+	// a small batch's acknowledgement until four times as long after the call, so a
+	// higher value saves packets in both directions. Checks are never held back.
 	Gather time.Duration
 	// MaxPendingBytes bounds the memory of unfinished writes, and separately of
 	// unfinished checks. Past it, calls fail as overloaded. The default is 256 MiB.
@@ -54,8 +56,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// DialContext replaces net.Dialer's, if set.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
-	// DisableHedging stops the client from also sending a slow read to the shard's
-	// other two copies. They still answer for a primary that is down or silent.
+	// DisableHedging stops the client from also sending a slow read to a secondary,
+	// as a quorum read. Secondaries still answer for a primary that is down or silent.
 	DisableHedging bool
 	// Logger gets the ID of each event of a check with SaveAfter that the client gives up. The default is slog.Default.
 	Logger *slog.Logger
@@ -118,15 +120,15 @@ func WithOnlyNode(ctx context.Context, name string) context.Context {
 // Stats holds counts since Dial.
 type Stats struct {
 	UndeclaredFields uint64 // fields of events that the schema doesn't declare, and that were ignored
-	Retries          uint64 // requests sent again, to the same node or another
+	Retries          uint64 // reads and batches of writes sent again, to the same node or another
 	QuorumReads      uint64 // entities answered by a majority of copies in place of their primary
-	Hedges           uint64 // reads that were also sent to the other copies, since their primary was slow
-	HedgesWon        uint64 // those of them that the other copies answered first
-	Silences         uint64 // times that a node went quiet and its requests were sent elsewhere
-	PushedBack       uint64 // requests and updates that a node refused as overloaded
+	Hedges           uint64 // reads that were also sent to a secondary, since their primary was slow
+	HedgesWon        uint64 // those of them that the secondary answered first
+	Silences         uint64 // times that the client began to avoid a node which had stopped replying
+	PushedBack       uint64 // reads and updates that a node refused as overloaded
 	AbandonedEvents  uint64 // events of checks with SaveAfter that were still Unknown after their last retry
-	Requests         uint64 // reads and batches of writes sent
-	Flushes          uint64 // socket writes that carried them
+	Requests         uint64 // reads and batches of writes sent, with retries and hedges
+	Flushes          uint64 // socket writes that carried them, or pings
 	Connections      int    // open now
 }
 

@@ -30,7 +30,7 @@ const (
 	Saved                   // durable on a majority of copies, for every entity that it updates
 	Duplicate               // the same, and all of it was saved before
 	Rejected                // not saved, and sending it again won't help
-	Pending                 // of a check with SaveAfter: its primaries have taken it, and it isn't durable yet
+	Pending                 // of a check with SaveAfter: its primaries have admitted it, and it isn't durable yet
 )
 
 // String returns the status as the HTTP interface spells it.

@@ -76,6 +76,28 @@ payout from stranger: 3 warnings
 	}
 }
 
+func TestTheCheckoutExample(t *testing.T) {
+	e := buildExample(t, "checkout")
+	addr := e.startCluster()
+	// No timeout here depends on the machine's speed.
+	for timeout, want := range map[string]string{
+		"1m": `a small payment: approve
+a large payment: approve
+a payment stamped an hour ago: challenge
+50 at once on one card: 10 approved, 0 challenged, 40 declined
+`,
+		"1ns": `a small payment: approve
+a large payment: challenge
+a payment stamped an hour ago: challenge
+50 at once on one card: 0 approved, 50 challenged, 0 declined
+`,
+	} {
+		if got := e.run("", "-addr", addr, "-timeout", timeout); got != want {
+			t.Errorf("with a timeout of %s, got\n%s\nwant\n%s", timeout, got, want)
+		}
+	}
+}
+
 func TestTheBacktestExample(t *testing.T) {
 	const want = `today    attempts_10m >= 3: blocks  908, precision  19%, recall  17%
 new    small_cards_1h >= 3: blocks 1343, precision  70%, recall  90%

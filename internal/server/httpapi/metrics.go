@@ -39,11 +39,11 @@ func newMetrics(registerer prometheus.Registerer, counts func() clientCounts) *m
 	}, func() float64 { return float64(counts().undeclaredFields) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "lately_hedges_total",
-		Help: "Reads for HTTP callers that were also sent to the other copies, since their primary was slow.",
+		Help: "Reads for HTTP callers that were also sent to a secondary as quorum reads, since their primary was slow.",
 	}, func() float64 { return float64(counts().hedges) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "lately_hedges_won_total",
-		Help: "Hedged reads that the other copies answered first.",
+		Help: "Hedged reads that the secondary answered first.",
 	}, func() float64 { return float64(counts().hedgesWon) })
 
 	m := &metrics{
