@@ -264,7 +264,10 @@ func (a *Applier) applySlice(p *batchSlice) {
 	taken := len(job.Outcomes)
 	job.Outcomes = slices.Grow(job.Outcomes, p.to-p.from)[:taken+p.to-p.from]
 	outcomes := job.Outcomes[taken:]
-	usual := a.batch.usualTimes(st)
+	var usual codec.Period
+	if len(outcomes) > 0 { // an empty entry opens no batch, and its shard may have no schema yet
+		usual = a.batch.usualTimes(st)
+	}
 	for n := range outcomes {
 		i := uint(p.from+n) % groupSize
 		a.records[i+updatesAhead].Prefetch() // its ends have come, and with them its pages' translations

@@ -117,3 +117,17 @@ func TestASetMovesToSmallLeavesAndBackIntoItsRecord(t *testing.T) {
 	}
 	r.want(hits("set", hour), "80")
 }
+
+// A shard's log begins with its first primary's empty entry. The applier then still has another shard's batch open.
+func TestAnEmptyEntryNeedsNoSchema(t *testing.T) {
+	r := newRig(t, "fields: {card: string}\nentities: {card: {key: card, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}}}}")
+	r.must(codec.SetRules(codec.NewestRules))
+	r.expect(codec.Saved, r.live(event("e1", r.now, api.String("card", "c1"))))
+	fresh := NewShard(r.pool, testSecret, 0, 1)
+	r.applier.Apply([]Job{{Shard: fresh, Index: 1, Stamp: r.now, Data: codec.AppendCommand(nil, codec.SetRules(codec.NewestRules))}})
+	r.applier.Apply([]Job{{Shard: fresh, Index: 2, Stamp: r.now}})
+	if fresh.index != 2 {
+		t.Errorf("the shard is at entry %d", fresh.index)
+	}
+	fresh.Close()
+}
