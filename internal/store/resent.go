@@ -54,11 +54,12 @@ func (r *RecentBatches) Review(job *engine.Job) {
 		r.unknownUpTo = job.Stamp
 	}
 	r.started = true
-	// Without duplicates no batch needs to be opened.
-	anyDuplicate, rest := slices.Contains(job.Outcomes, codec.Duplicate), job.Outcomes
+	// While every update is saved, no batch needs to be opened.
+	anyUnsaved := slices.ContainsFunc(job.Outcomes, func(outcome codec.Outcome) bool { return outcome != codec.Saved })
+	rest := job.Outcomes
 	for command := range codec.Commands(job.Data) {
 		var outcomes []codec.Outcome
-		if anyDuplicate {
+		if anyUnsaved {
 			count := codec.Count(command)
 			outcomes, rest = rest[:count], rest[count:]
 		}

@@ -35,6 +35,10 @@ func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
 	apply(3, []uint16{1}, known, known)
 	apply(4, []uint16{3}, known, known)
 
+	// A try that the shard couldn't apply claims nothing.
+	apply(5, []uint16{4}, outcomes{codec.Unavailable, codec.Unavailable}, outcomes{codec.Unavailable, codec.Unavailable})
+	apply(6, []uint16{4}, known, known)
+
 	// No length of time makes it forget.
 	for stamp := int64(60_000); stamp < 600_000; stamp += 60_000 {
 		apply(stamp, []uint16{uint16(stamp / 1000)}, fresh, fresh)
