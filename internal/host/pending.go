@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,12 @@ type pendingList struct {
 	// busyEpoch is the epoch in which this node led the shard when they were made, or 0 if it didn't.
 	busyEpoch replica.Epoch
 	sweepAt   replica.Instant
-	news      inboxNews // scratch space
+	// arrivals is the last number that an update was given.
+	arrivals uint64
+
+	// These are scratch space.
+	news     inboxNews
+	ofEntity []listedUpdate
 }
 
 // pendingUpdate is an update, as a batch or a query carries it.
@@ -45,6 +51,20 @@ type pendingUpdate struct {
 	key, body []byte
 	time      int64
 	version   uint32
+	// arrival orders a list's updates, whether they are taken or kept. A check that leaves its event out counts the earlier ones.
+	arrival uint64
+}
+
+// listedUpdate is an update in either place. taken is nil if it is kept.
+type listedUpdate struct {
+	*pendingUpdate
+	taken *takenUpdate
+}
+
+func (p *pendingList) arrive(u pendingUpdate) pendingUpdate {
+	p.arrivals++
+	u.arrival = p.arrivals
+	return u
 }
 
 // hashKey is the same on every node, since filters of these hashes are handed over.
@@ -102,7 +122,7 @@ func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answ
 	o.Incomplete = o.Incomplete || p.kept.mayHaveDropped(hash)
 	verdict, answered := answer(o)
 	if answered && verdict.Outcome() == codec.Saved && !verdict.Taken() {
-		p.kept.add(hash, own, now+keptFor(v))
+		p.kept.add(hash, p.arrive(own), now+keptFor(v))
 	}
 	if wasBusy {
 		return
@@ -132,22 +152,35 @@ func (p *pendingList) unlock() {
 
 func (p *pendingList) isWatching() bool { return len(p.busy) > 0 || !p.kept.isEmpty() }
 
-// newOverlay collects an entity's updates. It goes through the hashes of all taken updates, which takes less time than
+// newOverlay collects an entity's updates, in the order of their arrival. It goes through the hashes of all taken updates, which takes less time than
 // keeping an index of them would.
 func (p *pendingList) newOverlay(key []byte, hash uint64) *engine.Overlay {
-	o := overlays.Get().(*engine.Overlay)
+	updates := p.ofEntity
 	for _, u := range p.kept.ofEntity(hash) {
-		if bytes.Equal(u.key, key) && !o.Add(u.version, u.time, u.body, false) {
-			return o
+		if bytes.Equal(u.key, key) {
+			updates = append(updates, listedUpdate{pendingUpdate: &u.pendingUpdate})
 		}
 	}
+	anyKept := len(updates) > 0
 	for _, e := range p.entries {
 		for i, other := range e.hashes {
-			if other == hash && bytes.Equal(e.updates[i].key, key) {
-				e.updates[i].countIn(o)
+			if u := &e.updates[i]; other == hash && bytes.Equal(u.key, key) {
+				updates = append(updates, listedUpdate{&u.pendingUpdate, u})
 			}
 		}
 	}
+	if anyKept {
+		slices.SortFunc(updates, func(a, b listedUpdate) int { return cmp.Compare(a.arrival, b.arrival) })
+	}
+	o := overlays.Get().(*engine.Overlay)
+	for _, u := range updates {
+		if u.taken != nil {
+			u.taken.countIn(o)
+		} else {
+			o.Add(u.version, u.time, u.body, false)
+		}
+	}
+	p.ofEntity = emptied(updates)
 	return o
 }
 
@@ -210,7 +243,7 @@ func (p *pendingList) list(state entryState) {
 				break
 			}
 			e.hashes = append(e.hashes, hashKey(key))
-			e.updates = append(e.updates, takenUpdate{pendingUpdate: pendingUpdate{key, body, time, batch.Version}})
+			e.updates = append(e.updates, takenUpdate{pendingUpdate: p.arrive(pendingUpdate{key: key, body: body, time: time, version: batch.Version})})
 			if o := p.busy[string(key)]; o != nil {
 				e.updates[len(e.updates)-1].countIn(o)
 			}

@@ -45,7 +45,7 @@ type keptBudget struct {
 type keptUpdates struct {
 	budget *keptBudget
 	bytes  int64
-	// queue and the lists of byEntity are in the order of arrival, and may still have updates that are gone.
+	// queue and the lists of byEntity are in the order in which updates were added, and may still have updates that are gone.
 	queue    []*keptUpdate
 	byEntity map[uint64][]*keptUpdate
 	byID     map[keptID]*keptUpdate
@@ -89,6 +89,10 @@ func (k *keptUpdates) add(entity uint64, update pendingUpdate, forgetAt replica.
 		k.queue = append(k.queue, u)
 	}
 	u.forgetAt = max(u.forgetAt, forgetAt)
+	if !u.isGone() {
+		u.arrival = min(u.arrival, update.arrival)
+		update.arrival = u.arrival
+	}
 	if u.isGone() || update.version > u.version {
 		data := slices.Concat(update.key, update.body)
 		update.key, update.body = data[:len(update.key)], data[len(update.key):]

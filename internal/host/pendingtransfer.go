@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,7 +120,7 @@ func (p *pendingList) transfer(now replica.Instant) *PendingTransfer {
 			t.updates = append(t.updates, transferredUpdate{u.pendingUpdate, max(u.forgetAt-now, markingTime)})
 		}
 	}
-	slices.Reverse(t.updates)
+	slices.SortFunc(t.updates, func(a, b transferredUpdate) int { return cmp.Compare(a.arrival, b.arrival) })
 	return t
 }
 
@@ -143,7 +144,7 @@ func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now re
 	t := new(PendingTransfer)
 	for range batch.Count {
 		if key, body, time := batch.Next(); key != nil {
-			t.updates = append(t.updates, transferredUpdate{pendingUpdate{key, body, time, batch.Version}, KeptFor})
+			t.updates = append(t.updates, transferredUpdate{pendingUpdate{key: key, body: body, time: time, version: batch.Version}, KeptFor})
 		}
 	}
 	rp.pending[id].inbox.addTransfer(t)
@@ -151,7 +152,7 @@ func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now re
 
 func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
 	for _, u := range t.updates {
-		p.kept.add(hashKey(u.key), u.pendingUpdate, now+u.keepFor)
+		p.kept.add(hashKey(u.key), p.arrive(u.pendingUpdate), now+u.keepFor)
 		if o := p.busy[string(u.key)]; o != nil {
 			o.Add(u.version, u.time, u.body, false)
 		}
