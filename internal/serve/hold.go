@@ -133,10 +133,10 @@ func (w *Worker) retryHeld(now flow.Instant) {
 		due = min(due, r.until)
 		return false
 	})
-	for out := range w.retried {
-		out.flush()
+	for _, out := range w.retried {
+		out.flush() // an outbox that is listed again has nothing left to send
 	}
-	clear(w.retried)
+	w.retried = slices.Delete(w.retried, 0, len(w.retried))
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -163,7 +163,7 @@ func (w *Worker) retry(now flow.Instant, r *heldRead) (ended bool) {
 	case next == host.Large:
 	case next == host.Reply || expired:
 		w.reply(r.session, r.Shard, reply)
-		w.retried[&r.session.out] = struct{}{}
+		w.retried = append(w.retried, &r.session.out)
 	case next == host.AskTicket && !asked:
 		server.held.mu.Lock()
 		server.held.askTicket(r)

@@ -34,6 +34,8 @@ type Config struct {
 	// Defer takes a read that would delay other clients if a worker answered it: its answer is large, or its client is
 	// slow to take replies. The shell later calls Server.AnswerDeferred or Session.Refuse. Defer must not block.
 	Defer func(DeferredRead)
+	// NeverQuiet lets a simulation with few clients gather writes and hold acknowledgements, as a busy node does.
+	NeverQuiet bool
 }
 
 // Metrics counts what a Server does. Its methods must be safe for concurrent use.

@@ -34,7 +34,7 @@ type Worker struct {
 
 	answerBuffer, commandBuffer []byte
 	// retried are the outboxes that retryHeld has added to.
-	retried map[*outbox]struct{}
+	retried []*outbox
 }
 
 type queuedOp struct {
@@ -44,7 +44,7 @@ type queuedOp struct {
 }
 
 // NewWorker returns a worker for one goroutine.
-func (s *Server) NewWorker() *Worker { return &Worker{server: s, retried: map[*outbox]struct{}{}} }
+func (s *Server) NewWorker() *Worker { return &Worker{server: s} }
 
 // Begin starts a turn.
 func (w *Worker) Begin(now flow.Instant) {

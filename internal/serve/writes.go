@@ -183,8 +183,8 @@ func (s *Server) proposeRound(h *host.Host, now flow.Instant, applying flow.Appl
 	q.mu.Lock()
 	q.roundMoved.Store(false)
 	expired := q.gatherer.AdmitWaiting(now, applying)
-	q.round = q.gatherer.Seal(now, h.BeginRound(q.gatherer.Waiting(now)), q.round[:0])
-	q.reported = q.gatherer.Waiting(now)
+	q.round = q.gatherer.Seal(now, h.BeginRound(s.waiting(now)), q.round[:0])
+	q.reported = s.waiting(now)
 	_, importing := q.gatherer.InFlight()
 	q.mu.Unlock()
 	q.importing.Store(importing)
@@ -199,6 +199,13 @@ func (s *Server) proposeRound(h *host.Host, now flow.Instant, applying flow.Appl
 	for i := range expired {
 		s.refuseAdmitted(now, &expired[i], s.importRefusal())
 	}
+}
+
+// waiting is called under the writeQueue's lock.
+func (s *Server) waiting(now flow.Instant) flow.Waiting {
+	w := s.writes.gatherer.Waiting(now)
+	w.Quiet = w.Quiet && !s.config.NeverQuiet
+	return w
 }
 
 // fail gives each write of an entry the same reply.
@@ -225,6 +232,8 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 	s := w.server
 	now := s.config.Clock.Mono()
 	s.config.Metrics.Acknowledged(p.Shard, outcomes, now-p.ProposedAt)
+	// A shard that has no schema yet logs updates and applies none. Checks must go on counting them.
+	applied := !slices.Contains(outcomes, byte(codec.Unavailable))
 	for i := range p.Replies {
 		write := &p.Replies[i]
 		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
@@ -236,7 +245,7 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 		}
 		s.acks.acknowledge(now, write, reply)
 	}
-	s.writes.finish(now, p, true)
+	s.writes.finish(now, p, applied)
 }
 
 // answerAfterSaving adds the answer to a write's query, unless that would have to wait. The client then asks again, as a read.
