@@ -212,6 +212,7 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 		}
 	case index == pingSlot && conn.pingedAt != 0:
 		conn.pingedAt = 0
+		conn.node.notePong()
 		c.gotAnswer(conn)
 	case index >= uint64(len(conn.slots)):
 		return errStrayReply
@@ -248,7 +249,8 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 
 func (c *Client) notePrimaryAnswered(r *read, n *node, roundTrip time.Duration) {
 	s := &c.shards[r.shard]
-	s.refusingSince, s.refusedAt, s.standIn = 0, 0, 0
+	s.refusingSince, s.refusedAt = 0, 0
+	s.standIns = nil
 	if !r.rerouted {
 		n.measure(roundTrip)
 		c.hedger.primaryAnswered(c.now, r, roundTrip)

@@ -73,10 +73,19 @@ func (c *Client) connTo(n *node, kind opKind) *Conn {
 	return n.conns[kind]
 }
 
-// redial dials a node that operations are avoiding, so that the client learns when it is back.
-func (c *Client) redial(n *node, kind opKind) {
-	if n.conns == [2]*Conn{} && c.now >= n.redialAt && !c.closed {
+// probeNode dials or pings a node that operations are avoiding, so that the client learns when it is back. One of its
+// connections may be open and idle, and would then never bring a word.
+func (c *Client) probeNode(n *node, kind opKind) {
+	if c.now < n.redialAt || c.closed {
+		return
+	}
+	if n.conns == [2]*Conn{} {
 		c.connTo(n, kind)
+	}
+	for _, conn := range n.conns {
+		if conn != nil && conn.connected && conn.pingedAt == 0 {
+			c.ping(conn)
+		}
 	}
 }
 
@@ -129,9 +138,22 @@ func (c *Client) maintain() {
 				c.connTo(n, opKind(kind))
 			}
 		}
+		c.reviewFailure(n, inUse != [2]bool{})
 		if n.conns != [2]*Conn{} {
 			c.maintainAt = c.now + c.maintenanceInterval()
 		}
+	}
+}
+
+// reviewFailure keeps the client from acting on an old failure of a node that no operation has needed since. A client
+// in use looks at the node again, and an idle one forgets the failure.
+func (c *Client) reviewFailure(n *node, inUse bool) {
+	switch owed, _ := n.count(); {
+	case !n.isAvoided():
+	case inUse:
+		c.probeNode(n, readOp)
+	case owed == 0 && !n.isDialing():
+		n.forgetFailure()
 	}
 }
 

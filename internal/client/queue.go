@@ -89,6 +89,23 @@ func (c *Client) releaseAll(shard shardmap.ShardID) {
 	}
 }
 
+// probeShardsOf is for a primary that has spoken again. The probes of its outage may have used up the retry budget, so
+// each queue gets one more for free. The node may have been deposed meanwhile, so the rest still wait.
+func (c *Client) probeShardsOf(primary *node) {
+	for _, q := range c.retries.outages {
+		q.waiting = slices.DeleteFunc(q.waiting, c.discard)
+		if len(q.waiting) > 0 && c.Primary(q.waiting[0].shard) == primary.id {
+			c.tryNextCopy(q.takeOldest())
+		}
+	}
+}
+
+func (q *outageQueue) takeOldest() *op {
+	oldest := q.waiting[0]
+	q.waiting[0], q.waiting = nil, q.waiting[1:]
+	return oldest
+}
+
 // retryDue sends the probes that are due, and the operations whose backoff has ended, as far as the budget allows.
 func (c *Client) retryDue() {
 	r := &c.retries
@@ -150,7 +167,7 @@ func (c *Client) probe(q *outageQueue) {
 		if !c.discard(oldest) && !c.payForRetry(oldest) {
 			return
 		}
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		q.takeOldest()
 		if !oldest.done {
 			q.probeAt = c.now + min(max((c.now-q.since)/16, minProbeGap), maxProbeGap)
 			c.tryNextCopy(oldest)

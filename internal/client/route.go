@@ -16,8 +16,8 @@ type shardState struct {
 	epoch   uint64
 	// The primary has refused reads from refusingSince to refusedAt, as it does without a lease. Both are zero if it hasn't.
 	refusingSince, refusedAt flow.Instant
-	// standIn is the secondary that has been handed the client's unacknowledged events, while the primary is away.
-	standIn shardmap.NodeID
+	// standIns are the secondaries that have been handed the client's unacknowledged events, while the primary is away.
+	standIns []shardmap.NodeID
 
 	// pending is the memory of its unfinished operations, by opKind, and backingOff is the part that a busy node refused.
 	pending    [2]int
@@ -144,7 +144,7 @@ func (c *Client) usable(o *op, id shardmap.NodeID, lenient bool) *node {
 	if n.down == nil && (silence == 0 || silence < o.self.patience(n) || lenient && silence < maxSilence) {
 		return n
 	}
-	c.redial(n, o.kind)
+	c.probeNode(n, o.kind)
 	// A read that can't queue would otherwise fail for an outage that is over.
 	if lenient && n.down != nil && n.isDialing() && o.self.copies(c) == anySecondary {
 		return n

@@ -148,14 +148,21 @@ func (c *Client) expectAck(n *node, ackWithin time.Duration) {
 	c.detector.writesDue = min(c.detector.writesDue, n.pingAt)
 }
 
+func (n *node) isAvoided() bool { return n.silent != nil || n.down != nil }
+
+func (n *node) forgetFailure() {
+	n.down, n.gone = nil, false
+	n.silent, n.owedSince = nil, 0
+}
+
 // Heard reports that bytes have arrived on a connection, be they only part of a reply.
 func (c *Client) Heard(conn *Conn) {
 	if conn.dropped {
 		return
 	}
 	n := conn.node
-	wasAvoided := n.silent != nil || n.down != nil
-	n.down, n.gone, n.silent, n.owedSince = nil, false, nil, 0
+	wasAvoided := n.isAvoided()
+	n.forgetFailure()
 	conn.heardAt, n.pingAt = c.now, c.now+n.ackWithin+maxSilence/2
 	if owed, _ := n.count(); owed > 0 {
 		n.owedSince = c.now
@@ -167,6 +174,7 @@ func (c *Client) Heard(conn *Conn) {
 	}
 	if wasAvoided {
 		c.returnReads(n)
+		c.probeShardsOf(n)
 	}
 }
 
@@ -225,6 +233,9 @@ func (c *Client) ping(conn *Conn) {
 	c.expectAnswer(conn, maxSilence)
 	c.appendOp(conn, &ping)
 }
+
+// notePong spaces the pings to a node that is alive and holds reads, as through an election. A new read undoes that.
+func (n *node) notePong() { n.leastPatience = min(2*n.leastPatience, maxSilence) }
 
 // leaveIfSilent retries the operations whose patience with a node has run out.
 func (c *Client) leaveIfSilent(n *node) {

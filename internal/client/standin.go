@@ -45,10 +45,11 @@ func (e *extraRead) answered(c *Client, _ *read, reply *wire.Reply, from *node) 
 // handEventsTo tells a secondary of this client's events that the shard's primary hasn't acknowledged, once in each
 // outage. The secondary then counts them in the checks that it answers in the primary's place.
 func (c *Client) handEventsTo(n *node, shard shardmap.ShardID) {
-	if c.shards[shard].standIn == n.id {
+	s := &c.shards[shard]
+	if slices.Contains(s.standIns, n.id) {
 		return
 	}
-	c.shards[shard].standIn = n.id
+	s.standIns = append(s.standIns, n.id)
 	for k := c.calls.saves.head; k != nil; k = k.next {
 		save := k.self.(*eventSave)
 		for i := range save.writes {

@@ -17,6 +17,8 @@ type write struct {
 	op
 	command []byte
 	members []member // one for each outcome that the command yields
+	// The calls of members[:endedMembers] have ended.
+	endedMembers int
 	// inDoubt says that some attempt got no reply, or Unknown, and so may take effect.
 	inDoubt bool
 
@@ -63,7 +65,14 @@ func (c *Client) newSalt() uint16 {
 	return uint16(1 + c.gatherer.salts%codec.MaxSalt)
 }
 
-func (w *write) wanted() bool                 { return slices.ContainsFunc(w.members, member.waiting) }
+// wanted skips the members that it has passed before, since a write in an outage is asked at every probe.
+func (w *write) wanted() bool {
+	for w.endedMembers < len(w.members) && !w.members[w.endedMembers].waiting() {
+		w.endedMembers++
+	}
+	return w.endedMembers < len(w.members)
+}
+
 func (w *write) copies(*Client) copies        { return primaryToWrite }
 func (w *write) patience(*node) time.Duration { return maxSilence }
 
@@ -183,7 +192,11 @@ func (w *write) outcomesIn(reply *wire.Reply) []byte {
 func (w *write) takeAnswer(c *Client, reply *wire.Reply, from *node) {
 	undecided := func(outcome byte) bool { return codec.Outcome(outcome).Retryable() }
 	answer := reply.Body[len(w.members):]
-	if len(answer) > 0 && w.check.waiting() && w.backoff == 0 && !slices.ContainsFunc(w.outcomesIn(reply), undecided) {
+	if len(answer) == 0 || !w.check.waiting() || w.backoff > 0 || slices.ContainsFunc(w.outcomesIn(reply), undecided) {
+		return
+	}
+	// A primary that is handing the shard over answers as one of a quorum.
+	if reply.Role == wire.RolePrimary || w.check.policy() != primaryOnly {
 		w.check.decode(c, w.along, answer, reply, from)
 	}
 }
@@ -213,7 +226,7 @@ func (w *write) applied(c *Client, outcomes []byte) {
 			w.settle(c, m, codec.Outcome(outcomes[i]), nil)
 			return false
 		})
-		w.members = rest
+		w.members, w.endedMembers = rest, 0
 		c.charge(&w.op, len(w.command)+len(rest)*bytesPerUpdate-w.bytes)
 	}
 	w.pushBack(c, codec.Outcome(outcomes[first]).Err())

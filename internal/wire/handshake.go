@@ -63,6 +63,10 @@ type Hello struct {
 	Rules codec.Rules
 }
 
+// ConnectTimeout bounds the TCP handshake of a dial. It allows for one lost SYN. The kernel would send the next two seconds
+// later, so a new dial finds a returning node sooner.
+const ConnectTimeout = 1250 * time.Millisecond
+
 // Dialer opens connections to the nodes of one cluster.
 type Dialer struct {
 	TLS      *tls.Config // nil for plain TCP; an empty ServerName means the address's host
@@ -92,7 +96,9 @@ func (d *Dialer) DialRequiring(ctx context.Context, addr string, to shardmap.Nod
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	raw, err := dial(ctx, "tcp", addr)
+	connecting, cancel := context.WithTimeout(ctx, ConnectTimeout)
+	raw, err := dial(connecting, "tcp", addr)
+	cancel()
 	if err != nil {
 		return nil, 0, err
 	}
