@@ -127,7 +127,9 @@ func (a *audit) applied(p *process, t *store.Task, lineage uint64) {
 	compare := t.Snapshot != nil
 	for _, e := range t.Entries {
 		at, got := place{t.Group, lineage, e.Index}, entrySummary{e.Epoch, e.Stamp, disk.Checksum(0, e.Data)}
-		if first, ok := a.entries[at]; ok && first != got {
+		if first, ok := a.entries[at]; !ok && t.Group != catalogID {
+			a.c.oracle.committed(e.Data)
+		} else if ok && first != got {
 			a.c.fail("durable", "%v applied %+v at %+v, where another copy applied %+v", p, got, at, first)
 		}
 		a.entries[at], compare = got, compare || e.Index%digestEvery == 0

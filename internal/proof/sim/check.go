@@ -5,7 +5,6 @@ import (
 
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/wire"
-	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -13,22 +12,22 @@ import (
 const stillCountedFor = host.KeptByStandInFor * 4 / 5
 
 // newCheck returns a check that saves a new event after it has answered.
-func (l *clients) newCheck(shard shardID, mode wire.Mode, age time.Duration) *read {
+func (l *probes) newCheck(shard shardID, mode wire.Mode, age time.Duration) *read {
 	return l.checkOf(l.newWrite(shard, 1, age), mode)
 }
 
 // checkOf returns a check that brings a write of one event, which may have been sent before.
-func (l *clients) checkOf(w *write, mode wire.Mode) *read {
+func (l *probes) checkOf(w *write, mode wire.Mode) *read {
 	e := w.events[0]
-	w.counted = true
-	plan := l.c.oracle.plan(w.key.name)
-	l.c.codec.SaveAfter(plan, []codec.Update{{Data: l.encode(e.String(), e.timeMs, api.String("key", w.key.name), api.Int("amount", int64(e.bit)))}})
+	w.fromCheck = true
+	plan := l.c.oracle.plan(w.key)
+	l.c.codec.SaveAfter(plan, []codec.Update{{Data: l.updateOf(e)}})
 	return &read{key: w.key, mode: mode, saves: w, query: &plan.Queries[0]}
 }
 
 // sendBurst sends a few checks that race. Each event is tried again later, as its client would, and some checks
 // are repeated, as by a caller that lost the reply.
-func (l *clients) sendBurst(shard shardID, age time.Duration) {
+func (l *probes) sendBurst(shard shardID, age time.Duration) {
 	c := l.c
 	mode := pick(c.rand, wire.PrimaryOnly, wire.PrimaryOnly, wire.Quorum)
 	to := l.guess(shard, mode == wire.PrimaryOnly)
@@ -60,7 +59,7 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 		case shown && e.lateFromTheStart && l.shiftMs == 0:
 			c.fail("late", "%v was counted, though it was late from the start", e)
 		case shown && e.logged == 0:
-			c.stats["events counted before they were logged"]++
+			c.stats["events counted before they were committed"]++
 		case shown, !complete, age > lateness-5*time.Second:
 		case e == own:
 			c.fail("fresh", "a check lacks its own event %v", e)

@@ -17,7 +17,7 @@ var withRounds = threeNodes.with(func(s *shape) { s.round = 12 * time.Millisecon
 func (s *story) race(m *machine, mode wire.Mode, checks int) (seen []int) {
 	var reads []*read
 	for range checks {
-		r := s.clients.newCheck(0, mode, 0)
+		r := s.probes.newCheck(0, mode, 0)
 		r.send(s.cluster, m)
 		reads = append(reads, r)
 		s.run(time.Millisecond)
@@ -122,9 +122,9 @@ func TestOnlyAPrimaryAnswersACheckThatAsksForOne(t *testing.T) {
 // countRefused has n1 answer checks whose writes never reach it, so that it alone knows their events.
 func (s *story) countRefused(checks int) {
 	for range checks {
-		r := s.clients.newCheck(0, wire.PrimaryOnly, 0)
-		r.arrivedAt = s.now
-		s.n1.process.readWith(r, s.n1)
+		r := s.probes.newCheck(0, wire.PrimaryOnly, 0)
+		r.arrivedAt, r.withholdsWrite = s.now, true
+		s.n1.process.readStalling(r, 0)
 		s.expect(r.answered() && !r.reply.MayMissConcurrent, "the first primary of a cluster replied %+v", r.reply)
 	}
 }
@@ -132,7 +132,7 @@ func (s *story) countRefused(checks int) {
 // checkAt returns how many events a check saw at a node, and whether it says that it may have missed some.
 func (s *story) checkAt(m *machine) (seen int, mayMiss bool) {
 	s.until("a lease", func() bool { return m.view(0).LeaseUntil != 0 })
-	r := s.clients.newCheck(0, wire.PrimaryOnly, 0)
+	r := s.probes.newCheck(0, wire.PrimaryOnly, 0)
 	r.send(s.cluster, m)
 	s.until("an answer", r.answered)
 	return bits.OnesCount64(r.shown), r.reply.MayMissConcurrent

@@ -1,9 +1,9 @@
 // Package sim runs a whole cluster on one goroutine, on a network, disks and
 // clocks that a seed controls.
 //
-// The packages host, replica, store, wal, checkpoint, codec and engine are the
-// production code. This package stands in for what owns sockets, goroutines and
-// clocks: the node's shell, the catalog's planner and the clients.
+// The packages client, serve, host, replica, store and engine, and the wire between them, are the production code.
+// This package stands in for what owns sockets, goroutines and clocks: the shells of a node (process.go, serving.go)
+// and of the Go client (caller.go), and the catalog's planner. Probes (probe.go) also ask any node in any mode.
 //
 // Every answer is judged against a plain list of events (oracle.go), and every
 // step against the protocol's invariants (audit.go). [Run] draws faults from a
@@ -43,10 +43,12 @@ type shape struct {
 	round time.Duration
 	// crowded says that the clients are many enough for a node to judge its own load.
 	crowded bool
-	// applyPerByte is the speed of a crowded cluster's nodes.
-	applyPerByte time.Duration
-	// perPacket is what each packet from or to a crowd's client takes from that.
+	// applyPerByte and applyPerUpdate are the speed of a crowded cluster's nodes.
+	applyPerByte, applyPerUpdate time.Duration
+	// perPacket is what each packet from or to a client takes from that.
 	perPacket time.Duration
+	// perAnswer is how long a node's event loop takes to answer one query.
+	perAnswer time.Duration
 	// drift is how far a clock's rate may be from true.
 	drift float64
 	// oldRules, unless it is zero, starts the cluster with an earlier release's rules. If upgradeAt isn't zero, it takes the newest then.
@@ -68,7 +70,8 @@ type cluster struct {
 	machines []*machine // node i+1, and then any clones
 	network  network
 	planner  planner
-	clients  clients
+	probes   probes
+	callers  callers
 	oracle   oracle
 	audit    audit
 }
@@ -101,7 +104,8 @@ func newCluster(source *rand.ChaCha8, s shape, trace io.Writer) *cluster {
 	c.planner.init(c)
 	c.codec = codec.New(eventSchema, c.planner.latest.Secret, s.shards)
 	c.network.init(c)
-	c.clients.init(c)
+	c.probes.init(c)
+	c.callers.c = c
 	c.oracle.init(c)
 	c.audit.init(c)
 	for i := range s.nodes {

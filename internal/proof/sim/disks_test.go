@@ -184,7 +184,7 @@ func TestPowerCuts(t *testing.T) {
 	for name, gap := range map[string]time.Duration{"all at once": 0, "one after another": 20 * time.Millisecond, "with time to boot": 700 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, shortTail, func(s *story) {
-				s.clients.start(2 * time.Millisecond)
+				s.probes.start(2 * time.Millisecond)
 				for range 3 {
 					s.save()
 					s.run(200 * time.Millisecond)
@@ -212,13 +212,13 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 func TestFullDisksLoseNothing(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	tell(t, shortTail, func(s *story) {
-		s.clients.start(2 * time.Millisecond)
+		s.probes.start(2 * time.Millisecond)
 		for _, m := range s.machines {
 			m.setFull(true)
 			// Bulky entries are larger than all the reserves, and one comes before the node can notice its full disk.
-			s.clients.bulky = 1
-			s.primary(0).process.serveWrite(s.clients.newWrite(0, 1, 0))
-			s.clients.bulky = 0.15
+			s.probes.bulky = 1
+			s.primary(0).process.serveWrite(s.probes.newWrite(0, 1, 0))
+			s.probes.bulky = 0.15
 			s.run(time.Second)
 		}
 		s.expect(s.stats["syncs on a full disk"] > 0, "no log ran out of room")
@@ -290,7 +290,7 @@ func TestNothingPinsTheLog(t *testing.T) {
 			s.node(4).kill()
 			s.node(5).kill()
 			for range 3 {
-				s.clients.newWrite(1, 1, 0).send(s.n3)
+				s.probes.newWrite(1, 1, 0).send(s.n3)
 			}
 		},
 	} {
@@ -319,7 +319,7 @@ func TestNothingPinsTheLog(t *testing.T) {
 func TestCatchUpFromACheckpointConvergesUnderLoad(t *testing.T) {
 	tell(t, shortTail, func(s *story) {
 		s.n3.kill()
-		s.clients.start(time.Millisecond)
+		s.probes.start(time.Millisecond)
 		s.run(time.Second)
 		s.n3.start()
 		s.run(time.Second)
@@ -356,7 +356,7 @@ func TestCopyThatCannotReplayItsOwnLogStartsOver(t *testing.T) {
 func TestClonedDiskRunsTwice(t *testing.T) {
 	for id := nodeID(1); id <= 2; id++ {
 		tell(t, threeNodes, func(s *story) {
-			s.clients.start(5 * time.Millisecond)
+			s.probes.start(5 * time.Millisecond)
 			s.node(id).cloneFor(2 * time.Second)
 			s.readEverywhere(3 * time.Second)
 			s.expect(s.node(id).process.host.Counters().Superseded > 0, "the original never learned of its clone")
@@ -414,7 +414,7 @@ func TestPrimaryWhoseSecondariesCannotRecoverGivesUp(t *testing.T) {
 		s.n2.wipe()
 		s.n3.wipe()
 		s.heal()
-		s.clients.start(10 * time.Millisecond)
+		s.probes.start(10 * time.Millisecond)
 		s.until("n1 giving up", func() bool { return !s.leads(s.n1) })
 		s.playOperator()
 	})

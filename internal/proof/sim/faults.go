@@ -40,6 +40,53 @@ var allFaults = []fault{
 	{"catalog down", (*injector).stopCatalog},
 }
 
+var callerFaults = []fault{
+	{"client killed", (*injector).killCaller},
+	{"client paused", (*injector).pauseCaller},
+	{"client cut off", (*injector).cutCaller},
+	{"node unreachable", (*injector).cutFromCallers},
+	{"connections broken", (*injector).breakConnections},
+}
+
+// killCaller replaces a client with a new one, if the cluster has any.
+func (s *injector) killCaller(*machine) {
+	if all := s.callers.all; len(all) > 0 {
+		s.stats["fault: client killed"]++
+		i := s.rand.IntN(len(all))
+		all[i].kill()
+		all[i] = s.callers.newCaller(all[i].config)
+	}
+}
+
+func (s *injector) pauseCaller(*machine) {
+	if l := pick(s.rand, s.callers.all...); !l.paused {
+		l.pause()
+		s.lasts("client paused", l.resume)
+	}
+}
+
+func (s *injector) cutCaller(m *machine) {
+	l := pick(s.rand, s.callers.all...)
+	links := []link{{l.id, m.id}, {m.id, l.id}}
+	s.lasts("client cut off", s.callers.cut(pick(s.rand, links, links, links[:1], links[1:])...))
+}
+
+func (s *injector) cutFromCallers(m *machine) {
+	s.lasts("node unreachable", s.callers.cut(s.callers.linksWith(m)...))
+	if s.chance(0.5) {
+		s.isolate(m)
+	}
+}
+
+func (s *injector) breakConnections(m *machine) {
+	if p := m.process; p != nil {
+		s.stats["fault: connections broken"]++
+		for _, k := range slices.Clone(p.connections) {
+			k.reset()
+		}
+	}
+}
+
 func (s *injector) kill(m *machine) {
 	m.kill()
 	s.lasts("kill", m.start)

@@ -11,7 +11,7 @@ import (
 
 func TestHandoverStopsReadsFirst(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		s.clients.start(5 * time.Millisecond)
+		s.probes.start(5 * time.Millisecond)
 		s.run(time.Second) // no shard is handed to a node that started less than a second ago
 		for _, want := range [][]nodeID{{2, 1, 3}, {3, 1, 2}, {1, 2, 3}} {
 			s.planner.want(0, want...)
@@ -24,7 +24,7 @@ func TestHandoverStopsReadsFirst(t *testing.T) {
 
 func TestReadsDoNotWaitForAHandoversFsyncs(t *testing.T) {
 	tell(t, threeNodes.with(func(s *shape) { s.syncTime = 30 * time.Millisecond }), func(s *story) {
-		s.clients.start(5 * time.Millisecond)
+		s.probes.start(5 * time.Millisecond)
 		s.planner.want(0, 2, 1, 3)
 		var silent time.Duration
 		for end := s.now + 3*time.Second; s.now < end; s.run(time.Millisecond) {
@@ -45,7 +45,7 @@ func TestSuccessorStopsAnsweringBeforeAnotherIsElected(t *testing.T) {
 		s.planner.want(0, 2, 3, 1)
 		s.until("the release", func() bool { return s.n2.view(0).Standing })
 		s.isolate(s.n2)
-		s.clients.start(2 * time.Millisecond)
+		s.probes.start(2 * time.Millisecond)
 		s.expect(s.readEverywhere(2 * time.Second)[wire.RoleQuorum] > 0, "the successor answered nothing")
 	})
 }
@@ -118,7 +118,7 @@ func TestSuccessorCommitsNothingWhileTheOldPrimaryAnswers(t *testing.T) {
 		s.handOverToN2()
 		s.network.cut(s.network.around(1, false, true)...)
 		s.untilLeads(s.n2)
-		s.clients.start(time.Millisecond)
+		s.probes.start(time.Millisecond)
 		s.readEverywhere(100 * time.Millisecond)
 	})
 }
@@ -169,7 +169,7 @@ func TestRenewedPromiseIsKept(t *testing.T) {
 		s.n2.diskStalled = true
 		s.partition(s.n2, s.n3)
 		s.intercept(2, 1, allMessages()...)
-		s.clients.start(2 * time.Millisecond)
+		s.probes.start(2 * time.Millisecond)
 		s.readEverywhere(2 * time.Second)
 	})
 }

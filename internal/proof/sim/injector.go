@@ -38,6 +38,11 @@ func newInjector(c *cluster) *injector {
 	if c.nodes > c.copies && c.chance(0.5) {
 		s.faults = append(s.faults, fault{"move", (*injector).move})
 	}
+	if len(c.callers.all) > 0 {
+		for _, i := range c.rand.Perm(len(callerFaults))[:pick(c.rand, 0, 1, 2, len(callerFaults))] {
+			s.faults = append(s.faults, callerFaults[i])
+		}
+	}
 	s.aimedChance = pick(c.rand, 0, 0.03, 0.15)
 	s.longest = pick(c.rand, time.Second, 3*time.Second, 8*time.Second)
 	c.network.filter = s.watch
@@ -57,7 +62,7 @@ func (s *injector) injectAtRandom() {
 		}
 	}
 	if s.chance(0.4) {
-		s.inject(s.clients.guess(shardID(s.rand.IntN(s.shards)), true).id)
+		s.inject(s.probes.guess(shardID(s.rand.IntN(s.shards)), true).id)
 	} else {
 		s.inject(s.anyNode().id)
 	}

@@ -36,6 +36,8 @@ type machine struct {
 	diskStalled bool
 	full        bool
 	memoryFull  bool
+	// off says that it has no power, so it neither refuses nor resets a connection.
+	off bool
 	// onCrash runs when the disk's CrashAt, or a failed sync, has stopped the process.
 	onCrash func()
 
@@ -90,6 +92,7 @@ func (m *machine) start() {
 
 func (m *machine) open(bootstrap bool) {
 	c := m.c
+	m.off = false
 	s, state, err := store.Open(store.Config{
 		MinIDFileBytes: 100, // so that a few events are enough to take both forms of checkpoint
 		FS:             m.disk, Dir: "/data", Mark: m.mark, Pool: c.pool, Self: m.id, Map: m.shards, Bootstrap: bootstrap,
@@ -145,6 +148,7 @@ func (m *machine) cutPower() {
 		m.disk.CrashAt(1 + m.c.rand.IntN(2))
 		_, _ = p.store.Sync() // it is meant to fail
 	}
+	m.off = true
 	m.kill()
 	m.c.logf("%v loses power", m)
 	m.disk.PowerCut()

@@ -18,7 +18,7 @@ func TestLearnerIsWipedAroundItsPromotion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, spareNodes, func(s *story) {
-				s.clients.start(5 * time.Millisecond)
+				s.probes.start(5 * time.Millisecond)
 				s.planner.want(0, 1, 2, 4)
 				s.until(name, func() bool { return moment(s) })
 				s.node(4).wipe()
@@ -58,7 +58,7 @@ func TestIsolatedPrimaryCannotChangeItsWayOut(t *testing.T) {
 			s.partition(s.n2, m)
 			s.partition(s.n3, m)
 		}
-		s.clients.start(10 * time.Millisecond)
+		s.probes.start(10 * time.Millisecond)
 		s.readEverywhere(3 * time.Second)
 	})
 }
@@ -163,7 +163,7 @@ func TestDeletedCopyIsNoSecondLostDisk(t *testing.T) {
 				reconnect()
 				s.run(time.Second)
 				s.n2.process.resume()
-				s.clients.start(5 * time.Millisecond)
+				s.probes.start(5 * time.Millisecond)
 				s.expectWait()
 			})
 		})

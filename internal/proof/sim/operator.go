@@ -11,7 +11,8 @@ import (
 // runLostMajority takes most of shard 0's nodes away under load, has an
 // operator recover what needs it, and then brings them back with their old history.
 func (c *cluster) runLostMajority() {
-	c.clients.start(20 * time.Millisecond)
+	c.probes.start(20 * time.Millisecond)
+	c.callers.start(100 * time.Millisecond)
 	c.run(c.between(0, 500*time.Millisecond))
 	want := c.planner.latest.Shards[0].Want
 	for _, i := range c.rand.Perm(len(want))[:(len(want)+1)/2] {
@@ -31,7 +32,8 @@ func (c *cluster) runLostMajority() {
 // runLostMachine cuts all power under load, and leaves one machine off. Once it is given up,
 // every shard must serve whole. Then it returns after all, which must do no harm.
 func (c *cluster) runLostMachine() {
-	c.clients.start(20 * time.Millisecond)
+	c.probes.start(20 * time.Millisecond)
+	c.callers.start(100 * time.Millisecond)
 	c.run(c.between(0, 500*time.Millisecond))
 	for _, i := range c.rand.Perm(c.nodes) {
 		c.machines[i].cutPower()

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"math/bits"
 	"time"
@@ -21,22 +23,38 @@ const (
 	never        = time.Duration(math.MaxInt64)
 )
 
-// oracle is the plain list of events against which every reply is judged. It
-// takes its times at the server, which is stricter than any client could be.
+// oracle is the plain list of events against which every reply is judged. It takes the times of outcomes and of
+// probes at the server, which is stricter than any client could be.
 type oracle struct {
-	c    *cluster
-	keys [][]*key // by shard
+	c *cluster
+	// keys holds the cards, and devices the keys of a second entity, which only real clients write. Both are by shard.
+	keys, devices [][]*key
+	byUpdate      map[updateID]*event
 	// recovered shards were recovered by an operator, and may answer that they are incomplete.
 	recovered map[shardID]bool
 	// shiftMs is how far all clocks are wrong together.
 	shiftMs int64
 }
 
+// entity names an entity type of the schema, and the fields that hold its key and its amount.
+type entity struct{ name, keyField, amountField string }
+
+var card, device = &entity{"card", "key", "amount"}, &entity{"device", "device", "weight"}
+
+// updateID is an update's key, as it is encoded, and the hash of its event's ID.
+type updateID struct {
+	key   string
+	event [codec.IDBytes]byte
+}
+
 type key struct {
+	entity *entity
 	name   string
 	shard  shardID
 	query  codec.Query
 	events []*event
+	// racers are the real clients' checks of it that claimed to miss no concurrent attempt.
+	racers []racer
 }
 
 type event struct {
@@ -44,9 +62,10 @@ type event struct {
 	key     *key
 	bit     uint64
 	timeMs  int64
-	// logged counts the times that a primary took it, and saved those that it was called new.
+	// logged counts its updates in the committed log, and saved the times that it was called new.
 	logged, saved int
-	firstLoggedMs int64
+	// firstOfferedMs is when a primary first admitted a probe with it, or a client was first given it.
+	firstOfferedMs int64
 	// ackedAt is when it was first called saved or a duplicate, and shownAt when a primary first counted it.
 	ackedAt, shownAt time.Duration
 	// seen is set once any copy has counted it.
@@ -56,35 +75,54 @@ type event struct {
 
 func (e *event) String() string { return fmt.Sprintf("%s/%d", e.key.name, bits.TrailingZeros64(e.bit)) }
 
+func (e *event) fields() []api.Field {
+	return []api.Field{api.String(e.key.entity.keyField, e.key.name), api.Int(e.key.entity.amountField, int64(e.bit))}
+}
+
 func (l *oracle) init(c *cluster) {
 	l.c, l.keys, l.recovered = c, make([][]*key, c.shards), map[shardID]bool{}
+	l.devices, l.byUpdate = make([][]*key, c.shards), map[updateID]*event{}
 }
 
 // nameIn returns a key that starts with the prefix and belongs to the shard.
-func (l *oracle) nameIn(shard shardID, prefix string) string {
+func (l *oracle) nameIn(shard shardID, of *entity, prefix string) string {
 	for name := prefix; ; name += "+" {
-		if owner, _ := l.c.codec.ShardOf("card", name); shardID(owner) == shard {
+		if owner, _ := l.c.codec.ShardOf(of.name, name); shardID(owner) == shard {
 			return name
 		}
 	}
 }
 
+// keyWithRoom returns a shard's newest card, or a new one if that can't take so many more events.
 func (l *oracle) keyWithRoom(shard shardID, events int) *key {
-	keys := l.keys[shard]
-	if n := len(keys); n > 0 && len(keys[n-1].events)+events <= eventsPerKey {
-		return keys[n-1]
+	return l.newestWithRoom(&l.keys[shard], card, shard, events)
+}
+
+func (l *oracle) deviceWithRoom(shard shardID, events int) *key {
+	return l.newestWithRoom(&l.devices[shard], device, shard, events)
+}
+
+func (l *oracle) newestWithRoom(keys *[]*key, of *entity, shard shardID, events int) *key {
+	if n := len(*keys); n > 0 && len((*keys)[n-1].events)+events <= eventsPerKey {
+		return (*keys)[n-1]
 	}
-	k := &key{name: l.nameIn(shard, fmt.Sprintf("k%d.%d", shard, len(keys))), shard: shard}
-	k.query, l.keys[shard] = l.plan(k.name).Queries[0], append(keys, k)
+	k := &key{entity: of, name: l.nameIn(shard, of, fmt.Sprintf("%c%d.%d", of.keyField[0], shard, len(*keys))), shard: shard}
+	k.query = l.plan(k).Queries[0]
+	*keys = append(*keys, k)
 	return k
 }
 
-func (l *oracle) plan(key string) *codec.Plan {
+// questions asks for the key's count and sum.
+func (k *key) questions(excludeEvent bool) []api.Question {
+	return []api.Question{
+		{Entity: k.entity.name, Key: k.name, Object: "count", Window: window, ExcludeEvent: excludeEvent},
+		{Entity: k.entity.name, Key: k.name, Object: "sum", Window: window, ExcludeEvent: excludeEvent},
+	}
+}
+
+func (l *oracle) plan(k *key) *codec.Plan {
 	plan := new(codec.Plan)
-	l.c.codec.Plan(plan, []api.Question{
-		{Entity: "card", Key: key, Object: "count", Window: window},
-		{Entity: "card", Key: key, Object: "sum", Window: window},
-	})
+	l.c.codec.Plan(plan, k.questions(false))
 	return plan
 }
 
@@ -105,123 +143,180 @@ func (k *key) newEvent(timeMs int64) *event {
 
 func (l *oracle) nowMs() int64 { return l.c.trueMs() + l.shiftMs }
 
-func (l *oracle) logged(w *write) {
-	for _, e := range w.events {
-		e.logged++
-		if e.logged == 1 {
-			e.firstLoggedMs = l.nowMs()
+// expect lets the oracle recognise an event's update in the log.
+func (l *oracle) expect(update []byte, e *event) {
+	key, body, _ := codec.SplitUpdate(update)
+	l.byUpdate[updateID{string(key), [codec.IDBytes]byte(body)}] = e
+}
+
+// eventsIn yields the event behind each of an entry's outcomes, or nil if the oracle doesn't know it.
+func (l *oracle) eventsIn(entry []byte) iter.Seq[*event] {
+	return func(yield func(*event) bool) {
+		for command := range codec.Commands(entry) {
+			var batch codec.Batch
+			isBatch := batch.Open(command)
+			for range codec.Count(command) {
+				var e *event
+				if isBatch {
+					key, body, _ := batch.Next()
+					e = l.byUpdate[updateID{string(key), [codec.IDBytes]byte(body)}]
+				}
+				if !yield(e) {
+					return
+				}
+			}
 		}
 	}
 }
 
-// answered judges the reply to a write.
-func (l *oracle) answered(a *attempt, at replica.Position, outcomes []codec.Outcome) {
+func (l *oracle) offered(e *event) { e.firstOfferedMs = cmp.Or(e.firstOfferedMs, l.nowMs()) }
+
+// committed takes each entry of a shard's log once, when the first copy applies it.
+func (l *oracle) committed(entry []byte) {
+	for e := range l.eventsIn(entry) {
+		if e != nil {
+			e.logged++
+		}
+	}
+}
+
+// decided judges the outcome that a primary is about to report.
+func (l *oracle) decided(e *event, outcome codec.Outcome) {
 	c := l.c
 	// An operator's recovery doesn't wait for the old primary, whose history it voids.
-	forfeited := l.recovered[a.key.shard]
-	if at.Epoch < a.newestEpoch && at.Epoch.Lineage() == a.newestEpoch.Lineage() {
-		c.fail("fenced", "epoch %d committed %v, which arrived after epoch %d began", at.Epoch, a.events, a.newestEpoch)
+	forfeited := l.recovered[e.key.shard]
+	c.stats["events: "+outcome.String()]++
+	switch outcome {
+	case codec.Saved, codec.Duplicate, codec.Repeated, codec.Unattributed:
+		if outcome == codec.Saved {
+			e.saved++
+		}
+		switch {
+		case e.saved > 1 && !forfeited:
+			c.fail("once", "%v was saved twice: it was either lost or doubled", e)
+		case outcome != codec.Saved && e.logged == 1:
+			c.fail("once", "%v was logged once and called %v", e, outcome)
+		case e.rejected && !forfeited:
+			c.fail("late", "%v was rejected, and then %v", e, outcome)
+		case e.firstOfferedMs-e.timeMs > lateness.Milliseconds()+clockErrorMs:
+			c.fail("late", "%v was taken when it was %d ms old", e, e.firstOfferedMs-e.timeMs)
+		}
+		e.ackedAt = min(e.ackedAt, c.now)
+	case codec.TooLate, codec.TooLateForgotten:
+		if age := l.nowMs() - e.timeMs; age < lateness.Milliseconds()-clockErrorMs {
+			c.fail("late", "%v was rejected when it was %d ms old", e, age)
+		}
+		if (e.ackedAt != never || e.seen) && !forfeited {
+			c.fail("late", "%v was saved, and then rejected", e)
+		}
+		e.rejected = true
+	case codec.Unavailable: // the shard has no schema yet
+	default:
+		c.fail("late", "%v got the outcome %v", e, outcome)
+	}
+}
+
+// acknowledged judges the reply to a probe's write.
+func (l *oracle) acknowledged(a *attempt, epoch replica.Epoch, outcomes []codec.Outcome) {
+	if epoch < a.newestEpoch && epoch.Lineage() == a.newestEpoch.Lineage() {
+		l.c.fail("fenced", "epoch %d committed %v, which arrived after epoch %d began", epoch, a.events, a.newestEpoch)
 	}
 	for i, e := range a.events {
-		c.stats["events: "+outcomes[i].String()]++
-		switch outcomes[i] {
-		case codec.Saved, codec.Duplicate:
-			if outcomes[i] == codec.Saved {
-				e.saved++
-			}
-			switch {
-			case e.saved > 1 && !forfeited:
-				c.fail("once", "%v was saved twice: it was either lost or doubled", e)
-			case outcomes[i] == codec.Duplicate && e.logged == 1:
-				c.fail("once", "%v was sent once and called a duplicate", e)
-			case e.rejected && !forfeited:
-				c.fail("late", "%v was rejected, and then %v", e, outcomes[i])
-			case e.firstLoggedMs-e.timeMs > lateness.Milliseconds()+clockErrorMs:
-				c.fail("late", "%v was taken when it was %d ms old", e, e.firstLoggedMs-e.timeMs)
-			}
-			e.ackedAt = min(e.ackedAt, c.now)
-		case codec.TooLate, codec.TooLateForgotten:
-			if age := l.nowMs() - e.timeMs; age < lateness.Milliseconds()-clockErrorMs {
-				c.fail("late", "%v was rejected when it was %d ms old", e, age)
-			}
-			if (e.ackedAt != never || e.seen) && !forfeited {
-				c.fail("late", "%v was saved, and then rejected", e)
-			}
-			e.rejected = true
-		case codec.Unavailable: // the shard has no schema yet
-		default:
-			c.fail("late", "%v got the outcome %v", e, outcomes[i])
+		if outcomes[i].OK() && e.ackedAt == never || !outcomes[i].OK() && !e.rejected {
+			l.c.fail("durable", "%v was called %v, which no primary has decided", e, outcomes[i])
 		}
 	}
 }
 
-// shown judges an answer. newestEpoch is the highest that had a primary when the node began to read.
-func (l *oracle) shown(p *process, r *read, newestEpoch replica.Epoch) {
-	c, role, epoch := l.c, r.reply.Role, replica.Epoch(r.reply.Epoch)
-	c.stats[fmt.Sprint("reads: ", role)]++
-	complete := l.decode(r)
-	if epoch.Lineage() < newestEpoch.Lineage() {
-		complete = false // see answered
-	} else if role == wire.RolePrimary && epoch < newestEpoch {
-		c.fail("fenced", "the primary of epoch %d answered after epoch %d began", epoch, newestEpoch)
-	}
+// answer is what a probe or a client was told of one key.
+type answer struct {
+	key *key
+	// askedAt is when the question was asked, and newestEpoch the highest that had a primary then.
+	askedAt     time.Duration
+	newestEpoch replica.Epoch
+	served      api.Served
+	// countsPending says that it may count events which aren't committed, and leftOut is an event that it need not count.
+	countsPending bool
+	leftOut       *event
 
-	if r.mode == wire.PrimaryOnly && role != wire.RolePrimary {
-		c.fail("fresh", "a read for the primary alone was answered as %v", role)
+	// shown has the bits of the events that it counts.
+	shown    uint64
+	complete bool
+}
+
+// shown judges the answer to a probe.
+func (l *oracle) shown(p *process, r *read) {
+	c, role := l.c, r.reply.Role
+	c.stats["reads: "+role.String()]++
+	var values [2]api.Answer
+	if err := r.encoded().Decode(r.reply.Body, values[:]); err != nil {
+		c.fail("crash", "decoding an answer: %v", err)
+	}
+	a := answer{
+		key: r.key, askedAt: r.arrivedAt, newestEpoch: r.newestEpoch, countsPending: r.saves != nil,
+		served: api.Served{Role: role.String(), Epoch: r.reply.Epoch, Staleness: time.Duration(r.reply.StalenessMs) * time.Millisecond},
+	}
+	l.judge(&a, &values[0], &values[1])
+	r.shown = a.shown
+	if r.mode == wire.PrimaryOnly && role != wire.RolePrimary || r.mode != wire.Secondary && role == wire.RoleSecondary {
+		c.fail("fresh", "a read of mode %v was answered as %v", r.mode, role)
 	}
 	if r.saves != nil {
-		l.shownPending(p, r, complete)
+		l.shownPending(p, r, a.complete)
 	}
+}
 
-	since := r.arrivedAt
-	if role == wire.RoleSecondary {
-		staleness := time.Duration(r.reply.StalenessMs) * time.Millisecond
-		since -= staleness
-		if staleness > maxStaleness || r.mode != wire.Secondary {
-			c.fail("fresh", "a secondary that was %v behind answered a read of mode %v", staleness, r.mode)
+// judge decodes a count and a sum into an answer, and holds that to the promises.
+func (l *oracle) judge(a *answer, count, sum *api.Answer) {
+	c, role, epoch := l.c, a.served.Role, replica.Epoch(a.served.Epoch)
+	l.decode(a, count, sum)
+	if epoch.Lineage() < a.newestEpoch.Lineage() {
+		a.complete = false // see decided
+	} else if role == api.RolePrimary && epoch < a.newestEpoch {
+		c.fail("fenced", "the primary of epoch %d answered after epoch %d began", epoch, a.newestEpoch)
+	}
+	since := a.askedAt
+	if role == api.RoleSecondary {
+		since -= a.served.Staleness
+		if a.served.Staleness > maxStaleness {
+			c.fail("fresh", "a secondary that was %v behind answered", a.served.Staleness)
 		}
 	}
-	for _, e := range r.key.events {
-		switch shown := r.shown&e.bit != 0; {
-		case shown && r.saves != nil:
+	for _, e := range a.key.events {
+		switch shown := a.shown&e.bit != 0; {
+		case shown && a.countsPending:
 		case shown && e.logged == 0:
-			c.fail("durable", "%v was counted, though no primary took it", e)
-		case shown && e.rejected && complete:
+			c.fail("durable", "%v was counted, though it isn't committed", e)
+		case shown && e.rejected && a.complete:
 			c.fail("late", "%v was rejected, and is counted", e)
 		case shown:
 			e.seen = true
-			if role == wire.RolePrimary {
+			if role == api.RolePrimary {
 				e.shownAt = min(e.shownAt, c.now)
 			}
-		case !complete:
+		case !a.complete || e == a.leftOut:
 		case e.ackedAt < since:
-			c.fail("fresh", "a %v read that arrived at %v lacks %v, acknowledged at %v", role, r.arrivedAt, e, e.ackedAt)
-		case e.shownAt < since && role != wire.RoleSecondary:
-			c.fail("fresh", "a %v read that arrived at %v lacks %v, which a primary showed at %v", role, r.arrivedAt, e, e.shownAt)
+			c.fail("fresh", "a %v read that was asked at %v lacks %v, acknowledged at %v", role, a.askedAt, e, e.ackedAt)
+		case e.shownAt < since && role != api.RoleSecondary:
+			c.fail("fresh", "a %v read that was asked at %v lacks %v, which a primary showed at %v", role, a.askedAt, e, e.shownAt)
 		}
 	}
 }
 
-// decode sets r.shown to the events that the answer counts, and reports whether it claims to be complete.
-func (l *oracle) decode(r *read) (complete bool) {
+func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	c := l.c
-	var answers [2]api.Answer
-	if err := r.encoded().Decode(r.reply.Body, answers[:]); err != nil {
-		c.fail("crash", "decoding an answer: %v", err)
-	}
-	count, sum := answers[0], answers[1]
-	r.shown = uint64(sum.Value)
-	if int64(bits.OnesCount64(r.shown)) != count.Value || r.shown>>len(r.key.events) != 0 {
-		c.fail("once", "%s has %d events with the sum %b", r.key.name, count.Value, r.shown)
+	a.shown, a.complete = uint64(sum.Value), sum.Complete
+	if int64(bits.OnesCount64(a.shown)) != count.Value || a.shown>>len(a.key.events) != 0 {
+		c.fail("once", "%s has %d events with the sum %b", a.key.name, count.Value, a.shown)
 	}
 	nowMs := sum.From.Add(window).UnixMilli()
-	if arrivedMs := l.nowMs() - (c.now - r.arrivedAt).Milliseconds(); nowMs > l.nowMs()+clockErrorMs || nowMs < arrivedMs-1000-clockErrorMs {
+	if askedMs := l.nowMs() - (c.now - a.askedAt).Milliseconds(); nowMs > l.nowMs()+clockErrorMs || nowMs < askedMs-1000-clockErrorMs {
 		c.fail("clock", "the window of an answer is off by %d ms", nowMs-l.nowMs())
 	}
-	if !sum.Complete && !l.recovered[r.key.shard] {
-		c.fail("durable", "%s is incomplete for no cause: %s", r.key.name, sum.Reason)
+	// An event that is committed can no longer be left out.
+	if !sum.Complete && !l.recovered[a.key.shard] && (a.leftOut == nil || a.leftOut.logged == 0) {
+		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)
 	}
-	return sum.Complete
 }
 
 // seenEvents returns the events that any copy has counted.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ func (p *planner) init(c *cluster) {
 	m := &shardmap.Map{Cluster: [16]byte{1}, Version: 1, Schema: eventSchema}
 	_, _ = c.source.Read(m.Secret[:]) // it never fails
 	for i := range c.nodes {
-		m.Nodes = append(m.Nodes, shardmap.Node{ID: nodeID(i + 1), State: shardmap.Active})
+		m.Nodes = append(m.Nodes, shardmap.Node{ID: nodeID(i + 1), Name: fmt.Sprint("n", i+1), State: shardmap.Active})
 	}
 	ring := func(first, count int) (place shardmap.Shard) {
 		for i := range count {
@@ -93,6 +94,7 @@ func (p *planner) report(id shardID, membership replica.Membership) {
 func (p *process) setMap(m *shardmap.Map) {
 	if m.Version > p.shards.Version {
 		p.shards = m
+		p.server.SetMap(m)
 		p.step(func() { p.host.SetMap(m) })
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/store/wal"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
@@ -28,12 +29,10 @@ type process struct {
 	host    *host.Host
 	store   *store.Store
 	applier store.Applier
+	serving
 	// tasks and applying are for a crowded cluster, where applying takes its time.
 	tasks    flow.ApplyQueue[*store.Task]
 	applying bool
-	// packets have come or gone since the applier last began a batch, which they delay.
-	packets  int
-	gatherer *flow.Gatherer[gatheredWrite]
 
 	dead    bool
 	paused  bool
@@ -46,8 +45,7 @@ type process struct {
 	syncing, syncDue bool
 	synced           replica.Address
 	spaceManagedAt   replica.Address
-	held             []*read
-	// inHand counts the gathered writes of each event that have no outcome yet, and checked is when its check was answered.
+	// inHand counts the admitted probes of each event that have no reply yet, and checked is when its check was answered.
 	inHand      map[*event]int
 	checked     map[*event]time.Duration
 	incarnation uint64
@@ -56,17 +54,22 @@ type process struct {
 func newProcess(m *machine, s *store.Store, state store.State) *process {
 	p := &process{machine: m, store: s, incarnation: state.Incarnations[m.id], synced: s.End()}
 	p.inHand, p.checked = map[*event]int{}, map[*event]time.Duration{}
-	p.applier = store.Applier{Store: s, Done: func(token any, at replica.Position, result []byte) { token.(waiter).done(p, at, result) }}
+	p.applier = store.Applier{Store: s, Done: p.entryApplied}
 	p.host = host.New(host.Config{
 		Self: m.id, Map: m.shards, Store: s, State: state, Rand: m.c.rand, LogTail: m.c.logTail, CheckpointAge: m.c.checkpointAge,
 		Round: m.c.round,
 	}, m.time())
-	p.gatherer = flow.NewGatherer[gatheredWrite](m.c.shards, p.host.ReadPath())
+	p.startServing()
 	p.later(m.c.between(0, maintenanceInterval), p.maintain)
 	return p
 }
 
-func (p *process) end() { p.dead = true }
+func (p *process) end() {
+	p.dead = true
+	for _, k := range slices.Clone(p.connections) {
+		k.reset()
+	}
+}
 
 func (p *process) later(wait time.Duration, run func()) { p.c.push(wait, p, run) }
 
@@ -119,7 +122,7 @@ func (p *process) step(input func()) {
 	}
 	p.host.Advance(p.time())
 	input()
-	p.proposeRound()
+	p.server.Step(p.host, p.Mono(), p.tasks.Backlog(p.Mono()))
 	out := p.host.Flush()
 
 	for _, id := range out.Changed {
@@ -136,9 +139,7 @@ func (p *process) step(input func()) {
 	} else if len(out.Tasks) > 0 {
 		p.apply(slices.Clone(out.Tasks))
 	}
-	for _, token := range out.Abandoned {
-		token.(waiter).abandon(p)
-	}
+	p.server.Stepped(p.Mono(), out)
 	for _, f := range out.Fetches {
 		p.fetch(f)
 	}
@@ -154,10 +155,8 @@ func (p *process) step(input func()) {
 			p.check("trimming", p.store.Log().Trim(wal.LSN(trim)))
 		})
 	}
-	if len(out.Changed) > 0 && len(p.held) > 0 {
-		p.later(0, p.retryReads)
-	}
 	p.scheduleTick(out.TickAt)
+	p.runDue()
 }
 
 func (p *process) check(doing string, err error) {
@@ -181,6 +180,9 @@ func (p *process) scheduleTick(at time.Duration) {
 
 func (p *process) send(f *host.Frame) {
 	p.incarnation = f.Incarnation
+	if f.DeferSync {
+		p.c.stats["frames of small rounds"]++
+	}
 	for i := range f.Messages {
 		m := &f.Messages[i]
 		if _, err := p.store.Fill(m.Group, m.Entries, nil); err != nil {
@@ -245,6 +247,8 @@ func (p *process) apply(tasks []*store.Task) {
 				p.writeSnapshot(t.Snapshot)
 			}
 		}
+		p.judgeApplied()
+		p.runDue()
 		p.later(p.c.about(applyTime/4), func() {
 			p.step(func() {
 				for _, t := range tasks {
@@ -252,6 +256,39 @@ func (p *process) apply(tasks []*store.Task) {
 				}
 			})
 		})
+	})
+}
+
+// queueTasks gives tasks to a node's one applier, whose speed is then the node's capacity for writes.
+func (p *process) queueTasks(tasks []*store.Task) {
+	for _, t := range tasks {
+		p.tasks.Push(p.Mono(), t, t.Bytes(), t.Awaited)
+	}
+	if p.applying {
+		return
+	}
+	batch := p.tasks.Take(p.Mono(), nil, time.Millisecond)
+	if len(batch) == 0 {
+		return
+	}
+	took := time.Duration(p.packets) * p.c.perPacket
+	p.packets = 0
+	for _, t := range batch {
+		entries := slices.Clone(t.Entries) // some may be on disk, where their size doesn't show
+		_, err := p.store.Fill(t.Group, entries, nil)
+		p.check("reading entries back", err)
+		for _, e := range entries {
+			took += time.Duration(len(e.Data)) * p.c.applyPerByte
+			for command := range codec.Commands(e.Data) {
+				took += time.Duration(codec.Count(command)) * p.c.applyPerUpdate
+			}
+		}
+	}
+	p.applying = true
+	p.later(took, func() {
+		p.applying = false
+		p.apply(batch)
+		p.queueTasks(nil)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -17,17 +16,29 @@ type read struct {
 	// A check that saves an event after it has answered has that write, and a query of its own.
 	saves *write
 	query *codec.Query
+	// withholdsWrite sends only that query.
+	withholdsWrite bool
 
 	arrivedAt time.Duration
-	ticket    replica.Ticket
-	reply     wire.Reply
-	done      bool
-	shown     uint64
+	// newestEpoch is the highest that had a primary when the node began to read.
+	newestEpoch replica.Epoch
+	reply       wire.Reply
+	done        bool
+	shown       uint64
 }
 
 func (r *read) answered() bool { return r.done && r.reply.Status == wire.OK }
 
 func (r *read) encoded() *codec.Query { return cmp.Or(r.query, &r.key.query) }
+
+func (r *read) op() wire.Op {
+	op := wire.Op{Shard: r.key.shard, Asks: true, Mode: r.mode, Query: r.encoded().Data}
+	op.SetSlot(0)
+	if r.saves != nil && !r.withholdsWrite {
+		op.SavesEvent, op.FromCheck, op.Urgent = true, true, r.saves.op(0).Urgent
+	}
+	return op
+}
 
 // send delivers the read once, since a lost or repeated read shows nothing new.
 func (r *read) send(c *cluster, to *machine) {
@@ -41,62 +52,43 @@ func (r *read) send(c *cluster, to *machine) {
 
 func (p *process) serveRead(r *read) {
 	c := p.c
-	if r.saves != nil {
-		p.serveWrite(r.saves)
+	var stall time.Duration
+	if readStalls := c.probes.readStalls; readStalls > 0 && c.chance(readStalls) {
+		stall = c.between(0, 1500*time.Millisecond)
 	}
-	var clock host.Clock = p.machine
-	if readStalls := c.clients.readStalls; readStalls > 0 && c.chance(readStalls) {
-		clock = stallingClock{p.machine, c.between(0, 1500*time.Millisecond)}
-	}
-	p.readWith(r, clock)
+	p.readStalling(r, stall)
+	p.perform(p.stepIfWanted)
 }
 
-func (p *process) readWith(r *read, clock host.Clock) {
-	c := p.c
-	request := wire.Read{Shard: r.key.shard, Mode: r.mode, Query: r.encoded().Data}
-	newestEpoch := c.audit.newestEpoch[r.key.shard]
-	reply, next := p.host.ReadPath().Read(nil, request, r.ticket, clock)
-	switch {
-	case p.dead:
-	case next == host.Reply || c.now-r.arrivedAt >= holdLimit:
-		r.reply, r.done = reply, true
+// readStalling serves a read. Unless the stall is zero, the world moves on between the worker's look at the view and
+// its read of the state, while other workers serve the node.
+func (p *process) readStalling(r *read, stall time.Duration) {
+	conn, worker := &probeConn{p: p, read: r}, p.worker
+	op := r.op()
+	if op.SavesEvent {
+		conn.attempt = r.saves.newAttempt()
+	}
+	if stall > 0 {
+		worker = p.server.NewWorker()
+	}
+	r.newestEpoch, p.stall = p.c.audit.newestEpoch[r.key.shard], stall
+	p.serveProbe(worker, conn, op)
+	p.stall = 0
+}
+
+// judgeAnswers runs after a worker has returned, so that the refusals of writes which left with an answer are known.
+func (p *process) judgeAnswers() {
+	c, answered := p.c, p.answered
+	p.answered = nil
+	for _, r := range answered {
 		if c.trace != nil {
-			c.logf("%v reads %s in mode %v: %v, role %v, epoch %d, position %d", p, r.key.name, r.mode, reply.Status, reply.Role, reply.Epoch, reply.Position)
+			c.logf("%v reads %s in mode %v: %v, role %v, epoch %d, position %d", p, r.key.name, r.mode, r.reply.Status, r.reply.Role, r.reply.Epoch, r.reply.Position)
 		}
-		if reply.Status == wire.OK {
-			c.oracle.shown(p, r, newestEpoch)
+		if p.retrying { // the read was held, and has only now looked at the state
+			r.newestEpoch = c.audit.newestEpoch[r.key.shard]
 		}
-	default:
-		if next == host.AskTicket {
-			p.later(0, func() { p.step(func() { r.ticket = p.host.TicketFor(r.key.shard) }) })
-		}
-		p.held = append(p.held, r)
-		if len(p.held) == 1 {
-			p.later(holdLimit, p.retryReads)
+		if r.answered() {
+			c.oracle.shown(p, r)
 		}
 	}
-}
-
-func (p *process) retryReads() {
-	held := p.held
-	p.held = nil
-	for _, r := range held {
-		p.readWith(r, p.machine)
-	}
-}
-
-// stallingClock lets the world move on between a reader's look at the view and its read of the state.
-type stallingClock struct {
-	*machine
-	sleep time.Duration
-}
-
-func (s stallingClock) WallMs() int64 {
-	c, wallMs := s.c, s.machine.WallMs()
-	readStalls := c.clients.readStalls
-	c.clients.readStalls = 0
-	c.stats["reads put to sleep halfway"]++
-	c.run(s.sleep)
-	c.clients.readStalls = readStalls
-	return wallMs
 }

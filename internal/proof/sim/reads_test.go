@@ -49,7 +49,7 @@ func TestReaderPausedBetweenTheCheckAndTheRead(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.isolate(s.n1)
 		r := &read{key: s.oracle.anyKey(0), arrivedAt: s.now}
-		s.n1.process.readWith(r, stallingClock{s.n1, 2 * time.Second})
+		s.n1.process.readStalling(r, 2*time.Second)
 		s.expect(s.leads(s.n2) && !r.answered(), "n1 answered on a lease that ended during the read")
 	})
 }
@@ -120,7 +120,7 @@ func TestSecondaryOfADeposedPrimaryRefuses(t *testing.T) {
 			s.partition(s.n1, m)
 			s.partition(s.n2, m)
 		}
-		s.clients.start(10 * time.Millisecond)
+		s.probes.start(10 * time.Millisecond)
 		s.readEverywhere(3 * time.Second)
 		s.expect(!s.ask(s.n2, wire.Secondary).answered(), "n2 answered")
 	})
@@ -151,7 +151,7 @@ func TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost(t *testing.T) {
 	}
 	tell(t, threeNodes, func(s *story) {
 		lost := s.intercept(1, 0, replica.Append)
-		s.clients.start(5 * time.Millisecond)
+		s.probes.start(5 * time.Millisecond)
 		s.save()
 		var stalled time.Duration
 		for end := s.now + time.Minute; s.now < end; s.run(300 * time.Millisecond) {
@@ -165,7 +165,7 @@ func TestWritesGoOnWhileOnlyAPrimarysEntriesAreLost(t *testing.T) {
 		s.expect(stalled < 5*time.Second, "writes waited for %v in a minute", stalled)
 		lost.lift()
 		// Only the next try can show that the node is well. If one has just failed, that is three times 45 s away.
-		s.clients.gap = 0
+		s.probes.gap = 0
 		s.expect(s.runUntil(140*time.Second, func() bool { return s.leads(s.n1) }), "n1 was never tried again")
 	})
 }
@@ -184,7 +184,7 @@ func TestHalfFailedPrimaryIsReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, threeNodes, func(s *story) {
 				inject(s)
-				s.clients.start(5 * time.Millisecond)
+				s.probes.start(5 * time.Millisecond)
 				s.until("a failover", func() bool { return s.leads(s.n2) || s.leads(s.n3) })
 				s.save()
 				epoch := s.audit.newestEpoch[0]

@@ -41,7 +41,7 @@ func TestDuplicateWaitsForTheFirstTry(t *testing.T) {
 		w := s.offer(s.n1)
 		w.send(s.n1)
 		s.run(200 * time.Millisecond)
-		s.expect(w.outcomes == nil && w.events[0].logged == 2, "the second try got %v before the first was committed", w.outcomes)
+		s.expect(w.outcomes == nil && s.n1.process.inHand[w.events[0]] == 2, "the second try got %v before the first was committed", w.outcomes)
 		acks.deliver()
 		s.until("a reply", func() bool { return w.outcomes != nil })
 	})
@@ -49,18 +49,18 @@ func TestDuplicateWaitsForTheFirstTry(t *testing.T) {
 
 func TestRetryAfterTheLimitIsADuplicate(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		w := s.clients.newWrite(0, 1, lateness-2*time.Second)
+		w := s.probes.newWrite(0, 1, lateness-2*time.Second)
 		s.resend(w, codec.Saved)
 		s.n1.kill()
 		s.run(11 * time.Second)
 		s.resend(w, codec.Duplicate)
-		s.resend(s.clients.newWrite(0, 1, lateness+time.Second), codec.TooLate)
+		s.resend(s.probes.newWrite(0, 1, lateness+time.Second), codec.TooLate)
 	})
 }
 
 func TestReplayIgnoresTheClock(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		w := s.clients.newWrite(0, 1, lateness-2*time.Second)
+		w := s.probes.newWrite(0, 1, lateness-2*time.Second)
 		s.resend(w, codec.Saved)
 		for _, m := range s.machines {
 			m.kill()
@@ -90,7 +90,7 @@ func TestOneClockJumps(t *testing.T) {
 	for _, jump := range []time.Duration{26 * time.Hour, 10 * time.Minute, 4 * time.Second, -10 * time.Minute} {
 		for _, restart := range []bool{false, true} {
 			tell(t, threeNodes, func(s *story) {
-				s.clients.start(10 * time.Millisecond)
+				s.probes.start(10 * time.Millisecond)
 				s.n1.jumpMs = jump.Milliseconds()
 				if restart {
 					s.restart(s.n1)
@@ -122,7 +122,7 @@ func (s *story) rewind() {
 	s.oracle.recovered[0] = true
 	p := s.primary(0).process
 	p.step(func() {
-		s.expect(p.host.Rewind(0, &attempt{write: &write{c: s.cluster}}) == host.Accepted, "the primary refused to rewind")
+		s.expect(p.host.Rewind(0, nil) == host.Accepted, "the primary refused to rewind")
 	})
 }
 
@@ -150,7 +150,7 @@ func TestNoAnswerUntilARewindIsApplied(t *testing.T) {
 // Only one clock is wrong at a time, but n1's last reading of n2 agrees with its own jump.
 func TestOldReadingVouchesForNoJump(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
-		s.clients.start(5 * time.Millisecond)
+		s.probes.start(5 * time.Millisecond)
 		s.n2.jumpMs = (26 * time.Hour).Milliseconds()
 		s.run(time.Second)
 		s.partition(s.n1, s.n2)

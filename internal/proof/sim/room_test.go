@@ -22,7 +22,7 @@ func (s *story) keepFull(machines ...*machine) {
 
 func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 	tell(t, roomySegments, func(s *story) {
-		s.clients.start(time.Millisecond)
+		s.probes.start(time.Millisecond)
 		s.run(time.Second)
 		s.keepFull(s.machines...)
 		// A disk that fills before a used reserve has been replaced is exhausted at once.
@@ -30,7 +30,7 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAtOnce(t *testing.T) {
 			writes := s.n1.view(0).Writes
 			return writes == host.DiskFull || writes == host.DiskExhausted
 		})
-		s.clients.gap = 0
+		s.probes.gap = 0
 
 		// In time, ticks alone fill the spare segment and more.
 		for range 3 {
@@ -65,7 +65,7 @@ func TestReadsAndFailoversGoOnWhenEveryDiskFillsAfterAScrub(t *testing.T) {
 		for _, m := range s.machines {
 			m.process.store.Log().Rotate()
 		}
-		w := s.clients.newWrite(0, 20, 0)
+		w := s.probes.newWrite(0, 20, 0)
 		s.resend(w, codec.Saved)
 		s.run(time.Second)
 		for _, m := range s.machines {
@@ -92,7 +92,7 @@ func TestALogThatFillsItsOwnDiskIsTrimmed(t *testing.T) {
 			m.disk.SetFree(256 << 10) // a quarter of the log's usual tail
 		}
 		// A duplicate is logged, and adds nothing to the state.
-		w := s.clients.newWrite(0, 20, 0)
+		w := s.probes.newWrite(0, 20, 0)
 		for start := s.n1.process.store.End(); s.n1.process.store.End() < start+512<<10; {
 			s.resend(w, codec.Saved, codec.Duplicate)
 		}
@@ -128,7 +128,7 @@ func TestABurstNeverJamsALog(t *testing.T) {
 	for name, small := range map[string][]int{"of the primary": {0}, "of both secondaries": {1, 2}, "of every copy": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, roomySegments, func(s *story) {
-				w := s.clients.newWrite(0, 20, 0)
+				w := s.probes.newWrite(0, 20, 0)
 				s.resend(w, codec.Saved)
 				s.run(time.Second)
 				for _, i := range small {
@@ -158,7 +158,7 @@ func TestABurstOnFullDisksDeposesNoPrimary(t *testing.T) {
 	for name, full := range map[string][]int{"of the primary and a secondary": {0, 1}, "of both secondaries": {1, 2}, "of every copy": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, roomySegments, func(s *story) {
-				w := s.clients.newWrite(0, 20, 0)
+				w := s.probes.newWrite(0, 20, 0)
 				s.resend(w, codec.Saved)
 				s.run(time.Second)
 				before := elections(s)

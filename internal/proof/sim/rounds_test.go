@@ -20,7 +20,7 @@ func (s *story) offerBetweenRounds(awaited bool) *write {
 	s.run(s.round * 5 / 4)
 	s.n2.process.emptyRound()
 	s.n3.process.emptyRound()
-	w := s.clients.newWrite(0, 1, 0)
+	w := s.probes.newWrite(0, 1, 0)
 	w.awaited = awaited
 	s.n1.process.serveWrite(w)
 	s.run(s.round / 2)
@@ -60,7 +60,7 @@ func TestDeferredEntriesDoNotWaitOnANodeThatHasHadNoRound(t *testing.T) {
 	tell(t, inRounds, func(s *story) {
 		s.n1.process.emptyRound()
 		s.run(s.round * 5 / 4)
-		w := s.clients.newWrite(0, 1, 0)
+		w := s.probes.newWrite(0, 1, 0)
 		s.n1.process.serveWrite(w)
 		s.run(s.round / 2)
 		s.expect(w.outcomes != nil, "idle secondaries waited for a round")

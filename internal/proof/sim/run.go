@@ -9,13 +9,17 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
 	catalogID = shardmap.Catalog
 	// refusalLimit is how long writes and reads may be refused.
 	refusalLimit = 10 * time.Second
+	// recoveryLimit is how soon clients must be back to normal once a cause has gone.
+	recoveryLimit = 2 * time.Second
 )
 
 // Run simulates one seed: random faults under load, recovery, and then one
@@ -52,6 +56,9 @@ func randomShape(r *rand.Rand) shape {
 	if s.nodes >= 5 && r.IntN(3) == 0 {
 		s.copies = 5
 	}
+	if r.IntN(32) == 0 {
+		s.nodes = 13 // a fleet, whose nodes hold acknowledgements for longer
+	}
 	return s
 }
 
@@ -71,39 +78,51 @@ func (c *cluster) catch(run func()) (err error) {
 }
 
 func (c *cluster) runRandomFaults() {
+	if c.oldRules != codec.RulesV1 && c.chance(0.4) { // no client of this release talks to a cluster of the first
+		c.callers.addRandom()
+	}
 	s := newInjector(c)
 	if c.chance(0.3) {
 		s.baseConditions = conditions{0.01, 0.03, 0.02, c.between(0, 2*time.Second)}
 	}
 	c.network.conditions = s.baseConditions
-	c.clients.bulky, c.clients.readStalls = pick(c.rand, 0, 0, 0, 0, 0, 0, 0, 0.15), pick(c.rand, 0, 0, 0.01)
-	c.clients.start(pick(c.rand, 10*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond))
+	c.probes.bulky, c.probes.readStalls = pick(c.rand, 0, 0, 0, 0, 0, 0, 0, 0.15), pick(c.rand, 0, 0, 0.01)
+	c.probes.start(pick(c.rand, 10*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond))
+	c.callers.start(pick(c.rand, 30*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond))
 	c.after(c.between(0, time.Second), s.injectAtRandom)
 	c.run(c.between(3*time.Second, 10*time.Second))
 
-	s.baseConditions, c.network.conditions, c.clients.bulky, c.clients.readStalls = conditions{}, conditions{}, 0, 0
+	s.baseConditions, c.network.conditions, c.probes.bulky, c.probes.readStalls = conditions{}, conditions{}, 0, 0
 	s.end()
 	if s.manyDiskLosses {
 		c.playOperator()
 	}
 	c.expectService()
+	servedAt := c.now
 	c.expectSettled()
 	// A dead clone's late frame makes its original suspect, so the faults aren't over until the last has arrived.
 	if c.now < c.network.lateUntil {
 		c.run(c.network.lateUntil - c.now)
 		c.expectSettled()
 	}
+	c.callers.expectNormal(max(servedAt, c.network.lateUntil) + recoveryLimit)
 }
 
 // runLastingFault checks that one failure, of any kind, refuses no write for long.
 func (c *cluster) runLastingFault() {
 	s := &injector{cluster: c, over: true}
 	m := c.node(c.planner.latest.Shards[0].Want[pick(c.rand, 0, 0, 1)])
-	c.clients.start(100 * time.Millisecond)
+	c.probes.start(100 * time.Millisecond)
+	if c.callers.start(50 * time.Millisecond); len(c.callers.all) > 0 {
+		c.run(c.between(0, 300*time.Millisecond))
+	}
 	c.logf("a lasting fault strikes %v", m)
-	pick(c.rand, s.kill, s.powerCut, s.pause, s.isolate, s.cutLink, s.stallStream, s.stallDisk, s.fillDisk, s.jumpClock, s.leave)(m)
+	pick(c.rand, s.kill, s.powerCut, s.pause, s.isolate, s.cutLink, s.stallStream, s.stallDisk, s.fillDisk, s.jumpClock, s.leave, s.killCaller)(m)
+	struckAt := c.now
 	c.run(c.between(0, time.Second))
+	c.callers.gap = 0
 	c.expectService()
+	c.callers.expectPendingSaved(struckAt + refusalLimit)
 }
 
 // expectService waits for every shard to take a write and to answer for all its keys.
@@ -111,11 +130,11 @@ func (c *cluster) expectService() {
 	deadline := c.now + refusalLimit
 	for shard := range shardID(c.shards) {
 		// Whatever any copy has shown is committed, and so comes before the next write.
-		keys, seen := c.oracle.keys[shard], []uint64{}
+		keys, seen := slices.Concat(c.oracle.keys[shard], c.oracle.devices[shard]), []uint64{}
 		for _, k := range keys {
 			seen = append(seen, k.seenEvents())
 		}
-		w := c.clients.newWrite(shard, 1, 0)
+		w := c.probes.newWrite(shard, 1, 0)
 		w.keepTrying(int(refusalLimit / writeTimeout))
 		if !c.runUntil(deadline-c.now, func() bool { return w.outcomes != nil }) {
 			c.fail("progress", "%v took no write for %v", shard, refusalLimit)
@@ -143,7 +162,7 @@ func (c *cluster) primary(id shardID) *machine {
 func (c *cluster) readOnce(m *machine, k *key, mode wire.Mode) *read {
 	r := &read{key: k, mode: mode}
 	r.send(c, m)
-	c.runUntil(2*holdLimit, func() bool { return r.done })
+	c.runUntil(2*flow.MaxHold, func() bool { return r.done })
 	return r
 }
 
@@ -165,7 +184,7 @@ func (c *cluster) readUntil(deadline time.Duration, k *key, mode wire.Mode, m *m
 // expectSettled stops the clients, and waits until every copy is where it is wanted,
 // trusted, level with its primary, equal to it and answering.
 func (c *cluster) expectSettled() {
-	c.clients.gap = 0
+	c.probes.gap, c.callers.gap = 0, 0
 	if !c.await(2*refusalLimit, c.atRest) {
 		c.fail("progress", "the cluster did not come to rest in %v", 2*refusalLimit)
 	}

@@ -34,7 +34,7 @@ func (s *story) epochs() (sum int) {
 
 // warmUp lets nodes measure their round trips, under load.
 func (s *story) warmUp() {
-	s.clients.start(10 * time.Millisecond)
+	s.probes.start(10 * time.Millisecond)
 	s.run(2 * time.Second)
 }
 

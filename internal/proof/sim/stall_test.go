@@ -17,7 +17,7 @@ func TestAPassingStallShedsNothing(t *testing.T) {
 		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) {
 			t.Parallel()
 			tellOnce(t, crowded.with(func(s *shape) { s.applyPerByte = usual }), func(s *story) {
-				w := newCrowd(s.cluster, clients, payloadBytes)
+				w := s.newWriters(clients, payloadBytes)
 				w.start(perSecond)
 				s.run(time.Second / 2)
 				s.applyPerByte = stalled
@@ -26,8 +26,8 @@ func TestAPassingStallShedsNothing(t *testing.T) {
 				s.run(time.Second)
 				w.perSecond = 0
 				s.run(promised)
-				s.expect(s.stats["writes refused as too many"] > 0, "the stall caused no refusal")
-				s.expect(w.saved == w.sent, "%d of %d events were saved, and %d shed", w.saved, w.sent, w.shed)
+				s.expect(s.stats["refused: write_backlog"] > 0, "the stall caused no refusal")
+				s.expect(w.served == w.sent, "%d of %d events were saved, and %d shed", w.served, w.sent, w.shed)
 			})
 		})
 	}

@@ -46,17 +46,20 @@ func tellOnce(t *testing.T, shape shape, script func(s *story)) {
 	tellTimes(t, shape, 1, script)
 }
 
+func trace() io.Writer {
+	if *traceFlag {
+		return os.Stdout
+	}
+	return nil
+}
+
 func tellTimes(t *testing.T, shape shape, count uint64, script func(s *story)) {
 	t.Helper()
-	var trace io.Writer
-	if *traceFlag {
-		trace = os.Stdout
-	}
 	if testing.Short() {
 		count = 1
 	}
 	for seed := *firstStory; seed < *firstStory+count; seed++ {
-		s := &story{cluster: newCluster(newSource(seed), shape, trace)}
+		s := &story{cluster: newCluster(newSource(seed), shape, trace())}
 		s.n1, s.n2, s.n3, s.network.filter = s.node(1), s.node(2), s.node(3), s.filter
 		err := s.catch(func() {
 			s.expectSettled()
@@ -66,6 +69,7 @@ func tellTimes(t *testing.T, shape shape, count uint64, script func(s *story)) {
 			s.heal()
 			s.expectService()
 			s.expectSettled()
+			s.callers.expectIdle(s.now + recoveryLimit)
 		})
 		if err != nil {
 			t.Fatalf("%v\n%s\tgo test ./internal/proof/sim -run '^%s$' -first-story %d -story-seeds 1 -steps -v", err, s.describe(), t.Name(), seed)
@@ -134,7 +138,7 @@ func (s *story) restart(m *machine) {
 
 // offer sends one new event to one node, once.
 func (s *story) offer(m *machine) *write {
-	w := s.clients.newWrite(0, 1, 0)
+	w := s.probes.newWrite(0, 1, 0)
 	w.send(m)
 	s.run(30 * time.Millisecond)
 	return w
@@ -142,7 +146,7 @@ func (s *story) offer(m *machine) *write {
 
 // save has a new event acknowledged.
 func (s *story) save() *write {
-	w := s.clients.newWrite(0, 1, 0)
+	w := s.probes.newWrite(0, 1, 0)
 	s.resend(w, codec.Saved, codec.Duplicate)
 	return w
 }
@@ -164,7 +168,7 @@ func (s *story) resend(w *write, want ...codec.Outcome) {
 func (s *story) ask(m *machine, mode wire.Mode) *read {
 	r := &read{key: s.oracle.keyWithRoom(0, 0), mode: mode, arrivedAt: s.now}
 	if m.process != nil {
-		m.process.readWith(r, m)
+		m.process.readStalling(r, 0)
 	}
 	return r
 }
@@ -188,7 +192,7 @@ func (s *story) readEverywhere(span time.Duration) map[wire.Role]int {
 
 // expectWait checks that the shard takes no write and answers no read but a secondary's.
 func (s *story) expectWait() {
-	w := s.clients.newWrite(0, 1, 0)
+	w := s.probes.newWrite(0, 1, 0)
 	w.keepTrying(10)
 	roles := s.readEverywhere(3 * time.Second)
 	s.expect(w.outcomes == nil && roles[wire.RolePrimary]+roles[wire.RoleQuorum] == 0, "the shard served: %v, %v", w.outcomes, roles)

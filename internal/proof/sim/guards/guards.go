@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // guard is one edit that makes the code unsafe, and the package whose tests must notice.
 type guard struct {
 	name          string
@@ -10,7 +12,9 @@ type guard struct {
 
 const simulator = "proof/sim"
 
-var guards = []guard{
+var guards = slices.Concat(replicationGuards, requestPathGuards)
+
+var replicationGuards = []guard{
 	// Commit and fence.
 	{"a secondary fsyncs before it acknowledges", simulator, "replica/follow.go",
 		"c.learnCommit(m.Commit)\n\tc.sendDurable(", "c.learnCommit(m.Commit)\n\tc.send("},
@@ -85,7 +89,7 @@ var guards = []guard{
 	{"an update is pending until its own entry is applied", "host", "host/pendinginbox.go",
 		"return s.number == entry })", "return !s.finished })"},
 	{"a check's event is counted on though it wasn't taken", simulator, "host/pending.go",
-		"own, now+keptFor(v))", "own, now)"},
+		"p.arrive(own), now+keptFor(v))", "p.arrive(own), now)"},
 	{"a check's event is counted on though its write failed", simulator, "host/pending.go",
 		"case u.counted:", "case false:"},
 	{"a check's event is counted on though a new schema overtook it", "host", "host/pending.go",

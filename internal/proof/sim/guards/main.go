@@ -86,7 +86,14 @@ func (g guard) try(prefix string, seeds int) error {
 	}
 	defer func() { _ = os.Remove(binary) }()
 	// The exit status says no more than the output.
-	out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=5m", "-test.skip=^TestSeed", fmt.Sprint("-test.failfast=", *quick)).CombinedOutput()
+	runScripts := func(short bool) []byte {
+		out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=5m", "-test.skip=^TestSeed", fmt.Sprint("-test.failfast=", *quick), fmt.Sprint("-test.short=", short)).CombinedOutput()
+		return out
+	}
+	out := runScripts(*quick) // most guards fall to the short scripts, which take a few seconds
+	if *quick && !failedTest.Match(out) {
+		out = runScripts(false)
+	}
 	var tests []string
 	for _, match := range failedTest.FindAllSubmatch(out, -1) {
 		tests = append(tests, "`"+string(match[1])+"`")

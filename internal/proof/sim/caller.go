@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// The least times between two requests for the map, as in package transport.
+const awaitedRefreshGap, suggestedRefreshGap = 25 * time.Millisecond, 500 * time.Millisecond
+
+// caller is a process with a real Go client. It does what package transport does.
+type caller struct {
+	c *cluster
+	// id names it in the network's links, above all nodes.
+	id     nodeID
+	config client.Config
+	core   *client.Client
+	view   *client.View
+	// bornAt is in true time, and its clock then read one second.
+	bornAt time.Duration
+	rate   float64
+
+	dead, paused bool
+	backlog      []func() // the inputs that came during a pause
+	// tickAt is when its timer fires, by its own clock, or flow.Never.
+	tickAt flow.Instant
+
+	wanted      client.Refresh
+	refreshing  bool
+	refreshedAt time.Duration
+
+	// troubles counts the faults that now keep it from some node, and troubledUntil is when the last one ended.
+	troubles      int
+	troubledUntil time.Duration
+
+	// operations counts the reads and writes that its calls need if nothing fails.
+	operations            int
+	packets, dials, ticks int
+}
+
+func (l *caller) String() string { return fmt.Sprintf("c%d", l.id) }
+
+func (l *caller) mono() flow.Instant {
+	return time.Second + time.Duration(float64(l.c.now-l.bornAt)*l.rate)
+}
+
+func (l *caller) options(timeout time.Duration) client.Options {
+	return client.Options{Began: l.mono(), Wall: time.UnixMilli(l.c.trueMs()), Timeout: timeout, Expires: timeout > 0}
+}
+
+// start makes a call. A paused caller makes it once it has resumed, though its timeout is running already.
+func (l *caller) start(call client.Call, operations int) {
+	l.operations += operations
+	l.step(func() { l.core.Start(call, nil) })
+}
+
+// step gives the client some input, and does what it asks.
+func (l *caller) step(input func()) {
+	if l.paused {
+		l.backlog = append(l.backlog, input)
+	}
+	if l.dead || l.paused {
+		return
+	}
+	l.core.Advance(l.mono())
+	input()
+	out := l.core.Flush()
+	for _, conn := range out.Dial {
+		l.dial(conn)
+	}
+	for _, conn := range out.Close {
+		conn.Shell.(*connection).close()
+	}
+	for _, conn := range out.Send {
+		if frames := l.core.TakeFrames(conn, nil); len(frames) > 0 {
+			conn.Shell.(*connection).write(frames)
+		}
+	}
+	l.wanted = client.Refresh{
+		Awaited: l.wanted.Awaited || out.Refresh.Awaited, Suggested: l.wanted.Suggested || out.Refresh.Suggested,
+		Announced: max(l.wanted.Announced, out.Refresh.Announced),
+	}
+	l.refreshIfWanted()
+	l.scheduleTick(out.TickAt)
+	out.Finished.Finish()
+}
+
+func (l *caller) scheduleTick(at flow.Instant) {
+	if at >= l.tickAt {
+		return
+	}
+	l.tickAt = at
+	l.c.after(max(time.Duration(float64(at-l.mono())/l.rate), 0)+50*time.Microsecond, func() {
+		if l.tickAt == at {
+			l.step(func() {
+				l.tickAt = flow.Never
+				l.ticks++
+				l.core.Tick()
+			})
+		}
+	})
+}
+
+// refreshIfWanted fetches the map of a random node, which may be old or unreachable.
+func (l *caller) refreshIfWanted() {
+	c, gap := l.c, suggestedRefreshGap
+	if l.refreshing || !l.wanted.Awaited && !l.wanted.Suggested && l.wanted.Announced <= l.view.Version {
+		return
+	}
+	if l.wanted.Awaited {
+		gap = awaitedRefreshGap
+	}
+	end := func() {
+		for _, i := range c.rand.Perm(c.nodes)[:3] {
+			if m := c.machines[i]; m.process != nil && !m.process.paused && c.network.cuts[link{l.id, m.id}] == 0 {
+				if m.shards.Version > l.view.Version {
+					l.view = &client.View{Map: m.shards, Codec: c.codec}
+				}
+				break
+			}
+		}
+		l.refreshing = false
+		l.core.SetView(l.view)
+		l.core.EndRefresh()
+	}
+	begin := func() {
+		l.wanted.Awaited, l.wanted.Suggested, l.refreshedAt = false, false, c.now
+		l.core.BeginRefresh()
+		c.after(c.about(4*c.latency), func() { l.step(end) })
+	}
+	l.refreshing = true
+	c.after(l.refreshedAt+gap-c.now, func() { l.step(begin) })
+}
+
+func (l *caller) kill() {
+	l.c.logf("%v is killed", l)
+	l.dead = true
+	l.troubles++
+}
+
+func (l *caller) pause() {
+	l.c.logf("%v is paused", l)
+	l.paused = true
+	l.troubles++
+}
+
+// resume may fire the timer before the client has read the replies that are waiting.
+func (l *caller) resume() {
+	l.c.logf("%v resumes", l)
+	backlog := l.backlog
+	l.paused, l.backlog = false, nil
+	l.endTrouble()
+	if l.c.chance(0.5) {
+		l.step(l.core.Tick)
+	}
+	for _, input := range backlog {
+		l.step(input)
+	}
+}
+
+func (l *caller) endTrouble() {
+	l.troubles--
+	l.troubledUntil = l.c.now
+}
+
+// receiver is a function as a client.Receiver.
+type receiver[T any] func(T, *api.Error)
+
+func (r receiver[T]) Receive(result T, err *api.Error) { r(result, err) }

@@ -1,0 +1,361 @@
+package sim
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// These scripts take real clients through failures. The oracle also judges each of their calls (call.go).
+
+var (
+	savingAfter = checkOptions{save: api.SaveAfter}
+	// datacentre is fast enough for a timeout of 10 ms.
+	datacentre = withRounds.with(func(s *shape) { s.latency, s.syncTime = 100*time.Microsecond, 300*time.Microsecond })
+)
+
+// newClient returns a client that has both of its connections to the primary.
+func (s *story) newClient() *caller {
+	l := s.callers.add(client.Config{})
+	s.awaitResults(l.record(looseTimeout, s.pay()))
+	s.awaitResults(l.check(looseTimeout, savingAfter, s.pay()))
+	return l
+}
+
+func (s *story) pay() *payment { return s.callers.newPayment(0, 0, false) }
+
+func (s *story) awaitEnd(k *call) *call {
+	s.until(fmt.Sprint("the end of ", k), k.ended)
+	return k
+}
+
+func (s *story) awaitResults(k *call) *call {
+	s.until(fmt.Sprint("the result of ", k), func() bool { return !k.unfinished() })
+	return k
+}
+
+func (s *story) expectSaved(calls ...*call) {
+	for _, k := range calls {
+		result := s.awaitResults(k).results[0]
+		s.expect(result.Status == api.Saved, "the event of %v is %v: %v", k, result.Status, result.Err)
+	}
+}
+
+// pendingChecks has a client make checks one after another, each of which must be answered as pending.
+func (s *story) pendingChecks(l *caller, count int) (calls []*call) {
+	for range count {
+		k := s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
+		s.expect(k.pending, "%v was not pending: %v", k, k.err)
+		calls = append(calls, k)
+	}
+	return calls
+}
+
+func (k *call) counted() int { return bits.OnesCount64(k.answers[0].shown) }
+
+var primaryFailures = map[string]func(*story){
+	"killed":        func(s *story) { s.n1.kill() },
+	"frozen":        func(s *story) { s.n1.process.pause() },
+	"without power": func(s *story) { s.n1.cutPower() },
+	"cut off": func(s *story) {
+		s.isolate(s.n1)
+		s.callers.cut(s.callers.linksWith(s.n1)...)
+	},
+}
+
+// Only the primary knows of the first ten attempts. The burst goes on until its successor no longer says that it may miss any.
+func TestABurstStopsAtItsLimitThoughThePrimaryFails(t *testing.T) {
+	for name, fail := range primaryFailures {
+		t.Run(name, func(t *testing.T) {
+			tell(t, datacentre, func(s *story) {
+				clients := []*caller{s.newClient(), s.newClient(), s.newClient()}
+				s.oracle.keyWithRoom(0, eventsPerKey)
+				s.intercept(1, 0, replica.Append)
+				var calls []*call
+				for i := range 10 {
+					calls = append(calls, s.pendingChecks(clients[i%len(clients)], 1)...)
+				}
+				fail(s)
+				for i := range 40 {
+					calls = append(calls, clients[i%len(clients)].check(100*time.Millisecond, savingAfter, s.pay()))
+					s.run(120 * time.Millisecond)
+				}
+				s.expectSaved(calls...)
+				approved, flagged := 0, 0
+				for _, k := range calls {
+					s.expect(k.err == nil, "%v failed: %v", k, k.err)
+					if k.answers[0].served.MayMissConcurrent {
+						flagged++
+					} else if k.counted() <= 10 {
+						approved++
+					}
+				}
+				last := calls[len(calls)-1]
+				s.expect(approved == 10 && flagged > 0, "%d attempts were approved without a flag, and %d were flagged", approved, flagged)
+				s.expect(last.counted() == 50 && !last.answers[0].served.MayMissConcurrent, "the last attempt got %+v", last.answers[0])
+			})
+		})
+	}
+}
+
+func TestAStandInIsHandedTheClientsPendingEvents(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.intercept(1, 0, replica.Append)
+		before := s.pendingChecks(l, 5)[4]
+		s.n1.kill()
+		after := s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
+		s.expect(after.answers[0].served.Role == api.RoleQuorum, "no secondary stood in: %+v, %v", after.answers[0].served, after.err)
+		s.expect(after.counted() == before.counted()+1, "a check counted %d events, and the next %d", before.counted(), after.counted())
+	})
+}
+
+// Neither secondary can answer, so each check goes from one to the other.
+func TestStandInsAreHandedEachEventOnce(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.intercept(1, 0, replica.Append)
+		s.pendingChecks(l, 200)
+		s.n1.kill()
+		s.partition(s.n2, s.n3)
+		before := l.core.Stats().Requests
+		for range 20 {
+			l.check(looseTimeout, savingAfter, s.pay())
+			s.run(50 * time.Millisecond)
+		}
+		requests := l.core.Stats().Requests - before
+		s.expect(requests < 2000, "an outage of a second took %d requests", requests)
+	})
+}
+
+// Only the primary knows the attempts that race, so a check that can wait for it does.
+func TestACheckThatSavesAfterWaitsForASlowPrimary(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.n1.process.pause()
+		s.after(350*time.Millisecond, s.n1.process.resume)
+		k := s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
+		s.expect(k.answers[0].served.Role == api.RolePrimary, "it was served by %+v: %v", k.answers[0].served, k.err)
+	})
+}
+
+func TestChecksWithATightTimeoutOutliveTheirPrimary(t *testing.T) {
+	for name, fail := range primaryFailures {
+		t.Run(name, func(t *testing.T) {
+			tell(t, datacentre, func(s *story) {
+				l := s.newClient()
+				var calls []*call
+				s.after(100*time.Millisecond, func() { fail(s) })
+				for range 550 {
+					calls = append(calls, l.check(10*time.Millisecond, savingAfter, s.pay()))
+					s.run(2 * time.Millisecond)
+				}
+				s.expectSaved(calls...)
+				failed := slices.DeleteFunc(calls, func(k *call) bool { return k.err == nil })
+				s.expect(len(failed) < 5, "%d of a second's 500 checks failed: %v", len(failed), failed)
+			})
+		})
+	}
+}
+
+// The primary can't commit, and is frozen just as the secondaries return.
+func TestPendingEventsCountOrAreGivenUpAloud(t *testing.T) {
+	for _, outage := range []time.Duration{client.SaveAfterTimeout - 10*time.Second, client.SaveAfterTimeout + 5*time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			tell(t, datacentre, func(s *story) {
+				l := s.newClient()
+				s.n2.kill()
+				s.n3.kill()
+				calls := s.pendingChecks(l, 11)
+				s.run(outage)
+				s.n1.process.pause()
+				s.n2.start()
+				s.n3.start()
+				if outage < client.SaveAfterTimeout {
+					s.expectSaved(calls...)
+					return
+				}
+				for _, k := range calls {
+					s.expect(!k.unfinished() && k.payments[0].giveUps == 1, "%v has the results %v, and was given up %d times", k, k.results, k.payments[0].giveUps)
+				}
+			})
+		})
+	}
+}
+
+func TestAnEventThatWasSentOnceIsNoDuplicate(t *testing.T) {
+	calls := map[string]func(*story, *caller) *call{
+		"record":     func(s *story, l *caller) *call { return l.record(time.Minute, s.pay()) },
+		"save first": func(s *story, l *caller) *call { return l.check(time.Minute, checkOptions{}, s.pay()) },
+		"save after": func(s *story, l *caller) *call { return l.check(time.Minute, savingAfter, s.pay()) },
+	}
+	for name, start := range calls {
+		for _, failure := range []string{"killed", "without power"} {
+			t.Run(name+", "+failure, func(t *testing.T) {
+				tell(t, datacentre, func(s *story) {
+					l := s.newClient()
+					s.callers.cut(link{1, l.id})
+					k := start(s, l)
+					s.until("the commit", k.payments[0].logged)
+					primaryFailures[failure](s)
+					l.pause()
+					s.probes.start(100 * time.Millisecond)
+					s.run(12 * time.Second)
+					l.resume()
+					s.expectSaved(k)
+				})
+			})
+		}
+	}
+}
+
+// The first attempt waits in a frozen connection, and arrives after a later one has saved the event.
+func TestALateDuplicateIsNotTakenForTheResult(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.n1.process.pause()
+		k := l.check(time.Minute, savingAfter, s.pay())
+		s.callers.cut(link{2, l.id}, link{3, l.id})
+		s.run(time.Second)
+		s.n1.process.resume()
+		s.expectSaved(k)
+	})
+}
+
+func TestACheckForThePrimaryAloneIsNotAnsweredThroughAHandover(t *testing.T) {
+	tell(t, datacentre.with(func(s *shape) { s.syncTime = 3 * time.Millisecond }), func(s *story) {
+		l := s.newClient()
+		for _, want := range [][]nodeID{{2, 3, 1}, {3, 1, 2}, {1, 2, 3}} {
+			s.planner.want(0, want...)
+			for !s.leads(s.node(want[0])) {
+				l.check(looseTimeout, checkOptions{read: api.ReadPrimaryOnly}, s.pay())
+				s.run(time.Millisecond)
+			}
+		}
+	})
+}
+
+// The new primary logs writes at once, and holds reads until it has replayed. It would then find the event applied.
+func TestAnEventDoesNotOvertakeTheQuestionThatExcludesIt(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.n2.process.applyStalled = true
+		s.keepFromStanding(s.n3)
+		s.n1.kill()
+		s.untilLeads(s.n2)
+		s.awaitEnd(l.record(50*time.Millisecond, s.pay())) // by which the client finds the primary
+		k := l.check(looseTimeout, checkOptions{save: api.SaveAfter, excludes: true}, s.pay())
+		s.run(100 * time.Millisecond)
+		s.n2.process.applyStalled = false
+		s.expectSaved(k)
+		s.expect(k.err == nil && k.answers[1].complete, "the question that excludes the event got %+v: %v", k.answers[1], k.err)
+	})
+}
+
+func TestAQuestionThatExcludesItsEventCountsEarlierOnesWhenAskedAgain(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.intercept(1, 0, replica.Append)
+		earlier := s.pendingChecks(s.callers.add(client.Config{}), 3)[2]
+		reconnect := s.callers.cut(link{1, l.id})
+		k := l.check(looseTimeout, checkOptions{save: api.SaveAfter, excludes: true, omitsIncluding: true}, s.pay())
+		first := l.check(looseTimeout, checkOptions{excludes: true, omitsIncluding: true}, s.pay())
+		s.run(20 * time.Millisecond)
+		reconnect()
+		for _, conn := range slices.Clone(s.n1.process.connections) {
+			if conn.caller == l {
+				conn.reset()
+				conn.disconnect("connection reset", false)
+			}
+		}
+		s.run(20 * time.Millisecond)
+		s.rules = nil
+		s.expectSaved(k, first)
+		s.expect(k.counted() == earlier.counted() && first.counted() == earlier.counted()+1, "after %d events, the checks counted %d and %d", earlier.counted(), k.counted(), first.counted())
+	})
+}
+
+// The dial for writes fails, while the connection for reads is idle and stays open.
+func TestAClientReturnsToANodeThatItHasAnIdleConnectionTo(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.callers.add(client.Config{Gather: -1})
+		s.awaitEnd(l.ask(looseTimeout, api.Check{}, s.oracle.anyKey(0)))
+		reconnect := s.callers.cut(s.callers.linksWith(s.n1)...)
+		var payments []*payment
+		for range 200 { // too many to share the connection for reads
+			payments = append(payments, s.pay())
+		}
+		k := l.record(time.Minute, payments...)
+		s.run(1500 * time.Millisecond)
+		reconnect()
+		s.expect(s.runUntil(recoveryLimit, k.ended) && k.err == nil, "the client still avoids n1: %v", k.err)
+	})
+}
+
+func TestAnIdleClientForgetsThatANodeWasGone(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.n1.kill()
+		s.awaitEnd(l.ask(looseTimeout, api.Check{}, s.oracle.anyKey(0)))
+		s.run(5 * time.Second)
+		s.n1.start()
+		s.expectSettled()
+		s.run(recoveryLimit)
+		k := s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
+		s.expect(k.pending && k.answers[0].served.Role == api.RolePrimary, "it was served by %+v: %v", k.answers[0].served, k.err)
+	})
+}
+
+// A shard logs the writes that come before its schema, and applies none of them.
+func TestChecksThatComeBeforeTheSchemaSeeEachOther(t *testing.T) {
+	for seed := range *stories {
+		s := &story{cluster: newCluster(newSource(seed), withRounds, trace())}
+		err := s.catch(func() {
+			l := s.callers.add(client.Config{})
+			s.network.filter = s.filter
+			acks := s.intercept(0, 0, replica.Ack)
+			s.until("an election", func() bool { return slices.ContainsFunc(s.machines, s.leads) })
+			s.after(150*time.Millisecond, acks.lift)
+			for i := range eventsPerKey {
+				l.check(looseTimeout, checkOptions{save: api.SaveAfter, excludes: i%2 == 0}, s.pay())
+				s.run(time.Duration(i) * 400 * time.Microsecond)
+			}
+			s.expectSaved(s.callers.calls...)
+			s.expect(s.stats["events: unavailable"] > 0, "no write came before the schema")
+		})
+		if err != nil {
+			t.Fatal(seed, err)
+		}
+	}
+}
+
+func TestANodeThatHoldsAReadIsSeldomPinged(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.n1.kill()
+		s.partition(s.n2, s.n3)
+		k := l.ask(looseTimeout, api.Check{}, s.oracle.anyKey(0))
+		s.run(10 * time.Millisecond)
+		before := l.packets
+		s.run(200 * time.Millisecond)
+		s.expect(!k.ended() && l.packets-before <= 12, "a held read took %d packets in 200 ms: %v", l.packets-before, k.err)
+	})
+}
+
+func TestACallEndsAtItsTimeout(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		for _, m := range s.machines {
+			m.process.pause()
+		}
+		for _, k := range []*call{l.record(50*time.Millisecond, s.pay()), l.check(20*time.Millisecond, checkOptions{}, s.pay())} {
+			s.expect(s.awaitEnd(k).err != nil, "%v succeeded", k)
+		}
+	})
+}

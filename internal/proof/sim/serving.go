@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const (
+	memoryBudget = 64 << 20
+	// refusalsPerAnswer is how many reads a node refuses in the time that it takes to answer one.
+	refusalsPerAnswer = 20
+)
+
+// serving is a process's shell around package serve. It has one event loop for requests, and applies entries on another.
+type serving struct {
+	server *serve.Server
+	worker *serve.Worker
+
+	// connections are the clients' open ones, and ready are those with requests that the loop has yet to read.
+	connections, ready []*connection
+	turnDue            bool
+	// polledAt is when the last turn began, by the node's clock, and busyUntil when it ends, in true time.
+	polledAt, busyUntil time.Duration
+	// spent is the time that the present turn has taken so far. It is counted only while inTurn is set.
+	spent  time.Duration
+	inTurn bool
+	// packets have come or gone since the applier last began a batch, which they delay.
+	packets int
+
+	// wakeAt is when the worker is next run, by the node's clock, or flow.Never.
+	wakeAt time.Duration
+	// stall is how long the next read is put to sleep halfway.
+	stall time.Duration
+
+	// answered and applied wait to be judged. retrying says that those reads were held.
+	answered []*read
+	retrying bool
+	applied  []appliedEntry
+}
+
+type appliedEntry struct{ data, outcomes []byte }
+
+func (p *process) startServing() {
+	p.server = serve.New(serve.Config{
+		Self: p.id, Map: p.shards, ReadPath: p.host.ReadPath(), Clock: loopClock{p}, MemoryBudget: memoryBudget, Metrics: loopCosts{p},
+		Defer:      func(r serve.DeferredRead) { p.later(time.Millisecond, func() { p.server.AnswerDeferred(r) }) },
+		NeverQuiet: p.c.round > 0 && !p.c.crowded,
+	})
+	p.worker, p.wakeAt = p.server.NewWorker(), flow.Never
+	p.endHotPeriod()
+}
+
+func (p *process) endHotPeriod() {
+	p.server.EndHotPeriod(time.Unix(0, 0).Add(p.Mono()))
+	p.later(time.Second, p.endHotPeriod)
+}
+
+func (p *process) newSession(conn serve.Conn) *serve.Session {
+	return p.server.NewSession(conn, func() wire.Rights { return wire.RightRead | wire.RightWrite }, func([]byte) {})
+}
+
+func (p *process) receiveRequest(worker *serve.Worker, session *serve.Session, message []byte, notBefore flow.Instant) {
+	if err := worker.Receive(session, message, notBefore); err != nil {
+		p.c.fail("crash", "%v can't decode a request: %v", p, err)
+	}
+}
+
+// requestsArrived has the loop read a connection, as soon as its present turn has ended.
+func (p *process) requestsArrived(k *connection) {
+	if !k.listed {
+		k.listed, k.notBefore = true, p.polledAt
+		p.ready = append(p.ready, k)
+	}
+	p.scheduleTurn()
+}
+
+func (p *process) scheduleTurn() {
+	if !p.turnDue {
+		p.turnDue = true
+		p.later(p.busyUntil-p.c.now, p.turn)
+	}
+}
+
+// turn serves a share of what each connection has sent.
+func (p *process) turn() {
+	p.turnDue, p.inTurn, p.polledAt = false, true, p.Mono()
+	p.worker.Busy = p.tasks.Backlog(p.Mono()).Behind()
+	p.worker.Begin(p.Mono())
+	share := flow.TurnShare(max(len(p.ready), 1))
+	p.ready = slices.DeleteFunc(p.ready, func(k *connection) bool {
+		for read := 0; read < share && len(k.requests) > 0; k.requests = k.requests[1:] {
+			p.receiveRequest(p.worker, k.session, k.requests[0], k.notBefore)
+			read += len(k.requests[0])
+		}
+		k.listed = len(k.requests) > 0
+		return !k.listed
+	})
+	p.worker.End()
+	p.busyUntil = p.c.now + p.spent
+	p.inTurn, p.spent = false, 0
+	if len(p.ready) > 0 {
+		p.scheduleTurn()
+	}
+	p.stepIfWanted()
+	p.scheduleWake()
+}
+
+func (p *process) stepIfWanted() {
+	if p.server.WantsStep() {
+		p.step(func() {})
+	}
+}
+
+// runDue retries the held reads, and sends the acknowledgements that are due.
+func (p *process) runDue() {
+	p.worker.RunDue(p.Mono(), !p.tasks.Backlog(p.Mono()).Awaited)
+	p.retrying = true
+	p.judgeAnswers()
+	p.retrying = false
+	p.scheduleWake()
+}
+
+// scheduleWake runs the worker, and if need be the host, no sooner than the server asks for. So a wake-up that the
+// server forgets to ask for shows as a late reply.
+func (p *process) scheduleWake() {
+	at := p.server.Due()
+	if p.server.WantsStep() {
+		at = 0
+	}
+	if at >= p.wakeAt {
+		return
+	}
+	p.wakeAt = at
+	p.later(max(time.Duration(float64(at-p.Mono())/p.rate), 0)+time.Microsecond, func() {
+		if p.wakeAt == at {
+			p.wakeAt = flow.Never
+			p.stepIfWanted()
+			p.runDue()
+		}
+	})
+}
+
+// entryApplied takes the outcomes of an entry that this node has proposed.
+func (p *process) entryApplied(token any, at replica.Position, outcomes []byte) {
+	proposal := token.(*serve.Proposal)
+	p.applied = append(p.applied, appliedEntry{proposal.Data, bytes.Clone(outcomes)})
+	p.worker.Applied(proposal, at, outcomes)
+}
+
+// judgeApplied runs before any of those outcomes can have left the node.
+func (p *process) judgeApplied() {
+	for _, entry := range p.applied {
+		outcomes := entry.outcomes
+		for e := range p.c.oracle.eventsIn(entry.data) {
+			if e != nil {
+				p.c.oracle.decided(e, codec.Outcome(outcomes[0]))
+			}
+			outcomes = outcomes[1:]
+		}
+	}
+	p.applied = p.applied[:0]
+}
+
+// loopClock is the node's clock as a worker sees it. It runs on during a turn.
+type loopClock struct{ p *process }
+
+func (k loopClock) Mono() time.Duration { return k.p.Mono() + k.p.spent }
+
+// WallMs is read between a reader's look at the view and its read of the state, so this is where a read stalls.
+func (k loopClock) WallMs() int64 {
+	c, wallMs := k.p.c, k.p.WallMs()
+	if stall := k.p.stall; stall > 0 {
+		readStalls := c.probes.readStalls
+		k.p.stall, c.probes.readStalls = 0, 0
+		c.stats["reads put to sleep halfway"]++
+		c.run(stall)
+		c.probes.readStalls = readStalls
+	}
+	return wallMs
+}
+
+// loopCosts implements serve.Metrics, and charges the present turn for its work.
+type loopCosts struct{ p *process }
+
+func (m loopCosts) spend(cost time.Duration) {
+	if m.p.inTurn {
+		m.p.spent += cost
+	}
+}
+
+func (m loopCosts) Refused(cause string, count int) {
+	m.p.c.stats["refused: "+cause] += count
+	m.spend(m.p.c.perAnswer / refusalsPerAnswer)
+}
+
+func (m loopCosts) Answered(shardID)                          { m.spend(m.p.c.perAnswer) }
+func (m loopCosts) AskedQuorum()                              {}
+func (loopCosts) Acknowledged(shardID, []byte, time.Duration) {}
+
+// messages yields those of whole frames, without their prefixes.
+func messages(frames []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(frames) > 0 {
+			end := wire.PrefixBytes + int(binary.LittleEndian.Uint32(frames))
+			if !yield(frames[wire.PrefixBytes:end]) {
+				return
+			}
+			frames = frames[end:]
+		}
+	}
+}
+
+// replies decodes whole frames. The bodies are views of them.
+func (c *cluster) replies(frames []byte) iter.Seq[wire.Reply] {
+	return func(yield func(wire.Reply) bool) {
+		for message := range messages(frames) {
+			reply, err := wire.ParseReply(message)
+			if err != nil {
+				c.fail("crash", "a reply can't be decoded: %v", err)
+			}
+			if !yield(reply) {
+				return
+			}
+		}
+	}
+}
