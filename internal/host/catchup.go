@@ -8,17 +8,17 @@ import (
 )
 
 const (
-	// Reading old entries back for a follower may take a fifth of a core, in
-	// bursts of about a millisecond. These are its pace, at five times its cost.
+	// Reading old entries from disk for a follower may use a fifth of a core, in bursts of about a millisecond. So each entry and
+	// each byte delays the next read by five times its cost.
 	catchUpPerEntry = 10 * time.Microsecond
 	catchUpPerByte  = 8 * time.Nanosecond
 	catchUpBurst    = 5 * time.Millisecond
-	// A group loses its turn if it stops using it.
+	// If the group that is catching up asks for nothing in this time, another may replace it.
 	catchUpTurnLapse = 25 * time.Millisecond
 )
 
-// catchUp paces the backlogs that no commit waits for. One group at a time gets
-// all of the pace, since a share of it might never gain on that group's writes.
+// catchUp rate-limits the backlogs that no commit waits for. One group at a time gets the whole rate, because a share of it might
+// be lower than that group's rate of new writes.
 type catchUp struct {
 	turn            *group
 	turnAt, readyAt replica.Instant

@@ -23,9 +23,9 @@ const (
 	checkpointRetry = time.Second
 )
 
-// checkpointer takes checkpoints one copy at a time, oldest first, and trims the log behind them.
+// checkpointer writes checkpoints one copy at a time, oldest first, and trims the log behind them.
 type checkpointer struct {
-	// next is the copy whose next task takes a snapshot; running is a snapshot being written.
+	// next is the copy whose next task starts a snapshot. running is the snapshot that is being written.
 	next    *group
 	running *store.Snapshot
 	// snapshotAt is where the log ended at the last snapshot.
@@ -34,7 +34,7 @@ type checkpointer struct {
 	floor            replica.Address
 }
 
-// logTail is how far a copy may lag behind its checkpoint: less, if the disk has no room for so much log.
+// logTail is how many bytes of log may follow a copy's checkpoint. It is lowered if the disk has no room for that much.
 func (h *Host) logTail() replica.Address {
 	return min(h.wantedLogTail(), h.store.Space().LogTail)
 }
@@ -50,7 +50,7 @@ func (h *Host) wantedLogTail() replica.Address {
 	return replica.Address(min(max(state/2, minLogTail), maxLogTail))
 }
 
-// RequestCheckpoint asks for a checkpoint of the copy out of turn.
+// RequestCheckpoint has the copy checkpointed before those that are merely due.
 func (h *Host) RequestCheckpoint(id shardmap.ShardID) {
 	if g := h.group(id); g != nil {
 		g.checkpointWanted = true
@@ -86,7 +86,7 @@ func (h *Host) dueForCheckpoint() *group {
 	)
 	for _, g := range h.groups {
 		checkpoint, applied, _, _ := g.copy.Indexes()
-		// After an operator's recovery, the other copies take no checkpoint from before it.
+		// After an operator's recovery, the other copies refuse a checkpoint of the earlier lineage, so a new one is needed.
 		if g.checkpointWanted || g.machine.Shrunk() || g.copy.BaseAt(applied).Epoch.Lineage() > g.checkpoint.Base.Epoch.Lineage() {
 			return g
 		}
@@ -99,7 +99,7 @@ func (h *Host) dueForCheckpoint() *group {
 		return nil
 	}
 	end, tail := h.store.End(), h.logTail()
-	// Spacing the snapshots evenly along the log keeps them from coming in a wave.
+	// Spacing the snapshots evenly along the log keeps them from all falling due together.
 	spaced := end-h.checkpointer.snapshotAt >= tail/replica.Address(len(h.groups))
 	lag := end - oldestAt
 	due, overdue := lag > tail && spaced, lag > tail+tail/2
@@ -121,7 +121,7 @@ func (h *Host) startSnapshot(g *group, at replica.Index) *store.Snapshot {
 	return u.running
 }
 
-// Checkpointed takes a snapshot that has been stepped to its end.
+// Checkpointed handles a snapshot that has been written completely, or has failed.
 func (h *Host) Checkpointed(snapshot *store.Snapshot, err error) {
 	h.checkpointer.running = nil
 	switch g := h.group(snapshot.Group); {
@@ -159,8 +159,8 @@ func (h *Host) Checkpoint(id shardmap.ShardID) (store.Checkpoint, bool) {
 	return store.Checkpoint{}, false
 }
 
-// trim moves the log's floor up to the oldest entry that is still needed. The
-// records that describe each copy are saved again first, as theirs may lie below.
+// trim moves the log's floor up to the oldest entry that is still needed. It first saves the incarnations, ballots and checkpoint
+// records again, since their last records may lie below the new floor.
 func (h *Host) trim() {
 	u, end, tail := &h.checkpointer, h.store.End(), h.logTail()
 	floor, overdue := end, h.now.Mono-u.floorAt > h.config.CheckpointAge/16
@@ -171,7 +171,7 @@ func (h *Host) trim() {
 				h.unpin(g)
 			}
 		}
-		// A follower that is catching up holds the log back, but only so far.
+		// Entries that a live follower still needs are kept, up to three times the tail.
 		if at, ok := g.copy.Owed(); ok && end-at < 3*tail {
 			floor = min(floor, at)
 		}
@@ -193,8 +193,8 @@ func (h *Host) trim() {
 	h.onceDurable(func() { h.out.Trim = floor })
 }
 
-// unpin moves uncommitted entries to the log's end. A group that has lost its
-// majority would otherwise hold on to the log of all the others.
+// unpin moves uncommitted entries to the log's end. A group that has lost its majority would otherwise keep the node's shared log
+// from being trimmed.
 func (h *Host) unpin(g *group) {
 	if h.now.Mono < g.unpinAt {
 		return
@@ -205,7 +205,7 @@ func (h *Host) unpin(g *group) {
 	}
 	addresses, err := h.store.SaveAgain(g.id, entries)
 	if err != nil {
-		g.unpinAt = h.now.Mono + checkpointRetry // a trim may make room, and applying them settles any damage
+		g.unpinAt = h.now.Mono + checkpointRetry // by then a trim may have made room; a damaged entry is handled when it is applied
 		return
 	}
 	g.unpinAt = math.MaxInt64

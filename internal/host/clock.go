@@ -12,8 +12,8 @@ import (
 const (
 	// clockToleranceMs is how far a wall clock may be from a peer's.
 	clockToleranceMs = 1000
-	// sampleLife is how long a reading of a peer's clock counts. A reading whose
-	// round trip took longer than maxRoundTrip says too little to count at all.
+	// sampleLife is how long a reading of a peer's clock is used. A reading whose round trip took longer than maxRoundTrip is too
+	// imprecise, and is discarded.
 	sampleLife   = time.Second
 	maxRoundTrip = 500 * time.Millisecond
 	// futureStampMs is how far a shard's stamp may be ahead of a sane clock. Beyond
@@ -21,7 +21,7 @@ const (
 	futureStampMs = 5000
 	// clockWitnesses is how many nodes are asked for their clocks by one that has no peers.
 	clockWitnesses = 3
-	// inDoubt is the skew of a clock that may not be used.
+	// inDoubt is stored as the accepted skew while the clock disagrees with the peers'. No real skew is near it.
 	inDoubt = math.MinInt64 / 2
 )
 
@@ -39,7 +39,7 @@ type clockSample struct {
 type clockGuard struct {
 	// doubtedSince is when the clock last stopped agreeing; zero while it agrees.
 	doubtedSince replica.Instant
-	// skew is as of the last look.
+	// skew is as of the last call of noticeStep.
 	skew int64
 }
 
@@ -53,8 +53,8 @@ func (h *Host) sampleClock(p *peer, wallMs int64, roundTrip time.Duration) {
 	h.judgeClock()
 }
 
-// noticeStep drops the readings from before a step of this clock. One of them
-// may be of a peer that took the same wrong step earlier, and has been set right since.
+// noticeStep drops the readings from before a step of this clock. One of them may be of a peer whose clock made the same wrong
+// step earlier, and has been set right since.
 func (h *Host) noticeStep() {
 	if step := h.now.skew() - h.clock.skew; step < -clockToleranceMs || step > clockToleranceMs {
 		for _, p := range h.peers {
@@ -64,8 +64,8 @@ func (h *Host) noticeStep() {
 	h.clock.skew = h.now.skew()
 }
 
-// judgeClock vouches for the present skew unless most reachable peers disagree.
-// With none in reach the last verdict stands, and a step still voids it.
+// judgeClock accepts the present skew, unless most reachable peers disagree with it. If no peer is reachable, the last accepted
+// skew stays, so a step of the clock still makes clockAgrees false.
 func (h *Host) judgeClock() {
 	h.noticeStep()
 	skew, reachable, against := h.now.skew(), 0, 0

@@ -19,16 +19,16 @@ const (
 	maxHeldMessages  = 1 << 18
 )
 
-// diskState is what waits for the log to be fsynced.
+// diskState holds the messages and actions that wait for the log to be fsynced.
 type diskState struct {
 	// asked is how far the shell has been asked to sync.
 	synced, asked replica.Address
-	// waitingSince is when the log last had nothing unsynced or got further; zero if it has nothing.
+	// waitingSince is when the present wait for an fsync began, or zero if none is awaited.
 	waitingSince replica.Instant
 	held         []heldMessage
 	actions      []heldAction
-	// syncNow says that this step has made something wait for an fsync, which then doesn't wait for a round.
-	// Entries don't set it while deferSync is set: in a small round, and during an Append from a peer's.
+	// syncNow asks for an fsync in this step, without waiting for the next round. Saving an entry sets it, unless deferSync is
+	// set, as it is in a small round and while an Append from a peer's small round is handled.
 	syncNow, deferSync bool
 }
 
@@ -42,12 +42,12 @@ type heldAction struct {
 	run   func()
 }
 
-// Synced reports what Store.Sync returned.
+// Synced handles the end of an fsync. at is what Store.Sync returned.
 func (h *Host) Synced(at replica.Address) {
 	if at > h.disk.synced {
 		h.disk.synced, h.disk.asked, h.disk.waitingSince = at, max(h.disk.asked, at), 0
 	}
-	h.out.Sync = at < h.disk.asked // the fsync had begun too early, or the disk is full
+	h.out.Sync = at < h.disk.asked // the fsync began before the last records were saved, or the disk is full
 	held := h.disk.held
 	durable := sort.Search(len(held), func(i int) bool { return held[i].until > at })
 	h.Prefetch(durable, func(i int) shardmap.ShardID { return held[i].message.Group })

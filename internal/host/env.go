@@ -6,7 +6,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// env is a group as its copy sees it.
+// env implements replica.Env for one group.
 type env group
 
 func (e *env) Now() replica.Instant { return e.host.now.Mono }
@@ -29,7 +29,7 @@ func (e *env) Grace() time.Duration { return e.host.starvation.Grace() }
 func (e *env) Send(m replica.Message) { e.host.send(m) }
 
 func (e *env) SendDurable(m replica.Message) {
-	if m.Kind != replica.Stored { // SaveEntry has decided for that
+	if m.Kind != replica.Stored { // SaveEntry has already requested that fsync, or deferred it
 		e.host.requestSync()
 	}
 	d := &e.host.disk

@@ -10,7 +10,7 @@ import (
 
 const (
 	fetchesAtOnce = 4
-	// pacedFetchesAtOnce is for learners, which nothing waits for.
+	// pacedFetchesAtOnce is the lower limit that applies to learners, since no commit waits for them.
 	pacedFetchesAtOnce = 2
 	fetchRetry         = 200 * time.Millisecond
 )
@@ -42,7 +42,7 @@ func (h *Host) startFetches() {
 	}
 }
 
-// blocksCommits reports whether the group's other voters are too few without this one.
+// blocksCommits reports whether the group's other live voters are not a majority without this one.
 func (h *Host) blocksCommits(g *group) bool {
 	voters, others := h.shards.Group(g.id).Have, 0
 	for _, id := range voters {
@@ -53,7 +53,7 @@ func (h *Host) blocksCommits(g *group) bool {
 	return 2*others <= len(voters)
 }
 
-// Fetched takes what Store.Receive returned. The machine is nil if the fetch failed.
+// Fetched installs what Store.Receive returned. The machine is nil if the fetch failed.
 func (h *Host) Fetched(f Fetch, c store.Checkpoint, m *store.Machine) {
 	g := f.asker
 	g.fetching = false

@@ -7,7 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// Frame is all that one step has to say to one node: a heartbeat, a shard's pending events, or messages of any groups.
+// Frame is what one step sends to one node: a heartbeat, a shard's pending events, or messages of any groups.
 type Frame struct {
 	From, To    shardmap.NodeID
 	Incarnation uint64

@@ -15,21 +15,22 @@ import (
 const (
 	// taskBytes bounds a task, so that one shard's backlog doesn't hold up the others.
 	taskBytes = 128 << 10
-	// A backlog of many megabytes, as after a restart, gets turns in proportion to its
-	// size. With equal ones the busiest shard would finish long after the others, alone.
-	turnsPerBacklog, maxTaskBytes = 256, 256 << 10
-	// On a node that leads no shard nobody waits behind a turn, and long ones find more of their state in the cache.
-	turnsPerReplay, maxReplayBytes = 16, 2 << 20
+	// A backlog of many megabytes, as after a restart, gets tasks in proportion to its size. With equal tasks, the busiest shard
+	// would finish long after the others, on one core.
+	tasksPerBacklog, maxTaskBytes = 256, 256 << 10
+	// On a node that leads no shard, no client waits behind a task. Tasks are longer there, which makes better use of the CPU's
+	// cache.
+	tasksPerReplay, maxReplayBytes = 16, 2 << 20
 	// applyPause is the least time between a secondary's small tasks. Checks that
 	// save their events make an entry of nearly every update.
 	applyPause     = 10 * time.Millisecond
 	smallTaskBytes = 4 << 10
 )
 
-// This fails to compile if a secondary that gives way could become too stale to read.
+// This fails to compile if delaying a secondary's tasks by flow.SecondaryLag could make it too stale to read.
 const _ = uint64(replica.MaxStaleness - 2*flow.SecondaryLag - 3*beatInterval)
 
-// group is a copy, with its state machine and what the node has in hand for it.
+// group is a copy, with its state machine and the node's tasks, proposals and checkpoint for it.
 type group struct {
 	host  *Host
 	id    shardmap.ShardID
@@ -50,7 +51,7 @@ type group struct {
 	succession    pendingSuccession
 
 	checkpoint store.Checkpoint
-	// checkpointWanted asks for a checkpoint out of turn; unreadable, for the log before it to be forgotten.
+	// checkpointWanted asks for a checkpoint before it is due. unreadable has the log before that checkpoint discarded.
 	checkpointWanted, unreadable bool
 	fetching                     bool
 	fetchAt, unpinAt             replica.Instant
@@ -90,7 +91,7 @@ func (h *Host) addGroup(c store.Copy) *group {
 	return g
 }
 
-// addEmptyGroup starts a copy in the map's epoch, which is all that is left of any earlier copy here.
+// addEmptyGroup starts an empty copy. It starts in the map's epoch, since the ballot of any earlier copy on this node is gone.
 func (h *Host) addEmptyGroup(id shardmap.ShardID) *group {
 	ballot := replica.Ballot{Epoch: replica.Epoch(h.shards.Group(id).HaveEpoch)}
 	return h.addGroup(store.Copy{
@@ -133,8 +134,8 @@ func (h *Host) dropUnwanted() {
 	}
 }
 
-// inLineage returns the copy that may hear of the epoch. After an operator's
-// recovery, the old history is void, committed or not, so the copy starts over.
+// inLineage returns the copy that should get a message of the epoch. If an operator's recovery has begun a later lineage, the old
+// log is void, even where it was committed, so the copy is replaced by an empty one.
 func (h *Host) inLineage(g *group, epoch replica.Epoch) *group {
 	_, _, _, end := g.copy.Indexes()
 	if ballot := g.copy.Ballot(); epoch.Lineage() <= ballot.Epoch.Lineage() || end.Index == 0 && ballot.Trust == replica.WentBack {
@@ -156,11 +157,11 @@ func (h *Host) flushGroup(g *group) {
 		g.abandon(g.view.Epoch)
 	}
 	if g.copy.AwaitsRoom() {
-		g.abandon(0) // or they would count against the writes of the node's other shards
+		g.abandon(0) // or its proposals would use up the write budget that the node's other shards share
 	}
 }
 
-// abandon gives up on the proposals, except those that the copy made as primary of the epoch and still leads.
+// abandon reports the group's proposals as abandoned. It keeps those of the given epoch if the copy is still primary.
 func (g *group) abandon(epoch replica.Epoch) {
 	g.proposals = slices.DeleteFunc(g.proposals, func(p proposal) bool {
 		if p.at.Epoch == epoch && g.view.Leads {
@@ -180,8 +181,8 @@ func (h *Host) leadsAShard() bool {
 }
 
 func (h *Host) startTask(g *group) {
-	t, limit := g.task, min(max(g.copy.Backlog()/turnsPerBacklog, taskBytes), maxTaskBytes)
-	if long := min(g.copy.Backlog()/turnsPerReplay, maxReplayBytes); long > limit && !h.leadsAShard() {
+	t, limit := g.task, min(max(g.copy.Backlog()/tasksPerBacklog, taskBytes), maxTaskBytes)
+	if long := min(g.copy.Backlog()/tasksPerReplay, maxReplayBytes); long > limit && !h.leadsAShard() {
 		limit = long
 	}
 	t.Entries, t.Tokens, t.Snapshot = g.copy.Committed(emptied(t.Entries), limit), emptied(t.Tokens), nil
@@ -192,28 +193,29 @@ func (h *Host) startTask(g *group) {
 	if len(t.Entries) == 0 && t.Snapshot == nil {
 		return
 	}
-	taken := 0
+	matched := 0
 	for i := range t.Entries {
 		var token any
 		// The epoch must match too: another entry may have committed at this index.
-		if taken < len(g.proposals) && g.proposals[taken].at == t.Entries[i].Position {
-			token = g.proposals[taken].token
-			taken++
+		if matched < len(g.proposals) && g.proposals[matched].at == t.Entries[i].Position {
+			token = g.proposals[matched].token
+			matched++
 		}
 		t.Tokens = append(t.Tokens, token)
 	}
-	g.proposals = slices.Delete(g.proposals, 0, taken)
+	g.proposals = slices.Delete(g.proposals, 0, matched)
 	g.applying, g.applyAt, t.Awaited = true, h.now.Mono+applyPause, g.copy.Awaited() || h.fallsBehind(g, t)
 	h.out.Tasks = append(h.out.Tasks, t)
 }
 
-// fallsBehind reports whether a secondary that follows its primary closely has more to apply than one task takes.
-// It then stops giving way, or a saturated node would admit writes while its secondaries fell behind without limit.
+// fallsBehind reports whether a secondary that was up to date now has more to apply than fits in one task. Its tasks then get the
+// priority of those that clients wait for. Otherwise a saturated node would go on admitting writes while its secondaries fell
+// behind without limit.
 func (h *Host) fallsBehind(g *group, t *store.Task) bool {
 	return g.copy.Backlog() > taskBytes && len(t.Entries) > 0 && h.now.WallMs-t.Entries[0].Stamp < replica.MaxStaleness.Milliseconds()
 }
 
-// Applied takes a task back. The host reuses it.
+// Applied handles a finished task. The host reuses the task, so the caller must not keep it.
 func (h *Host) Applied(t *store.Task) {
 	if t.Err != nil {
 		for _, token := range t.Tokens {
@@ -226,8 +228,8 @@ func (h *Host) Applied(t *store.Task) {
 	switch {
 	case g == nil || g.task != t || errors.Is(t.Err, store.ErrRetired):
 	case t.Err != nil:
-		// Its own log has gone bad. The copy starts over, and peers repair it.
-		// The step is the smallest, so that it doesn't overtake a clone that this node has yet to hear of.
+		// The copy's own log is damaged, so it starts empty and is refilled by its peers. The incarnation rises by only one, so
+		// that it stays below that of any clone which this node has yet to hear of.
 		h.incarnations[h.self]++
 		h.store.SaveIncarnation(h.self, h.incarnations[h.self])
 		h.drop(g)

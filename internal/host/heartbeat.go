@@ -10,16 +10,15 @@ import (
 
 const beatInterval = 100 * time.Millisecond
 
-// Heartbeat goes each way between two nodes, for all the groups that they share.
-// Each one also answers the last that came the other way, which halves their
-// number: it renews the receiver's leases, dates its secondaries' freshness, and
-// gives it a reading of the sender's clock.
+// Heartbeat goes each way between two nodes, for all the groups that they share. Each one is also the reply to the last that came
+// the other way, which halves their number. As a reply it renews the receiver's leases, tells the receiver's secondaries how
+// fresh they are, and gives a reading of the sender's clock.
 type Heartbeat struct {
 	Nonce  uint64
 	SentAt replica.Instant
 	WallMs int64
 
-	// EchoNonce and EchoAt name the heartbeat that this one answers, after Held.
+	// EchoNonce and EchoAt identify the heartbeat that this one replies to. Held is the time since that one arrived.
 	EchoNonce    uint64
 	EchoAt, Held replica.Instant
 	Supports     []Support
@@ -30,14 +29,14 @@ type Heartbeat struct {
 	// Yours is the highest incarnation that the sender knows of the receiver.
 	Yours uint64
 	Room  Room
-	// Needed asks for heartbeats to go on, and Urgent for one at once.
+	// Needed asks the receiver to go on sending heartbeats, and Urgent asks for one at once.
 	Needed, Urgent bool
 	Fit, CaughtUp  bool
 	// Slow is about the sender. FindsYouSlow says that the receiver is much slower than the sender's other peers.
 	Slow, FindsYouSlow bool
 }
 
-// Support is a trusted copy's promise to honour the lease of an epoch.
+// Support is a lease grant: a trusted copy's promise to vote in no later epoch for replica.LeaseTime.
 type Support struct {
 	Group shardmap.ShardID
 	Epoch replica.Epoch
@@ -135,7 +134,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 	}
 }
 
-// seekLease asks a new primary's voters for their support now, not at the next beat.
+// seekLease sends heartbeats to a new primary's voters at once, so that its lease needn't wait for the next beat.
 func (h *Host) seekLease(g *group) {
 	for _, id := range g.copy.Voters() {
 		if id != h.self {

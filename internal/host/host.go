@@ -1,4 +1,4 @@
-// Package host is one node's share of the protocol: its copies, the heartbeats
+// Package host is one node's protocol state: its copies, the heartbeats
 // and leases between pairs of nodes, incarnations, the clock guard, and when to
 // checkpoint and trim.
 //
@@ -10,7 +10,7 @@
 //  3. BeginRound, and Propose for each of that round's entries.
 //  4. Flush, and then what the [Output] asks for.
 //
-// Readers don't take that lock. They go through the [ReadPath].
+// Readers don't use that lock. They go through the [ReadPath].
 package host
 
 import (
@@ -57,8 +57,8 @@ type Output struct {
 	Frames []*Frame
 	// Sync asks for Store.Sync, and then Synced.
 	Sync bool
-	// Tasks go to a store.Applier, and then to Applied. A task's Cut is then
-	// stepped to its end, and goes to Checkpointed.
+	// Tasks go to a store.Applier, and then to Applied. If a task has a Snapshot, the shell then writes all of it, and passes it
+	// to Checkpointed.
 	Tasks []*store.Task
 	// Abandoned are the tokens of proposals that may or may not commit.
 	Abandoned []any
@@ -100,7 +100,7 @@ type Host struct {
 	checkpointer checkpointer
 	catchUp      catchUp
 	clock        clockGuard
-	slowSpell    slowPeriod
+	slowPeriod   slowPeriod
 	room         Room
 	leaving      bool
 	caughtUp     bool
@@ -129,13 +129,13 @@ func New(config Config, now Time) *Host {
 	return h
 }
 
-// ReadPath returns the readers' way in.
+// ReadPath returns the state that readers use without the host's lock.
 func (h *Host) ReadPath() *ReadPath { return h.readPath }
 
 // Advance sets the time for the calls that follow.
 func (h *Host) Advance(now Time) { h.now = now }
 
-// SetMap takes a newer map. A copy that it places here starts empty and suspect.
+// SetMap installs a newer map. A copy that it places here starts empty and suspect.
 func (h *Host) SetMap(m *shardmap.Map) {
 	h.shards = m
 	h.readPath.restoring.Store(m.Restoring)
@@ -150,16 +150,16 @@ func (h *Host) SetMap(m *shardmap.Map) {
 	h.tickAt = h.now.Mono
 }
 
-// Leave makes the node hand over what it leads, and stand for nothing more.
+// Leave makes the node hand over its primaries, and be a candidate in no further election.
 func (h *Host) Leave() { h.leaving, h.tickAt, h.beatAt = true, h.now.Mono, h.now.Mono }
 
-// fastTick is the pace of ticks during an election, a handover or a recovery.
+// fastTick is the time between ticks during an election, a handover or a recovery.
 const fastTick = 10 * time.Millisecond
 
 // Tick does all that is due by the clock.
 func (h *Host) Tick() {
 	if h.now.Mono < h.tickAt {
-		return // the step is only for a round
+		return // the shell woke only to start a round
 	}
 	h.starvation.Woke(h.now.Mono - h.tickAt)
 	h.judgeClock()

@@ -13,8 +13,8 @@ type Known struct {
 	Incarnation uint64
 }
 
-// learnIncarnation notes that a node has started over. Whatever its earlier
-// selves still have on the way is refused from here on.
+// learnIncarnation records that a node has a new incarnation, and so may have lost state. From now on, frames from its earlier
+// incarnations are refused.
 func (h *Host) learnIncarnation(id shardmap.NodeID, incarnation uint64) {
 	known := h.incarnations[id]
 	if incarnation <= known {
@@ -32,9 +32,8 @@ func (h *Host) learnIncarnation(id shardmap.NodeID, incarnation uint64) {
 	}
 }
 
-// supersede handles news of a later incarnation of this very node: a clone of
-// its disk has run, or its clock was behind when it drew its number. Either way
-// something may have voted in its name, so every copy must prove itself again.
+// supersede handles news of a later incarnation of this very node: a clone of its disk has run, or its clock was behind when it
+// drew its number. In both cases another process may have voted as this node, so every copy becomes a suspect.
 func (h *Host) supersede(incarnation uint64) {
 	h.counters.Superseded++
 	h.incarnations[h.self] = incarnation
@@ -49,10 +48,9 @@ func (h *Host) supersede(incarnation uint64) {
 	}
 }
 
-// incarnationsBehind lists what the sender of votes and probe replies knows of
-// the other voters. With four or five of them, a suspect can finish recovering
-// without a word to a candidate that still holds the vote of its earlier self;
-// one of the candidate's other voters then tells it.
+// incarnationsBehind lists the incarnations that this node knows for the voters named in its votes and probe replies. With four
+// or five voters, a suspect can finish its recovery without contacting a candidate that still counts the vote of its earlier
+// incarnation. The candidate then learns of the new incarnation from another voter, and discards that vote.
 func (h *Host) incarnationsBehind(messages []replica.Message) (known []Known) {
 	for i := range messages {
 		if messages[i].Membership == nil {

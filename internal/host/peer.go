@@ -10,26 +10,25 @@ import (
 )
 
 const (
-	// silence is how long a peer may say nothing and still count as alive.
+	// silence is how long a peer may send nothing and still count as alive.
 	silence = 400 * time.Millisecond
 	// peerLinger is how long heartbeats go on after a node was last needed or asked for them.
 	peerLinger = 2 * time.Second
-	// settleTime is how long a peer must have said that it is caught up. One that
-	// has just returned doesn't yet know what it missed, and a primary that was
-	// handed to it would answer nothing until its replay ended.
+	// settleTime is how long a peer must have reported CaughtUp before it is believed. A node that has just returned doesn't yet
+	// know what it missed. If it were made primary, it would answer nothing until its replay ended.
 	settleTime = time.Second
 )
 
 // peer is another node that this one shares a group with, or has lately talked to.
 type peer struct {
 	id shardmap.NodeID
-	// neededAt is when one of this node's copies last named it.
+	// neededAt is when it was last a voter or a wanted node of one of this node's groups.
 	neededAt, askedAt, heardAt, since replica.Instant
-	// last is its newest heartbeat, received at lastAt; supports is the answer to that.
+	// last is its newest heartbeat, received at lastAt; supports are the lease grants to send in reply.
 	last     Heartbeat
 	lastAt   replica.Instant
 	supports []Support
-	// behindAt is when it last restarted, broke a silence or said that it had a backlog.
+	// behindAt is when it last restarted, was heard again after a silence, or reported a backlog.
 	behindAt   replica.Instant
 	clock      clockSample
 	roundTrips roundTrips
@@ -96,14 +95,14 @@ func (h *Host) frameTo(p *peer) *Frame {
 	return f
 }
 
-// Receive takes a frame from another node. The host keeps its entries' data and its heartbeat.
+// Receive handles a frame from another node. The host keeps its entries' data and its heartbeat.
 func (h *Host) Receive(f *Frame) {
 	if f.From == h.self || f.From == 0 {
 		return
 	}
 	p := h.peer(f.From)
 	if f.Incarnation < h.incarnations[f.From] {
-		p.askedAt = h.now.Mono // so that heartbeats tell it
+		p.askedAt = h.now.Mono // heartbeats go on, and tell the sender of its newer incarnation
 		return
 	}
 	h.learnIncarnation(f.From, f.Incarnation)
@@ -124,8 +123,8 @@ func (h *Host) Receive(f *Frame) {
 	backlogged := h.diskBacklogged()
 	for i := range f.Messages {
 		m := &f.Messages[i]
-		alwaysTaken := m.Kind == replica.Ack || m.Kind == replica.Release
-		if (!backlogged && h.hasRoomFor(m)) || alwaysTaken {
+		neverDropped := m.Kind == replica.Ack || m.Kind == replica.Release
+		if (!backlogged && h.hasRoomFor(m)) || neverDropped {
 			m.From, m.To = f.From, h.self
 			h.disk.deferSync = f.DeferSync && m.Kind == replica.Append
 			h.deliver(m)
@@ -164,7 +163,7 @@ func (h *Host) deliverToNoCopy(m *replica.Message) *group {
 		// This node is a voter in a membership that the catalog has yet to hear of, and the election may need every voter.
 		return h.addEmptyGroup(m.Group)
 	case m.Kind == replica.Probe:
-		// Having no copy is an answer too: this node went back to nothing.
+		// A node with no copy replies as one that has lost all its state, since the suspect may need every voter's reply.
 		h.disk.held = append(h.disk.held, heldMessage{h.store.End(), replica.Message{
 			Kind: replica.ProbeReply, Group: m.Group, From: h.self, To: m.From, Epoch: reported.Epoch, Nonce: m.Nonce, Membership: &replica.Membership{},
 		}})

@@ -16,22 +16,22 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// pendingList knows the live updates of one shard that this node has not applied, so that checks can count them.
+// pendingList holds the live updates of one shard that this node has not applied, so that checks can count them.
 //
-// An update is in one of two places. It is in a taken entry from when the node admits it as a write until that entry
-// is finished (pendinginbox.go). It is kept if a check has counted it and no write of it is under way, because the node
-// refused it, failed to log it or stands in for the primary (pendingkept.go). Otherwise each attempt of a burst would be
-// the first, whenever writes are in trouble.
+// An update is in one of two places. It is in an admitted entry from when the node admits it as a write until that entry is
+// applied or fails (pendinginbox.go). It is among the kept updates if a check has counted it and no write of it is under way,
+// because the node refused it, failed to log it or answered for the primary (pendingkept.go). Without those, every check of a
+// burst would count only its own attempt whenever writes were failing.
 //
-// Only reads wait for mu, which is held while one is answered. Writes go through the inbox, and the host only tries mu.
+// Only reads wait for mu, which is held while one is answered. Writes go through the inbox, and the host uses only TryLock.
 type pendingList struct {
 	inbox pendingInbox
 	// schemaVersion is the newest that the node knows of. The shard will refuse an update of an earlier one.
 	schemaVersion *atomic.Uint32
 
 	mu sync.Mutex
-	// entries are the unfinished ones, as of the last look at the inbox.
-	entries []*takenEntry
+	// entries are the unfinished ones, as of the last refresh.
+	entries []*admittedEntry
 	kept    keptUpdates
 	// busy has the overlays of entities with many updates. They last until the next sweep.
 	busy map[string]*engine.Overlay
@@ -51,14 +51,14 @@ type pendingUpdate struct {
 	key, body []byte
 	time      int64
 	version   uint32
-	// arrival orders a list's updates, whether they are taken or kept. A check that leaves its event out counts the earlier ones.
+	// arrival orders a list's updates, whether they are admitted or kept. A check that leaves its event out counts the earlier ones.
 	arrival uint64
 }
 
-// listedUpdate is an update in either place. taken is nil if it is kept.
+// listedUpdate is an update in either place. admitted is nil if it is kept.
 type listedUpdate struct {
 	*pendingUpdate
-	taken *takenUpdate
+	admitted *admittedUpdate
 }
 
 func (p *pendingList) arrive(u pendingUpdate) pendingUpdate {
@@ -106,7 +106,7 @@ func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []
 	return answer, position, event.Use.CountsPending(), err
 }
 
-// read calls answer with the pending updates of a check's entity, and then keeps the check's own unless it is taken.
+// read calls answer with the pending updates of a check's entity, and then keeps the check's own unless it is admitted.
 //
 // No update leaves the list meanwhile, and one that left earlier is in the shard's state, so none is missed.
 func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answer func(*engine.Overlay) (_ codec.Verdict, answered bool)) {
@@ -136,7 +136,7 @@ func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answ
 	}
 	// Only on a primary does every write come through this list.
 	if p.busyEpoch != 0 {
-		o.CatchUp = p.listNewlyTaken
+		o.CatchUp = p.listNewlyAdmitted
 	}
 	if p.busy == nil {
 		p.busy = map[string]*engine.Overlay{}
@@ -144,7 +144,8 @@ func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answ
 	p.busy[string(own.key)] = o
 }
 
-// unlock lets the inbox drop the entries that finish unseen, unless the list has something that they could concern.
+// unlock releases mu. If the list has no kept updates and no busy overlays, it lets the inbox discard the entries that finish
+// before any read has seen them.
 func (p *pendingList) unlock() {
 	p.inbox.watched.Store(p.isWatching())
 	p.mu.Unlock()
@@ -152,8 +153,8 @@ func (p *pendingList) unlock() {
 
 func (p *pendingList) isWatching() bool { return len(p.busy) > 0 || !p.kept.isEmpty() }
 
-// newOverlay collects an entity's updates, in the order of their arrival. It goes through the hashes of all taken updates, which takes less time than
-// keeping an index of them would.
+// newOverlay collects an entity's updates, in the order of their arrival. It goes through the hashes of all admitted updates,
+// which takes less time than keeping an index of them would.
 func (p *pendingList) newOverlay(key []byte, hash uint64) *engine.Overlay {
 	updates := p.ofEntity
 	for _, u := range p.kept.ofEntity(hash) {
@@ -174,8 +175,8 @@ func (p *pendingList) newOverlay(key []byte, hash uint64) *engine.Overlay {
 	}
 	o := overlays.Get().(*engine.Overlay)
 	for _, u := range updates {
-		if u.taken != nil {
-			u.taken.countIn(o)
+		if u.admitted != nil {
+			u.admitted.countIn(o)
 		} else {
 			o.Add(u.version, u.time, u.body, false)
 		}
@@ -184,7 +185,7 @@ func (p *pendingList) newOverlay(key []byte, hash uint64) *engine.Overlay {
 	return o
 }
 
-// refresh acts on what has come into the inbox, and on the time.
+// refresh processes the inbox's new entries and transfers, and expires overlays and kept updates.
 func (p *pendingList) refresh(now replica.Instant, v *View) {
 	var epoch replica.Epoch
 	if v.LeaseUntil != 0 {
@@ -194,7 +195,7 @@ func (p *pendingList) refresh(now replica.Instant, v *View) {
 		p.dropBusy()
 		p.busyEpoch = epoch
 	}
-	p.inbox.take(&p.news)
+	p.inbox.drain(&p.news)
 	p.entries = emptied(p.entries)
 	for _, state := range p.news.entries {
 		if state.finished {
@@ -213,9 +214,9 @@ func (p *pendingList) refresh(now replica.Instant, v *View) {
 	}
 }
 
-// listNewlyTaken adds to the busy overlays what was taken since refresh. A read that has been held up would otherwise
-// find the shard changed by an update that its overlay has never seen.
-func (p *pendingList) listNewlyTaken() {
+// listNewlyAdmitted adds to the busy overlays the updates that were admitted since refresh. A delayed read could otherwise find an
+// update applied to the shard that its overlay has never listed.
+func (p *pendingList) listNewlyAdmitted() {
 	p.inbox.peek(&p.news)
 	for _, state := range p.news.entries {
 		p.list(state)
@@ -229,7 +230,7 @@ func (p *pendingList) dropBusy() {
 	clear(p.busy)
 }
 
-// list parses the commands that an entry has gained.
+// list parses the commands that were added to an entry since the last call.
 func (p *pendingList) list(state entryState) {
 	e := state.entry
 	for command := range codec.Commands(state.commands[e.listedBytes:]) {
@@ -243,7 +244,7 @@ func (p *pendingList) list(state entryState) {
 				break
 			}
 			e.hashes = append(e.hashes, hashKey(key))
-			e.updates = append(e.updates, takenUpdate{pendingUpdate: p.arrive(pendingUpdate{key: key, body: body, time: time, version: batch.Version})})
+			e.updates = append(e.updates, admittedUpdate{pendingUpdate: p.arrive(pendingUpdate{key: key, body: body, time: time, version: batch.Version})})
 			if o := p.busy[string(key)]; o != nil {
 				e.updates[len(e.updates)-1].countIn(o)
 			}
@@ -267,14 +268,14 @@ func (p *pendingList) finish(now replica.Instant, state entryState) {
 		}
 	}
 	if !state.applied {
-		p.dropBusy() // they say that its updates are taken
+		p.dropBusy() // the overlays mark this entry's updates as admitted
 	}
-	if len(p.busy) == 0 { // or they may point into it
+	if len(p.busy) == 0 { // a busy overlay may point into the entry's bytes
 		state.recycle()
 	}
 }
 
-// sweepPending lets go of what the shards that nobody reads no longer need.
+// sweepPending expires the overlays and kept updates of the shards that get no reads.
 func (h *Host) sweepPending() {
 	var noCopy View
 	for id := range h.readPath.pending {

@@ -10,10 +10,10 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 )
 
-// pendingInbox is where the write path leaves word for a pendingList. Its lock is held only to copy, so a slow read
-// never delays a write.
+// pendingInbox passes admitted and finished entries from the write path to a pendingList. Its lock is held only to copy, so a
+// slow read never delays a write.
 type pendingInbox struct {
-	// watched says that the list must also hear of the entries that finish before it has seen them.
+	// watched makes the inbox keep an entry that finishes before the list has seen it.
 	watched atomic.Bool
 
 	mu        sync.Mutex
@@ -21,9 +21,9 @@ type pendingInbox struct {
 	transfers []*PendingTransfer
 }
 
-// entryState is what the write path has said of an entry.
+// entryState is the write path's record of one admitted entry.
 type entryState struct {
-	entry  *takenEntry
+	entry  *admittedEntry
 	number flow.EntryNumber
 	// commands is a copy that only grows, since the gatherer reuses its buffer while a read may still need the bytes.
 	commands          []byte
@@ -31,41 +31,41 @@ type entryState struct {
 	finished, applied bool
 }
 
-// takenEntry has an entry's updates, which are listed only when a check needs them. It belongs to the list's lock.
-type takenEntry struct {
+// admittedEntry has an entry's updates, which are listed only when a check needs them. The list's lock guards it.
+type admittedEntry struct {
 	listedBytes int
 	hashes      []uint64 // of the updates' keys; apart, for a quick scan
-	updates     []takenUpdate
-	spare       []byte // for the commands of the next entry that gets this memory
+	updates     []admittedUpdate
+	spare       []byte // a buffer for the commands of the next entry that reuses this struct
 }
 
-type takenUpdate struct {
+type admittedUpdate struct {
 	pendingUpdate
 	// counted says that a check has counted it, so it must not vanish if its entry fails.
 	counted bool
 }
 
-func (u *takenUpdate) countIn(o *engine.Overlay) {
+func (u *admittedUpdate) countIn(o *engine.Overlay) {
 	u.counted = true
 	o.Add(u.version, u.time, u.body, true)
 }
 
-var takenEntries = sync.Pool{New: func() any { return new(takenEntry) }}
+var admittedEntries = sync.Pool{New: func() any { return new(admittedEntry) }}
 
 func (s *entryState) recycle() {
 	if e := s.entry; cap(s.commands) <= flow.FullBytes {
-		*e = takenEntry{hashes: e.hashes[:0], updates: emptied(e.updates), spare: s.commands[:0]}
-		takenEntries.Put(e)
+		*e = admittedEntry{hashes: e.hashes[:0], updates: emptied(e.updates), spare: s.commands[:0]}
+		admittedEntries.Put(e)
 	}
 }
 
-// Taken implements flow.Observer.
+// Taken implements flow.Observer. It copies the commands that the node has admitted into an entry.
 func (rp *ReadPath) Taken(shard shardmap.ShardID, entry flow.EntryNumber, commands []byte) {
 	in := &rp.pending[shard].inbox
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if n := len(in.entries); n == 0 || in.entries[n-1].number != entry {
-		e := takenEntries.Get().(*takenEntry)
+		e := admittedEntries.Get().(*admittedEntry)
 		in.entries = append(in.entries, entryState{entry: e, number: entry, commands: e.spare})
 	}
 	s := &in.entries[len(in.entries)-1]
@@ -108,8 +108,8 @@ func (in *pendingInbox) peek(news *inboxNews) {
 	in.copyEntries(news)
 }
 
-// take is peek, but also removes the finished entries and the transfers.
-func (in *pendingInbox) take(news *inboxNews) {
+// drain is peek, but also removes the finished entries and the transfers.
+func (in *pendingInbox) drain(news *inboxNews) {
 	in.watched.Store(true)
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -11,17 +11,17 @@ import (
 )
 
 const (
-	// KeptFor is how long a primary goes on counting an update that a check has counted and the shard has not saved.
-	// A sender tries for 30 s, and then has the event's windows marked incomplete, which takes over from this.
+	// KeptFor is how long a primary goes on counting an update that a check has counted and the shard has not saved. A sender
+	// tries for 30 s, and then has the event's windows marked incomplete, after which the update needn't be counted.
 	KeptFor = 40 * time.Second
 	// KeptByStandInFor is the same for another copy. It need only outlast an election, which that copy may win.
 	KeptByStandInFor = 5 * time.Second
-	// markingTime is how long senders get to have windows marked, once a shard that could log nothing logs again.
+	// markingTime is how long senders get to mark windows incomplete, once a shard that refused all commands accepts them again.
 	markingTime = 5 * time.Second
 
 	// maxKeptBytes is a node's budget for kept updates. A shard may always use its equal share, so twice this is the bound.
 	maxKeptBytes = 16 << 20
-	// keptOverhead stands for an update's place in the list and in the two maps.
+	// keptOverhead estimates the memory of an update's place in the list and in the two maps.
 	keptOverhead = 240
 )
 
@@ -38,7 +38,7 @@ type keptBudget struct {
 	share int64
 }
 
-// keptUpdates holds the updates that checks have counted, and that are neither saved nor in a taken entry.
+// keptUpdates holds the updates that checks have counted, and that are neither saved nor in an admitted entry.
 //
 // When memory runs out it drops the oldest, and notes their entities in a filter. Checks of those entities then say
 // that they are incomplete, for at least as long as the updates would have been kept.
@@ -50,10 +50,11 @@ type keptUpdates struct {
 	byEntity map[uint64][]*keptUpdate
 	byID     map[keptID]*keptUpdate
 
-	// dropped takes new entities in its first filter. At rotateAt that becomes the second, and the second is forgotten.
+	// New entities are added to the first filter of dropped. At rotateAt the first becomes the second, and the second is
+	// discarded.
 	dropped  [2]bloom.Filter
 	rotateAt replica.Instant
-	// frozenUntil puts off all forgetting.
+	// No update or filter expires before frozenUntil.
 	frozenUntil replica.Instant
 }
 
@@ -152,7 +153,7 @@ func (k *keptUpdates) ofEntity(entity uint64) []*keptUpdate {
 	return updates
 }
 
-// dropOldest drops updates until the rest take no more than so many bytes.
+// dropOldest drops updates until the rest use no more than so many bytes.
 func (k *keptUpdates) dropOldest(bytes int64) {
 	for ; k.bytes > bytes; k.queue = k.queue[1:] {
 		if u := k.queue[0]; !u.isGone() {

@@ -17,7 +17,7 @@ import (
 // answers meanwhile say that they may miss concurrent attempts.
 
 const (
-	// MayMissFor is how long they say so.
+	// MayMissFor is how long a new primary that got no transfer sets MayMissConcurrent.
 	MayMissFor = 3 * time.Second
 	// maxTransferBytes bounds the updates of a transfer. The successor treats any older ones as dropped.
 	maxTransferBytes = 1 << 20
@@ -39,7 +39,7 @@ type transferredUpdate struct {
 	keepFor time.Duration
 }
 
-// pendingSuccession is a group's part in that.
+// pendingSuccession tracks the transfers that a group must send or has received, and how long its answers may miss attempts.
 type pendingSuccession struct {
 	// owedTo is the successor that has yet to be sent the transfer of owedEpoch.
 	owedTo    shardmap.NodeID
@@ -70,7 +70,7 @@ func (h *Host) mayMissUntil(g *group, v *View) replica.Instant {
 	return s.mayMissUntil
 }
 
-// noteHandover notes that a transfer is owed, if the step from one view to the next is a primary's naming a successor.
+// noteHandover schedules a transfer, if the change of view shows that this primary has just handed over.
 func (h *Host) noteHandover(g *group, before, after *View) {
 	handedOver := before != nil && before.Leads && !after.Leads && before.Epoch == after.Epoch && after.Primary != 0
 	if handedOver && g.succession.servedEpoch == after.Epoch && h.shards.Rules >= codec.RulesV3 {
@@ -97,7 +97,8 @@ func (h *Host) sendTransfer(g *group) {
 	s.owedTo = 0
 }
 
-// transfer also has the counted updates of unfinished entries, since those that are not proposed yet will be refused.
+// transfer returns the kept updates for a successor. It includes the counted updates of unfinished entries, since any entry that
+// is not yet proposed will be refused.
 func (p *pendingList) transfer(now replica.Instant) *PendingTransfer {
 	for _, e := range p.entries {
 		for i, u := range e.updates {
@@ -134,8 +135,8 @@ func (h *Host) receiveTransfer(t *PendingTransfer) {
 	h.touch(g)
 }
 
-// NoteRefusedRetry takes a write that brings the event of a check without its query, and that the node has refused.
-// A new primary counts that event from now on, since an earlier one may have, and only the sender could tell it.
+// NoteRefusedRetry is called when the node refuses the retry of a check's event, which comes without the check's query. A new
+// primary counts that event from now on: an earlier primary may have counted it, and this retry is the only evidence.
 func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now replica.Instant) {
 	var batch codec.Batch
 	if v := rp.View(id); v == nil || now >= v.MayMissUntil || !batch.Open(slices.Clone(command)) || batch.Kind != codec.KindLive {

@@ -8,7 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// Prefetch asks for the memory of the groups that a step is about to touch. It changes nothing.
+// Prefetch loads into the CPU's cache the memory of the groups that a step is about to touch. It changes nothing.
 //
 // The appliers push all of it out of the cache between rounds, and within a group each miss leads to the next.
 // Going through the groups once for each pointer lets their misses overlap.

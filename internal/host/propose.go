@@ -95,9 +95,8 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 	return Accepted
 }
 
-// Propose logs one entry, whose data the host keeps. Unless it is refused, the
-// token comes back once: in a task, or abandoned. The refusals that hold only for
-// events are the caller's to heed, from the View.
+// Propose logs one entry, whose data the host keeps. Unless it is refused, the token comes back once: in a task, or abandoned. It
+// doesn't enforce the refusals that hold only for events, so the caller must check View.RefusalOf first.
 func (h *Host) Propose(id shardmap.ShardID, data []byte, token any) Refusal {
 	g := h.group(id)
 	if g == nil {
@@ -144,7 +143,7 @@ func (h *Host) Recover(id shardmap.ShardID, above replica.Epoch) Refusal {
 	if g == nil {
 		return NotPrimary
 	}
-	// With every peer gone there is no clock to compare with, and the operator's word stands.
+	// With every peer gone there is no clock to compare with, so this node's clock is accepted as it is.
 	if h.reachablePeers() == 0 {
 		h.readPath.skew.Store(h.now.skew())
 	}
@@ -172,7 +171,7 @@ func (h *Host) reachablePeers() (n int) {
 // idleTick is how often an idle shard logs the time, so that its data can expire.
 const idleTick = 10 * time.Second
 
-// logHousekeeping logs what a primary owes its shard without being asked: the rules, the schema, and the time.
+// logHousekeeping has each primary log what no client sends: new rules, a new schema, and the time.
 func (h *Host) logHousekeeping() {
 	period := idleTick.Milliseconds()
 	for _, g := range h.groups {
@@ -201,13 +200,14 @@ func (h *Host) logSchema(g *group) {
 }
 
 const (
-	// handoversAtOnce keeps a wave of handovers from showing in the tail of reads.
+	// handoversAtOnce limits concurrent handovers, so that they don't raise the tail latency of reads.
 	handoversAtOnce = 16
-	// clockGrace rides out the moment when all clocks step together.
+	// clockGrace is how long the clock may disagree before primaries resign, so that none does when all clocks step together.
 	clockGrace = 300 * time.Millisecond
 )
 
-// handOver moves primaries to where they should be, and reports whether any is on its way.
+// handOver starts the handovers that are due, and reports whether any is under way. A primary whose clock is wrong resigns even
+// without a successor.
 func (h *Host) handOver() bool {
 	clockWrong := h.clock.doubtedSince != 0 && h.now.Mono-h.clock.doubtedSince > clockGrace
 	moving := 0

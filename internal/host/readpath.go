@@ -13,27 +13,28 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// View is a copy as readers and writers find it. It never changes once published.
+// View is a snapshot of a copy's state, for readers and writers. It never changes once published.
 type View struct {
 	replica.View
 	Machine *store.Machine
 	// Writes is why the copy would turn events away, if it would.
 	Writes Refusal
-	// Room is what the shard is short of, on any of its voters' nodes.
+	// Room is the shard's shortage of memory or disk, combined from its voters' nodes.
 	Room
 	// Successor is the node that a primary is handing over to.
 	Successor shardmap.NodeID
 	// StampAhead says that the stamp of the log, or of the state, is in the future.
 	StampAhead bool
-	// Rules are those that the shard has applied, as far as the map has called for them.
+	// Rules are those that the shard has applied. They are refreshed only while they are older than the map's.
 	Rules codec.Rules
-	// SchemaVersion, of a serving primary, is the one that the shard has applied, as far as the map has called for it.
+	// SchemaVersion, of a serving primary, is the one that the shard has applied. It is refreshed in each epoch, and while it is
+	// older than the map's.
 	SchemaVersion uint32
 	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
 	MayMissUntil replica.Instant
 }
 
-// ReadPath decides whether a copy may answer. It is safe for concurrent use, and takes a lock only for what is pending.
+// ReadPath decides whether a copy may answer. It is safe for concurrent use, and has a lock of its own only for pending updates.
 type ReadPath struct {
 	views         []atomic.Pointer[View]
 	refusingUntil []atomic.Int64 // a replica.Instant for each view
@@ -104,7 +105,8 @@ func (h *Host) publish(g *group) {
 	h.out.Changed = append(h.out.Changed, g.id)
 }
 
-// Clock is the reader's clock, in two halves, since one is needed before a read and the other after.
+// Clock is the reader's clock. It has two methods, because the wall clock is needed before a read and the monotonic clock after
+// it.
 type Clock interface {
 	WallMs() int64
 	Mono() replica.Instant
@@ -146,8 +148,8 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 		reply.Status, reply.Body = status, append(dst, why...)
 		return reply, next
 	}
-	// Freshness and tickets speak of what was applied when the view was
-	// published, so the view is loaded before the state is read.
+	// FreshAsOf and Confirmed describe what was applied when the view was published, so the view must be loaded before the state
+	// is read.
 	v := rp.View(r.Shard)
 	if v == nil || v.Machine.Shard == nil {
 		return reply, Reply
@@ -222,7 +224,7 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 	return reply, Reply
 }
 
-// TicketFor starts the quorum round that a read which has arrived must wait for. The ticket is zero if the copy is gone.
+// TicketFor requests the tail exchange that a newly arrived quorum read must wait for. The ticket is zero if the copy is gone.
 func (h *Host) TicketFor(id shardmap.ShardID) replica.Ticket {
 	g := h.group(id)
 	if g == nil {

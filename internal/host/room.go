@@ -34,8 +34,8 @@ func (h *Host) othersAreMajority(g *group, except shardmap.NodeID) (aliveSuffice
 	return 2*alive > len(voters), 2*withRoom > len(voters)
 }
 
-// shouldYieldForRoom reports whether a primary should pass its group on, or not pass it to a peer, for want of disk.
-// That is so while a majority has room, since the group then takes events. It keeps nobody from being elected.
+// shouldYieldForRoom reports whether the node should not be this group's primary because its disk is full, while the other voters
+// with room are a majority and so can accept events. It affects only handovers, and keeps no node from being elected.
 func (h *Host) shouldYieldForRoom(g *group, id shardmap.NodeID) bool {
 	if full, _ := h.diskOf(id); !full || g.view == nil || !g.view.Leads {
 		return false
@@ -44,12 +44,13 @@ func (h *Host) shouldYieldForRoom(g *group, id shardmap.NodeID) bool {
 	return withRoomSuffice
 }
 
-// hasRoomFor reports whether to take a message's commands. The primary sends them again otherwise.
+// hasRoomFor reports whether the disk has room to log a message's commands. If not, the message is dropped, and the primary sends
+// it again.
 //
-// A copy never takes the last of the log's room, since a trim must be recorded before it frees any. Short of that, a
-// copy on an exhausted disk leaves commands to the others while they have room. If they have none, the group refuses
-// events and few commands remain. The copy takes those, as a new primary answers nothing until they have committed,
-// but doesn't spend its last segment on any that have committed without it.
+// A copy never uses the last of the log's space, since a trim must be logged before it frees any. A copy on an exhausted disk
+// also drops commands while the other voters with room are a majority. If they are not, the group refuses events, so few commands
+// remain. The copy logs those, because a new primary answers nothing until they have committed. But it doesn't use its last
+// segment for commands that have committed without it.
 func (h *Host) hasRoomFor(m *replica.Message) bool {
 	if m.Group == shardmap.Catalog || !slices.ContainsFunc(m.Entries, func(e replica.Entry) bool { return len(e.Data) > 0 }) {
 		return true

@@ -5,10 +5,11 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// roundState carries out what flow.Rounds decides.
+// roundState carries out what flow.Rounds decides. A round proposes all of a node's gathered writes together, with one frame to
+// each peer and one fsync.
 type roundState struct {
 	flow.Rounds
-	// kind is the round that this step has begun, and waiting is what that leaves.
+	// kind is the round that this step has begun, and waiting describes the writes that are left for a later one.
 	kind    flow.RoundKind
 	waiting flow.Waiting
 
@@ -18,7 +19,8 @@ type roundState struct {
 	heldUntil replica.Instant
 }
 
-// BeginRound belongs in every step, after its inputs. It says whether a round is due, and the shell then proposes that round's entries.
+// BeginRound must be called in every step, after its inputs. It reports whether a round is due, and the shell then proposes that
+// round's entries.
 func (h *Host) BeginRound(w flow.Waiting) flow.RoundKind {
 	r := &h.round
 	r.kind, r.waiting = r.Begin(h.now.Mono, w, h.awaitsRound()), flow.Waiting{}
@@ -36,7 +38,7 @@ func (h *Host) BeginRound(w flow.Waiting) flow.RoundKind {
 // awaitsRound reports whether the log has records that no fsync has been asked for.
 func (h *Host) awaitsRound() bool { return h.store.End() > h.disk.asked }
 
-// flushRound holds or releases frames, and returns when the shell must step again for a round's sake.
+// flushRound holds or releases frames, and returns when the shell must step again, to start a round or release frames.
 func (h *Host) flushRound() replica.Instant {
 	r, frames := &h.round, h.out.Frames
 	if r.kind == flow.SmallRound && !h.disk.syncNow {

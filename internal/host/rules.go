@@ -7,9 +7,9 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// shardRules follows a shard's move to the rules of the map.
+// shardRules tracks a shard's upgrade to the rules that the map names.
 type shardRules struct {
-	// applied spares the shard's lock once it has reached the map's rules.
+	// applied caches the shard's rules, so that the shard isn't locked for them once they equal the map's.
 	applied codec.Rules
 	// proposed is where this copy last logged them.
 	proposed replica.Position
@@ -22,7 +22,7 @@ func (h *Host) appliedRules(g *group) codec.Rules {
 	return g.rules.applied.OrFirst()
 }
 
-// appliedSchema returns the View's SchemaVersion. It takes the shard's lock only in a new epoch, or while the shard is behind the map.
+// appliedSchema returns the View's SchemaVersion. It locks the shard only in a new epoch, or while the shard is behind the map.
 func (h *Host) appliedSchema(g *group, v *View) uint32 {
 	if g.id == shardmap.Catalog || v.LeaseUntil == 0 {
 		return 0
@@ -35,8 +35,8 @@ func (h *Host) appliedSchema(g *group, v *View) uint32 {
 	return version
 }
 
-// logRules puts the map's rules into a primary's log, unless they are there. It runs before any other proposal, so a
-// new shard takes them while it is empty, and a schema never comes before the rules that it needs.
+// logRules puts the map's rules into a primary's log, unless they are there. It runs before any other proposal, so a new shard
+// applies them while it is empty, and a schema never comes before the rules that it needs.
 func (h *Host) logRules(g *group) {
 	if g.id == shardmap.Catalog || h.appliedRules(g) >= h.shards.Rules {
 		return
@@ -56,8 +56,8 @@ func (v *View) RefusalOf(command []byte) Refusal {
 	if v.Writes != NotPrimary && codec.RulesOfCommand(command) > v.Rules {
 		return OldRules
 	}
-	// The shard might reach that schema before it applied the event, whose check it has just refused to answer. The check
-	// would then ask again, and find its own event saved.
+	// The shard has just refused this event's check as having the wrong schema. If it admitted the event, it might reach that
+	// schema before applying it. The check would then ask again, and find its own event already saved.
 	if v.Writes == Accepted && v.SchemaVersion != 0 && codec.SchemaOfLive(command) > v.SchemaVersion {
 		return OldSchema
 	}

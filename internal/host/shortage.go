@@ -8,20 +8,21 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// Room says what a node, or a shard, is short of.
+// Room describes the shortage of memory or disk space on a node, or on a shard's nodes.
 type Room struct {
 	Memory   pressure.Level
 	DiskFull bool
 }
 
 const (
-	// roomLasts is how long a silent peer's Room is believed. One that has only paused will have to apply all that it missed.
+	// roomLasts is how long a silent peer's last Room still counts. A peer that has only paused will need memory to apply all
+	// that it missed.
 	roomLasts = 3 * time.Second
-	// refusalShows is how long answers tell of a refused event.
+	// refusalShows is how long answers have RefusingWrites after an event was refused.
 	refusalShows = 2 * time.Second
 )
 
-// SetRoom reports this node's room. Heartbeats pass it on.
+// SetRoom sets this node's Room, and sends it to the peers at once in a heartbeat.
 func (h *Host) SetRoom(room Room) {
 	if room != h.room {
 		h.room, h.tickAt, h.beatAt = room, h.now.Mono, h.now.Mono
@@ -54,8 +55,8 @@ func (h *Host) roomOf(g *group) (shard Room) {
 	return shard
 }
 
-// NoteRefusal makes the shard's answers say, for a while, that it turns events away.
-// It is for refusals that the View doesn't show.
+// NoteRefusal sets RefusingWrites in the shard's answers for the time refusalShows. It is for refusals that the View doesn't
+// show.
 func (rp *ReadPath) NoteRefusal(id shardmap.ShardID, now replica.Instant) {
 	if slot, ok := rp.slot(id); ok {
 		rp.refusingUntil[slot].Store(int64(now + refusalShows))

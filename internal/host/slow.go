@@ -7,7 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 )
 
-// A node that is alive but slow hands its shards over, and takes them back once it has recovered.
+// A node that is alive but slow hands its shards over, and gets them back once it has recovered.
 //
 // A round trip can't tell which of its two ends is slow. So each node compares its peers with one another, and tells
 // one that stands out. A node is slow if most of its peers say so. One bad link, or a cluster that is slow
@@ -45,7 +45,8 @@ func (r *roundTrips) shortest() time.Duration { return slices.Min(r.last[:]) }
 
 func (r *roundTrips) longest() time.Duration { return slices.Max(r.last[:]) }
 
-// usual errs on the long side. The average is steady, but lags when the whole cluster has just become slow.
+// usual returns the greater of the long-term and the recent average. The long-term one is steady, but lags when the whole cluster
+// has just become slow.
 func (r *roundTrips) usual() time.Duration {
 	var sum time.Duration
 	for _, roundTrip := range r.last {
@@ -54,8 +55,9 @@ func (r *roundTrips) usual() time.Duration {
 	return max(r.average, sum/slowSamples)
 }
 
-// timeRoundTrip takes the round trip of a heartbeat. If it is long, the next is to be answered at once: the peer
-// measured how long it held this one, and a clock that is being slewed is off by milliseconds in that time.
+// timeRoundTrip records the round trip of a heartbeat. If it is long, the peer is asked to answer the next one at once. A round
+// trip excludes the time for which the peer held the heartbeat, and a peer whose clock is being slewed mismeasures that by
+// milliseconds.
 func (h *Host) timeRoundTrip(p *peer, sentAt replica.Instant, roundTrip time.Duration) {
 	p.roundTrips.add(sentAt, roundTrip)
 	p.urgent = p.urgent || h.standsOut(p, roundTrip)
@@ -82,9 +84,9 @@ type slowPeriod struct {
 	probation time.Duration
 }
 
-func (h *Host) slow() bool { return h.now.Mono < h.slowSpell.until }
+func (h *Host) slow() bool { return h.now.Mono < h.slowPeriod.until }
 
-// judgeSpeed takes the peers' latest word.
+// judgeSpeed starts or extends a slow period if most live peers, and at least two, have reported this node as slow.
 func (h *Host) judgeSpeed() {
 	alive, findSlow := 0, 0
 	for _, p := range h.peers {
@@ -99,7 +101,7 @@ func (h *Host) judgeSpeed() {
 	if findSlow < 2 || 2*findSlow <= alive {
 		return
 	}
-	s := &h.slowSpell
+	s := &h.slowPeriod
 	switch {
 	case h.slow():
 	case s.until != 0 && h.now.Mono-s.until < maxProbation:

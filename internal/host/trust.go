@@ -4,7 +4,8 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
 
-// Vouch takes an operator's word that the disk under a copy was not restored, and that some other nodes are gone for good.
+// Vouch applies an operator's declaration that a copy's disk was not restored from a snapshot, and that the lost nodes will never
+// return.
 func (h *Host) Vouch(id shardmap.ShardID, lost []shardmap.NodeID) {
 	if g := h.group(id); g != nil {
 		g.copy.Vouch(lost)
@@ -13,8 +14,9 @@ func (h *Host) Vouch(id shardmap.ShardID, lost []shardmap.NodeID) {
 	}
 }
 
-// LeaveReceipts lets the copies that can't be spared return without a mark. It is the last thing that a stopping node
-// does, since those copies take no further part. It reports whether any still waits, and should then be called again.
+// LeaveReceipts has each copy that has only one live peer leave a replica.Receipt, so that it can restart without a disk mark. A
+// stopping node calls it last, since those copies then no longer vote or commit. It reports whether any holder has yet to
+// confirm, and should then be called again.
 func (h *Host) LeaveReceipts() (waiting bool) {
 	for _, g := range h.groups {
 		waiting = g.copy.LeaveReceipt() || waiting

@@ -1,13 +1,12 @@
 package replica
 
-// catchUpStepBytes is what a paced follower is sent at a time: under a
-// millisecond of reading, however small the entries.
+// catchUpStepBytes is how much a rate-limited follower is sent at a time. Reading it takes under a millisecond, however small the
+// entries.
 const catchUpStepBytes = 16 << 10
 
-// paced reports whether the follower's next entries must wait for the node's
-// leave. Those that are no longer in memory cost a disk read each, and a node
-// that returns wants them for all its groups at once. That would starve reads,
-// so it is done at full speed only when commits wait for it.
+// paced reports whether the follower's next entries are subject to the node's rate limit (Env.MayCatchUp). Each entry that has
+// left memory costs a disk read, and a returning node needs such entries for all its groups at once, which would delay clients'
+// reads. So the limit applies unless commits or a handover depend on this follower.
 func (c *Copy) paced(f *follower) bool {
 	if f.sent >= c.log.lastEvicted() || f.id == c.lead.successor {
 		return false
@@ -21,7 +20,7 @@ func (c *Copy) paced(f *follower) bool {
 	return without >= membership.majority()
 }
 
-// stream sends a follower what it lacks, as far as its window and pace allow.
+// stream sends a follower the entries that it lacks, within maxInflightBytes and the rate limit.
 func (c *Copy) stream(f *follower) {
 	for f.pace == streaming && f.sent < c.log.last() && c.log.weight(f.match, f.sent) < maxInflightBytes {
 		paced, from := c.paced(f), f.sent
@@ -40,8 +39,8 @@ func (c *Copy) stream(f *follower) {
 	}
 }
 
-// switchToCheckpoint switches a follower that lacks many applied entries from the log to a
-// checkpoint, a fresh one if need be: loading state is much faster than building it.
+// switchToCheckpoint offers a checkpoint in place of the log to a follower that lacks many applied entries, and requests a new
+// checkpoint if the last is too old. Loading state is much faster than replaying it.
 func (c *Copy) switchToCheckpoint(f *follower) {
 	if f.pace != streaming || f.sent >= c.log.lastEvicted() || !c.env.PrefersPages(c.log.weight(f.sent, c.applied)) {
 		return
@@ -53,7 +52,7 @@ func (c *Copy) switchToCheckpoint(f *follower) {
 	}
 }
 
-// CheckpointFailed sends the followers that were waiting for it back to the log.
+// CheckpointFailed resumes sending log entries to the followers that were waiting for a new checkpoint.
 func (c *Copy) CheckpointFailed() {
 	if c.lead == nil {
 		return

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/latelydb/lately/internal/cluster/shardmap"
 
-// Saved is a copy's state as its disk has it.
+// Saved is the state that a copy starts from, as read from its disk.
 type Saved struct {
 	Ballot Ballot
 	// Log begins at the checkpoint that the state machine was loaded from.
@@ -13,13 +13,12 @@ type Saved struct {
 	Bootstrap bool
 }
 
-// Copy is one node's part in one group. After any calls that may change it,
-// its node calls Flush.
+// Copy is one node's replica of one group. After any calls that may change it, its node calls Flush.
 type Copy struct {
 	env   Env
 	self  NodeID
 	group shardmap.ShardID
-	// place is where the catalog wants the group, and where it last saw it.
+	// place lists the nodes on which the catalog wants the group, and the voters that were last reported to the catalog.
 	place shardmap.Shard
 
 	ballot Ballot
@@ -33,10 +32,10 @@ type Copy struct {
 	primary NodeID
 	// matched is how far the log is known to equal that of this epoch's primary.
 	matched Index
-	// promisedUntil is when the copy may back a new epoch again.
+	// promisedUntil is when the lease that this copy has granted ends, so that it may vote in a new epoch.
 	promisedUntil Instant
-	// holdUntil covers what an earlier process may have promised, and the last answers
-	// of a primary that has handed over to this copy. No Release lifts it.
+	// holdUntil also delays voting. It covers any lease granted before a restart, and the last reads of a primary that has handed
+	// over to this copy. Unlike promisedUntil, a Release doesn't clear it.
 	holdUntil Instant
 	fresh     freshness
 	// pagesFrom is a node that has offered a checkpoint which this copy needs.
@@ -73,11 +72,11 @@ func New(env Env, self NodeID, group shardmap.ShardID, place shardmap.Shard, sav
 	return c
 }
 
-// Place tells the copy what the catalog says of its group.
+// Place updates the group's placement from the catalog.
 func (c *Copy) Place(place shardmap.Shard) { c.place = place }
 
-// Step takes one message. The node has checked the sender's incarnation, and
-// that the message is of this copy's lineage or an earlier one.
+// Step handles one message. The node has checked the sender's incarnation, and that the message is of this copy's lineage or an
+// earlier one.
 func (c *Copy) Step(m *Message) {
 	switch m.Kind {
 	case Stored:
@@ -141,8 +140,8 @@ func (c *Copy) stepInEpoch(m *Message) {
 	}
 }
 
-// Tick lets time pass. It reports whether the copy is waiting for something,
-// and so wants ticks more often than heartbeats.
+// Tick acts on the copy's timeouts. It reports whether one is about to expire, so that the node should tick more often than it
+// sends heartbeats.
 func (c *Copy) Tick() (needsFastTick bool) {
 	if c.lead != nil {
 		return c.tickPrimary()
@@ -167,7 +166,8 @@ func (c *Copy) Flush() {
 	}
 }
 
-// Restarted drops all that was heard from a node which has since lost its state.
+// Restarted discards the votes, probe replies and acknowledgements of a node that has a new incarnation, since it may have
+// forgotten them.
 func (c *Copy) Restarted(id NodeID) {
 	c.election.votes.forget(id)
 	if c.recovery != nil {
@@ -178,7 +178,7 @@ func (c *Copy) Restarted(id NodeID) {
 	}
 }
 
-// observe moves the copy on to a higher epoch, if that is one.
+// observe enters the epoch if it is higher than the copy's own.
 func (c *Copy) observe(e Epoch) {
 	if e > c.ballot.Epoch {
 		c.enter(Ballot{Epoch: e, Trust: c.ballot.Trust})
@@ -195,7 +195,7 @@ func (c *Copy) enter(b Ballot) {
 	c.env.SaveBallot(b)
 }
 
-// fence tells a node that acts in an old epoch of the present one.
+// fence sends the current epoch to a node that is still in an older one, which makes a deposed primary step down.
 func (c *Copy) fence(id NodeID) { c.send(id, &Message{Kind: Ack, Refused: true}) }
 
 func (c *Copy) trusted() bool { return c.ballot.Trust == Trusted }
@@ -220,9 +220,9 @@ func (c *Copy) save(e Entry) {
 
 func (c *Copy) onStored(end Position) {
 	if !c.log.has(end) {
-		return // cut since, or covered by a checkpoint
+		return // the entry has been truncated since, or is in a checkpoint
 	}
-	// The same entry may have been cut and saved again; only its newest record counts.
+	// The same entry may have been truncated and saved again, so only the fsync of its newest record counts.
 	if end.Index > c.log.base && !c.env.Synced(c.log.slot(end.Index).at) {
 		return
 	}

@@ -6,23 +6,23 @@ import (
 )
 
 type election struct {
-	// standAt is when the copy next asks whether it could win.
+	// standAt is when the copy next polls the voters. A poll is Raft's pre-vote: it asks whether the copy could win.
 	standAt Instant
-	// polls and votes are nil unless the copy is asking for them.
+	// polls is nil unless the copy is polling, and votes is nil unless it is a candidate.
 	polls, votes tally
 	// failures counts elections since a primary was last heard. Each lengthens
 	// the wait, so that one can finish even on disks that take a second to sync.
 	failures uint
-	// released is the last epoch that its primary was heard to give up.
+	// released is the last epoch for which the copy has sent or received a Release.
 	released Epoch
-	// invited says that the copy last stood because the primary handed over to it.
+	// invited says that the copy last became a candidate because the primary handed over to it.
 	invited bool
 	stoodAt Instant
-	// expected is the likely next primary, for clients that ask meanwhile.
+	// expected is the likely next primary. Clients are redirected to it during the election.
 	expected NodeID
 }
 
-// tally holds the trust of each copy that said yes.
+// tally maps each copy that has granted a poll or a vote to its Trust.
 type tally map[NodeID]Trust
 
 func (t tally) forget(id NodeID) { delete(t, id) }
@@ -34,8 +34,8 @@ func (t tally) hasAll(voters []NodeID) bool {
 	})
 }
 
-// elects needs a majority of trusted voters, or else every voter: a suspect may
-// have lost entries, but then the copy that shared them is asked too.
+// elects reports whether the tally wins an election. That needs a majority of trusted voters, or else every voter. A suspect may
+// have lost a committed entry, but a unanimous vote includes another copy that still has it.
 func (c *Copy) elects(t tally) bool {
 	membership, trusted := c.log.membership(), 0
 	for _, id := range membership.Voters {
@@ -47,8 +47,8 @@ func (c *Copy) elects(t tally) bool {
 	return t.hasAll(pair) && (trusted >= membership.majority() || t.hasAll(c.membershipToHear().Voters))
 }
 
-// deferStanding sets the next poll. Copies go in the catalog's order of
-// preference, which keeps primaries spread and avoids split votes.
+// deferStanding schedules the next poll. Copies poll in the catalog's order of preference, which keeps primaries spread over the
+// nodes and avoids split votes.
 func (c *Copy) deferStanding(wait time.Duration) {
 	rank := 0
 	for _, id := range c.place.Want {
@@ -66,7 +66,7 @@ func (c *Copy) jitter(limit time.Duration) time.Duration {
 	return time.Duration(c.env.Random() % uint64(limit))
 }
 
-// awaitElection leaves time for an election that the copy has joined.
+// awaitElection postpones the copy's next poll, so that the election in which it has just voted can finish.
 func (c *Copy) awaitElection() {
 	wait := electionWait << min(c.election.failures, 3)
 	c.election.failures++
@@ -103,12 +103,13 @@ func (c *Copy) wouldBack(m *Message) bool {
 func (c *Copy) onPoll(m *Message) {
 	yes := m.Epoch >= c.ballot.Epoch && !c.hasPromised() && c.wouldBack(m)
 	if yes && c.lead == nil && m.From < c.self {
-		// Of two copies that poll at once, one gives way.
+		// If two copies poll at once, the one with the higher ID abandons its poll.
 		c.election.polls = nil
 	}
 	c.send(m.From, &Message{Kind: PollReply, Refused: !yes, Nonce: uint64(m.Epoch)})
 	if !yes && !c.hasPromised() && !c.mayStand() && m.Epoch == c.ballot.Epoch && m.End.Before(c.log.end()) {
-		// This copy is in the way and can't stand itself, so it gives its tail.
+		// This copy blocks the election with its longer log, and can't be a candidate itself. It sends the entries that the
+		// poller lacks.
 		c.sendTail(m.From, m.End.Index, 0)
 	}
 }
@@ -126,8 +127,8 @@ func (c *Copy) countPolls() {
 	}
 }
 
-// stand asks for the next epoch. The requests wait for the fsync, so that any
-// epoch that a suspect may have voted in is on some other disk.
+// stand makes the copy a candidate for the next epoch. The Vote requests wait for the ballot's fsync, so any epoch in which a
+// suspect may have voted is also recorded on another disk.
 func (c *Copy) stand(released bool) {
 	if !c.log.membership().has(c.self) {
 		return
@@ -154,8 +155,8 @@ func (c *Copy) onVote(m *Message) {
 		c.env.SaveBallot(c.ballot)
 		c.awaitElection()
 	}
-	// The node adds what it knows of these voters' incarnations. They are the
-	// candidate's, as this copy may not have heard of all whose votes it counts.
+	// The host attaches the incarnations that it knows for these voters. They are the candidate's voters, because this copy's own
+	// membership may lack some whose votes the candidate counts.
 	c.sendDurable(m.From, &Message{Kind: VoteReply, Membership: m.Membership})
 }
 
@@ -170,9 +171,8 @@ func (c *Copy) onVoteReply(m *Message) {
 	}
 }
 
-// Recover makes this copy the group's only voter and its primary, in a lineage
-// after that of any epoch up to above. Entries that it lacks are lost, so the
-// commands in first, which say so, are logged before anything else.
+// Recover makes this copy the group's only voter and its primary, in a lineage later than its own and that of the epoch above.
+// Any entries that it lacks are lost. The commands in first record that loss, and are logged before anything else.
 func (c *Copy) Recover(above Epoch, first []byte) {
 	epoch := Epoch(max(above, c.ballot.Epoch).Lineage()+1) * lineageSpan
 	c.enter(Ballot{Epoch: epoch, Vote: c.self, Trust: c.ballot.Trust})

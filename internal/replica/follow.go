@@ -16,7 +16,7 @@ func (c *Copy) onAppend(m *Message) {
 	c.sendDurable(m.From, &Message{Kind: Ack, End: end})
 }
 
-// follow notes a sign of life from this epoch's primary.
+// follow records a message from this epoch's primary, and postpones the next poll.
 func (c *Copy) follow(primary NodeID) {
 	if c.election.released == c.ballot.Epoch {
 		return
@@ -29,8 +29,8 @@ func (c *Copy) follow(primary NodeID) {
 	c.deferStanding(LeaseTime)
 }
 
-// accept takes entries from the log of this epoch's primary, if they join this
-// one, and returns the last position that the two now share.
+// accept appends entries from the log of this epoch's primary, and returns the last position that the two logs now share. It
+// returns false if this log doesn't hold prev.
 func (c *Copy) accept(prev Position, entries []Entry) (Position, bool) {
 	for len(entries) > 0 && prev.Index < c.commit {
 		prev, entries = entries[0].Position, entries[1:]
@@ -74,9 +74,9 @@ func (c *Copy) onOffer(m *Message) {
 // PagesFrom names the node whose checkpoint the copy needs, or is zero.
 func (c *Copy) PagesFrom() NodeID { return c.pagesFrom }
 
-// Install offers the copy a checkpoint that is durable on its disk. If the copy
-// takes it, Install calls save, which must record it and say whether the
-// entries saved so far still count; the node then swaps its state machine.
+// Install replaces the copy's state with a fetched checkpoint that is already durable on its disk. It returns false if the copy
+// is a primary, or has committed that far. Otherwise it calls save, which must record the checkpoint and, with dropLog, that the
+// entries saved so far are void. The node must then swap in the new state machine.
 func (c *Copy) Install(b Base, save func(dropLog bool)) bool {
 	c.pagesFrom = 0
 	if c.lead != nil || b.Index <= c.commit {

@@ -5,18 +5,19 @@ import (
 	"time"
 )
 
-// handover is the last one that a copy made or heard of.
+// handover describes the last handover that this copy made or was told of. It keeps a primary from handing over again and again
+// to a node that can't stay primary.
 type handover struct {
 	to    NodeID
 	epoch Epoch // that was given up
 	at    Instant
-	// failed says that the successor soon gave its own epoch up, as it had done so many times before in a row.
+	// failed says that the successor resigned soon afterwards, and before counts its earlier failures in a row.
 	failed bool
 	before int
 }
 
-// rest is how long the successor is left alone, if it has lost the group again.
-// It grows only for one that was well enough to say so: a crash is no sign that the next try will fail.
+// rest is how long to wait before another handover to the same successor. It triples with each failure in a row. Only a
+// resignation counts as a failure, since a crash doesn't predict that the next handover will fail.
 func (h *handover) rest() time.Duration {
 	rest := handoverRest
 	for i := 0; h.failed && i < h.before && rest < maxHandoverRest; i++ {
@@ -25,7 +26,7 @@ func (h *handover) rest() time.Duration {
 	return min(rest, maxHandoverRest)
 }
 
-// note takes the release of an epoch. A primary that has turned suspect has started over, as after a crash.
+// note records a Release. One from a primary that has become a suspect counts as a crash, and not as a failure.
 func (h *handover) note(epoch Epoch, successor NodeID, trust Trust, now Instant) {
 	switch {
 	case successor == 0:
@@ -37,9 +38,8 @@ func (h *handover) note(epoch Epoch, successor NodeID, trust Trust, now Instant)
 	}
 }
 
-// HandOver starts to pass the group to a voter that can take it at once: the
-// preferred one, or any if this node is unfit, slow or unwanted. It reports whether a
-// handover is under way.
+// HandOver starts a handover to a voter that is caught up: the catalog's preferred primary, or any voter if this node is unfit,
+// slow or no longer wanted. It reports whether a handover is under way.
 func (c *Copy) HandOver() bool {
 	l, now := c.lead, c.env.Now()
 	if l == nil || l.successor != 0 {
@@ -106,14 +106,14 @@ func (c *Copy) chooseSuccessor() NodeID {
 	return fallback
 }
 
-// failedHandover reports whether the node was handed the group a moment ago, and lost it
-// again. A node can look well until it leads, so writes get a turn before it is tried anew.
+// failedHandover reports whether the node lost the group soon after a recent handover. A node can look healthy until it leads, so
+// the next attempt waits, and the group can commit writes meanwhile.
 func (c *Copy) failedHandover(id NodeID) bool {
 	return !c.Invited() && id == c.handed.to && c.env.Now()-c.handed.at < c.handed.rest()
 }
 
-// answers reports whether heartbeats and entries both get there and back. They
-// have a connection each, and a node with only one of them can't stay primary.
+// answers reports whether the follower has lately replied to both heartbeats and entries. Each kind has its own connection, and a
+// node with only one of them can't stay primary.
 func (c *Copy) answers(f *follower) bool {
 	now := c.env.Now()
 	return now-f.supportedAt < LeaseTime && (f.match == c.log.last() || now-f.advancedAt < LeaseTime)
@@ -124,7 +124,8 @@ func (c *Copy) keepsUp(f *follower) bool {
 		f.match >= c.log.base && c.log.weight(f.match, c.log.last()) < nearBytes
 }
 
-// finishHandover waits until no write is in doubt and the successor is sure to win.
+// finishHandover resigns once every entry is applied here and fsynced on the successor. No write is then in doubt, and the
+// successor's log is long enough to win.
 func (c *Copy) finishHandover() {
 	last := c.log.last()
 	if f := c.lead.follower(c.lead.successor); f != nil && f.match == last && c.applied == last {
@@ -135,8 +136,8 @@ func (c *Copy) finishHandover() {
 // Resign gives the epoch up for good, without waiting for a successor.
 func (c *Copy) Resign() { c.resign(0) }
 
-// resign ends the lease along with the epoch, so the others needn't wait it out.
-// The node must stop reads before it sends the messages.
+// resign gives up the epoch and its lease, so that the other copies can vote without waiting for the lease to expire. The node
+// must stop answering reads before it sends the Release messages.
 func (c *Copy) resign(successor NodeID) {
 	if c.lead == nil {
 		return
@@ -168,8 +169,8 @@ func (c *Copy) onRelease(m *Message) {
 	}
 }
 
-// release frees the copy from its promises: this epoch's lease is given up, and
-// earlier ones ended before the epoch began.
+// release lets the copy vote at once: the primary has given up this epoch's lease, and earlier leases ended before the epoch
+// began.
 func (c *Copy) release(successor NodeID, trust Trust) {
 	c.election.released, c.election.expected = c.ballot.Epoch, successor
 	c.primary, c.promisedUntil = 0, 0

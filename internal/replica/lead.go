@@ -5,10 +5,10 @@ import "slices"
 // leadership is the state of a primary.
 type leadership struct {
 	followers []*follower
-	// servesAt is the entry that must be applied before the primary answers.
+	// servesAt is the index that the primary must have applied before it answers reads.
 	servesAt   Index
 	leaseUntil Instant
-	// movedAt is when the commit index last rose or had nothing to wait for.
+	// movedAt is when the commit index last rose, or the log last had no uncommitted entry.
 	electedAt, movedAt Instant
 	// awaitsRoom is set while full disks keep the last entries from committing.
 	awaitsRoom bool
@@ -17,14 +17,14 @@ type leadership struct {
 	successor                       NodeID
 	handoverUntil, nextHandoverFrom Instant
 
-	// mustReport is a position that the catalog's membership must reach before some copy can leave.
+	// mustReport is the membership that a departing copy needs the catalog to have, before it can delete itself (removal.go).
 	mustReport Position
 }
 
 type pace uint8
 
 const (
-	// searching sends one message at a time, to find where the logs meet.
+	// searching sends one message at a time, to find the last entry that both logs share.
 	searching pace = iota
 	streaming
 	// loading waits for the follower to fetch a checkpoint.
@@ -35,17 +35,17 @@ const (
 type follower struct {
 	id   NodeID
 	pace pace
-	// match is fsynced there; sent is the last index on its way.
+	// match is the last index that the follower has fsynced, and sent is the last that it has been sent.
 	match, sent Index
-	// loadsTo is how far a checkpoint must reach to be worth offering, while loading.
+	// loadsTo is the index that a checkpoint must reach before a loading follower is offered it.
 	loadsTo Index
-	// trustedMatch is the part of match that it acknowledged while trusted. Only that counts.
+	// trustedMatch is the last index that the follower acknowledged while it was trusted. Only that counts toward a commit.
 	trustedMatch Index
 	trusted      bool
-	// nonce is that of its last probe. A new one means that it has started over.
+	// nonce is that of the follower's last probe. A new nonce means that it has begun another recovery.
 	nonce                          uint64
 	probedAt, resendAt, advancedAt Instant
-	// supportedAt is when the last heartbeat that it answered was sent.
+	// supportedAt is when the primary sent the last heartbeat that this follower has answered with a lease grant.
 	supportedAt Instant
 }
 
@@ -64,8 +64,7 @@ func (l *leadership) follower(id NodeID) *follower {
 	return nil
 }
 
-// promote makes the copy primary. An epoch's first entries name its voters, and
-// commit those of earlier epochs with them.
+// promote makes the copy primary. It logs the voters, and committing that entry also commits those of earlier epochs.
 func (c *Copy) promote(voters []NodeID, first []byte) {
 	now, earlierEnd := c.env.Now(), c.log.last()
 	c.lead = &leadership{electedAt: now, movedAt: now}
@@ -96,8 +95,8 @@ func (c *Copy) extend(e Entry, rewind bool) Position {
 	return e.Position
 }
 
-// Propose logs commands, if the copy is a primary that isn't handing over. With
-// rewind, the entry takes the clock's time even if that is before the last stamp.
+// Propose logs commands, if the copy is a primary that isn't handing over. With rewind, the entry is stamped with the wall clock
+// even if that is before the last stamp.
 func (c *Copy) Propose(data []byte, rewind bool) (Position, bool) {
 	if c.lead == nil || c.lead.successor != 0 {
 		return Position{}, false
@@ -118,7 +117,7 @@ func (c *Copy) replicate() {
 		c.switchToCheckpoint(f)
 		c.stream(f)
 		if f.pace == loading && f.loadsTo > c.checkpoint {
-			f.advancedAt = now // the wait is for this node's checkpoint
+			f.advancedAt = now // the follower is waiting for this node's checkpoint, so it isn't stalled
 			continue
 		}
 		if now < f.resendAt {
@@ -130,7 +129,7 @@ func (c *Copy) replicate() {
 		case f.pace == searching && f.resendAt == 0 && !c.paced(f):
 			c.sendEntries(f, maxMessageBytes)
 		default:
-			// No entries: if the earlier ones were lost, the refusal will say so.
+			// Send an empty Append. If earlier entries were lost, the follower refuses it.
 			c.sendEntries(f, 0)
 		}
 		f.resendAt = now + resendWait
@@ -141,20 +140,20 @@ func (c *Copy) replicate() {
 // sendEntries sends what follows f.sent, and returns the last index that it sent.
 func (c *Copy) sendEntries(f *follower, limit uint64) Index {
 	entries := c.log.appendEntries(nil, f.sent, c.log.last(), limit)
-	// Announcing only what is applied keeps secondaries from showing more than the primary does.
+	// Commit is the applied index, so that no secondary shows a write before the primary does.
 	c.send(f.id, &Message{Kind: Append, Prev: c.log.position(f.sent), Entries: entries, Commit: c.applied})
 	return f.sent + Index(len(entries))
 }
 
 func (c *Copy) onAck(m *Message) {
 	f := c.lead.follower(m.From)
-	// A refusal of no position is a fence, meant for an earlier epoch of this copy.
+	// A refusal with no position comes from fence, and was a reply to an earlier epoch of this copy.
 	if f == nil || m.Refused && m.Prev.Index == 0 {
 		return
 	}
 	if m.Refused {
 		if f.pace == loading {
-			f.advancedAt = c.env.Now() // it has the offer, and is fetching
+			f.advancedAt = c.env.Now() // the follower has received the Offer, and is fetching the checkpoint
 		}
 		if f.pace == streaming || f.pace == searching && m.Prev.Index == f.sent {
 			f.sent = min(m.End.Index, c.log.last())
@@ -173,7 +172,7 @@ func (c *Copy) onAck(m *Message) {
 		f.match, f.advancedAt = m.End.Index, c.env.Now()
 		f.resendAt = f.advancedAt + resendWait
 		if f.pace == loading {
-			f.resendAt = 0 // if the log was trimmed past the checkpoint that it loaded, it needs the next at once
+			f.resendAt = 0 // the log may have been trimmed past the follower's checkpoint, and it then needs another Offer at once
 		}
 	}
 	awaited := f.sent
@@ -211,12 +210,13 @@ func majorityValue[T Index | Instant](c *Copy, own T, of func(*follower) T) T {
 }
 
 func (c *Copy) tickPrimary() (needsFastTick bool) {
-	c.advanceCommit() // which may have waited for the old primary's last answers
+	c.advanceCommit() // a commit may have been waiting for the old primary's overlap to end
 	l, now := c.lead, c.env.Now()
 	grace := c.env.Grace()
 	leaseless := now-leaselessGrace-grace > max(l.leaseUntil, l.electedAt+LeaseTime)
 	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitTimeout()+grace
-	// A new primary would answer nothing until those entries had committed, and this one still answers reads.
+	// With full disks the primary stays, although it can't commit. It still answers reads, and a new primary could not until
+	// those entries had committed.
 	l.awaitsRoom = (stalled || l.awaitsRoom) && c.commit < c.log.last() && c.serving() && c.env.DisksFull()
 	if l.awaitsRoom {
 		stalled, l.movedAt = false, now
@@ -236,8 +236,8 @@ func (c *Copy) tickPrimary() (needsFastTick bool) {
 // AwaitsRoom reports whether the copy is a primary that can commit nothing until the disks have room.
 func (c *Copy) AwaitsRoom() bool { return c.lead != nil && c.lead.awaitsRoom }
 
-// commitTimeout is how long the primary waits for a commit before it gives up. A successor's first
-// needs no more than its election did, and the node that it relieved can take the group back.
+// commitTimeout is how long the primary waits for a commit before it resigns. It is shorter for a successor's first commit, which
+// should take no longer than its election did, because the previous primary can lead again at once.
 func (c *Copy) commitTimeout() Instant {
 	if c.Invited() && c.commit < c.lead.servesAt {
 		return min(LeaseTime+2*(c.lead.electedAt-c.election.stoodAt), stallLimit)
@@ -245,15 +245,15 @@ func (c *Copy) commitTimeout() Instant {
 	return stallLimit
 }
 
-// awaitsCatchUp reports whether a majority is alive, and part of it is working
-// through a backlog. Another primary would have to wait just as long.
+// awaitsCatchUp reports whether a majority is alive, and some follower is still catching up. Resigning would not help then, since
+// another primary would wait just as long.
 func (c *Copy) awaitsCatchUp() bool {
 	membership, alive, behind := c.log.membership(), 1, false
 	for _, f := range c.lead.followers {
 		if membership.has(f.id) && c.env.Health(f.id).Alive {
 			alive++
 			advancing := f.match < c.log.last() && c.env.Now()-f.advancedAt < stallLimit
-			// A suspect that has the whole log and is still not trusted waits for something else.
+			// Only a recent probe counts: a suspect that has the whole log and is still not trusted is not catching up.
 			recovering := !f.trusted && f.nonce != 0 && c.env.Now()-f.probedAt < stallLimit
 			behind = behind || advancing || recovering
 		}

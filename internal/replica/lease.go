@@ -2,9 +2,8 @@ package replica
 
 import "math"
 
-// hasPromised reports whether the copy may not back a new epoch: it holds a lease, or
-// has promised to honour one. A successor's inherited lease counts too, so that
-// slow disks don't cost it the election.
+// hasPromised reports whether the copy must refuse to vote in a new epoch, because it holds a lease or has granted one. The lease
+// that a successor inherits counts too, so that a slow fsync doesn't lose it the election.
 func (c *Copy) hasPromised() bool {
 	now := c.env.Now()
 	return now < max(c.promisedUntil, c.holdUntil, c.incomingUntil()) || c.lead != nil && now < c.lead.leaseUntil
@@ -13,7 +12,7 @@ func (c *Copy) hasPromised() bool {
 // serving reports whether the copy is a primary that has replayed all earlier epochs.
 func (c *Copy) serving() bool { return c.lead != nil && c.applied >= c.lead.servesAt }
 
-// Claim returns the copy's line for a heartbeat to the node, if it leads a copy there.
+// Claim returns this group's part of a heartbeat to the node, if this copy is the primary and that node has a follower.
 func (c *Copy) Claim(to NodeID) (Claim, bool) {
 	if c.lead.follower(to) == nil {
 		return Claim{}, false
@@ -22,9 +21,8 @@ func (c *Copy) Claim(to NodeID) (Claim, bool) {
 	return Claim{Group: c.group, Epoch: c.ballot.Epoch, Applied: c.applied, Commit: c.commit, Leased: leased}, true
 }
 
-// OnClaim takes a line of a primary's heartbeat, and reports whether the copy
-// supports it. The primary wrote the line after hearing what this node sent at
-// askedAt, which is zero if it has heard nothing.
+// OnClaim handles this group's part of a primary's heartbeat, and reports whether the copy grants the lease. The primary sent the
+// claim after receiving the heartbeat that this node sent at askedAt, which is zero if it has received none.
 func (c *Copy) OnClaim(from NodeID, claim Claim, askedAt Instant) bool {
 	if claim.Epoch < c.ballot.Epoch {
 		c.fence(from)
@@ -43,8 +41,8 @@ func (c *Copy) OnClaim(from NodeID, claim Claim, askedAt Instant) bool {
 	return c.trusted()
 }
 
-// OnSupport extends the lease from when the supported heartbeat was sent, so an
-// answer that was long on its way renews nothing.
+// OnSupport handles a lease grant. The lease counts from sentAt, when the primary sent the heartbeat, so a delayed grant can't
+// extend it too far.
 func (c *Copy) OnSupport(from NodeID, epoch Epoch, sentAt Instant) {
 	c.incoming.renew(from, epoch, sentAt)
 	if f := c.lead.follower(from); f != nil && epoch == c.ballot.Epoch && sentAt > f.supportedAt {
@@ -64,7 +62,7 @@ func (c *Copy) renewLease() {
 // freshness tracks the moment before which a secondary has applied every acknowledged write.
 type freshness struct {
 	asOf Instant
-	// Once index is applied, the copy is fresh as of pending.
+	// asOf advances to pending once index is applied.
 	pending Instant
 	index   Index
 }
@@ -74,7 +72,8 @@ func (f *freshness) expect(asOf Instant, index, applied Index) {
 	case index <= applied:
 		f.asOf = max(f.asOf, asOf)
 	case f.pending <= f.asOf:
-		// An older goal stays until it is met, or a busy copy would never meet one.
+		// An earlier index is kept until it is applied. Otherwise a busy copy would never reach the newest, and asOf would never
+		// advance.
 		f.pending, f.index = asOf, index
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// entryOverhead stands for an entry's headers, so that empty ones weigh something.
+// entryOverhead estimates an entry's headers, so that empty entries count toward limits on bytes.
 const entryOverhead = 32
 
 // slot is what stays in memory of an entry. It holds no pointer, as a long
@@ -14,7 +14,7 @@ type slot struct {
 	epoch Epoch
 	stamp int64
 	at    Address
-	// through is the weight of all entries up to and including this one.
+	// through is the total size of all entries up to and including this one.
 	through uint64
 }
 
@@ -22,7 +22,7 @@ type slot struct {
 // the node's write-ahead log; only the newest keep their data in memory.
 type Log struct {
 	base Index
-	// slots[0] stands for the base, and slots[i] for entry base+i.
+	// slots[0] describes the base, and slots[i] the entry base+i.
 	slots []slot
 	// cached holds the data of the last len(cached) entries.
 	cached [][]byte
@@ -67,7 +67,7 @@ func (l *Log) baseAt(i Index) Base {
 	return Base{Position: l.position(i), Stamp: l.slot(i).stamp, Membership: l.membershipsFrom(i)[0]}
 }
 
-// put makes e the last entry, cutting any at or after its index.
+// put makes e the last entry, truncating any at or after its index.
 func (l *Log) put(e *Entry, size int) {
 	if cut := int(l.last() + 1 - e.Index); cut > 0 {
 		l.slots = l.slots[:len(l.slots)-cut]
@@ -84,7 +84,7 @@ func (l *Log) put(e *Entry, size int) {
 	}
 }
 
-// appendEntries adds to dst the entries in (after, through], stopping once they weigh limit.
+// appendEntries adds to dst the entries in (after, through], stopping once their size reaches limit.
 func (l *Log) appendEntries(dst []Entry, after, through Index, limit uint64) []Entry {
 	uncached := l.lastEvicted()
 	for i := after + 1; i <= through && l.weight(after, i-1) < limit; i++ {
@@ -132,7 +132,7 @@ func (l *Log) lastBelow(at Address) Index {
 // They may begin anywhere, since the write-ahead log's head is trimmed.
 type LogBuilder struct{ log *Log }
 
-// Put takes one saved entry, whose data has the given size and stays on disk.
+// Put adds one saved entry, whose data has the given size and stays on disk.
 func (b *LogBuilder) Put(e Entry, size int) {
 	if b.log == nil || e.Index <= b.log.base || e.Index > b.log.last()+1 {
 		b.log = NewLog(Base{Position: Position{Index: e.Index - 1}})
@@ -141,8 +141,8 @@ func (b *LogBuilder) Put(e Entry, size int) {
 	b.log.put(&e, size)
 }
 
-// Finish joins the entries to a checkpoint. If some are missing in between, it
-// returns the checkpoint alone, and false.
+// Finish returns the log that follows a checkpoint. If entries are missing between the checkpoint and the first saved one, it
+// returns an empty log, and false.
 func (b *LogBuilder) Finish(base Base) (log *Log, whole bool) {
 	l := b.log
 	if l == nil || l.last() <= base.Index {

@@ -2,8 +2,8 @@ package replica
 
 import "slices"
 
-// updateFollowers makes followers of the voters, and of the nodes that the catalog wants.
-// A learner is in no majority, so the log needn't know of it until it votes.
+// updateFollowers makes followers of the voters, and of the nodes that the catalog wants. A learner counts toward no majority, so
+// it is not logged until it becomes a voter.
 func (c *Copy) updateFollowers() {
 	l, membership := c.lead, c.log.membership()
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool {
@@ -19,9 +19,8 @@ func (c *Copy) updateFollowers() {
 	c.renewLease()
 }
 
-// changeVoters takes one step toward the wanted voters. One voter at a time,
-// each step committed in this epoch before the next, keeps every two majorities
-// that can be in use overlapping.
+// changeVoters adds or removes one voter, toward the catalog's placement. Each change must commit in this epoch before the next
+// begins, so any two majorities that can be in use overlap.
 func (c *Copy) changeVoters() {
 	membership := c.log.membership()
 	if membership.Since.Index > c.commit || c.lead.successor != 0 || len(c.place.Want) == 0 {

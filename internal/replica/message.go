@@ -12,17 +12,16 @@ const (
 	// Ack says that the sender's log is fsynced up to End. If Refused, the log
 	// doesn't hold Prev, and End.Index is where to try next.
 	Ack
-	// Poll asks whether a candidate whose log ends at End could win the epoch
-	// after Epoch. It changes nothing.
+	// Poll, a pre-vote, asks whether a candidate whose log ends at End could win the epoch after Epoch. It changes nothing.
 	Poll
 	// PollReply echoes the polled epoch in Nonce.
 	PollReply
-	// Vote asks for Epoch, for a log that ends at End and names Membership.
+	// Vote requests a vote in Epoch, for a candidate whose log ends at End and whose voters are Membership.
 	Vote
-	// VoteReply grants it, and echoes Membership.
+	// VoteReply grants the vote, and echoes Membership.
 	VoteReply
-	// Release gives up Epoch and its lease. Successor, if set, should stand at once,
-	// and then Commit is the end of the log.
+	// Release gives up Epoch and its lease. Successor, if set, should become a candidate at once, and then Commit is the end of
+	// the log.
 	Release
 	// Offer tells a copy that is too far behind to fetch a checkpoint at or after Prev.
 	Offer
@@ -30,19 +29,19 @@ const (
 	Probe
 	// ProbeReply has Nonce, Trust, End, Commit, Membership and Leads, and the Token that the probe redeemed.
 	ProbeReply
-	// Level and LevelReply trade log tails between two copies, for a quorum read.
+	// Level and LevelReply are the two halves of a tail exchange, for quorum reads.
 	Level
 	LevelReply
 	// Leave asks the primary whether the sender, whose newest membership begins at Prev, may be deleted.
 	Leave
-	// Dismiss says that it may.
+	// Dismiss is the primary's yes to a Leave.
 	Dismiss
-	// Deposit leaves the receipt Token, for the voters that were named at Prev. DepositReply echoes Token.
+	// Deposit gives a peer the receipt Token, which is valid in the membership logged at Prev. DepositReply echoes Token.
 	Deposit
 	DepositReply
 	// Notice comes only from a primary of version 2, after each of its fsyncs. It was a hint, and the host drops it.
 	Notice
-	// Stored is a copy's note to itself that its log is fsynced up to End.
+	// Stored is a copy's message to itself that its log is fsynced up to End.
 	Stored
 )
 
@@ -77,11 +76,11 @@ type Message struct {
 	Membership *Membership
 }
 
-// Claim is a primary's line in its node's heartbeat.
+// Claim is one primary's part of its node's heartbeat. It asks the receiving copy to renew the lease.
 type Claim struct {
 	Group shardmap.ShardID
 	Epoch Epoch
-	// Applied is what secondaries may apply in turn.
+	// Applied is the index up to which secondaries may apply.
 	Applied Index
 	// Commit covers every acknowledged write, if Leased.
 	Commit Index

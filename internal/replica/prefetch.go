@@ -9,7 +9,8 @@ import (
 // PrefetchDepth is how many pointers lie between a copy and the farthest memory that an ordinary step needs.
 const PrefetchDepth = 3
 
-// Prefetch asks for the memory that is so many pointers away from the copy, from 0 to PrefetchDepth. It changes nothing.
+// Prefetch loads into the CPU's cache the memory that is so many pointers away from the copy, from 0 to PrefetchDepth. It changes
+// nothing.
 func (c *Copy) Prefetch(depth int) {
 	switch depth {
 	case 0:

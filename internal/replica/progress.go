@@ -14,16 +14,16 @@ func (c *Copy) Applied(i Index) {
 	c.quorum.reach(c.applied)
 }
 
-// Replayed reports whether the copy is within moments of having applied all that it knows to be committed.
+// Replayed reports whether fewer than nearBytes of the copy's committed entries remain to be applied.
 func (c *Copy) Replayed() bool { return c.log.weight(c.applied, c.commit) < nearBytes }
 
 // Backlog returns about how many bytes are committed and not yet applied.
 func (c *Copy) Backlog() uint64 { return c.log.weight(c.applied, c.commit) }
 
-// Awaited reports whether clients wait for what the copy applies: it leads, or has quorum reads in hand.
+// Awaited reports whether clients wait for what the copy applies: it is the primary, or quorum reads are waiting.
 func (c *Copy) Awaited() bool {
 	q := &c.quorum
-	return c.lead != nil || q.waiting() || q.applyRound > q.confirmed
+	return c.lead != nil || q.waiting() || q.applyTicket > q.confirmed
 }
 
 // Follows reports whether the copy has a primary, and less than so many bytes to apply.
@@ -35,7 +35,7 @@ func (c *Copy) Follows(within uint64) bool {
 func (c *Copy) Evict() {
 	through := c.applied
 	if !c.Replayed() {
-		through = c.log.last() // a backlog is read back from disk when its turn comes
+		through = c.log.last() // a backlog is read back from disk when it is applied
 	}
 	if c.lead != nil {
 		for _, f := range c.lead.followers {
@@ -72,17 +72,16 @@ func (c *Copy) Stuck() []Entry {
 	return c.log.appendEntries(nil, c.checkpoint, c.log.last(), math.MaxUint64)
 }
 
-// Moved reports that an entry is also durable at a later address. It is ignored
-// if the entry has been cut since, or if any has been committed: that one may be
-// on its way to the state machine, under its old address.
+// Moved records that an entry is also durable at a later address. It is ignored if the entry has been truncated since. It is also
+// ignored if any entry has committed since the checkpoint, because an applier may be reading that entry from its old address.
 func (c *Copy) Moved(e Entry, to Address) {
 	if c.commit == c.checkpoint && e.Index > c.log.base && c.log.has(e.Position) && c.log.slot(e.Index).at == e.At {
 		c.log.slot(e.Index).at = to
 	}
 }
 
-// Owed returns the address of the first entry that a live follower has yet to
-// get. Trimming it would cost that follower a whole checkpoint.
+// Owed returns the address of the first entry that a live follower has yet to get. If the log were trimmed past it, that follower
+// would have to fetch a checkpoint.
 func (c *Copy) Owed() (at Address, ok bool) {
 	if c.lead == nil {
 		return 0, false
@@ -118,7 +117,7 @@ func (c *Copy) Ballot() Ballot { return c.ballot }
 // Voters returns the newest membership that the copy knows of.
 func (c *Copy) Voters() []NodeID { return c.newestMembership().Voters }
 
-// Indexes returns how far the copy has come.
+// Indexes returns the copy's checkpointed, applied and committed indexes, and the end of its log.
 func (c *Copy) Indexes() (checkpoint, applied, commit Index, end Position) {
 	return c.checkpoint, c.applied, c.commit, c.log.end()
 }

@@ -1,29 +1,29 @@
 package replica
 
-// Ticket is the number of the round of quorum reads that a held read waits for.
+// Ticket is the number of the tail exchange that a held quorum read waits for.
 type Ticket uint64
 
-// quorumReads lets a secondary answer with every acknowledged write while the
-// primary is silent. Any such write is on one of the two secondaries. So they
-// trade tails, and if the later log ends in an entry of their common epoch, both
-// fsyncing it commits it, just as if the primary had counted them.
+// quorumReads lets a secondary answer with every acknowledged write while the primary is slow or silent. Each such write is on at
+// least one of the two secondaries. So they send each other the tails of their logs, which is called a tail exchange. If the
+// longer log ends in an entry of their common epoch, that entry is committed once both have fsynced it, just as if the primary
+// had counted them.
 type quorumReads struct {
-	// nonce keeps replies to an earlier process from passing for fresh ones.
+	// nonce keeps a reply that was meant for an earlier process from being accepted.
 	nonce uint64
-	// A read is covered by the first round that starts after it arrived.
+	// These number the exchanges. A read must wait for the first exchange that starts after it arrived.
 	wanted, started, confirmed Ticket
 	asking, gapSent            bool
 	askedAt, retryAt, giveUpAt Instant
-	// level is where both logs end in the round under way, once the other copy has fsynced.
+	// level is where both logs end in the current exchange, once the other copy has fsynced.
 	level Index
-	// applyRound is confirmed once applyIndex is applied.
-	applyRound Ticket
-	applyIndex Index
+	// The exchange applyTicket becomes confirmed once applyIndex is applied.
+	applyTicket Ticket
+	applyIndex  Index
 }
 
 func (q *quorumReads) waiting() bool { return q.asking || q.wanted > q.started }
 
-// abandon drops the round under way, leaving its reads to the next.
+// abandon gives up the current exchange. Its reads wait for the next.
 func (q *quorumReads) abandon() {
 	if q.asking {
 		q.asking, q.level, q.wanted = false, 0, q.started+1
@@ -46,7 +46,7 @@ func (c *Copy) startLevelling() {
 	q.started++
 	q.asking, q.gapSent, q.level = true, false, 0
 	q.askedAt, q.retryAt = c.env.Now(), c.env.Now()+levelRetry
-	// The primary is asked too only when the other secondary can't be.
+	// The primary is asked only if the other secondary is not alive.
 	askPrimary := true
 	for _, id := range c.log.membership().Voters {
 		if id != c.self && id != c.primary && c.env.Health(id).Alive {
@@ -88,9 +88,8 @@ func (c *Copy) tail(m *Message, after Index) *Message {
 	return m
 }
 
-// worthLevelling reports whether a read may cost the entries after an index. A
-// longer gap is the primary's to fill: reading it from disk for every round of
-// every group would slow this node, and so bring still more quorum reads.
+// worthLevelling reports whether the entries after an index are few enough to send in a tail exchange. A longer gap is left to
+// the primary. Reading it from disk for every exchange of every group would slow this node, and so cause still more quorum reads.
 func (c *Copy) worthLevelling(after Index) bool {
 	return after+maxLevelReads >= c.log.lastEvicted() && c.log.weight(after, c.log.last()) < maxInflightBytes
 }
@@ -99,8 +98,8 @@ func (c *Copy) sendTail(to NodeID, after Index, nonce uint64) {
 	c.send(to, c.tail(&Message{Kind: Level, Nonce: nonce}, after))
 }
 
-// takeTail reports whether the log now holds all that the sender's may have committed.
-func (c *Copy) takeTail(m *Message) bool {
+// acceptTail appends the sender's tail, and reports whether this log now holds every entry that may be committed in the sender's.
+func (c *Copy) acceptTail(m *Message) bool {
 	if m.End.Epoch != c.ballot.Epoch {
 		return c.log.end().Epoch == c.ballot.Epoch
 	}
@@ -112,7 +111,7 @@ func (c *Copy) takeTail(m *Message) bool {
 }
 
 func (c *Copy) onLevel(m *Message) {
-	level := c.takeTail(m)
+	level := c.acceptTail(m)
 	if m.Nonce == 0 || !c.trusted() {
 		return
 	}
@@ -138,15 +137,15 @@ func (c *Copy) onLevelReply(m *Message) {
 		return
 	}
 	if m.Refused {
-		// The other log is shorter than this one's committed part: send the gap, if it is small.
-		// That may not help, so it is tried once for each retry, or the two would go on for ever.
+		// The other log is shorter than this one's committed part: send the gap, if it is small. The other copy may refuse again,
+		// so the gap is sent only once for each retry, which prevents an endless loop.
 		if !q.gapSent && m.Commit < c.commit && m.Commit >= c.log.base && c.worthLevelling(m.Commit) {
 			q.gapSent = true
 			c.sendTail(m.From, m.Commit, m.Nonce)
 		}
 		return
 	}
-	if !c.takeTail(m) || m.End.Index == 0 || !c.isMajorityWith(m.From) {
+	if !c.acceptTail(m) || m.End.Index == 0 || !c.isMajorityWith(m.From) {
 		return
 	}
 	q.level = m.End.Index
@@ -169,12 +168,12 @@ func (c *Copy) commitLevelled() {
 		return
 	}
 	c.commit = max(c.commit, q.level)
-	q.applyRound, q.applyIndex, q.asking, q.level = q.started, q.level, false, 0
+	q.applyTicket, q.applyIndex, q.asking, q.level = q.started, q.level, false, 0
 	q.reach(c.applied)
 }
 
 func (q *quorumReads) reach(applied Index) {
 	if applied >= q.applyIndex {
-		q.confirmed = q.applyRound
+		q.confirmed = q.applyTicket
 	}
 }

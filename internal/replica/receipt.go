@@ -1,35 +1,40 @@
 package replica
 
-// A copy that stops while a third is down would leave its group waiting, should it return without its mark: it could not
-// show that it and the third had not gone on together meanwhile. So it leaves a receipt with the other copy, and turns
-// suspect. From then on it promises nothing until that holder has had a probe from it, and the first probe spends the
-// receipt. A receipt that is still unspent therefore shows that the disk which names it has every promise.
+// Suppose that copy A is down, and B stops and reboots, which loses its disk mark. B is then a suspect that must hear from A,
+// because an older disk of B could lack entries that A and B had committed together. The group would wait for A.
+//
+// To avoid that, B leaves a receipt with the third copy, the holder, and becomes a suspect before it stops. B can't vote or
+// acknowledge again until it has probed the holder, and the holder invalidates the receipt at B's first probe. So if the
+// receipt on B's disk is still valid, B has sent no vote or acknowledgement that this disk lacks.
 
-// Receipt is what a copy has left with another. The zero value is none.
+// Receipt is a random token that a stopping copy gives to a peer, and saves on its own disk. Showing it after a restart proves
+// that the disk is current. The zero value means no receipt.
 type Receipt struct {
 	Holder NodeID
 	Token  uint64
-	// Marked says that the disk is known to be whole anyway, so the receipt need only be spent.
+	// Marked says that a disk mark or an operator has shown the disk to be current. The copy must still probe the holder, to
+	// invalidate the token.
 	Marked bool
 }
 
-// heldReceipt is the holder's side. It is only in memory, since forgetting it is safe.
+// heldReceipt is the holder's record of a receipt. It is only in memory: losing it makes the owner recover as any suspect does.
 type heldReceipt struct {
 	from  NodeID
 	token uint64
-	// since names the voters for which it holds. With others, its owner could recover without the holder.
+	// since identifies the membership in which the receipt is valid. In another, its owner could recover without probing the
+	// holder.
 	since Position
-	// spentBy is the nonce of the probe that spent it. That probe may be repeated.
+	// spentBy is the nonce of the probe that redeemed the token. A retransmission of that probe gets the same reply.
 	spentBy uint64
 }
 
-// deposit is the state of a copy that has left a receipt, and is about to stop.
+// deposit is the state of a stopping copy that has sent a receipt, and awaits the holder's confirmation.
 type deposit struct {
 	made, confirmed bool
 }
 
-// LeaveReceipt is called when the node is about to stop, and has handed over what it could. It reports whether the
-// copy still waits for a holder to confirm; if so, it should be called again.
+// LeaveReceipt gives a receipt to the only live peer, if there is exactly one. The node calls it just before it stops, after its
+// handovers, and again for as long as it reports that the holder has yet to confirm.
 func (c *Copy) LeaveReceipt() (waiting bool) {
 	if !c.deposit.made {
 		holder, ok := c.onlyLivePartner()
@@ -49,8 +54,8 @@ func (c *Copy) LeaveReceipt() (waiting bool) {
 	return true
 }
 
-// onlyLivePartner returns the one of two other voters that is alive, if it is staying. With both alive, a receipt would
-// only make the copy's return depend on one of them.
+// onlyLivePartner returns the live one of the two other voters, if exactly one is alive and it is fit. With both alive, a receipt
+// would only make the copy's restart depend on the holder.
 func (c *Copy) onlyLivePartner() (partner NodeID, ok bool) {
 	alive := 0
 	for _, id := range c.log.membership().Voters {
@@ -76,7 +81,8 @@ func (c *Copy) onDeposit(m *Message) {
 	c.send(m.From, &Message{Kind: DepositReply, Token: m.Token})
 }
 
-// spendReceipt takes a probe, and returns the token that it redeems, or zero.
+// spendReceipt invalidates any receipt of the probe's sender. It returns the token if the probe has shown the right one, and
+// otherwise zero.
 func (c *Copy) spendReceipt(m *Message) uint64 {
 	held := &c.held
 	if held.from != m.From {

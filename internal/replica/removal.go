@@ -2,13 +2,11 @@ package replica
 
 import "slices"
 
-// removal is how a copy that the catalog no longer wants comes to be deleted.
+// removal is the state of a copy that the catalog no longer wants, until it may be deleted.
 //
-// Deleting forgets votes and acknowledgements, just as a lost disk does, while
-// a copy that lags may still take this one for a voter. So it waits for two
-// things. The primary must say that it has no use for the copy. And the map must
-// show a committed membership as new as any that the copy knows of, since the map
-// outlives the copy and speaks for it (see reported).
+// Deleting a copy loses its votes and acknowledgements, just as a lost disk does, and a lagging copy may still count it as a
+// voter. So deletion waits for two things. The primary must reply Dismiss. And the map must show a committed membership at least
+// as new as any that this copy knows of, because the map then keeps a lagging copy from being elected (see reported).
 type removal struct {
 	askAt     Instant
 	dismissed bool
@@ -48,8 +46,8 @@ func (c *Copy) Unwanted() bool {
 	return c.removal.dismissed && c.primary == 0 && !c.place.Holds(c.self) && !c.reported().Before(c.log.membership().Since)
 }
 
-// Unreported returns a primary's committed voters, if the catalog should hear of
-// them. An election alone is no news, unless a copy that is leaving waits for it.
+// Unreported returns a primary's committed membership, and whether to report it to the catalog. An election that leaves the
+// voters unchanged is not reported, unless a departing copy waits for that or the lineage has changed.
 func (c *Copy) Unreported() (Membership, bool) {
 	r, reported := c.log.membership(), c.reported()
 	if c.lead == nil || r.Since.Index > c.commit || !reported.Before(r.Since) {

@@ -1,11 +1,12 @@
 package replica
 
-// A handover's election takes three fsyncs in a row, and reads wait for none of them. The old primary has drained its
-// log, so it and its successor both hold every acknowledged write until a later primary commits. No majority does
-// without both of them, so each may answer for as long as the other has promised to let nothing commit.
+// A handover's election needs three fsyncs in a row, and this file keeps reads from waiting for them. The old primary has
+// committed its whole log, so it and its successor both hold every acknowledged write until a later primary commits. Every
+// majority includes at least one of the two. So each may answer reads for as long as the other has promised to let nothing
+// commit. The time in which the old primary still answers is called the overlap.
 
-// outgoingHandover is the old primary's side. It answers until its release has had time to arrive, and backs no candidate
-// but its successor.
+// outgoingHandover is the old primary's side. It answers reads until its Release has had time to arrive, and promises to vote for
+// no candidate but its successor.
 type outgoingHandover struct {
 	successor NodeID
 	epoch     Epoch // that was given up
@@ -13,22 +14,23 @@ type outgoingHandover struct {
 	answersUntil, promisedUntil, renewUntil Instant
 }
 
-// incomingHandover is the successor's side. It answers during its election, and commits nothing while the old primary may answer.
+// incomingHandover is the successor's side. It answers reads during its election, and commits nothing until the overlap has
+// ended.
 type incomingHandover struct {
 	from  NodeID
 	epoch Epoch // that the successor stands for
 	index Index // where the old primary's log ended
-	// until is the end of the old primary's promise, and commitsFrom that of its answers.
+	// until is when the old primary's promise ends, and commitsFrom is when the overlap ends.
 	until, commitsFrom Instant
 }
 
-// meetsEveryMajority reports whether no majority does without both this copy and the other.
+// meetsEveryMajority reports whether every majority includes this copy or the other.
 func (c *Copy) meetsEveryMajority(other NodeID) bool {
 	membership := c.log.membership()
 	return membership.has(c.self) && membership.has(other) && len(membership.Voters)-2 < membership.majority()
 }
 
-// beginOverlap takes the place of a leadership that was just handed over.
+// beginOverlap lets a primary that has just handed over go on answering reads for overlapTime.
 func (c *Copy) beginOverlap(l *leadership, successor *follower) {
 	now := c.env.Now()
 	if now < l.leaseUntil {
@@ -40,13 +42,13 @@ func (c *Copy) beginOverlap(l *leadership, successor *follower) {
 	}
 	c.outgoing = outgoingHandover{successor: successor.id, epoch: c.ballot.Epoch, promisedUntil: c.promisedUntil, renewUntil: now + successionWait}
 	if successor.supportedAt != 0 {
-		// If the release is lost, only the successor's last support keeps it from backing another.
+		// If the Release is lost, only the successor's last lease grant keeps it from voting for another candidate.
 		c.outgoing.answersUntil = min(now+overlapTime, successor.supportedAt+LeaseTime-leaseMargin)
 	}
 }
 
-// RenewHandoverPromise takes a heartbeat from a node. If that is the successor and its election is still going on, the copy
-// renews its promise, and returns the epoch to support.
+// RenewHandoverPromise is called for each heartbeat from a node. If that node is the successor and is still being elected, the
+// old primary renews its promise, and returns the epoch for which to send a lease grant.
 func (c *Copy) RenewHandoverPromise(from NodeID) (Epoch, bool) {
 	o, now := &c.outgoing, c.env.Now()
 	if from != o.successor || now >= min(o.promisedUntil, o.renewUntil) {
@@ -60,7 +62,7 @@ func (c *Copy) RenewHandoverPromise(from NodeID) (Epoch, bool) {
 	return o.epoch + 1, true
 }
 
-// succeed takes a release that names this copy.
+// succeed handles a Release that names this copy as the successor.
 func (c *Copy) succeed(m *Message) {
 	overlapEnd := c.env.Now() + overlapTime + overlapMargin
 	c.holdUntil = max(c.holdUntil, overlapEnd)
@@ -71,35 +73,37 @@ func (c *Copy) succeed(m *Message) {
 	c.learnCommit(m.Commit)
 	c.stand(true)
 	if c.meetsEveryMajority(m.From) {
-		// The primary heard from this node at that moment, so its promise began later.
+		// The old primary had received this node's heartbeat of that moment, so its promise began no earlier.
 		asked := max(c.fresh.asOf, c.fresh.pending)
 		c.incoming = incomingHandover{m.From, m.Epoch + 1, m.Commit, asked + LeaseTime - leaseMargin, overlapEnd}
 	}
 }
 
-// renew takes a node's support for an epoch, in answer to a heartbeat that was sent at sentAt.
+// renew extends the old primary's promise, given its lease grant in reply to a heartbeat that was sent at sentAt.
 func (i *incomingHandover) renew(from NodeID, epoch Epoch, sentAt Instant) {
 	if from == i.from && epoch == i.epoch {
 		i.until = max(i.until, sentAt+LeaseTime-leaseMargin)
 	}
 }
 
-// countHandoverPromise has a successor that has just won count the old primary's promise toward its lease. It may
-// otherwise serve before any heartbeat is answered, and so have neither that lease nor the inherited one.
+// countHandoverPromise counts the old primary's promise as a lease grant, when the successor has just won. Otherwise the
+// inherited lease would end when the successor began to serve, and reads would wait for a heartbeat's reply.
 func (c *Copy) countHandoverPromise() {
 	if i := c.incoming; i.epoch == c.ballot.Epoch {
 		c.OnSupport(i.from, i.epoch, i.until-LeaseTime+leaseMargin)
 	}
 }
 
-// endOverlap lets a successor commit once the old primary is seen in its epoch, and so has stopped answering.
+// endOverlap lets a successor commit early, once a message shows that the old primary has entered the new epoch and so has
+// stopped answering.
 func (c *Copy) endOverlap(m *Message) {
 	if i := &c.incoming; i.commitsFrom != 0 && m.From == i.from && m.Epoch == i.epoch {
 		i.commitsFrom = 0
 	}
 }
 
-// incomingUntil is how long the copy may answer as a successor. Once it serves, the voters may change.
+// incomingUntil returns until when the copy may answer as a successor, or zero. That ends once it serves as primary, since the
+// voters may then change.
 func (c *Copy) incomingUntil() Instant {
 	i := &c.incoming
 	switch {

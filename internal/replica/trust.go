@@ -2,19 +2,18 @@ package replica
 
 import "slices"
 
-// recovery is the state of a suspect: a copy whose disk may be older than its
-// promises. It relearns them in two steps. First it hears from enough others to
-// know every epoch that it can have voted in. Then it fsyncs the log of the
-// newest epoch's primary, which holds all that it can have acknowledged.
+// recovery is the state of a suspect: a copy whose disk may lack votes or acknowledgements that it has sent. It becomes trusted
+// in two steps. First it probes enough other copies to learn every epoch in which it can have voted, and may then vote again.
+// Then it fsyncs the log of the newest epoch's primary, which holds every entry that it can have acknowledged.
 type recovery struct {
-	// nonce marks replies as written after this copy started.
+	// nonce is echoed in probe replies, which proves that they were sent after this recovery began.
 	nonce   uint64
 	probeAt Instant
 	replies map[NodeID]*Message
-	// epoch is the highest that the copy can have voted in, once it has heard enough.
+	// epoch is the highest in which the copy can have voted. It is final once heard is set, which ends the first step.
 	epoch Epoch
 	heard bool
-	// target is a primary's log end as of its first fresh reply.
+	// target is where the primary's log ended when it first replied to a probe. The second step must reach it.
 	target Position
 }
 
@@ -26,7 +25,7 @@ func (c *Copy) mayVote() bool { return c.recovery == nil || c.recovery.heard }
 
 func (c *Copy) tickRecovery() {
 	r, now := c.recovery, c.env.Now()
-	if r == nil || now < r.probeAt || c.deposit.made { // a probe would spend the receipt
+	if r == nil || now < r.probeAt || c.deposit.made { // a probe would invalidate the receipt
 		return
 	}
 	r.probeAt = now + probeWait
@@ -45,7 +44,7 @@ func (c *Copy) tickRecovery() {
 	}
 }
 
-// onProbe answers after an fsync, which also covers the suspect's new incarnation.
+// onProbe replies only after an fsync, so that the suspect's new incarnation is on this node's disk.
 func (c *Copy) onProbe(m *Message) {
 	if f := c.lead.follower(m.From); f != nil && f.nonce != m.Nonce {
 		f.nonce, f.probedAt = m.Nonce, c.env.Now()
@@ -87,7 +86,7 @@ func (c *Copy) newestMembership() Membership {
 	return membership
 }
 
-// sortVoters sorts the voters by what a suspect has heard from them. It counts itself as heard.
+// sortVoters classifies the voters by their replies to a suspect's probes. The suspect itself counts as having replied.
 func (c *Copy) sortVoters(membership Membership) (silent, wentBack []NodeID, trusted int) {
 	for _, id := range membership.Voters {
 		trust := c.ballot.Trust
@@ -109,18 +108,19 @@ func (c *Copy) sortVoters(membership Membership) (silent, wentBack []NodeID, tru
 	return silent, wentBack, trusted
 }
 
-// tryHear is judged anew each time, since a later reply may show a newer membership.
+// tryHear decides whether the suspect has enough probe replies to vote. It decides afresh each time, since a later reply may show
+// a newer membership.
 func (c *Copy) tryHear() {
 	r, membership := c.recovery, c.newestMembership()
 	silent, wentBack, trusted := c.sortVoters(membership)
-	// An uncommitted membership may have lost to the one before it, so the replies must meet the majorities of both.
+	// An uncommitted membership may be replaced by the previous one, so the replies must intersect every majority of both.
 	enough := membership.majority()
 	for _, m := range r.replies {
 		if m.Leads && m.Epoch == c.ballot.Epoch && m.Membership.Since == membership.Since && m.Commit >= membership.Since.Index {
 			enough = len(membership.Voters) - membership.majority() + 1
 		}
 	}
-	// If half went back, a whole epoch may be gone with no trace on the rest.
+	// If half of the voters have lost state, they may have formed an epoch that none of the others has recorded.
 	heardAll := len(silent) == 0 && 2*len(wentBack) < len(membership.Voters)
 	r.heard = trusted >= enough || heardAll
 	if r.heard && c.ballot.Vote == 0 && c.ballot.Epoch <= r.epoch {
@@ -152,21 +152,23 @@ func (c *Copy) becomeTrusted() {
 	}
 }
 
-// Distrust makes the copy a suspect, as its node has just recorded on disk.
+// Distrust makes the copy a suspect. Its node has already recorded that on disk.
 func (c *Copy) Distrust() {
 	c.suspect(WentBack)
-	c.unstored = true // the node has dropped what was waiting for an fsync, the notice to this copy included
+	c.unstored = true // the node has dropped the messages that waited for an fsync, including this copy's Stored
 }
 
 func (c *Copy) suspect(trust Trust) {
-	c.ballot.Trust, c.ballot.Receipt = trust, Receipt{} // first, so that its release says so
+	c.ballot.Trust, c.ballot.Receipt = trust, Receipt{} // before resign, so that the Release carries the new Trust
 	c.resign(0)
 	c.election.polls, c.election.votes = nil, nil
 	c.quorum.abandon()
 	c.held, c.recovery = heldReceipt{}, c.newRecovery()
 }
 
-// Vouch takes an operator's word in place of a mark. It can't speak for a disk that is known to have gone back.
+// Vouch trusts an Unproven copy without a disk mark, because an operator has declared that its disk is current and that the lost
+// nodes won't return. It has no effect on a copy that is known to have lost state. If the holder of the copy's receipt is not
+// lost, the copy must still probe it.
 func (c *Copy) Vouch(lost []NodeID) {
 	switch holder := c.ballot.Receipt.Holder; {
 	case c.ballot.Trust != Unproven || c.deposit.made:

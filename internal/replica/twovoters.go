@@ -2,9 +2,9 @@ package replica
 
 import "slices"
 
-// A group has two voters after a recovery, or when a cluster of three has given up a machine. A suspect then hears from
-// "all the others" by hearing from one, so a majority of three that leaves that one out would escape it. Changes between
-// two and three voters therefore need more than the usual overlap of majorities, until they are committed.
+// A group has two voters after a recovery, or when a cluster of three has given up a machine. A suspect then needs a probe reply
+// from only one other copy, and could miss a majority of three voters that excludes that copy. So until a change between two and
+// three voters is committed, it needs more than the usual overlap of majorities.
 
 // pendingChange finds a change from so many voters to so many that the copy doesn't know to be committed.
 func (c *Copy) pendingChange(from, to int) (before, after Membership, found bool) {
@@ -35,7 +35,8 @@ func (c *Copy) membershipToHear() Membership {
 	return c.log.membership()
 }
 
-// awaitsBothVoters reports whether the primary may not commit, since one of a growing pair has yet to fsync the change.
+// awaitsBothVoters reports whether the primary may not commit, since one of the two earlier voters has yet to fsync the entry
+// that adds a third.
 func (c *Copy) awaitsBothVoters() bool {
 	pair, grown := c.twoBecomingThree()
 	return slices.ContainsFunc(pair, func(id NodeID) bool {

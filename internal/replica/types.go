@@ -14,6 +14,10 @@
 //  4. A copy that may have forgotten a vote or an acknowledgement counts toward
 //     no majority until it has learned both again (trust.go), or has shown that
 //     it forgot neither (receipt.go).
+//
+// A group is a shard or the catalog. Some names differ from Raft's: an epoch is
+// a term, a poll is a pre-vote, to stand is to become a candidate, a support is
+// a lease grant, and pages are a checkpoint's contents.
 package replica
 
 import (
@@ -30,8 +34,8 @@ type NodeID = shardmap.NodeID
 // Epoch numbers a group's primaries.
 type Epoch uint64
 
-// lineageSpan is how far an operator's recovery moves the epoch. Elections
-// never cross it, so the quotient tells whose history a log follows.
+// lineageSpan is how far an operator's recovery moves the epoch. Elections never cross a multiple of it, so an epoch divided by
+// it tells which recovery a log descends from.
 const lineageSpan Epoch = 1_000_000_000
 
 // Lineage counts the recoveries that came before the epoch. Logs of different
@@ -81,21 +85,22 @@ type Membership struct {
 func (r Membership) has(id NodeID) bool { return slices.Contains(r.Voters, id) }
 func (r Membership) majority() int      { return len(r.Voters)/2 + 1 }
 
-// Base describes a checkpoint: what a log needs to know of the entries before its first.
+// Base describes a checkpoint: the position, stamp and membership of the last entry that it includes.
 type Base struct {
 	Position
 	Stamp      int64
 	Membership Membership
 }
 
-// Trust says whether a copy is known to remember all that it promised.
+// Trust says whether a copy's disk is known to hold every vote and acknowledgement that the copy has sent. A copy that is not
+// Trusted is a suspect.
 type Trust uint8
 
-// The zero Trust is the safe one.
+// The zero value is the least trusted, so a copy with no saved Trust counts toward no majority.
 const (
 	// WentBack is a copy that is known to have lost state, or never had any.
 	WentBack Trust = iota
-	// Unproven is a copy that looks whole but has no mark to show it, as after a reboot.
+	// Unproven is a copy whose disk looks complete, but that has no disk mark to prove it, as after a reboot.
 	Unproven
 	Trusted
 )
@@ -115,24 +120,25 @@ type Ballot struct {
 // Health is what heartbeats say about a node.
 type Health struct {
 	Alive bool
-	// Fit is false for a node that should lead nothing: it is stopping, its
-	// disk is stalled, or its clock disagrees.
+	// Fit is false for a node that should be the primary of no group: it is stopping, its disk is stalled, or its clock
+	// disagrees.
 	Fit bool
-	// Slow is true for a node that should lead only what no other can: it answers much later than its peers.
+	// Slow is true for a node that answers much later than its peers. It should be a primary only where no other node can.
 	Slow bool
 	// CaughtUp is false while the node replays or fetches a backlog.
 	CaughtUp bool
 }
 
-// Env is a copy's node. Saves are buffered, and become durable in call order.
+// Env is what a copy needs from its node: the clock, the network and the disk. Saves are buffered, and become durable in call
+// order.
 type Env interface {
 	Now() Instant
-	// Stamp gives the wall clock, unless it is in doubt.
+	// Stamp returns the wall clock. ok is false unless that clock agrees with the peers'.
 	Stamp() (unixMs int64, ok bool)
 	Random() uint64
-	// Health also answers for the copy's own node.
+	// Health also accepts the ID of the copy's own node.
 	Health(NodeID) Health
-	// Grace is what to add to a timeout before giving up on others. It is zero unless the node is starved of CPU.
+	// Grace is added to each timeout on another copy. It is zero unless the node is starved of CPU.
 	Grace() time.Duration
 	// DisksFull reports whether every majority of the group includes a node whose disk is full.
 	DisksFull() bool
@@ -147,26 +153,27 @@ type Env interface {
 	// Synced reports whether the record at the address is fsynced.
 	Synced(Address) bool
 
-	// MayCatchUp reports whether the copy may now read some of a follower's
-	// backlog from disk. CaughtUpBy says how much it then did, and if that was all.
+	// MayCatchUp reports whether the primary may now read some of a follower's backlog from disk. The primary then calls
+	// CaughtUpBy with how much it has read, and whether the backlog is gone.
 	MayCatchUp() bool
 	CaughtUpBy(entries int, bytes uint64, done bool)
-	// PrefersPages reports whether a backlog of so many bytes costs more than the copy's whole state.
+	// PrefersPages reports whether sending a checkpoint is cheaper than sending a backlog of so many bytes.
 	PrefersPages(backlog uint64) bool
-	// RequestCheckpoint is answered, sooner or later, by Checkpointed or CheckpointFailed.
+	// RequestCheckpoint asks for a new checkpoint. The node later calls Checkpointed or CheckpointFailed.
 	RequestCheckpoint()
 }
 
 // Timing of the protocol. Safety depends only on the first five.
 const (
-	// LeaseTime is how long a copy that answers a heartbeat backs no new epoch.
+	// LeaseTime is how long a copy refuses to vote in a new epoch after it has answered its primary's heartbeat.
 	LeaseTime = 500 * time.Millisecond
 	// leaseMargin lets the primary's clock run up to 10% slower than a secondary's.
 	leaseMargin = 50 * time.Millisecond
-	// overlapTime is how long a primary answers after handing over, and overlapMargin the same allowance for that.
+	// overlapTime is how long a primary goes on answering reads after a handover. overlapMargin allows for 10% of clock drift in
+	// it.
 	overlapTime   = 45 * time.Millisecond
 	overlapMargin = 5 * time.Millisecond
-	// MaxStaleness bounds a secondary read: 2 s, less the same allowance.
+	// MaxStaleness bounds a secondary read: the promised 2 s, less 10% for clock drift.
 	MaxStaleness = 1800 * time.Millisecond
 
 	standStep       = 60 * time.Millisecond
@@ -193,5 +200,5 @@ const (
 	nearBytes = 256 << 10
 )
 
-// maxLevelReads is how many entries a quorum round may read back from disk.
+// maxLevelReads is how many entries a tail exchange (quorum.go) may read back from disk.
 const maxLevelReads = 64

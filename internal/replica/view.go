@@ -15,7 +15,7 @@ type View struct {
 	// FreshAsOf is set on a trusted secondary that has applied every write
 	// acknowledged before then.
 	FreshAsOf Instant
-	// Confirmed is the last quorum round whose entries are applied.
+	// Confirmed is the last tail exchange whose entries are applied.
 	Confirmed Ticket
 	Trusted   bool
 }
@@ -46,7 +46,7 @@ func (c *Copy) Successor() NodeID {
 	return c.lead.successor
 }
 
-// Wait is the reason why a copy doesn't do its part.
+// Wait is the reason why a copy can't vote, commit or answer yet.
 type Wait string
 
 // Reasons to wait.

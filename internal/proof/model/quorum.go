@@ -12,9 +12,9 @@ func (r *run) askQuorum(n, other node) bool {
 
 func (r *run) mayLevel(t trust) bool { return t == trusted || r.without(QuorumTrusted) }
 
-// takeTail makes the receiver's log the later of the two, and reports whether
+// acceptTail makes the receiver's log the later of the two, and reports whether
 // that ends in an entry of its epoch.
-func (r *run) takeTail(m message) bool {
+func (r *run) acceptTail(m message) bool {
 	c := &r.copies[m.to]
 	anyEpoch := r.without(QuorumOwnEpoch)
 	if c.role != primary && (m.log.end().epoch() == m.epoch || anyEpoch && c.log.end().before(m.log.end())) {
@@ -27,14 +27,14 @@ func (r *run) takeTail(m message) bool {
 }
 
 func (r *run) onLevel(m message) {
-	if c := &r.copies[m.to]; r.takeTail(m) && r.mayLevel(c.trust) {
+	if c := &r.copies[m.to]; r.acceptTail(m) && r.mayLevel(c.trust) {
 		r.reply(m, message{kind: levelReply, log: c.log, owed: m.owed})
 	}
 }
 
 func (r *run) onLevelReply(m message) {
 	c := &r.copies[m.to]
-	if c.role == primary || !r.takeTail(m) {
+	if c.role == primary || !r.acceptTail(m) {
 		return
 	}
 	// The two must be a majority of every membership that may be in force.
