@@ -148,6 +148,39 @@ func TestASuccessorIsHandedTheEventsThatChecksHaveCounted(t *testing.T) {
 	})
 }
 
+// A new shard logs the writes that come before its schema, and applies none of them.
+func TestEventsThatCameBeforeTheSchemaGoOnCounting(t *testing.T) {
+	for seed := range *stories {
+		s := &story{cluster: newCluster(newSource(seed), threeNodes, trace())}
+		err := s.catch(func() {
+			s.until("a lease", func() bool { return s.primary(0).view(0).LeaseUntil != 0 })
+			primary := s.primary(0)
+			var checks []*read
+			ask := func(r *read) {
+				r.arrivedAt = s.now
+				primary.process.serveRead(r)
+				checks = append(checks, r)
+			}
+			for range 10 {
+				ask(s.probes.newCheck(0, wire.PrimaryOnly, 0))
+			}
+			s.until("the schema", func() bool { return primary.view(0).SchemaVersion != 0 })
+			s.expect(s.stats["events: unavailable"] > 0, "no write came before the schema")
+			for _, first := range checks[:10] {
+				again := s.probes.checkOf(first.saves, wire.PrimaryOnly)
+				again.withholdsWrite = true
+				ask(again)
+			}
+			s.run(time.Second)
+			seen, _ := s.checkAt(s.primary(0))
+			s.expect(seen == 11, "the eleventh check saw %d events", seen)
+		})
+		if err != nil {
+			t.Fatal(seed, err)
+		}
+	}
+}
+
 func TestANewPrimarySaysForAWhileThatItMayMissAttempts(t *testing.T) {
 	tell(t, withRounds, func(s *story) {
 		s.countRefused(5)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -215,16 +216,57 @@ func TestAnEventThatWasSentOnceIsNoDuplicate(t *testing.T) {
 	}
 }
 
-// The first attempt waits in a frozen connection, and arrives after a later one has saved the event.
+// The primary hears no acknowledgement and gives its epoch up. Its successor commits the write.
+func TestAnAbandonedWriteThatCommitsIsNoDuplicate(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.intercept(0, 1, replica.Ack)
+		s.keepFromStanding(s.n1)
+		s.expectSaved(l.record(time.Minute, s.pay()))
+	})
+}
+
+// handTo moves shard 0's primary at once.
+func (s *story) handTo(m *machine, others ...nodeID) {
+	s.planner.want(0, append([]nodeID{m.id}, others...)...)
+	for _, each := range s.machines {
+		s.tellOnly(each)
+	}
+	s.untilLeads(m)
+}
+
+// The first attempt is slow on its way to n1. A second saves the event at n2, whose reply is lost, and n1 then leads again.
 func TestALateDuplicateIsNotTakenForTheResult(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()
-		s.n1.process.pause()
-		k := l.check(time.Minute, savingAfter, s.pay())
-		s.callers.cut(link{2, l.id}, link{3, l.id})
-		s.run(time.Second)
-		s.n1.process.resume()
+		endDelay := s.network.delay(time.Second, link{l.id, 1})
+		k := l.record(time.Minute, s.pay())
+		s.run(20 * time.Millisecond)
+		endDelay()
+		s.handTo(s.n2, 1, 3)
+		s.until("the commit", k.payments[0].logged)
+		s.callers.cut(link{2, l.id})
+		s.handTo(s.n1, 2, 3)
+		s.expect(s.now-k.beganAt < time.Second, "the first attempt has arrived already")
 		s.expectSaved(k)
+	})
+}
+
+func TestAnEventIsPendingOnlyOnceEachOfItsPrimariesHasTakenIt(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l, onlyExcluding := s.newClient(), checkOptions{save: api.SaveAfter, excludes: true, omitsIncluding: true}
+		taken := s.awaitEnd(l.check(looseTimeout, onlyExcluding, s.callers.newPayment(0, 0, true)))
+		s.expect(taken.pending, "an event that no question counts is not pending")
+		for _, m := range s.machines {
+			m.memoryFull = true
+		}
+		s.run(time.Second)
+		refused := s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay()))
+		s.expect(refused.err == nil && !refused.pending, "the check of a refused event got %v, and pending is %t", refused.err, refused.pending)
+		for _, m := range s.machines {
+			m.memoryFull = false
+		}
+		s.expectSaved(taken, refused)
 	})
 }
 
@@ -246,10 +288,12 @@ func TestAnEventDoesNotOvertakeTheQuestionThatExcludesIt(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()
 		s.n2.process.applyStalled = true
+		s.save()
+		s.run(200 * time.Millisecond) // its next task will then have all later entries
 		s.keepFromStanding(s.n3)
 		s.n1.kill()
 		s.untilLeads(s.n2)
-		s.awaitEnd(l.record(50*time.Millisecond, s.pay())) // by which the client finds the primary
+		s.awaitEnd(l.ask(50*time.Millisecond, api.Check{}, s.oracle.anyKey(0))) // by which the client finds the primary
 		k := l.check(looseTimeout, checkOptions{save: api.SaveAfter, excludes: true}, s.pay())
 		s.run(100 * time.Millisecond)
 		s.n2.process.applyStalled = false
@@ -284,17 +328,21 @@ func TestAQuestionThatExcludesItsEventCountsEarlierOnesWhenAskedAgain(t *testing
 // The dial for writes fails, while the connection for reads is idle and stays open.
 func TestAClientReturnsToANodeThatItHasAnIdleConnectionTo(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
-		l := s.callers.add(client.Config{Gather: -1})
+		l := s.callers.add(client.Config{})
 		s.awaitEnd(l.ask(looseTimeout, api.Check{}, s.oracle.anyKey(0)))
 		reconnect := s.callers.cut(s.callers.linksWith(s.n1)...)
 		var payments []*payment
 		for range 200 { // too many to share the connection for reads
 			payments = append(payments, s.pay())
 		}
-		k := l.record(time.Minute, payments...)
-		s.run(1500 * time.Millisecond)
+		l.record(20*time.Millisecond, payments...)
+		s.run(wire.ConnectTimeout + 20*time.Millisecond)
 		reconnect()
-		s.expect(s.runUntil(recoveryLimit, k.ended) && k.err == nil, "the client still avoids n1: %v", k.err)
+		var last *call
+		for end := s.now + recoveryLimit; s.now < end; s.run(50 * time.Millisecond) {
+			last = l.ask(looseTimeout, api.Check{}, s.oracle.anyKey(0))
+		}
+		s.expect(last.answers[0].served.Role == api.RolePrimary, "the client still avoids n1: %+v, %v", last.answers[0].served, last.err)
 	})
 }
 
@@ -312,32 +360,12 @@ func TestAnIdleClientForgetsThatANodeWasGone(t *testing.T) {
 	})
 }
 
-// A shard logs the writes that come before its schema, and applies none of them.
-func TestChecksThatComeBeforeTheSchemaSeeEachOther(t *testing.T) {
-	for seed := range *stories {
-		s := &story{cluster: newCluster(newSource(seed), withRounds, trace())}
-		err := s.catch(func() {
-			l := s.callers.add(client.Config{})
-			s.network.filter = s.filter
-			acks := s.intercept(0, 0, replica.Ack)
-			s.until("an election", func() bool { return slices.ContainsFunc(s.machines, s.leads) })
-			s.after(150*time.Millisecond, acks.lift)
-			for i := range eventsPerKey {
-				l.check(looseTimeout, checkOptions{save: api.SaveAfter, excludes: i%2 == 0}, s.pay())
-				s.run(time.Duration(i) * 400 * time.Microsecond)
-			}
-			s.expectSaved(s.callers.calls...)
-			s.expect(s.stats["events: unavailable"] > 0, "no write came before the schema")
-		})
-		if err != nil {
-			t.Fatal(seed, err)
-		}
-	}
-}
-
 func TestANodeThatHoldsAReadIsSeldomPinged(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
 		l := s.newClient()
+		for range 10 { // by which it connects to both secondaries
+			s.awaitEnd(l.ask(looseTimeout, api.Check{Read: api.ReadSecondary}, s.oracle.anyKey(0)))
+		}
 		s.n1.kill()
 		s.partition(s.n2, s.n3)
 		k := l.ask(looseTimeout, api.Check{}, s.oracle.anyKey(0))
