@@ -36,7 +36,7 @@ func TestAdministrativeActsAreLoggedWithTheirToken(t *testing.T) {
 	c.save(c.dial(token))
 
 	history, backup := filepath.Join(t.TempDir(), "history.jsonl"), filepath.Join(t.TempDir(), "backup")
-	row := `{"id": "old", "type": "payment", "card_id": "private-1", "time": "` + time.Now().Add(-time.Hour).Format(time.RFC3339) + `"}`
+	row := `{"id": "old", "type": "payment", "card_id": "private-1", "time": "` + time.Now().Add(-10*time.Minute).Format(time.RFC3339) + `"}`
 	c.must(os.WriteFile(history, []byte(row), 0o600))
 	c.succeeds("import", history)
 	c.succeeds("erase", "card", "private-1")
