@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -126,7 +127,7 @@ func (a *Applier) hintSlice(p *batchSlice, firstOfShard bool) {
 		}
 	}
 	for entities := p.entities; entities != 0; entities &= entities - 1 {
-		hints.AddEnds(arena.SpanOf(&st.ledgers[bits.TrailingZeros32(entities)], 64))
+		hints.AddEnds(arena.SpanOf(&st.ledgers[bits.TrailingZeros32(entities)], ledger.HotBytes))
 	}
 	if cap(p.job.Outcomes) > 0 {
 		arena.HintValue(hints, &p.job.Outcomes[:1][0])

@@ -14,8 +14,8 @@ func PrefetchValue[T any](value *T, bytes int) { prefetch(uintptr(unsafe.Pointer
 // Past its capacity it drops earlier hints. It never dereferences an address.
 type Hints struct {
 	count, spanCount uint
-	addresses        [512]uintptr
-	spans            [128]Span
+	addresses        [1024]uintptr
+	spans            [256]Span
 }
 
 // Span is a range of memory to prefetch. The zero value is empty.

@@ -11,7 +11,7 @@ type Slot uint64
 
 const (
 	slotSizeBits = 6
-	slotSizeUnit = 32
+	slotSizeUnit = 64
 	slotRefAt    = 64 - (arena.RefBits - arena.RefAlignBits)
 	SlotHasTrees = 1 << (slotRefAt - 1)
 	slotHashBits = slotRefAt - 1 - slotSizeBits
@@ -24,7 +24,7 @@ const (
 func (s Slot) Ref() arena.Ref                    { return arena.Ref(s>>slotRefAt) << arena.RefAlignBits }
 func (s Slot) mayHold(hash hashing.KeyHash) bool { return (uint64(s)^uint64(hash))&slotHashMask == 0 }
 
-// Bytes is the record's size, roughly, and at most 2 KiB.
+// Bytes is the record's size, roughly, and at most 4 KiB.
 func (s Slot) Bytes() int { return int(s>>slotHashBits%(1<<slotSizeBits)+1) * slotSizeUnit }
 
 // Set points the slot at a record that may have moved or grown.

@@ -30,6 +30,9 @@ type Ledger struct {
 	StartID uint64
 }
 
+// HotBytes, at the start of a Ledger, hold all that NewestFor needs.
+const HotBytes = 72
+
 // Span sums up the updates of a stretch of event time.
 type Span struct {
 	codec.Span

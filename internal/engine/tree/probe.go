@@ -2,6 +2,7 @@ package tree
 
 import (
 	"github.com/latelydb/lately/internal/engine/arena"
+	"github.com/latelydb/lately/internal/engine/block"
 )
 
 // Probe is a descent into a tree that stops at each miss, so that the misses of several can overlap.
@@ -15,6 +16,9 @@ type Probe struct {
 	opened bool      // the lines of at that the search needs have been asked for
 }
 
+// treeBytes of a Tree hold the fields that a probe reads. They may lie on two cache lines.
+const treeBytes = 48
+
 // nodeBytes of a node are asked for before its size is known.
 const nodeBytes = 3 * 64
 
@@ -25,7 +29,7 @@ func (f *Forest) AddProbe(probes []Probe, t *Tree, key uint64) []Probe {
 // RunProbes advances all the probes in turns, until each has asked for its leaf.
 func RunProbes(probes []Probe, hints *arena.Hints) {
 	for i := range probes {
-		arena.HintValue(hints, probes[i].tree)
+		hints.AddEnds(arena.SpanOf(probes[i].tree, treeBytes))
 	}
 	for hints.Flush(); len(probes) > 0; hints.Flush() {
 		going := 0
@@ -66,7 +70,7 @@ func (p *Probe) step(hints *arena.Hints) (more bool) {
 		p.at, p.height, p.opened = branches[p.keys.choose(t.Content, branches, Latest(p.key))].child, p.height-1, false
 	}
 	if p.height == 0 {
-		hints.AddSpan(f.pool.Span(p.at, t.Content.LeafBytes()))
+		hints.AddSpan(f.pool.Span(p.at, block.HeaderBytes+t.Content.LeafBytes()))
 		return false
 	}
 	hints.AddSpan(f.pool.Span(p.at, nodeBytes))

@@ -149,7 +149,11 @@ func (r *replayer) check(kind int, queries []message) (err error) {
 			var pending *engine.Overlay
 			if kind == checkingWithEvent {
 				pending = &r.overlay
-				pending.Reset() // the read adds the query's own event
+				pending.Reset()
+				// A primary admits a check's event before it answers the check.
+				if version, _, event := codec.EventOfQuery(q.data); len(event.Body) > 0 {
+					pending.Add(version, event.Time, event.Body, true)
+				}
 			}
 			if r.results, _, err = r.shards[q.shard].ReadOver(r.results[:0], q.data, pending, r.round.now); err != nil {
 				return err
