@@ -274,6 +274,9 @@ func (a *Applier) applySlice(p *batchSlice) {
 		if st.shape() != p.shape {
 			a.forgetPlaces(p, int(i))
 		}
+		if a.withTrees>>i&1 != 0 {
+			a.probe()
+		}
 		if u := &a.updates[i]; usual.Contains(u.time) && st.saveUsual(u, a.slots[i], a.lines[i]) {
 			a.batch.newestUnstamped = max(a.batch.newestUnstamped, u.time)
 			outcomes[n] = codec.Saved

@@ -36,7 +36,7 @@ type places struct {
 	slots     [groupSize]*keyindex.Slot // its home, and then the likely one
 	lines     [groupSize]*dedup.Line
 	records   [groupSize + updatesAhead]arena.Span
-	withTrees uint64 // a bit for each update whose likely record has some
+	withTrees uint64 // a bit for each update whose likely record has some that are yet to be fetched
 }
 
 func (p *places) clearPlaces(updates int) {
@@ -70,9 +70,6 @@ func (a *Applier) prefetch(pool *arena.Pool) {
 	a.hints.Flush()
 	for _, record := range a.records[:updatesAhead] {
 		record.Prefetch()
-	}
-	if a.withTrees != 0 {
-		a.probe()
 	}
 }
 
@@ -158,20 +155,27 @@ func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
 	}
 }
 
-// probe fetches the nodes and leaves that the group will need.
+// probedAtOnce is how many updates have their trees fetched together. With many more, the first ones' lines and pages
+// are out of the nearest caches again by the time they are applied.
+const probedAtOnce = 16
+
+// probe fetches the nodes and leaves for the next few updates of withTrees, and takes them out of it.
 func (a *Applier) probe() {
-	for rest := a.withTrees; rest != 0; rest &= rest - 1 {
-		a.records[bits.TrailingZeros64(rest)].Prefetch()
+	next := a.withTrees
+	for n := 0; n < probedAtOnce && a.withTrees != 0; n++ {
+		a.records[bits.TrailingZeros64(a.withTrees)].Prefetch()
+		a.withTrees &= a.withTrees - 1
 	}
 	a.probes = a.probes[:0]
 	slices := a.slices
-	for rest := a.withTrees; rest != 0; rest &= rest - 1 {
-		i := bits.TrailingZeros64(rest)
+	for next &^= a.withTrees; next != 0; next &= next - 1 {
+		i := bits.TrailingZeros64(next)
 		for slices[0].to <= i {
 			slices = slices[1:]
 		}
-		if p := &slices[0]; p.job.Shard.serving() {
-			a.probes = p.store.probeUpdate(a.probes, p.store.Block(a.slots[i].Ref()), &a.updates[i])
+		// Earlier updates of the group may have moved the slot, or emptied it.
+		if p, s := &slices[0], a.slots[i]; p.job.Shard.serving() && p.store.shape() == p.shape && s != nil && *s != 0 {
+			a.probes = p.store.probeUpdate(a.probes, p.store.Block(s.Ref()), &a.updates[i])
 		}
 	}
 	tree.RunProbes(a.probes, &a.hints)
