@@ -21,7 +21,9 @@ type batchState struct {
 }
 
 func (b *batchState) open(shard *Shard, h *batchHeader) {
-	b.kind, b.refused, b.repeated = h.kind, true, false
+	b.kind = h.kind
+	b.refused = true
+	b.repeated = false
 	if b.kind == codec.KindImport {
 		b.chunk = h.extras.chunk
 	}
@@ -46,7 +48,8 @@ func (b *batchState) open(shard *Shard, h *batchHeader) {
 	}
 }
 
-// apply takes a guess at the update's slot, and its line of the ID index. Either may be nil.
+// apply decides an update's outcome, and writes it if that is Saved. s is a guess at its slot, and line is its home in
+// the ID index. Either may be nil.
 func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
 	if b.refused {
 		return b.refusal
@@ -88,8 +91,8 @@ func (b *batchState) apply(st *store, u *update, s *keyindex.Slot, line *dedup.L
 	return outcome
 }
 
-// stampIDs dates the live IDs that apply has added. They share one stamp, so once for all of them gives what once for
-// each would.
+// stampIDs records when the live IDs that were just added may expire. They share one stamp, so one call for a whole
+// slice gives what one for each ID would.
 func (b *batchState) stampIDs(st *store) {
 	if b.newestUnstamped != 0 {
 		st.ids.stampNewest(st.stamp, b.newestUnstamped, st.rememberIDs, st.streaming)
@@ -135,6 +138,7 @@ func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
 	return codec.IDConflict
 }
 
-// datedFingerprint is what is remembered of an imported update. A live retry may bring another time, but a row of a
-// file with another time has been corrected, and must not pass for the same.
+// datedFingerprint returns the fingerprint that is remembered for an imported update, which also covers its time. A live
+// retry may carry another time and is still a duplicate, but a file's row with another time has been corrected, and must
+// be a conflict.
 func (u *update) datedFingerprint() uint32 { return u.id.Fingerprint ^ uint32(mix(uint64(u.time))>>40) }

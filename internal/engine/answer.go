@@ -48,7 +48,9 @@ type view struct {
 // selectObject points a view at an object of its entity, for a window that starts at from.
 func (st *store) selectObject(v *view, o *object, from int64) *view {
 	var s block.Section
-	v.object, v.start, v.from = o, from, from
+	v.object = o
+	v.start = from
+	v.from = from
 	if v.record != nil {
 		s, v.from = v.record.FindTag(o.tag), max(from, st.cutFor(o, v.record))
 	}

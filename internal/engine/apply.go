@@ -25,10 +25,17 @@ type Job struct {
 
 // Applier applies entries. The zero value is ready to use, by one goroutine at a time.
 //
-// An update needs its shard, an index slot, a record, maybe some nodes and leaves, and a line of the ID index. Few of
-// them are in the cache, each leads to the next, and an entry often has too few updates to overlap the misses. So
-// updates are parsed into a group that spans entries and shards, and the whole group asks for each of those in turn
-// before any is applied. A command that is no batch ends the group, so a shard's schema is the same throughout one.
+// An update reads its shard, a directory entry, a slot, a record, maybe some nodes and leaves, and a line of the ID index.
+// Few of those are in the cache, each leads to the next, and an entry often has too few updates to overlap the misses. So
+// the applier works on groups of updates that span entries and shards:
+//
+//  1. It parses and hashes updates until the group is full. That changes nothing, and takes no lock.
+//  2. It prefetches the directory entries of the whole group, then all the slots and ID lines, then all the records.
+//  3. It locks each shard in turn and applies its updates in order, fetching trees for a few updates at a time.
+//
+// What step 2 finds is only a guess, since step 3 may move records and slots. So each update compares its key again, and
+// the guesses are discarded when an index changes shape. A command that is no batch ends the group, so a shard's schema is
+// the same throughout one.
 type Applier struct {
 	slices  []batchSlice
 	pool    *Pool // of the shards in the group
@@ -106,7 +113,9 @@ func (a *Applier) Apply(jobs []Job) {
 		job.Outcomes = job.Outcomes[:0]
 		if len(job.Data) == 0 {
 			p := a.addSlice(job)
-			p.header.kind, p.startsBatch, p.endsJob = 0, false, true
+			p.header.kind = 0
+			p.startsBatch = false
+			p.endsJob = true
 		}
 		for commands := codec.NewReader(job.Data); commands.More(); {
 			command := commands.Bytes()
@@ -131,8 +140,13 @@ func (a *Applier) addSlice(job *Job) *batchSlice {
 	a.slices = slices.Grow(a.slices, 1)[:n+1]
 	p := &a.slices[n]
 	// Only this goroutine changes the shard, so it may look without the lock.
-	p.job, p.store, p.from, p.to = job, job.Shard.store, a.updateCount, a.updateCount
-	p.shape, p.entities, p.lateEntities = p.store.shape(), 0, 0
+	p.job = job
+	p.store = job.Shard.store
+	p.from = a.updateCount
+	p.to = a.updateCount
+	p.shape = p.store.shape()
+	p.entities = 0
+	p.lateEntities = 0
 	return p
 }
 
@@ -150,7 +164,10 @@ func (a *Applier) addCommand(job *Job, command []byte, last bool) {
 	for left := batch.Count; left > 0; {
 		p := a.addSlice(job)
 		h := &p.header
-		h.kind, h.version, h.count, h.uniqueIDs = batch.Kind, batch.Version, batch.Count, batch.Chunk.Unique
+		h.kind = batch.Kind
+		h.version = batch.Version
+		h.count = batch.Count
+		h.uniqueIDs = batch.Chunk.Unique
 		if batch.Kind != codec.KindLive {
 			h.extras = &a.extras[len(a.slices)-1]
 			*h.extras = batchExtras{batch.Chunk, screened, batch.Progress}
@@ -217,7 +234,7 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	}
 }
 
-// flush applies the group.
+// flush prefetches what the group's updates need, applies them under their shards' locks, and empties the group.
 func (a *Applier) flush() {
 	if len(a.slices) == 0 {
 		return
@@ -239,7 +256,9 @@ func (a *Applier) flush() {
 	}
 	a.cache.Return()
 	a.clearPlaces(a.updateCount)
-	a.slices, a.updateCount, a.inputCount = a.slices[:0], 0, 0
+	a.slices = a.slices[:0]
+	a.updateCount = 0
+	a.inputCount = 0
 }
 
 // forgetPlaces discards what was found for a slice's updates from one on, after a change of shape. That may also have
@@ -293,7 +312,7 @@ func (a *Applier) applySlice(p *batchSlice) {
 	}
 }
 
-// begin moves the shard to the job's stamp, once.
+// begin advances the shard to the job's stamp, unless an earlier command of the job has done so.
 func (a *Applier) begin(job *Job) {
 	job.Shard.changes++
 	switch shard := job.Shard; {

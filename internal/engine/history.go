@@ -37,7 +37,7 @@ const cutAll = math.MaxInt64
 
 func (st *store) history(o *object) *history { return &st.histories[o.ordinal] }
 
-// allObjects is for a store that may have no schema.
+// allObjects returns the schema's objects, or none if the store has no schema.
 func (st *store) allObjects() []*object {
 	if st.parsedSchema == nil {
 		return nil
@@ -58,7 +58,7 @@ func (st *store) horizonFor(o *object, b block.Block) int64 {
 	return max(o.horizon(st.stamp), st.cutFor(o, b))
 }
 
-// cutFor returns the latest horizon of the cuts that a block has yet to catch up with.
+// cutFor returns the latest horizon among the cuts that were made since a block was last trimmed, or 0.
 func (st *store) cutFor(o *object, b block.Block) (horizon int64) {
 	if b.Era() == st.Era {
 		return 0
@@ -70,7 +70,8 @@ func (st *store) cutFor(o *object, b block.Block) (horizon int64) {
 	return horizon
 }
 
-// cutAt makes what is expired at the present stamp stay so, before the horizon moves back. The era must be new.
+// cutAt records an object's present horizon before a change moves it back, so that what has expired stays expired on
+// every copy. The caller must have started a new era.
 func (st *store) cutAt(o *object) (horizon int64) {
 	h := st.history(o)
 	if !st.filling(o) {

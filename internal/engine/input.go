@@ -80,7 +80,9 @@ func (e *entity) parsePlainInputs(body arena.Mem, end int, inputs []input) (n in
 		case o.inputKind <= inputOne:
 			in.value = int64(o.inputKind)
 		case o.inputKind == inputItem && at < end:
-			in.cells, at, item = body.Bytes(at, end-at), end, in
+			in.cells = body.Bytes(at, end-at)
+			at = end
+			item = in
 		case o.inputKind == inputMember && at+8 <= end:
 			in.value, at = int64(body.Word(at)), at+8
 		case o.inputKind == inputInt:

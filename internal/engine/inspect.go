@@ -158,7 +158,9 @@ func (l *lister) list(q *codec.Inspection, visit func(block.Block) bool) *codec.
 	// Another process has another order, so a cursor from there starts the listing again.
 	order := uint64(st.index.Hash([]byte("\x00order")))
 	if r := codec.NewReader(q.Cursor); r.Uvarint() == order {
-		l.hash, l.object, l.row = hashing.KeyHash(r.Uvarint()), r.Int(math.MaxUint16), r.Uvarint()
+		l.hash = hashing.KeyHash(r.Uvarint())
+		l.object = r.Int(math.MaxUint16)
+		l.row = r.Uvarint()
 	}
 	done := true
 	if len(q.Key) == 0 {
@@ -189,13 +191,17 @@ func (l *lister) listAll(visit func(block.Block) bool) (done bool) {
 		slices.SortFunc(records, func(a, b hashed) int { return cmp.Compare(a.hash, b.hash) })
 		for _, r := range records {
 			if r.hash > l.hash {
-				l.hash, l.object, l.row = r.hash, 0, 0
+				l.hash = r.hash
+				l.object = 0
+				l.row = 0
 			}
 			if r.hash == l.hash && !visit(r.record) {
 				return false
 			}
 		}
-		l.hash, l.object, l.row = l.index.After(l.hash), 0, 0
+		l.hash = l.index.After(l.hash)
+		l.object = 0
+		l.row = 0
 		l.work++
 		if l.hash == 0 || l.work > listWork {
 			return l.hash == 0

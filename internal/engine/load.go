@@ -69,7 +69,10 @@ func (s *Shard) FinishLoad() (err error) {
 			s.store.buildIDIndexes()
 		}
 		if err == nil {
-			s.index, s.store.stamp, s.restore, s.loader = l.index, l.stamp, l.restore, nil
+			s.index = l.index
+			s.store.stamp = l.stamp
+			s.restore = l.restore
+			s.loader = nil
 			s.publishStreams()
 		}
 	})

@@ -14,8 +14,8 @@ import (
 const LookaheadQueries = 16
 
 // Lookahead brings into the cache what queries are about to read. A query needs its shard, a directory entry, a slot, a
-// record, and maybe the nodes and leaves of trees, each of which leads to the next. Fetch asks for each of those for all
-// its queries together, so that their cache misses overlap. Read asks for nothing ahead. The zero value is ready to use.
+// record, and maybe the nodes and leaves of trees, each of which leads to the next. Fetch prefetches each of those for all
+// its queries together, so that their cache misses overlap. Read prefetches nothing. The zero value is ready to use.
 type Lookahead struct {
 	count   int
 	queries [LookaheadQueries]queuedQuery

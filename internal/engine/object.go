@@ -37,7 +37,7 @@ type object struct {
 
 	// These save each write and question a few loads.
 	keep, bucket int64
-	tag          uint32 // for findTag
+	tag          uint32 // for block.Block.FindTag
 	inlineBytes  int
 	textColumns  uint32 // a bit for each of a sequence's fields that is a string
 }

@@ -179,7 +179,9 @@ func (r *overlayRead) follow(s *Shard) {
 	case !r.retireSince(b.idsEnd):
 		r.startOver()
 	}
-	b.history, b.changes, b.idsEnd = s.history(), s.changes, ids.Tail
+	b.history = s.history()
+	b.changes = s.changes
+	b.idsEnd = ids.Tail
 }
 
 func (r *overlayRead) startOver() {
@@ -293,7 +295,9 @@ func (r *overlayRead) addOwn(own pendingUpdate) {
 // counted one is Saved too, but isn't new.
 func (r *overlayRead) judge(p *pendingUpdate, u *update) (_ codec.Verdict, isNew bool) {
 	st := r.st
-	u.key, u.time, u.entity = r.key, p.time, r.entity.ordinal
+	u.key = r.key
+	u.time = p.time
+	u.entity = r.entity.ordinal
 	u.id = dedup.NewID(p.body, r.bound)
 	if outcome := r.parse(p, u); outcome != codec.Saved {
 		return codec.Verdict(outcome), false

@@ -38,7 +38,9 @@ func partSlot(owner *codec.Slot, n int) *codec.Slot {
 	}}
 	switch {
 	case owner.List > 0: // it keeps exact times, but expires a bucket at a time, as its set does
-		part.Kind, part.Limit, part.Columns = schema.Sequence, owner.List, owner.Columns
+		part.Kind = schema.Sequence
+		part.Limit = owner.List
+		part.Columns = owner.Columns
 	case n == partCount:
 		part.Kind = schema.Count
 	}

@@ -62,9 +62,15 @@ func (p *past) readPast(r *codec.Reader) {
 	for i := range p.ledgers {
 		p.ledgers[i].Read(r)
 	}
-	p.wroteAt, p.erasedUpTo, p.changedAt = readTime(r), readTime(r), readTime(r)
-	p.doubtsBefore, p.revision, p.lastUnique = int64(r.Int(math.MaxInt64)), r.Uvarint(), r.Uvarint()
-	p.repaired, p.repairedIDs, p.droppedUpTo = r.Period(), r.Uvarint(), readTime(r)
+	p.wroteAt = readTime(r)
+	p.erasedUpTo = readTime(r)
+	p.changedAt = readTime(r)
+	p.doubtsBefore = int64(r.Int(math.MaxInt64))
+	p.revision = r.Uvarint()
+	p.lastUnique = r.Uvarint()
+	p.repaired = r.Period()
+	p.repairedIDs = r.Uvarint()
+	p.droppedUpTo = readTime(r)
 	p.ahead.read(r)
 	p.repair = repairState{period: r.Period(), run: r.Uvarint(), nextStep: r.Uvarint(), active: r.Int(1) == 1, entity: r.Uvarint(), revision: r.Uvarint()}
 	p.repair.left = codec.Inexact{CutBuckets: r.Uvarint(), Displaced: r.Uvarint()}

@@ -11,7 +11,7 @@ type placement struct {
 	shard, shards int
 }
 
-// owns takes a SipHash. A key that has a record has passed it, so only the others need it.
+// owns reports whether a key belongs to this shard. It costs a SipHash, so callers skip it for a key that has a record.
 func (p *placement) owns(key []byte) bool {
 	shard, _ := codec.Place(p.hasher.Sum64(key), p.shards)
 	return shard == p.shard

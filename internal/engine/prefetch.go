@@ -12,9 +12,10 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// This file asks for memory before it is needed. Nothing here changes a shard, or can change a result.
+// This file prefetches what the applier is about to read. To hint at an address is to add it to the next burst of prefetches.
+// Nothing here changes a shard, or can change a result.
 
-// prefetchJob asks for the i-th job's shard and data, if there is such a job.
+// prefetchJob prefetches the i-th job's shard and data, if there is such a job.
 func prefetchJob(jobs []Job, i int) {
 	if i >= len(jobs) {
 		return
@@ -48,7 +49,7 @@ func (p *places) clearPlaces(updates int) {
 	p.withTrees = 0
 }
 
-// prefetch asks for what the group needs, in bursts of which each uses what the last one brought.
+// prefetch prefetches what the group needs, in bursts of which each uses what the last one brought.
 func (a *Applier) prefetch(pool *arena.Pool) {
 	n := a.updateCount
 	for i := range a.slices {
@@ -104,14 +105,14 @@ func (a *Applier) findRecords(pool *arena.Pool) {
 	}
 }
 
-// hintLateSpans asks for the ledgers' spans that a slice's late updates may belong in.
+// hintLateSpans prefetches the ledgers' spans that a slice's late updates may belong in.
 func (a *Applier) hintLateSpans(p *batchSlice) {
 	for entities := p.lateEntities; entities != 0 && p.header.kind == codec.KindLive; entities &= entities - 1 {
 		p.store.ledgers[bits.TrailingZeros32(entities)].HintLate(&a.hints)
 	}
 }
 
-// hintSlice asks for what a slice's updates need outside the first shardHotBytes of their shard.
+// hintSlice prefetches what a slice's updates need outside the first shardHotBytes of their shard.
 func (a *Applier) hintSlice(p *batchSlice, firstOfShard bool) {
 	st, hints := p.store, &a.hints
 	if firstOfShard {
@@ -141,7 +142,7 @@ func hintEnds[T any](hints *arena.Hints, values []T) {
 	}
 }
 
-// prefetchPending asks for the lines of the ID index that a read will search for an entity's pending updates.
+// prefetchPending prefetches the lines of the ID index that a read will search for an entity's pending updates.
 func (st *store) prefetchPending(key []byte, updates []pendingUpdate) {
 	if len(updates) == 1 {
 		return // there is nothing for its miss to overlap with

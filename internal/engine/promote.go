@@ -70,7 +70,8 @@ func (st *store) promote(o *object, record *block.Editor) {
 	record.Block[2] |= block.HasTrees
 }
 
-// demote turns the tree section that record is narrowed to back into an inline one, if it has shrunk well enough.
+// demote turns the tree section that record is narrowed to back into an inline one, if it has shrunk to half of what is
+// promoted.
 func (st *store) demote(o *object, record *block.Editor, s *block.Section) {
 	t := st.treeAt(record.Bytes(), 0)
 	limit := o.inlineBytes / 2
@@ -99,7 +100,8 @@ func (st *store) demote(o *object, record *block.Editor, s *block.Section) {
 	record.SetForm(s, block.FormInline, data)
 }
 
-// markDead leaves a tree to the sweep. o is nil if its object was dropped.
+// markDead marks a tree as unreferenced, so that the sweep frees it a leaf at a time. o is nil if its object was
+// dropped.
 func (st *store) markDead(t *tree.Tree, o *object) {
 	t.State, t.DiedIn = tree.Dead, st.Serial
 	if o != nil {

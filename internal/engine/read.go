@@ -66,7 +66,9 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 	r.ReadOwnEvent(&own)
 	e, start := st.entityOf(key), len(dst)
 	var v view
-	v.key, v.now, v.maxLength = key, min(max(now, st.stamp), api.MaxTimeMillis), start+room
+	v.key = key
+	v.now = min(max(now, st.stamp), api.MaxTimeMillis)
+	v.maxLength = start + room
 	switch {
 	case r.Failed() || (own.Use.CountsPending() && pending == nil):
 		return nil, ErrInvalid

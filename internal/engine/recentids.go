@@ -40,7 +40,7 @@ func (st *store) remember(u *update, line *dedup.Line) bool {
 	return true
 }
 
-// addID is remember, but leaves the dating to its caller.
+// addID is remember, but the caller must call stampNewest afterwards.
 func (st *store) addID(u *update, line *dedup.Line) bool {
 	if st.backlogged {
 		if _, found := st.streams.backlog.Find(u.id); found {
@@ -53,15 +53,17 @@ func (st *store) addID(u *update, line *dedup.Line) bool {
 	return st.ids.AddAt(&u.id, u.idHash, line)
 }
 
-// stampNewest notes when the last ID was added. If IDs may be held past their lifetime, periods grow with the
-// oldest one's age, so that there are never many.
+// stampNewest records the stamp at which the last ID was added, from which its expiry counts. If IDs may be held past
+// their lifetime, periods lengthen with the oldest one's age, which bounds their number.
 func (m *recentIDs) stampNewest(now, eventTime, lifetime int64, mayBeHeld bool) {
 	if n := len(m.periods); n > 0 {
 		if mayBeHeld {
 			lifetime = max(lifetime, now-m.periods[0].last)
 		}
 		if p := &m.periods[n-1]; now-p.opened < int64(uint64(lifetime)/periodsPerLifetime) {
-			p.end, p.last, p.newest = m.Tail, now, max(p.newest, eventTime)
+			p.end = m.Tail
+			p.last = now
+			p.newest = max(p.newest, eventTime)
 			return
 		}
 	}
@@ -124,7 +126,9 @@ func (m *recentIDs) rewind(stamp int64) {
 	m.forgotten, m.oldestStamp = min(m.forgotten, stamp), 0
 	for i := range m.periods {
 		p := &m.periods[i]
-		p.opened, p.last, p.newest = min(p.opened, stamp), min(p.last, stamp), min(p.newest, stamp+maxEarliness)
+		p.opened = min(p.opened, stamp)
+		p.last = min(p.last, stamp)
+		p.newest = min(p.newest, stamp+maxEarliness)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	maxRecordBytes   = 48 << 10
 )
 
-// treeAt returns the i-th tree that a section of formTree names.
+// treeAt returns the i-th tree that a section of block.FormTree names.
 func (st *store) treeAt(sectionBytes []byte, i int) *tree.Tree {
 	return st.trees.At(binary.LittleEndian.Uint32(sectionBytes[4*i:]))
 }

@@ -70,7 +70,10 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	}
 	st.rememberSchema()
 	isChange := st.parsedSchema != nil
-	st.parsedSchema, st.histories, st.usage, st.ledgers = next, histories, usage, ledgers
+	st.parsedSchema = next
+	st.histories = histories
+	st.usage = usage
+	st.ledgers = ledgers
 	st.moveNear()
 	if isChange && st.rules >= codec.RulesV3 {
 		st.noteSchemaChange()

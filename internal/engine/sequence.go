@@ -8,7 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// A sequence is one run, or a tree of them. Every leaf is within holdsItems.leafBytes, or has a single item.
+// A sequence is one run, or a tree of them. Every leaf is within tree.HoldsItems.LeafBytes, or has a single item.
 
 // retained returns how many items a sequence keeps. Answers hold its limit at most. The one item past that is there
 // for its time, which tells whether a window had more.

@@ -94,8 +94,9 @@ func (st *store) addMemberToTree(o *object, members, counts *tree.Tree, member u
 	return true
 }
 
-// seekMember finds a member's leaf, and brings it up to the present. If that empties it, the member needs a new leaf:
-// the neighbours may be stale too, and going on to them could take in the whole set.
+// seekMember finds a member's leaf, and trims it if it is from an earlier era. If that empties the leaf, it reports
+// false and the caller adds a new one. It doesn't go on to the neighbours, which may be stale too, since one write could
+// then trim the whole set.
 func (st *store) seekMember(p *tree.Path, o *object, members *tree.Tree, member uint64) (found bool) {
 	if members.Root == 0 {
 		return false
@@ -111,8 +112,8 @@ func (o *object) bucketOf(member table.Row) uint64 {
 	return uint64(member.A)
 }
 
-// trimMemberLeaf brings a leaf up to the present. Expired members are scattered over all of a set's leaves, so each
-// keeps its own era. It reports whether the leaf is still there.
+// trimMemberLeaf drops a leaf's expired members, and reports whether the leaf is still there. Expired members are
+// scattered over all of a set's leaves, so each leaf has its own era.
 func (st *store) trimMemberLeaf(o *object, p *tree.Path) (kept bool) {
 	var leaf tree.LeafEdit
 	leaf.Open(&st.trees, p)

@@ -4,7 +4,9 @@
 // position give equal answers and equal digests, however each was swept, saved or loaded. State lives in pointer-free
 // blocks from a Pool, and no ordinary step takes time in proportion to the size of an entity or of the shard.
 //
-// docs/internals/engine.md describes the layout, and encodings.md the formats.
+// This package decides what an entry does. Its subpackages hold the data structures, and know nothing of shards
+// or outcomes. To follow a live update, read Applier, then live.go, then write.go. To follow a read, read Lookahead, then
+// read.go and answer.go. docs/internals/engine.md maps the other files, and encodings.md has the formats.
 package engine
 
 import (
@@ -62,7 +64,7 @@ type store struct {
 	// allCompleteFrom is no earlier than any object's completeFrom or fedFrom, or any loss. Most events and windows are
 	// later, and need no look at those.
 	allCompleteFrom int64
-	overflows       bool // some set has, or once had, a section of formOverflow
+	overflows       bool // some set has, or once had, a section of block.FormOverflow
 	rules           codec.Rules
 	*parsedSchema
 	index keyindex.Index
@@ -70,7 +72,7 @@ type store struct {
 
 	binder     hashing.KeyHasher
 	newest     int64         // event time
-	scratch    *tree.Scratch // lent for the length of a change
+	scratch    *tree.Scratch // set for the length of a change
 	snapshot   *Snapshot     // the one under way
 	usage      []objectUsage // of the objects, by ordinal
 	hasMissing bool          // missing isn't empty
@@ -171,7 +173,9 @@ func (s *Shard) replaceStore() *store {
 func (s *Shard) Close() {
 	s.mu.Lock()
 	old := s.replaceStore()
-	s.closed, s.restore, s.loader = true, nil, nil
+	s.closed = true
+	s.restore = nil
+	s.loader = nil
 	s.mu.Unlock()
 	old.release()
 	s.pool.arena.DrainCaches()

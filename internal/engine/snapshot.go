@@ -117,7 +117,8 @@ func (st *store) snapshotNeeds(b block.Block) bool {
 // blockSavedAt is where the part of a block that a snapshot holds begins: its era and body.
 const blockSavedAt = 5
 
-// preserveRecord must precede any change to a record.
+// preserveRecord writes a record to the running snapshot, unless that has it already. Call it before any change to the
+// record.
 func (st *store) preserveRecord(b block.Block) {
 	if st.snapshotNeeds(b) {
 		st.snapshot.write(itemRecord, nil, b[blockSavedAt:])
@@ -125,7 +126,7 @@ func (st *store) preserveRecord(b block.Block) {
 	}
 }
 
-// PreserveLeaf must precede any change to a leaf.
+// PreserveLeaf is preserveRecord for a tree's leaf.
 func (st *store) PreserveLeaf(t *tree.Tree, b block.Block) {
 	if st.snapshotNeeds(b) {
 		var space [4 * binary.MaxVarintLen32]byte
@@ -173,7 +174,9 @@ func (sn *Snapshot) next(dst []byte, limit int) (page []byte, done bool) {
 			sn.ended, st.completed = true, st.Serial
 		}
 	}
-	page, sn.page, sn.room = sn.page, nil, 0
+	page = sn.page
+	sn.page = nil
+	sn.room = 0
 	sn.checksum = crc32.Update(sn.checksum, castagnoli, page[len(dst):])
 	return page, sn.ended
 }

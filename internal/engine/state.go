@@ -61,8 +61,12 @@ func (l *loader) readHead(st *store, r *codec.Reader) error {
 	l.index, l.stamp = r.Uvarint(), readTime(r)
 	if r.Int(1) == 1 {
 		inner := &restore{pages: r.Uvarint(), schemaVersion: uint32(r.Int(math.MaxUint32))}
-		inner.thorough, inner.items, inner.checksum = true, r.Uvarint(), uint32(r.Uvarint())
-		inner.stamp, inner.ended, inner.failed = readTime(r), r.Int(1) == 1, r.Int(1) == 1
+		inner.thorough = true
+		inner.items = r.Uvarint()
+		inner.checksum = uint32(r.Uvarint())
+		inner.stamp = readTime(r)
+		inner.ended = r.Int(1) == 1
+		inner.failed = r.Int(1) == 1
 		inner.format = codec.RulesV1
 		if l.format >= codec.RulesV2 {
 			inner.format = codec.Rules(r.Int(int(l.format)))
@@ -158,9 +162,16 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	if !r.Done() {
 		return
 	}
-	st.newest, st.Era, st.losses, st.ids = newest, era, losses, ids
-	st.parsedSchema, st.histories, st.usage = parsed, histories, make([]objectUsage, len(histories))
-	st.upgradedAt, st.past, st.allCompleteFrom = upgradedAt, earlier, earlier.doubtsBefore
+	st.newest = newest
+	st.Era = era
+	st.losses = losses
+	st.ids = ids
+	st.parsedSchema = parsed
+	st.histories = histories
+	st.usage = make([]objectUsage, len(histories))
+	st.upgradedAt = upgradedAt
+	st.past = earlier
+	st.allCompleteFrom = earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
 	st.blocked = blocked
 	st.lastChange = changed
@@ -187,7 +198,10 @@ func readGap(r *codec.Reader, format codec.Rules) codec.Gap {
 }
 
 func (st *store) readHistory(h *history, r *codec.Reader, format codec.Rules) {
-	h.completeFrom, h.gap, h.fedFrom, h.fillUntil = readTime(r), readGap(r, format), readTime(r), readTime(r)
+	h.completeFrom = readTime(r)
+	h.gap = readGap(r, format)
+	h.fedFrom = readTime(r)
+	h.fillUntil = readTime(r)
 	if r.Int(1) == 1 {
 		table := dedup.NewTable(&st.idHeap, 0)
 		h.fill = &table

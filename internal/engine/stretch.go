@@ -33,7 +33,10 @@ func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outc
 	}) {
 		return codec.Overtaken
 	}
-	c.stretch, c.left, c.update, c.halted = 0, c.Stretches[0].Updates, 0, false
+	c.stretch = 0
+	c.left = c.Stretches[0].Updates
+	c.update = 0
+	c.halted = false
 	c.finishStretches(st)
 	return codec.Saved
 }

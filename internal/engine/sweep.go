@@ -67,7 +67,7 @@ func (st *store) sweepSlice() (more bool) {
 	return false
 }
 
-// sweepIDs reports whether it has used up the slice.
+// sweepIDs frees expired IDs and shrinks their indexes. It reports whether it has used up the slice's budget.
 func (st *store) sweepIDs() bool {
 	c := &st.sweep
 	for _, o := range st.objects {
@@ -122,7 +122,9 @@ func (st *store) sweepSegment(budget int) int {
 	}
 	next := st.index.After(c.hash)
 	st.index.CompactSegment(c.hash)
-	c.hash, c.slot, c.recordsDone = next, 0, next == 0
+	c.hash = next
+	c.slot = 0
+	c.recordsDone = next == 0
 	return budget - len(slots)*8*byteWork
 }
 
@@ -147,7 +149,7 @@ func (st *store) trimRecord(record *block.Editor, sweeping bool) {
 	}
 }
 
-// trimSection reports whether anything is left.
+// trimSection drops what has expired from a section, and reports whether anything is left.
 func (st *store) trimSection(o *object, record *block.Editor, s *block.Section, sweeping bool) bool {
 	horizon, before := st.horizonFor(o, record.Block), len(record.Block)
 	record.NarrowTo(*s)

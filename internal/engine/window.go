@@ -7,10 +7,12 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// sumWindow folds a view's counter. floats is needed only for foldFloat, and must be zero.
+// sumWindow folds a view's counter. floats is needed only for table.FoldFloat, and must be zero.
 func (st *store) sumWindow(v *view, floats *table.FloatSum) (sum table.Total, found bool) {
 	var s table.WindowSum // filled in place, since a copy of a fresh struct stalls the processor
-	s.Fold, s.From, s.Until, s.Total, s.Floats = v.fold, uint64(v.from/v.unit), table.NoEnd, v.fold.Identity(), floats
+	s.Fold = v.fold
+	s.From, s.Until = uint64(v.from/v.unit), table.NoEnd
+	s.Total, s.Floats = v.fold.Identity(), floats
 	if v.until != math.MaxInt64 {
 		s.Until = uint64(v.until / v.unit)
 	}

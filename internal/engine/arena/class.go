@@ -16,7 +16,9 @@ var classSizes, classOf = sizeClasses()
 // sizeClasses spaces sizes a sixteenth apart up to 4 KiB, so that rounding up wastes about 3%, and a quarter apart
 // beyond, where blocks are rare or are powers of two.
 func sizeClasses() (sizes [256]int32, of [MaxBlock/grain + 1]Class) {
-	size, step, smaller := 16, grain, 0
+	size := 16
+	step := grain
+	smaller := 0
 	for class := range classCount {
 		sizes[class] = int32(size)
 		for ; smaller <= size/grain; smaller++ {

@@ -17,8 +17,10 @@ func NewQueue(pool *Pool) Queue { return Queue{pool: pool} }
 // Size returns how much of the pool the queue takes.
 func (b *Queue) Size() int { return len(b.blocks) * queueBlockBytes }
 
+// Empty reports whether all bytes have been read.
 func (b *Queue) Empty() bool { return len(b.blocks) == 0 }
 
+// Write appends bytes.
 func (b *Queue) Write(data []byte) {
 	for len(data) > 0 {
 		if b.Empty() || b.tail == queueBlockBytes {
@@ -47,6 +49,7 @@ func (b *Queue) Read(dst []byte, limit int) []byte {
 	return dst
 }
 
+// Free discards the unread bytes.
 func (b *Queue) Free() {
 	for _, ref := range b.blocks {
 		b.pool.Free(ref, queueBlockClass)

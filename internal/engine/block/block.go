@@ -7,16 +7,17 @@ import (
 	"github.com/latelydb/lately/internal/engine/arena"
 )
 
-// Heap is a view of the pool that counts what it holds.
+// Heap allocates one owner's blocks from a shared pool, and counts their bytes.
 type Heap struct {
 	Pool  *arena.Pool
-	Cache *arena.Cache // lent while entries are applied
+	Cache *arena.Cache // set while entries are applied, and nil otherwise
 	Bytes int64
 	// New blocks are marked with these.
 	Serial uint64 // of the latest snapshot
-	Era    uint16 // counts the changes that blocks must catch up with
+	Era    uint16 // rises at each schema change or rewind; a block of an earlier era is trimmed before it is written
 }
 
+// Alloc returns a block of the class, with arbitrary contents.
 func (h *Heap) Alloc(class arena.Class) arena.Ref {
 	h.Bytes += int64(class.Size())
 	if h.Cache != nil {
@@ -25,6 +26,7 @@ func (h *Heap) Alloc(class arena.Class) arena.Ref {
 	return h.Pool.Alloc(class)
 }
 
+// Free gives a block back to the pool.
 func (h *Heap) Free(ref arena.Ref, class arena.Class) {
 	h.Bytes -= int64(class.Size())
 	if h.Cache != nil {
@@ -34,7 +36,7 @@ func (h *Heap) Free(ref arena.Ref, class arena.Class) {
 	}
 }
 
-// Defragment moves a block if the pool wants it moved, and returns where it is.
+// Defragment copies a block to a lower address if it keeps the pool from freeing a slab, and returns where it is now.
 func (h *Heap) Defragment(ref arena.Ref, class arena.Class) arena.Ref {
 	if !h.Pool.Stranded(ref, class) {
 		return ref
@@ -60,14 +62,25 @@ const (
 	HasTrees    = 0x80 // set in the class of a record that has, or once had, a tree
 )
 
+// Class returns the size class in which the block was allocated.
 func (b Block) Class() arena.Class { return arena.Class(b[2] &^ HasTrees) }
-func (b Block) Snapshot() uint16   { return binary.LittleEndian.Uint16(b[3:]) }
-func (b Block) Era() uint16        { return binary.LittleEndian.Uint16(b[EraAt:]) }
-func (b Block) Body() []byte       { return b[HeaderBytes:] }
 
+// Snapshot returns the serial number of the last snapshot that no longer needs the block.
+func (b Block) Snapshot() uint16 { return binary.LittleEndian.Uint16(b[3:]) }
+
+// Era returns the shard's era when the block was last trimmed.
+func (b Block) Era() uint16 { return binary.LittleEndian.Uint16(b[EraAt:]) }
+
+// Body returns what follows the header.
+func (b Block) Body() []byte { return b[HeaderBytes:] }
+
+// SetSnapshot records that a snapshot has saved the block.
 func (b Block) SetSnapshot(serial uint16) { binary.LittleEndian.PutUint16(b[3:], serial) }
-func (b Block) SetEra(era uint16)         { binary.LittleEndian.PutUint16(b[EraAt:], era) }
 
+// SetEra records that the block has been trimmed for an era.
+func (b Block) SetEra(era uint16) { binary.LittleEndian.PutUint16(b[EraAt:], era) }
+
+// Block returns the block at ref.
 func (h *Heap) Block(ref arena.Ref) Block { return In(h.Pool.Mem(ref)) }
 
 // In returns the block that starts at m.

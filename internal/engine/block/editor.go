@@ -18,10 +18,15 @@ func (ed *Editor) Open(h *Heap, ref arena.Ref) { ed.OpenAt(h, ref, h.Pool.Mem(re
 // OpenAt is Open for a caller that has the block's memory at hand.
 func (ed *Editor) OpenAt(h *Heap, ref arena.Ref, m arena.Mem) {
 	b := In(m)
-	ed.Heap, ed.Ref, ed.Block = h, ref, b
-	ed.Start, ed.End, ed.hasLength = HeaderBytes, len(b), false
+	ed.Heap = h
+	ed.Ref = ref
+	ed.Block = b
+	ed.Start = HeaderBytes
+	ed.End = len(b)
+	ed.hasLength = false
 }
 
+// Bytes returns the range that the editor edits. Any edit invalidates it.
 func (ed *Editor) Bytes() []byte { return ed.Block[ed.Start:ed.End] }
 
 // Splice replaces remove bytes at offset at with insert bytes of any contents, and returns the range's bytes.
@@ -63,11 +68,12 @@ func (ed *Editor) move(class arena.Class) Block {
 // Replace makes data, which must lie outside the block, the range's bytes.
 func (ed *Editor) Replace(data []byte) { copy(ed.Splice(0, ed.End-ed.Start, len(data)), data) }
 
-// Compact moves the block if it would fit a smaller one, or if the pool wants it moved.
+// Compact moves the block if it would fit a smaller class, or if it keeps the pool from freeing a slab.
 func (ed *Editor) Compact() {
 	if class := arena.ClassOf(len(ed.Block)); class < ed.Block.Class() || ed.Heap.Pool.Stranded(ed.Ref, class) {
 		ed.move(class)
 	}
 }
 
+// Free frees the whole block.
 func (ed *Editor) Free() { ed.Heap.Free(ed.Ref, ed.Block.Class()) }

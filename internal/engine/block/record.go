@@ -32,9 +32,14 @@ type Section struct {
 // TagOf returns the tag that starts a section.
 func TagOf(object schema.ObjectID, f Form) uint32 { return uint32(object)<<FormBits | uint32(f) }
 
-func (s Section) Exists() bool            { return s.End != 0 }
+// Exists reports whether the section was found.
+func (s Section) Exists() bool { return s.End != 0 }
+
+// Object returns the object whose data the section holds.
 func (s Section) Object() schema.ObjectID { return schema.ObjectID(s.Tag >> FormBits) }
-func (s Section) Form() Form              { return Form(s.Tag & FormMask) }
+
+// Form returns how the section holds that data.
+func (s Section) Form() Form { return Form(s.Tag & FormMask) }
 
 // Key returns a record's key, and the offset of its first section.
 func (b Block) Key() (key []byte, sections int) {
@@ -55,6 +60,7 @@ func (b Block) SectionAt(at int) Section {
 	return Section{uint32(tag), at, start, start + int(binary.LittleEndian.Uint16(b[start-2:]))}
 }
 
+// FirstSection returns a record's first section, or none.
 func (b Block) FirstSection() Section {
 	_, at := b.Key()
 	return b.SectionAt(at)
@@ -63,12 +69,12 @@ func (b Block) FirstSection() Section {
 // Find returns the section with an object's contents.
 func (b Block) Find(object schema.ObjectID) Section { return b.FindTag(TagOf(object, FormTree)) }
 
-// Overflow returns a set's section of formOverflow.
+// Overflow returns a set's section of FormOverflow.
 func (b Block) Overflow(object schema.ObjectID) Section {
 	return b.FindTag(TagOf(object, FormOverflow|FormTree))
 }
 
-// FindTag takes no notice of the bit of formTree, which is set in want.
+// FindTag returns the section with a tag, whether it is inline or names trees. want must have the bit of FormTree set.
 func (b Block) FindTag(want uint32) Section {
 	m := arena.MemOf(b)
 	at := HeaderBytes + 1 + m.Byte(HeaderBytes)
@@ -99,10 +105,18 @@ func (b Block) TreeNumbers(want uint32) []byte {
 }
 
 // NarrowTo narrows a record's editor to a section's bytes.
-func (ed *Editor) NarrowTo(s Section) { ed.Start, ed.End, ed.hasLength = s.Start, s.End, true }
+func (ed *Editor) NarrowTo(s Section) {
+	ed.Start = s.Start
+	ed.End = s.End
+	ed.hasLength = true
+}
 
 // widen widens an editor to its whole block.
-func (ed *Editor) widen() { ed.Start, ed.End, ed.hasLength = 0, len(ed.Block), false }
+func (ed *Editor) widen() {
+	ed.Start = 0
+	ed.End = len(ed.Block)
+	ed.hasLength = false
+}
 
 // AddSection appends an empty section to a record.
 func (ed *Editor) AddSection(object schema.ObjectID, f Form) Section {
@@ -114,6 +128,7 @@ func (ed *Editor) AddSection(object schema.ObjectID, f Form) Section {
 	return Section{TagOf(object, f), at, at + len(header), at + len(header)}
 }
 
+// RemoveSection removes a section from a record. The caller must release any trees that it names.
 func (ed *Editor) RemoveSection(s Section) {
 	ed.widen()
 	ed.Splice(s.Head, s.End-s.Head, 0)

@@ -70,6 +70,7 @@ func (x *idIndex) addPage(h *block.Heap) bool {
 	return true
 }
 
+// window returns the range of slots that point at remembered IDs. Any other slot is free.
 func (x *idIndex) window(t *Table) idWindow {
 	return idWindow{uint32(t.Head) << (x.tagBits & 31), uint32(t.Len()) << (x.tagBits & 31)}
 }
@@ -115,7 +116,7 @@ func (x *idIndex) insert(pool *arena.Pool, live idWindow, hash, at uint64) {
 	}
 }
 
-// buildBurst is how many lines an index that is being built asks for at once.
+// buildBurst is how many lines an index that is being built prefetches at once.
 const buildBurst = 128
 
 // build is insert for an index that only build has filled. It takes up to buildBurst IDs from the log, of which the

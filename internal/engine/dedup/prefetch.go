@@ -2,7 +2,7 @@ package dedup
 
 import "github.com/latelydb/lately/internal/engine/arena"
 
-// The engine adds IDs in groups. These methods let it ask for each step's cache lines for the whole group, and then call AddAt.
+// The engine adds IDs in groups. These methods let it prefetch each step's cache lines for the whole group, and then call AddAt.
 
 // Indexed reports whether the table has an index yet. The other methods of this file need one.
 func (t *Table) Indexed() bool { return t.index.lines != 0 }
@@ -17,7 +17,7 @@ func (t *Table) Locate(hash uint64) (page *arena.Ref, offset arena.Ref) {
 	return &t.index.pages[home/idLinesPerPage], arena.Ref(home % idLinesPerPage * 64)
 }
 
-// HintTail asks for the part of the log that so many more IDs will take.
+// HintTail prefetches the part of the log that so many more IDs will take.
 func (t *Table) HintTail(hints *arena.Hints, ids int) {
 	tail := t.lastPage + arena.Ref(t.Tail%idsPerPage*IDBytes)
 	for at := 0; at < ids*IDBytes+64; at += 64 {
@@ -25,7 +25,7 @@ func (t *Table) HintTail(hints *arena.Hints, ids int) {
 	}
 }
 
-// HintSpill asks for the lines that a full line spills into.
+// HintSpill prefetches the lines that a full line spills into.
 func (line *Line) HintSpill(hints *arena.Hints) {
 	if line[idSlotsPerLine-1] != 0 {
 		// It is full, or was, and the next lines often are too.

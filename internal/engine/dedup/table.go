@@ -87,6 +87,7 @@ func NewTable(h *Heap, start uint64) Table {
 	return Table{pool: h.Pool, heap: h, Head: start, Tail: start, PinnedFrom: Unpinned}
 }
 
+// Len returns how many IDs are remembered.
 func (t *Table) Len() uint64 { return t.Tail - t.Head }
 
 // BytesFrom returns the log from a position up to end, or to the end of that page.
@@ -121,7 +122,7 @@ func (t *Table) Find(id ID) (at uint64, found bool) {
 	return 0, false
 }
 
-// Prefetch asks for the line at which a search for an ID starts.
+// Prefetch starts to load the line at which a search for an ID begins.
 func (t *Table) Prefetch(id *ID) {
 	if x := &t.index; x.lines != 0 {
 		t.pool.Prefetch(x.lineRef(x.home(x.hashOf(id))), 2*64) // a full line spills into the next
@@ -277,6 +278,7 @@ func (t *Table) Sweep(cursor *int) (more bool) {
 // Forget expires every ID.
 func (t *Table) Forget() { t.Head = t.Tail }
 
+// Free frees all of the table's memory.
 func (t *Table) Free() {
 	t.Head, t.PinnedFrom = t.Tail, Unpinned
 	t.discard(&t.index)

@@ -27,11 +27,13 @@ func (s *Secrets) draw() (a, b, c uint64) {
 	return s.source.Uint64(), s.source.Uint64(), s.source.Uint64()
 }
 
+// NewKeyHasher returns a hasher with new secrets.
 func (s *Secrets) NewKeyHasher() KeyHasher {
 	start, each, end := s.draw()
 	return KeyHasher{start, each, end}
 }
 
+// NewIDHasher returns a hasher with new secrets.
 func (s *Secrets) NewIDHasher() IDHasher {
 	low, high, end := s.draw()
 	return IDHasher{low, high, end}
@@ -40,6 +42,7 @@ func (s *Secrets) NewIDHasher() IDHasher {
 // IDHasher places an ID in an ID index.
 type IDHasher struct{ Low, High, End uint64 }
 
+// Hash returns the hash of an ID's 80 bits.
 func (k *IDHasher) Hash(low uint64, high uint16) uint64 {
 	return foldedProduct(k.End, foldedProduct(low^k.Low, uint64(high)^k.High))
 }
@@ -77,6 +80,7 @@ func Both(own, binder *KeyHasher, key []byte) (hash KeyHash, bound uint64) {
 	return KeyHash(own.finish(own.absorb(x, a, b), n)), binder.finish(binder.absorb(y, a, b), n)
 }
 
+// Hash returns the hash of a key.
 func (k *KeyHasher) Hash(key []byte) KeyHash {
 	var a, b uint64
 	n, state := len(key), k.Start

@@ -62,7 +62,8 @@ func slotsToHold(records int) int {
 func (s *Segment) full() bool         { return s.records >= s.size*13/16 }
 func (s *Segment) class() arena.Class { return arena.ClassOf(8 * int(s.size)) }
 
-// Home is the first place to look for a hash, or for a slot, which has the hash's low bits.
+// Home returns the number of the first slot to search for a hash. A Slot may be passed as the hash, since it has the
+// hash's low bits.
 func (s *Segment) Home(hash uint64) uint { return uint(uint16(hash)) * uint(s.size) >> 16 }
 
 func (s *Segment) after(i uint) uint {
@@ -72,12 +73,13 @@ func (s *Segment) after(i uint) uint {
 	return i + 1
 }
 
-// At goes by offset, since Go tests a pointer to an array for nil by loading its first line, a second miss.
+// At returns the i-th slot. It uses an offset and not an array, since Go tests a pointer to an array for nil by loading
+// its first line, which would be a second cache miss.
 func (s *Segment) At(pool *arena.Pool, i uint) *Slot {
 	return arena.At[Slot](pool, s.ref+arena.Ref(8*i))
 }
 
-// Likely returns the slot that a hash most likely stands for, or an empty one.
+// Likely returns the first slot whose hash bits match, or an empty one. It compares no keys, so the caller must.
 func (s *Segment) Likely(pool *arena.Pool, hash hashing.KeyHash) *Slot {
 	slots := pool.Mem(s.ref)
 	for i := s.Home(uint64(hash)); ; i = s.after(i) {
@@ -89,7 +91,7 @@ func (s *Segment) Likely(pool *arena.Pool, hash hashing.KeyHash) *Slot {
 
 func (x *Index) entryOf(hash hashing.KeyHash) int { return int(hash >> 1 >> (^x.depth & 63)) }
 
-// SegmentOf needs an index that isn't empty.
+// SegmentOf returns the directory entry for a hash. The index must not be empty.
 func (x *Index) SegmentOf(hash hashing.KeyHash) *Segment { return &x.Directory[x.entryOf(hash)] }
 
 // entriesOf returns the directory entries of the segment that holds hash.
@@ -104,6 +106,7 @@ func (x *Index) After(hash hashing.KeyHash) hashing.KeyHash {
 	return hash | (1<<(64-x.SegmentOf(hash).depth) - 1) + 1
 }
 
+// Slots returns all the slots of a segment, empty ones included.
 func (x *Index) Slots(s *Segment) []Slot { return arena.Slice[Slot](x.pool, s.ref, int(s.size)) }
 
 // Find returns the slot of a key's record, or nil. It is good until the index next changes.
@@ -198,7 +201,9 @@ func (x *Index) place(segment *Segment, s Slot) *Slot {
 // Remove empties a slot of the segment that holds hash, and closes the gap with later slots.
 func (x *Index) Remove(hash hashing.KeyHash, s *Slot) {
 	segment := &x.entriesOf(hash)[0]
-	slots, gap, size := x.Slots(segment), segment.Home(uint64(*s)), uint(segment.size)
+	slots := x.Slots(segment)
+	gap := segment.Home(uint64(*s))
+	size := uint(segment.size)
 	for &slots[gap] != s {
 		gap = segment.after(gap)
 	}
@@ -218,6 +223,7 @@ func (x *Index) eachSegment(visit func(*Segment)) {
 	}
 }
 
+// EachRecord visits every record. It takes time in proportion to the shard, so no reader may be waiting for it.
 func (x *Index) EachRecord(visit func(arena.Ref)) {
 	x.eachSegment(func(segment *Segment) {
 		slots := x.Slots(segment)
@@ -230,7 +236,7 @@ func (x *Index) EachRecord(visit func(arena.Ref)) {
 	})
 }
 
-// PrefetchAhead serves a walk through a segment that has reached slot i.
+// PrefetchAhead prefetches the records that a walk through a segment will reach soon after slot i.
 func (x *Index) PrefetchAhead(slots []Slot, i int) {
 	const burst, distance = 32, 8
 	if i%burst == 0 {

@@ -21,6 +21,7 @@ const (
 	SlotReach = 6 * 8
 )
 
+// Ref returns where the record is.
 func (s Slot) Ref() arena.Ref                    { return arena.Ref(s>>slotRefAt) << arena.RefAlignBits }
 func (s Slot) mayHold(hash hashing.KeyHash) bool { return (uint64(s)^uint64(hash))&slotHashMask == 0 }
 
@@ -34,6 +35,7 @@ func (s *Slot) Set(record *block.Editor) {
 	*s = Slot(record.Ref)<<(slotRefAt-arena.RefAlignBits) | trees | size<<slotHashBits | *s&slotHashMask
 }
 
+// Prefetch starts to load the record, unless the slot is empty.
 func (s Slot) Prefetch(pool *arena.Pool) {
 	if s != 0 {
 		pool.Prefetch(s.Ref(), s.Bytes())

@@ -96,7 +96,7 @@ func (l *Ledger) Last() int64 {
 	return l.at(l.count - 1).Last
 }
 
-// HintLate asks for the spans that a search for a late event visits.
+// HintLate prefetches the spans that a search for a late event visits.
 func (l *Ledger) HintLate(hints *arena.Hints) {
 	const lateSpans = 7
 	for i := max(len(l.older)-lateSpans, 0); i < len(l.older); i++ {
@@ -204,7 +204,9 @@ func (l *Ledger) merge(now int64, edges Edges) {
 			i++
 			next := &spans[i]
 			s.Merge(next.Tally)
-			s.Last, s.writer, s.FirstID = next.Last, next.writer, min(s.FirstID, next.FirstID)
+			s.Last = next.Last
+			s.writer = next.writer
+			s.FirstID = min(s.FirstID, next.FirstID)
 			s.Unverifiable = s.Unverifiable || next.Unverifiable
 		}
 		kept = append(kept, s)
@@ -251,6 +253,7 @@ func (l *Ledger) Narrow(p codec.Period, time int64) {
 
 func (s *Span) period() codec.Period { return codec.Period{From: s.First, To: s.Last + 1} }
 
+// AppendTo appends the ledger as a snapshot holds it.
 func (l *Ledger) AppendTo(dst []byte) []byte {
 	dst = varint.Append(dst, uint64(l.Alone.From), uint64(l.Alone.To), l.StartID, uint64(l.count))
 	for i := range l.count {
@@ -259,6 +262,7 @@ func (l *Ledger) AppendTo(dst []byte) []byte {
 	return dst
 }
 
+// Read reads what AppendTo wrote.
 func (l *Ledger) Read(r *codec.Reader) {
 	l.Alone = codec.Period{From: int64(r.Int(math.MaxInt64)), To: int64(r.Int(math.MaxInt64))}
 	l.StartID = r.Uvarint()

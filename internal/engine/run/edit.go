@@ -56,6 +56,7 @@ type Item struct {
 	Cells []byte
 }
 
+// AppendItems appends a copy of each item at or after a time, from old to new.
 func (r Run) AppendItems(items []Item, from int64) []Item {
 	if r.Count() == 0 {
 		return items

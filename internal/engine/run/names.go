@@ -15,7 +15,9 @@ func (w *Writer) intern(textColumns uint32, ed *block.Editor, cells []byte) []by
 	if len(w.cells) <= len(cells) {
 		w.cells = make([]byte, 2*len(cells)+1)
 	}
-	from, to, n := arena.MemOf(cells), arena.MemOf(w.cells), 0
+	from := arena.MemOf(cells)
+	to := arena.MemOf(w.cells)
+	n := 0
 	for at, texts := 0, textColumns; at < len(cells); texts >>= 1 {
 		head, end := from.Uvarint(at)
 		if head&codec.CellFormMask == codec.CellBytes {

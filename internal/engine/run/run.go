@@ -35,6 +35,7 @@ const (
 // Writer adds items to runs. It holds their scratch space, so it serves one goroutine at a time. The zero value is ready to use.
 type Writer struct{ bytes, cells []byte }
 
+// Count returns the number of items.
 func (r Run) Count() int {
 	if len(r) == 0 {
 		return 0
@@ -42,14 +43,23 @@ func (r Run) Count() int {
 	return int(binary.LittleEndian.Uint16(r))
 }
 
-func (r Run) Tie() uint32   { return binary.LittleEndian.Uint32(r[runTieAt:]) }
+// Tie returns how many earlier items of the sequence had the time of this run's oldest.
+func (r Run) Tie() uint32 { return binary.LittleEndian.Uint32(r[runTieAt:]) }
+
+// Oldest returns the time of the oldest item. The run must not be empty.
 func (r Run) Oldest() int64 { return codec.LoadTime(r[runOldestAt:]) }
+
+// Newest returns the time of the newest item. The run must not be empty.
 func (r Run) Newest() int64 { return codec.LoadTime(r[runNewestAt:]) }
 func (r Run) names() int    { return int(r[runNamesAt]) }
+
+// Sizes returns the size of each name.
 func (r Run) Sizes() []byte { return r[HeaderBytes : HeaderBytes+r.names()] }
 func (r Run) uses() []byte  { return r[HeaderBytes+r.names() : HeaderBytes+2*r.names()] }
 
-func (r Run) setCount(n int)       { binary.LittleEndian.PutUint16(r, uint16(n)) }
+func (r Run) setCount(n int) { binary.LittleEndian.PutUint16(r, uint16(n)) }
+
+// SetTie sets what Tie returns.
 func (r Run) SetTie(tie uint32)    { binary.LittleEndian.PutUint32(r[runTieAt:], tie) }
 func (r Run) setOldest(time int64) { codec.AppendTime(r[:runOldestAt], time) }
 func (r Run) setNewest(time int64) { codec.AppendTime(r[:runNewestAt], time) }
@@ -63,6 +73,7 @@ func (r Run) NameAt(i int) int {
 	return at
 }
 
+// ItemsAt returns the offset of the oldest item.
 func (r Run) ItemsAt() int      { return int(binary.LittleEndian.Uint16(r[runItemsAt:])) }
 func (r Run) setItemsAt(at int) { binary.LittleEndian.PutUint16(r[runItemsAt:], uint16(at)) }
 
@@ -89,7 +100,9 @@ func itemAt(m arena.Mem, at int) (gap int64, cellsAt, end int) {
 // Cell parses the cell at an offset. The bytes of a CellBytes end at end.
 func (r Run) Cell(at int) (form uint64, number, end int) {
 	head, n := block.Uvarint(r, at)
-	form, number, end = head&codec.CellFormMask, int(head>>codec.CellFormBits), at+n
+	form = head & codec.CellFormMask
+	number = int(head >> codec.CellFormBits)
+	end = at + n
 	if form == codec.CellBytes {
 		end += number
 	}
@@ -164,7 +177,10 @@ func DropItems(ed *block.Editor, keep int, horizon int64) {
 		ed.Replace(nil)
 		return
 	}
-	start, oldest, tie, unused := r.ItemsAt(), r.Oldest(), r.Tie(), false
+	start := r.ItemsAt()
+	oldest := r.Oldest()
+	tie := r.Tie()
+	unused := false
 	at := start
 	for _, cellsAt, end := r.Item(at); count > keep || oldest < horizon; count-- {
 		var gap int64

@@ -41,11 +41,12 @@ type WindowSum struct {
 	Fold        Fold
 	From, Until uint64
 	Total
-	Floats *FloatSum // takes the place of total for foldFloat
+	Floats *FloatSum // takes the place of total for FoldFloat
 	Found  bool      // some bucket is in the window
 }
 
-// AddTable takes a table that lies in the pool.
+// AddTable folds in the rows of a table that are inside the window. The table must lie in the pool, since reads may pass
+// its end.
 func (s *WindowSum) AddTable(data []byte) {
 	if len(data) == 0 {
 		return

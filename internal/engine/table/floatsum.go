@@ -23,7 +23,7 @@ const (
 	limbBits   = 32
 	limbMask   = 1<<limbBits - 1
 	floatLimbs = 67 // 2,098 bits for a float, and the rest for carries
-	// FloatShift is how many bits of a floatSum are below the point.
+	// FloatShift is how many bits of a FloatSum are below the point.
 	FloatShift = 1074
 )
 
@@ -51,7 +51,11 @@ func (s *FloatSum) Add(floatBits, sign int64) {
 
 // AddRows adds a table's rows from the i-th on.
 func (s *FloatSum) AddRows(t *Table, i int, sign int64) {
-	data, stride, aWidth, aMask, bMask := t.data, t.stride, t.aWidth, t.aMask, arena.Mask(t.bWidth)
+	data := t.data
+	stride := t.stride
+	aWidth := t.aWidth
+	aMask := t.aMask
+	bMask := arena.Mask(t.bWidth)
 	for at := t.start + i*stride + t.keyWidth; at < len(data); at += stride {
 		s.Add(codec.Unzigzag(word(data, at)&aMask), sign)
 		if b := word(data, at+aWidth) & bMask; b != 0 {
@@ -60,12 +64,14 @@ func (s *FloatSum) AddRows(t *Table, i int, sign int64) {
 	}
 }
 
+// AddTable adds all of a table's rows if sign is 1, and subtracts them if sign is -1.
 func (s *FloatSum) AddTable(data []byte, sign int64) {
 	var t Table
 	t.Open(data)
 	s.AddRows(&t, 0, sign)
 }
 
+// AddSum adds another sum.
 func (s *FloatSum) AddSum(other *FloatSum) {
 	for i := range s.limbs {
 		s.limbs[i] += other.limbs[i]
@@ -91,7 +97,7 @@ func (s *FloatSum) takeSign() (negative bool) {
 	return true
 }
 
-// Round returns the nearest float, which may be infinite. It spoils s.
+// Round returns the nearest float, which may be infinite. It overwrites s.
 func (s *FloatSum) Round() float64 {
 	if s.Infinities != 0 {
 		return math.Inf(1)
@@ -114,7 +120,7 @@ func (s *FloatSum) Round() float64 {
 	return f
 }
 
-// BigInt returns a finite sum times 2^floatShift. It spoils s.
+// BigInt returns a finite sum times 2^FloatShift. It overwrites s.
 func (s *FloatSum) BigInt() *big.Int {
 	var digits [floatLimbs * limbBits / 8]byte
 	negative := s.takeSign()

@@ -18,17 +18,18 @@ const (
 	FoldNone Fold = iota // not a counter
 	// FoldAdd keeps a + b<<64, so that a sum is exact even if parts of it overflow. It fits an int64 if b is 0.
 	FoldAdd
-	// FoldMin and foldMax keep the value in a. Floats are mapped to ints of the same order.
+	// FoldMin and FoldMax keep the value in a. Floats are mapped to ints of the same order.
 	FoldMin
 	FoldMax
 	// FoldFloat keeps the bits of a sum in a, and of the rounding error so far in b. That is for one bucket;
-	// buckets are added up in a floatSum.
+	// buckets are added up in a FloatSum.
 	FoldFloat
 )
 
 // Summarised reports whether a tree's branches keep totals.
 func (f Fold) Summarised() bool { return f != FoldNone && f != FoldFloat }
 
+// Identity returns the total of no values.
 func (f Fold) Identity() Total {
 	switch f {
 	case FoldMin:
@@ -40,6 +41,7 @@ func (f Fold) Identity() Total {
 	}
 }
 
+// Combine returns the total of two totals.
 func (f Fold) Combine(x, y Total) Total {
 	switch f {
 	case FoldAdd:
@@ -94,7 +96,7 @@ func BitsOf(f float64) int64 { return int64(math.Float64bits(f)) }
 // Ordered maps a float's bits to an int that sorts as the float does, and back.
 func Ordered(bits int64) int64 { return bits ^ int64(uint64(bits>>63)>>1) }
 
-// BigInt returns a total of foldAdd.
+// BigInt returns a total of FoldAdd.
 func (t Total) BigInt() *big.Int {
 	n := big.NewInt(t.B)
 	return n.Add(n.Lsh(n, 64), big.NewInt(t.A))

@@ -35,7 +35,9 @@ func (t packed) key(at int) uint64 { return t.Word(at) & arena.Mask(t.widths) }
 
 // seek returns the offset of the first row whose stored key is at least key, or end.
 func (t packed) seek(key uint64, end int) int {
-	at, stride, mask := t.first(), t.stride(), arena.Mask(t.widths)
+	at := t.first()
+	stride := t.stride()
+	mask := arena.Mask(t.widths)
 	// Subtracting instead of comparing leaves the processor no branch to guess.
 	for n := int(uint32(end-at)/uint32(stride)) + 1; n > 1; {
 		step := n >> 1 * stride
@@ -97,7 +99,9 @@ func Start(ed *block.Editor, r Row) {
 // fit, or if the counter has a bucket from before the time trimBefore.
 func AddInPlace(ed *block.Editor, bucket uint64, value, unit, trimBefore int64) bool {
 	t := packedIn(ed)
-	key, stride, shift := bucket-t.base(), t.stride(), uint(8*t.keyWidth())&63
+	key := bucket - t.base()
+	stride := t.stride()
+	shift := uint(8*t.keyWidth()) & 63
 	if t.hasB() || stride > 8 || key > arena.Mask(t.widths) || int64(t.base()+t.key(t.first()))*unit < trimBefore {
 		return false
 	}
@@ -132,7 +136,9 @@ func AddMemberInPlace(ed *block.Editor, member uint64, time, unit, trimBefore in
 	if t.hasB() || a > arena.Mask(width) || int64(base)*unit < trimBefore {
 		return false
 	}
-	at, m, stride := t.seek(member, ed.End), t.Mem, memberKeyWidth+width
+	at := t.seek(member, ed.End)
+	m := t.Mem
+	stride := memberKeyWidth + width
 	switch {
 	case at < ed.End && t.Word(at) == member:
 		a = max(a, t.Word(at+memberKeyWidth)&arena.Mask(width))

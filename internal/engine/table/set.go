@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/engine/block"
 )
 
+// TrimMembers removes from the set in ed the members that were last seen before horizon.
 func (w *Writer) TrimMembers(ed *block.Editor, horizon int64) {
 	var t Table
 	t.Open(ed.Bytes())

@@ -70,16 +70,26 @@ func putUint(b []byte, v uint64) {
 	}
 }
 
+// Open points the view at a table's bytes.
 func (t *Table) Open(data []byte) {
 	if len(data) < 2 {
 		*t = Table{}
 		return
 	}
-	keyWidth, aWidth, bWidth, baseWidth := int(data[0]&15), int(data[0]>>4), int(data[1]&15), int(data[1]>>4)
+	keyWidth := int(data[0] & 15)
+	aWidth := int(data[0] >> 4)
+	bWidth := int(data[1] & 15)
+	baseWidth := int(data[1] >> 4)
 	start, stride := 2+baseWidth, keyWidth+aWidth+bWidth
-	t.data, t.start, t.stride, t.Rows = data, start, stride, int(uint32(len(data)-start)/uint32(stride))
-	t.keyWidth, t.aWidth, t.bWidth = keyWidth, aWidth, bWidth
-	t.keyMask, t.aMask, t.Base = arena.Mask(keyWidth), arena.Mask(aWidth), word(data, 2)&arena.Mask(baseWidth)
+	t.data = data
+	t.start = start
+	t.stride = stride
+	t.Rows = int(uint32(len(data)-start) / uint32(stride))
+	t.keyWidth = keyWidth
+	t.aWidth = aWidth
+	t.bWidth = bWidth
+	t.keyMask, t.aMask = arena.Mask(keyWidth), arena.Mask(aWidth)
+	t.Base = word(data, 2) & arena.Mask(baseWidth)
 	t.keyBase = t.Base
 	if keyWidth == memberKeyWidth {
 		t.keyBase = 0
@@ -94,10 +104,13 @@ func Rows(data []byte) int {
 	return int(uint32(len(data)-2-int(data[1]>>4)) / uint32(data[0]&15+data[0]>>4+data[1]&15))
 }
 
+// IsSet reports whether the rows are a set's members, and not a counter's buckets.
 func (t *Table) IsSet() bool { return t.keyWidth == memberKeyWidth }
 
+// Key returns the key of the i-th row.
 func (t *Table) Key(i int) uint64 { return t.keyBase + word(t.data, t.start+i*t.stride)&t.keyMask }
 
+// Row returns the i-th row.
 func (t *Table) Row(i int) Row {
 	at := t.start + i*t.stride + t.keyWidth
 	r, a := Row{Key: t.Key(i)}, word(t.data, at)&t.aMask
@@ -124,7 +137,9 @@ func (t *Table) Search(key uint64) (int, bool) {
 		return t.Rows - 1, true
 	}
 	// Subtracting instead of comparing leaves the processor no branch to guess.
-	data, stride, mask := t.data[t.start:], t.stride, t.keyMask
+	data := t.data[t.start:]
+	stride := t.stride
+	mask := t.keyMask
 	low, target := 0, key-min(key, t.keyBase)
 	for n := t.Rows; n > 1; {
 		half := n / 2
@@ -158,6 +173,7 @@ func (t *Table) write(dst []byte, key, a, b uint64) {
 	putUint(dst[t.keyWidth+t.aWidth:t.stride], b)
 }
 
+// AppendRows appends all the rows to dst.
 func (t *Table) AppendRows(dst []Row) []Row {
 	for i := range t.Rows {
 		dst = append(dst, t.Row(i))
@@ -177,12 +193,18 @@ func (w *Writer) Encode(rows []Row, set bool) []byte {
 			t.Base = min(t.Base, uint64(r.A))
 		}
 	}
-	keys, as, bs := uint64(1), uint64(1), uint64(0)
+	keys := uint64(1)
+	as := uint64(1)
+	bs := uint64(0)
 	for _, r := range rows {
 		key, a, b := t.columns(r)
-		keys, as, bs = keys|key, as|a, bs|b
+		keys = keys | key
+		as = as | a
+		bs = bs | b
 	}
-	t.keyWidth, t.aWidth, t.bWidth = max(t.keyWidth, widthOf(keys)), widthOf(as), widthOf(bs)
+	t.keyWidth = max(t.keyWidth, widthOf(keys))
+	t.aWidth = widthOf(as)
+	t.bWidth = widthOf(bs)
 	t.start, t.stride = 2+widthOf(t.Base), t.keyWidth+t.aWidth+t.bWidth
 	data := append(w.bytes[:0], make([]byte, t.start+len(rows)*t.stride)...)
 	data[0], data[1] = byte(t.keyWidth|t.aWidth<<4), byte(t.bWidth|widthOf(t.Base)<<4)
@@ -247,7 +269,10 @@ func Valid(data []byte, set bool) bool {
 	if len(data) < 2 {
 		return false
 	}
-	keyWidth, aWidth, bWidth, baseWidth := data[0]&15, data[0]>>4, data[1]&15, data[1]>>4
+	keyWidth := data[0] & 15
+	aWidth := data[0] >> 4
+	bWidth := data[1] & 15
+	baseWidth := data[1] >> 4
 	timeWidth := keyWidth
 	if set {
 		timeWidth = aWidth

@@ -15,6 +15,7 @@ type LeafEdit struct {
 	bytesBefore, RowsBefore int
 }
 
+// Open starts a change to the path's leaf. The caller must end it with CloseLeaf.
 func (leaf *LeafEdit) Open(f *Forest, p *Path) {
 	leaf.Editor.Open(f.heap, p.Leaf)
 	f.snapshots.PreserveLeaf(p.Tree, leaf.Block)
@@ -39,6 +40,7 @@ func (f *Forest) CloseLeaf(size *int64, p *Path, leaf *LeafEdit) {
 	*size += int64(length - leaf.bytesBefore)
 }
 
+// RowsIn returns the number of rows or items in a leaf's body.
 func (c Content) RowsIn(data []byte) int {
 	if c == HoldsItems {
 		return run.Run(data).Count()
@@ -126,7 +128,9 @@ func (f *Forest) AddLeaf(size *int64, t *Tree, leaf *block.Editor) {
 func (f *Forest) replaceLeafWithTwo(p *Path, left, right Branch) {
 	t, split := p.Tree, true
 	for level := int(t.Height) - 1; level >= 0; level-- {
-		node, at, height := p.nodes[level], int(p.At[level]), t.Height-uint8(level)
+		node := p.nodes[level]
+		at := int(p.At[level])
+		height := t.Height - uint8(level)
 		old := f.branches(node)
 		old[at].child, old[at].Sum = left.child, left.Sum
 		if !split {

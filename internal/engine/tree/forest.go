@@ -81,8 +81,10 @@ func (f *Forest) Init(heap *block.Heap, snapshots Preserver) {
 
 func (f *Forest) block(ref arena.Ref) block.Block { return block.In(f.pool.Mem(ref)) }
 
+// Len returns a number that every tree's number is below.
 func (f *Forest) Len() uint32 { return uint32(len(f.pages)) * treesPerPage }
 
+// At returns the tree with a number that is in use.
 func (f *Forest) At(number uint32) *Tree {
 	return &f.pages[number/treesPerPage][number%treesPerPage]
 }
@@ -118,6 +120,7 @@ func (f *Forest) Ensure(number uint32) *Tree {
 	return f.At(number)
 }
 
+// UnusedNumber returns a number for a new tree, which the caller must then fill in through At.
 func (f *Forest) UnusedNumber() uint32 {
 	if last := len(f.freed) - 1; last >= 0 {
 		number := f.freed[last]
@@ -131,6 +134,7 @@ func (f *Forest) UnusedNumber() uint32 {
 	return f.scanned - 1
 }
 
+// Release frees the number of a tree that has no leaves left.
 func (f *Forest) Release(t *Tree) {
 	if t.Number < f.scanned {
 		f.freed = append(f.freed, t.Number)

@@ -13,20 +13,21 @@ type Probe struct {
 	keys   keyRange
 	at     arena.Ref // 0 before the root
 	height uint8     // of at
-	opened bool      // the lines of at that the search needs have been asked for
+	opened bool      // the lines of at that the search needs have been prefetched
 }
 
 // treeBytes of a Tree hold the fields that a probe reads. They may lie on two cache lines.
 const treeBytes = 48
 
-// nodeBytes of a node are asked for before its size is known.
+// nodeBytes of a node are prefetched before its size is known.
 const nodeBytes = 3 * 64
 
+// AddProbe appends a probe for the leaf of a key. It reads nothing yet.
 func (f *Forest) AddProbe(probes []Probe, t *Tree, key uint64) []Probe {
 	return append(probes, Probe{forest: f, tree: t, key: key})
 }
 
-// RunProbes advances all the probes in turns, until each has asked for its leaf.
+// RunProbes advances all the probes in turns, until each has prefetched its leaf.
 func RunProbes(probes []Probe, hints *arena.Hints) {
 	for i := range probes {
 		hints.AddEnds(arena.SpanOf(probes[i].tree, treeBytes))
@@ -46,7 +47,7 @@ func RunProbes(probes []Probe, hints *arena.Hints) {
 	}
 }
 
-// step uses what the last step asked for, asks for more, and reports whether there is another to take.
+// step reads what the last step prefetched, hints at what the next will read, and reports whether there is a next.
 func (p *Probe) step(hints *arena.Hints) (more bool) {
 	f, t := p.forest, p.tree
 	switch {
@@ -56,7 +57,9 @@ func (p *Probe) step(hints *arena.Hints) (more bool) {
 		hints.AddSpan(f.pool.Span(t.Root, int(t.Bytes)+1))
 		return false
 	case p.at == 0:
-		p.at, p.height, p.keys = t.Root, t.Height, allKeys
+		p.at = t.Root
+		p.height = t.Height
+		p.keys = allKeys
 	default:
 		branches := f.branches(p.at)
 		if !p.opened && len(branches)*branchBytes > nodeBytes-64 {
@@ -67,7 +70,9 @@ func (p *Probe) step(hints *arena.Hints) (more bool) {
 			p.opened = true
 			return true
 		}
-		p.at, p.height, p.opened = branches[p.keys.choose(t.Content, branches, Latest(p.key))].child, p.height-1, false
+		p.at = branches[p.keys.choose(t.Content, branches, Latest(p.key))].child
+		p.height = p.height - 1
+		p.opened = false
 	}
 	if p.height == 0 {
 		hints.AddSpan(f.pool.Span(p.at, block.HeaderBytes+t.Content.LeafBytes()))

@@ -25,7 +25,9 @@ func (f *Forest) Sum(s *table.WindowSum, t *Tree) {
 		s.AddTable(f.block(last.Leaf).Body())
 	}
 	for level := range t.Height {
-		branches, start, end := f.branches(first.nodes[level]), first.At[level]+1, last.At[level]
+		branches := f.branches(first.nodes[level])
+		start := first.At[level] + 1
+		end := last.At[level]
 		if first.nodes[level] == last.nodes[level] {
 			branches = branches[:max(start, end)]
 		} else {
@@ -45,7 +47,7 @@ func (f *Forest) sumBranches(s *table.WindowSum, branches []Branch, height uint8
 	}
 }
 
-// Every node of a tree of foldFloat has a floatSum of all that is below it. Those along the right edge miss the writes
+// Every node of a tree of table.FoldFloat has a table.FloatSum of all that is below it. Those along the right edge miss the writes
 // to the last leaf, which are nearly all writes; no window uses them.
 
 func (f *Forest) sumOf(node arena.Ref) *table.FloatSum {

@@ -29,7 +29,7 @@ type Branch struct {
 	Sum table.Total
 }
 
-// nodeHeader starts a node, and the branches follow. It holds their number, below the ref of the node's floatSum if
+// nodeHeader starts a node, and the branches follow. It holds their number, below the ref of the node's table.FloatSum if
 // it has one.
 type nodeHeader uint64
 
@@ -131,7 +131,9 @@ func (f *Forest) Seek(p *Path, t *Tree, target Position) {
 	for level := range t.Height {
 		branches := f.branches(p.Leaf)
 		i := keys.choose(t.Content, branches, target)
-		p.nodes[level], p.At[level], p.Leaf = p.Leaf, uint8(i), branches[i].child
+		p.nodes[level] = p.Leaf
+		p.At[level] = uint8(i)
+		p.Leaf = branches[i].child
 	}
 }
 
@@ -204,7 +206,9 @@ func (f *Forest) Step(p *Path, by int) bool {
 			if by < 0 {
 				i = len(branches) - 1
 			}
-			p.nodes[level], p.At[level], p.Leaf = p.Leaf, uint8(i), branches[i].child
+			p.nodes[level] = p.Leaf
+			p.At[level] = uint8(i)
+			p.Leaf = branches[i].child
 		}
 		return true
 	}
