@@ -143,6 +143,9 @@ func (w *write) settle(c *Client, m member, outcome codec.Outcome, reason *api.E
 		return
 	}
 	u := &m.call.updates[m.index]
+	if outcome == codec.Duplicate && u.inDoubt {
+		outcome = codec.Unattributed // a try under an earlier schema may have saved it, and the shard knows a retry only by its bytes
+	}
 	u.write, u.outcome, u.err = nil, outcome, reason
 	u.inDoubt = u.inDoubt || w.inDoubt
 	m.call.stale = m.call.stale || outcome == codec.WrongSchema
