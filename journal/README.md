@@ -105,6 +105,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | --- | --- |
 | [Modelling the protocol](modelling-the-protocol.md) | How are the rules checked exhaustively, and what did that find? |
 | [The simulator](simulation.md) | How is the real code run under seeded faults, and what did that find? |
+| [Simulating the client](simulating-the-client.md) | How are the real client and a node's serving run under those faults, and what did that find? |
 | [Judging the promises](judging-the-promises.md) | How does `lately verify` find one short answer among millions? |
 | [Judging a benchmark](judging-a-benchmark.md) | How are answers checked at full load, from many machines? |
 | [Measuring on one machine](one-machine-runs.md) | Which figure is the headline, and which runs are behind the manual's figures? |

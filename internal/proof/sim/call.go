@@ -250,7 +250,7 @@ func (k *call) settle(result api.Result) {
 		}
 	default:
 		p.toldUnknown++
-		gaveUpEarly := k.pending && c.now-k.beganAt < client.SaveAfterTimeout*9/10
+		gaveUpEarly := k.pending && !k.caller.closed && c.now-k.beganAt < client.SaveAfterTimeout*9/10
 		if !p.logged() && (gaveUpEarly || k.pending && p.giveUps == 0) {
 			c.fail("durable", "the event of %v was pending, and was dropped early or silently: %v", k, result.Err)
 		}

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // The least times between two requests for the map, as in package transport.
@@ -24,8 +27,8 @@ type caller struct {
 	bornAt time.Duration
 	rate   float64
 
-	dead, paused bool
-	backlog      []func() // the inputs that came during a pause
+	dead, closed, paused bool
+	backlog              []func() // the inputs that came during a pause
 	// tickAt is when its timer fires, by its own clock, or flow.Never.
 	tickAt flow.Instant
 
@@ -118,7 +121,7 @@ func (l *caller) refreshIfWanted() {
 		for _, i := range c.rand.Perm(c.nodes)[:3] {
 			if m := c.machines[i]; m.process != nil && !m.process.paused && c.network.cuts[link{l.id, m.id}] == 0 {
 				if m.shards.Version > l.view.Version {
-					l.view = &client.View{Map: m.shards, Codec: c.codec}
+					l.takeMap(m.shards)
 				}
 				break
 			}
@@ -134,6 +137,25 @@ func (l *caller) refreshIfWanted() {
 	}
 	l.refreshing = true
 	c.after(l.refreshedAt+gap-c.now, func() { l.step(begin) })
+}
+
+func (l *caller) takeMap(m *shardmap.Map) {
+	next := &client.View{Map: m, Codec: l.view.Codec}
+	if m.Schema != l.view.Schema {
+		next.Codec = codec.New(m.Schema, m.Secret, len(m.Shards))
+	}
+	l.view = next
+}
+
+// close ends the client as Close does once its time is up. Every call must then have ended.
+func (l *caller) close() {
+	l.step(func() {
+		l.closed = true
+		l.core.Close()
+	})
+	if l.closed && (l.core.Unsaved() > 0 || slices.ContainsFunc(l.c.callers.calls, func(k *call) bool { return k.caller == l && k.unfinished() })) {
+		l.c.fail("once", "%v is closed, and a call of it has not ended", l)
+	}
 }
 
 func (l *caller) kill() {

@@ -225,7 +225,7 @@ func (s *callers) expectNormal(at time.Duration) {
 		}
 	}
 	// This allows for a dial, a redirect, a new map, two rounds and two fsyncs, each with its rare tenfold delay.
-	limit := 10*time.Millisecond + 2*c.round + 40*c.latency + 25*c.syncTime
+	limit := 10*time.Millisecond + 2*max(c.round, flow.RoundInterval) + 40*c.latency + 25*c.syncTime
 	s.expectIdle(c.now + limit + flow.PaceFor(c.nodes, 0).AcknowledgeCheck + recoveryLimit)
 	for _, k := range s.calls {
 		acknowledge := flow.PaceFor(c.nodes, k.caller.config.Gather).Acknowledge

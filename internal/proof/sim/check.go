@@ -48,6 +48,7 @@ func (l *probes) sendBurst(shard shardID, age time.Duration) {
 // shownPending judges what an answer makes of the events that aren't committed. They owe nothing to later reads.
 func (l *oracle) shownPending(p *process, r *read, complete bool) {
 	c, own := l.c, r.saves.events[0]
+	version, _, _ := codec.EventOfQuery(r.query.Data)
 	c.stats["checks that save after"]++
 	if own.ackedAt != never {
 		c.stats["checks that bring a saved event"]++
@@ -63,7 +64,7 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 		case shown, !complete, age > lateness-5*time.Second:
 		case e == own:
 			c.fail("fresh", "a check lacks its own event %v", e)
-		case p.inHand[e] > 0:
+		case p.inHand[e] > 0 && e.schemaVersion <= version: // no check can have counted one of a later schema
 			c.fail("fresh", "a check lacks %v, which its node has taken", e)
 		case checked && c.now-checkedAt < stillCountedFor:
 			c.fail("fresh", "a check lacks %v, which its node counted at %v", e, checkedAt)

@@ -216,6 +216,21 @@ func TestAnEventThatWasSentOnceIsNoDuplicate(t *testing.T) {
 	}
 }
 
+// The retry is encoded anew, so the shard can't recognise it.
+func TestAnEventThatIsSentAgainUnderANewSchemaIsNoDuplicate(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		reconnect := s.callers.cut(link{1, l.id})
+		k := l.record(time.Minute, s.pay())
+		s.until("the commit", k.payments[0].logged)
+		s.planner.changeSchema()
+		s.run(recoveryLimit)
+		reconnect()
+		result := s.awaitResults(k).results[0]
+		s.expect(result.Status == api.Unknown, "the event is %v", result.Status)
+	})
+}
+
 // The primary hears no acknowledgement and gives its epoch up. Its successor commits the write.
 func TestAnAbandonedWriteThatCommitsIsNoDuplicate(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
@@ -322,6 +337,26 @@ func TestAQuestionThatExcludesItsEventCountsEarlierOnesWhenAskedAgain(t *testing
 		s.rules = nil
 		s.expectSaved(k, first)
 		s.expect(k.counted() == earlier.counted() && first.counted() == earlier.counted()+1, "after %d events, the checks counted %d and %d", earlier.counted(), k.counted(), first.counted())
+	})
+}
+
+// A client hears of a new schema from a refusal, and must ask again before it sends the event again.
+func TestChecksExcludeTheirEventsThroughChangesOfTheSchema(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		clients := []*caller{s.newClient(), s.newClient()}
+		var calls []*call
+		for i := range 300 {
+			if i%100 == 0 {
+				s.planner.changeSchema()
+			}
+			how := checkOptions{save: pick(s.rand, api.SaveAfter, api.SaveFirst), excludes: true}
+			calls = append(calls, pick(s.rand, clients...).check(looseTimeout, how, s.callers.newPayment(0, 0, true)))
+			s.run(s.between(0, 10*time.Millisecond))
+		}
+		s.expectSaved(calls...)
+		for _, k := range calls {
+			s.expect(k.err == nil && !slices.ContainsFunc(k.answers, func(a answer) bool { return !a.complete }), "%v got %+v: %v", k, k.answers, k.err)
+		}
 	})
 }
 

@@ -46,6 +46,7 @@ var callerFaults = []fault{
 	{"client cut off", (*injector).cutCaller},
 	{"node unreachable", (*injector).cutFromCallers},
 	{"connections broken", (*injector).breakConnections},
+	{"schema change", func(s *injector, _ *machine) { s.planner.changeSchema() }},
 }
 
 // killCaller replaces a client with a new one, if the cluster has any.
@@ -53,6 +54,9 @@ func (s *injector) killCaller(*machine) {
 	if all := s.callers.all; len(all) > 0 {
 		s.stats["fault: client killed"]++
 		i := s.rand.IntN(len(all))
+		if s.chance(0.3) {
+			all[i].close()
+		}
 		all[i].kill()
 		all[i] = s.callers.newCaller(all[i].config)
 	}

@@ -39,7 +39,7 @@ func newInjector(c *cluster) *injector {
 		s.faults = append(s.faults, fault{"move", (*injector).move})
 	}
 	if len(c.callers.all) > 0 {
-		for _, i := range c.rand.Perm(len(callerFaults))[:pick(c.rand, 0, 1, 2, len(callerFaults))] {
+		for _, i := range c.rand.Perm(len(callerFaults))[:pick(c.rand, 0, 1, 3, len(callerFaults))] {
 			s.faults = append(s.faults, callerFaults[i])
 		}
 	}

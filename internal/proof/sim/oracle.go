@@ -44,7 +44,7 @@ var card, device = &entity{"card", "key", "amount"}, &entity{"device", "device",
 // updateID is an update's key, as it is encoded, and the hash of its event's ID.
 type updateID struct {
 	key   string
-	event [codec.IDBytes]byte
+	event [codec.IDHashBytes]byte
 }
 
 type key struct {
@@ -62,6 +62,8 @@ type event struct {
 	key     *key
 	bit     uint64
 	timeMs  int64
+	// schemaVersion is the one that a probe's event was first encoded with.
+	schemaVersion uint32
 	// logged counts its updates in the committed log, and saved the times that it was called new.
 	logged, saved int
 	// firstOfferedMs is when a primary first admitted a probe with it, or a client was first given it.
@@ -146,7 +148,7 @@ func (l *oracle) nowMs() int64 { return l.c.trueMs() + l.shiftMs }
 // expect lets the oracle recognise an event's update in the log.
 func (l *oracle) expect(update []byte, e *event) {
 	key, body, _ := codec.SplitUpdate(update)
-	l.byUpdate[updateID{string(key), [codec.IDBytes]byte(body)}] = e
+	l.byUpdate[updateID{string(key), [codec.IDHashBytes]byte(body)}] = e
 }
 
 // eventsIn yields the event behind each of an entry's outcomes, or nil if the oracle doesn't know it.
@@ -159,7 +161,7 @@ func (l *oracle) eventsIn(entry []byte) iter.Seq[*event] {
 				var e *event
 				if isBatch {
 					key, body, _ := batch.Next()
-					e = l.byUpdate[updateID{string(key), [codec.IDBytes]byte(body)}]
+					e = l.byUpdate[updateID{string(key), [codec.IDHashBytes]byte(body)}]
 				}
 				if !yield(e) {
 					return
@@ -210,7 +212,7 @@ func (l *oracle) decided(e *event, outcome codec.Outcome) {
 			c.fail("late", "%v was saved, and then rejected", e)
 		}
 		e.rejected = true
-	case codec.Unavailable: // the shard has no schema yet
+	case codec.Unavailable, codec.WrongSchema: // the shard has no schema yet, or another
 	default:
 		c.fail("late", "%v got the outcome %v", e, outcome)
 	}
@@ -313,8 +315,11 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	if askedMs := l.nowMs() - (c.now - a.askedAt).Milliseconds(); nowMs > l.nowMs()+clockErrorMs || nowMs < askedMs-1000-clockErrorMs {
 		c.fail("clock", "the window of an answer is off by %d ms", nowMs-l.nowMs())
 	}
-	// An event that is committed can no longer be left out.
-	if !sum.Complete && !l.recovered[a.key.shard] && (a.leftOut == nil || a.leftOut.logged == 0) {
+	switch {
+	case sum.Complete || l.recovered[a.key.shard]:
+	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
+	case a.countsPending && c.codec.Schema() != eventSchema: // a copy can't read pending events of a version that it never had
+	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)
 	}
 }

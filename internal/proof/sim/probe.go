@@ -7,37 +7,11 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/serve"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
-
-// eventSchema makes an answer name its events: the nth event of a key has the
-// amount, or for a device the weight, 2^n. The other objects put every kind of state into digests and checkpoints.
-var eventSchema = func() *schema.Schema {
-	s, err := schema.Parse([]byte(`
-fields: {key: string, amount: int, ballast: string, device: string, weight: int}
-entities:
-  card:
-    key: key
-    objects:
-      count:   {counter: {}, keep: 1h, bucket: 1s}
-      sum:     {counter: {sum: amount}, keep: 1h, bucket: 1s}
-      amounts: {distinct: {of: amount}, keep: 1h, bucket: 1m}
-      latest:  {sequence: {fields: [amount, ballast], limit: 3}, keep: 1h}
-  device:
-    key: device
-    objects:
-      count:   {counter: {}, keep: 1h, bucket: 1s}
-      sum:     {counter: {sum: weight}, keep: 1h, bucket: 1s}
-`))
-	if err != nil {
-		panic(err)
-	}
-	return s
-}()
 
 const (
 	window       = time.Hour
@@ -140,6 +114,7 @@ func (l *probes) newWrite(shard shardID, events int, age time.Duration) *write {
 	for range events {
 		e := w.key.newEvent(c.trueMs() - age.Milliseconds())
 		w.events, e.lateFromTheStart = append(w.events, e), age > lateness+5*time.Second
+		e.schemaVersion = c.codec.Schema().Version
 		update := l.updateOf(e)
 		c.oracle.expect(update, e)
 		batch.Add(update)

@@ -41,6 +41,8 @@ var requestPathGuards = []guard{
 		"w.inDoubt = w.inDoubt || conn.connected", "w.inDoubt = false"},
 	{"a write to a silent node is in doubt", simulator, "client/silence.go",
 		"w.inDoubt = true", "w.inDoubt = false"},
+	{"a duplicate after a change of the schema may be the call's own", simulator, "client/write.go",
+		"outcome == codec.Duplicate && u.inDoubt", "false"},
 	{"a late duplicate settles nothing", simulator, "client/write.go",
 		" && !slices.Contains(outcomes, byte(codec.Duplicate))", ""},
 	{"questions that exclude the event go first", simulator, "client/check.go",
