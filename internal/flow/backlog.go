@@ -61,11 +61,10 @@ func (b *backlog) limit(now Instant) int {
 // The event of a check competes only with its like. Refusing it saves no work, since it must be counted
 // all the same, and that slows its entity's checks just when the node is short of time.
 func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, from *Sender, size load) bool {
-	rivals := b.live
+	rivals, limit := b.live, b.limit(now)
 	if size.counted > 0 {
-		rivals = b.counted
+		rivals, limit = b.counted, max(limit, checkEventBytes)
 	}
-	limit := b.limit(now)
 	withinShare := from != nil && (from.held+size.live)*(b.senders+1) <= limit
 	return (withinShare || b.byShard[shard] < limit-rivals) && (size.oversize == 0 || b.oversize < maxBacklogBytes)
 }

@@ -269,3 +269,8 @@ func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
 func (g *Gatherer[R]) InFlight() (bytes int, importing bool) {
 	return g.backlog.total(), g.backlog.imported > 0
 }
+
+// CheckEvents returns the share of the backlog's limit that the events of checks fill. It may pass 1.
+func (g *Gatherer[R]) CheckEvents(now Instant) float64 {
+	return float64(g.backlog.counted) / float64(g.backlog.limit(now))
+}

@@ -54,6 +54,8 @@ const (
 	// A node with CPU to spare doesn't know its speed, and takes at least minBacklogBytes. None takes more than
 	// maxBacklogBytes.
 	minBacklogBytes, maxBacklogBytes = 2 << 20, 16 << 20
+	// The events of checks may take checkEventBytes, however slow the node is.
+	checkEventBytes = 4 << 20
 	// MaxWait is how long a call or an import waits for room before it is refused.
 	MaxWait = time.Second
 	// sheddingWait replaces MaxWait for calls while others are expiring. A flight waits as long for the one before.

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Shedder decides which reads an event loop refuses. A loop serves all the reads that have arrived in one turn, so its
 // turns grow longer when more arrive than it can answer.
@@ -10,20 +13,20 @@ import "time"
 // turn's first AnswerBudget. So the node answers as many reads as it can, and refuses the others at once.
 type Shedder struct {
 	turnBegan Instant
-	// overloadedSince is when the first of the turns ended that have since all been too long. It is zero if the last was not.
-	overloadedSince Instant
+	// overloadedSince is when the first long turn of the present overload ended, and longTurnAt when the last did.
+	overloadedSince, longTurnAt Instant
 }
 
 // BeginTurn notes the start of a turn.
 func (s *Shedder) BeginTurn(now Instant) { s.turnBegan = now }
 
-// EndTurn notes its end.
+// EndTurn notes its end. Loops share the connections unevenly, so a few short turns don't end an overload.
 func (s *Shedder) EndTurn(now Instant) {
 	switch {
-	case now-s.turnBegan <= AnswerBudget/2:
+	case now-s.turnBegan > AnswerBudget/2:
+		s.overloadedSince, s.longTurnAt = cmp.Or(s.overloadedSince, now), now
+	case now-s.longTurnAt > 4*AnswerBudget:
 		s.overloadedSince = 0
-	case s.overloadedSince == 0:
-		s.overloadedSince = now
 	}
 }
 
@@ -40,16 +43,18 @@ func (s *Shedder) Sheds(now, arrival Instant, timeLeft time.Duration) bool {
 }
 
 // Slice returns how long a loop works on writes, peers and applying before it looks for reads again. lag is how long
-// the oldest of that work has waited, and answering is how long the turn has just spent on reads.
+// the oldest of that work has waited, and answering is how long the turn has just spent on reads. checkEvents is the
+// share of the node's backlog limit that the events of checks fill.
 //
 // A node with CPU to spare answers within MinSlice. One that is behind takes longer slices, so that reads share their
-// system calls, and gives that work at least a third of its time, so that a flood of checks can't stop the saving of their events.
-func Slice(lag, answering time.Duration) time.Duration {
+// system calls, and gives that work at least a third of its time. It gives it more as the events of checks pile up, since
+// each of those that waits makes its entity's checks slower.
+func Slice(lag, answering time.Duration, checkEvents float64) time.Duration {
 	slice := min(max(lag/8, MinSlice), maxSlice)
-	if lag > behindBy {
-		return max(slice, min(answering, AnswerBudget)/2)
+	if lag <= behindBy {
+		return slice
 	}
-	return slice
+	return max(slice, min(time.Duration(min(0.5+2*checkEvents, 4)*float64(answering)), MaxBacklog/2))
 }
 
 // TurnShare is how much a turn reads from each of so many connections that are ready. After a stall every client has a

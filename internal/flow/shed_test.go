@@ -37,17 +37,20 @@ func TestOnlyALastingOverloadShedsReadsThatCouldWait(t *testing.T) {
 	case s.Sheds(late, began, 2*time.Second) || s.Sheds(late, began, 0):
 		t.Error("a read that could outwait a stall was shed")
 	}
-	began = turns(&s, began, began+ms, ms)
+	began = turns(&s, began, began+20*ms, ms)
 	if s.Sheds(began+2*AnswerBudget, began, 100*ms) {
 		t.Error("one long turn shed a read after the overload had ended")
 	}
 }
 
 func TestABackloggedNodeGivesItsWritesAThirdOfItsTime(t *testing.T) {
-	if slice := Slice(0, AnswerBudget); slice != MinSlice {
+	if slice := Slice(0, AnswerBudget, 0); slice != MinSlice {
 		t.Errorf("without a backlog the slice is %v", slice)
 	}
-	if slice := Slice(MaxBacklog, AnswerBudget); slice != AnswerBudget/2 {
+	if slice := Slice(MaxBacklog, AnswerBudget, 0); slice != AnswerBudget/2 {
 		t.Errorf("with a backlog the slice is %v", slice)
+	}
+	if slice := Slice(MaxBacklog, AnswerBudget, 1); slice < 2*AnswerBudget {
+		t.Errorf("with a backlog of checks' events the slice is %v", slice)
 	}
 }

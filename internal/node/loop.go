@@ -91,7 +91,7 @@ func (l *loop) turn() {
 	l.answerChecks(began)
 
 	answered := now().Mono
-	slice := flow.Slice(backlog.Lag, answered-began)
+	slice := flow.Slice(backlog.Lag, answered-began, n.server.CheckEvents())
 	l.readPeers()
 	n.stepIfDue()
 	l.admitWrites(slice / 2)

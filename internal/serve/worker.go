@@ -97,6 +97,7 @@ func (w *Worker) enqueue(op *queuedOp) {
 	w.queued = append(w.queued, *op)
 	if len(w.queued) == engine.LookaheadQueries {
 		w.runQueued()
+		w.flushReplies(len(w.sessions) - 1) // the last session may have more
 		w.now = w.server.config.Clock.Mono()
 	}
 }
@@ -134,13 +135,18 @@ func (w *Worker) run(op *queuedOp) {
 // Flush runs the queued operations, and sends the replies so far. The sessions may then go to another worker.
 func (w *Worker) Flush() {
 	w.runQueued()
-	for _, s := range w.sessions {
+	w.flushReplies(len(w.sessions))
+}
+
+// flushReplies ends the turn for the first so many of its sessions, which have no queued operations.
+func (w *Worker) flushReplies(count int) {
+	for _, s := range w.sessions[:count] {
 		if s.replied {
 			s.out.flush()
 		}
 		s.inTurn, s.replied, s.excludingWaits = false, false, false
 	}
-	w.sessions = slices.Delete(w.sessions, 0, len(w.sessions))
+	w.sessions = slices.Delete(w.sessions, 0, count)
 }
 
 // End flushes and ends a turn.

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ type writeQueue struct {
 	roundMoved atomic.Bool
 	// importing says that imports were in flight at the host's last step.
 	importing atomic.Bool
+	// checkEvents holds the bits of what Gatherer.CheckEvents gave then.
+	checkEvents atomic.Uint64
 
 	mu       sync.Mutex
 	gatherer *flow.Gatherer[pendingWrite]
@@ -186,6 +189,7 @@ func (s *Server) proposeRound(h *host.Host, now flow.Instant, applying flow.Appl
 	q.round = q.gatherer.Seal(now, h.BeginRound(s.waiting(now)), q.round[:0])
 	q.reported = s.waiting(now)
 	_, importing := q.gatherer.InFlight()
+	q.checkEvents.Store(math.Float64bits(q.gatherer.CheckEvents(now)))
 	q.mu.Unlock()
 	q.importing.Store(importing)
 
@@ -287,6 +291,9 @@ func (s *Server) InFlight() int {
 
 // Importing reports whether imports are among those writes.
 func (s *Server) Importing() bool { return s.writes.importing.Load() }
+
+// CheckEvents returns the share of the backlog's limit that the events of checks filled at the host's last step.
+func (s *Server) CheckEvents() float64 { return math.Float64frombits(s.writes.checkEvents.Load()) }
 
 func (s *Server) refusesHot(shard shardmap.ShardID) bool {
 	s.writes.mu.Lock()
