@@ -252,7 +252,7 @@ func TestTheEventsOfChecksAreRefusedLastAndWithinBounds(t *testing.T) {
 	}
 	others := fill(g, start, shards)
 	first := offerCounted()
-	if all, _ := g.InFlight(); all < others*19/10 || all > 2*others {
+	if all, _ := g.InFlight(); all-others < checkEventBytes*19/20 || all-others > checkEventBytes {
 		t.Errorf("beside %d bytes of other writes, the events of checks took %d", others, all-others)
 	}
 	finishAll(g, start)

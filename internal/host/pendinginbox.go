@@ -50,7 +50,11 @@ func (u *admittedUpdate) countIn(o *engine.Overlay) {
 	o.Add(u.version, u.time, u.body, true)
 }
 
-var admittedEntries = sync.Pool{New: func() any { return new(admittedEntry) }}
+// admittedEntries starts each with room for a usual round, since growing it step by step costs more than listing its updates.
+var admittedEntries = sync.Pool{New: func() any {
+	const updates = 64
+	return &admittedEntry{hashes: make([]uint64, 0, updates), updates: make([]admittedUpdate, 0, updates), spare: make([]byte, 0, 64*updates)}
+}}
 
 func (s *entryState) recycle() {
 	if e := s.entry; cap(s.commands) <= flow.FullBytes {

@@ -35,6 +35,8 @@ type loop struct {
 	batch   []*store.Task
 	// busySince is when the loop last woke, or last asked for another loop.
 	busySince flow.Instant
+	// polledAt is when this loop last looked at the sockets.
+	polledAt flow.Instant
 }
 
 func newLoop(n *Node) *loop {
@@ -43,12 +45,17 @@ func newLoop(n *Node) *loop {
 	return l
 }
 
-// run returns once the loop has nothing to do and another is watching the sockets, or the node has stopped.
+// run returns once the other loops can do without this one, or the node has stopped.
 func (l *loop) run() {
 	n, group := l.node, &l.node.loops
-	l.busySince = now().Mono
+	group.running.Add(1)
+	l.busySince, l.polledAt = now().Mono, flow.Instant(group.polledAt.Load())
 	for n.ctx.Err() == nil {
 		at := now().Mono
+		if !l.hasConnections() && group.leaveIfSurplus(l.polledAt != flow.Instant(group.polledAt.Load())) {
+			n.wakeLoop()
+			return
+		}
 		switch {
 		case l.hasConnections() || n.nextDue() <= at:
 			l.poll(0)
@@ -61,12 +68,14 @@ func (l *loop) run() {
 			group.endSleep()
 			l.busySince = now().Mono
 		default:
+			group.running.Add(-1)
 			n.wakeLoop() // this loop may have scheduled something that the sleeping one doesn't know of
 			return
 		}
 		l.turn()
 	}
 }
+
 
 func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }
 
@@ -75,7 +84,8 @@ func (l *loop) poll(limit time.Duration) {
 	group := &l.node.loops
 	notBefore := flow.Instant(group.polledAt.Load())
 	l.ready = group.poller.Wait(l.ready, &l.events, limit)
-	group.polledAt.Store(int64(now().Mono))
+	l.polledAt = now().Mono
+	group.polledAt.Store(int64(l.polledAt))
 	for _, s := range l.ready {
 		if s.reading().claim(notBefore) {
 			s.joinQueue(l)

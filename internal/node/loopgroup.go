@@ -72,9 +72,7 @@ func (g *loopGroup) run(n *Node) {
 				if l == nil {
 					l = newLoop(n)
 				}
-				g.running.Add(1)
 				l.run()
-				g.running.Add(-1)
 			}
 			g.poller.Wake() // another loop may have taken the wake-up that was meant for the sleeping one
 		})
@@ -110,6 +108,14 @@ func (g *loopGroup) invite() {
 		default:
 		}
 	}
+}
+
+// leaveIfSurplus reports whether the caller is to park, since more loops are running than there are cores. The kernel
+// would let those take turns of several milliseconds, each with claimed connections and locks. A loop that stands in for a
+// stuck one stays for as long as no other polls.
+func (g *loopGroup) leaveIfSurplus(othersPoll bool) bool {
+	running := g.running.Load()
+	return othersPoll && running > int64(cores()) && g.running.CompareAndSwap(running, running-1)
 }
 
 // beginSleep reports whether the caller is now the one loop that may sleep in the poller.
