@@ -98,7 +98,7 @@ type Client struct {
 
 	retries  retryState
 	gatherer gatherer
-	hedger   hedger
+	hedging  flow.Hedging
 	detector detector
 	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
 	maintainAt       flow.Instant
@@ -130,7 +130,6 @@ func (c *Client) Now() flow.Instant { return c.now }
 func (c *Client) Tick() {
 	c.expireCalls()
 	c.detectSilence()
-	c.sendHedges()
 	c.retryDue()
 	c.sendGatheredIfDue()
 	if c.now >= c.maintainAt {
@@ -142,7 +141,7 @@ func (c *Client) Tick() {
 func (c *Client) Flush() *Output {
 	c.sendThrottled()
 	c.sendGatheredIfIdle()
-	c.out.TickAt = min(c.calls.nextDeadline(), c.detector.due(), c.hedgesDue(), c.retries.due, c.gatherer.due, c.maintainAt)
+	c.out.TickAt = min(c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt)
 	c.out, c.flushed = c.flushed, c.out
 	clear(c.out.Dial)
 	clear(c.out.Send)

@@ -37,6 +37,8 @@ type Conn struct {
 	pingedAt flow.Instant
 	// heardAt is when bytes last came, and usedAt when an operation was last sent.
 	heardAt, usedAt flow.Instant
+	// connectedAt keeps the wait for the connection out of the round trips.
+	connectedAt flow.Instant
 }
 
 type slot struct {
@@ -122,7 +124,7 @@ func (c *Client) Connected(conn *Conn) {
 	if conn.dropped {
 		return
 	}
-	conn.connected = true
+	conn.connected, conn.connectedAt = true, c.now
 	conn.node.redialGap, conn.node.predial = 0, false
 	c.stats.Connections++
 	c.Heard(conn)
@@ -235,7 +237,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 	c.gotAnswer(conn)
 	if reply.Status == wire.OK && reply.Role == wire.RolePrimary {
 		reply.Primary = n.id
-		c.notePrimaryAnswered(r, n, c.now-s.sentAt)
+		c.notePrimaryAnswered(r, n, c.now-max(s.sentAt, conn.connectedAt))
 	}
 	c.learn(wire.Leadership{Shard: r.shard, Primary: reply.Primary, Epoch: reply.Epoch})
 	switch {
@@ -253,7 +255,7 @@ func (c *Client) notePrimaryAnswered(r *read, n *node, roundTrip time.Duration) 
 	s.standIns = nil
 	if !r.rerouted {
 		n.measure(roundTrip)
-		c.hedger.primaryAnswered(c.now, r, roundTrip)
+		c.hedging.PrimaryAnswered(roundTrip)
 	}
 }
 

@@ -107,7 +107,7 @@ func (r *read) sendTo(c *Client, n *node) {
 		encoded.SavesEvent, encoded.Salt = true, event.salt
 	}
 	c.send(conn, r, event, &encoded)
-	c.hedger.watch(c, r, conn)
+	c.hedgeIfSlow(r, n)
 	c.sendGatheredAlong(n)
 }
 

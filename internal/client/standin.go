@@ -1,9 +1,6 @@
 package client
 
 import (
-	"slices"
-	"time"
-
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
@@ -36,7 +33,7 @@ func (e *extraRead) answered(c *Client, _ *read, reply *wire.Reply, from *node) 
 	case reply.Status == wire.Overloaded:
 		from.hedgeAt = c.now + flow.HedgePause // it would decline the next too
 	case reply.Status == wire.OK && !e.hedged.done:
-		c.hedger.Won(c.now)
+		c.hedging.Won(c.now)
 		c.stats.HedgesWon++
 		c.deliver(&e.hedged.op, reply, from)
 	}
@@ -61,67 +58,13 @@ func (c *Client) handEventsTo(n *node, shard shardmap.ShardID) {
 	}
 }
 
-// hedger sends a read that its primary is slow to answer to a secondary as well, within a budget.
-type hedger struct {
-	flow.Hedging
-	// waiting[first:] are the reads that may yet be hedged, oldest first.
-	waiting []watchedRead
-	first   int
-}
-
-type watchedRead struct {
-	*read
-	sentAt flow.Instant
-}
-
-// watch takes a read that has just been sent. The wait for a connection says nothing about a node's speed.
-func (h *hedger) watch(c *Client, r *read, conn *Conn) {
-	if r.hedgeable && r.mode == wire.Primary && conn.connected && !c.config.DisableHedging {
-		h.waiting = append(h.waiting, watchedRead{r, c.now})
+// hedgeIfSlow also sends a read to a secondary, if its primary has lately been much slower than the other nodes.
+func (c *Client) hedgeIfSlow(r *read, primary *node) {
+	if !r.hedgeable || r.mode != wire.Primary || c.config.DisableHedging || !c.hedging.IsSlow(primary.roundTrip) {
+		return
 	}
-}
-
-func (h *hedger) primaryAnswered(now flow.Instant, r *read, roundTrip time.Duration) {
-	if r.hedgeable && !r.done {
-		h.PrimaryAnswered(now, roundTrip)
-	}
-}
-
-// oldest returns the first read that still waits for its primary alone, or nil.
-func (h *hedger) oldest() *watchedRead {
-	for ; h.first < len(h.waiting); h.first++ {
-		if r := h.waiting[h.first]; !r.done && !r.rerouted && r.wanted() {
-			break
-		}
-	}
-	if 2*h.first >= len(h.waiting) {
-		h.waiting, h.first = slices.Delete(h.waiting, 0, h.first), 0
-	}
-	if len(h.waiting) == 0 {
-		return nil
-	}
-	return &h.waiting[h.first]
-}
-
-// hedgesDue rounds up, so that a busy client wakes only a few times in each delay, and seldom moves its timer.
-func (c *Client) hedgesDue() flow.Instant {
-	r := c.hedger.oldest()
-	if r == nil {
-		return flow.Never
-	}
-	const step = flow.MinHedgeDelay / 2
-	return (r.sentAt + c.hedger.Delay() + step).Truncate(step)
-}
-
-func (c *Client) sendHedges() {
-	h := &c.hedger
-	for w := h.oldest(); w != nil && c.now >= w.sentAt+h.Delay(); w = h.oldest() {
-		r := w.read
-		h.first++
-		n := c.choose(&r.op, false)
-		if n != nil && c.now >= n.hedgeAt && h.Spend(c.now) {
-			c.stats.Hedges++
-			c.sendExtra(n, r.call, r.query, r)
-		}
+	if n := c.choose(&r.op, false); n != nil && c.now >= n.hedgeAt && c.hedging.Spend(c.now) {
+		c.stats.Hedges++
+		c.sendExtra(n, r.call, r.query, r)
 	}
 }

@@ -6,39 +6,34 @@ import (
 	"time"
 )
 
-// Hedging decides when a client also sends a slow read to the shard's other two copies.
+// Hedging decides when a client also sends a read to a secondary, because the shard's primary is slow.
 //
-// The delay settles where wastedHedges of all reads are hedged in vain. A hedge that wins doesn't lengthen it,
-// and pays for itself. So one slow node is bypassed however many reads it has, while a cluster that is slow
-// everywhere lengthens the delay, and gets little extra work. The zero value is ready for use.
+// A secondary's answer costs a quorum round, so it is asked only for a node whose round trips stand out among the
+// client's others. A cluster that is slow everywhere gets no extra work. A hedge that loses comes out of a budget, and one
+// that wins pays for itself, so one slow node is bypassed however many reads it has. The zero value is ready for use.
 type Hedging struct {
-	delay, median time.Duration
+	// median is that of the round trips to all nodes.
+	median time.Duration
 	// surplus is the hedges that may be sent beyond hedgeReserve. It fades toward zero, from either side.
 	surplus decayingSum
 }
 
-// Delay is how long a read waits for its primary alone.
-func (h *Hedging) Delay() time.Duration { return cmp.Or(h.delay, firstHedgeDelay) }
+// PrimaryAnswered takes the round trip of a read.
+func (h *Hedging) PrimaryAnswered(roundTrip time.Duration) {
+	change := -medianStep
+	if roundTrip > h.median {
+		change = medianStep
+	}
+	h.median = time.Duration(math.Ceil((1 + change) * float64(cmp.Or(h.median, roundTrip, 1))))
+}
+
+// IsSlow reports whether reads should be hedged when they go to a node with this smoothed round trip.
+func (h *Hedging) IsSlow(roundTrip time.Duration) bool {
+	return roundTrip > slowFactor*h.median+slowMargin
+}
 
 // Spend reports whether the budget has room for a hedge, and counts it if so.
 func (h *Hedging) Spend(now Instant) bool { return h.surplus.spend(now, hedgeReserve) }
 
-// Won notes a hedge that was answered before its primary.
-func (h *Hedging) Won(now Instant) { h.surplus.add(now, 1) }
-
-// PrimaryAnswered takes the round trip of a read that no hedge beat.
-func (h *Hedging) PrimaryAnswered(now Instant, roundTrip time.Duration) {
-	h.surplus.add(now, maxWastedHedges)
-	h.median = trackQuantile(cmp.Or(h.median, roundTrip), roundTrip, 0.5)
-	delay := min(trackQuantile(h.Delay(), roundTrip, 1-wastedHedges), maxHedgeMedians*h.median)
-	h.delay = max(delay, MinHedgeDelay)
-}
-
-// trackQuantile moves an estimate by a step, so that it settles where that share of the samples are below it.
-func trackQuantile(estimate, sample time.Duration, share float64) time.Duration {
-	change := quantileStep * (share - 1)
-	if sample > estimate {
-		change = quantileStep * share
-	}
-	return time.Duration(math.Ceil((1 + change) * float64(estimate)))
-}
+// Won notes a hedge that was answered before its primary. It earns two, so a busy client soon hedges all that it should.
+func (h *Hedging) Won(now Instant) { h.surplus.add(now, 2) }

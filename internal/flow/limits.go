@@ -76,20 +76,13 @@ const (
 
 // Hedged reads. journal/hedged-reads.md has the measurements.
 const (
-	// wastedHedges is the share of reads that may be hedged in vain, at two requests each.
-	wastedHedges = 0.03
-	// The budget stops them at maxWastedHedges, and hedgeReserve more in each DecayTime. The reserve lets a quiet client
-	// hedge a whole check. It must stay small, since a cluster has a thousand such clients.
-	maxWastedHedges, hedgeReserve = 1.5 * wastedHedges, 4
-	// maxHedgeMedians bounds the delay, in median round trips. A delay that had grown as long as a slow node's
-	// round trip would otherwise stay there, since no hedge would win.
-	maxHedgeMedians = 4
-	// quantileStep is the most of itself that an estimate moves by, for one sample.
-	quantileStep = 0.03
-	// firstHedgeDelay holds until a client has measured its round trips.
-	firstHedgeDelay = 10 * time.Millisecond
-	// MinHedgeDelay is the resolution of an idle process's timers.
-	MinHedgeDelay = time.Millisecond
+	// A node is slow if its round trip is slowFactor times the median, and slowMargin more.
+	slowFactor, slowMargin = 2, 2 * time.Millisecond
+	// hedgeReserve is how many hedges a client may lose in each DecayTime. It lets a quiet client hedge a whole check,
+	// and must stay small, since a cluster has a thousand such clients.
+	hedgeReserve = 4
+	// medianStep is the share of itself that the median's estimate moves by, for one sample.
+	medianStep = 0.015
 	// HedgePause is how long a node that has declined a hedge gets none. It is the time that its backlog may take.
 	HedgePause = MaxBacklog
 )

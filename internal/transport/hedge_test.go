@@ -7,19 +7,31 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// startSlowPrimary starts a cluster in which a card has one attempt. Its primary then answers pings, and no read.
-// hedged is called with each hedge.
+// startSlowPrimary starts a cluster in which a card has one attempt, and its primary has lately taken 8 ms for each read
+// while other nodes took none. From then on that primary answers pings, and no read. hedged is called with each hedge.
 func startSlowPrimary(t *testing.T, hedged func(x *exchange)) *transport.Client {
-	f := startFake(t, fakeOptions{nodes: 3, shards: 1})
+	f := startFake(t, fakeOptions{nodes: 3, shards: 3})
 	client := f.dial(t, transport.Config{})
+	shard, slow := f.cardShard("c1")
+	fast := f.cardWhere(func(other shardmap.ShardID) bool { return other != shard })
 	save(t, client, attempt("e1", "c1"))
-	ask(t, client, "c1")
+	for range 4 {
+		ask(t, client, fast)
+		slow.freeze()
+		time.AfterFunc(8*time.Millisecond, slow.resume)
+		check := attemptsOf("c1")
+		check.Read = api.ReadPrimaryOnly
+		if _, err := client.Check(t.Context(), check); err != nil {
+			t.Fatal(err)
+		}
+	}
 	f.setScript(func(x *exchange) bool {
 		if x.Kind == kindRead && x.Hedge {
 			hedged(x)
