@@ -25,7 +25,7 @@ func (c *Client) RecordAsync(ctx context.Context, events []api.Event, done func(
 
 // StartRecord is RecordAsync with a Receiver.
 func (c *Client) StartRecord(ctx context.Context, events []api.Event, done client.Receiver[[]api.Result]) {
-	c.startAsync(ctx, client.NewRecord(c.directory.view(), c.optionsOf(ctx), events, done))
+	c.start(newCall{client.NewRecord(c.directory.view(), c.optionsOf(ctx), events, done), ctx}, flusher)
 }
 
 // Check answers questions, each in one hop to its entity's primary. The root package's Client.Check has the details.
@@ -49,7 +49,7 @@ func (c *Client) CheckAsync(ctx context.Context, check api.Check, done func(api.
 
 // StartCheck is CheckAsync with a Receiver.
 func (c *Client) StartCheck(ctx context.Context, check api.Check, done client.Receiver[api.CheckResult]) {
-	c.startAsync(ctx, client.NewCheck(c.directory.view(), c.optionsOf(ctx), check, nil, done))
+	c.start(newCall{client.NewCheck(c.directory.view(), c.optionsOf(ctx), check, nil, done), ctx}, flusher)
 }
 
 var (
@@ -107,19 +107,10 @@ func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 	return options
 }
 
-// startAsync starts a call that ends with ctx.
-func (c *Client) startAsync(ctx context.Context, call client.Call) {
-	core := c.lock(now())
-	defer c.unlock(flusher)
-	var stopWatching func() bool
-	if ctx.Done() != nil && !client.Failed(call) { // this costs the same however many calls wait, which polling their contexts would not
-		stopWatching = context.AfterFunc(ctx, func() { c.cancel(ctx, call) })
-	}
-	core.Start(call, stopWatching)
-}
-
 func (c *Client) cancel(ctx context.Context, call client.Call) {
-	c.lock(now()).Cancel(call, contextError(ctx))
+	core := c.lock(now())
+	c.startIntake()
+	core.Cancel(call, contextError(ctx))
 	c.unlock(thisGoroutine)
 }
 
@@ -136,14 +127,13 @@ func (w *waiter[T]) Receive(result T, err *api.Error) {
 }
 
 // await runs a call on its caller's goroutine, which also sends the requests and watches the context.
-func await[T any](ctx context.Context, c *Client, waiters *sync.Pool, newCall func(client.Options, client.Receiver[T]) client.Call) (T, error) {
+func await[T any](ctx context.Context, c *Client, waiters *sync.Pool, prepare func(client.Options, client.Receiver[T]) client.Call) (T, error) {
 	w, pooled := waiters.Get().(*waiter[T])
 	if !pooled {
 		w = &waiter[T]{done: make(chan struct{}, 1)}
 	}
-	call := newCall(c.optionsOf(ctx), w)
-	c.lock(now()).Start(call, nil)
-	c.unlock(thisGoroutine)
+	call := prepare(c.optionsOf(ctx), w)
+	c.start(newCall{call: call}, thisGoroutine)
 	if ended := ctx.Done(); ended == nil {
 		<-w.done
 	} else {

@@ -52,6 +52,8 @@ type Client struct {
 	// These keep the *waiter of each kind of blocking call.
 	recordWaiters, checkWaiters, queryWaiters sync.Pool
 
+	intake intake
+
 	// mu guards the state machine and the fields below it. No goroutine blocks while it holds mu.
 	mu   sync.Mutex
 	core *client.Client
@@ -59,8 +61,7 @@ type Client struct {
 	timer  *time.Timer
 	tickAt flow.Instant
 	// unflushed are the connections that the flusher is to write to.
-	unflushed    []*connection
-	flusherAwake bool
+	unflushed []*connection
 }
 
 // Dial fetches the cluster's map from one of config.Addrs, trying until ctx
@@ -112,7 +113,10 @@ const closeTimeout = 10 * time.Second
 // Before that it waits up to 10 seconds for the events of checks with SaveAfter,
 // and returns an error if it has to give any of them up.
 func (c *Client) Close() (err error) {
-	c.lock(now()).BeginClose()
+	c.intake.close()
+	core := c.lock(now())
+	c.startIntake()
+	core.BeginClose()
 	c.unlock(thisGoroutine)
 	for deadline := now() + closeTimeout; c.core.Unsaved() > 0 && now() < deadline; {
 		time.Sleep(time.Millisecond)
@@ -162,7 +166,6 @@ func (c *Client) Refresh(ctx context.Context) error {
 
 // Stats returns the client's counts since Dial, for metrics.
 func (c *Client) Stats() client.Stats {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.core.Stats()
+	defer c.unlock(flusher)
+	return c.lock(now()).Stats()
 }

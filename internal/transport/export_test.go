@@ -13,14 +13,14 @@ func init() {
 
 // PendingBytes returns what unfinished requests are charged, for leak checks.
 func (c *Client) PendingBytes() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.lock(now())
+	defer c.unlock(flusher)
 	return c.core.Pending()
 }
 
 // GuessPrimary returns the node that the client would ask first.
 func (c *Client) GuessPrimary(shard shardmap.ShardID) shardmap.NodeID {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.lock(now())
+	defer c.unlock(flusher)
 	return c.core.Primary(shard)
 }

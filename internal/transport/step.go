@@ -16,9 +16,14 @@ func now() flow.Instant { return time.Since(clockOrigin) }
 // lock begins a step of the client's state machine, and returns that.
 func (c *Client) lock(at flow.Instant) *client.Client {
 	c.mu.Lock()
+	c.beginStep(at)
+	return c.core
+}
+
+// beginStep runs under the client's lock.
+func (c *Client) beginStep(at flow.Instant) {
 	c.core.Advance(at)
 	c.core.SetView(c.directory.view())
-	return c.core
 }
 
 // sender says which goroutine writes a step's requests to the sockets.
@@ -51,11 +56,10 @@ func (c *Client) unlock(by sender) {
 	}
 	var space [8]*connection
 	writing := space[:0]
-	if by == thisGoroutine && len(out.Send) > 0 {
+	if by == thisGoroutine {
 		writing = c.beginWrites(writing)
 	}
-	wakeFlusher := len(c.unflushed) > 0 && !c.flusherAwake
-	c.flusherAwake = c.flusherAwake || wakeFlusher
+	wakeFlusher := len(c.unflushed) > 0
 	finished := out.Finished
 	c.mu.Unlock()
 
@@ -87,25 +91,16 @@ func (c *Client) onTimer() {
 	c.unlock(thisGoroutine)
 }
 
-// runFlusher writes the requests that their own goroutines have left to it, until the client is closed.
+// runFlusher starts the calls and writes the requests that other goroutines have left to it, until the client is closed.
 func (c *Client) runFlusher() {
-	var writing []*connection
 	for {
 		select {
 		case <-c.lifetime.Done():
 			return
 		case <-c.flushDue:
-		}
-		for awake := true; awake; {
-			c.mu.Lock()
-			writing = c.beginWrites(writing[:0])
-			awake = len(writing) > 0
-			c.flusherAwake = awake
-			c.mu.Unlock()
-			for _, conn := range writing {
-				conn.write()
-			}
-			clear(writing)
+			c.lock(now())
+			c.startIntake()
+			c.unlock(thisGoroutine)
 		}
 	}
 }
