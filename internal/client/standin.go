@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
