@@ -35,6 +35,8 @@ type Conn struct {
 	owed, unacknowledged, unacknowledgedBytes int
 	// pingedAt is when its unanswered ping left, or zero.
 	pingedAt flow.Instant
+	// pingSerial is that of the last request before the ping.
+	pingSerial uint64
 	// heardAt is when bytes last came, and usedAt when an operation was last sent.
 	heardAt, usedAt flow.Instant
 	// connectedAt keeps the wait for the connection out of the round trips.
@@ -216,6 +218,7 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 		conn.pingedAt = 0
 		conn.node.notePong()
 		c.gotAnswer(conn)
+		c.hedgeOvertaken(conn)
 	case index >= uint64(len(conn.slots)):
 		return errStrayReply
 	case isAck && conn.slots[index].write != nil:

@@ -229,7 +229,7 @@ func (c *Client) detectSilence() {
 func (c *Client) ping(conn *Conn) {
 	var ping wire.Op
 	ping.SetSlot(pingSlot)
-	conn.pingedAt = c.now
+	conn.pingedAt, conn.pingSerial = c.now, c.stats.Requests
 	c.expectAnswer(conn, maxSilence)
 	c.appendOp(conn, &ping)
 }

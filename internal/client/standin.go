@@ -60,13 +60,30 @@ func (c *Client) handEventsTo(n *node, shard shardmap.ShardID) {
 	}
 }
 
-// hedgeIfSlow also sends a read to a secondary, if its primary has lately been much slower than the other nodes.
+// hedgeIfSlow hedges a read whose primary has lately been much slower than the other nodes.
 func (c *Client) hedgeIfSlow(r *read, primary *node) {
-	if !r.hedgeable || r.mode != wire.Primary || c.config.DisableHedging || !c.hedging.IsSlow(primary.roundTrip) {
+	if c.hedging.IsSlow(primary.roundTrip) {
+		c.hedge(r)
+	}
+}
+
+// hedgeOvertaken hedges the reads that were sent before a ping which has now been answered. The node is alive and holds them.
+func (c *Client) hedgeOvertaken(conn *Conn) {
+	for _, o := range conn.waitingOps() {
+		if r, isRead := o.self.(*read); isRead && o.conn == conn && r.wanted() && conn.slots[o.slot].serial <= conn.pingSerial {
+			c.hedge(r)
+		}
+	}
+}
+
+// hedge also sends a read to a secondary, once.
+func (c *Client) hedge(r *read) {
+	if !r.hedgeable || r.mode != wire.Primary || c.config.DisableHedging {
 		return
 	}
 	if n := c.choose(&r.op, false); n != nil && c.now >= n.hedgeAt && c.hedging.Spend(c.now) {
 		c.stats.Hedges++
+		r.hedgeable = false
 		c.sendExtra(n, r.call, r.query, r)
 	}
 }
