@@ -44,6 +44,8 @@ type Applier struct {
 	places
 	// How many of the updates and inputs are in use.
 	updateCount, inputCount int
+	// The most of them that any group of this call of Apply has used.
+	mostUpdates, mostInputs int
 
 	job     *Job // the last whose stamp was applied
 	batch   batchState
@@ -123,7 +125,15 @@ func (a *Applier) Apply(jobs []Job) {
 		}
 	}
 	a.flush()
-	a.job = nil
+	a.forgetJobs()
+}
+
+// forgetJobs drops the keys and cells, which point into the jobs' data. Each would keep a whole entry, or the frame
+// that it came in, for as long as the applier is idle.
+func (a *Applier) forgetJobs() {
+	clear(a.updates[:a.mostUpdates])
+	clear(a.inputs[:a.mostInputs])
+	a.job, a.mostUpdates, a.mostInputs = nil, 0, 0
 }
 
 func (a *Applier) full() bool {
@@ -256,6 +266,7 @@ func (a *Applier) flush() {
 	}
 	a.cache.Return()
 	a.clearPlaces(a.updateCount)
+	a.mostUpdates, a.mostInputs = max(a.mostUpdates, a.updateCount), max(a.mostInputs, a.inputCount)
 	a.slices = a.slices[:0]
 	a.updateCount = 0
 	a.inputCount = 0

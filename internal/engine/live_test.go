@@ -3,9 +3,11 @@ package engine
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
+	"weak"
 
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/block"
@@ -130,4 +132,26 @@ func TestAnEmptyEntryNeedsNoSchema(t *testing.T) {
 		t.Errorf("the shard is at entry %d", fresh.index)
 	}
 	fresh.Close()
+}
+
+func TestAnIdleApplierKeepsNoEntry(t *testing.T) {
+	w := newWorld(t, 7)
+	events := make([]api.Event, 200)
+	for i := range events {
+		events[i] = w.newEvent(w.now)
+	}
+	var applier Applier
+	data := codec.AppendCommand(nil, w.live(events...))
+	entry := weak.Make(&data[0])
+	jobs := []Job{{Shard: w.shard, Index: w.index + 1, Stamp: w.now, Data: data}}
+	applier.Apply(jobs)
+	if !slices.Contains(jobs[0].Outcomes, codec.Saved) {
+		t.Fatal("nothing was saved")
+	}
+	jobs[0].Data = nil // as the store does, which reuses its jobs
+	runtime.GC()
+	if entry.Value() != nil {
+		t.Error("the entry is still in memory")
+	}
+	runtime.KeepAlive(&applier)
 }
