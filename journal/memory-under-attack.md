@@ -67,3 +67,21 @@ written down. We halved the two bounds on connections, and the documentation now
 
 Closing the connection that passes the shared bound would punish whoever came last, while those that stall stay. So the
 longest silent are closed.
+
+## What idle appliers kept
+
+With event loops, the node that took the twelve posts of long strings peaked at 305 to 349 MiB, where it had 262. We blamed its
+embedded client, which did hold each command in up to four places. But dropping large builders, writing in pieces and releasing
+frames gained too little. Heap profiles, taken five times a second, then showed this:
+
+| change, each on top of the last | the node's peak | its largest live heap |
+| --- | --- | --- |
+| none | 348 MiB | 268 MB |
+| A connection refers to a large command, a large call sizes its batches once, and a large entry gives the log its buffer. | 331 MiB | 249 MB |
+| **An applier forgets its last keys and cells.** | 250 to 253 MiB in four runs | 168 MB |
+
+Up to 78 MB were peers' frames that had long been applied. An applier's scratch space pointed into its last entries, and one key kept a
+frame of megabytes. That had been harmless with a few busy appliers. Now each loop has one, and most loops are parked. The sign was a
+figure that stayed the same from one profile to the next, since a heap profile says who allocated and not who keeps.
+
+The first change stayed, since it also cut the node's garbage from 5.2 to 3.5 GB. 250 MiB is what the collector's limit allows.

@@ -21,10 +21,8 @@ type Conn struct {
 	node               *node
 	connected, dropped bool
 
-	// frames holds the requests that the shell has yet to take. The last began at frameStart, at the time frameAt.
-	frames     []byte
-	frameStart int
-	frameAt    flow.Instant
+	// frames holds the requests that the shell has yet to take.
+	frames wire.Requests
 	// listed says that the shell has been told of the frames.
 	listed bool
 
@@ -83,28 +81,23 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 }
 
 func (c *Client) appendOp(conn *Conn, encoded *wire.Op) {
-	size := len(conn.frames) - conn.frameStart + len(encoded.Command) + len(encoded.Query)
-	if len(conn.frames) == 0 || conn.frameAt != c.now || size > flow.FullBytes/4 {
-		conn.frames, conn.frameStart = wire.BeginRequest(conn.frames, c.now)
-		conn.frameAt = c.now
-	}
-	conn.frames = wire.EndFrame(wire.AppendOp(conn.frames, encoded), conn.frameStart)
+	conn.frames.Add(c.now, encoded)
 	c.listToSend(conn)
 }
 
 func (c *Client) listToSend(conn *Conn) {
-	if conn.connected && !conn.listed && len(conn.frames) > 0 {
+	if conn.connected && !conn.listed && conn.frames.Len() > 0 {
 		conn.listed = true
 		c.out.Send = append(c.out.Send, conn)
 	}
 }
 
-// TakeFrames returns the bytes to send on a connection, if there are any, and keeps an empty buffer in exchange. The
+// TakeFrames returns the requests to send on a connection, if there are any, and keeps an empty buffer in exchange. The
 // shell calls it for each of Output.Send, at once or in a later step.
-func (c *Client) TakeFrames(conn *Conn, empty []byte) []byte {
+func (c *Client) TakeFrames(conn *Conn, empty wire.Requests) wire.Requests {
 	frames := conn.frames
-	conn.frames, conn.frameStart, conn.listed = empty[:0], 0, false
-	if len(frames) > 0 {
+	conn.frames, conn.listed = empty, false
+	if frames.Len() > 0 {
 		c.stats.Flushes++
 	}
 	return frames
@@ -161,7 +154,7 @@ func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
 // drop closes a connection and sends its operations elsewhere, or with askAgain first to the same node.
 func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 	n := conn.node
-	conn.dropped, conn.frames = true, nil
+	conn.dropped, conn.frames = true, wire.Requests{}
 	n.conns[slices.Index(n.conns[:], conn)] = nil
 	c.out.Close = append(c.out.Close, conn)
 	if conn.connected {

@@ -39,6 +39,18 @@ func (e *encoding) recycle() {
 	}
 }
 
+// sizesIfLarge returns the size of each shard's updates, or nil if the call is small.
+func (e *encoding) sizesIfLarge(shards int) []int {
+	if cap(e.bytes) <= maxKeptBuffer {
+		return nil
+	}
+	sizes := make([]int, shards)
+	for i := range e.updates {
+		sizes[e.updates[i].Shard] += len(e.updates[i].Data)
+	}
+	return sizes
+}
+
 func (e *encoding) liveEncoder(current *codec.Codec) *codec.Encoder {
 	if e.live == nil || e.live.Codec() != current {
 		e.live = current.NewEncoder()

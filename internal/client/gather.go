@@ -62,6 +62,7 @@ func (c *Client) nodeFor(shard int) *node {
 func (c *Client) gather(call *Write) {
 	e := call.takeEncoding()
 	defer e.recycle()
+	sizes := e.sizesIfLarge(len(c.shards))
 	for i := range e.updates {
 		encoded, u := &e.updates[i], &call.updates[e.indexes[i]]
 		open := &c.shards[encoded.Shard].open
@@ -69,6 +70,9 @@ func (c *Client) gather(call *Write) {
 		if open.write == nil || open.members[len(open.members)-1].call != call || open.codec != call.codec {
 			if u.err = c.openBatch(encoded.Shard, call.codec); u.err != nil {
 				continue
+			}
+			if sizes != nil {
+				open.builder.Grow(sizes[encoded.Shard]) // growing by steps would leave five times the size as garbage
 			}
 		}
 		open.builder.Add(encoded.Data)

@@ -229,15 +229,22 @@ func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entr
 		if kind == UrgentRound && !e.urgent {
 			return false
 		}
-		dst, size = append(dst, e), size+len(e.buffer)
+		if dst = append(dst, e); len(e.buffer) <= FullBytes {
+			size += len(e.buffer)
+		}
 		return true
 	})
 	g.urgentInFlight, g.urgentOpen = g.urgentInFlight+g.urgentOpen, 0
 
-	data := make([]byte, size) // one allocation for the whole round
+	data := make([]byte, size) // one allocation for the whole round, but a large entry gives up its buffer
 	for _, e := range dst[first:] {
-		n := copy(data, e.buffer)
-		e.Data, e.ProposedAt, data = data[:n:n], now, data[n:]
+		if n := len(e.buffer); n <= FullBytes {
+			copy(data, e.buffer)
+			e.Data, data = data[:n:n], data[n:]
+		} else {
+			e.Data = e.buffer[:n:n]
+		}
+		e.ProposedAt = now
 		g.gathered -= e.size.total()
 		g.open[e.Shard] = nil
 		if cap(e.buffer) > FullBytes {

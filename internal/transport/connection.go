@@ -17,9 +17,7 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
-	// A buffer that grew past maxKeptBuffer is left to the garbage collector.
-	maxKeptBuffer = 1 << 20
-	pieceBytes    = 256 << 10
+	pieceBytes  = 256 << 10
 	// The reader ends a step after repliesPerStep replies, to run callbacks.
 	repliesPerStep = 32
 )
@@ -35,31 +33,41 @@ type connection struct {
 
 	// writing is held from taking the frames until they are written, which keeps them in order.
 	writing sync.Mutex
-	frames  []byte
+	frames  wire.Requests
 }
 
 // write sends the frames that were taken, and releases conn.writing. It never blocks: if the socket may lack room for
 // them, another goroutine sends them piece by piece, so that they aren't copied once more.
 func (conn *connection) write() {
-	frames := conn.frames
+	if conn.frames.Len() > pieceBytes {
+		go conn.writeInPieces()
+		return
+	}
+	defer conn.endWrite()
+	frames := conn.frames.Bytes()
 	if conn.v2 {
 		frames = wire.AppendAsV2(nil, frames)
 	}
-	if cap(conn.frames) > maxKeptBuffer {
-		conn.frames = nil
+	conn.writePiece(frames)
+}
+
+func (conn *connection) writeInPieces() {
+	defer conn.endWrite()
+	parts := conn.frames.Parts()
+	if conn.v2 {
+		parts = slices.Values([][]byte{wire.AppendAsV2(nil, conn.frames.Bytes())})
 	}
-	if len(frames) <= pieceBytes {
-		conn.writePiece(frames)
-		conn.writing.Unlock()
-		return
-	}
-	go func() {
-		defer conn.writing.Unlock()
-		for piece := range slices.Chunk(frames, pieceBytes) {
+	for part := range parts {
+		for piece := range slices.Chunk(part, pieceBytes) {
 			conn.socket.AwaitSent()
 			conn.writePiece(piece)
 		}
-	}()
+	}
+}
+
+func (conn *connection) endWrite() {
+	conn.frames.Reset()
+	conn.writing.Unlock()
 }
 
 func (conn *connection) writePiece(piece []byte) {

@@ -89,7 +89,9 @@ func BeginRequest(dst []byte, sentAt time.Duration) (out []byte, start int) {
 }
 
 // AppendOp appends an operation whose tags came from SetSlot.
-func AppendOp(dst []byte, o *Op) []byte {
+func AppendOp(dst []byte, o *Op) []byte { return append(appendOpBeforeCommand(dst, o), o.Command...) }
+
+func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	flags := flagIf(o.Asks, opAsks) | flagIf(len(o.Command) > 0, opCommand) | flagIf(o.SavesEvent, opSavesEvent) |
 		flagIf(o.Urgent, opUrgent) | flagIf(o.Retry, opRetry) | flagIf(o.Hedge, opHedge) | flagIf(o.FromCheck, opFromCheck) | flagIf(o.Lone, opLone)
 	dst = binary.AppendUvarint(append(dst, flags), o.AnswerTag>>1)
@@ -106,7 +108,7 @@ func AppendOp(dst []byte, o *Op) []byte {
 		dst = binary.LittleEndian.AppendUint16(dst, o.Salt)
 	}
 	if len(o.Command) > 0 {
-		dst = append(binary.AppendUvarint(dst, uint64(len(o.Command))), o.Command...)
+		dst = binary.AppendUvarint(dst, uint64(len(o.Command)))
 	}
 	return dst
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -79,8 +80,8 @@ func (l *caller) step(input func()) {
 		conn.Shell.(*connection).close()
 	}
 	for _, conn := range out.Send {
-		if frames := l.core.TakeFrames(conn, nil); len(frames) > 0 {
-			conn.Shell.(*connection).write(frames)
+		if frames := l.core.TakeFrames(conn, wire.Requests{}); frames.Len() > 0 {
+			conn.Shell.(*connection).write(frames.Bytes())
 		}
 	}
 	l.wanted = client.Refresh{

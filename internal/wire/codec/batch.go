@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 )
 
 // Builder gathers one shard's updates into a command. Reset it first.
@@ -51,6 +52,9 @@ func (b *Builder) ResetImport(c *Codec, chunk ChunkHeader) {
 
 // SetSalt gives a live batch its Salt.
 func (b *Builder) SetSalt(salt uint16) { b.header.Salt = salt }
+
+// Grow makes room for so many more bytes of updates.
+func (b *Builder) Grow(bytes int) { b.updates = slices.Grow(b.updates, bytes) }
 
 // Add appends an Update's Data.
 func (b *Builder) Add(data []byte) {
