@@ -103,8 +103,9 @@ func buildShared(name string, build func(root, path string) error) (string, erro
 
 const mainPackage = "./cmd/lately"
 
+// compile leaves the profile out, since a guided build compiles every dependency again.
 func compile(source, pkg, path string, flags ...string) error {
-	return run(source, slices.Concat([]string{"go", "build", "-buildvcs=false", "-o", path}, flags, []string{pkg})...)
+	return run(source, slices.Concat([]string{"go", "build", "-buildvcs=false", "-pgo=off", "-o", path}, flags, []string{pkg})...)
 }
 
 func run(dir string, argv ...string) error {
