@@ -62,7 +62,7 @@ type event struct {
 	key     *key
 	bit     uint64
 	timeMs  int64
-	// schemaVersion is the one that a probe's event was first encoded with.
+	// schemaVersion is the newest that a probe has encoded it with.
 	schemaVersion uint32
 	// logged counts its updates in the committed log, and saved the times that it was called new.
 	logged, saved int

@@ -114,7 +114,6 @@ func (l *probes) newWrite(shard shardID, events int, age time.Duration) *write {
 	for range events {
 		e := w.key.newEvent(c.trueMs() - age.Milliseconds())
 		w.events, e.lateFromTheStart = append(w.events, e), age > lateness+5*time.Second
-		e.schemaVersion = c.codec.Schema().Version
 		update := l.updateOf(e)
 		c.oracle.expect(update, e)
 		batch.Add(update)
@@ -138,7 +137,10 @@ func (l *probes) largeCommand(shard shardID) []byte {
 	return batch.AppendTo(nil)
 }
 
-func (l *probes) updateOf(e *event) []byte { return l.encode(e.String(), e.timeMs, e.fields()...) }
+func (l *probes) updateOf(e *event) []byte {
+	e.schemaVersion = l.c.codec.Schema().Version
+	return l.encode(e.String(), e.timeMs, e.fields()...)
+}
 
 func (l *probes) encode(id string, timeMs int64, fields ...api.Field) []byte {
 	updates, _, _, err := l.encoder.Append(nil, nil, &api.Event{ID: id, Time: time.UnixMilli(timeMs), Fields: fields})

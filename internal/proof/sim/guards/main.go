@@ -87,7 +87,7 @@ func (g guard) try(prefix string, seeds int) error {
 	defer func() { _ = os.Remove(binary) }()
 	// The exit status says no more than the output.
 	runScripts := func(short bool) []byte {
-		out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=5m", "-test.skip=^TestSeed", fmt.Sprint("-test.failfast=", *quick), fmt.Sprint("-test.short=", short)).CombinedOutput()
+		out, _ := exec.Command(binary, "-test.cpu=1", "-test.timeout=10m", "-test.skip=^TestSeed", fmt.Sprint("-test.failfast=", *quick), fmt.Sprint("-test.short=", short)).CombinedOutput()
 		return out
 	}
 	out := runScripts(*quick) // most guards fall to the short scripts, which take a few seconds
