@@ -141,6 +141,7 @@ func (c *Client) Tick() {
 func (c *Client) Flush() *Output {
 	c.sendThrottled()
 	c.sendGatheredIfIdle()
+	c.scheduleThrottled()
 	c.out.TickAt = min(c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt)
 	c.out, c.flushed = c.flushed, c.out
 	clear(c.out.Dial)

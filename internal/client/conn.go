@@ -31,11 +31,12 @@ type Conn struct {
 	free  []uint32
 	// owed counts the reads and pings that have no reply, and unacknowledged the writes, whose size is unacknowledgedBytes.
 	owed, unacknowledged, unacknowledgedBytes int
-	// pingedAt is when its unanswered ping left, or zero.
-	pingedAt flow.Instant
+	// pingLeftAt is when its last ping left. While that is unanswered, pingedAt is the later of then and the node's last
+	// word on any connection. Otherwise pingedAt is zero.
+	pingLeftAt, pingedAt flow.Instant
 	// pingSerial is that of the last request before the ping.
 	pingSerial uint64
-	// heardAt is when bytes last came, and usedAt when an operation was last sent.
+	// heardAt is when bytes last came or a wait for them began, and usedAt when an operation was last sent.
 	heardAt, usedAt flow.Instant
 	// connectedAt keeps the wait for the connection out of the round trips.
 	connectedAt flow.Instant
@@ -63,6 +64,7 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 	c.stats.Requests++
 	conn.slots[index] = slot{read: r, write: w, writeBytes: len(encoded.Command), sentAt: c.now, serial: c.stats.Requests}
 	conn.usedAt = c.now
+	conn.beginWait(c.now)
 	if r != nil {
 		r.conn, r.slot = conn, index
 		c.expectAnswer(conn, r.patience(conn.node))

@@ -17,6 +17,8 @@ import (
 const (
 	// maxSilence is the patience of an operation that needs the primary. It gains nothing elsewhere before an election.
 	maxSilence = flow.MaxHold
+	// minPatience bounds the rate of pings for a call that has almost no time left.
+	minPatience = 250 * time.Microsecond
 	// A connection takes several round trips, and perhaps a TLS handshake.
 	minDialSilence = 50 * time.Millisecond
 	// A ping queues behind the writes that were sent before it. This allows for 40 Mbit/s.
@@ -118,16 +120,34 @@ func (n *node) count() (owed, unacknowledged int) {
 // expectAnswer notes a read or a ping.
 func (c *Client) expectAnswer(conn *Conn, patience time.Duration) {
 	n := conn.node
+	patience = max(patience, minPatience)
 	if n.owedSince == 0 {
 		n.owedSince, n.leastPatience = c.now, patience
 	}
-	if conn.owed == 0 {
-		conn.heardAt = c.now
-	}
+	conn.beginWait(c.now)
 	conn.owed++
 	c.detector.owed++
 	n.leastPatience = min(n.leastPatience, patience)
 	c.detector.readsDue = min(c.detector.readsDue, max(n.owedSince+n.leastPatience/2, c.now+patience/4))
+}
+
+// beginWait is called before an operation or ping is counted. A connection isn't silent while it has nothing to reply to.
+func (conn *Conn) beginWait(now flow.Instant) {
+	if conn.owed+conn.unacknowledged == 0 {
+		conn.heardAt = now
+	}
+}
+
+// isOverdue reports whether the connection should have brought a reply by now. One connection can die while the node's
+// other one is busy, as when a firewall forgets it, and the node is then never silent.
+func (conn *Conn) isOverdue(now flow.Instant) bool {
+	return conn.owed+conn.unacknowledged > 0 && now-conn.heardAt > conn.node.ackWithin+maxSilence
+}
+
+// isDead reports whether the connection is to be replaced.
+func (conn *Conn) isDead(now flow.Instant) bool {
+	pingIsLate := conn.pingedAt != 0 && now-conn.pingLeftAt > maxSilence
+	return conn.connected && pingIsLate && now-conn.heardAt > reconnectAfter+conn.sendTime()
 }
 
 func (c *Client) gotAnswer(conn *Conn) {
@@ -211,7 +231,7 @@ func (c *Client) detectSilence() {
 		readsLate := owed > 0 && c.now-n.owedSince >= n.leastPatience/2
 		writesLate := unacknowledged > 0 && c.now >= n.pingAt
 		for _, conn := range n.conns {
-			if conn != nil && conn.pingedAt == 0 && (readsLate && conn.owed > 0 || writesLate && conn.unacknowledged > 0) {
+			if conn != nil && conn.pingedAt == 0 && (readsLate && conn.owed > 0 || writesLate && conn.unacknowledged > 0 || conn.isOverdue(c.now)) {
 				c.ping(conn)
 			}
 		}
@@ -229,7 +249,7 @@ func (c *Client) detectSilence() {
 func (c *Client) ping(conn *Conn) {
 	var ping wire.Op
 	ping.SetSlot(pingSlot)
-	conn.pingedAt, conn.pingSerial = c.now, c.stats.Requests
+	conn.pingedAt, conn.pingLeftAt, conn.pingSerial = c.now, c.now, c.stats.Requests
 	c.expectAnswer(conn, maxSilence)
 	c.appendOp(conn, &ping)
 }
@@ -244,7 +264,7 @@ func (c *Client) leaveIfSilent(n *node) {
 		conn := n.conns[kind]
 		switch {
 		case conn == nil:
-		case conn.connected && conn.pingedAt != 0 && c.now-conn.heardAt > reconnectAfter+conn.sendTime() && c.now-conn.pingedAt > maxSilence:
+		case conn.isDead(c.now):
 			n.predial = true
 			c.drop(conn, c.whyUnusable(n), false)
 		case silence >= n.leastPatience:

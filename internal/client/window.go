@@ -101,7 +101,14 @@ func (c *Client) sendThrottled() {
 		}
 	}
 	g.throttled = slices.DeleteFunc(g.throttled, func(n *node) bool { return !n.window.Limited() })
-	g.due = min(g.due, c.now+flow.RoundInterval/2)
+}
+
+// scheduleThrottled keeps the timer running while a node is throttled, since no reply need come to end its pause. It is
+// the last thing in a step, because sending the other queues resets the gatherer's due time.
+func (c *Client) scheduleThrottled() {
+	if g := &c.gatherer; len(g.throttled) > 0 && !c.closed {
+		g.due = min(g.due, c.now+flow.RoundInterval/2)
+	}
 }
 
 // sendWithinWindow sends the refused writes and the waiting calls that there is room for, unless their callers have gone.

@@ -101,10 +101,16 @@ func (w *write) sendTo(c *Client, n *node) {
 		encoded.Asks, encoded.Query = true, w.along.Data
 	}
 	lane := writeOp
-	if w.fromCheck || w.along != nil || w.small && n.conns[readOp] != nil {
+	if w.fromCheck || w.along != nil || w.small && n.conns[readOp].hasRoomForWrites() {
 		lane = readOp
 	}
 	c.send(c.connTo(n, lane), nil, w, &encoded)
+}
+
+// hasRoomForWrites reports whether a connection of reads, which may be nil, takes another small write. Those add up
+// while a node is stalled, and the reads behind them would wait.
+func (conn *Conn) hasRoomForWrites() bool {
+	return conn != nil && conn.unacknowledgedBytes < flow.FullBytes
 }
 
 // maySendAlone reports whether the event of a check may be sent apart from its query. If not, it has been dealt with.
