@@ -25,8 +25,9 @@ type Session struct {
 	sender flow.Sender
 
 	asks bool
-	// clockOffset is the node's clock less the client's, plus the fastest delivery of a request.
+	// clockOffset is the node's clock less the client's, plus the fastest delivery of a request, as of offsetAt.
 	clockOffset time.Duration
+	offsetAt    flow.Instant
 	// toldNodes and toldPrimaries are the versions of the news that the client has had.
 	toldNodes, toldPrimaries uint64
 
@@ -41,7 +42,8 @@ type Session struct {
 // NewSession returns the session of a new connection. Workers call rights once in each turn, so a revoked token stops
 // working. They call audit with each administrative command that they admit, and audit must not keep it.
 func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(command []byte)) *Session {
-	return &Session{out: outbox{conn: conn}, currentRights: rights, audit: audit, toldNodes: s.news.nodesChanged.Load(), clockOffset: flow.Never}
+	const aboveAnyOffset = flow.Never / 2
+	return &Session{out: outbox{conn: conn}, currentRights: rights, audit: audit, toldNodes: s.news.nodesChanged.Load(), clockOffset: aboveAnyOffset}
 }
 
 // Asks reports whether the connection has ever carried a question. A client sends large batches of writes on another
@@ -58,12 +60,17 @@ func (s *Session) Refuse(tag uint64, status wire.Status, why string) {
 }
 
 // arrival estimates when a request reached the node's socket, which was between notBefore and now. Requests that wait
-// in the socket together are told apart by the client's clock. Clamping the offset corrects it for drift.
+// in the socket together are told apart by the client's clock.
+//
+// The offset creeps up faster than two clocks drift apart, and each prompt request pulls it down again. Otherwise the
+// requests of a client with a slow clock would seem ever older, and a quiet node would refuse them as late.
 func (s *Session) arrival(r *wire.Request, notBefore, now flow.Instant) flow.Instant {
 	if r.V2 {
 		return now
 	}
-	s.clockOffset = min(max(s.clockOffset, notBefore-r.SentAt), now-r.SentAt)
+	drift := max(now-s.offsetAt, 0) / 1000
+	s.clockOffset = min(max(s.clockOffset+drift, notBefore-r.SentAt), now-r.SentAt)
+	s.offsetAt = now
 	return r.SentAt + s.clockOffset
 }
 
