@@ -56,8 +56,9 @@ type Config struct {
 	IdleTimeout time.Duration
 	// DialContext replaces net.Dialer's, if set.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
-	// DisableHedging stops the client from also sending a slow read to a secondary,
-	// as a quorum read. Secondaries still answer for a primary that is down or silent.
+	// DisableHedging stops the client from also sending a read to a secondary, as a
+	// quorum read, when its primary is much slower than the other nodes or has answered
+	// a later ping. Secondaries still answer for a primary that is down or silent.
 	DisableHedging bool
 	// Logger gets the ID of each event of a check with SaveAfter that the client gives up. The default is slog.Default.
 	Logger *slog.Logger
@@ -122,7 +123,7 @@ type Stats struct {
 	UndeclaredFields uint64 // fields of events that the schema doesn't declare, and that were ignored
 	Retries          uint64 // reads and batches of writes sent again, to the same node or another
 	QuorumReads      uint64 // entities answered by a majority of copies in place of their primary
-	Hedges           uint64 // reads that were also sent to a secondary, since their primary was slow
+	Hedges           uint64 // reads that were also sent to a secondary, since their primary was slow or held them
 	HedgesWon        uint64 // those of them that the secondary answered first
 	Silences         uint64 // times that the client began to avoid a node which had stopped replying
 	PushedBack       uint64 // reads and updates that a node refused as overloaded

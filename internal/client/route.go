@@ -113,7 +113,7 @@ func (c *Client) choose(o *op, lenient bool) *node {
 			return n
 		}
 	}
-	// All clients ask the same secondary, so that racing attempts still meet in one place and share its quorum rounds.
+	// All clients ask the same secondary, so that racing attempts still meet in one place and share its tail exchanges.
 	first := int(o.shard)
 	if copies == anySecondary {
 		first = c.config.Rand.IntN(1 << 16)

@@ -199,7 +199,7 @@ func (c *Client) Heard(conn *Conn) {
 }
 
 // returnReads sends back to a primary that has spoken again the reads that wait for a quorum in its place. Under load, a
-// quorum round can take far longer than the pause that caused it.
+// tail exchange can take far longer than the pause that caused it.
 func (c *Client) returnReads(primary *node) {
 	for _, n := range c.nodes {
 		if n == primary || n.conns[readOp] == nil {

@@ -40,7 +40,7 @@ type backlog struct {
 	answered decayingSum
 	// liveUntil is DecayTime after the last live write.
 	liveUntil Instant
-	// saturatedUntil is DecayTime after the appliers were last far behind. Until then, what was answered is all that
+	// saturatedUntil is DecayTime after applying was last far behind. Until then, what was answered is all that
 	// could be.
 	saturatedUntil Instant
 }

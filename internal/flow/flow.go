@@ -1,25 +1,18 @@
-// Package flow decides when work moves: which writes are taken, how long they
-// gather, when the log is synced, and what may be sent again.
+// Package flow decides when work moves: which writes are admitted, how long they
+// gather, when the log is synced, which reads are refused, and what may be sent again.
 //
-// The design fits in a paragraph. Packets, fsyncs and log entries cost far more
-// than the updates in them, so writes wait to be batched, and reads never do.
-// Each queue on a write's way goes when it is idle, when it is full, or when it
-// is due, and takes everything along. The waits add up to one deadline, which
-// the write carries. A write that a caller is blocked on is urgent, and is due
-// at once. A node takes only as much as it can answer soon, and refuses imports
-// first, then hot entities, then the clients that have more than their share, and
-// last the events of checks that save after. A client that is refused keeps one
-// packet in flight, with what the node last took, and fails the calls that then
-// wait too long before sending any part of them. Whatever else is sent again comes
-// out of a budget, and that includes a slow read that is also sent to the other
-// copies ([Hedging]).
+// Packets, fsyncs and log entries cost far more than the updates in them, so
+// writes wait to be batched, and reads never do. Each queue on a write's way
+// leaves when it is idle, when it is full, or when it is due, and takes everything
+// along. The waits add up to one deadline, which the write carries. A write that
+// a caller is blocked on is urgent, and is due at once.
 //
 // # The way of a write
 //
-//  1. The client turns an event into updates, and puts each in the [SendQueue]
-//     for its shard's primary. The queue leaves at once if the client is idle
-//     or its callers are all blocked ([Callers]). Otherwise it leaves after
-//     [Gather], or, if it is small, in the packet of a read that goes the same way.
+//  1. The client turns an event into updates, and queues each for its shard's
+//     primary. The queue leaves at once if the client is idle or its callers are
+//     all blocked ([Callers]). Otherwise it leaves when its [Pace] says, or, if it
+//     is small, in the packet of a read that goes the same way.
 //  2. The node's [Gatherer] admits the write, and merges it with the other
 //     writes of its shard into one log entry.
 //  3. A round ([Rounds]) proposes all entries together: one frame to each peer,
@@ -27,15 +20,25 @@
 //  4. The secondaries fsync and acknowledge. If the round was small, they do that
 //     in their own next round, so that a node of a large cluster makes one fsync
 //     and one packet to each peer in a round, however many peers it has.
-//  5. Appliers run the committed entry, ahead of those that nobody waits for ([ApplyQueue]).
-//  6. The reply leaves with the next answer to the same client, or else at the
-//     write's deadline ([Replies]).
+//  5. An event loop applies the committed entry, ahead of those that nobody waits
+//     for ([ApplyQueue]). It looks for reads after each [Slice] of such work.
+//  6. The acknowledgement leaves with the next answer to the same client, or else
+//     at the write's deadline.
 //
-// Under overload the Gatherer refuses at step 2. An event needs all of its
-// updates, on several nodes, so refusing a random part of the updates would save
-// almost no event whole. The refusal therefore only slows the client down
-// ([Window]), which sends those updates again and sheds whole calls ([Waitlist]).
-// The node takes writes in a few at a time, and looks for reads in between ([Turn]).
+// # Overload
+//
+// A node admits only as many writes as it can answer soon. It refuses imports
+// first, then hot entities, then the clients that have more than their share, and
+// last the events of checks that save after.
+//
+// An event needs all of its updates, on several nodes, so refusing a random part
+// of the updates would save almost no event whole. A refusal therefore only slows
+// the client down ([Window]): it keeps one packet in flight, sends the refused
+// updates again, and fails whole calls that wait too long ([Waitlist]).
+//
+// A node refuses the reads that it can't answer by their deadlines ([Shedder]),
+// and the client doesn't ask again. Whatever else is sent again comes out of a
+// budget ([RetryBudget]), and so does a read that also goes to a secondary ([Hedging]).
 //
 // The package has no sockets, goroutines, locks or clocks. Real nodes and
 // clients run it, and so does the simulator. Its numbers are all in limits.go.

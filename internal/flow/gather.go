@@ -125,7 +125,7 @@ func (g *Gatherer[R]) RefusesHot(now Instant, shard shardmap.ShardID) bool {
 // IsHot reports whether an entity with this share of a node's bytes is hot.
 func IsHot(share float64) bool { return share > hotShare }
 
-// AdmitWaiting takes note of how the appliers are doing, and lets in the waiting imports that there is now room for.
+// AdmitWaiting takes note of how far behind applying is, and lets in the waiting imports that there is now room for.
 // It returns the replies of those that have waited too long.
 func (g *Gatherer[R]) AdmitWaiting(now Instant, applying ApplyBacklog) (expired []R) {
 	g.unapplied = applying.Bytes

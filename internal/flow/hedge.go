@@ -8,7 +8,7 @@ import (
 
 // Hedging decides when a client also sends a read to a secondary, because the shard's primary is slow.
 //
-// A secondary's answer costs a quorum round, so it is asked only for a node whose round trips stand out among the
+// A secondary's answer costs a tail exchange, so it is asked only for a node whose round trips stand out among the
 // client's others. A cluster that is slow everywhere gets no extra work. A hedge that loses comes out of a budget, and one
 // that wins pays for itself, so one slow node is bypassed however many reads it has. The zero value is ready for use.
 type Hedging struct {

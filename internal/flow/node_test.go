@@ -303,7 +303,7 @@ func TestAwaitedTasksGoFirstUntilOthersHaveWaitedLong(t *testing.T) {
 	}
 }
 
-func TestOthersGiveWayForLessUntilTheAppliersHaveCaughtUp(t *testing.T) {
+func TestOthersGiveWayForLessUntilApplyingHasCaughtUp(t *testing.T) {
 	q, now := ApplyQueue[string]{}, start
 	// first returns which of two tasks goes first, given how long each has waited.
 	first := func(other, awaited time.Duration) string {

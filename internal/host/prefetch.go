@@ -10,7 +10,7 @@ import (
 
 // Prefetch loads into the CPU's cache the memory of the groups that a step is about to touch. It changes nothing.
 //
-// The appliers push all of it out of the cache between rounds, and within a group each miss leads to the next.
+// Applying pushes all of it out of the cache between rounds, and within a group each miss leads to the next.
 // Going through the groups once for each pointer lets their misses overlap.
 func (h *Host) Prefetch(count int, groupOf func(i int) shardmap.ShardID) {
 	if count < 2 {

@@ -18,7 +18,7 @@ const (
 	heldOverhead = 128
 )
 
-// heldRead waits for an election to end, a lease to be renewed, or a quorum round.
+// heldRead waits for an election to end, a lease to be renewed, or a tail exchange.
 type heldRead struct {
 	wire.Read
 	session *Session
@@ -88,7 +88,7 @@ func (h *heldReads) askTicket(r *heldRead) {
 	h.needTickets.Store(true)
 }
 
-// takeTickets starts a quorum round for each read that needs one.
+// takeTickets starts a tail exchange for each read that needs one.
 func (h *heldReads) takeTickets(from *host.Host, metrics Metrics) {
 	if !h.needTickets.Load() {
 		return

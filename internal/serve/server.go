@@ -78,7 +78,7 @@ func (s *Server) SetMap(m *shardmap.Map) {
 	s.news.nodesChanged.Store(m.NodesChanged())
 }
 
-// Step proposes the round that is due, and starts the quorum rounds that reads wait for. The shell calls it under the
+// Step proposes the round that is due, and starts the tail exchanges that reads wait for. The shell calls it under the
 // host's lock, after a step's inputs. applying describes the committed entries that wait to be applied.
 func (s *Server) Step(h *host.Host, now flow.Instant, applying flow.ApplyBacklog) {
 	s.held.takeTickets(h, s.config.Metrics)

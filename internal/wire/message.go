@@ -117,10 +117,9 @@ type Reply struct {
 	// Congested, with Overloaded, says that the node has too many writes in hand, so that sending fewer would help.
 	Congested bool
 	// RefusingWrites, of an answer, says that the shard is turning events away. Of a write, it says
-	// that what was refused will be for a while. It is never sent to a client of the first release.
+	// that what was refused will be for a while.
 	RefusingWrites bool
-	// StreamLagMs, of an answer, is how far behind the shard's slowest stream is. It is 0 only if there is none, and
-	// is never sent to a client of the first release.
+	// StreamLagMs, of an answer, is how far behind the shard's slowest stream is. It is 0 only if there is none.
 	StreamLagMs uint64
 	// MayMissConcurrent, of an answer that counts pending events, says that another copy may have counted some that this
 	// one doesn't know. It is sent only to a client that knows RulesV3.
