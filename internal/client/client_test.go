@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -78,5 +79,61 @@ func TestSmallWritesLeaveAtMostTheirBoundAheadOfARead(t *testing.T) {
 	each := len(shared[0].Command)
 	if bytes := len(shared) * each; bytes < flow.FullBytes || bytes >= flow.FullBytes+each {
 		t.Errorf("%d bytes of unacknowledged writes share the connection of reads, want as many as fit in %d", bytes, flow.FullBytes)
+	}
+}
+
+func TestASmallQueuePassesOnWhatIsLeftOfItsDeadline(t *testing.T) {
+	for payments, want := range map[int]time.Duration{1: flow.NodeDeadline, largeCall: 0} {
+		h := newHarness(t, 0)
+		h.record(1) // while this is in flight, later calls gather
+		h.takeSent()
+		h.record(payments)
+		h.pass(3 * time.Millisecond)
+		h.record(1)
+		h.pass(flow.Gather - 3*time.Millisecond)
+		if sent := h.takeSent(); len(sent) != 1 || sent[0].AckWithin != want {
+			t.Errorf("a gather after the older of two calls, with %d payments, the client had sent %+v; want an AckWithin of %v", payments, sent, want)
+		}
+	}
+}
+
+func TestAClientWhoseCallsHaveEndedHoldsNothing(t *testing.T) {
+	h := newHarness(t, 0)
+	random := rand.New(rand.NewPCG(1, 2))
+	for step := range 5000 {
+		if step < 1000 {
+			h.record(1 + random.IntN(largeCall)*random.IntN(2))
+			h.check(0)
+		}
+		for _, op := range h.takeSent() {
+			switch fault := random.IntN(20); {
+			case op.conn.dropped:
+			case op.isPing() || fault > 3:
+				h.serve(op)
+			case fault == 0:
+				h.client.Disconnected(op.conn, errNoCopy, false)
+				h.flush()
+			case op.Asks:
+				h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Unavailable})
+			default:
+				h.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.Overloaded, Congested: fault == 1})
+			}
+		}
+		h.pass(time.Millisecond)
+	}
+	c := h.client
+	held := map[string]int{
+		"bytes": c.Pending(), "answers": c.detector.owed, "writes in flight": c.gatherer.inFlight,
+		"operations that back off": len(c.retries.backingOff), "throttled nodes": len(c.gatherer.throttled),
+	}
+	for _, conn := range c.nodes[0].conns {
+		if conn != nil {
+			held["slots"] += len(conn.slots) - len(conn.free)
+		}
+	}
+	for what, count := range held {
+		if count != 0 {
+			t.Errorf("it holds %d %s", count, what)
+		}
 	}
 }

@@ -258,9 +258,11 @@ func TestAFullOverlayCountsTheChecksEventAndSaysThatItIsIncomplete(t *testing.T)
 		expect(card(object, hour), MaxPending, fmt.Sprint(MaxPending+1, "+"))
 		expect(card(object, hour), 0, fmt.Sprint(MaxPending+1, "+"))
 	}
-	without := card("attempts", hour)
-	without.ExcludeEvent = true
-	expect(without, MaxPending+1, fmt.Sprint(MaxPending+1, "+"))
+	for _, object := range []string{"attempts", "merchants"} {
+		without := card(object, hour)
+		without.ExcludeEvent = true
+		expect(without, MaxPending+1, fmt.Sprint(MaxPending+1, "+"))
+	}
 	expect(card("merchants", hour), MaxPending+1, fmt.Sprint(MaxPending+2, "+"))
 }
 

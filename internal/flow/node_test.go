@@ -325,6 +325,14 @@ func TestOthersGiveWayForLessUntilApplyingHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestANodeIsBehindOnceItsOldestTaskIsLate(t *testing.T) {
+	var q ApplyQueue[int]
+	q.Push(start, 1, 100, false)
+	if q.Backlog(start+behindBy).Behind() || !q.Backlog(start+behindBy+1).Behind() {
+		t.Error("a node must keep up until its oldest task is late, and no longer")
+	}
+}
+
 type unwatched struct{}
 
 func (unwatched) Taken(shardmap.ShardID, EntryNumber, []byte)           {}

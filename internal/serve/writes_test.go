@@ -143,6 +143,24 @@ func TestAnAcknowledgementWaitsOnlyIfAnotherPacketIsLikely(t *testing.T) {
 	}
 }
 
+func TestAnAcknowledgementWaitsForTheClientsLastOneButNotPastItsDeadline(t *testing.T) {
+	const deadline = time.Second + 30*time.Millisecond
+	a := newAdmitting(t)
+	var entries []*flow.Entry[pendingWrite]
+	for range 2 {
+		w := a.write("c1")
+		w.Reply.deadline = deadline
+		a.server.gather(time.Second, w, true)
+		entries = a.server.writes.gatherer.Seal(time.Second, flow.FullRound, entries)
+	}
+	for i, want := range []flow.Instant{deadline, time.Second + flow.ShortWait} {
+		a.server.NewWorker().Applied((*Proposal)(entries[i]), replica.Position{}, []byte{byte(codec.Saved)})
+		if due := a.server.Due(); due != want {
+			t.Errorf("after %d of two writes, the acknowledgements are due at %v, want %v", i+1, due, want)
+		}
+	}
+}
+
 func TestUnderPressureOnlyTheHotEntityIsPushedBack(t *testing.T) {
 	a := newAdmitting(t)
 	flood := slices.Repeat([]string{"hot"}, 1000)

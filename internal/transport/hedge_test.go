@@ -73,6 +73,22 @@ func TestANodeThatDeclinesAHedgeGetsNoneForAWhile(t *testing.T) {
 	})
 }
 
+func TestOnlyAnOverloadedNodeIsSparedHedges(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		client := startSlowPrimary(t, func(x *exchange) { x.refuse(wire.Unavailable) })
+		for range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+			if _, err := client.Check(ctx, attemptsOf("c1")); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("a refused hedge ended its check with %v", err)
+			}
+			cancel()
+		}
+		if got := client.Stats().Hedges; got != 2 {
+			t.Errorf("two checks made %d hedges", got)
+		}
+	})
+}
+
 func TestChecksThatNeedThePrimaryAreNotHedged(t *testing.T) {
 	t.Parallel()
 	event := attempt("e3", "c1")

@@ -160,8 +160,10 @@ func TestTheGapAfterARestore(t *testing.T) {
 	c.pass(7 * minute)
 	traffic("after")
 	c.repair(gap, all[:100])
+	c.want("c1", "n", c.now-gap.From, "150?")
 	c.want("c1", "n", day, "150?")
 	c.vouch()
+	c.want("c1", "n", c.now-gap.From, 150)
 	c.want("c1", "n", day, 150)
 	c.want("c1", "spend", day, 1500)
 }

@@ -30,6 +30,7 @@ func loseAnImport(c *cluster, goBack func(backup)) (history, lost []payment) {
 	goBack(b)
 	c.pass(7 * minute)
 	c.removeBy(codec.Period{From: noon - 5*minute, To: noon + 22*minute}, slices.Concat(history, lost))
+	c.want("c1", "n", 30*minute, "0?")
 	c.want("c1", "n", day, "200?")
 	return history, lost
 }

@@ -70,7 +70,7 @@ func TestGarbage(t *testing.T) {
 			if i%2 == 0 {
 				command = garbage()
 				if i%8 > 0 {
-					command[0] %= byte(codec.KindRedact + 1) // so that every kind gets its share
+					command[0] %= byte(codec.KindMarkMissing + 1) // so that every kind gets its share
 				}
 				request = requestOf(wire.Op{Shard: shard, Urgent: true, Command: command})
 			}
@@ -82,6 +82,20 @@ func TestGarbage(t *testing.T) {
 				t.Fatalf("%.40x got %v %x", request, reply.Status, reply.Body)
 			}
 		}
+	}
+
+	// A node builds a command from the event inside a query, and counts that event before it is applied.
+	for node := range s.shards.Nodes {
+		var requests []byte
+		for range 1000 {
+			query := codec.AppendBytes(binary.AppendUvarint(nil, uint64(s.shards.Schema.Version)), garbage()[:random.IntN(8)])
+			update := append(codec.AppendTime(nil, time.Now().UnixMilli()), garbage()[:random.IntN(17)]...)
+			const eventMark = 0xfe
+			query = codec.AppendBytes(append(query, eventMark, byte(random.IntN(5))), update)
+			shard := shardmap.ShardID(random.IntN(len(s.shards.Shards)))
+			requests = append(requests, requestOf(wire.Op{Shard: shard, Asks: true, SavesEvent: true, FromCheck: true, Query: query})...)
+		}
+		throw(s.upgrade(node), requests)
 	}
 
 	// One stray byte spells the start of a restore, which would empty a live shard.

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/socket"
+)
+
+var (
+	ping = func() []byte {
+		frame, start := wire.BeginRequest(nil, 0)
+		return wire.EndFrame(wire.AppendOp(frame, new(wire.Op)), start)
+	}()
+	pong = wire.AppendReply(nil, wire.Reply{})
+)
+
+// newIdleLoop returns a loop of a node that has no copies. The test takes its turns.
+func newIdleLoop() *loop {
+	n := &Node{config: Config{Map: new(shardmap.Map)}}
+	n.metrics = newMetrics(n)
+	n.server = serve.New(serve.Config{Map: n.config.Map, ReadPath: host.NewReadPath(0), Clock: systemClock{}, Metrics: n.metrics})
+	return newLoop(n)
+}
+
+// backloggedSession returns a session whose client has sent so many pings, and that client's end of the connection.
+func backloggedSession(t *testing.T, n *Node, pings int) (*session, net.Conn) {
+	t.Helper()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	must(err)
+	t.Cleanup(func() { _ = client.Close() })
+	conn, err := socket.Listener{Listener: listener}.Accept()
+	must(err)
+	stream, err := socket.Detach(conn)
+	must(err)
+	t.Cleanup(func() { _ = stream.Close() })
+	_, err = client.Write(bytes.Repeat(ping, pings))
+	must(err)
+	must(stream.Await(time.Now().Add(time.Minute)))
+
+	s := &session{
+		readState: readState{stream: stream, returned: newSignal()},
+		node:      n, in: wire.NewReader(stream, wire.MaxMessageBytes), buffers: connBuffers{conn: stream},
+	}
+	s.served = n.server.NewSession(s, func() wire.Rights { return 0 }, nil)
+	return s, client
+}
+
+// pongsOf ends a session, and returns how many of its pings were answered.
+func pongsOf(s *session, client net.Conn) int {
+	s.stream.AwaitSent()
+	s.stream.Shutdown()
+	received, _ := io.Copy(io.Discard, client) // the unread pings may end it with a reset
+	return int(received) / len(pong)
+}
+
+func TestAfterAStallATurnServesEveryClientAShareOfItsBacklog(t *testing.T) {
+	const clients = 40
+	share := flow.TurnShare(clients) / len(ping)
+	l := newIdleLoop()
+	sessions, conns := make([]*session, clients), make([]net.Conn, clients)
+	for i := range sessions {
+		sessions[i], conns[i] = backloggedSession(t, l.node, 4*share)
+	}
+	l.askers = slices.Clone(sessions)
+	l.answerChecks(now().Mono)
+	for i, s := range sessions {
+		if served := pongsOf(s, conns[i]); served == 0 || served > share {
+			t.Errorf("client %d had %d requests served, and its share is %d", i, served, share)
+		}
+	}
+}
+
+func TestWritersWithABacklogTakeTurns(t *testing.T) {
+	const clients = 40
+	share := flow.FullBytes / 2 / len(ping)
+	l := newIdleLoop()
+	sessions, conns := make([]*session, clients), make([]net.Conn, clients)
+	for i := range sessions {
+		sessions[i], conns[i] = backloggedSession(t, l.node, share*3/2)
+	}
+	l.writers = slices.Clone(sessions)
+	for range clients {
+		l.admitWrites(0) // which leaves time for one
+	}
+	for i, s := range sessions {
+		if served := pongsOf(s, conns[i]); served == 0 || served > share {
+			t.Errorf("client %d had %d requests served, and its share is %d", i, served, share)
+		}
+	}
+}
