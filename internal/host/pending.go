@@ -39,7 +39,7 @@ type pendingList struct {
 	busyEpoch replica.Epoch
 	sweepAt   replica.Instant
 	// arrivals is the last number that an update was given.
-	arrivals uint64
+	arrivals int64
 
 	// These are scratch space.
 	news     inboxNews
@@ -52,7 +52,7 @@ type pendingUpdate struct {
 	time      int64
 	version   uint32
 	// arrival orders a list's updates, whether they are admitted or kept. A check that leaves its event out counts the earlier ones.
-	arrival uint64
+	arrival int64
 }
 
 // listedUpdate is an update in either place. admitted is nil if it is kept.
@@ -199,7 +199,7 @@ func (p *pendingList) refresh(now replica.Instant, v *View) {
 	p.entries = emptied(p.entries)
 	for _, state := range p.news.entries {
 		if state.finished {
-			p.finish(now, state)
+			p.finish(now, state, v.SchemaVersion)
 		} else {
 			p.list(state)
 			p.entries = append(p.entries, state.entry)
@@ -254,7 +254,7 @@ func (p *pendingList) list(state entryState) {
 }
 
 // finish keeps those of an entry's counted updates that the shard has not saved, since their senders will try again.
-func (p *pendingList) finish(now replica.Instant, state entryState) {
+func (p *pendingList) finish(now replica.Instant, state entryState, shardVersion uint32) {
 	e, version := state.entry, p.schemaVersion.Load()
 	if p.isWatching() {
 		p.list(state)
@@ -263,6 +263,8 @@ func (p *pendingList) finish(now replica.Instant, state entryState) {
 		switch u := &e.updates[i]; {
 		case state.applied && u.version >= version:
 			p.kept.remove(e.hashes[i], u.body)
+		case shardVersion != 0 && u.version > shardVersion && p.kept.has(e.hashes[i], u.body):
+			// The shard can read only the encoding that is kept already.
 		case u.counted:
 			p.kept.add(e.hashes[i], u.pendingUpdate, now+KeptFor)
 		}

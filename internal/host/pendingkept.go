@@ -118,6 +118,10 @@ func (k *keptUpdates) replace(u *keptUpdate, update pendingUpdate) {
 	k.budget.used.Add(change)
 }
 
+func (k *keptUpdates) has(entity uint64, body []byte) bool {
+	return k.byID[keptIDOf(entity, body)] != nil
+}
+
 // remove forgets the update that has the ID of this one, if there is any.
 func (k *keptUpdates) remove(entity uint64, body []byte) {
 	if u := k.byID[keptIDOf(entity, body)]; u != nil {

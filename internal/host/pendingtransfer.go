@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -152,8 +153,17 @@ func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now re
 }
 
 func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
+	// A predecessor counted its updates before any that this node has. Refused retries have no epoch, and arrive now.
+	fromPredecessor := t.Epoch != 0
+	if fromPredecessor {
+		p.dropBusy()
+	}
 	for _, u := range t.updates {
-		p.kept.add(hashKey(u.key), p.arrive(u.pendingUpdate), now+u.keepFor)
+		update := p.arrive(u.pendingUpdate)
+		if fromPredecessor {
+			update.arrival += math.MinInt64
+		}
+		p.kept.add(hashKey(u.key), update, now+u.keepFor)
 		if o := p.busy[string(u.key)]; o != nil {
 			o.Add(u.version, u.time, u.body, false)
 		}

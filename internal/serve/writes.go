@@ -236,8 +236,8 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 	s := w.server
 	now := s.config.Clock.Mono()
 	s.config.Metrics.Acknowledged(p.Shard, outcomes, now-p.ProposedAt)
-	// A shard that has no schema yet logs updates and applies none. Checks must go on counting them.
-	applied := !slices.Contains(outcomes, byte(codec.Unavailable))
+	// A shard that has no schema yet, or another, logs updates and doesn't apply them. Checks must go on counting those.
+	applied := !slices.ContainsFunc(outcomes, func(outcome byte) bool { return codec.Outcome(outcome).Retryable() })
 	for i := range p.Replies {
 		write := &p.Replies[i]
 		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
