@@ -25,6 +25,7 @@ The first 1,000 seeds had 13 failures. No seed lost or doubled an acknowledged w
 | What happened | Cure |
 | --- | --- |
 | **A short answer without a flag.** A question that excludes its event counts the pending updates before that event. A node listed refused updates before admitted ones. So when such a question was asked again, it missed every earlier attempt that wasn't committed yet. | Pending updates are numbered as they arrive. |
+| The same question also missed what a successor had been handed, if the successor had admitted the question's event first. That came of my numbering, and took 20,000 seeds to show. | Handed updates are numbered before all others. |
 | **A crash.** A shard's first entry is empty, and comes before its schema. The applier took another shard's batch to be still open, and read the missing schema. The change that did this was minutes old. | An empty entry looks at no batch. |
 | **A healthy node was avoided for minutes.** The dial of one of its two connections had failed, and the other was open and idle. The client dials only a node without connections, so it never heard from this one again. | It pings the open connection. |
 | An idle client took a node for gone long after it had returned, and had a secondary answer for it. | It forgets a failure that it has stopped watching. |
@@ -34,7 +35,7 @@ The first 1,000 seeds had 13 failures. No seed lost or doubled an acknowledged w
 | A check that saves first and asks for the primary alone was answered as `quorum`, by a primary in a handover. | The client drops that answer, and asks again. |
 | An event that was sent once was told `duplicate`: its reply was lost, and the schema changed before the retry, which was encoded anew. | It is told `unknown`. |
 | Two racing calls were both told `saved`. The first try of one had reached a shard without a schema, which remembered it as having saved the event. | A batch that saved nothing claims nothing. |
-| Checks stopped counting events that such a shard had logged and not applied. | The node treats that entry as failed. |
+| Checks stopped counting events that a shard had logged and not applied, because it had no schema or an older one. | The node treats that entry as failed, and keeps the encoding that the shard can read. |
 
 One of my cures made things worse. To spare operations the wait for the retry budget, I released a shard's whole queue when its primary spoke again.
 A node that has restarted speaks and doesn't lead, so every queued operation went round all three copies, and the bound on requests caught that within 3,000
@@ -45,6 +46,7 @@ seeds. The queue now gets one free probe.
 - Of 38 new guards, 10 survived their first scripts. Most of those scripts never reached their case. One had its client learn of a new primary from a write
   that was never answered, and news travels only with a reply.
 - The test of a flood charged a node by the byte. Real batches share their headers, so the same test showed 139% of capacity saved. It now charges by the update.
+- The simulated shell let a routine request for the map delay one that calls waited for, which the real shell doesn't.
 - The first bound on a normal call's wait forgot that a client with a long `Gather` lets nodes hold its acknowledgements for longer.
 
 ## Overload

@@ -33,9 +33,10 @@ type caller struct {
 	// tickAt is when its timer fires, by its own clock, or flow.Never.
 	tickAt flow.Instant
 
-	wanted      client.Refresh
-	refreshing  bool
-	refreshedAt time.Duration
+	wanted     client.Refresh
+	refreshing bool
+	// refreshAt is when the next request for the map is due, or zero. A more urgent reason brings it forward.
+	refreshedAt, refreshAt time.Duration
 
 	// troubles counts the faults that now keep it from some node, and troubledUntil is when the last one ended.
 	troubles      int
@@ -118,6 +119,10 @@ func (l *caller) refreshIfWanted() {
 	if l.wanted.Awaited {
 		gap = awaitedRefreshGap
 	}
+	at := max(l.refreshedAt+gap, c.now)
+	if l.refreshAt != 0 && l.refreshAt <= at {
+		return
+	}
 	end := func() {
 		for _, i := range c.rand.Perm(c.nodes)[:3] {
 			if m := c.machines[i]; m.process != nil && !m.process.paused && c.network.cuts[link{l.id, m.id}] == 0 {
@@ -132,12 +137,16 @@ func (l *caller) refreshIfWanted() {
 		l.core.EndRefresh()
 	}
 	begin := func() {
+		if l.refreshAt != at {
+			return
+		}
+		l.refreshing, l.refreshAt = true, 0
 		l.wanted.Awaited, l.wanted.Suggested, l.refreshedAt = false, false, c.now
 		l.core.BeginRefresh()
 		c.after(c.about(4*c.latency), func() { l.step(end) })
 	}
-	l.refreshing = true
-	c.after(l.refreshedAt+gap-c.now, func() { l.step(begin) })
+	l.refreshAt = at
+	c.after(at-c.now, func() { l.step(begin) })
 }
 
 func (l *caller) takeMap(m *shardmap.Map) {

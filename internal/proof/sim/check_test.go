@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 var withRounds = threeNodes.with(func(s *shape) { s.round = 12 * time.Millisecond })
@@ -145,6 +147,43 @@ func TestASuccessorIsHandedTheEventsThatChecksHaveCounted(t *testing.T) {
 		s.planner.want(0, 2, 1, 3)
 		after, mayMiss := s.checkAt(s.n2)
 		s.expect(after == before+1 && !mayMiss, "a check saw %d events, and the next %d; it may miss some: %t", before, after, mayMiss)
+	})
+}
+
+// The successor admits the event before it has looked at what it was handed.
+func TestAQuestionThatExcludesItsEventCountsWhatItsPrimaryWasHanded(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.countRefused(5)
+		before, _ := s.checkAt(s.n1)
+		s.handTo(s.n2, 1, 3)
+		s.until("a lease", func() bool { return s.n2.view(0).LeaseUntil != 0 })
+		s.intercept(2, 0, replica.Append)
+		l, p := s.callers.add(client.Config{}), s.pay()
+		l.record(looseTimeout, p)
+		s.run(20 * time.Millisecond)
+		k := s.awaitEnd(l.check(looseTimeout, checkOptions{save: api.SaveAfter, excludes: true, omitsIncluding: true}, p))
+		s.expect(k.counted() == before, "after %d events, a check counted %d: %v", before, k.counted(), k.err)
+	})
+}
+
+// A new primary that is still replaying admits a write of a schema that it has yet to hear of.
+func TestAnEventGoesOnCountingThoughItsRetryHasANewerSchema(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		first := s.probes.newCheck(0, wire.PrimaryOnly, 0)
+		first.arrivedAt, first.withholdsWrite = s.now, true
+		s.n1.process.readStalling(first, 0)
+		s.n2.process.applyStalled = true
+		s.handTo(s.n2, 1, 3)
+		s.planner.down = true
+		old := s.probes.newCheck(0, wire.PrimaryOnly, 0)
+		s.planner.changeSchema()
+		s.probes.checkOf(first.saves, wire.PrimaryOnly).send(s.cluster, s.n2)
+		s.run(50 * time.Millisecond)
+		s.n2.process.applyStalled = false
+		s.run(100 * time.Millisecond)
+		old.send(s.cluster, s.n2)
+		s.until("an answer", old.answered)
+		s.expect(s.stats["events: wrong_schema"] > 0 && old.shown&first.saves.events[0].bit != 0, "the check counted %b, after %v", old.shown, s.stats)
 	})
 }
 

@@ -33,6 +33,12 @@ var requestPathGuards = []guard{
 		"return s.overloadedSince != 0 && ", "return false && "},
 	{"pending updates keep their order of arrival", simulator, "host/pending.go",
 		"if anyKept {", "if anyKept && false {"},
+	{"handed updates come before a successor's own", simulator, "host/pendingtransfer.go",
+		"update.arrival += math.MinInt64", "update.arrival += math.MinInt64 * 0"},
+	{"an update of a newer schema is not applied", simulator, "serve/writes.go",
+		"return codec.Outcome(outcome).Retryable()", "return codec.Outcome(outcome) == codec.Unavailable"},
+	{"a kept update stays in an encoding that its shard can read", simulator, "host/pending.go",
+		"shardVersion != 0 && u.version > shardVersion && ", "shardVersion != 0 && false && "},
 
 	// The client.
 	{"a resent write is marked", simulator, "client/write.go",
