@@ -137,3 +137,28 @@ func TestAClientWhoseCallsHaveEndedHoldsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageThatOutlastedItsCallsDoesNotSlowTheNextOnesProbes(t *testing.T) {
+	h := newHarness(t, 0)
+	probesIn := func(outage time.Duration) (probes int) {
+		h.check(0)
+		for range outage / time.Millisecond {
+			for _, op := range h.takeSent() {
+				probes++
+				h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Unavailable})
+			}
+			h.pass(time.Millisecond)
+		}
+		h.client.Cancel(h.client.calls.untimed.head.self, errTimedOut)
+		h.flush()
+		for _, op := range h.takeSent() {
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Unavailable})
+		}
+		return probes
+	}
+	first := probesIn(20 * time.Millisecond)
+	h.pass(10 * time.Second)
+	if second := probesIn(20 * time.Millisecond); second != first {
+		t.Errorf("the first outage got %d probes, and an equal one %d", first, second)
+	}
+}

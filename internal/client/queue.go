@@ -16,6 +16,8 @@ const (
 	// The client asks for the map once a shard has been unserved for suggestMapAfter. Copies that have just fallen
 	// silent are likelier busy than gone, and all clients asking for the map would keep them so.
 	suggestMapAfter = 500 * time.Millisecond
+	// An outage whose calls have all ended is never seen to end. It is over once it has had no probe for outageForgottenAfter.
+	outageForgottenAfter = 5 * time.Second
 )
 
 // retryState holds the operations that wait to be sent again. All of their attempts come out of one budget.
@@ -49,7 +51,7 @@ func (c *Client) queueOf(o *op) *outageQueue {
 
 func (c *Client) enqueue(q *outageQueue, o *op) {
 	c.markRerouted(o)
-	if q.since == 0 {
+	if q.since == 0 || !q.listed && c.now-q.probeAt > outageForgottenAfter {
 		q.since, q.probeAt, q.sweepAt = c.now, c.now+minProbeGap, c.now+maxProbeGap
 	}
 	if o.refusal != nil && (!isSilence(o.refusal) || c.now-q.since > suggestMapAfter) {
