@@ -84,13 +84,15 @@ func NewImport(view *View, options Options, chunk Import, done Receiver[[]api.Re
 func NewCommand(options Options, shards []int, command []byte, done Receiver[[]api.Result]) *Write {
 	call := &Write{done: done}
 	call.Options, call.self = options, call
-	for _, shard := range shards {
+	count := codec.Count(command)
+	call.updates = make([]update, len(shards)*count)
+	for n, shard := range shards {
 		// A consumer has many commands under way, and no caller is blocked on one.
 		w := &write{command: slices.Clone(command), urgent: !codec.KindOf(command).FromConsumer()}
 		w.init(shard, options.Only)
-		for range codec.Count(command) {
-			w.members = append(w.members, member{call, len(call.updates)})
-			call.updates = append(call.updates, update{})
+		w.members = make([]member, count)
+		for i := range w.members {
+			w.members[i] = member{call, n*count + i}
 		}
 		call.writes = append(call.writes, w)
 	}
