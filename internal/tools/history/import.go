@@ -66,12 +66,10 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	if err := j.saveNote(ctx, n, false); err != nil {
 		return report, err
 	}
-	err = j.eachLoadedShard(ctx, Sending, func(ctx context.Context, s *shard, updates []update) error {
-		sortByTime(updates)
-		if err := s.sendImport(ctx, updates, n, options.UniqueIDs); err != nil {
-			return err
-		}
-		return s.backdate(ctx, updates)
+	j.enter(Sending, int64(j.codec.Shards()))
+	err = j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		defer j.done.Add(1)
+		return s.sendImport(ctx, n, options.UniqueIDs)
 	})
 	if err != nil {
 		return report, err
@@ -169,34 +167,49 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 	}
 }
 
-func (s *shard) sendImport(ctx context.Context, sorted []update, n *note, uniqueIDs bool) error {
+func (s *shard) sendImport(ctx context.Context, n *note, uniqueIDs bool) error {
+	for {
+		sorted, err := s.load(ctx)
+		if err != nil || len(sorted) == 0 {
+			return err
+		}
+		sortByTime(sorted)
+		oldest := sorted[0].time
+		chunks, err := s.importChunks(ctx, sorted, n, uniqueIDs)
+		if err != nil {
+			return err
+		}
+		switch err := s.sendUnloaded(ctx, chunks); {
+		case err == nil:
+			return s.backdateFrom(ctx, oldest, s.load)
+		case !errors.Is(err, errOvertaken) || n.kind == noteUnverifiedImport:
+			return err
+		}
+	}
+}
+
+// importChunks encodes the updates that the shard may lack.
+func (s *shard) importChunks(ctx context.Context, sorted []update, n *note, uniqueIDs bool) ([]chunk, error) {
 	header := codec.ChunkHeader{Job: xxh3.HashString(n.Name), Unique: uniqueIDs, Backdates: true}
 	if n.kind == noteUnverifiedImport {
 		// Its updates share spans with other events, so the ledger can't show which were sent. The shard remembers its chunks' numbers instead.
 		header.Mode, header.Disjoint = codec.Numbered, true
-		return s.send(ctx, sorted, &header, func() { header.Number++ })
+		return slices.Collect(s.chunks(sorted, &header, func() { header.Number++ })), nil
 	}
-	header.Mode = codec.Checked
-	for len(sorted) > 0 {
-		ledger, err := s.ledger(ctx)
-		if err != nil {
-			return err
-		}
-		unsent, err := s.findNew(ctx, ledger, sorted, n.Done)
-		if err != nil {
-			return err
-		}
-		header.Basis = ledger.Basis
-		err = s.send(ctx, unsent, &header, func() {
-			if uniqueIDs {
-				header.Basis.Revision++
-			}
-		})
-		if !errors.Is(err, errOvertaken) {
-			return err
-		}
+	ledger, err := s.ledger(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	unsent, err := s.findNew(ctx, ledger, sorted, n.Done)
+	if err != nil {
+		return nil, err
+	}
+	header.Mode, header.Basis = codec.Checked, ledger.Basis
+	return slices.Collect(s.chunks(unsent, &header, func() {
+		if uniqueIDs {
+			header.Basis.Revision++
+		}
+	})), nil
 }
 
 // findNew returns the updates to send. It compares again, since the shard may have changed since the first comparison.

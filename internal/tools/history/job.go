@@ -97,6 +97,7 @@ type Job struct {
 	revised    codec.Period    // covers the periods of all earlier fills and repairs
 	derivedIDs codec.Period    // covers those of the earlier jobs that made their IDs from other columns
 	spool      *spool
+	memory     *semaphore.Weighted // of loadedBytes
 	rows       rowTable
 	erasures   erasures
 	absent     map[string]string // fields for which a file has no column, and that file's name
@@ -111,7 +112,7 @@ func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options O
 	return &Job{
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
 		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{references: heldReferences(cluster.Codec()), keys: map[string]int64{}},
-		sleep: time.Sleep,
+		sleep: time.Sleep, memory: semaphore.NewWeighted(loadedBytes),
 	}
 }
 
@@ -144,7 +145,11 @@ func (j *Job) eachShard(ctx context.Context, work func(context.Context, *shard) 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(j.atOnce)
 	for number := range j.codec.Shards() {
-		group.Go(func() error { return work(ctx, &shard{job: j, number: number}) })
+		group.Go(func() error {
+			s := &shard{job: j, number: number}
+			defer s.reserveOnly(0)
+			return work(ctx, s)
+		})
 	}
 	return group.Wait()
 }
@@ -152,20 +157,39 @@ func (j *Job) eachShard(ctx context.Context, work func(context.Context, *shard) 
 // eachLoadedShard is eachShard for a stage that needs the shard's updates, in the order of the files.
 func (j *Job) eachLoadedShard(ctx context.Context, stage Stage, work func(context.Context, *shard, []update) error) error {
 	j.enter(stage, int64(j.codec.Shards()))
-	memory := semaphore.NewWeighted(loadedBytes)
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		weight := min(j.spool.loadedSize(s.number), loadedBytes)
-		if err := memory.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		defer memory.Release(weight)
 		defer j.done.Add(1)
-		updates, err := j.spool.load(s.number, &j.rows)
+		updates, err := s.load(ctx)
 		if err != nil {
-			return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
+			return err
 		}
 		return work(ctx, s, updates)
 	})
+}
+
+// load waits for memory, and returns the shard's updates in the order of the files. The caller must have let go of
+// those that it loaded before.
+func (s *shard) load(ctx context.Context) ([]update, error) {
+	j := s.job
+	s.reserveOnly(0)
+	size := min(j.spool.loadedSize(s.number), loadedBytes)
+	if err := j.memory.Acquire(ctx, size); err != nil {
+		return nil, err
+	}
+	s.reserved = size
+	updates, err := j.spool.load(s.number, &j.rows)
+	if err != nil {
+		return nil, fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
+	}
+	return updates, nil
+}
+
+// reserveOnly lets other shards have the memory that this one has reserved beyond so many bytes.
+func (s *shard) reserveOnly(bytes int64) {
+	if bytes < s.reserved {
+		s.job.memory.Release(s.reserved - bytes)
+		s.reserved = bytes
+	}
 }
 
 // readLedgers reads every shard's ledger.

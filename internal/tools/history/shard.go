@@ -3,6 +3,8 @@ package history
 import (
 	"context"
 	"errors"
+	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +32,8 @@ var (
 type shard struct {
 	job    *Job
 	number int
+	// reserved is its part of the job's memory.
+	reserved int64
 }
 
 func (s *shard) inspect(ctx context.Context, q codec.Inspection) (answer []byte, err error) {
@@ -105,29 +109,72 @@ func (s *shard) command(ctx context.Context, command []byte) error {
 	return err
 }
 
-// send imports updates in order, one command at a time. next adjusts the header for each command after the first.
+// chunk is a command that imports updates.
+type chunk struct {
+	command []byte
+	rows    []uint32 // of its updates
+	mode    codec.ImportMode
+}
+
+func (c *chunk) size() int64 { return int64(cap(c.command) + 4*cap(c.rows)) }
+
+// chunks encodes updates in order. next adjusts the header after each command.
+func (s *shard) chunks(updates []update, header *codec.ChunkHeader, next func()) iter.Seq[chunk] {
+	return func(yield func(chunk) bool) {
+		var builder codec.Builder
+		for rest := s.job.withhold(updates); len(rest) > 0; next() {
+			var tally codec.Tally
+			count, size := 0, 0
+			for ; count < len(rest) && size < batchBytes; count++ {
+				size += len(rest[count].data)
+				rest[count].addTo(&tally)
+			}
+			header.Digest = uint32(tally.Identity >> 32)
+			rows := make([]uint32, count)
+			for i := range rows {
+				rows[i] = rest[i].row
+			}
+			if !yield(chunk{s.batch(&builder, *header, rest[:count]), rows, header.Mode}) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
+}
+
+// send imports updates in order, one command at a time. next adjusts the header after each command.
 func (s *shard) send(ctx context.Context, updates []update, header *codec.ChunkHeader, next func()) error {
-	var builder codec.Builder
-	updates = s.job.withhold(updates)
-	for len(updates) > 0 {
-		var tally codec.Tally
-		count, size := 0, 0
-		for ; count < len(updates) && size < batchBytes; count++ {
-			size += len(updates[count].data)
-			updates[count].addTo(&tally)
-		}
-		header.Digest = uint32(tally.Identity >> 32)
-		outcomes, err := s.submit(ctx, s.batch(&builder, *header, updates[:count]))
-		if err != nil {
+	for c := range s.chunks(updates, header, next) {
+		if err := s.sendChunk(ctx, c); err != nil {
 			return err
 		}
-		if err := s.job.rows.record(updates[:count], outcomes, header.Mode); err != nil {
-			return err
-		}
-		updates = updates[count:]
-		next()
 	}
 	return nil
+}
+
+// sendUnloaded is send for a caller that has let go of the updates. Chunks take a third of their memory, and less as
+// they are sent, so more shards can have a command in flight.
+func (s *shard) sendUnloaded(ctx context.Context, chunks []chunk) error {
+	var unsent int64
+	for i := range chunks {
+		unsent += chunks[i].size()
+	}
+	for i, c := range chunks {
+		s.reserveOnly(unsent)
+		if err := s.sendChunk(ctx, c); err != nil {
+			return err
+		}
+		unsent, chunks[i] = unsent-c.size(), chunk{}
+	}
+	return nil
+}
+
+func (s *shard) sendChunk(ctx context.Context, c chunk) error {
+	outcomes, err := s.submit(ctx, c.command)
+	if err != nil {
+		return err
+	}
+	return s.job.rows.record(c.rows, outcomes, c.mode)
 }
 
 func (s *shard) batch(builder *codec.Builder, header codec.ChunkHeader, updates []update) []byte {
@@ -138,9 +185,9 @@ func (s *shard) batch(builder *codec.Builder, header codec.ChunkHeader, updates 
 	return builder.AppendTo(nil)
 }
 
-func (t *rowTable) record(updates []update, outcomes []codec.Outcome, mode codec.ImportMode) error {
+func (t *rowTable) record(rows []uint32, outcomes []codec.Outcome, mode codec.ImportMode) error {
 	for i, outcome := range outcomes {
-		switch row := updates[i].row; {
+		switch row := rows[i]; {
 		case outcome == codec.Erased:
 			t.mark(row, erased)
 		case outcome == codec.IDConflict:
@@ -157,30 +204,57 @@ func (t *rowTable) record(updates []update, outcomes []codec.Outcome, mode codec
 // backdate sends a shard's expired updates again, from new to old, so that each can move a first sighting further back.
 // Call it after all other updates have been sent. It is safe to repeat.
 func (s *shard) backdate(ctx context.Context, sorted []update) error {
-	if !keepsFirstSeen(s.job.codec) || len(sorted) == 0 {
+	if len(sorted) == 0 {
 		return nil
 	}
+	return s.backdateFrom(ctx, sorted[0].time, func(context.Context) ([]update, error) { return sorted, nil })
+}
+
+// backdateFrom is backdate for updates of which the oldest has this time. It calls load only if some may have expired.
+func (s *shard) backdateFrom(ctx context.Context, oldest int64, load func(context.Context) ([]update, error)) error {
+	if !keepsFirstSeen(s.job.codec) {
+		return nil
+	}
+	keep := shortestFirstSeenKeep(s.job.codec)
 	ledger, err := s.ledger(ctx)
+	if err != nil || oldest >= ledger.Now-keep {
+		return err
+	}
+	updates, err := load(ctx)
 	if err != nil {
 		return err
 	}
 	reader := engine.NewUpdateReader(s.job.codec.Schema())
 	var expired []update
-	for _, u := range slices.Backward(sorted) {
+	for _, u := range updates {
+		if u.time >= ledger.Now-keep || s.job.rows.skips(u.row) {
+			continue
+		}
 		key, body, _ := codec.SplitUpdate(u.data)
 		wanted := false
 		reader.Inputs(key, body, func(object *codec.Slot, _ uint64) {
 			wanted = wanted || object.FirstSeen && u.time < ledger.Now-object.Keep
 		})
-		if wanted && !s.job.rows.skips(u.row) {
+		if wanted {
 			expired = append(expired, u)
 		}
 	}
+	sortByTime(expired)
+	slices.Reverse(expired)
 	return s.send(ctx, expired, &codec.ChunkHeader{Mode: codec.Backdating}, func() {})
 }
 
-func keepsFirstSeen(c *codec.Codec) bool {
-	return slices.ContainsFunc(c.Layout().Entities, func(e codec.EntityLayout) bool {
-		return slices.ContainsFunc(e.Slots, func(slot codec.Slot) bool { return slot.FirstSeen })
-	})
+func keepsFirstSeen(c *codec.Codec) bool { return shortestFirstSeenKeep(c) < math.MaxInt64 }
+
+// shortestFirstSeenKeep returns math.MaxInt64 if no object keeps first sightings.
+func shortestFirstSeenKeep(c *codec.Codec) int64 {
+	keep := int64(math.MaxInt64)
+	for _, entity := range c.Layout().Entities {
+		for _, slot := range entity.Slots {
+			if slot.FirstSeen {
+				keep = min(keep, slot.Keep)
+			}
+		}
+	}
+	return keep
 }

@@ -29,3 +29,40 @@ func TestALoadedShardTakesNoMoreThanItsEstimate(t *testing.T) {
 		t.Errorf("%d updates took %d bytes, and the estimate is %d", len(unsent), took, estimate)
 	}
 }
+
+// Each shard has one command in flight, so an import's speed depends on how many shards fit in its memory.
+func TestAShardThatIsSendingLeavesMostOfItsMemoryToOthers(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, cards())
+	job := c.job(series("e", 20_000, 1, noon-hour))
+	key, _ := c.codec.Key("card", []string{"c1"})
+	commands := 0
+	c.onSubmit = func() {
+		commands++
+		rest := loadedBytes - job.spool.loadedSize(c.codec.ShardOfKey(key))/2
+		if !job.memory.TryAcquire(rest) {
+			t.Errorf("command %d left while its shard had more than half of the memory that it took to load", commands)
+			return
+		}
+		job.memory.Release(rest)
+	}
+	report, err := job.Import(t.Context(), Import{})
+	if err != nil || report.Saved != 20_000 || commands < 2 {
+		t.Fatalf("%d commands gave %+v, %v", commands, report.Summary, err)
+	}
+	if !job.memory.TryAcquire(loadedBytes) {
+		t.Error("some memory is still reserved")
+	}
+}
+
+func TestAnImportThatIsOvertakenLoadsItsShardAgain(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, cards())
+	commands := 0
+	c.onSubmit = func() {
+		commands++
+		if commands == 2 {
+			c.load(series("other", 10, 1, noon-3*hour), Import{UniqueIDs: true})
+		}
+	}
+	c.load(series("e", 20_000, 1, noon-hour), Import{UniqueIDs: true})
+	c.want("c1", "n", day, 20_010)
+}
