@@ -251,8 +251,10 @@ func (c *Client) notePrimaryAnswered(r *read, n *node, roundTrip time.Duration) 
 	s := &c.shards[r.shard]
 	s.refusingSince, s.refusedAt = 0, 0
 	s.standIns = nil
-	if !r.rerouted {
-		n.measure(roundTrip)
+	// Reads that have left the node must count too, or a quiet client would take a far node for silent every time. But a
+	// pause makes many of them late at once, so only one counts in each round trip.
+	if !r.rerouted || c.now-roundTrip >= n.measuredAt {
+		n.measure(c.now, roundTrip)
 		c.hedging.PrimaryAnswered(roundTrip)
 	}
 }

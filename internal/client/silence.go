@@ -51,7 +51,9 @@ type liveness struct {
 	// pingAt is when its acknowledgements are overdue, and ackWithin is the longest that it may hold one.
 	pingAt    flow.Instant
 	ackWithin time.Duration
-	roundTrip time.Duration // smoothed
+	// roundTrip is smoothed, and had its last sample at measuredAt.
+	roundTrip  time.Duration
+	measuredAt flow.Instant
 	// silent is the error for operations that avoid it. It is nil unless some do, in this silence.
 	silent *api.Error
 }
@@ -104,7 +106,8 @@ func (n *node) readPatience() time.Duration {
 }
 
 // measure takes a sample of the round trip. One slow reply counts for little.
-func (n *node) measure(sample time.Duration) {
+func (n *node) measure(now flow.Instant, sample time.Duration) {
+	n.measuredAt = now
 	n.roundTrip += (min(sample, max(flow.MinSilence, 4*n.roundTrip)) - n.roundTrip) / 8
 }
 

@@ -110,3 +110,22 @@ func TestChecksThatNeedThePrimaryAreNotHedged(t *testing.T) {
 		})
 	}
 }
+
+func TestAQuietClientLearnsThatAFarPrimaryIsNotSilent(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startFake(t, fakeOptions{nodes: 3, shards: 3})
+		client := f.dial(t, transport.Config{DisableHedging: true})
+		ask(t, client, "c1")
+		_, far := f.cardShard("c1")
+		var role string
+		for range 20 {
+			far.freeze()
+			time.AfterFunc(2*flow.MinSilence, far.resume)
+			role = ask(t, client, "c1").Served.Role
+			time.Sleep(time.Second / 10)
+		}
+		if silences := client.Stats().Silences; role != api.RolePrimary || silences > 8 {
+			t.Errorf("the primary was taken for silent %d times, and the last answer had the role %s", silences, role)
+		}
+	})
+}
