@@ -38,7 +38,7 @@ type slowPrimaryConn struct {
 func (c *slowPrimaryConn) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
 	if c.slow && c.network.delaying.Load() {
-		time.Sleep(15 * time.Millisecond) // longer than a new client waits before it hedges
+		time.Sleep(15 * time.Millisecond) // which makes the node stand out
 	}
 	c.network.declined.Add(int64(bytes.Count(into[:n], []byte("too busy for hedged reads"))))
 	return n, err
@@ -92,7 +92,7 @@ func TestACheckIsAnsweredRightlyWhenABusyNodeDeclinesItsHedge(t *testing.T) {
 		client, err := lately.Dial(t.Context(), lately.Config{Addrs: c.Addrs(), Timeout: waitTimeout, DialContext: network.dial})
 		must(t, err)
 		defer client.Close()
-		for range 5 {
+		for range 50 { // it takes several late replies to find a node slow
 			least := saved.Load()
 			got := ask(t, client, lately.Question{Entity: "card", Key: card, Object: "spend", Window: time.Hour})
 			if most := sent.Load(); got.Value < least || got.Value > most || !got.Complete {
