@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/serve"
+	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -18,7 +18,7 @@ import (
 type inbox struct {
 	filled atomic.Bool
 
-	mu sync.Mutex
+	mu spin.Mutex
 	inputs
 	// spare are frames that the host has finished with.
 	spare []*host.Frame

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -21,7 +22,7 @@ type outbox struct {
 	// unacknowledged counts the client's writes that are admitted and have no reply yet.
 	unacknowledged atomic.Int64
 
-	mu             sync.Mutex
+	mu             spin.Mutex
 	waiting, spare []byte
 	// sending says that a goroutine is sending, and again that it must look at waiting once more.
 	sending, again bool
@@ -80,7 +81,7 @@ type ackSchedule struct {
 	// due is the earliest time in the queue, or flow.Never.
 	due atomic.Int64
 
-	mu    sync.Mutex
+	mu    spin.Mutex
 	queue ackQueue
 }
 

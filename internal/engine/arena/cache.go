@@ -2,7 +2,8 @@ package arena
 
 import (
 	"slices"
-	"sync"
+
+	"github.com/latelydb/lately/internal/spin"
 )
 
 // Cache keeps a few free blocks of each class for one goroutine. Records that grow trade blocks with one another, so
@@ -22,7 +23,7 @@ const (
 
 // idleCaches are those that nobody has borrowed.
 type idleCaches struct {
-	mu     sync.Mutex
+	mu     spin.Mutex
 	caches []*Cache
 }
 

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/latelydb/lately/internal/spin"
 )
 
 // Listener accepts TCP connections that have been through Wrap.
@@ -90,7 +92,7 @@ type rawStream struct {
 	// hungUp says that the end of the stream waits behind its bytes, so a short read hasn't emptied the socket.
 	hungUp atomic.Bool
 
-	mu     sync.Mutex
+	mu     spin.Mutex
 	closed bool
 	// unsent is what the socket had no room for. While there is any, a goroutine waits for room.
 	unsent      []byte
