@@ -41,6 +41,11 @@ type ApplyBacklog struct {
 // Behind reports whether the node is short of CPU.
 func (b ApplyBacklog) Behind() bool { return b.Lag > behindBy }
 
+// Outlasts reports whether applying the tasks takes longer than so much time.
+func (b ApplyBacklog) Outlasts(d time.Duration) bool {
+	return time.Duration(b.Bytes)*applyTimePerByte > d
+}
+
 // Backlog describes the tasks that wait now.
 func (q *ApplyQueue[T]) Backlog(now Instant) ApplyBacklog {
 	return ApplyBacklog{Tasks: len(q.awaited) + len(q.others), Bytes: q.bytes, Awaited: len(q.awaited) > 0, Lag: q.lag(now)}

@@ -24,6 +24,8 @@ import (
 type loop struct {
 	node   *Node
 	worker *serve.Worker
+	// index tells it from the node's other loops.
+	index int
 
 	events socket.Events
 	ready  []source
@@ -39,8 +41,8 @@ type loop struct {
 	polledAt flow.Instant
 }
 
-func newLoop(n *Node) *loop {
-	l := &loop{node: n, worker: n.server.NewWorker()}
+func newLoop(n *Node, index int) *loop {
+	l := &loop{node: n, worker: n.server.NewWorker(), index: index}
 	l.applier = store.Applier{Store: n.store, Done: l.entryApplied}
 	return l
 }
@@ -49,6 +51,7 @@ func newLoop(n *Node) *loop {
 func (l *loop) run() {
 	n, group := l.node, &l.node.loops
 	group.running.Add(1)
+	defer group.placement.leave(l.index)
 	l.busySince, l.polledAt = now().Mono, flow.Instant(group.polledAt.Load())
 	for n.ctx.Err() == nil {
 		at := now().Mono
@@ -64,6 +67,7 @@ func (l *loop) run() {
 				group.invite()
 			}
 		case group.beginSleep():
+			group.placement.leave(l.index)
 			l.poll(group.planSleep(at, n.nextDue))
 			group.endSleep()
 			l.busySince = now().Mono
@@ -72,10 +76,12 @@ func (l *loop) run() {
 			n.wakeLoop() // this loop may have scheduled something that the sleeping one doesn't know of
 			return
 		}
+		if group.running.Load() > 1 {
+			group.placement.settle(l.index)
+		}
 		l.turn()
 	}
 }
-
 
 func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }
 
@@ -102,6 +108,9 @@ func (l *loop) turn() {
 
 	answered := now().Mono
 	slice := flow.Slice(backlog.Lag, answered-began, n.server.CheckEvents())
+	if backlog.Outlasts(flow.MinSlice) {
+		n.loops.keepPolling()
+	}
 	l.readPeers()
 	n.stepIfDue()
 	l.admitWrites(slice / 2)

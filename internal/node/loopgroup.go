@@ -21,6 +21,9 @@ const (
 // cores is how many cores the process may use.
 var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
+// maxLoops has one loop for each core, and one that stands in for a stuck one.
+func maxLoops() int { return cores() + 1 }
+
 // openNodes counts the nodes of this process, of which only tests run more than one.
 var openNodes struct {
 	sync.Mutex
@@ -46,12 +49,14 @@ type loopGroup struct {
 	sleepUntil atomic.Int64
 	running    atomic.Int64
 	invited    chan struct{}
+	placement  placement
 	// stopped is closed once every loop has ended, and so reads no connection.
 	stopped chan struct{}
 }
 
 func (g *loopGroup) open() (err error) {
 	g.invited, g.stopped = make(chan struct{}), make(chan struct{})
+	g.placement = newPlacement(maxLoops())
 	g.poller, err = socket.NewPoller[source]()
 	return err
 }
@@ -65,12 +70,12 @@ func (g *loopGroup) run(n *Node) {
 	watchdog := time.NewTicker(stuckAfter) // each tick goes to one of the parked loops
 	defer watchdog.Stop()
 	var loops sync.WaitGroup
-	for i := range cores() + 1 { // the last stands in for a stuck one
+	for i := range maxLoops() {
 		loops.Go(func() {
 			var l *loop
 			for first := i == 0; first || g.park(n.ctx, watchdog.C); first = false {
 				if l == nil {
-					l = newLoop(n)
+					l = newLoop(n, i)
 				}
 				l.run()
 			}
@@ -102,7 +107,12 @@ func (g *loopGroup) invite() {
 		g.poller.Wake()
 		return
 	}
-	if g.running.Load() < int64(cores()) {
+	g.keepPolling()
+}
+
+// keepPolling unparks a loop if none sleeps in the poller and a core is free. A loop calls it before it turns to applying.
+func (g *loopGroup) keepPolling() {
+	if g.sleepUntil.Load() == 0 && g.running.Load() < int64(cores()) {
 		select {
 		case g.invited <- struct{}{}:
 		default:

@@ -1,0 +1,5 @@
+package node
+
+func currentCore() int { return noCore }
+
+func moveOffCores([]int) {}
