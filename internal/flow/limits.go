@@ -99,7 +99,7 @@ const (
 // Event loops. journal/event-loops.md has the measurements.
 const (
 	// A loop spends between MinSlice and maxSlice on other work before it looks for reads again.
-	MinSlice, maxSlice = 150 * time.Microsecond, time.Millisecond
+	MinSlice, maxSlice = 150 * time.Microsecond, 300 * time.Microsecond
 	// AnswerBudget is how long a turn answers reads while the node has more of them than it can answer.
 	AnswerBudget = 4 * time.Millisecond
 	// applyTimePerByte is about what applying costs, and maxBatchTime is a batch that gains nothing by growing.

@@ -29,7 +29,7 @@ func newIdleLoop() *loop {
 	n := &Node{config: Config{Map: new(shardmap.Map)}}
 	n.metrics = newMetrics(n)
 	n.server = serve.New(serve.Config{Map: n.config.Map, ReadPath: host.NewReadPath(0), Clock: systemClock{}, Metrics: n.metrics})
-	return newLoop(n)
+	return newLoop(n, 0)
 }
 
 // backloggedSession returns a session whose client has sent so many pings, and that client's end of the connection.
