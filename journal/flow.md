@@ -144,3 +144,30 @@ Slack is gone, and with it the first release's way of protecting checks on machi
 
 We had expected less code and fewer numbers. The node's named numbers fell from 60 to 43, of which three then moved to the command. But the client, with this package counted in, grew from 40 to 71, and from 3,600 lines to 6,700, since it also gained
 hedging, checks that save after, and shedding. What did change is that the numbers of flow control stand together, with their relations checked by the compiler.
+
+## An import that left the nodes idle
+
+With event loops, one run imported 488,000 rows a second where the release before had 581,000, and the nodes used 2.7 of their 6 cores. We suspected admission, but its rule for imports
+had not changed. The importer's window had. A shard has one command of 64 KiB in flight, and [the new bound on the importer's memory](reading-files.md#memory) decides how many shards send at once.
+By calculation that was 17 with 6 million rows and 10 with 10 million, where it had been 32.
+
+| option | verdict |
+| --- | --- |
+| Raise the bound. | It would give back most of what the bound gained. |
+| Send larger commands. | Shards remember numbered chunks, so an interrupted import of an earlier release would conflict with itself. |
+| Have several commands in flight to a shard. | A retry could reorder them, and resuming relies on the order. |
+| **Encode a shard's commands first, and keep only those that are unsent.** | They take about a third of the memory. A shard is loaded again if another job overtakes it, or if it has first sightings to backdate. |
+
+These runs imported 6 million rows beside 3,000 checks a second, in turn. Nodes, load and importer shared 8 cores with other work, whose amount varied widely. A dash is a run whose import outlasted its load.
+
+| four runs each | thousand rows a second | check p99, ms | acknowledgement p99, ms | the importer's CPU, s |
+| --- | --- | --- | --- | --- |
+| the release before | 226; 122; 203; 307 | 49; -; 47; 40 | 160; -; 152; 139 | |
+| before this change | 103; 277; 244; 133 | -; 26; 29; - | -; 78; 86; - | 46; 41; 40; 46 |
+| after it | 292; 225; 282; 176 | 32; 66; 41; - | 104; 225; 113; - | 43; 39; 34; 40 |
+
+The noise is larger than the differences in speed, so these runs don't show that the release's speed is back. That needs quiet cores. They do suggest that the narrow window had
+shortened live waits, and that the wide one gives some of that back. The importer's peak memory was 336 to 356 MiB, against 328 to 340.
+
+Two costs remain. The collector takes about an eighth of the importer's CPU, since garbage is held to 30% and loaded updates have pointers. And nodes took 1,283 to 1,318 checkpoints where the
+release took 975 to 1,059, for a reason that we didn't look for.
