@@ -44,6 +44,8 @@ type Options struct {
 	AwaitsEvent bool
 	// Failure, if set, ends the call as soon as it starts, with nothing encoded or sent.
 	Failure *api.Error
+	// ContextEnded says that Failure is only that of the caller's context. A check that saves after still saves its event.
+	ContextEnded bool
 }
 
 // call is what the client keeps of every Call.
@@ -106,8 +108,12 @@ func (c *Client) Start(call Call, release func() bool) {
 	k.release = release
 	c.register(k, list)
 	failure := k.Failure
-	if check, ok := call.(*Check); c.closed || c.closing && ok && check.savesAfter() {
+	check, isCheck := call.(*Check)
+	switch savesAfter := isCheck && check.savesAfter(); {
+	case c.closed || c.closing && savesAfter:
 		failure = ErrClosed
+	case savesAfter && k.ContextEnded:
+		failure = nil
 	}
 	if failure != nil {
 		c.abort(k, failure)

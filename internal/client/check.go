@@ -42,6 +42,8 @@ type Check struct {
 	// At most one of these is set, if the check saves its event.
 	saveFirst *Write
 	saveAfter *eventSave
+	// successorIn is set if the check only saves the event of another, which ended while it waited for the map.
+	successorIn *Client
 
 	inlineReads [4]read
 }
@@ -51,7 +53,7 @@ type Check struct {
 func NewCheck(view *View, options Options, check api.Check, holdAnswer func(bytes int) *api.Error, done Receiver[api.CheckResult]) *Check {
 	k := &Check{check: check, done: done, holdAnswer: holdAnswer, err: validate(&check)}
 	k.Options, k.self = options, k
-	if k.err == nil {
+	if k.err == nil && (!options.ContextEnded || !k.savesAfter()) {
 		k.err = options.Failure
 	}
 	if k.err == nil {
@@ -92,9 +94,15 @@ func (k *Check) mustSave() bool { return k.check.Saves() && k.result.Result == n
 
 func (k *Check) submit(c *Client) {
 	switch {
+	case k.needsMap && k.ContextEnded:
+		k.abort(c, k.Failure)
 	case k.needsMap:
 		c.awaitMap(&k.call)
 	case k.err != nil:
+		k.end(c)
+	case k.ContextEnded: // nobody waits for answers
+		k.startSave(c).sendRest(c)
+		k.err = k.Failure
 		k.end(c)
 	case k.mustSave() && !k.savesAfter() && !k.askingBeforeSave:
 		k.saveFirst.state = callWaiting
@@ -126,9 +134,7 @@ func (k *Check) ask(c *Client) {
 	}
 	var save *eventSave
 	if k.savesAfter() && k.mustSave() {
-		save = k.saveAfter
-		k.result.Result = &save.predicted
-		save.start(c, k.excludes)
+		save = k.startSave(c)
 	}
 	k.unanswered = 1 // or a read that fails at once would end the check before the rest are sent
 	for _, excluding := range [...]bool{true, false} {
@@ -142,6 +148,12 @@ func (k *Check) ask(c *Client) {
 		save.sendRest(c)
 	}
 	k.settleOne(c)
+}
+
+func (k *Check) startSave(c *Client) *eventSave {
+	k.result.Result = &k.saveAfter.predicted
+	k.saveAfter.start(c, k.excludes)
+	return k.saveAfter
 }
 
 // isDue reports whether a query is to be sent in this step.
@@ -286,6 +298,9 @@ func (k *Check) abort(c *Client, reason *api.Error) {
 	if !k.waiting() {
 		return
 	}
+	if k.needsMap && k.savesAfter() && k.successorIn == nil && reason != ErrClosed {
+		k.startSuccessor(c, reason)
+	}
 	for i := range k.reads {
 		if r := &k.reads[i]; !r.done {
 			k.refuseAll(r.query, c.explain(&r.op, reason))
@@ -326,6 +341,9 @@ func (k *Check) finish() {
 		result.Result = &api.Result{ID: k.check.Event.ID, Status: api.Unknown, Err: k.err}
 		if k.err.Code == api.CodeInvalid || k.err.Code == api.CodeNotFound {
 			result.Result.Status = api.Rejected
+		}
+		if k.successorIn != nil && result.Result.Status == api.Unknown {
+			k.successorIn.giveUp(k.check.Event, k.err, nil)
 		}
 		if k.savesAfter() && k.check.OnResult != nil {
 			k.check.OnResult(*result.Result)

@@ -200,8 +200,36 @@ func (s *eventSave) giveUp(reason *api.Error) {
 	if len(savedFor) > 0 && len(savedFor) == len(s.updates) {
 		return
 	}
-	s.client.abandoned.Add(1)
-	if onGiveUp := s.client.config.OnGiveUp; onGiveUp != nil {
-		onGiveUp(&s.event[0], reason, savedFor)
+	s.client.giveUp(&s.event[0], reason, savedFor)
+}
+
+func (c *Client) giveUp(event *api.Event, reason *api.Error, savedFor []schema.EntityID) {
+	c.abandoned.Add(1)
+	if c.config.OnGiveUp != nil {
+		c.config.OnGiveUp(event, reason, savedFor)
 	}
 }
+
+// startSuccessor is for a check that ends before it could send its event, which may need a newer schema. A copy of the
+// check goes on waiting for the map, and then saves or rejects the event as the check would have.
+func (k *Check) startSuccessor(c *Client, reason *api.Error) {
+	event := *k.check.Event
+	event.Fields = slices.Clone(event.Fields)
+	next := &Check{check: k.check, done: successorEnd{c}, successorIn: c, plan: plans.Get().(*codec.Plan), planned: true, needsMap: true}
+	next.check.Event, next.check.Questions, next.check.Into = &event, slices.Clone(k.check.Questions), nil
+	for i, question := range k.check.Questions {
+		next.check.Questions[i].KeyParts = slices.Clone(question.KeyParts)
+	}
+	next.result.Answers = next.newAnswers(len(k.check.Questions))
+	next.self, next.Options = next, k.Options
+	next.Timeout, next.Expires, next.Failure, next.ContextEnded = SaveAfterTimeout, true, reason, true
+	k.check.OnResult = nil
+	c.unsaved.Add(1)
+	c.register(&next.call, &c.calls.timed)
+	c.awaitMap(&next.call)
+}
+
+// successorEnd is the Receiver of a successor, whose event has by then a result or an eventSave.
+type successorEnd struct{ client *Client }
+
+func (e successorEnd) Receive(api.CheckResult, *api.Error) { e.client.unsaved.Add(-1) }

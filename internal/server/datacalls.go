@@ -26,7 +26,8 @@ type dataCalls struct {
 
 func (m *member) serveData(w http.ResponseWriter, r *http.Request) error {
 	if m.data.handler.Load() == nil {
-		if _, err := m.openData(r.Context()); err != nil {
+		// The event of a check that saves after is saved also if its caller hangs up meanwhile.
+		if _, err := m.openData(context.WithoutCancel(r.Context())); err != nil {
 			return err
 		}
 	}

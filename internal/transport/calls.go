@@ -87,6 +87,7 @@ func WithAwaitedEvent(ctx context.Context) context.Context {
 // optionsOf takes from ctx all that a call needs of it.
 func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 	options.Failure = contextError(ctx)
+	options.ContextEnded = options.Failure != nil
 	options.Wall = time.Now()
 	options.Began = options.Wall.Sub(clockOrigin)
 	options.Timeout, options.Expires = c.config.Timeout, c.config.Timeout > 0
@@ -101,6 +102,7 @@ func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 		if !known {
 			c.directory.request(client.Refresh{Suggested: true})
 			options.Failure = api.Errorf(api.CodeNotPrimary, "the cluster has no node named %s", api.Quote(name))
+			options.ContextEnded = false
 		}
 		options.Only = node.ID
 	}

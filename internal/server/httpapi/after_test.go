@@ -1,8 +1,11 @@
 package httpapi_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"strings"
 	"testing"
 	"time"
 )
@@ -52,6 +55,26 @@ func TestSavingAfter(t *testing.T) {
 			check(c, attempt(card), inHour("card", card, "nothing")).is(400, "result.status", "rejected")
 			pay(c, attempt(card), "read", "secondary").invalid("secondary")
 			pay(c, attempt(card)).is(200, "values.tries", "2")
+		})
+
+		c.run(name+" saves the event of a caller that hangs up", func(c caller) {
+			const checks = 200
+			card := fresh()
+			for range checks {
+				body, err := json.Marshal(object{"event": attempt(card), "save": "after"})
+				if err != nil {
+					c.t.Fatal(err)
+				}
+				conn, err := net.Dial("tcp", strings.TrimPrefix(c.url, "http://"))
+				if err != nil {
+					c.t.Fatal(err)
+				}
+				_, err = fmt.Fprintf(conn, "POST /v1/checks/pay HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+				if err := errors.Join(err, conn.Close()); err != nil {
+					c.t.Fatal(err)
+				}
+			}
+			awaitTries(c, card, checks)
 		})
 
 		c.run(name+" saves the event of a check whose sum overflows", func(c caller) {
