@@ -241,16 +241,20 @@ func TestCallsThroughFailures(t *testing.T) {
 	// One copy alone may neither save nor answer. Its lease, if it has one, ends during the first call.
 	must(cluster.Kill(second))
 	doubtful := payment(card)
-	// A busy machine can only make a call end later. So no call may end before the default timeout, and the quickest
-	// shows the timeout itself.
+	// Every call must end soon after the default timeout. A busy machine can only make one end later, so the quickest
+	// of them has a tighter limit.
 	quickest := time.Hour
 	for try := 0; try < 10 && quickest > 3*time.Second; try++ {
 		began := time.Now()
 		c.record(doubtful, payment(card, "amount", 0.5)).is(503, "results.*.status", "unknown rejected", "results.0.error.retryable", "true")
-		quickest = min(quickest, time.Since(began))
+		took := time.Since(began)
+		if took < 2*time.Second || took > 5*time.Second {
+			t.Errorf("the default timeout took %v", took)
+		}
+		quickest = min(quickest, took)
 	}
-	if quickest < 2*time.Second || quickest > 3*time.Second {
-		t.Errorf("the default timeout took %v", quickest)
+	if quickest > 3*time.Second {
+		t.Errorf("the default timeout took at least %v in every call", quickest)
 	}
 	check := func(options ...any) reply {
 		return c.post("/v1/check", set(object{"questions": []object{attempts(card)}, "timeout_ms": 200}, options...))
