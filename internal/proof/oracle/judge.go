@@ -149,7 +149,12 @@ func (j *Judge) take(n *note) {
 	switch n.kind {
 	case noteSent:
 		j.model.add(Sent, &n.event, 0)
-	case noteAcked, noteAsked:
+	case noteAcked:
+		j.line = append(j.line, *n)
+	case noteAsked:
+		if n.check.save == SaveAfter {
+			j.model.notePending(&n.check.event)
+		}
 		j.line = append(j.line, *n)
 	case noteAnswered:
 		c := n.check
@@ -202,6 +207,7 @@ func (j *Judge) forFollowed(c *Check, judge func(*Object, *Question, *Answer) er
 			continue
 		}
 		asked, object := j.model.lookUp(q, &c.event)
+		asked.MayLackPending = c.save == SaveAfter || object.HadPending
 		err := judge(object, &asked, &c.answers[i])
 		if err == nil {
 			continue

@@ -99,22 +99,25 @@ func TestAFlagNeedsAFullSet(t *testing.T) {
 	}
 }
 
-func TestTheFlagForPendingEventsExcusesNoWrongValue(t *testing.T) {
-	for _, save := range []Save{SaveNo, SaveFirst, SaveAfter} {
-		for gap := range codec.Gaps {
-			for value := range int64(5) {
-				isWrong := func(answer Answer) bool {
-					return wrong(workload.Object{Kind: workload.Count}, func(s *story) {
+func TestTheFlagForPendingEventsNeedsACheckThatSavesAfterAndExcusesNoWrongValue(t *testing.T) {
+	saves := []Save{SaveNo, SaveFirst, SaveAfter}
+	for _, earlier := range saves {
+		for _, save := range saves {
+			for gap := range codec.Gaps {
+				for value := range int64(5) {
+					got := wrong(workload.Object{Kind: workload.Count}, func(s *story) {
 						s.saved(0, 0)
-						own, pending := s.event(0, 0), s.event(0, 0)
+						own, unsaved := s.event(0, 0), s.event(0, 0)
+						s.Sent(unsaved)
+						s.Answered(s.Asked(unsaved, earlier), nil)
 						s.Sent(own)
-						s.Sent(pending)
-						s.answer(s.Asked(own, save), answer)
+						s.answer(s.Asked(own, save), Answer{Value: value, LowerBound: true, Reason: gap.Reason()})
 					})
-				}
-				got := isWrong(Answer{Value: value, LowerBound: true, Reason: gap.Reason()})
-				if right := gap == codec.GapPending && !isWrong(Answer{Value: value}); got == right {
-					t.Errorf("save mode %d, %d flagged with %q: judged wrong: %t", save, value, gap.Reason(), got)
+					mayBeFlagged := gap == codec.GapPending && (earlier == SaveAfter || save == SaveAfter)
+					inBounds := value == 2 || value == 3 || value == 1 && save == SaveNo
+					if right := mayBeFlagged && inBounds; got == right {
+						t.Errorf("save mode %d after %d, %d flagged with %q: judged wrong: %t", save, earlier, value, gap.Reason(), got)
+					}
 				}
 			}
 		}

@@ -47,6 +47,16 @@ func (m *Model) add(to Bound, e *workload.Event, nowMs int64) {
 	}
 }
 
+// notePending marks the objects that a check that saves after has sent e to.
+func (m *Model) notePending(e *workload.Event) {
+	for i := range m.workload.Objects {
+		spec := &m.workload.Objects[i]
+		if o := m.objects[objectID{i, e.Values[spec.Key]}]; o != nil && e.Followed.Has(spec.Key) && spec.Takes(e) {
+			o.HadPending = true
+		}
+	}
+}
+
 // horizon returns a time before which nothing matters to a question at about nowMs.
 func horizon(spec *workload.Object, nowMs int64) int64 {
 	const margin = 10 * time.Minute

@@ -24,6 +24,8 @@ type Question struct {
 	// AboutMember asks whether a set holds Member.
 	AboutMember bool
 	Member      uint64
+	// MayLackPending says that its check saves after, or that an earlier one brought the object an event, which may have been given up.
+	MayLackPending bool
 }
 
 func (q *Question) room() int {
@@ -47,8 +49,10 @@ type Answer struct {
 const tooManyPending = "some of the entity's events are not saved and could not be counted: they were refused or given up, or too many are waiting"
 
 // lacksOnlyPending reports whether an answer is flagged for no more than that. Pending events are
-// not acknowledged, so both bounds hold for it. Any check may get it, once a sender has given such an event up.
-func (a *Answer) lacksOnlyPending() bool { return a.Reason == tooManyPending }
+// not acknowledged, so both bounds hold for it.
+func (q *Question) lacksOnlyPending(a *Answer) bool {
+	return q.MayLackPending && a.Reason == tooManyPending
+}
 
 // Bound names one of an Object's two summaries.
 type Bound int
@@ -65,6 +69,8 @@ type Object struct {
 	Buckets  [2]buckets          // of a Distinct: its members, by when they were last seen
 	LastSeen map[uint64][2]int64 // member to bucket start; 0 is never
 	Items    [2][]Item           // oldest first
+	// HadPending says that a check that saves after has brought it an event. No other event is ever flagged as given up.
+	HadPending bool
 }
 
 // Add counts an event in one bound, if the object takes it.
@@ -126,7 +132,7 @@ func (o *Object) AtMost(q *Question, a *Answer) error {
 	if a.Value > most {
 		return fmt.Errorf("%d is too high: only %d had been sent", a.Value, most)
 	}
-	if a.LowerBound && !a.lacksOnlyPending() && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
+	if a.LowerBound && !q.lacksOnlyPending(a) && (q.Spec.Limit == 0 || len(o.LastSeen) < q.Spec.Limit) {
 		return fmt.Errorf("%d is flagged as incomplete, though no limit was reached", a.Value)
 	}
 	return nil
@@ -144,7 +150,7 @@ func (o *Object) AtLeast(q *Question, own *workload.Event, a *Answer) error {
 		}
 		return itemsAreShown(a.Items, required, q.room(), a.From)
 	}
-	if a.LowerBound && !a.lacksOnlyPending() {
+	if a.LowerBound && !q.lacksOnlyPending(a) {
 		return nil
 	}
 	if ownCounts && spec.Kind == workload.Distinct {
