@@ -37,7 +37,8 @@ func eachWorld(t *testing.T, test func(w *world, seed uint64)) {
 
 // TestAnyPathGivesTheRightNumber draws live events, retries, imports, fills, repairs, restores and erasures, among
 // schema changes, failovers, kills and jumps of the clock. After each, every complete answer must equal what a plain
-// list of the events gives. It follows each refusal's advice, and at the end one repair and a vouch must make everything complete.
+// list of the events gives. It follows each refusal's advice, and at the end one repair must make everything complete.
+// A vouch follows only if a loss is still waiting for one.
 func TestAnyPathGivesTheRightNumber(t *testing.T) {
 	eachWorld(t, func(w *world, _ uint64) {
 		steps := []func(){
@@ -49,7 +50,9 @@ func TestAnyPathGivesTheRightNumber(t *testing.T) {
 			w.check(false)
 		}
 		w.repair(codec.Period{To: w.now + 2*minute + hour})
-		w.vouch()
+		if w.vouchIsDue {
+			w.vouch()
+		}
 		w.check(true)
 	})
 }
@@ -201,8 +204,10 @@ func (w *world) importCorrected() {
 	}
 	for _, p := range file {
 		w.times[p.time] = true
+		if moved {
+			w.corrected = append(w.corrected, p.time+hour)
+		}
 	}
-	w.corrected = w.corrected || moved
 	w.t.Logf("%d: corrected file, moved: %v", w.now, moved)
 	if !w.load(file, Import{}) {
 		w.t.Fatal("a corrected file was not refused")
@@ -314,11 +319,15 @@ func (w *world) repairOnce(p codec.Period) (next codec.Period) {
 		payments = w.export(p)
 	}
 	w.t.Logf("%d: repair of %v with %d rows", w.now, p, len(payments))
-	return w.runRepair(payments, repairOf(p), len(w.export(p)) == 0)
+	return w.runRepair(payments, repairOf(p), len(w.export(p)) == 0 || w.wasCorrected(p))
+}
+
+func (w *world) wasCorrected(p codec.Period) bool {
+	return slices.ContainsFunc(w.corrected, p.Contains)
 }
 
 // runRepair gives --force only if the truth may have less than the cluster, and checks that a dry run foresees the result.
-func (w *world) runRepair(payments []payment, repair Repair, empty bool) (next codec.Period) {
+func (w *world) runRepair(payments []payment, repair Repair, mayHaveLess bool) (next codec.Period) {
 	w.must(w.persist(func() error {
 		run := func(options Options) error {
 			_, err := w.jobOn(csvOf(payments), options).Repair(w.t.Context(), repair)
@@ -326,7 +335,7 @@ func (w *world) runRepair(payments []payment, repair Repair, empty bool) (next c
 		}
 		before, force := w.digests(), false
 		foreseen := run(Options{DryRun: true})
-		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && (empty || w.corrected) {
+		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && mayHaveLess {
 			foreseen, force = run(Options{DryRun: true, Force: true}), true
 		}
 		if !slices.Equal(before, w.digests()) {
@@ -351,13 +360,14 @@ func (w *world) runRepair(payments []payment, repair Repair, empty bool) (next c
 
 // correct changes the truth about some events of a period, and adds some.
 func (w *world) correct(p codec.Period, affects func(payment) bool) {
-	w.corrected = true
 	for _, old := range w.some(w.export(p)) {
-		switch {
-		case !affects(old):
-		case w.chance(2):
+		if !affects(old) {
+			continue
+		}
+		w.corrected = append(w.corrected, old.time)
+		if w.chance(2) {
 			delete(w.events, old.id)
-		default:
+		} else {
 			old.amount, old.shop = old.amount+1, fmt.Sprint("shop", w.random.IntN(w.scale+2))
 			w.events[old.id] = old
 		}
@@ -400,7 +410,7 @@ func (w *world) rebuild(card string, to int64) {
 		w.settle(p.To)
 		w.t.Logf("%d: repair of %s up to %d", w.now, card, p.To)
 		empty := !slices.ContainsFunc(w.export(codec.Period{To: p.To}), func(p payment) bool { return p.card == card })
-		return w.runRepair(w.all(), Repair{Entity: "card", Keys: [][]string{{card}}, To: time.UnixMilli(p.To)}, empty)
+		return w.runRepair(w.all(), Repair{Entity: "card", Keys: [][]string{{card}}, To: time.UnixMilli(p.To)}, empty || w.wasCorrected(codec.Period{To: p.To}))
 	}
 	w.finishRepair(once(codec.Period{To: to}), once)
 }
@@ -454,7 +464,7 @@ func (w *world) loseCluster() {
 		w.restore(b)
 		w.t.Logf("%d: restore", w.now)
 	}
-	w.undone = append(w.undone, w.revisions...)
+	w.undone, w.vouchIsDue = append(w.undone, w.revisions...), true
 	erasures, gap := w.erasures, codec.Period{From: b.began - 5*minute, To: w.now + minute + 1}
 	w.check(false)
 	for _, erase := range erasures { // files can't show an erasure, so these come before any repair
@@ -468,7 +478,7 @@ func (w *world) loseCluster() {
 		for _, revise := range w.undone {
 			revise()
 		}
-		w.undone = nil
+		w.undone, w.vouchIsDue = nil, false
 		w.vouch()
 	}
 }

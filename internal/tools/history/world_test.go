@@ -22,7 +22,8 @@ type world struct {
 	features    [4]bool            // of the schema
 	scale       int                // how many events come at once; with many, objects outgrow their records
 	serial      int
-	corrected   bool           // the truth has lost or changed events that the cluster may have
+	corrected   []int64        // the times at which the truth has lost or changed events that the cluster may have
+	vouchIsDue  bool           // the operator has not vouched since the last loss
 	stream      *stream        // nil if the cluster consumes none
 	times       map[int64]bool // no two events share one, so that sequences have one right order
 	// The operator's lists of what was done since the last backup, to do it again.
