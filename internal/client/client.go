@@ -5,7 +5,7 @@
 //
 //  1. [Client.Advance], with the present time.
 //  2. Any inputs: Start, Cancel, Connected, Receive, Disconnected, Tick, and those for the map.
-//  3. [Client.Flush], and then what the [Output] asks for.
+//  3. [Client.EndStep] if the step took time, [Client.Flush], and then what the [Output] asks for.
 //
 // A [Call] becomes operations, each a read or a write for one shard (op.go). An operation is queued, sent or done, and
 // every failure passes it to one function, which picks the next copy or queues it (route.go). Each node has one failure

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -29,6 +30,10 @@ type Conn struct {
 	// A slot holds operations until their replies come, and only then are its tags used again.
 	slots []slot
 	free  []uint32
+	// These list the reads that wait here and may go to another node: those that ask for a quorum, and the rest.
+	quorumReads, otherReads opList
+	// searchAt is the earliest moment for another search of those, while the node is silent.
+	searchAt flow.Instant
 	// owed counts the reads and pings that have no reply, and unacknowledged the writes, whose size is unacknowledgedBytes.
 	owed, unacknowledged, unacknowledgedBytes int
 	// pingLeftAt is when its last ping left. While that is unanswered, pingedAt is the later of then and the node's last
@@ -67,6 +72,13 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 	conn.beginWait(c.now)
 	if r != nil {
 		r.conn, r.slot = conn, index
+		switch {
+		case r.only != 0:
+		case r.mode == wire.Quorum:
+			conn.quorumReads.add(&r.op)
+		default:
+			conn.otherReads.add(&r.op)
+		}
 		c.expectAnswer(conn, r.patience(conn.node))
 	}
 	if w != nil {
@@ -111,6 +123,9 @@ func (c *Client) leaveAttempt(o *op) {
 		return
 	}
 	o.conn = nil
+	if o.kind == readOp {
+		o.unlist()
+	}
 	if w, ok := o.self.(*write); ok && !w.fromCheck {
 		c.gatherer.inFlight--
 	}
@@ -190,8 +205,15 @@ func (conn *Conn) waitingOps() (ops []*op) {
 			ops = append(ops, &s.read.op)
 		}
 	}
-	slices.SortStableFunc(ops, func(a, b *op) int { return int(conn.slots[a.slot].serial - conn.slots[b.slot].serial) })
+	conn.sortOldestFirst(ops)
 	return ops
+}
+
+// sortOldestFirst puts an event before the read that carried it.
+func (conn *Conn) sortOldestFirst(ops []*op) {
+	slices.SortFunc(ops, func(a, b *op) int {
+		return cmp.Or(cmp.Compare(conn.slots[a.slot].serial, conn.slots[b.slot].serial), cmp.Compare(b.kind, a.kind))
+	})
 }
 
 func (o *op) isAt(conn *Conn, slot uint32) bool { return o.conn == conn && o.slot == slot }

@@ -30,8 +30,9 @@ type op struct {
 	paid bool
 
 	// conn and slot name its present attempt, if it is sent. Earlier attempts may still get a reply.
-	conn *Conn
-	slot uint32
+	conn  *Conn
+	slot  uint32
+	links listLinks
 	// tried[:tries] are the nodes that it has asked since it was last queued.
 	tries uint8
 	tried [7]shardmap.NodeID
@@ -103,6 +104,7 @@ func (c *Client) submit(o *op, bytes int) {
 func (c *Client) retire(o *op) {
 	c.charge(o, -o.bytes)
 	c.leaveAttempt(o)
+	o.unlist()
 	o.done = true
 	if w, ok := o.self.(*write); ok {
 		w.leaveWindow()

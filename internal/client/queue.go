@@ -38,6 +38,8 @@ type outageQueue struct {
 	since, probeAt flow.Instant
 	// sweepAt is when the queue is next searched for operations that have ended, or that another copy may now serve.
 	sweepAt flow.Instant
+	// restUntil is the earliest moment for that.
+	restUntil flow.Instant
 }
 
 // queueOf returns nil for an operation that is tied to certain copies, whose caller would rather ask elsewhere than wait.
@@ -70,7 +72,7 @@ func (c *Client) enqueue(q *outageQueue, o *op) {
 func (c *Client) scheduleSweep(q *outageQueue, o *op) {
 	if r, ok := o.self.(*read); ok && r.policy == leaveAtHalfTimeout && r.copies(c) == primaryToRead {
 		wait := r.call.halfTimeout() - c.primaryAwayFor(o.shard)
-		q.sweepAt = min(q.sweepAt, c.now+min(max(wait, time.Millisecond), maxProbeGap))
+		q.sweepAt = min(q.sweepAt, max(q.restUntil, c.now+min(max(wait, time.Millisecond), maxProbeGap)))
 	}
 }
 
@@ -95,7 +97,9 @@ func (c *Client) releaseAll(shard shardmap.ShardID) {
 // each queue gets one more for free. The node may have been deposed meanwhile, so the rest still wait.
 func (c *Client) probeShardsOf(primary *node) {
 	for _, q := range c.retries.outages {
-		q.waiting = slices.DeleteFunc(q.waiting, c.discard)
+		for len(q.waiting) > 0 && c.discard(q.waiting[0]) {
+			q.takeOldest()
+		}
 		if len(q.waiting) > 0 && c.Primary(q.waiting[0].shard) == primary.id {
 			c.tryNextCopy(q.takeOldest())
 		}
@@ -145,7 +149,7 @@ func (c *Client) sweep(q *outageQueue) {
 	if c.now < q.sweepAt {
 		return
 	}
-	q.sweepAt = c.now + maxProbeGap
+	q.sweepAt, q.restUntil = c.now+maxProbeGap, c.now+pauseAfterSearch(len(q.waiting))
 	var moved []*op
 	q.waiting = slices.DeleteFunc(q.waiting, func(o *op) bool {
 		if c.discard(o) {

@@ -18,6 +18,8 @@ type shardState struct {
 	refusingSince, refusedAt flow.Instant
 	// standIns are the secondaries that have been handed the client's unacknowledged events, while the primary is away.
 	standIns []shardmap.NodeID
+	// checkEvents lists those events' writes.
+	checkEvents opList
 
 	// pending is the memory of its unfinished operations, by opKind, and backingOff is the part that a busy node refused.
 	pending    [2]int

@@ -99,6 +99,8 @@ func (s *eventSave) start(c *Client, checkExcludesEvent bool) {
 	for i := range s.writes {
 		w := &s.writes[i]
 		s.expect(w)
+		w.save = s
+		c.shards[w.shard].checkEvents.add(&w.op)
 		w.salt = c.newSalt()
 		if !w.urgent {
 			w.ackWithin = c.pace().AcknowledgeCheck

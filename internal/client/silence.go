@@ -201,6 +201,30 @@ func (c *Client) Heard(conn *Conn) {
 	}
 }
 
+// longStep is the part of any step that counts as silence, so that a client whose steps are all long still finds a dead node.
+const longStep = 500 * time.Microsecond
+
+// EndStep takes the time before Flush. The shell could report no reply during the step, so a long one is no node's silence.
+func (c *Client) EndStep(now flow.Instant) {
+	unheard := now - c.now - longStep
+	if unheard <= 0 {
+		return
+	}
+	c.now = now
+	for _, n := range c.nodes {
+		if n.owedSince == 0 || n.silent != nil {
+			continue
+		}
+		n.owedSince += unheard
+		for _, conn := range n.conns {
+			if conn != nil && conn.pingedAt != 0 {
+				conn.pingedAt += unheard
+				conn.pingLeftAt += unheard
+			}
+		}
+	}
+}
+
 // returnReads sends back to a primary that has spoken again the reads that wait for a quorum in its place. Under load, a
 // tail exchange can take far longer than the pause that caused it.
 func (c *Client) returnReads(primary *node) {
@@ -208,10 +232,20 @@ func (c *Client) returnReads(primary *node) {
 		if n == primary || n.conns[readOp] == nil {
 			continue
 		}
-		for _, o := range n.conns[readOp].waitingOps() {
-			r, isRead := o.self.(*read)
-			if isRead && r.mode == wire.Quorum && r.policy != askOnce && c.Primary(o.shard) == primary.id && !o.hasTried(primary.id) {
-				c.retry(o, n.whyHolding())
+		conn := n.conns[readOp]
+		var returning []*op
+		for o := range conn.quorumReads.all() {
+			if c.Primary(o.shard) == primary.id && !o.hasTried(primary.id) {
+				returning = append(returning, o)
+			}
+		}
+		if len(returning) == 0 {
+			continue
+		}
+		why := n.whyHolding()
+		for _, o := range returning {
+			if o.conn == conn { // ending an earlier one may have ended this one
+				c.retry(o, why)
 			}
 		}
 	}
@@ -270,14 +304,37 @@ func (c *Client) leaveIfSilent(n *node) {
 		case conn.isDead(c.now):
 			n.predial = true
 			c.drop(conn, c.whyUnusable(n), false)
-		case silence >= n.leastPatience:
-			for _, o := range conn.waitingOps() {
+		case silence >= n.leastPatience && c.now >= conn.searchAt:
+			ops, passedOver := conn.outOfPatience(silence)
+			for _, o := range ops {
 				if o.conn == conn && c.mayLeave(o, n, silence) {
 					c.leave(o, n)
+				} else {
+					passedOver++
 				}
+			}
+			conn.searchAt = c.now + pauseAfterSearch(passedOver)
+		}
+	}
+}
+
+// outOfPatience lists the operations that may leave after such a silence, oldest first. It also says how many others it looked at.
+func (conn *Conn) outOfPatience(silence time.Duration) (ops []*op, passedOver int) {
+	if silence >= maxSilence {
+		ops = conn.waitingOps()
+		return ops, max(len(conn.slots)-len(conn.free)-len(ops), 0)
+	}
+	for _, reads := range [...]*opList{&conn.quorumReads, &conn.otherReads} {
+		for o := range reads.all() {
+			if silence >= o.self.patience(conn.node) {
+				ops = append(ops, o)
+			} else {
+				passedOver++
 			}
 		}
 	}
+	conn.sortOldestFirst(ops)
+	return ops, passedOver
 }
 
 // mayLeave reports whether an operation should stop waiting for a silent node. Before maxSilence it leaves only for

@@ -49,13 +49,10 @@ func (c *Client) handEventsTo(n *node, shard shardmap.ShardID) {
 		return
 	}
 	s.standIns = append(s.standIns, n.id)
-	for k := c.calls.saves.head; k != nil; k = k.next {
-		save := k.self.(*eventSave)
-		for i := range save.writes {
-			// The answered check of a write no longer counts it anywhere. An unanswered one brings its event along.
-			if w := &save.writes[i]; w.shard == shard && !w.done && save.checkEnded {
-				c.sendExtra(n, k, &codec.Query{Shard: int(shard), Data: w.eventQuery}, nil)
-			}
+	for o := range s.checkEvents.all() {
+		// The answered check of a write no longer counts it anywhere. An unanswered one brings its event along.
+		if w := o.self.(*write); w.save.waiting() && w.save.checkEnded {
+			c.sendExtra(n, &w.save.call, &codec.Query{Shard: int(shard), Data: w.eventQuery}, nil)
 		}
 	}
 }
@@ -69,8 +66,11 @@ func (c *Client) hedgeIfSlow(r *read, primary *node) {
 
 // hedgeOvertaken hedges the reads that were sent before a ping which has now been answered. The node is alive and holds them.
 func (c *Client) hedgeOvertaken(conn *Conn) {
-	for _, o := range conn.waitingOps() {
-		if r, isRead := o.self.(*read); isRead && o.conn == conn && r.wanted() && conn.slots[o.slot].serial <= conn.pingSerial {
+	for o := range conn.otherReads.all() { // a hedge is in no list
+		if conn.slots[o.slot].serial > conn.pingSerial {
+			return
+		}
+		if r := o.self.(*read); r.wanted() {
 			c.hedge(r)
 		}
 	}

@@ -35,6 +35,7 @@ type write struct {
 	fromCheck  bool
 	salt       uint16
 	eventQuery []byte
+	save       *eventSave
 	// along is the query of a check that saves first. Its answer follows the outcomes.
 	along *codec.Query
 	check *Check

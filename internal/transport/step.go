@@ -38,6 +38,7 @@ const (
 
 // unlock ends a step and carries out its output. System calls and callbacks happen outside the lock.
 func (c *Client) unlock(by sender) {
+	c.core.EndStep(now())
 	out := c.core.Flush()
 	for _, conn := range out.Dial {
 		conn.Shell = &connection{core: conn}
