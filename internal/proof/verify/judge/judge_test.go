@@ -192,6 +192,11 @@ func TestViolationsAreCaught(t *testing.T) {
 		}, PendingCounts, "is short"},
 		{"event given up without a flag", func(s *story) { s.at("audit").Reads[8].Incomplete = false }, PendingCounts, "is short"},
 		{"flag while the sender still tries", func(s *story) { s.at("read after both").Reads[0].Incomplete = true }, WellFormed, "incomplete"},
+		{"flag for an unknown event that its sender saved", func(s *story) {
+			check := s.at("after 1")
+			check.Writes[0].Status, s.at("read after both").Reads[0].Incomplete = history.Unknown, true
+			s.Calls = append(s.Calls, history.Call{Via: check.Via, Start: check.Start, End: s.at("crash n3").End, Writes: wrote(9, history.Saved, "")})
+		}, WellFormed, "incomplete"},
 		{"check that saves after counts its event twice", func(s *story) { s.at("after 1").Reads[0].Value = 2 }, Once, "too high"},
 		{"check that saves after counts a saved event again", func(s *story) { s.at("retry after").Reads[0].Value = 3 }, Once, "too high"},
 		{"check that saves after lacks an acknowledged event", func(s *story) { s.at("retry after").Reads[0].Value = 1 }, Fresh, "is short"},

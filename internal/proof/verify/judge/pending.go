@@ -116,12 +116,17 @@ func (j *judge) pendingSince(e *history.Event, tries []attempt) history.Instant 
 	return since
 }
 
-// flaggableSince returns when a sender may first have given an event up.
+// flaggableSince returns when a sender may first have given an event up. If a check calls its event unknown, that may be
+// at once, since a sender whose memory for writes is full doesn't try at all.
 func flaggableSince(tries []attempt) history.Instant {
 	since := never
 	for _, t := range tries {
+		// The Go client's final result is recorded as another call with the check's start.
+		savedByItsSender := slices.ContainsFunc(tries, func(result attempt) bool {
+			return result.Acknowledged() && result.call.Start == t.call.Start && result.call.Via == t.call.Via
+		})
 		switch {
-		case !t.call.SaveAfter || !t.Open():
+		case !t.call.SaveAfter || !t.Open() || savedByItsSender:
 		case t.Status == history.Pending:
 			since = min(since, t.call.Start+triesFor)
 		default:
