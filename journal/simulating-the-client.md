@@ -59,6 +59,12 @@ These are simulated nodes that answer 5,000 queries a second each, and refuse tw
 | A bot takes half a node with checks on one card, and all nodes pause for 300 ms | Every check is answered and counted, at 1.3 requests each. All are within 8 ms again 2 s later. |
 | 2,000 checks a second have their events refused for want of memory | 2,800 requests a second. |
 
+The simulator charges nothing for the client's own work, so it missed a loop: whenever a node fell silent or spoke again, the client sorted all waiting
+operations under its lock, read no replies meanwhile, and so found the next node silent. Reads and checks' events now have lists of their own, searches of a
+backlog are paced, and a long step is no node's silence. With floods of 40,000 calls a second and four faults, on 8 shared cores, the latest call of three runs ended
+1,423, 1,998 and 1,467 ms past its deadline before, and 67, 75 and 481 ms after; retries fell from 0.6 to 1.8 million a run to about 50,000. A fourth run, while other
+work starved those cores, still reached 1,166 ms, and its largest failover cost (4% of the CPU) was handing a shard's unsaved events to a stand-in anew in each outage.
+
 ## Left as it is
 
 A secondary holds a quorum read for up to 250 ms while its shard has four voters, as in the middle of a move, though two copies can't be a majority then.
