@@ -92,6 +92,7 @@ func (st *store) tryUpdates(dst, command []byte, try func(*update) codec.Outcome
 
 // eachInspected parses the key, time and ID of each update in an inspection's batch.
 func (st *store) eachInspected(command []byte, visit func(*update)) error {
+	u := new(update) // one for all, since it escapes through visit
 	var batch codec.Batch
 	if !batch.Open(command) || batch.Count > codec.MaxInspectedUpdates {
 		return ErrInvalid
@@ -105,7 +106,8 @@ func (st *store) eachInspected(command []byte, visit func(*update)) error {
 		if e == nil {
 			return ErrInvalid
 		}
-		visit(&update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))})
+		*u = update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))}
+		visit(u)
 	}
 	return nil
 }
