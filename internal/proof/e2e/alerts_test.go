@@ -9,10 +9,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/tools/dev"
@@ -33,7 +35,7 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	valueOf(security.Issue(certs, nil, time.Hour))
 	token := strings.TrimSpace(string(valueOf(os.ReadFile(filepath.Join(certs, "admin.token")))))
 	clientTLS := valueOf(security.ClientTLS(filepath.Join(certs, security.CAFile)))
-	cluster := devtest.Start(t, dev.Options{Shards: 3, Token: token, TLS: clientTLS, NodeArgs: func(int) []string { return []string{"--certs", certs} }})
+	cluster := devtest.Start(t, dev.Options{Shards: 3, Schema: slices.Concat(examples.Tallowmere, examples.Checkout), Token: token, TLS: clientTLS, NodeArgs: func(int) []string { return []string{"--certs", certs} }})
 
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}
 	call := func(node int, method, path, token, body string) string {
@@ -50,6 +52,7 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	event := `{"id":"e1","time":"` + time.Now().Format(time.RFC3339) + `","type":"payment","card_id":"secret-card"}`
 	call(0, http.MethodPost, "/v1/events", token, `{"events":[`+event+`,`+event+`,{}]}`)
 	call(0, http.MethodGet, "/metrics", "wrong", "")
+	call(0, http.MethodPost, "/v1/checks/checkout", token, `{"event":`+event+`}`)
 	data := valueOf(transport.Dial(t.Context(), transport.Config{Addrs: cluster.Addrs(), Token: token, TLS: clientTLS}))
 	defer data.Close()
 	describe := func(context.Context) (*consume.Topic, error) {
