@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -85,6 +86,8 @@ type callLists struct {
 	timed, untimed, saves callList
 	// awaitingMap wait for the next refresh of the map, and refreshing for the one that is under way.
 	awaitingMap, refreshing []*call
+	// someOutdated says that awaitingMap may hold writes for which the client's schema is new enough already.
+	someOutdated bool
 }
 
 type callList struct{ head, tail *call }
@@ -203,6 +206,28 @@ func (c *Client) BeginRefresh() {
 func (c *Client) EndRefresh() {
 	calls := c.calls.refreshing
 	c.calls.refreshing = nil
+	c.encodeAgain(calls)
+}
+
+// resumeOutdated spares a second refresh to the writes that were refused during or after the one that brought their schema.
+func (c *Client) resumeOutdated() {
+	if !c.calls.someOutdated {
+		return
+	}
+	c.calls.someOutdated = false
+	var outdated []*call
+	c.calls.awaitingMap = slices.DeleteFunc(c.calls.awaitingMap, func(k *call) bool {
+		w, isWrite := k.self.(*Write)
+		if isWrite && w.isOutdated(c.view) {
+			outdated = append(outdated, k)
+			return true
+		}
+		return false
+	})
+	c.encodeAgain(outdated)
+}
+
+func (c *Client) encodeAgain(calls []*call) {
 	for _, k := range calls {
 		if k.waiting() {
 			k.self.encode(c.view)

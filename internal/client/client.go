@@ -139,6 +139,7 @@ func (c *Client) Tick() {
 
 // Flush ends a step.
 func (c *Client) Flush() *Output {
+	c.resumeOutdated()
 	c.sendThrottled()
 	c.sendGatheredIfIdle()
 	c.scheduleThrottled()
@@ -154,7 +155,7 @@ func (c *Client) Flush() *Output {
 // SetView takes a newer map.
 func (c *Client) SetView(view *View) {
 	if view.Version > c.view.Version {
-		c.view = view
+		c.view, c.calls.someOutdated = view, true
 	}
 }
 

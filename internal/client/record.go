@@ -34,6 +34,9 @@ type Write struct {
 	unsettled int
 	// stale means that something was refused which a newer schema may accept.
 	stale bool
+	// encodedFor is the schema's version in this round, and mayBeValid says that only a fresh map can confirm a rejection.
+	encodedFor uint32
+	mayBeValid bool
 	// isCaller says that the call counts among the gatherer's callers.
 	isCaller bool
 	// took is how long it ran, once it has ended.
@@ -180,9 +183,15 @@ func (w *Write) endIfSettled(c *Client) {
 	case w.unsettled > 0 || !w.waiting():
 	case w.stale && w.events != nil:
 		c.awaitMap(&w.call)
+		c.calls.someOutdated = c.calls.someOutdated || w.isOutdated(c.view)
 	default:
 		w.end(c)
 	}
+}
+
+// isOutdated reports whether a view has a newer schema than the one that shards have refused.
+func (w *Write) isOutdated(view *View) bool {
+	return !w.mayBeValid && view.Schema.Version > w.encodedFor
 }
 
 func (w *Write) end(c *Client) {
