@@ -207,6 +207,32 @@ func (c *Client) backOff(o *op, reason *api.Error) {
 	c.retries.due = min(c.retries.due, o.retryAt)
 }
 
+// resendRefusedEvents sends a shard's new primary the events of checks that the old one counted but had no room to save.
+// They don't wait for the retry budget, since the new primary soon stops flagging the answers that may lack them.
+func (c *Client) resendRefusedEvents(shard shardmap.ShardID) {
+	s := &c.shards[shard]
+	if s.backingOff == 0 {
+		return
+	}
+	var events []*op
+	c.retries.backingOff = slices.DeleteFunc(c.retries.backingOff, func(paused pausedOp) bool {
+		w, isWrite := paused.self.(*write)
+		if !isWrite || !w.fromCheck || paused.shard != shard {
+			return false
+		}
+		s.backingOff -= paused.bytes
+		events = append(events, paused.op)
+		return true
+	})
+	heap.Init(&c.retries.backingOff)
+	for _, o := range events {
+		if !c.discard(o) {
+			c.stats.Retries++
+			c.route(o)
+		}
+	}
+}
+
 // pausedOp has its size beside it, since a late reply to an earlier attempt may end the operation meanwhile.
 type pausedOp struct {
 	*op

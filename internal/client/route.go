@@ -57,6 +57,7 @@ func (c *Client) learn(l wire.Leadership) {
 	// Within an epoch, copies may name the old primary and its successor in turn. Only probes follow those.
 	if newEpoch {
 		c.releaseAll(l.Shard)
+		c.resendRefusedEvents(l.Shard)
 	}
 }
 
