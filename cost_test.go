@@ -2,6 +2,8 @@ package lately_test
 
 import (
 	"context"
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/latelydb/lately"
@@ -11,6 +13,9 @@ import (
 
 // Calls whose context has ended do all of their work before they return, so their allocations can be counted exactly.
 func TestThePublicFaceAllocatesNothing(t *testing.T) {
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector empties pools at random, which changes the counts")
+	}
 	public := dialOrSkip(t)
 	defer public.Close()
 	internal, err := transport.Dial(t.Context(), transport.Config{Addrs: []string{addr}})

@@ -27,6 +27,8 @@ type shardState struct {
 	// queues hold the operations that no copy serves, by their copies. refusal is the latest reason.
 	queues  [anySecondary]outageQueue
 	refusal *api.Error
+	// splitUntil is when no write that a node has taken in part can still be on its way.
+	splitUntil flow.Instant
 	// open is the batch that is gathering, if any.
 	open openBatch
 }

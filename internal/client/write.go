@@ -153,6 +153,9 @@ func (w *write) settle(c *Client, m member, outcome codec.Outcome, reason *api.E
 	if outcome == codec.Duplicate && u.inDoubt {
 		outcome = codec.Unattributed // a try under an earlier schema may have saved it, and the shard knows a retry only by its bytes
 	}
+	if outcome == codec.Duplicate && w.inDoubt && c.now < c.shards[w.shard].splitUntil {
+		outcome = codec.Unattributed // a node that refuses a part of a batch changes its bytes too
+	}
 	u.write, u.outcome, u.err = nil, outcome, reason
 	u.inDoubt = u.inDoubt || w.inDoubt
 	m.call.stale = m.call.stale || outcome == codec.WrongSchema
@@ -224,6 +227,7 @@ func (w *write) applied(c *Client, outcomes []byte) {
 		c.gatherer.recycle(w)
 		return
 	}
+	c.shards[w.shard].splitUntil = c.now + splitLasts
 	if codec.KindOf(w.command) == codec.KindLive {
 		// A node pushes back all of one entity's updates or none, so the order among the rest is kept.
 		var rest []member
@@ -241,6 +245,9 @@ func (w *write) applied(c *Client, outcomes []byte) {
 	}
 	w.pushBack(c, codec.Outcome(outcomes[first]).Err())
 }
+
+// splitLasts is how long a shard that has refused a part of a batch is taken to do so with others.
+const splitLasts = 30 * time.Second
 
 // pushBack is for a refusal that sending less to the node would not help: a hot entity, or want of memory or disk space.
 func (w *write) pushBack(c *Client, reason *api.Error) {

@@ -20,6 +20,8 @@ import (
 const (
 	// MayMissFor is how long a new primary that got no transfer sets MayMissConcurrent.
 	MayMissFor = 3 * time.Second
+	// refusedEventsLast extends that while the shard refuses writes, since senders retry refused events slowly for so long.
+	refusedEventsLast = 30 * time.Second
 	// maxTransferBytes bounds the updates of a transfer. The successor treats any older ones as dropped.
 	maxTransferBytes = 1 << 20
 )

@@ -219,8 +219,9 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 	if streamsReached != 0 {
 		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
 	}
-	reply.MayMissConcurrent = countsPending && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil)
 	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono)
+	mayLackRefused := reply.RefusingWrites && v.MayMissUntil != 0 && now.Mono < v.MayMissUntil+refusedEventsLast
+	reply.MayMissConcurrent = countsPending && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil || mayLackRefused)
 	return reply, Reply
 }
 
