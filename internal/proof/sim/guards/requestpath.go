@@ -12,7 +12,7 @@ var requestPathGuards = []guard{
 	{"a held read is tried again when its view changes", simulator, "serve/server.go",
 		"\t\ts.held.viewsChanged()\n", ""},
 	{"a held read is refused in the end", simulator, "serve/hold.go",
-		"next == host.Reply || expired", "next == host.Reply"},
+		"r.Query = bytes.Clone(r.Query)", "r.Query, r.until = bytes.Clone(r.Query), flow.Never"},
 	{"a quorum read gets its ticket", simulator, "serve/server.go",
 		"\ts.held.takeTickets(h, s.config.Metrics)\n", ""},
 	{"an acknowledgement leaves by its deadline", simulator, "serve/outbox.go",
