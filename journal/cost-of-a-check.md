@@ -1,7 +1,7 @@
 # Where the time of a check goes
 
 **Decision.** A node refuses the events of checks last, lists pending updates only when a check needs them, and keeps up to 128 MiB of garbage.
-It has a client loop and an applier for each core, and a thread for each of those. A quiet connection delays TCP's acknowledgements. A node that is behind or importing takes no hedge.
+[Event loops](event-loops.md) have replaced its client loops and appliers. A quiet connection delays TCP's acknowledgements. A node that is behind or importing takes no hedge.
 The rest of a check's cost is spread too thinly for any one change to matter.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 A node runs checks, the host's steps and applying on a few event loops, at most one for each core. A loop answers every check that has arrived, and then
 does other work for a slice of 150 to 300 µs. Before it applies a backlog it unparks another loop to watch the sockets. Loops spin on the locks that they
-share, and one that finds another on its core moves. The loops saved CPU at once, but their tail was worse than the old design's until those last three rules were added.
+share, and one that finds another on its core moves. The loops saved CPU at once. Their tail was far worse than the old design's until those last three rules were added, and near the limit it is still longer.
 
 ## The problem
 
@@ -59,7 +59,20 @@ The probe then read each thread's counts of voluntary and involuntary switches. 
    but two nodes on one machine would bind their first loops to the same core, and a bound loop can't escape a busy neighbour.
 
 Each cure alone was lost in the noise, which is why binding had seemed useless. With all three, and slices of at most 300 µs in place of 1 ms, `bulk` at 72,000 had 0.9 and 5.1 ms,
-where the release's best run had 1.7 and 4.6. The cures cost most of the CPU that the loops had saved in `bulk`.
+where the release's best run had 1.7 and 4.6. The cures cost all the CPU that the loops had saved in `bulk`.
+
+**That run flattered them.** In three alternating rounds the p99 near the limit was still longer than the release's: 10.8 ms against 6.1 in `service`, and 8.4 against 5.6 in `bulk`.
+Six runs of one `service` load ranged from 6.4 to 29 ms, with the excess in a few seconds. These variants had two runs each, and none stands out of that range:
+
+| variant | p99 |
+| --- | --- |
+| no collections | 4.5; the other run collapsed on a busy host |
+| no checkpoints | 10.0; 7.4 |
+| no longer slices until 100 ms behind | 8.4; 7.2 |
+| spinning without yielding | 11.5; 10.5 |
+| three threads for Go, in place of six | 11.0; 7.9 |
+
+The collector is the best lead. A loop that loses its core holds its claimed connections and locks, where the old design lost one goroutine.
 
 ## Where the time goes
 

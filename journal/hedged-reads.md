@@ -1,7 +1,7 @@
 # Hedged reads
 
-**Decision.** When a primary is slow to answer a read, the client also sends it to one secondary, as a quorum read. The delay follows the client's
-own round trips, and hedges come out of a budget. The numbers are in [package flow](../internal/flow/limits.go).
+**Decision.** When a primary is slow to answer a read, the client also sends it to one secondary, as a quorum read. It does so at once if that node's
+round trips stand out, or when a ping overtakes the read ([why not by a timer](one-request.md#what-failed)). Hedges come out of a budget. The numbers are in [package flow](../internal/flow/limits.go).
 
 The second release hedged with *pair reads*, which this page compares and measures. [They have been removed](#why-pair-reads-went).
 

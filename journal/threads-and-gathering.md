@@ -2,7 +2,7 @@
 
 **Decision.** A node runs more Go threads than it has cores, applies first the entries that clients wait for, and reads without handing
 the work to another goroutine. How long it gathers writes is now decided by [the flow package](flow.md),
-and [the cost of a check](cost-of-a-check.md#three-choices-that-a-quiet-machine-reversed) has today's number of threads.
+and [event loops](event-loops.md) have replaced the goroutines of this page.
 
 ## The problem
 

@@ -4,6 +4,9 @@
 a client's own resend, which gets `saved`, from another caller's retry, which gets `duplicate`. The count is always right,
 but `saved` is not exact enough to guard an action that must happen once.
 
+A node that refuses a part of a batch changes the batch's bytes, so its resend isn't recognised. A stress test with full memory and a restart then got `duplicate` for a caller's own
+first try. For 30 s after a shard has refused a part of a batch, the client now says `unknown` for such a duplicate. One gap remains: the first such refusal may be in the reply that was lost.
+
 ## The problem
 
 Two rules meet after a lost reply. A retry of a saved event gets `duplicate`; and of an event's copies, one says `saved`.
