@@ -54,3 +54,19 @@ func TestABackloggedNodeGivesItsWritesAThirdOfItsTime(t *testing.T) {
 		t.Errorf("with a backlog of checks' events the slice is %v", slice)
 	}
 }
+
+func TestSlowTurnsShedNoReadWithALongTimeout(t *testing.T) {
+	const turn = 20 * time.Millisecond
+	var (
+		s   Shedder
+		now Instant
+	)
+	for now = time.Second; now < 5*time.Second; now += turn {
+		s.BeginTurn(now)
+		s.EndTurn(now + turn)
+	}
+	s.BeginTurn(now)
+	if s.Sheds(now+turn, now, 30*time.Second) || !s.Sheds(now+turn, now, 100*time.Millisecond) {
+		t.Error("turns of 20 ms must shed a read that has 100 ms, and not one that has 30 s")
+	}
+}
