@@ -290,6 +290,7 @@ func TestTheLastReleaseIsShutOutAfterTheSwitch(t *testing.T) {
 		}
 		return total
 	}
+	eventually(t, "the old release to open its log", waitTimeout, func() bool { return entries() > 0 })
 	before := entries()
 	c.record(payment("meanwhile", "c1", 1, time.Now()))
 	time.Sleep(time.Second)
