@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/varint"
@@ -273,4 +274,28 @@ func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
 	live.Add(p.newEvent("c", "")[0].Data)
 	p.readPath.Taken(0, 1, codec.AppendCommand(codec.AppendCommand(nil, chunk.AppendTo(nil)), live.AppendTo(nil)))
 	p.expect("c", p.newEvent("c", ""), 2)
+}
+
+func TestANewPrimaryFlagsAnswersForLongerWhileItRefusesWrites(t *testing.T) {
+	p := newPrimary(t)
+	elected := p.now
+	p.readPath.skew.Store(Time{WallMs: p.WallMs(), Mono: p.now}.skew())
+	p.view.MayMissUntil = elected + MayMissFor
+	p.readPath.views[0].Store(p.view)
+	for _, c := range []struct {
+		after             time.Duration
+		refusing, mayMiss bool
+	}{{time.Second, false, true}, {5 * time.Second, false, false}, {20 * time.Second, true, true}, {40 * time.Second, true, false}} {
+		p.now = elected + c.after
+		if c.refusing {
+			p.readPath.NoteRefusal(0, p.now)
+		}
+		var plan codec.Plan
+		p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour}})
+		p.codec.SaveAfter(&plan, p.newEvent("c", ""))
+		reply, _ := p.readPath.Read(nil, wire.Read{Query: plan.Queries[0].Data}, 0, p)
+		if reply.Status != wire.OK || reply.MayMissConcurrent != c.mayMiss {
+			t.Errorf("%+v: got %+v", c, reply)
+		}
+	}
 }
