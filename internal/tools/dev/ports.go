@@ -35,8 +35,9 @@ func checkFree(port int) error {
 var claims sync.Map
 
 // FreePort picks a port below the kernel's own range, where no outgoing connection takes it while its node is down.
+// It is above 10080, the highest of the ports that browsers refuse to open.
 func FreePort() (int, error) {
-	const low, high = 10_000, 32_000
+	const low, high = 10_081, 32_000
 	for range 100 {
 		if port := low + rand.IntN(high-low); claim(port) && checkFree(port) == nil {
 			return port, nil
