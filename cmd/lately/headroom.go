@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows one for about 10 ms.
-const collectionSpacing = 8 * time.Second
+// collectionSpacing keeps collections out of the p99. A check meets up to four nodes, and each collection slows a busy one for about 30 ms.
+const collectionSpacing = 20 * time.Second
 
 // ampleHeadroom bounds a node's garbage. More would be fresh pages, which a rise in load must fault in just as CPU runs short.
 const ampleHeadroom = 128 << 20

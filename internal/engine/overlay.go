@@ -27,6 +27,8 @@ type Overlay struct {
 	Incomplete bool
 
 	updates []pendingUpdate
+	// bodies holds copies of the updates' bodies.
+	bodies []byte
 	// settled is how many of the updates were found to add nothing to the shard's state.
 	settled int
 
@@ -80,15 +82,21 @@ const MaxPending = 16384
 // maxRejudgedForRetry is the size up to which an overlay starts over in order to leave out an event that it has counted.
 const maxRejudgedForRetry = 256
 
-// Add appends an update that was encoded for a version of the schema, and keeps body until Reset. taken says that the
+// Add appends an update that was encoded for a version of the schema. taken says that the
 // node has admitted it as a write. Once the overlay is full, Add reports false, and reads say that they are incomplete.
 func (o *Overlay) Add(version uint32, time int64, body []byte, taken bool) bool {
 	if o.Len() >= MaxPending {
 		o.Incomplete = true
 		return false
 	}
-	o.updates = append(o.updates, pendingUpdate{body: body, time: time, version: version, taken: taken})
+	o.updates = append(o.updates, pendingUpdate{body: o.keep(body), time: time, version: version, taken: taken})
 	return true
+}
+
+// keep returns a copy of a body, which lasts until Reset.
+func (o *Overlay) keep(body []byte) []byte {
+	o.bodies = append(o.bodies, body...)
+	return slices.Clip(o.bodies[len(o.bodies)-len(body):])
 }
 
 // Len returns the number of updates that may still count.
@@ -110,9 +118,9 @@ func (o *Overlay) Reset() {
 	// Clearing a map takes as long as it ever was large, which the next entity shouldn't pay for.
 	const smallOverlay = 8
 	if len(o.updates) > smallOverlay {
-		o.byID, o.totals.members = nil, nil
+		o.byID, o.totals.members, o.bodies = nil, nil, nil
 	}
-	o.updates, o.inputs = emptied(o.updates), emptied(o.inputs)
+	o.updates, o.inputs, o.bodies = emptied(o.updates), emptied(o.inputs), o.bodies[:0]
 	o.CatchUp = nil
 	o.Incomplete = false
 	o.settled = 0
@@ -287,7 +295,7 @@ func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
 
 // addOwn copies the event, whose bytes belong to the query.
 func (r *overlayRead) addOwn(own pendingUpdate) {
-	own.body = bytes.Clone(own.body)
+	own.body = r.keep(own.body)
 	r.updates = append(r.updates, own)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -46,8 +47,9 @@ type Observer interface {
 // Entry is one shard's writes of one round.
 type Entry[R any] struct {
 	Shard shardmap.ShardID
-	// Data is for the log, which may keep it.
-	Data []byte
+	// Data is for the log, which may keep it if it retains Buffer.
+	Data   []byte
+	Buffer *refcount.Buffer
 	// Replies has one element for each command in Data.
 	Replies []R
 	// ProposedAt is when its round began.
@@ -236,11 +238,14 @@ func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entr
 	})
 	g.urgentInFlight, g.urgentOpen = g.urgentInFlight+g.urgentOpen, 0
 
-	data := make([]byte, size) // one allocation for the whole round, but a large entry gives up its buffer
+	shared := refcount.New(size) // one for the whole round, but a large entry gives up its own buffer
+	defer shared.Release()
+	data := shared.Bytes
 	for _, e := range dst[first:] {
 		if n := len(e.buffer); n <= FullBytes {
 			copy(data, e.buffer)
-			e.Data, data = data[:n:n], data[n:]
+			e.Data, e.Buffer, data = data[:n:n], shared, data[n:]
+			shared.Retain()
 		} else {
 			e.Data = e.buffer[:n:n]
 		}
@@ -258,6 +263,7 @@ func (g *Gatherer[R]) Seal(now Instant, kind RoundKind, dst []*Entry[R]) []*Entr
 func (g *Gatherer[R]) Finish(now Instant, e *Entry[R], applied bool) {
 	g.observer.Finished(now, e.Shard, e.number, applied)
 	g.backlog.finish(now, e.Shard, e.size)
+	e.Buffer.Release()
 	for _, s := range e.shares {
 		g.backlog.hold(s.sender, -s.bytes)
 	}

@@ -1,8 +1,11 @@
 package host
 
 import (
+	"sync"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/varint"
 )
@@ -19,7 +22,22 @@ type Frame struct {
 	// Pending is sent only once every node has RulesV3.
 	Pending *PendingTransfer
 
+	// entries backs the messages' lists of entries. input is what a received frame was decoded from.
 	entries []replica.Entry
+	input   *refcount.Buffer
+}
+
+var spareFrames = sync.Pool{New: func() any { return new(Frame) }}
+
+// NewFrame returns an empty frame.
+func NewFrame() *Frame { return spareFrames.Get().(*Frame) }
+
+// add appends a message, with a copy of its list of entries.
+func (f *Frame) add(m replica.Message) {
+	first := len(f.entries)
+	f.entries = append(f.entries, m.Entries...)
+	m.Entries = f.entries[first:]
+	f.Messages = append(f.Messages, m)
 }
 
 // AppendHead encodes all but the messages, which follow it to the end of the
@@ -38,19 +56,26 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 	return dst
 }
 
-// Release empties the frame, and lets go of the input that it was decoded from. It keeps its slices for the next Decode.
-func (f *Frame) Release() {
-	f.Known, f.Messages, f.entries = f.Known[:0], emptied(f.Messages), emptied(f.entries)
-	f.Heartbeat, f.Pending = nil, nil
+// Recycle ends the use of a frame that has been sent, or that Host.Receive has handled. A frame may also just be dropped.
+func (f *Frame) Recycle() {
+	if f.input != nil {
+		f.input.Release()
+	} else {
+		for i := range f.Messages {
+			replica.ReleaseEntries(f.Messages[i].Entries)
+		}
+	}
+	*f = Frame{Known: f.Known[:0], Messages: emptied(f.Messages), entries: emptied(f.entries)}
+	spareFrames.Put(f)
 }
 
-// Decode fills in all but From and To, reusing the frame's slices. Entries' data are views of the input.
+// Decode fills in an empty frame, but for From and To. It copies the data.
 func (f *Frame) Decode(data []byte) error {
+	f.input = refcount.Clone(data)
 	var hasHeartbeat, hasPending bool
-	r := varint.NewReader(data)
+	r := varint.NewReader(f.input.Bytes)
 	f.Incarnation = r.Uvarint()
 	r.Flags(&hasHeartbeat, &f.DeferSync, &hasPending)
-	f.Release()
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
@@ -59,10 +84,16 @@ func (f *Frame) Decode(data []byte) error {
 	}
 	if hasPending {
 		f.Pending = readPendingTransfer(&r)
+		f.input.Retain() // for good, since a pending list keeps views of it for as long as it likes
 	}
 	for r.More() {
 		f.Messages = append(f.Messages, replica.Message{})
 		f.entries = f.Messages[len(f.Messages)-1].Read(&r, f.entries)
+	}
+	for i := range f.Messages {
+		for j := range f.Messages[i].Entries {
+			f.Messages[i].Entries[j].Buffer = f.input
+		}
 	}
 	return r.Err()
 }

@@ -48,7 +48,10 @@ func TestFrameRoundTrip(t *testing.T) {
 	if err := got.Decode(encode(want)); err != nil {
 		t.Fatal(err)
 	}
-	got.entries = nil
+	got.entries, got.input = nil, nil
+	for i := range got.Messages[0].Entries {
+		got.Messages[0].Entries[i].Buffer = nil
+	}
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}

@@ -217,6 +217,7 @@ func (h *Host) fallsBehind(g *group, t *store.Task) bool {
 
 // Applied handles a finished task. The host reuses the task, so the caller must not keep it.
 func (h *Host) Applied(t *store.Task) {
+	replica.ReleaseEntries(t.Entries)
 	if t.Err != nil {
 		for _, token := range t.Tokens {
 			if token != nil {

@@ -62,7 +62,7 @@ func (h *Host) beat() {
 	}
 	h.seekClockWitnesses()
 	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool {
-		return now-max(p.neededAt, p.askedAt) > peerLinger && len(p.outbox) == 0
+		return now-max(p.neededAt, p.askedAt) > peerLinger && p.outbox == nil
 	})
 	for _, p := range h.peers {
 		p.beatDue = true

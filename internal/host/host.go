@@ -53,7 +53,7 @@ type Config struct {
 // Output is what the shell must do. The shell may keep the slices' elements, but
 // the slices are valid only until the next call to the host.
 type Output struct {
-	// Frames go to their nodes, after Store.Fill on their entries. They may be lost.
+	// Frames go to their nodes, after Store.Fill on their entries. They may be lost, and the shell may recycle them.
 	Frames []*Frame
 	// Sync asks for Store.Sync, and then Synced.
 	Sync bool

@@ -34,8 +34,7 @@ type peer struct {
 	roundTrips roundTrips
 	// beatDue sends a heartbeat with this step; urgent asks for one back.
 	beatDue, urgent bool
-	outbox          []replica.Message
-	outboxSize      int
+	outbox          *Frame
 }
 
 func (h *Host) findPeer(id shardmap.NodeID) (int, bool) {
@@ -70,17 +69,16 @@ func (h *Host) fit() bool { return !h.leaving && !h.diskStalled() && h.readPath.
 func (h *Host) send(m replica.Message) {
 	p := h.peer(m.To)
 	if p.outbox == nil {
-		p.outbox = make([]replica.Message, 0, p.outboxSize+1)
+		p.outbox = NewFrame()
 	}
-	p.outbox = append(p.outbox, m)
+	p.outbox.add(m)
 }
 
 func (h *Host) flushPeers() {
 	for _, p := range h.peers {
-		if len(p.outbox) > 0 {
-			f := h.frameTo(p)
-			f.Messages, p.outbox, p.outboxSize = p.outbox, nil, min(len(p.outbox), 64)
-			f.Known = h.incarnationsBehind(f.Messages)
+		if f := p.outbox; f != nil {
+			f.Known, p.outbox = h.incarnationsBehind(f.Messages), nil
+			h.output(p, f)
 		}
 		if p.beatDue {
 			h.frameTo(p).Heartbeat = h.heartbeatTo(p)
@@ -90,12 +88,17 @@ func (h *Host) flushPeers() {
 }
 
 func (h *Host) frameTo(p *peer) *Frame {
-	f := &Frame{From: h.self, To: p.id, Incarnation: h.incarnations[h.self]}
-	h.out.Frames = append(h.out.Frames, f)
+	f := NewFrame()
+	h.output(p, f)
 	return f
 }
 
-// Receive handles a frame from another node. The host keeps its entries' data and its heartbeat.
+func (h *Host) output(p *peer, f *Frame) {
+	f.From, f.To, f.Incarnation = h.self, p.id, h.incarnations[h.self]
+	h.out.Frames = append(h.out.Frames, f)
+}
+
+// Receive handles a frame from another node. The host keeps its heartbeat, and retains its entries' buffer.
 func (h *Host) Receive(f *Frame) {
 	if f.From == h.self || f.From == 0 {
 		return

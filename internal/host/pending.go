@@ -273,9 +273,7 @@ func (p *pendingList) finish(now replica.Instant, state entryState, shardVersion
 	if !state.applied {
 		p.dropBusy() // the overlays mark this entry's updates as admitted
 	}
-	if len(p.busy) == 0 { // a busy overlay may point into the entry's bytes
-		state.recycle()
-	}
+	state.recycle()
 }
 
 // sweepPending expires the overlays and kept updates of the shards that get no reads.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -95,9 +96,9 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 	return Accepted
 }
 
-// Propose logs one entry, whose data the host keeps. Unless it is refused, the token comes back once: in a task, or abandoned. It
+// Propose logs one entry, whose data the host keeps, retaining its buffer if it has one. Unless it is refused, the token comes back once: in a task, or abandoned. It
 // doesn't enforce the refusals that hold only for events, so the caller must check View.RefusalOf first.
-func (h *Host) Propose(id shardmap.ShardID, data []byte, token any) Refusal {
+func (h *Host) Propose(id shardmap.ShardID, data []byte, buffer *refcount.Buffer, token any) Refusal {
 	g := h.group(id)
 	if g == nil {
 		return NotPrimary
@@ -110,11 +111,11 @@ func (h *Host) Propose(id shardmap.ShardID, data []byte, token any) Refusal {
 		return DiskExhausted
 	}
 	h.logRules(g)
-	return h.propose(g, data, token, false)
+	return h.propose(g, replica.Entry{Data: data, Buffer: buffer}, token, false)
 }
 
-func (h *Host) propose(g *group, data []byte, token any, rewind bool) Refusal {
-	at, ok := g.copy.Propose(data, rewind)
+func (h *Host) propose(g *group, e replica.Entry, token any, rewind bool) Refusal {
+	at, ok := g.copy.Propose(e.Data, e.Buffer, rewind)
 	if !ok {
 		return NotPrimary
 	}
@@ -134,7 +135,7 @@ func (h *Host) Rewind(id shardmap.ShardID, token any) Refusal {
 	case !h.readPath.clockAgrees(h.now):
 		return ClockInDoubt
 	}
-	return h.propose(g, codec.AppendCommand(nil, codec.Rewind()), token, true)
+	return h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.Rewind())}, token, true)
 }
 
 // Recover makes this node's copy the whole of its group, accepting the loss of whatever it lacks.
@@ -180,7 +181,7 @@ func (h *Host) logHousekeeping() {
 			h.logSchema(g)
 			// All shards tick in the same step, and so share one fsync.
 			if g.copy.LastStamp()/period < h.now.WallMs/period-1 {
-				h.propose(g, nil, nil, false)
+				h.propose(g, replica.Entry{}, nil, false)
 			}
 		}
 	}
@@ -194,7 +195,7 @@ func (h *Host) logSchema(g *group) {
 	if g.schemaEpoch != g.view.Epoch {
 		g.schemaEpoch, g.schemaVersion = g.view.Epoch, uint64(g.machine.Shard.SchemaVersion())
 	}
-	if g.schemaVersion < version && h.propose(g, codec.AppendCommand(nil, codec.SetSchema(h.shards.Schema)), nil, false) == Accepted {
+	if g.schemaVersion < version && h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.SetSchema(h.shards.Schema))}, nil, false) == Accepted {
 		g.schemaVersion = version
 	}
 }

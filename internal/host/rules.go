@@ -45,7 +45,7 @@ func (h *Host) logRules(g *group) {
 	if g.rules.proposed.Epoch == g.view.Epoch && applied < g.rules.proposed.Index {
 		return
 	}
-	if at, ok := g.copy.Propose(codec.AppendCommand(nil, codec.SetRules(h.shards.Rules)), false); ok {
+	if at, ok := g.copy.Propose(codec.AppendCommand(nil, codec.SetRules(h.shards.Rules)), nil, false); ok {
 		g.rules.proposed = at
 		h.touch(g)
 	}

@@ -57,7 +57,7 @@ func (n *Node) call(ctx context.Context, group shardmap.ShardID, propose func(*h
 // error but NotPrimaryError, the command may yet take effect.
 func (n *Node) ProposeCatalog(ctx context.Context, command []byte) ([]byte, error) {
 	return n.call(ctx, shardmap.Catalog, func(h *host.Host, c adminCall) host.Refusal {
-		return h.Propose(shardmap.Catalog, command, c)
+		return h.Propose(shardmap.Catalog, command, nil, c)
 	})
 }
 

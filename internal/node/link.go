@@ -117,8 +117,16 @@ func (l *link) flush(mayWait bool) {
 		if conn != nil {
 			l.send(conn, mayWait)
 		}
-		l.frames = slices.Delete(l.frames, 0, len(l.frames))
+		l.frames = recycled(l.frames)
 	}
+}
+
+// recycled recycles the frames, and returns their list emptied.
+func recycled(frames []*host.Frame) []*host.Frame {
+	for _, f := range frames {
+		f.Recycle()
+	}
+	return slices.Delete(frames, 0, len(frames))
 }
 
 // areSlowToSend reports whether the frames are large, or have entries that must be read back from the log.

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 	"net"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
@@ -84,10 +84,9 @@ func (p *peerConn) receive() {
 			p.ended = !errors.Is(err, socket.ErrNotReady)
 			return
 		}
-		f := n.inbox.newFrame()
+		f := host.NewFrame()
 		f.From, f.To = p.link.to, n.config.Self
-		// The host keeps the entries, so they can't stay in the reader's buffer.
-		if err := f.Decode(bytes.Clone(data)); err != nil {
+		if err := f.Decode(data); err != nil {
 			n.log.Warn("a peer sent a malformed frame", "peer", n.shards.Load().Name(p.link.to))
 			p.ended = true
 			return

@@ -20,25 +20,11 @@ type inbox struct {
 
 	mu spin.Mutex
 	inputs
-	// spare are frames that the host has finished with.
-	spare []*host.Frame
 }
 
 type inputs struct {
 	frames  []*host.Frame
 	applied []*store.Task
-}
-
-func (b *inbox) newFrame() *host.Frame {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	last := len(b.spare) - 1
-	if last < 0 {
-		return new(host.Frame)
-	}
-	f := b.spare[last]
-	b.spare = b.spare[:last]
-	return f
 }
 
 func (b *inbox) addFrame(f *host.Frame) {
@@ -55,17 +41,12 @@ func (b *inbox) addApplied(tasks []*store.Task) {
 	b.filled.Store(true)
 }
 
-// exchange takes the inputs that wait, and gives back those of the last step.
-func (b *inbox) exchange(used inputs) inputs {
-	const maxSpareFrames = 32
+// exchange takes the inputs that wait, and leaves empty lists in their place.
+func (b *inbox) exchange(empty inputs) inputs {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, f := range used.frames[:min(len(used.frames), maxSpareFrames-len(b.spare))] {
-		f.Release()
-		b.spare = append(b.spare, f)
-	}
 	taken := b.inputs
-	b.inputs = inputs{slices.Delete(used.frames, 0, len(used.frames)), slices.Delete(used.applied, 0, len(used.applied))}
+	b.inputs = empty
 	b.filled.Store(false)
 	return taken
 }
@@ -132,6 +113,7 @@ func (n *Node) feed(h *host.Host) {
 	for _, t := range applied {
 		h.Applied(t)
 	}
+	n.inputs = inputs{recycled(n.inputs.frames), slices.Delete(applied, 0, len(applied))}
 }
 
 func (n *Node) tick(h *host.Host) {

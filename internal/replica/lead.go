@@ -1,10 +1,16 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/refcount"
+)
 
 // leadership is the state of a primary.
 type leadership struct {
 	followers []*follower
+	// sending is scratch space for a message's entries.
+	sending []Entry
 	// servesAt is the index that the primary must have applied before it answers reads.
 	servesAt   Index
 	leaseUntil Instant
@@ -97,11 +103,11 @@ func (c *Copy) extend(e Entry, rewind bool) Position {
 
 // Propose logs commands, if the copy is a primary that isn't handing over. With rewind, the entry is stamped with the wall clock
 // even if that is before the last stamp.
-func (c *Copy) Propose(data []byte, rewind bool) (Position, bool) {
+func (c *Copy) Propose(data []byte, buffer *refcount.Buffer, rewind bool) (Position, bool) {
 	if c.lead == nil || c.lead.successor != 0 {
 		return Position{}, false
 	}
-	return c.extend(Entry{Data: data}, rewind), true
+	return c.extend(Entry{Data: data, Buffer: buffer}, rewind), true
 }
 
 func (c *Copy) replicate() {
@@ -139,9 +145,10 @@ func (c *Copy) replicate() {
 
 // sendEntries sends what follows f.sent, and returns the last index that it sent.
 func (c *Copy) sendEntries(f *follower, limit uint64) Index {
-	entries := c.log.appendEntries(nil, f.sent, c.log.last(), limit)
+	entries := c.log.appendEntries(c.lead.sending, f.sent, c.log.last(), limit)
 	// Commit is the applied index, so that no secondary shows a write before the primary does.
 	c.send(f.id, &Message{Kind: Append, Prev: c.log.position(f.sent), Entries: entries, Commit: c.applied})
+	c.lead.sending = slices.Delete(entries, 0, len(entries))
 	return f.sent + Index(len(entries))
 }
 

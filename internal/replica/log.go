@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"sort"
+
+	"github.com/latelydb/lately/internal/refcount"
 )
 
 // entryOverhead estimates an entry's headers, so that empty entries count toward limits on bytes.
@@ -25,9 +27,14 @@ type Log struct {
 	// slots[0] describes the base, and slots[i] the entry base+i.
 	slots []slot
 	// cached holds the data of the last len(cached) entries.
-	cached [][]byte
+	cached []cachedData
 	// memberships[0] is in force at the base; the others follow in log order.
 	memberships []Membership
+}
+
+type cachedData struct {
+	data   []byte
+	buffer *refcount.Buffer
 }
 
 // NewLog returns a log that holds nothing after the base.
@@ -71,13 +78,14 @@ func (l *Log) baseAt(i Index) Base {
 func (l *Log) put(e *Entry, size int) {
 	if cut := int(l.last() + 1 - e.Index); cut > 0 {
 		l.slots = l.slots[:len(l.slots)-cut]
-		l.cached = slices.Delete(l.cached, max(0, len(l.cached)-cut), len(l.cached))
+		l.uncache(max(0, len(l.cached)-cut), len(l.cached))
 		l.memberships = l.memberships[:len(l.memberships)-len(l.membershipsFrom(e.Index-1))+1]
 	}
 	through := l.slot(l.last()).through + uint64(size) + entryOverhead
 	l.slots = append(l.slots, slot{e.Epoch, e.Stamp, e.At, through})
 	if !e.Evicted {
-		l.cached = append(l.cached, e.Data)
+		e.Buffer.Retain()
+		l.cached = append(l.cached, cachedData{e.Data, e.Buffer})
 	}
 	if e.Voters != nil {
 		l.memberships = append(l.memberships, Membership{e.Position, e.Voters})
@@ -94,7 +102,9 @@ func (l *Log) appendEntries(dst []Entry, after, through Index, limit uint64) []E
 		case r.Since.Index == i:
 			e.Voters = r.Voters
 		case i > uncached:
-			e.Data = l.cached[i-uncached-1]
+			cached := l.cached[i-uncached-1]
+			e.Data, e.Buffer = cached.data, cached.buffer
+			e.Buffer.Retain()
 		default:
 			e.Evicted = l.weight(i-1, i) > entryOverhead
 		}
@@ -109,8 +119,15 @@ func (l *Log) lastEvicted() Index { return l.last() - Index(len(l.cached)) }
 // evict forgets the data of the entries up to i.
 func (l *Log) evict(i Index) {
 	if keep := int(l.last() - min(i, l.last())); keep < len(l.cached) {
-		l.cached = slices.Delete(l.cached, 0, len(l.cached)-keep)
+		l.uncache(0, len(l.cached)-keep)
 	}
+}
+
+func (l *Log) uncache(from, to int) {
+	for _, cached := range l.cached[from:to] {
+		cached.buffer.Release()
+	}
+	l.cached = slices.Delete(l.cached, from, to)
 }
 
 // compact moves the base up to i.

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/refcount"
 )
 
 // NodeID names the node that holds a copy.
@@ -71,9 +72,20 @@ type Entry struct {
 	Stamp  int64
 	Data   []byte
 	Voters []NodeID
+	// Buffer holds Data, if that is to be recycled. The log retains it for itself, and for each entry that it gives out.
+	Buffer *refcount.Buffer
 	// Evicted says that Data must be read back from the local log, at At.
 	Evicted bool
 	At      Address
+}
+
+// ReleaseEntries ends the use of entries that a log gave out. Their data may then change.
+func ReleaseEntries(entries []Entry) {
+	for i := range entries {
+		e := &entries[i]
+		e.Buffer.Release()
+		e.Buffer, e.Data = nil, nil
+	}
 }
 
 // Membership is a group's voters, with the entry that named them.
@@ -143,6 +155,7 @@ type Env interface {
 	// DisksFull reports whether every majority of the group includes a node whose disk is full.
 	DisksFull() bool
 
+	// Send must copy the message's list of entries if it keeps it.
 	Send(Message)
 	// SendDurable holds the message until all saves so far are fsynced. It may
 	// be addressed to the copy itself.

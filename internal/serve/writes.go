@@ -196,7 +196,7 @@ func (s *Server) proposeRound(h *host.Host, now flow.Instant, applying flow.Appl
 	h.Prefetch(len(q.round), func(i int) shardmap.ShardID { return q.round[i].Shard })
 	for _, e := range q.round {
 		p := (*Proposal)(e)
-		if refusal := h.Propose(p.Shard, p.Data, p); refusal != host.Accepted {
+		if refusal := h.Propose(p.Shard, p.Data, p.Buffer, p); refusal != host.Accepted {
 			s.fail(now, p, s.RefusalReply(p.Shard, refusal))
 		}
 	}

@@ -171,7 +171,8 @@ func (n *network) seal(f *host.Frame) (arrive func()) {
 }
 
 func (p *process) receive(from nodeID, data []byte) {
-	f := &host.Frame{From: from, To: p.id}
+	f := host.NewFrame()
+	f.From, f.To = from, p.id
 	if err := f.Decode(data); err != nil {
 		p.c.fail("crash", "%v can't decode a frame from n%d: %v", p, from, err)
 	}
@@ -179,6 +180,7 @@ func (p *process) receive(from nodeID, data []byte) {
 		p.c.logf("%v <- n%d #%d%s", p, from, f.Incarnation%100_000, describeFrame(f))
 	}
 	p.step(func() { p.host.Receive(f) })
+	f.Recycle()
 }
 
 func describeFrame(f *host.Frame) (text string) {

@@ -130,6 +130,7 @@ func (p *process) step(input func()) {
 	}
 	for _, f := range out.Frames {
 		p.send(f)
+		f.Recycle()
 	}
 	if out.Sync {
 		p.sync()

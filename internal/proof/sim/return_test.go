@@ -49,7 +49,7 @@ func TestBacklogIsPacedUnlessCommitsWaitForIt(t *testing.T) {
 				s.n3.kill()
 				s.run(time.Second)
 				for range backlog {
-					s.n1.process.step(func() { s.n1.process.host.Propose(0, nil, nil) })
+					s.n1.process.step(func() { s.n1.process.host.Propose(0, nil, nil, nil) })
 				}
 				s.run(300 * time.Millisecond)
 				largest := 0
