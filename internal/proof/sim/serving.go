@@ -152,7 +152,7 @@ func (p *process) scheduleWake() {
 // entryApplied takes the outcomes of an entry that this node has proposed.
 func (p *process) entryApplied(token any, at replica.Position, outcomes []byte) {
 	proposal := token.(*serve.Proposal)
-	p.applied = append(p.applied, appliedEntry{proposal.Data, bytes.Clone(outcomes)})
+	p.applied = append(p.applied, appliedEntry{bytes.Clone(proposal.Data), bytes.Clone(outcomes)})
 	p.worker.Applied(proposal, at, outcomes)
 }
 
