@@ -14,7 +14,7 @@ import (
 // fsyncs. Each turn has these steps:
 //
 //  1. Poll the sockets. If there is nothing to do, sleep there until a packet comes or something is due.
-//  2. Answer every check that has arrived.
+//  2. Answer every check that has arrived, claiming a few connections at a time.
 //  3. Step the host with the peers' frames, and with the round or tick that is due.
 //  4. For one slice of time, admit batches of writes and apply committed entries.
 //  5. Send the acknowledgements that are due.
@@ -29,6 +29,8 @@ type loop struct {
 
 	events socket.Events
 	ready  []source
+	// moreReady says that the last poll may have left connections unreported.
+	moreReady bool
 	// These hold the connections that the loop has claimed and not yet drained, in the order of their turns.
 	askers, writers []*session
 	peers           []*peerConn
@@ -41,8 +43,12 @@ type loop struct {
 	polledAt flow.Instant
 }
 
+// A loop claims smallPoll connections at a time. Other loops can then take the rest, and few checks wait for one that
+// loses its core. A loop that can't keep up claims largePoll, so that its turn ends and shows the overload.
+const smallPoll, largePoll = 8, 512
+
 func newLoop(n *Node, index int) *loop {
-	l := &loop{node: n, worker: n.server.NewWorker(), index: index}
+	l := &loop{node: n, worker: n.server.NewWorker(), index: index, events: make(socket.Events, largePoll)}
 	l.applier = store.Applier{Store: n.store, Done: l.entryApplied}
 	return l
 }
@@ -61,16 +67,16 @@ func (l *loop) run() {
 		}
 		switch {
 		case l.hasConnections() || n.nextDue() <= at:
-			l.poll(0)
+			l.poll(smallPoll, 0)
 			if at-l.busySince > inviteAfter {
 				l.busySince = at
-				group.invite()
+				group.invite(at)
 			}
 		case group.beginSleep():
-			group.placement.leave(l.index)
-			l.poll(group.planSleep(at, n.nextDue))
+			l.sleep(group.planSleep(at, n.nextDue))
 			group.endSleep()
-			l.busySince = now().Mono
+		case group.lingerFor(at) > 0:
+			l.sleep(min(group.lingerFor(at), group.unwatched(n.nextDue())-at))
 		default:
 			group.running.Add(-1)
 			n.wakeLoop() // this loop may have scheduled something that the sleeping one doesn't know of
@@ -85,13 +91,25 @@ func (l *loop) run() {
 
 func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }
 
-// poll claims the connections that have new bytes, unless another loop is reading them.
-func (l *loop) poll(limit time.Duration) {
+func (l *loop) sleep(limit time.Duration) {
+	sleepers := &l.node.loops.sleepers
+	sleepers.Add(1)
+	l.poll(smallPoll, limit)
+	sleepers.Add(-1)
+	l.busySince = l.polledAt
+}
+
+// poll claims up to so many connections that have new bytes, unless another loop is reading them.
+func (l *loop) poll(connections int, limit time.Duration) {
 	group := &l.node.loops
-	notBefore := flow.Instant(group.polledAt.Load())
-	l.ready = group.poller.Wait(l.ready, &l.events, limit)
+	notBefore := flow.Instant(group.emptiedAt.Load())
+	l.ready = group.poller.Wait(l.ready, l.events[:connections], limit)
+	l.moreReady = len(l.ready) >= connections-1 // one event may have been a wake-up
 	l.polledAt = now().Mono
 	group.polledAt.Store(int64(l.polledAt))
+	if !l.moreReady {
+		group.emptiedAt.Store(int64(l.polledAt))
+	}
 	for _, s := range l.ready {
 		if s.reading().claim(notBefore) {
 			s.joinQueue(l)
@@ -124,14 +142,37 @@ func (l *loop) turn() {
 // answerChecks serves a share of what each connection with questions has sent.
 func (l *loop) answerChecks(began flow.Instant) {
 	l.worker.Begin(began)
-	for _, s := range l.askers {
-		s.receive(l.worker, flow.TurnShare(len(l.askers)))
+	unfinished, answered := 0, len(l.askers) > 0
+	for last := false; ; {
+		unfinished = l.answerFrom(unfinished)
+		if last || !l.moreReady {
+			break
+		}
+		l.node.loops.keepPolling()
+		connections := smallPoll
+		if last = now().Mono-began > flow.AnswerBudget/2; last {
+			connections = largePoll
+		}
+		l.poll(connections, 0)
 	}
 	l.worker.End()
-	if len(l.askers) > 0 {
+	if answered {
 		l.node.metrics.readSeconds.Observe((now().Mono - began).Seconds())
-		l.askers = slices.DeleteFunc(l.askers, (*session).leavesLoop)
 	}
+}
+
+// answerFrom serves the askers from an index on, and releases those that it drains. It returns how many askers remain.
+func (l *loop) answerFrom(first int) int {
+	connections := len(l.askers)
+	if l.moreReady {
+		connections = largePoll
+	}
+	for _, s := range l.askers[first:] {
+		s.receive(l.worker, flow.TurnShare(connections))
+	}
+	l.worker.Flush()
+	l.askers = l.askers[:first+len(slices.DeleteFunc(l.askers[first:], (*session).leavesLoop))]
+	return len(l.askers)
 }
 
 // admitWrites serves the connections without questions in rotation: at least one, and more until the time is up.

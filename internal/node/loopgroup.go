@@ -14,6 +14,8 @@ import (
 const (
 	// A loop that has had work for inviteAfter without a break starts another.
 	inviteAfter = time.Millisecond
+	// For linger after that, loops that run out of work sleep in the poller, and don't park.
+	linger = 20 * time.Millisecond
 	// If no loop has polled the sockets for stuckAfter, another starts. One may be waiting for a shard's lock or the disk.
 	stuckAfter = 20 * time.Millisecond
 )
@@ -39,17 +41,22 @@ func reserveThreads(nodes int) {
 	runtime.GOMAXPROCS(2*cores() + 1 + openNodes.count)
 }
 
-// loopGroup runs as few event loops as the node's load needs, and at most one for each core. At most one loop sleeps
-// in the poller. Another that runs out of work parks, so a node with little to do wakes one thread for all that is due.
+// loopGroup runs as few event loops as the node's load needs, and at most one for each core. One loop at a time sleeps
+// in the poller until the next thing is due. On a node with little to do the others park, so it wakes one thread for all
+// that is due. On a busy node they sleep in the poller too. Each then keeps its thread and its core, where a parked
+// loop would resume on whichever thread Go wakes, often behind another loop on the same core.
 type loopGroup struct {
 	poller *socket.Poller[source]
-	// polledAt is when a loop last looked at the sockets.
-	polledAt atomic.Int64
+	// polledAt is when a loop last looked at the sockets, and emptiedAt when one last took all that were ready.
+	polledAt, emptiedAt atomic.Int64
+	// invitedAt is when a loop last had too much to do.
+	invitedAt atomic.Int64
 	// sleepUntil is when the sleeping loop will wake by itself, or zero if none sleeps.
 	sleepUntil atomic.Int64
-	running    atomic.Int64
-	invited    chan struct{}
-	placement  placement
+	// running counts the loops that aren't parked, and sleepers those of them that are in the poller.
+	running, sleepers atomic.Int64
+	invited           chan struct{}
+	placement         placement
 	// stopped is closed once every loop has ended, and so reads no connection.
 	stopped chan struct{}
 }
@@ -79,7 +86,7 @@ func (g *loopGroup) run(n *Node) {
 				}
 				l.run()
 			}
-			g.poller.Wake() // another loop may have taken the wake-up that was meant for the sleeping one
+			g.poller.Wake() // another loop may have taken the wake-up that was meant for a sleeping one
 		})
 	}
 	loops.Wait()
@@ -94,7 +101,7 @@ func (g *loopGroup) park(ctx context.Context, watchdog <-chan time.Time) bool {
 		case <-g.invited:
 			return true
 		case <-watchdog:
-			if g.sleepUntil.Load() == 0 && now().Mono-flow.Instant(g.polledAt.Load()) > stuckAfter/2 {
+			if g.sleepers.Load() == 0 && now().Mono-flow.Instant(g.polledAt.Load()) > stuckAfter/2 {
 				return true
 			}
 		}
@@ -102,8 +109,9 @@ func (g *loopGroup) park(ctx context.Context, watchdog <-chan time.Time) bool {
 }
 
 // invite gets one more loop working, if a core is free for it.
-func (g *loopGroup) invite() {
-	if g.sleepUntil.Load() != 0 {
+func (g *loopGroup) invite(at flow.Instant) {
+	g.invitedAt.Store(int64(at))
+	if g.sleepers.Load() > 0 {
 		g.poller.Wake()
 		return
 	}
@@ -112,7 +120,7 @@ func (g *loopGroup) invite() {
 
 // keepPolling unparks a loop if none sleeps in the poller and a core is free. A loop calls it before it turns to applying.
 func (g *loopGroup) keepPolling() {
-	if g.sleepUntil.Load() == 0 && g.running.Load() < int64(cores()) {
+	if g.sleepers.Load() == 0 && g.running.Load() < int64(cores()) {
 		select {
 		case g.invited <- struct{}{}:
 		default:
@@ -128,7 +136,7 @@ func (g *loopGroup) leaveIfSurplus(othersPoll bool) bool {
 	return othersPoll && running > int64(cores()) && g.running.CompareAndSwap(running, running-1)
 }
 
-// beginSleep reports whether the caller is now the one loop that may sleep in the poller.
+// beginSleep reports whether the caller is now the one loop that wakes when something is due.
 func (g *loopGroup) beginSleep() bool { return g.sleepUntil.CompareAndSwap(0, int64(flow.Never)) }
 
 // planSleep returns how long to sleep. It asks what is due only now that wakeBy can see the sleeper, so none is missed.
@@ -139,6 +147,19 @@ func (g *loopGroup) planSleep(at flow.Instant, nextDue func() flow.Instant) time
 }
 
 func (g *loopGroup) endSleep() { g.sleepUntil.Store(0) }
+
+// lingerFor returns how much longer surplus loops are to sleep in the poller.
+func (g *loopGroup) lingerFor(at flow.Instant) time.Duration {
+	return flow.Instant(g.invitedAt.Load()) + linger - at
+}
+
+// unwatched returns the due time, unless the sleeping loop will wake by then.
+func (g *loopGroup) unwatched(due flow.Instant) flow.Instant {
+	if until := flow.Instant(g.sleepUntil.Load()); until != 0 && until <= due {
+		return flow.Never
+	}
+	return due
+}
 
 // wakeBy makes sure that a loop takes a turn by a time.
 func (g *loopGroup) wakeBy(due flow.Instant) {

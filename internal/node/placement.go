@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// noCore stands for a loop that isn't working, or a system that doesn't say where a thread runs.
+// noCore stands for a parked loop, or a system that doesn't say where a thread runs.
 const noCore = -1
 
 // placement keeps a node's working loops on different cores. In a virtual machine the kernel often wakes a thread on
@@ -23,7 +23,7 @@ func newPlacement(loops int) placement {
 	return p
 }
 
-// leave notes that a loop is about to sleep or park.
+// leave notes that a loop is about to park.
 func (p placement) leave(loop int) { p.cores[loop].Store(noCore) }
 
 // settle moves the calling loop to a free core if another works on its own.

@@ -24,8 +24,8 @@ type polled[T any] struct {
 	owner  T
 }
 
-// Events is one goroutine's buffer for Wait.
-type Events struct{ list [512]kernelEvent }
+// Events is one goroutine's buffer for Wait, which reports at most as many streams as its length.
+type Events []kernelEvent
 
 // NewPoller returns a poller without streams.
 func NewPoller[T any]() (*Poller[T], error) {
@@ -59,8 +59,8 @@ func (p *Poller[T]) Remove(s *Stream) {
 
 // Wait appends the owners of the streams that have new bytes. If there are none, it blocks its thread for up to the
 // limit, rounded up to a millisecond. It returns early after Wake, or when the thread gets a signal.
-func (p *Poller[T]) Wait(ready []T, events *Events, limit time.Duration) []T {
-	found := p.kernel.wait(events.list[:], limit)
+func (p *Poller[T]) Wait(ready []T, events Events, limit time.Duration) []T {
+	found := p.kernel.wait(events, limit)
 	if len(found) == 0 {
 		return ready
 	}

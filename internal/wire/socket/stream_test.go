@@ -73,7 +73,7 @@ func testBoundedTurns(t *testing.T, limit int, most int64) {
 		}()
 		var got bytes.Buffer
 		for err := error(ErrNotReady); errors.Is(err, ErrNotReady); {
-			for stream.Drained() && len(poller.Wait(nil, new(Events), time.Minute)) == 0 {
+			for stream.Drained() && len(poller.Wait(nil, make(Events, 1), time.Minute)) == 0 {
 			}
 			stream.Allow(limit)
 			var turn int64
