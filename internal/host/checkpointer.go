@@ -19,6 +19,8 @@ const (
 	// twice the log's bytes, until replay would take too long.
 	minLogTail = 128 << 20
 	maxLogTail = 2 << 30
+	// The default tail also holds minTailTime of a fast-growing log. A checkpoint costs a file and two fsyncs however small it is.
+	minTailTime = 20 * time.Second
 
 	checkpointRetry = time.Second
 )
@@ -98,15 +100,25 @@ func (h *Host) dueForCheckpoint() *group {
 	if oldest == nil {
 		return nil
 	}
-	end, tail := h.store.End(), h.logTail()
+	end := h.store.End()
+	lag := end - oldestAt
+	tail := max(h.logTail(), h.recentLog(lag, oldestStamp))
 	// Spacing the snapshots evenly along the log keeps them from all falling due together.
 	spaced := end-h.checkpointer.snapshotAt >= tail/replica.Address(len(h.groups))
-	lag := end - oldestAt
 	due, overdue := lag > tail && spaced, lag > tail+tail/2
 	if due || overdue || h.overAge(oldestStamp) {
 		return oldest
 	}
 	return nil
+}
+
+// recentLog estimates the bytes logged in minTailTime from those logged since a stamp, within the bounds of a default tail.
+func (h *Host) recentLog(logged replica.Address, since int64) replica.Address {
+	if h.config.LogTail != 0 {
+		return 0
+	}
+	elapsedMs := replica.Address(max(h.now.WallMs-since, 1))
+	return min(logged*replica.Address(minTailTime.Milliseconds())/elapsedMs, maxLogTail, h.store.Space().LogTail)
 }
 
 func (h *Host) overAge(stamp int64) bool {
