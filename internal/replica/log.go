@@ -10,22 +10,10 @@ import (
 // entryOverhead estimates an entry's headers, so that empty entries count toward limits on bytes.
 const entryOverhead = 32
 
-// slot is what stays in memory of an entry. It holds no pointer, as a long
-// tail has millions of them.
-type slot struct {
-	epoch Epoch
-	stamp int64
-	at    Address
-	// through is the total size of all entries up to and including this one.
-	through uint64
-}
-
 // Log indexes a copy's entries after some base. The entries themselves are in
 // the node's write-ahead log; only the newest keep their data in memory.
 type Log struct {
-	base Index
-	// slots[0] describes the base, and slots[i] the entry base+i.
-	slots []slot
+	slotTable
 	// cached holds the data of the last len(cached) entries.
 	cached []cachedData
 	// memberships[0] is in force at the base; the others follow in log order.
@@ -39,17 +27,15 @@ type cachedData struct {
 
 // NewLog returns a log that holds nothing after the base.
 func NewLog(b Base) *Log {
-	return &Log{base: b.Index, slots: []slot{{epoch: b.Epoch, stamp: b.Stamp}}, memberships: []Membership{b.Membership}}
+	return &Log{slotTable: newSlotTable(b.Index, slot{epoch: b.Epoch, stamp: b.Stamp}), memberships: []Membership{b.Membership}}
 }
 
-func (l *Log) slot(i Index) *slot        { return &l.slots[i-l.base] }
-func (l *Log) last() Index               { return l.base + Index(len(l.slots)-1) }
-func (l *Log) position(i Index) Position { return Position{l.slot(i).epoch, i} }
+func (l *Log) position(i Index) Position { return Position{l.originOf(i).epoch, i} }
 func (l *Log) end() Position             { return l.position(l.last()) }
 func (l *Log) membership() Membership    { return l.memberships[len(l.memberships)-1] }
 
 func (l *Log) has(p Position) bool {
-	return p.Index >= l.base && p.Index <= l.last() && l.slot(p.Index).epoch == p.Epoch
+	return p.Index >= l.base && p.Index <= l.last() && l.position(p.Index) == p
 }
 
 // weight is the size of the entries in (after, through], as far as the log holds them.
@@ -58,7 +44,7 @@ func (l *Log) weight(after, through Index) uint64 {
 	if through <= after {
 		return 0
 	}
-	return l.slot(through).through - l.slot(after).through
+	return l.sizeThrough(through) - l.sizeThrough(after)
 }
 
 // membershipsFrom returns the membership in force at i, and all later ones.
@@ -77,12 +63,12 @@ func (l *Log) baseAt(i Index) Base {
 // put makes e the last entry, truncating any at or after its index.
 func (l *Log) put(e *Entry, size int) {
 	if cut := int(l.last() + 1 - e.Index); cut > 0 {
-		l.slots = l.slots[:len(l.slots)-cut]
+		l.truncate(e.Index)
 		l.uncache(max(0, len(l.cached)-cut), len(l.cached))
 		l.memberships = l.memberships[:len(l.memberships)-len(l.membershipsFrom(e.Index-1))+1]
 	}
-	through := l.slot(l.last()).through + uint64(size) + entryOverhead
-	l.slots = append(l.slots, slot{e.Epoch, e.Stamp, e.At, through})
+	through := l.sizeThrough(l.last()) + uint64(size) + entryOverhead
+	l.push(slot{e.Epoch, e.Stamp, e.At, through})
 	if !e.Evicted {
 		e.Buffer.Retain()
 		l.cached = append(l.cached, cachedData{e.Data, e.Buffer})
@@ -137,7 +123,7 @@ func (l *Log) compact(i Index) {
 	}
 	l.evict(i)
 	l.memberships = l.membershipsFrom(i)
-	l.slots, l.base = l.slots[i-l.base:], i
+	l.dropBefore(i)
 }
 
 // lastBelow returns the last index whose record lies before the address, or the base.
@@ -169,6 +155,7 @@ func (b *LogBuilder) Finish(base Base) (log *Log, whole bool) {
 		return NewLog(base), false
 	}
 	l.compact(base.Index)
-	l.slots[0].epoch, l.slots[0].stamp, l.memberships[0] = base.Epoch, base.Stamp, base.Membership
+	l.describeBase(base.Epoch, base.Stamp)
+	l.memberships[0] = base.Membership
 	return l, true
 }

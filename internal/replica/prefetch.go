@@ -20,6 +20,7 @@ func (c *Copy) Prefetch(depth int) {
 		prefetch(c.lead)
 	case 2:
 		prefetchLast(c.log.slots, 2)
+		prefetchLast(c.log.origins, 1)
 		prefetchLast(c.log.cached, 1)
 		prefetchLast(c.log.memberships, 1)
 		if c.lead != nil {

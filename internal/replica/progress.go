@@ -76,7 +76,7 @@ func (c *Copy) Stuck() []Entry {
 // ignored if any entry has committed since the checkpoint, because an applier may be reading that entry from its old address.
 func (c *Copy) Moved(e Entry, to Address) {
 	if c.commit == c.checkpoint && e.Index > c.log.base && c.log.has(e.Position) && c.log.slot(e.Index).at == e.At {
-		c.log.slot(e.Index).at = to
+		c.log.move(e.Index, to)
 	}
 }
 
