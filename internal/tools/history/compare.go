@@ -24,39 +24,39 @@ func (u *update) name() uint64 {
 
 // dropRepeats drops each update that has the ID and the key of an earlier one, and marks its row as a copy or a conflict.
 func (t *rowTable) dropRepeats(updates []update) []update {
-	firsts, kept := newNameTable(len(updates)), updates[:0]
-	for _, u := range updates {
-		first := firsts.find(u.name())
+	firsts, kept := newNameTable(len(updates)), 0
+	for i := range updates {
+		u := &updates[i]
+		first := firsts.find(u.name(), updates)
 		switch {
-		case *first == 0 || !bytes.Equal(kept[*first-1].key(), u.key()):
-			kept = append(kept, u)
-			*first = len(kept)
-		case bytes.Equal(kept[*first-1].data, u.data):
+		case *first == 0 || !bytes.Equal(updates[*first-1].key(), u.key()):
+			if kept < i {
+				updates[kept] = *u
+			}
+			kept++
+			*first = uint32(kept)
+		case bytes.Equal(updates[*first-1].data, u.data):
 			t.mark(u.row, repeated)
 		default:
 			t.mark(u.row, reusesID)
 		}
 	}
-	return kept
+	return updates[:kept]
 }
 
-// nameTable maps names, which are hashes already, to positions that count from 1.
-type nameTable struct{ entries []nameEntry }
+// nameTable maps the names of updates, which are hashes already, to their positions, which count from 1.
+type nameTable []nameEntry
 
-type nameEntry struct {
-	name     uint64
-	position int
-}
+// nameEntry has only half of a name, so that more of a table stays in the cache.
+type nameEntry struct{ high, position uint32 }
 
-func newNameTable(names int) *nameTable {
-	return &nameTable{make([]nameEntry, 1<<bits.Len(uint(names+names/4)))}
-}
+func newNameTable(names int) nameTable { return make(nameTable, 1<<bits.Len(uint(names+names/4))) }
 
-// find returns a pointer to a name's position, which is 0 for a new name.
-func (t *nameTable) find(name uint64) *int {
-	for i := name; ; i++ {
-		if entry := &t.entries[i&uint64(len(t.entries)-1)]; entry.position == 0 || entry.name == name {
-			entry.name = name
+// find returns a pointer to a name's position among the updates, which is 0 for a new name.
+func (t nameTable) find(name uint64, updates []update) *uint32 {
+	for i, high := name, uint32(name>>32); ; i++ {
+		if entry := &t[i&uint64(len(t)-1)]; entry.position == 0 || entry.high == high && updates[entry.position-1].name() == name {
+			entry.high = high
 			return &entry.position
 		}
 	}

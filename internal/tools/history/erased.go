@@ -42,7 +42,7 @@ func (j *Job) addProbes(b *encoded, index int, row schema.Row, time int64) {
 // askProbes finds the erased entities among those for which the files gave probes.
 func (j *Job) askProbes(ctx context.Context, probes *spool) error {
 	for number := range j.codec.Shards() {
-		updates, err := probes.load(number, &j.rows)
+		updates, err := probes.load(number, &j.rows, new(loadBuffer))
 		if err != nil {
 			return fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
 		}

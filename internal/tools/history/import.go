@@ -107,6 +107,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	var own undecided
 	for i, v := range verdicts {
 		u := &sorted[i]
+		s.job.rows.prefetch(sorted[min(i+prefetchRows, len(sorted)-1)].row)
 		if v == isHeld && !s.job.rows.has(u.row, differs) {
 			own.held = own.held || !s.job.rows.has(u.row, erased|bad)
 			continue

@@ -18,10 +18,12 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -144,7 +146,7 @@ const (
 func (j *Job) eachShard(ctx context.Context, work func(context.Context, *shard) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(j.atOnce)
-	for number := range j.codec.Shards() {
+	for _, number := range j.largestFirst() {
 		group.Go(func() error {
 			s := &shard{job: j, number: number}
 			defer s.reserveOnly(0)
@@ -154,7 +156,21 @@ func (j *Job) eachShard(ctx context.Context, work func(context.Context, *shard) 
 	return group.Wait()
 }
 
-// eachLoadedShard is eachShard for a stage that needs the shard's updates, in the order of the files.
+// largestFirst orders the shards by their spooled updates. A shard takes one command at a time, so a large one that began
+// late would finish long after the others.
+func (j *Job) largestFirst() []int {
+	numbers := make([]int, j.codec.Shards())
+	for i := range numbers {
+		numbers[i] = i
+	}
+	if j.spool != nil {
+		slices.SortStableFunc(numbers, func(a, b int) int { return cmp.Compare(j.spool.shards[b].count, j.spool.shards[a].count) })
+	}
+	return numbers
+}
+
+// eachLoadedShard is eachShard for a stage that needs the shard's updates, in the order of the files. They are valid
+// until work returns.
 func (j *Job) eachLoadedShard(ctx context.Context, stage Stage, work func(context.Context, *shard, []update) error) error {
 	j.enter(stage, int64(j.codec.Shards()))
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
@@ -176,16 +192,21 @@ func (s *shard) load(ctx context.Context) ([]update, error) {
 	if err := j.memory.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
-	s.reserved = size
-	updates, err := j.spool.load(s.number, &j.rows)
+	s.reserved, s.loaded = size, loadBuffers.Get().(*loadBuffer)
+	updates, err := j.spool.load(s.number, &j.rows, s.loaded)
 	if err != nil {
 		return nil, fmt.Errorf("reading back the temporary file in %s: %w", os.TempDir(), err)
 	}
 	return updates, nil
 }
 
-// reserveOnly lets other shards have the memory that this one has reserved beyond so many bytes.
+// reserveOnly lets other shards have the memory that this one has reserved beyond so many bytes. Its loaded updates are
+// invalid from then on.
 func (s *shard) reserveOnly(bytes int64) {
+	if s.loaded != nil {
+		loadBuffers.Put(s.loaded)
+		s.loaded = nil
+	}
 	if bytes < s.reserved {
 		s.job.memory.Release(s.reserved - bytes)
 		s.reserved = bytes

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -54,6 +55,11 @@ func (t *rowTable) mark(row uint32, f fate) {
 		atomic.OrUint32(&t.fates[row], f)
 	}
 }
+
+// prefetchRows is how far a pass over a shard's updates looks ahead. Their rows are far apart, so each fate is a cache miss.
+const prefetchRows = 16
+
+func (t *rowTable) prefetch(row uint32) { arena.PrefetchValue(&t.fates[row], 1) }
 
 func (t *rowTable) has(row uint32, f fate) bool { return atomic.LoadUint32(&t.fates[row])&f != 0 }
 

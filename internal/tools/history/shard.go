@@ -34,6 +34,8 @@ type shard struct {
 	number int
 	// reserved is its part of the job's memory.
 	reserved int64
+	// loaded holds its updates, if they are in memory.
+	loaded *loadBuffer
 }
 
 func (s *shard) inspect(ctx context.Context, q codec.Inspection) (answer []byte, err error) {
@@ -187,6 +189,7 @@ func (s *shard) batch(builder *codec.Builder, header codec.ChunkHeader, updates 
 
 func (t *rowTable) record(rows []uint32, outcomes []codec.Outcome, mode codec.ImportMode) error {
 	for i, outcome := range outcomes {
+		t.prefetch(rows[min(i+prefetchRows, len(rows)-1)])
 		switch row := rows[i]; {
 		case outcome == codec.Erased:
 			t.mark(row, erased)

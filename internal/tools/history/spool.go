@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -113,11 +115,29 @@ func (s *spool) loadedSize(shard int) int64 {
 	return s.size(shard) + bytesPerUpdate*int64(s.shards[shard].count)
 }
 
-// load returns a shard's updates in the order in which they were added, less those of rows that are left out.
-func (s *spool) load(shard int, rows *rowTable) ([]update, error) {
+// loadBuffer holds a loaded shard. It is reused, since each collection must follow a pointer for every loaded update.
+type loadBuffer struct {
+	data    []byte
+	updates []update
+}
+
+var loadBuffers = sync.Pool{New: func() any { return new(loadBuffer) }}
+
+// fit sizes the buffer. It keeps no more memory than loadedSize allows for, with an eighth to spare.
+func (b *loadBuffer) fit(bytes, updates int) {
+	fits := func(capacity, needed int) bool { return needed <= capacity && capacity <= needed+needed/8 }
+	if !fits(cap(b.data), bytes) || !fits(cap(b.updates), updates) {
+		*b = loadBuffer{make([]byte, bytes, bytes+bytes/32), make([]update, updates)}
+	}
+	b.data = b.data[:bytes]
+}
+
+// load returns a shard's updates in the order in which they were added, less those of rows that are left out. They are
+// valid until the buffer is used again.
+func (s *spool) load(shard int, rows *rowTable, buffer *loadBuffer) ([]update, error) {
 	part := &s.shards[shard]
-	data := make([]byte, s.size(shard))
-	updates := make([]update, 0, part.count)
+	buffer.fit(int(s.size(shard)), part.count)
+	data, updates := buffer.data, buffer.updates[:0]
 	var at int64
 	for _, e := range part.extents {
 		if _, err := s.file.ReadAt(data[at:at+e.length], e.at); err != nil {
@@ -136,7 +156,7 @@ func (s *spool) load(shard int, rows *rowTable) ([]update, error) {
 				return nil, errDamagedSpool
 			}
 			if !rows.skips(row) {
-				updates = append(updates, update{})
+				updates = slices.Grow(updates, 1)[:len(updates)+1]
 				u := &updates[len(updates)-1] // filled in place, which saves a slow copy
 				u.data = encoded
 				u.time = codec.LoadTime(encoded)

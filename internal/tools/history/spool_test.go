@@ -19,7 +19,7 @@ func TestALoadedShardTakesNoMoreThanItsEstimate(t *testing.T) {
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	updates, err := job.spool.load(s.number, &job.rows)
+	updates, err := job.spool.load(s.number, &job.rows, new(loadBuffer))
 	c.must(err)
 	updates = job.rows.dropRepeats(updates)
 	unsent, err := s.findNew(t.Context(), job.ledgers[s.number], updates, false)
