@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -16,7 +17,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// harness is a shell for a client of one node with one shard. Dials succeed at once, and the test sends each reply.
+// harness is a shell for a client of one shard. Dials succeed at once, and the test sends each reply.
 type harness struct {
 	t      *testing.T
 	client *Client
@@ -32,14 +33,20 @@ type sentOp struct {
 
 func (o *sentOp) isPing() bool { return !o.Asks && !o.Writes() }
 
-func newHarness(t *testing.T, gather time.Duration) *harness {
+func newHarness(t *testing.T, gather time.Duration) *harness { return newHarnessOf(t, gather, 1) }
+
+// newHarnessOf gives the shard a copy on each of the nodes. The first is its primary.
+func newHarnessOf(t *testing.T, gather time.Duration, copies ...shardmap.NodeID) *harness {
 	s, err := schema.Parse(examples.Tallowmere)
 	if err != nil {
 		t.Fatal(err)
 	}
-	copies := []shardmap.NodeID{1}
+	var nodes []shardmap.Node
+	for _, id := range copies {
+		nodes = append(nodes, shardmap.Node{ID: id, Name: fmt.Sprintf("n%d", id)})
+	}
 	view := &View{
-		Map:   &shardmap.Map{Version: 1, Schema: s, Nodes: []shardmap.Node{{ID: 1, Name: "n1"}}, Shards: []shardmap.Shard{{Want: copies, Have: copies}}},
+		Map:   &shardmap.Map{Version: 1, Schema: s, Nodes: nodes, Shards: []shardmap.Shard{{Want: copies, Have: copies}}},
 		Codec: codec.New(s, [16]byte{1}, 1),
 	}
 	config := Config{Gather: gather, MaxPendingBytes: 256 << 20, IdleTimeout: time.Minute, Rand: rand.New(rand.NewPCG(1, 2))}
@@ -57,9 +64,12 @@ func (h *harness) record(payments int) {
 }
 
 // check starts a check with one question. The harness never cancels it.
-func (h *harness) check(timeout time.Duration) {
+func (h *harness) check(timeout time.Duration) { h.checkWith(Options{Timeout: timeout}) }
+
+func (h *harness) checkWith(options Options) {
+	options.Began = h.client.now
 	check := api.Check{Questions: []api.Question{{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}}}
-	h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout}, check, nil, ignored[api.CheckResult]{}))
+	h.start(NewCheck(h.client.view, options, check, nil, ignored[api.CheckResult]{}))
 }
 
 func (h *harness) start(call Call) {

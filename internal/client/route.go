@@ -146,7 +146,7 @@ func (c *Client) usable(o *op, id shardmap.NodeID, lenient bool) *node {
 		return nil
 	}
 	silence := n.silence(c.now)
-	if n.down == nil && (silence == 0 || silence < o.self.patience(n) || lenient && silence < maxSilence) {
+	if n.down == nil && (silence == 0 || silence < c.patience(o, n) || lenient && silence < maxSilence) {
 		return n
 	}
 	c.probeNode(n, o.kind)

@@ -54,6 +54,9 @@ type liveness struct {
 	// roundTrip is smoothed, and had its last sample at measuredAt.
 	roundTrip  time.Duration
 	measuredAt flow.Instant
+	// longestPause is the longest silence that has ended lately, as of pauseEndedAt.
+	longestPause time.Duration
+	pauseEndedAt flow.Instant
 	// silent is the error for operations that avoid it. It is nil unless some do, in this silence.
 	silent *api.Error
 }
@@ -90,6 +93,37 @@ func (n *node) silence(now flow.Instant) time.Duration {
 		}
 	}
 	return min(silence, 4*unanswered)
+}
+
+// recentPause returns the node's present silence, or a longer one that has ended, which fades within flow.DecayTime.
+func (n *node) recentPause(now flow.Instant) time.Duration {
+	left := max(flow.DecayTime-(now-n.pauseEndedAt), 0)
+	return max(n.silence(now), n.longestPause*left/flow.DecayTime)
+}
+
+// notePause is called when a silence ends. One of maxSilence or more was an outage, and says nothing of the node's load.
+func (n *node) notePause(now flow.Instant) {
+	if pause := n.silence(now); pause > 0 && pause < maxSilence {
+		n.longestPause, n.pauseEndedAt = n.recentPause(now), now
+	}
+}
+
+// patience is how long an operation waits for a node that is silent.
+//
+// A primary's silence must also be twice as long as any that the shard's other copies have lately had. A quorum read needs
+// both of those, and costs them more than a plain read would. So in a cluster that is slow everywhere, reads that left
+// their primaries would fail all the same, and would keep it slow.
+func (c *Client) patience(o *op, n *node) time.Duration {
+	patience := o.self.patience(n)
+	if patience >= maxSilence || n.id != c.Primary(o.shard) || o.self.copies(c) == anySecondary {
+		return patience
+	}
+	for _, id := range c.view.Shards[o.shard].Have {
+		if other := c.byID[id]; other != nil && other != n {
+			patience = max(patience, 2*other.recentPause(c.now))
+		}
+	}
+	return min(patience, maxSilence)
 }
 
 func (conn *Conn) sendTime() time.Duration {
@@ -185,6 +219,7 @@ func (c *Client) Heard(conn *Conn) {
 	}
 	n := conn.node
 	wasAvoided := n.isAvoided()
+	n.notePause(c.now)
 	n.forgetFailure()
 	conn.heardAt, n.pingAt = c.now, c.now+n.ackWithin+maxSilence/2
 	if owed, _ := n.count(); owed > 0 {
@@ -341,7 +376,7 @@ func (conn *Conn) outOfPatience(silence time.Duration) (ops []*op, passedOver in
 // another copy that seems well. A read that could still wait pays for that from the retry budget.
 func (c *Client) mayLeave(o *op, n *node, silence time.Duration) bool {
 	switch {
-	case o.only != 0 || silence < o.self.patience(n):
+	case o.only != 0 || silence < c.patience(o, n):
 		return false
 	case silence >= maxSilence || !o.self.wanted():
 		return true

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
+)
+
+// pause has a node take so long to answer a read.
+func (h *harness) pause(node shardmap.NodeID, d time.Duration) {
+	h.checkWith(Options{Timeout: 10 * time.Millisecond, Only: node})
+	h.pass(d)
+	for _, op := range h.takeSent() {
+		h.serve(op)
+	}
+}
+
+// timeToLeave returns how long a check with a timeout of 10 ms waits for a silent primary.
+func (h *harness) timeToLeave() time.Duration {
+	began := h.client.now
+	h.check(10 * time.Millisecond)
+	asksStandIn := func(op sentOp) bool { return op.Asks && op.conn.Node != 1 }
+	for !slices.ContainsFunc(h.takeSent(), asksStandIn) && h.client.now-began < time.Second {
+		h.pass(250 * time.Microsecond)
+	}
+	return h.client.now - began
+}
+
+func TestReadLeavesOnlyAPrimaryWhoseSilenceStandsOut(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		paused       shardmap.NodeID
+		pause, since time.Duration
+		least, most  time.Duration
+	}{
+		"the other copies are prompt":       {paused: 2, least: 5 * ms, most: 7 * ms},
+		"only the primary has paused":       {paused: 1, pause: 20 * ms, least: 5 * ms, most: 7 * ms},
+		"the stand-in has paused":           {paused: 2, pause: 20 * ms, least: 35 * ms, most: 50 * ms},
+		"the third copy has paused":         {paused: 3, pause: 20 * ms, least: 35 * ms, most: 50 * ms},
+		"the pause was a while ago":         {paused: 2, pause: 20 * ms, since: flow.DecayTime, least: 5 * ms, most: 7 * ms},
+		"a copy has returned from a freeze": {paused: 2, pause: 2 * maxSilence, least: 5 * ms, most: 7 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarnessOf(t, 0, 1, 2, 3)
+			h.pause(test.paused, test.pause)
+			h.pass(test.since)
+			if waited := h.timeToLeave(); waited < test.least || waited > test.most {
+				t.Errorf("the read left after %v, want %v to %v", waited, test.least, test.most)
+			}
+		})
+	}
+}
