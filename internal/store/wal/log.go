@@ -60,7 +60,7 @@ type Options struct {
 	SegmentBytes int64
 	// Rand supplies log IDs and salts; nil means crypto/rand.
 	Rand io.Reader
-	// Each calls work(0) to work(n-1), side by side if it likes, to verify segments. Nil means in turn.
+	// Each calls work(0) to work(n-1), side by side if it likes, to verify and read segments. Nil means in turn.
 	Each func(n int, work func(i int))
 }
 

@@ -182,15 +182,27 @@ func (r *recoverer) replay() error {
 	if err := r.syncLastSegment(); err != nil {
 		return err
 	}
-	results := r.verifyAll()
-	for i, s := range r.chain {
-		switch {
+	var err error
+	verified := r.verifyFrom(0, func() {})
+	for first := 0; len(verified) > 0 && err == nil && r.damage == ""; {
+		next := first + len(verified)
+		verified = r.verifyFrom(next, func() { err = r.deliverFrom(first, verified) })
+		first = next
+	}
+	return err
+}
+
+// deliverFrom delivers consecutive segments of the chain, up to the first damage.
+func (r *recoverer) deliverFrom(first int, verified []verification) error {
+	for n, v := range verified {
+		i := first + n
+		switch s := r.chain[i]; {
 		case s.start == 0:
 			r.damaged(s, "has no valid header")
 		case i > 0 && (s.previous != r.chain[i-1].number || s.start != r.log.end):
 			r.damaged(s, "does not follow from the segment before it")
 		default:
-			if err := r.deliver(s, results[i]); err != nil {
+			if err := r.deliver(s, v); err != nil {
 				return err
 			}
 		}

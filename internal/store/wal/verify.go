@@ -10,22 +10,28 @@ type verification struct {
 	err      error
 }
 
-// verifyAll does most of the work of opening a long log, and no segment's depends on another's.
-func (r *recoverer) verifyAll() []verification {
-	results := make([]verification, len(r.chain))
+// verifyAhead is how many segments are verified while as many earlier ones are delivered.
+const verifyAhead = 16
+
+// verifyFrom verifies the next segments, side by side with each other and with one more piece of work. No segment's
+// verification depends on another's, or on the delivery of earlier ones.
+func (r *recoverer) verifyFrom(first int, meanwhile func()) []verification {
+	results := make([]verification, min(len(r.chain)-first, verifyAhead))
 	work := func(i int) {
-		if s, v := r.chain[i], &results[i]; s.start != 0 {
+		if i == 0 {
+			meanwhile()
+		} else if s, v := r.chain[first+i-1], &results[i-1]; s.start != 0 {
 			v.err = s.withBody(func(body []byte) error {
-				*v = s.verify(body, r.chain[i+1:])
+				*v = s.verify(body, r.chain[first+i:])
 				return nil
 			})
 		}
 	}
 	if r.each != nil {
-		r.each(len(results), work)
+		r.each(1+len(results), work)
 		return results
 	}
-	for i := range results {
+	for i := range 1 + len(results) {
 		work(i)
 	}
 	return results
