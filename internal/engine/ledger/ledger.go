@@ -28,6 +28,8 @@ type Ledger struct {
 	Alone codec.Period
 	// StartID is where the ID log stood when the entity type was added. Earlier IDs are of a type that was dropped.
 	StartID uint64
+	// lastSpan is where SpanFor last ended. An import comes in order of time, so its next update mostly goes there too.
+	lastSpan int
 }
 
 // HotBytes, at the start of a Ledger, hold all that NewestFor needs.
@@ -115,6 +117,17 @@ func (l *Ledger) search(time int64) int {
 	return low + sort.Search(high-low, func(i int) bool { return l.at(low+i).Last >= time })
 }
 
+// searchAfter is search, but first tries a guess and the span after it.
+func (l *Ledger) searchAfter(guess int, time int64) int {
+	if guess+1 >= l.count || time < l.at(guess).First || time > l.at(guess+1).Last {
+		return l.search(time)
+	}
+	if time <= l.at(guess).Last {
+		return guess
+	}
+	return guess + 1
+}
+
 // Find returns the span that holds a time, or nil.
 func (l *Ledger) Find(time int64) *Span {
 	if n := l.count; n == 0 || time > l.at(n-1).Last {
@@ -149,7 +162,7 @@ func (l *Ledger) SpanFor(time int64, writer uint32, now int64, edges Edges) *Spa
 	if l.count == maxSpans {
 		l.merge(now, edges)
 	}
-	i := l.search(time)
+	i := l.searchAfter(l.lastSpan, time)
 	switch {
 	case i < l.count && l.at(i).First <= time:
 	case i > 0 && l.at(i-1).writer == writer && edges.adjoin(l.at(i-1).Last, time):
@@ -160,6 +173,7 @@ func (l *Ledger) SpanFor(time int64, writer uint32, now int64, edges Edges) *Spa
 	default:
 		l.setSpans(slices.Insert(l.spans(), i, Span{codec.Span{First: time, Last: time}, math.MaxUint64, writer}))
 	}
+	l.lastSpan = i
 	return l.at(i)
 }
 
