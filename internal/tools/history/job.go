@@ -100,6 +100,7 @@ type Job struct {
 	derivedIDs codec.Period    // covers those of the earlier jobs that made their IDs from other columns
 	spool      *spool
 	memory     *semaphore.Weighted // of loadedBytes
+	window     *window
 	rows       rowTable
 	erasures   erasures
 	absent     map[string]string // fields for which a file has no column, and that file's name
@@ -114,7 +115,7 @@ func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options O
 	return &Job{
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
 		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{references: heldReferences(cluster.Codec()), keys: map[string]int64{}},
-		sleep: time.Sleep, memory: semaphore.NewWeighted(loadedBytes),
+		sleep: time.Sleep, memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),
 	}
 }
 

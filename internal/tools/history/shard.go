@@ -172,7 +172,9 @@ func (s *shard) sendUnloaded(ctx context.Context, chunks []chunk) error {
 }
 
 func (s *shard) sendChunk(ctx context.Context, c chunk) error {
+	number := s.job.window.enter()
 	outcomes, err := s.submit(ctx, c.command)
+	s.job.window.leave(number)
 	if err != nil {
 		return err
 	}
