@@ -83,6 +83,9 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 	}
 	if w != nil {
 		w.conn, w.slot = conn, index
+		if !w.inDoubt {
+			w.sentAfter = c.shards[w.shard].position
+		}
 		conn.unacknowledged++
 		conn.unacknowledgedBytes += len(encoded.Command)
 		c.expectAck(conn.node, encoded.AckWithin)
@@ -259,7 +262,7 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		reply.Primary = n.id
 		c.notePrimaryAnswered(r, n, c.now-max(s.sentAt, conn.connectedAt))
 	}
-	c.learn(wire.Leadership{Shard: r.shard, Primary: reply.Primary, Epoch: reply.Epoch})
+	c.learnFrom(r.shard, reply)
 	switch {
 	case r.done:
 	case present:
@@ -289,7 +292,7 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	}
 	conn.unacknowledged--
 	conn.unacknowledgedBytes -= s.writeBytes
-	c.learn(wire.Leadership{Shard: w.shard, Primary: reply.Primary, Epoch: reply.Epoch})
+	c.learnFrom(w.shard, reply)
 	switch {
 	case w.done:
 	case present:

@@ -63,3 +63,33 @@ func TestAResendThatANodeTookInPartIsNoDuplicate(t *testing.T) {
 		t.Errorf("got %+v, and want both unknown", got.results)
 	}
 }
+
+func TestAResentDuplicateIsUnknownOnlyIfTheFirstTryMayBeForgotten(t *testing.T) {
+	const sentAfter = 100
+	for forgottenUpTo, want := range map[uint64]api.Status{0: api.Unknown, sentAfter: api.Duplicate, sentAfter + 1: api.Unknown} {
+		h := newHarness(t, time.Millisecond)
+		answer := func(reply wire.Reply) {
+			h.pass(50 * time.Millisecond)
+			op := h.takeSent()[0]
+			reply.Tag = op.AckTag
+			h.reply(op.conn, reply)
+		}
+		saveAnother := func(position uint64) {
+			h.record(1)
+			answer(wire.Reply{Position: position, Body: []byte{byte(codec.Saved)}})
+		}
+		saveAnother(sentAfter)
+
+		var got lastResults
+		event := api.Event{ID: "e2", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+		h.start(NewRecord(h.client.view, Options{Began: h.client.now}, []api.Event{event}, &got))
+		h.pass(50 * time.Millisecond)
+		first := h.takeSent()[0]
+		saveAnother(sentAfter + 50) // the first try may have been logged before this one
+		h.reply(first.conn, wire.Reply{Tag: first.AckTag, Status: wire.Unknown})
+		answer(wire.Reply{Position: sentAfter + 60, ForgottenUpTo: forgottenUpTo, Body: []byte{byte(codec.Unattributed)}})
+		if len(got.results) != 1 || got.results[0].Status != want {
+			t.Errorf("with batches forgotten up to %d, got %+v, and want %v", forgottenUpTo, got.results, want)
+		}
+	}
+}

@@ -14,6 +14,8 @@ type shardState struct {
 	// primary is zero until a node has named one. The client then guesses the one that the map prefers.
 	primary shardmap.NodeID
 	epoch   uint64
+	// position is that of the last reply which had one. Whatever is sent from now on is logged after it.
+	position uint64
 	// The primary has refused reads from refusingSince to refusedAt, as it does without a lease. Both are zero if it hasn't.
 	refusingSince, refusedAt flow.Instant
 	// standIns are the secondaries that have been handed the client's unacknowledged events, while the primary is away.
@@ -42,6 +44,14 @@ func (c *Client) Primary(shard shardmap.ShardID) shardmap.NodeID {
 		return primary
 	}
 	return c.view.Shards[shard].Want[0]
+}
+
+// learnFrom takes what a reply says of its shard.
+func (c *Client) learnFrom(shard shardmap.ShardID, reply *wire.Reply) {
+	if reply.Status == wire.OK && reply.Position != 0 {
+		c.shards[shard].position = reply.Position
+	}
+	c.learn(wire.Leadership{Shard: shard, Primary: reply.Primary, Epoch: reply.Epoch})
 }
 
 // learn takes a node's word for who leads a shard, unless a later epoch is known.

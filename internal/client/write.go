@@ -21,6 +21,8 @@ type write struct {
 	endedMembers int
 	// inDoubt says that some attempt got no reply, or Unknown, and so may take effect.
 	inDoubt bool
+	// sentAfter is a position of the shard's log that precedes every attempt which may take effect.
+	sentAfter uint64
 
 	// gathered says that the gatherer made it, and may use it again.
 	gathered bool
@@ -132,7 +134,8 @@ func (w *write) maySendAlone(c *Client) bool {
 // members. And a duplicate may be the work of a later attempt, which overtook this one.
 func (w *write) acceptsLateReply(reply *wire.Reply) bool {
 	outcomes := reply.Body[:min(len(reply.Body), len(w.members))]
-	return reply.Status == wire.OK && w.backoff == 0 && !slices.ContainsFunc(outcomes, mustResend) && !slices.Contains(outcomes, byte(codec.Duplicate))
+	return reply.Status == wire.OK && w.backoff == 0 && !slices.ContainsFunc(outcomes, mustResend) && !slices.Contains(outcomes, byte(codec.Duplicate)) &&
+		reply.ForgottenUpTo == 0
 }
 
 func mustResend(outcome byte) bool {
@@ -190,8 +193,22 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		c.fail(&w.op, api.Errorf(api.CodeUnavailable, "%s sent a malformed reply", from.name))
 	default:
 		w.takeAnswer(c, reply, from)
-		w.applied(c, w.outcomesIn(reply))
+		w.applied(c, w.attribute(w.outcomesIn(reply), reply.ForgottenUpTo))
 	}
+}
+
+// attribute changes Unattributed to Duplicate if the shard would have remembered an earlier attempt of the write.
+func (w *write) attribute(outcomes []byte, forgottenUpTo uint64) []byte {
+	if forgottenUpTo == 0 || w.sentAfter < forgottenUpTo {
+		return outcomes
+	}
+	outcomes = slices.Clone(outcomes)
+	for i, outcome := range outcomes {
+		if codec.Outcome(outcome) == codec.Unattributed {
+			outcomes[i] = byte(codec.Duplicate)
+		}
+	}
+	return outcomes
 }
 
 func (w *write) outcomesIn(reply *wire.Reply) []byte {

@@ -71,10 +71,10 @@ func (l *loop) apply(until flow.Instant) {
 }
 
 // entryApplied passes an entry's result to whoever proposed it on this node.
-func (l *loop) entryApplied(token any, at replica.Position, result []byte) {
+func (l *loop) entryApplied(token any, at replica.Position, result []byte, forgottenUpTo uint64) {
 	switch token := token.(type) {
 	case *serve.Proposal:
-		l.worker.Applied(token, at, result)
+		l.worker.Applied(token, at, result, forgottenUpTo)
 	case adminCall:
 		token.succeed(result)
 	}

@@ -232,7 +232,7 @@ func (q *writeQueue) finish(now flow.Instant, p *Proposal, applied bool) {
 }
 
 // Applied acknowledges the writes of an entry that has been applied. The replies leave in RunDue, or with an answer.
-func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte) {
+func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte, forgottenUpTo uint64) {
 	s := w.server
 	now := s.config.Clock.Mono()
 	s.config.Metrics.Acknowledged(p.Shard, outcomes, now-p.ProposedAt)
@@ -243,9 +243,13 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 		reply := wire.Reply{Tag: write.tag, Primary: s.config.Self, Epoch: uint64(position.Epoch), Position: uint64(position.Index)}
 		reply.RefusingWrites = write.shortOfMemory
 		reply.Body = write.expandOutcomes(outcomes[:write.outcomes])
+		inDoubt := slices.Contains(reply.Body, byte(codec.Unattributed))
 		outcomes = outcomes[write.outcomes:]
 		if write.query != nil {
 			reply = w.answerAfterSaving(p.Shard, write, reply)
+		}
+		if inDoubt {
+			reply.ForgottenUpTo = forgottenUpTo
 		}
 		s.acks.acknowledge(now, write, reply)
 	}

@@ -101,7 +101,7 @@ func (a *admitting) apply() {
 	for command := range codec.Commands(entry.Data) {
 		outcomes = append(outcomes, slices.Repeat([]byte{byte(codec.Saved)}, codec.Count(command))...)
 	}
-	a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, outcomes)
+	a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, outcomes, 0)
 }
 
 // commit applies the gathered entry, and returns the body of the last reply.
@@ -109,6 +109,24 @@ func (a *admitting) commit() (last []byte) {
 	a.apply()
 	a.server.NewWorker().RunDue(time.Second, true)
 	return a.conn.replies[len(a.conn.replies)-1].Body
+}
+
+func TestAnUnattributedOutcomeComesWithWhatTheShardHasForgotten(t *testing.T) {
+	for _, test := range []struct {
+		outcome codec.Outcome
+		v2      bool
+		want    uint64
+	}{{codec.Unattributed, false, 7}, {codec.Unattributed, true, 0}, {codec.Duplicate, false, 0}} {
+		a := newAdmitting(t)
+		a.session.out.v2.Store(test.v2)
+		a.offer("c1")
+		entry := a.server.writes.gatherer.Seal(time.Second, flow.FullRound, nil)[0]
+		a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, []byte{byte(test.outcome)}, 7)
+		a.server.NewWorker().RunDue(time.Second, true)
+		if got := a.conn.replies[0].ForgottenUpTo; got != test.want {
+			t.Errorf("%+v: the reply says %d", test, got)
+		}
+	}
 }
 
 func TestAClientOfVersion2IsNotToldThatAnAnswerMayMissAttempts(t *testing.T) {
@@ -154,7 +172,7 @@ func TestAnAcknowledgementWaitsForTheClientsLastOneButNotPastItsDeadline(t *test
 		entries = a.server.writes.gatherer.Seal(time.Second, flow.FullRound, entries)
 	}
 	for i, want := range []flow.Instant{deadline, time.Second + flow.ShortWait} {
-		a.server.NewWorker().Applied((*Proposal)(entries[i]), replica.Position{}, []byte{byte(codec.Saved)})
+		a.server.NewWorker().Applied((*Proposal)(entries[i]), replica.Position{}, []byte{byte(codec.Saved)}, 0)
 		if due := a.server.Due(); due != want {
 			t.Errorf("after %d of two writes, the acknowledgements are due at %v, want %v", i+1, due, want)
 		}

@@ -22,12 +22,21 @@ const generationSize = 4096
 // said, never what is counted, and so checkpoints leave them out. Where the first
 // try may be among those that it has forgotten or never saw, it says that it can't tell.
 type RecentBatches struct {
-	opened       int64 // the stamp at which newer began
+	opened       logMoment // when newer began
 	newer, older generation
-	// unknownUpTo is the latest stamp that a batch may have had without being here, or 0.
-	unknownUpTo int64
+	// unknownUpTo is the latest entry that may have held a batch which isn't here, or zero.
+	unknownUpTo logMoment
 	started     bool
 }
+
+type logMoment struct {
+	index uint64
+	stamp int64
+}
+
+// ForgottenUpTo returns the index after which every batch is remembered. A client that sent its first try after the
+// shard had applied that entry can take Unattributed for Duplicate.
+func (r *RecentBatches) ForgottenUpTo() uint64 { return r.unknownUpTo.index }
 
 // generation keeps its batches' duplicates apart from their hashes, so that a search takes no longer after a large batch.
 type generation struct {
@@ -51,7 +60,7 @@ func (g *generation) duplicatesFrom(batch int) []duplicate {
 // Repeated each Duplicate that wasn't one when the batch first came, or else to Unattributed.
 func (r *RecentBatches) Review(job *engine.Job) {
 	if !r.started && job.Index > 1 { // the copy was loaded from a checkpoint
-		r.unknownUpTo = job.Stamp
+		r.unknownUpTo = logMoment{job.Index, job.Stamp}
 	}
 	r.started = true
 	// While every update is saved, no batch needs to be opened.
@@ -74,7 +83,7 @@ func (r *RecentBatches) Review(job *engine.Job) {
 		if resent {
 			r.doubt(command, outcomes)
 		}
-		r.add(hash, job.Stamp, outcomes)
+		r.add(hash, logMoment{job.Index, job.Stamp}, outcomes)
 	}
 }
 
@@ -82,11 +91,11 @@ func (r *RecentBatches) Review(job *engine.Job) {
 // event while that was too early.
 func (r *RecentBatches) doubt(command []byte, outcomes []codec.Outcome) {
 	var batch codec.Batch
-	if r.unknownUpTo == 0 || !batch.Open(command) {
+	if r.unknownUpTo.stamp == 0 || !batch.Open(command) {
 		return
 	}
 	for i, outcome := range outcomes {
-		if _, _, time := batch.Next(); outcome == codec.Duplicate && time-api.MaxEarliness.Milliseconds() <= r.unknownUpTo {
+		if _, _, time := batch.Next(); outcome == codec.Duplicate && time-api.MaxEarliness.Milliseconds() <= r.unknownUpTo.stamp {
 			outcomes[i] = codec.Unattributed
 		}
 	}
@@ -114,7 +123,7 @@ func (r *RecentBatches) recognise(hash uint64, outcomes []codec.Outcome) bool {
 	return false
 }
 
-func (r *RecentBatches) add(hash uint64, stamp int64, outcomes []codec.Outcome) {
+func (r *RecentBatches) add(hash uint64, at logMoment, outcomes []codec.Outcome) {
 	if len(outcomes) > 0 && !slices.Contains(outcomes, codec.Saved) {
 		return // it has nothing to claim
 	}
@@ -123,7 +132,7 @@ func (r *RecentBatches) add(hash uint64, stamp int64, outcomes []codec.Outcome) 
 			r.unknownUpTo = r.opened
 		}
 		emptied := generation{hashes: r.older.hashes[:0]}
-		r.opened, r.older, r.newer = stamp, r.newer, emptied
+		r.opened, r.older, r.newer = at, r.newer, emptied
 	}
 	g := &r.newer
 	g.hashes = append(g.hashes, hash)

@@ -70,8 +70,34 @@ func TestACopyThatWasLoadedCannotAttributeEarlierEvents(t *testing.T) {
 
 func TestALargeBatchDoesNotLengthenLaterSearches(t *testing.T) {
 	var r RecentBatches
-	r.add(1, 0, append(slices.Repeat([]codec.Outcome{codec.Duplicate}, 100_000), codec.Saved))
+	r.add(1, logMoment{}, append(slices.Repeat([]codec.Outcome{codec.Duplicate}, 100_000), codec.Saved))
 	if searched := len(r.newer.hashes) + len(r.older.hashes); searched != 1 {
 		t.Fatalf("a search goes through %d hashes", searched)
+	}
+}
+
+func TestEveryBatchAfterForgottenUpToIsRecognised(t *testing.T) {
+	var recent RecentBatches
+	review := func(index uint64, salt uint16, resent bool, outcome codec.Outcome) codec.Outcome {
+		command := append([]byte{byte(codec.KindLive), byte(salt), byte(salt >> 8), 1}, make([]byte, 60)...)
+		if resent {
+			codec.MarkResent(command)
+		}
+		job := engine.Job{Index: index, Stamp: 1, Data: codec.AppendCommand(nil, command), Outcomes: []codec.Outcome{outcome}}
+		recent.Review(&job)
+		return job.Outcomes[0]
+	}
+	const last = 3*generationSize + 10
+	for index := uint64(1); index <= last; index++ {
+		review(index, uint16(index), false, codec.Saved)
+	}
+	forgotten := recent.ForgottenUpTo()
+	if forgotten == 0 || last-forgotten < generationSize {
+		t.Fatalf("batches are forgotten up to %d of %d", forgotten, last)
+	}
+	for index := forgotten + 1; index <= last; index++ {
+		if got := review(last+1, uint16(index), true, codec.Duplicate); got != codec.Repeated {
+			t.Fatalf("the batch at %d is %v, though only those up to %d are forgotten", index, got, forgotten)
+		}
 	}
 }

@@ -44,8 +44,9 @@ const (
 	refusingWritesBit = 0x80
 	streamLagBit      = 0x40
 	mayMissBit        = 0x20
+	forgottenBit      = 0x10
 
-	roleBits = mayMissBit - 1
+	roleBits = forgottenBit - 1
 )
 
 var roleNames = [...]string{"primary", "quorum", "secondary"}
@@ -124,7 +125,10 @@ type Reply struct {
 	// MayMissConcurrent, of an answer that counts pending events, says that another copy may have counted some that this
 	// one doesn't know. It is sent only to a client that knows RulesV3.
 	MayMissConcurrent bool
-	Body              []byte // if OK, the answer or one outcome an update; else a message for people
+	// ForgottenUpTo, of outcomes that include codec.Unattributed, is the position after which the shard remembers every
+	// batch. It is 0 if the node doesn't say, and is sent only to a client that knows RulesV3.
+	ForgottenUpTo uint64
+	Body          []byte // if OK, the answer or one outcome an update; else a message for people
 }
 
 // AppendReply appends a whole frame.
@@ -140,6 +144,9 @@ func AppendReply(dst []byte, r Reply) []byte {
 	if r.MayMissConcurrent {
 		role |= mayMissBit
 	}
+	if r.ForgottenUpTo != 0 {
+		role |= forgottenBit
+	}
 	dst = append(dst, byte(r.Status), role)
 	dst = binary.AppendUvarint(dst, r.Tag)
 	dst = binary.AppendUvarint(dst, uint64(r.Primary))
@@ -151,6 +158,9 @@ func AppendReply(dst []byte, r Reply) []byte {
 	dst = binary.AppendUvarint(dst, uint64(r.StalenessMs))
 	if r.StreamLagMs != 0 {
 		dst = binary.AppendUvarint(dst, r.StreamLagMs)
+	}
+	if r.ForgottenUpTo != 0 {
+		dst = binary.AppendUvarint(dst, r.ForgottenUpTo)
 	}
 	return EndFrame(append(dst, r.Body...), start)
 }
@@ -174,6 +184,9 @@ func ParseReply(message []byte) (Reply, error) {
 	}
 	if message[1]&streamLagBit != 0 {
 		r.StreamLagMs = d.Uvarint()
+	}
+	if message[1]&forgottenBit != 0 {
+		r.ForgottenUpTo = d.Uvarint()
 	}
 	if d.Failed() {
 		return Reply{}, ErrMalformed

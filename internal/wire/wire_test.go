@@ -159,7 +159,7 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	f.Add(request(read, write, saveFirst, saveAfter, Op{}))
 	f.Add(AppendAsV2(nil, request(read, write, saveFirst, Op{})))
-	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, 6, true, []byte("body")}))
+	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, 6, true, 1 << 40, []byte("body")}))
 	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		r := NewReader(bytes.NewReader(stream), 1<<16)

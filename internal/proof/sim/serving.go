@@ -150,10 +150,10 @@ func (p *process) scheduleWake() {
 }
 
 // entryApplied takes the outcomes of an entry that this node has proposed.
-func (p *process) entryApplied(token any, at replica.Position, outcomes []byte) {
+func (p *process) entryApplied(token any, at replica.Position, outcomes []byte, forgottenUpTo uint64) {
 	proposal := token.(*serve.Proposal)
 	p.applied = append(p.applied, appliedEntry{bytes.Clone(proposal.Data), bytes.Clone(outcomes)})
-	p.worker.Applied(proposal, at, outcomes)
+	p.worker.Applied(proposal, at, outcomes, forgottenUpTo)
 }
 
 // judgeApplied runs before any of those outcomes can have left the node.
