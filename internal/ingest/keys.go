@@ -136,6 +136,9 @@ func (l KeyList) isHeader(names []string) bool {
 
 // readRow returns a row's key and how it is written, or nil for a row that has none. An error's text goes on after the line's number.
 func (l KeyList) readRow(table keyTable, row []cell, followsKeys bool) (key, written []string, _ error) {
+	for len(row) > table.width && row[len(row)-1].text == "" {
+		row = row[:len(row)-1] // a spreadsheet pads each row to its widest
+	}
 	cells := textsOf(row)
 	switch isHeader := l.isHeader(cells); {
 	case strings.TrimSpace(strings.Join(cells, "")) == "", isHeader && !followsKeys:
@@ -183,7 +186,7 @@ func (l KeyList) checkPart(text string) error {
 	case text != strings.TrimSpace(text) || strings.Contains(text, byteOrderMark):
 		doubt = "has spaces or a byte-order mark around it"
 	case strings.ContainsAny(text, "\t\r\n;"):
-		doubt = "looks like several values, and no header says which is the key"
+		doubt = "has a semicolon, a tab or a line break, so it may be several values"
 	case unguard(text) != text || len(text) > 2 && text[0] == '\'' && text[len(text)-1] == '\'':
 		doubt = "has a spreadsheet's or a query's quotes"
 	case looksRounded(text):

@@ -50,8 +50,16 @@ func TestErrorsAreThoseOfPackageNet(t *testing.T) {
 	if err := LimitUnacknowledged(near, time.Minute); err != nil {
 		t.Fatal(err)
 	}
+	// One byte is left unread at the far end, even if the deadline passes before the large write begins.
+	if _, err := near.Write([]byte{1, 2}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := far.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	tooLarge := make([]byte, 64<<20)
 	_ = near.SetDeadline(time.Now().Add(50 * time.Millisecond))
-	if _, err := near.Write(make([]byte, 64<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, err := near.Write(tooLarge); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a write that nobody takes: %v", err)
 	}
 	_, err := near.Read(make([]byte, 1))
