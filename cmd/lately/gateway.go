@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"runtime"
 
@@ -71,6 +72,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 		}
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
 		go keepHeadroom(cmd.Context(), collectionSpacing, 768<<20)
+		slog.SetDefault(newJSONLogger(cmd, slog.LevelInfo))
 		fmt.Fprintf(cmd.OutOrStdout(), "listening on %s\n", listener.Addr())
 		return httpapi.ServeGateway(cmd.Context(), listener, transport.Config{Addrs: conn.addrs(), TLS: clusterTLS}, browsers)
 	}

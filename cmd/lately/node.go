@@ -35,7 +35,7 @@ node with a new disk. It logs JSON lines to standard error.`,
 				return errors.New("--replace-after and --erase-within must be positive")
 			}
 			config.Join, config.Version = splitAddrs(strings.Join(config.Join, ",")), version()
-			config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level, ReplaceAttr: formatDurations}))
+			config.Logger = newJSONLogger(cmd, level)
 			if config.MemoryBudget == 0 {
 				var err error
 				config.MemoryBudget, err = node.DefaultMemoryBudget()
@@ -67,6 +67,11 @@ node with a new disk. It logs JSON lines to standard error.`,
 	flags.DurationVar(&config.EraseWithin, "erase-within", node.DefaultEraseWithin, "how long erased data may stay in the node's files")
 	flags.StringVar(&levelName, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
 	return cmd
+}
+
+// newJSONLogger returns the log of a node or a gateway.
+func newJSONLogger(cmd *cobra.Command, level slog.Level) *slog.Logger {
+	return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level, ReplaceAttr: formatDurations}))
 }
 
 // formatDurations logs 1.5s, and not 1500000000.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -126,14 +127,19 @@ func (c *Client) fail(o *op, reason *api.Error) {
 	}
 }
 
-// explain adds what is known of an operation's troubles to the reason that it ends.
+// explain adds to the reason that an operation ends its shard, and the last refusal or else the node that owes a reply.
 func (c *Client) explain(o *op, reason *api.Error) *api.Error {
 	refusal, secondary := o.refusal, o.self.copies(c) == anySecondary
 	if refusal == nil && o.rerouted {
 		refusal = c.shards[o.shard].refusal
 	}
-	if refusal == nil || reason == ErrClosed || reason == errQueueFull {
+	if refusal == nil && o.conn == nil || reason == ErrClosed || reason == errQueueFull {
 		return reason
+	}
+	if refusal == nil {
+		unanswered := *reason
+		unanswered.Message = fmt.Sprintf("%v: %s, with no reply from %s", o.shard, reason.Message, o.conn.node.name)
+		return &unanswered
 	}
 	code, why := refusal.Code, reason.Message
 	switch {

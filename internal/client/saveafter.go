@@ -124,7 +124,7 @@ func (s *eventSave) sendRest(c *Client) {
 	s.endIfSettled(c)
 }
 
-var errNotTaken = api.Errorf(api.CodeUnavailable, "a primary has not taken the event yet: it is busy, or is being replaced")
+var errNotTaken = api.Errorf(api.CodeUnavailable, "a primary has not admitted the event yet: it is busy, or is being replaced")
 
 // checkHasEnded sums up what the copies that answered expect of the event, and returns the check's error. A rejection fails the check.
 func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *api.Error {

@@ -53,7 +53,7 @@ func (c *Client) StartCheck(ctx context.Context, check api.Check, done client.Re
 }
 
 var (
-	errPastDeadline = &api.Error{Code: api.CodeUnavailable, Message: "the context's deadline passed", Retryable: true, Cause: context.DeadlineExceeded}
+	errPastDeadline = &api.Error{Code: api.CodeUnavailable, Message: "the call's timeout passed", Retryable: true, Cause: context.DeadlineExceeded}
 	errCanceled     = &api.Error{Code: api.CodeUnavailable, Message: "the context was canceled", Retryable: true, Cause: context.Canceled}
 )
 

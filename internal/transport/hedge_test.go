@@ -3,7 +3,9 @@ package transport_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +53,22 @@ func TestAHedgeAsksOneSecondaryForAQuorum(t *testing.T) {
 		answer := ask(t, client, "c1")
 		if answer.Value != 1 || answer.Served.Role != api.RoleQuorum || client.Stats().HedgesWon != 1 || !slices.Equal(modes, []wire.Mode{wire.Quorum}) {
 			t.Errorf("got %+v after hedges in the modes %v, and %+v", answer, modes, client.Stats())
+		}
+	})
+}
+
+func TestACheckThatTimesOutNamesTheNodeThatOwesItsReply(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startThree(t)
+		ask(t, client, "c1")
+		shard, primary := f.cardShard("c1")
+		f.setScript(func(*exchange) bool { return true })
+		check := attemptsOf("c1")
+		check.Read = api.ReadPrimaryOnly
+		_, err := client.Check(briefly(t), check)
+		want := fmt.Sprintf("%v: the call's timeout passed, with no reply from n%d", shard, primary.id)
+		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), want) {
+			t.Errorf("the error is %v, want %q", err, want)
 		}
 	})
 }

@@ -89,13 +89,15 @@ func (l *callLog) add(x *exchange, path string, took time.Duration) {
 	l.log.LogAttrs(x.r.Context(), slog.LevelWarn, line.message, attrs...)
 }
 
-// firstFailure returns the call's error, or else that of the first value which a partial check could not answer.
+// firstFailure returns the error of the first value that a partial check could not answer, or else the call's. The value's
+// comes first because it names the shard and the node, which the error of the check's event doesn't.
 func (x *exchange) firstFailure() *api.Error {
-	failure := x.failure
-	for i := 0; failure == nil && x.answered && i < len(x.answers); i++ {
-		failure = x.answers[i].Err
+	for i := 0; x.answered && i < len(x.answers); i++ {
+		if err := x.answers[i].Err; err != nil && (err.Retryable || x.failure == nil) {
+			return err
+		}
 	}
-	return failure
+	return x.failure
 }
 
 func (x *exchange) describe(path string, took time.Duration) []slog.Attr {

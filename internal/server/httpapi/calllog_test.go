@@ -35,6 +35,8 @@ func failedCheck(requestID string, start time.Time, code api.Code) *exchange {
 func TestOnlySlowAndFailedCallsAreLogged(t *testing.T) {
 	partial := finishedCheck("r1", time.Now())
 	partial.answers[0] = api.Answer{Err: api.Errorf(api.CodeOverloaded, "the cause")}
+	partialAndUnsaved := finishedCheck("r1", time.Now())
+	partialAndUnsaved.answers[0], partialAndUnsaved.failure = partial.answers[0], api.Errorf(api.CodeUnavailable, "not admitted")
 	for _, test := range []struct {
 		name       string
 		call       *exchange
@@ -45,6 +47,7 @@ func TestOnlySlowAndFailedCallsAreLogged(t *testing.T) {
 		{"slow", finishedCheck("r1", time.Now()), slowCheck + 1, `"slowest":{"node":"n2","shard":7,"role":"quorum","took":5000000}`, "code"},
 		{"failed", failedCheck("r1", time.Now(), api.CodeUnavailable), 0, `"code":"unavailable","error":"the cause"`, "slowest"},
 		{"partly failed", partial, 0, `"code":"overloaded"`, "slow call"},
+		{"partly failed, with an unknown event", partialAndUnsaved, 0, `"error":"the cause"`, "not admitted"},
 		{"refused, whose message may quote a key", failedCheck("r1", time.Now(), api.CodeInvalid), 0, `"code":"invalid"`, "the cause"},
 	} {
 		var out strings.Builder

@@ -2,6 +2,8 @@ package httpapi_test
 
 import (
 	"bufio"
+	"encoding/json"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,8 +20,12 @@ import (
 )
 
 func startGateway(t *testing.T, args ...string) caller {
+	return startGatewayWithLog(t, t.Output(), args...)
+}
+
+func startGatewayWithLog(t *testing.T, log io.Writer, args ...string) caller {
 	cmd := exec.Command(devtest.Binary(t), append([]string{"gateway", "--listen", "127.0.0.1:0"}, args...)...)
-	cmd.Stderr = t.Output()
+	cmd.Stderr = log
 	stdout, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()
@@ -62,6 +68,38 @@ func TestGateway(t *testing.T) {
 	}
 	c.post("/v1/check", object{"event": payment(card), "questions": []object{attempts(card)}, "timeout_ms": 10_000}).values("2")
 	c.with("Authorization", "Bearer "+fresh()).ask(attempts(card)).values("2")
+}
+
+func TestAGatewayLogsAFailedCallInJSON(t *testing.T) {
+	cluster, node := start(t, string(examples.Tallowmere))
+	logged, log, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = logged.Close(), log.Close() })
+	c, card := startGatewayWithLog(t, log, "--addr", cluster.Addrs()[0]), fresh()
+	node.record(payment(card)).is(200)
+	c.ask(attempts(card)).values("1")
+	for i := range cluster.Addrs() {
+		if err := cluster.Kill(i); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.with("X-Request-ID", "order-17").post("/v1/check", object{"questions": []object{attempts(card)}, "timeout_ms": 200}).is(503)
+
+	_ = logged.SetReadDeadline(time.Now().Add(time.Minute))
+	var line struct {
+		Msg       string
+		RequestID string `json:"request_id"`
+	}
+	for lines := json.NewDecoder(logged); line.RequestID != "order-17"; {
+		if err := lines.Decode(&line); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if line.Msg != "failed call" {
+		t.Errorf("the call is logged as %q", line.Msg)
+	}
 }
 
 func TestGatewayStaysOnLoopback(t *testing.T) {
