@@ -209,12 +209,12 @@ func (l *Ledger) merge(now int64, edges Edges) {
 			costs[i] = maxSpans * (costs[i] + 1.0/maxSpans) // as a last resort
 		}
 	}
-	sorted := costs
-	slices.Sort(sorted[:])
+	shuffled := costs
+	highestCost := nthSmallest(shuffled[:], maxSpans/4)
 	kept := spans[:0]
 	for i := 0; i < maxSpans; i++ {
 		s := spans[i]
-		if i < len(costs) && costs[i] <= sorted[maxSpans/4] {
+		if i < len(costs) && costs[i] <= highestCost {
 			i++
 			next := &spans[i]
 			s.Merge(next.Tally)
