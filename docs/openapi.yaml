@@ -123,8 +123,8 @@ paths:
                 events: {$ref: "#/components/schemas/Events"}
                 before: {$ref: "#/components/schemas/Time"}
                 only: {$ref: "#/components/schemas/ObjectNames"}
-                disjoint: {type: boolean, description: The caller vouches that no event of the chunk came before by another chunk or path.}
-                unique_ids: {type: boolean, description: The caller vouches that no ID repeats; none is remembered.}
+                disjoint: {type: boolean, description: The caller states that no event of the chunk came before by another chunk or path.}
+                unique_ids: {type: boolean, description: The caller states that no ID repeats; none is remembered.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
       responses:
         "200": {$ref: "#/components/responses/AllSaved"}

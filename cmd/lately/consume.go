@@ -36,7 +36,7 @@ func newConsumeCommand() *cobra.Command {
 		Long: `Saves the events of a Kafka topic, each once and at any lag, until it is interrupted.
 Run several, and they share the partitions.
 
-The shards keep how far they have taken the topic, so a consumer can be killed at any
+The shards store the topic's offsets, so a consumer can be killed at any
 moment, and catches up by itself after an outage or a restore. A record that is
 rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 		Example: `  lately consume --brokers kafka:9092 --topic payments --dry-run
@@ -52,9 +52,9 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.StringVar(&config.DeadLetters, "dead-letter", "", "keep rejected records in this `TOPIC`, and go on")
 	flags.StringVar(&c.start, "start", "", "read a new stream from this `TIME`, or from now (default: all that the topic holds)")
 	flags.StringSliceVar(&c.changes, "changes", []string{"insert"}, "the `KINDS` of change record that are events: insert, update, delete, snapshot")
-	flags.BoolVar(&config.Disjoint, "disjoint", false, "vouch that the topic's events reach the cluster in no other way")
-	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "vouch that every event is in some stream, so that answers are complete again after a restore")
-	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted; vouch that this removes no event")
+	flags.BoolVar(&config.Disjoint, "disjoint", false, "state that the topic's events reach the cluster in no other way")
+	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "state that every event is in some stream, so that answers are complete again after a restore")
+	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted, and state that this removes no event")
 	flags.StringVar(&c.idMemory, "id-memory", "640MiB", "the `SIZE` that each node may spend on IDs that wait for a stream which is behind")
 	flags.StringVar(&c.metrics, "metrics", "", "serve /metrics at this `HOST:PORT`")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "show the first few events as they would be saved, and change nothing")

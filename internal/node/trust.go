@@ -19,7 +19,7 @@ func (n *Node) Unproven() (groups []shardmap.ShardID) {
 	return groups
 }
 
-// Vouch takes an operator's word that this disk was not restored, so that the groups can go on without the lost nodes.
+// Vouch applies an operator's declaration that this disk was not restored, so that the groups can go on without the lost nodes.
 func (n *Node) Vouch(groups []shardmap.ShardID, lost []shardmap.NodeID) {
 	n.log.Warn("an operator vouches for this node's disk", "groups", len(groups))
 	n.step(func(h *host.Host) {

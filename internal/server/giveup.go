@@ -16,7 +16,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// vouchOrder has a node trust its copies of some groups, on an operator's word.
+// vouchOrder has a node trust its copies of some groups, because an operator has declared its disk current.
 type vouchOrder struct {
 	Cluster [16]byte           `json:"cluster"`
 	Groups  []shardmap.ShardID `json:"groups"`

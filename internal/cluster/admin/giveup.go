@@ -10,7 +10,7 @@ import (
 // GiveUpRequest names nodes that are lost for good.
 type GiveUpRequest struct {
 	Nodes []string `json:"nodes"`
-	// Vouch is the operator's word that no other node's disk was restored from a snapshot. Without it, nothing changes.
+	// Vouch is the operator's declaration that no other node's disk was restored from a snapshot. Without it, nothing changes.
 	Vouch bool `json:"vouch,omitempty"`
 }
 

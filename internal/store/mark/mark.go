@@ -3,7 +3,7 @@
 // damaged, looks like a log after a crash; only the mark shows that it is short.
 //
 // A mark outlives its process but not the machine's boot. It is never synced,
-// so after a power cut it could be older than the log, and would vouch for too
+// so after a power cut it could be older than the log, and would prove too
 // little. A node without a mark must prove its disk to its peers instead.
 package mark
 

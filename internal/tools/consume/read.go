@@ -203,7 +203,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 func (f *Feed) skip(record *kgo.Record, why skipped) {
 	f.Counts.Skipped.Add(1)
 	if _, logged := f.skipsLogged.LoadOrStore(why, true); !logged {
-		f.Log.Warn("records like this one are no events, and are skipped", "partition", record.Partition, "offset", record.Offset, "reason", why.reason)
+		f.Log.Warn("records like this one are not events, and are skipped", "partition", record.Partition, "offset", record.Offset, "reason", why.reason)
 	}
 }
 

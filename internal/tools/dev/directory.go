@@ -24,7 +24,7 @@ const (
 )
 
 // directory holds a cluster: one subdirectory and one log for each node. The marks are elsewhere, since a mark must
-// not go back in time with the disk that it vouches for.
+// not go back in time with the disk that it is meant to check.
 type directory struct {
 	path      string
 	marks     string

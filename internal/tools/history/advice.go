@@ -26,7 +26,7 @@ func (r *Refusal) Error() string { return r.Message + "\nNothing was changed." }
 
 func refuse(format string, args ...any) error { return &Refusal{Message: fmt.Sprintf(format, args...)} }
 
-// refuseForRepair ends a message with the command that repairs a period.
+// refuseForRepair returns a refusal whose message ends with the command that repairs a period.
 func (j *Job) refuseForRepair(p codec.Period, format string, args ...any) *Refusal {
 	return &Refusal{fmt.Sprintf(format, args...) + "\n  " + j.repairCommand(p), j.aligned(p)}
 }
@@ -75,9 +75,10 @@ func (j *Job) repairCommand(p codec.Period) string {
 	return command
 }
 
-// exportAfter returns when no late event from before a time can arrive any more, if the streams keep up.
+// exportAfter returns the earliest moment at which an export up to a time is final: no late event from before that
+// time can arrive after it, if the streams keep up.
 func (j *Job) exportAfter(time int64) int64 {
-	if first := j.ledgers[0]; first.Settled < first.Now-api.MaxLateness.Milliseconds() { // only a stream holds Settled back
+	if first := j.ledgers[0]; first.Settled < first.Now-api.MaxLateness.Milliseconds() { // only a stream makes Settled older than the lateness limit
 		return time + 2*api.MaxLateness.Milliseconds()
 	}
 	return time + api.MaxLateness.Milliseconds()
@@ -219,7 +220,7 @@ func (j *Job) lossPeriods(ledgers []*codec.Ledger) map[codec.Gap]codec.Period {
 	return periods
 }
 
-// describeLosses says why the shards mark answers incomplete, and which commands end that.
+// describeLosses explains why the shards mark answers incomplete, and names the commands that make them complete.
 func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 	periods := j.lossPeriods(ledgers)
 	for _, gap := range slices.Sorted(maps.Keys(periods)) {
@@ -237,7 +238,7 @@ func (j *Job) describeLosses(ledgers []*codec.Ledger) (lines []string) {
 const describeUndone = "Answers say complete: false, because a restore or a recovery undoes the imports, repairs and erasures " +
 	"that were made after its backup or copy. Repeat those, the erasures first. Then, or if there were none, run:\n  lately vouch"
 
-// Advise says why a cluster marks answers incomplete for all entities, and which commands end that.
+// Advise explains why a cluster marks all entities' answers incomplete, and names the commands that make them complete.
 func Advise(ctx context.Context, cluster Cluster) (lines []string, err error) {
 	j := NewJob(cluster, nil, nil, Options{})
 	j.ledgers, err = j.readLedgers(ctx)

@@ -15,7 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// name identifies an event at an entity, whatever its time and values.
+// name hashes an update's event ID and entity key, so it stays the same if the event's time or values are corrected.
 func (u *update) name() uint64 {
 	key, body, _ := codec.SplitUpdate(u.data)
 	id, _ := codec.IdentityOf(body)
@@ -75,14 +75,14 @@ func sortByTime(updates []update) {
 // overlap is a span of a ledger, and the files' updates that lie in it.
 type overlap struct {
 	codec.Span
-	// indexes are among the shard's updates, and begin with those that the span most likely holds. They are in order of
-	// time, in which an import that was killed has sent them, or else in the files' order, for a file that has grown.
+	// indexes locate those updates in the shard's sorted list. The ones that the span most likely holds come first: the
+	// oldest, which an interrupted import has sent, or with inFileOrder the first rows of a file that has since grown.
 	indexes     []int
 	inFileOrder bool
-	first       codec.Tally // of as many of them as the span has
+	first       codec.Tally // of the first Count of those updates
 }
 
-// tallyFirst orders the indexes, and sums up the first of them.
+// tallyFirst sets first. It switches the indexes to the files' order if only that order matches the span's checksum.
 func (o *overlap) tallyFirst(sorted []update) {
 	tally := func(indexes []int) (t codec.Tally) {
 		for _, i := range indexes[:min(o.Count, uint64(len(indexes)))] {
@@ -218,7 +218,7 @@ func (j *Job) derivesIDs() bool {
 // IDs were made from other columns, since the same event may have another ID on the other side.
 func (j *Job) goesByIDs(p codec.Period) bool { return !j.derivesIDs() && !j.derivedIDs.Overlaps(p) }
 
-// askIDs looks up some updates' IDs, and replaces the verdicts on those for which the shard's answer is conclusive.
+// askIDs asks the shard whether it remembers some updates' IDs, and replaces each verdict that the reply settles.
 func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verdicts []verdict) error {
 	asked := make([]update, len(indexes))
 	for n, i := range indexes {

@@ -25,21 +25,21 @@ import (
 
 // Matches says which of the keys to erase the cluster knows. A key that is given twice counts once.
 type Matches struct {
-	Held    int        // it has their entities
-	Earlier int        // it has none, and an earlier erasure named them
-	Unknown [][]string // in the order given
+	Held    int        // keys whose entities the cluster holds
+	Earlier int        // keys that an earlier erasure named, and that have had no event since
+	Unknown [][]string // all other keys, in the order given
 }
 
-// Erasure says how far an erasure has reached.
+// Erasure counts what an erasure has changed in other entities.
 type Erasure struct {
-	Entities  int64 // whose keys of several fields held an erased key, and which were erased too
-	Sequences int64 // and lists, from whose items an erased key was removed
+	Entities  int64 // entities that were erased too, because their composite keys held an erased key
+	Sequences int64 // sequences and lists from whose items an erased key was removed
 }
 
-// erasuresAtOnce fills the nodes' rounds.
+// erasuresAtOnce is how many keys are erased concurrently, so that many erasures share each of a node's log syncs.
 const erasuresAtOnce = 512
 
-// eachKey calls work once for each different key, on several at a time. It first checks all the keys.
+// eachKey calls work once for each distinct key, concurrently. If any key is invalid, it calls work for none.
 func (j *Job) eachKey(ctx context.Context, stage Stage, entityName string, keys [][]string, work func(_ context.Context, _ *shard, index int, key []byte) error) error {
 	indexes := map[string]int{}
 	for i, parts := range slices.Backward(keys) {
@@ -129,7 +129,7 @@ func (j *Job) EraseMentions(ctx context.Context, rules codec.Rules) (reached Era
 	return reached, j.removeMentions(ctx, true, &reached)
 }
 
-// latestClock returns a time that is no earlier than any erasure so far.
+// latestClock returns the latest of the shards' clocks, which is no earlier than any erasure so far.
 func (j *Job) latestClock(ctx context.Context) (now int64, _ error) {
 	ledgers, err := j.readLedgers(ctx)
 	if err != nil {
@@ -176,7 +176,7 @@ func (j *Job) block(ctx context.Context, upTo int64) (allBlocked bool, _ error) 
 	return !isFull.Load(), err
 }
 
-// awaitSettled waits until no live event or stream can bring an event of a time, or of an earlier one, to any shard.
+// awaitSettled waits until no shard can get an event stamped upTo or earlier, either live or from a stream.
 func (j *Job) awaitSettled(ctx context.Context, upTo int64) error {
 	j.enter(Waiting, int64(j.codec.Shards()))
 	return j.eachShard(ctx, func(ctx context.Context, s *shard) error {
@@ -210,7 +210,7 @@ func (e *erasures) keysOf(entity schema.EntityID) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.keys)), func(key string) bool { return codec.EntityOf([]byte(key)) != entity })
 }
 
-// within returns the latest time of the erased keys that are part of a key of several fields, or 0.
+// within returns the time before which a composite key's events don't count because a part of it was erased, or 0.
 func (j *Job) within(key []byte) (before int64) {
 	holder := j.codec.Schema().EntityByID(codec.EntityOf(key))
 	for _, r := range j.erasures.references {
@@ -228,11 +228,11 @@ func (j *Job) within(key []byte) (before int64) {
 	return before
 }
 
-// search is a look for some erased keys of one entity type in every shard.
+// search scans every shard for some erased keys of one entity type, and removes them from other entities.
 type search struct {
 	mentions codec.Mentions
-	before   map[uint64]int64 // by the hash of a key as a cell
-	entities bool             // whose keys hold one are to be erased too
+	before   map[uint64]int64 // by the hash that a key has inside a sequence's item, the time before which it is removed
+	entities bool             // also erase the entities whose composite keys hold an erased key
 
 	erasedToo, redacted atomic.Int64
 }

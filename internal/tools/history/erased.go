@@ -53,7 +53,7 @@ func (j *Job) askProbes(ctx context.Context, probes *spool) error {
 	return nil
 }
 
-// findErased asks a shard about those of its updates whose keys other entities can hold.
+// findErased records which of a shard's updates belong to erased entities whose keys other entities can hold.
 func (s *shard) findErased(ctx context.Context, updates []update) error {
 	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo
 	mentioned := map[schema.EntityID]bool{}
@@ -80,8 +80,8 @@ func (s *shard) findErased(ctx context.Context, updates []update) error {
 	return nil
 }
 
-// withhold empties the updates whose keys hold one that was erased after them. They still go to their shard, so that its
-// ledger agrees with the files.
+// withhold strips the inputs from each update whose composite key has a part that was erased after the event. The empty
+// update is still sent, so that its shard's ledger agrees with the files.
 func (j *Job) withhold(updates []update) []update {
 	if len(j.erasures.keys) == 0 {
 		return updates

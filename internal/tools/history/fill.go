@@ -263,7 +263,7 @@ func (j *Job) fingerprintsComparable() bool {
 	return !added && int(s.LastField) == len(s.Fields) && len(j.absent) == 0
 }
 
-// disprove records that the files may lack events before a time.
+// disprove raises provenSince to before, because the files may lack events of the span o.
 func (t *target) disprove(o *overlap, before int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -27,12 +27,12 @@ type Report struct {
 	Advice []string
 }
 
-// undecided sums up the updates of an import of which the shards can't tell whether they have them.
+// undecided summarises the updates of an import that the shards may or may not have saved already.
 type undecided struct {
 	mu         sync.Mutex
 	period     codec.Period
-	changed    codec.Period // the part of period in which they have the same events with other values
-	held       bool         // they certainly have some of the files' other updates
+	changed    codec.Period // the part of period in which the shards have the same events with other values
+	held       bool         // the shards certainly have some of the files' other updates
 	recognised bool         // an earlier job's note has one of the undecided updates
 }
 
@@ -225,7 +225,7 @@ func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []upda
 	}
 	order := sendingOrder(ledger, sorted)
 	if slices.IsSorted(order) && !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != isNew }) {
-		return sorted, nil // as in most imports, which are spared a copy
+		return sorted, nil // the usual case, which needs no copy
 	}
 	unsent := make([]update, 0, len(sorted))
 	for _, i := range order {
@@ -236,8 +236,8 @@ func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []upda
 	return unsent, nil
 }
 
-// sendingOrder is the order of time, except within a span that holds the files' first rows. That gets the others in the
-// files' order, so that it still holds their first rows if the import is killed.
+// sendingOrder orders the updates by time, except in a span that matched the files' first rows. That span's updates stay in
+// the files' order, so that it still matches a prefix of the files if the import is killed.
 func sendingOrder(ledger *codec.Ledger, sorted []update) (indexes []int) {
 	indexes = make([]int, len(sorted))
 	for i := range indexes {

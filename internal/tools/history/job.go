@@ -91,15 +91,15 @@ type Job struct {
 	codec         *codec.Codec // for one version of the schema; the job fails if that changes
 	sources       []ingest.Source
 	options       Options
-	atOnce        int                 // shards; tests set 1, so that a seed decides their order
-	erasingAtOnce int                 // keys; likewise
+	atOnce        int                 // shards worked on concurrently; tests set 1, so that a seed decides their order
+	erasingAtOnce int                 // keys erased concurrently; tests set 1 too
 	sleep         func(time.Duration) // tests move their clock instead
 
 	ledgers    []*codec.Ledger // by shard, from before the files were read
 	revised    codec.Period    // covers the periods of all earlier fills and repairs
 	derivedIDs codec.Period    // covers those of the earlier jobs that made their IDs from other columns
 	spool      *spool
-	memory     *semaphore.Weighted // of loadedBytes
+	memory     *semaphore.Weighted // limits the loaded updates to loadedBytes
 	window     *window
 	rows       rowTable
 	erasures   erasures
@@ -184,8 +184,8 @@ func (j *Job) eachLoadedShard(ctx context.Context, stage Stage, work func(contex
 	})
 }
 
-// load waits for memory, and returns the shard's updates in the order of the files. The caller must have let go of
-// those that it loaded before.
+// load waits for memory, and returns the shard's updates in the order of the files. The caller must no longer use
+// any that it loaded before, since load releases their reservation.
 func (s *shard) load(ctx context.Context) ([]update, error) {
 	j := s.job
 	s.reserveOnly(0)
@@ -201,7 +201,7 @@ func (s *shard) load(ctx context.Context) ([]update, error) {
 	return updates, nil
 }
 
-// reserveOnly lets other shards have the memory that this one has reserved beyond so many bytes. Its loaded updates are
+// reserveOnly shrinks the shard's memory reservation to bytes, so that other shards can load their updates. Its loaded updates are
 // invalid from then on.
 func (s *shard) reserveOnly(bytes int64) {
 	if s.loaded != nil {

@@ -148,7 +148,7 @@ func (b *notebook) add(updates []update) {
 		content codec.Tally
 		sample  []sampled
 	)
-	highest := ^uint64(0) // that can still get into the sample
+	highest := ^uint64(0) // the highest name that can still enter the sample
 	for i := range updates {
 		u := &updates[i]
 		u.addTo(&content)
@@ -186,7 +186,7 @@ func (b *notebook) recognise(u *update, replaced codec.Period) (sameTime bool) {
 	return found && event.time == u.time
 }
 
-// same returns the note of an import of exactly these events, unless a repair may have undone it since.
+// same returns the note of an earlier import of exactly these events, or nil if there is none or a repair may have undone it since.
 func (b *notebook) same() *note {
 	for _, n := range slices.Backward(b.earlier) {
 		isRepair := n.kind == notePeriodRepair || n.kind == noteEntityRepair

@@ -26,7 +26,7 @@ type selection struct {
 type encoded struct {
 	fates     []fate
 	runs      []spoolRun // by shard
-	probes    []spoolRun // likewise; see addProbes
+	probes    []spoolRun // by shard; see addProbes
 	period    codec.Period
 	newest    int64
 	precision precision
@@ -131,7 +131,7 @@ func (j *Job) keep(batch *encoded, probes *spool) error {
 func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 	b := encodedPool.Get().(*encoded)
 	b.reset(j.codec.Shards())
-	encoder, _ := j.codec.NewHistoryEncoder(selected.only) // read has seen that it works
+	encoder, _ := j.codec.NewHistoryEncoder(selected.only) // read has already checked this error
 	horizons := j.horizons()
 	hasErasures := slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return l.ErasedUpTo > 0 })
 	for i := range rows {
@@ -177,7 +177,7 @@ func emptyRuns(runs []spoolRun, shards int) []spoolRun {
 	return runs
 }
 
-// encodeRow sets b's updates to a row's selected ones, or says why it has none.
+// encodeRow sets b.updates to the row's selected updates. If there are none, the fate that it returns says why.
 func (j *Job) encodeRow(b *encoded, encoder *codec.Encoder, row *ingest.Row, selected *selection) (fate, error) {
 	time := row.Event.Time.UnixMilli()
 	switch {

@@ -13,7 +13,7 @@ type reference struct {
 	entity *schema.Entity
 }
 
-// heldReferences lists those whose values other entities can hold as they were sent.
+// heldReferences lists the references whose keys other entities can store unhashed, in a composite key, a sequence or a list.
 func heldReferences(c *codec.Codec) (references []reference) {
 	s := c.Schema()
 	add := func(entity *schema.Entity, fields []schema.FieldID) {
@@ -65,7 +65,7 @@ func (r reference) blockedHashes(c *codec.Codec, keys []string) (hashes []uint64
 	return hashes
 }
 
-// Mentioned reports whether other entities can hold an entity type's keys as they were sent.
+// Mentioned reports whether other entities can store an entity type's keys unhashed.
 func Mentioned(c *codec.Codec, held *schema.Entity) bool {
 	return slices.ContainsFunc(heldReferences(c), func(r reference) bool { return r.entity.ID == held.ID })
 }

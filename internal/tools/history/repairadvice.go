@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// This file has what a repair says when it refuses, or can't make every value right.
+// This file has the messages of a repair that refuses, or that can't make every value right.
 
 func (r *repair) refuseUnsettled() error {
 	if r.period.To <= r.settled() {
@@ -122,8 +122,8 @@ func (r *repair) adviseWholeBuckets(whole codec.Period, deadline string) string 
 	return fmt.Sprintf("To correct them, wait until %s%s. Then %s", formatTime(r.exportAfter(whole.To)), deadline, command)
 }
 
-// splitBuckets has the repaired shards record their open buckets by the minute. It returns the first minute on which a
-// repair can end on all of them, and the time at which the first of them stops.
+// splitBuckets tells the repaired shards to record their open buckets minute by minute. It returns the period in which all
+// of them do so: a second repair can end on any minute from its start, and must finish before its end.
 func (r *repair) splitBuckets(ctx context.Context) (codec.Period, error) {
 	common := codec.Period{To: math.MaxInt64}
 	err := r.eachShard(ctx, func(ctx context.Context, s *shard) error {

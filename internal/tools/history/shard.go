@@ -22,7 +22,7 @@ const (
 	batchBytes = 64 << 10
 )
 
-// Both have a code that retry.Within doesn't retry.
+// These errors have the code invalid, so that retry.Within doesn't retry them.
 var (
 	errSchemaChanged = api.Errorf(api.CodeInvalid, "the schema has changed meanwhile; run the same command again")
 	errOvertaken     = api.Errorf(api.CodeInvalid, "another import or repair has changed the same shard meanwhile; run the same command again once that has ended")
@@ -32,7 +32,7 @@ var (
 type shard struct {
 	job    *Job
 	number int
-	// reserved is its part of the job's memory.
+	// reserved is how many bytes of Job.memory the shard holds.
 	reserved int64
 	// loaded holds its updates, if they are in memory.
 	loaded *loadBuffer
@@ -154,8 +154,8 @@ func (s *shard) send(ctx context.Context, updates []update, header *codec.ChunkH
 	return nil
 }
 
-// sendUnloaded is send for a caller that has let go of the updates. Chunks take a third of their memory, and less as
-// they are sent, so more shards can have a command in flight.
+// sendUnloaded sends chunks whose updates the caller no longer holds. Chunks need a third of the updates' memory, so it
+// shrinks the shard's reservation as it goes, and more shards can have a command in flight.
 func (s *shard) sendUnloaded(ctx context.Context, chunks []chunk) error {
 	var unsent int64
 	for i := range chunks {

@@ -37,7 +37,7 @@ type spool struct {
 	end    int64
 }
 
-// spooled holds a run for each batch: the batch's first row | its records as bytes.
+// spooled is one shard's part of the spool. It holds each batch as the number of its first row, and then its spoolRun's records.
 type spooled struct {
 	extents []extent
 	buffer  []byte
@@ -46,7 +46,7 @@ type spooled struct {
 
 type extent struct{ at, length int64 }
 
-// The shards' buffers share spoolBytes, within these bounds for each.
+// Each shard's buffer gets an equal share of spoolBytes, but at least minBufferBytes and at most maxBufferBytes.
 const (
 	spoolBytes     = 16 << 20
 	minBufferBytes = 8 << 10

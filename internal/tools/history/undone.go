@@ -81,7 +81,7 @@ func adviseBackup(ledgers ...*codec.Ledger) []string {
 	return nil
 }
 
-// AdviseAfterSchemaChange says if restoring the newest backup would undo a change that has reached every shard.
+// AdviseAfterSchemaChange returns a warning if restoring the newest backup would undo a change that has reached every shard.
 func AdviseAfterSchemaChange(ctx context.Context, cluster Cluster) []string {
 	ledger, err := (&shard{job: NewJob(cluster, nil, nil, Options{})}).anyLedger(ctx)
 	if err != nil {
@@ -90,14 +90,14 @@ func AdviseAfterSchemaChange(ctx context.Context, cluster Cluster) []string {
 	return adviseBackup(ledger)
 }
 
-// AdviseAfterErasure follows Erase, and says if a restore would bring the entities back.
+// AdviseAfterErasure, called after Erase, returns a warning if a restore would bring the entities back.
 func (j *Job) AdviseAfterErasure(ctx context.Context) []string {
 	for key := range j.erasures.keys {
 		ledger, err := (&shard{job: j, number: j.codec.ShardOfKey([]byte(key))}).anyLedger(ctx)
 		if err != nil {
 			return nil // the erasure stands, and the cluster's status says the same
 		}
-		return adviseBackup(ledger) // a backup is of all shards, so one speaks for them
+		return adviseBackup(ledger) // a backup covers all shards, so one outdated shard outdates it
 	}
 	return nil
 }

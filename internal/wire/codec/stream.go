@@ -155,7 +155,7 @@ type Stretch struct {
 type Progress struct {
 	Stream    uint64
 	Behind    bool // the stream is catching up, and yields to live events
-	Disjoint  bool // the operator vouches that these events come by no other path
+	Disjoint  bool // the operator states that these events come by no other path
 	Stretches []Stretch
 	Offsets   []int64 // of the command's updates, which are in the order of the stretches
 }
