@@ -171,7 +171,7 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 		reply.Role, interim = wire.RoleQuorum, true
 	case v.Leads || v.Standing && r.Mode != wire.Quorum:
 		return refuse(wire.Unavailable, "the shard's new primary is not serving yet", Hold)
-	case r.Mode != wire.Quorum || !v.Trusted || len(r.Query) == 0:
+	case r.Mode != wire.Quorum || !v.CanExchange || len(r.Query) == 0:
 		return reply, Reply
 	case ticket == 0:
 		return reply, AskTicket

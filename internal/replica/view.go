@@ -17,7 +17,9 @@ type View struct {
 	FreshAsOf Instant
 	// Confirmed is the last tail exchange whose entries are applied.
 	Confirmed Ticket
-	Trusted   bool
+	// CanExchange is set on a trusted copy that makes a majority with one other. It doesn't in the middle of a move.
+	CanExchange bool
+	Trusted     bool
 }
 
 // View returns the copy's present view.
@@ -31,6 +33,7 @@ func (c *Copy) View() View {
 	}
 	if v.Trusted {
 		v.FreshAsOf, v.Confirmed, v.InterimUntil = c.fresh.asOf, c.quorum.confirmed, c.interimUntil()
+		v.CanExchange = c.isMajorityWith(c.self)
 	}
 	return v
 }

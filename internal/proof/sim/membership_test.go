@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
 )
 
 func (s *story) votes(m *machine, id nodeID) bool { return slices.Contains(s.state(m).Voters, id) }
@@ -237,5 +238,16 @@ func TestPrimaryOfAnIdleGroupLearnsThatACopyIsTrusted(t *testing.T) {
 		s.run(time.Second)
 		s.watch(func(*host.Frame) {})
 		s.planner.want(catalogID, 2, 1, 3)
+	})
+}
+
+// Two of four voters are no majority, so holding the read would only keep its client from asking elsewhere.
+func TestQuorumReadIsRefusedAtOnceAmongFourVoters(t *testing.T) {
+	tell(t, spareNodes, func(s *story) {
+		s.planner.want(0, 1, 2, 3, 4)
+		s.until("n4's promotion", func() bool { return s.votes(s.n2, 4) })
+		r := s.ask(s.n2, wire.Quorum)
+		s.run(20 * time.Millisecond)
+		s.expect(r.reply.Status == wire.NotPrimary && r.reply.Primary == 1, "n2 replied %+v", r.reply)
 	})
 }

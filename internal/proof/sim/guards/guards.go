@@ -79,7 +79,7 @@ var replicationGuards = []guard{
 	{"a quorum read needs a trusted partner", simulator, "replica/quorum.go",
 		"if m.Nonce == 0 || !c.trusted() {", "if c.ballot.Trust = Trusted; m.Nonce == 0 {"},
 	{"a quorum read needs a majority", simulator, "replica/quorum.go",
-		" || !c.isMajorityWith(m.From)", ""},
+		"!r.has(c.self) || !r.has(other) || r.majority() > 2", "r.majority() < 0"},
 	{"a quorum read waits for its own fsync", simulator, "replica/quorum.go",
 		" || c.stored < q.level", ""},
 
