@@ -57,7 +57,7 @@ func (h *Host) Counters() Counters { return h.counters }
 func (h *Host) Status() Status {
 	s := Status{
 		Counters: h.counters, LogTail: uint64(h.store.End() - h.checkpointer.floor), Room: h.room, Leaving: h.leaving, Slow: h.slow(),
-		ClockAgrees: h.readPath.clockAgrees(h.now), DiskStalled: h.diskStalled(),
+		ClockAgrees: h.readPath.clockAgrees(h.now), DiskStalled: h.diskStalled(), Copies: make([]CopyStatus, 0, len(h.groups)),
 	}
 	for _, g := range h.groups {
 		if g.view != nil {

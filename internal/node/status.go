@@ -32,6 +32,7 @@ func (n *Node) Status() admin.Report {
 		DiskStalled: from.DiskStalled, ClockInDoubt: !from.ClockAgrees, Slow: from.Slow, Leaving: from.Leaving, Streams: n.streams(),
 		RevisedSinceBackup: n.revisedSinceBackup(),
 	}}
+	r.Copies = slices.Grow(r.Copies, len(from.Copies))
 	for _, c := range from.Copies {
 		report := n.describe(c)
 		if c.Machine.Shard != nil {
