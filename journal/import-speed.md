@@ -1,6 +1,6 @@
 # A million events a second, beside live traffic
 
-**Decision.** A node queues imports behind live writes, and admits fewer as its appliers fall behind. The aim of a million
+**Decision.** A node queues imports behind live writes, and admits fewer as its appliers fall behind. The importer paces all shards by the slowest. The aim of a million
 events a second beside live checks was missed, since three copies must apply every update. The importer that was timed here
 has since been rewritten around [the ledger](history-ledger.md), and the limits on admission have moved to
 [the flow package](flow.md).
@@ -67,6 +67,46 @@ The 72 ms came from asking whether a live write was in flight *now*: between two
 then spent three runs on the room and the pace before seeing that one applier was full. The second one raised the rate
 while sending from about 0.65 to 0.71 million, for 0.8 cores; perhaps these virtual cores are halves of real ones. I kept
 it, since checks stay within their bound, and set the room between the two that were tried, at 448 KiB a core.
+
+## One slow node
+
+The rewritten importer was slower than the second release's, and in one run live acknowledgements waited 557 ms. Over the whole run the nodes
+used under half of their cores, so I expected admission to be too strict. That was wrong. They idle while the file is read and compared, and use 5.3 to 5.7
+of their 6 cores while it is sent.
+
+The long waits showed in the time for each chunk: 15 ms on some shards, and 150 on others at the same moment. A node that is behind admits fewer chunks, but only for
+the shards that it leads. The importer went on feeding the other primaries until each of its 32 places had passed to a shard of the slow node, and a shard keeps its
+place for a second or more. Meanwhile the slow node had to apply all that as a secondary, and such work goes ahead of live writes once it is overdue.
+
+A busy loop on one of a node's two cores reproduces it. These runs import 2.4 million CSV rows beside 5,000 checks a second, on a shared machine, once each:
+
+| | sending took | ack p99 in each second of it |
+| --- | --- | --- |
+| each shard at its own pace | 5.6 s | 197 to 238 ms; in two seconds over 1% of live events failed |
+| **no chunk more than 48 ahead of the oldest unanswered one** | 5.4 s | 53 to 56 ms |
+
+Without the busy loop the window gave 43 ms, and the second release 74 ms, at about the same rate: 259,000 and 253,000 events a second. The importer had only two cores,
+so reading and comparing were 60% of that time. I tried no other size of window. The price is that an election pauses the whole import.
+
+I only reasoned about two others. A limit on the chunks in flight stops nothing until the slow node's shards hold all of it, and they are only a third of the 32. A flag in
+heartbeats that says "I am behind" would also cover HTTP imports, and a slow node that leads no shard, **which the window doesn't.** But it is 100 ms late, changes
+the wire, and would let one replaying node stop a fleet's imports.
+
+## Smaller gains
+
+Equal runs differed by a fifth on that machine, so these are shares of CPU profiles, before and after.
+
+| change | gain |
+| --- | --- |
+| A ledger's merge selects its threshold, and doesn't sort the costs. | 13.6 to 1.8 µs a merge. The sort was 4% of the nodes' CPU while sending. |
+| A ledger's search first tries the span of the last update. | The rest of `SpanFor` fell from 4.2% to 3.7%, which may be noise. |
+| The importer's table of names has 8 bytes an entry, not 16. | Dropping repeats fell from 150 to 55 ns an update. |
+| It reuses the buffers of loaded shards. | Loading fell from 150 to 110 ns an update. |
+| It prefetches the rows' flags. | Comparing with the ledger fell from 215 to 155 ns an update. |
+| It starts with the largest shards. | Not measured alone. The largest had three times the usual chunks, and takes them one at a time. |
+
+A log that grows writes each byte twice, since new segments are first filled with zeros. The three nodes wrote 400 MB/s while sending, and spent 2.6% of their CPU on the zeros.
+Where the disk is the limit, that is the next thing to try.
 
 ## Sending less
 

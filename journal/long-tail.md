@@ -84,6 +84,21 @@ The mapped log counts as resident memory until the node is ready, though the ker
 little more CPU and took 450 MiB more memory. 5 s is still missed: 40 s of CPU can't take less on 8 cores. What is left to gain is in the engine, where
 sizing each shard's index of IDs once, from its backlog, would save about 5%.
 
+A fourth round began with the roofline. 5 s on 8 cores are 40 s of CPU, less what idles. The replay of 3.0 GB took 42 to 51 s, depending on the machine's other work,
+and kept 7 to 7.7 cores busy once the log was open. So even perfect scheduling would need over 5 s.
+
+| where | share of CPU |
+| --- | --- |
+| the engine parsing, finding and updating | 72% |
+| the kernel clearing 2 GB of fresh pages | 7% |
+| rebuilding the indexes of IDs as they grow | 5% |
+| copying entries out of the mapped log | 5% |
+| opening the log, stepping the host, and the rest | 11% |
+
+Opening had verified all segments on every core, and then indexed them on one. It now indexes 16 segments while it verifies the next 16, and takes 0.41 to 0.48 s instead of
+0.54 to 0.66. That is all that I changed, and **5 s is still missed.** The next three rows could give about a tenth at best, by calculation. The pages and the indexes grow that much only because
+the benchmark starts from an empty node, whose IDs never expire, so a cure for them would hardly help a real restart. The rest needs a fifth off each update.
+
 What bounds a restart in practice is the tail's default: half the size of the state, and at most 2 GiB. Copies take turns at
 checkpoints, so on average half of the tail is left to apply. The price is that checkpoints write up to twice the log's
 bytes.

@@ -53,4 +53,21 @@ A node at node share held about 450 MB more than its pool. I traced a smaller on
 
 Only the log's index grows with the node's size, since the tail may be half of the state. By calculation, a tail of 1.3 GB has 135 MB of it. The collector then lets
 garbage grow as large as the live heap, which makes about 390 MB, and more while the index's slices have spare capacity. I didn't confirm that at node share.
-Two cures are open: to bound garbage at 128 MiB even when the live heap is larger, and to index only every few entries of the part of the log that is applied.
+
+A slot of the index now takes 16 bytes. Its epoch is shared with its neighbours, and its stamp and size count from a shared origin. Its address stays whole, because
+a stuck entry can move anywhere in the log. Indexing only every few entries would save more, but a shard's entries lie far apart in the shared log, so nothing could find the others.
+
+The same load, with 107 MB of tail, and with frames and entries recycled:
+
+| | MB |
+| --- | --- |
+| the program's own pages | 25 |
+| live heap: the log's index, with spare capacity | 5 |
+| live heap: hashes of recent batches, of 13 when full | 9 |
+| live heap: the ledgers | 6 |
+| live heap: buffers and the rest | 19 |
+| stacks, and the runtime's own tables | 12 |
+| garbage and unused heap | 137 |
+
+So a node holds about 75 MB, a twentieth of its tail, and the collector's headroom. With a tail of half the state, that is within a tenth of the pool only from about 2.7 GB on,
+by calculation. The headroom is two thirds of it, and is the price of rare collections. A seventh of all allocation was for status reports, whose lists of copies are now sized once.
