@@ -231,6 +231,7 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 	case reply.Tag == wire.TagNodesChanged:
 		c.out.Refresh.Announced = max(c.out.Refresh.Announced, reply.Position)
 	case reply.Tag == wire.TagPrimaries:
+		conn.node.newsAt = c.now
 		for leadership := range wire.Leaderships(reply.Body) {
 			c.learn(leadership)
 		}

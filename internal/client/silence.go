@@ -97,8 +97,8 @@ func (n *node) silence(now flow.Instant) time.Duration {
 
 // recentPause returns the node's present silence, or a longer one that has ended, which fades within flow.DecayTime.
 func (n *node) recentPause(now flow.Instant) time.Duration {
-	left := max(flow.DecayTime-(now-n.pauseEndedAt), 0)
-	return max(n.silence(now), n.longestPause*left/flow.DecayTime)
+	faded := min(float64(now-n.pauseEndedAt)/float64(flow.DecayTime), 1)
+	return max(n.silence(now), time.Duration((1-faded)*float64(n.longestPause)))
 }
 
 // notePause is called when a silence ends. One of maxSilence or more was an outage, and says nothing of the node's load.
@@ -220,6 +220,9 @@ func (c *Client) Heard(conn *Conn) {
 	n := conn.node
 	wasAvoided := n.isAvoided()
 	n.notePause(c.now)
+	if n.newsAt != 0 {
+		n.newsAt = c.now
+	}
 	n.forgetFailure()
 	conn.heardAt, n.pingAt = c.now, c.now+n.ackWithin+maxSilence/2
 	if owed, _ := n.count(); owed > 0 {

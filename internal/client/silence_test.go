@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
 )
 
 // pause has a node take so long to answer a read.
@@ -51,5 +52,37 @@ func TestReadLeavesOnlyAPrimaryWhoseSilenceStandsOut(t *testing.T) {
 				t.Errorf("the read left after %v, want %v to %v", waited, test.least, test.most)
 			}
 		})
+	}
+}
+
+func TestRepliesWithNewsSpareProbesDuringAnElection(t *testing.T) {
+	for tellsNews, most := range map[bool]int{true: 24, false: 1000} {
+		h := newHarnessOf(t, time.Millisecond, 1, 2, 3)
+		h.record(1)
+		h.pass(2 * maxSilence) // n1 says nothing
+		asked := 0
+		for range 400 {
+			for ops := h.takeSent(); len(ops) > 0; ops = h.takeSent() {
+				for _, op := range ops {
+					if op.conn.Node == 1 {
+						continue
+					}
+					if tellsNews {
+						h.reply(op.conn, wire.Reply{Tag: wire.TagPrimaries})
+					}
+					if op.isPing() {
+						h.serve(op)
+						continue
+					}
+					asked++
+					h.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.NotPrimary})
+				}
+			}
+			h.pass(250 * time.Microsecond)
+		}
+		// Without news, the client must probe as often as ever.
+		if asked == 0 || asked > most || !tellsNews && asked <= 24 {
+			t.Errorf("with news %t, the secondaries were asked %d times in 100 ms", tellsNews, asked)
+		}
 	}
 }
