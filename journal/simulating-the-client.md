@@ -67,5 +67,4 @@ work starved those cores, still reached 1,166 ms, and its largest failover cost 
 
 ## Left as it is
 
-A secondary holds a quorum read for up to 250 ms while its shard has four voters, as in the middle of a move, though two copies can't be a majority then.
-A client that left the primary because it was silent returns to it as soon as it speaks.
+A client hands a shard's unsaved events to a stand-in anew in each outage. [Fewer false outages](a-failover-under-load.md) should make that rarer; we didn't count.

@@ -7,6 +7,10 @@ but `saved` is not exact enough to guard an action that must happen once.
 A node that refuses a part of a batch changes the batch's bytes, so its resend isn't recognised. A stress test with full memory and a restart then got `duplicate` for a caller's own
 first try. For 30 s after a shard has refused a part of a batch, the client now says `unknown` for such a duplicate. One gap remains: the first such refusal may be in the reply that was lost.
 
+A busy shard remembers its batches for only some seconds, and at first doubted every resent duplicate whose event was under a minute older than that. So a failover at 10,000 checks a second
+made 5 callers' retries `unknown`. The reply now gives the position up to which the shard has forgotten, and the client keeps a position that it saw before its first try. Comparing ages instead would have
+needed the clocks of two primaries to agree. A client that has not heard from the shard for longer than its memory still says `unknown`.
+
 ## The problem
 
 Two rules meet after a lost reply. A retry of a saved event gets `duplicate`; and of an event's copies, one says `saved`.
