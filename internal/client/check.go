@@ -101,15 +101,24 @@ func (k *Check) submit(c *Client) {
 	case k.err != nil:
 		k.end(c)
 	case k.ContextEnded: // nobody waits for answers
-		k.startSave(c).sendRest(c)
-		k.err = k.Failure
-		k.end(c)
+		k.endUnasked(c, k.Failure)
+	case k.isOverLimit(c):
+		k.endUnasked(c, errOverLimit)
 	case k.mustSave() && !k.savesAfter() && !k.askingBeforeSave:
 		k.saveFirst.state = callWaiting
 		k.saveFirst.submit(c)
 	default:
 		k.ask(c)
 	}
+}
+
+// endUnasked fails a check without sending its questions. An event that it saves after is sent all the same.
+func (k *Check) endUnasked(c *Client, reason *api.Error) {
+	if k.savesAfter() {
+		k.startSave(c).sendRest(c)
+	}
+	k.err = reason
+	k.end(c)
 }
 
 func (k *Check) policy() readPolicy {
@@ -192,6 +201,7 @@ func (k *Check) answered(c *Client, r *read, reply *wire.Reply, from *node) {
 		k.stale = true
 	case wire.Overloaded: // asking again, here or elsewhere, would only add to the load
 		c.stats.PushedBack++
+		from.checks.Refused(c.now)
 		fallthrough
 	default:
 		k.refuseAll(r.query, from.refusal(reply))

@@ -99,7 +99,9 @@ type Client struct {
 	retries  retryState
 	gatherer gatherer
 	hedging  flow.Hedging
-	detector detector
+	// limitDraw picks the checks that are over a node's limit.
+	limitDraw float64
+	detector  detector
 	// maintainAt is when idle connections are next looked for, and predialedVersion is the map that was then current.
 	maintainAt       flow.Instant
 	predialedVersion uint64

@@ -45,6 +45,7 @@ type node struct {
 	newsAt flow.Instant
 	// hedgeAt is when it may be sent hedges again, after it was too busy for one.
 	hedgeAt flow.Instant
+	checks  flow.CheckLimit
 }
 
 // node returns nil for a node that the map doesn't have.
