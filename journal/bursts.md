@@ -41,6 +41,12 @@ after a crash, and its answers say `may_miss_concurrent` for 3 s. So a lost fram
 Two details were easy to miss. The preferred primary often takes a shard back within those 3 s, so a successor inherits what is left of them. And a cluster's
 first primary has nothing to miss, which it knows since its shard has no schema yet.
 
+Three seconds were too few after a crash with full memory. An outside check found 670 short answers without the flag, because senders retry refused events slowly, for 30 s.
+Having clients resend them on news of a new primary left 96, since a quiet client hears that news late. Keeping the flag while the new primary refuses writes left none, but would
+end too soon if memory were freed first. So each copy also remembers when heartbeats last showed its shard short of room, and as a new primary flags answers until 33 s after that.
+Having secondaries keep the refused events would need no flag, but would triple their memory just when it is short. One gap is left: a copy that was cut off or restarted
+during a shortage on the old primary alone doesn't know of it.
+
 ## A change of the schema
 
 A shard remembers its last eight schemas, outside its snapshots, and counts an earlier version's update in the objects that it still has. A check that excludes its event has

@@ -3,15 +3,12 @@ package client
 import (
 	"slices"
 	"strings"
-	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
-
-// SaveAfterTimeout bounds the retries of an event whose check has ended. A shard may refuse writes for 10 s.
-const SaveAfterTimeout = 30 * time.Second
 
 // eventSave saves the event of a check with SaveAfter, and outlives that check. It has a write for each of the event's
 // entities. The first attempt of each travels inside that entity's query, and from then on it is a write like any other.
@@ -32,7 +29,7 @@ type eventSave struct {
 
 func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undeclared int) *eventSave {
 	s := &eventSave{onResult: k.check.OnResult}
-	s.Options, s.self = Options{Began: k.Began, Wall: k.Wall, Timeout: SaveAfterTimeout, Expires: true, Only: k.Only}, s
+	s.Options, s.self = Options{Began: k.Began, Wall: k.Wall, Timeout: flow.SaveAfterTimeout, Expires: true, Only: k.Only}, s
 	s.event[0], s.eventBytes = copyEvent(k.check.Event, current.Schema())
 	s.events, s.ofCheck, s.codec, s.undeclared = s.event[:], true, current, undeclared
 	s.results = s.inlineResults[:]
@@ -224,7 +221,7 @@ func (k *Check) startSuccessor(c *Client, reason *api.Error) {
 	}
 	next.result.Answers = next.newAnswers(len(k.check.Questions))
 	next.self, next.Options = next, k.Options
-	next.Timeout, next.Expires, next.Failure, next.ContextEnded = SaveAfterTimeout, true, reason, true
+	next.Timeout, next.Expires, next.Failure, next.ContextEnded = flow.SaveAfterTimeout, true, reason, true
 	k.check.OnResult = nil
 	c.unsaved.Add(1)
 	c.register(&next.call, &c.calls.timed)

@@ -92,6 +92,8 @@ const (
 	// MinSilence is the least time for which a node must owe a reply before a client asks another copy, unless
 	// the check's timeout is less than twice as long.
 	MinSilence = 10 * time.Millisecond
+	// SaveAfterTimeout bounds the retries of an event whose check has ended. A shard may refuse writes for 10 s.
+	SaveAfterTimeout = 30 * time.Second
 	// MaxHold is the longest that a node holds a read which it can't answer yet.
 	MaxHold = 250 * time.Millisecond
 )
@@ -101,7 +103,8 @@ const (
 	// A loop spends between MinSlice and maxSlice on other work before it looks for reads again.
 	MinSlice, maxSlice = 150 * time.Microsecond, 300 * time.Microsecond
 	// AnswerBudget is how long a turn answers reads while the node has more of them than it can answer.
-	AnswerBudget = 4 * time.Millisecond
+	// For reads with long timeouts it grows to maxAnswerBudget, which still leaves time for heartbeats.
+	AnswerBudget, maxAnswerBudget = 4 * time.Millisecond, 60 * time.Millisecond
 	// applyTimePerByte is about what applying costs, and maxBatchTime is a batch that gains nothing by growing.
 	applyTimePerByte, maxBatchTime = 16 * time.Nanosecond, 400 * time.Microsecond
 	// A node whose oldest task has waited for behindBy is short of CPU.

@@ -11,7 +11,7 @@ import (
 // A read whose deadline has passed is always refused. A backlog that a stall has left is otherwise worked off. But once
 // turns have been too long for half of a read's timeout, the load is lasting, and that read is answered only within a
 // turn's first AnswerBudget. So the node answers as many reads as it can, and refuses the others at once. A read with a long
-// timeout gets a longer budget, since turns of some milliseconds, as on a starved machine, are no threat to it.
+// timeout gets a longer budget. Longer turns are no threat to it, and more answers then share each packet.
 type Shedder struct {
 	turnBegan Instant
 	// overloadedSince is when the first long turn of the present overload ended, and longTurnAt when the last did.
@@ -40,7 +40,7 @@ func (s *Shedder) Sheds(now, arrival Instant, timeLeft time.Duration) bool {
 		}
 		patience = min(patience, timeLeft/2)
 	}
-	return s.overloadedSince != 0 && now-s.turnBegan > max(AnswerBudget, patience/16) && now-s.overloadedSince > patience
+	return s.overloadedSince != 0 && now-s.turnBegan > min(max(AnswerBudget, patience/16), maxAnswerBudget) && now-s.overloadedSince > patience
 }
 
 // Slice returns how long a loop works on writes, peers and applying before it looks for reads again. lag is how long

@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store"
@@ -296,6 +297,26 @@ func TestANewPrimaryFlagsAnswersForLongerWhileItRefusesWrites(t *testing.T) {
 		reply, _ := p.readPath.Read(nil, wire.Read{Query: plan.Queries[0].Data}, 0, p)
 		if reply.Status != wire.OK || reply.MayMissConcurrent != c.mayMiss {
 			t.Errorf("%+v: got %+v", c, reply)
+		}
+	}
+}
+
+func TestANewPrimaryFlagsAnswersWhileEventsRefusedInAnEarlierShortageMayReturn(t *testing.T) {
+	const shortageEnded = time.Minute
+	for _, c := range []struct{ elected, flagEnds time.Duration }{
+		{time.Second, refusedEventsLast + MayMissFor},
+		{time.Minute, time.Minute + MayMissFor},
+	} {
+		h, g := &Host{}, &group{view: &View{Room: Room{Memory: pressure.Full}}}
+		h.now.Mono = shortageEnded
+		secondary := &View{}
+		h.mayMissUntil(g, secondary)
+		g.view = secondary
+
+		h.now.Mono += c.elected
+		primary := &View{View: replica.View{Epoch: 5, LeaseUntil: h.now.Mono + time.Second}, SchemaVersion: 1}
+		if got := h.mayMissUntil(g, primary) - shortageEnded; got != c.flagEnds {
+			t.Errorf("elected %v after the shortage, it flags answers until %v after it, not %v", c.elected, got, c.flagEnds)
 		}
 	}
 }

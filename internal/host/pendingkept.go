@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/bloom"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	// KeptFor is how long a primary goes on counting an update that a check has counted and the shard has not saved. A sender
 	// tries for 30 s, and then has the event's windows marked incomplete, after which the update needn't be counted.
-	KeptFor = 40 * time.Second
+	KeptFor = flow.SaveAfterTimeout + 10*time.Second
 	// KeptByStandInFor is the same for another copy. It need only outlast an election, which that copy may win.
 	KeptByStandInFor = 5 * time.Second
 	// markingTime is how long senders get to mark windows incomplete, once a shard that refused all commands accepts them again.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -20,8 +21,9 @@ import (
 const (
 	// MayMissFor is how long a new primary that got no transfer sets MayMissConcurrent.
 	MayMissFor = 3 * time.Second
-	// refusedEventsLast extends that while the shard refuses writes, since senders retry refused events slowly for so long.
-	refusedEventsLast = 30 * time.Second
+	// refusedEventsLast extends that if the shard refuses writes, or has lately been short of room. Senders retry refused
+	// events slowly, and for so long.
+	refusedEventsLast = flow.SaveAfterTimeout
 	// maxTransferBytes bounds the updates of a transfer. The successor treats any older ones as dropped.
 	maxTransferBytes = 1 << 20
 )
@@ -53,16 +55,21 @@ type pendingSuccession struct {
 	// inheritedEpoch is that of the newest transfer received, whose sender may have missed attempts until inheritedDoubt.
 	inheritedEpoch replica.Epoch
 	inheritedDoubt replica.Instant
+	// Until refusedUntil, senders may hold events that the shard refused in a shortage which this copy knew of.
+	refusedUntil replica.Instant
 }
 
 // mayMissUntil returns the View's MayMissUntil.
 func (h *Host) mayMissUntil(g *group, v *View) replica.Instant {
 	s := &g.succession
+	if v.Room != (Room{}) || g.view != nil && g.view.Room != (Room{}) {
+		s.refusedUntil = h.now.Mono + refusedEventsLast
+	}
 	if v.LeaseUntil == 0 || g.id == shardmap.Catalog {
 		return 0
 	}
 	if s.servedEpoch != v.Epoch {
-		s.servedEpoch, s.mayMissUntil = v.Epoch, h.now.Mono+MayMissFor
+		s.servedEpoch, s.mayMissUntil = v.Epoch, max(h.now.Mono, s.refusedUntil)+MayMissFor
 		if v.SchemaVersion == 0 { // no earlier primary can have answered
 			s.mayMissUntil = 0
 		}
@@ -186,7 +193,7 @@ func (t *PendingTransfer) append(dst []byte) []byte {
 }
 
 func readPendingTransfer(r *varint.Reader) *PendingTransfer {
-	t := &PendingTransfer{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), MayMissFor: time.Duration(r.AtMost(uint64(MayMissFor)))}
+	t := &PendingTransfer{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), MayMissFor: time.Duration(r.AtMost(uint64(MayMissFor + refusedEventsLast)))}
 	for range r.Count() {
 		var u transferredUpdate
 		u.version = uint32(r.Uvarint())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -250,7 +251,7 @@ func (k *call) settle(result api.Result) {
 		}
 	default:
 		p.toldUnknown++
-		gaveUpEarly := k.pending && !k.caller.closed && c.now-k.beganAt < client.SaveAfterTimeout*9/10
+		gaveUpEarly := k.pending && !k.caller.closed && c.now-k.beganAt < flow.SaveAfterTimeout*9/10
 		if !p.logged() && (gaveUpEarly || k.pending && p.giveUps == 0) {
 			c.fail("durable", "the event of %v was pending, and was dropped early or silently: %v", k, result.Err)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -167,7 +168,7 @@ func TestChecksWithATightTimeoutOutliveTheirPrimary(t *testing.T) {
 
 // The primary can't commit, and is frozen just as the secondaries return.
 func TestPendingEventsCountOrAreGivenUpAloud(t *testing.T) {
-	for _, outage := range []time.Duration{client.SaveAfterTimeout - 10*time.Second, client.SaveAfterTimeout + 5*time.Second} {
+	for _, outage := range []time.Duration{flow.SaveAfterTimeout - 10*time.Second, flow.SaveAfterTimeout + 5*time.Second} {
 		t.Run(outage.String(), func(t *testing.T) {
 			tell(t, datacentre, func(s *story) {
 				l := s.newClient()
@@ -178,7 +179,7 @@ func TestPendingEventsCountOrAreGivenUpAloud(t *testing.T) {
 				s.n1.process.pause()
 				s.n2.start()
 				s.n3.start()
-				if outage < client.SaveAfterTimeout {
+				if outage < flow.SaveAfterTimeout {
 					s.expectSaved(calls...)
 					return
 				}

@@ -66,7 +66,7 @@ var requestPathGuards = []guard{
 	{"an event that is given up is reported", simulator, "client/saveafter.go",
 		"s.giveUp(result.Err)", ""},
 	{"an event outlasts an election", simulator, "client/saveafter.go",
-		"Timeout: SaveAfterTimeout,", "Timeout: k.Timeout,"},
+		"Timeout: flow.SaveAfterTimeout,", "Timeout: k.Timeout,"},
 	{"a check that saves after waits for a slow primary", simulator, "client/read.go",
 		"c.primaryAwayFor(r.shard) < r.call.halfTimeout()", "false"},
 	{"it leaves a silent one at half its timeout", simulator, "client/read.go",
