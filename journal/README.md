@@ -59,6 +59,7 @@ Below its first paragraph a page is history: its figures, file names and constan
 | [Gathering in the client](client-gathering.md) | How long does a client hold a write back? |
 | [One kind of request](one-request.md) | Why does every operation carry its time left, and why has the client no sockets? |
 | [Event loops](event-loops.md) | Why did loops save CPU and lengthen the tail, and what cured that? |
+| [Garbage collections and the tail](collections.md) | Why did a 12 ms collection slow checks for 100 ms, and what allocated? |
 | [Threads and gathering](threads-and-gathering.md) | Which goroutine runs a read, and how long does a node gather writes? |
 | [Checks that save first](checks-that-save-first.md) | What does it cost to make an event durable before its check is answered? |
 | [Checks that save after](save-after.md) | How does a check count its own event, and those that race with it, without waiting for the disk? |

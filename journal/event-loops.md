@@ -2,7 +2,7 @@
 
 A node runs checks, the host's steps and applying on a few event loops, at most one for each core. A loop answers every check that has arrived, and then
 does other work for a slice of 150 to 300 µs. Before it applies a backlog it unparks another loop to watch the sockets. Loops spin on the locks that they
-share, and one that finds another on its core moves. The loops saved CPU at once. Their tail was far worse than the old design's until those last three rules were added, and near the limit it is still longer.
+share, and one that finds another on its core moves. The loops saved CPU at once. Their tail was far worse than the old design's until those last three rules were added, [collections](collections.md) became rare, and each loop claimed only a few connections at a time.
 
 ## The problem
 
@@ -73,6 +73,20 @@ Six runs of one `service` load ranged from 6.4 to 29 ms, with the excess in a fe
 | three threads for Go, in place of six | 11.0; 7.9 |
 
 The collector is the best lead. A loop that loses its core holds its claimed connections and locks, where the old design lost one goroutine.
+
+## Few connections at a time
+
+It was [the collector](collections.md), in part. With that cured, the slow episodes showed one core idle while the other loop worked through up to 512 connections that it had claimed. And a loop that had parked came back on whichever
+thread Go woke, often behind the other loop. These variants alternated each second in one run, and a cell is the median of the seconds' p99, in ms:
+
+| | `service`, 30,000 | `bulk`, 78,000 |
+| --- | --- | --- |
+| before | 7.1 | 6.9 |
+| a loop claims 8 connections at a time | 5.8 | |
+| and stays in the poller for 20 ms after it was last needed | 3.6 | 4.7 |
+
+Staying in the poller costs 7% more CPU at that load, and gains nothing at 33,000, where no loop is ever idle. Longer slices only from 30 ms behind, slower checkpoints, and secondaries that apply every 40 or 100 ms
+each changed the p99 or the CPU by 2% or so, and were left out. The nodes are now bound by CPU: `service` saturates between 33,000 and 34,000 checks a second.
 
 ## Where the time goes
 
