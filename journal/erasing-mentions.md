@@ -69,3 +69,6 @@ in that minute which first comes by a file, when the ledger can't show that it i
 The command reported every line of its file as erased, even a header or a list with bullets. It now looks each key up first, and fails if
 nothing matched. Refusing before any change was the alternative. But a key that is absent must often be erased all the same: after a restore,
 or before history is imported. That would have needed a flag, whose omission leaves personal data in.
+
+At first a key that an earlier erasure had named counted as a match, so that a second run succeeded. But then so did the second run of a wrong file,
+since the first had recorded its keys. A shard's note doesn't say whether the entity existed, so only what a run erases itself counts now.

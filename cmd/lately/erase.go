@@ -26,7 +26,7 @@ func newEraseCommand() *cobra.Command {
 		Short: "Erase entities, and their keys wherever others hold them",
 		Long: `Erases an entity, as durably as any write. No retry or import of its earlier events
 brings it back; events that happen later start it afresh. The command says how
-many of the keys it found, and fails if it found none.
+many of the keys it found, and fails if it found none, as when it is run again.
 
 It then searches the cluster for the key. Entities whose keys of several fields
 hold it are erased too, and sequences and lists lose that value. An erased card
@@ -88,11 +88,16 @@ func erase(cmd *cobra.Command, client *transport.Client, entity *schema.Entity, 
 	if isMentioned && rules < codec.RulesV3 {
 		fmt.Fprintln(out, "Late events can still bring the keys into other entities: run this again once every node is upgraded.")
 	}
-	if matches.Held+matches.Earlier == 0 && reached == (history.Erasure{}) {
-		return fmt.Errorf("nothing matched: check that these are keys of %s, written exactly as their events had them. "+
-			"If they are, nothing more is needed, since their earlier events are now rejected", entity.Name)
+	if matches.Held > 0 || reached != (history.Erasure{}) {
+		return nil
 	}
-	return nil
+	// An erasure is recorded whether or not its key matches, so an earlier one is no sign that the keys are right.
+	advice := "check"
+	if matches.Earlier > 0 {
+		advice = "unless an earlier run found them, check"
+	}
+	return fmt.Errorf("nothing matched: %s that these are keys of %s, written exactly as their events had them. "+
+		"If they are, nothing more is needed, since their earlier events are now rejected", advice, entity.Name)
 }
 
 // shownUnknownKeys is enough to show what is wrong with a file.
@@ -105,7 +110,7 @@ func printMatches(out io.Writer, entity string, keys [][]string, m history.Match
 	}
 	fmt.Fprintf(out, "found and erased %d of %s of %s\n", m.Held, words.Count(m.Held+m.Earlier+len(m.Unknown), "key"), entity)
 	if m.Earlier > 0 {
-		fmt.Fprintf(out, "%d named in an earlier erasure, with no events since\n", m.Earlier)
+		fmt.Fprintf(out, "%d not found, and named in an earlier erasure\n", m.Earlier)
 	}
 	if len(m.Unknown) == 0 {
 		return

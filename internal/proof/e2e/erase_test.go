@@ -77,9 +77,11 @@ func TestEraseTakesAFileAndReachesSequences(t *testing.T) {
 	if out := c.lately("erase", "merchant", "--file", writeFile(t, "keys.csv", "\ufeffmerchant_id\r\nm0\r\n\r\n\"m1\"\r\n")); !strings.Contains(out, "1 of 2 keys") || !strings.Contains(out, `not found: "m0"`) {
 		t.Errorf("it printed %q", out)
 	}
-	c.refused("nothing matched", "erase", "card", "--file", writeFile(t, "list.txt", "- c1\nC1\na1\n"))
+	wrong := writeFile(t, "list.txt", "- c1\nC1\na1\n")
+	c.refused("nothing matched: check", "erase", "card", "--file", wrong)
+	c.refused("nothing matched: unless an earlier run found them", "erase", "card", "--file", wrong)
 	c.want("c1", "attempts", 1, true)
-	c.lately("erase", "merchant", "m1") // as after an interruption
+	c.refused("named in an earlier erasure", "erase", "merchant", "m1")
 
 	late := payment("late", "c1", 5, time.Now().Add(-time.Minute))
 	late.Fields = []lately.Field{lately.String("type", "payment"), lately.String("account_id", "a1"), lately.String("merchant_id", "m1")}
