@@ -31,6 +31,11 @@ Instead each listed member travels with its last true sighting from the files. O
 own entity, and only if the ledger has anything from before the period. Filling the gap after a restore removes nothing that
 doesn't come back, so it leaves no doubt at all.
 
+Such a repair at first exited with 0, since no wrong event remained, although a count could be too low. It now fails, and prints the period that
+holds the displaced events. The shards' own count of doubts can't decide that: they also doubt a full sequence whose items all come back, so every
+repair of wrong units would fail. The tool asks again about only the parts that the files don't replace. A second run finds nothing to remove,
+so the first leaves a note in the catalog.
+
 A bucket that the period cuts through is replaced only if the ledger shows nothing in the rest of it. Otherwise it is left and flagged,
 and [a second repair](repairing-an-open-bucket.md) can replace it.
 

@@ -23,9 +23,10 @@ files must hold all the true events of that period. If they have less than the
 cluster, nothing changes until you confirm the loss with --force.
 With --entity and --key, it rebuilds those entities from their whole history.
 
-If the period covers only a part of a bucket, the command exits with 1 and prints
-the repair that corrects that bucket. Erasures stay, and so do events after the
-period. If the command is interrupted, run it again.`,
+If values may still be wrong afterwards, as when the period covers only a part of
+a bucket, the command exits with 1 and prints the repair that corrects them.
+Erasures stay, and so do events after the period. If the command is interrupted,
+run it again.`,
 		Example: `  lately repair --from 2027-01-05T09:00:00Z --to 2027-01-05T09:10:00Z export.csv
   lately repair --entity card --key c1 --key c2 history.jsonl`,
 		Args: cobra.MinimumNArgs(1),

@@ -451,7 +451,7 @@ func TestARepairFlagsOnlyWhatItCannotMakeExact(t *testing.T) {
 		garbage = append(garbage, payment{id: fmt.Sprint("garbage", n), time: noon - 2*hour + minute + n, card: "hit", shop: "s2", amount: 99})
 	}
 	c.load(append(garbage, truth...), Import{})
-	c.removeBy(codec.Period{From: noon - 2*hour, To: noon - hour}, truth)
+	c.unfinished(truth, repairOf(codec.Period{From: noon - 2*hour, To: noon - hour}), Options{Force: true})
 	for _, card := range []string{"hit", "spared"} {
 		c.want(card, "n", day, 4)
 		c.want(card, "shops", 2*hour, 1)

@@ -396,5 +396,5 @@ func (c *cluster) digests() (digests []uint64) {
 }
 
 func repairOf(p codec.Period) Repair {
-	return Repair{From: time.UnixMilli(max(p.From, 1)), To: time.UnixMilli(p.To)}
+	return Repair{From: time.UnixMilli(p.From), To: time.UnixMilli(p.To)}
 }

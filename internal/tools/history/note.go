@@ -41,6 +41,7 @@ const (
 	notePeriodRepair
 	noteEntityRepair
 	noteFill
+	noteDisplaced // has only the period in which the next repair leaves displaced events missing
 )
 
 // noteDerivedIDs is a flag beside the kind, in a note's first byte.
@@ -131,7 +132,7 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 		if n.derivedIDs {
 			j.derivedIDs = j.derivedIDs.Hull(n.period)
 		}
-		if !n.kind.isImport() {
+		if !n.kind.isImport() && n.kind != noteDisplaced {
 			j.revised = j.revised.Hull(n.period)
 		}
 	}
@@ -202,13 +203,17 @@ func (b *notebook) same() *note {
 
 // finish encodes and names the draft.
 func (b *notebook) finish(kind noteKind) *note {
-	n := &b.draft
-	n.kind = kind
+	b.draft.kind = kind
+	b.draft.finish(b.newest)
+	return &b.draft
+}
+
+// finish encodes and names a note. lastJob is the name of the catalog's last job.
+func (n *note) finish(lastJob string) {
 	n.Note, n.ShortNote = n.encode(sampleSize), len(n.encode(shortSampleSize))
 	// Shards remember an import's chunks under this name for ever. Hashing the catalog's last job into it gives two
 	// concurrent runs the same name, and gives a new name to a run that follows a repair.
-	n.Name = fmt.Sprintf("%s%016x", notePrefix, xxh3.Hash(append([]byte(b.newest), n.Note...)))
-	return n
+	n.Name = fmt.Sprintf("%s%016x", notePrefix, xxh3.Hash(append([]byte(lastJob), n.Note...)))
 }
 
 // saveNote writes a note to the catalog. If that has a note of this name already, only Done changes.

@@ -32,6 +32,8 @@ type preview struct {
 	shrinking map[codec.ObjectRef]int
 	// keysWithoutEvents counts the named entities for which the files have no event.
 	keysWithoutEvents int
+	// displaced covers the true events from outside the period that removed ones may have displaced.
+	displaced codec.Period
 }
 
 func newPreview() *preview {
@@ -48,6 +50,10 @@ type entityObject struct {
 type partID struct {
 	entityObject
 	row uint64
+}
+
+func (e entityObject) ref() codec.ObjectRef {
+	return codec.ObjectRef{Entity: codec.EntityOf([]byte(e.key)), Object: e.object}
 }
 
 func idOf(part codec.Part) partID {
@@ -69,12 +75,17 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	})
 	sightings, added := r.lastSightings(sorted), map[partID]bool{}
 	maps.Copy(sightings, edges)
+	slots := slotsOf(r.codec.Layout())
+	unreplaced := map[*codec.Slot][]codec.Part{} // members without a true sighting, and sequences that get fewer items than they lose
 	add := func(part codec.Part) error {
 		id := idOf(part)
 		if added[id] { // a listing starts again after a failover
 			return nil
 		}
 		added[id], part.Seen = true, sightings[id]
+		if slot := slots[id.ref()]; slot != nil && slot.Kind == schema.Distinct && part.Seen == 0 {
+			unreplaced[slot] = append(unreplaced[slot], codec.Part{Key: []byte(id.key), Object: id.object, Row: id.row})
+		}
 		return batch.add(part)
 	}
 	for _, key := range r.keysOf(s) {
@@ -90,18 +101,41 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	if err := batch.flush(); err != nil {
 		return err
 	}
+	shrinking := map[codec.ObjectRef]int{}
+	for held, amount := range replaced {
+		if amount <= supplied[held] {
+			continue
+		}
+		shrinking[held.ref()]++
+		if slot := slots[held.ref()]; slot != nil && slot.Kind == schema.Sequence {
+			unreplaced[slot] = append(unreplaced[slot], codec.Part{Key: []byte(held.key), Object: held.object})
+		}
+	}
+	displaced, err := r.findDisplaced(ctx, s, unreplaced)
+	if err != nil {
+		return err
+	}
 
 	r.preview.mu.Lock()
 	defer r.preview.mu.Unlock()
 	r.preview.inexact.Add(inexact)
-	for held, amount := range replaced {
-		ref := codec.ObjectRef{Entity: codec.EntityOf([]byte(held.key)), Object: held.object}
-		if amount > supplied[held] {
-			r.preview.shrinking[ref]++
-		}
+	r.preview.displaced = r.preview.displaced.Hull(displaced)
+	for ref, entities := range shrinking {
+		r.preview.shrinking[ref] += entities
 	}
 	r.compareCounts(s, sorted)
 	return nil
+}
+
+// slotsOf indexes the schema's objects. The engine's hidden objects are not among them.
+func slotsOf(layout *codec.Layout) map[codec.ObjectRef]*codec.Slot {
+	slots := map[codec.ObjectRef]*codec.Slot{}
+	for _, entity := range layout.Entities {
+		for i := range entity.Slots {
+			slots[codec.ObjectRef{Entity: entity.ID, Object: entity.Slots[i].ID}] = &entity.Slots[i]
+		}
+	}
+	return slots
 }
 
 // keysOf returns the named entities of a shard. For a repair of all entities it returns one nil key, which lists them all.

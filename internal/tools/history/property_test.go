@@ -350,7 +350,7 @@ func (w *world) runRepair(payments []payment, repair Repair, mayHaveLess bool) (
 		if quiet := serial == w.serial; quiet && (foreseen == nil) != (err == nil) {
 			w.t.Fatalf("the dry run gave %v, and the repair %v", foreseen, err)
 		}
-		if isUnfinished {
+		if isUnfinished && strings.Contains(unfinished.Message, "a part of some buckets") {
 			next = unfinished.Repair
 		}
 		return nil

@@ -34,14 +34,16 @@ type repair struct {
 	period  codec.Period
 	keys    [][][]byte // by shard; nil for a repair of all entities
 	preview *preview
+	// displaced covers the true events that sets or sequences may lack afterwards, because wrong ones had displaced them.
+	displaced codec.Period
 
 	mu        sync.Mutex
 	inexact   codec.Inexact // what the shards report after their runs
 	keptNewer atomic.Bool   // a named entity has events after the period
 }
 
-// Repair replaces what the cluster holds of a period, or of some entities, with the files' events. If it has to leave
-// buckets as they were, it returns an *Unfinished along with the report.
+// Repair replaces what the cluster holds of a period, or of some entities, with the files' events. If some values may
+// still be wrong afterwards, it returns an *Unfinished along with the report.
 func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
 	r := &repair{Job: j, period: codec.Period{From: millisOf(options.From), To: periodBefore(options.To).To}}
@@ -71,6 +73,10 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 	}
 	if err := r.check(ctx, book); err != nil {
 		return report, err
+	}
+	r.displaced = r.preview.displaced
+	if r.keys == nil {
+		r.displaced = r.displaced.Hull(book.stillDisplaced(r.period))
 	}
 	if j.options.DryRun {
 		j.rows.markAll(fresh)
@@ -143,6 +149,9 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 }
 
 func (r *repair) run(ctx context.Context, book *notebook) error {
+	if err := r.saveDisplaced(ctx, book); err != nil {
+		return err
+	}
 	book.draft.period = r.period
 	kind := notePeriodRepair
 	if r.keys != nil {

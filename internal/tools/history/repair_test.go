@@ -169,3 +169,49 @@ func TestASplitExpiresAndItsMemoryIsFreed(t *testing.T) {
 	c.repair(next, truth)
 	c.want("c1", "total", day, 40)
 }
+
+func TestARepairFailsWhileADisplacedEventIsMissing(t *testing.T) {
+	incident := codec.Period{From: noon - 3*hour, To: noon - 2*hour}
+	sighting := func(id string, time int64) payment {
+		return payment{id: id, time: time, card: "c1", shop: "s1", amount: time / hour}
+	}
+	earlier, later := sighting("earlier", noon-5*hour), sighting("later", noon-hour)
+	wrong := sighting("wrong", incident.From)
+	whole := api.Question{Entity: "card", Key: "c1", Object: "x", Window: api.Day}
+	first, newest := whole, api.Question{Entity: "card", Key: "c1", Object: "x", Last: 1}
+	first.Member, first.Seen = api.StringValue("s1"), api.SeenFirst
+	for _, test := range []struct {
+		definition string
+		truth      []payment
+		question   api.Question
+	}{
+		{"{distinct: {of: shop}, keep: 24h, bucket: 1h}", []payment{earlier}, whole},
+		{"{sequence: {fields: [amount], limit: 1}, keep: 24h}", []payment{earlier}, newest},
+		{"{distinct: {of: shop, first_seen: true}, keep: 24h, bucket: 1h}", []payment{later, sighting("last", noon-hour/2)}, first},
+	} {
+		t.Log(test.definition)
+		c, control := newCluster(t, 1, codec.NewestRules, onlyObject(test.definition)), newCluster(t, 1, codec.NewestRules, onlyObject(test.definition))
+		control.load(test.truth, Import{})
+		c.load(append([]payment{wrong}, test.truth...), Import{})
+		c.unfinished(test.truth, repairOf(incident), Options{Force: true, DryRun: true})
+		next := c.unfinished(test.truth, repairOf(incident), Options{Force: true})
+		if again := c.unfinished(test.truth, repairOf(incident), Options{Force: true}); again != next {
+			t.Errorf("the first repair advised %v, and the second %v", next, again)
+		}
+		for _, cluster := range []*cluster{c, control} {
+			cluster.pass(7 * minute)
+		}
+		c.repair(next, test.truth)
+		c.wantOf(test.question, spell(control.ask(test.question)))
+		_, err := c.jobOn(csvOf(test.truth), Options{Force: true}).Repair(t.Context(), repairOf(incident))
+		c.must(err)
+	}
+}
+
+func TestARepairThatReplacesEveryItemOfAFullSequenceSucceeds(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyObject("{sequence: {fields: [amount], limit: 3}, keep: 24h}"))
+	earlier, truth := series("earlier", 5, minute, noon-5*hour), series("e", 2, minute, noon-2*hour-minute)
+	c.load(append(earlier, changed(truth, func(p *payment) { p.amount *= 100 })...), Import{})
+	c.repair(codec.Period{From: noon - 3*hour, To: noon - 2*hour}, truth)
+	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "x", Last: 3}, "10 10 10")
+}

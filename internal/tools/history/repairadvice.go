@@ -60,6 +60,8 @@ func (r *repair) describe(inexact codec.Inexact) (lines []string) {
 		lines = append(lines, "The repair would replace "+what+".")
 	case inexact.CutBuckets > 0:
 		lines = append(lines, "Replaced "+what+" in some objects only.")
+	case !r.displaced.Empty():
+		lines = append(lines, "Replaced "+what+".")
 	default:
 		lines = append(lines, "Repaired "+what+".")
 	}
@@ -69,14 +71,14 @@ func (r *repair) describe(inexact codec.Inexact) (lines []string) {
 	if r.keptNewer.Load() {
 		lines = append(lines, "Newer events were kept. If the files have every true event up to a later time, give that as --to.")
 	}
-	if inexact.Displaced > 0 {
-		lines = append(lines, "Some sets or sequences may have dropped an older sighting or item for an event of the period. "+
-			"Their windows that reach so far answer complete: false. To make them exact, repair a period as long as their keep, or repair those entities.")
+	if inexact.Displaced > 0 && r.displaced.Empty() {
+		lines = append(lines, "Lists and full sequences whose items were replaced answer complete: false if a question needs items from before the period.")
 	}
 	return lines
 }
 
-// Unfinished is the error of a repair whose period cuts through buckets, so that wrong values may remain in them.
+// Unfinished is the error of a repair after which some values may still be wrong: its period cuts through buckets, or
+// the wrong events had displaced true ones from outside it.
 type Unfinished struct {
 	Message string
 	// Repair is the period whose repair finishes the work. It is empty after a dry run.
@@ -85,30 +87,47 @@ type Unfinished struct {
 
 func (u *Unfinished) Error() string { return u.Message }
 
-// unfinished returns nil if the repair has cut no bucket. Otherwise it prepares the shards for the repair that can replace
-// those buckets, and returns an error that names it.
+// unfinished returns nil if the repair leaves every value right. Otherwise it prepares the shards for the repair that can
+// correct the others, and returns an error that names it.
 func (r *repair) unfinished(ctx context.Context, inexact codec.Inexact) error {
-	if inexact.CutBuckets == 0 {
+	problem, needed := r.describeUnfinished(inexact), r.period.Hull(r.displaced)
+	if problem == "" {
 		return nil
 	}
-	const problem = "the period covers only a part of some buckets, which can't be divided. They %s their present values, wrong or not, and answer complete: false.\n"
-	whole, deadline := r.wholeBuckets(r.period), ""
+	whole, deadline := r.wholeBuckets(needed), ""
 	open := r.staysOpen(whole.To)
 	switch {
 	case r.options.DryRun && open:
-		return &Unfinished{Message: fmt.Sprintf(problem, "would keep") +
-			"They are still open, so correcting them takes two repairs. Run this one without --dry-run, and it prints the second."}
+		return &Unfinished{Message: problem +
+			"Some buckets are still open, so correcting them takes two repairs. Run this one without --dry-run, and it prints the second."}
 	case r.options.DryRun:
-		return &Unfinished{Message: fmt.Sprintf(problem, "would keep") + r.adviseWholeBuckets(whole, "")}
+		return &Unfinished{Message: problem + r.adviseWholeBuckets(whole, "")}
 	case open:
 		split, err := r.splitBuckets(ctx)
 		if err != nil {
-			return fmt.Errorf(problem+"Run the same command again, since preparing their repair failed: %w", "keep", err)
+			return fmt.Errorf("%sRun the same command again, since preparing their repair failed: %w", problem, err)
 		}
-		whole.To = max(split.From, codec.NextSplitPoint(r.period.To))
+		whole.To = max(split.From, codec.NextSplitPoint(needed.To))
 		deadline = " (and finish by " + formatTime(split.To) + ")"
 	}
-	return &Unfinished{Message: fmt.Sprintf(problem, "keep") + r.adviseWholeBuckets(whole, deadline), Repair: whole}
+	return &Unfinished{Message: problem + r.adviseWholeBuckets(whole, deadline), Repair: whole}
+}
+
+// describeUnfinished has a line for each reason why values may still be wrong.
+func (r *repair) describeUnfinished(inexact codec.Inexact) (problem string) {
+	would := ""
+	if r.options.DryRun {
+		would = "would "
+	}
+	if inexact.CutBuckets > 0 {
+		problem = "the period covers only a part of some buckets, which can't be divided. " +
+			"They " + would + "keep their present values, wrong or not, and answer complete: false.\n"
+	}
+	if !r.displaced.Empty() {
+		problem += "wrong events may have displaced true ones from outside the period, in sets or sequences. " +
+			"Those " + would + "answer complete: false until their windows have moved on, and may be too low.\n"
+	}
+	return problem
 }
 
 func (r *repair) adviseWholeBuckets(whole codec.Period, deadline string) string {
