@@ -100,29 +100,29 @@ func erase(cmd *cobra.Command, client *transport.Client, entity *schema.Entity, 
 		"If they are, nothing more is needed, since their earlier events are now rejected", advice, entity.Name)
 }
 
-// shownUnknownKeys is enough to show what is wrong with a file.
-const shownUnknownKeys = 5
+// shownMissingKeys is enough to show what is wrong with a file.
+const shownMissingKeys = 5
 
 func printMatches(out io.Writer, entity string, keys [][]string, m history.Matches) {
 	if len(keys) == 1 && m.Held == 1 {
 		fmt.Fprintln(out, "erased", entity, display.Printable(strings.Join(keys[0], ",")))
 		return
 	}
-	fmt.Fprintf(out, "found and erased %d of %s of %s\n", m.Held, words.Count(m.Held+m.Earlier+len(m.Unknown), "key"), entity)
-	if m.Earlier > 0 {
-		fmt.Fprintf(out, "%d not found, and named in an earlier erasure\n", m.Earlier)
-	}
-	if len(m.Unknown) == 0 {
+	fmt.Fprintf(out, "found and erased %d of %s of %s\n", m.Held, words.Count(m.Held+len(m.Missing), "key"), entity)
+	if len(m.Missing) == 0 {
 		return
 	}
 	var shown []string
-	for _, key := range m.Unknown[:min(len(m.Unknown), shownUnknownKeys)] {
+	for _, key := range m.Missing[:min(len(m.Missing), shownMissingKeys)] {
 		shown = append(shown, api.Quote(strings.Join(key, ",")))
 	}
-	if len(m.Unknown) > shownUnknownKeys {
+	if len(m.Missing) > shownMissingKeys {
 		shown = append(shown, "...")
 	}
-	fmt.Fprintf(out, "%d not found: %s\n", len(m.Unknown), strings.Join(shown, ", "))
+	fmt.Fprintf(out, "%d not found: %s\n", len(m.Missing), strings.Join(shown, ", "))
+	if m.Earlier > 0 {
+		fmt.Fprintf(out, "%d of those named in an earlier erasure\n", m.Earlier)
+	}
 }
 
 func keysToErase(ctx context.Context, client *transport.Client, args []string, path string, list ingest.KeyList) (*schema.Entity, [][]string, error) {

@@ -146,7 +146,7 @@ func (l KeyList) readRow(table keyTable, row []cell, followsKeys bool) (key, wri
 	case isHeader && !l.Verbatim:
 		return nil, nil, errors.New(" is a header, so the lines above it may be no keys: remove the titles, or else that header")
 	case len(cells) != table.width && table.width > len(l.Fields):
-		return nil, nil, fmt.Errorf(" has %d cells, and the header has %d", len(cells), table.width)
+		return nil, nil, fmt.Errorf(": the header has %d cells, and this row has %d", table.width, len(cells))
 	case len(cells) != table.width:
 		return nil, nil, fmt.Errorf(" must have one key of %s (%s), and nothing else; only commas separate values, unless a header names those fields",
 			l.Entity, strings.Join(l.Fields, ", "))

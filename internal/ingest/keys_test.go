@@ -45,7 +45,7 @@ func TestKeyLists(t *testing.T) {
 		{card, "note\tcard_id\r\n\"two\nlines\"\tc1\r\n", "[[c1]]"},
 		{card, "reason, card_id\nrequest, c1\n", "[[c1]] padded [[ c1]]"},
 		{card, "c0,request\ncard_id,reason\nc1,request\n", "line 2 is a header"},
-		{card, "reason,card_id\nmoved, left,c1\n", "line 2 has 3 cells"},
+		{card, "reason,card_id\nmoved, left,c1\n", "line 2: the header has 2 cells, and this row has 3"},
 		{card, "reason,card_id\nrequest,\n", "card_id is empty"},
 		{card, "number,reason\nc1,request\n", "unless a header names"},
 		{pair, "shop;when;card_id\ns1;today;c1\n", "[[c1 s1]]"},

@@ -81,7 +81,7 @@ func TestEraseTakesAFileAndReachesSequences(t *testing.T) {
 	c.refused("nothing matched: check", "erase", "card", "--file", wrong)
 	c.refused("nothing matched: unless an earlier run found them", "erase", "card", "--file", wrong)
 	c.want("c1", "attempts", 1, true)
-	c.refused("named in an earlier erasure", "erase", "merchant", "m1")
+	c.refused("1 not found: \"m1\"\n1 of those named in an earlier erasure", "erase", "merchant", "m1")
 
 	late := payment("late", "c1", 5, time.Now().Add(-time.Minute))
 	late.Fields = []lately.Field{lately.String("type", "payment"), lately.String("account_id", "a1"), lately.String("merchant_id", "m1")}

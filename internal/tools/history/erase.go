@@ -26,8 +26,8 @@ import (
 // Matches says which of the keys to erase the cluster knows. A key that is given twice counts once.
 type Matches struct {
 	Held    int        // keys whose entities the cluster holds
-	Earlier int        // keys that an earlier erasure named, and that have had no event since
-	Unknown [][]string // all other keys, in the order given
+	Missing [][]string // all other keys, in the order given
+	Earlier int        // how many of those an earlier erasure named
 }
 
 // Erasure counts what an erasure has changed in other entities.
@@ -64,7 +64,7 @@ func (j *Job) eachKey(ctx context.Context, stage Stage, entityName string, keys 
 // FindKeys looks up entities of one type, and changes nothing.
 func (j *Job) FindKeys(ctx context.Context, entityName string, keys [][]string) (Matches, error) {
 	var held, earlier atomic.Int64
-	unknown := make([]bool, len(keys))
+	missing := make([]bool, len(keys))
 	err := j.eachKey(ctx, Comparing, entityName, keys, func(ctx context.Context, s *shard, index int, key []byte) error {
 		errHeld := errors.New("the entity has contents")
 		contents := codec.Inspection{Kind: codec.InspectContents, Period: codec.Period{To: api.MaxTimeMillis}, Key: key}
@@ -76,20 +76,19 @@ func (j *Job) FindKeys(ctx context.Context, entityName string, keys [][]string) 
 			return err
 		}
 		outcomes, err := s.try(ctx, []update{{data: codec.AppendProbe(nil, api.MinTimeMillis, key, [codec.IDBytes]byte{})}})
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case outcomes[0] == codec.Erased:
+		}
+		missing[index] = true
+		if outcomes[0] == codec.Erased {
 			earlier.Add(1)
-		default:
-			unknown[index] = true
 		}
 		return nil
 	})
 	matches := Matches{Held: int(held.Load()), Earlier: int(earlier.Load())}
 	for i, key := range keys {
-		if unknown[i] {
-			matches.Unknown = append(matches.Unknown, key)
+		if missing[i] {
+			matches.Missing = append(matches.Missing, key)
 		}
 	}
 	return matches, err

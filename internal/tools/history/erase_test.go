@@ -244,7 +244,7 @@ func TestFindKeysTellsWhichKeysMatch(t *testing.T) {
 	c.live(payment{id: "1", time: c.now, card: "c1", shop: "s1"}, payment{id: "2", time: c.now, card: "c2", shop: "s1"})
 	c.erase("card", "c2")
 	got, err := c.job(nil).FindKeys(t.Context(), "card", [][]string{{"C1"}, {"c1"}, {"c2"}, {"s1"}, {"c1"}, {"C1"}})
-	if want := (Matches{Held: 1, Earlier: 1, Unknown: [][]string{{"C1"}, {"s1"}}}); err != nil || !reflect.DeepEqual(got, want) {
+	if want := (Matches{Held: 1, Earlier: 1, Missing: [][]string{{"C1"}, {"c2"}, {"s1"}}}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v and %v, want %+v", got, err, want)
 	}
 }
