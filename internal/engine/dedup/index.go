@@ -53,8 +53,6 @@ func newIDIndex(ids, seed uint64) idIndex {
 	return idIndex{lines: lines, limit: lines * idSlotsPerLine * 82 / 100, tagBits: tagBits, tagMask: 1<<tagBits - 1}
 }
 
-func (x *idIndex) tooLarge(ids uint64) bool { return x.lines > idLinesPerPage && ids < x.limit/4 }
-
 func (x *idIndex) pageClass() arena.Class {
 	return arena.ClassOf(int(min(x.lines, idLinesPerPage)) * 64)
 }

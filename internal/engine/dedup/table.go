@@ -57,6 +57,10 @@ type Table struct {
 	oldPages []arena.Ref // full-size pages of old indexes, to be freed a few at a time
 	built    uint64      // the position up to which it is
 
+	// These are about the newest index: where Head stood when it was sized, and whether it got room for growth.
+	headAtSizing uint64
+	roomy        bool
+
 	heap       *Heap
 	firstPage  uint64
 	PinnedFrom uint64 // a snapshot still needs the log from here on
@@ -210,8 +214,7 @@ func (t *Table) freePages(limit int) (freed int) {
 func (t *Table) resize(budget uint64) (done bool) {
 	x, pool := &t.next, t.pool
 	if x.lines == 0 {
-		*x, t.built = newIDIndex(t.Len(), t.sizeSeed()), t.Head
-		x.IDHasher = t.heap.Secrets.NewIDHasher()
+		t.beginIndex()
 	}
 	for x.addPage(&t.heap.Heap) {
 		const pageCost = 256 // clearing a page takes about as long as so many IDs
@@ -235,6 +238,30 @@ func (t *Table) resize(budget uint64) (done bool) {
 	return true
 }
 
+// beginIndex sizes the next index. A table that has outgrown one while no ID expired will likely go on growing, so it
+// gets more room, which halves the work of building. One that has stopped growing gets less.
+func (t *Table) beginIndex() {
+	ids := t.Len()
+	roomy := t.Indexed() && ids >= t.index.limit && t.Head == t.headAtSizing
+	if roomy {
+		ids = min(ids*3/2, MaxIDs)
+	} else if t.indexTooLarge() {
+		ids -= ids / 7
+	}
+	t.next, t.built = newIDIndex(ids, t.sizeSeed()), t.Head
+	t.next.IDHasher = t.heap.Secrets.NewIDHasher()
+	t.roomy, t.headAtSizing = roomy, t.Head
+}
+
+// indexTooLarge reports whether to build a smaller index. A roomy one keeps its room only until IDs expire.
+func (t *Table) indexTooLarge() bool {
+	least := t.index.limit / 4
+	if t.roomy && t.Head != t.headAtSizing {
+		least *= 3
+	}
+	return t.index.lines > idLinesPerPage && t.Len() < least
+}
+
 func (t *Table) discard(x *idIndex) {
 	if len(x.pages) == 1 {
 		t.heap.Free(x.pages[0], x.pageClass())
@@ -255,7 +282,7 @@ func (t *Table) Sweep(cursor *int) (more bool) {
 		t.discard(&t.index)
 		t.discard(&t.next)
 		return len(t.oldPages) > 0
-	case t.next.lines != 0 || t.index.tooLarge(t.Len()):
+	case t.next.lines != 0 || t.indexTooLarge():
 		t.resize(buildSlice)
 		return true
 	}

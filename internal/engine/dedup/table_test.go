@@ -39,6 +39,25 @@ func TestIDTableThroughGrowthWrappingAndShrinking(t *testing.T) {
 	}
 }
 
+func TestAnIndexHasRoomToGrowOnlyUntilIDsExpire(t *testing.T) {
+	for size := uint64(100_000); size < 200_000; size += 10_000 {
+		table := NewTable(newHeap(), 0)
+		for n := range size {
+			table.Add(&ID{Low: n * 0x9e3779b97f4a7c15})
+		}
+		// Without the room it takes 17 or more.
+		if table.Rebuilds > 12 {
+			t.Errorf("the index was built %d times for %d IDs", table.Rebuilds, size)
+		}
+		table.Head++
+		for cursor := 0; table.Sweep(&cursor); {
+		}
+		if slots := table.index.lines * idSlotsPerLine; table.Len()*100 < slots*58 {
+			t.Errorf("%d IDs keep %d slots", table.Len(), slots)
+		}
+	}
+}
+
 func TestIDLinesAgreeWithThePortableCode(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 10_000 {
