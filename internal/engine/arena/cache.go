@@ -1,7 +1,7 @@
 package arena
 
 import (
-	"slices"
+	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/spin"
 )
@@ -11,6 +11,7 @@ import (
 // cache misses overlap. Its blocks count as used.
 type Cache struct {
 	pool    *Pool
+	onLoan  atomic.Bool
 	counts  [classCount]uint8
 	classes [classCount][cachedBlocks]Ref
 }
@@ -21,41 +22,45 @@ const (
 	refillBlocks   = 8
 )
 
-// idleCaches are those that nobody has borrowed.
-type idleCaches struct {
-	mu     spin.Mutex
-	caches []*Cache
+// cacheList holds all of a pool's caches.
+type cacheList struct {
+	mu  spin.Mutex
+	all []*Cache
 }
 
 // BorrowCache lends a cache in front of the pool, until its Return. It prefers the one that the caller had last, which
-// may be nil, since that one's blocks are in the caller's processor.
+// may be nil, since that one's blocks are in the caller's processor. Taking that one again touches nothing that is shared.
 func (p *Pool) BorrowCache(last *Cache) *Cache {
-	p.idle.mu.Lock()
-	defer p.idle.mu.Unlock()
-	caches := p.idle.caches
-	if len(caches) == 0 {
-		return &Cache{pool: p}
+	if last != nil && last.pool == p && last.borrow() {
+		return last
 	}
-	i := max(slices.Index(caches, last), 0)
-	c := caches[i]
-	p.idle.caches = slices.Delete(caches, i, i+1)
+	p.caches.mu.Lock()
+	defer p.caches.mu.Unlock()
+	for _, c := range p.caches.all {
+		if c.borrow() {
+			return c
+		}
+	}
+	c := &Cache{pool: p}
+	c.borrow()
+	p.caches.all = append(p.caches.all, c)
 	return c
 }
 
+func (c *Cache) borrow() bool { return c.onLoan.CompareAndSwap(false, true) }
+
 // Return ends a loan.
-func (c *Cache) Return() {
-	idle := &c.pool.idle
-	idle.mu.Lock()
-	defer idle.mu.Unlock()
-	idle.caches = append(idle.caches, c)
-}
+func (c *Cache) Return() { c.onLoan.Store(false) }
 
 // DrainCaches takes back the blocks of the caches that aren't on loan, so that they pin no slabs.
 func (p *Pool) DrainCaches() {
-	p.idle.mu.Lock()
-	defer p.idle.mu.Unlock()
-	for _, c := range p.idle.caches {
-		c.drain()
+	p.caches.mu.Lock()
+	defer p.caches.mu.Unlock()
+	for _, c := range p.caches.all {
+		if c.borrow() {
+			c.drain()
+			c.Return()
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ type Pool struct {
 	slabs   atomic.Pointer[[]*[slabsPerChunk]slab] // by chunk; it only grows
 	classes [classCount]sizeClass
 	supply  supply
-	idle    idleCaches
+	caches  cacheList
 }
 
 // slab is guarded by the lock of its class. It lists its free blocks apart from them, so that neither allocating nor
