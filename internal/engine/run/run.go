@@ -81,16 +81,26 @@ func (r Run) setItemsAt(at int) { binary.LittleEndian.PutUint16(r[runItemsAt:], 
 func (r Run) Item(at int) (gap int64, cellsAt, end int) { return itemAt(arena.MemOf(r), at) }
 
 func itemAt(m arena.Mem, at int) (gap int64, cellsAt, end int) {
-	// The head's length is hard to guess, so it is found without a branch, unless the gap is over 99 days.
+	// The head's length is hard to guess, and so is whether a size follows it. Both are found without a branch.
 	word := m.Word(at)
-	last, size := ^word&0x8080808080|1<<47, int(word&codec.ItemSizeMask)
-	length := bits.TrailingZeros64(last)>>3 + 1
-	word &= last ^ (last - 1)
-	head := int(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21) | word>>4&(0x7f<<28))
-	cellsAt = at + length
-	if length > 5 {
-		head, cellsAt = m.Uvarint(at)
+	last := ^word&0x8080808080 | 1<<47
+	lastBit := uint(bits.TrailingZeros64(last))
+	size := int(word & codec.ItemSizeMask)
+	follows := (size - 1) >> 63
+	size |= int(byte(word>>1>>(lastBit&63))) & follows
+	if lastBit == 47 || size >= 0x80 {
+		return longItemAt(m, at)
 	}
+	word &= last ^ (last - 1)
+	head := word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21) | word>>4&(0x7f<<28)
+	cellsAt = at + 1 - follows + int(lastBit>>3)
+	return int64(head >> codec.ItemSizeBits), cellsAt, cellsAt + size
+}
+
+// longItemAt is itemAt for a gap of over 99 days, or cells of 128 bytes or more.
+func longItemAt(m arena.Mem, at int) (gap int64, cellsAt, end int) {
+	head, cellsAt := m.Uvarint(at)
+	size := head & codec.ItemSizeMask
 	if size == 0 {
 		size, cellsAt = m.Uvarint(cellsAt)
 	}
