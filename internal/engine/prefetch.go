@@ -193,7 +193,7 @@ func (st *store) probeUpdate(probes []tree.Probe, record block.Block, u *update)
 		if in.object.content == tree.HoldsMembers {
 			probes = st.trees.AddProbe(probes, st.treeAt(numbers, 0), uint64(in.value))
 		}
-		probes = st.trees.AddProbe(probes, st.timeline(numbers), uint64(u.time/max(in.object.bucket, 1)))
+		probes = st.trees.AddProbe(probes, st.timeline(numbers), tree.Newest)
 	}
 	return probes
 }

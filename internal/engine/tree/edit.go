@@ -36,6 +36,9 @@ func (f *Forest) CloseLeaf(size *int64, p *Path, leaf *LeafEdit) {
 		p.Leaf = leaf.Ref
 		f.link(p, int(t.Height), leaf.Ref)
 	}
+	if t.Height == 1 && int(p.At[0])+1 == f.header(t.Root).branches() {
+		t.lastLeaf, t.lastBranch = p.Leaf, t.Root+nodeHeaderBytes+arena.Ref(p.At[0])*branchBytes
+	}
 	t.Bytes += int64(length - leaf.bytesBefore)
 	*size += int64(length - leaf.bytesBefore)
 }

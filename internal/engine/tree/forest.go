@@ -28,10 +28,13 @@ const (
 // Tree is an object that has outgrown its record. Records name trees by number, so that a snapshot or a sweep can
 // pause inside one, and so that dropping one takes no time.
 type Tree struct {
-	Root       arena.Ref // 0 if empty
-	Rows       int64     // or items, expired ones included
-	Bytes      int64     // of the leaves
-	DiedIn     uint64    // the snapshot serial number when it died
+	Root  arena.Ref // 0 if empty
+	Rows  int64     // or items, expired ones included
+	Bytes int64     // of the leaves
+	// These were the last leaf and its branch when that leaf last changed. They may be stale, and serve only to prefetch.
+	lastLeaf, lastBranch arena.Ref
+
+	DiedIn     uint64 // the snapshot serial number when it died
 	Number     uint32
 	Entity     schema.EntityID
 	Object     schema.ObjectID

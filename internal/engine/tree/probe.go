@@ -17,10 +17,13 @@ type Probe struct {
 }
 
 // treeBytes of a Tree hold the fields that a probe reads. They may lie on two cache lines.
-const treeBytes = 48
+const treeBytes = 64
 
 // nodeBytes of a node are prefetched before its size is known.
 const nodeBytes = 3 * 64
+
+// Newest is the key for a probe of the last leaf.
+const Newest = 1<<64 - 1
 
 // AddProbe appends a probe for the leaf of a key. It reads nothing yet.
 func (f *Forest) AddProbe(probes []Probe, t *Tree, key uint64) []Probe {
@@ -55,6 +58,11 @@ func (p *Probe) step(hints *arena.Hints) (more bool) {
 		return false
 	case p.at == 0 && t.Height == 0:
 		hints.AddSpan(f.pool.Span(t.Root, int(t.Bytes)+1))
+		return false
+	case p.at == 0 && p.key == Newest && t.Height == 1 && t.lastLeaf != 0:
+		hints.Add(f.pool, t.Root)
+		hints.AddEnds(f.pool.Span(t.lastBranch, branchBytes))
+		hints.AddSpan(f.pool.Span(t.lastLeaf, block.HeaderBytes+t.Content.LeafBytes()))
 		return false
 	case p.at == 0:
 		p.at = t.Root
