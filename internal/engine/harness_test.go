@@ -50,6 +50,7 @@ type rig struct {
 
 func newRig(t testing.TB, schemaText string) *rig {
 	r := &rig{t: t, pool: NewSeededPool([32]byte{}), now: noon}
+	r.pool.inlineBytes = alwaysInlineBytes
 	r.shard = NewShard(r.pool, testSecret, 0, 1)
 	t.Cleanup(func() {
 		r.shard.Close()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/latelydb/lately/internal/engine/arena"
 	"github.com/latelydb/lately/internal/engine/block"
-	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -84,40 +83,56 @@ entities:
 	}
 }
 
-func TestASetMovesToSmallLeavesAndBackIntoItsRecord(t *testing.T) {
-	r := newRig(t, "{fields: {k: string, m: int}, entities: {e: {key: k, objects: {set: {distinct: {of: m}, keep: 1h, bucket: 1m}}}}}")
-	members := 0
-	add := func(count int) {
-		for ; count > 0; count, members = count-1, members+1 {
-			r.must(r.live(event(strconv.Itoa(members), r.now, api.String("k", "key"), api.Int("m", int64(members)))))
-		}
-	}
-	leafSizes := func() (sizes []int) {
-		st := r.shard.store
-		if v := st.viewOf([]byte("\x01key"), st.objects[0]); v.isTree {
-			st.trees.EachLeaf(st.treeAt(v.data, 0), func(leaf block.Block) { sizes = append(sizes, len(leaf.Body())) })
-		}
-		return sizes
-	}
-	add(150)
-	r.pass(40 * minute)
-	add(70)
-	if sizes := leafSizes(); sizes != nil {
-		t.Fatalf("220 members are in leaves of %v bytes", sizes)
-	}
-	add(10)
-	if sizes := leafSizes(); sizes == nil || slices.Max(sizes) > tree.HoldsMembers.LeafBytes() {
-		t.Fatalf("230 members are in leaves of %v bytes", sizes)
-	}
-	r.want(hits("set", hour), "230")
+func TestATableMovesToSmallLeavesAndBackIntoItsRecord(t *testing.T) {
+	for _, test := range []struct {
+		name, object string
+		inline       int // the most rows that stay in the record
+	}{
+		{"a set, by its bytes", "{distinct: {of: m}, keep: 1h, bucket: 1m}", 452},
+		{"a counter, by its rows", "{counter: {}, keep: 1h, bucket: 1s}", maxInlineRows},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			r := newRig(t, "{fields: {k: string, m: int}, entities: {e: {key: k, objects: {o: "+test.object+"}}}}")
+			r.pool.inlineBytes = maxInlineBytes
+			sent := 0
+			add := func(count int) {
+				for ; count > 0; count, sent = count-1, sent+1 {
+					r.pass(second)
+					r.must(r.live(event(strconv.Itoa(sent), r.now, api.String("k", "key"), api.Int("m", int64(sent)))))
+				}
+			}
+			check := func(rows int, inTree bool) {
+				t.Helper()
+				for range 2 {
+					st := r.shard.store
+					v := st.viewOf([]byte("\x01key"), st.objects[0])
+					if v.isTree != inTree {
+						t.Fatalf("with %d rows, being a tree is %v", rows, v.isTree)
+					}
+					if inTree {
+						st.trees.EachLeaf(st.treeAt(v.data, 0), func(leaf block.Block) {
+							if len(leaf.Body()) > v.content.LeafBytes() {
+								t.Errorf("a leaf has %d bytes", len(leaf.Body()))
+							}
+						})
+					}
+					r.want(hits("o", hour), strconv.Itoa(rows))
+					r.restart()
+				}
+			}
+			add(test.inline - 70)
+			r.pass(40 * minute)
+			add(70)
+			check(test.inline, false)
+			add(1)
+			check(test.inline+1, true)
 
-	r.pass(30 * minute)
-	sweepAll(r.shard)
-	sweepAll(r.shard)
-	if sizes := leafSizes(); sizes != nil {
-		t.Fatalf("80 members are still in leaves of %v bytes", sizes)
+			r.pass(30 * minute)
+			sweepAll(r.shard)
+			sweepAll(r.shard)
+			check(71, false)
+		})
 	}
-	r.want(hits("set", hour), "80")
 }
 
 // A shard's log begins with its first primary's empty entry. The applier then still has another shard's batch open.

@@ -38,7 +38,6 @@ type object struct {
 	// These save each write and question a few loads.
 	keep, bucket int64
 	tag          uint32 // for block.Block.FindTag
-	inlineBytes  int
 	textColumns  uint32 // a bit for each of a sequence's fields that is a string
 }
 
@@ -123,7 +122,7 @@ func newObject(entity schema.EntityID, slot *codec.Slot) object {
 		o.content = tree.HoldsBuckets
 	}
 	o.keep, o.bucket = slot.Keep, slot.Bucket
-	o.tag, o.inlineBytes = block.TagOf(slot.ID, block.FormTree), o.content.InlineBytes()
+	o.tag = block.TagOf(slot.ID, block.FormTree)
 	for i, column := range slot.Columns {
 		if column.Type == schema.String {
 			o.textColumns |= 1 << i

@@ -16,6 +16,8 @@ type Pool struct {
 	schema  atomic.Pointer[parsedSchema] // the last one parsed, which the next shard will likely want too
 	scratch sync.Pool
 	secrets *hashing.Secrets
+	// inlineBytes is maxInlineBytes. Tests lower it, so that fewer events make trees.
+	inlineBytes int
 }
 
 // NewPool returns an empty pool.
@@ -29,7 +31,7 @@ func NewPool() *Pool {
 func NewSeededPool(seed [32]byte) *Pool {
 	return &Pool{
 		arena: arena.NewPool(), scratch: sync.Pool{New: func() any { return new(tree.Scratch) }},
-		secrets: hashing.NewSecrets(seed),
+		secrets: hashing.NewSecrets(seed), inlineBytes: maxInlineBytes,
 	}
 }
 

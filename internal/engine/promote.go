@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/run"
@@ -30,15 +31,39 @@ func (o *object) emptyTree(number uint32, c tree.Content) tree.Tree {
 	return t
 }
 
+// An object stays in its record while it is within these limits, since a write to a tree costs several cache and TLB
+// misses more. They are no part of the format, and copies may differ in them.
+const (
+	maxInlineBytes = 4080
+	maxInlineRows  = 510 // of a table, of which a snapshot allows 512
+	// alwaysInlineBytes are within every limit, since a row takes two bytes at least.
+	alwaysInlineBytes = 2 * maxInlineRows
+)
+
+// inlineLimits returns the most bytes, and the most rows or items, that a section may have.
+func (st *store) inlineLimits(c tree.Content) (bytes, rows int) {
+	if c == tree.HoldsItems {
+		return min(st.shared.inlineBytes, c.LeafBytes()), math.MaxInt
+	}
+	return st.shared.inlineBytes, maxInlineRows
+}
+
+// outgrows reports whether a section's bytes are past its limits.
+func (st *store) outgrows(c tree.Content, data []byte) bool {
+	bytes, rows := st.inlineLimits(c)
+	return len(data) > alwaysInlineBytes && (len(data) > bytes || c.RowsIn(data) > rows)
+}
+
 // promoteIfLarge promotes the section that record is narrowed to, if it is too large by itself or for its record. A
 // section that names trees is never that.
 func (st *store) promoteIfLarge(o *object, record *block.Editor) {
 	// An object may hold expired rows or items, but they must not be what promotes it.
-	if horizon := o.horizon(st.stamp); record.End-record.Start > o.inlineBytes && st.hasExpired(o, o.content, record.Bytes(), horizon) {
-		st.trim(o, o.content, record, horizon)
+	tooLarge := st.outgrows(o.content, record.Bytes())
+	if tooLarge && st.hasExpired(o, o.content, record.Bytes(), o.horizon(st.stamp)) {
+		st.trim(o, o.content, record, o.horizon(st.stamp))
+		tooLarge = st.outgrows(o.content, record.Bytes())
 	}
-	size := record.End - record.Start
-	if size > o.inlineBytes || (len(record.Block) > largeRecordBytes && size > tinySectionBytes) {
+	if tooLarge || (len(record.Block) > largeRecordBytes && len(record.Bytes()) > tinySectionBytes) {
 		st.promote(o, record)
 	}
 }
@@ -74,8 +99,8 @@ func (st *store) promote(o *object, record *block.Editor) {
 // promoted.
 func (st *store) demote(o *object, record *block.Editor, s *block.Section) {
 	t := st.treeAt(record.Bytes(), 0)
-	limit := o.inlineBytes / 2
-	if t.Root == 0 || int(t.Bytes) > limit || len(record.Block) > largeRecordBytes/2 {
+	bytes, rows := st.inlineLimits(t.Content)
+	if t.Root == 0 || int(t.Bytes) > bytes/2 || int(t.Rows) > rows/2 || len(record.Block) > largeRecordBytes/2 {
 		return
 	}
 	var space [16][]byte
@@ -91,7 +116,7 @@ func (st *store) demote(o *object, record *block.Editor, s *block.Section) {
 	if len(leaves) > 1 {
 		data = st.scratch.Tables.Join(leaves...)
 	}
-	if len(data) > limit { // its columns are as wide as the widest leaf's
+	if len(data) > bytes/2 { // its columns are as wide as the widest leaf's
 		return
 	}
 	for i := range o.contents() {

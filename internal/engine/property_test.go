@@ -65,7 +65,8 @@ entities:
 }
 
 // world sends random entries to a model and to two copies. The rig's copy is never swept, saved or loaded; the
-// other is, at random moments, and now and then restarts from an earlier snapshot and replays the log.
+// other is, at random moments, and now and then restarts from an earlier snapshot and replays the log. Objects leave
+// their records sooner on the rig's.
 type world struct {
 	*rig
 	random *rand.Rand

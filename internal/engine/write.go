@@ -77,7 +77,7 @@ func (st *store) writeObject(record *block.Editor, in *input, time int64) {
 		done = true
 	}
 	added := done || st.writeAnyObject(record, form, in, time)
-	if record.End-record.Start > o.inlineBytes || len(record.Block) > largeRecordBytes {
+	if record.End-record.Start > alwaysInlineBytes || len(record.Block) > largeRecordBytes {
 		st.promoteIfLarge(o, record)
 	}
 	if !added {

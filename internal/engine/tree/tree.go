@@ -102,12 +102,6 @@ func (f *Forest) defragmentNode(node arena.Ref) arena.Ref {
 	return f.heap.Defragment(node, nodeClass(header.branches()))
 }
 
-// InlineBytes is the size past which a section becomes a tree. A write to a tree costs several cache and TLB misses more.
-// A counter's row takes two bytes at least, so its limit keeps a table within the 512 rows that a snapshot allows.
-func (c Content) InlineBytes() int {
-	return [...]int{HoldsBuckets: 1020, HoldsMembers: 2040, HoldsItems: 2040}[c]
-}
-
 // LeafBytes is the size past which a leaf splits. A set's leaves are read at random, so each line of one is a miss.
 func (c Content) LeafBytes() int {
 	return [...]int{HoldsBuckets: 512, HoldsMembers: 504, HoldsItems: 2040}[c]
