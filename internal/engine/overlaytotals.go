@@ -252,10 +252,13 @@ func (t *objectTotals) countMember(set *object, m pendingMember, sign int64) {
 
 // hasMembers reports whether a view's set holds at least so many.
 func (st *store) hasMembers(v *view, n int64) bool {
-	if v.isTree && st.treeAt(v.data, 0).Rows < n {
-		return false
+	var rows int64 // expired ones included, but known without a scan
+	if v.isTree {
+		rows = st.treeAt(v.data, 0).Rows
+	} else {
+		rows = int64(table.Rows(v.data))
 	}
-	return st.storedMembers(v) >= n
+	return rows >= n && st.storedMembers(v) >= n
 }
 
 // addItem adds an item to a sequence. In a list it takes the place of the same member's earlier item.
