@@ -90,8 +90,45 @@ A replay has long entries and few entities, so its data is in the cache and ther
 In the engine, fresh pages from the kernel take 14% of that shape's time, and rebuilding the growing ID indexes 6%. Doubling an index while nothing expires would
 save perhaps half of the second, but leave it up to twice too large afterwards. I didn't build it, since it would not reach 5 s.
 
+## A fourth round
+
+This one ran on Zen 5 virtual machines, where the code above took 0.86 of the second release's time, 0.91 for `api` and 0.81 for `game`, on that release's
+recordings. **0.7 is still missed.** Bursts of prefetches were a fifth of an update and trees another fifth, and no other function had 4%.
+*Growing* is a recording of 200,000 accounts and 400,000 events a second in which no ID expires, as in a short benchmark or a replay.
+
+Each ratio is from one unguided run on a busy machine, to the build just before.
+
+| change | an update |
+| --- | --- |
+| an ID index gets half as much room again while no ID expires | growing 0.94; `game` 1.00 |
+| an item's size is found without a branch | growing 0.99; `game` 0.98 |
+| a tree's header names its last leaf, for the prefetch | 1.00; `api` 0.98; `game` 0.98 |
+| sets inline up to 4 KiB, not 2 | 0.98, and 35 bytes less for an account after a day |
+| counters inline up to 510 rows, not 1 KiB | not timed by itself; it gives all tables one rule |
+| an applier takes its own cache of blocks without the shared lock | not timed by itself; spinning on locks was 2.6% of a replay on 8 cores |
+| a pending member is judged without scanning an inline set that can't be full | `api`'s check with its event 0.97 |
+
+**Larger tables cost some reads.** A window of an inline set is a scan, where a tree has counts. `api`'s check with its event had taken 0.88 of the release's time,
+and took 0.92 after the last row.
+
+**The roomy index first cost 3% of the IDs' memory for good.** Only the emptiest were rebuilt when expiry began, and at the size for a growing table.
+The sweep now rebuilds any that is under 61% full, to about 70%. The change helps only a shard's first 10 minutes, a sharp surge and a replay from empty.
+
+Larger limits also kept the tests' objects out of trees. The tests' main copy now has a low limit, and the property test compares it with one that has the real limit,
+as an upgrade does. The second release loaded the new states of all three workloads, replayed their traces, and ended with the same checksums.
+
+| tried | result |
+| --- | --- |
+| a record that moves gets a sixteenth more room | 0.99; growing 0.97 to 1.00; `game` 1.03 |
+| caches of 128 blocks, refilled by 16 | 0.99 |
+| one prefetch for an address in place of two equal ones | 1.00 |
+| slots before ID lines in their burst | 1.01 |
+| records prefetched up to 8 KiB | 0.99 to 1.01 |
+| a profile of the engine alone to guide the build | 1.01; growing 0.99 |
+
 ## What is left
 
 - **Larger entries.** About a fifth of the pages that an update touches are its entry's, so secondaries that apply less often would save most of those.
-- **Trees.** Before the last three changes they took 40 to 47% of an update in `api` and `game`. A write to a large set visits two trees, and the second twice.
-- **Moves.** A third of the updates move their record to the next size of block. Growing by two sizes would halve that, for about 3% more memory.
+- **Trees.** A write to a large set visits two trees, and the second twice.
+- **Late items.** A run can be parsed only from its oldest item, so placing a late one takes 3 to 6% of applying. Items that parse backward need a new format.
+- **Fresh pages.** While a node grows, the kernel's clearing them is 13% of applying on these machines.

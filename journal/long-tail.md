@@ -99,6 +99,18 @@ Opening had verified all segments on every core, and then indexed them on one. I
 0.54 to 0.66. That is all that I changed, and **5 s is still missed.** The next three rows could give about a tenth at best, by calculation. The pages and the indexes grow that much only because
 the benchmark starts from an empty node, whose IDs never expire, so a cure for them would hardly help a real restart. The rest needs a fifth off each update.
 
+A fifth round used a Zen 5 virtual machine of 8 cores, with one node alone. The second release wrote 3.0 GB of log at 40,000 checks a second, which is 75 million updates.
+Each build then restarted on it three times: the release first, and the other two in turn.
+
+| | ready after | CPU |
+| --- | --- | --- |
+| the second release | 8.7; 9.0; 8.0 s | 51 to 56 s |
+| after the fourth round | 7.1; 7.3; 6.2 s | 40 to 47 s |
+| with [roomier indexes of IDs and larger inline tables](engine-misses.md#a-fourth-round) | 6.3; 6.4; 6.2 s | 40 to 41 s |
+
+On another such machine, with a log of its own, the last build took 5.6 or 5.7 s in four runs of six, and 6.3 and 9.6 in the others. **5 s is still missed,** and applying is still four fifths of the CPU.
+I also gave long turns to a node whose primaries are all still replaying. That gained nothing: a copy doesn't stand for election until it has replayed.
+
 What bounds a restart in practice is the tail's default: half the size of the state, and at most 2 GiB. Copies take turns at
 checkpoints, so on average half of the tail is left to apply. The price is that checkpoints write up to twice the log's
 bytes.
