@@ -109,7 +109,7 @@ Each ratio is from one unguided run on a busy machine, to the build just before.
 | a pending member is judged without scanning an inline set that can't be full | `api`'s check with its event 0.97 |
 
 **Larger tables cost some reads.** A window of an inline set is a scan, where a tree has counts. `api`'s check with its event had taken 0.88 of the release's time,
-and took 0.92 after the last row.
+and took 0.92 to 0.95 after the last row.
 
 **The roomy index first cost 3% of the IDs' memory for good.** Only the emptiest were rebuilt when expiry began, and at the size for a growing table.
 The sweep now rebuilds any that is under 61% full, to about 70%. The change helps only a shard's first 10 minutes, a sharp surge and a replay from empty.

@@ -23,6 +23,7 @@ take about 10 MB whatever its size, which is 100 bytes an account at this popula
 1,996 after six.
 
 Keeping tables in their records up to 4 KiB then made it 1,961. With 625,000 accounts it was 1,966, so a larger population doesn't close the gap.
+A day of live events leaves no notes, and gave 1,956 after three passes, where the import gave 2,073.
 A quarter of the slack that the sweep leaves among slabs saved 7 to 10 bytes more. I dropped that, since a busy node would move more blocks for it.
 
 ## The encodings that I didn't build

@@ -33,3 +33,19 @@ So an idle shard logs a tick every 10 to 20 s. All shards tick in the same step 
 - **A sweep that speeds up when it finds much to free** brings the spike back.
 
 We built none of them, as the first design showed no edge to remove. [Scenarios](../docs/scenarios.md) has the figures.
+
+## With IDs full
+
+Each run had three nodes on 6 cores of an 8-core Zen 5 virtual machine, and the load on the other two. The live events' IDs had been expiring for at least 40 s at the edge.
+
+    lately bench --scenario window-edge --edge-after 11m --callers bulk --history 20 --checks-per-s 10000 --server-cpus 0-5
+
+| one run each | before [the roomy index of IDs](engine-misses.md#a-fourth-round), with `12m` | with it |
+| --- | --- | --- |
+| the busiest second's CPU from the edge on, against the usual | 1.07 | 1.07 |
+| the rise in resident memory, of over 10 GB on three nodes | 7 MiB | 36 MiB |
+| the median second's p99, in the 130 s before and after | 5.2; 5.0 ms | 5.0; 3.5 ms |
+| the worst second's | 21; 27 ms | 18; 22 ms |
+
+CPU and memory are flat. The worst second misses 8 ms on both sides of the edge, so these runs can't show whether the edge alone would.
+With the roomy index a node held 3.77 GB against 3.61, and its IDs took three minutes to shrink to their usual size. Neither run gave much memory back to the system in that time.
