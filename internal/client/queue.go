@@ -13,6 +13,8 @@ import (
 const (
 	// Probes of a shard that no copy serves are minProbeGap apart at first, and further as the outage wears on.
 	minProbeGap, maxProbeGap = 2 * time.Millisecond, 100 * time.Millisecond
+	// restPerOutage spaces the looks at the outages.
+	restPerOutage = 50 * time.Microsecond
 	// The client asks for the map once a shard has been unserved for suggestMapAfter. Copies that have just fallen
 	// silent are likelier busy than gone, and all clients asking for the map would keep them so.
 	suggestMapAfter = 500 * time.Millisecond
@@ -126,12 +128,18 @@ func (c *Client) retryDue() {
 	r.outages = nil
 	// While the budget is short, the shards take turns.
 	slices.SortStableFunc(outages, func(a, b *outageQueue) int { return int(a.probeAt - b.probeAt) })
+	// A client that can reach no node has an outage for every shard. Looking at all of them at every probe's time would
+	// take the CPU that it needs to reconnect, so it waits for the budget, and rests in proportion to their number.
+	roomAt, restUntil := r.budget.RoomAt(c.now), c.now+restPerOutage*time.Duration(len(outages))
 	for _, q := range outages {
 		c.sweep(q)
-		c.probe(q)
+		if roomAt <= c.now && q.probeAt <= c.now {
+			c.probe(q)
+			roomAt = r.budget.RoomAt(c.now)
+		}
 		if q.listed = len(q.waiting) > 0; q.listed {
 			r.outages = append(r.outages, q)
-			r.due = min(r.due, max(q.probeAt, c.now+minProbeGap), q.sweepAt)
+			r.due = min(r.due, max(min(max(q.probeAt, c.now+minProbeGap, roomAt), q.sweepAt), restUntil))
 		}
 	}
 	for len(r.backingOff) > 0 {

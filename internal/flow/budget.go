@@ -1,5 +1,7 @@
 package flow
 
+import "math"
+
 // RetryBudget bounds what a client sends again, to a share of what is being served. So retries add
 // little to the load of a cluster that is slow because of its load. The zero value holds the reserve.
 type RetryBudget struct {
@@ -9,6 +11,15 @@ type RetryBudget struct {
 
 // Spend reports whether a request may be sent again, and counts it if so.
 func (b *RetryBudget) Spend(now Instant) bool { return b.surplus.spend(now, retryReserve) }
+
+// RoomAt returns when Spend will next succeed, if nothing is served meanwhile.
+func (b *RetryBudget) RoomAt(now Instant) Instant {
+	spent := -b.surplus.value(now)
+	if spent <= retryReserve-1 {
+		return now
+	}
+	return now + Instant(math.Ceil(float64(DecayTime)*math.Log(spent/(retryReserve-1))))
+}
 
 // Served notes a request that a node has served. One that had been sent again earns two more
 // attempts, so that recovery from an outage speeds up as soon as attempts succeed.

@@ -222,3 +222,17 @@ func TestTheBudgetIsAShareOfWhatIsServed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyRetryBudgetSaysWhenItHasRoomAgain(t *testing.T) {
+	var budget RetryBudget
+	if at := budget.RoomAt(start); at != start {
+		t.Errorf("a full budget has room only after %v", at-start)
+	}
+	for range 2 * retryReserve {
+		budget.Spend(start)
+	}
+	at := budget.RoomAt(start)
+	if budget.Spend(at-time.Microsecond) || !budget.Spend(at+time.Microsecond) {
+		t.Errorf("it said that it would have room after %v", at-start)
+	}
+}

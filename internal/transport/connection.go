@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
+	// dialTimeout is long, since a node that a thousand clients dial at once takes them in order. If each gave up and
+	// dialed again before its turn, the node would only ever reach connections that are already closed.
+	dialTimeout = 10 * time.Second
 	pieceBytes  = 256 << 10
 	// The reader ends a step after repliesPerStep replies, to run callbacks.
 	repliesPerStep = 32
