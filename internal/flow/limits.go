@@ -25,6 +25,8 @@ const (
 	maxSmallCluster = 12
 	// fleetGather replaces Gather, and the acknowledgement leaves within fleetAcknowledge of the call.
 	fleetGather, fleetAcknowledge = 40 * time.Millisecond, 80 * time.Millisecond
+	// fleetRoundInterval replaces RoundInterval. A round costs an fsync and a packet each way to each peer, however little it holds.
+	fleetRoundInterval = 24 * time.Millisecond
 	// The acknowledgement of a check's event waits for the client's next answer, for up to fleetAcknowledgeCheck.
 	fleetAcknowledgeCheck = 900 * time.Millisecond
 )

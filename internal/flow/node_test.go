@@ -42,6 +42,16 @@ func finishAll(g *Gatherer[int], now Instant) {
 	}
 }
 
+func TestAFleetHasHalfAsManyRounds(t *testing.T) {
+	for nodes, want := range map[int]time.Duration{12: 12 * ms, 13: 24 * ms} {
+		r, waiting := Rounds{Nodes: nodes}, Waiting{Bytes: 100}
+		r.Begin(start, waiting, false)
+		if got := r.Due(waiting, false) - start; got != want {
+			t.Errorf("%d nodes: the next round is after %v, want %v", nodes, got, want)
+		}
+	}
+}
+
 func TestRoundsAreSpacedByTheNodesOwnLoad(t *testing.T) {
 	for name, c := range map[string]struct {
 		gap         time.Duration

@@ -33,7 +33,9 @@ const (
 
 // Rounds is a node's group commit. It spaces rounds by the node's own load, whatever the number of its clients.
 type Rounds struct {
-	// Period replaces RoundInterval, if it is set. A simulation with few clients needs longer rounds for them to overlap.
+	// Nodes is the size of the cluster.
+	Nodes int
+	// Period, if set, is the time between rounds. A simulation with few clients needs longer rounds for them to overlap.
 	Period time.Duration
 
 	nextFull, nextUrgent Instant
@@ -55,13 +57,20 @@ func (r *Rounds) Begin(now Instant, w Waiting, unsynced bool) RoundKind {
 	if now < r.fullDue(w, unsynced) {
 		return UrgentRound
 	}
-	period := cmp.Or(r.Period, RoundInterval)
+	period := r.period()
 	wasIdle := now-r.nextFull >= period
 	r.nextFull = now + period
 	if w.Urgent || w.Quiet || wasIdle || w.Bytes > smallRoundBytes {
 		return FullRound
 	}
 	return SmallRound
+}
+
+func (r *Rounds) period() time.Duration {
+	if IsFleet(r.Nodes) {
+		return cmp.Or(r.Period, fleetRoundInterval)
+	}
+	return cmp.Or(r.Period, RoundInterval)
 }
 
 func (r *Rounds) fullDue(w Waiting, unsynced bool) Instant {

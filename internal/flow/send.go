@@ -12,12 +12,15 @@ type Pace struct {
 	AcknowledgeCheck time.Duration
 }
 
+// IsFleet reports whether a cluster of so many nodes trades later acknowledgements for fewer packets.
+func IsFleet(nodes int) bool { return nodes > maxSmallCluster }
+
 // PaceFor returns the pace for a cluster of so many nodes. The more nodes there are, the fewer updates a client has for
 // each, and the longer it takes to fill a packet. A gather other than zero is the user's choice: acknowledgements then
 // wait in proportion, so that one setting trades packets for waits.
 func PaceFor(nodes int, gather time.Duration) Pace {
 	pace := Pace{Gather: Gather, Acknowledge: Gather + NodeDeadline, AcknowledgeCheck: Gather + NodeDeadline}
-	if nodes > maxSmallCluster {
+	if IsFleet(nodes) {
 		pace = Pace{Gather: fleetGather, Acknowledge: fleetAcknowledge, AcknowledgeCheck: fleetAcknowledgeCheck}
 	}
 	if gather != 0 {

@@ -137,7 +137,7 @@ func (h *Host) Advance(now Time) { h.now = now }
 
 // SetMap installs a newer map. A copy that it places here starts empty and suspect.
 func (h *Host) SetMap(m *shardmap.Map) {
-	h.shards = m
+	h.shards, h.round.Nodes = m, len(m.Nodes)
 	h.readPath.restoring.Store(m.Restoring)
 	h.readPath.noteSchemaVersion(m.Schema.Version)
 	for id, place := range m.Groups() {
