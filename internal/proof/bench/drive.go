@@ -167,6 +167,7 @@ func (p *process) share(scenario scenario) (config load.Config, clients int, del
 	}
 	clients = shareOf(p.clients(p.workers), p.worker, p.workers)
 	if !p.isBot {
+		config.Plan.Ramp = p.Ramp
 		return config, clients, 0, nil
 	}
 	if scenario.bot == nil || scenario.botSharesClients {

@@ -51,6 +51,7 @@ type traffic struct {
 	ChecksPerSec    float64
 	Duration        time.Duration
 	Warmup          time.Duration
+	Ramp            time.Duration
 	ClockSlack      time.Duration
 	BotRate         float64
 	BotAfter        time.Duration
@@ -95,6 +96,7 @@ func (t *traffic) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&t.ChecksPerSec, "checks-per-s", t.ChecksPerSec, "of all load processes together; 20 events go with every 3 checks")
 	flags.DurationVar(&t.Duration, "duration", t.Duration, "measured time, in whole seconds")
 	flags.DurationVar(&t.Warmup, "warmup", t.Warmup, "load before the measured time; its answers are judged, and its failures count")
+	flags.DurationVar(&t.Ramp, "ramp", t.Ramp, "the first part of --warmup, in which the load rises evenly from nothing")
 	flags.DurationVar(&t.ClockSlack, "clock-slack", t.ClockSlack, "how far the nodes' clocks may be from this one, when judging where a window starts")
 	flags.Float64Var(&t.BotRate, "bot-rate", t.BotRate, "the bot's events a second; with hot-checks, each is a check")
 	flags.DurationVar(&t.BotAfter, "bot-after", t.BotAfter, "measured time before the bot starts")
@@ -161,6 +163,8 @@ func (t *traffic) settle() error {
 		return errors.New("--history must be from 0 to a million")
 	case t.Duration < time.Second || t.Duration > 24*time.Hour || t.Duration%time.Second != 0:
 		return errors.New("--duration must be whole seconds, from 1s to 24h")
+	case t.Ramp < 0 || t.Ramp > t.Warmup:
+		return errors.New("--ramp may be at most --warmup")
 	case !wholeSeconds(t.Warmup) || t.Warmup > time.Hour:
 		return errors.New("--warmup must be whole seconds, up to 1h")
 	case scenario.bot != nil && t.Workload != "tallowmere":

@@ -16,6 +16,8 @@ type Plan struct {
 	ChecksPerSec float64 // of all workers together
 	Workers      int
 	Peak         Peak
+	// Ramp is how long the traffic takes to rise evenly from nothing.
+	Ramp time.Duration
 }
 
 // Peak is a stretch of a plan in which all traffic is multiplied. The zero value is none.
@@ -39,6 +41,7 @@ type Stream struct {
 	at, end    float64 // nanoseconds from the start
 	meanGap    float64
 	peak       Peak
+	ramp       float64
 	judges     bool
 	otherShare float64 // worker 0's share of the events that aren't followed
 }
@@ -59,6 +62,7 @@ func (w *Workload) Stream(plan Plan, worker int) *Stream {
 		startMs:    plan.Start.UnixMilli(),
 		end:        float64(plan.Length),
 		peak:       plan.Peak,
+		ramp:       float64(plan.Ramp),
 		judges:     worker == 0,
 		otherShare: 1,
 	}
@@ -113,6 +117,9 @@ func (s *Stream) Next(a *Arrival) bool {
 		s.at += gap
 		if !(s.at < s.end) {
 			return false
+		}
+		if s.at < s.ramp && s.rand.Float64()*s.ramp >= s.at {
+			continue
 		}
 		a.Event = Event{}
 		s.workload.Draw(s.rand, &a.Event)

@@ -106,6 +106,18 @@ func TestAPeakMultipliesTheTrafficWhileItLasts(t *testing.T) {
 	}
 }
 
+func TestARampRisesEvenlyFromNothing(t *testing.T) {
+	plan := Plan{Seed: 3, Length: 3 * time.Second, ChecksPerSec: 12_000, Workers: 1, Ramp: 2 * time.Second}
+	var counts [3]int
+	var a Arrival
+	for stream := Tallowmere(1000, 0).Stream(plan, 0); stream.Next(&a); {
+		counts[a.Due/time.Second]++
+	}
+	for second, want := range []float64{20_000, 60_000, 80_000} {
+		near(t, "events in a second", counts[second], want)
+	}
+}
+
 func TestAPeakOfChecksRaisesOtherEventsLess(t *testing.T) {
 	plan := Plan{Seed: 3, Length: time.Second, ChecksPerSec: 6000, Workers: 1, Peak: Peak{To: time.Second, Factor: 4, EventFactor: 2}}
 	counts := map[bool]int{}

@@ -249,7 +249,11 @@ func (r *run) endSave(c *Check, failure string, told bool) {
 		c.attempt.Acked = r.microseconds()
 	}
 	if told {
-		r.count(r.part.Acks.At(c.due), time.Since(r.start)-c.due, "event", failure)
+		wait := time.Since(r.start) - c.due
+		r.count(r.part.Acks.At(c.due), wait, "event", failure)
+		if failure == "" {
+			r.part.LaterAcks.At(c.due).Record(wait)
+		}
 	}
 	r.releaseCheck(c)
 }

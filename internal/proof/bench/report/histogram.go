@@ -61,6 +61,13 @@ func (h *Histogram) Add(other *Histogram) {
 	h.raiseMax(other.maxUs.Load())
 }
 
+// subtract takes out waits that h also holds. The longest wait stays as it was.
+func (h *Histogram) subtract(part *Histogram) {
+	for i := range h.counts {
+		h.counts[i].Add(-part.counts[i].Load())
+	}
+}
+
 // Succeeded returns how many waits were recorded.
 func (h *Histogram) Succeeded() (n uint64) {
 	for i := range h.counts {

@@ -15,7 +15,7 @@ import (
 )
 
 // partFormat changes whenever older files can no longer be merged.
-const partFormat = 3
+const partFormat = 4
 
 // Part is what one load process measured, or the sum of several. Seconds are
 // counted from the plan's start on each process's own clock, so a difference
@@ -34,6 +34,7 @@ type Part struct {
 	Warmup   time.Duration // left out of the waits; failures and wrong answers in it count
 
 	Checks, Acks Series
+	LaterAcks    Series     // the part of Acks that is for the events of checks that save after
 	Refusals     Series     // how long the checks that failed took to do so
 	Neighbours   Series     `json:",omitempty"` // the checks that touched an attacked shard
 	AcksByEnd    Series     `json:",omitempty"` // of a flood, by when they came instead of when they were due
@@ -71,7 +72,7 @@ func (h *Hedges) Include(other Hedges) {
 func NewPart(w *workload.Workload, plan workload.Plan, worker int) *Part {
 	return &Part{
 		Format: partFormat, Workload: w.Name, Attack: w.Attack, Accounts: w.Accounts, Plan: plan, Worker: worker,
-		Checks: NewSeries(plan.Length), Acks: NewSeries(plan.Length), Refusals: NewSeries(plan.Length),
+		Checks: NewSeries(plan.Length), Acks: NewSeries(plan.Length), LaterAcks: NewSeries(plan.Length), Refusals: NewSeries(plan.Length),
 		SendLag: new(Histogram), Failures: map[string]uint64{},
 	}
 }
@@ -180,7 +181,7 @@ func sum(parts []*Part) (*Part, error) {
 
 func (p *Part) add(other *Part) {
 	p.Checks, p.Acks, p.Neighbours = p.Checks.add(other.Checks), p.Acks.add(other.Acks), p.Neighbours.add(other.Neighbours)
-	p.AcksByEnd = p.AcksByEnd.add(other.AcksByEnd)
+	p.AcksByEnd, p.LaterAcks = p.AcksByEnd.add(other.AcksByEnd), p.LaterAcks.add(other.LaterAcks)
 	p.Refusals = p.Refusals.add(other.Refusals)
 	p.Attempts = append(p.Attempts, other.Attempts...)
 	p.Skipped += other.Skipped

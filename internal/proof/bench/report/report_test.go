@@ -32,6 +32,22 @@ func TestRecoveryIsThreeGoodSecondsInARow(t *testing.T) {
 	}
 }
 
+func TestAFleetHoldsEachKindOfAcknowledgementToItsOwnLimit(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		later, other time.Duration
+		want         bool
+	}{{900 * ms, 90 * ms, true}, {900 * ms, 110 * ms, false}, {1100 * ms, 90 * ms, false}} {
+		p := NewPart(workload.Tallowmere(1000, 0), workload.Plan{Length: time.Second}, 0)
+		p.Acks.At(0).Record(c.other)
+		p.Acks.At(0).Record(c.later)
+		p.LaterAcks.At(0).Record(c.later)
+		if got := p.judgeFleetAcks(&Summary{Figures: map[string]float64{}}); got != c.want {
+			t.Errorf("%v for a check's event and %v for another: in time is %v", c.later, c.other, got)
+		}
+	}
+}
+
 func TestABotsCountsLieBetweenWhatAllProcessesSavedAndSent(t *testing.T) {
 	// The judged attempt follows two that were acknowledged, and races with a third.
 	others := []*Attempt{{Sent: 1, Acked: 5}, {Sent: 2, Acked: 9}, {Sent: 15}, {Sent: 21, Acked: 22}}

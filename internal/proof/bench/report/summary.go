@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 	"github.com/latelydb/lately/internal/proof/oracle"
 )
@@ -13,6 +14,8 @@ import (
 const (
 	CheckLimit Millis = 8
 	AckLimit   Millis = 50
+	// In a fleet these replace AckLimit. The second is for the events of checks that save after.
+	FleetAckLimit, FleetLaterAckLimit Millis = 100, 1000
 )
 
 // Summary is a run's result. A figure that wasn't measured is zero.
@@ -141,7 +144,11 @@ func (r *Run) Summary() *Summary {
 		s.Add(attack.Verdict)
 		r.compareWithQuiet(s)
 	}
-	s.Held = s.CheckP99 <= CheckLimit && s.AckP99 <= AckLimit && s.Failed == 0 && s.Wrong == 0
+	acknowledgedInTime := s.AckP99 <= AckLimit
+	if p.Servers != nil && flow.IsFleet(p.Servers.Nodes) {
+		acknowledgedInTime = p.judgeFleetAcks(s)
+	}
+	s.Held = s.CheckP99 <= CheckLimit && acknowledgedInTime && s.Failed == 0 && s.Wrong == 0
 	if u := p.Servers; u != nil {
 		s.Cost = r.cost(s.ChecksPerSec)
 		s.Series.ServerCores, s.Series.ResidentMiB = u.CoresUsed, u.ResidentMiB
@@ -168,6 +175,15 @@ func (r *Run) compareWithQuiet(s *Summary) {
 			s.Figures[name+"_p99_ratio"] = Ratio(float64(attacked), float64(quiet))
 		}
 	}
+}
+
+// judgeFleetAcks adds the figures of the two kinds of acknowledgement, and reports whether each is within its limit.
+func (p *Part) judgeFleetAcks(s *Summary) bool {
+	later, others := p.Measured(p.LaterAcks).Total(), p.Measured(p.Acks).Total()
+	others.subtract(later)
+	s.Figures["check_event_ack_p99_ms"] = float64(later.Quantile(0.99))
+	s.Figures["other_event_ack_p99_ms"] = float64(others.Quantile(0.99))
+	return later.Quantile(0.99) <= FleetLaterAckLimit && others.Quantile(0.99) <= FleetAckLimit
 }
 
 func (p *Part) traffic() Traffic {

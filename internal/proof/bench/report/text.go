@@ -8,6 +8,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/latelydb/lately/internal/flow"
+
 	"github.com/latelydb/lately/internal/proof/bench/probe"
 )
 
@@ -49,8 +51,12 @@ func (s *Summary) WriteText(out io.Writer) error {
 	if !s.Held {
 		verdict = "not held"
 	}
+	ackLimit := AckLimit.String()
+	if flow.IsFleet(s.Nodes) {
+		ackLimit = fmt.Sprintf("%v, or %v for a check's event", FleetAckLimit, FleetLaterAckLimit)
+	}
 	if scheduled {
-		fmt.Fprintf(w, "%s\t(check p99 within %v, acknowledgement p99 within %v, none failed, none wrong)\n", verdict, CheckLimit, AckLimit)
+		fmt.Fprintf(w, "%s\t(check p99 within %v, acknowledgement p99 within %s, none failed, none wrong)\n", verdict, CheckLimit, ackLimit)
 	}
 	return w.Flush()
 }
