@@ -30,6 +30,8 @@ type checkpointer struct {
 	// next is the copy whose next task starts a snapshot. running is the snapshot that is being written.
 	next    *group
 	running *store.Snapshot
+	// leisure is that of next.
+	leisure float64
 	// snapshotAt is where the log ended at the last snapshot.
 	snapshotAt       replica.Address
 	retryAt, floorAt replica.Instant
@@ -71,16 +73,22 @@ func (h *Host) Unreadable(id shardmap.ShardID) {
 
 func (h *Host) scheduleCheckpoint() {
 	u := &h.checkpointer
-	if u.next != nil || u.running != nil || h.now.Mono < u.retryAt {
+	if u.running != nil { // it speeds up if the log outgrows it, or another copy needs a checkpoint
+		_, leisure := h.dueForCheckpoint()
+		u.running.SetLeisure(min(u.running.Leisure(), leisure))
 		return
 	}
-	u.next = h.dueForCheckpoint()
+	if u.next != nil || h.now.Mono < u.retryAt {
+		return
+	}
+	u.next, u.leisure = h.dueForCheckpoint()
 	if u.next != nil {
 		h.touch(u.next)
 	}
 }
 
-func (h *Host) dueForCheckpoint() *group {
+// dueForCheckpoint returns the copy whose turn it is, if any, and how slowly checkpoints may be written.
+func (h *Host) dueForCheckpoint() (due *group, leisure float64) {
 	var (
 		oldest      *group
 		oldestAt    replica.Address = math.MaxUint64
@@ -90,7 +98,7 @@ func (h *Host) dueForCheckpoint() *group {
 		checkpoint, applied, _, _ := g.copy.Indexes()
 		// After an operator's recovery, the other copies refuse a checkpoint of the earlier lineage, so a new one is needed.
 		if g.checkpointWanted || g.machine.Shrunk() || g.copy.BaseAt(applied).Epoch.Lineage() > g.checkpoint.Base.Epoch.Lineage() {
-			return g
+			return g, 0
 		}
 		// A copy that is replaying would only be due again at once.
 		if at, stamp, ok := g.copy.Pin(); ok && at < oldestAt && applied > checkpoint && g.copy.Replayed() {
@@ -98,18 +106,22 @@ func (h *Host) dueForCheckpoint() *group {
 		}
 	}
 	if oldest == nil {
-		return nil
+		return nil, 0
 	}
 	end := h.store.End()
 	lag := end - oldestAt
 	tail := max(h.logTail(), h.recentLog(lag, oldestStamp))
 	// Spacing the snapshots evenly along the log keeps them from all falling due together.
 	spaced := end-h.checkpointer.snapshotAt >= tail/replica.Address(len(h.groups))
-	due, overdue := lag > tail && spaced, lag > tail+tail/2
-	if due || overdue || h.overAge(oldestStamp) {
-		return oldest
+	switch overdueAt := tail + tail/2; {
+	case lag > overdueAt || h.overAge(oldestStamp):
+		return oldest, 0
+	case lag <= tail:
+		return nil, 1
+	case spaced:
+		due = oldest
 	}
-	return nil
+	return due, 1 - float64(lag-tail)/float64(tail/2)
 }
 
 // recentLog estimates the bytes logged in minTailTime from those logged since a stamp, within the bounds of a default tail.
@@ -129,6 +141,7 @@ func (h *Host) startSnapshot(g *group, at replica.Index) *store.Snapshot {
 	u := &h.checkpointer
 	u.next, u.snapshotAt, g.checkpointWanted = nil, h.store.End(), false
 	u.running = h.store.NewSnapshot(g.id, g.machine, g.copy.BaseAt(at))
+	u.running.SetLeisure(u.leisure)
 	u.running.Urgent = g.view != nil && g.view.Leads && g.view.LeaseUntil == 0
 	return u.running
 }

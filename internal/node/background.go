@@ -18,6 +18,10 @@ const (
 	sweepPause = 10 * time.Millisecond
 	sweepEvery = 20 * time.Second
 
+	// A checkpoint that is in no hurry rests for leisurelyRest after each pacerSlice. At its full pace it would take a
+	// quarter of a two-core node for some seconds, and checks would queue meanwhile (journal/event-loops.md).
+	leisurelyRest = 8 * time.Millisecond
+
 	// A node whose log grows more slowly than this has time to pack its memory after a load.
 	quietLogBytesPerSecond = 256 << 10
 )
@@ -51,7 +55,8 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot) {
 	}
 	for !done && n.ctx.Err() == nil {
 		done, err = snapshot.Step()
-		pace.pause()
+		leisure := snapshot.Leisure()
+		pace.pauseAtLeast(time.Duration(leisure * leisure * float64(leisurelyRest)))
 	}
 	if !done {
 		return

@@ -32,9 +32,11 @@ func (l *bulkLimiter) take(now time.Time) time.Duration {
 	return wait
 }
 
-func (p *pacer) pause() {
+func (p *pacer) pause() { p.pauseAtLeast(0) }
+
+func (p *pacer) pauseAtLeast(rest time.Duration) {
 	if p != nil && time.Since(p.since) > pacerSlice {
-		time.Sleep(p.limiter.take(time.Now()))
+		time.Sleep(max(p.limiter.take(time.Now()), rest))
 		p.since = time.Now()
 	}
 }

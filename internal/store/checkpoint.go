@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"errors"
+	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
@@ -29,6 +31,9 @@ type Snapshot struct {
 	// Written is Bytes, less the remembered IDs that were on disk already.
 	Written int64
 
+	// leisure holds the bits of what Leisure returns.
+	leisure atomic.Uint64
+
 	store     *Store
 	taken     bool
 	catalog   []byte
@@ -45,6 +50,12 @@ var pages = sync.Pool{New: func() any { return new([engine.MaxPageBytes]byte) }}
 func (s *Store) NewSnapshot(group shardmap.ShardID, m *Machine, base replica.Base) *Snapshot {
 	return &Snapshot{Checkpoint: Checkpoint{Group: group, Serial: s.serial.Add(1), Base: base}, Machine: m, store: s}
 }
+
+// Leisure says how slowly it may be written: from 0 if something waits for it, to 1 if it has only just fallen due.
+func (c *Snapshot) Leisure() float64 { return math.Float64frombits(c.leisure.Load()) }
+
+// SetLeisure may be called while another goroutine steps the snapshot.
+func (c *Snapshot) SetLeisure(leisure float64) { c.leisure.Store(math.Float64bits(leisure)) }
 
 func (c *Snapshot) take(m *Machine) {
 	c.taken, c.takenFrom = true, m.Bytes()
