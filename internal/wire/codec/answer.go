@@ -55,7 +55,7 @@ var gapReasons = [Gaps]string{
 	GapLoss:       "an operator accepted a loss of writes inside the window",
 	GapRewind:     "a clock that ran ahead expired events inside the window",
 	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
-	GapOwnEvent:   "the check's event was sent before, so it can't be left out, and the value includes it",
+	GapOwnEvent:   "the check's event was already saved, so it can't be left out, and the value includes it",
 	GapPending:    "some of the entity's events are not saved and could not be counted: they were refused or given up, or too many are waiting",
 	GapLimit:      "the window may hold more events than the sequence's limit, and these are only the newest",
 	GapRepairing:  "a repair of part of the window has begun and not ended, so the value may be too low or too high",
