@@ -88,9 +88,31 @@ thread Go woke, often behind the other loop. These variants alternated each seco
 Staying in the poller costs 7% more CPU at that load, and gains nothing at 33,000, where no loop is ever idle. Longer slices only from 30 ms behind, slower checkpoints, and secondaries that apply every 40 or 100 ms
 each changed the p99 or the CPU by 2% or so, and were left out. The nodes are now bound by CPU: `service` saturates between 33,000 and 34,000 checks a second.
 
+## Checkpoints and fresh memory
+
+Those trials lasted 10 s. In steps of 30 s, with twice the history, the p99 in `bulk` at 70,000 was still 7.8 to 8.7 ms, against the release's 4.9 to 8.7. A short run ends before its first checkpoint.
+
+**Checkpoints came in bursts.** Each took half a core for a moment, on nodes that had a third of a core to spare. Encoding their pages inside the loops did not help, since the CPU is the same. Spreading them out did. A checkpoint now rests
+for up to 8 ms after each 0.5 ms, and speeds up as the log outgrows it. Cells are medians of the seconds' p99 in ms, and the variants of a row alternated within one run:
+
+| | as it was | no checkpoints | pages encoded in the loops | spread out |
+| --- | --- | --- | --- | --- |
+| `service`, 27,000 | 5.8 | 3.1 | 7.6 | 4.6 |
+| the same, on a faster machine | 4.9 | | | 2.6 |
+| `bulk`, 72,000 | 7.8 | 5.4 | 6.0 | 7.3 |
+| the same, on a faster machine | 7.3 | | | 8.2 |
+
+So `bulk` had another cause. We timed each step of a turn, with the thread's CPU time and page faults. Of 1,100 steps that took over 2.5 ms, 739 were applying: 8 ms on the core, with one page fault.
+**That is a fresh huge page,** which the host must first supply to the virtual machine. At 480,000 events a second a node needs 15 a second until its IDs begin to expire. The loop stood still with its connections and a batch of entries, and often no other loop was polling.
+
+One loop now takes that fault between turns, half a page early, after it has asked another to poll. In two runs the median second went from 11.5 to 5.2 ms, and from 9.6 to 5.0. Doing so only while two loops already ran gave 8.1 and 4.5.
+Small pages gave 4.6 in a run of their own. We kept huge pages, which matter more to a node with gigabytes than to this one. We had seen these spells before, and had taken them for too rare to matter without counting them.
+
+About once in 30 s, a `bulk` client still has a second with a p99 of 60 to 150 ms. It follows the new client when the versions are crossed, and we have not traced it.
+
 ## Where the time goes
 
 In `service`, before those three cures, in thousandths of a node's CPU: applying 260, sending 218 (2.4 calls a check, at about 14 µs each), reads with their pending events 167,
 admission 83, the host's steps 60, checkpoints 30, and the syncer 28. So the hand-overs that the loops removed were about a tenth of the cost, and 1.5 times the capacity can't come from them.
 
-Not tried: one log entry for many shards, checkpoints inside the loops' slices, and a lock of admission for each shard. Loops still lose their cores to other threads about 15 times a second.
+Not tried: one log entry for many shards, and a lock of admission for each shard. Loops still lose their cores to other threads about 15 times a second.

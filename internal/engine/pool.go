@@ -40,3 +40,9 @@ func (p *Pool) Used() int64 { return p.arena.Used() }
 
 // Resident is Used plus the spare memory that the pool holds.
 func (p *Pool) Resident() int64 { return p.arena.Resident() }
+
+// GrowsSoon reports whether applying will soon wait for the kernel to supply memory, which can take milliseconds.
+func (p *Pool) GrowsSoon() bool { return p.arena.GrowsSoon() }
+
+// Grow takes that wait now.
+func (p *Pool) Grow() { p.arena.Grow() }

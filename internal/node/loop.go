@@ -86,7 +86,20 @@ func (l *loop) run() {
 			group.placement.settle(l.index)
 		}
 		l.turn()
+		l.growPool()
 	}
+}
+
+// growPool faults memory in before applying needs it. A virtual machine takes about 8 ms for that, so one loop at a time
+// does it, while it holds no connection, entry or lock, and after it has asked another loop to watch the sockets.
+func (l *loop) growPool() {
+	n := l.node
+	if l.hasConnections() || !n.pool.GrowsSoon() || !n.loops.growing.CompareAndSwap(false, true) {
+		return
+	}
+	defer n.loops.growing.Store(false)
+	n.loops.invite(now().Mono)
+	n.pool.Grow()
 }
 
 func (l *loop) hasConnections() bool { return len(l.askers)+len(l.writers)+len(l.peers) > 0 }

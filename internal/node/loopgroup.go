@@ -57,6 +57,8 @@ type loopGroup struct {
 	running, sleepers atomic.Int64
 	invited           chan struct{}
 	placement         placement
+	// growing says that a loop is faulting memory in.
+	growing atomic.Bool
 	// stopped is closed once every loop has ended, and so reads no connection.
 	stopped chan struct{}
 }

@@ -123,14 +123,11 @@ func (s *supply) setState(chunk int, state chunkState) {
 // Each takes the kernel up to a few milliseconds, so call it often, and while holding no lock that a reader wants.
 func (p *Pool) Maintain() (worked bool) {
 	s := &p.supply
-	used := s.used.Load()
-	spare := s.resident.Load()*slabsPerChunk - used
-	extra := min(used/64, 3*slabsPerChunk)
-	if spare < minSpareSlabs+extra && used >= (smallPageChunks-1)*slabsPerChunk {
-		populate(p.chunk(s.nextResident(p)))
+	if s.hasFewerSpare(minSpareSlabs) {
+		p.Grow()
 		return true
 	}
-	if spare <= maxSpareSlabs+extra+used/512 || s.idleChunks.Load() == 0 || !s.releasing.CompareAndSwap(false, true) {
+	if spare, used := s.spare(); spare <= maxSpareSlabs+used/512 || s.idleChunks.Load() == 0 || !s.releasing.CompareAndSwap(false, true) {
 		return false
 	}
 	defer s.releasing.Store(false)
@@ -140,6 +137,24 @@ func (p *Pool) Maintain() (worked bool) {
 		s.putBack(chunk)
 	}
 	return chunk != 0
+}
+
+// GrowsSoon reports whether Maintain will soon fault a chunk in. A caller that can better afford the wait then calls Grow.
+func (p *Pool) GrowsSoon() bool { return p.supply.hasFewerSpare(maxSpareSlabs - slabsPerChunk) }
+
+// Grow faults in a spare chunk.
+func (p *Pool) Grow() { populate(p.chunk(p.supply.nextResident(p))) }
+
+// spare returns the resident free slabs, less the extra ones that a large pool keeps, and the slabs in use.
+func (s *supply) spare() (spare, used int64) {
+	used = s.used.Load()
+	return s.resident.Load()*slabsPerChunk - used - min(used/64, 3*slabsPerChunk), used
+}
+
+// hasFewerSpare reports false for a pool that is still in its small pages.
+func (s *supply) hasFewerSpare(slabs int64) bool {
+	spare, used := s.spare()
+	return spare < slabs && used >= (smallPageChunks-1)*slabsPerChunk
 }
 
 func (p *Pool) chunk(number int) []byte { return Slice[byte](p, Ref(number)*chunkBytes, chunkBytes) }
