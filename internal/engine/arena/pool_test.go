@@ -169,3 +169,20 @@ func TestACacheHandsEachBlockOutOnce(t *testing.T) {
 		t.Errorf("%d bytes are used after freeing everything", p.Used())
 	}
 }
+
+func TestGrowingEarlyLeavesMaintainNothingToDo(t *testing.T) {
+	p, grown := NewPool(), 0
+	for range 40 * chunkBytes / MaxBlock {
+		p.Alloc(ClassOf(MaxBlock))
+		for p.GrowsSoon() {
+			p.Grow()
+			grown++
+		}
+		if p.Maintain() {
+			t.Fatalf("with %d bytes in use, a chunk was still faulted in or given back", p.Used())
+		}
+	}
+	if grown < 30 {
+		t.Errorf("only %d of 40 chunks were faulted in early", grown)
+	}
+}
