@@ -1,7 +1,7 @@
 # The fleet with many callers
 
-**Decision.** The waits of a write stay fixed, so that acknowledgements keep their bound wherever the machines have CPU to spare. Where packets are too dear for that, the operator
-lengthens `Config.Gather`. Transfers of copies are paced by CPU time, and not by bytes. [The fleet](../docs/fleet.md) has the figures that these choices give.
+**Decision.** In a cluster of over 12 nodes, writes wait longer to save packets: clients gather for 40 ms, a node has a round every 24 ms, and the acknowledgement of a check's event rides on the client's next answer.
+No batch is relayed. Transfers of copies are paced by CPU time, and not by bytes. [The fleet](../docs/fleet.md) has the figures that these choices give. The first sections below are from before the waits were lengthened.
 
 ## The machines changed under us
 
@@ -70,3 +70,33 @@ With 400 clients and 600 nodes a connection carries one read and four updates a 
 
 The warm-up, at a quarter of the load, showed the cost of a cold start too. 240,000 connections were opened, each through a new tunnel, and half of the checks of the first 20 s failed. In the last 15 s the median was 4.6 ms,
 and 1% still failed. The run could be made only once. A second should warm up for minutes, and send the events from a few larger machines.
+
+## Longer waits
+
+On 96 four-core machines the three longer waits took a node from 17,700 packets a second to 10,500, and a check from about 1,000 µs to 575. We measured them only together.
+The floor with 32 consumers that gather for 40 ms had 10,100 packets and a p50 of 3.8 ms. With relays and the shorter waits it had 10,400 and 3.5 ms. So at this size a relay would buy quicker acknowledgements, and few packets.
+It is still the only cure that we know for `pods` and for a thousand nodes, and it is not built.
+
+Lately's p50 was 1.5 times the floor's in its first run, which had 378 handovers, and 1.3 times in two later ones. We have not traced those handovers. Tunnels that delay one machine for a second may look like [a slow node](slow-nodes.md).
+
+## A client that reaches nobody
+
+With 96 nodes and 960 clients on one 32-core machine, a cold start at 5,000 checks a second never recovered. Each load process held 40 clients on two threads. We found three loops, each of which fed on the lack of CPU that it caused:
+
+1. **Probes.** A client whose dials were slow had an outage for each of 384 shards, and looked at all of them every 2 ms, although its budget allowed 100 probes a second. That was 40 to 64% of the clients' CPU.
+   It now sleeps until the budget has room. The share fell to 8 to 13%, and the run still collapsed.
+2. **Dials that gave up in the queue.** A node took longer than the dial's 3 s to reach a connection, found it closed, and the client queued again. A dial now waits 10 s for its handshake. With that and a rising load, 22,000 checks a second still kept the nodes accepting for a sixth of their time.
+3. **Silent connections were replaced,** which cures a cut and only harms a slow node. The wait now doubles each time. Dials then died away within 20 s of the start, at 8,000 checks a second and at 15,000.
+
+A limit of 32 dials at once for a process cut the failed calls at 15,000 from 28,000 to 8,000, in one run each. We left it out: it helps only a process with dozens of clients, and one frozen node could hold all its places.
+
+That machine still could not show the target of 40,000. A packet cost its sender about 25 µs, and both versions kept 26 cores busy from the first seconds of a rising load:
+
+| one run each | check p50 | p99 | failed | server CPU a check |
+| --- | --- | --- | --- | --- |
+| 8,000 checks a second, the release | 68 ms | failed | 8,808 | 3,007 µs |
+| 8,000, this version | 1.9 ms | 164 ms | none | 1,765 µs |
+| 15,000, the release | 168 ms | failed | 28,394 | 1,610 µs |
+| 15,000, this version | 92 ms | failed | 28,440 | 1,301 µs |
+
+At 8,000 a node sent 16 packets for each check, of which 4 were answers. Most of the rest acknowledge consumers' batches, whatever the load. On such a machine a relay is the next step.
