@@ -2,7 +2,7 @@
 
 A node runs checks, the host's steps and applying on a few event loops, at most one for each core. A loop answers every check that has arrived, and then
 does other work for a slice of 150 to 300 µs. Before it applies a backlog it unparks another loop to watch the sockets. Loops spin on the locks that they
-share, and one that finds another on its core moves. The loops saved CPU at once. Their tail was far worse than the old design's until those last three rules were added, [collections](collections.md) became rare, and each loop claimed only a few connections at a time.
+share, and one that finds another on its core moves. The loops saved CPU at once. Their tail was far worse than the old design's until those last three rules were added, [collections](collections.md) became rare, and each loop claimed only a few connections at a time. Near the limit it is still longer.
 
 ## The problem
 
@@ -108,7 +108,10 @@ So `bulk` had another cause. We timed each step of a turn, with the thread's CPU
 One loop now takes that fault between turns, half a page early, after it has asked another to poll. In two runs the median second went from 11.5 to 5.2 ms, and from 9.6 to 5.0. Doing so only while two loops already ran gave 8.1 and 4.5.
 Small pages gave 4.6 in a run of their own. We kept huge pages, which matter more to a node with gigabytes than to this one. We had seen these spells before, and had taken them for too rare to matter without counting them.
 
-About once in 30 s, a `bulk` client still has a second with a p99 of 60 to 150 ms. It follows the new client when the versions are crossed, and we have not traced it.
+**That was not enough.** In three alternating rounds of 30 s on another machine, beside a second cluster, the p99 of whole runs in `bulk` at 70,000 was still 8.7 to 22 ms, against the release's 5.4 to 17.
+A median of seconds hides the few bad seconds that set a run's p99.
+
+About once in 30 s, a `bulk` client still has a second with a p99 of 60 to 150 ms. In one crossing of the versions it followed the new client. We have not traced it.
 
 ## Where the time goes
 

@@ -32,3 +32,12 @@ The figures are from single runs on three nodes with two cores each.
 
 With the load's generator, the client's CPU for a check fell from 302 to 285 µs in `service`, and its system calls from 16.6 to 12.6. In `pods` it fell from 587 to 544 µs, and its allocations from 132 to 107.
 The aim was to halve the client's own part. It still sends 2.7 packets for each check in `service`, where it sent 3.0.
+
+## Refusing whole checks
+
+Under overload each node refused a share of its reads by itself. A check needs up to four nodes, so few checks got all their answers, and the work on the rest was wasted: 59% of the capacity was answered at twice the load.
+The client now refuses whole checks while a node is refusing reads (`flow.CheckLimit`). On another machine that answered 88%, and was normal 3 s after the peak.
+
+A loop that answers for a quarter of a read's patience before it sheds, in place of a sixteenth, answered 143% there. But in the simulator 287 checks then timed out, and 28 with an eighth, where none may. We kept the sixteenth.
+
+One collapse remains. When the *events* exceed what the nodes can save, quorum reads and retries add to the load, and a run had not recovered 11 s after its peak.
