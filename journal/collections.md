@@ -34,4 +34,4 @@ A node still had about 45 waits of over 2 ms for a core in each second.
 ## The price
 
 A buffer that is released too early is overwritten while a log write or a link still reads it. So package `refcount` is the only way to share one, and the simulator runs the same pools. The first thing that it caught was its own judge,
-which had kept an entry without retaining it.
+which had kept an entry without retaining it. The race detector found another slip: a user that was not the last read the buffer's length after letting go of it.

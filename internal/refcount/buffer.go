@@ -66,7 +66,10 @@ func (b *Buffer) Release() {
 	if users < 0 {
 		panic("refcount: a buffer was released twice")
 	}
-	if class := classOf(len(b.Bytes)); users == 0 && class <= maxClass {
+	if users > 0 {
+		return // another user may recycle it at any moment
+	}
+	if class := classOf(len(b.Bytes)); class <= maxClass {
 		clear(b.Bytes)
 		pools[class].Put(b)
 	}
