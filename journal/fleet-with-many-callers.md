@@ -86,13 +86,14 @@ With 96 nodes and 960 clients on one 32-core machine, a cold start at 5,000 chec
 1. **Probes.** A client whose dials were slow had an outage for each of 384 shards, and looked at all of them every 2 ms, although its budget allowed 100 probes a second. That was 40 to 64% of the clients' CPU.
    It now sleeps until the budget has room. The share fell to 8 to 13%, and the run still collapsed.
 2. **Dials that gave up in the queue.** A node took longer than the dial's 3 s to reach a connection, found it closed, and the client queued again. A dial now waits 10 s for its handshake. With that and a rising load, 22,000 checks a second still kept the nodes accepting for a sixth of their time.
-3. **Silent connections were replaced,** which cures a cut and only harms a slow node. The wait now doubles each time. Dials then died away within 20 s of the start, at 8,000 checks a second and at 15,000.
+3. **Silent connections were replaced,** which cures a cut and only harms a slow node. We let the wait double each time, and dials then died away within 20 s of the start, at 8,000 checks a second and at 15,000.
+   But in 5 of the simulator's 10,000 runs a client that was cut off twice then found its primary too late, so **we took that out again**. This loop is still open. A cure must tell a cut from a lack of CPU, perhaps by whether the peer's kernel acknowledged the bytes.
 
 A limit of 32 dials at once for a process cut the failed calls at 15,000 from 28,000 to 8,000, in one run each. We left it out: it helps only a process with dozens of clients, and one frozen node could hold all its places.
 
 That machine still could not show the target of 40,000. A packet cost its sender about 25 µs, and both versions kept 26 cores busy from the first seconds of a rising load:
 
-| one run each | check p50 | p99 | failed | server CPU a check |
+| one run each, with the doubling wait | check p50 | p99 | failed | server CPU a check |
 | --- | --- | --- | --- | --- |
 | 8,000 checks a second, the release | 68 ms | failed | 8,808 | 3,007 µs |
 | 8,000, this version | 1.9 ms | 164 ms | none | 1,765 µs |

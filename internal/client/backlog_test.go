@@ -33,19 +33,3 @@ func TestAShortSilenceSearchesOnlyReads(t *testing.T) {
 		t.Errorf("the search found %d operations, and passed over %d", len(ops), passedOver)
 	}
 }
-
-func TestAConnectionThatFallsSilentAgainIsReplacedLater(t *testing.T) {
-	h := newHarness(t, 0)
-	var dialedAt []time.Duration
-	var conn *Conn
-	for range 1000 { // the node accepts connections, and replies to nothing
-		h.check(0)
-		h.pass(10 * time.Millisecond)
-		if now := h.client.node(1).conns[readOp]; now != nil && now != conn {
-			conn, dialedAt = now, append(dialedAt, h.client.now)
-		}
-	}
-	if len(dialedAt) != 4 || dialedAt[3]-dialedAt[2] < 4*reconnectAfter {
-		t.Errorf("in 10 s it dialed at %v, want gaps that double from %v", dialedAt, reconnectAfter)
-	}
-}

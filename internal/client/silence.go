@@ -25,9 +25,6 @@ const (
 	silencePerByte = 200 * time.Nanosecond
 	// TCP backs off for a long time after a cut, so a new connection finds a returning node sooner than a silent one does.
 	reconnectAfter = time.Second + maxSilence
-	// If the new connection falls silent too within relapseWithin, the wait doubles, up to maxReconnectAfter. The node or
-	// the client is then short of CPU, and each dial would take more of it.
-	relapseWithin, maxReconnectAfter = 30 * time.Second, 20 * time.Second
 )
 
 // detector schedules the looks at the nodes' silences.
@@ -60,9 +57,6 @@ type liveness struct {
 	// longestPause is the longest silence that has ended lately, as of pauseEndedAt.
 	longestPause time.Duration
 	pauseEndedAt flow.Instant
-	// replacedAt is when a silent connection was last replaced, and replacedAfter is how long that had been given.
-	replacedAt    flow.Instant
-	replacedAfter time.Duration
 	// silent is the error for operations that avoid it. It is nil unless some do, in this silence.
 	silent *api.Error
 }
@@ -190,15 +184,7 @@ func (conn *Conn) isOverdue(now flow.Instant) bool {
 // isDead reports whether the connection is to be replaced.
 func (conn *Conn) isDead(now flow.Instant) bool {
 	pingIsLate := conn.pingedAt != 0 && now-conn.pingLeftAt > maxSilence
-	return conn.connected && pingIsLate && now-conn.heardAt > conn.reconnectAfter()+conn.sendTime()
-}
-
-func (conn *Conn) reconnectAfter() time.Duration {
-	n := conn.node
-	if n.replacedAt == 0 || conn.connectedAt < n.replacedAt || conn.heardAt-n.replacedAt > relapseWithin {
-		return reconnectAfter
-	}
-	return min(2*n.replacedAfter, maxReconnectAfter)
+	return conn.connected && pingIsLate && now-conn.heardAt > reconnectAfter+conn.sendTime()
 }
 
 func (c *Client) gotAnswer(conn *Conn) {
@@ -354,7 +340,6 @@ func (c *Client) leaveIfSilent(n *node) {
 		switch {
 		case conn == nil:
 		case conn.isDead(c.now):
-			n.replacedAt, n.replacedAfter = c.now, conn.reconnectAfter()
 			n.predial = true
 			c.drop(conn, c.whyUnusable(n), false)
 		case silence >= n.leastPatience && c.now >= conn.searchAt:
