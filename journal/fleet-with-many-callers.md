@@ -84,7 +84,8 @@ Lately's p50 was 1.5 times the floor's in its first run, which had 378 handovers
 With 96 nodes and 960 clients on one 32-core machine, a cold start at 5,000 checks a second never recovered. Each load process held 40 clients on two threads. We found three loops, each of which fed on the lack of CPU that it caused:
 
 1. **Probes.** A client whose dials were slow had an outage for each of 384 shards, and looked at all of them every 2 ms, although its budget allowed 100 probes a second. That was 40 to 64% of the clients' CPU.
-   It now sleeps until the budget has room. The share fell to 8 to 13%, and the run still collapsed.
+   It now sleeps until the budget has room. The share fell to 8 to 13%, and the run still collapsed. The simulator later showed that a new client could spend
+   the whole reserve and most of a second's refill within one election, so probes now get half of each.
 2. **Dials that gave up in the queue.** A node took longer than the dial's 3 s to reach a connection, found it closed, and the client queued again. A dial now waits 10 s for its handshake. With that and a rising load, 22,000 checks a second still kept the nodes accepting for a sixth of their time.
 3. **Silent connections were replaced,** which cures a cut and only harms a slow node. We let the wait double each time, and dials then died away within 20 s of the start, at 8,000 checks a second and at 15,000.
    But in 5 of the simulator's 10,000 runs a client that was cut off twice then found its primary too late, so **we took that out again**. This loop is still open. A cure must tell a cut from a lack of CPU, perhaps by whether the peer's kernel acknowledged the bytes.

@@ -130,12 +130,12 @@ func (c *Client) retryDue() {
 	slices.SortStableFunc(outages, func(a, b *outageQueue) int { return int(a.probeAt - b.probeAt) })
 	// A client that can reach no node has an outage for every shard. Looking at all of them at every probe's time would
 	// take the CPU that it needs to reconnect, so it waits for the budget, and rests in proportion to their number.
-	roomAt, restUntil := r.budget.RoomAt(c.now), c.now+restPerOutage*time.Duration(len(outages))
+	roomAt, restUntil := r.budget.ProbeAt(c.now), c.now+restPerOutage*time.Duration(len(outages))
 	for _, q := range outages {
 		c.sweep(q)
 		if roomAt <= c.now && q.probeAt <= c.now {
 			c.probe(q)
-			roomAt = r.budget.RoomAt(c.now)
+			roomAt = r.budget.ProbeAt(c.now)
 		}
 		if q.listed = len(q.waiting) > 0; q.listed {
 			r.outages = append(r.outages, q)

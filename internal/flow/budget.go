@@ -12,13 +12,15 @@ type RetryBudget struct {
 // Spend reports whether a request may be sent again, and counts it if so.
 func (b *RetryBudget) Spend(now Instant) bool { return b.surplus.spend(now, retryReserve) }
 
-// RoomAt returns when Spend will next succeed, if nothing is served meanwhile.
-func (b *RetryBudget) RoomAt(now Instant) Instant {
+// ProbeAt returns when there is next room for a probe of a shard that no copy serves, if nothing is served meanwhile.
+// Probes get half of the reserve at once, and half in each DecayTime, so even their first second takes no more than all of it.
+func (b *RetryBudget) ProbeAt(now Instant) Instant {
+	const mostSpent = retryReserve/2 - 1
 	spent := -b.surplus.value(now)
-	if spent <= retryReserve-1 {
+	if spent <= mostSpent {
 		return now
 	}
-	return now + Instant(math.Ceil(float64(DecayTime)*math.Log(spent/(retryReserve-1))))
+	return now + Instant(math.Ceil(float64(DecayTime)*math.Log(spent/mostSpent)))
 }
 
 // Served notes a request that a node has served. One that had been sent again earns two more

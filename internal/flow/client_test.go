@@ -223,16 +223,16 @@ func TestTheBudgetIsAShareOfWhatIsServed(t *testing.T) {
 	}
 }
 
-func TestAnEmptyRetryBudgetSaysWhenItHasRoomAgain(t *testing.T) {
+func TestASecondsProbesTakeAtMostTheReserve(t *testing.T) {
 	var budget RetryBudget
-	if at := budget.RoomAt(start); at != start {
-		t.Errorf("a full budget has room only after %v", at-start)
+	probes := 0
+	for now := start; now < start+DecayTime; now = budget.ProbeAt(now) {
+		if !budget.Spend(now) {
+			t.Fatalf("after %v there was room for a probe, and no budget", now-start)
+		}
+		probes++
 	}
-	for range 2 * retryReserve {
-		budget.Spend(start)
-	}
-	at := budget.RoomAt(start)
-	if budget.Spend(at-time.Microsecond) || !budget.Spend(at+time.Microsecond) {
-		t.Errorf("it said that it would have room after %v", at-start)
+	if probes > retryReserve || probes < retryReserve*9/10 {
+		t.Errorf("%d probes in a second, want nearly %d", probes, retryReserve)
 	}
 }
