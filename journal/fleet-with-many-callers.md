@@ -92,7 +92,7 @@ With 96 nodes and 960 clients on one 32-core machine, a cold start at 5,000 chec
 
 A limit of 32 dials at once for a process cut the failed calls at 15,000 from 28,000 to 8,000, in one run each. We left it out: it helps only a process with dozens of clients, and one frozen node could hold all its places.
 
-That machine still could not show the target of 40,000. A packet cost its sender about 25 µs, and both versions kept 26 cores busy from the first seconds of a rising load:
+That machine still could not show the target of 40,000. A packet cost its sender about 25 µs, and both versions kept at least 26 cores busy from the first seconds of a rising load:
 
 | one run each, with the doubling wait | check p50 | p99 | failed | server CPU a check |
 | --- | --- | --- | --- | --- |
