@@ -94,28 +94,26 @@ func TestContendedTrafficHasHotEntitiesAndColdOnes(t *testing.T) {
 	}
 }
 
-func TestAPeakMultipliesTheTrafficWhileItLasts(t *testing.T) {
-	plan := Plan{Seed: 3, Length: 3 * time.Second, ChecksPerSec: 3000, Workers: 1, Peak: Peak{From: time.Second, To: 2 * time.Second, Factor: 4}}
-	var counts [3]int
+func expectEventsBySecond(t *testing.T, plan Plan, wanted ...float64) {
+	t.Helper()
+	counts := make([]int, len(wanted))
 	var a Arrival
 	for stream := Tallowmere(1000, 0).Stream(plan, 0); stream.Next(&a); {
 		counts[a.Due/time.Second]++
 	}
-	for second, want := range []float64{20_000, 80_000, 20_000} {
+	for second, want := range wanted {
 		near(t, "events in a second", counts[second], want)
 	}
 }
 
+func TestAPeakMultipliesTheTrafficWhileItLasts(t *testing.T) {
+	plan := Plan{Seed: 3, Length: 3 * time.Second, ChecksPerSec: 3000, Workers: 1, Peak: Peak{From: time.Second, To: 2 * time.Second, Factor: 4}}
+	expectEventsBySecond(t, plan, 20_000, 80_000, 20_000)
+}
+
 func TestARampRisesEvenlyFromNothing(t *testing.T) {
 	plan := Plan{Seed: 3, Length: 3 * time.Second, ChecksPerSec: 12_000, Workers: 1, Ramp: 2 * time.Second}
-	var counts [3]int
-	var a Arrival
-	for stream := Tallowmere(1000, 0).Stream(plan, 0); stream.Next(&a); {
-		counts[a.Due/time.Second]++
-	}
-	for second, want := range []float64{20_000, 60_000, 80_000} {
-		near(t, "events in a second", counts[second], want)
-	}
+	expectEventsBySecond(t, plan, 20_000, 60_000, 80_000)
 }
 
 func TestAPeakOfChecksRaisesOtherEventsLess(t *testing.T) {
