@@ -1,14 +1,5 @@
 package flow
 
-import "time"
-
-const (
-	// Refusals cut a CheckLimit by limitCut, at most once in each limitCutInterval, and never below minAdmitted.
-	limitCut, limitCutInterval, minAdmitted = 0.9, 15 * time.Millisecond, 0.1
-	// limitSlack lets the first two cuts pass without effect, so that a node's short stall fails no further checks.
-	limitSlack = 0.25
-)
-
 // CheckLimit is the share of its checks that a client sends to a node which has been refusing some for lack of time.
 //
 // A check needs answers from several nodes. If each refused a part of its reads by itself, few checks would get all of theirs, and

@@ -76,6 +76,14 @@ const (
 	starvedWakeUps, maxGrace = 16, 4 * time.Second
 )
 
+// Refusing whole checks. journal/one-request.md has the measurements.
+const (
+	// Refusals cut a CheckLimit by limitCut, at most once in each limitCutInterval, and never below minAdmitted.
+	limitCut, limitCutInterval, minAdmitted = 0.9, 15 * time.Millisecond, 0.1
+	// limitSlack lets the first two cuts pass without effect, so that a node's short stall fails no further checks.
+	limitSlack = 0.25
+)
+
 // Hedged reads. journal/hedged-reads.md has the measurements.
 const (
 	// A node is slow if its round trip is slowFactor times the median, and slowMargin more.
