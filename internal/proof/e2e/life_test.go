@@ -15,6 +15,9 @@ import (
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/consume/kafkatest"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // This file takes a cluster through every kind of log entry that a release has, with that release's own commands.
@@ -145,14 +148,47 @@ func (l *life) round() {
 		l.repair(name("mended"), name("rebuilt"), from+5000)
 		l.stream(name("streamed"))
 	}
+	if l.release == devtest.LastRelease {
+		l.users = append(l.users, name("lacking"))
+		l.splitAndMark(name("lacking"))
+		l.save(visitsOf(round+"split", name("live"), name("lacking")))
+	}
+}
+
+// splitAndMark splits the open buckets, and marks an event of the user as given up. It sends the commands itself, as the
+// release's own tools do so only for today's bucket, and after 30 s without a shard.
+func (l *life) splitAndMark(user string) {
+	l.t.Helper()
+	client := valueOf(transport.Dial(l.t.Context(), transport.Config{Addrs: l.Addrs(), Timeout: waitTimeout}))
+	defer client.Close()
+	submit := func(shard int, command []byte) {
+		if outcome := valueOf(client.Submit(l.t.Context(), shard, command))[0]; outcome != codec.Saved && outcome != codec.Duplicate {
+			l.t.Fatalf("a command of kind %d ended as %v", codec.KindOf(command), outcome)
+		}
+	}
+	for shard := range client.Shards() {
+		step := codec.RepairStep{Action: codec.RepairSplit, Version: client.Schema().Version, Run: 1}
+		submit(shard, step.Command())
+	}
+	givenUp := api.Event{ID: user, Time: time.Now(), Fields: []api.Field{api.String("user", user)}}
+	updates, _, _, _ := client.Codec().NewEncoder().AppendCheckEvent(nil, nil, &givenUp)
+	var missing codec.Missing
+	client.Codec().AddMissing(&missing, updates[0])
+	submit(updates[0].Shard, missing.Command())
 }
 
 // repair corrects the amounts of a period that cuts through buckets, and then those of one entity.
 func (l *life) repair(mended, rebuilt string, from int) {
 	l.t.Helper()
 	l.lately("import", historyFile(l.t, mended, from, from+100, 1))
-	l.lately("repair", "--from", rowTime(from+20).Format(time.RFC3339), "--to", rowTime(from+60).Format(time.RFC3339),
-		historyFile(l.t, mended, from+20, from+55, 100))
+	repair := []string{"repair", "--from", rowTime(from + 20).Format(time.RFC3339), "--to", rowTime(from + 60).Format(time.RFC3339),
+		historyFile(l.t, mended, from+20, from+55, 100)}
+	if l.release == devtest.SecondRelease {
+		l.lately(repair...)
+	} else {
+		// Later releases ask before they remove rows, and fail if the period leaves a bucket in doubt.
+		l.refused("in some objects only", append(repair, "--force")...)
+	}
 	l.lately("import", historyFile(l.t, rebuilt, from+3000, from+3050, 1))
 	l.lately("repair", "--entity", "user", "--key", rebuilt, historyFile(l.t, rebuilt, from+3000, from+3050, 100))
 }

@@ -54,13 +54,14 @@ func TestEveryReleasesDataGivesTheSameAnswers(t *testing.T) {
 				t.Fatalf("the release counted %s of %d events", got, bigRows+1)
 			}
 
-			// While one node is down, the cluster gets no further than the last release's rules.
+			// While one node is down, the cluster only leaves the first release's rules.
+			rules := max(old.status().Rules, codec.RulesV2)
 			for i := range 3 {
 				must(t, c.Kill(i))
 			}
 			c.run(0, present)
 			c.run(1, present)
-			c.awaitRules(codec.RulesV2, c.Addrs()[:2]...)
+			c.awaitRules(rules, c.Addrs()[:2]...)
 			c.wantAnswers("after the replay", want)
 
 			c.run(2, present)

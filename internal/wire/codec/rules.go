@@ -13,8 +13,9 @@ const (
 	RulesV1 Rules = 1 + iota
 	RulesV2
 	RulesV3
+	RulesV4
 
-	NewestRules = RulesV3
+	NewestRules = RulesV4
 )
 
 // SetRules returns the command that moves a shard to later rules. Rules that it has already are a Duplicate.
@@ -39,6 +40,8 @@ func RulesOfCommand(command []byte) Rules {
 // Rules returns the version of the rules that introduced this kind of command. Kinds are numbered in that order.
 func (k Kind) Rules() Rules {
 	switch {
+	case k > KindMarkMissing:
+		return RulesV4
 	case k > KindBackedUp:
 		return RulesV3
 	case k > KindSetRules:

@@ -13,12 +13,13 @@ type Release string
 
 // Every later version must open the data and backups of all Releases, and upgrade a serving cluster of LastRelease.
 const (
-	FirstRelease Release = "9dbbff6"
-	LastRelease  Release = "063c2de"
+	FirstRelease  Release = "9dbbff6"
+	SecondRelease Release = "063c2de"
+	LastRelease   Release = "18b4357"
 )
 
 // Releases lists them, the oldest first.
-var Releases = []Release{FirstRelease, LastRelease}
+var Releases = []Release{FirstRelease, SecondRelease, LastRelease}
 
 var errNoHistory = errors.New("this checkout lacks the earlier releases; get them with \"git fetch --unshallow\"")
 
