@@ -12,6 +12,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/engine/block"
@@ -20,7 +21,6 @@ import (
 	"github.com/latelydb/lately/internal/engine/keyindex"
 	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -38,7 +38,7 @@ var (
 // One goroutine at a time may apply to it, or call Sweep, Digest, Load, FinishLoad, Close, Snapshot or a snapshot's
 // methods. Any goroutine may call the other methods.
 type Shard struct {
-	mu      spin.RWMutex // held for changes that a reader could see
+	mu      sync.RWMutex // held for changes that a reader could see
 	store   *store
 	index   uint64
 	changes uint64   // rises with each part of an entry that is applied

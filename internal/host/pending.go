@@ -13,7 +13,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -30,7 +29,7 @@ type pendingList struct {
 	// schemaVersion is the newest that the node knows of. The shard will refuse an update of an earlier one.
 	schemaVersion *atomic.Uint32
 
-	mu spin.Mutex
+	mu sync.Mutex
 	// entries are the unfinished ones, as of the last refresh.
 	entries []*admittedEntry
 	kept    keptUpdates

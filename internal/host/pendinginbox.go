@@ -8,7 +8,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/spin"
 )
 
 // pendingInbox passes admitted and finished entries from the write path to a pendingList. Its lock is held only to copy, so a
@@ -17,7 +16,7 @@ type pendingInbox struct {
 	// watched makes the inbox keep an entry that finishes before the list has seen it.
 	watched atomic.Bool
 
-	mu        spin.Mutex
+	mu        sync.Mutex
 	entries   []entryState // oldest first
 	transfers []*PendingTransfer
 }

@@ -3,13 +3,13 @@ package node
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/serve"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/store"
 )
 
@@ -17,7 +17,7 @@ import (
 type taskQueue struct {
 	count atomic.Int64
 
-	mu    spin.Mutex
+	mu    sync.Mutex
 	tasks flow.ApplyQueue[*store.Task]
 }
 

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/socket"
@@ -46,7 +46,7 @@ type link struct {
 	linkKey
 	due signal
 
-	mu    spin.Mutex
+	mu    sync.Mutex
 	queue []*host.Frame
 	// flushing says that some goroutine is to empty the queue, and used that one has since the last look for idle links.
 	flushing, used bool

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/serve"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/store"
 	"github.com/latelydb/lately/internal/wire"
 )
@@ -18,7 +18,7 @@ import (
 type inbox struct {
 	filled atomic.Bool
 
-	mu spin.Mutex
+	mu sync.Mutex
 	inputs
 }
 

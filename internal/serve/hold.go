@@ -9,7 +9,6 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -45,7 +44,7 @@ type heldReads struct {
 	spare    []*heldRead
 
 	// mu guards reads, asking, and each read's ticket. Nothing waits for a shard's lock while it holds mu.
-	mu     spin.Mutex
+	mu     sync.Mutex
 	reads  []*heldRead
 	asking []*heldRead
 }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -33,7 +33,7 @@ type hotEntities struct {
 	// skippedCommands is how many commands are passed over, at random, for each that is counted.
 	skippedCommands atomic.Int64
 
-	mu    spin.Mutex
+	mu    sync.Mutex
 	table map[string]*heldEntity
 	// A new entity enters the table after skip more updates of such entities. The mean skip is meanSkip.
 	skip, meanSkip int

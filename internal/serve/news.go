@@ -1,11 +1,11 @@
 package serve
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/host"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -16,7 +16,7 @@ type news struct {
 	// version counts the changes to primaries.
 	version atomic.Uint64
 
-	mu        spin.Mutex
+	mu        sync.Mutex
 	primaries []announcedPrimary // by shard
 }
 

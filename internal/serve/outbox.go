@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire"
 )
 
@@ -22,7 +21,7 @@ type outbox struct {
 	// unacknowledged counts the client's writes that are admitted and have no reply yet.
 	unacknowledged atomic.Int64
 
-	mu             spin.Mutex
+	mu             sync.Mutex
 	waiting, spare []byte
 	// sending says that a goroutine is sending, and again that it must look at waiting once more.
 	sending, again bool
@@ -83,7 +82,7 @@ type ackSchedule struct {
 	// due is the earliest time in the queue, or flow.Never.
 	due atomic.Int64
 
-	mu    spin.Mutex
+	mu    sync.Mutex
 	queue ackQueue
 }
 

@@ -1,17 +1,18 @@
 package serve
 
 import (
+	"sync"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/schema"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // memoryPressure applies package pressure to the writes of shards that are short of memory on some copy's node.
 // Keys are spread by a hash, so a primary sees the same mix of traffic as that node, and needs only its level.
 type memoryPressure struct {
-	mu     spin.Mutex
+	mu     sync.Mutex
 	demand *pressure.Demand
 }
 

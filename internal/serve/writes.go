@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -24,7 +24,7 @@ type writeQueue struct {
 	// checkEvents holds the bits of what Gatherer.CheckEvents gave then.
 	checkEvents atomic.Uint64
 
-	mu       spin.Mutex
+	mu       sync.Mutex
 	gatherer *flow.Gatherer[pendingWrite]
 	// reported is what the host last heard to be waiting.
 	reported flow.Waiting

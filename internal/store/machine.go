@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -10,7 +11,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/replica"
-	"github.com/latelydb/lately/internal/spin"
 )
 
 // ErrRetired reports work on a state machine that has been replaced or dropped.
@@ -26,7 +26,7 @@ type Machine struct {
 	shrunk           atomic.Bool
 
 	// mu is held by whoever applies, sweeps or takes a slice of a snapshot. Readers don't take it.
-	mu        spin.Mutex
+	mu        sync.Mutex
 	closed    bool
 	index     replica.Index
 	recent    RecentBatches

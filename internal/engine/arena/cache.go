@@ -1,9 +1,8 @@
 package arena
 
 import (
+	"sync"
 	"sync/atomic"
-
-	"github.com/latelydb/lately/internal/spin"
 )
 
 // Cache keeps a few free blocks of each class for one goroutine. Records that grow trade blocks with one another, so
@@ -24,7 +23,7 @@ const (
 
 // cacheList holds all of a pool's caches.
 type cacheList struct {
-	mu  spin.Mutex
+	mu  sync.Mutex
 	all []*Cache
 }
 

@@ -12,10 +12,9 @@ package arena
 import (
 	"math"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/latelydb/lately/internal/spin"
 )
 
 // Ref locates a block in its pool. The zero Ref is no block.
@@ -67,7 +66,7 @@ func (s *slab) take() int {
 }
 
 type sizeClass struct {
-	mu      spin.Mutex
+	mu      sync.Mutex
 	partial bitset // slabs with a free block
 	owned   bitset
 	blocks  int

@@ -30,7 +30,6 @@ import (
 	"io"
 	"sync"
 
-	"github.com/latelydb/lately/internal/spin"
 	"github.com/latelydb/lately/internal/store/disk"
 )
 
@@ -73,7 +72,7 @@ type Log struct {
 	repair   bool       // the next opening will void the evidence of damage
 	failure  error      // once set, nothing more is written
 
-	mu          spin.Mutex // never held across disk access
+	mu          sync.Mutex // never held across disk access
 	id          [16]byte
 	end, synced LSN
 	room        int64 // bytes left in the segment that takes appends

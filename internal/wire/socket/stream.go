@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/latelydb/lately/internal/spin"
 )
 
 // Listener accepts TCP connections that have been through Wrap.
@@ -92,7 +90,7 @@ type rawStream struct {
 	// hungUp says that the end of the stream waits behind its bytes, so a short read hasn't emptied the socket.
 	hungUp atomic.Bool
 
-	mu     spin.Mutex
+	mu     sync.Mutex
 	closed bool
 	// unsent is what the socket had no room for. While there is any, a goroutine waits for room.
 	unsent      []byte
