@@ -72,6 +72,9 @@ func Evolve(old, wanted *Schema, allowDrop bool) (*Schema, []Change, error) {
 	if len(e.changes) == 0 {
 		return old, nil, nil
 	}
+	if err := e.next.checkSize(); err != nil {
+		return nil, e.changes, err
+	}
 	return e.next, e.changes, nil
 }
 

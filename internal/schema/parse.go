@@ -26,7 +26,10 @@ func parse(file []byte, r *reader) (*Schema, error) {
 	if len(file) > MaxFileBytes {
 		return nil, fmt.Errorf("the schema is %d bytes long, and the limit is %d", len(file), MaxFileBytes)
 	}
-	root, err := ParseYAML(file, "schema")
+	root, err := decodeYAML(file, "schema")
+	if err == nil && !r.acceptsMisleading {
+		err = refuseTags(root)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +64,9 @@ func parse(file []byte, r *reader) (*Schema, error) {
 		for i := range entity.Objects {
 			entity.Objects[i].Words = wordsOf(entity.Objects[i].Fields, comparisons)
 		}
+	}
+	if err := s.checkSize(); err != nil && !r.acceptsMisleading {
+		return nil, err
 	}
 	return s, nil
 }
@@ -99,6 +105,14 @@ func wordsOf(fields []FieldID, comparisons []comparison) (words []string) {
 
 // ParseYAML returns a file's one document, or nil if it is empty. Errors call the file by its kind.
 func ParseYAML(file []byte, kind string) (*yaml.Node, error) {
+	root, err := decodeYAML(file, kind)
+	if err != nil {
+		return nil, err
+	}
+	return root, refuseTags(root)
+}
+
+func decodeYAML(file []byte, kind string) (*yaml.Node, error) {
 	var root *yaml.Node
 	for decoder := yaml.NewDecoder(bytes.NewReader(file)); ; {
 		var document yaml.Node

@@ -2,7 +2,10 @@ package schema_test
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf16"
@@ -107,6 +110,18 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{"{sum: amount}", "{sum: amount, max: amount}", "max: can't go with sum"},
 		{"counter: {}, where", "where", "line 15: entities.card.objects.attempts: needs one of counter, distinct, sequence"},
 		{"{type: payment}", "{type: “payment”}", "has a curly quote"},
+		{"{type: payment}", "{type: != view}", `line 15: YAML takes "!=" for a tag`},
+		{"{type: payment}", "{type: ! view}", "{not: VALUE}"},
+		{"{type: payment}", "{type: !not view}", "{not: VALUE}"},
+		{"{type: payment}", "{type: !in [view, search]}", "{not: VALUE}"},
+		{"{type: payment}", "{type: [payment, ! view]}", "{not: VALUE}"},
+		{"{type: payment}", "{! type: view}", "{not: VALUE}"},
+		{"{type: payment}", "! {type: view}", "{not: VALUE}"},
+		{"{type: payment}", "{type: !! view}", "line 15"},
+		{"{type: payment}", "{type: !!not view}", "{not: VALUE}"},
+		{"{type: payment}", "{type: <> view}", "line 15: entities.card.objects.attempts.where.type: begins like a comparison"},
+		{"{type: payment}", "{type: == payment}", "begins like a comparison"},
+		{"{type: payment}", "{type: NOT view}", "begins like a comparison"},
 		{"{type: payment}", "{type: []}", "where.type: is an empty list"},
 		{"{type: payment}", "{type: null}", "write {exists: false}"},
 		{"{type: payment}", "{type: {lt: 3}}", "compares numbers, and type is a string"},
@@ -154,5 +169,52 @@ func TestAliasesCannotMultiplyASchemaPastOneMessage(t *testing.T) {
 	_, err := schema.Parse([]byte("fields: {k: string}\nentities: {e: {key: k, objects: {n: {counter: {}, keep: 1h, bucket: 1m, where: {k: [" + list + "]}}}}}"))
 	if err == nil || !strings.Contains(err.Error(), "too large once its aliases are expanded") {
 		t.Fatalf("50 MB of conditions gave %v", err)
+	}
+}
+
+func TestTextThatLooksLikeAnOperatorCanBeQuoted(t *testing.T) {
+	const file = `
+fields: {k: string}
+entities: {e: {key: k, objects: {n: {counter: {}, keep: 1h, bucket: 1m, where: {k: ["!= ok", 'not found', "<5", !!str 7, nothing]}}}}}`
+	want := []string{"!= ok", "7", "<5", "not found", "nothing"}
+	for _, text := range []string{file, string(mustParse(t, file).YAML())} {
+		if got := mustParse(t, text).Entities[0].Objects[0].Where[0].Strings; !slices.Equal(slices.Sorted(slices.Values(got)), want) {
+			t.Errorf("got %q from\n%s", got, text)
+		}
+	}
+	if _, err := schema.ParseStored([]byte(strings.Replace(file, `"!= ok"`, "!= ok", 1))); err != nil {
+		t.Errorf("a cluster that has such a schema would not start: %v", err)
+	}
+}
+
+// wordySchema has sequences that each get their own copy of 32 long words, if they hold the field that a condition compares.
+func wordySchema(entities int, compared func(entity int) bool) string {
+	var words, text strings.Builder
+	for i := range schema.MaxWords {
+		fmt.Fprintf(&words, "%01000d,", i)
+	}
+	text.WriteString("fields: {k: string, w: string}\nentities:\n")
+	for e := range entities {
+		fmt.Fprintf(&text, "  e%d:\n    key: k\n    objects:\n", e)
+		for o := range 60 {
+			fmt.Fprintf(&text, "      s%d: {sequence: {fields: [%s], limit: 1}, keep: 1h}\n", o, map[bool]string{true: "w", false: "k"}[compared(e)])
+		}
+	}
+	fmt.Fprintf(&text, "  counted: {key: k, objects: {n: {counter: {}, keep: 1h, bucket: 1m, where: {w: [%s]}}}}\n", words.String())
+	return text.String()
+}
+
+func TestASmallFileCannotCompileToMoreThanANodeCanSend(t *testing.T) {
+	always := func(int) bool { return true }
+	if _, err := schema.Parse([]byte(wordySchema(30, always))); !errors.Is(err, schema.ErrTooLarge) {
+		t.Errorf("58 MB of words gave %v", err)
+	}
+
+	// A sequence keeps its words when the condition goes, so changes that each fit can add up.
+	running := mustParse(t, wordySchema(2, always))
+	wanted := mustParse(t, strings.NewReplacer("w: string", "w: string, v: string", "[k]", "[v]", "{w: [", "{v: [", "counted:", "other:").
+		Replace(wordySchema(4, func(e int) bool { return e < 2 })))
+	if _, _, err := schema.Evolve(running, wanted, true); !errors.Is(err, schema.ErrTooLarge) {
+		t.Errorf("two changes of 4 MB gave %v", err)
 	}
 }

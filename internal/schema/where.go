@@ -141,6 +141,9 @@ func (s *Schema) parseCondition(field *Field, op Op, operand setting) Condition 
 		if other := s.referencedField(element); other != nil {
 			element.misleadsf("refers to the field %s, and fields can't be compared with each other; have the sender compare them, and send the outcome in a bool field", other.Name)
 		}
+		if element.is(yaml.ScalarNode) && element.node.Style == 0 && comparisonPrefix.MatchString(element.node.Value) {
+			element.misleadsf("begins like a comparison; write the value alone, {not: VALUE} or {lt: NUMBER}, or quote it if all of it is the value")
+		}
 		if element.isNull() {
 			element.failf("has no value; to test for an absent field, write {exists: false}")
 		} else if element.is(yaml.ScalarNode) && element.node.Style == 0 && field.Type == String && strings.Contains(element.node.Value, ",") {
@@ -159,6 +162,9 @@ func (s *Schema) parseCondition(field *Field, op Op, operand setting) Condition 
 	}
 	return c
 }
+
+// comparisonPrefix matches the operators of other rule languages, which YAML reads as a part of the text.
+var comparisonPrefix = regexp.MustCompile(`^(?:[<=≠≤≥]|[~^/]=|(?i:not) )`)
 
 // fieldReference matches the ways in which other rule languages name a field: $f, ${f}, $.f, @f, {{ f }} and event.f.
 var fieldReference = regexp.MustCompile(`^(?:[$@{(][$.{( ]*(?:event\.)?|event\.)([^{}() ]+)[}) ]*$`)

@@ -212,6 +212,26 @@ func (s setting) duration(most Millis) Millis {
 
 func formatMillis(ms Millis) string { return api.FormatDuration(time.Duration(ms) * time.Millisecond) }
 
+// standardTags are those that YAML gives to values by itself.
+var standardTags = []string{"", "!!map", "!!seq", "!!str", "!!int", "!!float", "!!bool", "!!null", "!!timestamp", "!!merge"}
+
+// refuseTags finds a value such as `!= ok`, which YAML reads as "ok" with the tag "!=": the opposite of what was meant.
+func refuseTags(node *yaml.Node) error {
+	if node == nil {
+		return nil
+	}
+	if !slices.Contains(standardTags, node.Tag) {
+		return &ParseError{Line: node.Line, Cause: fmt.Sprintf(
+			"YAML takes %s for a tag, and drops it; negate a condition with {not: VALUE}, and quote text that begins with !", api.Quote(node.Tag))}
+	}
+	for _, child := range node.Content {
+		if err := refuseTags(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func syntaxError(err error, file []byte, kind string) error {
 	var load *yaml.LoadError
 	if !errors.As(err, &load) {
