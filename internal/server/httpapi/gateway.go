@@ -148,6 +148,10 @@ func (g *Gateway) borrow(r *http.Request) (*transport.Client, func(), *api.Error
 	return c.client, func() { g.giveBack(c) }, nil
 }
 
+func (g *Gateway) forget(refused *transport.Client) {
+	g.retireIf(func(c *tokenClient) bool { return c.client == refused })
+}
+
 // latestClient borrows the client that was used last, if there is one.
 func (g *Gateway) latestClient() *tokenClient {
 	g.mu.Lock()

@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -109,6 +110,30 @@ func TestGatewayStaysOnLoopback(t *testing.T) {
 	}
 }
 
+// isRefusedBeforeItsBody begins a check and never sends its body, for which the server would have to hold memory.
+func (c caller) isRefusedBeforeItsBody() {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+	defer cancel()
+	body, unwritten := io.Pipe()
+	context.AfterFunc(ctx, func() { _ = unwritten.Close() })
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/v1/check", body)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for header := range slices.Chunk(c.headers, 2) {
+		request.Header.Set(header[0], header[1])
+	}
+	response, err := c.client.Do(request)
+	if err != nil {
+		c.t.Fatalf("the server waited for the body: %v", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusUnauthorized {
+		c.t.Errorf("got %s, want 401", response.Status)
+	}
+}
+
 func TestTokens(t *testing.T) {
 	certs := t.TempDir()
 	if _, err := security.Issue(certs, nil, time.Hour); err != nil {
@@ -157,6 +182,7 @@ func TestTokens(t *testing.T) {
 				stranger.record(payment(card)).is(401)
 				stranger.get("/v1/locate?entity=card&key=c1").is(401)
 				stranger.get("/metrics").is(401)
+				stranger.isRefusedBeforeItsBody()
 			}
 			producer := c.with("Authorization", "Bearer "+writeOnly)
 			producer.record(payment(fresh())).is(200)
@@ -188,6 +214,7 @@ func TestTokens(t *testing.T) {
 	for _, c := range []caller{node, gateway} {
 		revoked := c.with("Authorization", "Bearer "+token("read"))
 		c.eventually(func() reply { return revoked.ask(attempts("c1")) }, "error.code", "unauthenticated").is(401)
+		revoked.isRefusedBeforeItsBody()
 		for _, path := range readOnlyPaths {
 			c.eventually(func() reply { return revoked.get(path) }, "error.code", "unauthenticated")
 		}

@@ -59,6 +59,8 @@ type clientSource interface {
 	borrow(*http.Request) (client *transport.Client, giveBack func(), err *api.Error)
 	// confirmRights judges a call that is answered without a node's judgement of its sender.
 	confirmRights(*http.Request, wire.Rights) *api.Error
+	// forget drops a client whose token the nodes have refused, so that the token is judged afresh before its next call.
+	forget(*transport.Client)
 	// noteUnavailable is told of a call that the cluster didn't answer.
 	noteUnavailable()
 	counts() clientCounts
@@ -72,6 +74,8 @@ func (c oneClient) borrow(*http.Request) (*transport.Client, func(), *api.Error)
 }
 
 func (oneClient) confirmRights(*http.Request, wire.Rights) *api.Error { return nil }
+
+func (oneClient) forget(*transport.Client) {}
 
 func (oneClient) noteUnavailable() {}
 
@@ -173,14 +177,15 @@ func (x *exchange) serve(e endpoint) *api.Error {
 	if err := x.authorize(e.rights); err != nil {
 		return err
 	}
-	if err := x.readBody(e.urgent); err != nil {
-		return err
-	}
+	// A gateway judges the token here, so this comes before the body takes any of the budget.
 	client, giveBack, err := x.h.clients.borrow(x.r)
 	if err != nil {
 		return err
 	}
 	defer giveBack()
+	if err := x.readBody(e.urgent); err != nil {
+		return err
+	}
 	x.client = client
 	x.ctx, err = x.forwarding()
 	if err != nil {
@@ -188,7 +193,10 @@ func (x *exchange) serve(e endpoint) *api.Error {
 	}
 	err = e.serve(x)
 	if err != nil && err.Code == api.CodeForbidden && x.h.options.Authorize == nil {
-		return x.explainForbidden(err)
+		err = x.explainForbidden(err)
+	}
+	if err != nil && err.Code == api.CodeUnauthenticated {
+		x.h.clients.forget(client)
 	}
 	return err
 }
