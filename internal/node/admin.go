@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 const adminPoll = 5 * time.Millisecond
@@ -56,6 +57,9 @@ func (n *Node) call(ctx context.Context, group shardmap.ShardID, propose func(*h
 // ProposeCatalog logs a command in the catalog and returns its reply. After any
 // error but NotPrimaryError, the command may yet take effect.
 func (n *Node) ProposeCatalog(ctx context.Context, command []byte) ([]byte, error) {
+	if len(command) > wire.MaxMessageBytes {
+		return nil, api.Errorf(api.CodeTooLarge, "the change takes %d bytes, and nodes can pass on %d", len(command), wire.MaxMessageBytes)
+	}
 	return n.call(ctx, shardmap.Catalog, func(h *host.Host, c adminCall) host.Refusal {
 		return h.Propose(shardmap.Catalog, command, nil, c)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/fatal"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/serve"
@@ -78,6 +79,7 @@ func (n *Node) step(input func(*host.Host)) bool {
 
 // stepAndUnlock runs one step, and then sends its frames outside the lock. Nothing in it blocks.
 func (n *Node) stepAndUnlock(input func(*host.Host)) bool {
+	defer fatal.OnPanic()
 	if n.closed {
 		n.mu.Unlock()
 		return false

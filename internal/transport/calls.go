@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/fatal"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -110,6 +111,7 @@ func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 }
 
 func (c *Client) cancel(ctx context.Context, call client.Call) {
+	defer fatal.OnPanic()
 	core := c.lock(now())
 	c.startIntake()
 	core.Cancel(call, contextError(ctx))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/fatal"
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
@@ -113,6 +114,7 @@ const closeTimeout = 10 * time.Second
 // Before that it waits up to 10 seconds for the events of checks with SaveAfter,
 // and returns an error if it has to give any of them up.
 func (c *Client) Close() (err error) {
+	defer fatal.OnPanic()
 	c.intake.close()
 	core := c.lock(now())
 	c.startIntake()
@@ -166,6 +168,7 @@ func (c *Client) Refresh(ctx context.Context) error {
 
 // Stats returns the client's counts since Dial, for metrics.
 func (c *Client) Stats() client.Stats {
+	defer fatal.OnPanic()
 	defer c.unlock(flusher)
 	return c.lock(now()).Stats()
 }

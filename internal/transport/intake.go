@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/fatal"
 )
 
 // maxIntake is how many calls may wait in the intake. Further callers wait for the client's lock.
@@ -52,6 +53,7 @@ func (in *intake) close() {
 
 // start starts a call, or leaves it to the flusher if another goroutine has the client's lock.
 func (c *Client) start(call newCall, by sender) {
+	defer fatal.OnPanic()
 	switch {
 	case c.mu.TryLock():
 	case c.intake.add(call):

@@ -13,7 +13,8 @@ var clockOrigin = time.Now().Add(-time.Second) // so that no reading is zero
 // now reads the monotonic clock.
 func now() flow.Instant { return time.Since(clockOrigin) }
 
-// lock begins a step of the client's state machine, and returns that.
+// lock begins a step of the client's state machine, and returns that. A function that calls it on a caller's goroutine
+// defers fatal.OnPanic, or the caller could recover a panic and leave the lock held.
 func (c *Client) lock(at flow.Instant) *client.Client {
 	c.mu.Lock()
 	c.beginStep(at)
