@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 )
 
-// OnPanic, when deferred, makes a panic end the process even if a caller would recover it, as net/http does for a
+// OnPanic is to be deferred. It makes a panic end the process even if a caller would recover it, as net/http does for a
 // handler. Use it where a panic leaves shared state locked and half changed: the process would live on and serve
 // nobody, and nothing would restart it.
 func OnPanic() {
