@@ -71,8 +71,13 @@ func (k *Check) planEvent(view *View) *api.Error {
 }
 
 // refuseSincePastKeep finds questions that only the shard's clock could refuse exactly, but that plainly will be, before
-// the event is saved.
+// the event is saved. This process's clock may be ahead, so the event's time must say the same: a shard that saves the event has
+// a clock of at least that time, less api.MaxEarliness.
 func (k *Check) refuseSincePastKeep(view *View) {
+	now := k.Wall
+	if k.check.Event.Time.Before(now) {
+		now = k.check.Event.Time
+	}
 	for i := range k.check.Questions {
 		q := &k.check.Questions[i]
 		if q.Since.IsZero() {
@@ -80,7 +85,7 @@ func (k *Check) refuseSincePastKeep(view *View) {
 		}
 		if entity := view.Schema.Entity(q.Entity); entity != nil {
 			o := entity.Object(q.Object)
-			if o != nil && (k.Wall.Sub(q.Since)-api.MaxEarliness).Milliseconds() > o.Keep+o.Bucket {
+			if o != nil && (now.Sub(q.Since)-api.MaxEarliness).Milliseconds() > o.Keep+o.Bucket {
 				err := api.Errorf(api.CodeInvalid, "since: is further back than the object's keep, %s",
 					api.FormatDuration(time.Duration(o.Keep)*time.Millisecond))
 				k.plan.Refused = append(k.plan.Refused, codec.Refusal{Question: i, Err: err, Stale: true})

@@ -19,9 +19,11 @@ const (
 	// futureStampMs is how far a shard's stamp may be ahead of a sane clock. Beyond
 	// that, all clocks were wrong together, and live data may have expired.
 	futureStampMs = 5000
-	// clockWitnesses is how many nodes are asked for their clocks by one that has no peers.
-	clockWitnesses = 3
-	// inDoubt is stored as the accepted skew while the clock disagrees with the peers'. No real skew is near it.
+	// extraWitnesses is how many nodes besides its peers judge a node's clock. A node may have only two peers, or none.
+	extraWitnesses = 6
+	// outageWait is how long a node that starts waits for silent witnesses before it takes their zone or machine to be down.
+	outageWait = 2 * time.Second
+	// inDoubt is stored as the trusted skew while there is none. No real skew is near it.
 	inDoubt = math.MinInt64 / 2
 )
 
@@ -33,6 +35,8 @@ func (t Time) skew() int64 { return t.WallMs - t.Mono.Milliseconds() }
 type clockSample struct {
 	low, high int64
 	at        replica.Instant
+	// trusted says that the peer trusted its own clock.
+	trusted bool
 }
 
 // clockGuard keeps a clock that jumps ahead from expiring live data.
@@ -41,15 +45,20 @@ type clockGuard struct {
 	doubtedSince replica.Instant
 	// skew is as of the last call of noticeStep.
 	skew int64
+	// witnesses are the nodes whose clocks this one's is compared with.
+	witnesses []shardmap.Node
+	startedAt replica.Instant
+	// wasTrusted says that this process has trusted its clock at some time.
+	wasTrusted bool
 }
 
-func (h *Host) sampleClock(p *peer, wallMs int64, roundTrip time.Duration) {
+func (h *Host) sampleClock(p *peer, b *Heartbeat, roundTrip time.Duration) {
 	if roundTrip > maxRoundTrip {
 		return
 	}
 	h.noticeStep()
-	low := Time{h.now.Mono, wallMs}.skew()
-	p.clock = clockSample{low, low + roundTrip.Milliseconds(), h.now.Mono}
+	low := Time{h.now.Mono, b.WallMs}.skew()
+	p.clock = clockSample{low, low + roundTrip.Milliseconds(), h.now.Mono, b.Fit}
 	h.judgeClock()
 }
 
@@ -64,24 +73,18 @@ func (h *Host) noticeStep() {
 	h.clock.skew = h.now.skew()
 }
 
-// judgeClock accepts the present skew, unless most reachable peers disagree with it. If no peer is reachable, the last accepted
-// skew stays, so a step of the clock still makes clockAgrees false.
+// judgeClock decides whether the node trusts its wall clock.
+//
+// A clock that is new or has stepped needs a majority of the node and all its witnesses, silent ones included. A witness whose
+// own clock is trusted passes that majority on, so a node can restart while half of its witnesses are down. A trusted clock
+// stays trusted until it steps or is outvoted: one witness that disagrees may be the wrong one.
 func (h *Host) judgeClock() {
 	h.noticeStep()
-	skew, reachable, against := h.now.skew(), 0, 0
-	for _, p := range h.peers {
-		if p.clock.at != 0 && h.now.Mono-p.clock.at < sampleLife {
-			reachable++
-			if skew < p.clock.low-clockToleranceMs || skew > p.clock.high+clockToleranceMs {
-				against++
-			}
-		}
-	}
-	switch {
-	case 2*against > reachable:
+	if trusted := h.readPath.skew.Load(); trusted != inDoubt && h.countClockVotes(trusted).refute() {
 		h.readPath.skew.Store(inDoubt)
-	case reachable > 0 || len(h.shards.Nodes) == 1:
-		h.readPath.skew.Store(skew)
+	}
+	if votes := h.countClockVotes(h.now.skew()); votes.confirm() || h.startsInOutage(votes) {
+		h.trustClock()
 	}
 	if h.readPath.clockAgrees(h.now) {
 		h.clock.doubtedSince = 0
@@ -90,20 +93,109 @@ func (h *Host) judgeClock() {
 	}
 }
 
-// seekClockWitnesses makes a few nodes into peers while the clock is in doubt, if this node holds no copy and so has none.
-// They are the next active nodes in the map, so that many new nodes don't all ask the same ones.
+func (h *Host) trustClock() {
+	h.clock.wasTrusted = true
+	h.readPath.skew.Store(h.now.skew())
+}
+
+// clockVotes is what a node and its witnesses say of one skew.
+type clockVotes struct {
+	// voters is the node and its witnesses, but for those that the map has written off and that are silent.
+	voters int
+	// agree includes the node. unread counts the witnesses that are alive, and of whose clocks there is no fresh reading.
+	agree, disagree, unread int
+	// trustedAgrees and trustedFarAhead are about witnesses that trust their own clocks.
+	trustedAgrees, trustedFarAhead bool
+}
+
+func (h *Host) countClockVotes(skew int64) clockVotes {
+	v := clockVotes{voters: 1, agree: 1}
+	for _, n := range h.clock.witnesses {
+		switch c, alive := h.clockOf(n.ID); {
+		case c.at == 0 && alive:
+			v.unread++
+		case c.at == 0 && n.State != shardmap.Active:
+			continue
+		case c.at == 0:
+		case c.low-clockToleranceMs <= skew && skew <= c.high+clockToleranceMs:
+			v.agree++
+			v.trustedAgrees = v.trustedAgrees || c.trusted
+		default:
+			v.disagree++
+			v.trustedFarAhead = v.trustedFarAhead || c.trusted && c.low > skew+futureStampMs
+		}
+		v.voters++
+	}
+	return v
+}
+
+// clockOf returns a fresh reading of a node's clock, or a zero one, and whether the node is alive.
+func (h *Host) clockOf(id shardmap.NodeID) (c clockSample, alive bool) {
+	i, known := h.findPeer(id)
+	if !known {
+		return c, false
+	}
+	if p := h.peers[i]; h.now.Mono-p.clock.at < sampleLife {
+		c = p.clock
+	}
+	return c, h.alive(h.peers[i])
+}
+
+func (v clockVotes) confirm() bool { return 2*v.agree > v.voters || v.trustedAgrees && !v.refute() }
+
+// refute reports whether the skew is outvoted. Two trusted clocks can also be far apart because a machine was frozen together
+// with its clock, which is no step. The one that is behind is then the wrong one.
+func (v clockVotes) refute() bool {
+	return 2*v.disagree > v.voters || v.trustedFarAhead && 2*v.agree <= v.voters
+}
+
+// unanimous reports whether every witness that is alive agrees.
+func (v clockVotes) unanimous() bool { return v.disagree+v.unread == 0 }
+
+// startsInOutage reports whether a cluster is starting without one zone or machine, which may hold most of this node's witnesses.
+// Nobody has a trusted clock to pass on then, so it is enough that all the others agree.
+func (h *Host) startsInOutage(v clockVotes) bool {
+	if h.clock.wasTrusted || h.now.Mono-h.clock.startedAt < outageWait || v.agree == 1 || !v.unanimous() {
+		return false
+	}
+	self, _ := h.shards.Node(h.self)
+	zones, machines := map[string]bool{}, map[string]bool{}
+	for _, n := range h.clock.witnesses {
+		if c, _ := h.clockOf(n.ID); c.at == 0 && n.State == shardmap.Active {
+			zones[n.Zone], machines[n.Machine] = true, true
+		}
+	}
+	isOneOther := func(domains map[string]bool, own string) bool {
+		return len(domains) == 1 && !domains[""] && !domains[own]
+	}
+	return isOneOther(zones, self.Zone) || isOneOther(machines, self.Machine)
+}
+
+// chooseClockWitnesses lists the node's peers and a few more active nodes. Those are the next in the map, so that the nodes of a
+// large cluster don't all ask the same ones.
+func (h *Host) chooseClockWitnesses() {
+	nodes, peers := h.shards.Nodes, h.shards.Peers(h.self)
+	self := slices.IndexFunc(nodes, func(n shardmap.Node) bool { return n.ID == h.self })
+	h.clock.witnesses = h.clock.witnesses[:0]
+	extra := 0
+	for i := 1; i <= len(nodes); i++ {
+		switch n := nodes[(self+i)%len(nodes)]; {
+		case slices.Contains(peers, n.ID):
+			h.clock.witnesses = append(h.clock.witnesses, n)
+		case n.ID != h.self && n.State == shardmap.Active && extra < extraWitnesses:
+			h.clock.witnesses = append(h.clock.witnesses, n)
+			extra++
+		}
+	}
+}
+
+// seekClockWitnesses trades heartbeats with every witness, peer or not, while the clock is in doubt or any of them disputes it.
 func (h *Host) seekClockWitnesses() {
-	if len(h.groups) > 0 || h.readPath.clockAgrees(h.now) {
+	if h.readPath.clockAgrees(h.now) && h.countClockVotes(h.now.skew()).disagree == 0 {
 		return
 	}
-	nodes := h.shards.Nodes
-	self := slices.IndexFunc(nodes, func(n shardmap.Node) bool { return n.ID == h.self })
-	asked := 0
-	for i := 1; i <= len(nodes) && asked < clockWitnesses; i++ {
-		if n := nodes[(self+i)%len(nodes)]; n.ID != h.self && n.State == shardmap.Active {
-			h.peer(n.ID).neededAt = h.now.Mono
-			asked++
-		}
+	for _, n := range h.clock.witnesses {
+		h.peer(n.ID).neededAt = h.now.Mono
 	}
 }
 

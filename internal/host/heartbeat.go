@@ -110,7 +110,7 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 		askedAt = b.EchoAt
 		roundTrip := max(0, h.now.Mono-b.EchoAt-b.Held)
 		h.timeRoundTrip(p, b.EchoAt, roundTrip)
-		h.sampleClock(p, b.WallMs, roundTrip)
+		h.sampleClock(p, b, roundTrip)
 		for _, s := range b.Supports {
 			if g := h.group(s.Group); g != nil {
 				g.copy.OnSupport(p.id, s.Epoch, askedAt)

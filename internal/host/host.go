@@ -121,6 +121,7 @@ func New(config Config, now Time) *Host {
 	}
 	h.disk.synced, h.disk.asked, h.checkpointer.floor = h.store.End(), h.store.End(), config.State.Floor
 	h.round.Period = config.Round
+	h.clock.startedAt = now.Mono
 	for _, c := range config.State.Copies {
 		h.addGroup(c)
 	}
@@ -138,6 +139,7 @@ func (h *Host) Advance(now Time) { h.now = now }
 // SetMap installs a newer map. A copy that it places here starts empty and suspect.
 func (h *Host) SetMap(m *shardmap.Map) {
 	h.shards, h.round.Nodes = m, len(m.Nodes)
+	h.chooseClockWitnesses()
 	h.readPath.restoring.Store(m.Restoring)
 	h.readPath.noteSchemaVersion(m.Schema.Version)
 	for id, place := range m.Groups() {

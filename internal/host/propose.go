@@ -144,9 +144,9 @@ func (h *Host) Recover(id shardmap.ShardID, above replica.Epoch) Refusal {
 	if g == nil {
 		return NotPrimary
 	}
-	// With every peer gone there is no clock to compare with, so this node's clock is accepted as it is.
-	if h.reachablePeers() == 0 {
-		h.readPath.skew.Store(h.now.skew())
+	// The operator has said that the silent nodes are lost, so the clock needs only the agreement of those that are left.
+	if h.countClockVotes(h.now.skew()).unanimous() {
+		h.trustClock()
 	}
 	if !h.readPath.clockAgrees(h.now) {
 		return ClockInDoubt
@@ -158,15 +158,6 @@ func (h *Host) Recover(id shardmap.ShardID, above replica.Epoch) Refusal {
 	g.copy.Recover(above, loss)
 	h.touch(g)
 	return Accepted
-}
-
-func (h *Host) reachablePeers() (n int) {
-	for _, p := range h.peers {
-		if h.alive(p) {
-			n++
-		}
-	}
-	return n
 }
 
 // idleTick is how often an idle shard logs the time, so that its data can expire.

@@ -18,7 +18,7 @@ func (s *Survey) Status() *admin.Status {
 		MapVersion: s.m.Version, SchemaVersion: s.m.Schema.Version, Notes: []string{},
 	}
 	copies, primaries := map[shardmap.NodeID]int{}, map[shardmap.NodeID]int{}
-	needed := map[shardmap.NodeID][]shardmap.ShardID{}
+	needed, onlyClock := map[shardmap.NodeID][]shardmap.ShardID{}, map[shardmap.NodeID][]shardmap.ShardID{}
 	for id := range s.m.Groups() {
 		g := s.group(id)
 		// A group that waits needs every copy that it has left.
@@ -28,6 +28,9 @@ func (s *Survey) Status() *admin.Status {
 					needed[node] = append(needed[node], id)
 				}
 			}
+		}
+		if leader, ok := g.onlyPossiblePrimary(); ok {
+			onlyClock[leader] = append(onlyClock[leader], id)
 		}
 		if id == shardmap.Catalog {
 			status.Catalog = g.status()
@@ -56,6 +59,8 @@ func (s *Survey) Status() *admin.Status {
 		}
 		if groups := needed[n.ID]; groups != nil {
 			node.SafeToStop, node.Why = false, Groups(groups)+" would have no majority without it"
+		} else if groups := onlyClock[n.ID]; groups != nil {
+			node.SafeToStop, node.Why = false, Groups(groups)+" would have no copy with a trusted clock without it"
 		}
 		status.Nodes = append(status.Nodes, node)
 	}

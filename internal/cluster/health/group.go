@@ -71,6 +71,15 @@ func (g *group) working() []shardmap.NodeID {
 	})
 }
 
+// onlyPossiblePrimary gives the one working voter that trusts its clock, if the others don't.
+func (g *group) onlyPossiblePrimary() (shardmap.NodeID, bool) {
+	trusted := slices.DeleteFunc(g.working(), func(id shardmap.NodeID) bool { return g.answers[id].ClockInDoubt })
+	if len(trusted) != 1 {
+		return 0, false
+	}
+	return trusted[0], true
+}
+
 // settling gives the voters that are expected to do their part in a moment, after a planned change.
 func (g *group) settling() []shardmap.NodeID {
 	return g.votersThat(func(id shardmap.NodeID, c *admin.CopyReport) bool {

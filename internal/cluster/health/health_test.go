@@ -67,6 +67,10 @@ func TestVerdicts(t *testing.T) {
 			"a secondary catches up", func(s scene) { s.copyOn(2).Wait = string(replica.WaitForPages) },
 			admin.Degraded, "n2 is catching up", "n1 n3", "",
 		},
+		{
+			"only one copy trusts its clock", func(s scene) { s.answers[1].ClockInDoubt, s.answers[2].ClockInDoubt = true, true },
+			admin.Healthy, "", "n1", "",
+		},
 		{"an ordinary failover", func(s scene) { s.silence(1) }, admin.Waiting, "no primary serves yet", "n2 n3", ""},
 		{"two are down", func(s scene) { s.silence(1, 3) }, admin.Waiting, "n1 and n3 don't answer", "n2", "promote n2 [n1 n3]"},
 		{
