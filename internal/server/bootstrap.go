@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -91,12 +92,12 @@ func (b *bootstrap) init(r *http.Request, first *shardmap.Map) (struct{}, error)
 func (b *bootstrap) await(ctx context.Context) (*member, error) {
 	if b.saved != nil {
 		if b.saved.Map.WasRemoved(b.saved.Self) {
-			return nil, fmt.Errorf("%s was removed from its cluster; to join again, start it on an empty directory", b.self.Name)
+			return nil, b.errRemoved()
 		}
 		if err := b.checkNotRunningElsewhere(ctx, b.saved.Map); err != nil {
 			return nil, err
 		}
-		return openMember(b.server, *b.saved, false)
+		return b.resume(ctx, *b.saved)
 	}
 	b.log.Info("waiting for \"lately init\", or to find a cluster", "join", b.config.Join)
 	var lastErr string
@@ -128,6 +129,28 @@ func (b *bootstrap) await(ctx context.Context) (*member, error) {
 	}
 }
 
+func (s *server) errRemoved() error {
+	return fmt.Errorf("%s was removed from its cluster; to join again, start it on an empty directory", s.self.Name)
+}
+
+// resume opens a saved member. While its checkpoints load, it asks its peers and the --join nodes for a newer map: nodes that
+// were given up while they were off may still be a majority by their own.
+func (b *bootstrap) resume(ctx context.Context, saved identity) (*member, error) {
+	var asked []shardmap.Node
+	for _, id := range saved.Map.Peers(saved.Self) {
+		peer, _ := saved.Map.Node(id)
+		asked = append(asked, peer)
+	}
+	for _, addr := range b.config.Join {
+		if !slices.ContainsFunc(asked, func(n shardmap.Node) bool { return n.Addr == addr }) {
+			asked = append(asked, shardmap.Node{Addr: addr})
+		}
+	}
+	newest := sync.OnceValue(func() *shardmap.Map { return b.newestMap(ctx, saved.Map, asked) })
+	go newest()
+	return openMember(b.server, saved, false, newest)
+}
+
 // mapOfCaller fetches the map of a node that dialled this one. It gives nil unless that map has this process's name
 // for the node that was dialled.
 func (b *bootstrap) mapOfCaller(ctx context.Context, caller wire.Hello) (*shardmap.Map, error) {
@@ -156,7 +179,7 @@ func (b *bootstrap) search(ctx context.Context) (m *shardmap.Map, err error) {
 		}
 		call, cancel := context.WithTimeout(ctx, 2*proposalTimeout)
 		var whole shardmap.Delta
-		err = b.peers.At(addr).Call(call, http.MethodPost, "/v1/peer/join", b.self, &whole)
+		err = b.peers.Of(m.Cluster).At(addr).Call(call, http.MethodPost, "/v1/peer/join", b.self, &whole)
 		cancel()
 		if err == nil {
 			return (*shardmap.Map)(nil).Merge(&whole)
@@ -195,7 +218,7 @@ func (b *bootstrap) enter(ctx context.Context, m *shardmap.Map) (*member, error)
 		return nil, fmt.Errorf("save the map: %w", err)
 	}
 	b.log.Info("entering the cluster", "id", self.ID, "founder", fresh, "nodes", len(m.Nodes), "shards", len(m.Shards))
-	return openMember(b.server, identity{self.ID, m}, fresh)
+	return openMember(b.server, identity{self.ID, m}, fresh, func() *shardmap.Map { return m })
 }
 
 // checkNotRunningElsewhere refuses a new address for a member that still runs at its old one.

@@ -29,7 +29,7 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 		}
 		return errNotMember
 	case hello.Cluster != m.cluster:
-		return api.Errorf(api.CodeUnavailable, "%s belongs to another cluster", s.self.Name)
+		return m.errOtherCluster()
 	case hello.To != m.id:
 		return api.Errorf(api.CodeUnavailable, "this is node %d (%s), not node %d", m.id, s.self.Name, hello.To)
 	case hello.Purpose == wire.Client:

@@ -47,7 +47,7 @@ func (s *server) fetchMap(ctx context.Context, from *admin.Client, known *shardm
 		request.Cluster, request.Since = known.Cluster, known.Version
 	}
 	var delta shardmap.Delta
-	if err := from.Call(ctx, http.MethodPost, "/v1/peer/map", request, &delta); err != nil {
+	if err := from.Of(request.Cluster).Call(ctx, http.MethodPost, "/v1/peer/map", request, &delta); err != nil {
 		return nil, err
 	}
 	return known.Merge(&delta)
@@ -72,7 +72,7 @@ func (s *server) newestMap(ctx context.Context, known *shardmap.Map, nodes []sha
 func (m *member) peerMap(_ *http.Request, r mapRequest) (*shardmap.Delta, error) {
 	current := m.latest.Load()
 	if r.Cluster != m.cluster && r.Cluster != [16]byte{} {
-		return nil, api.Errorf(api.CodeUnavailable, "%s belongs to another cluster", m.self.Name)
+		return nil, m.errOtherCluster()
 	}
 	if peer, ok := current.Node(r.From); ok {
 		m.addresses.note(peer, r.Addr)
@@ -136,7 +136,7 @@ func (m *member) saveMaps(ctx context.Context) {
 		}
 		next := m.latest.Load()
 		if affectsNode(m.id, saved, next) {
-			if err := errors.Join(m.fence.raise(next.Rules), m.dir.save(identity{m.id, next})); err != nil {
+			if err := m.saveMap(next); err != nil {
 				m.log.Error("saving the map failed; carrying on with the old one", "error", err)
 				retry.Sleep(ctx, time.Second)
 				trySend(m.unsaved, struct{}{})
@@ -148,10 +148,18 @@ func (m *member) saveMaps(ctx context.Context) {
 			close(m.removed)
 			return
 		}
-		m.node.SetMap(next)
-		m.installed.Store(next.Version)
-		trySend(m.newMap, struct{}{})
+		m.installMap(next)
 	}
+}
+
+func (m *member) saveMap(next *shardmap.Map) error {
+	return errors.Join(m.fence.raise(next.Rules), m.dir.save(identity{m.id, next}))
+}
+
+func (m *member) installMap(next *shardmap.Map) {
+	m.node.SetMap(next)
+	m.installed.Store(next.Version)
+	trySend(m.newMap, struct{}{})
 }
 
 // affectsNode reports whether two maps differ in anything but groups that the node has no part in. In a

@@ -2,14 +2,17 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/node"
 	"github.com/latelydb/lately/internal/wire"
@@ -20,6 +23,7 @@ type member struct {
 	*server
 	id      shardmap.NodeID
 	cluster [16]byte
+	peers   *admin.Client // the server's, naming the cluster in every call
 	node    *node.Node
 	opened  *shardmap.Map // the map on disk at the start
 	removed chan struct{} // closed once the map says that the node was removed
@@ -45,9 +49,10 @@ type member struct {
 	recovering     sync.Mutex // held by a recovery or a give-up
 }
 
-func openMember(s *server, saved identity, fresh bool) (*member, error) {
+// openMember opens the data plane. It talks to no peer until it runs on the map that newest returns.
+func openMember(s *server, saved identity, fresh bool, newest func() *shardmap.Map) (*member, error) {
 	m := &member{
-		server: s, id: saved.Self, cluster: saved.Map.Cluster, opened: saved.Map,
+		server: s, id: saved.Self, cluster: saved.Map.Cluster, peers: s.peers.Of(saved.Map.Cluster), opened: saved.Map,
 		removed: make(chan struct{}), unsaved: make(chan struct{}, 1), newMap: make(chan struct{}, 1),
 		readiness: readiness{self: saved.Self, opened: saved.Map},
 		newerAt:   make(chan string, 1), fence: newRulesFence(s.dir, s.log),
@@ -56,13 +61,19 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 	m.installed.Store(saved.Map.Version)
 	s.auth.setTokens(saved.Map.Tokens)
 	dialer := &wire.Dialer{TLS: s.peerTLS, Cluster: m.cluster, From: m.id, FromAddr: s.self.Addr}
+	mayDial := make(chan struct{})
 	var err error
 	m.node, err = node.Open(node.Config{
 		Self: m.id, Map: saved.Map, Fresh: fresh,
 		Dir: s.dir.copies(), MarkDir: s.config.MarkDir, MemoryBudget: s.config.MemoryBudget, LogTail: s.config.LogTail,
 		EraseWithin: s.config.EraseWithin, Logger: s.log, Metrics: s.metrics,
 		Dial: func(ctx context.Context, to shardmap.Node, purpose wire.Purpose) (net.Conn, error) {
-			return m.fence.dial(ctx, dialer, m.addresses.of(to), to.ID, purpose)
+			select {
+			case <-mayDial:
+				return m.dialPeer(ctx, dialer, to, purpose)
+			case <-ctx.Done():
+				return nil, errors.New("this node is still asking its peers for their maps")
+			}
 		},
 		OnNewerMap: func(from shardmap.NodeID) {
 			if peer, ok := m.latest.Load().Node(from); ok {
@@ -74,6 +85,10 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.config.Dir, err)
 	}
+	if err := m.catchUpWith(newest()); err != nil {
+		return nil, errors.Join(err, m.node.Close())
+	}
+	close(mayDial)
 	m.tokens.upToDate = fresh
 	s.auth.lookUp.Store(new(tokenLookUp(m.lookUpToken)))
 	promauto.With(s.metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -84,6 +99,29 @@ func openMember(s *server, saved identity, fresh bool) (*member, error) {
 	}).Set(float64(len(saved.Map.Shards)))
 	m.newStandby()
 	return m, nil
+}
+
+// catchUpWith gives the data plane a map that was fetched at the start. If the disk doesn't take it, saveMaps goes on trying.
+func (m *member) catchUpWith(newest *shardmap.Map) error {
+	m.updateMap(newest)
+	next := m.latest.Load()
+	if next != m.opened && m.saveMap(next) == nil && !next.WasRemoved(m.id) {
+		m.installMap(next)
+	}
+	if next.WasRemoved(m.id) {
+		return m.errRemoved()
+	}
+	return nil
+}
+
+// dialPeer also fetches the map of a peer that refuses this node, since the node may have been removed.
+func (m *member) dialPeer(ctx context.Context, dialer *wire.Dialer, to shardmap.Node, purpose wire.Purpose) (net.Conn, error) {
+	addr := m.addresses.of(to)
+	conn, err := m.fence.dial(ctx, dialer, addr, to.ID, purpose)
+	if refused, ok := errors.AsType[*wire.RefusedError](err); ok && refused.StatusCode == http.StatusForbidden {
+		trySend(m.newerAt, addr)
+	}
+	return conn, err
 }
 
 // start runs the member's background work until the context ends.

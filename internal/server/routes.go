@@ -1,8 +1,10 @@
 package server
 
 import (
+	"encoding/hex"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -11,11 +13,16 @@ import (
 	"github.com/latelydb/lately/internal/server/statuspage"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 var errNotMember = api.Errorf(api.CodeUnavailable, "this node is starting, or waits for \"lately init\" or its cluster")
 
 var errStopping = api.Errorf(api.CodeUnavailable, "this node is stopping")
+
+func (m *member) errOtherCluster() error {
+	return api.Errorf(api.CodeUnavailable, "%s belongs to another cluster", m.self.Name)
+}
 
 // routes lists every call that the node serves, and who may make it.
 func (s *server) routes() http.Handler {
@@ -87,7 +94,7 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST /v1/peer/vouch", memberPost(s, (*member).vouchHere))
 	peerRoute("POST /v1/peer/recover", memberPost(s, (*member).recoverHere))
 	peerRoute("GET /v1/peer/report", get(s.report))
-	route("POST "+standby.Path, nodesOnly, memberPost(s, (*member).holdForPeer)) // it is no traffic of the catalog
+	route("POST "+standby.Path, nodesOnly, s.requireCluster(memberPost(s, (*member).holdForPeer))) // it is no traffic of the catalog
 
 	route("GET /debug/pprof/", admins, plain(http.HandlerFunc(pprof.Index)))
 	route("GET /debug/pprof/profile", admins, plain(http.HandlerFunc(pprof.Profile)))
@@ -95,11 +102,25 @@ func (s *server) routes() http.Handler {
 	return mux
 }
 
-// admit checks the caller's rights. A process that is no member yet may not know a client's token, and
-// refusing it would end calls that another node can serve.
+// admit checks that a call is meant for this cluster, and then the caller's rights. Another cluster's node, or a process that is
+// no member yet, doesn't know a client's token, and refusing it would end calls that the right node can serve.
 func (s *server) admit(r *http.Request, need access) error {
-	if need == anyToken && s.member.Load() == nil {
+	m, meant := s.member.Load(), r.Header.Get(wire.HeaderCluster)
+	switch {
+	case m == nil && need == anyToken:
 		return errNotMember
+	case m != nil && meant != "" && !strings.EqualFold(meant, hex.EncodeToString(m.cluster[:])):
+		return m.errOtherCluster()
 	}
 	return s.auth.admit(r, need)
+}
+
+// requireCluster refuses a member's call that names no cluster. Those of the last release name none, until the switch to RulesV4.
+func (s *server) requireCluster(serve handler) handler {
+	return asMember(s, func(m *member, w http.ResponseWriter, r *http.Request) error {
+		if r.Header.Get(wire.HeaderCluster) == "" && m.latest.Load().Rules >= codec.RulesV4 {
+			return api.Errorf(api.CodeForbidden, "the call names no cluster; the calling node may run an older release")
+		}
+		return serve(w, r)
+	})
 }

@@ -6,19 +6,16 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/server/standby"
-	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
-	"github.com/latelydb/lately/internal/wire/jsonhttp"
 )
 
 // newStandby prepares both of a node's parts in package standby.
 func (m *member) newStandby() {
-	peers := jsonhttp.New("", m.peerTLS, nil)
-	peers.Header = http.Header{}
-	peers.Header.Set(wire.HeaderFromAddr, m.self.Addr)
+	peers := m.peers.Counting(nil)
 	m.data.standbyHolder = standby.NewHolder(m.saveOrphans)
 	m.data.standbySender = standby.NewSender(func(ctx context.Context, n int, message standby.Message) error {
 		return m.postToStandby(ctx, peers, n, message)
@@ -26,23 +23,14 @@ func (m *member) newStandby() {
 }
 
 // postToStandby counts from the node after this one, so that each node is the standby of one other.
-func (m *member) postToStandby(ctx context.Context, peers jsonhttp.Client, n int, message standby.Message) error {
+func (m *member) postToStandby(ctx context.Context, peers *admin.Client, n int, message standby.Message) error {
 	nodes := m.latest.Load().Nodes
 	self := max(slices.IndexFunc(nodes, func(node shardmap.Node) bool { return node.ID == m.id }), 0)
 	others := slices.Concat(nodes[self+1:], nodes[:self])
 	if len(others) == 0 {
 		return errors.New("the cluster has no other node")
 	}
-	body, err := jsonhttp.Encode(message)
-	if err != nil {
-		return err
-	}
-	reply, err := peers.Open(ctx, m.addresses.of(others[n%len(others)]), http.MethodPost, standby.Path, body)
-	if err != nil {
-		return err
-	}
-	_, err = jsonhttp.Decode(reply, new(struct{}))
-	return err
+	return peers.At(m.addresses.of(others[n%len(others)])).Call(ctx, http.MethodPost, standby.Path, message, nil)
 }
 
 func (m *member) holdForPeer(_ *http.Request, message standby.Message) (struct{}, error) {

@@ -69,6 +69,19 @@ type Client struct {
 // ends. A refused token or certificate fails at once. Other nodes are dialed
 // when a call needs them.
 func Dial(ctx context.Context, config Config) (*Client, error) {
+	return DialCluster(ctx, config, Binding{})
+}
+
+// Binding ties a client to a cluster that its owner already knows.
+type Binding struct {
+	// Cluster is the only one that will do. If it is zero, the first to answer is.
+	Cluster [16]byte
+	// OnRefreshFailure, if set, is told when no node has given the client the map. It must not block.
+	OnRefreshFailure func(*api.Error)
+}
+
+// DialCluster is Dial with a Binding.
+func DialCluster(ctx context.Context, config Config, binding Binding) (*Client, error) {
 	if len(config.Addrs) == 0 {
 		return nil, api.Errorf(api.CodeInvalid, "Config.Addrs is empty: give the host:port of any node")
 	}
@@ -88,7 +101,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.missing.byShard = map[int]*codec.Missing{}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	dir, err := openDirectory(ctx, config)
+	dir, err := openDirectory(ctx, config, binding)
 	if err != nil {
 		return nil, err
 	}

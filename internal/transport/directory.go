@@ -35,13 +35,16 @@ type directory struct {
 	httpClient jsonhttp.Client
 	current    atomic.Pointer[client.View]
 	wake       chan struct{}
+	// onRefreshFailure may be nil.
+	onRefreshFailure func(*api.Error)
 
 	mu     sync.Mutex
 	wanted client.Refresh
 }
 
-func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) {
+func openDirectory(ctx context.Context, config Config, binding Binding) (*directory, *api.Error) {
 	d := &directory{seeds: slices.Clone(config.Addrs), httpClient: jsonhttp.New(config.Token, config.TLS, config.DialContext), wake: make(chan struct{}, 1)}
+	d.httpClient.Cluster, d.onRefreshFailure = binding.Cluster, binding.OnRefreshFailure
 	if err := retry.Until(ctx, func(ctx context.Context) error { return d.fetch(ctx, false) }); err != nil {
 		d.httpClient.Close()
 		return nil, typedError(err)
@@ -50,6 +53,15 @@ func openDirectory(ctx context.Context, config Config) (*directory, *api.Error) 
 }
 
 func (d *directory) view() *client.View { return d.current.Load() }
+
+// boundClient names the cluster in its requests, once that is known.
+func (d *directory) boundClient() jsonhttp.Client {
+	bound := d.httpClient
+	if v := d.view(); v != nil {
+		bound.Cluster = v.Cluster
+	}
+	return bound
+}
 
 // request notes a reason to refresh the map. It doesn't block.
 func (d *directory) request(why client.Refresh) {
@@ -98,7 +110,10 @@ func (c *Client) runRefresher() {
 		c.lock(last).BeginRefresh()
 		c.unlock(thisGoroutine)
 		attempt, cancel := context.WithTimeout(ctx, refreshTimeout)
-		_ = c.refresh(attempt, awaited) // an old map still works, and whoever needs a newer one asks again
+		// An old map still works, and whoever needs a newer one asks again.
+		if err := c.refresh(attempt, awaited); err != nil && d.onRefreshFailure != nil {
+			d.onRefreshFailure(err)
+		}
 		cancel()
 		c.lock(now()).EndRefresh()
 		c.unlock(thisGoroutine)
@@ -118,7 +133,7 @@ func (d *directory) fetch(ctx context.Context, newest bool) error {
 	// A map that can't be merged, such as another cluster's, is no answer.
 	_, err := retry.AnyOf(ctx, d.sources(newest), func(ctx context.Context, addr string) (none struct{}, _ error) {
 		var delta shardmap.Delta
-		if err := callNode(ctx, d.httpClient, addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, &delta); err != nil {
+		if err := callNode(ctx, d.boundClient(), addr, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil, &delta); err != nil {
 			return none, err
 		}
 		if err := d.merge(&delta); err != nil {
@@ -161,7 +176,7 @@ func (d *directory) post(ctx context.Context, path string, request, reply any) *
 	var answer json.RawMessage
 	err = retry.Until(ctx, func(ctx context.Context) (err error) {
 		answer, err = retry.AnyOf(ctx, d.sources(true), func(ctx context.Context, addr string) (raw json.RawMessage, err error) {
-			err = callNode(ctx, d.httpClient, addr, http.MethodPost, path, body, &raw)
+			err = callNode(ctx, d.boundClient(), addr, http.MethodPost, path, body, &raw)
 			return raw, err
 		})
 		return err
@@ -178,6 +193,9 @@ func (d *directory) post(ctx context.Context, path string, request, reply any) *
 func (d *directory) merge(delta *shardmap.Delta) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if wanted := d.httpClient.Cluster; wanted != [16]byte{} && delta.Cluster != wanted {
+		return shardmap.ErrOtherCluster // a node of the last release serves any caller
+	}
 	var old client.View
 	if v := d.view(); v != nil {
 		old = *v

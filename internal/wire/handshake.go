@@ -25,12 +25,13 @@ const (
 	// Protocol is the value of the Upgrade header. It carries the version.
 	Protocol = "lately/1"
 
-	headerCluster = "Lately-Cluster"
 	headerFrom    = "Lately-From"
 	headerTo      = "Lately-To"
 	headerPurpose = "Lately-Purpose"
 	headerRules   = "Lately-Rules"
 
+	// HeaderCluster names the cluster that a request is meant for, in hexadecimal. A node of any other refuses it.
+	HeaderCluster = "Lately-Cluster"
 	// HeaderFromAddr, in a node's request, is the address at which that node listens.
 	HeaderFromAddr = "Lately-From-Addr"
 	// HeaderNewestRules, in a node's request, names the newest rules that its release knows.
@@ -131,7 +132,7 @@ func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, p
 	header := request.Header
 	header.Set("Connection", "Upgrade")
 	header.Set("Upgrade", Protocol)
-	header.Set(headerCluster, hex.EncodeToString(d.Cluster[:]))
+	header.Set(HeaderCluster, hex.EncodeToString(d.Cluster[:]))
 	header.Set(headerFrom, strconv.FormatUint(uint64(d.From), 10))
 	header.Set(headerTo, strconv.FormatUint(uint64(to), 10))
 	header.Set(headerPurpose, string(purpose))
@@ -200,9 +201,9 @@ func ParseHello(r *http.Request) (Hello, error) {
 	default:
 		return Hello{}, fmt.Errorf("%s: unknown purpose %q", headerPurpose, hello.Purpose)
 	}
-	cluster, err := hex.DecodeString(r.Header.Get(headerCluster))
+	cluster, err := hex.DecodeString(r.Header.Get(HeaderCluster))
 	if err != nil || len(cluster) != len(hello.Cluster) {
-		return Hello{}, fmt.Errorf("%s must be 32 hexadecimal digits", headerCluster)
+		return Hello{}, fmt.Errorf("%s must be 32 hexadecimal digits", HeaderCluster)
 	}
 	hello.Cluster = [16]byte(cluster)
 	hello.From, err = nodeHeader(r, headerFrom)

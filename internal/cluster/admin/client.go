@@ -50,6 +50,13 @@ func (c *Client) As(token string) *Client {
 	return &other
 }
 
+// Of gives a client whose calls only the nodes of this cluster serve.
+func (c *Client) Of(cluster [16]byte) *Client {
+	other := *c
+	other.http.Cluster = cluster
+	return &other
+}
+
 // Then gives a client that also tries these addresses, after its own.
 func (c *Client) Then(addrs ...string) *Client { return c.At(slices.Concat(c.addrs, addrs)...) }
 

@@ -20,7 +20,7 @@ func (c *Client) Map(ctx context.Context) (*shardmap.Map, error) { return c.Refr
 func (c *Client) Refresh(ctx context.Context, m *shardmap.Map) (*shardmap.Map, error) {
 	var since uint64
 	if m != nil {
-		since = m.Version
+		since, c = m.Version, c.Of(m.Cluster)
 	}
 	delta, err := call[shardmap.Delta](ctx, c, http.MethodGet, fmt.Sprint("/v1/map?since=", since), nil)
 	if err != nil {
@@ -88,7 +88,7 @@ func (c *Client) Holders(m *shardmap.Map, group shardmap.ShardID) *Client {
 			addrs = append(addrs, n.Addr)
 		}
 	}
-	return c.At(addrs...)
+	return c.Of(m.Cluster).At(addrs...)
 }
 
 // FinishRestore opens a restored cluster to its users.

@@ -32,6 +32,7 @@ type Gateway struct {
 	log         *slog.Logger
 
 	mu            sync.Mutex
+	home          home
 	byToken       map[string]*tokenClient
 	dials         int
 	lastAddrs     []string // of the last client to be retired
@@ -51,6 +52,8 @@ type tokenClient struct {
 	dialled chan struct{} // closed once client or err is set
 	client  *transport.Client
 	err     *api.Error
+
+	seeking sync.Mutex // held while the gateway looks for a restored cluster with this token
 
 	users    int
 	lastUsed time.Time
@@ -111,7 +114,7 @@ func (g *Gateway) confirmRights(r *http.Request, need wire.Rights) *api.Error {
 	if g.config.TLS == nil {
 		return nil // such a cluster has no tokens
 	}
-	token, err := askNodes[shardmap.Token](g, security.BearerToken(r), "/v1/token")
+	token, err := askNodes[shardmap.Token](g, g.nodes.Of(g.currentHome().cluster).As(security.BearerToken(r)), "/v1/token")
 	if refusal := asError(err); refusal != nil && refusal.Code == api.CodeNotFound {
 		return api.Errorf(api.CodeUnavailable, "the nodes are too old to judge this call for a gateway; upgrade them")
 	} else if refusal != nil {
@@ -187,16 +190,35 @@ func (g *Gateway) closeIfDone(c *tokenClient) {
 	})
 }
 
-func (g *Gateway) connect(c *tokenClient) {
+// dial connects to the gateway's cluster, or to any if it has none yet.
+func (g *Gateway) dial(c *tokenClient) (*transport.Client, error) {
 	// Others may be waiting for this dial, so it doesn't end with the request that began it.
 	ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
 	defer cancel()
 	config := g.config
 	config.Token, config.Addrs = c.token, g.someAddrs()
-	client, err := transport.Dial(ctx, config)
+	return transport.DialCluster(ctx, config, transport.Binding{
+		Cluster: g.currentHome().cluster, OnRefreshFailure: func(err *api.Error) { g.noteFailure(c, err) },
+	})
+}
+
+func (g *Gateway) connect(c *tokenClient) {
+	client, err := g.dial(c)
+	if err != nil && !denied(asError(err)) {
+		if moved, refusal := g.seekRestore(c.token); moved {
+			client, err = g.dial(c)
+		} else if refusal != nil {
+			err = refusal
+		}
+	}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if err == nil && !g.home.adopt(client.Map()) {
+		stranger := client
+		g.closing.Go(func() { _ = stranger.Close() }) // it has made no call
+		client, err = nil, api.Errorf(api.CodeUnavailable, "the gateway has settled on another cluster meanwhile")
+	}
 	c.client, c.err = client, asError(err)
 	if err != nil {
 		delete(g.byToken, c.token)

@@ -139,13 +139,7 @@ func TestTokens(t *testing.T) {
 	if _, err := security.Issue(certs, nil, time.Hour); err != nil {
 		t.Fatal(err)
 	}
-	token := func(name string) string {
-		text, err := os.ReadFile(filepath.Join(certs, name+".token"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return strings.TrimSpace(string(text))
-	}
+	token := func(name string) string { return firstToken(t, certs, name) }
 	ca := filepath.Join(certs, security.CAFile)
 	clientTLS, err := security.ClientTLS(ca)
 	if err != nil {
@@ -228,46 +222,4 @@ func TestTokens(t *testing.T) {
 	}
 	scraper.get("/metrics").is(200)
 	gateway.with("Authorization", "Bearer "+writeOnly).get("/metrics").is(503)
-}
-
-func TestAGatewayFollowsAClusterThatIsRestoredAtItsAddresses(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for calls to time out")
-	}
-	cluster, _ := start(t, string(examples.Tallowmere))
-	addrs := strings.Join(cluster.Addrs(), ",")
-	run := func(args ...string) {
-		if out, err := exec.CommandContext(t.Context(), devtest.Binary(t), append(args, "--addr", addrs)...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", args, err, out)
-		}
-	}
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	// One gateway is watched by a load balancer, and the other finds out from its calls.
-	watched, unwatched, card := startGateway(t, "--addr", addrs), startGateway(t, "--addr", addrs), fresh()
-	watched.record(payment(card)).is(200)
-	unwatched.record(payment(card)).is(200)
-	backup := filepath.Join(t.TempDir(), "backup")
-	run("backup", backup)
-
-	for i, p := range cluster.Processes() {
-		check(cluster.Kill(i))
-		check(os.RemoveAll(p.Data))
-	}
-	for i := range cluster.Processes() {
-		check(cluster.Restart(i))
-	}
-	watched.get("/readyz").is(503)
-	run("restore", backup)
-
-	for deadline := time.Now().Add(time.Minute); watched.get("/readyz").status != 200; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the gateway never became ready")
-		}
-	}
-	watched.ask(attempts(card)).values("2")
-	unwatched.eventually(func() reply { return unwatched.ask(attempts(card)) }, "answers.0.value", "2")
 }

@@ -61,8 +61,6 @@ type clientSource interface {
 	confirmRights(*http.Request, wire.Rights) *api.Error
 	// forget drops a client whose token the nodes have refused, so that the token is judged afresh before its next call.
 	forget(*transport.Client)
-	// noteUnavailable is told of a call that the cluster didn't answer.
-	noteUnavailable()
 	counts() clientCounts
 }
 
@@ -76,8 +74,6 @@ func (c oneClient) borrow(*http.Request) (*transport.Client, func(), *api.Error)
 func (oneClient) confirmRights(*http.Request, wire.Rights) *api.Error { return nil }
 
 func (oneClient) forget(*transport.Client) {}
-
-func (oneClient) noteUnavailable() {}
 
 func (c oneClient) counts() clientCounts { return clientCounts{}.plus(c.client) }
 
@@ -157,9 +153,6 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.finish()
 	} else if err := x.serve(e); err != nil {
 		x.fail(err)
-	}
-	if x.status == http.StatusServiceUnavailable {
-		h.clients.noteUnavailable()
 	}
 	took := time.Since(x.start)
 	h.metrics.request(path, x.status, took)

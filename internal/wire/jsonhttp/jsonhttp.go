@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ const (
 // Client is safe for concurrent use. A copy shares its connections, and may be given other fields.
 type Client struct {
 	Token string
+	// Cluster, unless it is zero, is the only cluster whose nodes are to serve the requests. Addresses get reused.
+	Cluster [16]byte
 	// Header holds more headers for every request.
 	Header http.Header
 
@@ -91,6 +94,9 @@ func (c Client) Do(ctx context.Context, addr, method, path string, body []byte) 
 	}
 	maps.Copy(request.Header, c.Header)
 	request.Header.Set("Content-Type", "application/json")
+	if c.Cluster != [16]byte{} {
+		request.Header.Set(wire.HeaderCluster, hex.EncodeToString(c.Cluster[:]))
+	}
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}

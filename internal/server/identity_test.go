@@ -1,0 +1,62 @@
+package server_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/server/standby"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+)
+
+func TestAnotherClustersNodeChangesNoMap(t *testing.T) {
+	c, lost := start(t, dev.Options{Nodes: 3}), devtest.Start(t, dev.Options{Nodes: 3, Shards: shards})
+	for i := range lost.Processes() {
+		c.must(lost.Kill(i))
+	}
+	before := c.currentMap().NodesChanged()
+	c.runNode("--data", lost.Processes()[2].Data, "--mark-dir", lost.MarkDir(), "--listen", "127.0.0.1:0", "--join", strings.Join(c.Addrs(), ","))
+	// It turns to its --join nodes once its own catalog has been silent for 5 s.
+	time.Sleep(10 * time.Second)
+	if m := c.currentMap(); m.NodesChanged() != before {
+		t.Errorf("the nodes have changed: %+v", m.Nodes)
+	}
+}
+
+func TestOnlyItsOwnClusterUsesAStandby(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	node := c.Admin().At(c.Addrs()[0])
+	for saying, cluster := range map[string][16]byte{"another cluster": {1}, "names no cluster": {}} {
+		err := node.Of(cluster).Call(c.ctx(), http.MethodPost, standby.Path, standby.Message{}, nil)
+		if err == nil || !strings.Contains(err.Error(), saying) {
+			t.Errorf("got %v, want %q", err, saying)
+		}
+	}
+}
+
+func TestRemovedNodesDoNotReturnAsASecondCluster(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	c.save(c.dial(""))
+	c.kill("n2", "n3")
+	c.succeeds("recover", "--accept-loss")
+	c.add(2)
+	c.await("the new nodes", func(s *admin.Status) bool { return len(s.Nodes) == 5 })
+	c.succeeds("remove", "n2", "n3")
+	c.awaitSettled(3)
+
+	c.restart("n2", "n3")
+	for _, name := range []string{"n2", "n3"} {
+		i, ctx := c.Index(name), c.ctx()
+		for c.Running(i) && ctx.Err() == nil {
+			if identity, err := c.Admin().At(c.Addrs()[i]).Identity(ctx); err == nil && identity.Node.ID != 0 {
+				t.Fatalf("%s runs as a member", name)
+			}
+		}
+		if log := c.Processes()[i].LogTail(); !strings.Contains(log, "was removed from its cluster") {
+			t.Errorf("%s didn't refuse to start:\n%s", name, log)
+		}
+	}
+}
