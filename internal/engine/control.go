@@ -56,6 +56,9 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return new(streamCommand).open(st, c.Data, 0)
 	case c.Kind == codec.KindMarkMissing:
 		return st.markMissing(&c.Missing)
+	case c.Kind == codec.KindExtendLoss:
+		st.extendLoss(c.Lost)
+		return codec.Saved
 	case c.Kind == codec.KindVouch:
 		st.vouch(c.UpTo)
 		return codec.Saved

@@ -31,6 +31,14 @@ func (st *store) lose(gap codec.Gap, since int64) {
 	st.addLoss(undone)
 }
 
+// extendLoss is lose for a period in which another primary saved events, and perhaps revised the past.
+func (st *store) extendLoss(p codec.Period) {
+	if p = p.Intersect(codec.Period{To: st.stamp + maxEarliness + 1}); !p.Empty() {
+		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapLoss, Period: p}})
+		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapUndone, Period: codec.Period{To: p.To}}})
+	}
+}
+
 func (st *store) addLoss(added loss) {
 	st.allCompleteFrom = max(st.allCompleteFrom, added.To)
 	for i := range st.losses {

@@ -39,6 +39,7 @@ const (
 	KindBackedUp
 	KindBlock
 	KindMarkMissing
+	KindExtendLoss
 	kinds
 )
 
@@ -112,6 +113,9 @@ func SetSchema(s *schema.Schema) []byte {
 // AcceptLoss returns the command that makes incomplete every window that an event saved before its entry could be in.
 func AcceptLoss() []byte { return []byte{byte(KindAcceptLoss)} }
 
+// ExtendLoss returns the command that adds a period to what a recovery has lost. A copy that was given up went on saving events then.
+func ExtendLoss(p Period) []byte { return p.AppendTo([]byte{byte(KindExtendLoss)}) }
+
 // Rewind returns the command that sets a shard's stamp back to that of its entry. Windows that reach data which the
 // old stamp had expired become incomplete.
 func Rewind() []byte { return []byte{byte(KindRewind)} }
@@ -172,6 +176,7 @@ type Control struct {
 	Number    uint64 // of the page; of KindOpenStream, the ID that it replaces; of KindBackedUp, the revisions
 	UpTo      int64  // of KindVouch
 	Rules     Rules  // of KindSetRules
+	Lost      Period // of KindExtendLoss
 	Step      RepairStep
 	Redaction Redaction
 	Missing   Missing
@@ -218,6 +223,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.Missing.read(&r)
 	case KindRepair:
 		c.Step.read(&r)
+	case KindExtendLoss:
+		c.Lost = r.Period()
 	case KindVouch:
 		c.UpTo = r.Time()
 	case KindBackedUp:

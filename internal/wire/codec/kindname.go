@@ -10,6 +10,7 @@ var kindNames = [kinds]string{
 	KindErase:         "erase",
 	KindSetSchema:     "set schema",
 	KindMarkFilled:    "mark filled",
+	KindExtendLoss:    "extend loss",
 	KindAcceptLoss:    "accept loss",
 	KindRewind:        "rewind",
 	KindRestoreBegin:  "begin restore",
