@@ -27,6 +27,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Finds the shards, and the catalog, that can't come back by themselves, and says
 what recovering them may lose. Nothing changes until you confirm it.
 If only one machine is lost, "lately give-up" loses nothing: try that first.
+It refuses while it can reach a node that it would give up.
 
 A shard that has lost its majority goes on from its best surviving copy. One
 whose time was left in the future by wrong clocks is set back. Either way, its
@@ -53,6 +54,15 @@ After a loss, that lasts until "lately vouch" and the repair that it names.`,
 			fmt.Fprintln(out, `Nothing needs recovery. If a shard waits, "lately status" says for what.`)
 			return nil
 		}
+		checkLost := func() error {
+			if err := cluster.CheckLost(ctx, plan); err != nil {
+				return fmt.Errorf("nothing was changed: %w", err)
+			}
+			return nil
+		}
+		if err := checkLost(); err != nil {
+			return err
+		}
 		display.Recoveries(out, plan.Recoveries)
 		avoidable := slices.DeleteFunc(slices.Clone(plan.Recoveries), func(r admin.Recovery) bool { return !r.Avoidable })
 		if len(avoidable) > 0 {
@@ -64,6 +74,11 @@ After a loss, that lasts until "lately vouch" and the repair that it names.`,
 
 		ctx, cancel = context.WithTimeout(cmd.Context(), recoveryTimeout)
 		defer cancel()
+		if !accept { // a node may have started during the question
+			if err := checkLost(); err != nil {
+				return err
+			}
+		}
 		done, err := cluster.Recover(ctx, plan)
 		if err != nil {
 			return fmt.Errorf("%w; run it again for what is left", err)

@@ -45,6 +45,7 @@ type member struct {
 	data           dataCalls
 	tokens         tokenLookUps
 	readiness      readiness
+	logEnds        *logEnds
 	statuses       statusCache
 	recovering     sync.Mutex // held by a recovery or a give-up
 }
@@ -54,8 +55,8 @@ func openMember(s *server, saved identity, fresh bool, newest func() *shardmap.M
 	m := &member{
 		server: s, id: saved.Self, cluster: saved.Map.Cluster, peers: s.peers.Of(saved.Map.Cluster), opened: saved.Map,
 		removed: make(chan struct{}), unsaved: make(chan struct{}, 1), newMap: make(chan struct{}, 1),
-		readiness: readiness{self: saved.Self, opened: saved.Map},
-		newerAt:   make(chan string, 1), fence: newRulesFence(s.dir, s.log),
+		readiness: readiness{self: saved.Self, opened: saved.Map}, logEnds: newLogEnds(),
+		newerAt: make(chan string, 1), fence: newRulesFence(s.dir, s.log),
 	}
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map.Version)
@@ -85,6 +86,7 @@ func openMember(s *server, saved identity, fresh bool, newest func() *shardmap.M
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", s.config.Dir, err)
 	}
+	m.logEnds.note(m.node.Status().Copies)
 	if err := m.catchUpWith(newest()); err != nil {
 		return nil, errors.Join(err, m.node.Close())
 	}
@@ -109,6 +111,7 @@ func (m *member) catchUpWith(newest *shardmap.Map) error {
 		m.installMap(next)
 	}
 	if next.WasRemoved(m.id) {
+		m.reportVoidedLogs(context.Background())
 		return m.errRemoved()
 	}
 	return nil
@@ -126,7 +129,7 @@ func (m *member) dialPeer(ctx context.Context, dialer *wire.Dialer, to shardmap.
 
 // start runs the member's background work until the context ends.
 func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
-	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.data.standbySender.Run, m.watchReadiness} {
+	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.data.standbySender.Run, m.watchReadiness, m.watchForVoidedLogs} {
 		background.Go(func() { loop(ctx) })
 	}
 }

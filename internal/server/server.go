@@ -153,6 +153,7 @@ func Run(ctx context.Context, config Config) error {
 		cancel()
 		m.node.LeaveReceipts(lifetime)
 	case <-m.removed:
+		m.reportVoidedLogs(lifetime)
 		s.log.Info("removed from the cluster; the data directory can be deleted")
 	case <-m.node.Done():
 		err = m.node.Err()

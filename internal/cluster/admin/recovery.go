@@ -2,11 +2,16 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
+
+// lostNodeTimeout is how long CheckLost waits for a node.
+const lostNodeTimeout = 2 * time.Second
 
 // Remedy is what a Recovery does.
 type Remedy string
@@ -45,6 +50,34 @@ type RecoveryPlan struct {
 // PlanRecovery lists what Recover would do for each group that needs it, and changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context) (RecoveryPlan, error) {
 	return call[RecoveryPlan](ctx, c, http.MethodGet, "/v1/admin/recovery", nil)
+}
+
+// CheckLost returns an error if a node that a plan gives up answers this caller, at its address in the map or at one of the
+// client's. The node that made the plan may be the one that is cut off.
+func (c *Client) CheckLost(ctx context.Context, plan RecoveryPlan) error {
+	m, err := c.Map(ctx)
+	if err != nil {
+		return err
+	}
+	addrs, lost := slices.Clone(c.addrs), map[shardmap.NodeID]bool{}
+	for _, r := range plan.Recoveries {
+		for _, name := range r.GivenUp {
+			if n, ok := m.NodeNamed(name); ok && !lost[n.ID] {
+				addrs, lost[n.ID] = append(addrs, n.Addr), true
+			}
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	return c.each(ctx, addrs, func(ctx context.Context, _ int, node *Client) error {
+		ctx, cancel := context.WithTimeout(ctx, lostNodeTimeout)
+		defer cancel()
+		if identity, err := node.Identity(ctx); err == nil && identity.Cluster == m.Cluster && lost[identity.Node.ID] {
+			return fmt.Errorf("%s would be given up, but is running, and may be saving events; mend the network between the nodes, or stop it", identity.Node.Name)
+		}
+		return nil
+	})
 }
 
 // Recover carries out those recoveries of a plan that are still needed and would

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -15,10 +16,12 @@ import (
 type edit struct {
 	*shardmap.Map
 	changed bool
+	// stamp is the command's, in Unix milliseconds.
+	stamp int64
 }
 
-func newEdit(m *shardmap.Map) *edit {
-	e := &edit{Map: m.Clone()}
+func newEdit(m *shardmap.Map, stamp int64) *edit {
+	e := &edit{Map: m.Clone(), stamp: stamp}
 	e.Version++
 	return e
 }
@@ -148,6 +151,9 @@ func (e *edit) settle(reports []Membership) {
 		s := e.Group(r.Shard)
 		newer := cmp.Or(cmp.Compare(r.Epoch, s.HaveEpoch), cmp.Compare(r.Index, s.HaveIndex)) > 0
 		if s.Want != nil && newer && len(r.Voters) > 0 {
+			if e.Rules >= codec.RulesV4 && replica.Epoch(r.Epoch).Lineage() > replica.Epoch(s.HaveEpoch).Lineage() {
+				s.RecoveredAt = e.stamp
+			}
 			s.Have, s.HaveEpoch, s.HaveIndex = r.Voters, r.Epoch, r.Index
 			e.setGroup(r.Shard, s)
 		}

@@ -35,7 +35,7 @@ func TestRulesOnlyRiseAndReachEveryMap(t *testing.T) {
 }
 
 func TestTokensAreCappedOnceTheFirstReleaseIsGone(t *testing.T) {
-	e := newEdit(start(t).Map())
+	e := newEdit(start(t).Map(), 0)
 	e.Tokens = make([]shardmap.Token, maxTokens)
 	if err := e.addToken(shardmap.Token{Name: "old", Hash: "1"}); err != nil {
 		t.Errorf("the first release takes any number, and this one says %v", err)

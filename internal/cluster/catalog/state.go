@@ -46,7 +46,7 @@ func (s *State) Apply(command []byte, stamp int64) []byte {
 	case c.ListJobs:
 		reply.Jobs = s.jobs
 	default:
-		e := newEdit(s.current)
+		e := newEdit(s.current, stamp)
 		reply.Err = e.apply(c)
 		if reply.Err == nil && e.changed {
 			s.current = e.Map
