@@ -109,7 +109,7 @@ func (g *gatherer) newWrite() *write {
 		return new(write)
 	}
 	w := g.spare[last]
-	g.spare = g.spare[:last]
+	g.spare = slices.Delete(g.spare, last, last+1) // a pointer left behind would keep the write's next calls alive
 	return w
 }
 

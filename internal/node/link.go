@@ -20,9 +20,11 @@ const (
 	// A link's queue needs no bound in bytes: the protocol bounds what each group has in flight.
 	maxQueuedFrames = 4096
 	linkWriteBytes  = 256 << 10
-	linkIdle        = 5 * time.Second
-	dialTimeout     = time.Second
-	redialWait      = 50 * time.Millisecond
+	// maxKeptLinkBytes keeps each link from holding the room of the largest entry that it ever sent.
+	maxKeptLinkBytes = 4 * linkWriteBytes
+	linkIdle         = 5 * time.Second
+	dialTimeout      = time.Second
+	redialWait       = 50 * time.Millisecond
 	// linkTimeout ends a connection that takes no bytes, as a cut one would for minutes.
 	linkTimeout = 2 * time.Second
 )
@@ -280,6 +282,9 @@ func (l *link) send(conn *socket.Stream, mayWait bool) {
 	}
 	if len(l.out) > 0 {
 		write()
+	}
+	if max(cap(l.out), cap(l.scratch)) > maxKeptLinkBytes {
+		l.out, l.scratch = nil, nil
 	}
 }
 
