@@ -1,0 +1,27 @@
+# One old snapshot beside an empty disk loses writes unseen
+
+State: open
+
+Found by an independent tester.
+
+## Steps
+
+1. Start three nodes, with a counter `n` on `card`. Save 10 events of `c1`.
+2. Pause n2, copy its data directory, and let it go on.
+3. Cut n3 off from n1 and n2. Save 20 more events, which are all acknowledged.
+4. Kill n1 and n2, and delete both disk marks, as a reboot does. Delete n1's data directory, and put the copy in the place of n2's.
+5. End the cut, start n1 and n2, and wait 12 s. Ask for `n`, and run `lately status`.
+
+## Expected
+
+The shard waits. `docs/guarantees.md` lists "Two nodes start on old, empty or damaged disks" among the cases in which it does, and "What can't be detected" names only old snapshots on several machines at once: "One at a time is safe".
+
+## Seen
+
+`n` is 10 of 30, complete, from a primary. Status says "Every shard serves, with all its copies". An operator who then finds the right disks is too late, since the shard has gone on in a new epoch. It showed in 3 of 3 runs.
+
+Control: if n2 keeps its true directory, `n` is 30 (1 of 1).
+
+## Cause
+
+`internal/replica/trust.go`, `Copy.tryHear` accepts `heardAll` while fewer than half of the voters are `WentBack`, and `Copy.elects` (`election.go`) accepts a unanimous vote. A snapshot on a rebooted machine is only `Unproven`, so it passes as the copy that still has every committed entry. The same rule lets a cluster return from a power cut with one lost disk, and the nodes can't tell the two cases apart. Either that case needs an operator's word, or this one belongs among those that can't be detected.
