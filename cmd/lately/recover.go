@@ -33,6 +33,7 @@ A shard that has lost its majority goes on from its best surviving copy. One
 whose time was left in the future by wrong clocks is set back. Either way, its
 answers say "complete": false for every window that begins before the recovery,
 or in the minute after it, since a lost event may have been stamped that far ahead.
+After wrong clocks, so do the windows in which a retry may count twice.
 After a loss, that lasts until "lately vouch" and the repair that it names.`,
 		Args: cobra.NoArgs,
 	}

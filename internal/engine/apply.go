@@ -341,6 +341,9 @@ func (j *Job) stamp() int64 { return min(max(j.Stamp, 0), api.MaxTimeMillis) }
 func (st *store) advance(stamp int64) {
 	before := st.stamp
 	st.stamp = max(st.stamp, stamp)
+	if st.streaming {
+		st.noteLeap(before)
+	}
 	if st.hasMissing {
 		st.expireMissing(before)
 	}

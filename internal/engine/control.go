@@ -98,6 +98,11 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 		l := &st.losses[i]
 		l.From, l.To = min(l.From, max(stamp-maxLateness, 0)), min(l.To, present)
 	}
+	if st.rules >= codec.RulesV4 {
+		st.doubtRetries(stamp)
+		st.doubtStreams(stamp)
+		st.rewindErasures(stamp)
+	}
 	st.wroteAt, st.erasedUpTo = min(st.wroteAt, stamp), min(st.erasedUpTo, stamp)
 	st.blocked.rewind(stamp)
 	st.ahead.assume(min(st.newest, present))

@@ -26,6 +26,8 @@ type streams struct {
 	// retiredUpTo bounds the event times that streams which are gone had brought. Their offsets went with them, so a
 	// later stream may bring the same events, whatever its Disjoint says. It is 0 before RulesV3.
 	retiredUpTo int64
+	// leapt sums the leaps of the stamp while there were streams, since the last rewind. It is 0 before RulesV4.
+	leapt int64
 }
 
 // maxStreamLateness is how far an event may be behind its partition's clock. Half of it is the event's lateness, and
@@ -202,6 +204,9 @@ func (st *store) appendStreams(dst []byte) []byte {
 	if st.rules >= codec.RulesV3 {
 		dst = appendUvarints(dst, uint64(s.retiredUpTo))
 	}
+	if st.rules >= codec.RulesV4 {
+		dst = appendUvarints(dst, uint64(s.leapt))
+	}
 	return dst
 }
 
@@ -209,6 +214,9 @@ func (st *store) readStreams(r *codec.Reader, format codec.Rules) streams {
 	s := streams{list: r.Streams(), passed: readTime(r), unremembered: readTime(r), backlog: st.readRecentIDs(r)}
 	if format >= codec.RulesV3 {
 		s.retiredUpTo = readTime(r)
+	}
+	if format >= codec.RulesV4 {
+		s.leapt = readTime(r)
 	}
 	return s
 }

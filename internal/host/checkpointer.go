@@ -114,7 +114,7 @@ func (h *Host) dueForCheckpoint() (due *group, leisure float64) {
 	// Spacing the snapshots evenly along the log keeps them from all falling due together.
 	spaced := end-h.checkpointer.snapshotAt >= tail/replica.Address(len(h.groups))
 	switch overdueAt := tail + tail/2; {
-	case lag > overdueAt || h.overAge(oldestStamp):
+	case lag > overdueAt || h.overAge(oldest, oldestStamp):
 		return oldest, 0
 	case lag <= tail:
 		return nil, 1
@@ -133,8 +133,23 @@ func (h *Host) recentLog(logged replica.Address, since int64) replica.Address {
 	return min(logged*replica.Address(minTailTime.Milliseconds())/elapsedMs, maxLogTail, h.store.Space().LogTail)
 }
 
-func (h *Host) overAge(stamp int64) bool {
-	return h.now.WallMs-stamp > h.config.CheckpointAge.Milliseconds()
+// overAge reports whether a copy's oldest entry after its checkpoint, which has this stamp, has waited too long. The stamp counts the
+// time before a restart. It is in the future after a rewind or on a clock that is behind, so the monotonic clock counts too.
+func (h *Host) overAge(g *group, stamp int64) bool {
+	pinnedTooLong := g.pin.checkpoint == g.checkpoint.Base.Index && g.pin.since != 0 && h.now.Mono-g.pin.since > h.config.CheckpointAge
+	return pinnedTooLong || h.now.WallMs-stamp > h.config.CheckpointAge.Milliseconds()
+}
+
+// pin says since when a copy has had entries after a checkpoint.
+type pin struct {
+	checkpoint replica.Index
+	since      replica.Instant
+}
+
+func (h *Host) notePin(g *group) {
+	if g.pin.since == 0 || g.pin.checkpoint != g.checkpoint.Base.Index {
+		g.pin = pin{g.checkpoint.Base.Index, h.now.Mono}
+	}
 }
 
 func (h *Host) startSnapshot(g *group, at replica.Index) *store.Snapshot {
@@ -192,7 +207,8 @@ func (h *Host) trim() {
 	for _, g := range h.groups {
 		if at, stamp, ok := g.copy.Pin(); ok {
 			floor = min(floor, at)
-			if end-at > 2*tail || overdue && h.overAge(stamp) {
+			h.notePin(g)
+			if end-at > 2*tail || overdue && h.overAge(g, stamp) {
 				h.unpin(g)
 			}
 		}

@@ -51,6 +51,7 @@ type group struct {
 	succession    pendingSuccession
 
 	checkpoint store.Checkpoint
+	pin        pin
 	// checkpointWanted asks for a checkpoint before it is due. unreadable has the log before that checkpoint discarded.
 	checkpointWanted, unreadable bool
 	fetching                     bool

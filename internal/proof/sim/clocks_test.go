@@ -105,3 +105,15 @@ func TestClocksWhileAZoneIsDown(t *testing.T) {
 		})
 	}
 }
+
+// Erased data leaves a node's files with its next checkpoint.
+func TestAClockThatIsBehindDelaysNoCheckpoint(t *testing.T) {
+	const age = 3 * time.Second
+	tell(t, threeNodes.with(func(s *shape) { s.checkpointAge = age }), func(s *story) {
+		s.n3.jumpMs = -dayAheadMs
+		s.save()
+		saved := s.state(s.n1).Commit
+		s.expect(s.runUntil(2*age, func() bool { return s.state(s.n3).Checkpoint >= saved }), "n3 has no checkpoint with the event")
+		s.n3.jumpMs = 0
+	})
+}

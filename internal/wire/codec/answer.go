@@ -53,7 +53,7 @@ var gapReasons = [Gaps]string{
 	GapKeepRaised: "the object's keep was raised, and the window reaches events that had expired by then",
 	GapMaxMembers: "the set passed its max_members inside the window",
 	GapLoss:       "an operator accepted a loss of writes inside the window",
-	GapRewind:     "a clock that ran ahead expired events inside the window",
+	GapRewind:     "a clock that ran ahead may have lost or doubled events inside the window",
 	GapRestore:    "the cluster was restored from a backup, and missed part of the window",
 	GapOwnEvent:   "the check's event was already saved, so it can't be left out, and the value includes it",
 	GapPending:    "some of the entity's events are not saved and could not be counted: they were refused or given up, or too many are waiting",
