@@ -94,7 +94,10 @@ the restore answer "complete: false" until you have.`,
 			return nil
 		}
 		progress, line = showShards(cmd, "loading")
-		err = backup.Restore(ctx, config, dir, m, progress)
+		err = backup.Restore(ctx, config, dir, m, progress, func(name, token string) {
+			conn.tokenFlag = token
+			fmt.Fprintf(out, "\nThe first admin token had been revoked, and stays so. Keep this one, named %s, which is printed this once:\n%s\n", name, token)
+		})
 		line.Stop()
 		if err != nil {
 			return err
@@ -124,7 +127,7 @@ func printStepsAfterRestore(cmd *cobra.Command, conn *connection, m *backup.Mani
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "Now, in this order:")
-		for i, step := range backup.StepsAfterRestore(m, backup.TokenNames(tokens), gapRepair) {
+		for i, step := range backup.StepsAfterRestore(m, tokens.Tokens, gapRepair) {
 			fmt.Fprintf(cmd.OutOrStdout(), "%d. %s\n", i+1, strings.ReplaceAll(step, "\n", "\n   "))
 		}
 		return nil

@@ -52,7 +52,7 @@ func newTokenCommand() *cobra.Command {
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "NAME\tRIGHTS")
-			for _, t := range tokens {
+			for _, t := range tokens.Tokens {
 				fmt.Fprintf(table, "%s\t%s\n", t.Name, strings.Join(t.Rights, ","))
 			}
 			return table.Flush()

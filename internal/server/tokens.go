@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -67,12 +68,19 @@ func (m *member) lookUpToken(found func() bool) bool {
 	return t.upToDate
 }
 
-func (m *member) listTokens(*http.Request) (admin.TokenList, error) {
-	list := admin.TokenList{Tokens: []shardmap.Token{}}
-	for _, t := range m.latest.Load().Tokens {
-		list.Tokens = append(list.Tokens, shardmap.Token{Name: t.Name, Rights: t.Rights})
+// listTokens asks the catalog, since a node that is cut off would list tokens that have been revoked.
+func (m *member) listTokens(r *http.Request) (admin.TokenList, error) {
+	current, err := m.confirmedMap(r.Context())
+	list := admin.TokenList{Tokens: []admin.TokenName{}}
+	for _, t := range current.Tokens {
+		list.Tokens = append(list.Tokens, admin.TokenName{Name: t.Name, Rights: t.Rights, Fingerprint: t.Fingerprint()})
 	}
-	return list, nil
+	for _, first := range m.auth.firstTokens {
+		if !slices.ContainsFunc(current.Tokens, func(t shardmap.Token) bool { return t.Hash == first.Hash }) {
+			list.Revoked = append(list.Revoked, first.Fingerprint())
+		}
+	}
+	return list, err
 }
 
 func (m *member) addToken(r *http.Request, token shardmap.Token) (changed, error) {
@@ -85,7 +93,15 @@ func (m *member) addToken(r *http.Request, token shardmap.Token) (changed, error
 }
 
 func (m *member) revokeToken(r *http.Request) (changed, error) {
-	reply, err := m.change(r, catalog.Command{RevokeToken: r.PathValue("name")})
+	current, err := m.confirmedMap(r.Context())
+	if err != nil {
+		return changed{}, err
+	}
+	command := catalog.Command{RevokeToken: r.PathValue("name")}
+	if i := slices.IndexFunc(current.Tokens, func(t shardmap.Token) bool { return t.Name == command.RevokeToken }); i >= 0 {
+		command.Fingerprint = current.Tokens[i].Fingerprint()
+	}
+	reply, err := m.change(r, command)
 	if err == nil {
 		// Only now is it known to be a name, and not a token pasted in its place.
 		auditTarget(r, r.PathValue("name"))

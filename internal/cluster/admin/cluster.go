@@ -113,15 +113,24 @@ func (c *Client) Remove(ctx context.Context, node string) error {
 
 func nodePath(name string) string { return "/v1/admin/nodes/" + url.PathEscape(name) }
 
-// TokenList holds a cluster's tokens, without their hashes.
-type TokenList struct {
-	Tokens []shardmap.Token `json:"tokens"`
+// TokenName describes a token without giving access.
+type TokenName struct {
+	Name   string   `json:"name"`
+	Rights []string `json:"rights"`
+	// Fingerprint is empty if a node of the last release listed the token.
+	Fingerprint string `json:"fingerprint"`
 }
 
-// Tokens lists the names and rights of the cluster's tokens.
-func (c *Client) Tokens(ctx context.Context) ([]shardmap.Token, error) {
-	list, err := call[TokenList](ctx, c, http.MethodGet, "/v1/admin/tokens", nil)
-	return list.Tokens, err
+// TokenList describes a cluster's tokens.
+type TokenList struct {
+	Tokens []TokenName `json:"tokens"`
+	// Revoked holds the fingerprints of the first tokens, in the node's certificate directory, that the cluster doesn't accept.
+	Revoked []string `json:"revoked,omitempty"`
+}
+
+// Tokens lists the cluster's tokens.
+func (c *Client) Tokens(ctx context.Context) (TokenList, error) {
+	return call[TokenList](ctx, c, http.MethodGet, "/v1/admin/tokens", nil)
 }
 
 // AddToken makes a token valid. The cluster sees only its hash.

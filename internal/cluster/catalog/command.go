@@ -37,6 +37,8 @@ type Command struct {
 	AddToken      *shardmap.Token `json:"add_token,omitempty"`
 	RevokeToken   string          `json:"revoke_token,omitempty"`
 	FinishRestore bool            `json:"finish_restore,omitempty"`
+	// Fingerprint goes with RevokeToken. From RulesV4 on, a repeat of the command then succeeds, and spares a new token of that name.
+	Fingerprint string `json:"fingerprint,omitempty"`
 	// Rules raises the map's. Only a node that requires them of its peers may propose it.
 	Rules codec.Rules `json:"rules,omitempty"`
 }

@@ -18,6 +18,8 @@ type edit struct {
 	changed bool
 	// stamp is the command's, in Unix milliseconds.
 	stamp int64
+	// revoked is the State's.
+	revoked []string
 }
 
 func newEdit(m *shardmap.Map, stamp int64) *edit {
@@ -45,7 +47,7 @@ func (e *edit) apply(c Command) *api.Error {
 	case c.AddToken != nil:
 		return e.addToken(*c.AddToken)
 	case c.RevokeToken != "":
-		return e.revokeToken(c.RevokeToken)
+		return e.revokeToken(c.RevokeToken, c.Fingerprint)
 	case c.FinishRestore:
 		e.changed, e.Restoring = e.Restoring, false
 	case c.Rules > e.Rules.OrFirst():
@@ -178,9 +180,15 @@ func (e *edit) setTokens(tokens []shardmap.Token) {
 // maxTokens bounds the map, which is copied at each change and sent to every node.
 const maxTokens = 4096
 
+// maxRevoked is how many revocations the catalog remembers.
+const maxRevoked = 4 * maxTokens
+
 func (e *edit) addToken(t shardmap.Token) *api.Error {
 	if err := shardmap.ValidateName("name", t.Name); err != nil {
 		return invalid("%v", err)
+	}
+	if slices.Contains(e.revoked, t.Fingerprint()) {
+		return invalid("this token has been revoked, which is final; create another")
 	}
 	for _, old := range e.Tokens {
 		switch {
@@ -197,7 +205,10 @@ func (e *edit) addToken(t shardmap.Token) *api.Error {
 	return nil
 }
 
-func (e *edit) revokeToken(name string) *api.Error {
+func (e *edit) revokeToken(name, fingerprint string) *api.Error {
+	if slices.Contains(e.revoked, fingerprint) {
+		return nil
+	}
 	isAdmin := func(t shardmap.Token) bool { return slices.Contains(t.Rights, "admin") }
 	rest := slices.DeleteFunc(slices.Clone(e.Tokens), func(t shardmap.Token) bool { return t.Name == name })
 	switch {
@@ -205,6 +216,11 @@ func (e *edit) revokeToken(name string) *api.Error {
 		return api.Errorf(api.CodeNotFound, "no token is named %q", name)
 	case slices.ContainsFunc(e.Tokens, isAdmin) && !slices.ContainsFunc(rest, isAdmin):
 		return invalid("%q is the last admin token; create another first", name)
+	}
+	for _, t := range e.Tokens {
+		if t.Name == name && e.Rules >= codec.RulesV4 {
+			e.revoked = append(e.revoked[max(len(e.revoked)+1-maxRevoked, 0):], t.Fingerprint())
+		}
 	}
 	e.setTokens(rest)
 	return nil

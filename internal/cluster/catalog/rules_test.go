@@ -45,3 +45,21 @@ func TestTokensAreCappedOnceTheFirstReleaseIsGone(t *testing.T) {
 		t.Error("a token past the limit was taken")
 	}
 }
+
+func TestALateCommandUndoesNoChangeOfTokens(t *testing.T) {
+	h := start(t)
+	h.accept(Command{Rules: codec.RulesV4})
+	create := Command{AddToken: &shardmap.Token{Name: "service", Hash: "2"}}
+	revoke := Command{RevokeToken: "service", Fingerprint: "2"}
+	h.accept(create)
+	h.accept(revoke)
+	var err error
+	if h.State, err = Unmarshal(h.Marshal()); err != nil {
+		t.Fatal(err)
+	}
+	h.refuse(create, "has been revoked")
+	h.accept(Command{AddToken: &shardmap.Token{Name: "service", Hash: "3"}})
+	if reply := h.ignore(revoke); reply.Err != nil {
+		t.Errorf("a repeated revocation got %v", reply.Err)
+	}
+}

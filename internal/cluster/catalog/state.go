@@ -21,6 +21,9 @@ const recoveryVersionGap = 1_000_000
 type State struct {
 	current *shardmap.Map
 	jobs    []Job
+	// revoked holds the fingerprints of the tokens revoked under RulesV4 or later, oldest first. A late copy of a token's creation
+	// must not bring it back.
+	revoked []string
 }
 
 // New gives a catalog that has no map yet.
@@ -47,9 +50,10 @@ func (s *State) Apply(command []byte, stamp int64) []byte {
 		reply.Jobs = s.jobs
 	default:
 		e := newEdit(s.current, stamp)
+		e.revoked = s.revoked
 		reply.Err = e.apply(c)
 		if reply.Err == nil && e.changed {
-			s.current = e.Map
+			s.current, s.revoked = e.Map, e.revoked
 		}
 	}
 	if s.current != nil {
@@ -89,9 +93,10 @@ func Relocate(m *shardmap.Map, want []shardmap.NodeID) *shardmap.Map {
 
 // snapshot is the catalog's checkpoint. Its format is the version of its map's rules.
 type snapshot struct {
-	Format codec.Rules   `json:"format"`
-	Map    *shardmap.Map `json:"map"`
-	Jobs   []Job         `json:"jobs,omitempty"`
+	Format  codec.Rules   `json:"format"`
+	Map     *shardmap.Map `json:"map"`
+	Jobs    []Job         `json:"jobs,omitempty"`
+	Revoked []string      `json:"revoked,omitempty"`
 }
 
 // Marshal gives the whole state. Equal states give equal bytes.
@@ -100,7 +105,7 @@ func (s *State) Marshal() []byte {
 	if s.current != nil {
 		format = s.current.Rules.OrFirst()
 	}
-	return encode(snapshot{format, s.current, s.jobs})
+	return encode(snapshot{format, s.current, s.jobs, s.revoked})
 }
 
 // Unmarshal reverses Marshal.
@@ -117,7 +122,7 @@ func Unmarshal(data []byte) (*State, error) {
 			return nil, fmt.Errorf("decode the catalog: %w", err)
 		}
 	}
-	return &State{current: snap.Map, jobs: snap.Jobs}, nil
+	return &State{current: snap.Map, jobs: snap.Jobs, revoked: snap.Revoked}, nil
 }
 
 func invalid(format string, args ...any) *api.Error {

@@ -104,6 +104,9 @@ type Token struct {
 	Rights []string `json:"rights"`
 }
 
+// Fingerprint is the start of the token's hash. It tells the token from another of the same name, and gives no access.
+func (t Token) Fingerprint() string { return t.Hash[:min(len(t.Hash), 16)] }
+
 // Holds reports whether the node has a copy of the group or should get one.
 func (s Shard) Holds(id NodeID) bool {
 	return slices.Contains(s.Want, id) || slices.Contains(s.Have, id)

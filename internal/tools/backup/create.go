@@ -70,7 +70,7 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 		ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 		defer cancel()
 		tokens, err := cluster.Tokens(ctx)
-		m.Tokens = TokenNames(tokens)
+		m.Tokens, m.RevokedTokens = tokens.Tokens, tokens.Revoked
 		return err
 	})
 	if err != nil {

@@ -43,7 +43,10 @@ type Manifest struct {
 	Shards  int            `json:"shards"`
 	Schema  *schema.Schema `json:"schema"`
 	Jobs    []admin.Job    `json:"jobs,omitempty"`
-	Tokens  []TokenName    `json:"tokens,omitempty"`
+	// Tokens give no access, since a restore must not bring back one that was revoked after the backup.
+	Tokens []admin.TokenName `json:"tokens,omitempty"`
+	// RevokedTokens are the fingerprints of the first tokens that the cluster no longer accepted.
+	RevokedTokens []string `json:"revoked_tokens,omitempty"`
 }
 
 func readManifest(dir string) (*Manifest, error) {

@@ -6,28 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/cluster/admin"
 )
-
-// TokenName describes a token without giving access: a restore must not bring back one that was revoked after the backup.
-type TokenName struct {
-	Name   string   `json:"name"`
-	Rights []string `json:"rights"`
-	// Fingerprint is the start of the token's hash, which tells it from another of the same name.
-	Fingerprint string `json:"fingerprint"`
-}
-
-// TokenNames describes a cluster's tokens.
-func TokenNames(tokens []shardmap.Token) (names []TokenName) {
-	for _, t := range tokens {
-		names = append(names, TokenName{t.Name, t.Rights, t.Hash[:min(len(t.Hash), 8)]})
-	}
-	return names
-}
 
 // StepsAfterRestore lists what an operator must redo, in order. present are the restored cluster's tokens, and gapRepair
 // is the command that loads the events since the backup.
-func StepsAfterRestore(m *Manifest, present []TokenName, gapRepair string) []string {
+func StepsAfterRestore(m *Manifest, present []admin.TokenName, gapRepair string) []string {
 	steps := []string{fmt.Sprintf("Apply any schema change made since %s. The backup has version %d.\n  lately schema apply FILE",
 		m.Started.Format(time.RFC3339), m.Schema.Version)}
 	if len(m.Tokens)+len(present) > 0 {
@@ -41,22 +25,19 @@ func StepsAfterRestore(m *Manifest, present []TokenName, gapRepair string) []str
 			"below, give that time instead.\n  "+gapRepair)
 }
 
-func tokenStep(before, present []TokenName) string {
+func tokenStep(before, present []admin.TokenName) string {
 	var commands []string
-	for _, t := range present {
-		if !slices.ContainsFunc(before, func(b TokenName) bool { return b.Name == t.Name }) && len(before) > 0 {
-			commands = append(commands, "lately token revoke "+t.Name+"   # it was not valid at the backup")
-		}
-	}
 	for _, t := range before {
-		switch i := slices.IndexFunc(present, func(p TokenName) bool { return p.Name == t.Name }); {
+		switch i := slices.IndexFunc(present, func(p admin.TokenName) bool { return p.Name == t.Name }); {
 		case i < 0:
 			commands = append(commands, fmt.Sprintf("lately token create %s --rights %s", t.Name, strings.Join(t.Rights, ",")))
+		case t.Fingerprint == "":
+			commands = append(commands, "# "+t.Name+" is now the token from lately certs; if you had replaced that, revoke it and create it again")
 		case present[i].Fingerprint != t.Fingerprint:
 			commands = append(commands, "# "+t.Name+" is now the token from lately certs, and was another at the backup")
 		}
 	}
 	const step = "A backup holds no tokens, so only the first ones from lately certs work. Create the others again, including any made\n" +
-		"since the backup, and give them to your services. Revoke again any first token that you had revoked."
+		"since the backup, and give them to your services. Revoke again any first token that you revoked after the backup."
 	return strings.Join(append([]string{step}, commands...), "\n  ")
 }

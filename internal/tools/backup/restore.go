@@ -18,7 +18,9 @@ const loadsAtOnce = 32
 
 // Restore creates a cluster out of the empty nodes at config.Addrs, and loads a backup that has passed Check. The
 // cluster serves nobody until all of it is loaded. After a failure, Restore can be run again on the same nodes.
-func Restore(ctx context.Context, config transport.Config, dir string, m *Manifest, progress *Progress) error {
+//
+// First tokens that had been revoked are revoked again. If an admin's is among them, onNewAdmin is given a token to use in its place.
+func Restore(ctx context.Context, config transport.Config, dir string, m *Manifest, progress *Progress, onNewAdmin func(name, token string)) error {
 	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
 	defer cluster.Close()
 	if err := createCluster(ctx, cluster, m); err != nil {
@@ -43,6 +45,9 @@ func Restore(ctx context.Context, config transport.Config, dir string, m *Manife
 		}); err != nil {
 			return fmt.Errorf("restoring the record of the import %s: %w", job.Name, err)
 		}
+	}
+	if cluster, err = revokeAgain(ctx, cluster, m, onNewAdmin); err != nil {
+		return fmt.Errorf("revoking the tokens that had been revoked: %w", err)
 	}
 	return retry.Within(ctx, retryTimeout, cluster.FinishRestore)
 }
