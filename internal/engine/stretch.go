@@ -20,8 +20,11 @@ type streamCommand struct {
 
 // open returns Saved if the command joins what the shard has.
 func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outcome {
-	if !c.Parse(progress, updates) || len(c.Stretches) == 0 {
+	if !c.Parse(progress, updates) || len(c.Stretches) == 0 || c.Schema != 0 && st.rules < codec.RulesV4 {
 		return codec.Invalid
+	}
+	if c.Schema != 0 && c.Schema != st.schema.Version {
+		return codec.WrongSchema
 	}
 	i := slices.IndexFunc(st.streams.list, func(s codec.Stream) bool { return s.ID == c.Stream })
 	if i < 0 {

@@ -141,6 +141,9 @@ func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Re
 	defer r.reset()
 	read, rejections, err := f.encodeAll(ctx, r, p, records)
 	if err == nil {
+		err = f.confirmSchema(ctx, rejections)
+	}
+	if err == nil {
 		rejections, err = f.dropResends(ctx, r, p, rejections)
 	}
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -63,6 +64,9 @@ type Settings struct {
 // ErrMoved says that the shards are no longer where the consumer thought. It has to start again from their offsets.
 var ErrMoved = errors.New("the schema has changed, or the shards' place in the stream has")
 
+// errOtherSchema is not retryable, since a session keeps its version of the schema.
+var errOtherSchema = api.Errorf(api.CodeInvalid, "the schema has changed")
+
 // Stop is an error that starting again would meet too.
 type Stop struct{ Message string }
 
@@ -81,6 +85,9 @@ const (
 func query(ctx context.Context, cluster Cluster, shard int, q codec.Inspection) (answer []byte, err error) {
 	err = retry.Within(ctx, requestTimeout, func(ctx context.Context) (err error) {
 		answer, err = cluster.Query(ctx, shard, q.Query())
+		if refusal, _ := errors.AsType[*api.Error](err); refusal == transport.ErrWrongSchema {
+			return errOtherSchema
+		}
 		return err
 	})
 	return answer, err

@@ -2,6 +2,7 @@ package consume
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -45,6 +46,17 @@ func (r *Rejection) stop() error {
 	}
 	return stop("offset %d of partition %d is rejected as %s: %s\nNothing was skipped.%s Correct the mapping, or give --dead-letter TOPIC to keep such records there and go on.",
 		r.Record.Offset, r.Record.Partition, r.Err.Code, r.Err.Message, caution)
+}
+
+// confirmSchema returns an error if some record is invalid and the cluster has another schema, which may accept it.
+func (f *Feed) confirmSchema(ctx context.Context, rejections []Rejection) error {
+	if !slices.ContainsFunc(rejections, func(r Rejection) bool { return r.Err.Code == api.CodeInvalid }) {
+		return nil
+	}
+	// Any ID will do, since a shard refuses to look up one of another version.
+	anyKey := binary.AppendUvarint(nil, uint64(f.codec.Schema().Entities[0].ID))
+	_, err := f.inspectIDs(ctx, 0, []update{{data: codec.AppendProbe(nil, 0, anyKey, [codec.IDBytes]byte{})}})
+	return err
 }
 
 // reject returns once each record is in the dead-letter topic. Several shards may reject one, and it goes there once.

@@ -2,7 +2,9 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -277,4 +279,52 @@ func TestARecordThatSomeShardsHavePassedIsNotSkippedSilently(t *testing.T) {
 	s.logs[0].records[0].Value = []byte("invalid now")
 	s.due["invalid now"] = true
 	s.catchUp() // which wants its dead letter
+}
+
+// withEntityType adds an entity type, keyed by a field that the world's schema has or by a new one.
+func (s *stream) withEntityType(field string) {
+	text := strings.Replace(s.schemaText(), "entities:\n", "entities:\n  added: {key: "+field+", objects: {count: {counter: {}, keep: 5h, bucket: 1m}}}\n", 1)
+	if field != "shop" {
+		text = strings.Replace(text, "fields: {", "fields: {"+field+": string, ", 1)
+	}
+	s.evolve(text)
+	s.pass(10 * minute)
+}
+
+func (s *stream) wantAdded(key string, want int64) {
+	s.t.Helper()
+	if got := s.ask(api.Question{Entity: "added", Key: key, Object: "count", Window: 2 * time.Minute}); got.Value != want || !got.Complete {
+		s.t.Errorf("%s has %d events (complete: %v), want %d", key, got.Value, got.Complete, want)
+	}
+}
+
+func TestNoShardPassesRecordsThatWereReadWithAnOldSchema(t *testing.T) {
+	s := steadyStream(t, 1000)
+	old := s.start()
+	s.withEntityType("shop")
+	for i := range 10 { // enough shops for every shard, of which the card's is only one
+		s.appendRecord(0, jsonOf(payment{id: fmt.Sprint("p", i), time: s.now, card: "c1", shop: fmt.Sprint("s", i)}), s.now)
+	}
+	s.must(s.read(old, 0, 10))
+	for shard := range s.copies {
+		if _, err := old.Flush(t.Context(), shard); !errors.Is(err, consume.ErrMoved) {
+			t.Errorf("shard %d answered %v, want the consumer to start again", shard, err)
+		}
+	}
+	s.catchUp()
+	for i := range 10 {
+		s.wantAdded(fmt.Sprint("s", i), 1)
+	}
+}
+
+func TestARecordThatOnlyTheNewSchemaAcceptsIsNoDeadLetter(t *testing.T) {
+	s := steadyStream(t, 1000)
+	old := s.start()
+	s.withEntityType("terminal")
+	s.appendRecord(0, fmt.Sprintf(`{"id":"p","time":%d,"terminal":"t1"}`, s.now), s.now)
+	if err := s.read(old, 0, 1); err == nil {
+		t.Error("the consumer went on with its old schema")
+	}
+	s.catchUp()
+	s.wantAdded("t1", 1)
 }

@@ -158,15 +158,22 @@ type Progress struct {
 	Disjoint  bool // the operator states that these events come by no other path
 	Stretches []Stretch
 	Offsets   []int64 // of the command's updates, which are in the order of the stretches
+	// Schema, unless it is zero, is the version that the records were read with. A shard that has another answers
+	// WrongSchema, since the records may have updates for it after all. It needs RulesV4.
+	Schema uint32
 }
 
 const (
 	flagBehind = 1 << iota
 	flagStreamDisjoint
+	flagSchema
 )
 
 func (p *Progress) appendTo(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint64(append(dst, byte(varint.Flags(p.Behind, p.Disjoint))), p.Stream)
+	dst = binary.LittleEndian.AppendUint64(append(dst, byte(varint.Flags(p.Behind, p.Disjoint, p.Schema != 0))), p.Stream)
+	if p.Schema != 0 {
+		dst = binary.AppendUvarint(dst, uint64(p.Schema))
+	}
 	offsets := p.Offsets
 	for _, s := range p.Stretches {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Partition)), uint64(s.From))
@@ -186,8 +193,13 @@ func (p *Progress) appendTo(dst []byte) []byte {
 // Parse reuses p for the progress of a command with so many updates, and reports whether it is sound.
 func (p *Progress) Parse(data []byte, updates int) bool {
 	r := NewReader(data)
-	flags := r.Int(flagBehind | flagStreamDisjoint)
-	*p = Progress{r.Uint64(), flags&flagBehind != 0, flags&flagStreamDisjoint != 0, p.Stretches[:0], p.Offsets[:0]}
+	flags := r.Int(flagBehind | flagStreamDisjoint | flagSchema)
+	*p = Progress{r.Uint64(), flags&flagBehind != 0, flags&flagStreamDisjoint != 0, p.Stretches[:0], p.Offsets[:0], 0}
+	if flags&flagSchema != 0 {
+		if p.Schema = uint32(r.Int(maxVersion)); p.Schema == 0 {
+			return false
+		}
+	}
 	for r.More() && len(p.Stretches) < MaxPartitions {
 		s := Stretch{Partition: r.Int(MaxPartitions), From: r.offset(), To: r.position(), Updates: r.Int(updates - len(p.Offsets))}
 		if r.Int(1) == 1 {
