@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"runtime"
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/wire/api"
@@ -71,6 +72,9 @@ func (x *exchange) holdDecoded(bytes int, urgent bool) *api.Error {
 	if !x.oversized {
 		return errOverloaded
 	}
+	// The last such request's memory may still be in the heap. Decoding allocates in a few large pieces, so it would pass
+	// the heap's limit before the collector had freed that.
+	runtime.GC()
 	return nil
 }
 

@@ -1,0 +1,28 @@
+# Large posts took a node past its memory bound
+
+State: fixed
+
+**Found by** the project's own `TestLargePosts`, which failed about one run in 30: twelve posts of 13 MiB took a node to 308 and 313 MiB, against a bound of 304.
+
+**Cause.** There were three, and the test's two cases met different ones. A sampler of the runtime's memory metrics, with a heap profile at the peak, told them apart.
+
+1. With long strings, five requests' texts were live at once, though only one is served at a time. The client takes a spare write from the end of a list, and left its
+   pointer in the list's array. A write that had grown large was not put back, so that slot kept it, its call, the call's results and the whole request that their IDs point into.
+2. Each link to a peer kept a buffer as large as the largest entry that it had ever sent: 46 MB for two peers.
+3. With tiny fields, decoding takes about 77 MB in one piece. The last request's piece was garbage, but not yet collected, and the heap's limit is soft.
+
+**Fix.** The slot is cleared, a link drops a buffer of over 1 MiB, and the one request that is served outside the budget begins with a collection.
+
+**A wrong turn.** The collection was the first guess. It was tried alone, on both cases together, showed no gain, and was taken out: the first cause hid it. After the
+other two fixes the tiny fields still reached 307 MiB, and it went back in.
+
+| tiny fields, 25 runs of each, side by side on a busy machine | peak, MiB |
+| --- | --- |
+| without the collection | 242 to 313 |
+| with it | 216 to 244 |
+
+With long strings the peak fell from 249 to 281 MiB to 248 to 270. It is then the heap's own limit and the program's pages.
+
+**Tests.** `TestLargePosts` is unchanged. `TestTheClientKeepsNothingOfALargeCallThatHasEnded` (`internal/transport`) failed 20 of 20 runs without the first fix.
+
+**Cost.** One collection for each request that needs over half of the budget for requests, which is 32 MiB at the least.
