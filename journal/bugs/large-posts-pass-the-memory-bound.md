@@ -21,7 +21,7 @@ other two fixes the tiny fields still reached 307 MiB, and it went back in.
 | without the collection | 242 to 313 |
 | with it | 216 to 244 |
 
-With long strings the peak fell from 249 to 281 MiB to 248 to 270. It is then the heap's own limit and the program's pages.
+With long strings the peak was 250 to 281 MiB in three runs before, and 248 to 270 in eight after. It is then the heap's own limit and the program's pages.
 
 **Tests.** `TestLargePosts` is unchanged. `TestTheClientKeepsNothingOfALargeCallThatHasEnded` (`internal/transport`) failed 20 of 20 runs without the first fix.
 
