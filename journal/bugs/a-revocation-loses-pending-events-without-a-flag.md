@@ -1,0 +1,31 @@
+# Revoking a token just after a primary fails loses pending events, and answers stay complete
+
+State: open
+
+Found by an independent tester, at 18b4357. It had been suspected from the code.
+
+## The promise
+
+"What pending means" in `docs/guarantees.md`: a pending event survives the failure of any one process. If its sender gives it up, every window that should hold it is incomplete.
+
+## Steps
+
+1. Start three nodes with TLS, and a gateway. Create a token with `read,write`.
+2. With that token, have 8 threads send checks with `"save": "after"` through the gateway, each about a new card, with a pause of 2 ms. Note the events that get `pending`.
+3. After 2 s, freeze one node with SIGSTOP, stop the threads, and at once revoke the token through another node.
+4. After 3 s, kill the frozen node and start it again. Repeat from step 2 with a new token, twice for each node.
+5. Wait 30 s, and ask for every noted card's count.
+
+## Expected and seen
+
+Expected: each count is 1, or else incomplete.
+
+Seen: 5 of 17,740 pending events in one run, and 8 of 13,227 in another, count 0 in complete answers. The gateway logs given-up events with "forbidden: the token lacks the right".
+In both runs only the two rounds that froze n2 lost events. The revocation must land before the failover ends, so it is narrow.
+
+Control: with another token revoked, none of 12,627 is lost.
+
+## Cause
+
+The retries of a pending event, and its mark (`Client.markMissing` in `internal/transport/giveup.go`), go with the caller's token. `Server.vet` (`internal/serve/writes.go`) refuses both
+once that is revoked.
