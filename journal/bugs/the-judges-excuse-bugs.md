@@ -1,0 +1,13 @@
+# The judges excuse some bugs
+
+State: open
+
+Found by a review of the tests and the manual.
+
+**How it shows.** `lately verify` and the simulator passed while pending events were lost, and while bursts passed their limit with no flag.
+
+**Cause.** In `internal/proof/verify/judge`, `judgeRacingAfter` compares only checks within 1.5 s, `pendingSince` excuses events near the limit of lateness, and `judgeRetry` accepts `unknown` for any retry. The simulator's `couldReachNewPrimaries` excuses a sender that was cut off.
+
+**Lead for a fix,** untried. Take each excuse out with its bug.
+
+**Test.** None yet.
