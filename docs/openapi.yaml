@@ -17,7 +17,7 @@ paths:
       operationId: record
       summary: Save events
       description: Needs the write right. One bad event doesn't stop the others.
-      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/RequestID"}]
+      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/RequestID"}, {$ref: "#/components/parameters/Store"}]
       requestBody:
         required: true
         content:
@@ -40,7 +40,7 @@ paths:
       operationId: check
       summary: Ask questions, and save an event if there is one
       description: Needs the read right, and to save an event the write right too.
-      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}, {$ref: "#/components/parameters/RequestID"}]
+      parameters: [{$ref: "#/components/parameters/Forward"}, {$ref: "#/components/parameters/Numbers"}, {$ref: "#/components/parameters/RequestID"}, {$ref: "#/components/parameters/Store"}]
       requestBody:
         required: true
         content:
@@ -77,6 +77,7 @@ paths:
         - {$ref: "#/components/parameters/Forward"}
         - {$ref: "#/components/parameters/Numbers"}
         - {$ref: "#/components/parameters/RequestID"}
+        - {$ref: "#/components/parameters/Store"}
       requestBody:
         required: true
         content:
@@ -281,6 +282,11 @@ components:
       in: header
       description: With `typed`, a whole decimal or float is written `100.0`, so that a parser gives all of a field's values one type.
       schema: {type: string, enum: [typed]}
+    Store:
+      name: Lately-Store
+      in: header
+      description: On any data call, as an earlier reply gave it. A cluster that is neither that one nor a restore of it fails with `unavailable`.
+      schema: {type: string}
     RequestID:
       name: X-Request-ID
       in: header

@@ -14,6 +14,9 @@ also belonged to whichever cluster answered first.
 secret, which a restore keeps and `init` doesn't. That cluster must have finished its restore, and answer at more than half of the configured addresses, while the
 home answers at none. The secret alone would let a stall send the gateway to a test of its own backup. It never returns to a cluster that it has left.
 
-**Tests.** `TestAGatewayIgnoresANewClusterAtItsAddresses` and `TestAGatewayWaitsForItsStalledClusterBesideATestOfItsBackup`, on real processes.
+**Sibling.** The Python and Java clients never asked which cluster answered. Data replies carry a hash of the secret, in the header `Lately-Store`. The clients send
+back the first that they got, and a node or gateway of another cluster refuses before it does anything.
 
-**Cost.** After an `init`, or a restore that takes over half of a gateway's addresses or fewer, the gateway answers 503 until it is restarted.
+**Tests.** `TestACallThatNamesAnotherStoreIsRefused`, and one test in each of those clients. `TestAGatewayIgnoresANewClusterAtItsAddresses` and `TestAGatewayWaitsForItsStalledClusterBesideATestOfItsBackup`, on real processes.
+
+**Cost.** After an `init`, or a restore that takes over half of a gateway's addresses or fewer, the gateway answers 503 until it is restarted. After an `init`, a Python or Java client must be made anew, as a Go client must.

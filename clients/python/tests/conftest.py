@@ -72,6 +72,7 @@ class ScriptedNode(ThreadingHTTPServer):
         self.replies = replies
         self.requests: list[Any] = []
         self.request_ids: list[str | None] = []
+        self.stores: list[str | None] = []
         self.callers: set[int] = set()
         self.stopping = threading.Event()
 
@@ -87,12 +88,14 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         node = self.server
         node.callers.add(self.client_address[1])
         node.request_ids.append(self.headers["X-Request-ID"])
+        node.stores.append(self.headers["Lately-Store"])
         node.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
         reply = node.replies[min(len(node.requests), len(node.replies)) - 1]
         if isinstance(reply, tuple):
             time.sleep(reply[2] if len(reply) > 2 else 0)
             body = json.dumps(reply[1]).encode()
-            self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (reply[0], len(body), body))
+            head = b"HTTP/1.1 %d -\r\nLately-Store: s%d\r\n" % (reply[0], len(node.requests))
+            self.wfile.write(head + b"Content-Length: %d\r\n\r\n%s" % (len(body), body))
             return
         if reply == "stall":
             self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{")

@@ -29,6 +29,14 @@ def test_a_bad_node_is_passed_over_and_then_avoided(connect: Connect, scripted: 
     assert len(good.callers) == 1
 
 
+def test_later_calls_name_the_store_that_first_served(connect: Connect, scripted: Scripted) -> None:
+    node = scripted((503, {"error": BUSY}), CHECKED)
+    client = connect([node.addr], timeout=30)
+    for _ in range(3):
+        client.check("pay", EVENT)
+    assert node.stores == [None, None, "s2", "s2"]
+
+
 def test_each_try_has_the_request_id_as_text(connect: Connect, scripted: Scripted) -> None:
     node = scripted((503, {"error": BUSY}), CHECKED, CHECKED, (200, {"results": [SAVED]}))
     client = connect([node.addr], timeout=30)

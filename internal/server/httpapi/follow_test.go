@@ -157,6 +157,7 @@ func TestAGatewayWaitsForItsStalledClusterBesideATestOfItsBackup(t *testing.T) {
 	}
 	signalAll(syscall.SIGSTOP)
 	t.Cleanup(func() { signalAll(syscall.SIGCONT) })
+	gateway.eventually(func() reply { return gateway.askBriefly(card, false) }, "error.code", "unavailable") // a signal takes a moment
 	gateway.answersNothing(card)
 	signalAll(syscall.SIGCONT)
 	gateway.eventually(func() reply { return gateway.ask(attempts(card)) }, "answers.0.value", "2")
@@ -168,4 +169,17 @@ func firstToken(t *testing.T, certs, name string) string {
 		t.Fatal(err)
 	}
 	return strings.TrimSpace(string(text))
+}
+
+func TestACallThatNamesAnotherStoreIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster, other, restored := operate(t, dev.Options{Nodes: 1}), operate(t, dev.Options{Nodes: 1}), operate(t, dev.Options{Nodes: 1, NoInit: true})
+	card := fresh()
+	store := callerAt(t, cluster.addrs()).record(payment(card)).is(200).header.Get("Lately-Store")
+	restored.run("restore", cluster.backUp())
+	callerAt(t, restored.addrs()).with("Lately-Store", store).ask(attempts(card)).values("1")
+	for _, stranger := range []caller{callerAt(t, other.addrs()), startGateway(t, "--addr", other.addrs())} {
+		stranger.with("Lately-Store", store).record(payment(card)).is(503, "error.retryable", "true")
+		stranger.ask(attempts(card)).values("0")
+	}
 }

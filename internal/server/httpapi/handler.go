@@ -176,6 +176,9 @@ func (x *exchange) serve(e endpoint) *api.Error {
 		return err
 	}
 	defer giveBack()
+	if err := x.checkStore(client.Map()); err != nil {
+		return err
+	}
 	if err := x.readBody(e.urgent); err != nil {
 		return err
 	}

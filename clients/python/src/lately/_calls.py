@@ -19,6 +19,9 @@ Json = dict[str, Any]
 SERVER_SHARE = 0.9
 """The part of a call's remaining time that the node gets, so that its reason for giving up arrives."""
 
+STORE_HEADER = "Lately-Store"
+"""Names a cluster and its restores. A node refuses a request that names another."""
+
 MAX_REQUEST_ID = 128
 """As much of a request's ID as a node logs."""
 
@@ -40,6 +43,8 @@ PING = Request("GET", "/healthz", {}, b"", ())
 class Reply:
     status: int
     body: bytes
+    store: str | None
+    """The STORE_HEADER, if it had one."""
 
 
 @dataclass(frozen=True, slots=True)

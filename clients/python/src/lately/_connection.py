@@ -8,7 +8,7 @@ import time
 from collections.abc import Mapping
 from typing import Any, cast
 
-from ._calls import Reply, Request
+from ._calls import STORE_HEADER, Reply, Request
 from ._nodes import Node, Nodes
 
 FAILURES = (OSError, http.client.HTTPException, UnicodeError)
@@ -51,7 +51,7 @@ class Connection:
         body = reply.read()
         self._received.clear()
         self.reusable = self.reusable and not reply.will_close
-        return Reply(reply.status, body)
+        return Reply(reply.status, body, reply.getheader(STORE_HEADER))
 
     def close(self) -> None:
         self._socket.close()

@@ -65,6 +65,8 @@ class Nodes:
             if not (token.isascii() and token.strip().isprintable()):
                 raise ValueError("the token has a character that no token has, such as a line break inside it")
             self.headers["Authorization"] = "Bearer " + token.strip()
+        self.store: str | None = None
+        """The store that first served a call. No other may serve a later one."""
         self._turns = itertools.count(random.randrange(len(self.all)))
         self._usual_share = 0.0
         self._cold_until: float | None = None

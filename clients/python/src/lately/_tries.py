@@ -6,10 +6,10 @@ or reads its reply, so its connection serves a later call.
 
 import random
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Generic, TypeVar
 
-from ._calls import Call, Lost, Reply, Request
+from ._calls import STORE_HEADER, Call, Lost, Reply, Request
 from ._nodes import Node, Nodes
 
 T = TypeVar("T")
@@ -68,7 +68,10 @@ class Tries(Generic[T]):
         node = self._free.pop(0)
         if node.avoid_until:  # while this call finds out whether the node is back, other calls keep away
             node.note(served=False)
-        attempt = Try(node, self._call.request(self._deadline - now), now, self._deadline + GRACE_SECONDS)
+        request = self._call.request(self._deadline - now)
+        if self._nodes.store:
+            request = replace(request, headers={**request.headers, STORE_HEADER: self._nodes.store})
+        attempt = Try(node, request, now, self._deadline + GRACE_SECONDS)
         self.in_flight.append(attempt)
         self._count += 1
         self._next_at = now + self._timeout * self._nodes.patience()
@@ -98,6 +101,8 @@ class Tries(Generic[T]):
         if isinstance(outcome, Lost):
             self.over = self._call.lost(attempt.node.addr, outcome)
         else:
+            if outcome.status == 200:
+                self._nodes.store = self._nodes.store or outcome.store
             self.over = self._call.replied(attempt.node.addr, attempt.request, outcome)
         attempt.node.note(served=self.over and isinstance(outcome, Reply))
         if self.over:

@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar
 
 import aiohttp
 
-from ._calls import PING, Call, Check, Lost, Record, Reply, Request
+from ._calls import PING, STORE_HEADER, Call, Check, Lost, Record, Reply, Request
 from ._nodes import CONNECT_SECONDS, PING_INTERVAL_SECONDS, Node, Nodes
 from ._process import current_process
 from ._tries import Tries, Try
@@ -91,7 +91,7 @@ class _Connections:
                     request.method, url, headers=request.headers, data=request.body or None, allow_redirects=False
                 ) as reply,
             ):
-                return Reply(reply.status, await reply.read())
+                return Reply(reply.status, await reply.read(), reply.headers.get(STORE_HEADER))
         except TimeoutError:
             return Lost(f"no reply within {seconds:.3f} s")
         except aiohttp.ClientError as failure:

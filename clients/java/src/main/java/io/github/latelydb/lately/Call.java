@@ -38,15 +38,16 @@ abstract class Call<T> {
     abstract T value();
 
     /** Returns the next try's request. The node gets a little less time, so that its reason for giving up arrives. */
-    Request request(long nanosLeft) {
+    Request request(long nanosLeft, String store) {
         tries++;
         int[] unknown = IntStream.range(0, results.size())
                 .filter(index -> results.get(index).status() == Result.Status.UNKNOWN)
                 .toArray();
         var members = new HashMap<>(members(unknown));
         members.put("timeout_ms", Math.max(1, Math.round(nanosLeft * 0.9 / 1e6)));
+        String lines = store == null ? headers : headers + "Lately-Store: " + store + "\r\n";
         try {
-            return new Request(path, headers, Json.MAPPER.writeValueAsBytes(members), unknown);
+            return new Request(path, lines, Json.MAPPER.writeValueAsBytes(members), unknown);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

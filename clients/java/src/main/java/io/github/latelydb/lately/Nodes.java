@@ -20,6 +20,8 @@ final class Nodes {
     private static final Duration COLD_START = Duration.ofMillis(100);
 
     final List<Node> all;
+    /** Names the cluster that first served a call, and its restores. No other may serve a later one. */
+    volatile String store;
     private final AtomicInteger turns = new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private volatile double usualShare;
     /** A reading of System.nanoTime, or null before the first call. */

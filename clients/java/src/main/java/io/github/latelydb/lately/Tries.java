@@ -64,7 +64,7 @@ final class Tries {
     private void start() {
         avoidOverdueNodes();
         long now = System.nanoTime();
-        var attempt = new Try(free.removeFirst(), call.request(deadline - now), now, deadline, ended);
+        var attempt = new Try(free.removeFirst(), call.request(deadline - now, nodes.store), now, deadline, ended);
         inFlight.add(attempt);
         count++;
         nextAt = now + (long) (timeout * nodes.patience());
@@ -102,6 +102,9 @@ final class Tries {
         free.addLast(attempt.node);
         boolean overloaded = false;
         if (attempt.outcome instanceof Try.Reply reply) {
+            if (nodes.store == null && reply.status() == 200) {
+                nodes.store = reply.store();
+            }
             call.replied(attempt.node.addr, attempt.request, reply);
             overloaded = reply.status() == 429;
         } else {

@@ -32,8 +32,8 @@ final class Try {
     /** A reply, or the reason that there was none. */
     interface Outcome {}
 
-    /** What the node, or a proxy, sent back. */
-    record Reply(int status, byte[] body) implements Outcome {}
+    /** What the node, or a proxy, sent back. The store is its Lately-Store header, or null. */
+    record Reply(int status, byte[] body, String store) implements Outcome {}
 
     /** Why there was no reply. */
     record Lost(String cause, boolean retryable) implements Outcome {}

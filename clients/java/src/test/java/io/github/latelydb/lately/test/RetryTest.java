@@ -54,6 +54,17 @@ class RetryTest {
     }
 
     @Test
+    void laterCallsNameTheStoreThatFirstServed() throws IOException {
+        try (var node = new ScriptedNode("503 {" + BUSY + "}", ANSWERED + result("e1", "saved") + "}")) {
+            LatelyClient client = retryingClient(node);
+            for (int i = 0; i < 3; i++) {
+                client.check("pay", event("e1"));
+            }
+            assertEquals(List.of("null", "null", "s2", "s2"), node.stores);
+        }
+    }
+
+    @Test
     void eachTryHasTheRequestIdAsText() throws IOException {
         try (var node = new ScriptedNode("503 {" + BUSY + "}", ANSWERED + result("e1", "saved") + "}")) {
             LatelyClient client = retryingClient(node);

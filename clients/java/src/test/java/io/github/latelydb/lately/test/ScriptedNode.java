@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 final class ScriptedNode implements AutoCloseable {
     final List<JsonNode> requests = new CopyOnWriteArrayList<>();
     final List<String> requestIds = new CopyOnWriteArrayList<>();
+    final List<String> stores = new CopyOnWriteArrayList<>();
     final Set<Integer> callers = ConcurrentHashMap.newKeySet();
     volatile long delayMillis;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -44,6 +45,8 @@ final class ScriptedNode implements AutoCloseable {
         callers.add(exchange.getRemoteAddress().getPort());
         requestIds.add(String.valueOf(exchange.getRequestHeaders().getFirst("X-Request-ID")));
         requests.add(new ObjectMapper().readTree(exchange.getRequestBody().readAllBytes()));
+        stores.add(String.valueOf(exchange.getRequestHeaders().getFirst("Lately-Store")));
+        exchange.getResponseHeaders().set("Lately-Store", "s" + requests.size());
         String reply = replies[Math.min(requests.size(), replies.length) - 1];
         sleep(delayMillis);
         if (reply.equals("hang up")) {
