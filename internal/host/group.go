@@ -43,12 +43,10 @@ type group struct {
 	applying bool
 	applyAt  replica.Instant
 	// proposals are in log order.
-	proposals []proposal
-	// schemaEpoch and schemaVersion say which schema this primary has logged.
-	schemaEpoch   replica.Epoch
-	schemaVersion uint64
-	rules         shardRules
-	succession    pendingSuccession
+	proposals  []proposal
+	schema     shardSchema
+	rules      shardRules
+	succession pendingSuccession
 
 	checkpoint store.Checkpoint
 	pin        pin

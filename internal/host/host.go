@@ -192,6 +192,9 @@ func (h *Host) tickSoon() { h.tickAt = min(h.tickAt, h.now.Mono+fastTick) }
 // Flush ends a step. Views are published before it returns, so a primary has
 // stopped answering before any message says that it has.
 func (h *Host) Flush() *Output {
+	for _, g := range h.dirty {
+		h.proposeDueSchema(g)
+	}
 	for h.releaseDurable(); len(h.dirty) > 0; h.releaseDurable() {
 		for _, g := range h.dirty {
 			g.dirty = false

@@ -7,6 +7,7 @@ import (
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/refcount"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -25,6 +26,7 @@ const (
 	DiskExhausted
 	OldRules
 	OldSchema
+	NewSchema
 	TooFewCopies
 	Restoring
 	MemoryShort // only of imports, and of the updates that package pressure picks
@@ -45,6 +47,7 @@ var refusals = [...]struct {
 	DiskExhausted: {wire.Overloaded, "disk_full", "a disk that the shard needs is full, and its reserve is used up"},
 	OldRules:      {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
 	OldSchema:     {wire.WrongSchema, "old_schema", "the shard has yet to apply the schema that the events were encoded with"},
+	NewSchema:     {wire.WrongSchema, "new_schema", "the shard has a newer schema than the one that the events were encoded with"},
 	TooFewCopies:  {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
 	Restoring:     {wire.Unavailable, "restoring", "a backup is being restored"},
 	MemoryShort:   {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},
@@ -72,20 +75,24 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 	if !v.Leads || v.Successor != 0 {
 		return NotPrimary
 	}
+	return h.refusalAsPrimary(g, v)
+}
+
+func (h *Host) refusalAsPrimary(g *group, v *View) Refusal {
 	voters := g.copy.Voters()
 	switch {
 	case !h.readPath.clockAgrees(h.now):
 		return ClockInDoubt
 	case v.StampAhead:
 		return StampAhead
+	case g.id != shardmap.Catalog && (h.store.Space().Exhausted || g.copy.AwaitsRoom()):
+		return DiskExhausted
+	case g.id != shardmap.Catalog && 2*len(voters) <= len(h.shards.Group(g.id).Want):
+		return TooFewCopies
 	case h.diskBacklogged():
 		return DiskBehind
 	case g.id == shardmap.Catalog:
 		return Accepted
-	case h.store.Space().Exhausted || g.copy.AwaitsRoom():
-		return DiskExhausted
-	case 2*len(voters) <= len(h.shards.Group(g.id).Want):
-		return TooFewCopies
 	case h.shards.Restoring:
 		return Restoring
 	case v.Memory == pressure.Full:
@@ -98,13 +105,19 @@ func (h *Host) refusal(g *group, v *View) Refusal {
 
 // Propose logs one entry, whose data the host keeps, retaining its buffer if it has one. Unless it is refused, the token comes back once: in a task, or abandoned. It
 // doesn't enforce the refusals that hold only for events, so the caller must check View.RefusalOf first.
+//
+// A check may have called an admitted event pending, so neither a handover that began in this step nor a disk that has fallen
+// behind since the admission keeps a shard's entry out of the log.
 func (h *Host) Propose(id shardmap.ShardID, data []byte, buffer *refcount.Buffer, token any) Refusal {
 	g := h.group(id)
 	if g == nil {
 		return NotPrimary
 	}
 	h.publish(g)
-	if r := g.view.Writes; r != Accepted && !r.OnlyEvents() {
+	if !g.view.Leads {
+		return NotPrimary
+	}
+	if r := h.refusalAsPrimary(g, g.view); r.refusesEverything() && (r != DiskBehind || id == shardmap.Catalog) {
 		return r
 	}
 	if id != shardmap.Catalog && !h.store.Fits(replica.Entry{Data: data}) {
@@ -178,16 +191,44 @@ func (h *Host) logHousekeeping() {
 	}
 }
 
+// closeAdmission publishes a view that refuses some or all new writes, and makes this step's round take every write that was
+// admitted under an earlier view. Whatever the host logs or decides in Flush then comes after those writes.
+func (h *Host) closeAdmission(g *group) {
+	h.publish(g)
+	h.touch(g)
+	h.round.forced = true
+}
+
+// shardSchema tracks a primary's change to the schema that the map names.
+type shardSchema struct {
+	// version is the newest that the primary of epoch has found in its shard, has logged, or is about to log.
+	epoch   replica.Epoch
+	version uint32
+	// due is the schema that Flush is to log.
+	due *schema.Schema
+}
+
+// logSchema has a newer schema logged at the end of this step. The shard would refuse events of the old one that came after it
+// in the log, so the primary stops admitting those first.
 func (h *Host) logSchema(g *group) {
 	if h.shards.Restoring {
 		return // the backup's pages will replace the shard's schema, perhaps with an older one
 	}
-	version := uint64(h.shards.Schema.Version)
-	if g.schemaEpoch != g.view.Epoch {
-		g.schemaEpoch, g.schemaVersion = g.view.Epoch, uint64(g.machine.Shard.SchemaVersion())
+	s := &g.schema
+	if s.epoch != g.view.Epoch {
+		s.epoch, s.version = g.view.Epoch, g.machine.Shard.SchemaVersion()
 	}
-	if g.schemaVersion < version && h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.SetSchema(h.shards.Schema))}, nil, false) == Accepted {
-		g.schemaVersion = version
+	if s.version < h.shards.Schema.Version && g.copy.Successor() == 0 {
+		s.version, s.due = h.shards.Schema.Version, h.shards.Schema
+		h.closeAdmission(g)
+	}
+}
+
+// proposeDueSchema runs in the step of logSchema, after its round. A copy that fails to propose has lost its epoch.
+func (h *Host) proposeDueSchema(g *group) {
+	if due := g.schema.due; due != nil {
+		g.schema.due = nil
+		h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.SetSchema(due))}, nil, false)
 	}
 }
 
@@ -204,8 +245,12 @@ func (h *Host) handOver() bool {
 	clockWrong := h.clock.doubtedSince != 0 && h.now.Mono-h.clock.doubtedSince > clockGrace
 	moving := 0
 	for _, g := range h.groups {
+		begun := g.copy.Successor() != 0
 		if moving < handoversAtOnce && g.copy.HandOver() {
 			moving++
+			if !begun {
+				h.closeAdmission(g)
+			}
 		} else if clockWrong && moving < handoversAtOnce {
 			g.copy.Resign()
 		}

@@ -30,6 +30,8 @@ type View struct {
 	// SchemaVersion, of a serving primary, is the one that the shard has applied. It is refreshed in each epoch, and while it is
 	// older than the map's.
 	SchemaVersion uint32
+	// LoggedSchema, of a serving primary, is the version that the shard will have when it applies the next write.
+	LoggedSchema uint32
 	// MayMissUntil, of a serving primary, is when it can rely on knowing every event that an earlier primary has counted.
 	MayMissUntil replica.Instant
 }
@@ -83,6 +85,10 @@ func (h *Host) publish(g *group) {
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs
 	v.Room = h.roomOf(g)
 	v.SchemaVersion = h.appliedSchema(g, &v)
+	v.LoggedSchema = v.SchemaVersion
+	if v.Leads && g.schema.epoch == v.Epoch {
+		v.LoggedSchema = max(v.LoggedSchema, g.schema.version)
+	}
 	v.MayMissUntil = h.mayMissUntil(g, &v)
 	v.Writes = h.refusal(g, &v)
 	if g.view != nil && v == *g.view {

@@ -12,6 +12,8 @@ type roundState struct {
 	// kind is the round that this step has begun, and waiting describes the writes that are left for a later one.
 	kind    flow.RoundKind
 	waiting flow.Waiting
+	// forced makes this step begin a full round, whether or not one is due.
+	forced bool
 
 	// held are a small round's frames. They go once the log is synced to heldFor, or at heldUntil.
 	held      []*Frame
@@ -24,6 +26,9 @@ type roundState struct {
 func (h *Host) BeginRound(w flow.Waiting) flow.RoundKind {
 	r := &h.round
 	r.kind, r.waiting = r.Begin(h.now.Mono, w, h.awaitsRound()), flow.Waiting{}
+	if r.forced {
+		r.kind, r.forced = flow.FullRound, false
+	}
 	switch r.kind {
 	case flow.NoRound:
 		r.waiting = w

@@ -58,8 +58,13 @@ func (v *View) RefusalOf(command []byte) Refusal {
 	}
 	// The shard has just refused this event's check as having the wrong schema. If it admitted the event, it might reach that
 	// schema before applying it. The check would then ask again, and find its own event already saved.
-	if v.Writes == Accepted && v.SchemaVersion != 0 && codec.SchemaOfLive(command) > v.SchemaVersion {
+	version := codec.SchemaOfLive(command)
+	if v.Writes == Accepted && v.SchemaVersion != 0 && version > v.SchemaVersion {
 		return OldSchema
+	}
+	// The shard would not apply it, and a check must not call it pending.
+	if v.Writes == Accepted && version != 0 && version < v.LoggedSchema {
+		return NewSchema
 	}
 	if v.Writes == Accepted && v.Memory > pressure.None && codec.KindOf(command) == codec.KindImport {
 		return MemoryShort

@@ -156,6 +156,7 @@ func (c *Copy) Tick() (needsFastTick bool) {
 // Flush sends what the calls since the last Flush have made ready.
 func (c *Copy) Flush() {
 	if c.lead != nil {
+		c.lead.lastCall = false
 		c.replicate()
 	} else {
 		c.startLevelling()

@@ -52,7 +52,7 @@ func (c *Copy) HandOver() bool {
 	if l.successor == 0 {
 		return false
 	}
-	l.handoverUntil = now + handoverWait
+	l.handoverUntil, l.lastCall = now+handoverWait, true
 	return true
 }
 

@@ -22,6 +22,8 @@ type leadership struct {
 	// successor is set while the primary drains its log to hand over.
 	successor                       NodeID
 	handoverUntil, nextHandoverFrom Instant
+	// lastCall is set from when the successor is chosen until the next Flush. The node then proposes the writes that it has admitted.
+	lastCall bool
 
 	// mustReport is the membership that a departing copy needs the catalog to have, before it can delete itself (removal.go).
 	mustReport Position
@@ -101,10 +103,10 @@ func (c *Copy) extend(e Entry, rewind bool) Position {
 	return e.Position
 }
 
-// Propose logs commands, if the copy is a primary that isn't handing over. With rewind, the entry is stamped with the wall clock
-// even if that is before the last stamp.
+// Propose logs commands, if the copy is a primary. One that has begun to hand over logs them only until its next Flush. With
+// rewind, the entry is stamped with the wall clock even if that is before the last stamp.
 func (c *Copy) Propose(data []byte, buffer *refcount.Buffer, rewind bool) (Position, bool) {
-	if c.lead == nil || c.lead.successor != 0 {
+	if c.lead == nil || c.lead.successor != 0 && !c.lead.lastCall {
 		return Position{}, false
 	}
 	return c.extend(Entry{Data: data, Buffer: buffer}, rewind), true

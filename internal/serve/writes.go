@@ -105,11 +105,8 @@ func (s *Server) vet(from *Session, shard shardmap.ShardID, command []byte) (sta
 
 // admit puts a valid command into the next round, or else returns its reply without a tag.
 func (s *Server) admit(now flow.Instant, from *Session, op *wire.Op, command []byte) (reply wire.Reply, admitted bool) {
-	kind, refusal := codec.KindOf(command), host.NotPrimary
-	if view := s.readPath.View(op.Shard); view != nil {
-		refusal = view.RefusalOf(command)
-	}
-	if refusal != host.Accepted && (!refusal.OnlyEvents() || kind.HasUpdates()) {
+	kind, view := codec.KindOf(command), s.readPath.View(op.Shard)
+	if refusal := refusalOf(view, command); refusal != host.Accepted {
 		return s.RefusalReply(op.Shard, refusal), false
 	}
 	w := flow.Write[pendingWrite]{
@@ -131,14 +128,32 @@ func (s *Server) admit(now flow.Instant, from *Session, op *wire.Op, command []b
 			return s.RefusalReply(op.Shard, host.MemoryShort), false
 		}
 	}
-	return s.gather(now, &w, kind == codec.KindLive)
+	return s.gather(now, &w, view, kind == codec.KindLive)
+}
+
+// refusalOf says why a copy, whose view may be nil, doesn't admit a command.
+func refusalOf(view *host.View, command []byte) host.Refusal {
+	if view == nil {
+		return host.NotPrimary
+	}
+	if refusal := view.RefusalOf(command); !refusal.OnlyEvents() || codec.KindOf(command).HasUpdates() {
+		return refusal
+	}
+	return host.Accepted
 }
 
 // gather offers a write to the gatherer, without the updates of hot entities if the node is behind.
-func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], live bool) (reply wire.Reply, admitted bool) {
+func (s *Server) gather(now flow.Instant, w *flow.Write[pendingWrite], admittedBy *host.View, live bool) (reply wire.Reply, admitted bool) {
 	q, metrics := &s.writes, s.config.Metrics
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	// Before a handover or a schema change, the host publishes a view and then takes a last round under this lock. A write that
+	// has missed that round must see that view.
+	if view := s.readPath.View(w.Shard); view != admittedBy {
+		if refusal := refusalOf(view, w.Command); refusal != host.Accepted {
+			return s.RefusalReply(w.Shard, refusal), false
+		}
+	}
 	// A check's event is never pushed back as hot: its entity's later checks would have to count it all the same.
 	if live && !w.Counted && !w.Reply.shortOfMemory && q.gatherer.RefusesHot(now, w.Shard) {
 		w.Command, w.Reply.pushedBack = s.hot.pushBack(w.Shard, w.Command)

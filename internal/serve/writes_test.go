@@ -91,7 +91,7 @@ func (a *admitting) write(cards ...string) *flow.Write[pendingWrite] {
 func (a *admitting) offer(cards ...string) (wire.Reply, bool) {
 	w := a.write(cards...)
 	a.server.hot.sample(0, w.Command)
-	return a.server.gather(time.Second, w, true)
+	return a.server.gather(time.Second, w, nil, true)
 }
 
 // apply applies the gathered entry as if every update were new.
@@ -147,7 +147,7 @@ func TestAnAcknowledgementWaitsOnlyIfAnotherPacketIsLikely(t *testing.T) {
 		a := newAdmitting(t)
 		w := a.write("c1")
 		w.Reply.deadline, w.Reply.sessionAsks = deadline, asks
-		a.server.gather(time.Second, w, true)
+		a.server.gather(time.Second, w, nil, true)
 		a.apply()
 		worker := a.server.NewWorker()
 		worker.RunDue(want-1, false)
@@ -168,7 +168,7 @@ func TestAnAcknowledgementWaitsForTheClientsLastOneButNotPastItsDeadline(t *test
 	for range 2 {
 		w := a.write("c1")
 		w.Reply.deadline = deadline
-		a.server.gather(time.Second, w, true)
+		a.server.gather(time.Second, w, nil, true)
 		entries = a.server.writes.gatherer.Seal(time.Second, flow.FullRound, entries)
 	}
 	for i, want := range []flow.Instant{deadline, time.Second + flow.ShortWait} {

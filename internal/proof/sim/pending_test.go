@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+)
+
+// slowRounds leaves admitted writes waiting for most of the time between two of a host's ticks.
+var slowRounds = datacentre.with(func(s *shape) { s.round = 150 * time.Millisecond })
+
+// checkAndDieUntil has one client after another make a check, and die as soon as it is answered. Nothing else fails, so every
+// event that was called pending must be saved.
+func (s *story) checkAndDieUntil(change func(), done func() bool) {
+	var calls []*call
+	for i := 0; i < 10 || !done(); i++ {
+		if i == 9 {
+			change()
+		}
+		l := s.callers.add(client.Config{})
+		calls = append(calls, s.awaitEnd(l.check(looseTimeout, savingAfter, s.pay())))
+		l.kill()
+		s.run(5 * time.Millisecond)
+		s.expect(i < 1000, "the change never ended")
+	}
+	s.callers.all = nil
+	s.run(time.Second)
+	s.expect(slices.ContainsFunc(calls, func(k *call) bool { return k.pending }), "no event was pending")
+	for _, k := range calls {
+		s.expect(!k.pending || k.payments[0].parts[0].ackedAt != never, "the event of %v was pending, and is not saved", k)
+	}
+}
+
+func TestAPrimarySavesWhatItHasAdmittedBeforeItChangesTheSchema(t *testing.T) {
+	tell(t, slowRounds, func(s *story) {
+		next := s.planner.latest.Schema.Version + 1
+		s.checkAndDieUntil(func() {
+			s.planner.changeSchema()
+			s.tellOnly(s.n1)
+		}, func() bool { return s.n1.view(0).SchemaVersion == next })
+	})
+}
+
+func TestAPrimarySavesWhatItHasAdmittedBeforeItHandsOver(t *testing.T) {
+	tell(t, slowRounds, func(s *story) {
+		s.checkAndDieUntil(func() {
+			s.planner.want(0, 2, 1, 3)
+			s.tellOnly(s.n1)
+		}, func() bool { return s.leads(s.n2) })
+	})
+}
