@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -47,6 +48,18 @@ func TestARestoreKeepsRevokedTokensRevoked(t *testing.T) {
 		if got := c.refusalOf(first[name], newAdmin); got != want {
 			t.Errorf("the first token %s got %q, want %q", name, got, want)
 		}
+	}
+}
+
+func TestARestoreKeepsATokenRevokedAfterItsBackup(t *testing.T) {
+	bug := knownbug.Open(t, "revoked-tokens-return")
+	c, _, first := startSecure(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.succeeds("backup", backup)
+	c.succeeds("token", "revoke", "write")
+	c.restoreInPlace(backup, first["admin"])
+	if got := c.refusalOf(first["write"], first["admin"]); got != api.CodeUnauthenticated {
+		bug.Errorf("the revoked token got %q", got)
 	}
 }
 
