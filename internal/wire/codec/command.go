@@ -40,6 +40,7 @@ const (
 	KindBlock
 	KindMarkMissing
 	KindExtendLoss
+	KindErasure
 	kinds
 )
 

@@ -23,6 +23,7 @@ const (
 	InspectRemoval                              // gets a RemovalPreview of the Parts in Batch, for a repair of Period
 	InspectIDs                                  // gets, for each update of Batch, the outcome that it would have if it were too late; needs RulesV3
 	InspectLastChange                           // gets a LastChange, about the updates of Batch, which may be empty
+	InspectErasure                              // gets the ErasureState of Key, which may be empty; needs RulesV4
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

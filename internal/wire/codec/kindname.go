@@ -8,6 +8,7 @@ var kindNames = [kinds]string{
 	KindLive:          "save",
 	KindImport:        "import",
 	KindErase:         "erase",
+	KindErasure:       "erase",
 	KindSetSchema:     "set schema",
 	KindMarkFilled:    "mark filled",
 	KindExtendLoss:    "extend loss",
