@@ -53,6 +53,15 @@ func (j *Job) askProbes(ctx context.Context, probes *spool) error {
 	return nil
 }
 
+// findErasedRows finds the erased entities that the files have updates for. It must end before any shard is compared,
+// since one shard's erased key decides what the others are sent.
+func (j *Job) findErasedRows(ctx context.Context) error {
+	if len(j.erasures.references) == 0 || !slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return l.ErasedUpTo > 0 }) {
+		return nil
+	}
+	return j.eachLoadedShard(ctx, Comparing, func(ctx context.Context, s *shard, updates []update) error { return s.findErased(ctx, updates) })
+}
+
 // findErased records which of a shard's updates belong to erased entities whose keys other entities can hold.
 func (s *shard) findErased(ctx context.Context, updates []update) error {
 	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo

@@ -26,6 +26,9 @@ func (j *Job) prepare(ctx context.Context, selected selection) (book *notebook, 
 // A row that one shard finds bad must be left out on the other shards too, so survey then makes another pass. It calls
 // reset before each pass.
 func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare func(context.Context, *shard, []update) error) error {
+	if err := j.findErasedRows(ctx); err != nil {
+		return err
+	}
 	for pass := 0; ; pass++ {
 		badBefore := j.rows.summary().Bad
 		book.reset(j.rows.period, j.derivesIDs())
@@ -37,9 +40,6 @@ func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare 
 			}
 			sortByTime(updates)
 			book.add(updates)
-			if err := s.findErased(ctx, updates); err != nil {
-				return err
-			}
 			return compare(ctx, s, updates)
 		})
 		if err != nil {
