@@ -1,0 +1,27 @@
+# The first release's backup command strips the schema
+
+State: open
+
+Found by an independent tester, at 18b4357.
+
+## Steps
+
+1. Start three nodes of this release. `card` has `shops: {distinct: {of: shop, list: 3}, keep: 7d, bucket: 1h}` and a sum, and the schema has a named check. Save one event.
+2. Run `lately backup b` with the program of the first release (9dbbff6), as a scheduled job that nobody upgraded would.
+3. Restore `b` onto three new nodes, all with this release.
+4. Run `lately schema`, save an event with a card and a shop, and apply the original schema file.
+
+## Expected and seen
+
+The first release's clients are not supported, so the backup should be refused, or else be whole. It exits with 0, and the restore's check passes. The restored cluster then has these faults (2 of 2 runs):
+
+- Its schema is at the same version, and lacks the named check and the set's `list`.
+- The valid event is `rejected` as `invalid`, "the shard found the command malformed", with `retryable: false`.
+- The original file is refused, since it would change the set's meaning.
+
+With the second release's program (063c2de) in step 2, the schema is the same and the event is saved (1 of 1).
+
+## Cause
+
+The old program decodes the map's schema into its own type, which drops the settings that it doesn't know, and writes that into the manifest. `backup` in `internal/server/backup.go` serves any release.
+`Check` and `Restore` in `internal/tools/backup` never compare the manifest's format or schema with those in the shards' pages. So the map and the shards hold two schemas under one version, and senders encode for the wrong one.
