@@ -35,9 +35,12 @@ func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Ti
 	return publicError(c.transport.MarkFilled(ctx, objects, since))
 }
 
-// Erase removes all that is kept about one entity, as durably as any write. The
-// key has one part for each of the entity's key fields. Other entities keep what
-// they hold of it, such as a card among a device's distinct cards.
+// Erase erases one entity up to the present, as durably as any write, and removes
+// its key from other entities' keys, sequences and lists. The key has one part for
+// each of the entity's key fields. Each call is a new request, and erases once.
+//
+// It needs every shard, and may search them all. Config.Timeout bounds each step,
+// and ctx the whole. After an error, lately erase finishes what the call began.
 func (c *Client) Erase(ctx context.Context, entity string, key ...string) error {
 	return publicError(c.transport.Erase(ctx, entity, key...))
 }

@@ -158,7 +158,9 @@ paths:
     post:
       operationId: erase
       summary: Erase an entity
-      description: Needs the admin right. It is as durable as a write, and safe to repeat.
+      description: >-
+        Needs the admin right. It is as durable as a write, and also removes the key from other entities. That may search
+        every shard, so the default timeout is 5 minutes. Each call is a new request, which erases up to its own moment.
       parameters: [{$ref: "#/components/parameters/Forward"}]
       requestBody:
         required: true

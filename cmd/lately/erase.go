@@ -5,18 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/words"
 )
 
@@ -25,16 +25,18 @@ func newEraseCommand() *cobra.Command {
 		Use:   "erase ENTITY [KEY...]",
 		Short: "Erase entities, and their keys wherever others hold them",
 		Long: `Erases an entity, as durably as any write. No retry or import of its earlier events
-brings it back; events that happen later start it afresh. The command says how
-many of the keys it found, and fails if it found none, as when it is run again.
+brings it back; events that happen later start it afresh. The command prints each
+erasure's time. Keep that output: after a restore, --repeat reads it. The command
+fails if no erasure has found any of the keys.
 
-It then searches the cluster for the key. Entities whose keys of several fields
-hold it are erased too, and sequences and lists lose that value. An erased card
-still counts among a device's cards until it expires there, and backups that were
-made earlier still hold it.
+It also searches the cluster for the key. Entities whose keys hold it are erased
+too, and sequences and lists lose that value. An erased card still counts among a
+device's cards until it expires there, and backups that were made earlier still
+hold it. One search serves thousands of keys, so give many at once, with --file.
 
-One search serves thousands of keys, so give many at once, with --file.`,
-		Example: "  lately erase account a1\n  lately erase card --file cards.txt",
+For a key that was erased before, the command only finishes that erasure. If the
+key has had events since, it keeps them and fails. --now erases those too.`,
+		Example: "  lately erase account a1\n  lately erase card --file cards.txt >> erasures.log\n  lately erase card --repeat erasures.log",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	conn := addConnectionFlags(cmd)
@@ -42,106 +44,153 @@ One search serves thousands of keys, so give many at once, with --file.`,
 	var list ingest.KeyList
 	cmd.Flags().StringVar(&list.Encoding, "encoding", "", "the `NAME` of the file's encoding, such as windows-1252 (default UTF-8)")
 	cmd.Flags().BoolVar(&list.Verbatim, "verbatim", false, "take the file's keys as they are, even 4021.0 or with spaces")
+	var request erasure.Request
+	var asOf time.Time
+	cmd.Flags().BoolVar(&request.Now, "now", false, "erase up to the present, also the events that a key has had since an earlier erasure")
+	cmd.Flags().Var(timeFlag{&asOf}, "as-of", "repeat the erasure of this time, and keep later events")
+	log := cmd.Flags().String("repeat", "", "repeat each erasure of this type in `FILE`, the saved output of this command, as of its time")
+	cmd.MarkFlagsMutuallyExclusive("now", "as-of", "repeat")
+	cmd.MarkFlagsMutuallyExclusive("file", "repeat")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		entity, keys, err := keysToErase(cmd.Context(), client, args, *path, list)
+		request.Entity = args[0]
+		if *log != "" {
+			if request.Keys, err = erasuresToRepeat(args, *log); err != nil {
+				return err
+			}
+			return erase(cmd, client, request)
+		}
+		keys, err := keysToErase(cmd.Context(), client, args, *path, list)
 		if err != nil {
 			return err
 		}
-		return erase(cmd, client, entity, keys)
+		for _, parts := range keys {
+			key := erasure.Key{Parts: parts}
+			if !asOf.IsZero() {
+				key.AsOf = asOf.UnixMilli()
+			}
+			request.Keys = append(request.Keys, key)
+		}
+		return erase(cmd, client, request)
 	}
 	return cmd
 }
 
 // erase erases the entities, removes their keys from others, and says what it has done.
-func erase(cmd *cobra.Command, client *transport.Client, entity *schema.Entity, keys [][]string) error {
-	ctx, rules := cmd.Context(), client.Map().Rules
-	isMentioned := history.Mentioned(client.Codec(), entity)
-	job := history.NewJob(client, nil, nil, history.Options{})
-	line := display.ShowProgress(cmd.ErrOrStderr(), func() string { return jobProgress(job) })
-	var reached history.Erasure
-	matches, err := job.FindKeys(ctx, entity.Name, keys)
-	if err == nil {
-		err = job.Erase(ctx, entity.Name, keys)
-	}
-	if err == nil && isMentioned {
-		reached, err = job.EraseMentions(ctx, rules)
-	}
+func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request) error {
+	eraser := &erasure.Eraser{Cluster: client, WaitForRoom: func(ctx context.Context) error {
+		retry.Sleep(ctx, blocklistPause)
+		return ctx.Err()
+	}}
+	line := display.ShowProgress(cmd.ErrOrStderr(), func() string {
+		stage, done, total := eraser.Progress()
+		return string(stage) + " " + display.ProgressBar(done, total)
+	})
+	report, err := eraser.Erase(cmd.Context(), request)
 	line.Stop()
-	if err != nil {
+
+	out := cmd.OutOrStdout()
+	var missing, later []string
+	for _, result := range report.Results {
+		if result.Time != 0 {
+			fmt.Fprintln(out, formatErasure(request.Entity, result))
+		}
+		if !result.Matched {
+			missing = append(missing, api.Quote(strings.Join(result.Parts, ",")))
+		}
+		if result.HasLater {
+			later = append(later, api.Quote(strings.Join(result.Parts, ",")))
+		}
+	}
+	switch {
+	case errors.Is(err, erasure.ErrTimeNeeded):
+		return fmt.Errorf("%w. Nothing is erased. Give the erasure's time with --as-of or --repeat, or --now for a new request", err)
+	case retry.IsFinalRefusal(err):
+		return err
+	case err != nil && request.Now:
+		return fmt.Errorf("%w; run the command again without --now, which finishes these erasures and names the keys that still have events", err)
+	case err != nil:
 		return fmt.Errorf("%w; run the same command again", err)
 	}
 
-	out := cmd.OutOrStdout()
-	printMatches(out, entity.Name, keys, matches)
-	if reached != (history.Erasure{}) {
+	found := len(report.Results) - len(missing)
+	if len(report.Results) != 1 || found == 0 {
+		fmt.Fprintf(out, "found and erased %d of %s of %s\n", found, words.Count(len(report.Results), "key"), request.Entity)
+	}
+	if len(missing) > 0 {
+		fmt.Fprintf(out, "%d not found: %s\n", len(missing), firstKeys(missing))
+	}
+	if report.Entities+report.Sequences > 0 {
 		fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
-			words.Count(int(reached.Entities), "longer key"), words.Count(int(reached.Sequences), "mention"))
+			words.Count(report.Entities, "other key"), words.Count(report.Sequences, "mention"))
 	}
-	for _, line := range job.AdviseAfterErasure(ctx) {
-		fmt.Fprintln(cmd.ErrOrStderr(), line)
+	if report.OutdatesBackup {
+		fmt.Fprintln(cmd.ErrOrStderr(), history.OutdatedBackup)
 	}
-	if isMentioned && rules < codec.RulesV3 {
-		fmt.Fprintln(out, "Late events can still bring the keys into other entities: run this again once every node is upgraded.")
-	}
-	if matches.Held > 0 || reached != (history.Erasure{}) {
+	switch isRepeat := len(request.Keys) > 0 && request.Keys[0].AsOf != 0; {
+	case isRepeat: // its keys may be newer than the backup, and their later events are meant to stay
 		return nil
+	case len(later) > 0:
+		return fmt.Errorf("kept the events that %s had since an earlier erasure: %s. That erasure is finished. To erase those events too, give --now",
+			words.Count(len(later), "key"), firstKeys(later))
+	case found == 0:
+		return fmt.Errorf("nothing matched: check that these are keys of %s, written exactly as their events had them. "+
+			"If they are, nothing more is needed, since their earlier events are now rejected", request.Entity)
 	}
-	// An erasure is recorded whether or not its key matches, so an earlier one is no sign that the keys are right.
-	advice := "check"
-	if matches.Earlier > 0 {
-		advice = "unless an earlier run found them, check"
-	}
-	return fmt.Errorf("nothing matched: %s that these are keys of %s, written exactly as their events had them. "+
-		"If they are, nothing more is needed, since their earlier events are now rejected", advice, entity.Name)
+	return nil
 }
 
-// shownMissingKeys is enough to show what is wrong with a file.
-const shownMissingKeys = 5
+const (
+	// shownKeys is enough to show what is wrong with a file.
+	shownKeys = 5
+	// blocklistPause is the time between two tries at a full blocklist. Each try is an entry in every shard's log.
+	blocklistPause = 5 * time.Second
+)
 
-func printMatches(out io.Writer, entity string, keys [][]string, m history.Matches) {
-	if len(keys) == 1 && m.Held == 1 {
-		fmt.Fprintln(out, "erased", entity, display.Printable(strings.Join(keys[0], ",")))
-		return
+func firstKeys(keys []string) string {
+	if len(keys) > shownKeys {
+		return strings.Join(keys[:shownKeys], ", ") + ", ..."
 	}
-	fmt.Fprintf(out, "found and erased %d of %s of %s\n", m.Held, words.Count(m.Held+len(m.Missing), "key"), entity)
-	if len(m.Missing) == 0 {
-		return
-	}
-	var shown []string
-	for _, key := range m.Missing[:min(len(m.Missing), shownMissingKeys)] {
-		shown = append(shown, api.Quote(strings.Join(key, ",")))
-	}
-	if len(m.Missing) > shownMissingKeys {
-		shown = append(shown, "...")
-	}
-	fmt.Fprintf(out, "%d not found: %s\n", len(m.Missing), strings.Join(shown, ", "))
-	if m.Earlier > 0 {
-		fmt.Fprintf(out, "%d of those named in an earlier erasure\n", m.Earlier)
-	}
+	return strings.Join(keys, ", ")
 }
 
-func keysToErase(ctx context.Context, client *transport.Client, args []string, path string, list ingest.KeyList) (*schema.Entity, [][]string, error) {
-	s := client.Schema()
-	entity := s.Entity(args[0])
-	if path == "" || entity == nil {
-		entity, key, rest, err := splitKey(s, args)
-		if err == nil && len(rest) > 0 {
-			err = errors.New("erase takes one whole entity: its type and its key, and nothing after them; for many, give --file")
-		}
-		return entity, [][]string{key}, err
-	}
+func erasuresToRepeat(args []string, path string) ([]erasure.Key, error) {
 	if len(args) > 1 {
-		return nil, nil, errors.New("give a key or --file, and not both")
+		return nil, errors.New("give a key or --repeat, and not both")
 	}
 	sources, _, release, err := openSources([]string{path})
 	defer release()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
+	}
+	keys, err := readErasures(io.NewSectionReader(sources[0].Data, 0, sources[0].Size), args[0])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return keys, nil
+}
+
+func keysToErase(ctx context.Context, client *transport.Client, args []string, path string, list ingest.KeyList) ([][]string, error) {
+	s := client.Schema()
+	entity := s.Entity(args[0])
+	if path == "" || entity == nil {
+		_, key, rest, err := splitKey(s, args)
+		if err == nil && len(rest) > 0 {
+			err = errors.New("erase takes one whole entity: its type and its key, and nothing after them; for many, give --file")
+		}
+		return [][]string{key}, err
+	}
+	if len(args) > 1 {
+		return nil, errors.New("give a key or --file, and not both")
+	}
+	sources, _, release, err := openSources([]string{path})
+	defer release()
+	if err != nil {
+		return nil, err
 	}
 	list.Entity = entity.Name
 	for _, field := range entity.Key {
@@ -152,19 +201,15 @@ func keysToErase(ctx context.Context, client *transport.Client, args []string, p
 		err = refuseKnownPadded(ctx, client, entity.Name, padded)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return entity, keys, nil
+	return keys, nil
 }
 
 // refuseKnownPadded returns an error if the spaces around a key are part of it. Dropping them would erase another entity.
 func refuseKnownPadded(ctx context.Context, client *transport.Client, entity string, padded [][]string) error {
-	padded = slices.DeleteFunc(padded, func(key []string) bool {
-		_, invalid := client.Codec().Key(entity, key) // as a number with spaces is
-		return invalid != nil
-	})
-	matches, err := history.NewJob(client, nil, nil, history.Options{}).FindKeys(ctx, entity, padded)
-	if known := matches.Held + matches.Earlier; err == nil && known > 0 {
+	known, err := (&erasure.Eraser{Cluster: client}).CountKnown(ctx, entity, padded)
+	if err == nil && known > 0 {
 		return fmt.Errorf("the cluster knows %s with the spaces around it that the file has: remove the spaces, or give --verbatim to keep them",
 			words.Count(known, "key"))
 	}

@@ -88,7 +88,7 @@ After a loss, that lasts until "lately vouch" and the repair that it names.`,
 			fmt.Fprintf(out, "Recovered %s. A shard takes writes once it has a second copy; see \"lately status\".\n", display.RecoveryGroups(done.Recoveries))
 		}
 		if slices.ContainsFunc(done.Recoveries, func(r admin.Recovery) bool { return r.Remedy != admin.Rewind && r.Shard != shardmap.Catalog }) {
-			fmt.Fprintln(out, `The last imports, repairs and erasures may be undone. Make them again, the erasures first, and then run "lately vouch".`)
+			fmt.Fprintln(out, `The last imports, repairs and erasures may be undone. Make them again, the erasures first and each with --as-of its time, and then run "lately vouch".`)
 		}
 		if skipped := len(plan.Recoveries) - len(done.Recoveries); skipped > 0 {
 			return fmt.Errorf("left %s alone, which changed meanwhile; run it again", words.Count(skipped, "group"))

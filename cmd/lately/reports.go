@@ -26,10 +26,6 @@ func jobProgress(job *history.Job) string {
 		return fmt.Sprintf("reading   %s  of %s", display.ProgressBar(done, total), humanize.IBytes(uint64(total)))
 	case history.Comparing:
 		return "comparing " + display.ProgressBar(done, total)
-	case history.Waiting:
-		return "waiting until no earlier event can come " + display.ProgressBar(done, total)
-	case history.Searching:
-		return "searching " + display.ProgressBar(done, total)
 	default:
 		return "sending   " + display.ProgressBar(done, total)
 	}

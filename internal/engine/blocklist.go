@@ -41,7 +41,7 @@ func (b *blocklist) has(reference int, valueHash uint64, time int64) bool {
 // block applies a command of codec.KindBlock. Applying it again changes nothing.
 func (st *store) block(c *codec.Blocking) codec.Outcome {
 	switch {
-	case st.rules < codec.RulesV3:
+	case st.rules < codec.RulesV3, st.rules < codec.RulesV4 && len(c.Times) > 0:
 		return codec.Invalid
 	case c.Version != st.schema.Version:
 		return codec.WrongSchema
@@ -55,6 +55,10 @@ func (st *store) block(c *codec.Blocking) codec.Outcome {
 	added := make([]blockedValue, len(c.Hashes))
 	for i, hash := range c.Hashes {
 		added[i] = blockedValue{blockedHash(reference, hash), upTo}
+		if len(c.Times) > 0 {
+			added[i].upTo = min(c.Times[i], st.stamp+maxEarliness)
+			upTo = max(upTo, added[i].upTo)
+		}
 	}
 	entries, fits := dropOldest(mergeBlocked(b.entries, added), st.settled(st.stamp))
 	if !fits || reference == maxReferences {
@@ -62,6 +66,9 @@ func (st *store) block(c *codec.Blocking) codec.Outcome {
 	}
 	if reference == len(b.references) {
 		b.references = append(b.references, c.Reference)
+	}
+	if st.rules >= codec.RulesV4 && !slices.Equal(entries, b.entries) {
+		st.noteRevision()
 	}
 	b.entries = entries
 	st.erasedUpTo = max(st.erasedUpTo, upTo)
@@ -106,19 +113,26 @@ func dropOldest(entries []blockedValue, settled int64) (_ []blockedValue, fits b
 	return slices.DeleteFunc(entries, func(v blockedValue) bool { return v.upTo <= newestDropped }), true
 }
 
-// holdsBlockedKey reports whether a key of several fields holds a key that was erased after a time.
+// holdsBlockedKey reports whether a key holds one of another entity type that was erased after a time.
 func (st *store) holdsBlockedKey(key []byte, time int64) bool {
 	e := st.entityOf(key)
 	if e == nil {
 		return false
 	}
 	for i, reference := range st.blocked.references {
-		if !reference.InKeyOf(e.id, e.Key) {
+		if !reference.InKeyOf(e.id, e.Key) || st.rules < codec.RulesV4 && len(e.Key) == 1 {
 			continue
 		}
-		var room [128]byte
-		if st.blocked.has(i, st.hasher.Sum64(reference.AppendHeldKey(room[:0], key, e.Key)), time) {
+		var room, cellRoom [128]byte
+		held := reference.AppendHeldKey(room[:0], key, e.Key)
+		if st.blocked.has(i, st.hasher.Sum64(held), time) {
 			return true
+		}
+		if st.rules >= codec.RulesV4 && len(reference.Fields) == 1 { // one entry serves for keys and for items
+			cell := codec.AppendPartAsCell(cellRoom[:0], st.schema.FieldByID(reference.Fields[0]).Type, held)
+			if st.blocked.has(i, st.hasher.Sum64(cell), time) {
+				return true
+			}
 		}
 	}
 	return false
@@ -136,7 +150,7 @@ func (st *store) blankBlockedValues(u *update) {
 			hash, start, end := st.mentionAt(in.object, in.cells, column)
 			if end > 0 && st.blocked.has(i, hash, u.time) {
 				// The cells are a part of the log entry, so they are copied.
-				in.cells = slices.Concat(in.cells[:start], []byte{codec.CellNumber}, in.cells[end:])
+				in.cells = slices.Concat(in.cells[:start], st.blankFor(in.object, hash), in.cells[end:])
 			}
 		}
 	}

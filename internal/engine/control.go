@@ -67,6 +67,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Saved
 	case c.Kind == codec.KindRedact:
 		return st.redact(&c.Redaction)
+	case c.Kind == codec.KindErasure:
+		return st.applyErasure(&c.Erasure)
 	case c.Kind == codec.KindBlock:
 		return st.block(&c.Blocking)
 	case c.Kind == codec.KindRepair:

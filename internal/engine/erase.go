@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -12,7 +14,65 @@ const (
 	erasureReach = iota // no event that the entity had is later
 	erasureStamp        // when the entity was last erased
 	erasureCount        // how often it has been
+	// RulesV4 adds these. Each is 0 or 1.
+	erasureUnmatched // no erasure has found the key
+	erasureFinished  // the last one has removed the key from all other entities
 )
+
+// applyErasure applies a command of codec.KindErasure.
+func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
+	e := st.entityOf(c.Key)
+	switch {
+	case c.Version != st.schema.Version:
+		return codec.WrongSchema
+	case e == nil || !st.owns(c.Key):
+		return codec.Invalid
+	case c.Time > st.stamp+maxEarliness:
+		return codec.TooEarly
+	}
+	note, last := st.erasureNote(c.Key), st.describeErasure(c.Key, st.stamp)
+	switch c.Action {
+	case codec.EraseNow:
+		if c.Count != last.Count {
+			return codec.Duplicate
+		}
+		st.erase(c.Key)
+	case codec.FinishErasure:
+		if last.Time == 0 || c.Time != last.Time || last.Finished {
+			return codec.Duplicate
+		}
+		st.writeNote(note, erasureFinished, 1)
+		st.noteRevision()
+	default:
+		if c.Time <= last.Time {
+			return codec.Duplicate
+		}
+		st.eraseAsOf(e, c)
+	}
+	st.writeNote(note, erasureUnmatched, int64(oneIf(!c.Matched && !last.Matched)))
+	return codec.Saved
+}
+
+// describeErasure answers codec.InspectErasure.
+func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
+	s := &codec.ErasureState{
+		Version: st.schema.Version, Now: max(now, st.stamp), Newest: st.newest, Outdated: st.revisions.sinceBackup(),
+		AwaitsVouch: slices.ContainsFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapUndone }),
+	}
+	if st.entityOf(key) == nil {
+		return s
+	}
+	s.Held = st.index.Find(key, st.index.Hash(key)) != nil
+	note := st.erasureNote(key)
+	row := func(number uint64) int64 {
+		value, _ := st.readNote(note, number)
+		return value
+	}
+	s.Count, s.Reach = uint64(row(erasureCount)), row(erasureReach)
+	s.Time = cmp.Or(row(erasureStamp), s.Reach)
+	s.Matched, s.Finished = s.Time > 0 && row(erasureUnmatched) == 0, row(erasureFinished) == 1
+	return s
+}
 
 // erase drops an entity, and leaves a note of the time up to which its events stay out.
 func (st *store) erase(key []byte) codec.Outcome {
@@ -42,9 +102,18 @@ func (st *store) erase(key []byte) codec.Outcome {
 		st.writeNote(note, erasureStamp, st.stamp)
 		st.writeNote(note, erasureCount, count+1)
 	}
+	st.noteErased(note)
+	return codec.Saved
+}
+
+// noteErased records that an entity has a new erasure, which has not reached the other entities yet.
+func (st *store) noteErased(note noteKey) {
+	if st.rules >= codec.RulesV4 {
+		st.writeNote(note, erasureUnmatched, 0)
+		st.writeNote(note, erasureFinished, 0)
+	}
 	st.erasures = true
 	st.noteRevision()
-	return codec.Saved
 }
 
 // dropKey drops the record of a key, and reports whether there was one.

@@ -25,6 +25,10 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		return nil, ErrUnavailable
 	case q.Kind == codec.InspectLedger:
 		return st.describeLedger(now).AppendTo(dst), nil
+	case q.Kind == codec.InspectErasure && st.rules < codec.RulesV4:
+		return nil, ErrUnavailable
+	case q.Kind == codec.InspectErasure:
+		return st.describeErasure(q.Key, now).AppendTo(dst), nil
 	case q.Kind == codec.InspectStreams:
 		return st.describeStreams(now).AppendTo(dst), nil
 	case q.Kind == codec.InspectUpdates:

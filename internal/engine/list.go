@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"bytes"
+	"encoding/binary"
+
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // A set's list is a sequence with one item for each of its newest members: the member's value, at the time when it was
@@ -15,11 +19,11 @@ func (o *object) isList() bool { return o.hidden && o.content == tree.HoldsItems
 // removeFromList removes a member's item from the list that record is narrowed to. It reports whether to add the new
 // item, which is so unless the member has a later one.
 func (st *store) removeFromList(o *object, record *block.Editor, form block.Form, cell []byte, time int64) (add bool) {
-	if cell[0] == 0 {
-		return true // it stands for a member whose value was erased, and there may be several
+	if cell[0] == 0 && (len(cell) == 1 || st.rules < codec.RulesV4) {
+		return true // it stands for an erased member whose hash is unknown, and there may be several
 	}
 	if form != block.FormTree {
-		i, seen := run.Run(record.Bytes()).IndexOf(cell)
+		i, seen := st.findListed(o, record.Bytes(), cell)
 		if i >= 0 && seen <= time {
 			run.RemoveItem(record, i)
 		}
@@ -32,7 +36,7 @@ func (st *store) removeFromList(o *object, record *block.Editor, form block.Form
 	var p tree.Path
 	st.trees.Seek(&p, t, tree.Position{})
 	for {
-		i, seen := run.Run(st.Block(p.Leaf).Body()).IndexOf(cell)
+		i, seen := st.findListed(o, st.Block(p.Leaf).Body(), cell)
 		if i >= 0 && seen <= time {
 			var leaf tree.LeafEdit
 			leaf.Open(&st.trees, &p)
@@ -43,4 +47,39 @@ func (st *store) removeFromList(o *object, record *block.Editor, form block.Form
 			return seen <= time
 		}
 	}
+}
+
+// blankFor returns the cells that take the place of an erased value, which has a hash from mentionAt. A list's item keeps
+// that hash in a second cell, which answers don't show, so that the member still has only one item.
+func (st *store) blankFor(o *object, hash uint64) []byte {
+	if !o.isList() || st.rules < codec.RulesV4 {
+		return []byte{codec.CellNumber}
+	}
+	return appendBlankedMember(nil, hash)
+}
+
+func appendBlankedMember(dst []byte, hash uint64) []byte {
+	return binary.LittleEndian.AppendUint64(append(dst, codec.CellNumber, 8<<codec.CellFormBits|codec.CellBytes), hash)
+}
+
+// findListed is r.IndexOf for a list, in which either the member's item or the given cell may be blanked.
+func (st *store) findListed(o *object, r run.Run, cell []byte) (index int, seen int64) {
+	index, seen = r.IndexOf(cell)
+	if index >= 0 || st.rules < codec.RulesV4 || len(st.blocked.entries) == 0 {
+		return index, seen
+	}
+	var room [16]byte
+	blanked := func(cell []byte) []byte {
+		hash, _, _ := st.mentionAt(o, cell, 0)
+		return appendBlankedMember(room[:0], hash)
+	}
+	if cell[0] != 0 {
+		return r.IndexOf(blanked(cell))
+	}
+	for i, it := range r.AppendItems(nil, 0) {
+		if bytes.Equal(blanked(it.Cells), cell) {
+			return i, it.Time
+		}
+	}
+	return -1, 0
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/latelydb/lately/internal/engine/block"
@@ -12,8 +13,8 @@ import (
 
 // This file finds and removes an erased key where other entities hold it. codec/mention.go has the terms.
 
-// listMentions is listRecord for a search. It gives a part with no object for a key that has a value, and otherwise
-// one for each value in each sequence or list. It looks at every item that is still stored, expired or not.
+// listMentions is listRecord for a search. It gives a part with no object for a key that has a value, and for each
+// value in each sequence or list one for its oldest item, and one for its newest if that is later. It looks at every item that is still stored, expired or not.
 func (l *lister) listMentions(record block.Block) (done bool) {
 	key, _ := record.Key()
 	e := l.entityOf(key)
@@ -24,7 +25,7 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 	if l.work > listWork {
 		return false
 	}
-	if n := slices.Index(e.Key, l.mentions.Field); n >= 0 && len(e.Key) > 1 {
+	if n := slices.Index(e.Key, l.mentions.Field); n >= 0 {
 		if hash := l.hasher.Sum64(codec.KeyPart(key, n, len(e.Key))); l.mentions.Has(hash) {
 			l.parts = append(l.parts, codec.Part{Key: key, Row: hash})
 		}
@@ -35,17 +36,22 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 		if column < 0 || !s.Exists() {
 			continue
 		}
-		found := map[uint64]bool{}
+		found := map[uint64]codec.Period{}
 		l.eachRun(&view{object: o, data: record[s.Start:s.End], isTree: s.Form() == block.FormTree}, func(r run.Run) bool {
 			l.work += 1 + r.Count()/itemsPerWork
 			for _, it := range r.AppendItems(nil, 0) {
 				hash, _, _ := l.mentionAt(o, it.Cells, column)
-				if l.mentions.Has(hash) && !found[hash] {
-					found[hash], l.parts = true, append(l.parts, codec.Part{Key: key, Object: o.ID, Row: hash})
+				if l.mentions.Has(hash) {
+					found[hash] = found[hash].Hull(codec.Period{From: it.Time, To: it.Time + 1})
 				}
 			}
 			return true
 		})
+		for _, hash := range slices.Sorted(maps.Keys(found)) {
+			for _, seen := range slices.Compact([]int64{found[hash].From + 1, found[hash].To}) {
+				l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: hash, Seen: seen})
+			}
+		}
 	}
 	return true
 }
@@ -98,10 +104,13 @@ func (st *store) redact(d *codec.Redaction) codec.Outcome {
 		for i, it := range items {
 			hash, start, end := st.mentionAt(o, it.Cells, o.columnOf(d.Field))
 			if hash == part.Row && end > 0 && it.Time < part.Seen {
-				items[i].Cells = slices.Replace(it.Cells, start, end, codec.CellNumber)
+				items[i].Cells = slices.Replace(it.Cells, start, end, st.blankFor(o, hash)...)
 			}
 		}
 		st.replaceItems(part.Key, o, items) // in any case, since some copies may hold the value in items that no longer count
+	}
+	if st.rules >= codec.RulesV4 {
+		st.noteRevision()
 	}
 	return codec.Saved
 }

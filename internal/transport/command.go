@@ -4,19 +4,25 @@ import (
 	"context"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// Erase removes all that is kept about one entity, as durably as any write. The
-// key has one part for each of the entity's key fields. Other entities keep what
-// they hold of it, such as a card among a device's distinct cards.
+// Erase erases one entity up to the present, and removes its key from all others. The key has one part for each of
+// the entity's key fields. Config.Timeout bounds each of its requests, since the search takes longer in a larger cluster.
 func (c *Client) Erase(ctx context.Context, entity string, key ...string) error {
-	return c.command(ctx, func(current *codec.Codec) ([]int, []byte, *api.Error) {
-		shard, command, err := current.Erase(entity, key...)
-		return []int{shard}, command, err
+	err := c.withFreshSchema(ctx, func(current *codec.Codec) *api.Error {
+		_, err := current.Key(entity, key)
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	eraser := erasure.Eraser{Cluster: c, RequestTimeout: c.config.Timeout}
+	_, failure := eraser.Erase(ctx, erasure.Request{Entity: entity, Keys: []erasure.Key{{Parts: key}}, Now: true})
+	return failure
 }
 
 // Submit logs an encoded command in a shard and returns its outcomes. It serves

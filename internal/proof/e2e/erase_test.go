@@ -79,9 +79,9 @@ func TestEraseTakesAFileAndReachesSequences(t *testing.T) {
 	}
 	wrong := writeFile(t, "list.txt", "- c1\nC1\na1\n")
 	c.refused("nothing matched: check", "erase", "card", "--file", wrong)
-	c.refused("nothing matched: unless an earlier run found them", "erase", "card", "--file", wrong)
+	c.refused("nothing matched: check", "erase", "card", "--file", wrong)
 	c.want("c1", "attempts", 1, true)
-	c.refused("1 not found: \"m1\"\n1 of those named in an earlier erasure", "erase", "merchant", "m1")
+	c.lately("erase", "merchant", "m1")
 
 	late := payment("late", "c1", 5, time.Now().Add(-time.Minute))
 	late.Fields = []lately.Field{lately.String("type", "payment"), lately.String("account_id", "a1"), lately.String("merchant_id", "m1")}
@@ -119,5 +119,43 @@ func TestACheckAfterAnErasureIsAnsweredThoughEventsAreStampedAhead(t *testing.T)
 	}
 	if results, _ := c.client.Record(t.Context(), ahead); results[0].Status != lately.Rejected || results[0].Err.Code != lately.CodeErased {
 		t.Errorf("a retry of the erased event got %+v", results[0])
+	}
+}
+
+func TestARepeatedErasureKeepsLaterEvents(t *testing.T) {
+	t.Parallel()
+	const card = `a "card" as of now`
+	c := start(t, dev.Options{})
+	c.record(payment("old", card, 1, time.Now().Add(-time.Minute)))
+	dir := filepath.Join(t.TempDir(), "backup")
+	c.lately("backup", dir)
+	printed := c.lately("erase", "card", card)
+	later := payment("later", card, 1, time.Now().Add(2*time.Second))
+	c.record(later)
+	c.refused("give --now", "erase", "card", card)
+	c.want(card, "attempts", 1, true)
+	c.lately("erase", "card", "--now", card)
+	c.want(card, "attempts", 0, true)
+
+	c = start(t, dev.Options{NoInit: true})
+	if steps := c.lately("restore", dir); !strings.Contains(steps, "--repeat FILE") {
+		t.Errorf("the steps are %s", steps)
+	}
+	c.client = dial(t, c.Addrs())
+	c.refused("--as-of", "erase", "card", card)
+	c.want(card, "attempts", 1, false)
+	c.lately("erase", "card", "--repeat", writeFile(t, "erasures.log", strings.ReplaceAll(printed, "\n", "\r\n")))
+	c.want(card, "attempts", 0, false)
+	c.record(later)
+	c.want(card, "attempts", 1, false)
+}
+
+func TestTheClientsEraseReachesSequences(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	c.lately("record", "type=payment", "outcome=ok", "amount=5", "card_id=c1", "account_id=a1", "merchant_id=m1")
+	must(t, c.client.Erase(t.Context(), "merchant", "m1"))
+	if actions := c.lately("ask", "account", "a1", "actions"); strings.Contains(actions, "m1") || !strings.Contains(actions, "amount=5") {
+		t.Errorf("the account's actions are %q", actions)
 	}
 }

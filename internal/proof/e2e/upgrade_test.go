@@ -148,7 +148,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 	// Both releases lead shards now, and each must be able to rebuild the other.
 	old.lately("erase", "card", "c1")
-	c.lately("erase", "card", "c2")
+	c.refused("finish upgrading", "erase", "card", "c2")
+	old.lately("erase", "card", "c2")
 	c.lately("schema", "apply", withNewObject(t))
 	replaceWithDisk(2, last)
 	replaceWithDisk(1, present)

@@ -18,7 +18,8 @@ func StepsAfterRestore(m *Manifest, present []admin.TokenName, gapRepair string)
 		steps = append(steps, tokenStep(m.Tokens, present))
 	}
 	return append(steps,
-		"Repeat the erasures made since the backup. Until then, those entities are back.",
+		"Repeat the erasures that ended after the backup began, each as of its own time. Until then, those entities are back.\n"+
+			"  lately erase ENTITY KEY --as-of TIME\n  lately erase ENTITY --repeat FILE   # the saved output of lately erase",
 		"Repeat the imports and repairs made since the backup, and fill the objects that step 1 has added.",
 		"Confirm that you have done so, or that there was nothing to repeat. Until then, older windows answer complete: false.\n  lately vouch",
 		"Load the events since the backup, unless a stream carries them all. If your services resume writing after the --to\n"+

@@ -194,6 +194,8 @@ func (c *cluster) Codec() *codec.Codec { return c.codec }
 
 func (c *cluster) Map() *shardmap.Map { return &shardmap.Map{Rules: c.copies[0][0].Rules()} }
 
+func (c *cluster) Refresh(context.Context) error { return nil }
+
 func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	if c.onSubmit != nil {
 		c.onSubmit()
@@ -276,7 +278,7 @@ func csvOf(payments []payment) string {
 
 func (c *cluster) jobOn(text string, options Options) *Job {
 	j := NewJob(c, c, []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}, options)
-	j.atOnce, j.erasingAtOnce = 1, 1
+	j.atOnce = 1
 	j.sleep = func(d time.Duration) { c.pass(d.Milliseconds()) }
 	return j
 }

@@ -21,7 +21,7 @@ func (r *repair) findDisplaced(ctx context.Context, s *shard, unreplaced map[*co
 		if object.FirstSeen { // it outlasts the horizon, and a wrong one displaces later sightings
 			reach = codec.Period{To: codec.NextSplitPoint(now)}
 		}
-		batch := s.newPartBatch(func(parts []codec.Part) error {
+		batch := s.job.codec.NewPartBatch(func(parts []codec.Part) error {
 			answer, err := s.previewRemoval(ctx, r.period, parts)
 			if answer.Displaced > 0 {
 				displaced = displaced.Hull(reach)
@@ -29,11 +29,11 @@ func (r *repair) findDisplaced(ctx context.Context, s *shard, unreplaced map[*co
 			return err
 		})
 		for _, part := range parts {
-			if err := batch.add(part); err != nil {
+			if err := batch.Add(part); err != nil {
 				return displaced, err
 			}
 		}
-		if err := batch.flush(); err != nil {
+		if err := batch.Flush(); err != nil {
 			return displaced, err
 		}
 	}

@@ -2,12 +2,13 @@ package history
 
 import (
 	"bytes"
+	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -48,11 +49,7 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 		file = append(file, payment{id: fmt.Sprint(i), time: noon - hour + int64(i), card: card, shop: []string{gone, alsoGone, stays}[i%3], amount: int64(i)})
 	}
 	c.load(file[1500:], Import{})
-	job := c.job(nil)
-	c.must(job.Erase(t.Context(), "shop", [][]string{{gone}, {alsoGone}}))
-	reached, err := job.EraseMentions(t.Context(), codec.RulesV2)
-	c.must(err)
-	if reached.Entities != 502 {
+	if reached := c.eraseEverywhere("shop", gone, alsoGone); reached.Entities != 502 {
 		t.Errorf("reached %+v", reached)
 	}
 
@@ -88,27 +85,59 @@ func TestAnErasureReachesWhereverTheKeyIsHeld(t *testing.T) {
 func TestAnErasureReachesTheFieldsThatAChecksKeyNames(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, payees)
 	c.live(payment{id: "1", time: c.now, card: "c0", device: "d", shop: "gone", amount: 1}, payment{id: "2", time: c.now, card: "c0", device: "d", shop: "stays", amount: 2})
-	job := c.job(nil)
-	c.must(job.Erase(t.Context(), "card", [][]string{{"gone"}}))
-	_, err := job.EraseMentions(t.Context(), codec.RulesV2)
-	c.must(err)
+	c.eraseEverywhere("card", "gone")
 	c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "sent", Last: 3}, "2stays 1")
 	for payee, want := range map[string]int{"gone": 0, "stays": 1} {
 		c.wantOf(api.Question{Entity: "route", KeyParts: []string{"d", payee}, Object: "n", Window: api.Day}, want)
 	}
 }
 
-// eraseEverywhere does what the command does. The keys join the blocklists only if rules says that the shards have them.
-func (c *cluster) eraseEverywhere(rules codec.Rules, entity string, keys ...string) {
-	c.t.Helper()
-	var parts [][]string
+// eraser waits for room on a blocklist by moving the clock.
+func (c *cluster) eraser() *erasure.Eraser {
+	return &erasure.Eraser{Cluster: c, Serial: true, WaitForRoom: func(context.Context) error {
+		c.pass(minute)
+		return nil
+	}}
+}
+
+func requestFor(entity string, asOf int64, keys ...string) erasure.Request {
+	request := erasure.Request{Entity: entity}
 	for _, key := range keys {
-		parts = append(parts, []string{key})
+		request.Keys = append(request.Keys, erasure.Key{Parts: []string{key}, AsOf: asOf})
 	}
-	job := c.job(nil)
-	c.must(job.Erase(c.t.Context(), entity, parts))
-	_, err := job.EraseMentions(c.t.Context(), rules)
+	return request
+}
+
+func (c *cluster) eraseBy(request erasure.Request) erasure.Report {
+	c.t.Helper()
+	report, err := c.eraser().Erase(c.t.Context(), request)
 	c.must(err)
+	return report
+}
+
+// eraseEverywhere does what the command does without flags.
+func (c *cluster) eraseEverywhere(entity string, keys ...string) erasure.Report {
+	c.t.Helper()
+	return c.eraseBy(requestFor(entity, 0, keys...))
+}
+
+// fillBlocklists leaves no room until the present has settled.
+func (c *cluster) fillBlocklists() {
+	for from := 0; from < codec.MaxBlocked; from += codec.MaxMentions {
+		filler := codec.Blocking{Version: c.codec.Schema().Version, Reference: codec.Reference{Entity: 1, Fields: []schema.FieldID{1}}, UpTo: c.now}
+		for hash := range codec.MaxMentions {
+			filler.Hashes = append(filler.Hashes, uint64(from+hash))
+		}
+		c.everywhere(filler.Command())
+	}
+}
+
+// eraseLongAgo erases a key, and then has later erasures push it off the blocklists.
+func (c *cluster) eraseLongAgo(entity, key string) {
+	c.t.Helper()
+	c.eraseEverywhere(entity, key)
+	c.pass(6 * minute)
+	c.fillBlocklists()
 }
 
 // wantNowhere checks that no checkpoint holds some text.
@@ -129,9 +158,9 @@ func TestAnEarlierEventCannotBringAnErasedKeyBack(t *testing.T) {
 		"chunk": func(c *cluster) { c.pass(hour); c.chunk(api.Import{Job: "j"}, late) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, codec.RulesV3, mentions)
+			c := newCluster(t, 1, codec.NewestRules, mentions)
 			c.live(payment{id: "first", time: noon - 3*minute, card: "c0", shop: late.shop, amount: 1})
-			c.eraseEverywhere(codec.RulesV3, "shop", late.shop)
+			c.eraseEverywhere("shop", late.shop)
 			c.wantNowhere(late.shop) // which also reloads each blocklist from a checkpoint
 			send(c)
 			c.wantNowhere(late.shop)
@@ -145,14 +174,14 @@ func TestAnEarlierEventCannotBringAnErasedKeyBack(t *testing.T) {
 	}
 }
 
-// These erasures fill no blocklist, as those of an earlier release didn't, so the jobs alone must keep the key out.
+// These keys have left the blocklists, so the jobs alone must keep them out.
 func TestAJobForOtherEntitiesCannotBringAnErasedKeyBack(t *testing.T) {
 	const gone = "key-that-left"
 	file := []payment{{id: "e", time: noon - hour, card: "c0", shop: gone, amount: 1}}
 	t.Run("repair of an entity", func(t *testing.T) {
-		c := newCluster(t, 1, codec.RulesV2, mentions)
+		c := newCluster(t, 1, codec.NewestRules, mentions)
 		c.load(file, Import{})
-		c.eraseEverywhere(codec.RulesV2, "shop", gone)
+		c.eraseLongAgo("shop", gone)
 		for entity, key := range map[string][]string{"card": {"c0"}, "visit": {"c0", gone}} {
 			_, err := c.job(file).Repair(t.Context(), Repair{Entity: entity, Keys: [][]string{key}, To: time.UnixMilli(noon - 30*minute)})
 			c.must(err)
@@ -160,9 +189,9 @@ func TestAJobForOtherEntitiesCannotBringAnErasedKeyBack(t *testing.T) {
 		c.wantNowhere(gone)
 	})
 	t.Run("fill", func(t *testing.T) {
-		c := newCluster(t, 1, codec.RulesV2, mentions)
+		c := newCluster(t, 1, codec.NewestRules, mentions)
 		c.load(file, Import{})
-		c.eraseEverywhere(codec.RulesV2, "shop", gone)
+		c.eraseLongAgo("shop", gone)
 		c.evolve(mentions + "      added: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}\n")
 		c.pass(20 * minute)
 		_, err := c.job(file).Fill(t.Context(), Fill{Objects: []string{"card.added"}})
@@ -171,8 +200,8 @@ func TestAJobForOtherEntitiesCannotBringAnErasedKeyBack(t *testing.T) {
 		c.wantNowhere(gone)
 	})
 	t.Run("import that names it as a payee", func(t *testing.T) {
-		c := newCluster(t, 1, codec.RulesV2, payees)
-		c.eraseEverywhere(codec.RulesV2, "card", gone)
+		c := newCluster(t, 1, codec.NewestRules, payees)
+		c.eraseLongAgo("card", gone)
 		c.load(file, Import{})
 		c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "sent", Last: 3}, "1")
 		c.wantNowhere(gone)
@@ -210,28 +239,22 @@ func TestEventsThatAreStampedAheadBlockNoLaterOnes(t *testing.T) {
 }
 
 func TestAnErasureWaitsWhileTheBlocklistsAreFull(t *testing.T) {
-	c := newCluster(t, 1, codec.RulesV3, mentions)
-	for from := 0; from < codec.MaxBlocked; from += codec.MaxMentions {
-		filler := codec.Blocking{Version: 1, Reference: codec.Reference{Entity: 1, Fields: []schema.FieldID{1}}, UpTo: c.now}
-		for hash := range codec.MaxMentions {
-			filler.Hashes = append(filler.Hashes, uint64(from+hash))
-		}
-		c.everywhere(filler.Command())
-	}
-	job := c.job(nil)
-	job.sleep = func(time.Duration) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.fillBlocklists()
+	eraser := c.eraser()
+	eraser.WaitForRoom = func(context.Context) error {
 		c.live(payment{id: "late", time: noon - second, card: "c0", shop: "first-to-leave", amount: 1})
 		c.pass(minute)
+		return nil
 	}
-	c.must(job.Erase(t.Context(), "shop", [][]string{{"first-to-leave"}}))
-	_, err := job.EraseMentions(t.Context(), codec.RulesV3)
+	_, err := eraser.Erase(t.Context(), requestFor("shop", 0, "first-to-leave"))
 	c.must(err)
 	c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "short", Last: 3}, "1")
 	c.wantNowhere("first-to-leave")
 
 	// The old entries have settled by now, so they make room.
 	began := c.now
-	c.eraseEverywhere(codec.RulesV3, "shop", "next-to-leave")
+	c.eraseEverywhere("shop", "next-to-leave")
 	c.live(payment{id: "later", time: began - second, card: "c0", shop: "next-to-leave"})
 	c.wantNowhere("next-to-leave")
 	if c.now != began {
@@ -239,12 +262,17 @@ func TestAnErasureWaitsWhileTheBlocklistsAreFull(t *testing.T) {
 	}
 }
 
-func TestFindKeysTellsWhichKeysMatch(t *testing.T) {
-	c := newCluster(t, 1, codec.RulesV3, mentions)
+func TestAnErasureTellsWhichKeysMatch(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.live(payment{id: "1", time: c.now, card: "c1", shop: "s1"}, payment{id: "2", time: c.now, card: "c2", shop: "s1"})
-	c.erase("card", "c2")
-	got, err := c.job(nil).FindKeys(t.Context(), "card", [][]string{{"C1"}, {"c1"}, {"c2"}, {"s1"}, {"c1"}, {"C1"}})
-	if want := (Matches{Held: 1, Earlier: 1, Missing: [][]string{{"C1"}, {"c2"}, {"s1"}}}); err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v and %v, want %+v", got, err, want)
+	c.eraseEverywhere("card", "c2")
+	for range 2 { // a rerun says the same
+		var got []string
+		for _, r := range c.eraseEverywhere("card", "C1", "c1", "c2", "s1", "c1", "C1").Results {
+			got = append(got, fmt.Sprint(r.Parts[0], " ", r.Matched))
+		}
+		if want := []string{"C1 false", "c1 true", "c2 true", "s1 false"}; !slices.Equal(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -16,19 +18,41 @@ import (
 // Usually a row has an update for the entity that it names, and the job asks with that. Otherwise it asks with a probe:
 // when the job is for other entities or objects only, or when the row names the entity in a field such as a payee.
 
+// erasures are the erased entities that a job's files have events of.
+type erasures struct {
+	references []erasure.Reference
+
+	mu   sync.Mutex       // guards keys until the comparison begins, from when they are only read
+	keys map[string]int64 // by encoded key, the time before which its events don't count
+}
+
+func (e *erasures) add(key []byte, before int64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.keys[string(key)] = max(e.keys[string(key)], before)
+}
+
+// within returns the time before which an entity's events don't count because its key holds an erased one, or 0.
+func (j *Job) within(key []byte) (before int64) {
+	for _, r := range j.erasures.references {
+		before = max(before, j.erasures.keys[r.HeldKey(j.codec, key)])
+	}
+	return before
+}
+
 // addProbes adds a probe for each entity that a row names, that may have been erased since, and for which b's updates
 // have none.
 func (j *Job) addProbes(b *encoded, index int, row schema.Row, time int64) {
 	for _, r := range j.erasures.references {
-		isForEntity := func(u codec.Update) bool { return u.Entity == r.entity.ID }
-		if r.isOwnKey() && slices.ContainsFunc(b.updates, isForEntity) {
+		isForEntity := func(u codec.Update) bool { return u.Entity == r.Entity }
+		if r.IsOwnKey() && slices.ContainsFunc(b.updates, isForEntity) {
 			continue
 		}
 		var parts []string
 		for _, field := range r.Fields {
 			parts = append(parts, row[field].String())
 		}
-		key, err := j.codec.Key(r.entity.Name, parts)
+		key, err := j.codec.Key(r.Type.Name, parts)
 		if err != nil {
 			continue // the row lacks the key
 		}
@@ -67,7 +91,7 @@ func (s *shard) findErased(ctx context.Context, updates []update) error {
 	erasedUpTo := s.job.ledgers[s.number].ErasedUpTo
 	mentioned := map[schema.EntityID]bool{}
 	for _, r := range s.job.erasures.references {
-		mentioned[r.entity.ID] = true
+		mentioned[r.Entity] = true
 	}
 	var asked []update
 	for _, u := range updates {
@@ -89,7 +113,7 @@ func (s *shard) findErased(ctx context.Context, updates []update) error {
 	return nil
 }
 
-// withhold strips the inputs from each update whose composite key has a part that was erased after the event. The empty
+// withhold strips the inputs from each update whose key holds one that was erased after the event. The empty
 // update is still sent, so that its shard's ledger agrees with the files.
 func (j *Job) withhold(updates []update) []update {
 	if len(j.erasures.keys) == 0 {
@@ -107,7 +131,8 @@ func (j *Job) withhold(updates []update) []update {
 // finish ends a job that has sent events. It removes erased keys from the items that those have added, and returns
 // what the cluster still flags for all entities, and any advice on backups.
 func (j *Job) finish(ctx context.Context) (losses, backup []string, _ error) {
-	if err := j.removeMentions(ctx, false, new(Erasure)); err != nil {
+	eraser := erasure.Eraser{Cluster: j.cluster, Serial: j.atOnce == 1}
+	if err := eraser.Redact(ctx, j.erasures.keys); err != nil {
 		return nil, nil, err
 	}
 	ledgers, err := j.readLedgers(ctx)

@@ -1,5 +1,5 @@
 // Package history changes what a cluster holds of the past. A job imports files of events, fills a new object from them,
-// repairs a period or an entity to agree with them, or erases entities.
+// or repairs a period or an entity to agree with them.
 //
 // Import, fill and repair have the same three stages:
 //
@@ -31,18 +31,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Cluster is what a job needs of the shards. *transport.Client is one.
-type Cluster interface {
-	Codec() *codec.Codec
-	Map() *shardmap.Map
-	Submit(ctx context.Context, shard int, command []byte) ([]codec.Outcome, error)
-	Query(ctx context.Context, shard int, query []byte) ([]byte, error)
-}
+type Cluster = erasure.Cluster
 
 // Catalog stores each job's note. *admin.Client is one.
 type Catalog interface {
@@ -79,21 +74,18 @@ type Stage int32
 const (
 	Reading   Stage = iota // counts bytes
 	Comparing              // counts shards
-	Sending                // counts shards, or erasures
-	Waiting                // until no earlier event can come; counts shards
-	Searching              // counts shards
+	Sending                // counts shards
 )
 
 // Job is one import, fill or repair. Call one of those methods, once.
 type Job struct {
-	cluster       Cluster
-	catalog       Catalog
-	codec         *codec.Codec // for one version of the schema; the job fails if that changes
-	sources       []ingest.Source
-	options       Options
-	atOnce        int                 // shards worked on concurrently; tests set 1, so that a seed decides their order
-	erasingAtOnce int                 // keys erased concurrently; tests set 1 too
-	sleep         func(time.Duration) // tests move their clock instead
+	cluster Cluster
+	catalog Catalog
+	codec   *codec.Codec // for one version of the schema; the job fails if that changes
+	sources []ingest.Source
+	options Options
+	atOnce  int                 // shards worked on concurrently; tests set 1, so that a seed decides their order
+	sleep   func(time.Duration) // tests move their clock instead
 
 	ledgers    []*codec.Ledger // by shard, from before the files were read
 	revised    codec.Period    // covers the periods of all earlier fills and repairs
@@ -114,7 +106,7 @@ type Job struct {
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
 	return &Job{
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
-		atOnce: shardsAtOnce, erasingAtOnce: erasuresAtOnce, erasures: erasures{references: heldReferences(cluster.Codec()), keys: map[string]int64{}},
+		atOnce: shardsAtOnce, erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]int64{}},
 		sleep: time.Sleep, memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),
 	}
 }

@@ -65,7 +65,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	supplied, edges := r.measure(sorted)
 	var inexact codec.Inexact
 	replaced := map[entityObject]uint64{}
-	batch := s.newPartBatch(func(parts []codec.Part) error {
+	batch := s.job.codec.NewPartBatch(func(parts []codec.Part) error {
 		answer, err := s.previewRemoval(ctx, r.period, parts)
 		for i, amount := range answer.Replaced {
 			replaced[idOf(parts[i]).entityObject] += amount
@@ -86,7 +86,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 		if slot := slots[id.ref()]; slot != nil && slot.Kind == schema.Distinct && part.Seen == 0 {
 			unreplaced[slot] = append(unreplaced[slot], codec.Part{Key: []byte(id.key), Object: id.object, Row: id.row})
 		}
-		return batch.add(part)
+		return batch.Add(part)
 	}
 	for _, key := range r.keysOf(s) {
 		if err := s.list(ctx, codec.Inspection{Kind: codec.InspectContents, Period: r.period, Key: key}, add); err != nil {
@@ -98,7 +98,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 			return err
 		}
 	}
-	if err := batch.flush(); err != nil {
+	if err := batch.Flush(); err != nil {
 		return err
 	}
 	shrinking := map[codec.ObjectRef]int{}

@@ -280,15 +280,15 @@ func (r *repair) lastSightings(sorted []update) map[partID]int64 {
 // that the shard can tell whether the removal loses an earlier one.
 func (r *run) remove(ctx context.Context, sorted []update) error {
 	sightings := r.repair.lastSightings(sorted)
-	removals := r.newPartBatch(func(parts []codec.Part) error { return r.next(ctx, codec.RepairRemove, parts) })
+	removals := r.job.codec.NewPartBatch(func(parts []codec.Part) error { return r.next(ctx, codec.RepairRemove, parts) })
 	err := r.list(ctx, r.contents(r.repair.period), func(part codec.Part) error {
 		part.Seen = sightings[idOf(part)]
-		return removals.add(part)
+		return removals.Add(part)
 	})
 	if err != nil {
 		return err
 	}
-	return removals.flush()
+	return removals.Flush()
 }
 
 // contents returns the inspection that lists what the run's entities hold of a period.

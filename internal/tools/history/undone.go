@@ -11,8 +11,8 @@ import (
 // A restore undoes the schema changes, imports, repairs and erasures that followed its backup, and a recovery may undo the
 // latest ones. This file has the warning that a backup is outdated, and the confirmation that all have been repeated.
 
-// outdatedBackup is printed after a change that the newest backup lacks.
-const outdatedBackup = "The newest backup is from before this change, and restoring it would undo the change. Take another with lately backup."
+// OutdatedBackup is printed after a change that the newest backup lacks.
+const OutdatedBackup = "The newest backup is from before this change, and restoring it would undo the change. Take another with lately backup."
 
 // BeginBackup reads how many revisions each shard has made. Call it before a backup starts, and call finish once the backup
 // is complete, to tell the shards that those revisions are backed up. A failure must not stop the backup, so only finish reports it.
@@ -76,7 +76,7 @@ func (j *Job) hasLoss(gap codec.Gap) bool {
 
 func adviseBackup(ledgers ...*codec.Ledger) []string {
 	if slices.ContainsFunc(ledgers, func(l *codec.Ledger) bool { return l.RevisedSinceBackup }) {
-		return []string{outdatedBackup}
+		return []string{OutdatedBackup}
 	}
 	return nil
 }
@@ -88,16 +88,4 @@ func AdviseAfterSchemaChange(ctx context.Context, cluster Cluster) []string {
 		return nil // the change stands, and the cluster's status says the same
 	}
 	return adviseBackup(ledger)
-}
-
-// AdviseAfterErasure, called after Erase, returns a warning if a restore would bring the entities back.
-func (j *Job) AdviseAfterErasure(ctx context.Context) []string {
-	for key := range j.erasures.keys {
-		ledger, err := (&shard{job: j, number: j.codec.ShardOfKey([]byte(key))}).anyLedger(ctx)
-		if err != nil {
-			return nil // the erasure stands, and the cluster's status says the same
-		}
-		return adviseBackup(ledger) // a backup covers all shards, so one outdated shard outdates it
-	}
-	return nil
 }

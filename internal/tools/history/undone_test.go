@@ -111,7 +111,7 @@ func TestShardsKnowWhenTheNewestBackupIsOutdated(t *testing.T) {
 	want(false)
 	for _, revise := range []func(){
 		func() {
-			if report := c.load(series("more", 1, 0, noon-2*hour), Import{}); !slices.Contains(report.Advice, outdatedBackup) {
+			if report := c.load(series("more", 1, 0, noon-2*hour), Import{}); !slices.Contains(report.Advice, OutdatedBackup) {
 				t.Fatalf("the import said %q", report.Advice)
 			}
 		},

@@ -149,7 +149,7 @@ type EraseRequest struct {
 func DecodeErase(body []byte) (EraseRequest, *api.Error) {
 	var d decoder
 	d.reset(body)
-	request := EraseRequest{Timeout: api.DefaultTimeout}
+	request := EraseRequest{Timeout: MaxTimeout} // it may search every shard
 	for o := range d.request("entity", "key", "timeout_ms").each {
 		switch o.name {
 		case "entity":

@@ -24,9 +24,9 @@ func (r Reference) Equal(other Reference) bool {
 	return r.Entity == other.Entity && slices.Equal(r.Fields, other.Fields)
 }
 
-// InKeyOf reports whether the key of another entity type has all the reference's fields, among several.
+// InKeyOf reports whether the key of another entity type has all the reference's fields, alone or among others.
 func (r Reference) InKeyOf(holder schema.EntityID, holderKey []schema.FieldID) bool {
-	return holder != r.Entity && len(holderKey) > 1 &&
+	return holder != r.Entity &&
 		!slices.ContainsFunc(r.Fields, func(field schema.FieldID) bool { return !slices.Contains(holderKey, field) })
 }
 
@@ -42,8 +42,13 @@ func (r Reference) AppendHeldKey(dst, key []byte, holderKey []schema.FieldID) []
 	return dst
 }
 
-// HeldKeyHash returns the hash of what AppendHeldKey gives for a longer key that holds an encoded key.
-func (c *Codec) HeldKeyHash(r Reference, key []byte) (uint64, *api.Error) {
+// BlockedHash returns a blocklist's hash of an encoded key: of its cell if it has one part, and otherwise of what
+// AppendHeldKey gives for a longer key that holds it. It fails if the reference's fields can't hold the key.
+func (c *Codec) BlockedHash(r Reference, key []byte) (uint64, *api.Error) {
+	if len(r.Fields) == 1 {
+		_, inCell, err := c.MentionHashes(r.Fields[0], string(KeyPart(key, 0, 1)))
+		return inCell, err
+	}
 	var joined []byte
 	for n, field := range r.Fields {
 		value, err := c.schema.FieldByID(field).Type.Convert(api.StringValue(string(KeyPart(key, n, len(r.Fields)))))
@@ -82,7 +87,8 @@ type Blocking struct {
 	Version uint32 // of the schema
 	Reference
 	UpTo   int64
-	Hashes []uint64 // up to MaxMentions, from HeldKeyHash and of the keys as cells
+	Hashes []uint64 // up to MaxMentions, from BlockedHash
+	Times  []int64  // if given, they replace UpTo, one for each hash; needs RulesV4
 }
 
 // Command encodes the blocking.
@@ -91,6 +97,9 @@ func (b *Blocking) Command() []byte {
 	dst = binary.AppendUvarint(AppendTime(b.AppendTo(dst), b.UpTo), uint64(len(b.Hashes)))
 	for _, hash := range b.Hashes {
 		dst = binary.LittleEndian.AppendUint64(dst, hash)
+	}
+	for _, time := range b.Times {
+		dst = AppendTime(dst, time)
 	}
 	return dst
 }
@@ -102,5 +111,10 @@ func (b *Blocking) read(r *Reader) {
 	b.Hashes = make([]uint64, r.Int(MaxMentions))
 	for i := range b.Hashes {
 		b.Hashes[i] = r.Uint64()
+	}
+	if r.More() {
+		for range b.Hashes {
+			b.Times = append(b.Times, r.Time())
+		}
 	}
 }

@@ -143,17 +143,15 @@ func BackedUp(revisions uint64) []byte {
 	return binary.AppendUvarint([]byte{byte(KindBackedUp)}, revisions)
 }
 
-// Erase returns the command that erases an entity, and the shard to send it to.
+// Erase returns a command of KindErase, and the shard to send it to. Clients of earlier releases send that, and each
+// copy of it erases again. See Erasure for one that is safe to repeat.
 func (c *Codec) Erase(entity string, keyParts ...string) (shard int, command []byte, err *api.Error) {
 	key, err := c.Key(entity, keyParts)
 	if err != nil {
 		return 0, nil, err
 	}
-	return c.ShardOfKey(key), EraseKey(key), nil
+	return c.ShardOfKey(key), append([]byte{byte(KindErase)}, key...), nil
 }
-
-// EraseKey is Erase for an encoded key.
-func EraseKey(key []byte) []byte { return append([]byte{byte(KindErase)}, key...) }
 
 // MarkFilled returns the command, for every shard, that declares objects such as "card.merchants" complete from since
 // on. The zero time means from the start.
@@ -182,6 +180,7 @@ type Control struct {
 	Redaction Redaction
 	Missing   Missing
 	Blocking  Blocking
+	Erasure   Erasure
 	Stream    Stream
 	Version   uint32 // the rest is of KindMarkFilled
 	Since     int64
@@ -218,6 +217,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.Number, c.Stream = r.Uint64(), r.stream(MaxPartitions)
 	case KindRedact:
 		c.Redaction.read(&r)
+	case KindErasure:
+		c.Erasure.read(&r)
 	case KindBlock:
 		c.Blocking.read(&r)
 	case KindMarkMissing:

@@ -69,7 +69,7 @@ type Part struct {
 	Object schema.ObjectID
 	Row    uint64 // the bucket's number, or the member's hash
 	// Seen is filled in by a repair, for a member: one more than the time of its last true sighting in the period, or 0.
-	// A preview also gives it for a bucket, of its last true event.
+	// A preview also gives it for a bucket, of its last true event. InspectMentions gives one more than an item's time.
 	Seen int64
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// A mention is a field's value where other entities hold it as it was sent: as a part of a key of several fields, in a
+// A mention is a field's value where other entities hold it as it was sent: as a key or a part of one, in a
 // sequence's item, or in a set's list. An erasure looks for mentions by their hashes, so that no query or log entry
 // has the erased key itself.
 
@@ -62,6 +62,15 @@ func (c *Codec) MentionHashes(field schema.FieldID, part string) (inKey, inCell 
 		return 0, 0, api.Errorf(api.CodeInvalid, "key: %v", err)
 	}
 	return c.hasher.Sum64(appendKeyPart(nil, value, true)), c.hasher.Sum64(appendCell(nil, value)), nil
+}
+
+// AppendPartAsCell appends the cell that holds the same value as a part of an encoded key.
+func AppendPartAsCell(dst []byte, t schema.Type, part []byte) []byte {
+	if t == schema.String {
+		return AppendBytesCell(dst, part)
+	}
+	value, _ := t.Convert(api.StringValue(string(part))) // a malformed part gives an absent value
+	return appendCell(dst, value)
 }
 
 // KeyPart returns the n-th of an encoded key's parts, of which it has so many.

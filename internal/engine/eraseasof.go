@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/latelydb/lately/internal/engine/run"
+	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// division removes an entity's events up to a time, and keeps its later ones. It serves an erasure that is finished or
+// repeated after its time.
+//
+// Copies sweep expired contents at different moments, so only what has not expired decides the outcome.
+type division struct {
+	*store
+	key  []byte
+	upTo int64
+	// keepsSpanning says that a bucket which spans upTo is known to hold only later events.
+	keepsSpanning bool
+}
+
+// eraseAsOf applies codec.EraseAsOf and codec.EraseWholeBuckets.
+func (st *store) eraseAsOf(e *entity, c *codec.Erasure) {
+	erased := codec.Period{To: c.Time + 1}
+	st.dropDoubts(e, c.Key, erased)
+	st.clearMissing(erased, st.lossKey(c.Key))
+	d := division{store: st, key: c.Key, upTo: c.Time, keepsSpanning: c.Action == codec.EraseWholeBuckets}
+	if st.newest <= c.Time {
+		st.dropSplitTotals(e, c.Key)
+		st.dropKey(c.Key)
+	} else if !d.divide(e) {
+		st.dropKey(c.Key)
+	}
+	note := st.erasureNote(c.Key)
+	reach, _ := st.readNote(note, erasureReach)
+	st.writeNote(note, erasureReach, max(reach, c.Time))
+	st.writeNote(note, erasureStamp, c.Time)
+	st.erasedUpTo = max(st.erasedUpTo, c.Time)
+	st.noteErased(note)
+}
+
+// divide reports whether the entity has anything left.
+func (d division) divide(e *entity) (remains bool) {
+	slot := d.index.Find(d.key, d.index.Hash(d.key))
+	if slot == nil {
+		return false
+	}
+	record := d.Block(slot.Ref())
+	for i := range e.objects {
+		o := &e.objects[i]
+		if s := record.Overflow(o.ID); s.Exists() && codec.LoadTime(record[s.Start:]) >= max(d.upTo+1, o.horizon(d.stamp)) {
+			remains = true // the set has refused a later member, and the record holds the mark of that
+		}
+	}
+	l := &lister{store: d.store, period: codec.Period{To: math.MaxInt64}}
+	for !l.listRecord(record) {
+		l.work = 0
+	}
+	for _, part := range l.parts {
+		part.Key = d.key // the listed key lies in the record, which moves
+		switch o := e.object(part.Object); o.content {
+		case tree.HoldsBuckets:
+			remains = d.divideBucket(o, part.Row) || remains
+		case tree.HoldsMembers:
+			remains = d.divideMember(o, &part) || remains
+		default:
+			v := d.viewOf(d.key, o)
+			items := slices.DeleteFunc(d.keptItems(&v), func(it run.Item) bool { return it.Time <= d.upTo })
+			d.replaceItems(d.key, o, items)
+			remains = remains || len(items) > 0
+		}
+	}
+	return remains
+}
+
+func (d division) divideBucket(o *object, bucket uint64) (remains bool) {
+	if _, found := d.bucketTotal(d.key, o, bucket); found && d.keepsBucket(o, int64(bucket)*o.Bucket) {
+		return true
+	}
+	d.replaceRow(d.key, o, bucket)
+	if d.splitting() {
+		d.dropNote(d.splitNote(d.key, o, bucket))
+	}
+	return false
+}
+
+func (d division) divideMember(o *object, part *codec.Part) (remains bool) {
+	held, found := d.sightingOf(d.key, o, part.Row)
+	switch {
+	case !found:
+	case !o.FirstSeen && d.keepsBucket(o, held.last), o.FirstSeen && held.first > d.upTo:
+		return true
+	case o.FirstSeen && held.last > d.upTo: // its first sighting since the erasure is unknown
+		removal{store: d.store}.rewriteMember(part, o, held.last)
+		d.doubt(d.key, o, codec.Period{From: d.upTo + 1, To: held.last + 1})
+		return true
+	}
+	d.replaceRow(d.key, o, part.Row)
+	return false
+}
+
+// keepsBucket reports whether a bucket stays. If one that may hold later events must go, their period gets a doubt.
+func (d division) keepsBucket(o *object, start int64) bool {
+	later := codec.Period{From: d.upTo + 1, To: min(start+o.Bucket, d.newest+1)}
+	switch {
+	case later.Empty():
+		return false
+	case start > d.upTo || d.keepsSpanning:
+		return true
+	}
+	d.doubt(d.key, o, later)
+	return false
+}

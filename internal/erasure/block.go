@@ -1,0 +1,62 @@
+package erasure
+
+import (
+	"context"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// reserve puts keys on every shard's blocklist before they are erased. Their entries then only need a later time, so the
+// search can follow the erasure at once. It returns the shards' states from just before the erasure.
+func (r *run) reserve(ctx context.Context, targets []*target) ([]codec.ErasureState, error) {
+	for {
+		states, err := r.shardStates(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range targets {
+			t.blockedUpTo = t.Time
+			if t.Time == 0 {
+				t.blockedUpTo = states[r.codec.ShardOfKey(t.key)].Now
+			}
+		}
+		// After a wait the entries are old enough to be pushed out, so they are renewed.
+		if waited, err := r.block(ctx, targets); err != nil || !waited {
+			return states, err
+		}
+	}
+}
+
+// block adds keys to every shard's blocklist, also if nothing can hold them yet: the schema may gain a sequence of them.
+func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ error) {
+	var commands [][]byte
+	for _, reference := range r.references {
+		for targets := range slices.Chunk(targets, codec.MaxMentions) {
+			blocking := codec.Blocking{Version: r.codec.Schema().Version, Reference: reference.Reference}
+			for _, t := range targets {
+				if hash, err := r.codec.BlockedHash(reference.Reference, t.key); err == nil {
+					blocking.Hashes, blocking.Times = append(blocking.Hashes, hash), append(blocking.Times, t.blockedUpTo)
+				}
+			}
+			commands = append(commands, blocking.Command())
+		}
+	}
+	for _, command := range commands {
+		for {
+			err := r.eachShard(ctx, Blocking, func(ctx context.Context, shard int) error { return r.submit(ctx, shard, command) })
+			if err == nil {
+				break
+			}
+			if !isExactly(err, errBlocklistFull) || r.WaitForRoom == nil {
+				return waited, err
+			}
+			waited = true
+			r.stage.Store(Waiting)
+			if err := r.WaitForRoom(ctx); err != nil {
+				return waited, err
+			}
+		}
+	}
+	return waited, nil
+}

@@ -1,0 +1,74 @@
+package erasure
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Reference is a codec.Reference with its entity type.
+type Reference struct {
+	codec.Reference
+	Type *schema.Entity
+}
+
+// references lists the ways in which an event can name an entity.
+func references(s *schema.Schema) (all []Reference) {
+	add := func(entity *schema.Entity, fields []schema.FieldID) {
+		r := Reference{codec.Reference{Entity: entity.ID, Fields: fields}, entity}
+		if !slices.ContainsFunc(all, func(other Reference) bool { return r.Equal(other.Reference) }) {
+			all = append(all, r)
+		}
+	}
+	for i := range s.Entities {
+		add(&s.Entities[i], s.Entities[i].Key)
+	}
+	for _, check := range s.Checks {
+		for i, value := range check.Values {
+			add(s.Entity(value.Entity), s.KeyFields(&check.Values[i]))
+		}
+	}
+	return all
+}
+
+// HeldReferences lists the references whose keys other entities can store unhashed, in their keys, sequences or lists.
+func HeldReferences(c *codec.Codec) []Reference {
+	return slices.DeleteFunc(references(c.Schema()), func(r Reference) bool { return !r.isHeld(c) })
+}
+
+// IsOwnKey reports whether the reference's fields are those of its type's key.
+func (r Reference) IsOwnKey() bool { return slices.Equal(r.Fields, r.Type.Key) }
+
+func (r Reference) isHeld(c *codec.Codec) bool { return r.inKeys(c) || r.inItems(c) }
+
+// inKeys reports whether another entity's key can hold the key.
+func (r Reference) inKeys(c *codec.Codec) bool {
+	return slices.ContainsFunc(c.Schema().Entities, func(holder schema.Entity) bool { return r.InKeyOf(holder.ID, holder.Key) })
+}
+
+// inItems reports whether another entity's sequence or list can hold the key.
+func (r Reference) inItems(c *codec.Codec) bool {
+	return len(r.Fields) == 1 && slices.ContainsFunc(c.Layout().Entities, func(e codec.EntityLayout) bool {
+		return (e.ID != r.Entity || !r.IsOwnKey()) && slices.ContainsFunc(e.Slots, func(slot codec.Slot) bool {
+			return slices.ContainsFunc(slot.Columns, func(column schema.Field) bool { return column.ID == r.Fields[0] })
+		})
+	})
+}
+
+// HeldKey returns the encoded key that another entity's key holds in the reference's fields, or "" if it holds none.
+func (r Reference) HeldKey(c *codec.Codec, key []byte) string {
+	holder := c.Schema().EntityByID(codec.EntityOf(key))
+	if holder == nil || !r.InKeyOf(holder.ID, holder.Key) {
+		return ""
+	}
+	var parts []string
+	for _, field := range r.Fields {
+		parts = append(parts, string(codec.KeyPart(key, slices.Index(holder.Key, field), len(holder.Key))))
+	}
+	held, err := c.Key(r.Type.Name, parts)
+	if err != nil {
+		return ""
+	}
+	return string(held)
+}

@@ -1,0 +1,104 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// ErasureAction says what a command of KindErasure does. Each is safe to repeat, however late the copy comes.
+type ErasureAction byte
+
+// The actions of an erasure.
+const (
+	// EraseNow drops the entity as of the entry's stamp, unless it has been erased since the sender read its Count.
+	EraseNow ErasureAction = iota
+	// EraseAsOf drops the entity's events up to Time, unless an erasure has reached that far. A bucket that spans Time can't
+	// be divided, so it is dropped too, and its later part is incomplete until a repair.
+	EraseAsOf
+	// EraseWholeBuckets is EraseAsOf for an entity that is known to have got a bucket that spans Time afterwards. That stays.
+	EraseWholeBuckets
+	// FinishErasure records that the erasure of Time has removed the key from all other entities.
+	FinishErasure
+)
+
+// Erasure is a command of KindErasure.
+type Erasure struct {
+	Version uint32 // of the schema
+	Action  ErasureAction
+	Key     []byte
+	Count   uint64 // of EraseNow, from the entity's ErasureState
+	Time    int64  // of the other actions
+	Matched bool   // this erasure or an earlier one has found the key in the cluster
+}
+
+// Command encodes the erasure.
+func (e *Erasure) Command() []byte {
+	dst := binary.AppendUvarint([]byte{byte(KindErasure), byte(e.Action)}, uint64(e.Version))
+	dst = appendFlags(AppendTime(binary.AppendUvarint(dst, e.Count), e.Time), e.Matched)
+	return AppendBytes(dst, e.Key)
+}
+
+func (e *Erasure) read(r *Reader) {
+	e.Action = ErasureAction(r.Int(int(FinishErasure)))
+	e.Version = uint32(r.Int(maxVersion))
+	e.Count = r.Uvarint()
+	e.Time = r.Time()
+	r.flags(&e.Matched)
+	e.Key = r.Take(uint64(r.Int(MaxKeyBytes)))
+}
+
+// ErasureState is the answer to InspectErasure.
+type ErasureState struct {
+	// These are of the shard.
+	Version     uint32 // of its schema
+	Now         int64
+	Newest      int64 // it has no later event
+	AwaitsVouch bool  // a restore or a recovery may have undone erasures
+	Outdated    bool  // the newest backup lacks one of its revisions
+
+	// These are of the entity.
+	Held     bool   // the shard has a record of it
+	Count    uint64 // changes with each erasure that reaches the present
+	Time     int64  // of its last erasure, or 0
+	Reach    int64  // no event that this erasure dropped is later
+	Matched  bool   // an erasure has found the key
+	Finished bool   // the last one has removed the key from all other entities
+}
+
+// AppendTo appends the state's encoding.
+func (s *ErasureState) AppendTo(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Version)), s.Count)
+	for _, time := range []int64{s.Now, s.Newest, s.Time, s.Reach} {
+		dst = AppendTime(dst, time)
+	}
+	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished)
+}
+
+// ParseErasureState parses the answer to InspectErasure.
+func ParseErasureState(answer []byte) (ErasureState, error) {
+	r := NewReader(answer)
+	s := ErasureState{Version: uint32(r.Int(maxVersion)), Count: r.Uvarint(), Now: r.Time(), Newest: r.Time(), Time: r.Time(), Reach: r.Time()}
+	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished)
+	if !r.Done() {
+		return ErasureState{}, ErrMalformed
+	}
+	return s, nil
+}
+
+// appendFlags appends up to seven flags as one byte.
+func appendFlags(dst []byte, flags ...bool) []byte {
+	var bits byte
+	for i, flag := range flags {
+		if flag {
+			bits |= 1 << i
+		}
+	}
+	return append(dst, bits)
+}
+
+func (r *Reader) flags(flags ...*bool) {
+	bits := r.Int(math.MaxInt8)
+	for i, flag := range flags {
+		*flag = bits>>i&1 == 1
+	}
+}
