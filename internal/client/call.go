@@ -58,6 +58,9 @@ type call struct {
 	prev, next *call
 	// release, if set, is the shell's. It runs before the caller's callback.
 	release func() bool
+	// confirmed says that the cluster has confirmed, since the call began, the schema that it is now encoded with. Until then
+	// a newer schema may accept what this one refuses.
+	confirmed bool
 }
 
 type callState uint8
@@ -202,12 +205,26 @@ func (c *Client) BeginRefresh() {
 	c.calls.awaitingMap = nil
 }
 
-// EndRefresh is called once that request has succeeded or failed, and after SetView.
-func (c *Client) EndRefresh() {
+// EndRefresh is called once that request has succeeded or failed, and after SetView. confirmed says that [SchemaWitnesses]
+// nodes have answered it. Without that, a call that the schema refuses waits for another refresh.
+func (c *Client) EndRefresh(confirmed bool) {
 	calls := c.calls.refreshing
 	c.calls.refreshing = nil
-	c.encodeAgain(calls)
+	c.encodeAgain(calls, confirmed)
 }
+
+// FailRefresh takes the place of EndRefresh if the cluster has refused the client's token, so that waiting is of no use.
+func (c *Client) FailRefresh(reason *api.Error) {
+	calls := c.calls.refreshing
+	c.calls.refreshing = nil
+	for _, k := range calls {
+		c.abort(k, reason)
+	}
+}
+
+// SchemaWitnesses returns how many different nodes must answer before a client takes its schema for the newest. One is too
+// few, since it may be cut off from the rest.
+func SchemaWitnesses(m *shardmap.Map) int { return min(len(m.Nodes), 2) }
 
 // resumeOutdated spares a second refresh to the writes that were refused during or after the one that brought their schema.
 func (c *Client) resumeOutdated() {
@@ -224,12 +241,13 @@ func (c *Client) resumeOutdated() {
 		}
 		return false
 	})
-	c.encodeAgain(outdated)
+	c.encodeAgain(outdated, false)
 }
 
-func (c *Client) encodeAgain(calls []*call) {
+func (c *Client) encodeAgain(calls []*call, confirmed bool) {
 	for _, k := range calls {
 		if k.waiting() {
+			k.confirmed = confirmed
 			k.self.encode(c.view)
 			k.self.submit(c)
 		}

@@ -30,8 +30,8 @@ type Check struct {
 
 	plan  *codec.Plan
 	named *codec.NamedCheck // whose definition gave the answers
-	// planned says that it has been planned before, and needsMap that a newer schema might accept what this one refuses.
-	planned, needsMap bool
+	// needsMap says that a newer schema might accept what this one refuses.
+	needsMap bool
 	// excludes says that some question leaves the event out, and askingBeforeSave that the check is in step 1.
 	excludes, askingBeforeSave bool
 
@@ -94,7 +94,7 @@ func (k *Check) mustSave() bool { return k.check.Saves() && k.result.Result == n
 
 func (k *Check) submit(c *Client) {
 	switch {
-	case k.needsMap && k.ContextEnded:
+	case k.needsMap && k.ContextEnded && k.successorIn == nil:
 		k.abort(c, k.Failure)
 	case k.needsMap:
 		c.awaitMap(&k.call)
@@ -308,7 +308,7 @@ func (k *Check) abort(c *Client, reason *api.Error) {
 	if !k.waiting() {
 		return
 	}
-	if k.needsMap && k.savesAfter() && k.successorIn == nil && reason != ErrClosed {
+	if k.needsMap && k.savesAfter() && k.mustSave() && k.successorIn == nil && reason != ErrClosed {
 		k.startSuccessor(c, reason)
 	}
 	for i := range k.reads {
@@ -353,7 +353,7 @@ func (k *Check) finish() {
 			result.Result.Status = api.Rejected
 		}
 		if k.successorIn != nil && result.Result.Status == api.Unknown {
-			k.successorIn.giveUp(k.check.Event, k.err, nil)
+			k.successorIn.giveUp(GivenUp{Event: k.check.Event, Reason: k.err})
 		}
 		if k.savesAfter() && k.check.OnResult != nil {
 			k.check.OnResult(*result.Result)

@@ -19,7 +19,6 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -33,9 +32,9 @@ type Config struct {
 	DisableHedging  bool
 
 	Rand *rand.Rand
-	// OnGiveUp gets each event of a check with SaveAfter that the client has stopped trying to save, with the reason and
-	// the types of entity that are known to hold it. It runs in Finished.Finish.
-	OnGiveUp func(event *api.Event, reason *api.Error, savedFor []schema.EntityID)
+	// OnGiveUp gets each event of a check with SaveAfter that the client has stopped trying to save. It runs in
+	// Finished.Finish.
+	OnGiveUp func(GivenUp)
 }
 
 // View is one version of the map, with the codec of its schema. It never changes.
@@ -166,6 +165,9 @@ var ErrClosed = &api.Error{Code: api.CodeUnavailable, Message: "the client is cl
 
 // BeginClose refuses further checks with SaveAfter, so that the shell can wait until none is Unsaved.
 func (c *Client) BeginClose() { c.closing = true }
+
+// AbortCalls ends all calls, and so gives up the events of checks. The shell can then still have their windows marked.
+func (c *Client) AbortCalls() { c.abortAll(ErrClosed) }
 
 // Close ends all calls and drops all connections.
 func (c *Client) Close() {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -68,7 +69,7 @@ func (w *Write) takeEncoding() *encoding {
 func (w *Write) encode(view *View) {
 	e, firstRound, earlier := newEncoding(), w.codec == nil, w.updates
 	w.codec, w.stale = view.Codec, false
-	w.encodedFor, w.mayBeValid = view.Schema.Version, false
+	w.encodedFor, w.mayBeValid = view.Schema.Version, nil
 	encoder, failure := w.encoder(e)
 	if failure == nil {
 		failure = w.encodeEvents(e, encoder, firstRound)
@@ -127,8 +128,9 @@ func (w *Write) encodeEvents(e *encoding, encoder *codec.Encoder, firstRound boo
 		if invalid == nil {
 			e.updates, e.bytes, undeclared, invalid = appendEvent(encoder, e.updates, e.bytes, &w.events[i])
 			// The schema that this client knows may be old, so look before saying "invalid".
-			w.mayBeValid = w.mayBeValid || invalid != nil && firstRound
-			w.stale = w.stale || w.mayBeValid
+			if invalid != nil && !w.confirmed && schema.CheckEnvelope(&w.events[i]) == nil {
+				w.mayBeValid, w.stale = append(w.mayBeValid, i), true
+			}
 		}
 		if inFullBuffers+len(e.bytes) > MaxCallBytes {
 			return api.Errorf(api.CodeTooLarge, "events: they take more than %d MiB; send fewer at a time", MaxCallBytes>>20)

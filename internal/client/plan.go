@@ -11,8 +11,7 @@ import (
 
 // encode plans the check's queries with a view's schema, and encodes its event.
 func (k *Check) encode(view *View) {
-	firstPlan := !k.planned
-	k.planned, k.stale = true, false
+	k.stale = false
 	var unplanned *api.Error
 	if k.check.Name != "" {
 		unplanned = k.planNamed(view.Codec)
@@ -26,7 +25,7 @@ func (k *Check) encode(view *View) {
 		k.refuseSincePastKeep(view)
 	}
 	// The schema that this client knows may be old, so it looks before it says "invalid".
-	k.needsMap = firstPlan && (unplanned != nil || slices.ContainsFunc(k.plan.Refused, func(r codec.Refusal) bool { return r.Stale }))
+	k.needsMap = !k.confirmed && (unplanned != nil || slices.ContainsFunc(k.plan.Refused, func(r codec.Refusal) bool { return r.Stale }))
 	switch {
 	case k.needsMap:
 	case unplanned != nil:

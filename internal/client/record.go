@@ -34,9 +34,9 @@ type Write struct {
 	unsettled int
 	// stale means that something was refused which a newer schema may accept.
 	stale bool
-	// encodedFor is the schema's version in this round, and mayBeValid says that only a fresh map can confirm a rejection.
+	// encodedFor is the schema's version in this round. mayBeValid lists the events that it refuses, while it isn't confirmed.
 	encodedFor uint32
-	mayBeValid bool
+	mayBeValid []int
 	// isCaller says that the call counts among the gatherer's callers.
 	isCaller bool
 	// took is how long it ran, once it has ended.
@@ -191,7 +191,7 @@ func (w *Write) endIfSettled(c *Client) {
 
 // isOutdated reports whether a view has a newer schema than the one that shards have refused.
 func (w *Write) isOutdated(view *View) bool {
-	return !w.mayBeValid && view.Schema.Version > w.encodedFor
+	return len(w.mayBeValid) == 0 && view.Schema.Version > w.encodedFor
 }
 
 func (w *Write) end(c *Client) {
@@ -211,6 +211,9 @@ func (w *Write) abort(c *Client, reason *api.Error) {
 	if w.encoding != nil {
 		w.takeEncoding().recycle()
 	}
+	for _, i := range w.mayBeValid {
+		w.results[i].Status, w.results[i].Err = api.Unknown, unconfirmed(w.results[i].Err, reason)
+	}
 	var last *write
 	explained := reason
 	for i := range w.updates {
@@ -223,6 +226,13 @@ func (w *Write) abort(c *Client, reason *api.Error) {
 		}
 	}
 	w.end(c)
+}
+
+// unconfirmed adds to the reason that a call ends what the client's own schema has against it.
+func unconfirmed(invalid, reason *api.Error) *api.Error {
+	explained := *reason
+	explained.Message += ", before the cluster had confirmed the client's schema, which says: " + invalid.Message
+	return &explained
 }
 
 func (w *Write) finish() {

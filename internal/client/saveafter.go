@@ -20,6 +20,10 @@ type eventSave struct {
 	// predicted is the result that the check returns.
 	predicted  api.Result
 	checkEnded bool
+	// counted says that a copy has counted the event, in a check that didn't call it rejected.
+	counted bool
+	// firstCodec accepts the event, which the client's newest may not.
+	firstCodec *codec.Codec
 
 	event         [1]api.Event
 	eventBytes    int
@@ -28,9 +32,9 @@ type eventSave struct {
 }
 
 func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undeclared int) *eventSave {
-	s := &eventSave{onResult: k.check.OnResult}
+	s := &eventSave{onResult: k.check.OnResult, firstCodec: current}
 	s.Options, s.self = Options{Began: k.Began, Wall: k.Wall, Timeout: flow.SaveAfterTimeout, Expires: true, Only: k.Only}, s
-	s.event[0], s.eventBytes = copyEvent(k.check.Event, current.Schema())
+	s.event[0], s.eventBytes = copyEvent(k.check.Event)
 	s.events, s.ofCheck, s.codec, s.undeclared = s.event[:], true, current, undeclared
 	s.results = s.inlineResults[:]
 	s.results[0].ID, s.predicted.ID = s.event[0].ID, s.event[0].ID
@@ -60,9 +64,9 @@ func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undecl
 	return s
 }
 
-// copyEvent copies an event, which the client encodes again if the schema changes, and returns its size. Of a large one it
-// keeps only the declared fields, and of a string that is too long only enough to show that.
-func copyEvent(event *api.Event, declared *schema.Schema) (_ api.Event, bytes int) {
+// copyEvent copies an event, which the client encodes again if the schema changes, and returns its size. It keeps every
+// field, since a newer schema may declare it. Of a string that is too long it keeps only enough to show that.
+func copyEvent(event *api.Event) (_ api.Event, bytes int) {
 	const largeBytes = 4 << 10
 	kept := api.Event{ID: event.ID, Time: event.Time, Fields: slices.Clone(event.Fields)}
 	size := func() (bytes int) {
@@ -75,11 +79,9 @@ func copyEvent(event *api.Event, declared *schema.Schema) (_ api.Event, bytes in
 		return kept, bytes
 	}
 	// The clones let go of the request that the strings may be part of.
-	kept.ID, kept.Fields = strings.Clone(event.ID), nil
-	for _, f := range event.Fields {
-		if declared.Field(f.Name) != nil {
-			kept.Fields = append(kept.Fields, api.Field{Name: strings.Clone(f.Name), Value: f.Value.CloneUpTo(api.MaxStringBytes + 1)})
-		}
+	kept.ID = strings.Clone(event.ID)
+	for i, f := range event.Fields {
+		kept.Fields[i] = api.Field{Name: strings.Clone(f.Name), Value: f.Value.CloneUpTo(api.MaxStringBytes + 1)}
 	}
 	return kept, size()
 }
@@ -121,7 +123,8 @@ func (s *eventSave) sendRest(c *Client) {
 	s.endIfSettled(c)
 }
 
-var errNotTaken = api.Errorf(api.CodeUnavailable, "a primary has not admitted the event yet: it is busy, or is being replaced")
+var errNotTaken = api.Errorf(api.CodeUnavailable,
+	"no primary has promised to save the event yet: one is busy or being replaced, the schema is changing, or the event is nearly too late or too early")
 
 // checkHasEnded sums up what the copies that answered expect of the event, and returns the check's error. A rejection fails the check.
 func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *api.Error {
@@ -135,6 +138,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		case q.Use != codec.CountEvent || q.Update < 0:
 		case outcome.OK() || outcome.Retryable():
 			mayCount = true // for this entity
+			s.counted = s.counted || outcome == codec.Saved
 			if !q.Verdict.Taken() {
 				r.Status = api.Unknown
 			}
@@ -148,6 +152,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 	switch {
 	case rejection != nil:
 		r.Status, r.Err, r.MayCount, err = api.Rejected, rejection, mayCount, rejection
+		s.counted = false
 		if s.waiting() {
 			s.rejected = new(*r)
 		}
@@ -179,7 +184,7 @@ func (s *eventSave) finish() {
 		result = *s.rejected
 	}
 	// A node that was asked alone and is not the primary has promised nothing, and its caller is told so.
-	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) {
+	if result.Status == api.Unknown && (s.Only == 0 || result.Err.Code != api.CodeNotPrimary) || result.Status == api.Rejected && s.counted {
 		s.giveUp(result.Err)
 	}
 	if s.onResult != nil {
@@ -188,24 +193,35 @@ func (s *eventSave) finish() {
 	s.client.unsaved.Add(-1)
 }
 
-// giveUp reports an event whose result is unknown, unless all that is unknown is who saved it.
+// giveUp reports an event that ends unsaved, unless each of its entities holds its ID or has been erased.
 func (s *eventSave) giveUp(reason *api.Error) {
-	var savedFor []schema.EntityID
+	var settledFor []schema.EntityID
 	for _, u := range s.updates {
-		if u.outcome.OK() || u.outcome == codec.Unattributed {
-			savedFor = append(savedFor, u.entity)
+		if u.outcome.OK() || u.outcome == codec.Unattributed || u.outcome == codec.Erased || u.outcome == codec.IDConflict {
+			settledFor = append(settledFor, u.entity)
 		}
 	}
-	if len(savedFor) > 0 && len(savedFor) == len(s.updates) {
+	// An event that a newer schema refuses has lost the updates that were unsettled.
+	if len(settledFor) == len(s.updates) && len(settledFor) >= len(s.writes) {
 		return
 	}
-	s.client.giveUp(&s.event[0], reason, savedFor)
+	s.client.giveUp(GivenUp{Event: &s.event[0], Reason: reason, Codec: s.firstCodec, SettledFor: settledFor})
 }
 
-func (c *Client) giveUp(event *api.Event, reason *api.Error, savedFor []schema.EntityID) {
+// GivenUp is the event of a check with SaveAfter that the client has stopped trying to save.
+type GivenUp struct {
+	Event  *api.Event
+	Reason *api.Error
+	// Codec, if not nil, is one that accepts the event.
+	Codec *codec.Codec
+	// SettledFor are the types of entity whose windows need no mark.
+	SettledFor []schema.EntityID
+}
+
+func (c *Client) giveUp(g GivenUp) {
 	c.abandoned.Add(1)
 	if c.config.OnGiveUp != nil {
-		c.config.OnGiveUp(event, reason, savedFor)
+		c.config.OnGiveUp(g)
 	}
 }
 
@@ -214,7 +230,7 @@ func (c *Client) giveUp(event *api.Event, reason *api.Error, savedFor []schema.E
 func (k *Check) startSuccessor(c *Client, reason *api.Error) {
 	event := *k.check.Event
 	event.Fields = slices.Clone(event.Fields)
-	next := &Check{check: k.check, done: successorEnd{c}, successorIn: c, plan: plans.Get().(*codec.Plan), planned: true, needsMap: true}
+	next := &Check{check: k.check, done: successorEnd{c}, successorIn: c, plan: plans.Get().(*codec.Plan), needsMap: true}
 	next.check.Event, next.check.Questions, next.check.Into = &event, slices.Clone(k.check.Questions), nil
 	for i, question := range k.check.Questions {
 		next.check.Questions[i].KeyParts = slices.Clone(question.KeyParts)

@@ -28,7 +28,7 @@ type missingEvent struct {
 	time          int64
 }
 
-const maxMissingEvents = 2048
+const maxMissingEvents = codec.MaxMissingEvents
 
 func compareMissing(a, b missingEvent) int {
 	return cmp.Or(cmp.Compare(a.entity, b.entity), cmp.Compare(a.event, b.event))

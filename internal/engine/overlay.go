@@ -133,6 +133,13 @@ func emptied[T any](s []T) []T { return slices.Delete(s, 0, len(s)) }
 // lateness an update gets the benefit of the doubt, so a read never calls an event rejected that is then saved.
 const stampDoubt = 1000
 
+// staysOnTime reports whether any primary would accept an event for as long as its sender tries. Only then may a check call it
+// pending, since the primary that has admitted it may fail.
+func staysOnTime(time, now int64) bool {
+	const senderTriesMs = 30_000
+	return now-maxLateness+senderTriesMs <= time && time <= now+maxEarliness-2*stampDoubt
+}
+
 // verdictsLastMs is how far "now" may move before an overlay judges its updates again. A read under a clock that has
 // jumped finds them all late or early. That read is refused, and what it found must not outlast the jump.
 const verdictsLastMs = stampDoubt / 2
@@ -167,6 +174,9 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 		verdict = r.countOwn(update)
 	default:
 		verdict = r.leaveOutOwn(update)
+	}
+	if verdict.Outcome() == codec.Saved && len(own.Body) > 0 && !staysOnTime(own.Time, v.now) {
+		verdict &^= codec.VerdictTaken
 	}
 	v.pending = &o.totals
 	v.holdsOwnEvent = r.holdsOwnEvent

@@ -15,17 +15,24 @@ func (s *Schema) Bind(row Row, event *api.Event) (undeclared int, err *api.Error
 	return s.bind(row, event, nil)
 }
 
-func (s *Schema) bind(row Row, event *api.Event, long *LongFields) (undeclared int, err *api.Error) {
+// CheckEnvelope is the part of Bind that no schema changes. It checks the event's ID and time.
+func CheckEnvelope(event *api.Event) *api.Error {
 	switch {
 	case event.ID == "":
-		return 0, api.Errorf(api.CodeInvalid, "id: is missing")
+		return api.Errorf(api.CodeInvalid, "id: is missing")
 	case len(event.ID) > api.MaxStringBytes:
-		return 0, api.Errorf(api.CodeInvalid, "id: %v", tooLong(len(event.ID)))
+		return api.Errorf(api.CodeInvalid, "id: %v", tooLong(len(event.ID)))
 	}
 	if err := api.CheckTime(event.Time); err != nil {
-		return 0, api.Errorf(api.CodeInvalid, "time: %v", err)
+		return api.Errorf(api.CodeInvalid, "time: %v", err)
 	}
+	return nil
+}
 
+func (s *Schema) bind(row Row, event *api.Event, long *LongFields) (undeclared int, err *api.Error) {
+	if err := CheckEnvelope(event); err != nil {
+		return 0, err
+	}
 	undeclared, err = s.bindFields(row, event.Fields, long)
 	if err != nil {
 		return undeclared, err

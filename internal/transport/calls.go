@@ -85,6 +85,9 @@ func WithAwaitedEvent(ctx context.Context) context.Context {
 	return context.WithValue(ctx, awaitsEventKey{}, true)
 }
 
+// backgroundKey marks the context of the client's own work, which Config.Timeout doesn't bound.
+type backgroundKey struct{}
+
 // optionsOf takes from ctx all that a call needs of it.
 func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 	options.Failure = contextError(ctx)
@@ -92,6 +95,9 @@ func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 	options.Wall = time.Now()
 	options.Began = options.Wall.Sub(clockOrigin)
 	options.Timeout, options.Expires = c.config.Timeout, c.config.Timeout > 0
+	if ctx.Value(backgroundKey{}) != nil {
+		options.Timeout, options.Expires = 0, false
+	}
 	if deadline, ok := ctx.Deadline(); ok {
 		if left := max(deadline.Sub(options.Wall), 1); !options.Expires || left < options.Timeout {
 			options.Timeout, options.Expires = left, false

@@ -98,7 +98,7 @@ func DialCluster(ctx context.Context, config Config, binding Binding) (*Client, 
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 
 	c := &Client{config: config, flushDue: make(chan struct{}, 1), tickAt: flow.Never}
-	c.missing.byShard = map[int]*codec.Missing{}
+	c.missing.byShard = map[int]*shardMarks{}
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
 	dir, err := openDirectory(ctx, config, binding)
@@ -119,31 +119,47 @@ func DialCluster(ctx context.Context, config Config, binding Binding) (*Client, 
 }
 
 // closeTimeout is how long Close waits for the events of checks with SaveAfter, so that it loses none to a single failure.
-const closeTimeout = 10 * time.Second
+// It then waits closeMarkTimeout for shards to mark what it has given up.
+const closeTimeout, closeMarkTimeout = 10 * time.Second, 2 * time.Second
 
 // Close ends all unfinished calls, whose events become Unknown, and closes the
 // connections. Wait for the callbacks of RecordAsync first.
 //
 // Before that it waits up to 10 seconds for the events of checks with SaveAfter,
-// and returns an error if it has to give any of them up.
-func (c *Client) Close() (err error) {
+// and up to 2 more for the marks of those that it has given up. It returns an error
+// if it gives any event up meanwhile, or can't deliver a mark.
+func (c *Client) Close() error {
 	defer fatal.OnPanic()
 	c.intake.close()
 	core := c.lock(now())
 	c.startIntake()
 	core.BeginClose()
+	abandonedBefore := core.Stats().AbandonedEvents
 	c.unlock(thisGoroutine)
-	for deadline := now() + closeTimeout; c.core.Unsaved() > 0 && now() < deadline; {
-		time.Sleep(time.Millisecond)
-	}
-	if left := c.core.Unsaved(); left > 0 {
-		err = api.Errorf(api.CodeUnavailable, "%d events of checks with SaveAfter had no result after %v, and may be lost", left, closeTimeout)
-	}
+	allSettled := func() bool { return c.core.Unsaved() == 0 }
+	waitUntil(closeTimeout, allSettled)
+	c.lock(now()).AbortCalls()
+	c.unlock(thisGoroutine)
+	waitUntil(closeMarkTimeout, func() bool { return allSettled() && c.missing.isEmpty() || c.lifetime.Err() != nil })
+	marked := c.missing.isEmpty() || c.lifetime.Err() != nil // an earlier Close has reported those
 	c.lock(now()).Close()
 	c.unlock(thisGoroutine)
 	c.stop()
 	c.timer.Stop()
-	return err
+
+	switch abandoned := c.Stats().AbandonedEvents - abandonedBefore; {
+	case abandoned > 0:
+		return api.Errorf(api.CodeUnavailable, "%d events of checks with SaveAfter were given up, and may be lost; the log names them", abandoned)
+	case !marked:
+		return api.Errorf(api.CodeUnavailable, "some shards could not be told of events that were given up, and may be lost; the log names them")
+	}
+	return nil
+}
+
+func waitUntil(limit time.Duration, done func() bool) {
+	for deadline := now() + limit; !done() && now() < deadline; {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // Schema returns the newest schema that the client knows. It must not be changed.

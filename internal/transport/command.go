@@ -129,13 +129,28 @@ func (c *Client) queryPrimary(ctx context.Context, shard int, query []byte) (cli
 	})
 }
 
-// withFreshSchema calls f, and again after refreshing the map if f refuses.
+// withFreshSchema calls f until it succeeds, or refuses under a schema that the cluster has confirmed.
 func (c *Client) withFreshSchema(ctx context.Context, f func(*codec.Codec) *api.Error) *api.Error {
-	if f(c.directory.view().Codec) == nil {
+	refusal := f(c.directory.view().Codec)
+	if refusal == nil {
 		return nil
 	}
-	_ = c.refresh(ctx, true) // f's own refusal says more
-	return f(c.directory.view().Codec)
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	err := retry.Until(ctx, func(ctx context.Context) error {
+		confirmed, err := c.directory.refresh(ctx, true)
+		if err != nil {
+			return err
+		}
+		if refusal = f(c.directory.view().Codec); refusal != nil && !confirmed {
+			return errUnconfirmed
+		}
+		return nil
+	})
+	if err != nil {
+		return typedError(err)
+	}
+	return refusal
 }
 
 // withTimeout applies Config.Timeout to a call of several steps.

@@ -45,7 +45,7 @@ type directory struct {
 func openDirectory(ctx context.Context, config Config, binding Binding) (*directory, *api.Error) {
 	d := &directory{seeds: slices.Clone(config.Addrs), httpClient: jsonhttp.New(config.Token, config.TLS, config.DialContext), wake: make(chan struct{}, 1)}
 	d.httpClient.Cluster, d.onRefreshFailure = binding.Cluster, binding.OnRefreshFailure
-	if err := retry.Until(ctx, func(ctx context.Context) error { return d.fetch(ctx, false) }); err != nil {
+	if err := retry.Until(ctx, func(ctx context.Context) error { return d.fetch(ctx, false, nil) }); err != nil {
 		d.httpClient.Close()
 		return nil, typedError(err)
 	}
@@ -111,21 +111,56 @@ func (c *Client) runRefresher() {
 		c.unlock(thisGoroutine)
 		attempt, cancel := context.WithTimeout(ctx, refreshTimeout)
 		// An old map still works, and whoever needs a newer one asks again.
-		if err := c.refresh(attempt, awaited); err != nil && d.onRefreshFailure != nil {
+		confirmed, err := d.refresh(attempt, awaited)
+		if err != nil && d.onRefreshFailure != nil {
 			d.onRefreshFailure(err)
 		}
 		cancel()
-		c.lock(now()).EndRefresh()
+		if core := c.lock(now()); err != nil && (err.Code == api.CodeUnauthenticated || err.Code == api.CodeForbidden) {
+			core.FailRefresh(err)
+		} else {
+			core.EndRefresh(confirmed)
+		}
 		c.unlock(thisGoroutine)
 	}
 }
 
-// refresh fetches the changes since the present view. With newest, it asks the node that hears of a change first.
+// refresh fetches the changes since the present view, and fails only if no node answers.
 func (c *Client) refresh(ctx context.Context, newest bool) *api.Error {
-	return typedError(c.directory.fetch(ctx, newest))
+	_, err := c.directory.refresh(ctx, newest)
+	return err
 }
 
-func (d *directory) fetch(ctx context.Context, newest bool) error {
+// refresh with newest goes on asking nodes until one has a newer schema, or until enough have answered to confirm the present
+// one. Any one node may be cut off from the rest, and still answer with its old map.
+func (d *directory) refresh(ctx context.Context, newest bool) (confirmed bool, _ *api.Error) {
+	if !newest {
+		return false, typedError(d.fetch(ctx, false, nil))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	before, needed := d.view(), int32(client.SchemaWitnesses(d.view().Map))
+	var answers, witnesses atomic.Int32
+	err := d.fetch(ctx, true, func(addr string) bool {
+		if answers.Add(1) == 1 {
+			time.AfterFunc(refreshTimeout, cancel) // a caller with no deadline doesn't wait for frozen nodes
+		}
+		// A seed may be another name of a node that has answered.
+		if needed == 1 || slices.ContainsFunc(before.Nodes, func(n shardmap.Node) bool { return n.Addr == addr }) {
+			witnesses.Add(1)
+		}
+		return witnesses.Load() >= needed || d.view().Schema.Version > before.Schema.Version
+	})
+	if answers.Load() == 0 {
+		return false, typedError(err)
+	}
+	return witnesses.Load() >= needed, nil
+}
+
+var errUnconfirmed = api.Errorf(api.CodeUnavailable, "too few nodes have answered to confirm that the client has the newest schema")
+
+// fetch merges the map of the first node that answers. If suffices is set, it asks further nodes until that accepts an answer.
+func (d *directory) fetch(ctx context.Context, newest bool, suffices func(addr string) bool) error {
 	var since uint64
 	if v := d.view(); v != nil {
 		since = v.Version
@@ -138,6 +173,9 @@ func (d *directory) fetch(ctx context.Context, newest bool) error {
 		}
 		if err := d.merge(&delta); err != nil {
 			return none, api.Errorf(api.CodeUnavailable, "the map from %s: %v", addr, err)
+		}
+		if suffices != nil && !suffices(addr) {
+			return none, errUnconfirmed
 		}
 		return none, nil
 	})

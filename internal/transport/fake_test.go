@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -64,6 +65,8 @@ type fakeNode struct {
 	dead    bool
 	pings   int
 	conns   map[net.Conn]bool
+	// cutOffAt, if set, is the last map that the node has heard of.
+	cutOffAt *shardmap.Map
 }
 
 type exchangeKind int
@@ -93,10 +96,11 @@ type fakeOptions struct {
 	token         string
 	tls           bool
 	rules         codec.Rules
+	schema        string
 }
 
 func newFakeCluster(o fakeOptions) *fakeCluster {
-	s, err := schema.Parse(examples.Tallowmere)
+	s, err := schema.Parse([]byte(cmp.Or(o.schema, string(examples.Tallowmere))))
 	if err != nil {
 		panic(err)
 	}
@@ -291,7 +295,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/v1/map":
 		f.mapRequests++
 		since, _ := strconv.ParseUint(r.URL.Query().Get("since"), 10, 64)
-		served := f.shardMap
+		served := cmp.Or(n.cutOffAt, f.shardMap)
 		if f.laggingMap != nil {
 			served, f.laggingMap = f.laggingMap, nil
 		}

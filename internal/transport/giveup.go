@@ -6,13 +6,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
-	// markInterval is the least time between two commands that mark one shard's missing events.
+	// markInterval is the least time between two rounds of commands that mark one shard's missing events.
 	markInterval = 250 * time.Millisecond
 	markTimeout  = 2 * time.Second
 )
@@ -20,62 +21,98 @@ const (
 // missingEvents holds the updates that the client has given up, until their shards have marked them as missing.
 type missingEvents struct {
 	mu sync.Mutex
-	// byShard has an entry for as long as a goroutine serves that shard. It is nil if nothing new has come.
-	byShard map[int]*codec.Missing
+	// byShard has an entry for as long as a goroutine serves that shard.
+	byShard map[int]*shardMarks
+}
+
+// shardMarks are the marks that a shard's goroutine has yet to take. They list as many updates as a shard keeps track of, and
+// the last command's filter has the rest.
+type shardMarks struct {
+	commands []*codec.Missing
+	updates  int
+}
+
+func (s *shardMarks) add(with *codec.Codec, u codec.Update) {
+	if len(s.commands) == 0 || s.commands[len(s.commands)-1].IsFull() && s.updates < codec.MaxMissingEvents {
+		s.commands = append(s.commands, new(codec.Missing))
+	}
+	with.AddMissing(s.commands[len(s.commands)-1], u)
+	s.updates++
+}
+
+// GiveUp logs an event that another process has called pending and this one can't save, and has its windows marked incomplete.
+func (c *Client) GiveUp(event *api.Event, reason *api.Error) {
+	c.giveUp(client.GivenUp{Event: event, Reason: reason})
 }
 
 // giveUp logs the event of a check that the client could not save, and has its windows marked incomplete.
-func (c *Client) giveUp(event *api.Event, reason *api.Error, savedFor []schema.EntityID) {
-	v := c.directory.view()
+func (c *Client) giveUp(g client.GivenUp) {
 	c.config.Logger.Error("gave up the event of a check that saves after; send it again, or repair its period",
-		"id", event.ID, "event_time", event.Time.UTC(), "error", reason)
-	if v.Rules < codec.RulesV3 {
-		return
-	}
-	updates, _, _, _ := v.Codec.NewEncoder().AppendCheckEvent(nil, nil, event) // none, if the schema no longer takes it
-	unsaved := slices.DeleteFunc(updates, func(u codec.Update) bool { return slices.Contains(savedFor, u.Entity) })
-	m := &c.missing
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, u := range unsaved {
-		missing, served := m.byShard[u.Shard]
-		if missing == nil {
-			missing = new(codec.Missing)
-			m.byShard[u.Shard] = missing
+		"id", g.Event.ID, "event_time", g.Event.Time.UTC(), "error", g.Reason)
+	// The newest schema may give the event further entities, or may refuse it.
+	done := slices.Clone(g.SettledFor)
+	for _, with := range [...]*codec.Codec{g.Codec, c.directory.view().Codec} {
+		if with == nil {
+			continue
 		}
-		v.Codec.AddMissing(missing, u)
-		if !served {
-			go c.markMissing(u.Shard)
+		updates, _, _, _ := with.NewEncoder().AppendCheckEvent(nil, nil, g.Event)
+		for _, u := range updates {
+			if !slices.Contains(done, u.Entity) {
+				done = append(done, u.Entity)
+				c.queueMark(with, u)
+			}
 		}
 	}
 }
 
-// take returns the command for what has come since the last call. If that is nothing, the shard's goroutine must end.
-func (m *missingEvents) take(shard int) (command []byte) {
+func (c *Client) queueMark(with *codec.Codec, u codec.Update) {
+	m := &c.missing
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	missing := m.byShard[shard]
-	if missing == nil {
-		delete(m.byShard, shard)
-		return nil
+	if m.byShard[u.Shard] == nil {
+		m.byShard[u.Shard] = new(shardMarks)
+		go c.markMissing(u.Shard)
 	}
-	m.byShard[shard] = nil
-	return missing.Command()
+	m.byShard[u.Shard].add(with, u)
+}
+
+// take returns what has come since the last call. If that is nothing, the shard's goroutine must end.
+func (m *missingEvents) take(shard int) []*codec.Missing {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	commands := m.byShard[shard].commands
+	*m.byShard[shard] = shardMarks{}
+	if len(commands) == 0 {
+		delete(m.byShard, shard)
+	}
+	return commands
+}
+
+func (m *missingEvents) isEmpty() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.byShard) == 0
 }
 
 // markMissing tells a shard of its missing events, however long it is down, unless the client is closed.
 func (c *Client) markMissing(shard int) {
-	for command := c.missing.take(shard); command != nil; {
-		ctx, cancel := context.WithTimeout(c.lifetime, markTimeout)
-		outcomes, err := c.submit(ctx, []int{shard}, command)
-		cancel()
-		select {
-		case <-c.lifetime.Done():
-			return
-		case <-time.After(markInterval):
+	background := context.WithValue(c.lifetime, backgroundKey{}, true)
+	for commands := c.missing.take(shard); len(commands) > 0; commands = c.missing.take(shard) {
+		for _, missing := range commands {
+			command := missing.Command()
+			err := retry.Every(markInterval, retry.NeverFinal).Until(background, func(ctx context.Context) error {
+				ctx, cancel := context.WithTimeout(ctx, markTimeout)
+				defer cancel()
+				outcomes, err := c.submit(ctx, []int{shard}, command)
+				if err == nil && outcomes[0].Retryable() {
+					err = outcomes[0].Err()
+				}
+				return asError(err)
+			})
+			if err != nil {
+				return
+			}
 		}
-		if err == nil && !outcomes[0].Retryable() {
-			command = c.missing.take(shard)
-		}
+		retry.Sleep(background, markInterval)
 	}
 }

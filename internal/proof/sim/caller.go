@@ -110,7 +110,7 @@ func (l *caller) scheduleTick(at flow.Instant) {
 	})
 }
 
-// refreshIfWanted fetches the map of a random node, which may be old or unreachable.
+// refreshIfWanted fetches the maps of random nodes, which may be old or unreachable.
 func (l *caller) refreshIfWanted() {
 	c, gap := l.c, suggestedRefreshGap
 	if l.refreshing || !l.wanted.Awaited && !l.wanted.Suggested && l.wanted.Announced <= l.view.Version {
@@ -123,18 +123,25 @@ func (l *caller) refreshIfWanted() {
 	if l.refreshAt != 0 && l.refreshAt <= at {
 		return
 	}
+	awaited := l.wanted.Awaited
 	end := func() {
+		needed := 1
+		if awaited {
+			needed = client.SchemaWitnesses(l.view.Map)
+		}
 		for _, i := range c.rand.Perm(c.nodes)[:3] {
 			if m := c.machines[i]; m.process != nil && !m.process.paused && c.network.cuts[link{l.id, m.id}] == 0 {
 				if m.shards.Version > l.view.Version {
 					l.takeMap(m.shards)
 				}
-				break
+				if needed--; needed == 0 {
+					break
+				}
 			}
 		}
 		l.refreshing = false
 		l.core.SetView(l.view)
-		l.core.EndRefresh()
+		l.core.EndRefresh(awaited && needed == 0)
 	}
 	begin := func() {
 		if l.refreshAt != at {

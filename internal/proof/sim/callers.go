@@ -8,7 +8,6 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -41,9 +40,9 @@ func (s *callers) newCaller(config client.Config) *caller {
 	c := s.c
 	config.MaxPendingBytes, config.IdleTimeout = cmp.Or(config.MaxPendingBytes, 256<<20), cmp.Or(config.IdleTimeout, 2*time.Minute)
 	config.Rand = c.rand
-	config.OnGiveUp = func(event *api.Event, _ *api.Error, savedFor []schema.EntityID) {
-		if p := s.payments[event.ID]; p != nil {
-			p.givenUp(c, savedFor)
+	config.OnGiveUp = func(g client.GivenUp) {
+		if p := s.payments[g.Event.ID]; p != nil {
+			p.givenUp(c, g.SettledFor)
 		}
 	}
 	l := &caller{

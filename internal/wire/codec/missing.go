@@ -28,11 +28,22 @@ type MissingUpdate struct {
 	Time int64
 }
 
+// MaxMissingEvents is how many missing events a shard keeps track of one by one.
+const MaxMissingEvents = 2048
+
+// IsFull reports whether the list takes no further update.
+func (m *Missing) IsFull() bool { return len(m.listed) >= maxMissingBytes }
+
+// List adds an update to a list that isn't full.
+func (m *Missing) List(u MissingUpdate) {
+	m.listed = AppendTime(append(AppendBytes(m.listed, u.Key), u.ID...), u.Time)
+}
+
 // AddMissing adds an update of the shard that m is for.
 func (c *Codec) AddMissing(m *Missing, update Update) {
 	key, body, time := SplitUpdate(update.Data)
-	if len(m.listed) < maxMissingBytes {
-		m.listed = AppendTime(append(AppendBytes(m.listed, key), body[:IDBytes]...), time)
+	if !m.IsFull() {
+		m.List(MissingUpdate{Key: key, ID: body[:IDBytes], Time: time})
 		return
 	}
 	m.Unlisted.Add(c.hasher.Sum64(key))
