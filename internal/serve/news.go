@@ -10,9 +10,11 @@ import (
 )
 
 // news is what a node tells each client ahead of its next reply, so that a thousand clients needn't each find out
-// by a redirect or a timeout: which shards have a new primary, and that the map has new nodes.
+// by a redirect or a timeout: which shards have a new primary, and that the map has new nodes or new rules.
 type news struct {
+	// nodesChanged is the version of the map that clients should have. It is at least rulesChanged, which belongs to the host's lock.
 	nodesChanged atomic.Uint64
+	rulesChanged uint64
 	// version counts the changes to primaries.
 	version atomic.Uint64
 

@@ -74,8 +74,11 @@ func New(config Config) *Server {
 
 // SetMap takes a newer map.
 func (s *Server) SetMap(m *shardmap.Map) {
-	s.shards.Store(m)
-	s.news.nodesChanged.Store(m.NodesChanged())
+	// A map doesn't say which version changed its rules, so the first one that this process has stands for that.
+	if old := s.shards.Swap(m); old == nil || old.Rules != m.Rules {
+		s.news.rulesChanged = m.Version
+	}
+	s.news.nodesChanged.Store(max(m.NodesChanged(), s.news.rulesChanged))
 }
 
 // Step proposes the round that is due, and starts the tail exchanges that reads wait for. The shell calls it under the

@@ -72,6 +72,22 @@ func newAdmitting(t *testing.T) *admitting {
 	return a
 }
 
+func TestClientsAreToldOfNewRules(t *testing.T) {
+	a := newAdmitting(t)
+	for _, c := range []struct {
+		version uint64
+		rules   codec.Rules
+		told    uint64
+	}{{5, codec.RulesV3, 5}, {6, codec.RulesV3, 5}, {7, codec.RulesV4, 7}} {
+		a.server.SetMap(&shardmap.Map{Version: c.version, Rules: c.rules})
+		a.server.news.tell(a.session)
+		a.session.out.flush()
+		if n := len(a.conn.replies); n == 0 || a.conn.replies[n-1].Position != c.told {
+			t.Errorf("%+v: the client has been told %+v", c, a.conn.replies)
+		}
+	}
+}
+
 // write returns one payment for each card, as one command.
 func (a *admitting) write(cards ...string) *flow.Write[pendingWrite] {
 	var builder codec.Builder

@@ -148,6 +148,7 @@ func Run(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 		s.log.Info("stopping; handing primaries over")
 		s.stopping.Store(true)
+		m.data.standbyHolder.Stop()
 		handOver, cancel := context.WithTimeout(lifetime, handOverTimeout)
 		m.node.HandOver(handOver)
 		cancel()
@@ -159,6 +160,7 @@ func Run(ctx context.Context, config Config) error {
 		err = m.node.Err()
 	case err = <-served:
 	}
+	m.data.standbyHolder.Stop() // the client that saves those events needs this node's port for its first map
 	if err == nil {
 		finish, cancel := context.WithTimeout(lifetime, shutdownTimeout)
 		_ = web.Shutdown(finish) // what is unfinished by then is cut off

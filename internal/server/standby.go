@@ -39,7 +39,7 @@ func (m *member) holdForPeer(_ *http.Request, message standby.Message) (struct{}
 
 // saveOrphans becomes the sender of the events of another node's checks.
 func (m *member) saveOrphans(checks []standby.Check) {
-	m.log.Info("saving the pending events of a node that has fallen silent", "events", len(checks))
+	m.log.Info("saving the pending events of another node, since that has fallen silent or this one is stopping", "events", len(checks))
 	client, failure := m.openData(context.Background())
 	for _, check := range checks {
 		request, malformed := new(apijson.Buffers).DecodeCheck(check.Body, check.Name)
@@ -50,7 +50,13 @@ func (m *member) saveOrphans(checks []standby.Check) {
 			m.log.Error("gave up a peer's pending event; send it again, or repair its period", "id", request.Check.Event.ID, "error", failure)
 		default:
 			ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
-			client.CheckAsync(ctx, api.Check{Event: request.Check.Event, Save: api.SaveAfter}, func(api.CheckResult, error) { cancel() })
+			client.CheckAsync(ctx, api.Check{Event: request.Check.Event, Save: api.SaveAfter}, func(checked api.CheckResult, _ error) {
+				cancel()
+				// The client takes a rejection for known to its caller, but this event's caller was told pending.
+				if r := checked.Result; r != nil && r.Status == api.Rejected && r.Err.Code != api.CodeErased && r.Err.Code != api.CodeIDConflict {
+					client.GiveUp(request.Check.Event, r.Err)
+				}
+			})
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/apijson"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 func (x *exchange) events() *api.Error {
@@ -133,8 +132,7 @@ func (x *exchange) check() *api.Error {
 // askCluster runs a check. In a node, it lets the check's event be called pending only once that would outlive the node.
 func (x *exchange) askCluster(ctx context.Context, check api.Check) (api.CheckResult, error) {
 	check.Into, check.OnResult = x.answers, x.h.metrics.laterResult
-	// While a cluster is being upgraded, some of its nodes can't be standbys.
-	if check.Save != api.SaveAfter || x.h.options.Standby == nil || x.client.Map().Rules < codec.RulesV3 {
+	if check.Save != api.SaveAfter || x.h.options.Standby == nil {
 		return x.client.CheckWithin(ctx, check, x.holdAnswer)
 	}
 	if len(x.client.Map().Nodes) == 1 { // it has no standby

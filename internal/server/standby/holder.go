@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -14,6 +15,9 @@ type Holder struct {
 	mu       sync.Mutex
 	sessions map[uint64]*session
 	bytes    int
+	stopped  bool
+	// takingOver counts the calls of takeOver that are under way.
+	takingOver sync.WaitGroup
 }
 
 type session struct {
@@ -21,7 +25,7 @@ type session struct {
 	silence *time.Timer
 }
 
-// NewHolder returns a holder that calls takeOver, on a goroutine of its own, with the checks of a Sender that has fallen silent.
+// NewHolder returns a holder that calls takeOver with the checks of a Sender that has fallen silent.
 func NewHolder(takeOver func([]Check)) *Holder {
 	return &Holder{takeOver: takeOver, sessions: map[uint64]*session{}}
 }
@@ -30,6 +34,9 @@ func NewHolder(takeOver func([]Check)) *Holder {
 func (h *Holder) Receive(m Message) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.stopped {
+		return api.Errorf(api.CodeUnavailable, "this node is stopping")
+	}
 	s := h.sessions[m.Session]
 	if s == nil {
 		s = &session{checks: map[uint64]Check{}}
@@ -68,8 +75,26 @@ func (h *Holder) end(id uint64, s *session) {
 		orphans = append(orphans, check)
 		h.release(s, number)
 	}
-	h.mu.Unlock()
-	if len(orphans) > 0 {
-		h.takeOver(orphans)
+	if len(orphans) == 0 {
+		h.mu.Unlock()
+		return
 	}
+	h.takingOver.Add(1)
+	h.mu.Unlock()
+	defer h.takingOver.Done()
+	h.takeOver(orphans)
+}
+
+// Stop refuses all further messages, so that senders turn to another node. A sender may die before it has done so, and
+// therefore Stop takes over all that is held, and returns once takeOver has.
+func (h *Holder) Stop() {
+	h.mu.Lock()
+	h.stopped = true
+	sessions := maps.Clone(h.sessions)
+	h.mu.Unlock()
+	for id, s := range sessions {
+		s.silence.Stop()
+		h.end(id, s)
+	}
+	h.takingOver.Wait()
 }

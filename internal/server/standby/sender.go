@@ -3,7 +3,9 @@ package standby
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,14 +25,14 @@ type Sender struct {
 	queuedBytes int
 	numbered    uint64
 	session     uint64
-	// held is how many unsettled checks the standby has of this session, and settled are those that it has yet to hear of.
-	held    int
+	// held are the unsettled checks that the standby has of this session, and settled are those that it has yet to hear of.
+	held    map[uint64]*Ticket
 	settled []uint64
 }
 
 // NewSender returns a sender, which needs Run.
 func NewSender(post Post) *Sender {
-	return &Sender{post: post, due: make(chan struct{}, 1), session: newSession()}
+	return &Sender{post: post, due: make(chan struct{}, 1), session: newSession(), held: map[uint64]*Ticket{}}
 }
 
 func newSession() uint64 { return rand.Uint64() | 1 }
@@ -43,7 +45,7 @@ type Ticket struct {
 
 	// The rest belongs to the sender's lock.
 	check     Check
-	heldIn    uint64 // the session, or 0
+	heldIn    uint64 // the last session that had it, or 0
 	isSettled bool
 	lost      *api.Error // why the event was given up before the standby had it
 }
@@ -64,7 +66,7 @@ func (t *Ticket) Settle(result api.Result) {
 		}
 		close(t.decided)
 	case s.session:
-		s.held--
+		delete(s.held, t.check.Number)
 		s.settled = append(s.settled, t.check.Number)
 	}
 }
@@ -93,6 +95,10 @@ func (s *Sender) enqueue(t *Ticket, check Check) {
 	t.check = Check{Number: s.numbered, Name: check.Name, Body: bytes.Clone(check.Body)}
 	s.queue = append(s.queue, t)
 	s.queuedBytes += check.bytes()
+	s.wake()
+}
+
+func (s *Sender) wake() {
 	select {
 	case s.due <- struct{}{}:
 	default:
@@ -133,40 +139,48 @@ func (s *Sender) Run(ctx context.Context) {
 	}
 }
 
-// nextMessage takes all that is waiting. A message is needed for as long as the standby holds anything.
+// nextMessage takes what is waiting, up to the size of a message. A message is needed for as long as the standby holds anything.
 func (s *Sender) nextMessage() (m Message, tickets []*Ticket, needed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m = Message{Session: s.session, Settled: s.settled}
-	for _, t := range s.queue {
+	for size := 0; len(s.queue) > 0; s.queue = s.queue[1:] {
+		t := s.queue[0]
 		if !t.isSettled {
+			if size += t.check.bytes(); size > maxMessageBytes {
+				s.wake()
+				break
+			}
 			m.Hold, tickets = append(m.Hold, t.check), append(tickets, t)
 		}
+		s.queue[0], s.queuedBytes = nil, s.queuedBytes-t.check.bytes()
 	}
-	s.queue, s.queuedBytes, s.settled = nil, 0, nil
-	return m, tickets, len(m.Hold)+len(m.Settled)+s.held > 0
+	s.settled = nil
+	return m, tickets, len(m.Hold)+len(m.Settled)+len(s.held) > 0
 }
 
 func (s *Sender) noteHeld(tickets []*Ticket) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range tickets {
-		t.check.Body = nil
 		if t.isSettled {
 			s.settled = append(s.settled, t.check.Number)
 			continue
 		}
-		t.heldIn = s.session
-		s.held++
-		close(t.decided)
+		if t.heldIn == 0 {
+			close(t.decided)
+		}
+		t.heldIn, s.held[t.check.Number] = s.session, t
 	}
 }
 
-// startOver begins a new session after a failed message. The last standby, if it lives, will save what it holds.
+// startOver begins a new session after a failed message. The last standby may be gone, so the next gets what that held too.
 func (s *Sender) startOver(tickets []*Ticket) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.session, s.held, s.settled = newSession(), 0, nil
+	tickets = slices.AppendSeq(tickets, maps.Values(s.held))
+	clear(s.held)
+	s.session, s.settled = newSession(), nil
 	for _, t := range tickets {
 		s.queue = append(s.queue, t)
 		s.queuedBytes += t.check.bytes()

@@ -3,7 +3,8 @@
 // Such a check is answered `pending` once its primaries have admitted the event. A caller's own client, or a gateway,
 // is a second process that knows the event. A node that takes the call over HTTP may itself be one of those primaries,
 // and is then the only one. So before it replies, its [Sender] hands the request to the [Holder] of one other node, its
-// standby. The standby does nothing with it, unless the first node falls silent before it has said that the event is settled.
+// standby. The standby does nothing with it, unless the first node falls silent before it has said that the event is settled,
+// or the standby itself stops.
 //
 // Sending an event twice does no harm, so neither side needs to be sure of the other's state.
 package standby

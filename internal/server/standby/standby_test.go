@@ -3,7 +3,9 @@ package standby
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,8 +16,9 @@ import (
 
 // nodes is a sender and its two possible standbys.
 type nodes struct {
-	sender *Sender
-	kill   context.CancelFunc
+	sender  *Sender
+	holders [2]*Holder
+	kill    context.CancelFunc
 
 	mu     sync.Mutex
 	frozen [2]bool
@@ -32,16 +35,17 @@ func startNodes(t *testing.T, frozen [2]bool) *nodes {
 			n.saved = append(n.saved, string(check.Body))
 		}
 	}
-	holders := [2]*Holder{NewHolder(save), NewHolder(save)}
+	n.holders = [2]*Holder{NewHolder(save), NewHolder(save)}
 	n.sender = NewSender(func(ctx context.Context, to int, m Message) error {
 		n.mu.Lock()
 		n.posts++
+		frozen := n.frozen[to%2]
 		n.mu.Unlock()
-		if n.frozen[to%2] {
+		if frozen {
 			<-ctx.Done()
 			return ctx.Err()
 		}
-		return holders[to%2].Receive(m)
+		return n.holders[to%2].Receive(m)
 	})
 	var ctx context.Context
 	ctx, n.kill = context.WithCancel(t.Context())
@@ -82,6 +86,44 @@ func TestAStandbySavesOnlyWhatADeadNodeHadNotSettled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStandbyThatStopsSavesWhatItHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNodes(t, [2]bool{})
+		if _, err := n.secure("pending"); err != nil {
+			t.Fatal(err)
+		}
+		n.kill()
+		n.holders[0].Stop()
+		if saved, _ := n.after(0); !slices.Equal(saved, []string{"pending"}) {
+			t.Errorf("by the time that it stopped, the standby had saved %q", saved)
+		}
+		if err := n.holders[0].Receive(Message{Session: 1, Hold: []Check{{}}}); err == nil {
+			t.Error("a standby that has stopped took a check")
+		}
+	})
+}
+
+func TestTheNextStandbyGetsWhatTheLastOneHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNodes(t, [2]bool{})
+		n.holders[0].takeOver = func([]Check) {} // it is about to crash
+		const checks = 5
+		for i := range checks {
+			if _, err := n.secure(fmt.Sprint(i, strings.Repeat(" ", maxMessageBytes/3))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		n.mu.Lock()
+		n.frozen[0] = true
+		n.mu.Unlock()
+		time.Sleep(time.Second)
+		n.kill()
+		if saved, _ := n.after(time.Second); len(saved) != checks {
+			t.Errorf("the second standby saved %d of %d events", len(saved), checks)
+		}
+	})
 }
 
 func TestAnIdleNodePostsNothing(t *testing.T) {
