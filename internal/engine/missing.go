@@ -161,3 +161,10 @@ func readMissingEvents(r *codec.Reader) (m missingEvents) {
 	}
 	return m
 }
+
+// HasSaved reports whether the shard remembers the ID of an entity's live update.
+func (s *Shard) HasSaved(key, body []byte) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.serving() && s.store.holdsID(dedup.NewID(body, s.store.boundHash(key)))
+}

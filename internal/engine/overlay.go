@@ -25,6 +25,8 @@ type Overlay struct {
 	CatchUp func()
 	// Incomplete says that the entity has pending updates that the overlay lacks. Add sets it once the overlay is full.
 	Incomplete bool
+	// Verdict is what the last read has found will become of its own event, even if its answer then needed more room.
+	Verdict codec.Verdict
 
 	updates []pendingUpdate
 	// bodies holds copies of the updates' bodies.
@@ -178,6 +180,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 	if verdict.Outcome() == codec.Saved && len(own.Body) > 0 && !staysOnTime(own.Time, v.now) {
 		verdict &^= codec.VerdictTaken
 	}
+	o.Verdict = verdict
 	v.pending = &o.totals
 	v.holdsOwnEvent = r.holdsOwnEvent
 	v.lacksPending = o.Incomplete || o.unreadable

@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,8 @@ type pendingUpdate struct {
 	version   uint32
 	// arrival orders a list's updates, whether they are admitted or kept. A check that leaves its event out counts the earlier ones.
 	arrival int64
+	// savesAfter marks the event of a check that saves after, whose caller has acted on answers that count it.
+	savesAfter bool
 }
 
 // listedUpdate is an update in either place. admitted is nil if it is kept.
@@ -92,14 +95,16 @@ func (rp *ReadPath) readShard(dst []byte, id shardmap.ShardID, v *View, query []
 		} else {
 			answer, position, err = v.Machine.Shard.ReadWithin(dst, query, pending, wallMs, SmallAnswerBytes)
 		}
-		if err != nil || pending == nil {
+		// A read that needs more room is tried again, and its event keeps the place among the others that it has got now.
+		if pending == nil || err != nil && !errors.As(err, new(engine.NeedsRoom)) {
 			return 0, false
 		}
-		return codec.Verdict(answer[len(dst)]), true
+		return pending.Verdict, true
 	}
 	version, key, event := codec.EventOfQuery(query)
 	if event.Use.CountsPending() {
-		rp.pending[id].read(clock.Mono(), v, pendingUpdate{key: key, body: event.Body, time: event.Time, version: version}, read)
+		own := pendingUpdate{key: key, body: event.Body, time: event.Time, version: version, savesAfter: event.Use == codec.CountEvent}
+		rp.pending[id].read(clock.Mono(), v, own, read)
 	} else {
 		read(nil)
 	}
@@ -122,7 +127,9 @@ func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answ
 	o.Incomplete = o.Incomplete || p.kept.mayHaveDropped(hash)
 	verdict, answered := answer(o)
 	if answered && verdict.Outcome() == codec.Saved && !verdict.Taken() {
-		p.kept.add(hash, p.arrive(own), now+keptFor(v))
+		p.kept.add(hash, p.arrive(own), now+KeptFor)
+	} else if answered && verdict.Outcome() == codec.Saved && own.savesAfter && len(own.body) > 0 {
+		p.noteSavesAfter(hash, own.body)
 	}
 	if wasBusy {
 		return
@@ -142,6 +149,18 @@ func (p *pendingList) read(now replica.Instant, v *View, own pendingUpdate, answ
 		p.busy = map[string]*engine.Overlay{}
 	}
 	p.busy[string(own.key)] = o
+}
+
+// noteSavesAfter finds the admitted update of a check's event, which is usually the newest.
+func (p *pendingList) noteSavesAfter(hash uint64, body []byte) {
+	for _, e := range slices.Backward(p.entries) {
+		for i, other := range slices.Backward(e.hashes) {
+			if u := &e.updates[i]; other == hash && bytes.Equal(u.body[:codec.IDHashBytes], body[:codec.IDHashBytes]) {
+				u.savesAfter = true
+				return
+			}
+		}
+	}
 }
 
 // unlock releases mu. If the list has no kept updates and no busy overlays, it lets the inbox discard the entries that finish
@@ -210,7 +229,7 @@ func (p *pendingList) refresh(now replica.Instant, v *View) {
 	}
 	if now >= p.sweepAt {
 		p.sweepAt = now + sweepInterval
-		p.kept.sweep(now, v.Leads && v.Writes.refusesEverything())
+		p.kept.sweep(now, v)
 	}
 }
 
@@ -275,15 +294,20 @@ func (p *pendingList) finish(now replica.Instant, state entryState, shardVersion
 	state.recycle()
 }
 
-// sweepPending expires the overlays and kept updates of the shards that get no reads.
+// sweepPending expires the overlays and kept updates of the shards that get no reads, and logs the marks that are due.
 func (h *Host) sweepPending() {
 	var noCopy View
 	for id := range h.readPath.pending {
 		// A reader that holds the lock sweeps by itself.
 		if p := &h.readPath.pending[id]; p.mu.TryLock() {
+			shard := shardmap.ShardID(id)
+			v := cmp.Or(h.readPath.View(shard), &noCopy)
 			if h.now.Mono >= p.sweepAt {
-				p.refresh(h.now.Mono, cmp.Or(h.readPath.View(shardmap.ShardID(id)), &noCopy))
+				p.refresh(h.now.Mono, v)
 			}
+			p.kept.markExpired(h.now.Mono, v, func(command []byte) Refusal {
+				return h.Propose(shard, codec.AppendCommand(nil, command), nil, nil)
+			})
 			p.unlock()
 		}
 	}

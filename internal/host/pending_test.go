@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -49,6 +50,7 @@ func newPrimary(t *testing.T) *primary {
 	p.view = &View{Machine: &store.Machine{Shard: engine.NewShard(engine.NewPool(), [16]byte{}, 0, 1)}}
 	t.Cleanup(p.view.Machine.Shard.Close)
 	p.view.Leads, p.view.Epoch, p.view.LeaseUntil = true, 1, flow.Never
+	p.view.Rules = codec.NewestRules
 	p.apply(codec.AppendCommand(nil, codec.SetRules(codec.NewestRules)))
 	p.setSchema(1)
 	return p
@@ -125,6 +127,19 @@ func (p *primary) expect(card string, event []codec.Update, want any) {
 	}
 }
 
+// wait does what the host does while time passes.
+func (p *primary) wait(span time.Duration) {
+	list := &p.readPath.pending[0]
+	for end := p.now + span; p.now < end; {
+		p.now += sweepInterval
+		list.refresh(p.now, p.view)
+		list.kept.markExpired(p.now, p.view, func(command []byte) Refusal {
+			p.apply(codec.AppendCommand(nil, command))
+			return Accepted
+		})
+	}
+}
+
 func (p *primary) expectNothingKept() {
 	p.Helper()
 	if used := p.readPath.keptBudget.used.Load(); used != 0 {
@@ -142,9 +157,85 @@ func TestRefusedEventsCountForAsLongAsTheirSendersTry(t *testing.T) {
 	p.now += 2 * KeptFor
 	p.expect("c", p.newEvent("c", ""), 141)
 	p.view.Writes = Accepted
-	p.now += KeptFor
-	p.expect("c", p.newEvent("other", ""), "0!")
+	p.wait(KeptFor + 2*markingTime)
+	p.expect("c", p.newEvent("other", ""), "0+!")
 	p.expectNothingKept()
+}
+
+func TestAPrimaryMarksTheEventsThatADeadSenderLeftUnsaved(t *testing.T) {
+	p := newPrimary(t)
+	refused, failed, savedElsewhere := p.newEvent("refused", ""), p.newEvent("failed", ""), p.newEvent("saved", "")
+	p.expect("refused", refused, 1)
+	entry := p.take(failed)
+	p.expect("failed", failed, "1!")
+	p.gatherer.Finish(p.now, entry, false)
+	p.expect("saved", savedElsewhere, 1)
+	p.apply(codec.AppendCommand(nil, p.commandOf(savedElsewhere)))
+
+	// At no moment is an answer short and complete.
+	for range 2 * KeptFor / time.Second {
+		p.wait(time.Second)
+		for _, card := range []string{"refused", "failed"} {
+			if got := p.check(card, nil); got == "0!" {
+				t.Fatalf("at %v, the event of %s has vanished", p.now, card)
+			}
+		}
+	}
+	p.expectNothingKept()
+	p.expect("saved", nil, "1!")
+	p.commit(p.take(refused))
+	p.expect("refused", nil, "1!")
+}
+
+func TestAStandInCountsALongBurstOrSaysThatItCannot(t *testing.T) {
+	p := newPrimary(t)
+	p.view.Leads, p.view.LeaseUntil = false, 0
+	saved := p.newEvent("saved", "")
+	p.expect("saved", saved, 1)
+	p.apply(codec.AppendCommand(nil, p.commandOf(saved)))
+	for n := 1; n <= 150; n++ {
+		p.view.FreshAsOf = p.now
+		if got := p.check("c", p.newEvent("c", "")); got != fmt.Sprint(n) && (n <= 40 || !strings.HasSuffix(got, "+")) {
+			t.Fatalf("attempt %d got %s", n, got)
+		}
+		p.now += time.Second
+	}
+	p.expect("saved", nil, "1!")
+}
+
+// Each check's first try finds that its answer is large. Their second tries come on either side of a sweep.
+func TestRacingChecksWithLargeAnswersKeepOneOrder(t *testing.T) {
+	p := newPrimary(t)
+	p.now += time.Second // so that this stays the newest item
+	newest := p.newEvent("c", strings.Repeat("x", 1000))
+	p.now -= time.Second
+	p.commit(p.take(newest))
+	const earlier = 1 + busyUpdates
+	for range busyUpdates {
+		p.check("c", p.newEvent("c", ""))
+	}
+	excluding := func(event []codec.Update, large bool) int64 {
+		questions := slices.Repeat([]api.Question{{Entity: "card", Key: "c", Object: "notes", Window: time.Hour, ExcludeEvent: true}}, 100)
+		questions[0].Object = "attempts"
+		var plan codec.Plan
+		p.codec.Plan(&plan, questions)
+		p.codec.SaveFirst(&plan, event)
+		data, _, _, err := p.readPath.readShard(nil, 0, p.view, plan.Queries[0].Data, p, p.WallMs(), large)
+		answers := make([]api.Answer, len(questions))
+		if large && (err != nil || plan.Queries[0].Decode(data, answers) != nil) || !large && err == nil {
+			t.Fatalf("with room %t, the read got %v", large, err)
+		}
+		return answers[0].Value
+	}
+	first, second := p.newEvent("c", ""), p.newEvent("c", "")
+	excluding(first, false)
+	excluding(second, false)
+	p.check("c", second) // it saves after, and its event is refused
+	firstSaw := excluding(first, true)
+	p.now += sweepInterval
+	if secondSaw := excluding(second, true); firstSaw != earlier || secondSaw != earlier+1 {
+		t.Errorf("after %d attempts, the two saw %d and %d", earlier, firstSaw, secondSaw)
+	}
 }
 
 func TestAKeptEventLeavesOnceItIsSaved(t *testing.T) {
@@ -197,6 +288,7 @@ func TestAnUpdateIsPendingUntilItsOwnEntryIsFinished(t *testing.T) {
 func TestAnEntityWhoseEventsWereDroppedIsIncomplete(t *testing.T) {
 	p := newPrimary(t)
 	p.expect("early", p.newEvent("early", ""), 1)
+	p.expect("dropped", p.newEvent("dropped", ""), 1)
 	long := strings.Repeat("x", 1000)
 	for n := range maxKeptBytes / len(long) {
 		card := fmt.Sprint("flood", n)
@@ -208,11 +300,8 @@ func TestAnEntityWhoseEventsWereDroppedIsIncomplete(t *testing.T) {
 	p.expect("untouched", p.newEvent("untouched", ""), 1)
 	p.now += KeptFor - time.Second
 	p.expect("early", p.newEvent("early", ""), "1+")
-	for range 2 {
-		p.now += KeptFor
-		p.check("other", p.newEvent("other", ""))
-	}
-	p.expect("early", p.newEvent("early", ""), 1)
+	p.wait(2 * KeptFor)
+	p.expect("dropped", p.newEvent("dropped", ""), 1)
 }
 
 func TestAReadThatIsHeldUpDelaysNoWrite(t *testing.T) {

@@ -12,12 +12,10 @@ import (
 )
 
 const (
-	// KeptFor is how long a primary goes on counting an update that a check has counted and the shard has not saved. A sender
+	// KeptFor is how long a copy goes on counting an update that a check has counted and the shard has not saved. A sender
 	// tries for 30 s, and then has the event's windows marked incomplete, after which the update needn't be counted.
 	KeptFor = flow.SaveAfterTimeout + 10*time.Second
-	// KeptByStandInFor is the same for another copy. It need only outlast an election, which that copy may win.
-	KeptByStandInFor = 5 * time.Second
-	// markingTime is how long senders get to mark windows incomplete, once a shard that refused all commands accepts them again.
+	// markingTime is how long it takes to mark windows incomplete, once the shard accepts commands.
 	markingTime = 5 * time.Second
 
 	// maxKeptBytes is a node's budget for kept updates. A shard may always use its equal share, so twice this is the bound.
@@ -25,13 +23,6 @@ const (
 	// keptOverhead estimates the memory of an update's place in the list and in the two maps.
 	keptOverhead = 240
 )
-
-func keptFor(v *View) time.Duration {
-	if v.Leads {
-		return KeptFor
-	}
-	return KeptByStandInFor
-}
 
 // keptBudget is shared by a node's shards.
 type keptBudget struct {
@@ -57,12 +48,16 @@ type keptUpdates struct {
 	rotateAt replica.Instant
 	// No update or filter expires before frozenUntil.
 	frozenUntil replica.Instant
+	// marksDue says that some updates wait for markExpired.
+	marksDue bool
 }
 
 type keptUpdate struct {
 	pendingUpdate // zero once it is gone
 	id            keptID
 	forgetAt      replica.Instant
+	// markedIn is the epoch in which this copy has logged it as missing, or 0.
+	markedIn replica.Epoch
 }
 
 type keptID struct{ entity, event uint64 }
@@ -93,7 +88,8 @@ func (k *keptUpdates) add(entity uint64, update pendingUpdate, forgetAt replica.
 	u.forgetAt = max(u.forgetAt, forgetAt)
 	if !u.isGone() {
 		u.arrival = min(u.arrival, update.arrival)
-		update.arrival = u.arrival
+		u.savesAfter = u.savesAfter || update.savesAfter
+		update.arrival, update.savesAfter = u.arrival, u.savesAfter
 	}
 	if u.isGone() || update.version > u.version {
 		data := slices.Concat(update.key, update.body)
@@ -174,13 +170,13 @@ func (k *keptUpdates) mayHaveDropped(entity uint64) bool {
 }
 
 // sweep forgets what has been kept long enough. It forgets nothing while the shard can't log that a sender has given up.
-func (k *keptUpdates) sweep(now replica.Instant, logsNothing bool) {
-	if logsNothing {
+func (k *keptUpdates) sweep(now replica.Instant, v *View) {
+	if v.Leads && v.Writes.refusesEverything() {
 		k.frozenUntil = now + markingTime
 	}
 	frozen := now < k.frozenUntil
 	k.queue = slices.DeleteFunc(k.queue, func(u *keptUpdate) bool {
-		if !u.isGone() && !frozen && now >= u.forgetAt {
+		if !u.isGone() && !frozen && now >= u.forgetAt && k.expire(u, now, v) {
 			k.forget(u)
 		}
 		return u.isGone()

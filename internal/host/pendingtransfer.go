@@ -169,6 +169,7 @@ func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
 	}
 	for _, u := range t.updates {
 		update := p.arrive(u.pendingUpdate)
+		update.savesAfter = true // a transfer doesn't say, and a needless mark does less harm than a missing one
 		if fromPredecessor {
 			update.arrival += math.MinInt64
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/latelydb/lately/internal/host"
@@ -9,7 +10,7 @@ import (
 )
 
 // stillCountedFor is how long a node must go on counting the event of a check that it has answered, with room for a fast clock.
-const stillCountedFor = host.KeptByStandInFor * 4 / 5
+const stillCountedFor = host.KeptFor * 4 / 5
 
 // newCheck returns a check that saves a new event after it has answered.
 func (l *probes) newCheck(shard shardID, mode wire.Mode, age time.Duration) *read {
@@ -19,7 +20,7 @@ func (l *probes) newCheck(shard shardID, mode wire.Mode, age time.Duration) *rea
 // checkOf returns a check that brings a write of one event, which may have been sent before.
 func (l *probes) checkOf(w *write, mode wire.Mode) *read {
 	e := w.events[0]
-	w.fromCheck = true
+	w.fromCheck, e.checkedAt = true, cmp.Or(e.checkedAt, l.c.now)
 	plan := l.c.oracle.plan(w.key)
 	l.c.codec.SaveAfter(plan, []codec.Update{{Data: l.updateOf(e)}})
 	return &read{key: w.key, mode: mode, saves: w, query: &plan.Queries[0]}

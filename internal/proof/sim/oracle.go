@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/latelydb/lately/internal/replica"
@@ -70,12 +71,19 @@ type event struct {
 	firstOfferedMs int64
 	// ackedAt is when it was first called saved or a duplicate, and shownAt when a primary first counted it.
 	ackedAt, shownAt time.Duration
+	// checkedAt is when a check first brought it, or zero.
+	checkedAt time.Duration
 	// seen is set once any copy has counted it.
 	seen, rejected   bool
 	lateFromTheStart bool
 }
 
 func (e *event) String() string { return fmt.Sprintf("%s/%d", e.key.name, bits.TrailingZeros64(e.bit)) }
+
+// outlivedItsSender reports whether the event was still unsaved when a copy that had counted it stopped waiting for it.
+func (e *event) outlivedItsSender(now time.Duration) bool {
+	return e.checkedAt != 0 && min(e.ackedAt, now) > e.checkedAt+stillCountedFor
+}
 
 func (e *event) fields() []api.Field {
 	return []api.Field{api.String(e.key.entity.keyField, e.key.name), api.Int(e.key.entity.amountField, int64(e.bit))}
@@ -319,6 +327,7 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	case sum.Complete || l.recovered[a.key.shard]:
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	case a.countsPending && c.codec.Schema() != eventSchema: // a copy can't read pending events of a version that it never had
+	case slices.ContainsFunc(a.key.events, func(e *event) bool { return e.outlivedItsSender(c.now) }):
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // slowRounds leaves admitted writes waiting for most of the time between two of a host's ticks.
@@ -41,6 +43,22 @@ func TestAPrimarySavesWhatItHasAdmittedBeforeItChangesTheSchema(t *testing.T) {
 			s.tellOnly(s.n1)
 		}, func() bool { return s.n1.view(0).SchemaVersion == next })
 	})
+}
+
+func TestTheEventOfADeadSenderIsMarkedByItsPrimaryOrItsSuccessor(t *testing.T) {
+	for _, handsOver := range []bool{false, true} {
+		tellOnce(t, datacentre, func(s *story) {
+			s.countRefused(1)
+			key := s.oracle.keyWithRoom(0, 0)
+			if handsOver {
+				s.run(host.KeptFor / 2)
+				s.handTo(s.n2, 1, 3)
+			}
+			s.run(host.KeptFor + 10*time.Second)
+			k := s.awaitEnd(s.callers.add(client.Config{}).ask(looseTimeout, api.Check{}, key))
+			s.expect(k.err == nil && !k.answers[0].complete, "a plain check got %+v, %v", k.answers[0], k.err)
+		})
+	}
 }
 
 func TestAPrimarySavesWhatItHasAdmittedBeforeItHandsOver(t *testing.T) {

@@ -246,7 +246,8 @@ func TestCallsThroughFailures(t *testing.T) {
 	quickest := time.Hour
 	for try := 0; try < 10 && quickest > 3*time.Second; try++ {
 		began := time.Now()
-		c.record(doubtful, payment(card, "amount", 0.5)).is(503, "results.*.status", "unknown rejected", "results.0.error.retryable", "true")
+		// Nor can it confirm its schema, so it rejects only what no schema would accept.
+		c.record(doubtful, payment(card, "amount", 0.5), payment(card, "id", "")).is(503, "results.*.status", "unknown unknown rejected", "results.0.error.retryable", "true")
 		took := time.Since(began)
 		if took < 2*time.Second || took > 5*time.Second {
 			t.Errorf("the default timeout took %v", took)
