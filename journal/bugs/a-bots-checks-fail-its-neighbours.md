@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Shed a hot entity's reads first, with a refusal that leaves the client's limit alone.
 
-**Test.** None yet.
+**Test.** `TestKnownABotThatSaturatesANodeSparesItsNeighbours` in `internal/proof/sim`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Keep the earlier lists of fields in the schema, and compare under each.
 
-**Test.** None yet.
+**Test.** `TestKnownAChangedEventConflictsAfterANewField` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Answer 503 when a look-up reaches no majority, and accept only a map of at least that version.
 
-**Test.** None yet.
+**Test.** `TestKnownACutOffNodeIsRemovedThoughItIsTheFirstAddress` in `internal/server`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Count the free space as 0 from a failure to make a file until a success.
 
-**Test.** None yet.
+**Test.** `TestKnownADiskThatTakesNoNewFileIsFull` in `internal/store`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Cap the timeout in `optionsOf`, and in the encoder.
 
-**Test.** None yet.
+**Test.** `TestKnownAFarDeadlineIsMet` in `internal/proof/e2e`.

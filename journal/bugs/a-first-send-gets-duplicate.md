@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Know a resend by its salt. In the thin clients, hold a `duplicate` while an earlier try is unanswered.
 
-**Test.** None yet.
+**Test.** `TestKnownAResendOfABatchThatWasSavedInPartIsNoDuplicate` in `internal/transport`.

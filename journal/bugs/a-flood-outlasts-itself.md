@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Keep a write away from copies that are known to be secondaries, release queues through the node's window, and wait longer before each redial.
 
-**Test.** None yet.
+**Test.** `TestKnownABacklogIsNotSentToASilentPrimarysSecondaries` in `internal/client`.

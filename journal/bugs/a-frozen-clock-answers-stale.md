@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. Drop the leases when a request's clock has leapt ahead. Only a round trip to a peer for each batch of reads closes it wholly.
 
-**Test.** None yet.
+**Test.** `TestKnownAMachineThatIsFrozenWithItsClockAnswersNothingStale` in `internal/proof/sim`.

@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. Keep room for repairs, and let a finished repair drop the notes that its period covers.
 
-**Test.** None yet.
+**Test.** `TestKnownARepairIsTakenAfterManyImports` in `internal/server`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Let a fetch that replaces a voter's copy use the reserves, send the log to a follower that is full, and keep uncommitted bytes within a majority's room.
 
-**Test.** None yet.
+**Test.** `TestKnownACopyOnAFullDiskCatchesUp` in `internal/proof/sim`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Split by entity type, which keeps each entity's order, and start a new batch before the open one passes the limit.
 
-**Test.** None yet.
+**Test.** `TestKnownTheLargestCallIsSavedOnOneShard` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Let a lone write start a round.
 
-**Test.** None yet.
+**Test.** `TestKnownALoneCallerThatPausesIsAcknowledgedAtOnce` in `internal/proof/sim`.

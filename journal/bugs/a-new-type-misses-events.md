@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Keep it incomplete until a second entry says that every shard has the version.
 
-**Test.** None yet.
+**Test.** `TestKnownANewTypeIsIncompleteWhileAnotherShardLags` in `internal/engine`.

@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. Remember batches for as long as a client tries.
 
-**Test.** None yet.
+**Test.** `TestKnownARetryOnABusyShardGetsDuplicate` in `internal/transport`.

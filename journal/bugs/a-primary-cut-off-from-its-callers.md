@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. When a dial times out, let another node relay the connection, with the caller's token.
 
-**Test.** None yet.
+**Test.** `TestKnownWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Pin every query that took something from the schema, and always send one.
 
-**Test.** None yet.
+**Test.** `TestKnownAReaderHearsOfALongerKeep` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Count a retry that is admitted.
 
-**Test.** None yet.
+**Test.** `TestKnownARefusedFloodIsNotSavedOnceItHasEnded` in `internal/proof/sim`.

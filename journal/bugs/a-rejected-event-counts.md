@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Ask the shard for the ID first, and set `may_count` whenever a try is in doubt.
 
-**Test.** None yet.
+**Test.** `TestKnownARetryIsNotRejectedByANewRequire` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Lower the limit only for lateness, and close a connection that holds an answer for long.
 
-**Test.** None yet.
+**Test.** `TestKnownRefusalsOfLargeAnswersFailNoSmallCheck` in `internal/client`.

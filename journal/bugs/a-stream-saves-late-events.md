@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. Apply the 5 minutes wherever the clock comes from a watermark.
 
-**Test.** None yet.
+**Test.** `TestKnownAStreamRejectsAnEventThatIsEightMinutesLate` in `internal/proof/e2e`.

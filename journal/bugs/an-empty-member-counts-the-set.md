@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Tell the two apart, and refuse the empty one.
 
-**Test.** None yet.
+**Test.** `TestKnownAnEmptyMemberIsNotTheWholeSet` in `internal/proof/e2e`.

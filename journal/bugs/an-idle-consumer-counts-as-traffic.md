@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Count only events' updates.
 
-**Test.** None yet.
+**Test.** `TestKnownAnIdleConsumerIsNoTraffic` in `internal/proof/e2e`.

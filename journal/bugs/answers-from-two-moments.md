@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Answer both kinds from one read.
 
-**Test.** None yet.
+**Test.** `TestKnownAChecksAnswersComeFromOneMoment` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Refuse a record of several rows, and never take an envelope's ID.
 
-**Test.** None yet.
+**Test.** `TestKnownNoRowOfACanalRecordIsDropped` in `internal/ingest`.

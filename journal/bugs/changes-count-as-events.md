@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Classify changes in `internal/ingest` for every reader, and refuse the envelope's time.
 
-**Test.** None yet.
+**Test.** `TestKnownAChangeLogsUpdateIsNoEvent` in `internal/ingest`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Add them, and test each client with a reply that has every member.
 
-**Test.** None yet.
+**Test.** `TestKnownTheCommandLineSaysWhereAnEventWasNotSaved` in `internal/proof/e2e`.

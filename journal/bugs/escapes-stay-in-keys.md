@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Call such a cell a bad row, unless a flag says how to read it.
 
-**Test.** None yet.
+**Test.** `TestKnownASpreadsheetsGuardIsNoPartOfAKey` in `internal/ingest`.

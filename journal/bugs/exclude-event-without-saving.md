@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Send it as replay does, so that the shard can flag the answer.
 
-**Test.** None yet.
+**Test.** `TestKnownACheckThatDoesNotSaveExcludesItsEvent` in `internal/proof/e2e`.

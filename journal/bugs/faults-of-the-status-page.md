@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Say that the list is paused, shorten the window by the time ago, let numbers wrap, and clear answers with the token.
 
-**Test.** None yet.
+**Test.** `TestKnownThePageAsksWhatWasTyped` in `internal/proof/e2e`.

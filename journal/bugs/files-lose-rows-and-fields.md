@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Refuse the first and the last, and write the folder's fields to the rejects.
 
-**Test.** None yet.
+**Test.** `TestKnownRowsAboveAHeaderAreNotSkipped` in `internal/ingest`; `TestKnownRejectsKeepTheirFoldersFields` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Keep the last overflow's time, and doubt a first sighting up to `keep` after it. That changes how entries apply.
 
-**Test.** None yet.
+**Test.** `TestKnownAFirstSightingAfterAnOverflowIsTrueOrIncomplete` in `internal/engine`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Let a denial fail the whole check, and have the gateway learn a token's rights before it sends the event.
 
-**Test.** None yet.
+**Test.** `TestKnownAGatewayJudgesAChecksRightsAsANodeDoes` in `internal/server/httpapi`.

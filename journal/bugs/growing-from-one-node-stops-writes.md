@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Refuse only if the epoch's lineage is above 0, and let a node that votes nowhere be drained.
 
-**Test.** None yet.
+**Test.** `TestKnownWritesGoOnIfASecondNodeDiesAsItJoins` in `internal/proof/e2e`.

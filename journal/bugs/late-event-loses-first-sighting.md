@@ -24,3 +24,5 @@ Control: if the second event is sent on time, both answers at T + 8 s are T (1 o
 ## Cause
 
 `internal/engine/set.go`, `addMember` and `addMemberToTree` take a member for absent once its last sighting is before the horizon of the shard's stamp. An event may be 5 minutes older than that stamp, so a row must be kept that much longer, and be judged by the event's own time.
+
+**Test.** `TestKnownALateEventThatClosesAGapKeepsTheFirstSighting` in `internal/engine`.

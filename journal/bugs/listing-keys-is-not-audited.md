@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Audit each read for which `rightToAsk` demands `admin`.
 
-**Test.** None yet.
+**Test.** `TestKnownListingKeysIsAudited` in `internal/server`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Take an unknown load for no room, survey at once when a move waits, and refuse a restore that doesn't fit before the cluster is created.
 
-**Test.** None yet.
+**Test.** `TestKnownANodeIsGivenNoCopiesBeforeItsSurvey` in `internal/cluster/placement`; `TestKnownARestoreThatDoesNotFitIsRefused` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Double `stallLimit` after each resignation with no commit, and likewise the wait for an election.
 
-**Test.** None yet.
+**Test.** `TestKnownAFailoverEndsBesideSlowDisks` in `internal/proof/sim`.

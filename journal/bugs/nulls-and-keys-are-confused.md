@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Delete the guess, and call an ambiguous cell a bad row.
 
-**Test.** None yet.
+**Test.** `TestKnownAQuotedNullIsNoKey`, `TestKnownAVerbatimNAIsKept` in `internal/ingest`.

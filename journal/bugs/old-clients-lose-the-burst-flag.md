@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. Give such clients an incomplete answer in its place.
 
-**Test.** None yet.
+**Test.** `TestKnownAClientOfVersion2CanTellThatAnAnswerMayMissAttempts` in `internal/serve`.

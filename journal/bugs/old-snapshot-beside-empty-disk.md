@@ -25,3 +25,5 @@ Control: if n2 keeps its true directory, `n` is 30 (1 of 1).
 ## Cause
 
 `internal/replica/trust.go`, `Copy.tryHear` accepts `heardAll` while fewer than half of the voters are `WentBack`, and `Copy.elects` (`election.go`) accepts a unanimous vote. A snapshot on a rebooted machine is only `Unproven`, so it passes as the copy that still has every committed entry. The same rule lets a cluster return from a power cut with one lost disk, and the nodes can't tell the two cases apart. Either that case needs an operator's word, or this one belongs among those that can't be detected.
+
+**Test.** `TestKnownAnOldSnapshotBesideAnEmptyDiskLosesNothingUnseen` in `internal/proof/sim`.

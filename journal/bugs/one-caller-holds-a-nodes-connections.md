@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. At the limit, close the longest idle connection of the token that has the most. Give every route the deadline.
 
-**Test.** None yet.
+**Test.** `TestKnownIdleConnectionsLockNoClientOut` in `internal/server`.

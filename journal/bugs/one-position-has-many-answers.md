@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Mark an answer from the middle of an entry, or make it wait for the entry's end.
 
-**Test.** None yet.
+**Test.** `TestKnownOnePositionHasOneAnswer` in `internal/proof/e2e`.

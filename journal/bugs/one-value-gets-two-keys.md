@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. Use one conversion, by the declared type.
 
-**Test.** None yet.
+**Test.** `TestKnownBytesGiveOneKeyInEveryParquetFile` in `internal/ingest`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Keep such a row in every reader, and encode it as a check does.
 
-**Test.** None yet.
+**Test.** `TestKnownAFileMayHoldWhatACheckHasSaved` in `internal/proof/e2e`.

@@ -28,3 +28,5 @@ Control: with the rows in reverse order, the Parquet file is refused too.
 
 `parquetReader.beginGroup` and `slicePages` (`internal/ingest/parquet.go`) read a watched column for the first chunk of 512 rows only. `worker.watch` takes no sample of a null, and
 `survey.sample` notes even a similar name only beside a value. A watched column should be read until it has given some values.
+
+**Test.** `TestKnownASparseParquetColumnUnderAnotherNameIsNoticed` in `internal/ingest`.

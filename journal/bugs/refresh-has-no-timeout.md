@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Apply it, as the other calls do, and keep the context's error as the cause.
 
-**Test.** None yet.
+**Test.** `TestKnownRefreshEndsAtTheClientsTimeout` in `internal/transport`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Give refused events a share of `MaxPendingBytes`, charge their real size, and keep a list for each shard that goes out at the window's pace.
 
-**Test.** None yet.
+**Test.** `TestKnownRefusedEventsLeaveRoomForOthers` in `internal/client`.

@@ -10,4 +10,4 @@ Found by a code review.
 
 **Lead for a fix,** untried. List such values as incomplete.
 
-**Test.** None yet.
+**Test.** `TestKnownAWindowThatStartsBeforeTheDataIsIncomplete` in `internal/tools/replay`.

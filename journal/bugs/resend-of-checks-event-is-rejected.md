@@ -26,3 +26,5 @@ Control: with a short `agent`, or with `score: string`, the resend gets `duplica
 ## Cause
 
 `internal/client/encode.go`, `Write.encodeEvents` encodes a check's event with `AppendCheckEvent`, and any other with `Append`, which refuses long strings. It marks an event that it can't encode as `Rejected` without asking a shard for its ID, and sets `MayCount` only for an import's cut-off.
+
+**Test.** `TestKnownTheResendOfAChecksEventIsNotRejected` in `internal/proof/e2e`.

@@ -26,3 +26,5 @@ And a node repeats its commands to the catalog, which forgot a token when it rev
 **What is open.** A first token that is revoked after the backup works again after a restore with the same certificates, since nothing that survives knows of it. Only revoking
 every first token in every restore would close that, which would also lock out the services that never lost theirs. `TestARestoreKeepsATokenRevokedAfterItsBackup` shows it, and is expected to fail. A backup of an earlier release has no fingerprints, so it
 can't show a first token that was replaced under its own name. And a node on an empty disk accepts the first admin token until it has a map.
+
+**Test.** `TestARestoreKeepsATokenRevokedAfterItsBackup` in `internal/server`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Use each report's `Peers[].SilentMs`, and name the link.
 
-**Test.** None yet.
+**Test.** `TestKnownAStopBesideABrokenLinkIsNotSafe` in `internal/cluster/health`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Let all nodes shed the same checks, cap the patience, and open connections at start-up.
 
-**Test.** None yet.
+**Test.** `TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess` in `internal/proof/sim`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Double the allowance after each such drop. Have the node show progress while it writes.
 
-**Test.** None yet.
+**Test.** `TestKnownALargeBatchCrossesASlowLink` in `internal/transport`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Send a string's key as it was typed.
 
-**Test.** None yet.
+**Test.** `TestKnownThePageAsksWhatWasTyped` in `internal/proof/e2e`.

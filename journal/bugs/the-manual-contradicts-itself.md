@@ -10,4 +10,4 @@ Found by a review of the tests and the manual.
 
 **Lead for a fix,** untried. Correct the pages, and run all examples in order.
 
-**Test.** None yet.
+**Test.** `TestKnownHelpForNoCommandFails` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Compute a question's start and end in one place, and test both in the client and in the engine.
 
-**Test.** None yet.
+**Test.** `TestKnownAnUntilPastKeepIsRefusedWhole` in `internal/proof/e2e`.

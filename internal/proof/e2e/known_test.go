@@ -1,0 +1,344 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+const singleSchema = `
+fields: {type: string, outcome: string, amount: int, card_id: string, device_id: string}
+entities:
+  card:
+    key: card_id
+    objects:
+      attempts: {counter: {}, keep: 1h, bucket: 1s}
+      spend:    {counter: {sum: amount}, where: {type: payment}, keep: 24h, bucket: 1m}
+      devices:  {distinct: {of: device_id}, keep: 1h, bucket: 1m}
+      recent:   {sequence: {fields: [amount], limit: 10}, keep: 1m}
+`
+
+// startSingle starts one node with one shard, so that no primary ever changes.
+func startSingle(t *testing.T) *cluster {
+	t.Parallel()
+	return start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(singleSchema)})
+}
+
+// editSchema applies singleSchema with one replacement.
+func (c *cluster) editSchema(from, to string) {
+	c.t.Helper()
+	c.lately("schema", "apply", writeFile(c.t, "schema.yaml", strings.Replace(singleSchema, from, to, 1)))
+}
+
+// resultOf sends an event through a new client, which has the newest schema.
+func (c *cluster) resultOf(event lately.Event) lately.Result {
+	results, _ := dial(c.t, c.Addrs()).Record(c.t.Context(), event) // the result has the error too
+	return results[0]
+}
+
+func attemptsOfC1() lately.Question {
+	return lately.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
+}
+
+func TestKnownAChangedEventConflictsAfterANewField(t *testing.T) {
+	bug := knownbug.Open(t, "a-changed-event-is-a-duplicate")
+	c, at := startSingle(t), time.Now()
+	c.record(payment("e1", "c1", 1, at))
+	c.editSchema("fields: {", "fields: {note: string, ")
+	if got := c.resultOf(payment("e1", "c1", 500, at)); got.Status != lately.Rejected {
+		bug.Errorf("another amount under a saved ID got %v", got.Status)
+	}
+}
+
+func TestKnownARetryIsNotRejectedByANewRequire(t *testing.T) {
+	bug := knownbug.Open(t, "a-rejected-event-counts")
+	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
+	c.record(event)
+	c.editSchema("entities:", "require: [device_id]\nentities:")
+	if got := c.resultOf(event); got.Status == lately.Rejected && !got.MayCount {
+		bug.Errorf("the retry of a saved event got %v", got.Err)
+	}
+}
+
+func TestKnownAReaderHearsOfALongerKeep(t *testing.T) {
+	bug := knownbug.Racy(t, "a-reader-keeps-an-old-schema") // the client's routine refresh may come first
+	c := startSingle(t)
+	c.editSchema("keep: 1m}", "keep: 1h}")
+	_, err := dial(t, c.Addrs()).Record(t.Context(), payment("e1", "c1", 1, time.Now().Add(-2*time.Minute)))
+	must(t, err)
+	if got := ask(t, c.client, lately.Question{Entity: "card", Key: "c1", Object: "recent"}); got.Complete && got.Items.Len() != 1 {
+		bug.Errorf("%d of 1 item, complete", got.Items.Len())
+	}
+}
+
+func TestKnownAnEmptyMemberIsNotTheWholeSet(t *testing.T) {
+	bug := knownbug.Open(t, "an-empty-member-counts-the-set")
+	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
+	event.Fields = append(event.Fields, lately.String("device_id", "d1"))
+	c.record(event)
+	question := lately.Question{Entity: "card", Key: "c1", Object: "devices", Window: time.Hour, Member: lately.StringValue("")}
+	if got, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{question}}); err == nil && got.Answers[0].Value != 0 {
+		bug.Error("the card has been seen with the empty device")
+	}
+}
+
+func TestKnownACheckThatDoesNotSaveExcludesItsEvent(t *testing.T) {
+	bug := knownbug.Open(t, "exclude-event-without-saving")
+	c, event, question := startSingle(t), payment("e1", "c1", 1, time.Now()), attemptsOfC1()
+	c.record(event)
+	question.ExcludeEvent = true
+	got, err := c.client.Check(t.Context(), lately.Check{Event: &event, Save: lately.SaveNo, Questions: []lately.Question{question}})
+	must(t, err)
+	if answer := got.Answers[0]; answer.Complete && answer.Value != 0 {
+		bug.Errorf("a first payment has %d earlier attempt, complete", answer.Value)
+	}
+}
+
+func TestKnownAnUntilPastKeepIsRefusedWhole(t *testing.T) {
+	bug := knownbug.Open(t, "until-past-keep")
+	c, event, counter := startSingle(t), payment("e1", "c1", 1, time.Now()), attemptsOfC1()
+	yesterday := time.Now().Add(-24 * time.Hour)
+	sequence := lately.Question{Entity: "card", Key: "c1", Object: "recent", Last: 5, Until: yesterday}
+	if got, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{sequence}}); err == nil && got.Answers[0].Complete {
+		bug.Error("a sequence that keeps a minute is complete for yesterday")
+	}
+	counter.Until = yesterday
+	if _, err := c.client.Check(t.Context(), lately.Check{Event: &event, Questions: []lately.Question{counter}}); err == nil {
+		t.Fatal("a counter that keeps an hour answered for yesterday")
+	}
+	if ask(t, c.client, attemptsOfC1()).Value != 0 {
+		bug.Error("an invalid check saved its event")
+	}
+}
+
+// checkWithLongDevice saves a payment of 10 as only a check can.
+func (c *cluster) checkWithLongDevice(device string) lately.Event {
+	event := payment("e1", "c1", 10, time.Now())
+	event.Fields = append(event.Fields, lately.String("device_id", device))
+	_, err := c.client.Check(c.t.Context(), lately.Check{Event: &event, Questions: []lately.Question{attemptsOfC1()}})
+	must(c.t, err)
+	c.want("c1", "spend", 10, true)
+	return event
+}
+
+func TestKnownTheResendOfAChecksEventIsNotRejected(t *testing.T) {
+	bug := knownbug.Open(t, "resend-of-checks-event-is-rejected")
+	c := startSingle(t)
+	if got := c.resultOf(c.checkWithLongDevice(strings.Repeat("d", 2000))); got.Status == lately.Rejected && !got.MayCount {
+		bug.Errorf("an event that counts got %v", got.Err)
+	}
+}
+
+func TestKnownAFileMayHoldWhatACheckHasSaved(t *testing.T) {
+	bug := knownbug.Open(t, "only-a-check-takes-a-long-string")
+	c, device := startSingle(t), strings.Repeat("d", 2000)
+	event := c.checkWithLongDevice(device)
+	export := fmt.Sprintf("id,time,type,outcome,amount,card_id,device_id\ne1,%d,payment,ok,10,c1,%s\n", event.Time.UnixMilli(), device)
+	if out, err := c.command("import", "--dry-run", writeFile(t, "export.csv", export)).CombinedOutput(); err != nil {
+		bug.Errorf("the true export is refused: %.300s", out)
+	}
+}
+
+func TestKnownTheCommandLineSaysWhereAnEventWasNotSaved(t *testing.T) {
+	bug := knownbug.Open(t, "clients-drop-flags")
+	c := startSingle(t)
+	c.editSchema("entities:", "checks: {pay: {n: {ask: card.attempts, window: 1h}}}\nentities:")
+	out, err := c.command("check", "pay", "--save", "first", "type=payment", "card_id=c1", "device_id="+strings.Repeat("d", 2000)).CombinedOutput()
+	must(t, err)
+	if !strings.Contains(string(out), "device") {
+		bug.Errorf("nothing names the overlong device:\n%s", out)
+	}
+}
+
+func TestKnownRejectsKeepTheirFoldersFields(t *testing.T) {
+	bug := knownbug.Open(t, "files-lose-rows-and-fields")
+	c, dir := startSingle(t), filepath.Join(t.TempDir(), "type=payment")
+	part, rejects := filepath.Join(dir, "part-0.csv"), filepath.Join(t.TempDir(), "rejects.csv")
+	must(t, os.Mkdir(dir, 0o700))
+	at := time.Now().Add(-30 * time.Minute).UnixMilli()
+	must(t, os.WriteFile(part, fmt.Appendf(nil, "id,time,card_id,amount\np1,%d,c1,100\np2,%d,c1,$900\n", at, at+600_000), 0o600))
+	c.lately("import", "--skip-bad-rows", "--rejects", rejects, part)
+	rejected, err := os.ReadFile(rejects)
+	must(t, err)
+	c.lately("import", writeFile(t, "corrected.csv", strings.ReplaceAll(string(rejected), "$", "")))
+	if got := ask(t, c.client, lately.Question{Entity: "card", Key: "c1", Object: "spend", Window: time.Hour}); got.Value != 1000 {
+		bug.Errorf("the card has spent %d of 1000", got.Value)
+	}
+}
+
+func TestKnownAFarDeadlineIsMet(t *testing.T) {
+	bug := knownbug.Open(t, "a-far-deadline-breaks-connections")
+	c := startSingle(t)
+	client, err := lately.Dial(t.Context(), lately.Config{Addrs: c.Addrs(), Timeout: 200 * 365 * 24 * time.Hour})
+	must(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	defer time.AfterFunc(2*time.Second, cancel).Stop()
+	if _, err := client.Check(ctx, lately.Check{Questions: []lately.Question{attemptsOfC1()}}); err != nil {
+		bug.Errorf("after 2 s: %v", err)
+	}
+}
+
+func TestKnownTheLargestCallIsSavedOnOneShard(t *testing.T) {
+	bug := knownbug.Open(t, "a-legal-batch-is-refused")
+	t.Parallel()
+	c, events := start(t, dev.Options{Nodes: 1, Shards: 1}), make([]lately.Event, lately.MaxEvents)
+	for i := range events {
+		key := fmt.Sprint("k", i)
+		events[i] = payment(key, key, 1, time.Now())
+		events[i].Fields = append(events[i].Fields, lately.String("device_id", key), lately.String("account_id", key), lately.String("merchant_id", key))
+	}
+	if _, err := c.client.Record(t.Context(), events...); err != nil {
+		bug.Error(err)
+	}
+}
+
+// keepPaying saves batches of payments of c1 until the test ends.
+func (c *cluster) keepPaying(batch int) {
+	var sender sync.WaitGroup
+	c.t.Cleanup(sender.Wait)
+	client := dial(c.t, c.Addrs())
+	sender.Go(func() {
+		for n := 0; c.t.Context().Err() == nil && n < 300_000; {
+			events := make([]lately.Event, batch)
+			for i := range events {
+				n++
+				events[i] = payment(fmt.Sprint("other", n), "c1", 1, time.Now())
+			}
+			_, _ = client.Record(c.t.Context(), events...) // they only have to race
+		}
+	})
+}
+
+func TestKnownAChecksAnswersComeFromOneMoment(t *testing.T) {
+	bug := knownbug.Racy(t, "answers-from-two-moments")
+	c, with, without := startSingle(t), attemptsOfC1(), attemptsOfC1()
+	without.ExcludeEvent = true
+	c.keepPaying(1)
+	for i := range 200 {
+		event := payment(fmt.Sprint(i), "c1", 1, time.Now())
+		got, err := c.client.Check(t.Context(), lately.Check{Event: &event, Questions: []lately.Question{with, without}})
+		must(t, err)
+		if a := got.Answers; a[0].Complete && a[1].Complete && a[0].Value != a[1].Value+1 {
+			bug.Errorf("%d attempts with the event, and %d without it", a[0].Value, a[1].Value)
+			return
+		}
+	}
+}
+
+func TestKnownOnePositionHasOneAnswer(t *testing.T) {
+	bug := knownbug.Racy(t, "one-position-has-many-answers")
+	c := startSingle(t)
+	c.keepPaying(lately.MaxEvents)
+	var last lately.Answer
+	for end := time.Now().Add(time.Second); time.Now().Before(end); {
+		got := ask(t, c.client, attemptsOfC1())
+		if got.Served.Position == last.Served.Position && got.Value != last.Value {
+			bug.Errorf("position %d has %d and %d attempts", got.Served.Position, last.Value, got.Value)
+			return
+		}
+		last = got
+	}
+}
+
+func TestKnownARestoreThatDoesNotFitIsRefused(t *testing.T) {
+	bug := knownbug.Open(t, "moves-overfill-nodes")
+	old, dir := startSingle(t), filepath.Join(t.TempDir(), "backup")
+	old.lately("import", "--unique-ids", writeFile(t, "history.csv", historyOf(100_000, 100_000)))
+	old.lately("backup", dir)
+	small := start(t, dev.Options{Nodes: 1, NoInit: true, NodeArgs: func(int) []string { return []string{"--memory", "1MiB"} }})
+	if small.command("restore", dir).Run() == nil {
+		bug.Error("100,000 cards were restored into 1 MiB")
+	}
+}
+
+func TestKnownWritesGoOnIfASecondNodeDiesAsItJoins(t *testing.T) {
+	bug := knownbug.Racy(t, "growing-from-one-node-stops-writes") // the node may die before it is planned for
+	c := startSingle(t)
+	joiner, err := c.Add()
+	must(t, err)
+	eventually(t, "the join", waitTimeout, func() bool {
+		m, err := c.Admin().Map(t.Context())
+		return err == nil && len(m.Nodes) == 2
+	})
+	must(t, c.Kill(joiner))
+	time.Sleep(3 * time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := c.client.Record(ctx, payment("e1", "c1", 1, time.Now())); err != nil {
+		bug.Error(err)
+	}
+}
+
+func TestKnownHelpForNoCommandFails(t *testing.T) {
+	bug := knownbug.Open(t, "the-manual-contradicts-itself")
+	if command(t, nil, "help", "nonsense").Run() == nil {
+		bug.Error("lately help nonsense exits with 0")
+	}
+}
+
+// askOnPage returns what the status page shows for a question about a card, once it shows anything.
+func askOnPage(b *browser, key, object, ago string) string {
+	b.fill("#entity", "card")
+	b.fill("#keys input", key)
+	b.fill("#object", object)
+	b.fill("#ago", ago)
+	b.click("#ask button")
+	eventually(b.t, "an answer", waitTimeout, func() bool { return b.text("#answer .value")+b.text("#answer .bad") != "" })
+	return b.text("#answer .value") + b.text("#answer .bad")
+}
+
+func TestKnownThePageAsksWhatWasTyped(t *testing.T) {
+	quoted, ended := knownbug.Open(t, "status-page-misreads-a-quoted-key"), knownbug.Open(t, "faults-of-the-status-page")
+	b, nodes := visit(t)
+	_, err := dial(t, nodes.Addrs()).Record(t.Context(), payment("e1", `"c1"`, 1, time.Now()), payment("e2", "c1", 20, time.Now()))
+	must(t, err)
+	if got := askOnPage(b, `"c1"`, "spend", ""); got != "1" {
+		quoted.Errorf("the card in quotes has spent 1, and the page says %s", got)
+	}
+	if got := askOnPage(b, "c1", "spend", "10m"); got != "0" {
+		ended.Errorf("with the prefilled window, the page says %s", got)
+	}
+}
+
+func TestKnownAnIdleConsumerIsNoTraffic(t *testing.T) {
+	bug := knownbug.Open(t, "an-idle-consumer-counts-as-traffic")
+	s := streamTo(startSingle(t))
+	s.waitForLog(s.consume(), "consuming")
+	s.wantAll(true)
+	lines := strings.Split(s.get(s.Addrs()[0], "/metrics"), "\n")
+	counted := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "lately_updates_total") })
+	if counted < 0 {
+		t.Fatal("the node has no lately_updates_total")
+	}
+	if !strings.HasSuffix(lines[counted], " 0") {
+		bug.Errorf("with no event at all: %s", lines[counted])
+	}
+}
+
+func TestKnownAStreamRejectsAnEventThatIsEightMinutesLate(t *testing.T) {
+	bug := knownbug.Open(t, "a-stream-saves-late-events")
+	s := streamTo(startSingle(t))
+	s.waitForLog(s.consume("--dead-letter", "rejected"), "consuming")
+	s.produce(1)
+	s.wantAll(true)
+	at := time.Now().Add(-8 * time.Minute)
+	s.send(s.producer, &kgo.Record{Value: []byte(paymentJSON("late", "late", 1, at)), Timestamp: at})
+	s.wantAll(true)
+	if ask(t, s.client, lately.Question{Entity: "card", Key: "late", Object: "attempts", Window: time.Hour}).Value != 0 {
+		bug.Error("the event was saved")
+	}
+}

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/pressure"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// tellKnown plays a script once, and leaves its faults in place. A violation of the named rule goes to bug, and any other fails t.
+func tellKnown(t *testing.T, bug testing.TB, rule string, shape shape, script func(s *story)) {
+	t.Helper()
+	s := &story{cluster: newCluster(newSource(1), shape, trace())}
+	s.n1, s.n2, s.n3, s.network.filter = s.node(1), s.node(2), s.node(3), s.filter
+	err := s.catch(func() {
+		s.expectSettled()
+		s.save()
+		s.expectSettled()
+		script(s)
+	})
+	if violation, ok := errors.AsType[*Violation](err); ok && violation.Rule == rule {
+		bug.Error(err)
+	} else if err != nil {
+		t.Fatalf("%v\n%s", err, s.describe())
+	}
+}
+
+func TestKnownAMachineThatIsFrozenWithItsClockAnswersNothingStale(t *testing.T) {
+	tellKnown(t, knownbug.Open(t, "a-frozen-clock-answers-stale"), "fenced", threeNodes, func(s *story) {
+		frozenAt := s.now
+		s.n1.process.pause()
+		w := s.save()
+		s.n1.bootedAt += s.now - frozenAt
+		s.n1.process.readStalling(&read{key: w.key, mode: wire.Primary, arrivedAt: s.now}, 0)
+	})
+}
+
+func TestKnownAnOldSnapshotBesideAnEmptyDiskLosesNothingUnseen(t *testing.T) {
+	tellKnown(t, knownbug.Open(t, "old-snapshot-beside-empty-disk"), "durable", threeNodes, func(s *story) {
+		old := s.n2.snapshot()
+		reconnect := s.isolate(s.n3)
+		s.saveMany(20)
+		s.n1.cutPower()
+		s.n2.cutPower()
+		s.n1.wipe()
+		s.n2.restore(old)
+		reconnect()
+		s.n1.start()
+		s.n2.start()
+		s.readEverywhere(10 * time.Second)
+	})
+}
+
+func TestKnownAFailoverEndsBesideSlowDisks(t *testing.T) {
+	bug := knownbug.Open(t, "no-failover-beside-a-slow-disk")
+	tellKnown(t, bug, "", threeNodes.with(func(s *shape) { s.shards = 12 }), func(s *story) {
+		s.probes.start(50 * time.Millisecond)
+		s.run(time.Second)
+		s.syncTime = 1300 * time.Millisecond
+		s.n1.kill()
+		before, orphans := s.epochs(), s.shards/s.nodes
+		s.run(30 * time.Second)
+		if elections := s.epochs() - before; elections > 5*orphans {
+			bug.Errorf("the death of %d shards' primary led to %d elections in 30 s", orphans, elections)
+		}
+	})
+}
+
+func TestKnownWritesGoOnWhenCallersLoseThePrimary(t *testing.T) {
+	bug := knownbug.Open(t, "a-primary-cut-off-from-its-callers")
+	tellKnown(t, bug, "", datacentre, func(s *story) {
+		l := s.newClient()
+		s.expectSaved(l.record(time.Second, s.pay()))
+		s.callers.cut(s.callers.linksWith(s.n1)...)
+		s.run(10 * time.Second)
+		if err := s.awaitEnd(l.record(2*time.Second, s.pay())).err; err != nil {
+			bug.Errorf("10 s after the cut: %v", err)
+		}
+	})
+}
+
+func TestKnownABotThatSaturatesANodeSparesItsNeighbours(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "a-bots-checks-fail-its-neighbours")
+	tellKnown(t, bug, "", answering, func(s *story) {
+		clients := s.newCrowd(20)
+		bot, neighbours := clients.checkers([]string{s.oracle.nameIn(0, card, "hot")}, false), clients.checkers(s.crowdCards(), false)
+		bot.timeout, neighbours.timeout = 100*time.Millisecond, 100*time.Millisecond
+		bot.start(10_000)
+		neighbours.start(1500)
+		s.run(2 * time.Second)
+		if failed := neighbours.shed + neighbours.timedOut; failed > neighbours.sent/100 {
+			bug.Errorf("%d of the neighbours' %d checks failed", failed, neighbours.sent)
+		}
+	})
+}
+
+func TestKnownALoneCallerThatPausesIsAcknowledgedAtOnce(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "a-lone-caller-waits-for-rounds")
+	tellKnown(t, bug, "", crowded.with(func(s *shape) { s.nodes, s.shards = 14, 28 }), func(s *story) {
+		s.newWriters(20, 10).start(3000)
+		s.run(time.Second / 2)
+		meanWait := func(pause time.Duration) time.Duration {
+			const warmUp, calls = 10, 30
+			lone, waited := s.newWriters(1, 10), time.Duration(0)
+			for i := range warmUp + calls {
+				began, ended := s.now, false
+				lone.sent++
+				lone.send(lone.callers[0], func(err *api.Error) {
+					s.expect(err == nil, "a call failed: %v", err)
+					ended = true
+				})
+				s.until("an acknowledgement", func() bool { return ended })
+				if i >= warmUp {
+					waited += s.now - began
+				}
+				s.run(pause)
+			}
+			return waited / calls
+		}
+		if eager, pausing := meanWait(0), meanWait(5*time.Millisecond); pausing > 2*eager {
+			bug.Errorf("a caller that pauses waits %v, and one that doesn't %v", pausing, eager)
+		}
+	})
+}
+
+func TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "short-timeouts-collapse")
+	tellKnown(t, bug, "", answering, func(s *story) {
+		cards, w := s.crowdCards(), s.newCrowd(20)
+		const questions, capacity = 4, 3 * 5000 / 4
+		w.send = func(l *caller, done func(*api.Error)) {
+			var check api.Check
+			for range questions {
+				check.Questions = append(check.Questions, countOf(pick(s.rand, cards...))...)
+			}
+			l.start(client.NewCheck(l.view, l.options(10*time.Millisecond), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), questions)
+		}
+		w.start(2 * capacity)
+		s.run(time.Second)
+		before := w.served
+		s.run(time.Second)
+		if served := w.served - before; served < capacity*9/10 {
+			bug.Errorf("%d checks a second were answered, of a capacity of %d", served, capacity)
+		}
+	})
+}
+
+func TestKnownACopyOnAFullDiskCatchesUp(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "a-full-node-never-catches-up")
+	tellKnown(t, bug, "", roomySegments.with(func(s *shape) { s.logTail = 1 << 10 }), func(s *story) {
+		reconnect := s.isolate(s.n3)
+		s.saveMany(50)
+		s.run(10 * time.Second)
+		s.keepFull(s.n3)
+		s.run(2 * time.Second)
+		reconnect()
+		s.run(20 * time.Second)
+		if wait := s.state(s.n3).Wait; wait != "" {
+			bug.Errorf("after 20 s, n3 still waits for %v", wait)
+		}
+	})
+}
+
+func TestKnownARefusedFloodIsNotSavedOnceItHasEnded(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "a-refused-flood-lands-later")
+	tellKnown(t, bug, "", answering.with(func(s *shape) { s.shards = 1 }), func(s *story) {
+		runInReserve := func(span time.Duration) {
+			s.runUntil(span, func() bool {
+				if p := s.n1.process; s.n1.view(0).Memory == pressure.None {
+					p.step(func() { p.host.SetRoom(host.Room{Memory: pressure.Moderate}) })
+				}
+				return false
+			})
+		}
+		cards := make([]string, 100_000)
+		for i := range cards {
+			cards[i] = fmt.Sprint("new", i)
+		}
+		bot := s.newCrowd(1).checkers(cards, true)
+		bot.start(1500)
+		runInReserve(3 * time.Second)
+		bot.perSecond = 0
+		refused := bot.callers[0].core.Unsaved()
+		s.expect(refused > bot.sent/2, "only %d of %d events were refused", refused, bot.sent)
+		runInReserve(20 * time.Second)
+		if landed := refused - bot.callers[0].core.Unsaved(); landed > refused/2 {
+			bug.Errorf("%d of %d refused events were saved after the flood", landed, refused)
+		}
+	})
+}
