@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -123,34 +122,4 @@ func (c *consumeCommand) configure() (err error) {
 	}
 	config.Format.Registry, err = c.kafka.schemaRegistry()
 	return err
-}
-
-func newRetireCommand(conn *connection) *cobra.Command {
-	return &cobra.Command{
-		Use:   "retire STREAM",
-		Short: "Forget a stream that is no longer read",
-		Long: `Makes the cluster forget a stream and its offsets. Stop its consumers first.
-
-Until then, the cluster keeps IDs for it, its lag shows in every answer, and a repair
-waits for it.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := conn.dial(cmd.Context())
-			if err != nil {
-				return err
-			}
-			defer client.Close()
-			ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
-			defer cancel()
-			known, err := consume.Shards{Cluster: client}.Retire(ctx, args[0])
-			if err != nil {
-				return err
-			}
-			if !known {
-				return fmt.Errorf("the cluster has no stream %s; lately status lists them", api.Quote(args[0]))
-			}
-			fmt.Fprintln(cmd.OutOrStdout(), "retired", args[0])
-			return nil
-		},
-	}
 }

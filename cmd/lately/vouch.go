@@ -17,9 +17,9 @@ func newVouchCommand() *cobra.Command {
 began, and "lately recover" may undo the last ones. The cluster can't know whether
 there were any, so its answers about all earlier time say "complete: false".
 
-Repeat them, the erasures first and each with --as-of its time. Then, or if there
-were none, run this command.
-If one is still missing, answers will be wrong and say that they are complete.
+Repeat them, the erasures first and each with --as-of its time. Start the consumers
+of every stream. Then run this command. If one is still missing, answers will be
+wrong and say that they are complete.
 
 The live events that the cluster has missed still need a repair, or a stream.`,
 		Args: cobra.NoArgs,

@@ -116,9 +116,14 @@ func (st *store) eachInspected(command []byte, visit func(*update)) error {
 	return nil
 }
 
-// tryLateUpdate tells whether an update that is too late to be saved counts already.
+// tryLateUpdate tells whether an update that is too late to be saved counts already. If it isn't known to, the
+// outcome is Forgotten if a restore or a recovery may have lost it, and TooLate only if it can't count at all.
 func (st *store) tryLateUpdate(u *update) codec.Outcome {
-	if st.forgot(u.entity, u.time) {
+	if st.mayHaveLost(u.time) {
+		return st.recognise(u, codec.Forgotten)
+	}
+	// A partition that is behind may still bring a copy that came on time.
+	if st.forgot(u.entity, u.time) || st.streaming && u.time >= st.streams.reached-maxLateness {
 		return st.recognise(u, codec.TooLateForgotten)
 	}
 	return st.recognise(u, codec.TooLate)

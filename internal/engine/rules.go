@@ -37,4 +37,7 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 	if crosses(codec.RulesV3) && !st.streaming && st.streams.passed > 0 {
 		st.noteRetirement() // the shard had a stream, and kept no note of when it was retired
 	}
+	if crosses(codec.RulesV4) {
+		st.beginRepeats()
+	}
 }

@@ -28,6 +28,10 @@ type streams struct {
 	retiredUpTo int64
 	// leapt sums the leaps of the stamp while there were streams, since the last rewind. It is 0 before RulesV4.
 	leapt int64
+	// repeats has an element for each of list, and recovered spans the losses that the streams have ended. Both are
+	// empty before RulesV4.
+	repeats   []possibleRepeats
+	recovered codec.Period
 }
 
 // maxStreamLateness is how far an event may be behind its partition's clock. Half of it is the event's lateness, and
@@ -80,6 +84,7 @@ func (st *store) expireIDs() {
 		return
 	}
 	s, reached := &st.streams, st.stamp
+	periods := s.backlog.periods
 	if st.streaming {
 		reached = s.reached
 		st.ids.limitOverdue(st.stamp, st.rememberIDs, s.heldIDs)
@@ -87,6 +92,7 @@ func (st *store) expireIDs() {
 	}
 	s.backlog.expire(reached, st.rememberIDs+maxLateness)
 	st.backlogged = s.backlog.Len() > 0
+	s.noteForgotten(periods[:len(periods)-len(s.backlog.periods)])
 }
 
 // reviewStreams follows any change to the list.
@@ -121,6 +127,10 @@ func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome
 		return codec.Invalid
 	case i < 0:
 		s.passed, s.list = st.idClock(), append(s.list, *opened)
+		if st.rules >= codec.RulesV4 {
+			s.repeats = append(s.repeats, possibleRepeats{s.retiredUpTo, s.backlog.Tail})
+			st.noteRevision() // a restore from an earlier backup would not know of this stream
+		}
 	case s.list[i].ID == opened.ID:
 		held := &s.list[i]
 		held.HeldIDs, held.CarriesAll = opened.HeldIDs, opened.CarriesAll
@@ -130,6 +140,9 @@ func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome
 		st.loseStreamed(codec.Period{From: max(s.list[i].Clock()-maxLateness, 0), To: math.MaxInt64})
 		s.list[i] = *opened
 		st.noteRetirement()
+		if st.rules >= codec.RulesV4 {
+			s.repeats[i].upTo = max(s.repeats[i].upTo, s.retiredUpTo)
+		}
 	default:
 		return codec.Overtaken
 	}
@@ -138,20 +151,18 @@ func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome
 }
 
 func (st *store) retireStream(name string) codec.Outcome {
-	s, before := &st.streams, len(st.streams.list)
-	s.list = slices.DeleteFunc(s.list, func(held codec.Stream) bool { return held.Name == name })
-	if len(s.list) == before {
+	s := &st.streams
+	i := slices.IndexFunc(s.list, func(held codec.Stream) bool { return held.Name == name })
+	if i < 0 {
 		return codec.Duplicate
+	}
+	s.list = slices.Delete(s.list, i, i+1)
+	if st.rules >= codec.RulesV4 {
+		s.repeats = slices.Delete(s.repeats, i, i+1)
 	}
 	st.noteRetirement()
 	st.reviewStreams()
 	return codec.Saved
-}
-
-func (st *store) noteRetirement() {
-	if st.rules >= codec.RulesV3 {
-		st.streams.retiredUpTo = st.stamp + maxEarliness
-	}
 }
 
 func (st *store) loseStreamed(p codec.Period) {
@@ -163,7 +174,13 @@ func (st *store) loseStreamed(p codec.Period) {
 
 // recoverByStreams ends the losses of a restore or a recovery that the streams have made good. Both take the shard's
 // offsets back with its events, so the streams bring again all that they carry.
+//
+// The shard doesn't know of a stream that began after the state which it went back to. So it waits for lately vouch,
+// before which the operator starts every consumer.
 func (st *store) recoverByStreams() {
+	if st.rules >= codec.RulesV4 && slices.ContainsFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapUndone }) {
+		return
+	}
 	var covered int64 // the streams have every event from this time on
 	for i := range st.streams.list {
 		s := &st.streams.list[i]
@@ -173,11 +190,21 @@ func (st *store) recoverByStreams() {
 		covered = max(covered, s.Since+maxEarliness)
 	}
 	for i := range st.losses {
-		if l := &st.losses[i]; (l.Gap == codec.GapRestore || l.Gap == codec.GapLoss) && l.To <= st.settled(st.stamp) {
+		if l := &st.losses[i]; l.streamsMayEnd() && l.To <= st.settled(st.stamp) {
+			if st.rules >= codec.RulesV4 {
+				st.streams.recovered = st.streams.recovered.Hull(l.Period)
+			}
 			l.To = min(l.To, covered)
 		}
 	}
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Empty() })
+}
+
+func (l *loss) streamsMayEnd() bool { return l.Gap == codec.GapRestore || l.Gap == codec.GapLoss }
+
+// mayHaveLost reports whether a restore or a recovery may have lost events of a time, which streams are trusted to bring back.
+func (st *store) mayHaveLost(time int64) bool {
+	return st.streams.recovered.Contains(time) || slices.ContainsFunc(st.losses, func(l loss) bool { return l.streamsMayEnd() && l.Contains(time) })
 }
 
 func (st *store) describeStreams(now int64) *codec.Streams {
@@ -195,6 +222,9 @@ func (s *streams) rewind(stamp int64) {
 	}
 	s.passed, s.unremembered = min(s.passed, stamp), min(s.unremembered, stamp+maxEarliness)
 	s.retiredUpTo = min(s.retiredUpTo, stamp+maxEarliness)
+	for i := range s.repeats {
+		s.repeats[i].upTo = min(s.repeats[i].upTo, stamp+maxEarliness)
+	}
 	s.backlog.rewind(stamp)
 }
 
@@ -206,6 +236,10 @@ func (st *store) appendStreams(dst []byte) []byte {
 	}
 	if st.rules >= codec.RulesV4 {
 		dst = appendUvarints(dst, uint64(s.leapt))
+		for _, r := range s.repeats {
+			dst = appendUvarints(dst, uint64(r.upTo), r.backlogFrom)
+		}
+		dst = s.recovered.AppendTo(dst)
 	}
 	return dst
 }
@@ -217,6 +251,10 @@ func (st *store) readStreams(r *codec.Reader, format codec.Rules) streams {
 	}
 	if format >= codec.RulesV4 {
 		s.leapt = readTime(r)
+		for range s.list {
+			s.repeats = append(s.repeats, possibleRepeats{readTime(r), readPosition(r)})
+		}
+		s.recovered = r.Period()
 	}
 	return s
 }

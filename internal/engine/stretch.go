@@ -11,11 +11,12 @@ import (
 // streamCommand takes a stream's command, stretch by stretch, as codec.Progress describes.
 type streamCommand struct {
 	codec.Progress
-	partitions []codec.Partition // the shard's own
-	stretch    int               // the current one
-	left       int               // of its updates
-	update     int               // the next, of all
-	halted     bool              // one of its updates was rejected
+	partitions  []codec.Partition // the shard's own
+	repeatsUpTo int64             // the event time up to which Disjoint proves nothing
+	stretch     int               // the current one
+	left        int               // of its updates
+	update      int               // the next, of all
+	halted      bool              // one of its updates was rejected
 }
 
 // open returns Saved if the command joins what the shard has.
@@ -31,6 +32,7 @@ func (c *streamCommand) open(st *store, progress []byte, updates int) codec.Outc
 		return codec.Overtaken
 	}
 	c.partitions = st.streams.list[i].Partitions
+	c.repeatsUpTo = st.mayRepeatUpTo(i)
 	if slices.ContainsFunc(c.Stretches, func(s codec.Stretch) bool {
 		return s.Partition >= len(c.partitions) || s.From > c.partitions[s.Partition].Offset
 	}) {
@@ -124,7 +126,7 @@ func (c *streamCommand) judge(st *store, u *update, clock int64) codec.Outcome {
 		return codec.TooLateForgotten
 	case u.time < clock-maxStreamLateness:
 		return codec.TooLate
-	case unsure && (!c.Disjoint || u.time <= max(st.streams.backlog.forgotten, st.streams.retiredUpTo)):
+	case unsure && (!c.Disjoint || u.time <= c.repeatsUpTo):
 		return codec.Forgotten
 	case len(st.losses) > 0 && st.underRepair(u.key, u.time):
 		return codec.UnderRepair

@@ -91,13 +91,15 @@ func rightToAsk(query []byte) wire.Rights {
 	return wire.RightRead
 }
 
-// rightToWrite returns the rights that a command needs.
-func rightToWrite(kind codec.Kind) wire.Rights {
+// mayWrite reports whether some rights allow a kind of command.
+func mayWrite(rights wire.Rights, kind codec.Kind) bool {
 	switch {
-	case kind == codec.KindLive, kind == codec.KindMarkMissing:
-		return wire.RightWrite
+	case kind == codec.KindLive:
+		return rights.Has(wire.RightWrite)
+	case kind == codec.KindMarkMissing:
+		return rights.Has(wire.RightWrite) || rights.Has(wire.RightStream)
 	case kind.FromConsumer(), kind == codec.KindOpenStream:
-		return wire.RightStream
+		return rights.Has(wire.RightStream)
 	}
-	return wire.RightAdmin
+	return rights.Has(wire.RightAdmin)
 }

@@ -83,7 +83,7 @@ func (s *Server) vet(from *Session, shard shardmap.ShardID, command []byte) (sta
 	if int(shard) >= len(s.config.Map.Shards) {
 		return wire.Invalid, noSuchShard
 	}
-	if !from.rights.Has(rightToWrite(kind)) {
+	if !mayWrite(from.rights, kind) {
 		return wire.Forbidden, lacksRight
 	}
 	if err := codec.Validate(command); err != nil {

@@ -1,6 +1,6 @@
 # A `--start` in the future reads from the present
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357, against a broker that imitates Kafka.
 
@@ -29,3 +29,10 @@ Control: the same command, started just after T, gives 15.
 
 `brokers.offsetsFrom` (`internal/tools/consume/brokers.go`) takes a partition's present end if no record is that late, and `startAt` (`register.go`) lowers `Since` to the present. Nothing
 compares a later record with the start. The consumer should wait for that time before it registers, or refuse it.
+
+## Fix
+
+A new stream waits for a start that is up to a minute ahead of the cluster's clock, and refuses a later one. Waiting for any time was rejected: a mistyped year would leave a
+consumer that looks alive, and no stream whose lag could show.
+
+`TestAStreamBeginsOnlyOnceItsStartHasPassed` (`internal/tools/history`) shows it. It costs `--start now` up to a second, if the consumer's clock is ahead.

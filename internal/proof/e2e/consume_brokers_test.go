@@ -165,7 +165,7 @@ func TestDeadLettersFitWhateverTheirTopicsLimit(t *testing.T) {
 	s.send(s.producer, records...)
 	s.produce(100)
 	s.consume("--dead-letter", "rejected")
-	s.wantAll(true)
+	s.wantAll(false) // the letters are a run
 	offsets := map[string]bool{}
 	for _, letter := range s.deadLetters(len(records)) {
 		offset := headerOf(letter, "lately-offset")

@@ -167,6 +167,7 @@ func TestTheRunbookForAProducersOutage(t *testing.T) {
 	p := openKafkaPage(t, "When a producer has been down")
 	metrics := valueOf(dev.FreeAddr())
 	p.consume("--dead-letter", "rejected", "--metrics", metrics)
+	p.waitForAllShards() // or else a partition that is behind might still bring the late events on time
 	now := time.Now()
 	late := paymentJSON("first", "c1", 10, now.Add(-6*time.Minute))
 	p.sendValues(late, "not JSON", late, paymentJSON("second", "c1", 20, now.Add(-330*time.Second)), paymentJSON("third", "c1", 30, now.Add(-time.Minute)))

@@ -114,7 +114,17 @@ func TestAStreamCatchesUpOnADayAndIgnoresARewind(t *testing.T) {
 	s.wantAll(true)
 
 	s.interrupt(consumer)
-	s.lately("consume", "retire", "payments")
+	s.refused("Give --brokers", "consume", "retire", "payments")
+	retire := []string{"consume", "retire", "payments", "--brokers", s.brokers.Addrs()}
+	s.produce(10)
+	s.refused("until they have caught up", retire...)
+	consumer = s.consume()
+	s.wantAll(true)
+	s.interrupt(consumer)
+	s.lately(retire...)
+	if answer := s.spendOf(0); !answer.Complete {
+		t.Errorf("a stream that was read to its end has left %+v", answer)
+	}
 	s.refused("no stream", "consume", "retire", "payments")
 	if lag := s.spendOf(0).Served.StreamLag; lag != 0 {
 		t.Errorf("a retired stream has a lag of %v", lag)
@@ -345,5 +355,5 @@ func TestAConsumerWithTLSAndSASLAndItsOwnRight(t *testing.T) {
 	eventually(t, "the event", waitTimeout, func() bool { return c.lately(as("read", "ask", "card", "c1", "attempts")...) == "1" })
 	c.refused("forbidden", asConsumer("ask", "card", "c1", "attempts")...)
 	c.refused("forbidden", asConsumer("record", "card_id=c1")...)
-	c.refused("forbidden", asConsumer("consume", "retire", "payments")...)
+	c.refused("forbidden", asConsumer("consume", "retire", "payments", "--abandon")...)
 }

@@ -168,13 +168,8 @@ func (f *Feed) startGeneration(ctx context.Context, number int, places shardPlac
 			to.Offset = limit
 			to.Epoch = -1
 		}
-		stretch := codec.Stretch{Partition: number, From: from.Offset, To: to, Lost: lostSince(from.Clock)}
-		outcomes, err := submit(ctx, f.shards, shard, new(codec.Builder).AppendStream(nil, &codec.Progress{Stream: f.stream, Stretches: []codec.Stretch{stretch}}))
-		if err == nil && !outcomes[0].OK() {
-			err = ErrMoved
-		}
 		places[shard] = to
-		return err
+		return f.shards.advance(ctx, shard, f.stream, codec.Stretch{Partition: number, From: from.Offset, To: to, Lost: lostSince(from.Clock)})
 	}
 	if slices.MinFunc(places, byOffset).Offset >= generationStart(limit) {
 		return nil
@@ -191,13 +186,16 @@ func lostSince(clock int64) codec.Period {
 	return codec.Period{From: max(clock-2*maxLateness, 0), To: api.MaxTimeMillis}
 }
 
-// logLoss gives the period that a repair must cover, in whole minutes.
-func (f *Feed) logLoss(cause string, number int, lost codec.Period, details ...any) {
+// RepairPeriod returns the times that a repair of a loss must cover, in whole minutes.
+func RepairPeriod(lost codec.Period) (from, to string) {
 	const minute = int64(time.Minute / time.Millisecond)
-	from := lost.From / minute * minute
-	to := (min(lost.To, time.Now().UnixMilli()+2*maxEarliness)/minute + 1) * minute
+	return formatTime(lost.From / minute * minute), formatTime((min(lost.To, time.Now().UnixMilli()+2*maxEarliness)/minute + 1) * minute)
+}
+
+func (f *Feed) logLoss(cause string, number int, lost codec.Period, details ...any) {
+	from, to := RepairPeriod(lost)
 	f.Log.Error(cause+"; the stream goes on, and windows that reach this period are incomplete until a repair",
-		append([]any{"from", formatTime(from), "to", formatTime(to), "partition", number}, details...)...)
+		append([]any{"from", from, "to", to, "partition", number}, details...)...)
 }
 
 // resumePartition is given places that are all of one generation.

@@ -34,6 +34,8 @@ type Feed struct {
 	Log         *slog.Logger
 	skipsLogged sync.Map // the reasons, of the type skipped
 
+	seenEnds map[int]seenEnd // by partition; it belongs to the caller of NoteEnds
+
 	mu         sync.Mutex
 	partitions []*partition // replaced, never changed
 
@@ -47,7 +49,7 @@ type partition struct {
 	generation int64 // what the shards add to Kafka's offsets; see offsetsPerGeneration
 	furthest   int64 // the highest offset of any shard, when the partition was assigned
 	clock      recordClock
-	unreadable unreadableRun
+	rejected   []recentRejection // within runSpan of the last
 
 	mu         sync.Mutex
 	read       codec.Position // the queues have all that comes before it
@@ -70,6 +72,7 @@ func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 	f := &Feed{shards: shards, codec: shards.Codec(), settings: settings, stream: streamID(settings.Name, topic), Counts: new(Counts)}
 	f.Log = slog.New(slog.DiscardHandler)
 	f.Rules = func() codec.Rules { return codec.NewestRules }
+	f.seenEnds = map[int]seenEnd{}
 	f.senders = make([]sender, f.codec.Shards())
 	return f
 }
@@ -142,6 +145,15 @@ func (p *partition) lose(offset, since int64) {
 			q.lost = q.lost.Hull(lostSince(since))
 			q.lostBefore = max(q.lostBefore, offset)
 		}
+	}
+}
+
+// loseNow tells every shard, in its next command, that events of a period are missing.
+func (p *partition) loseNow(lost codec.Period) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for shard := range p.queues {
+		p.queues[shard].lost = p.queues[shard].lost.Hull(lost)
 	}
 }
 

@@ -26,6 +26,7 @@ type sentStretch struct {
 	partition *partition
 	updates   []update // the head of its queue
 	end       int64    // as an offset of Kafka's
+	lost      codec.Period
 }
 
 // currentWithin is how far behind, in milliseconds, a stream may be and still count as live traffic.
@@ -43,7 +44,7 @@ func (f *Feed) Flush(ctx context.Context, shard int) (more bool, err error) {
 	if more && heartbeat {
 		out.heartbeat.Store(true)
 	}
-	defer clear(out.sent) // so that an idle sender keeps no records in memory
+	defer clear(out.sent)                                             // so that an idle sender keeps no records in memory
 	if len(out.progress.Offsets) == 0 && f.Rules() >= codec.RulesV4 { // a command with updates names their version anyway
 		out.progress.Schema = f.codec.Schema().Version
 	}
@@ -99,7 +100,7 @@ func (f *Feed) fill(out *sender, shard int, heartbeat bool) (full bool) {
 		}
 		full = out.builder.Size() >= flow.FullBytes
 		out.progress.Behind = out.progress.Behind || (stretch.Updates > 0 && stretch.To.Clock < f.now.Load()-currentWithin)
-		out.sent = append(out.sent, sentStretch{p, waiting[:stretch.Updates], stretch.To.Offset})
+		out.sent = append(out.sent, sentStretch{p, waiting[:stretch.Updates], stretch.To.Offset, stretch.Lost})
 		stretch.From += p.generation
 		stretch.To.Offset += p.generation
 		out.progress.Stretches = append(out.progress.Stretches, stretch)
@@ -139,14 +140,15 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 	q := &p.queues[shard]
 	if halt := slices.IndexFunc(outcomes, isRejection); halt >= 0 {
 		q.taken = sent.updates[halt].Offset
-	} else if q.taken = sent.end; q.taken >= q.lostBefore {
+	} else if q.taken = sent.end; q.taken >= q.lostBefore && q.lost == sent.lost {
 		q.lost = codec.Period{}
 	}
 	var kept []update
 	var duplicates, erased, freed int64
 	for i, u := range sent.updates {
 		switch outcome := outcomes[i]; {
-		case outcome == codec.Forgotten || outcome == codec.UnderRepair:
+		case outcome == codec.Forgotten || outcome == codec.UnderRepair || outcome == codec.TooLate || outcome == codec.TooLateForgotten:
+			// The consumer took the event to be on time, so it may be sound.
 			_, _, time := codec.SplitUpdate(u.data)
 			q.lost = q.lost.Hull(codec.Period{From: time, To: time + 1})
 		case isRejection(outcome):

@@ -18,6 +18,8 @@ type event struct {
 	*kgo.Record
 	batch        *batch
 	before       codec.Position // how far its partition had been read
+	entities     int            // that it has an update for
+	untimely     []codec.Update // its updates, if it is too late or too early
 	deadLettered bool           // it is in the dead-letter topic; under Feed.rejecting
 }
 
@@ -114,8 +116,9 @@ func (r *Reader) encode(ctx context.Context, e *event) (untimely *api.Error, err
 		return nil, errors.New(invalid.Message)
 	}
 	lists := r.byShard
+	e.entities = len(r.updates)
 	if untimely = timeliness(&event, e.Record, e.before.Clock); untimely != nil {
-		lists = r.untimely
+		lists, e.untimely = r.untimely, slices.Clone(r.updates)
 	}
 	for _, u := range r.updates {
 		lists[u.Shard] = append(lists[u.Shard], update{e, u.Data})
@@ -156,6 +159,9 @@ func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Re
 	if err := f.reject(ctx, rejections); err != nil {
 		return err
 	}
+	if err := f.flagRejections(ctx, p, rejections); err != nil {
+		return err
+	}
 	f.Counts.Records.Add(int64(len(records)))
 	f.enqueue(p, read, r.byShard)
 	return nil
@@ -183,7 +189,6 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		rejected, err := r.encode(ctx, e)
 		switch skip, isSkipped := errors.AsType[skipped](err); {
 		case err == nil:
-			p.unreadable = unreadableRun{}
 		case isSkipped:
 			f.skip(record, skip)
 			continue
@@ -191,14 +196,19 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			return read, nil, halts(record, err)
 		default:
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
-			f.noteUnreadable(p, e, err)
 		}
 		if rejected == nil {
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue
 		}
-		// A shard that is past the record may have taken it, by an earlier schema or mapping.
-		rejections = append(rejections, Rejection{Record: record, Err: rejected, MayCount: record.Offset < p.furthest, event: e})
+		// Only timestamps move the clock of a partition that is this far behind, and another producer's may be wrong.
+		clockIsUnproved := read.Clock <= now-maxLateness
+		rejections = append(rejections, Rejection{
+			Record: record, Err: rejected, event: e,
+			// An invalid record can't be looked up. A shard that is past a record may have taken it, by an earlier schema or mapping.
+			MayCount: err != nil || record.Offset < p.furthest,
+			doubtful: rejected == errBehindPartition && clockIsUnproved || errors.Is(err, ingest.ErrUnknownSchema),
+		})
 	}
 	return read, rejections, nil
 }
@@ -207,33 +217,6 @@ func (f *Feed) skip(record *kgo.Record, why skipped) {
 	f.Counts.Skipped.Add(1)
 	if _, logged := f.skipsLogged.LoadOrStore(why, true); !logged {
 		f.Log.Warn("records like this one are not events, and are skipped", "partition", record.Partition, "offset", record.Offset, "reason", why.reason)
-	}
-}
-
-// unreadableRun describes the records of a partition that have been invalid since the last valid one.
-type unreadableRun struct {
-	records int
-	since   int64 // the partition's clock before the first
-	flagged bool
-}
-
-// maxUnreadableRun is how many invalid records in a row show that the consumer is at fault, and not a producer.
-const maxUnreadableRun = 100
-
-// noteUnreadable makes answers incomplete if the dead letters are probably sound events: those of a long run of
-// invalid records, and those whose schema the registry lacks.
-func (f *Feed) noteUnreadable(p *partition, e *event, cause error) {
-	run := &p.unreadable
-	if run.records++; run.records == 1 {
-		run.since = e.before.Clock
-	}
-	if f.DeadLetter == nil || (run.records < maxUnreadableRun && !errors.Is(cause, ingest.ErrUnknownSchema)) {
-		return
-	}
-	p.lose(e.Offset+1, run.since)
-	if !run.flagged {
-		run.flagged = true
-		f.logLoss("the consumer can't read this partition's records", p.number, lostSince(run.since), "offset", e.Offset, "cause", cause)
 	}
 }
 

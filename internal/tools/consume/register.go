@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -109,6 +108,15 @@ func submit(ctx context.Context, cluster Cluster, shard int, command []byte) (ou
 	return outcomes, err
 }
 
+// submitOK is submit for a command with one outcome, which only shards that have moved refuse.
+func submitOK(ctx context.Context, cluster Cluster, shard int, command []byte) error {
+	outcomes, err := submit(ctx, cluster, shard, command)
+	if err == nil && !outcomes[0].OK() {
+		return ErrMoved
+	}
+	return err
+}
+
 // Shards runs a step for every shard of a cluster.
 type Shards struct {
 	Cluster
@@ -132,16 +140,9 @@ func (s Shards) inspectAll(ctx context.Context) ([]*codec.Streams, error) {
 	})
 }
 
-// Retire makes the cluster forget a stream, and reports whether it knew it.
-func (s Shards) Retire(ctx context.Context, name string) (known bool, err error) {
-	held, err := s.inspectAll(ctx)
-	if err != nil || !slices.ContainsFunc(held, func(shard *codec.Streams) bool { return shard.Named(name) != nil }) {
-		return false, err
-	}
-	return true, s.each(ctx, func(ctx context.Context, shard int) error {
-		_, err := submit(ctx, s, shard, codec.RetireStream(name))
-		return err
-	})
+// advance sends a shard stretches that have no updates.
+func (s Shards) advance(ctx context.Context, shard int, stream uint64, stretches ...codec.Stretch) error {
+	return submitOK(ctx, s, shard, new(codec.Builder).AppendStream(nil, &codec.Progress{Stream: stream, Stretches: stretches}))
 }
 
 func streamID(name string, topic *Topic) uint64 { return xxh3.HashString(string(topic.ID[:]) + name) }
@@ -235,8 +236,7 @@ func propose(held []*codec.Streams, topic *Topic, settings *Settings) (*codec.St
 		}
 	}
 	if isNew && !settings.Start.IsZero() {
-		startAt(stream, settings, held[0].Now)
-		return stream, nil
+		return stream, startAt(stream, settings, topic, held[0].Now)
 	}
 	oldest := startAtFirst(stream, topic, held[0].Now)
 	if isNew && !settings.Disjoint && oldest-maxLateness <= forgotten {
@@ -262,11 +262,26 @@ func resume(stream, known *codec.Stream, topic *Topic) {
 	}
 }
 
-func startAt(stream *codec.Stream, settings *Settings, now int64) {
-	stream.Since = min(max(settings.Start.UnixMilli(), 0), now)
-	for _, offset := range settings.StartOffsets {
+// errBeforeStart has a consumer wait, since the offsets of a time are known only once it has passed.
+var errBeforeStart = errors.New("the cluster's clock has yet to reach --start")
+
+func startAt(stream *codec.Stream, settings *Settings, topic *Topic, now int64) error {
+	stream.Since = max(settings.Start.UnixMilli(), 0)
+	switch {
+	case stream.Since > now+maxEarliness:
+		return stop("--start: %s is in the future; start the consumer after that time", formatTime(stream.Since))
+	case stream.Since > now:
+		return errBeforeStart
+	}
+	for number, offset := range settings.StartOffsets {
+		// With no earlier record left, the last one that the brokers deleted may be from after the start. Beginning at
+		// it has the feed mark their period, as for any records that are deleted unread.
+		if offset > 0 && offset == topic.Partitions[number].First {
+			offset--
+		}
 		stream.Partitions = append(stream.Partitions, partitionAt(offset, stream.Since))
 	}
+	return nil
 }
 
 // startAtFirst gives every partition the clock of the oldest, since a partition's first record may not be its earliest.

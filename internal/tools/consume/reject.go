@@ -20,16 +20,19 @@ type Rejection struct {
 	MayCount bool // it may have been saved earlier, by another record or another path
 
 	event *event
+	// doubtful says that its event may be sound, so that answers which lack it are incomplete.
+	doubtful bool
 }
 
 var errBehindPartition = api.Errorf(api.CodeTooLate, "time: is too far behind the records that came before it in its partition; load history with an import")
 
 func rejectionOf(e *event, outcome codec.Outcome) Rejection {
-	r := Rejection{Record: e.Record, Err: outcome.Err(), MayCount: outcome.MayCount(), event: e}
+	// The shards of the event's other entities may have taken it.
+	r := Rejection{Record: e.Record, Err: outcome.Err(), MayCount: outcome.MayCount() || e.entities > 1, event: e}
 	switch outcome {
 	case codec.TooLate, codec.TooLateForgotten:
 		r.Err = errBehindPartition
-		r.MayCount = true // the event's other shards may have taken it
+		r.MayCount = true // another partition may yet bring it in time
 	case codec.Forgotten:
 		r.Err = api.Errorf(api.CodeTooLate, "time: the cluster has taken events of this time and has forgotten their IDs, so this one may count already; "+
 			"lately repair makes that period exact")
@@ -93,7 +96,7 @@ func (f *Feed) rejectBatch(ctx context.Context, p *partition, tooLarge *kgo.ErrD
 	read := p.position()
 	e := &event{Record: &kgo.Record{Topic: tooLarge.Topic, Partition: tooLarge.Partition, Offset: tooLarge.Offset, Timestamp: time.UnixMilli(read.Clock)}}
 	cause := api.Errorf(api.CodeInvalid, "the batch from here to offset %d decompresses to over %d MiB", tooLarge.NextOffset-1, maxBatchBytes>>20)
-	if err := f.reject(ctx, []Rejection{{Record: e.Record, Err: cause, event: e}}); err != nil {
+	if err := f.reject(ctx, []Rejection{{Record: e.Record, Err: cause, MayCount: true, event: e}}); err != nil {
 		return err
 	}
 	p.lose(tooLarge.NextOffset, read.Clock)

@@ -23,7 +23,7 @@ func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejecti
 	}
 	type tally struct {
 		updates, duplicates int
-		mayCount            bool
+		mayCount, doubtful  bool
 	}
 	tallies := map[*event]tally{}
 	for shard, updates := range r.untimely {
@@ -34,6 +34,7 @@ func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejecti
 				t.duplicates++
 			}
 			t.mayCount = t.mayCount || outcome != codec.TooLate
+			t.doubtful = t.doubtful || outcome == codec.Forgotten
 			tallies[u.event] = t
 		}
 	}
@@ -46,6 +47,7 @@ func (f *Feed) dropResends(ctx context.Context, r *Reader, p *partition, rejecti
 			continue
 		}
 		rejection.MayCount = rejection.MayCount || t.mayCount
+		rejection.doubtful = rejection.doubtful || t.doubtful
 		kept = append(kept, rejection)
 	}
 	return kept, nil

@@ -46,13 +46,13 @@ type Config struct {
 //
 // Whatever is unexpected has one cure: it connects again, and goes on from the shards' offsets.
 func Run(ctx context.Context, config *Config) error {
-	started := false
+	started, seenEnds := false, map[int]seenEnd{}
 	endsRun := func(err error) bool {
-		failedToStart := !started && !errors.Is(err, ErrMoved) && !errors.Is(err, errNoLeader)
+		failedToStart := !started && !errors.Is(err, ErrMoved) && !errors.Is(err, errNoLeader) && !errors.Is(err, errBeforeStart)
 		return failedToStart || isFinal(err)
 	}
 	err := retry.Every(time.Second, endsRun).Until(ctx, func(ctx context.Context) error {
-		registered, err := runSession(ctx, config)
+		registered, err := runSession(ctx, config, seenEnds)
 		started = started || registered
 		if ctx.Err() != nil {
 			return nil
@@ -68,7 +68,7 @@ func Run(ctx context.Context, config *Config) error {
 	return err
 }
 
-func runSession(ctx context.Context, config *Config) (registered bool, err error) {
+func runSession(ctx context.Context, config *Config, seenEnds map[int]seenEnd) (registered bool, err error) {
 	s, err := connect(ctx, config)
 	if err != nil {
 		return false, err
@@ -77,7 +77,7 @@ func runSession(ctx context.Context, config *Config) (registered bool, err error
 	if err := s.register(ctx); err != nil {
 		return false, err
 	}
-	return true, s.run(ctx)
+	return true, s.run(ctx, seenEnds)
 }
 
 func isFinal(err error) bool {

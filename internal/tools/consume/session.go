@@ -40,13 +40,14 @@ const (
 	drainTime = 3 * time.Second
 )
 
-// run returns why the session ended.
-func (s *session) run(ctx context.Context) (err error) {
+// run returns why the session ended. seenEnds outlasts it, since a broker's failure often ends one.
+func (s *session) run(ctx context.Context, seenEnds map[int]seenEnd) (err error) {
 	ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	s.feed = NewFeed(s.shards, s.topic, &s.Settings)
 	s.feed.Counts = &s.Counts
 	s.feed.Log = s.Log
+	s.feed.seenEnds = seenEnds
 	s.feed.EpochEnds = s.brokers.epochEnds
 	s.feed.Rules = func() codec.Rules { return s.cluster.Map().Rules }
 	if s.DeadLetters != "" {

@@ -76,6 +76,7 @@ func (w *watcher) heartbeat(ctx context.Context) error {
 	if topic.ID != w.topic.ID || len(topic.Partitions) > len(w.topic.Partitions) {
 		return errRecreated
 	}
+	w.feed.NoteEnds(asking, w.leaders, listed)
 	w.leaders = topic
 	now, ends = held.Now, listed
 	for number := range ends {

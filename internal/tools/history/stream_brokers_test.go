@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/tools/consume"
 )
@@ -80,7 +82,8 @@ func TestAStreamThatIsRetiredAndReadAgainCountsOnceEvenIfCalledDisjoint(t *testi
 	s := steadyStream(t, 1000)
 	s.appendPayments(0, 90)
 	s.catchUp()
-	_, err := consume.Shards{Cluster: s.cluster, AtOnce: 1}.Retire(t.Context(), "payments")
+	topic, _ := s.describe(t.Context())
+	_, err := consume.Shards{Cluster: s.cluster, AtOnce: 1}.Retire(t.Context(), "payments", topic, false)
 	s.must(err)
 	s.pass(12 * minute)
 	for shard := range s.copies {
@@ -178,7 +181,7 @@ func TestALateRecordSaysWhetherItMayCount(t *testing.T) {
 }
 
 func TestATopicThatGoesWholeToTheDeadLettersIsFlagged(t *testing.T) {
-	for unreadable, want := range map[int]string{99: "2", 100: "2?"} {
+	for unreadable, want := range map[int]string{9: "2", 10: "2?"} {
 		s := steadyStream(t, 1000)
 		s.mayLose = true
 		s.appendPayments(0, 1)
@@ -186,6 +189,84 @@ func TestATopicThatGoesWholeToTheDeadLettersIsFlagged(t *testing.T) {
 			s.appendRecord(0, fmt.Sprintf(`{"renamed":%d}`, i), s.now)
 		}
 		s.appendPayments(0, 1)
+		s.catchUp()
+		s.want("c1", "count", 5*hour, want)
+	}
+}
+
+func TestAStreamIsRetiredOnlyIfReadToItsEndOrAbandoned(t *testing.T) {
+	s := steadyStream(t, 1000)
+	shards := consume.Shards{Cluster: s.cluster, AtOnce: 1}
+	s.appendPayments(0, 40)
+	s.catchUp()
+	s.appendPayments(1, 60)
+	s.pass(8 * second)
+	topic, _ := s.describe(t.Context())
+	before := s.digests()
+	for _, known := range []*consume.Topic{topic, nil} {
+		if _, err := shards.Retire(t.Context(), "payments", known, false); !errors.Is(err, consume.ErrUnread) || !slices.Equal(before, s.digests()) {
+			t.Fatalf("got %v, want a refusal that changes nothing", err)
+		}
+	}
+	_, err := shards.Retire(t.Context(), "payments", topic, true)
+	s.must(err)
+	s.want("c1", "count", 5*hour, "40?")
+}
+
+// restart retires the stream, and has the next consumer begin it anew at a time and at offsets.
+func (s *stream) restart(start int64, offsets ...int64) {
+	topic, _ := s.describe(s.t.Context())
+	_, err := consume.Shards{Cluster: s.cluster, AtOnce: 1}.Retire(s.t.Context(), "payments", topic, false)
+	s.must(err)
+	s.settings.Start, s.settings.StartOffsets = time.UnixMilli(start), offsets
+}
+
+func TestAStartThatRetentionHasPassedIsFlagged(t *testing.T) {
+	for deleted, want := range map[int64]string{0: "100", 1: "100", 61: "40?"} {
+		s := steadyStream(t, 1000)
+		s.restart(s.now+hour, max(deleted, 1), 0)
+		s.appendPayments(0, 1) // before the start
+		s.pass(hour + minute)
+		s.appendPayments(0, 100)
+		s.logs[0].first, s.logs[0].records = deleted, s.logs[0].records[deleted:]
+		if deleted == 1 {
+			want += "?" // nothing tells when the deleted record had come
+		}
+		s.mayLose = true
+		s.catchUp()
+		s.want("c1", "count", 30*minute, want)
+	}
+}
+
+func TestAStreamBeginsOnlyOnceItsStartHasPassed(t *testing.T) {
+	for ahead, isRefused := range map[int64]bool{8 * second: false, hour: true} {
+		s := steadyStream(t, 1000)
+		s.restart(s.now+ahead, 0, 0)
+		before := s.digests()
+		_, err := consume.Shards{Cluster: s.cluster, AtOnce: 1}.Register(t.Context(), s.describe, &s.settings)
+		if _, stops := errors.AsType[*consume.Stop](err); err == nil || stops != isRefused || !slices.Equal(before, s.digests()) {
+			t.Errorf("a start %d ms ahead gave %v", ahead, err)
+		}
+	}
+}
+
+func TestAnUncleanElectionThatCutsOnlyUnreadRecordsIsFlagged(t *testing.T) {
+	for cut, want := range map[int64]string{10: "10?", 30: "30"} {
+		s := steadyStream(t, 1000)
+		s.appendPayments(0, 10)
+		s.catchUp()
+		c := s.start()
+		list := func() {
+			topic, _ := s.describe(t.Context())
+			ends := map[int]int64{0: s.logs[0].end}
+			c.NoteEnds(t.Context(), topic, ends)
+			c.Heartbeat(s.now, ends)
+			s.flushAll(c)
+		}
+		s.appendPayments(0, 20)
+		list()
+		s.truncateAt(&s.logs[0], cut)
+		list()
 		s.catchUp()
 		s.want("c1", "count", 5*hour, want)
 	}

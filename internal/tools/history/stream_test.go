@@ -344,7 +344,7 @@ func (s *stream) beforeRestore() {
 	}
 }
 
-// restoreAndWait must end with the gap closed, if and only if the operator has said that the stream carries everything.
+// restoreAndWait must end with the gap closed, if and only if the operator has vouched, and said that the stream carries everything.
 func (s *stream) restoreAndWait() {
 	b, hadGap := s.backUp(), s.hasLoss(codec.GapRestore)
 	s.produceNew()
@@ -356,6 +356,14 @@ func (s *stream) restoreAndWait() {
 	s.catchUp()
 	s.check(false)
 	s.pass(12 * minute)
+	s.catchUp()
+	if !s.hasLoss(codec.GapRestore) {
+		s.t.Fatal("the restore's gap has closed before the operator vouched")
+	}
+	if s.vouchIsDue { // for an earlier loss, whose revisions are still undone
+		return
+	}
+	s.vouch()
 	s.catchUp()
 	switch open := s.hasLoss(codec.GapRestore); {
 	case !open && !s.settings.CarriesAll:

@@ -1,0 +1,86 @@
+package consume
+
+import (
+	"context"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// One rejected record is its producer's mistake, and the dead letter says so. This file makes answers incomplete when
+// the dead letters are probably sound events that the answers should have counted.
+
+// runLength rejections within runSpan offsets of a partition are a run: a producer has been down, or has changed its format.
+const runLength, runSpan = 10, 100
+
+// recentRejection is what a partition keeps of a rejection, in case it turns out to be part of a run.
+type recentRejection struct {
+	offset  int64
+	since   int64          // the partition's clock before the record
+	late    []codec.Update // of a valid event that was too late
+	flagged bool
+}
+
+// flagRejections marks the rejections that are doubtful or in a run. A late event is marked as missing for its own
+// entities, until it is imported. Any other record could be anyone's, so its whole period is marked.
+func (f *Feed) flagRejections(ctx context.Context, p *partition, rejections []Rejection) error {
+	missing := map[int]*codec.Missing{}
+	for _, r := range rejections {
+		p.rejected = slices.DeleteFunc(p.rejected, func(old recentRejection) bool { return old.offset <= r.Record.Offset-runSpan })
+		isLogged := slices.ContainsFunc(p.rejected, func(old recentRejection) bool { return old.flagged })
+		added := recentRejection{offset: r.Record.Offset, since: r.event.before.Clock}
+		if r.Err.Code == api.CodeTooLate && f.Rules() >= codec.RulesV4 { // earlier nodes take no marks from a consumer
+			added.late = r.event.untimely
+		}
+		p.rejected = append(p.rejected, added)
+		due := p.rejected
+		if len(due) < runLength {
+			if !r.doubtful {
+				continue
+			}
+			due = due[len(due)-1:]
+		}
+		if !isLogged {
+			f.logDoubt(p.number, &r, due)
+		}
+		for i := range due {
+			f.flag(p, &due[i], r.Record.Offset, missing)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return f.shards.each(ctx, func(ctx context.Context, shard int) error {
+		if missing[shard] == nil {
+			return nil
+		}
+		return submitOK(ctx, f.shards, shard, missing[shard].Command())
+	})
+}
+
+// flag marks a rejection, before any shard has passed the offset that is being read.
+func (f *Feed) flag(p *partition, r *recentRejection, reading int64, missing map[int]*codec.Missing) {
+	if r.flagged {
+		return
+	}
+	r.flagged = true
+	if r.late == nil {
+		p.lose(reading+1, r.since)
+	}
+	for _, u := range r.late {
+		if missing[u.Shard] == nil {
+			missing[u.Shard] = new(codec.Missing)
+		}
+		f.codec.AddMissing(missing[u.Shard], u)
+	}
+}
+
+func (f *Feed) logDoubt(number int, last *Rejection, due []recentRejection) {
+	if slices.ContainsFunc(due, func(r recentRejection) bool { return r.late == nil }) {
+		f.logLoss("the consumer can't read this partition's records", number, lostSince(due[0].since), "offset", last.Record.Offset, "cause", last.Err)
+		return
+	}
+	f.Log.Error("late records are dead letters; the stream goes on, and their entities' windows are incomplete until they are imported or repaired",
+		"partition", number, "offset", due[0].offset)
+}

@@ -1,0 +1,22 @@
+# Answers lacked a run of dead letters, and were complete
+
+State: fixed
+
+**Found by** a code review, and by an independent tester who restarted a consumer in the midst of invalid records.
+
+**How it showed.** A connector that was down for 6 minutes, or 99 invalid records in a row, left short answers with no flag. So did 240, with a restart after each 80.
+
+**Cause.** Late records marked nothing. Invalid ones had to number 100 with no valid one between, and the count lived only in the consumer's memory.
+
+**Fix.** Ten rejections within 100 offsets of a partition are a run, whatever lies between them. Invalid records in a run mark their period for all entities. Late ones are marked
+as missing for their own entities, as a given-up event is, so the runbook's import ends the flag. The marks are saved before any shard can pass the records.
+
+Marking every late record was rejected. Marks past 2,048 go into a filter, so a steady trickle would in the end flag every entity.
+
+**What is still a plain rejection.** The count is still in memory, so a restart can hide up to nine records before it. Records that reuse an ID for other values are rejected by
+the shards, and are not counted towards a run.
+
+**Tests** (`internal/tools/history`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing` and
+`TestATopicThatGoesWholeToTheDeadLettersIsFlagged`, whose edge moved from 100 to 10. `TestDeadLettersFitWhateverTheirTopicsLimit` has 3,001 letters, and now expects the flag.
+
+**Cost.** A producer that sends an old day again flags its entities, though they count, since the IDs are forgotten. The `stream` right now allows marks.
