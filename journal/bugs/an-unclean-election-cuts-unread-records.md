@@ -12,6 +12,9 @@ answered 10 of 30, complete, with a normal lag.
 **Fix.** The consumer keeps each partition's last listed end with its leader's epoch, also from one session to the next. When the epoch changes it asks where the old one ends. If
 that is below the end that it saw, it marks the period. Until it has the answer, the partition shows as behind.
 
+The first version passed its test and failed on real processes. The first guess was that the new leader's lower end had been listed before its epoch was known, so an epoch's highest
+end is kept. That was not it: the new leader didn't know where the old epoch ends, which had been taken for "no cut". Its present end now stands in.
+
 A shard's queue used to drop its pending loss after any command that reached the loss's offset. This loss has no offset, so the queue now drops only the loss that it has sent.
 
 Records whose offsets no running consumer saw can't be noticed: the brokers keep no trace of them.

@@ -19,13 +19,21 @@ func (f *Feed) NoteEnds(ctx context.Context, leaders *Topic, ends map[int]int64)
 			continue
 		}
 		epoch := leaders.Partitions[p.number].Epoch
-		if last := f.seenEnds[p.number]; last.topic == leaders.ID && last.epoch >= 0 && last.epoch < epoch {
+		switch last := f.seenEnds[p.number]; {
+		case last.topic != leaders.ID || last.epoch < 0:
+		case last.epoch >= epoch && last.end > end:
+			continue // the list is from a leader whose new epoch is not yet known here
+		case last.epoch < epoch:
 			epochEnds, err := f.EpochEnds(ctx, map[int]int32{p.number: last.epoch})
 			if err != nil {
 				delete(ends, p.number)
 				continue
 			}
-			if cut, known := epochEnds[p.number]; known && cut < last.end {
+			cut, isKnown := epochEnds[p.number]
+			if !isKnown {
+				cut = end
+			}
+			if cut < last.end {
 				p.loseNow(lostSince(last.clock))
 				f.logLoss("the brokers have lost records, as in an unclean election", p.number, lostSince(last.clock), "offset", cut)
 			}

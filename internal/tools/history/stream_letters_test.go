@@ -152,25 +152,24 @@ func TestStreamsCloseARestoresGapOnlyAfterTheVouch(t *testing.T) {
 func TestOneStreamsHistoryDoesNotVoidAnothersDisjoint(t *testing.T) {
 	first := steadyStream(t, 100_000)
 	began := first.now
-	history := func(s *stream, card string) {
+	history := func(s *stream) {
 		for i := range int64(9000) {
-			s.appendRecord(int(i%2), jsonOf(payment{id: fmt.Sprint(card, i), time: began + i*second, card: card}), began+i*second)
+			s.appendRecord(int(i%2), jsonOf(payment{id: fmt.Sprint(s.settings.Name, i), time: began + i*second, card: "c1"}), began+i*second)
 		}
 	}
-	history(first, "c1")
+	history(first)
 	first.pass(3 * hour)
 	first.catchUp()
 	first.pass(second)
 
 	other := &stream{world: first.world, topicID: 9, settings: consume.Settings{Name: "other", HeldIDs: 100_000, Disjoint: true}}
-	history(other, "c2")
+	history(other)
 	c := other.start()
 	for number := range other.logs {
 		other.must(other.read(c, number, 9000))
 	}
 	other.flushAll(c)
-	first.want("c1", "count", 5*hour, 9000)
-	first.want("c2", "count", 5*hour, 9000)
+	first.want("c1", "count", 5*hour, 18_000)
 }
 
 func TestAStreamThatWasRetiredUnderOldRulesCountsOnce(t *testing.T) {
