@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -68,5 +69,51 @@ func TestKnownANewTypeIsIncompleteWhileAnotherShardLags(t *testing.T) {
 	lagging.payAtShop("s1", lagging.now)
 	if got := current.ask(question("shop", "s1", "n", minute)); got.Complete && got.Value != 1 {
 		bug.Errorf("the shop has %d of 1 acknowledged event, complete", got.Value)
+	}
+}
+
+func TestKnownABackupAfterADropHoldsNoErasedKey(t *testing.T) {
+	bug := knownbug.Open(t, "a-backup-after-a-drop-holds-an-erased-key")
+	const card = "4000123412341234"
+	r := newSightingsRig(t)
+	r.evolve(sightingsSchema + "  pair: {key: [card, shop], seen: {keep: 1h}}\n")
+	r.must(r.live(event("e1", r.now, api.String("card", card), api.String("shop", "s1"))))
+	r.evolve(sightingsSchema)
+	r.erase("card", card)
+	if bytes.Contains(bytes.Join(drain(r.shard.Snapshot()), nil), []byte(card)) {
+		bug.Error("the snapshot holds the erased key")
+	}
+}
+
+func TestKnownARestoreAndItsRepairKeepAFirstSighting(t *testing.T) {
+	bug := knownbug.Open(t, "a-restore-loses-a-first-sighting")
+	r := newSightingsRig(t)
+	r.payAtShop("s1", noon)
+	r.pass(55 * minute)
+	backup := drain(r.shard.Snapshot())
+	lost := event("lost", r.now+minute, api.String("card", "c1"), api.String("shop", "s1"))
+	r.now += 20 * minute
+	r.must(codec.RestoreBegin())
+	for i, page := range backup {
+		r.must(codec.RestorePage(uint64(i), page))
+	}
+	r.must(codec.RestoreEnd())
+	restoredAt := r.now
+	r.must(codec.Vouch(restoredAt + day))
+	r.pass(10 * minute)
+	step := codec.RepairStep{Version: 1, Run: 1, Period: codec.Period{From: noon + 45*minute, To: restoredAt + 2*minute}, Revision: r.shard.store.revision}
+	r.must(step.Command())
+	updates, _, _, err := r.codec.NewEncoder().Append(nil, nil, &lost)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var chunk codec.Builder
+	chunk.ResetImport(r.codec, codec.ChunkHeader{Mode: codec.Repairing, Job: step.Run, Number: 1})
+	chunk.Add(updates[0].Data)
+	r.must(chunk.AppendTo(nil))
+	step.Action, step.Number = codec.RepairEnd, 2
+	r.must(step.Command())
+	if got := r.ask(api.Question{Entity: "card", Key: "c1", Seen: api.SeenFirst}); got.Complete && got.Time.UnixMilli() != noon {
+		bug.Errorf("the first sighting is %v late, and complete", duration(got.Time.UnixMilli()-noon))
 	}
 }

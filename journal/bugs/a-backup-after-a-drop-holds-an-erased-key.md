@@ -24,3 +24,5 @@ checkpoints lose the key later, but the backup keeps it for good.
 
 `listMentions` in `internal/engine/mention.go` skips the records of a dropped type and the sections of dropped objects. `preserveRecord` and `PreserveLeaf` in
 `internal/engine/snapshot.go` write blocks as they are, with whatever the sweep has not yet freed.
+
+**Test.** `TestKnownABackupAfterADropHoldsNoErasedKey` in `internal/engine`.

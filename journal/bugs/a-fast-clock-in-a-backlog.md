@@ -20,3 +20,5 @@ backlog would pass their bound.
 **Tests.** `TestRecordsThatAnotherProducersClockMakesLateAreFlagged`, and for the open part `TestAFastClockInABacklogHidesNoLag` (`internal/tools/history`).
 
 **Cost.** A truly late record in a backlog is flagged too, until it is imported.
+
+**Test.** `TestAFastClockInABacklogHidesNoLag` in `internal/tools/history`.

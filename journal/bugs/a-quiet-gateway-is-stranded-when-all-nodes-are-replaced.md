@@ -22,3 +22,5 @@ If 35 s pass between steps 2 and 3, every event is saved (1 of 1). So it needs a
 
 An idle client fetches the map only every 15 to 30 s (`runRefresher` in `internal/transport/directory.go`), and `sources` lists only the nodes of its last map and its seeds.
 A removed node exits at once (`saveMaps` in `internal/server/gossip.go`), and doesn't stay for one such interval to hand out the new map. The Go client has the same code, and was not tried.
+
+**Test.** `TestKnownAQuietClientOutlivesAllItsNodes` in `internal/proof/e2e`.

@@ -25,3 +25,5 @@ several years then looks new. By the code, `lately recover` has the same fault, 
 
 `endRestore` in `internal/engine/control.go` advances the shard to the present, which expires the backup's sighting before the repair can bring the one that would have kept it.
 `recoverLosses` in `loss.go` then clears the gap, and leaves no `GapFirstSeen` for the `keep` before it. So `firstSeenGap` in `firstseen.go` finds nothing.
+
+**Test.** `TestKnownARestoreAndItsRepairKeepAFirstSighting` in `internal/engine`.

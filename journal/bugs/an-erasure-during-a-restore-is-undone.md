@@ -22,3 +22,5 @@ The answers are incomplete until `lately vouch`, and the manual says to repeat t
 
 `Restoring` is among the refusals for which `Refusal.OnlyEvents` holds, in `internal/host/propose.go`, so that the restore's own commands pass. `vet` in `internal/serve/writes.go` lets `KindErase` pass too.
 The rerun's `RestoreBegin` then empties the shard. By the code, `KindMarkFilled`, `KindVouch` and the streams' commands may pass in the same way, which was not tried.
+
+**Test.** `TestKnownAnErasureIsRefusedDuringARestore` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. On a running node, take any failed read of its own file for damage.
 
-**Test.** None yet.
+**Test.** `TestKnownACheckpointThatCannotBeReadIsReplaced` in `internal/proof/e2e`.

@@ -28,3 +28,5 @@ every first token in every restore would close that, which would also lock out t
 can't show a first token that was replaced under its own name. And a node on an empty disk accepts the first admin token until it has a map.
 
 **Test.** `TestARestoreKeepsATokenRevokedAfterItsBackup` in `internal/server`.
+
+**Test.** `TestARestoreKeepsATokenRevokedAfterItsBackup` in `internal/server`.

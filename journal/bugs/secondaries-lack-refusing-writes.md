@@ -23,3 +23,5 @@ Control: if the shard refuses for memory instead, 1,582 of 1,582 secondary answe
 ## Cause
 
 `internal/host/room.go`, `ReadPath.refusesWrites`: a copy that doesn't lead knows only the `Room` of heartbeats. `NoteRefusal` for a hot entity or a backlog stays on the primary. By the code, `quorum` answers lack the flag too, and those are the ones that a loaded primary causes.
+
+**Test.** `TestKnownASecondarySaysThatItsLoadedShardRefusesEvents` in `internal/proof/sim`.

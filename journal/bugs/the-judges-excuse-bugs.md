@@ -10,4 +10,4 @@ Found by a review of the tests and the manual.
 
 **Lead for a fix,** untried. Take each excuse out with its bug.
 
-**Test.** None yet.
+**Test.** `TestKnownABurstIsJudgedForAsLongAsItsEventsArePending` in `internal/proof/verify/judge`.

@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/engine"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func TestKnownAnErasureIsRefusedDuringARestore(t *testing.T) {
+	bug := knownbug.Open(t, "an-erasure-during-a-restore-is-undone")
+	t.Parallel()
+	c := start(t, dev.Options{Nodes: 1, NoInit: true})
+	s, err := schema.Parse([]byte("fields: {card: string}\nentities: {card: {key: card, seen: {keep: 1h}}}\n"))
+	must(t, err)
+	_, err = c.Admin().Init(t.Context(), admin.InitRequest{Schema: s, Shards: 1, Secret: [16]byte{1}, Restoring: true})
+	must(t, err)
+	client, err := transport.Dial(t.Context(), transport.Config{Addrs: c.Addrs(), Timeout: 15 * time.Second})
+	must(t, err)
+	defer client.Close()
+	backedUp := engine.NewShard(engine.NewPool(), [16]byte{1}, 0, 1)
+	defer backedUp.Close()
+	new(engine.Applier).Apply([]engine.Job{{Shard: backedUp, Index: 1, Stamp: time.Now().UnixMilli(), Data: codec.AppendCommand(nil, codec.SetSchema(client.Map().Schema))}})
+	snapshot := backedUp.Snapshot()
+	defer snapshot.Close()
+	steps := [][]byte{codec.RestoreBegin()}
+	for number, done := uint64(0), false; !done; number++ {
+		var page []byte
+		page, done = snapshot.Next(nil)
+		steps = append(steps, codec.RestorePage(number, page))
+	}
+	for _, step := range append(steps, codec.RestoreEnd()) {
+		if outcomes, err := client.Submit(t.Context(), 0, step); err != nil || !outcomes[0].OK() {
+			t.Fatal(outcomes, err)
+		}
+	}
+
+	// The last release's clients send this command alone, with no read before it that the restore would hold up.
+	_, erase, refusal := codec.New(client.Map().Schema, [16]byte{1}, 1).Erase("card", "c1")
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	if outcomes, err := client.Submit(t.Context(), 0, erase); err == nil && outcomes[0].OK() {
+		bug.Error("an erasure was acknowledged by a shard that a rerun of the restore would replace")
+	}
+}
+
+func TestKnownTheFirstReleasesBackupIsWholeOrRefused(t *testing.T) {
+	bug := knownbug.Open(t, "the-first-releases-backup-strips-the-schema")
+	t.Parallel()
+	program, dir := devtest.FirstRelease.Binary(t), filepath.Join(t.TempDir(), "backup")
+	old := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: slices.Concat(examples.Tallowmere, examples.Checkout)})
+	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+	if commandOf(t, program, old.Addrs(), "backup", dir).Run() != nil || restored.command("restore", dir).Run() != nil {
+		return
+	}
+	if !strings.Contains(restored.lately("schema"), "checkout") {
+		bug.Error("the restored schema lacks the named check")
+	}
+}
+
+func TestKnownAQuietClientOutlivesAllItsNodes(t *testing.T) {
+	bug := knownbug.Racy(t, "a-quiet-gateway-is-stranded-when-all-nodes-are-replaced") // its routine refresh may come first
+	t.Parallel()
+	c := start(t, dev.Options{Shards: 3})
+	for range 3 {
+		_, err := c.Add()
+		must(t, err)
+	}
+	eventually(t, "the joins", waitTimeout, func() bool {
+		m, err := c.Admin().Map(t.Context())
+		return err == nil && len(m.Nodes) == 6
+	})
+	if out, err := command(t, c.Addrs()[3:], "remove", "n1", "n2", "n3").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	eventually(t, "the removed nodes to exit", 3*waitTimeout, func() bool { return !c.Running(0) && !c.Running(1) && !c.Running(2) })
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err := c.client.Record(ctx, payment("e1", "c1", 1, time.Now())); err != nil {
+		bug.Error(err)
+	}
+}
+
+// A directory in a checkpoint's place makes each read fail, as a bad sector does.
+func TestKnownACheckpointThatCannotBeReadIsReplaced(t *testing.T) {
+	bug := knownbug.Racy(t, "an-unreadable-checkpoint-stays") // a routine checkpoint may replace it
+	t.Parallel()
+	c := start(t, dev.Options{Shards: 1, NodeArgs: func(int) []string { return []string{"--log-tail", "4MiB"} }})
+	primary := c.primaryOf("c1")
+	behind := (primary + 1) % 3
+	must(t, c.Signal(behind, syscall.SIGTERM))
+	must(t, c.Wait(t.Context(), behind))
+	for batch := range 60 {
+		events := make([]lately.Event, 500)
+		for i := range events {
+			events[i] = payment(fmt.Sprint(batch), fmt.Sprint(i, strings.Repeat("c", 1000)), 1, time.Now())
+		}
+		c.record(events...)
+	}
+	time.Sleep(3 * time.Second)
+	files, err := filepath.Glob(filepath.Join(c.Processes()[primary].Data, "copies/checkpoints/00000000*"))
+	must(t, err)
+	for _, file := range files {
+		if os.Remove(file) == nil { // the node may have removed it meanwhile
+			_ = os.Mkdir(file, 0o700)
+		}
+	}
+	must(t, c.Restart(behind))
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if err := c.WaitReady(ctx); err != nil {
+		bug.Error(err)
+	}
+}
