@@ -41,7 +41,7 @@ type node struct {
 		body   string
 		err    *api.Error
 	}
-	// newsAt is when it last sent anything, once it has shown that it tells of new primaries. A node of version 2 doesn't.
+	// newsAt is when it last sent anything, once it has shown that it tells of new primaries.
 	newsAt flow.Instant
 	// hedgeAt is when it may be sent hedges again, after it was too busy for one.
 	hedgeAt flow.Instant

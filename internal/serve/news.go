@@ -48,7 +48,7 @@ func (n *news) tell(s *Session) {
 		s.toldNodes = version
 		s.out.add(wire.Reply{Tag: wire.TagNodesChanged, Position: version})
 	}
-	if s.out.v2.Load() || n.version.Load() == s.toldPrimaries {
+	if n.version.Load() == s.toldPrimaries {
 		return
 	}
 	var body []byte

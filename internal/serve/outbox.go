@@ -16,8 +16,6 @@ const IdleBufferBytes = 16 << 10
 // At most one goroutine sends at a time, and takes all that has gathered.
 type outbox struct {
 	conn Conn
-	// v2 marks a client of version 2, which would take Reply.MayMissConcurrent or ForgottenUpTo for a malformed reply.
-	v2 atomic.Bool
 	// unacknowledged counts the client's writes that are admitted and have no reply yet.
 	unacknowledged atomic.Int64
 
@@ -46,9 +44,6 @@ func (o *outbox) add(r wire.Reply) int {
 func (o *outbox) append(r wire.Reply) {
 	if len(o.waiting)+len(r.Body) > IdleBufferBytes/2 && cap(o.waiting) < len(largeBuffer{}) {
 		o.waiting = append(largeBuffers.Get().(*largeBuffer)[:0], o.waiting...)
-	}
-	if o.v2.Load() {
-		r.MayMissConcurrent, r.ForgottenUpTo = false, 0
 	}
 	o.waiting = wire.AppendReply(o.waiting, r)
 }

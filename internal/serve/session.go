@@ -65,9 +65,6 @@ func (s *Session) Refuse(tag uint64, status wire.Status, why string) {
 // The offset creeps up faster than two clocks drift apart, and each prompt request pulls it down again. Otherwise the
 // requests of a client with a slow clock would seem ever older, and a quiet node would refuse them as late.
 func (s *Session) arrival(r *wire.Request, notBefore, now flow.Instant) flow.Instant {
-	if r.V2 {
-		return now
-	}
 	drift := max(now-s.offsetAt, 0) / 1000
 	s.clockOffset = min(max(s.clockOffset+drift, notBefore-r.SentAt), now-r.SentAt)
 	s.offsetAt = now

@@ -62,9 +62,6 @@ func (w *Worker) Receive(s *Session, message []byte, notBefore flow.Instant) err
 	if !s.inTurn {
 		s.inTurn, s.rights = true, s.currentRights()
 		w.sessions = append(w.sessions, s)
-		if request.V2 {
-			s.out.v2.Store(true)
-		}
 		w.server.news.tell(s)
 	}
 	op := queuedOp{session: s, arrival: s.arrival(&request, notBefore, w.now)}

@@ -130,29 +130,15 @@ func (a *admitting) commit() (last []byte) {
 func TestAnUnattributedOutcomeComesWithWhatTheShardHasForgotten(t *testing.T) {
 	for _, test := range []struct {
 		outcome codec.Outcome
-		v2      bool
 		want    uint64
-	}{{codec.Unattributed, false, 7}, {codec.Unattributed, true, 0}, {codec.Duplicate, false, 0}} {
+	}{{codec.Unattributed, 7}, {codec.Duplicate, 0}} {
 		a := newAdmitting(t)
-		a.session.out.v2.Store(test.v2)
 		a.offer("c1")
 		entry := a.server.writes.gatherer.Seal(time.Second, flow.FullRound, nil)[0]
 		a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, []byte{byte(test.outcome)}, 7)
 		a.server.NewWorker().RunDue(time.Second, true)
 		if got := a.conn.replies[0].ForgottenUpTo; got != test.want {
 			t.Errorf("%+v: the reply says %d", test, got)
-		}
-	}
-}
-
-func TestAClientOfVersion2IsNotToldThatAnAnswerMayMissAttempts(t *testing.T) {
-	for _, v2 := range []bool{false, true} {
-		a := newAdmitting(t)
-		a.session.out.v2.Store(v2)
-		a.session.out.add(wire.Reply{MayMissConcurrent: true})
-		a.session.out.flush()
-		if told := a.conn.replies[0].MayMissConcurrent; told == v2 {
-			t.Errorf("with v2 %t, the client was told: %t", v2, told)
 		}
 	}
 }

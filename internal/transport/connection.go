@@ -30,8 +30,6 @@ type connection struct {
 	// These belong to the client's lock. socket is nil until the connection is open, and doesn't change after that.
 	socket  socket.Duplex
 	dropped bool
-	// v2 says that the node runs version 2, as during a rolling upgrade.
-	v2 bool
 
 	// writing is held from taking the frames until they are written, which keeps them in order.
 	writing sync.Mutex
@@ -46,20 +44,12 @@ func (conn *connection) write() {
 		return
 	}
 	defer conn.endWrite()
-	frames := conn.frames.Bytes()
-	if conn.v2 {
-		frames = wire.AppendAsV2(nil, frames)
-	}
-	conn.writePiece(frames)
+	conn.writePiece(conn.frames.Bytes())
 }
 
 func (conn *connection) writeInPieces() {
 	defer conn.endWrite()
-	parts := conn.frames.Parts()
-	if conn.v2 {
-		parts = slices.Values([][]byte{wire.AppendAsV2(nil, conn.frames.Bytes())})
-	}
-	for part := range parts {
+	for part := range conn.frames.Parts() {
 		for piece := range slices.Chunk(part, pieceBytes) {
 			conn.socket.AwaitSent()
 			conn.writePiece(piece)
@@ -109,10 +99,13 @@ func (c *Client) dialAndReceive(conn *connection, addr string) error {
 	}
 	duplex := socket.NewDuplex(dialed)
 	defer duplex.Close()
+	if nodeRules < codec.RulesV3 {
+		return errors.New("the node runs the second release of Lately, which this one can't talk to; upgrade it")
+	}
 
 	core := c.lock(now())
 	dropped := conn.dropped
-	conn.socket, conn.v2 = duplex, nodeRules < codec.RulesV3
+	conn.socket = duplex
 	core.Connected(conn.core)
 	c.unlock(thisGoroutine)
 	if dropped {

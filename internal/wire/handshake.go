@@ -34,7 +34,7 @@ const (
 	HeaderCluster = "Lately-Cluster"
 	// HeaderFromAddr, in a node's request, is the address at which that node listens.
 	HeaderFromAddr = "Lately-From-Addr"
-	// HeaderNewestRules, in a node's request, names the newest rules that its release knows.
+	// HeaderNewestRules, in a request, names the newest rules that the caller's release knows.
 	HeaderNewestRules = "Lately-Newest-Rules"
 
 	maxResponseBytes = 8 << 10
@@ -80,7 +80,7 @@ type Dialer struct {
 }
 
 // Dial connects to node to at addr and upgrades the connection. It returns the bare TCP or TLS connection, which
-// outlives ctx. To a client, a node names the newest rules that it knows, and a node of version 2 names lower ones.
+// outlives ctx. To a client, a node names the newest rules that it knows.
 func (d *Dialer) Dial(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose) (net.Conn, codec.Rules, error) {
 	return d.DialRequiring(ctx, addr, to, purpose, codec.RulesV1)
 }
@@ -195,6 +195,9 @@ func ParseHello(r *http.Request) (Hello, error) {
 	hello.Rules = RulesIn(r.Header, headerRules)
 	if hello.Rules == 0 {
 		return Hello{}, errors.New("the caller was built with the first release of Lately, which this node can't talk to; upgrade it")
+	}
+	if hello.Purpose == Client && RulesIn(r.Header, HeaderNewestRules) < codec.RulesV3 {
+		return Hello{}, errors.New("the caller was built with the second release of Lately, which this node can't talk to; upgrade it")
 	}
 	switch hello.Purpose {
 	case Client, Log, Heartbeat, Pages:

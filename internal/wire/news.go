@@ -12,7 +12,7 @@ import (
 const (
 	// TagNodesChanged says that the cluster's nodes changed in the version of the map that is the reply's Position.
 	TagNodesChanged = 1 << 33
-	// TagPrimaries lists in its body the shards that have a new primary. It is never sent to a client of version 2.
+	// TagPrimaries lists in its body the shards that have a new primary.
 	TagPrimaries = 1 << 34
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/varint"
 )
 
-// kindRequest is the first byte of a request. Lower values begin the messages of version 2 (see v2node.go).
+// kindRequest is the first byte of a request. Lower values began the messages of the first two releases.
 const kindRequest = 4
 
 // MaxAckWithin is the longest that a client can let a node delay an acknowledgement.
@@ -115,23 +115,16 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 
 // Request reads the operations of one message from a client. Their queries and commands are views of the message.
 type Request struct {
-	// SentAt is when the client sent the request, by its own monotonic clock. It is zero in a message of version 2.
+	// SentAt is when the client sent the request, by its own monotonic clock.
 	SentAt time.Duration
-	// V2 says that the message came from a client of version 2, which can't decode what was added since.
-	V2 bool
 
-	ops       varint.Reader
-	v2Message []byte
+	ops varint.Reader
 }
 
 // Open starts on a message from Reader.Next.
 func (r *Request) Open(message []byte) error {
-	if len(message) == 0 || message[0] > kindRequest {
+	if len(message) == 0 || message[0] != kindRequest {
 		return ErrMalformed
-	}
-	if message[0] < kindRequest {
-		*r = Request{V2: true, v2Message: message}
-		return nil
 	}
 	*r = Request{ops: varint.NewReader(message[1:])}
 	r.SentAt = time.Duration(r.ops.AtMost(math.MaxInt64/1000)) * time.Microsecond
@@ -142,15 +135,11 @@ func (r *Request) Open(message []byte) error {
 }
 
 // More reports whether an operation is left.
-func (r *Request) More() bool { return r.v2Message != nil || r.ops.More() }
+func (r *Request) More() bool { return r.ops.More() }
 
 // Next decodes the next operation into o.
 func (r *Request) Next(o *Op) error {
 	*o = Op{}
-	if message := r.v2Message; message != nil {
-		r.v2Message = nil
-		return parseV2(o, message)
-	}
 	d := &r.ops
 	flags := d.Byte()
 	o.SetSlot(uint32(d.AtMost(math.MaxUint32)))

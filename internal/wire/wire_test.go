@@ -98,39 +98,19 @@ var (
 )
 
 // opsOf decodes a message as far as it is valid.
-func opsOf(message []byte) (ops []Op, isV2 bool) {
+func opsOf(message []byte) (ops []Op) {
 	var r Request
 	var o Op
 	for err := r.Open(message); err == nil && r.More() && r.Next(&o) == nil; {
 		ops = append(ops, o)
 	}
-	return ops, r.V2
+	return ops
 }
 
 func TestOperationsComeBackAsTheyWereSent(t *testing.T) {
 	want := []Op{read, write, saveFirst, saveAfter}
-	if got, _ := opsOf(request(want...)[PrefixBytes:]); !reflect.DeepEqual(got, want) {
+	if got := opsOf(request(want...)[PrefixBytes:]); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
-	}
-}
-
-func TestMessagesOfVersion2BecomeOperations(t *testing.T) {
-	query, command := []byte("q"), []byte("c")
-	for _, c := range []struct {
-		message []byte
-		want    Op
-	}{
-		{[]byte{1, 1, 5, 17, 'q'}, Op{Asks: true, Mode: Quorum, Query: query}},
-		{[]byte{1, 4, 5, 17, 'q'}, Op{Asks: true, Mode: Quorum, Hedge: true, Query: query}},
-		{[]byte{2, 128 + 30, 5, 17, 'c'}, Op{Command: command, FromCheck: true, AckWithin: 30 * time.Millisecond}},
-		{[]byte{2, 1, 5, 17, 'c'}, Op{Command: command, Urgent: true}},
-		{[]byte{2, 2, 5, 17, 1, 'q', 'c'}, Op{Asks: true, Query: query, Command: command, Urgent: true}},
-		{[]byte{3, 0, 5, 17}, Op{}},
-	} {
-		c.want.AnswerTag, c.want.AckTag, c.want.Shard = 5, 5, 17
-		if got, isV2 := opsOf(c.message); !isV2 || !reflect.DeepEqual(got, []Op{c.want}) {
-			t.Errorf("% x gave %+v, want %+v", c.message, got, c.want)
-		}
 	}
 }
 
@@ -142,10 +122,6 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 		{request(saveAfter), []byte{12, 0, 0, 0, 4, 7, 0x45, 5, 17, 3, 0, 1, 'q', 30, 9, 0}},
 		{request(saveFirst), []byte{12, 0, 0, 0, 4, 7, 0x0b, 5, 17, 0, 0, 1, 'q', 0, 1, 'c'}},
 		{request(Op{AnswerTag: 12}), []byte{5, 0, 0, 0, 4, 7, 0, 6, 0}},
-		{AppendAsV2(nil, request(read)), []byte{5, 0, 0, 0, 1, 1, 10, 17, 'q'}},
-		{AppendAsV2(nil, request(write)), []byte{5, 0, 0, 0, 2, 30, 11, 17, 'c'}},
-		{AppendAsV2(nil, request(saveFirst)), []byte{7, 0, 0, 0, 2, 2, 11, 17, 1, 'q', 'c'}},
-		{AppendAsV2(nil, request(Op{AnswerTag: 12})), []byte{4, 0, 0, 0, 3, 0, 12, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: Overloaded, Congested: true, Primary: 2}), []byte{7, 0, 0, 0, 5, 0, 5, 2, 0, 0, 1}},
 		{AppendReply(nil, Reply{Tag: 5, Role: RoleSecondary, RefusingWrites: true}), []byte{7, 0, 0, 0, 0, 0x82, 5, 0, 0, 0, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: NotPrimary, Primary: 2, Epoch: 3}), []byte{7, 0, 0, 0, 1, 0, 5, 2, 3, 0, 0}},
@@ -158,7 +134,6 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	f.Add(request(read, write, saveFirst, saveAfter, Op{}))
-	f.Add(AppendAsV2(nil, request(read, write, saveFirst, Op{})))
 	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, 6, true, 1 << 40, []byte("body")}))
 	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
@@ -174,10 +149,9 @@ func FuzzMessages(f *testing.F) {
 					t.Fatalf("%+v came back as %+v, %v", reply, again, err)
 				}
 			}
-			if ops, isV2 := opsOf(message); !isV2 {
-				if again, _ := opsOf(request(ops...)[PrefixBytes:]); !reflect.DeepEqual(again, ops) {
-					t.Fatalf("%+v came back as %+v", ops, again)
-				}
+			ops := opsOf(message)
+			if again := opsOf(request(ops...)[PrefixBytes:]); !reflect.DeepEqual(again, ops) {
+				t.Fatalf("%+v came back as %+v", ops, again)
 			}
 		}
 	})

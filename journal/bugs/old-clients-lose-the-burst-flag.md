@@ -1,6 +1,6 @@
 # Clients of 063c2de get a burst's answers with no flag
 
-State: open
+State: fixed
 
 Found by a code review.
 
@@ -8,6 +8,11 @@ Found by a code review.
 
 **Cause.** `outbox.append` (`internal/serve/outbox.go`) clears `MayMissConcurrent`, which that version doesn't know.
 
-**Lead for a fix,** untried. Give such clients an incomplete answer in its place.
+**Fix.** That protocol is deleted, on both sides. A node refuses the second release's clients at the handshake, and a client its nodes, each with the reason. An incomplete answer
+in the flag's place was the other choice, but it would keep code that only a release before the last one needs.
 
-**Test.** `TestKnownAClientOfVersion2CanTellThatAnAnswerMayMissAttempts` in `internal/serve`.
+Its nodes are not refused as peers, since their reply to a dial doesn't say which release they run. Its data and backups still open.
+
+**Test.** `TestTheSecondReleasesClientsAndNodesAreRefused` (`internal/proof/e2e`). The test of consumers that are upgraded now starts from the last release.
+
+**Cost.** Programs that were built with the second release must be built again, and its clusters can't be upgraded to this one while they serve.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** The gateway borrows first. It also drops the client of a token that the nodes have refused, or a revoked token would still get as far as the budget.
 
-A revoked token that never finishes a call is never refused, so its client stays. It can then hold what [any one token can](../README.md#bugs).
+A revoked token that never finishes a call is never refused, so its client stays. It can then hold what [any one token can](one-caller-holds-a-nodes-connections.md).
 
 **Test.** `TestTokens` (`internal/server/httpapi`) begins a body and never sends it, with no token, a wrong one and a revoked one. The gateway used to wait for it.
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -97,6 +98,17 @@ func TestTheFirstReleaseIsRefusedAndCanBeRolledBackTo(t *testing.T) {
 	old.awaitReady()
 
 	start(t, dev.Options{Nodes: 1}).using(first).refused("built with the first release of Lately", "ask", "card", "c1", "attempts", "--window", "1m")
+}
+
+// Its clients can't be told that an answer may miss attempts.
+func TestTheSecondReleasesClientsAndNodesAreRefused(t *testing.T) {
+	second, present := released(t, devtest.SecondRelease), devtest.Binary(t)
+	ask := []string{"ask", "card", "c1", "attempts", "--window", "1m"}
+	start(t, dev.Options{Nodes: 1}).using(second).refused("built with the second release of Lately", ask...)
+
+	old := startEmpty(t, second, dev.Options{Nodes: 1})
+	old.initWith(string(examples.Tallowmere), [16]byte{1}, 2)
+	old.using(present).refused("runs the second release of Lately", ask...)
 }
 
 func TestAnEntryThatKilledTheFirstReleaseApplies(t *testing.T) {

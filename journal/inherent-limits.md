@@ -1,0 +1,20 @@
+# Limits that no fix can remove
+
+A code review listed thirteen limits as inherent. This page checks each argument. Most hold because two different histories leave the cluster in the same state, so that no
+program can act differently in them. Four hold only in part, and say what is a choice.
+
+| limit | the argument | holds? |
+| --- | --- | --- |
+| An ID that returns after `remember_ids`, with a new time, counts again. | Only the ID tells it from a new event. Any finite memory forgets some ID, and then the two are the same bytes. A retry with its own time is recognised or refused as late. | Yes. Where the edge lies is [a choice](history-ledger.md), up to 30 days. |
+| A new cluster answers 0, complete, until history is loaded. | A new business, and an old one whose history is still to come, look the same. | Yes, without the operator's word. Flagging every window older than the cluster would leave a new business incomplete for its longest `keep`. |
+| A restore brings back what was erased since the backup. | Nothing but the backup outlasts a lost cluster. | Yes. Those answers are [flagged until `vouch`](what-a-restore-undoes.md). |
+| Writes are lost with no sign if every copy that had them is set back. | The state then equals one in which they never happened. A disk that lies about a sync is the same case. | Yes. It takes fewer faults than was thought: see [one snapshot beside an empty disk](bugs/old-snapshot-beside-empty-disk.md). |
+| After two failures a shard may wait although two nodes are up. | A rebooted disk can't be told from a snapshot of itself, and serving from a snapshot loses writes. | Yes: [one of the two cases must wait](a-clean-stop-without-a-mark.md). |
+| `pending` doesn't survive two failures, and a stand-in lets another limit's worth through. | An answer that waits for no disk rests on processes, and a stand-in can't know what a silent primary counted. | Yes. Three holders would move it to three failures, at the price of a further hop. The stand-in's answers are flagged. |
+| An event is saved entity by entity, and `saved` can go to two racing calls or to none. | No server knows that its reply arrived, so "to none" is inherent. | In part. A transaction across shards would end the rest, and would make every write wait for its slowest shard twice. Each entity still counts the event once. |
+| While memory is full, events are refused, and a bot's new cards shut out honest new ones. | Acknowledged data may not be evicted, and an unknown card says nothing of its sender's intent. | In part. Senders with different tokens could have quotas, which would be a feature. |
+| A false `--force`, `--disjoint`, `--since`, `--carries-all-events` or `vouch` gives wrong counts. | Each states something that the cluster has no record of. | Yes, for as long as each is asked only for what the cluster can't check. Some of the [bugs](README.md#bugs) were cases in which it could. |
+| Most wall clocks must agree. | Windows are defined by time, and clocks that are all wrong together look right. | Yes. A minority of wrong clocks is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
+| Hashes collide. | An ID or a member of up to 1,024 bytes has a fixed number of bits. | In part. Keeping members whole would be exact, and would multiply a set's memory. The odds are in [the guarantees](../docs/guarantees.md). |
+| A node that is cut off honours a revoked token. | It can't hear of the revocation. Refusing all tokens after some silence would make every read depend on the catalog. | Yes, given that reads go on without the catalog. Such a node serves no data once its leases have ended. |
+| An erased key can be guessed from what remains. | A shard must recognise the key to reject its earlier events, so it keeps a keyed hash, and card numbers are few enough to try. | In part. Whoever may send events can test a guess by sending one. That every token gets the hash's secret is a choice, made so that clients can route and encode. |
