@@ -89,7 +89,7 @@ var replicationGuards = []guard{
 	{"an update is pending until its own entry is applied", "host", "host/pendinginbox.go",
 		"return s.number == entry })", "return !s.finished })"},
 	{"a check's event is counted on though it wasn't taken", simulator, "host/pending.go",
-		"p.arrive(own), now+keptFor(v))", "p.arrive(own), now)"},
+		"p.arrive(own), now+KeptFor)", "p.arrive(own), now)"},
 	{"a check's event is counted on though its write failed", simulator, "host/pending.go",
 		"case u.counted:", "case false:"},
 	{"a check's event is counted on though a new schema overtook it", "host", "host/pending.go",
