@@ -16,7 +16,8 @@ var plans = sync.Pool{New: func() any { return new(codec.Plan) }}
 //
 //  1. If it saves its event first and has questions that exclude the event, it asks those.
 //  2. If it saves its event first, it waits for that write. Most answers come with the acknowledgements.
-//  3. It asks the questions that are still open. If it saves its event after, these reads carry the event.
+//  3. It asks the questions that are still open. If it saves its event after, these reads carry the event. The read of an
+//     entity that has questions which exclude the event then waits for their answers.
 //
 // When a shard has another schema version, the check waits for the map and repeats its present step.
 type Check struct {
@@ -133,8 +134,8 @@ func (k *Check) policy() readPolicy {
 	return leaveWhenSilent
 }
 
-// ask sends the queries that have no answer yet. A node serves a connection's operations in order, so those that exclude
-// the event go first: the node answers them before it can have applied the event.
+// ask sends the queries that have no answer yet. Those that exclude the event go first, and hold back its write for their
+// entity. Otherwise a copy that answers for a silent primary might have applied the event, and could not leave it out.
 func (k *Check) ask(c *Client) {
 	if k.reads == nil && len(k.plan.Queries) <= len(k.inlineReads) {
 		k.reads = k.inlineReads[:0]
@@ -148,7 +149,7 @@ func (k *Check) ask(c *Client) {
 	k.unanswered = 1 // or a read that fails at once would end the check before the rest are sent
 	for _, excluding := range [...]bool{true, false} {
 		for i := range k.plan.Queries {
-			if query := &k.plan.Queries[i]; query.ExcludesEvent == excluding && k.isDue(query) && k.waiting() {
+			if query := &k.plan.Queries[i]; query.ExcludesEvent == excluding && k.isDue(query) && k.waiting() && !save.holdsBack(query) {
 				k.sendQuery(c, query, save)
 			}
 		}
@@ -184,8 +185,10 @@ func (k *Check) sendQuery(c *Client, query *codec.Query, save *eventSave) {
 	r.init(k, &k.call, query, k.policy())
 	// Other copies may have applied an event that is already on its way, and then could not leave it out.
 	r.hedgeable = r.policy == leaveWhenSilent && r.only == 0 && (!k.savesAfter() || !query.ExcludesEvent)
-	if save != nil && query.Use == codec.CountEvent && query.Update >= 0 && !save.writes[query.Update].done {
-		r.event = &save.writes[query.Update]
+	if w := save.writeOf(query); w != nil && query.ExcludesEvent {
+		w.heldBy = r
+	} else if w != nil && !w.done {
+		r.event = w
 	}
 	k.unanswered++
 	c.submit(&r.op, len(query.Data)+len(query.Questions)*bytesPerQuestion)
@@ -206,11 +209,31 @@ func (k *Check) answered(c *Client, r *read, reply *wire.Reply, from *node) {
 	default:
 		k.refuseAll(r.query, from.refusal(reply))
 	}
+	k.sendHeldEvent(c, r)
 	k.settleOne(c)
+}
+
+// sendHeldEvent sends the query that carries the event, once the read that has held it back has ended. If the check must
+// ask again or has failed, the event waits for the check's end.
+func (k *Check) sendHeldEvent(c *Client, ended *read) {
+	if !ended.query.ExcludesEvent || !k.savesAfter() || k.stale || k.err != nil {
+		return
+	}
+	for i := range k.plan.Queries {
+		query := &k.plan.Queries[i]
+		if w := k.saveAfter.writeOf(query); w != nil && w.heldBy == ended && !query.ExcludesEvent {
+			w.heldBy = nil
+			if k.saveAfter.sentRest { // else the read has failed at once, and ask has yet to reach this query
+				k.sendQuery(c, query, k.saveAfter)
+				w.routeIfUnsent(c)
+			}
+		}
+	}
 }
 
 func (k *Check) refused(c *Client, r *read, reason *api.Error) {
 	k.refuseAll(r.query, reason)
+	k.sendHeldEvent(c, r)
 	k.settleOne(c)
 }
 

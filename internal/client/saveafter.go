@@ -18,8 +18,8 @@ type eventSave struct {
 	onResult func(api.Result)
 	writes   []write
 	// predicted is the result that the check returns.
-	predicted  api.Result
-	checkEnded bool
+	predicted            api.Result
+	sentRest, checkEnded bool
 	// counted says that a copy has counted the event, in a check that didn't call it rejected.
 	counted bool
 	// firstCodec accepts the event, which the client's newest may not.
@@ -115,12 +115,31 @@ func (s *eventSave) start(c *Client, checkExcludesEvent bool) {
 // sendRest routes the writes that no read has taken along, as when their primary is away.
 func (s *eventSave) sendRest(c *Client) {
 	for i := range s.writes {
-		if w := &s.writes[i]; !w.done && w.conn == nil {
-			c.route(&w.op)
-		}
+		s.writes[i].routeIfUnsent(c)
 	}
+	s.sentRest = true
 	s.unsettled--
 	s.endIfSettled(c)
+}
+
+func (w *write) routeIfUnsent(c *Client) {
+	if !w.done && w.conn == nil && w.heldBy == nil {
+		c.route(&w.op)
+	}
+}
+
+// writeOf returns the write for a query's entity, or nil. s may be nil, and the query may be of a later plan than s.
+func (s *eventSave) writeOf(query *codec.Query) *write {
+	if s == nil || !query.Use.CountsPending() || query.Update < 0 || query.Update >= len(s.writes) {
+		return nil
+	}
+	return &s.writes[query.Update]
+}
+
+// holdsBack reports whether a query must wait, since it carries an event that another read leaves out.
+func (s *eventSave) holdsBack(query *codec.Query) bool {
+	w := s.writeOf(query)
+	return w != nil && w.heldBy != nil
 }
 
 var errNotTaken = api.Errorf(api.CodeUnavailable,
@@ -174,6 +193,14 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		}
 	}
 	s.waitingRetries = nil
+	for i := range s.writes {
+		if w := &s.writes[i]; w.heldBy != nil {
+			w.heldBy = nil
+			if !c.discard(&w.op) {
+				c.route(&w.op)
+			}
+		}
+	}
 	return err
 }
 

@@ -38,6 +38,8 @@ type write struct {
 	salt       uint16
 	eventQuery []byte
 	save       *eventSave
+	// heldBy, if set, is the read that leaves the event out, and must end before the first attempt.
+	heldBy *read
 	// along is the query of a check that saves first. Its answer follows the outcomes.
 	along *codec.Query
 	check *Check

@@ -189,8 +189,8 @@ func TestACutOffNodeKeepsNoClientFromTheNewSchema(t *testing.T) {
 	for name, call := range map[string]func(*testing.T, *transport.Client){
 		"an event that the shard refuses": func(t *testing.T, c *transport.Client) { save(t, c, attempt("e1", "c1")) },
 		"an event of the new type":        func(t *testing.T, c *transport.Client) { save(t, c, shopVisit("e1")) },
-		"a command": func(t *testing.T, c *transport.Client) {
-			if err := c.Erase(t.Context(), "shop", "s1"); err != nil {
+		"a look-up": func(t *testing.T, c *transport.Client) {
+			if _, err := c.Locate(t.Context(), "shop", "s1"); err != nil {
 				t.Error(err)
 			}
 		},
@@ -218,7 +218,8 @@ func TestNothingIsRejectedUnderASchemaThatIsNotConfirmed(t *testing.T) {
 			wantResults(t, results, "unknown unavailable", "rejected invalid")
 			checked, _ := client.Check(within(limit), api.Check{Event: new(shopVisit("e1"))})
 			wantResults(t, []api.Result{*checked.Result}, "unknown unavailable")
-			wantCode(t, client.Erase(within(limit), "shop", "s1"), api.CodeUnavailable)
+			_, err := client.Locate(within(limit), "shop", "s1")
+			wantCode(t, err, api.CodeUnavailable)
 		}
 		later := make(chan api.Result, 1)
 		_, err := client.Check(within(time.Second), api.Check{Event: new(shopVisit("e2")), Save: api.SaveAfter, OnResult: func(r api.Result) { later <- r }})

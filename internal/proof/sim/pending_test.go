@@ -61,6 +61,19 @@ func TestTheEventOfADeadSenderIsMarkedByItsPrimaryOrItsSuccessor(t *testing.T) {
 	}
 }
 
+// The primary gets the check, but its replies are lost. The copy that answers in its place must not have the event by then.
+func TestAStandInLeavesOutTheEventOfACheckThatIsSentOnce(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		l := s.newClient()
+		before := s.awaitEnd(l.ask(looseTimeout, api.Check{}, s.oracle.keyWithRoom(0, 1))).counted()
+		reconnect := s.callers.cut(link{1, l.id})
+		k := s.awaitEnd(l.check(500*time.Millisecond, checkOptions{save: api.SaveAfter, excludes: true, omitsIncluding: true}, s.pay()))
+		s.expect(k.err == nil && k.answers[0].complete && k.counted() == before, "after %d events, the check got %+v: %v", before, k.answers[0], k.err)
+		reconnect()
+		s.expectSaved(k)
+	})
+}
+
 func TestAPrimarySavesWhatItHasAdmittedBeforeItHandsOver(t *testing.T) {
 	tell(t, slowRounds, func(s *story) {
 		s.checkAndDieUntil(func() {
