@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -37,10 +38,15 @@ func (m *member) holdForPeer(_ *http.Request, message standby.Message) (struct{}
 	return struct{}{}, m.data.standbyHolder.Receive(message)
 }
 
-// saveOrphans becomes the sender of the events of another node's checks.
+// orphanWait outlasts an election.
+const orphanWait = 10 * time.Second
+
+// saveOrphans becomes the sender of the events of another node's checks. It waits for their results, so that a node that is
+// stopping goes on voting until then: with the first sender dead, the events' shards may need it for a majority.
 func (m *member) saveOrphans(checks []standby.Check) {
 	m.log.Info("saving the pending events of another node, since that has fallen silent or this one is stopping", "events", len(checks))
 	client, failure := m.openData(context.Background())
+	results, started := make(chan struct{}, len(checks)), 0
 	for _, check := range checks {
 		request, malformed := new(apijson.Buffers).DecodeCheck(check.Body, check.Name)
 		switch {
@@ -50,13 +56,22 @@ func (m *member) saveOrphans(checks []standby.Check) {
 			m.log.Error("gave up a peer's pending event; send it again, or repair its period", "id", request.Check.Event.ID, "error", failure)
 		default:
 			ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
-			client.CheckAsync(ctx, api.Check{Event: request.Check.Event, Save: api.SaveAfter}, func(checked api.CheckResult, _ error) {
+			save := api.Check{Event: request.Check.Event, Save: api.SaveAfter, OnResult: func(api.Result) { results <- struct{}{} }}
+			started++
+			client.CheckAsync(ctx, save, func(checked api.CheckResult, _ error) {
 				cancel()
 				// The client takes a rejection for known to its caller, but this event's caller was told pending.
 				if r := checked.Result; r != nil && r.Status == api.Rejected && r.Err.Code != api.CodeErased && r.Err.Code != api.CodeIDConflict {
 					client.GiveUp(request.Check.Event, r.Err)
 				}
 			})
+		}
+	}
+	for limit := time.After(orphanWait); started > 0; started-- {
+		select {
+		case <-results:
+		case <-limit:
+			return
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,7 +23,11 @@ func attemptsOn(card string) lately.Question {
 
 func TestPendingEventsOutliveTheNodeThatTookTheirCalls(t *testing.T) {
 	t.Parallel()
-	for _, nodes := range []int{3, 1} {
+	for _, run := range []struct {
+		nodes        int
+		standbyStops bool
+	}{{3, false}, {3, true}, {1, false}} {
+		nodes := run.nodes
 		c := start(t, dev.Options{Nodes: nodes})
 		for round := range 3 {
 			const callers = 16
@@ -47,8 +52,16 @@ func TestPendingEventsOutliveTheNodeThatTookTheirCalls(t *testing.T) {
 				})
 			}
 			eventually(t, "payments", waitTimeout, func() bool { return pending[0].Load() > 50 })
+			if run.standbyStops {
+				must(t, c.Signal(1, syscall.SIGTERM))
+				time.Sleep(time.Millisecond)
+			}
 			must(t, c.Kill(0))
 			paying.Wait()
+			if run.standbyStops {
+				must(t, c.Wait(t.Context(), 1))
+				must(t, c.Restart(1))
+			}
 			c.restart(0)
 			for caller := range callers {
 				want := pending[caller].Load()

@@ -92,9 +92,11 @@ func (h *Holder) Stop() {
 	h.stopped = true
 	sessions := maps.Clone(h.sessions)
 	h.mu.Unlock()
+	var ending sync.WaitGroup
 	for id, s := range sessions {
 		s.silence.Stop()
-		h.end(id, s)
+		ending.Go(func() { h.end(id, s) })
 	}
+	ending.Wait()
 	h.takingOver.Wait()
 }
