@@ -9,7 +9,6 @@ import (
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store"
@@ -366,46 +365,21 @@ func TestAnImportIsNotPendingThoughItSharesAnEntry(t *testing.T) {
 	p.expect("c", p.newEvent("c", ""), 2)
 }
 
-func TestANewPrimaryFlagsAnswersForLongerWhileItRefusesWrites(t *testing.T) {
+func TestANewPrimaryFlagsAnswersForAsLongAsEarlierSendersTry(t *testing.T) {
 	p := newPrimary(t)
 	elected := p.now
 	p.readPath.skew.Store(Time{WallMs: p.WallMs(), Mono: p.now}.skew())
-	p.view.MayMissUntil = elected + MayMissFor
+	p.view.SchemaVersion = 1
+	p.view.MayMissUntil = (&Host{now: Time{Mono: elected}}).mayMissUntil(&group{succession: pendingSuccession{inheritedEpoch: 5}}, p.view)
 	p.readPath.views[0].Store(p.view)
-	for _, c := range []struct {
-		after             time.Duration
-		refusing, mayMiss bool
-	}{{time.Second, false, true}, {5 * time.Second, false, false}, {20 * time.Second, true, true}, {40 * time.Second, true, false}} {
-		p.now = elected + c.after
-		if c.refusing {
-			p.readPath.NoteRefusal(0, p.now)
-		}
+	for _, after := range []time.Duration{time.Second, 5 * time.Second, flow.SaveAfterTimeout + markingTime, time.Minute} {
+		p.now = elected + after
 		var plan codec.Plan
 		p.codec.Plan(&plan, []api.Question{{Entity: "card", Key: "c", Object: "attempts", Window: time.Hour}})
 		p.codec.SaveAfter(&plan, p.newEvent("c", ""))
 		reply, _ := p.readPath.Read(nil, wire.Read{Query: plan.Queries[0].Data}, 0, p)
-		if reply.Status != wire.OK || reply.MayMissConcurrent != c.mayMiss {
-			t.Errorf("%+v: got %+v", c, reply)
-		}
-	}
-}
-
-func TestANewPrimaryFlagsAnswersWhileEventsRefusedInAnEarlierShortageMayReturn(t *testing.T) {
-	const shortageEnded = time.Minute
-	for _, c := range []struct{ elected, flagEnds time.Duration }{
-		{time.Second, refusedEventsLast + MayMissFor},
-		{time.Minute, time.Minute + MayMissFor},
-	} {
-		h, g := &Host{}, &group{view: &View{Room: Room{Memory: pressure.Full}}}
-		h.now.Mono = shortageEnded
-		secondary := &View{}
-		h.mayMissUntil(g, secondary)
-		g.view = secondary
-
-		h.now.Mono += c.elected
-		primary := &View{View: replica.View{Epoch: 5, LeaseUntil: h.now.Mono + time.Second}, SchemaVersion: 1}
-		if got := h.mayMissUntil(g, primary) - shortageEnded; got != c.flagEnds {
-			t.Errorf("elected %v after the shortage, it flags answers until %v after it, not %v", c.elected, got, c.flagEnds)
+		if reply.Status != wire.OK || reply.MayMissConcurrent != (after < time.Minute) {
+			t.Errorf("%v after the election: got %+v", after, reply)
 		}
 	}
 }

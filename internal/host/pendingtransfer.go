@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/bloom"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -19,11 +18,11 @@ import (
 // answers meanwhile say that they may miss concurrent attempts.
 
 const (
-	// MayMissFor is how long a new primary that got no transfer sets MayMissConcurrent.
-	MayMissFor = 3 * time.Second
-	// refusedEventsLast extends that if the shard refuses writes, or has lately been short of room. Senders retry refused
-	// events slowly, and for so long.
-	refusedEventsLast = flow.SaveAfterTimeout
+	// MayMissFor is how long a new primary that got no transfer sets MayMissConcurrent. A sender that is paused, cut off or backing
+	// off may take that long to bring its event, or to mark it as missing.
+	MayMissFor = KeptFor
+	// maxMayMissForV3 is the most that a node which doesn't know RulesV4 accepts in a transfer.
+	maxMayMissForV3 = 33 * time.Second
 	// maxTransferBytes bounds the updates of a transfer. The successor treats any older ones as dropped.
 	maxTransferBytes = 1 << 20
 )
@@ -55,21 +54,16 @@ type pendingSuccession struct {
 	// inheritedEpoch is that of the newest transfer received, whose sender may have missed attempts until inheritedDoubt.
 	inheritedEpoch replica.Epoch
 	inheritedDoubt replica.Instant
-	// Until refusedUntil, senders may hold events that the shard refused in a shortage which this copy knew of.
-	refusedUntil replica.Instant
 }
 
 // mayMissUntil returns the View's MayMissUntil.
 func (h *Host) mayMissUntil(g *group, v *View) replica.Instant {
 	s := &g.succession
-	if v.Room != (Room{}) || g.view != nil && g.view.Room != (Room{}) {
-		s.refusedUntil = h.now.Mono + refusedEventsLast
-	}
 	if v.LeaseUntil == 0 || g.id == shardmap.Catalog {
 		return 0
 	}
 	if s.servedEpoch != v.Epoch {
-		s.servedEpoch, s.mayMissUntil = v.Epoch, max(h.now.Mono, s.refusedUntil)+MayMissFor
+		s.servedEpoch, s.mayMissUntil = v.Epoch, h.now.Mono+MayMissFor
 		if v.SchemaVersion == 0 { // no earlier primary can have answered
 			s.mayMissUntil = 0
 		}
@@ -103,6 +97,9 @@ func (h *Host) sendTransfer(g *group) {
 	p.refresh(h.now.Mono, g.view)
 	t := p.transfer(h.now.Mono)
 	t.Group, t.Epoch, t.MayMissFor = g.id, s.owedEpoch, max(s.mayMissUntil-h.now.Mono, 0)
+	if h.shards.Rules < codec.RulesV4 {
+		t.MayMissFor = min(t.MayMissFor, maxMayMissForV3)
+	}
 	h.frameTo(h.peer(s.owedTo)).Pending = t
 	s.owedTo = 0
 }
@@ -194,7 +191,7 @@ func (t *PendingTransfer) append(dst []byte) []byte {
 }
 
 func readPendingTransfer(r *varint.Reader) *PendingTransfer {
-	t := &PendingTransfer{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), MayMissFor: time.Duration(r.AtMost(uint64(MayMissFor + refusedEventsLast)))}
+	t := &PendingTransfer{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), MayMissFor: time.Duration(r.AtMost(uint64(MayMissFor)))}
 	for range r.Count() {
 		var u transferredUpdate
 		u.version = uint32(r.Uvarint())

@@ -226,8 +226,7 @@ func (rp *ReadPath) read(dst []byte, r wire.Read, ticket replica.Ticket, clock C
 		reply.StreamLagMs = uint64(max(now.WallMs-streamsReached, 1))
 	}
 	reply.Status, reply.RefusingWrites = wire.OK, rp.refusesWrites(r.Shard, v, now.Mono)
-	mayLackRefused := reply.RefusingWrites && v.MayMissUntil != 0 && now.Mono < v.MayMissUntil+refusedEventsLast
-	reply.MayMissConcurrent = countsPending && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil || mayLackRefused)
+	reply.MayMissConcurrent = countsPending && (reply.Role != wire.RolePrimary || now.Mono < v.MayMissUntil)
 	return reply, Reply
 }
 

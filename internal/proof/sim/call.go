@@ -322,14 +322,8 @@ type racer struct {
 	epoch uint64
 }
 
-// couldReachNewPrimaries reports whether nothing has come between the racer's client and the nodes since its check began.
-func (r *racer) couldReachNewPrimaries() bool {
-	l := r.call.caller
-	return l.troubles == 0 && max(l.troubledUntil, l.c.callers.degradedUntil) < r.call.beganAt
-}
-
 // raced checks that of racing checks the k-th sees at least k. That needs one of any two to see the other. Across
-// epochs, the earlier one's client must have been able to bring its event to the new primary.
+// epochs that holds whatever has become of the earlier one's client, for as long as a sender tries.
 func (l *oracle) raced(r racer) {
 	c, key := l.c, r.own.key
 	if l.recovered[key.shard] || slices.ContainsFunc(key.racers, func(other racer) bool { return other.own == r.own }) {
@@ -338,13 +332,9 @@ func (l *oracle) raced(r racer) {
 	c.stats["racing checks judged"]++
 	sameEpoch, members := []racer{r}, r.own.bit
 	for _, other := range key.racers {
-		earlier := &other
-		if r.epoch < other.epoch {
-			earlier = &r
-		}
 		if other.epoch == r.epoch {
 			sameEpoch, members = append(sameEpoch, other), members|other.own.bit
-		} else if r.seen&other.own.bit == 0 && other.seen&r.own.bit == 0 && earlier.couldReachNewPrimaries() {
+		} else if r.seen&other.own.bit == 0 && other.seen&r.own.bit == 0 && c.now-min(r.call.beganAt, other.call.beganAt) < stillCountedFor {
 			c.fail("fresh", "%v in epoch %d and %v in epoch %d missed each other, and neither says that it may", other.call, other.epoch, r.call, r.epoch)
 		}
 	}

@@ -38,8 +38,7 @@ type caller struct {
 	// refreshAt is when the next request for the map is due, or zero. A more urgent reason brings it forward.
 	refreshedAt, refreshAt time.Duration
 
-	// troubles counts the faults that now keep it from some node, and troubledUntil is when the last one ended.
-	troubles      int
+	// troubledUntil is when the last fault that kept it from some node ended.
 	troubledUntil time.Duration
 
 	// operations counts the reads and writes that its calls need if nothing fails.
@@ -178,13 +177,11 @@ func (l *caller) close() {
 func (l *caller) kill() {
 	l.c.logf("%v is killed", l)
 	l.dead = true
-	l.troubles++
 }
 
 func (l *caller) pause() {
 	l.c.logf("%v is paused", l)
 	l.paused = true
-	l.troubles++
 }
 
 // resume may fire the timer before the client has read the replies that are waiting.
@@ -192,18 +189,13 @@ func (l *caller) resume() {
 	l.c.logf("%v resumes", l)
 	backlog := l.backlog
 	l.paused, l.backlog = false, nil
-	l.endTrouble()
+	l.troubledUntil = l.c.now
 	if l.c.chance(0.5) {
 		l.step(l.core.Tick)
 	}
 	for _, input := range backlog {
 		l.step(input)
 	}
-}
-
-func (l *caller) endTrouble() {
-	l.troubles--
-	l.troubledUntil = l.c.now
 }
 
 // receiver is a function as a client.Receiver.

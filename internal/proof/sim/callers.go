@@ -26,8 +26,6 @@ type callers struct {
 	gap      time.Duration
 	calls    []*call
 	payments map[string]*payment
-	// degradedUntil is when the network last lost or delayed packets.
-	degradedUntil time.Duration
 }
 
 // add starts a client. The zero Config has the defaults of package transport.
@@ -77,14 +75,11 @@ func (s *callers) cut(links ...link) (reconnect func()) {
 	troubled := slices.DeleteFunc(slices.Clone(s.all), func(l *caller) bool {
 		return !slices.ContainsFunc(links, func(k link) bool { return k.from == l.id || k.to == l.id })
 	})
-	for _, l := range troubled {
-		l.troubles++
-	}
 	reconnectLinks := s.c.network.cut(links...)
 	return func() {
 		reconnectLinks()
 		for _, l := range troubled {
-			l.endTrouble()
+			l.troubledUntil = s.c.now
 		}
 	}
 }
@@ -103,9 +98,6 @@ func (s *callers) callAtRandom() {
 		return
 	}
 	c.after(c.between(0, 2*s.gap), s.callAtRandom)
-	if c.network.conditions != (conditions{}) {
-		s.degradedUntil = c.now + 2*s.gap + c.network.maxDelay
-	}
 	// A call without a timeout is canceled, as by its context.
 	timeout := pick(c.rand, 0, 10*time.Millisecond, 10*c.latency, 100*time.Millisecond, looseTimeout, looseTimeout)
 	switch shard := shardID(c.rand.IntN(c.shards)); c.rand.IntN(8) {

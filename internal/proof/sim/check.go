@@ -69,7 +69,7 @@ func (l *oracle) shownPending(p *process, r *read, complete bool) {
 			c.fail("fresh", "a check lacks %v, which its node has taken", e)
 		case checked && c.now-checkedAt < stillCountedFor:
 			c.fail("fresh", "a check lacks %v, which its node counted at %v", e, checkedAt)
-		case !r.reply.MayMissConcurrent && e.counted.binds(r, c.now):
+		case !r.reply.MayMissConcurrent && e.counted.binds(c.now):
 			c.fail("fresh", "a check of epoch %d lacks %v without saying that it may, though epoch %d counted it at %v", r.reply.Epoch, e, e.counted.epoch, e.counted.at)
 		}
 	}
@@ -97,12 +97,8 @@ type countedEvent struct {
 	at    time.Duration
 }
 
-// binds reports whether an answer that claims to miss nothing must count the event. A later primary that wasn't handed
-// the event may drop that claim for host.MayMissFor, and then relies on its sender. Both times leave room for a fast clock.
-func (e countedEvent) binds(r *read, now time.Duration) bool {
-	limit := host.MayMissFor
-	if e.epoch == r.reply.Epoch {
-		limit = host.KeptFor
-	}
-	return e.epoch != 0 && now-e.at < limit*4/5
+// binds reports whether an answer that claims to miss nothing must count the event. That holds for a later primary
+// too, which was either handed the event or drops that claim for as long.
+func (e countedEvent) binds(now time.Duration) bool {
+	return e.epoch != 0 && now-e.at < stillCountedFor
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -85,6 +86,9 @@ func TestABurstStopsAtItsLimitThoughThePrimaryFails(t *testing.T) {
 				}
 				fail(s)
 				for i := range 40 {
+					if i == 30 {
+						s.run(host.MayMissFor * 9 / 8)
+					}
 					calls = append(calls, clients[i%len(clients)].check(100*time.Millisecond, savingAfter, s.pay()))
 					s.run(120 * time.Millisecond)
 				}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/host"
+	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -71,6 +72,25 @@ func TestAStandInLeavesOutTheEventOfACheckThatIsSentOnce(t *testing.T) {
 		s.expect(k.err == nil && k.answers[0].complete && k.counted() == before, "after %d events, the check got %+v: %v", before, k.answers[0], k.err)
 		reconnect()
 		s.expectSaved(k)
+	})
+}
+
+// The first attempts are known only to the dead primary and to a sender that is paused.
+func TestABurstIsFlaggedUntilAPausedSenderHasBroughtItsEvents(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		paused, other := s.newClient(), s.newClient()
+		s.oracle.keyWithRoom(0, eventsPerKey)
+		s.intercept(1, 0, replica.Append)
+		calls := s.pendingChecks(paused, 10)
+		paused.pause()
+		s.n1.kill()
+		for range 25 {
+			s.run(time.Second)
+			k := s.awaitEnd(other.check(looseTimeout, savingAfter, s.pay()))
+			s.expect(k.err == nil && k.answers[0].served.MayMissConcurrent, "%v got %+v: %v", k, k.answers[0], k.err)
+		}
+		paused.resume()
+		s.expectSaved(calls...)
 	})
 }
 

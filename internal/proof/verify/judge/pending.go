@@ -15,7 +15,7 @@ const (
 	// latenessDoubt is how far past the limit of lateness a check that saves after may still count an event.
 	latenessDoubt = time.Second
 	// raceSpan is within the time for which a primary counts a check's event, whatever becomes of the write.
-	raceSpan = 1500 * time.Millisecond
+	raceSpan = triesFor
 	// triesFor is a little less than the time for which a sender tries an event that its primaries have taken.
 	triesFor = 25 * time.Second
 	// settleTime is how long a pending event may take to be saved or flagged, once its sender and its shards are well.
@@ -99,17 +99,15 @@ func (j *judge) judgeRacingAfter(l *entityHistory, spec *workload.Object, totals
 }
 
 // pendingSince returns when a check was first told that its event is pending, if from then on the event must come to count.
-// It need not if it might turn too late or too early, or if more than one process failed while a node was its sender.
-func (j *judge) pendingSince(e *history.Event, tries []attempt) history.Instant {
+// It need not if more than one process failed while a node was its sender.
+func (j *judge) pendingSince(tries []attempt) history.Instant {
 	since := never
 	for _, t := range tries {
-		const retried = 2 * triesFor
-		onTime := j.WallMs(t.call.End+retried-lateLimit) < e.TimeMs && e.TimeMs < j.WallMs(t.call.Start-clockTolerance+earlyLimit)
 		senderMayBeLost := t.call.Via == "http" && slices.ContainsFunc(j.History.Faults, func(f history.Fault) bool {
 			return f.Majority && f.Start <= t.call.End+settleTime && t.call.Start <= f.End
 		})
 		acknowledged := slices.ContainsFunc(tries, func(other attempt) bool { return other.Acknowledged() })
-		if t.Status == history.Pending && onTime && (acknowledged || j.GuardsPending && !senderMayBeLost) {
+		if t.Status == history.Pending && (acknowledged || j.GuardsPending && !senderMayBeLost) {
 			since = min(since, t.call.End)
 		}
 	}

@@ -144,7 +144,7 @@ func (j *judge) enter(index int, tries []attempt) {
 			continue
 		}
 		u := &update{Event: e, restated: restated, index: index, sent: never, offered: never, produced: never, acked: never}
-		u.pending, u.flaggable = j.pendingSince(e, tries), flaggableSince(tries)
+		u.pending, u.flaggable = j.pendingSince(tries), flaggableSince(tries)
 		var refusal *attempt
 		for i, t := range tries {
 			u.sent = min(u.sent, t.call.Start)
