@@ -85,7 +85,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 // connections. Wait for the callbacks of RecordAsync first.
 //
 // Before that it waits up to 10 seconds for the events of checks with SaveAfter,
-// and returns an error if it has to give any of them up.
+// and up to 2 more for the marks of those that it has given up. It returns an error
+// if it gives any event up meanwhile, or can't deliver a mark.
 func (c *Client) Close() error { return publicError(c.transport.Close()) }
 
 // Refresh fetches changes to the cluster's nodes and schema now. The client

@@ -9,6 +9,7 @@ import (
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store"
@@ -184,6 +185,35 @@ func TestAPrimaryMarksTheEventsThatADeadSenderLeftUnsaved(t *testing.T) {
 	p.expect("saved", nil, "1!")
 	p.commit(p.take(refused))
 	p.expect("refused", nil, "1!")
+}
+
+func TestAnEventNearTheLimitsOfLatenessIsNotCalledTaken(t *testing.T) {
+	p := newPrimary(t)
+	for offset, want := range map[time.Duration]string{
+		-api.MaxLateness + 10*time.Second: "1", -api.MaxLateness + 31*time.Second: "1!",
+		api.MaxEarliness - time.Second: "1", api.MaxEarliness - 3*time.Second: "1!",
+	} {
+		card := offset.String()
+		p.now += offset
+		event := p.newEvent(card, "")
+		p.now -= offset
+		p.take(event)
+		p.expect(card, event, want)
+	}
+}
+
+func TestKnownTheDroppedEventOfADeadSenderIsMarked(t *testing.T) {
+	bug := knownbug.Open(t, "dropped-events-of-a-dead-sender")
+	p := newPrimary(t)
+	p.expect("early", p.newEvent("early", ""), 1)
+	long := strings.Repeat("x", 1000)
+	for range maxKeptBytes / len(long) {
+		p.check("flood", p.newEvent("flood", long))
+	}
+	p.wait(3 * KeptFor)
+	if got := p.check("early", nil); got == "0!" {
+		bug.Error("the event has vanished, and the answer is complete")
+	}
 }
 
 func TestAStandInCountsALongBurstOrSaysThatItCannot(t *testing.T) {

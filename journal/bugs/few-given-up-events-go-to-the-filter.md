@@ -1,6 +1,6 @@
 # Far fewer than 2,048 given-up events go to the filter
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,4 +24,12 @@ Control: with 300 events, none stays incomplete (1 of 1).
 
 ## Cause
 
-`internal/wire/codec/missing.go`, `Codec.AddMissing` lists only `maxMissingBytes`, 48 KiB with whole keys, and puts the rest in the filter. While a shard is down, `markMissing` (`internal/transport/giveup.go`) repeats its first command, so all further events of the outage gather in one `Missing`. The sender should keep several commands, up to the shard's 2,048 events.
+`internal/wire/codec/missing.go`, `Codec.AddMissing` lists only `maxMissingBytes`, 48 KiB with whole keys, and puts the rest in the filter. While a shard is down, `markMissing` (`internal/transport/giveup.go`) repeats its first command, so all further events of the outage gather in one `Missing`.
+
+## Fix
+
+The sender keeps as many commands as it takes to list 2,048 updates of a shard, and only the rest go to the filter.
+
+## Test
+
+`TestSavingManyGivenUpEventsEndsAllTheirMarks` in `transport`.

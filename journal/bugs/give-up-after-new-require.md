@@ -1,6 +1,6 @@
 # An event given up after a new require is never marked
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,4 +24,12 @@ Control: if step 4 adds an unused field instead, `n` is 0 and incomplete (1 of 1
 
 ## Cause
 
-`internal/transport/giveup.go`, `Client.giveUp` encodes the event again with the newest schema and ignores the error, so there is no update to mark. It should take the keys and ID from the updates that were sent.
+`internal/transport/giveup.go`, `Client.giveUp` encodes the event again with the newest schema and ignores the error, so there is no update to mark.
+
+## Fix
+
+The client keeps the codec that first accepted the event, and builds the marks with both that and the newest.
+
+## Test
+
+`TestAnEventIsMarkedThoughANewSchemaRefusesIt` in `transport`.

@@ -1,6 +1,6 @@
 # The judges excuse some bugs
 
-State: open
+State: partly fixed
 
 Found by a review of the tests and the manual.
 
@@ -8,6 +8,6 @@ Found by a review of the tests and the manual.
 
 **Cause.** In `internal/proof/verify/judge`, `judgeRacingAfter` compares only checks within 1.5 s, `pendingSince` excuses events near the limit of lateness, and `judgeRetry` accepts `unknown` for any retry. The simulator's `couldReachNewPrimaries` excuses a sender that was cut off.
 
-**Lead for a fix,** untried. Take each excuse out with its bug.
+**Fix.** Each excuse goes with its bug. `judgeRacingAfter` compares checks within 25 s, `pendingSince` holds every `pending` event to the promise, and `couldReachNewPrimaries` is gone. The excuse in `judgeRetry` remains.
 
 **Test.** `TestKnownABurstIsJudgedForAsLongAsItsEventsArePending` in `internal/proof/verify/judge`.

@@ -1,0 +1,17 @@
+# Events that are given up are not always marked
+
+State: fixed
+
+Found by an independent tester, and a review of the manual.
+
+**How it showed.** Counts fell back, and were complete, in three cases: a client had a short `Config.Timeout`; a client or gateway was stopped while a shard refused its events; or its token was revoked. `Close` also returned nil after it had given an event up.
+
+**Cause.** Only the sender marked an event. It applied the caller's timeout to that command, so the reply never came in time and later marks waited for ever. `Close` stopped the marking at once, and looked only at what was still unsaved. A primary forgot a counted event after 40 s, with no trace.
+
+**Fix.** A primary logs the mark itself when the event of a check that saves after has been counted for 40 s and the shard lacks its ID (`host/pendingmarks.go`). It goes on counting the event until the mark has committed, and a successor takes that duty over. The client's marks ignore `Config.Timeout`. `Close` gives up what is left, waits up to 2 s for the marks, and returns an error for either.
+
+**What remains.** If the primary and the sender both fail, nobody knows the event. And a primary that runs out of memory for such events [forgets the oldest](dropped-events-of-a-dead-sender.md).
+
+**Test.** `TestAPrimaryMarksTheEventsThatADeadSenderLeftUnsaved` in `host`, `TestTheEventOfADeadSenderIsMarkedByItsPrimaryOrItsSuccessor` in the simulator, and `TestAGivenUpEventIsMarkedUnderAShortTimeout` and `TestCloseMarksAndReportsWhatItGivesUp` in `transport`.
+
+**Cost.** `Close` may take 12 s. A transfer doesn't say which events are those of checks that save after, so a successor marks any that stays unsaved.

@@ -1,0 +1,15 @@
+# `exclude_event` counts the check's own first try
+
+State: fixed
+
+Found by an independent tester.
+
+**How it showed.** A primary saved a check's event, and its reply was lost. The copy that answered in its place had applied the event, so a new card had one earlier attempt. The answer was flagged, and too high.
+
+**Cause.** The event left in the same packet as the questions that leave it out.
+
+**Fix.** The client holds an entity's write back until that entity's excluding questions have ended (`write.heldBy`). The node counts the event for racing checks from the first question on. Other entities don't wait, so one slow shard still costs a partial check only its own values. If the check ends first, the write leaves then.
+
+**Test.** `TestAStandInLeavesOutTheEventOfACheckThatIsSentOnce` in the simulator.
+
+**Cost.** A check that saves after and has `exclude_event` takes two round trips instead of one.
