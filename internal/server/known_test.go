@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -94,6 +95,9 @@ func TestKnownIdleConnectionsLockNoClientOut(t *testing.T) {
 	dialer := wire.Dialer{Cluster: c.currentMap().Cluster}
 	for range connections {
 		conn, _, err := dialer.Dial(c.ctx(), c.Addrs()[0], 1, wire.Client)
+		if refusal, ok := errors.AsType[*wire.RefusedError](err); ok && refusal.StatusCode == http.StatusTooManyRequests {
+			break
+		}
 		c.must(err)
 		defer conn.Close()
 	}

@@ -292,6 +292,7 @@ func TestKnownHelpForNoCommandFails(t *testing.T) {
 
 // askOnPage returns what the status page shows for a question about a card, once it shows anything.
 func askOnPage(b *browser, key, object, ago string) string {
+	eventually(b.t, "the schema", waitTimeout, func() bool { return b.eval(`$('#keys input') !== null`) == "true" })
 	b.fill("#entity", "card")
 	b.fill("#keys input", key)
 	b.fill("#object", object)
