@@ -10,4 +10,4 @@ Found by a review of the tests and the manual.
 
 **Fix.** Each excuse goes with its bug. `judgeRacingAfter` compares checks within 25 s, `pendingSince` holds every `pending` event to the promise, and `couldReachNewPrimaries` is gone. The excuse in `judgeRetry` remains.
 
-**Test.** `TestKnownABurstIsJudgedForAsLongAsItsEventsArePending` in `internal/proof/verify/judge`.
+**Test.** In `internal/proof/verify/judge`, `TestABurstIsJudgedForAsLongAsItsEventsArePending` fails with the span of 1.5 s, and `TestKnownARetryThatGetsUnknownWithNoFaultIsCaught` shows the excuse that remains.

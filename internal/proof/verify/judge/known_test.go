@@ -2,22 +2,16 @@ package judge
 
 import (
 	"testing"
-	"time"
 
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/proof/verify/history"
 )
 
-func TestKnownABurstIsJudgedForAsLongAsItsEventsArePending(t *testing.T) {
+func TestKnownARetryThatGetsUnknownWithNoFaultIsCaught(t *testing.T) {
 	bug := knownbug.Open(t, "the-judges-excuse-bugs")
 	s := newStory()
-	late := s.at("crash n3")
-	late.Reads[0].MayMiss = false
+	s.call("retry after every fault", history.Call{Writes: wrote(0, history.Unknown, "unavailable")})
 	if Judge(&s.History).Err() == nil {
-		t.Fatal("a new primary missed an attempt of a second ago, and passed")
-	}
-	late.Start, late.End = late.Start+5*time.Second, late.End+5*time.Second
-	late.Reads[0].FromMs += 5000
-	if Judge(&s.History).Err() == nil {
-		bug.Error("a new primary missed an attempt of 6 s ago, with no flag, and passed")
+		bug.Error("a healthy cluster couldn't say that a saved event is a duplicate, and passed")
 	}
 }
