@@ -20,7 +20,8 @@ func newRepairCommand() *cobra.Command {
 		Short: "Make a period, or some entities, agree with corrected history",
 		Long: `Replaces what a running cluster holds of a period with the files' events. The
 files must hold all the true events of that period. If they have less than the
-cluster, nothing changes until you confirm the loss with --force.
+cluster, nothing changes until you confirm the loss with --force. Where the
+cluster has no count of its own, it asks for a wider export or for --events.
 With --entity and --key, it rebuilds those entities from their whole history.
 
 If values may still be wrong afterwards, as when the period covers only a part of
@@ -36,11 +37,12 @@ run it again.`,
 		keys    []string
 	)
 	files, flags := addFileFlags(cmd), cmd.Flags()
-	files.needs = codec.RulesV3
+	files.needs = codec.RulesV4
 	flags.Var(startFlag{timeFlag{&options.From}}, "from", "the start of the period")
 	flags.Var(timeFlag{&options.To}, "to", "the end of the period, itself left out; for entities, by default just after the files' newest event")
 	flags.StringVar(&options.Entity, "entity", "", "the `TYPE` of the entities to rebuild")
 	flags.StringArrayVar(&keys, "key", nil, "the `KEY` of one of them; a key of several fields has commas between them, as in CSV")
+	flags.IntVar(&options.Events, "events", 0, "state the `NUMBER` of true events that the period or the entities have, by your own database")
 	flags.BoolVar(&files.options.Force, "force", false, forceUsage)
 	cmd.MarkFlagsRequiredTogether("entity", "key")
 	cmd.MarkFlagsMutuallyExclusive("entity", "from")

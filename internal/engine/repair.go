@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -85,7 +86,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	switch {
 	case step.Run == st.repair.run:
 		return codec.Duplicate
-	case step.Revision != st.revision:
+	case step.Revision != st.revision, st.rules >= codec.RulesV4 && step.Number != 0 && step.Number != st.revisions.count+1:
 		return codec.Overtaken
 	case p.Empty() || foreignKey:
 		return codec.Invalid
@@ -112,6 +113,9 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	}
 	for i := range st.ledgers {
 		st.ledgers[i].BeginRepair(p, true)
+		if st.rules >= codec.RulesV4 {
+			st.ledgers[i].TrimAround(p, st.stamp, ledger.Edges{SchemaChange: st.changedAt, Repair: p})
+		}
 	}
 	for i := range st.histories {
 		if h := &st.histories[i]; p.Covers(h.orphans) {

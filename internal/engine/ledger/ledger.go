@@ -232,10 +232,34 @@ func (l *Ledger) merge(now int64, edges Edges) {
 // period's events anew, so the spans within the period are dropped.
 func (l *Ledger) BeginRepair(p codec.Period, allEntities bool) {
 	l.Alone = l.Around(p)
-	spans := slices.DeleteFunc(l.spans(), func(s Span) bool { return allEntities && p.Covers(s.period()) })
+	spans := slices.DeleteFunc(l.spans(), func(s Span) bool { return allEntities && p.Covers(s.Period()) })
 	for i := range spans {
-		if s := &spans[i]; p.Overlaps(s.period()) {
+		if s := &spans[i]; p.Overlaps(s.Period()) {
 			s.Unverifiable, s.FirstID = true, 0
+		}
+	}
+	l.setSpans(spans)
+}
+
+// TrimAround cuts a period out of the spans that cross its edges, so that a repair's events get spans of their own, which
+// have a count. It follows BeginRepair for all entities.
+func (l *Ledger) TrimAround(p codec.Period, now int64, edges Edges) {
+	if l.count == maxSpans {
+		l.merge(now, edges)
+	}
+	spans := make([]Span, 0, l.count+1)
+	for _, s := range l.spans() {
+		if !p.Overlaps(s.Period()) {
+			spans = append(spans, s)
+			continue
+		}
+		s.Unverifiable, s.FirstID = true, 0
+		for _, rest := range []codec.Period{{From: s.First, To: p.From}, {From: p.To, To: s.Last + 1}} {
+			if !rest.Empty() {
+				part := s
+				part.First, part.Last = rest.From, rest.To-1
+				spans = append(spans, part)
+			}
 		}
 	}
 	l.setSpans(spans)
@@ -264,8 +288,6 @@ func (l *Ledger) Narrow(p codec.Period, time int64) {
 		l.Alone.To = min(l.Alone.To, time)
 	}
 }
-
-func (s *Span) period() codec.Period { return codec.Period{From: s.First, To: s.Last + 1} }
 
 // AppendTo appends the ledger as a snapshot holds it.
 func (l *Ledger) AppendTo(dst []byte) []byte {

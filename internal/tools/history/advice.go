@@ -20,6 +20,8 @@ type Refusal struct {
 	Message string
 	// Repair is the period whose repair the message proposes, if it does.
 	Repair codec.Period
+	// Export is the period of which the same command needs all events, if the message asks for that.
+	Export codec.Period
 }
 
 func (r *Refusal) Error() string { return r.Message + "\nNothing was changed." }
@@ -28,7 +30,7 @@ func refuse(format string, args ...any) error { return &Refusal{Message: fmt.Spr
 
 // refuseForRepair returns a refusal whose message ends with the command that repairs a period.
 func (j *Job) refuseForRepair(p codec.Period, format string, args ...any) *Refusal {
-	return &Refusal{fmt.Sprintf(format, args...) + "\n  " + j.repairCommand(p), j.aligned(p)}
+	return &Refusal{Message: fmt.Sprintf(format, args...) + "\n  " + j.repairCommand(p), Repair: j.aligned(p)}
 }
 
 // aligned widens a period to whole buckets of every object. If the last is still open, it ends on a whole minute.
@@ -55,6 +57,11 @@ func (j *Job) wholeBuckets(p codec.Period) codec.Period {
 			}
 		}
 	}
+	return widen(p, step)
+}
+
+// widen moves a period's ends outwards, to multiples of step.
+func widen(p codec.Period, step int64) codec.Period {
 	return codec.Period{From: p.From - p.From%step, To: p.To + (step-p.To%step)%step}
 }
 
@@ -157,12 +164,8 @@ func (j *Job) refuseMidway() error {
 
 func (j *Job) refuseAbsent(targets []*target) error {
 	for _, t := range targets {
-		for _, id := range append(decidingFields(t.entity, t.Slot), t.Fields...) {
-			field := j.codec.Schema().FieldByID(id)
-			if file, absent := j.absent[field.Name]; absent && !j.options.Force {
-				return refuse("%s has no column for %s, which %s needs. Name the column with --rename COLUMN=%s; if no event has that field, give --force.",
-					file, field.Name, t.name, field.Name)
-			}
+		if field, file := j.lackedColumn(t.entity, t.Slot); field != "" && !j.options.Force {
+			return refuse("%s has no column for %s, which %s needs. %s", file, field, t.name, adviseColumn(field))
 		}
 	}
 	return nil
@@ -198,9 +201,12 @@ func (j *Job) refuseUnproven(targets []*target, options Fill) error {
 	return refuse("%s", strings.Join(problems, "\n"))
 }
 
-func refuseUncovered(field, object string) error {
-	return refuse("the files have no column for %s, so the repair would leave %s without the events of the period. "+
-		"Name the column with --rename COLUMN=%[1]s; if no true event has that field, give --absent %[1]s.", field, object)
+func refuseUncovered(file, field, object string) error {
+	return refuse("%s has no column for %s, so the repair would leave %s without that field of its events. %s", file, field, object, adviseColumn(field))
+}
+
+func adviseColumn(field string) string {
+	return fmt.Sprintf("Name the column with --rename COLUMN=%s; if none of that file's events has the field, give --absent %[1]s.", field)
 }
 
 // lossPeriods returns, for each cause, the period that the shards mark incomplete and that some object still keeps.

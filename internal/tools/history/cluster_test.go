@@ -43,9 +43,10 @@ type cluster struct {
 	index   uint64
 	catalog *catalog.State
 
-	unsteady bool // requests meet failovers and lost replies
-	lives    int  // if positive, the job is killed at that command
-	onSubmit func()
+	unsteady   bool // requests meet failovers and lost replies
+	lives      int  // if positive, the job is killed at that command
+	onSubmit   func()
+	submitting int // the shard of the command for which onSubmit is called
 }
 
 func newCluster(t testing.TB, seed uint64, rules codec.Rules, schemaText string) *cluster {
@@ -198,6 +199,7 @@ func (c *cluster) Refresh(context.Context) error { return nil }
 
 func (c *cluster) Submit(_ context.Context, shard int, command []byte) ([]codec.Outcome, error) {
 	if c.onSubmit != nil {
+		c.submitting = shard
 		c.onSubmit()
 	}
 	outcomes := c.apply(shard, command)

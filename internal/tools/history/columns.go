@@ -37,18 +37,30 @@ func (r *repair) checkColumns(ctx context.Context) error {
 	})
 }
 
-// uncoveredObjects returns a refusal for each object that needs a field for which no file has a column.
+// uncoveredObjects returns a refusal for each object that needs a field for which some file has no column.
 func (r *repair) uncoveredObjects() map[codec.ObjectRef]error {
 	refusals := map[codec.ObjectRef]error{}
 	for _, entity := range r.codec.Layout().Entities {
 		for _, slot := range entity.Slots {
-			for _, id := range decidingFields(&entity, &slot) {
-				field := r.codec.Schema().FieldByID(id).Name
-				if _, absent := r.absent[field]; absent && !r.given[field] && !slices.Contains(r.options.Mapping.Absent, field) {
-					refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] = refuseUncovered(field, objectName(&entity, &slot))
-				}
+			if field, file := r.lackedColumn(&entity, &slot); field != "" {
+				refusals[codec.ObjectRef{Entity: entity.ID, Object: slot.ID}] = refuseUncovered(file, field, objectName(&entity, &slot))
 			}
 		}
 	}
 	return refusals
+}
+
+// lackedColumn returns a field that an object needs, and a file that has no column for it, unless the mapping expects that.
+func (j *Job) lackedColumn(entity *codec.EntityLayout, object *codec.Slot) (field, file string) {
+	needed := append(slices.Concat(entity.Key, object.Fields), object.Input)
+	for _, condition := range object.Where {
+		needed = append(needed, condition.Field)
+	}
+	for _, id := range needed {
+		name := j.codec.Schema().FieldByID(id).Name
+		if file, absent := j.absent[name]; absent && !slices.Contains(j.options.Mapping.Absent, name) {
+			return name, file
+		}
+	}
+	return "", ""
 }

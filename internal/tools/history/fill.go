@@ -140,15 +140,6 @@ func (j *Job) findTargets(names []string, report *Report) (targets []*target, _ 
 // neededFrom returns the start of the target's longest window.
 func (j *Job) neededFrom(t *target) int64 { return horizon(&t.Object, j.ledgers[0].Now) }
 
-// decidingFields returns the fields that decide whether an event counts for an object.
-func decidingFields(entity *codec.EntityLayout, object *codec.Slot) []schema.FieldID {
-	fields := append(slices.Clone(entity.Key), object.Input)
-	for _, condition := range object.Where {
-		fields = append(fields, condition.Field)
-	}
-	return fields
-}
-
 // prove compares the files with the events that a shard saved before each target was added. It raises the target's
 // provenSince past every span that they don't match.
 func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, since time.Time) error {

@@ -91,12 +91,12 @@ type Job struct {
 	revised    codec.Period    // covers the periods of all earlier fills and repairs
 	derivedIDs codec.Period    // covers those of the earlier jobs that made their IDs from other columns
 	spool      *spool
+	witnesses  *spool              // see census
 	memory     *semaphore.Weighted // limits the loaded updates to loadedBytes
 	window     *window
 	rows       rowTable
 	erasures   erasures
 	absent     map[string]string // fields for which a file has no column, and that file's name
-	given      map[string]bool   // fields for which some file has one
 
 	stage       atomic.Int32
 	done, total atomic.Int64

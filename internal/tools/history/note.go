@@ -90,6 +90,8 @@ type notebook struct {
 	earlier []*note // oldest first
 	newest  string  // the name of the catalog's last job
 	known   map[uint64]knownEvent
+	// beforeForeign is how many of earlier precede the catalog's last job that has no note, such as an import over HTTP.
+	beforeForeign int
 
 	mu    sync.Mutex
 	draft note
@@ -116,6 +118,7 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 		b.newest = job.Name
 		n, ok := decodeNote(job)
 		if !ok {
+			b.beforeForeign = len(b.earlier)
 			continue
 		}
 		if n.kind == notePeriodRepair && n.Done {
@@ -200,6 +203,25 @@ func (b *notebook) same() *note {
 	}
 	return nil
 }
+
+// repeatsRepair reports whether the draft has at least as many updates as the last repair of its period. A note doesn't
+// name a repair's entities, so for those the draft must have the same IDs and times, with no import since.
+func (b *notebook) repeatsRepair(kind noteKind, p codec.Period) bool {
+	for i, n := range slices.Backward(b.earlier) {
+		switch {
+		case n.kind == noteDisplaced || n.kind == noteFill || !n.period.Overlaps(p):
+		case kind == notePeriodRepair && !n.kind.isImport():
+			return n.kind == kind && n.period == p && n.content.Count <= b.draft.content.Count
+		case kind == noteEntityRepair && n.kind != kind:
+			return false
+		case n.kind == kind && n.period == p && sameEvents(n.content, b.draft.content):
+			return i >= b.beforeForeign
+		}
+	}
+	return false
+}
+
+func sameEvents(a, b codec.Tally) bool { return a.Count == b.Count && a.Identity == b.Identity }
 
 // finish encodes and names the draft.
 func (b *notebook) finish(kind noteKind) *note {

@@ -18,9 +18,8 @@ import (
 // Before a repair changes anything, it asks every shard what the repair would remove, and compares that with what the
 // files would put back. A wrong, empty or truncated file shows up as a shortfall, which the operator must confirm.
 //
-// There are two comparisons, because neither sees everything. The ledger counts events exactly, but not by entity, and
-// only in spans that lie wholly in the period. The objects are by entity, but only a count or a sequence knows how many
-// events it holds.
+// This file compares the objects, entity by entity. Only a count or a sequence knows how many events it holds, so census.go
+// compares the ledgers too.
 
 // preview is what a repair would do, summed over the shards.
 type preview struct {
@@ -34,6 +33,12 @@ type preview struct {
 	keysWithoutEvents int
 	// displaced covers the true events from outside the period that removed ones may have displaced.
 	displaced codec.Period
+
+	// Where the cluster has no count to compare the files with:
+	interrupted bool         // an earlier repair of the period has begun and not ended
+	unknown     codec.Period // covers the spans that have no count
+	short       []census     // those that need witnesses
+	wider       codec.Period // covers those for which the witnesses weren't enough
 }
 
 func newPreview() *preview {
@@ -123,7 +128,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	for ref, entities := range shrinking {
 		r.preview.shrinking[ref] += entities
 	}
-	r.compareCounts(s, sorted)
+	r.countKeysWithoutEvents(s, sorted)
 	return nil
 }
 
@@ -175,34 +180,19 @@ func (r *repair) measure(sorted []update) (supplied map[entityObject]uint64, edg
 	return supplied, edges
 }
 
-// compareCounts compares a shard's updates with its ledger, or with the named entities. The caller holds the preview's lock.
-func (r *repair) compareCounts(s *shard, sorted []update) {
-	if r.keys != nil {
-		missing := map[string]bool{}
-		for _, key := range r.keys[s.number] {
-			missing[string(key)] = true
-		}
-		for _, u := range sorted {
-			delete(missing, string(u.key()))
-		}
-		r.preview.keysWithoutEvents += len(missing)
+// countKeysWithoutEvents is for a repair of named entities. The caller holds the preview's lock.
+func (r *repair) countKeysWithoutEvents(s *shard, sorted []update) {
+	if r.keys == nil {
 		return
 	}
-	horizons, supplied := r.horizons(), map[schema.EntityID]uint64{}
+	missing := map[string]bool{}
+	for _, key := range r.keys[s.number] {
+		missing[string(key)] = true
+	}
 	for _, u := range sorted {
-		supplied[codec.EntityOf(u.key())]++
+		delete(missing, string(u.key()))
 	}
-	for entity, spans := range r.ledgers[s.number].Spans {
-		var held uint64
-		for _, span := range spans {
-			if !span.Unverifiable && span.First >= horizons[entity] && r.period.Covers(codec.Period{From: span.First, To: span.Last + 1}) {
-				held += span.Count
-			}
-		}
-		if held > supplied[entity] {
-			r.preview.fewerEvents[entity] += held - supplied[entity]
-		}
-	}
+	r.preview.keysWithoutEvents += len(missing)
 }
 
 func (s *shard) previewRemoval(ctx context.Context, period codec.Period, parts []codec.Part) (codec.RemovalPreview, error) {

@@ -335,6 +335,14 @@ func (w *world) runRepair(payments []payment, repair Repair, mayHaveLess bool) (
 		}
 		before, force := w.digests(), false
 		foreseen := run(Options{DryRun: true})
+		if refusal, ok := errors.AsType[*Refusal](foreseen); ok && !refusal.Export.Empty() && w.chance(2) {
+			payments = w.export(refusal.Export.Hull(periodOf(payments)))
+			foreseen = run(Options{DryRun: true})
+		}
+		if foreseen != nil && strings.Contains(foreseen.Error(), "--events") {
+			repair.Events = countFor(repair, payments)
+			foreseen = run(Options{DryRun: true})
+		}
 		if foreseen != nil && strings.Contains(foreseen.Error(), "may be the wrong ones") && mayHaveLess {
 			foreseen, force = run(Options{DryRun: true, Force: true}), true
 		}
@@ -356,6 +364,17 @@ func (w *world) runRepair(payments []payment, repair Repair, mayHaveLess bool) (
 		return nil
 	}))
 	return next
+}
+
+// countFor is the operator's count of the events that a repair must load.
+func countFor(repair Repair, payments []payment) (count int) {
+	period := codec.Period{From: millisOf(repair.From), To: repair.To.UnixMilli()}
+	for _, p := range payments {
+		if period.Contains(p.time) && (repair.Entity == "" || p.card == repair.Keys[0][0]) {
+			count++
+		}
+	}
+	return count
 }
 
 // correct changes the truth about some events of a period, and adds some.

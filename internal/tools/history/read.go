@@ -20,6 +20,8 @@ type selection struct {
 	period codec.Period
 	only   []string        // objects, or none for all
 	keys   map[string]bool // encoded keys, or nil for all
+	// witnessed has, by shard and entity type, the times whose updates are kept as witnesses if they aren't selected. It may be nil.
+	witnessed []map[schema.EntityID]codec.Period
 }
 
 // encoded is a batch of rows, encoded for the shards.
@@ -28,7 +30,8 @@ type encoded struct {
 	runs      []spoolRun // by shard
 	probes    []spoolRun // by shard; see addProbes
 	period    codec.Period
-	newest    int64
+	witnesses []spoolRun // by shard
+	extent    codec.Period
 	precision precision
 	bad       []BadRow
 	shown     []string
@@ -50,7 +53,7 @@ func (j *Job) read(ctx context.Context, selected selection) error {
 		size += source.Size
 	}
 	j.enter(Reading, size)
-	j.spool, j.absent, j.given = newSpool(j.codec.Shards()), map[string]string{}, map[string]bool{}
+	j.spool, j.witnesses, j.absent = newSpool(j.codec.Shards()), newSpool(j.codec.Shards()), map[string]string{}
 	if _, err := j.codec.NewHistoryEncoder(selected.only); err != nil {
 		return err
 	}
@@ -79,7 +82,7 @@ func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.S
 	if err != nil {
 		return err
 	}
-	shown := 0
+	shown, hasSelected := 0, false
 	encode := func(rows []ingest.Row) *encoded { return j.encode(rows, selected) }
 	err = ingest.Read(ctx, reader, encode, func(batch *encoded) error {
 		defer encodedPool.Put(batch)
@@ -94,17 +97,15 @@ func (j *Job) readFile(ctx context.Context, files *ingest.Files, source ingest.S
 			j.options.OnEvent(event)
 			shown++
 		}
+		hasSelected = hasSelected || !batch.period.Empty()
 		return j.keep(batch, probes)
 	})
 	for _, note := range reader.Notes() {
 		j.note(source.Name, "%s", note)
 	}
-	absent := reader.Absent()
-	for _, field := range j.codec.Schema().Fields {
-		if slices.Contains(absent, field.Name) {
-			j.absent[field.Name] = source.Name
-		} else {
-			j.given[field.Name] = true
+	if hasSelected {
+		for _, field := range reader.Absent() {
+			j.absent[field] = source.Name
 		}
 	}
 	return err
@@ -117,10 +118,11 @@ func (j *Job) keep(batch *encoded, probes *spool) error {
 	}
 	j.rows.fates = append(j.rows.fates, batch.fates...)
 	j.rows.period = j.rows.period.Hull(batch.period)
-	j.rows.newest = max(j.rows.newest, batch.newest)
+	j.rows.extent = j.rows.extent.Hull(batch.extent)
 	j.rows.precision = max(j.rows.precision, batch.precision)
 	for shard := range batch.runs {
-		if err := errors.Join(j.spool.add(shard, first, &batch.runs[shard]), probes.add(shard, first, &batch.probes[shard])); err != nil {
+		if err := errors.Join(j.spool.add(shard, first, &batch.runs[shard]), probes.add(shard, first, &batch.probes[shard]),
+			j.witnesses.add(shard, first, &batch.witnesses[shard])); err != nil {
 			return fmt.Errorf("writing a temporary file in %s, which TMPDIR can change: %w", os.TempDir(), err)
 		}
 	}
@@ -136,11 +138,11 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 	hasErasures := slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return l.ErasedUpTo > 0 })
 	for i := range rows {
 		row := &rows[i]
-		f, err := j.encodeRow(b, encoder, row, selected)
+		f, err := j.encodeRow(b, i, encoder, row, selected)
 		if err != nil {
 			b.bad = append(b.bad, BadRow{Line: row.Line, Text: row.Text, Cause: err.Error()})
 		} else {
-			b.newest = max(b.newest, row.Event.Time.UnixMilli())
+			b.extent = b.extent.Hull(codec.Period{From: row.Event.Time.UnixMilli(), To: row.Event.Time.UnixMilli() + 1})
 			b.precision = max(b.precision, precisionOf(row.Event.Time.UnixMilli()))
 		}
 		if f == 0 {
@@ -165,7 +167,10 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 }
 
 func (b *encoded) reset(shards int) {
-	*b = encoded{fates: b.fates[:0], runs: emptyRuns(b.runs, shards), probes: emptyRuns(b.probes, shards), updates: b.updates, bytes: b.bytes}
+	*b = encoded{
+		fates: b.fates[:0], runs: emptyRuns(b.runs, shards), probes: emptyRuns(b.probes, shards),
+		witnesses: emptyRuns(b.witnesses, shards), updates: b.updates, bytes: b.bytes,
+	}
 }
 
 // emptyRuns reuses the memory of some runs.
@@ -178,21 +183,25 @@ func emptyRuns(runs []spoolRun, shards int) []spoolRun {
 }
 
 // encodeRow sets b.updates to the row's selected updates. If there are none, the fate that it returns says why.
-func (j *Job) encodeRow(b *encoded, encoder *codec.Encoder, row *ingest.Row, selected *selection) (fate, error) {
+func (j *Job) encodeRow(b *encoded, index int, encoder *codec.Encoder, row *ingest.Row, selected *selection) (fate, error) {
 	time := row.Event.Time.UnixMilli()
 	switch {
 	case row.Err != nil:
 		return invalid, row.Err
-	case !selected.period.Contains(time):
+	case !selected.period.Contains(time) && selected.witnessed == nil:
 		return outside, nil
-	case time > j.ledgers[0].Now+api.MaxEarliness.Milliseconds():
+	case selected.period.Contains(time) && time > j.ledgers[0].Now+api.MaxEarliness.Milliseconds():
 		return invalid, fmt.Errorf("time: %s is in the future; check its time zone and its unit", formatTime(time))
 	}
 	b.updates, b.bytes = encoder.AppendBound(b.updates[:0], b.bytes[:0], row.Values, time)
-	if selected.keys != nil {
+	if selected.witnessed != nil { // only a repair has witnesses, or keys
 		b.updates = slices.DeleteFunc(b.updates, func(u codec.Update) bool {
 			key, _, _ := codec.SplitUpdate(u.Data)
-			return !selected.keys[string(key)]
+			unselected := !selected.period.Contains(time) || selected.keys != nil && !selected.keys[string(key)]
+			if unselected && selected.witnessed[u.Shard][u.Entity].Contains(time) {
+				b.witnesses[u.Shard].add(index, u.Data)
+			}
+			return unselected
 		})
 	}
 	if len(b.updates) == 0 {

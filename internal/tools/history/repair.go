@@ -24,6 +24,9 @@ type Repair struct {
 	To      time.Time
 	Written time.Time // when the newest of the files was last written
 
+	// Events is the operator's count of the events that the files must have for the period or the entities, or 0.
+	Events int
+
 	Entity string
 	Keys   [][]string // each with a part for each field of the key
 }
@@ -33,6 +36,7 @@ type repair struct {
 	*Job
 	period  codec.Period
 	keys    [][][]byte // by shard; nil for a repair of all entities
+	events  int        // as in Repair
 	preview *preview
 	// displaced covers the true events that sets or sequences may lack afterwards, because wrong ones had displaced them.
 	displaced codec.Period
@@ -46,7 +50,7 @@ type repair struct {
 // still be wrong afterwards, it returns an *Unfinished along with the report.
 func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
-	r := &repair{Job: j, period: codec.Period{From: millisOf(options.From), To: periodBefore(options.To).To}}
+	r := &repair{Job: j, events: options.Events, period: codec.Period{From: millisOf(options.From), To: periodBefore(options.To).To}}
 	selected := selection{period: r.period}
 	selected.keys, err = r.encodeKeys(options)
 	if err != nil {
@@ -61,12 +65,13 @@ func (j *Job) Repair(ctx context.Context, options Repair) (report Report, err er
 			return report, err
 		}
 	}
+	selected.witnessed = r.witnessed()
 	book, err := j.prepare(ctx, selected)
 	if err != nil {
 		return report, err
 	}
 	if options.To.IsZero() {
-		r.period.To = min(j.rows.newest+1, options.Written.Add(-api.MaxLateness).UnixMilli(), r.settled())
+		r.period.To = min(j.rows.extent.To, options.Written.Add(-api.MaxLateness).UnixMilli(), r.settled())
 	}
 	if r.period.Empty() {
 		return report, errors.New("the period is empty: --to must be after --from, and is needed if the files have no events")
@@ -134,6 +139,7 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 				r.rows.mark(u.row, outside)
 			}
 		}
+		r.takeCensus(s, sorted)
 		return r.previewShard(ctx, s, sorted[:end])
 	})
 	if err != nil {
@@ -142,22 +148,37 @@ func (r *repair) check(ctx context.Context, book *notebook) error {
 	if tooRecent.Load() {
 		return r.refuseTooRecent()
 	}
-	if err := r.checkColumns(ctx); err != nil || r.options.Force {
+	if err := r.checkColumns(ctx); err != nil {
 		return err
 	}
-	return r.refuseContradictions(book)
+	if err := r.countWitnesses(ctx); err != nil {
+		return err
+	}
+	if err := r.checkStatedEvents(); err != nil || r.options.Force {
+		return err
+	}
+	if err := r.refuseContradictions(book); err != nil {
+		return err
+	}
+	return r.refuseUncounted(book)
+}
+
+func (r *repair) noteKind() noteKind {
+	if r.keys != nil {
+		return noteEntityRepair
+	}
+	return notePeriodRepair
 }
 
 func (r *repair) run(ctx context.Context, book *notebook) error {
+	if err := r.refuseIfChanged(ctx); err != nil {
+		return err
+	}
 	if err := r.saveDisplaced(ctx, book); err != nil {
 		return err
 	}
 	book.draft.period = r.period
-	kind := notePeriodRepair
-	if r.keys != nil {
-		kind = noteEntityRepair
-	}
-	n := book.finish(kind)
+	n := book.finish(r.noteKind())
 	if err := r.saveNote(ctx, n, false); err != nil {
 		return err
 	}
@@ -165,7 +186,7 @@ func (r *repair) run(ctx context.Context, book *notebook) error {
 	runs := make([]*run, r.codec.Shards())
 	if r.keys == nil {
 		if err := r.eachShard(ctx, func(ctx context.Context, s *shard) (err error) {
-			runs[s.number], err = r.begin(ctx, s, nil)
+			runs[s.number], err = r.begin(ctx, s, nil, nil)
 			return err
 		}); err != nil {
 			return err
@@ -188,14 +209,20 @@ func (r *repair) repairEntities(ctx context.Context, s *shard, sorted []update) 
 	for _, u := range sorted {
 		byKey[string(u.key())] = append(byKey[string(u.key())], u)
 	}
+	own := map[schema.EntityID]codec.Tally{}
 	for _, key := range r.keys[s.number] {
-		run, err := r.begin(ctx, s, key)
+		run, err := r.begin(ctx, s, key, own)
 		if err != nil {
 			return err
 		}
 		if err := run.complete(ctx, byKey[string(key)]); err != nil {
 			return err
 		}
+		added := own[codec.EntityOf(key)]
+		for _, u := range byKey[string(key)] {
+			u.addTo(&added)
+		}
+		own[codec.EntityOf(key)] = added
 		if err := run.list(ctx, run.contents(codec.Period{From: r.period.To, To: api.MaxTimeMillis}), func(codec.Part) error {
 			r.keptNewer.Store(true)
 			return nil
@@ -214,17 +241,22 @@ type run struct {
 	step   codec.RepairStep // the last that was sent
 }
 
-func (r *repair) begin(ctx context.Context, s *shard, key []byte) (*run, error) {
+// begin starts a run, unless the shard has saved other events of the period than own since the comparison.
+func (r *repair) begin(ctx context.Context, s *shard, key []byte, own map[schema.EntityID]codec.Tally) (*run, error) {
 	for {
 		ledger, err := s.ledger(ctx)
 		if err != nil {
 			return nil, err
 		}
+		if r.changedSince(s.number, ledger, own) {
+			return nil, errors.New(periodChanged)
+		}
 		step := codec.RepairStep{
-			Action: codec.RepairBegin, Version: ledger.Version, Run: rand.Uint64() | 1,
+			Action: codec.RepairBegin, Version: ledger.Version, Run: rand.Uint64() | 1, Number: ledger.Revisions + 1,
 			Period: r.period, Revision: ledger.Revision, Key: key,
 		}
 		if err := s.command(ctx, step.Command()); !errors.Is(err, errOvertaken) {
+			step.Number = 0
 			return &run{s, r, key, step}, err
 		}
 	}

@@ -43,7 +43,7 @@ type rowTable struct {
 	// skipped has a bit for each row that was spooled and is left out. Every load reads it, and unlike fates it stays in the cache.
 	skipped   []uint64
 	period    codec.Period // from the oldest to the newest row that is neither invalid nor outside
-	newest    int64        // the time of the newest valid row
+	extent    codec.Period // from the oldest to the newest valid row
 	precision precision    // the finest among the valid rows
 }
 

@@ -44,6 +44,9 @@ func IdentityOf(body []byte) (id uint64, fingerprint uint32) {
 	return binary.LittleEndian.Uint64(body), binary.LittleEndian.Uint32(body[8:]) >> 8
 }
 
+// Period returns the times from First to Last.
+func (s Span) Period() Period { return Period{s.First, s.Last + 1} }
+
 // AppendTo appends the span.
 func (s *Span) AppendTo(dst []byte) []byte {
 	dst = AppendTime(AppendTime(dst, s.First), s.Last)

@@ -40,7 +40,9 @@ type RepairStep struct {
 	Action  RepairAction
 	Version uint32 // of the schema
 	Run     uint64 // drawn at random, and not 0
-	Number  uint64 // 0 for RepairBegin
+	// Number counts a run's steps from 1. For RepairBegin it is 0, or one more than Ledger.Revisions: under RulesV4 the
+	// run then begins only if no import has come since the tool read that ledger.
+	Number uint64
 
 	// Of RepairBegin:
 	Period   Period
