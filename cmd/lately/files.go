@@ -18,7 +18,6 @@ import (
 	"github.com/latelydb/lately/internal/tools/display"
 	"github.com/latelydb/lately/internal/tools/history"
 	"github.com/latelydb/lately/internal/wire/codec"
-	"github.com/latelydb/lately/internal/words"
 )
 
 // shownBadRows keeps a file in the wrong form from flooding a terminal.
@@ -101,9 +100,6 @@ func (c *fileCommand) run(cmd *cobra.Command, paths []string, verb string, work 
 	}
 	if err == nil || len(report.Advice) > 0 {
 		printJobReport(cmd.OutOrStdout(), sources, report, verb, time.Since(started), c.options.DryRun)
-	}
-	if err == nil && report.Bad > 0 && !c.options.SkipBadRows {
-		return fmt.Errorf("%s changed while the job ran, and left out", words.Count(report.Bad, "row"))
 	}
 	return err
 }

@@ -111,7 +111,7 @@ func BenchmarkSetSize(b *testing.B) {
 					events[i] = event("e", n.now, api.String("k", "key"), api.String("x", strconv.Itoa(member)))
 				}
 				n.now, sent = n.now+100, sent+len(events)
-				chunk, _ := n.codec.NewChunk(&api.Import{Chunk: uint64(sent), UniqueIDs: true})
+				chunk, _ := n.codec.NewChunk(&api.Import{Chunk: uint64(sent), UniqueIDs: true, Disjoint: true})
 				n.save(chunk.NewEncoder(), events)
 			}
 			b.ReportMetric(per(n.applying, n.updates), "ns/update")

@@ -135,7 +135,7 @@ func (n *benchNode) loadHistory(perAccount uint64) {
 	history := workload.History{Seed: 1, Events: n.w.Accounts * perAccount, End: time.UnixMilli(n.now), Span: n.w.HistorySpan}
 	var drawn []workload.Event
 	for number := range history.Chunks() {
-		imported := api.Import{Job: "history", Chunk: number, UniqueIDs: true}
+		imported := api.Import{Job: "history", Chunk: number, UniqueIDs: true, Disjoint: true}
 		drawn = n.w.AppendChunk(drawn[:0], history, number)
 		for i := range drawn {
 			imported.Events = append(imported.Events, n.render(&drawn[i]))

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/dedup"
@@ -135,6 +136,7 @@ const (
 	noteInFill    fillMode = iota // it counts the update unless the object has it, and notes it
 	lookInFill                    // the same, but it notes nothing
 	rewriteInFill                 // it counts the update in any case, since a repair has removed it, and notes it
+	fillOnly                      // as noteInFill, but the entity's other objects don't get the update, so a mark of it as missing stays
 )
 
 func (st *store) filling(o *object) bool {
@@ -155,12 +157,45 @@ func (st *store) noteFill(o *object, u *update, mode fillMode) (held bool) {
 			break
 		}
 	}
+	// So is an event that a repair has removed.
+	id.Low ^= st.lastRemoval(u)
 	if mode != lookInFill && h.fill.Len() < dedup.MaxIDs {
 		held = !h.fill.Add(&id)
 	} else {
 		_, held = h.fill.Find(id)
 	}
 	return held && mode != rewriteInFill
+}
+
+// removedPeriod is a repair that began while some object was being filled, under RulesV4.
+type removedPeriod struct {
+	repairRecord
+	entity uint64 // as in a loss
+}
+
+// noteRemoval outdates the IDs that the objects which are being filled have of the events of the repair that begins.
+func (st *store) noteRemoval() {
+	r, filling, oldest := &st.repair, slices.ContainsFunc(st.objects, st.filling), st.longestHorizon()
+	st.revisions.removed = slices.DeleteFunc(st.revisions.removed, func(p removedPeriod) bool {
+		return !filling || p.To <= oldest || r.period.Covers(p.Period) && (r.entity == 0 || r.entity == p.entity)
+	})
+	if filling {
+		st.revisions.removed = append(st.revisions.removed, removedPeriod{repairRecord{r.period, r.revision}, r.entity})
+	}
+}
+
+// lastRemoval returns a hash of the last repair that removed an entity's events of an update's time, or 0.
+func (st *store) lastRemoval(u *update) uint64 {
+	if len(st.revisions.removed) == 0 {
+		return 0
+	}
+	entity := st.lossKey(u.key)
+	for _, p := range slices.Backward(st.revisions.removed) {
+		if p.Contains(u.time) && (p.entity == 0 || p.entity == entity) {
+			return mix(^p.revision)
+		}
+	}
+	return 0
 }
 
 // idTables lists the shard's two memories of IDs, then the objects' fills.

@@ -22,11 +22,13 @@ type screening struct {
 // update of it is then noted, so the chunk can come again with its sender's word.
 func (st *store) needsScreening(h *codec.BatchHeader) bool {
 	c := &h.Chunk
-	return h.Kind == codec.KindImport && c.Mode == codec.Numbered && st.rules >= codec.RulesV2 && (!statedNew(c) || len(st.losses) > 0)
+	return h.Kind == codec.KindImport && c.Mode == codec.Numbered && st.rules >= codec.RulesV2 && (!st.statedNew(c) || len(st.losses) > 0)
 }
 
 // statedNew reports whether the sender has stated that a chunk can't count twice, so that the ledger need not show it.
-func statedNew(c *codec.ChunkHeader) bool { return c.Disjoint || c.Unique || c.Only }
+func (st *store) statedNew(c *codec.ChunkHeader) bool {
+	return c.Disjoint || c.Only || c.Unique && st.rules < codec.RulesV4
+}
 
 func writerOf(c *codec.ChunkHeader) uint32 { return uint32(c.Job) | 1 }
 
@@ -49,6 +51,12 @@ func (st *store) screen(batch codec.Batch) screening {
 // openImport returns Saved if the batch's updates are to be decided one by one, and otherwise the outcome of them all.
 func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 	c := &b.chunk
+	if c.Fenced && st.repair.revision > c.Basis.Revision {
+		return codec.Overtaken
+	}
+	if c.Mode == codec.Numbered && !st.statedNew(c) {
+		c.Unique = false // its events may have come live too, which only their IDs show
+	}
 	switch c.Mode {
 	case codec.Repairing:
 		return st.takeStep(c.Job, c.Number)
@@ -74,7 +82,7 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 			return codec.Saved
 		case screened.underRepair:
 			return codec.UnderRepair
-		case screened.overlaps && screened.firstID <= st.ids.Head && !statedNew(c):
+		case screened.overlaps && screened.firstID <= st.ids.Head && !st.statedNew(c):
 			return codec.Forgotten
 		}
 		st.writeNote(key, number, int64(int32(c.Digest)))
@@ -232,8 +240,11 @@ func (st *store) fill(c *codec.ChunkHeader, u *update, s *keyindex.Slot) codec.O
 	}
 	u.inputs = lacking
 	mode := noteInFill
-	if c.Unique && (!st.streaming || u.time < st.settled(st.stamp)) {
+	switch {
+	case c.Unique && (!st.streaming || u.time < st.settled(st.stamp)):
 		mode = lookInFill
+	case st.rules >= codec.RulesV4:
+		mode = fillOnly
 	}
 	if held := st.write(u, s, mode); len(inputs) > 0 && held == len(lacking) {
 		return codec.Duplicate

@@ -105,6 +105,9 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 	}
 	st.repaired, st.repairedIDs = st.repaired.Hull(p), st.ids.Tail
 	st.repair = repairState{run: step.Run, nextStep: 1, revision: st.revision, active: true, period: p, entity: st.lossKey(step.Key)}
+	if st.rules >= codec.RulesV4 {
+		st.noteRemoval()
+	}
 	st.addLoss(loss{codec.Loss{Gap: codec.GapRepairing, Period: p}, st.repair.entity})
 	if e != nil {
 		st.ledgers[e.ordinal].BeginRepair(p, false)

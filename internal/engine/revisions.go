@@ -16,6 +16,7 @@ type revisions struct {
 	count uint64
 	// backedUp is one more than the count that the newest backup has, or 0 if there was none.
 	backedUp uint64
+	removed  []removedPeriod
 }
 
 func (st *store) noteRevision() {
@@ -44,6 +45,24 @@ func (st *store) vouch(upTo int64) {
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapUndone && l.To <= upTo })
 }
 
-func (r *revisions) appendTo(dst []byte) []byte { return appendUvarints(dst, r.count, r.backedUp) }
+func (r *revisions) appendTo(dst []byte, format codec.Rules) []byte {
+	dst = appendUvarints(dst, r.count, r.backedUp)
+	if format < codec.RulesV4 {
+		return dst
+	}
+	dst = appendUvarints(dst, uint64(len(r.removed)))
+	for _, p := range r.removed {
+		dst = appendUvarints(p.AppendTo(dst), p.revision, p.entity)
+	}
+	return dst
+}
 
-func readRevisions(r *codec.Reader) revisions { return revisions{readPosition(r), readPosition(r)} }
+func readRevisions(r *codec.Reader, format codec.Rules) revisions {
+	read := revisions{count: readPosition(r), backedUp: readPosition(r)}
+	if format >= codec.RulesV4 {
+		for range r.Int(len(r.Rest())) {
+			read.removed = append(read.removed, removedPeriod{repairRecord{r.Period(), r.Uvarint()}, r.Uvarint()})
+		}
+	}
+	return read
+}

@@ -92,7 +92,7 @@ func (st *store) appendState(dst []byte) []byte {
 	dst = codec.AppendBytes(dst, st.text)
 	if st.rules >= codec.RulesV2 {
 		dst = st.appendStreams(st.appendPast(appendUvarints(dst, uint64(st.upgradedAt)), st.stamp))
-		dst = st.revisions.appendTo(dst)
+		dst = st.revisions.appendTo(dst, st.rules)
 	}
 	if st.rules >= codec.RulesV3 {
 		dst = st.split.appendTo(dst)
@@ -147,7 +147,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			upgradedAt = readTime(r)
 			earlier.readPast(r)
 			streamed = st.readStreams(r, format)
-			revised = readRevisions(r)
+			revised = readRevisions(r, format)
 		}
 		if format >= codec.RulesV3 {
 			split = readBucketSplit(r)

@@ -18,7 +18,7 @@ type Decoder struct {
 
 // NewDecoder checks the mapping against the schema.
 func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
-	m = m.merged()
+	m = m.Merged()
 	p, err := newPlan(s, m, newEffects(m))
 	switch {
 	case err != nil:

@@ -66,13 +66,15 @@ func TestIDsFromSeveralColumnsStayApart(t *testing.T) {
 
 func TestEqualRowsAreNumberedAcrossFiles(t *testing.T) {
 	const top, row = "time,card_id,amount\n", "1799100000000,c1,100\n"
-	m := Mapping{MakeIDs: true}
-	files := NewFiles(parseSchema(t, examples.Tallowmere), &m)
-	got := slices.Concat(idsOf(loadNext(t, files, "part-0", top+row)), idsOf(loadNext(t, files, "part-1", top+row+row)))
-	if want := idsOf(load(t, top+row+row+row, m)); len(want) != 3 || !slices.Equal(got, want) {
-		t.Errorf("the parts have the IDs %q, and the whole has %q", got, want)
-	}
-	if notes, err := files.Check(); err != nil || len(notes) != 1 || !strings.Contains(notes[0], "there are 2") {
-		t.Errorf("got %q and %v", notes, err)
+	for _, parts := range []bool{false, true} {
+		m := Mapping{MakeIDs: true, Parts: parts}
+		files := NewFiles(parseSchema(t, examples.Tallowmere), &m)
+		got := slices.Concat(idsOf(loadNext(t, files, "part-0", top+row)), idsOf(loadNext(t, files, "part-1", top+row+row)))
+		if want := idsOf(load(t, top+row+row+row, m)); len(want) != 3 || !slices.Equal(got, want) {
+			t.Errorf("the parts have the IDs %q, and the whole has %q", got, want)
+		}
+		if _, err := files.Check(); parts != (err == nil) || err != nil && !strings.Contains(err.Error(), "some rows (2)") {
+			t.Errorf("with parts %v, got %v", parts, err)
+		}
 	}
 }

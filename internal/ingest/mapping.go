@@ -25,6 +25,7 @@ type Mapping struct {
 
 	IDFrom  []string `yaml:"id-from"`
 	MakeIDs bool     `yaml:"make-ids"`
+	Parts   bool     `yaml:"parts"`
 
 	TimeFrom   []string `yaml:"time-from"`
 	TimeFormat string   `yaml:"time-format"`
@@ -57,6 +58,7 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&m.Absent, "absent", nil, "the data doesn't have this `FIELD` under another name")
 	flags.StringSliceVar(&m.IDFrom, "id-from", nil, "join these `COLUMNS` to make the event's ID")
 	flags.BoolVar(&m.MakeIDs, "make-ids", false, "the file has no IDs: make them from each row's time and key")
+	flags.BoolVar(&m.Parts, "parts", false, "with --make-ids: the files are parts of one export, so equal rows in two of them are two events")
 	flags.StringSliceVar(&m.TimeFrom, "time-from", nil, "join these `COLUMNS` to make the time, as date,time,zone")
 	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, one of those after local-, or as '%d/%m/%Y %H:%M'")
 	flags.StringVar(&m.TimeZone, "time-zone", "", "the `ZONE` of times without an offset (UTC, Europe/Paris)")
@@ -93,8 +95,8 @@ func (m *Mapping) readFile(path string) error {
 	return root.Load(m.file, yaml.WithKnownFields())
 }
 
-// merged returns a mapping with the file's settings, and those of the flags on top.
-func (m Mapping) merged() *Mapping {
+// Merged returns a mapping with the file's settings, and those of the flags on top.
+func (m Mapping) Merged() *Mapping {
 	f := m.file
 	if f == nil {
 		return &m
@@ -107,6 +109,7 @@ func (m Mapping) merged() *Mapping {
 	m.Null = slices.Concat(f.Null, m.Null)
 	m.Verbatim = slices.Concat(f.Verbatim, m.Verbatim)
 	m.Numeric = slices.Concat(f.Numeric, m.Numeric)
+	m.Parts = m.Parts || f.Parts
 	if len(m.IDFrom) == 0 && !m.MakeIDs {
 		m.IDFrom, m.MakeIDs = f.IDFrom, f.MakeIDs
 	}

@@ -43,7 +43,7 @@ type Files struct {
 
 // NewFiles prepares to read files with a mapping.
 func NewFiles(s *schema.Schema, m *Mapping) *Files {
-	f := &Files{schema: s, mapping: m.merged()}
+	f := &Files{schema: s, mapping: m.Merged()}
 	f.effects = newEffects(f.mapping)
 	if f.mapping.MakeIDs {
 		f.ids = newIDMaker(s)
@@ -55,9 +55,9 @@ func NewFiles(s *schema.Schema, m *Mapping) *Files {
 // them together. Nothing should be saved until it has returned no error.
 func (f *Files) Check() (notes []string, _ error) {
 	notes = f.effects.notes(f.mapping)
-	if f.ids != nil && f.ids.inEarlierFiles > 0 {
-		notes = append(notes, fmt.Sprintf("rows with the time and key of a row in an earlier file count as further events, and there are %d: "+
-			"if the files overlap, cut them so that they don't", f.ids.inEarlierFiles))
+	if f.ids != nil && f.ids.inEarlierFiles > 0 && !f.mapping.Parts {
+		return notes, fmt.Errorf("--make-ids: some rows (%d) have the time and key of a row in an earlier file, so they may be the same events or further ones. "+
+			"If the files overlap, cut them so that they don't. If they are parts of one export, give --parts", f.ids.inEarlierFiles)
 	}
 	return notes, f.effects.check(f.mapping)
 }

@@ -147,7 +147,7 @@ func (r *recorder) importHistory(perAccount uint64) {
 	for first := uint64(0); first < history.Chunks(); first += roundsAtOnce {
 		rounds := make([]round, min(roundsAtOnce, history.Chunks()-first))
 		inParallel(len(rounds), func(i int) {
-			imported := api.Import{Job: "history", Chunk: first + uint64(i), UniqueIDs: true}
+			imported := api.Import{Job: "history", Chunk: first + uint64(i), UniqueIDs: true, Disjoint: true}
 			for _, e := range w.AppendChunk(nil, history, imported.Chunk) {
 				imported.Events = append(imported.Events, r.render(&e))
 			}

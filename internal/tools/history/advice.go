@@ -93,17 +93,36 @@ func (j *Job) exportAfter(time int64) int64 {
 
 const withAllEvents = "with files that hold all the true events of that period:"
 
-func (j *Job) refuseBadRows(count int, moved codec.Period) error {
+func (j *Job) refuseBadRows(count int, book *notebook) error {
 	message := english.Plural(count, "row is", "rows are") + " bad. Correct the file, or give --skip-bad-rows to load the others."
-	if j.rows.any(differs) {
-		p := j.rows.period
-		p.To = j.rows.precision.unrounded(p.To - 1).To
-		if j.rows.any(beside) {
-			p.From = j.rows.precision.unrounded(p.From).From
-		}
-		return j.refuseForRepair(p.Hull(moved), "%s\nTo replace what was saved, run a repair %s", message, withAllEvents)
+	if !j.rows.any(differs) {
+		return refuse("%s", message)
 	}
-	return refuse("%s", message)
+	if book.halfLoaded && book.same() == nil {
+		return j.refuseHalfLoaded(book)
+	}
+	return j.refuseForRepair(j.conflictPeriod(book), "%s\nTo replace what was saved, run a repair %s", message, withAllEvents)
+}
+
+// conflictPeriod covers the files' rows, and the saved events that some of them conflict with.
+func (j *Job) conflictPeriod(book *notebook) codec.Period {
+	p := j.rows.period
+	p.To = j.rows.precision.unrounded(p.To - 1).To
+	if j.rows.any(beside) {
+		p.From = j.rows.precision.unrounded(p.From).From
+	}
+	return p.Hull(book.moved).Hull(book.retimed)
+}
+
+// refuseHalfLoaded offers no way to skip the rows, since only some of their entities may have them.
+func (j *Job) refuseHalfLoaded(book *notebook) error {
+	return j.refuseForRepair(j.conflictPeriod(book), "an import of these events began and didn't end, and they have since changed in the files or "+
+		"in the cluster, so it can't be finished. Run a repair %s", withAllEvents)
+}
+
+// refuseRest ends an import that has sent a part of its rows.
+func (j *Job) refuseRest(cause string) error {
+	return fmt.Errorf("%s. What was loaded counts once. For the rest, run a repair %s\n  %s", cause, withAllEvents, j.repairCommand(j.rows.period))
 }
 
 // refuseUseless refuses files whose events have all expired, since their times were most likely misread.
@@ -128,9 +147,13 @@ func (j *Job) refuseUnderRepair(p codec.Period) error {
 }
 
 func (j *Job) refuseMoved(book *notebook, p codec.Period) *Refusal {
-	return j.refuseForRepair(book.moved.Hull(p), "events with these IDs and keys were loaded before, with other times: one that is at %s here was at %s. "+
-		"They would count twice. If they are other events that only share their IDs, give --force. "+
-		"If the times have been corrected, run a repair %s", formatTime(book.example[1]), formatTime(book.example[0]), withAllEvents)
+	example := ""
+	if !book.moved.Empty() {
+		example = fmt.Sprintf(": one that is at %s here was at %s", formatTime(book.example[1]), formatTime(book.example[0]))
+	}
+	return j.refuseForRepair(book.moved.Hull(book.retimed).Hull(p), "events with these IDs and keys were saved before, with other times%s. "+
+		"They would count twice. If the files' times are misread, check --time-zone with --dry-run. If they are other events that only share their IDs, "+
+		"give them their own, as with --id-from id,time. If the times have been corrected or rounded, run a repair %s", example, withAllEvents)
 }
 
 func (j *Job) refuseChanged(p codec.Period) error {
@@ -155,11 +178,6 @@ func (j *Job) refuseRecentMadeIDs() error {
 
 func (j *Job) refuseDisjoint(p codec.Period) error {
 	return j.refuseForRepair(p, "--disjoint is wrong: the cluster has some of these events. Leave out the files that were imported, or run a repair %s", withAllEvents)
-}
-
-func (j *Job) refuseMidway() error {
-	return fmt.Errorf("while the import ran, the cluster forgot the IDs by which it could tell the new rows from others of their period. "+
-		"What was loaded counts once. For the rest, run a repair %s\n  %s", withAllEvents, j.repairCommand(j.rows.period))
 }
 
 func (j *Job) refuseAbsent(targets []*target) error {

@@ -246,6 +246,31 @@ func (s *shard) askIDs(ctx context.Context, sorted []update, indexes []int, verd
 	return nil
 }
 
+// findConflicts marks the rows that are new by the ledger, and whose IDs the shard remembers from other events. The shard
+// would reject them only once the others have been saved.
+func (s *shard) findConflicts(ctx context.Context, sorted []update, verdicts []verdict) error {
+	asked := make([]update, 0, codec.MaxInspectedUpdates)
+	for i, v := range verdicts {
+		if v == isNew {
+			asked = append(asked, sorted[i])
+		}
+		if len(asked) < cap(asked) && (i < len(verdicts)-1 || len(asked) == 0) {
+			continue
+		}
+		outcomes, err := s.try(ctx, asked)
+		if err != nil {
+			return err
+		}
+		for n, outcome := range outcomes {
+			if outcome == codec.IDConflict {
+				s.job.rows.mark(asked[n].row, differs)
+			}
+		}
+		asked = asked[:0]
+	}
+	return nil
+}
+
 // try returns the outcomes that importing some updates would have, and changes nothing.
 func (s *shard) try(ctx context.Context, updates []update) ([]codec.Outcome, error) {
 	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectUpdates, Batch: s.idsOf(updates)})

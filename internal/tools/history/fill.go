@@ -285,7 +285,7 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 		return unused
 	})
 	sortByTime(updates)
-	if err := s.send(ctx, updates, &codec.ChunkHeader{Mode: codec.Filling, Only: true, Backdates: true}, func() {}); err != nil {
+	if err := s.send(ctx, updates, s.fenced(&codec.ChunkHeader{Mode: codec.Filling, Only: true, Backdates: true}), func() {}); err != nil {
 		return err
 	}
 	if err := s.backdate(ctx, updates); err != nil {

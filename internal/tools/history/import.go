@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/words"
 )
 
 // Import says how to import files.
@@ -39,8 +40,12 @@ type undecided struct {
 // Import saves those events of the files that the cluster doesn't have. If it can't tell, it changes nothing.
 func (j *Job) Import(ctx context.Context, options Import) (report Report, err error) {
 	defer func() { report.Summary = j.end() }()
-	book, err := j.prepare(ctx, selection{period: periodBefore(options.Before)})
+	selected := selection{period: periodBefore(options.Before)}
+	book, err := j.prepare(ctx, selected)
 	if err != nil {
+		return report, err
+	}
+	if err := j.findEarlierRuns(ctx, book, selected); err != nil {
 		return report, err
 	}
 	var found *undecided
@@ -63,26 +68,48 @@ func (j *Job) Import(ctx context.Context, options Import) (report Report, err er
 	if err != nil || j.options.DryRun {
 		return report, err
 	}
-	if err := j.saveNote(ctx, n, false); err != nil {
+	if earlier := book.loaded(); earlier != nil && !earlier.Done {
+		if err := j.sendImport(ctx, earlier, 0, options.UniqueIDs); err != nil {
+			return report, err
+		}
+	}
+	if err := j.sendImport(ctx, n, book.loadedRows(), options.UniqueIDs); err != nil {
 		return report, err
 	}
-	j.enter(Sending, int64(j.codec.Shards()))
-	err = j.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		defer j.done.Add(1)
-		return s.sendImport(ctx, n, options.UniqueIDs)
-	})
-	if err != nil {
-		return report, err
-	}
-	if err := j.reportBadRows(ctx); err != nil {
-		return report, err
-	}
-	if err := j.saveNote(ctx, n, true); err != nil {
-		return report, err
+	for _, earlier := range book.prefixes {
+		if !earlier.Done {
+			if err := j.saveNote(ctx, earlier, true); err != nil {
+				return report, err
+			}
+		}
 	}
 	losses, backup, err := j.finish(ctx)
 	report.Advice = append(losses, backup...)
 	return report, err
+}
+
+// sendImport carries out a note's plan, and marks the note done unless a row was left out. The shards have the files'
+// first loadedRows already.
+func (j *Job) sendImport(ctx context.Context, n *note, loadedRows uint32, uniqueIDs bool) error {
+	if err := j.saveNote(ctx, n, false); err != nil {
+		return err
+	}
+	j.enter(Sending, int64(j.codec.Shards()))
+	badBefore := j.rows.summary().Bad
+	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		defer j.done.Add(1)
+		return s.sendImport(ctx, n, loadedRows, uniqueIDs)
+	})
+	if err != nil {
+		return err
+	}
+	if err := j.reportBadRows(ctx); err != nil {
+		return err
+	}
+	if conflicts := j.rows.summary().Bad - badBefore; conflicts > 0 {
+		return j.refuseRest("while the import ran, other events were saved under the IDs of " + words.Count(conflicts, "row"))
+	}
+	return j.saveNote(ctx, n, true)
 }
 
 func periodBefore(before time.Time) codec.Period {
@@ -104,9 +131,17 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	if err != nil {
 		return err
 	}
+	if err := s.findConflicts(ctx, sorted, verdicts); err != nil {
+		return err
+	}
+	s.job.findMoved(book, ledger, sorted)
 	var own undecided
+	loadedRows := book.loadedRows()
 	for i, v := range verdicts {
 		u := &sorted[i]
+		if u.row < loadedRows && v != isNew {
+			continue
+		}
 		s.job.rows.prefetch(sorted[min(i+prefetchRows, len(sorted)-1)].row)
 		if v == isHeld && !s.job.rows.has(u.row, differs) {
 			own.held = own.held || !s.job.rows.has(u.row, erased|bad)
@@ -141,17 +176,29 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 // chooseNote refuses the import, or returns its note. That is an earlier import's note if this one resumes it.
 func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*note, error) {
 	same := book.same()
-	if same != nil && same.Done && (j.hasLoss(codec.GapLoss) || j.hasLoss(codec.GapUndone)) {
-		same = nil // a restore or a recovery may have kept the note and lost its events
+	if same != nil && !j.trusts(same) {
+		same = nil
 	}
+	for _, n := range []*note{same, book.loaded()} {
+		if n != nil && !n.Done && n.kind == noteUnverifiedImport && !book.canResume(n) {
+			return nil, j.refuseHalfLoaded(book)
+		}
+	}
+	for n := range book.importsInForce(codec.Period{To: math.MaxInt64}) {
+		book.compareTimes(n, book.draft.content)
+	}
+	book.draft.plan = plan{rows: uint32(len(j.rows.fates)), version: j.version}
 	unverified := func() (*note, error) {
 		j.rows.replace(doubtful, fresh)
+		book.draft.firstRow, book.draft.chunkUpdates = book.loadedRows(), j.chunkUpdates()
 		return book.finish(noteUnverifiedImport), nil
 	}
 	switch {
 	case same != nil && (same.Done || same.kind == noteUnverifiedImport || found.period.Empty()):
 		return same, nil
-	case !book.moved.Empty() && !j.options.Force:
+	case book.halfLoaded && j.rows.any(differs):
+		return nil, j.refuseHalfLoaded(book)
+	case !book.moved.Hull(book.retimed).Empty() && !j.options.Force:
 		return nil, j.refuseMoved(book, j.rows.period)
 	case found.period.Empty():
 		return book.finish(noteImport), nil
@@ -168,7 +215,7 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 	}
 }
 
-func (s *shard) sendImport(ctx context.Context, n *note, uniqueIDs bool) error {
+func (s *shard) sendImport(ctx context.Context, n *note, loadedRows uint32, uniqueIDs bool) error {
 	for {
 		sorted, err := s.load(ctx)
 		if err != nil || len(sorted) == 0 {
@@ -176,37 +223,46 @@ func (s *shard) sendImport(ctx context.Context, n *note, uniqueIDs bool) error {
 		}
 		sortByTime(sorted)
 		oldest := sorted[0].time
-		chunks, err := s.importChunks(ctx, sorted, n, uniqueIDs)
+		chunks, err := s.importChunks(ctx, sorted, n, loadedRows, uniqueIDs)
 		if err != nil {
 			return err
 		}
 		switch err := s.sendUnloaded(ctx, chunks); {
 		case err == nil:
 			return s.backdateFrom(ctx, oldest, s.load)
-		case !errors.Is(err, errOvertaken) || n.kind == noteUnverifiedImport:
+		case !errors.Is(err, errOvertaken) || n.sendsByNumber():
 			return err
 		}
 	}
 }
 
+// sendsByNumber reports whether an import's chunks are numbered. Once it has ended, the shards have them all.
+func (n *note) sendsByNumber() bool { return n.kind == noteUnverifiedImport && !n.Done }
+
 // importChunks encodes the updates that the shard may lack.
-func (s *shard) importChunks(ctx context.Context, sorted []update, n *note, uniqueIDs bool) ([]chunk, error) {
+func (s *shard) importChunks(ctx context.Context, sorted []update, n *note, loadedRows uint32, uniqueIDs bool) ([]chunk, error) {
 	header := codec.ChunkHeader{Job: xxh3.HashString(n.Name), Unique: uniqueIDs, Backdates: true}
-	if n.kind == noteUnverifiedImport {
+	if n.sendsByNumber() {
 		// Its updates share spans with other events, so the ledger can't show which were sent. The shard remembers its chunks' numbers instead.
 		header.Mode, header.Disjoint = codec.Numbered, true
-		return slices.Collect(s.chunks(sorted, &header, func() { header.Number++ })), nil
+		if n.rows > 0 && (n.firstRow > 0 || int(n.rows) < len(s.job.rows.fates)) {
+			sorted = slices.DeleteFunc(sorted, func(u update) bool { return u.row < n.firstRow || u.row >= n.rows })
+		}
+		return slices.Collect(s.chunks(sorted, int(n.chunkUpdates), s.fenced(&header), func() { header.Number++ })), nil
 	}
 	ledger, err := s.ledger(ctx)
 	if err != nil {
 		return nil, err
 	}
-	unsent, err := s.findNew(ctx, ledger, sorted, n.Done)
+	if n.Done {
+		loadedRows = math.MaxUint32
+	}
+	unsent, err := s.findNew(ctx, ledger, sorted, loadedRows)
 	if err != nil {
 		return nil, err
 	}
 	header.Mode, header.Basis = codec.Checked, ledger.Basis
-	return slices.Collect(s.chunks(unsent, &header, func() {
+	return slices.Collect(s.chunks(unsent, 0, &header, func() {
 		if uniqueIDs {
 			header.Basis.Revision++
 		}
@@ -214,14 +270,16 @@ func (s *shard) importChunks(ctx context.Context, sorted []update, n *note, uniq
 }
 
 // findNew returns the updates to send. It compares again, since the shard may have changed since the first comparison.
-// endedBefore says that an import of exactly these events has finished, so that the shard has the undecided ones.
-func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []update, endedBefore bool) ([]update, error) {
+// An import of the files' first loadedRows has finished, so the shard has those that are undecided.
+func (s *shard) findNew(ctx context.Context, ledger *codec.Ledger, sorted []update, loadedRows uint32) ([]update, error) {
 	verdicts, err := s.classify(ctx, ledger, sorted)
 	if err != nil {
 		return nil, err
 	}
-	if !endedBefore && slices.ContainsFunc(verdicts, func(v verdict) bool { return v != isNew && v != isHeld }) {
-		return nil, s.job.refuseMidway()
+	for i, v := range verdicts {
+		if v != isNew && v != isHeld && sorted[i].row >= loadedRows {
+			return nil, s.job.refuseRest("while the import ran, the cluster forgot the IDs by which it could tell the new rows from others of their period")
+		}
 	}
 	order := sendingOrder(ledger, sorted)
 	if slices.IsSorted(order) && !slices.ContainsFunc(verdicts, func(v verdict) bool { return v != isNew }) {

@@ -10,7 +10,7 @@
 //     returns a Refusal, and nothing has changed.
 //  3. Send submits the updates, one command at a time to each shard.
 //
-// A job records no progress of its own. If it is killed and run again, the comparison finds what it had sent.
+// A job records its plan, and no progress. If it is killed and run again, the comparison finds what it had sent.
 //
 // The operator can settle a refusal in three ways. Disjoint and Since state a fact that the cluster can't check, and are
 // refused where it can see that they are false. Force trusts the files where they contradict the cluster. Vouch is no
@@ -87,6 +87,7 @@ type Job struct {
 	atOnce  int                 // shards worked on concurrently; tests set 1, so that a seed decides their order
 	sleep   func(time.Duration) // tests move their clock instead
 
+	version    uint32          // of the schema whose fields and entity types the updates have; see findEarlierRuns
 	ledgers    []*codec.Ledger // by shard, from before the files were read
 	revised    codec.Period    // covers the periods of all earlier fills and repairs
 	derivedIDs codec.Period    // covers those of the earlier jobs that made their IDs from other columns
@@ -104,7 +105,9 @@ type Job struct {
 
 // NewJob prepares a job. It treats the sources as one file.
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
+	options.Mapping = *options.Mapping.Merged()
 	return &Job{
+		version: cluster.Codec().Schema().Version,
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
 		atOnce: shardsAtOnce, erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]int64{}},
 		sleep: time.Sleep, memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),

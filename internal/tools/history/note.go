@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
+	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // A ledger finds events by their time, so it can't recognise a file whose times have been corrected. For that, each job
@@ -44,13 +46,17 @@ const (
 	noteDisplaced // has only the period in which the next repair leaves displaced events missing
 )
 
-// noteDerivedIDs is a flag beside the kind, in a note's first byte.
-const noteDerivedIDs = 0x80
+// These flags stand beside the kind, in a note's first byte.
+const (
+	noteDerivedIDs = 0x80
+	noteHasPlan    = 0x40
+)
 
 func (k noteKind) isImport() bool { return k == noteImport || k == noteUnverifiedImport }
 
 type note struct {
 	admin.Job
+	plan
 	kind       noteKind
 	derivedIDs bool // the rows' IDs were made from other columns
 	period     codec.Period
@@ -68,7 +74,13 @@ func (n *note) encode(events int) []byte {
 	if n.derivedIDs {
 		first |= noteDerivedIDs
 	}
+	if n.rows > 0 {
+		first |= noteHasPlan
+	}
 	data := span.AppendTo(n.period.AppendTo([]byte{first}))
+	if n.rows > 0 {
+		data = varint.Append(data, uint64(n.rows), uint64(n.version), uint64(n.firstRow), uint64(n.chunkUpdates))
+	}
 	for _, s := range n.sample[:min(events, len(n.sample))] {
 		data = codec.AppendTime(binary.LittleEndian.AppendUint64(data, s.name), s.time)
 	}
@@ -78,7 +90,10 @@ func (n *note) encode(events int) []byte {
 func decodeNote(job admin.Job) (n *note, ok bool) {
 	r := codec.NewReader(job.Note)
 	first := r.Byte()
-	n = &note{Job: job, kind: noteKind(first &^ noteDerivedIDs), derivedIDs: first&noteDerivedIDs != 0, period: r.Period(), content: r.Span().Tally}
+	n = &note{Job: job, kind: noteKind(first &^ (noteDerivedIDs | noteHasPlan)), derivedIDs: first&noteDerivedIDs != 0, period: r.Period(), content: r.Span().Tally}
+	if first&noteHasPlan != 0 {
+		n.plan = plan{uint32(r.Uvarint()), uint32(r.Uvarint()), uint32(r.Uvarint()), uint32(r.Uvarint())}
+	}
 	for r.More() {
 		n.sample = append(n.sample, sampled{r.Uint64(), r.Time()})
 	}
@@ -92,12 +107,18 @@ type notebook struct {
 	known   map[uint64]knownEvent
 	// beforeForeign is how many of earlier precede the catalog's last job that has no note, such as an import over HTTP.
 	beforeForeign int
+	// prefixes are the imports whose files had just the first rows of this job's, shortest first.
+	prefixes []*note
+	// retimed covers the periods of the imports that had all the events of this job's files, or of their first rows, and some at other times.
+	retimed codec.Period
 
 	mu    sync.Mutex
 	draft note
 	moved codec.Period // covers the periods of the earlier jobs that had an event of these files at another time
 	// example is one such event's earlier time, and its time now.
 	example [2]int64
+	// halfLoaded says that an unfinished import had an event of these files, so that only some of its entities may have it.
+	halfLoaded bool
 }
 
 type knownEvent struct {
@@ -183,21 +204,43 @@ func (b *notebook) recognise(u *update, replaced codec.Period) (sameTime bool) {
 	}
 	event, found := b.known[u.name()]
 	if found && event.time != u.time && !replaced.Contains(event.time) {
+		b.noteMoved(event.note.period, event.time, u.time)
+	}
+	if found && event.note.kind.isImport() && !event.note.Done {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.moved, b.example = b.moved.Hull(event.note.period), [2]int64{event.time, u.time}
+		b.halfLoaded = true
 	}
 	return found && event.time == u.time
 }
 
+// noteMoved records that the cluster has events of the files in another period, and gives one's two times.
+func (b *notebook) noteMoved(p codec.Period, earlier, now int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.moved, b.example = b.moved.Hull(p), [2]int64{earlier, now}
+}
+
+// importsInForce yields the imports that reach into a period and that no repair may have undone since, newest first.
+func (b *notebook) importsInForce(p codec.Period) iter.Seq[*note] {
+	return func(yield func(*note) bool) {
+		var repairs []*note
+		for _, n := range slices.Backward(b.earlier) {
+			undoes := func(repair *note) bool { return repair.period.Overlaps(n.period) }
+			switch {
+			case n.kind == notePeriodRepair || n.kind == noteEntityRepair:
+				repairs = append(repairs, n)
+			case n.kind.isImport() && n.period.Overlaps(p) && !slices.ContainsFunc(repairs, undoes) && !yield(n):
+				return
+			}
+		}
+	}
+}
+
 // same returns the note of an earlier import of exactly these events, or nil if there is none or a repair may have undone it since.
 func (b *notebook) same() *note {
-	for _, n := range slices.Backward(b.earlier) {
-		isRepair := n.kind == notePeriodRepair || n.kind == noteEntityRepair
-		switch {
-		case isRepair && n.period.Overlaps(b.draft.period):
-			return nil
-		case n.kind.isImport() && n.content == b.draft.content:
+	for n := range b.importsInForce(b.draft.period) {
+		if n.content == b.draft.content {
 			return n
 		}
 	}

@@ -26,15 +26,16 @@ type selection struct {
 
 // encoded is a batch of rows, encoded for the shards.
 type encoded struct {
-	fates     []fate
-	runs      []spoolRun // by shard
-	probes    []spoolRun // by shard; see addProbes
-	period    codec.Period
-	witnesses []spoolRun // by shard
-	extent    codec.Period
-	precision precision
-	bad       []BadRow
-	shown     []string
+	fates         []fate
+	runs          []spoolRun // by shard
+	probes        []spoolRun // by shard; see addProbes
+	period        codec.Period
+	witnesses     []spoolRun // by shard
+	extent        codec.Period
+	precision     precision
+	largestUpdate int
+	bad           []BadRow
+	shown         []string
 
 	// Of the current row:
 	updates []codec.Update
@@ -119,6 +120,7 @@ func (j *Job) keep(batch *encoded, probes *spool) error {
 	j.rows.fates = append(j.rows.fates, batch.fates...)
 	j.rows.period = j.rows.period.Hull(batch.period)
 	j.rows.extent = j.rows.extent.Hull(batch.extent)
+	j.rows.largestUpdate = max(j.rows.largestUpdate, batch.largestUpdate)
 	j.rows.precision = max(j.rows.precision, batch.precision)
 	for shard := range batch.runs {
 		if err := errors.Join(j.spool.add(shard, first, &batch.runs[shard]), probes.add(shard, first, &batch.probes[shard]),
@@ -150,6 +152,7 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 			b.period = b.period.Hull(codec.Period{From: time, To: time + 1})
 			for _, u := range b.updates {
 				b.runs[u.Shard].add(i, u.Data)
+				b.largestUpdate = max(b.largestUpdate, len(u.Data))
 			}
 			if hasErasures {
 				j.addProbes(b, i, row.Values, time)
@@ -194,6 +197,9 @@ func (j *Job) encodeRow(b *encoded, index int, encoder *codec.Encoder, row *inge
 		return invalid, fmt.Errorf("time: %s is in the future; check its time zone and its unit", formatTime(time))
 	}
 	b.updates, b.bytes = encoder.AppendBound(b.updates[:0], b.bytes[:0], row.Values, time)
+	if j.version < j.codec.Schema().Version {
+		b.updates = j.asOfVersion(b.updates, encoder, row.Values, time)
+	}
 	if selected.witnessed != nil { // only a repair has witnesses, or keys
 		b.updates = slices.DeleteFunc(b.updates, func(u codec.Update) bool {
 			key, _, _ := codec.SplitUpdate(u.Data)

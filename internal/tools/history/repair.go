@@ -256,7 +256,7 @@ func (r *repair) begin(ctx context.Context, s *shard, key []byte, own map[schema
 			Period: r.period, Revision: ledger.Revision, Key: key,
 		}
 		if err := s.command(ctx, step.Command()); !errors.Is(err, errOvertaken) {
-			step.Number = 0
+			step.Number, s.repairing = 0, true
 			return &run{s, r, key, step}, err
 		}
 	}

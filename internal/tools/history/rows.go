@@ -34,17 +34,19 @@ func causeOf(f fate) string {
 	if f&reusesID != 0 {
 		return "id: an earlier row has the same id and key, with another time or other values; if they are different events, give each an ID of its own with --id-from or --make-ids"
 	}
-	return "id: was saved before with another time or other values, or before a repair of its time; only lately repair can replace it"
+	return "id: was saved before with another time or other values, or before a repair of its time; only lately repair can replace it; " +
+		"if this is another event, give the rows IDs of their own with --id-from, as in --id-from id,time"
 }
 
 // rowTable has the fate of every row of a job's files, numbered across all of them.
 type rowTable struct {
 	fates []fate
 	// skipped has a bit for each row that was spooled and is left out. Every load reads it, and unlike fates it stays in the cache.
-	skipped   []uint64
-	period    codec.Period // from the oldest to the newest row that is neither invalid nor outside
-	extent    codec.Period // from the oldest to the newest valid row
-	precision precision    // the finest among the valid rows
+	skipped       []uint64
+	period        codec.Period // from the oldest to the newest row that is neither invalid nor outside
+	extent        codec.Period // from the oldest to the newest valid row
+	precision     precision    // the finest among the valid rows
+	largestUpdate int          // in bytes
 }
 
 func (t *rowTable) mark(row uint32, f fate) {

@@ -17,8 +17,8 @@ import (
 const (
 	// requestTimeout is how long one request may take. History yields to live traffic, so it is generous.
 	requestTimeout = time.Minute
-	// batchBytes is the size at which a command ends. Shards remember numbered chunks, so changing it would make an
-	// interrupted import of an earlier release conflict with its own chunks.
+	// batchBytes is the size at which a command ends. An interrupted import of an earlier release has cut its numbered chunks
+	// by it, and can be finished only with the same value.
 	batchBytes = 64 << 10
 )
 
@@ -36,6 +36,8 @@ type shard struct {
 	reserved int64
 	// loaded holds its updates, if they are in memory.
 	loaded *loadBuffer
+	// repairing says that the job has itself begun a repair of the shard.
+	repairing bool
 }
 
 func (s *shard) inspect(ctx context.Context, q codec.Inspection) (answer []byte, err error) {
@@ -120,14 +122,20 @@ type chunk struct {
 
 func (c *chunk) size() int64 { return int64(cap(c.command) + 4*cap(c.rows)) }
 
-// chunks encodes updates in order. next adjusts the header after each command.
-func (s *shard) chunks(updates []update, header *codec.ChunkHeader, next func()) iter.Seq[chunk] {
+// fenced makes the shard reject a header's commands if a repair has begun since the job first read its ledger.
+func (s *shard) fenced(header *codec.ChunkHeader) *codec.ChunkHeader {
+	header.Fenced, header.Basis.Revision = s.job.cluster.Map().Rules >= codec.RulesV4, s.job.ledgers[s.number].Revision
+	return header
+}
+
+// chunks encodes updates in order: perChunk in each command, or batchBytes if that is 0. next adjusts the header after each command.
+func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader, next func()) iter.Seq[chunk] {
 	return func(yield func(chunk) bool) {
 		var builder codec.Builder
 		for rest := s.job.withhold(updates); len(rest) > 0; next() {
 			var tally codec.Tally
 			count, size := 0, 0
-			for ; count < len(rest) && size < batchBytes; count++ {
+			for ; count < len(rest) && (count < perChunk || perChunk == 0 && size < batchBytes); count++ {
 				size += len(rest[count].data)
 				rest[count].addTo(&tally)
 			}
@@ -146,7 +154,7 @@ func (s *shard) chunks(updates []update, header *codec.ChunkHeader, next func())
 
 // send imports updates in order, one command at a time. next adjusts the header after each command.
 func (s *shard) send(ctx context.Context, updates []update, header *codec.ChunkHeader, next func()) error {
-	for c := range s.chunks(updates, header, next) {
+	for c := range s.chunks(updates, 0, header, next) {
 		if err := s.sendChunk(ctx, c); err != nil {
 			return err
 		}
@@ -177,6 +185,9 @@ func (s *shard) sendChunk(ctx context.Context, c chunk) error {
 	s.job.window.leave(number)
 	if err != nil {
 		return err
+	}
+	if c.mode == codec.Numbered && !slices.ContainsFunc(outcomes, func(o codec.Outcome) bool { return o != codec.IDConflict }) {
+		return s.job.refuseRest("the files no longer divide into the chunks that an earlier run of this import has sent")
 	}
 	return s.job.rows.record(c.rows, outcomes, c.mode)
 }
@@ -246,7 +257,11 @@ func (s *shard) backdateFrom(ctx context.Context, oldest int64, load func(contex
 	}
 	sortByTime(expired)
 	slices.Reverse(expired)
-	return s.send(ctx, expired, &codec.ChunkHeader{Mode: codec.Backdating}, func() {})
+	header := &codec.ChunkHeader{Mode: codec.Backdating}
+	if !s.repairing {
+		header = s.fenced(header)
+	}
+	return s.send(ctx, expired, header, func() {})
 }
 
 func keepsFirstSeen(c *codec.Codec) bool { return shortestFirstSeenKeep(c) < math.MaxInt64 }

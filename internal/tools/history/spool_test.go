@@ -22,7 +22,7 @@ func TestALoadedShardTakesNoMoreThanItsEstimate(t *testing.T) {
 	updates, err := job.spool.load(s.number, &job.rows, new(loadBuffer))
 	c.must(err)
 	updates = job.rows.dropRepeats(updates)
-	unsent, err := s.findNew(t.Context(), job.ledgers[s.number], updates, false)
+	unsent, err := s.findNew(t.Context(), job.ledgers[s.number], updates, 0)
 	c.must(err)
 	runtime.ReadMemStats(&after)
 	if took, estimate := int64(after.TotalAlloc-before.TotalAlloc), job.spool.loadedSize(s.number); len(unsent) != 20_000 || took > estimate {

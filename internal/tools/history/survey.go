@@ -53,7 +53,7 @@ func (j *Job) survey(ctx context.Context, book *notebook, reset func(), compare 
 			return err
 		}
 		if bad > 0 && !j.options.SkipBadRows {
-			return j.refuseBadRows(bad, book.moved)
+			return j.refuseBadRows(bad, book)
 		}
 		return nil
 	}

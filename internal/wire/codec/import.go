@@ -28,12 +28,13 @@ type ChunkHeader struct {
 	Job    uint64 // a hash of the job's name and of the objects that it fills; of a repair, the run
 	Number uint64 // of the chunk, or of the repair's step
 	Digest uint32 // of the IDs of the chunk's events, in any order
-	Basis  Basis  // Checked
+	Basis  Basis  // Checked or Fenced
 
 	Only      bool // the updates are for chosen objects
 	Unique    bool // the IDs needn't be remembered
 	Disjoint  bool // the sender states that no other chunk or path has brought these events
 	Backdates bool // the sender will bring expired events again in the mode Backdating
+	Fenced    bool // the shard must reject the command if a repair has begun since Basis.Revision
 }
 
 // ImportMode is the way in which an import command makes sure that it counts once.
@@ -55,10 +56,14 @@ const (
 	flagDisjoint
 	flagBackdates
 	importModeShift = iota
+	flagFenced      = 1 << 7 // above the mode
 )
 
 // Rules returns the earliest rules under which a shard can take the command.
 func (h *ChunkHeader) Rules() Rules {
+	if h.Fenced {
+		return RulesV4
+	}
 	if h.Mode != Numbered || h.Disjoint || h.Backdates {
 		return RulesV2
 	}
@@ -185,21 +190,28 @@ func (c *Codec) findObject(name string) (entity, slot int, err *api.Error) {
 
 func (h *ChunkHeader) appendTo(dst []byte) []byte {
 	flags := varint.Flags(h.Only, h.Unique, h.Disjoint, h.Backdates) | uint64(h.Mode)<<importModeShift
+	if h.Fenced {
+		flags |= flagFenced
+	}
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
-	if h.Mode == Checked {
+	if h.Mode == Checked || h.Fenced {
 		dst = h.Basis.appendTo(dst)
 	}
 	return dst
 }
 
 func (h *ChunkHeader) read(r *Reader) {
-	flags := r.Int(int(importModes)<<importModeShift - 1)
+	flags := r.Int(flagFenced<<1 - 1)
 	*h = ChunkHeader{
-		Mode: ImportMode(flags >> importModeShift), Job: r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
+		Mode: ImportMode(flags &^ flagFenced >> importModeShift), Fenced: flags&flagFenced != 0,
+		Job: r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
 		Only: flags&flagOnly != 0, Unique: flags&flagUnique != 0, Disjoint: flags&flagDisjoint != 0, Backdates: flags&flagBackdates != 0,
 	}
-	if h.Mode == Checked {
+	if h.Mode >= importModes {
+		r.Fail()
+	}
+	if h.Mode == Checked || h.Fenced {
 		h.Basis = r.basis()
 	}
 }

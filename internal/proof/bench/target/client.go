@@ -225,7 +225,7 @@ func (c *Client) Import(ctx context.Context, h workload.History, chunk uint64, e
 	defer c.importers.Put(r)
 	request := lately.Import{
 		Job: fmt.Sprintf("bench-%x-%d", h.Seed, h.End.UnixMilli()), Chunk: chunk, Before: h.End,
-		Disjoint:  h.RememberIDs, // they are new, whatever else the cluster has from their period
+		Disjoint:  true, // they are new, whatever else the cluster has from their period
 		UniqueIDs: !h.RememberIDs, Events: r.render(c.workload, events...),
 	}
 	return importRetry.Within(ctx, 2*time.Minute, func(ctx context.Context) error {
