@@ -13,7 +13,7 @@ type Import struct {
 	Chunk     uint64    // numbers this part of it
 	Before    time.Time // the job takes only earlier events; zero means the job's start
 	Only      []string  // objects to fill, as "card.merchants"; empty means all
-	UniqueIDs bool      // the caller states that no ID repeats, so the IDs aren't remembered
+	UniqueIDs bool      // with Disjoint or Only: the caller states that no ID repeats, so the IDs aren't remembered
 	Disjoint  bool      // the caller states that the cluster has none of these events, though it has others of their period
 	Events    []Event
 }

@@ -125,7 +125,7 @@ paths:
                 before: {$ref: "#/components/schemas/Time"}
                 only: {$ref: "#/components/schemas/ObjectNames"}
                 disjoint: {type: boolean, description: The caller states that no event of the chunk came before by another chunk or path.}
-                unique_ids: {type: boolean, description: The caller states that no ID repeats; none is remembered.}
+                unique_ids: {type: boolean, description: "With `disjoint` or `only`, the caller states that no ID repeats, and none is remembered. Otherwise it has no effect."}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
       responses:
         "200": {$ref: "#/components/responses/AllSaved"}
