@@ -168,7 +168,7 @@ func (r *repair) refuseUncounted(book *notebook) error {
 		return nil
 	case p.interrupted && !repeats:
 		return refuse("%sa repair with other rows, or more, was interrupted. Give its files and period, or %s", cannot, state)
-	case !p.unknown.Empty() && !(repeats && r.keys != nil):
+	case !p.unknown.Empty() && (!repeats || r.keys == nil):
 		return refuse("%sit has no count from %s to %s, because of an upgrade or an earlier repair. To go on, %s",
 			cannot, formatTime(p.unknown.From), formatTime(p.unknown.To), state)
 	case p.wider.Empty():
@@ -195,7 +195,7 @@ func (r *repair) checkStatedEvents() error {
 
 // periodChanged is the message of a repair whose comparison is outdated.
 const periodChanged = "another command has saved events of the period since the repair began to read its files, and the repair would remove them. " +
-	"Run it again once that command has ended, with files that have those events too."
+	"Run it again once that command has ended, with files that have those events too"
 
 // changedSince reports whether a ledger has other events of the repair's period than the one that the files were compared
 // with. own has, by entity type, what the repair itself has added to it.
@@ -240,7 +240,7 @@ func (r *repair) refuseIfChanged(ctx context.Context) error {
 	}
 	for shard, ledger := range ledgers {
 		if r.changedSince(shard, ledger, nil) {
-			return refuse(periodChanged)
+			return refuse(periodChanged + ".")
 		}
 	}
 	return nil

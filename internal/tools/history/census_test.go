@@ -21,7 +21,7 @@ func within(p codec.Period, payments []payment) []payment {
 	return slices.DeleteFunc(slices.Clone(payments), func(e payment) bool { return !p.Contains(e.time) })
 }
 
-func (c *cluster) repairRefused(because string, payments []payment, repair Repair) *Refusal {
+func (c *cluster) repairRefused(because string, payments []payment, repair Repair) (export codec.Period) {
 	c.t.Helper()
 	var err error
 	c.refused(because, func() (report Report, _ error) {
@@ -29,7 +29,7 @@ func (c *cluster) repairRefused(because string, payments []payment, repair Repai
 		return report, err
 	})
 	refusal, _ := errors.AsType[*Refusal](err)
-	return refusal
+	return refusal.Export
 }
 
 func (c *cluster) mustRepair(payments []payment, repair Repair) {
@@ -111,11 +111,11 @@ func TestARepairCountsTheSpansAcrossItsEdges(t *testing.T) {
 		}
 		c := newCluster(t, 1, codec.NewestRules, onlyObject(definition))
 		c.load(all, Import{})
-		refusal := c.repairRefused("files", ofDay[:len(ofDay)-1], repair)
+		export := c.repairRefused("files", ofDay[:len(ofDay)-1], repair)
 		file := ofDay
 		switch cure {
 		case "a wider export":
-			file = within(refusal.Export, all)
+			file = within(export, all)
 			last := slices.Index(file, ofDay[len(ofDay)-1])
 			c.repairRefused("files", append(slices.Delete(slices.Clone(file), last, last+1), file[0]), repair)
 		case "--events":

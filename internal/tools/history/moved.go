@@ -19,12 +19,13 @@ const (
 	roundingMillis = 3
 )
 
-// findMoved extends book.moved by the spans that the files don't match, and whose events they have at other times.
+// findMoved extends book.moved by the unexpired spans that the files don't match, and whose events they have at other times.
 func (j *Job) findMoved(book *notebook, ledger *codec.Ledger, sorted []update) {
+	horizons := j.horizons()
 	for entity, overlaps := range findOverlaps(ledger, sorted) {
 		var unmatched []codec.Span
 		for _, o := range overlaps {
-			if !o.Unverifiable && o.Count > 0 && uint64(len(o.indexes)) < o.Count {
+			if !o.Unverifiable && o.Last >= horizons[entity] && uint64(len(o.indexes)) < o.Count {
 				unmatched = append(unmatched, o.Span)
 			}
 		}

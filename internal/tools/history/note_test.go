@@ -43,9 +43,12 @@ func TestAShortenedNoteStillKnowsItsFile(t *testing.T) {
 		c.wantSummary(c.load(payments, options), Summary{Earlier: 300})
 		c.wantSummary(c.load(logins, options), Summary{Earlier: 300})
 	}
-	c.importRefused("--disjoint is wrong", slices.Concat(logins, series("more", 1, 0, noon-hour-2)), Import{Disjoint: true})
+	more := series("more", 1, 0, noon-hour-2)
+	c.importRefused("--disjoint is wrong", slices.Concat(more, logins), Import{Disjoint: true})
 	c.importRefused("with other times", changed(logins, func(p *payment) { p.time -= 8 * hour }), Import{})
 	c.want("c1", "n", day, 600)
+	c.wantSummary(c.load(slices.Concat(logins, more), Import{Disjoint: true}), Summary{Saved: 1, Earlier: 300})
+	c.want("c1", "n", day, 601)
 }
 
 func TestANoteGoesOnlyAfterItsEvents(t *testing.T) {
