@@ -133,6 +133,9 @@ func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
 	fieldsChanged := at < ids.fieldsSince
 	sameAsImported := st.rules >= codec.RulesV2 && held == u.datedFingerprint()
 	if held == u.id.Fingerprint || fieldsChanged || sameAsImported {
+		if ids == &st.ids && st.wasRejectedAsErased(u, at) {
+			return codec.Erased
+		}
 		return codec.Duplicate
 	}
 	return codec.IDConflict

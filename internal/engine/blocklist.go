@@ -32,10 +32,12 @@ const maxReferences = 1024
 func blockedHash(reference int, valueHash uint64) uint64 { return valueHash ^ mix(uint64(reference)) }
 
 func (b *blocklist) has(reference int, valueHash uint64, time int64) bool {
-	i, found := slices.BinarySearchFunc(b.entries, blockedHash(reference, valueHash), func(v blockedValue, hash uint64) int {
-		return cmp.Compare(v.hash, hash)
-	})
+	i, found := findBlocked(b.entries, blockedHash(reference, valueHash))
 	return found && time <= b.entries[i].upTo
+}
+
+func findBlocked(sorted []blockedValue, hash uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(sorted, hash, func(v blockedValue, hash uint64) int { return cmp.Compare(v.hash, hash) })
 }
 
 // block applies a command of codec.KindBlock. Applying it again changes nothing.
@@ -60,7 +62,11 @@ func (st *store) block(c *codec.Blocking) codec.Outcome {
 			upTo = max(upTo, added[i].upTo)
 		}
 	}
-	entries, fits := dropOldest(mergeBlocked(b.entries, added), st.settled(st.stamp))
+	merged := mergeBlocked(b.entries, added)
+	if st.rules < codec.RulesV4 {
+		added = nil
+	}
+	entries, fits := dropOldest(merged, added, st.settled(st.stamp))
 	if !fits || reference == maxReferences {
 		return codec.BlocklistFull
 	}
@@ -95,22 +101,29 @@ func mergeBlocked(sorted, added []blockedValue) []blockedValue {
 	return merged
 }
 
-// dropOldest brings a list down to codec.MaxBlocked entries, unless that would drop one which isn't settled.
-func dropOldest(entries []blockedValue, settled int64) (_ []blockedValue, fits bool) {
+// dropOldest brings a list down to codec.MaxBlocked entries, unless that would drop one which isn't settled. It spares
+// the hashes in added, which is in order: an import blocks the keys of old erasures again for its own events.
+func dropOldest(entries, added []blockedValue, settled int64) (_ []blockedValue, fits bool) {
 	excess := len(entries) - codec.MaxBlocked
 	if excess <= 0 {
 		return entries, true
 	}
-	times := make([]int64, len(entries))
-	for i := range entries {
-		times[i] = entries[i].upTo
+	isSpared := func(v blockedValue) bool {
+		_, found := findBlocked(added, v.hash)
+		return found
+	}
+	var times []int64
+	for _, v := range entries {
+		if !isSpared(v) {
+			times = append(times, v.upTo)
+		}
 	}
 	slices.Sort(times)
 	newestDropped := times[excess-1]
 	if newestDropped >= settled {
 		return nil, false
 	}
-	return slices.DeleteFunc(entries, func(v blockedValue) bool { return v.upTo <= newestDropped }), true
+	return slices.DeleteFunc(entries, func(v blockedValue) bool { return v.upTo <= newestDropped && !isSpared(v) }), true
 }
 
 // holdsBlockedKey reports whether a key holds one of another entity type that was erased after a time.

@@ -23,6 +23,10 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Invalid
 	case s.closed || s.loader != nil:
 		return codec.Unavailable
+	case c.Resumes && st.rules < codec.RulesV4:
+		return codec.Invalid
+	case c.Resumes && (s.restore != nil && !s.restore.failed || s.isRestored()):
+		return codec.Duplicate
 	case c.Kind == codec.KindRestoreBegin:
 		s.restore = &restore{loader: loader{thorough: true}, schemaVersion: s.schemaVersion()}
 		s.replaceStore().release()
@@ -120,6 +124,8 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 func (s *Shard) restorePage(number uint64, page []byte) codec.Outcome {
 	r := s.restore
 	switch {
+	case s.store.rules >= codec.RulesV4 && s.isRestored():
+		return codec.Duplicate
 	case r == nil || number > r.pages || r.failed:
 		return codec.Invalid
 	case number < r.pages:
@@ -133,10 +139,18 @@ func (s *Shard) restorePage(number uint64, page []byte) codec.Outcome {
 	return codec.Saved
 }
 
+// isRestored reports whether the shard has loaded a backup, and no repair has closed the gap after it.
+func (s *Shard) isRestored() bool {
+	return s.restore == nil && slices.ContainsFunc(s.store.losses, func(l loss) bool { return l.Gap == codec.GapRestore })
+}
+
 func (s *Shard) endRestore() codec.Outcome {
 	st := s.store
 	switch {
-	case s.restore == nil && slices.ContainsFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapRestore }):
+	case s.isRestored():
+		if st.rules >= codec.RulesV4 { // the cluster is still closed, and misses what happens meanwhile
+			st.extendRestoreGap()
+		}
 		return codec.Duplicate
 	case s.restore == nil || !s.restore.whole() || st.finishLoad() != nil:
 		return codec.Invalid

@@ -14,9 +14,11 @@ const (
 	erasureReach = iota // no event that the entity had is later
 	erasureStamp        // when the entity was last erased
 	erasureCount        // how often it has been
-	// RulesV4 adds these. Each is 0 or 1.
-	erasureUnmatched // no erasure has found the key
-	erasureFinished  // the last one has removed the key from all other entities
+	// RulesV4 adds these.
+	erasureUnmatched // 1 if no erasure has found the key
+	erasureFinished  // 1 if the last one has removed the key from all other entities
+	erasureAhead     // the time of an event that was stamped ahead and has been erased, if the shard knew one
+	erasureNextID    // the IDs before this one in the ID log came before the last erasure
 )
 
 // applyErasure applies a command of codec.KindErasure.
@@ -57,7 +59,7 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 	s := &codec.ErasureState{
 		Version: st.schema.Version, Now: max(now, st.stamp), Newest: st.newest, Outdated: st.revisions.sinceBackup(),
-		AwaitsVouch: slices.ContainsFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapUndone }),
+		AwaitsVouch: slices.ContainsFunc(st.losses, isUndone),
 	}
 	if st.entityOf(key) == nil {
 		return s
@@ -101,6 +103,12 @@ func (st *store) erase(key []byte) codec.Outcome {
 		count, _ := st.readNote(note, erasureCount)
 		st.writeNote(note, erasureStamp, st.stamp)
 		st.writeNote(note, erasureCount, count+1)
+	}
+	if st.rules >= codec.RulesV4 && upTo > st.stamp {
+		if ahead := st.ahead.newestKnown(st.boundHash(key)); ahead > st.stamp { // a snapshot leaves earlier ones out
+			st.writeNote(note, erasureAhead, ahead)
+		}
+		st.writeNote(note, erasureNextID, int64(st.ids.Tail))
 	}
 	st.noteErased(note)
 	return codec.Saved
@@ -175,7 +183,7 @@ func (st *store) erased(u *update, isNew bool) bool {
 	if effect != erasesEarlier {
 		return effect == erasesAll
 	}
-	exemptFrom, _ := st.readNote(exemptionNote(u), 0)
+	exemptFrom, _ := st.readNote(exemptionNote(u), exemptFromErasure)
 	return !isNew && exemptFrom != count
 }
 
@@ -183,13 +191,50 @@ func (st *store) erased(u *update, isNew bool) bool {
 // a note of that, so that retries and repairs count it too. Slots that were found before may have moved afterwards.
 func (st *store) erasedOrExempt(u *update, isNew bool) bool {
 	if st.erased(u, isNew) {
+		if at, found := st.ids.Find(u.id); found && isNew && st.rules >= codec.RulesV4 {
+			st.writeNote(exemptionNote(u), rejectedAt, int64(at))
+		}
 		return true
 	}
 	if effect, count := st.erasureAt(u.key, u.time); effect == erasesEarlier && isNew {
-		st.writeNote(exemptionNote(u), 0, count)
+		st.writeNote(exemptionNote(u), exemptFromErasure, count)
 	}
 	return false
 }
+
+// wasRejectedAsErased reports whether the update that has a place in the ID log was never counted. Its retry may have a
+// later time, and must not be acknowledged as a duplicate.
+func (st *store) wasRejectedAsErased(u *update, at uint64) bool {
+	if st.erasedUpTo == 0 {
+		return false
+	}
+	rejected, found := st.readNote(exemptionNote(u), rejectedAt)
+	return found && uint64(rejected) == at
+}
+
+// doubtIfMaybeLater is for an update of history that is kept out as erased. In the minute after an erasure it may instead
+// be a later event that never reached the shard. Unless the shard can rule that out, the entity's answers say so.
+func (st *store) doubtIfMaybeLater(u *update) {
+	if effect, _ := st.erasureAt(u.key, u.time); effect != erasesEarlier || st.rules < codec.RulesV4 {
+		return
+	}
+	note := st.erasureNote(u.key)
+	ahead, _ := st.readNote(note, erasureAhead)
+	nextID, _ := st.readNote(note, erasureNextID)
+	if at, found := st.ids.Find(u.id); u.time == ahead || found && at < uint64(nextID) {
+		return
+	}
+	e := st.entityOf(u.key)
+	for i := range e.objects {
+		st.doubt(u.key, &e.objects[i], codec.Period{From: u.time, To: u.time + 1})
+	}
+}
+
+// The rows of an update's note.
+const (
+	exemptFromErasure = iota // the count of the erasure that it came after
+	rejectedAt               // its place in the ID log, if it was rejected as erased when it first came; from RulesV4
+)
 
 func exemptionNote(u *update) noteKey { return newNoteKey(noteExemption, u.id.Low, uint64(u.id.High)) }
 
@@ -231,6 +276,14 @@ func (a *aheadTable) add(entity uint64, time, stamp int64) {
 // newest returns a time that is no earlier than any event of the entity, unless the present is later than all of them.
 func (a *aheadTable) newest(entity uint64) int64 {
 	if s := a.slot(entity); s.entity == entity || s.entity == anyEntity {
+		return s.time
+	}
+	return 0
+}
+
+// newestKnown returns the time of the entity's own latest event that was stamped ahead, or 0 if it shares its slot.
+func (a *aheadTable) newestKnown(entity uint64) int64 {
+	if s := a.slot(entity); s.entity == entity {
 		return s.time
 	}
 	return 0

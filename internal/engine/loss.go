@@ -39,6 +39,19 @@ func (st *store) extendLoss(p codec.Period) {
 	}
 }
 
+// extendRestoreGap makes the gap that the last restore has left reach the present.
+func (st *store) extendRestoreGap() {
+	var gapEnd int64
+	for _, l := range st.losses {
+		if l.Gap == codec.GapRestore {
+			gapEnd = max(gapEnd, l.To)
+		}
+	}
+	st.lose(codec.GapRestore, gapEnd-1)
+}
+
+func isUndone(l loss) bool { return l.Gap == codec.GapUndone }
+
 func (st *store) addLoss(added loss) {
 	st.allCompleteFrom = max(st.allCompleteFrom, added.To)
 	for i := range st.losses {
@@ -53,6 +66,11 @@ func (st *store) addLoss(added loss) {
 
 func (st *store) boundLosses() {
 	for len(st.losses) > maxLosses {
+		// A repair ends a merged loss, and only vouch may end this one. There is at most one, since all begin at 0.
+		if i := slices.IndexFunc(st.losses[:2], isUndone); i >= 0 && st.rules >= codec.RulesV4 {
+			undone := st.losses[i]
+			st.losses = append(slices.Delete(st.losses, i, i+1), undone)
+		}
 		st.losses[1] = loss{Loss: codec.Loss{Gap: codec.GapInexact, Period: st.losses[0].Hull(st.losses[1].Period)}}
 		st.losses = st.losses[1:]
 	}

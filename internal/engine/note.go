@@ -16,7 +16,7 @@ const (
 	noteRejection        // of an update in a chunk: its outcome, for when the chunk comes again
 	noteDoubt            // of an entity's object: what a repair has left inexact
 	noteSplit            // of a bucket or a set's member: its events by the minute, during a bucketSplit
-	noteExemption        // of an update that came after an erasure whose reach covers its time: which erasure that was
+	noteExemption        // of an update whose time an erasure's reach covers: whether it counts
 
 	chunksPerNote = 128
 )

@@ -60,3 +60,37 @@ func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ erro
 	}
 	return waited, nil
 }
+
+// BlockAgain puts encoded keys that were erased earlier back on the blocklists, as many as have room. An import calls it
+// before it sends their events.
+func (e *Eraser) BlockAgain(ctx context.Context, keys []string) error {
+	if e.Cluster.Map().Rules < codec.RulesV4 {
+		return nil
+	}
+	err := e.withShardsSchema(ctx, func() error {
+		for _, reference := range HeldReferences(e.codec) {
+			var targets []*target
+			for _, key := range keys {
+				if codec.EntityOf([]byte(key)) == reference.Entity && len(targets) < codec.MaxBlocked {
+					targets = append(targets, &target{key: []byte(key)})
+				}
+			}
+			err := e.eachTarget(ctx, Finding, targets, func(ctx context.Context, t *target) error {
+				state, err := e.stateOf(ctx, t.key)
+				t.blockedUpTo = state.Time
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if _, err := (&run{Eraser: e, references: []Reference{reference}}).block(ctx, targets); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if isExactly(err, errBlocklistFull) {
+		return nil
+	}
+	return err
+}

@@ -166,7 +166,11 @@ func (h *Host) Recover(id shardmap.ShardID, above replica.Epoch) Refusal {
 	}
 	var loss []byte
 	if id != shardmap.Catalog {
-		loss = codec.AppendCommand(nil, codec.AcceptLoss())
+		// An empty copy has the first rules, under which a loss doesn't wait for lately vouch.
+		if h.shards.Rules > codec.RulesV1 {
+			loss = codec.AppendCommand(nil, codec.SetRules(h.shards.Rules))
+		}
+		loss = codec.AppendCommand(loss, codec.AcceptLoss())
 	}
 	g.copy.Recover(above, loss)
 	h.touch(g)

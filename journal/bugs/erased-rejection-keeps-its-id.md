@@ -1,6 +1,6 @@
 # An event rejected as erased later gets duplicate
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -26,3 +26,8 @@ Control: without step 4, the event is `saved` and `n` is 1 (5 of 5).
 ## Cause
 
 `internal/engine/admit.go`, `batchState.apply` adds the ID with `addID` before it asks `erasedOrExempt`, and the ID stays although the outcome is `Erased`. The second try has a time after `erasedUpTo`, so only the remembered ID decides. Forgetting the ID would let a restamped retry of an erased event back in, so the shard should rather remember that this ID was refused.
+
+## Fix
+
+From rules 4, the shard notes the ID's place in its ID log when it rejects a new update as erased, and `recognise` answers `erased` for that place. The note holds only hashes, and stays for good.
+Test: `TestAnEventThatWasRejectedAsErasedIsNoDuplicateLater`. Once a shard has had an erasure, a duplicate costs one more lookup.

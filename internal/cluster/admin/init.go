@@ -64,6 +64,8 @@ type InitRequest struct {
 	Secret [16]byte
 	// Restoring keeps the cluster closed to users until FinishRestore.
 	Restoring bool
+	// BackupID ends the cluster's ID, which is otherwise random, so that a restore can go on only from the same backup.
+	BackupID []byte
 	// Needs are the rules that the backup to be restored was made under.
 	Needs codec.Rules
 }
@@ -164,6 +166,7 @@ func firstMap(r InitRequest, founders []Identity) (*shardmap.Map, error) {
 		Tokens: founders[0].FirstTokens, TokensChanged: 1,
 	}
 	_, _ = rand.Read(m.Cluster[:]) // never fails
+	copy(m.Cluster[len(m.Cluster)-len(r.BackupID):], r.BackupID)
 	if m.Secret == [16]byte{} {
 		_, _ = rand.Read(m.Secret[:])
 	}

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -113,6 +115,27 @@ func TestAnOutdatedBackupIsReportedAndItsRestoreWaitsForTheOperatorsWord(t *test
 	}
 }
 
+// takeShardHashes gives one backup's manifest the hashes of another's shards.
+func takeShardHashes(t *testing.T, dir, from string) {
+	var manifests [2]struct {
+		SHA256   string                     `json:"sha256"`
+		Manifest map[string]json.RawMessage `json:"manifest"`
+	}
+	for i, dir := range []string{dir, from} {
+		text, err := os.ReadFile(filepath.Join(dir, "manifest.json"))
+		must(t, err)
+		must(t, json.Unmarshal(text, &manifests[i]))
+	}
+	changed := &manifests[0]
+	changed.Manifest["shard_sha256"] = manifests[1].Manifest["shard_sha256"]
+	text, err := json.Marshal(changed.Manifest)
+	must(t, err)
+	changed.SHA256 = fmt.Sprintf("%x", sha256.Sum256(text))
+	text, err = json.Marshal(changed)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o600))
+}
+
 // If the schema changes during a backup, the shards that were copied first have the older one.
 func TestARestoredShardTakesTheBackupsNewestSchema(t *testing.T) {
 	t.Parallel()
@@ -125,12 +148,13 @@ func TestARestoredShardTakesTheBackupsNewestSchema(t *testing.T) {
 	must(t, old.Destroy())
 	const shard = "shard-00000.checkpoint"
 	must(t, os.Rename(filepath.Join(early, shard), filepath.Join(dir, shard)))
+	takeShardHashes(t, dir, early)
 
 	// The restore goes on where one was interrupted, so the shard has served for a while before its pages come.
 	restored := start(t, dev.Options{NoInit: true})
 	m, err := backup.Check(t.Context(), dir, new(backup.Progress))
 	must(t, err)
-	_, err = restored.Admin().Init(t.Context(), admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true})
+	_, err = restored.Admin().Init(t.Context(), admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, BackupID: m.ID()})
 	must(t, err)
 	time.Sleep(time.Second)
 	restored.lately("restore", dir)

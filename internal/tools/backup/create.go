@@ -3,6 +3,8 @@ package backup
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/store/disk"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -46,7 +49,8 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 		return nil, err
 	}
 
-	c := &copier{cluster: cluster, clusterMap: clusterMap, dir: dir, progress: progress}
+	m.ShardSHA256 = make([]string, m.Shards)
+	c := &copier{hashes: m.ShardSHA256, cluster: cluster, clusterMap: clusterMap, dir: dir, progress: progress}
 	if err := eachShard(ctx, m.Shards, shardsAtOnce, progress, c.saveShard); err != nil {
 		return nil, err
 	}
@@ -113,7 +117,7 @@ func newestMap(ctx context.Context, cluster *admin.Client, known *shardmap.Map) 
 func prepareDir(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return os.MkdirAll(dir, 0o700)
+		return disk.OS.MkdirAll(dir)
 	} else if err != nil {
 		return err
 	}
@@ -133,6 +137,7 @@ type copier struct {
 	clusterMap *shardmap.Map
 	dir        string
 	progress   *Progress
+	hashes     []string // by shard, of the files that are written
 	silent     sync.Map // the IDs of nodes that have failed to answer
 }
 
@@ -163,7 +168,9 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 		for _, id := range c.holders(clusterMap.Shards[shard]) {
 			node, _ := clusterMap.Node(id)
 			out := &fileWriter{file: file, total: &c.progress.Bytes}
-			err = download(ctx, c.cluster.At(node.Addr), clusterMap.Cluster, shard, out)
+			hash := sha256.New()
+			err = download(ctx, c.cluster.At(node.Addr), clusterMap.Cluster, shard, io.MultiWriter(out, hash))
+			c.hashes[shard] = hex.EncodeToString(hash.Sum(nil))
 			diskErr = out.err
 			if err == nil || diskErr != nil {
 				diskErr = errors.Join(diskErr, file.Truncate(out.size))

@@ -43,10 +43,18 @@ type Manifest struct {
 	Shards  int            `json:"shards"`
 	Schema  *schema.Schema `json:"schema"`
 	Jobs    []admin.Job    `json:"jobs,omitempty"`
+	// ShardSHA256 has the hash of each shard's file. Earlier releases wrote none.
+	ShardSHA256 []string `json:"shard_sha256,omitempty"`
 	// Tokens give no access, since a restore must not bring back one that was revoked after the backup.
 	Tokens []admin.TokenName `json:"tokens,omitempty"`
 	// RevokedTokens are the fingerprints of the first tokens that the cluster no longer accepted.
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+}
+
+// ID tells the backup from any other.
+func (m *Manifest) ID() []byte {
+	sum := sha256.Sum256(fmt.Append(nil, m.Cluster, m.Started.UnixNano(), m.Finished.UnixNano()))
+	return sum[:6]
 }
 
 func readManifest(dir string) (*Manifest, error) {

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,17 +22,23 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func writeShard(t *testing.T, dir string, m *Manifest, shard int, page string) []byte {
+	var stream bytes.Buffer
+	pages, err := checkpoint.NewStreamWriter(&stream, m.Cluster, uint32(shard), 1, nil)
+	must(t, err)
+	must(t, pages.Page([]byte(page)))
+	must(t, pages.Commit())
+	must(t, os.WriteFile(shardFile(dir, shard), stream.Bytes(), 0o600))
+	return stream.Bytes()
+}
+
 func writeSample(t *testing.T, format codec.Rules) string {
 	s, err := schema.Parse(examples.Tallowmere)
 	must(t, err)
 	dir, m := t.TempDir(), &Manifest{Format: format, Cluster: [16]byte{1}, Secret: [16]byte{123}, Shards: 2, Schema: s}
 	for shard := range m.Shards {
-		var stream bytes.Buffer
-		pages, err := checkpoint.NewStreamWriter(&stream, m.Cluster, uint32(shard), 1, nil)
-		must(t, err)
-		must(t, pages.Page([]byte("a page")))
-		must(t, pages.Commit())
-		must(t, os.WriteFile(shardFile(dir, shard), stream.Bytes(), 0o600))
+		data := writeShard(t, dir, m, shard, "a page")
+		m.Bytes, m.ShardSHA256 = m.Bytes+int64(len(data)), append(m.ShardSHA256, fmt.Sprintf("%x", sha256.Sum256(data)))
 	}
 	must(t, writeManifest(dir, m))
 	return dir
@@ -61,5 +69,25 @@ func TestCheckNamesWhatIsWrong(t *testing.T) {
 	}
 	if _, err := Check(t.Context(), writeSample(t, codec.NewestRules+1), new(Progress)); err == nil || !strings.Contains(err.Error(), "newer version") {
 		t.Errorf("a later format gave %v", err)
+	}
+}
+
+func TestCheckRefusesAnotherBackupsShard(t *testing.T) {
+	for name, isOld := range map[string]bool{"by its hash": false, "by its size, if the manifest has no hashes": true} {
+		t.Run(name, func(t *testing.T) {
+			dir, page := writeSample(t, codec.NewestRules), "a wage"
+			m, err := readManifest(dir)
+			must(t, err)
+			if isOld {
+				m.ShardSHA256, page = nil, "a longer page"
+				must(t, writeManifest(dir, m))
+			}
+			_, err = Check(t.Context(), dir, new(Progress))
+			must(t, err)
+			writeShard(t, dir, m, 1, page)
+			if _, err := Check(t.Context(), dir, new(Progress)); err == nil || !strings.Contains(err.Error(), "another backup") {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }

@@ -46,17 +46,25 @@ func Restore(ctx context.Context, config transport.Config, dir string, m *Manife
 			return fmt.Errorf("restoring the record of the import %s: %w", job.Name, err)
 		}
 	}
+	// Each shard's gap must last until the cluster opens. Ending its restore again extends it, and proves that the shard is loaded.
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	if err := eachShard(ctx, m.Shards, loadsAtOnce, new(Progress), func(ctx context.Context, shard int) error {
+		return submit(ctx, client, shard, codec.RestoreEnd())
+	}); err != nil {
+		return err
+	}
 	if cluster, err = revokeAgain(ctx, cluster, m, onNewAdmin); err != nil {
 		return fmt.Errorf("revoking the tokens that had been revoked: %w", err)
 	}
-	return retry.Within(ctx, retryTimeout, cluster.FinishRestore)
+	return retry.Until(ctx, cluster.FinishRestore)
 }
 
-// createCluster creates the cluster, or accepts one that an interrupted restore of the same cluster's backup created.
+// createCluster creates the cluster, or accepts one that an interrupted restore of the same backup created.
 func createCluster(ctx context.Context, cluster *admin.Client, m *Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	_, err := cluster.Init(ctx, admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, Needs: m.Format})
+	_, err := cluster.Init(ctx, admin.InitRequest{Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, BackupID: m.ID(), Needs: m.Format})
 	if !errors.Is(err, admin.ErrInitialised) {
 		return err
 	}
@@ -69,29 +77,29 @@ func createCluster(ctx context.Context, cluster *admin.Client, m *Manifest) erro
 
 // isRestoring reports whether a cluster was created for this backup, and has not finished loading it.
 func isRestoring(cluster *shardmap.Map, m *Manifest) bool {
-	sameSchema := bytes.Equal(codec.SetSchema(cluster.Schema), codec.SetSchema(m.Schema))
-	return cluster.Restoring && cluster.Secret == m.Secret && len(cluster.Shards) == m.Shards && sameSchema
+	return cluster.Restoring && bytes.HasSuffix(cluster.Cluster[:], m.ID())
 }
 
 func loadShard(ctx context.Context, client *transport.Client, dir string, m *Manifest, shard int, progress *Progress) error {
-	submit := func(command []byte) error {
-		outcomes, err := client.Submit(ctx, shard, command)
-		if err == nil && !outcomes[0].OK() {
-			return outcomes[0].Err()
-		}
-		return err
-	}
-	if err := submit(codec.RestoreBegin()); err != nil {
+	if err := submit(ctx, client, shard, codec.RestoreResume()); err != nil {
 		return err
 	}
 	var number uint64
 	if err := readShard(dir, m, shard, func(page []byte) error {
-		err := submit(codec.RestorePage(number, page))
+		err := submit(ctx, client, shard, codec.RestorePage(number, page))
 		number++
 		progress.Bytes.Add(int64(len(page)))
 		return err
 	}); err != nil {
 		return err
 	}
-	return submit(codec.RestoreEnd())
+	return submit(ctx, client, shard, codec.RestoreEnd())
+}
+
+func submit(ctx context.Context, client *transport.Client, shard int, command []byte) error {
+	outcomes, err := client.Submit(ctx, shard, command)
+	if err == nil && !outcomes[0].OK() {
+		return outcomes[0].Err()
+	}
+	return err
 }

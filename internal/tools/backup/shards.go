@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -32,12 +34,32 @@ func Check(ctx context.Context, dir string, progress *Progress) (*Manifest, erro
 	if err != nil {
 		return nil, err
 	}
-	return m, eachShard(ctx, m.Shards, runtime.GOMAXPROCS(0), progress, func(ctx context.Context, shard int) error {
+	err = eachShard(ctx, m.Shards, runtime.GOMAXPROCS(0), progress, func(ctx context.Context, shard int) error {
 		return readShard(dir, m, shard, func(page []byte) error {
 			progress.Bytes.Add(int64(len(page)))
 			return ctx.Err()
 		})
 	})
+	if err == nil && m.ShardSHA256 == nil {
+		err = checkSize(dir, m)
+	}
+	return m, err
+}
+
+// checkSize is all that shows a mix of files in the backup of an earlier release, whose manifest has no hashes.
+func checkSize(dir string, m *Manifest) error {
+	var size int64
+	for shard := range m.Shards {
+		info, err := os.Stat(shardFile(dir, shard))
+		if err != nil {
+			return err
+		}
+		size += info.Size()
+	}
+	if size != m.Bytes {
+		return fmt.Errorf("the shards in %s take %d bytes, and its manifest says %d: some are from another backup; copy the backup again", dir, size, m.Bytes)
+	}
+	return nil
 }
 
 func eachShard(ctx context.Context, shards, atOnce int, progress *Progress, work func(context.Context, int) error) error {
@@ -62,8 +84,12 @@ func readShard(dir string, m *Manifest, shard int, visit func(page []byte) error
 		return err
 	}
 	defer file.Close()
-	if err := readPages(bufio.NewReaderSize(file, bufferBytes), m.Cluster, shard, visit); err != nil {
+	hash := sha256.New()
+	if err := readPages(bufio.NewReaderSize(io.TeeReader(file, hash), bufferBytes), m.Cluster, shard, visit); err != nil {
 		return fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	if shard < len(m.ShardSHA256) && hex.EncodeToString(hash.Sum(nil)) != m.ShardSHA256[shard] {
+		return fmt.Errorf("%s is from another backup than its manifest; copy the backup again", file.Name())
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -24,6 +25,9 @@ type erasures struct {
 
 	mu   sync.Mutex       // guards keys until the comparison begins, from when they are only read
 	keys map[string]int64 // by encoded key, the time before which its events don't count
+
+	blocking sync.Once
+	blockErr error
 }
 
 func (e *erasures) add(key []byte, before int64) {
@@ -128,11 +132,22 @@ func (j *Job) withhold(updates []update) []update {
 	return updates
 }
 
+// blockErased puts the erased keys on the blocklists before the job's first events are sent, so that no sequence holds them
+// even if the job is killed. finish removes those for which there was no room.
+func (j *Job) blockErased(ctx context.Context) error {
+	e := &j.erasures
+	e.blocking.Do(func() { e.blockErr = j.eraser().BlockAgain(ctx, slices.Sorted(maps.Keys(e.keys))) })
+	return e.blockErr
+}
+
+func (j *Job) eraser() *erasure.Eraser {
+	return &erasure.Eraser{Cluster: j.cluster, Serial: j.atOnce == 1}
+}
+
 // finish ends a job that has sent events. It removes erased keys from the items that those have added, and returns
 // what the cluster still flags for all entities, and any advice on backups.
 func (j *Job) finish(ctx context.Context) (losses, backup []string, _ error) {
-	eraser := erasure.Eraser{Cluster: j.cluster, Serial: j.atOnce == 1}
-	if err := eraser.Redact(ctx, j.erasures.keys); err != nil {
+	if err := j.eraser().Redact(ctx, j.erasures.keys); err != nil {
 		return nil, nil, err
 	}
 	ledgers, err := j.readLedgers(ctx)

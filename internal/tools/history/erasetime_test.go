@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -277,4 +278,63 @@ func TestAnErasureFollowsTheShardsSchema(t *testing.T) {
 	_, err := (&erasure.Eraser{Cluster: client, Serial: true}).Erase(t.Context(), requestFor("shop", 0, "gone"))
 	c.must(err)
 	c.wantNowhere("gone")
+}
+
+func TestAFilesEventThatMayFollowAnErasureIsFlagged(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyShops)
+	export := []payment{{id: "ahead", time: noon + 50*second, shop: "gone"}, {id: "missed", time: noon + 10*second, shop: "gone"}}
+	c.live(export[0])
+	c.eraseEverywhere("shop", "gone")
+	c.pass(hour)
+	period := codec.Period{From: noon, To: noon + minute}
+	c.repair(period, export[:1])
+	c.wantOf(shopCount, 0) // the shard knows the time of the entity's last event
+	c.repair(period, export)
+	if got := c.ask(shopCount); got.Complete {
+		t.Errorf("got %+v", got)
+	}
+	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+	c.repair(period, export)
+	c.wantOf(shopCount, 0)
+}
+
+func TestAKilledImportLeavesNoErasedKey(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.eraseLongAgo("shop", "gone")
+	c.pass(hour)
+	c.onSubmit = func() { c.wantNowhere("gone") } // before any command, the job may be killed
+	c.load([]payment{{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1}}, Import{})
+	c.wantOf(lastItems, "1")
+}
+
+func TestAnImportedChunkCannotBringBackAKeyThatLeftTheBlocklists(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.eraseLongAgo("shop", "gone")
+	c.chunk(api.Import{Job: "j"}, payment{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1})
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
+}
+
+func TestTheRetryOfAnEventThatWasStampedAheadCannotBringAKeyBack(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyShops)
+	ahead := payment{id: "ahead", time: noon + 20*second, card: "c0", shop: "gone", amount: 1}
+	c.live(ahead) // it reaches only the shop
+	c.evolve(mentions)
+	c.eraseEverywhere("shop", "gone")
+	c.live(ahead)
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
+}
+
+func TestALongerKeyIsFlaggedWhenAFilesEventMayFollowAnErasure(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	export := []payment{{id: "ahead", time: noon + 50*second, card: "c1", shop: "gone"}, {id: "missed", time: noon + 10*second, card: "c0", shop: "gone"}}
+	c.live(export[0])
+	c.eraseEverywhere("shop", "gone")
+	c.pass(hour)
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	bug := knownbug.Open(t, "a-file-loses-an-event-just-after-an-erasure")
+	if got := c.ask(visitCount); got.Complete && got.Value != 1 {
+		bug.Errorf("got %d, complete", got.Value)
+	}
 }

@@ -29,7 +29,8 @@ func (w *world) check(mustBeComplete bool) {
 			for i := range entity.Slots {
 				for _, q := range w.questions(entity.Name, key, &entity.Slots[i]) {
 					answer := w.ask(q)
-					if mustBeComplete && !answer.Complete {
+					// A shard can't tell a file's erased event that was stamped ahead from a later one, so it flags the entity.
+					if mustBeComplete && !answer.Complete && w.reach[key] <= w.erased[key] {
 						w.t.Fatalf("%+v is still incomplete: %s", q, answer.Reason)
 					}
 					if right := rightAnswers(q, &entity.Slots[i].Object, own, answer.From.UnixMilli()); answer.Complete && !slices.Contains(right, spell(answer)) {

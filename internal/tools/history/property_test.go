@@ -65,9 +65,6 @@ func (w *world) wait() {
 func (w *world) sendLive() {
 	payments := w.invent(w.now-4*minute, w.now+50*second)
 	w.t.Logf("%d: %d live events", w.now, len(payments))
-	for _, p := range payments {
-		w.sentLive[p.id] = true
-	}
 	for _, outcome := range w.live(payments...) {
 		if outcome != codec.Saved && outcome != codec.Erased {
 			w.t.Fatalf("a new event got %v", outcome)
@@ -474,7 +471,6 @@ func (w *world) loseCluster() {
 		w.wait()
 	}
 	w.stream.beforeRestore()
-	clear(w.sentLive)
 	if w.chance(3) {
 		shard := w.random.IntN(len(w.copies))
 		w.recoverFrom(shard, b.pages[shard])

@@ -180,6 +180,9 @@ func (s *shard) sendUnloaded(ctx context.Context, chunks []chunk) error {
 }
 
 func (s *shard) sendChunk(ctx context.Context, c chunk) error {
+	if err := s.job.blockErased(ctx); err != nil {
+		return err
+	}
 	number := s.job.window.enter()
 	outcomes, err := s.submit(ctx, c.command)
 	s.job.window.leave(number)

@@ -17,7 +17,6 @@ type world struct {
 	erased      map[string]int64   // by key, the time up to which its events don't count
 	erasedAhead map[[2]string]bool // by key and ID, the events that it had at its erasure, though they are stamped later
 	reach       map[string]int64   // by key, the latest time of those
-	sentLive    map[string]bool    // by ID, the events that first came live, and that no loss can have taken
 	files       [][]payment        // that were imported
 	features    [4]bool            // of the schema
 	scale       int                // how many events come at once; with many, objects outgrow their records
@@ -33,7 +32,7 @@ type world struct {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{events: map[string]payment{}, erased: map[string]int64{}, times: map[int64]bool{}, scale: []int{3, 12, 12, 400}[seed%4]}
-	w.erasedAhead, w.reach, w.sentLive = map[[2]string]bool{}, map[string]int64{}, map[string]bool{}
+	w.erasedAhead, w.reach = map[[2]string]bool{}, map[string]int64{}
 	w.features = [4]bool{seed&1 != 0, seed&2 != 0, seed&4 != 0, seed&8 != 0}
 	w.cluster = newCluster(t, seed, codec.NewestRules, w.schemaText())
 	w.unsteady = true
@@ -95,23 +94,7 @@ func (w *world) invent(from, to int64) (payments []payment) {
 }
 
 func (w *world) isErased(key string, p payment) bool {
-	switch {
-	case p.time <= w.erased[key] || w.erasedAhead[[2]string{key, p.id}]:
-		return true
-	case p.time > w.reach[key] || w.sentLive[p.id]:
-		return false
-	}
-	// A file has brought it, and its time is among those of the erased events. A shard that can't tell it from those
-	// keeps it out, so either is right.
-	event := p.event()
-	updates, _, _, invalid := w.codec.NewEncoder().Append(nil, nil, &event)
-	if invalid != nil {
-		w.t.Fatal(invalid)
-	}
-	card := updates[0]
-	outcomes, err := (&shard{job: w.job(nil), number: card.Shard}).try(w.t.Context(), []update{{data: card.Data}})
-	w.must(err)
-	return outcomes[0] == codec.Erased
+	return p.time <= w.erased[key] || w.erasedAhead[[2]string{key, p.id}]
 }
 
 func (w *world) accept(payments []payment) {

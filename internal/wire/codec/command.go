@@ -125,6 +125,10 @@ func Rewind() []byte { return []byte{byte(KindRewind)} }
 // come from the shard of the same number in a cluster with the same secret and number of shards.
 func RestoreBegin() []byte { return []byte{byte(KindRestoreBegin)} }
 
+// RestoreResume is RestoreBegin, except that a shard which is loading a backup, or has loaded one, keeps it. So two runs
+// of one restore can't undo each other's work. It needs RulesV4.
+func RestoreResume() []byte { return []byte{byte(KindRestoreBegin), 1} }
+
 // RestorePage returns the command that loads a backup's page. Pages are numbered from 0: one that was loaded already
 // is a Duplicate, and one that comes early is Invalid.
 func RestorePage(number uint64, page []byte) []byte {
@@ -132,7 +136,7 @@ func RestorePage(number uint64, page []byte) []byte {
 }
 
 // RestoreEnd returns the command that ends a restore. As after AcceptLoss, earlier windows are incomplete, since they
-// span the time after the backup.
+// span the time after the backup. From RulesV4 on, a repeat extends that time to its own entry.
 func RestoreEnd() []byte { return []byte{byte(KindRestoreEnd)} }
 
 // Vouch returns the command that ends a shard's losses of GapUndone, if they reach no further than a time.
@@ -176,6 +180,7 @@ type Control struct {
 	UpTo      int64  // of KindVouch
 	Rules     Rules  // of KindSetRules
 	Lost      Period // of KindExtendLoss
+	Resumes   bool   // of KindRestoreBegin
 	Step      RepairStep
 	Redaction Redaction
 	Missing   Missing
@@ -238,7 +243,12 @@ func ParseControl(command []byte) (Control, error) {
 		for r.More() {
 			c.Objects = append(c.Objects, r.objectRef())
 		}
-	case KindAcceptLoss, KindRewind, KindRestoreBegin, KindRestoreEnd:
+	case KindRestoreBegin:
+		c.Resumes = r.More() && r.Byte() == 1
+		if !c.Resumes && len(command) > 1 {
+			r.Fail()
+		}
+	case KindAcceptLoss, KindRewind, KindRestoreEnd:
 	default:
 		r.Fail()
 	}

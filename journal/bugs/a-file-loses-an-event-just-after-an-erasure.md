@@ -1,0 +1,16 @@
+# A file loses an event that came just after an erasure
+
+State: partly fixed
+
+Found by a property test, and reproduced by an independent tester.
+
+**How it showed.** A card had an event that was stamped 50 s ahead, and was erased. Its payment of ten seconds later first came by a repair. It was dropped, and the answer was a complete 0.
+
+**Cause.** In the time up to the entity's newest erased event, only a remembered ID tells an erased event from a later one, and a repair comes when the IDs are forgotten.
+
+**Fix.** From rules 4, such a row still stays out, and gives the entity's objects a doubt, so windows that reach it are incomplete. There is no doubt if the ID is remembered from before the erasure,
+or if the row has the exact time of the entity's newest erased event. `lately erase --now` ends the doubt, with all of the entity's events.
+
+**What is left.** Longer keys that hold the erased one lose that row too, and are not flagged. An exact answer needs a record of every event that is stamped ahead, which a sender with a fast clock would make large.
+
+**Test.** `TestAFilesEventThatMayFollowAnErasureIsFlagged`.
