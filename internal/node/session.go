@@ -35,8 +35,8 @@ type session struct {
 
 // ServeClient serves a connection from a socket.Listener until it ends, and closes it. It asks
 // for the rights anew with each batch of requests, so a revoked token stops working.
-// It calls audit with each administrative command that it admits, which audit must not keep.
-func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights, audit func(command []byte)) {
+// It calls audit with the name of each administrative command that it admits, and of each inspection.
+func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights, audit func(act string)) {
 	stream, err := socket.Detach(conn)
 	if err != nil {
 		n.log.Warn("can't serve a client's connection", "error", err)

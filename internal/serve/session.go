@@ -20,7 +20,7 @@ type Conn interface {
 type Session struct {
 	out           outbox
 	currentRights func() wire.Rights
-	audit         func(command []byte)
+	audit         func(act string)
 	// sender is the client's share of the backlog of writes. It belongs to the writeQueue's lock.
 	sender flow.Sender
 
@@ -40,8 +40,8 @@ type Session struct {
 }
 
 // NewSession returns the session of a new connection. Workers call rights once in each turn, so a revoked token stops
-// working. They call audit with each administrative command that they admit, and audit must not keep it.
-func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(command []byte)) *Session {
+// working. They call audit with the name of each administrative command that they admit, and of each inspection.
+func (s *Server) NewSession(conn Conn, rights func() wire.Rights, audit func(act string)) *Session {
 	const aboveAnyOffset = flow.Never / 2
 	return &Session{out: outbox{conn: conn}, currentRights: rights, audit: audit, toldNodes: s.news.nodesChanged.Load(), clockOffset: aboveAnyOffset}
 }

@@ -180,6 +180,9 @@ func (w *Worker) read(op *queuedOp) {
 		w.send(s, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Body: tooLate})
 		return
 	}
+	if rightToAsk(op.Query) == wire.RightAdmin {
+		s.audit("inspect")
+	}
 	read := wire.Read{Tag: op.AnswerTag, Shard: op.Shard, Mode: op.Mode, Query: op.Query}
 	reply, next := w.answer(s, read, 0)
 	if next != host.Reply {

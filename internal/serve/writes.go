@@ -73,7 +73,7 @@ func (w *Worker) write(s *Session, op *wire.Op) {
 		return
 	}
 	if kind := codec.KindOf(command); kind != codec.KindLive && kind != codec.KindMarkMissing && !kind.FromConsumer() {
-		s.audit(command)
+		s.audit(kind.String())
 	}
 }
 

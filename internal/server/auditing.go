@@ -5,20 +5,18 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Whatever needs the admin right is logged by one of the two functions here, so a new call or command needs no code
 // of its own to be audited.
 
-// commandAuditor gives the function that logs the commands of a client's connection. The node has taken each for its log,
+// commandAuditor gives the function that logs the commands and inspections of a client's connection. The node has taken each command,
 // and doesn't know yet whether it will commit.
-func (s *server) commandAuditor(r *http.Request) func(command []byte) {
+func (s *server) commandAuditor(r *http.Request) func(what string) {
 	act := s.actBy(r)
 	act.Outcome = "taken"
-	return func(command []byte) {
-		act.What = codec.KindOf(command).String()
+	return func(what string) {
+		act.What = what
 		s.audit.Record(act)
 	}
 }

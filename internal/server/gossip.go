@@ -109,6 +109,7 @@ func (m *member) updateMap(next *shardmap.Map) {
 	if next.TokensChanged != old.TokensChanged || next.Base != old.Base {
 		m.auth.setTokens(next.Tokens)
 	}
+	m.arrivals.note(old, next)
 	m.latest.Store(next)
 	trySend(m.unsaved, struct{}{})
 }

@@ -60,3 +60,17 @@ func TestRemovedNodesDoNotReturnAsASecondCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleClientOutlivesTheReplacementOfAllNodes(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	client := c.dial("")
+	c.save(client)
+	c.add(3)
+	c.await("the new nodes", func(s *admin.Status) bool { return len(s.Nodes) == 6 })
+	c.succeeds("remove", "n1", "n2", "n3")
+	for i := range 3 {
+		c.must(c.Wait(c.ctx(), i))
+	}
+	c.save(client)
+	c.verify(client)
+}

@@ -46,6 +46,7 @@ type member struct {
 	tokens         tokenLookUps
 	readiness      readiness
 	logEnds        *logEnds
+	arrivals       arrivals
 	statuses       statusCache
 	recovering     sync.Mutex // held by a recovery or a give-up
 }

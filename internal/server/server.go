@@ -155,6 +155,7 @@ func Run(ctx context.Context, config Config) error {
 		m.node.LeaveReceipts(lifetime)
 	case <-m.removed:
 		m.reportVoidedLogs(lifetime)
+		m.stayForIdleClients(ctx)
 		s.log.Info("removed from the cluster; the data directory can be deleted")
 	case <-m.node.Done():
 		err = m.node.Err()

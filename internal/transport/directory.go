@@ -25,8 +25,9 @@ const (
 	// that a failed request merely suggests.
 	awaitedRefreshGap   = 25 * time.Millisecond
 	suggestedRefreshGap = 500 * time.Millisecond
-	routineRefreshGap   = 30 * time.Second
-	refreshTimeout      = 2 * time.Second
+	// RoutineRefreshGap is the longest that a client goes without asking for the map.
+	RoutineRefreshGap = 30 * time.Second
+	refreshTimeout    = 2 * time.Second
 )
 
 // directory keeps the cluster's map, which it fetches from any node.
@@ -95,7 +96,7 @@ func (d *directory) takeIfDue(sinceLast, routine time.Duration) (wait time.Durat
 func (c *Client) runRefresher() {
 	d, ctx := c.directory, c.lifetime
 	defer d.httpClient.Close()
-	routine := routineRefreshGap - rand.N(routineRefreshGap/2) // so that clients which start together don't ask together
+	routine := RoutineRefreshGap - rand.N(RoutineRefreshGap/2) // so that clients which start together don't ask together
 	for last := now(); ctx.Err() == nil; {
 		wait, awaited := d.takeIfDue(now()-last, routine)
 		if wait > 0 {

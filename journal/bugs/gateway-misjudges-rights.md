@@ -1,6 +1,6 @@
 # A gateway misjudges a check that its token may not make
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,9 @@ Found by an independent tester.
 
 **Cause.** A gateway has no `Options.Authorize`, so nodes judge the write and the questions apart. `Check.refuse` (`internal/client/check.go`) makes a denial one question's error, and `markMissing` retries final errors.
 
-**Lead for a fix,** untried. Let a denial fail the whole check, and have the gateway learn a token's rights before it sends the event.
+**Fix.** A gateway asks a node for a token's rights when it connects for that token, and refuses a call that lacks one before it sends anything. A token's rights never
+change, so only a revocation is left to the nodes, and their refusal of any question fails a partial check as a whole.
 
-**Test.** `TestKnownAGatewayJudgesAChecksRightsAsANodeDoes` in `internal/server/httpapi`.
+**Test.** `TestAGatewayJudgesAChecksRightsAsANodeDoes` in `internal/server/httpapi`.
+
+**Cost.** One more request for each token's first call.

@@ -1,6 +1,6 @@
 # Listing a shard's keys is not audited
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,6 @@ Found by an independent tester.
 
 **Cause.** Only `Worker.write` (`internal/serve`) calls `audit`, and an inspection is a read.
 
-**Lead for a fix,** untried. Audit each read for which `rightToAsk` demands `admin`.
+**Fix.** Each read for which `rightToAsk` demands `admin` is logged as the act `inspect`. Repeats are counted together, as other acts are.
 
-**Test.** `TestKnownListingKeysIsAudited` in `internal/server`.
+**Test.** `TestListingKeysIsAudited` in `internal/server`.

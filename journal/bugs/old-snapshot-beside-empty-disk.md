@@ -26,4 +26,12 @@ Control: if n2 keeps its true directory, `n` is 30 (1 of 1).
 
 `internal/replica/trust.go`, `Copy.tryHear` accepts `heardAll` while fewer than half of the voters are `WentBack`, and `Copy.elects` (`election.go`) accepts a unanimous vote. A snapshot on a rebooted machine is only `Unproven`, so it passes as the copy that still has every committed entry. The same rule lets a cluster return from a power cut with one lost disk, and the nodes can't tell the two cases apart. Either that case needs an operator's word, or this one belongs among those that can't be detected.
 
+## Why the nodes can't detect it
+
+Take a second history, in which n1 and n2 lose power at the moment of the copy, the 20 events are never sent, and n1's disk dies. n2's disk is then the same bytes as the
+copy, its mark is gone, n1 is empty, and n3 last heard of both at the same entry. No node holds anything that differs, and the manual promises that this cluster returns by itself.
+
+So the only fix is to make both histories wait for an operator's word, as `lately give-up` does for a machine that never returns. That was not attempted: it changes the
+election's rules, and every power cut that costs a disk would need an operator. The manual lists the case under what can't be detected.
+
 **Test.** `TestKnownAnOldSnapshotBesideAnEmptyDiskLosesNothingUnseen` in `internal/proof/sim`.

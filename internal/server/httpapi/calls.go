@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/latelydb/lately/internal/transport"
@@ -102,6 +103,9 @@ func (x *exchange) check() *api.Error {
 		x.answers = checked.Answers
 		x.answered = failure == nil
 		err = asError(failure)
+		if i := slices.IndexFunc(checked.Answers, func(a api.Answer) bool { return denied(a.Err) }); i >= 0 && err == nil {
+			err = checked.Answers[i].Err // a token that was revoked fails a partial check as a whole, as on a node
+		}
 	}
 	if denied(err) && (checked.Result == nil || !checked.Result.Status.OK()) {
 		return err

@@ -37,6 +37,7 @@ type exchange struct {
 	w           http.ResponseWriter
 	r           *http.Request
 	client      *transport.Client
+	rights      wire.Rights     // the client's
 	ctx         context.Context // for the client's call
 	checkName   string          // from the path of a named check
 	start       time.Time

@@ -51,6 +51,7 @@ type tokenClient struct {
 	token   string
 	dialled chan struct{} // closed once client or err is set
 	client  *transport.Client
+	rights  wire.Rights // a token's never change, and the nodes still judge each call, in case it is revoked
 	err     *api.Error
 
 	seeking sync.Mutex // held while the gateway looks for a restored cluster with this token
@@ -111,26 +112,33 @@ func (g *Gateway) ForReaders(next http.Handler) http.Handler {
 
 // confirmRights asks a node about a token, for a call that the gateway answers by itself.
 func (g *Gateway) confirmRights(r *http.Request, need wire.Rights) *api.Error {
-	if g.config.TLS == nil {
-		return nil // such a cluster has no tokens
+	rights, err := g.askRights(g.currentHome().cluster, security.BearerToken(r))
+	if err != nil {
+		return err
 	}
-	token, err := askNodes[shardmap.Token](g, g.nodes.Of(g.currentHome().cluster).As(security.BearerToken(r)), "/v1/token")
-	if refusal := asError(err); refusal != nil && refusal.Code == api.CodeNotFound {
-		return api.Errorf(api.CodeUnavailable, "the nodes are too old to judge this call for a gateway; upgrade them")
-	} else if refusal != nil {
-		return refusal
-	}
-	return security.Require(security.RightsOf(token), need)
+	return security.Require(rights, need)
 }
 
-func (g *Gateway) borrow(r *http.Request) (*transport.Client, func(), *api.Error) {
+func (g *Gateway) askRights(cluster [16]byte, token string) (wire.Rights, *api.Error) {
+	if g.config.TLS == nil {
+		return wire.AllRights, nil // such a cluster has no tokens
+	}
+	record, err := askNodes[shardmap.Token](g, g.nodes.Of(cluster).As(token), "/v1/token")
+	refusal := asError(err)
+	if refusal != nil && refusal.Code == api.CodeNotFound {
+		refusal = api.Errorf(api.CodeUnavailable, "the nodes are too old to judge this call for a gateway; upgrade them")
+	}
+	return security.RightsOf(record), refusal
+}
+
+func (g *Gateway) borrow(r *http.Request) (*transport.Client, wire.Rights, func(), *api.Error) {
 	token := security.BearerToken(r)
 	g.mu.Lock()
 	c, known := g.byToken[token]
 	if !known {
 		if g.dials == maxDials {
 			g.mu.Unlock()
-			return nil, nil, api.Errorf(api.CodeOverloaded, "this gateway is trying %d other tokens", maxDials)
+			return nil, 0, nil, api.Errorf(api.CodeOverloaded, "this gateway is trying %d other tokens", maxDials)
 		}
 		g.dials++
 		c = &tokenClient{token: token, dialled: make(chan struct{})}
@@ -145,10 +153,10 @@ func (g *Gateway) borrow(r *http.Request) (*transport.Client, func(), *api.Error
 	}
 	<-c.dialled
 	if c.err != nil {
-		return nil, nil, c.err
+		return nil, 0, nil, c.err
 	}
 	g.connections.Authenticated(r)
-	return c.client, func() { g.giveBack(c) }, nil
+	return c.client, c.rights, func() { g.giveBack(c) }, nil
 }
 
 func (g *Gateway) forget(refused *transport.Client) {
@@ -197,9 +205,18 @@ func (g *Gateway) dial(c *tokenClient) (*transport.Client, error) {
 	defer cancel()
 	config := g.config
 	config.Token, config.Addrs = c.token, g.someAddrs()
-	return transport.DialCluster(ctx, config, transport.Binding{
+	client, err := transport.DialCluster(ctx, config, transport.Binding{
 		Cluster: g.currentHome().cluster, OnRefreshFailure: func(err *api.Error) { g.noteFailure(c, err) },
 	})
+	if err != nil {
+		return nil, err
+	}
+	var refusal *api.Error
+	if c.rights, refusal = g.askRights(client.Cluster(), c.token); refusal != nil {
+		_ = client.Close() // it has made no call
+		return nil, refusal
+	}
+	return client, nil
 }
 
 func (g *Gateway) connect(c *tokenClient) {

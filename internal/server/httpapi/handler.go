@@ -56,7 +56,8 @@ type Handler struct {
 
 // clientSource lends the client that acts for a request's sender.
 type clientSource interface {
-	borrow(*http.Request) (client *transport.Client, giveBack func(), err *api.Error)
+	// borrow also gives the rights that the client has.
+	borrow(*http.Request) (client *transport.Client, rights wire.Rights, giveBack func(), err *api.Error)
 	// confirmRights judges a call that is answered without a node's judgement of its sender.
 	confirmRights(*http.Request, wire.Rights) *api.Error
 	// forget drops a client whose token the nodes have refused, so that the token is judged afresh before its next call.
@@ -67,8 +68,8 @@ type clientSource interface {
 // oneClient is a node's own. It has every right, so Options.Authorize judges the senders.
 type oneClient struct{ client *transport.Client }
 
-func (c oneClient) borrow(*http.Request) (*transport.Client, func(), *api.Error) {
-	return c.client, func() {}, nil
+func (c oneClient) borrow(*http.Request) (*transport.Client, wire.Rights, func(), *api.Error) {
+	return c.client, wire.AllRights, func() {}, nil
 }
 
 func (oneClient) confirmRights(*http.Request, wire.Rights) *api.Error { return nil }
@@ -167,15 +168,21 @@ func (x *exchange) serve(e endpoint) *api.Error {
 	if err := x.h.options.Browsers.Check(x.r); err != nil {
 		return err
 	}
-	if err := x.authorize(e.rights); err != nil {
-		return err
+	if authorize := x.h.options.Authorize; authorize != nil {
+		if err := authorize(x.r, e.rights); err != nil {
+			return err
+		}
 	}
 	// A gateway judges the token here, so this comes before the body takes any of the budget.
-	client, giveBack, err := x.h.clients.borrow(x.r)
+	client, rights, giveBack, err := x.h.clients.borrow(x.r)
 	if err != nil {
 		return err
 	}
 	defer giveBack()
+	x.rights = rights
+	if err := security.Require(rights, e.rights); err != nil {
+		return err
+	}
 	if err := x.checkStore(client.Map()); err != nil {
 		return err
 	}
@@ -208,7 +215,7 @@ func (x *exchange) explainForbidden(forbidden *api.Error) *api.Error {
 
 func (x *exchange) authorize(rights wire.Rights) *api.Error {
 	if x.h.options.Authorize == nil {
-		return nil
+		return security.Require(x.rights, rights)
 	}
 	return x.h.options.Authorize(x.r, rights)
 }

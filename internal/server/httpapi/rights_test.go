@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
-func TestKnownAGatewayJudgesAChecksRightsAsANodeDoes(t *testing.T) {
-	bug := knownbug.Open(t, "gateway-misjudges-rights")
+func TestAGatewayJudgesAChecksRightsAsANodeDoes(t *testing.T) {
 	certs := t.TempDir()
 	if _, err := security.Issue(certs, nil, time.Hour); err != nil {
 		t.Fatal(err)
@@ -38,10 +36,15 @@ func TestKnownAGatewayJudgesAChecksRightsAsANodeDoes(t *testing.T) {
 
 	card := fresh()
 	if got := producer.post("/v1/check", object{"questions": []object{attempts(card)}, "partial": true}); got.at("error.code") != "forbidden" {
-		bug.Errorf("without the read right, a partial check got %v", got.body)
+		t.Errorf("without the read right, a partial check got %v", got.body)
 	}
 	producer.post("/v1/check", object{"event": payment(card), "questions": []object{attempts(card)}}).is(403)
 	if reader.ask(attempts(card)).is(200).at("answers.0.value") != "0" {
-		bug.Error("a forbidden check saved its event")
+		t.Error("a forbidden check saved its event")
 	}
+
+	if err := cluster.Admin().RevokeToken(t.Context(), "read"); err != nil {
+		t.Fatal(err)
+	}
+	reader.eventually(func() reply { return reader.askBriefly(card, true) }, "error.code", "unauthenticated").is(401)
 }
