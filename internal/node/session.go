@@ -33,10 +33,10 @@ type session struct {
 	reservedUntil time.Time
 }
 
-// ServeClient serves a connection from a socket.Listener until it ends, and closes it. It asks
+// ServeClient serves a connection from a socket.Listener until it or ctx ends, and closes it. It asks
 // for the rights anew with each batch of requests, so a revoked token stops working.
 // It calls audit with the name of each administrative command that it admits, and of each inspection.
-func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights, audit func(act string)) {
+func (n *Node) ServeClient(ctx context.Context, conn net.Conn, rights func() wire.Rights, audit func(act string)) {
 	stream, err := socket.Detach(conn)
 	if err != nil {
 		n.log.Warn("can't serve a client's connection", "error", err)
@@ -45,6 +45,7 @@ func (n *Node) ServeClient(conn net.Conn, rights func() wire.Rights, audit func(
 	}
 	defer stream.Close()
 	defer context.AfterFunc(n.ctx, stream.Shutdown)()
+	defer context.AfterFunc(ctx, stream.Shutdown)()
 	s := &session{
 		readState: readState{stream: stream, returned: newSignal()},
 		node:      n, in: wire.NewReader(stream, wire.MaxMessageBytes), buffers: connBuffers{conn: stream},

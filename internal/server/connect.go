@@ -39,12 +39,10 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 }
 
 func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
-	defer m.clients.Add(-1)
-	if m.clients.Add(1) > int64(m.maxConnections) {
-		return api.Errorf(api.CodeOverloaded, "%s has %d clients already", m.self.Name, m.maxConnections)
-	}
+	ctx, leave := m.clients.enter(m.auth.callerName(r), m.maxConnections)
+	defer leave()
 	if conn, err := wire.Accept(w); err == nil {
-		m.node.ServeClient(conn, m.auth.rights(r), m.commandAuditor(r))
+		m.node.ServeClient(ctx, conn, m.auth.rights(r), m.commandAuditor(r))
 	}
 	return nil
 }

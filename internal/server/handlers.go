@@ -43,8 +43,6 @@ func get[Reply any](serve func(*http.Request) (Reply, error)) handler {
 // post serves a call with a JSON body and reply.
 func post[Request, Reply any](serve func(*http.Request, Request) (Reply, error)) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		deadlines := http.NewResponseController(w)
-		_ = deadlines.SetReadDeadline(time.Now().Add(transferTimeout)) // a dead connection fails the read
 		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
 		// A person's misspelling is an error; a newer node's extra field is not.
 		if r.Header.Get(wire.HeaderFromAddr) == "" {
@@ -57,7 +55,7 @@ func post[Request, Reply any](serve func(*http.Request, Request) (Reply, error))
 			}
 			return api.Errorf(api.CodeInvalid, "the body is not this call's JSON: %.200v", err)
 		}
-		_ = deadlines.SetReadDeadline(time.Time{})
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // or its passing would cancel a long call
 		return get(func(r *http.Request) (Reply, error) { return serve(r, request) })(w, r)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -29,6 +30,9 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	guarded := func(need access, serve handler) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
+			if r.ContentLength != 0 { // the server reads a body away even if the call is refused, or takes none
+				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout)) // a dead connection fails the read
+			}
 			err := s.admit(r, need)
 			if err == nil {
 				err = serve(w, r)

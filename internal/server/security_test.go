@@ -21,7 +21,7 @@ import (
 )
 
 // startSecure gives a cluster with TLS, its credentials directory, and its first tokens by name.
-func startSecure(t *testing.T) (*cluster, string, map[string]string) {
+func startSecure(t *testing.T, flags ...string) (*cluster, string, map[string]string) {
 	dir, tokens := t.TempDir(), map[string]string{}
 	_, err := security.Issue(dir, nil, time.Hour)
 	for _, name := range []string{"admin", "write", "read"} {
@@ -33,7 +33,7 @@ func startSecure(t *testing.T) (*cluster, string, map[string]string) {
 	if err := errors.Join(err, caErr); err != nil {
 		t.Fatal(err)
 	}
-	c := start(t, dev.Options{Nodes: 3, Token: tokens["admin"], TLS: config, NodeArgs: inZones("--certs", filepath.Join(dir, security.NodeDir))})
+	c := start(t, dev.Options{Nodes: 3, Token: tokens["admin"], TLS: config, NodeArgs: inZones(append(flags, "--certs", filepath.Join(dir, security.NodeDir))...)})
 	c.env = []string{"LATELY_CA=" + ca, "LATELY_TOKEN=" + tokens["admin"]}
 	return c, dir, tokens
 }

@@ -10,6 +10,7 @@ package server
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -81,8 +82,7 @@ type server struct {
 	traffic *catalogTraffic
 	audit   *auditLog
 
-	// clients counts the connections of the binary protocol.
-	clients        atomic.Int64
+	clients        clientConnections
 	maxConnections int
 
 	bootstrap *bootstrap
@@ -96,6 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{config: config, process: rand.Text(), metrics: prometheus.NewRegistry()}
 	s.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	s.traffic = newCatalogTraffic(s.metrics)
+	s.clients.byToken = map[string]*list.List{}
 	var err error
 	s.auth, err = newAuthorizer(config.CertsDir, s.metrics)
 	if err != nil {

@@ -1,6 +1,6 @@
 # One caller can hold a node's connections
 
-State: open
+State: partly fixed
 
 Found by a code review.
 
@@ -8,6 +8,10 @@ Found by a code review.
 
 **Cause.** `member.serveClient` (`internal/server/connect.go`) refuses the newcomer, and a session has no idle limit. The budgets are not shared out by token. Only the data calls set a deadline for the body.
 
-**Lead for a fix,** untried. At the limit, close the longest idle connection of the token that has the most. Give every route the deadline.
+**Fix.** At the limit, a node lets the newcomer in, and closes the oldest connection of the token that has the most. Every route gives a body 30 s.
 
-**Test.** `TestKnownIdleConnectionsLockNoClientOut` in `internal/server`.
+**Tests.** `TestIdleConnectionsLockNoClientOut` and `TestAnUnfinishedBodyHoldsNoConnection` in `internal/server`.
+
+**Cost.** The oldest connection may be a busy one, whose client then dials again. Without TLS all clients count as one token.
+
+**What is open.** The budget for arriving bodies is not shared out by token, which was not attempted. `TestKnownStalledBodiesOfOneTokenStopNoOthersChecks` shows it.
