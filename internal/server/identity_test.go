@@ -67,10 +67,8 @@ func TestAnIdleClientOutlivesTheReplacementOfAllNodes(t *testing.T) {
 	c.save(client)
 	c.add(3)
 	c.await("the new nodes", func(s *admin.Status) bool { return len(s.Nodes) == 6 })
-	c.succeeds("remove", "n1", "n2", "n3")
-	for i := range 3 {
-		c.must(c.Wait(c.ctx(), i))
-	}
+	c.succeeds("remove", "n1", "n2", "n3", "--addr", strings.Join(c.Addrs()[3:], ","))
+	c.kill("n1", "n2", "n3") // unless they have exited
 	c.save(client)
 	c.verify(client)
 }

@@ -30,4 +30,4 @@ asked for the map once, and knows a node that stays. Any other removal ends as f
 
 **Test.** `TestAnIdleClientOutlivesTheReplacementOfAllNodes` in `internal/server`, which uses the Go client.
 
-**Cost.** Such a node exits up to 35 s after `lately remove` has returned. One that is killed sooner can still strand a client, as can a gateway that has never been called.
+**Cost.** `lately remove` waits for the nodes to exit, so that nobody turns them off too soon, and then takes up to 35 s. A gateway that has never been called knows only its `--addr`.

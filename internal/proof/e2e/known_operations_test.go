@@ -75,31 +75,6 @@ func TestKnownTheFirstReleasesBackupIsWholeOrRefused(t *testing.T) {
 	}
 }
 
-func TestKnownAQuietClientOutlivesAllItsNodes(t *testing.T) {
-	bug := knownbug.Racy(t, "a-quiet-gateway-is-stranded-when-all-nodes-are-replaced") // its routine refresh may come first
-	t.Parallel()
-	c := start(t, dev.Options{Shards: 3})
-	for range 3 {
-		_, err := c.Add()
-		must(t, err)
-	}
-	eventually(t, "the joins", waitTimeout, func() bool {
-		m, err := c.Admin().Map(t.Context())
-		return err == nil && len(m.Nodes) == 6
-	})
-	if out, err := command(t, c.Addrs()[3:], "remove", "n1", "n2", "n3").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	for removed := range 3 {
-		must(t, c.Kill(removed)) // unless it has exited
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	if _, err := c.client.Record(ctx, payment("e1", "c1", 1, time.Now())); err != nil {
-		bug.Error(err)
-	}
-}
-
 // A directory in a checkpoint's place makes each read fail, as a bad sector does.
 func TestKnownACheckpointThatCannotBeReadIsReplaced(t *testing.T) {
 	bug := knownbug.Racy(t, "an-unreadable-checkpoint-stays") // a routine checkpoint may replace it

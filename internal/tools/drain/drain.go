@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -63,7 +64,39 @@ func Remove(ctx context.Context, out io.Writer, cluster *admin.Client, names []s
 	if err := Await(ctx, out, cluster, names); err != nil {
 		return err
 	}
-	return forEachNode(ctx, names, cluster.Remove)
+	var before *shardmap.Map
+	if err := retry.Within(ctx, callTimeout, func(ctx context.Context) (err error) {
+		before, err = cluster.Map(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := forEachNode(ctx, names, cluster.Remove); err != nil {
+		return err
+	}
+	var exits sync.WaitGroup
+	for _, name := range names {
+		if n, ok := before.NodeNamed(name); ok {
+			exits.Go(func() { awaitExit(ctx, cluster.At(n.Addr), before, n.ID) })
+		}
+	}
+	exits.Wait()
+	return ctx.Err()
+}
+
+// newsTimeout is how long a removed node may take to answer, and to hear of its removal.
+const newsTimeout = 3 * time.Second
+
+// awaitExit waits while a removed node stays to tell idle clients of new nodes, so that nobody turns it off before it has.
+func awaitExit(ctx context.Context, node *admin.Client, known *shardmap.Map, id shardmap.NodeID) {
+	for began := time.Now(); retry.Sleep(ctx, pollInterval); {
+		call, cancel := context.WithTimeout(ctx, newsTimeout)
+		m, err := node.Refresh(call, known)
+		cancel()
+		if err != nil || !m.WasRemoved(id) && time.Since(began) > newsTimeout {
+			return
+		}
+	}
 }
 
 // Await returns once draining nodes hold no copy. It writes its progress to out.
