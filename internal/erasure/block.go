@@ -2,7 +2,6 @@ package erasure
 
 import (
 	"context"
-	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -32,13 +31,14 @@ func (r *run) reserve(ctx context.Context, targets []*target) ([]codec.ErasureSt
 func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ error) {
 	var commands [][]byte
 	for _, reference := range r.references {
-		for targets := range slices.Chunk(targets, codec.MaxMentions) {
-			blocking := codec.Blocking{Version: r.codec.Schema().Version, Reference: reference.Reference}
-			for _, t := range targets {
-				if hash, err := r.codec.BlockedHash(reference.Reference, t.key); err == nil {
-					blocking.Hashes, blocking.Times = append(blocking.Hashes, hash), append(blocking.Times, t.blockedUpTo)
-				}
+		// One command has them all, since a shard may make room by dropping what an earlier one added.
+		blocking := codec.Blocking{Version: r.codec.Schema().Version, Reference: reference.Reference}
+		for _, t := range targets {
+			if hash, err := r.codec.BlockedHash(reference.Reference, t.key); err == nil {
+				blocking.Hashes, blocking.Times = append(blocking.Hashes, hash), append(blocking.Times, t.blockedUpTo)
 			}
+		}
+		if len(blocking.Hashes) > 0 {
 			commands = append(commands, blocking.Command())
 		}
 	}

@@ -87,7 +87,7 @@ type Blocking struct {
 	Version uint32 // of the schema
 	Reference
 	UpTo   int64
-	Hashes []uint64 // up to MaxMentions, from BlockedHash
+	Hashes []uint64 // from BlockedHash; up to MaxMentions, or MaxBlocked with Times
 	Times  []int64  // if given, they replace UpTo, one for each hash; needs RulesV4
 }
 
@@ -108,7 +108,7 @@ func (b *Blocking) read(r *Reader) {
 	b.Version = uint32(r.Int(maxVersion))
 	b.Reference = r.Reference()
 	b.UpTo = r.Time()
-	b.Hashes = make([]uint64, r.Int(MaxMentions))
+	b.Hashes = make([]uint64, r.Int(MaxBlocked))
 	for i := range b.Hashes {
 		b.Hashes[i] = r.Uint64()
 	}
@@ -116,5 +116,7 @@ func (b *Blocking) read(r *Reader) {
 		for range b.Hashes {
 			b.Times = append(b.Times, r.Time())
 		}
+	} else if len(b.Hashes) > MaxMentions {
+		r.Fail()
 	}
 }
