@@ -150,7 +150,7 @@ func TestErase(t *testing.T) {
 	expect("12 1 1 3")
 
 	c.post("/v1/erase", object{"entity": "card", "key": card}).is(200, "status", "erased")
-	expect("0 0 1 3") // other entities keep what they know of it
+	expect("0 0 0 3") // a longer key that holds it goes too
 	c.ask(object{"entity": "card", "key": card, "seen": "first"}, inHour("card", card, "latest")).is(200, "answers.0.time", "<nil>", "answers.1.items", "[]")
 	c.post("/v1/erase", object{"entity": "pair", "key": []string{card, "s1"}}).is(200)
 
