@@ -10,6 +10,7 @@ import (
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -124,6 +125,20 @@ func TestAnEventIsMarkedThoughANewSchemaRefusesIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownAnEventIsMarkedThoughItsSendersTokenIsRevoked(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		bug := knownbug.Open(t, "a-revocation-loses-pending-events-without-a-flag")
+		f, client := startRefusingEvents(t, transport.Config{})
+		results := checkRefused(t, client, attempt("e1", "c1"), "c1")
+		f.setScript(func(x *exchange) bool { return x.Kind == kindWrite && x.refuse(wire.Forbidden) })
+		wantResults(t, []api.Result{<-results}, "unknown forbidden")
+		time.Sleep(time.Minute)
+		if answer := ask(t, client, "c1"); answer.Value == 0 && answer.Complete {
+			bug.Errorf("the card has the answer %+v", answer)
+		}
+	})
 }
 
 func TestSavingManyGivenUpEventsEndsAllTheirMarks(t *testing.T) {

@@ -1,6 +1,6 @@
 # Revoking a token just after a primary fails loses pending events, and answers stay complete
 
-State: open
+State: partly fixed
 
 Found by an independent tester, at 18b4357. It had been suspected from the code.
 
@@ -29,3 +29,13 @@ Control: with another token revoked, none of 12,627 is lost.
 
 The retries of a pending event, and its mark (`Client.markMissing` in `internal/transport/giveup.go`), go with the caller's token. `Server.vet` (`internal/serve/writes.go`) refuses both
 once that is revoked.
+
+## What is fixed, and what remains
+
+A primary that lives saves what it has admitted, and [marks what it has counted and lacks](counted-events-vanish-with-their-sender.md), so a revocation alone loses nothing unflagged.
+The steps above still lost 4 of 14,209 pending events, since they take away both processes that know an event: the primary dies, and the sender may no longer write.
+The gateway has no token of its own. Letting a revoked token send marks would let whoever stole it make any entity's answers incomplete, so that was not built.
+
+## Test
+
+`TestKnownAnEventIsMarkedThoughItsSendersTokenIsRevoked` in `transport`, which is expected to fail. Its shard, like a new primary, has no memory of the event.

@@ -10,7 +10,7 @@ Found by an independent tester, and a review of the manual.
 
 **Fix.** A primary logs the mark itself when the event of a check that saves after has been counted for 40 s and the shard lacks its ID (`host/pendingmarks.go`). It goes on counting the event until the mark has committed, and a successor takes that duty over. The client's marks ignore `Config.Timeout`. `Close` gives up what is left, waits up to 2 s for the marks, and returns an error for either.
 
-**What remains.** If the primary and the sender both fail, nobody knows the event. And a primary that runs out of memory for such events [forgets the oldest](dropped-events-of-a-dead-sender.md).
+**What remains.** If the primary and the sender both fail, nobody knows the event. [Revoking the sender's token](a-revocation-loses-pending-events-without-a-flag.md) counts as such a failure. And a primary that runs out of memory for such events [forgets the oldest](dropped-events-of-a-dead-sender.md).
 
 **Test.** `TestAPrimaryMarksTheEventsThatADeadSenderLeftUnsaved` in `host`, `TestTheEventOfADeadSenderIsMarkedByItsPrimaryOrItsSuccessor` in the simulator, and `TestAGivenUpEventIsMarkedUnderAShortTimeout` and `TestCloseMarksAndReportsWhatItGivesUp` in `transport`.
 
