@@ -224,7 +224,7 @@ func TestAnErasedKeyStaysOutOfObjectsThatAreAddedLater(t *testing.T) {
 }
 
 func TestABackupInsideAnErasureIsOutdated(t *testing.T) {
-	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c := newCluster(t, 1, codec.NewestRules, onlyShops+"  card: {key: card, objects: {last: {sequence: {fields: [shop], limit: 3}, keep: 24h}}}\n")
 	c.payAtGone(1)
 	c.onSubmit = func() {
 		if c.ask(shopCount).Value == 0 {
