@@ -136,7 +136,10 @@ func refusalOf(view *host.View, command []byte) host.Refusal {
 	if view == nil {
 		return host.NotPrimary
 	}
-	if refusal := view.RefusalOf(command); !refusal.OnlyEvents() || codec.KindOf(command).HasUpdates() {
+	refusal, kind := view.RefusalOf(command), codec.KindOf(command)
+	// A rerun of the restore may replace what any other command has changed.
+	loadsBackup := kind == codec.KindRestoreBegin || kind == codec.KindRestorePage || kind == codec.KindRestoreEnd
+	if !refusal.OnlyEvents() || kind.HasUpdates() || refusal == host.Restoring && !loadsBackup {
 		return refusal
 	}
 	return host.Accepted

@@ -10,6 +10,6 @@ Found by an independent tester.
 
 **Fix.** `findErasedRows` finds them all in a pass of its own. A lock would have ended the crash, but left the preview depending on the order of the shards.
 
-**Test.** `TestARepairFindsErasedKeysBeforeItComparesShards`, under the race detector.
+**Test.** `TestARepairFindsErasedKeysBeforeItComparesShards`. A first version relied on the race detector, and passed without the fix.
 
 **Cost.** In a cluster that has had an erasure, a job loads its spooled updates once more.

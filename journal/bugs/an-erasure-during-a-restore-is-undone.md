@@ -1,6 +1,6 @@
 # An erasure during a restore is acknowledged, and undone
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -23,4 +23,8 @@ The answers are incomplete until `lately vouch`, and the manual says to repeat t
 `Restoring` is among the refusals for which `Refusal.OnlyEvents` holds, in `internal/host/propose.go`, so that the restore's own commands pass. `vet` in `internal/serve/writes.go` lets `KindErase` pass too.
 The rerun's `RestoreBegin` then empties the shard. By the code, `KindMarkFilled`, `KindVouch` and the streams' commands may pass in the same way, which was not tried.
 
-**Test.** `TestKnownAnErasureIsRefusedDuringARestore` in `internal/proof/e2e`.
+## Fix
+
+While a cluster is being restored, its nodes refuse every command but the restore's own (`refusalOf` in `internal/serve/writes.go`).
+
+**Test.** `TestAnErasureIsRefusedDuringARestore` in `internal/proof/e2e`.

@@ -23,8 +23,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func TestKnownAnErasureIsRefusedDuringARestore(t *testing.T) {
-	bug := knownbug.Open(t, "an-erasure-during-a-restore-is-undone")
+func TestAnErasureIsRefusedDuringARestore(t *testing.T) {
 	t.Parallel()
 	c := start(t, dev.Options{Nodes: 1, NoInit: true})
 	s, err := schema.Parse([]byte("fields: {card: string}\nentities: {card: {key: card, seen: {keep: 1h}}}\n"))
@@ -57,7 +56,7 @@ func TestKnownAnErasureIsRefusedDuringARestore(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	if outcomes, err := client.Submit(t.Context(), 0, erase); err == nil && outcomes[0].OK() {
-		bug.Error("an erasure was acknowledged by a shard that a rerun of the restore would replace")
+		t.Error("an erasure was acknowledged by a shard that a rerun of the restore would replace")
 	}
 }
 

@@ -237,7 +237,20 @@ func TestABackupInsideAnErasureIsOutdated(t *testing.T) {
 	}
 }
 
-// The job's shards run side by side here, so the race detector sees whether they share the erased keys safely.
+// watcher calls onListing when a job lists a shard's contents, as a repair's comparison does.
+type watcher struct {
+	*cluster
+	onListing func()
+}
+
+func (w *watcher) Query(ctx context.Context, shard int, query []byte) ([]byte, error) {
+	if q, _ := codec.ParseInspection(query); q.Kind == codec.InspectContents {
+		w.onListing()
+	}
+	return w.cluster.Query(ctx, shard, query)
+}
+
+// Shards are compared side by side, and read the erased keys without a lock.
 func TestARepairFindsErasedKeysBeforeItComparesShards(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	var file []payment
@@ -249,11 +262,12 @@ func TestARepairFindsErasedKeysBeforeItComparesShards(t *testing.T) {
 	c.load(file, Import{})
 	c.eraseEverywhere("shop", shops...)
 	job := c.jobOn(csvOf(file), Options{DryRun: true})
-	job.atOnce = shardsAtOnce
+	var known []int
+	job.cluster = &watcher{c, func() { known = append(known, len(job.erasures.keys)) }}
 	_, err := job.Repair(t.Context(), repairOf(codec.Period{From: noon - hour, To: noon - 30*minute}))
 	c.must(err)
-	if len(job.erasures.keys) != len(shops) {
-		t.Errorf("found %d erased keys", len(job.erasures.keys))
+	if len(known) == 0 || known[0] != len(shops) {
+		t.Errorf("the comparisons knew of %v erased keys", known)
 	}
 }
 
