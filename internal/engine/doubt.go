@@ -24,8 +24,37 @@ type repairRecord struct {
 	revision uint64 // when it began
 }
 
-// maxRepairRecords bounds the list. The doubts that an older repair settled then count again, if they haven't expired.
+// maxRepairRecords bounds the list before RulesV4. The doubts that an older repair settled then count again.
 const maxRepairRecords = 64
+
+// recordRepair lists a repair of all entities that has ended. Under RulesV4 the list has just those that can settle a doubt.
+func (st *store) recordRepair(ended repairRecord) {
+	if st.rules < codec.RulesV4 {
+		st.repairs = append(st.repairs, ended)
+		st.repairs = slices.Delete(st.repairs, 0, max(len(st.repairs)-maxRepairRecords, 0))
+		return
+	}
+	oldest := st.longestHorizon()
+	if slices.ContainsFunc(st.objects, func(o *object) bool { return o.FirstSeen }) {
+		oldest = 0 // the doubt of a first sighting outlasts the horizon
+	}
+	st.repairs = slices.DeleteFunc(st.repairs, func(r repairRecord) bool { return r.To <= oldest || ended.Covers(r.Period) })
+	if ended.From < st.doubtsBefore {
+		st.repairs = append(st.repairs, ended)
+	}
+}
+
+// repairedSince reports whether repairs that began after a revision have covered a period: one repair, or under RulesV4
+// several together.
+func (st *store) repairedSince(revision uint64, p codec.Period) bool {
+	return p.CoveredBy(func(yield func(codec.Period) bool) {
+		for _, r := range st.repairs {
+			if r.revision > revision && (st.rules >= codec.RulesV4 || r.Covers(p)) && !yield(r.Period) {
+				return
+			}
+		}
+	})
+}
 
 func (st *store) doubtNote(key []byte, o *object) noteKey {
 	low, high := st.hasher.Sum128(key)
@@ -52,7 +81,7 @@ func (st *store) openDoubt(note noteKey, from int64) codec.Period {
 	start, _ := st.readNote(note, doubtFrom)
 	revision, _ := st.readNote(note, doubtRevision)
 	open := codec.Period{From: max(start, from), To: to}
-	if slices.ContainsFunc(st.repairs, func(r repairRecord) bool { return r.revision > uint64(revision) && r.Covers(open) }) {
+	if st.repairedSince(uint64(revision), open) {
 		return codec.Period{}
 	}
 	return open

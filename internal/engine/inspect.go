@@ -230,6 +230,9 @@ func (l *lister) listRecord(record block.Block) (done bool) {
 	}
 	for ; l.object < len(e.objects); l.object, l.row = l.object+1, 0 {
 		o := &e.objects[l.object]
+		if s := record.Overflow(o.ID); l.rules >= codec.RulesV4 && s.Exists() && codec.LoadTime(record[s.Start:]) >= l.period.From {
+			l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: codec.OverflowRow})
+		}
 		s := record.Find(o.ID)
 		if !s.Exists() || s.Start == s.End {
 			continue

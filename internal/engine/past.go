@@ -74,7 +74,7 @@ func (p *past) readPast(r *codec.Reader) {
 	p.ahead.read(r)
 	p.repair = repairState{period: r.Period(), run: r.Uvarint(), nextStep: r.Uvarint(), active: r.Int(1) == 1, entity: r.Uvarint(), revision: r.Uvarint()}
 	p.repair.left = codec.Inexact{CutBuckets: r.Uvarint(), Displaced: r.Uvarint()}
-	p.repairs = make([]repairRecord, r.Int(maxRepairRecords))
+	p.repairs = make([]repairRecord, r.Int(len(r.Rest())))
 	for i := range p.repairs {
 		p.repairs[i] = repairRecord{r.Period(), r.Uvarint()}
 	}

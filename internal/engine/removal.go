@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/engine/table"
 	"github.com/latelydb/lately/internal/engine/tree"
@@ -59,6 +60,8 @@ func (r removal) remove(part *codec.Part, now int64) (replaced uint64) {
 		return r.removeFromBucket(part, o, o.horizon(now))
 	case o.content == tree.HoldsItems:
 		return r.removeItems(part.Key, o, o.horizon(now))
+	case part.Row == codec.OverflowRow && r.rules >= codec.RulesV4:
+		return r.removeOverflow(part.Key, o)
 	}
 	held, found := r.sightingOf(part.Key, o, part.Row)
 	switch {
@@ -213,6 +216,47 @@ func (r removal) removeSightings(part *codec.Part, o *object, held sighting) (re
 	return p.Contains(held.last)
 }
 
+// removeOverflow forgets that a set has refused members in the period, since the true events are offered to it again. The
+// set records only its last refusal, so if the shard has earlier events, that moves to just before the period.
+func (r removal) removeOverflow(key []byte, o *object) (refusedBefore uint64) {
+	v := r.viewOf(key, o)
+	if v.record == nil || !v.record.Overflow(o.ID).Exists() {
+		return 0
+	}
+	last := codec.LoadTime(v.record[v.record.Overflow(o.ID).Start:])
+	switch {
+	case last >= r.period.To:
+		return uint64(last) + 1
+	case r.preview != nil || last < max(r.period.From, v.from):
+		return 0
+	}
+	var record block.Editor
+	hash := r.index.Hash(key)
+	slot := r.editRecord(&record, r.index.Find(key, hash), key, hash)
+	record.RemoveSection(record.Block.Overflow(o.ID))
+	if r.ledgers[r.entity(o.entity).ordinal].Overlaps(codec.Period{From: v.from, To: r.period.From}) {
+		r.noteOverflow(o, &record, r.period.From-1)
+	}
+	slot.Set(&record)
+	return 0
+}
+
+// listsTrueMembers reports whether the true events will put each of a list's items of the period back, for the same
+// member. The repair has been through the list's set by now, and has left there the members that have a true sighting.
+func (r removal) listsTrueMembers(key []byte, list *object, items []run.Item) bool {
+	set := r.entity(list.entity).object(list.ID - 1)
+	if r.rules < codec.RulesV4 || !r.doubtIn(key, set, codec.Period{To: r.period.To}).Empty() {
+		return false
+	}
+	return !slices.ContainsFunc(items, func(it run.Item) bool {
+		if !r.period.Contains(it.Time) {
+			return false
+		}
+		held, found := r.sightingOf(key, set, r.hasher.Sum64(it.Cells))
+		return !found || !r.period.Overlaps(codec.Period{From: held.last, To: held.last + set.unit})
+	})
+}
+
 // removeItems rebuilds a sequence without the period's items.
 func (r removal) removeItems(key []byte, o *object, horizon int64) (replaced uint64) {
 	v := r.viewOf(key, o)
@@ -224,9 +268,11 @@ func (r removal) removeItems(key []byte, o *object, horizon int64) (replaced uin
 	for _, it := range items {
 		replaced += oneIf(inPeriod(it) && it.Time >= horizon)
 	}
-	if o.isList() { // a removed item may have displaced its member's earlier one
+	switch {
+	case o.isList() && r.listsTrueMembers(key, o, items):
+	case o.isList(): // a removed item may have displaced its member's earlier one
 		r.doubtDisplaced(key, o, codec.Period{To: r.period.From})
-	} else if r.cutOff(o, len(items), o.horizon(r.stamp)) {
+	case r.cutOff(o, len(items), o.horizon(r.stamp)):
 		r.doubtDisplaced(key, o, codec.Period{To: min(items[0].Time+1, r.period.From)})
 	}
 	if r.preview == nil {

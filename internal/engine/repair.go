@@ -133,8 +133,7 @@ func (st *store) endRepair() {
 	st.recoverLosses(r.period, r.entity)
 	st.clearMissing(r.period, r.entity)
 	if r.entity == 0 {
-		st.repairs = append(st.repairs, repairRecord{r.period, r.revision})
-		st.repairs = slices.Delete(st.repairs, 0, max(len(st.repairs)-maxRepairRecords, 0))
+		st.recordRepair(repairRecord{r.period, r.revision})
 		for _, o := range st.objects {
 			if st.history(o).completeFrom <= r.period.To {
 				st.completeSince(o, r.period.From)

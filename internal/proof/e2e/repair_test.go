@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,4 +55,47 @@ func TestAFillRefusesFlagsThatItWouldIgnore(t *testing.T) {
 			t.Errorf("--%s gave error %v and %q", flag, err, out)
 		}
 	}
+}
+
+// An import is paused while a repair loads some of its rows. It must not count those again, and its advice must lead to the right total.
+func TestARepairBesideADisjointImport(t *testing.T) {
+	t.Parallel()
+	const rows, step = 60_000, 20
+	c := start(t, dev.Options{})
+	from := time.Now().Add(-45 * time.Minute).Truncate(time.Minute)
+	to := from.Add(rows * step * time.Millisecond)
+	export := func(name string, offset int) string {
+		var text strings.Builder
+		text.WriteString("id,time,type,outcome,amount,card_id\n")
+		for i := range rows {
+			fmt.Fprintf(&text, "%s%d,%d,payment,ok,1,c0\n", name, i, from.UnixMilli()+int64(i*step+offset))
+		}
+		return writeFile(t, name+".csv", text.String())
+	}
+	first, second := export("first", 0), export("second", 1)
+	spend := func(window time.Duration) lately.Answer {
+		return ask(t, c.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: window})
+	}
+	repair := func(from time.Time) {
+		c.lately("repair", "--from", from.Format(time.RFC3339), "--to", to.Format(time.RFC3339), first, second)
+	}
+	c.lately("import", "--unique-ids", first)
+
+	paused := command(t, c.Addrs(), "import", "--disjoint", second)
+	must(t, paused.Start())
+	eventually(t, "the import to begin", waitTimeout, func() bool { return spend(time.Hour).Value > rows })
+	must(t, paused.Process.Signal(syscall.SIGSTOP))
+	repair(from.Add(10 * time.Minute))
+	must(t, paused.Process.Signal(syscall.SIGCONT))
+	stopped := paused.Wait() != nil
+
+	repaired := spend(time.Since(from.Add(15 * time.Minute)).Truncate(time.Minute))
+	if want := 2 * to.Sub(repaired.From).Milliseconds() / step; repaired.Value != want || !repaired.Complete {
+		t.Errorf("the repaired period has %+v, want %d", repaired, want)
+	}
+	if stopped {
+		c.refused("lately repair --from", "import", "--disjoint", second)
+		repair(from)
+	}
+	c.want("c0", "spend", 2*rows, true)
 }

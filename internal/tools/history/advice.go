@@ -45,32 +45,28 @@ func (j *Job) aligned(p codec.Period) codec.Period {
 // staysOpen reports whether a bucket's end is too far ahead for an operator to wait for.
 func (j *Job) staysOpen(end int64) bool { return end > j.ledgers[0].Now+api.MaxLateness.Milliseconds() }
 
-// wholeBuckets widens a period to whole buckets of every object that still keeps some of it.
+// wholeBuckets widens a period until it cuts no bucket that an object still keeps, or until its end is in an open one.
 func (j *Job) wholeBuckets(p codec.Period) codec.Period {
-	step := int64(1)
-	for _, entity := range j.codec.Layout().Entities {
-		for _, slot := range entity.Slots {
-			both := lcm(step, max(slot.Bucket, 1))
-			// Bucket sizes that share no factor would widen the period without bound.
-			if horizon(&slot.Object, j.ledgers[0].Now) < p.To && both <= max(step, slot.Bucket, api.Day.Milliseconds()) {
-				step = both
+	for narrower := (codec.Period{}); narrower != p; {
+		narrower = p
+		for _, entity := range j.codec.Layout().Entities {
+			for _, slot := range entity.Slots {
+				whole, kept := widen(p, max(slot.Bucket, 1)), horizon(&slot.Object, j.ledgers[0].Now)
+				if kept < p.From {
+					p.From = whole.From
+				}
+				if kept < p.To && !j.staysOpen(p.To) {
+					p.To = whole.To
+				}
 			}
 		}
 	}
-	return widen(p, step)
+	return p
 }
 
 // widen moves a period's ends outwards, to multiples of step.
 func widen(p codec.Period, step int64) codec.Period {
 	return codec.Period{From: p.From - p.From%step, To: p.To + (step-p.To%step)%step}
-}
-
-func lcm(a, b int64) int64 {
-	gcd := a
-	for rest := b; rest != 0; {
-		gcd, rest = rest, gcd%rest
-	}
-	return a / gcd * b
 }
 
 func (j *Job) repairCommand(p codec.Period) string {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -42,6 +43,9 @@ type cluster struct {
 	copies  [][2]*engine.Shard // the first is the primary
 	index   uint64
 	catalog *catalog.State
+
+	batchBytes int  // of jobs, if not 0
+	hasCountry bool // files have a column that the first schema lacks
 
 	unsteady   bool // requests meet failovers and lost replies
 	lives      int  // if positive, the job is killed at that command
@@ -282,10 +286,16 @@ func (c *cluster) jobOn(text string, options Options) *Job {
 	j := NewJob(c, c, []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}, options)
 	j.atOnce = 1
 	j.sleep = func(d time.Duration) { c.pass(d.Milliseconds()) }
+	j.batchBytes = cmp.Or(c.batchBytes, j.batchBytes)
 	return j
 }
 
-func (c *cluster) job(payments []payment) *Job { return c.jobOn(csvOf(payments), Options{}) }
+func (c *cluster) job(payments []payment) *Job {
+	if c.hasCountry {
+		return c.jobOn(csvWithCountry(payments), Options{})
+	}
+	return c.jobOn(csvOf(payments), Options{})
+}
 
 // send sends events as one batch to each shard, live or as a chunk of the API, and returns all their outcomes.
 func (c *cluster) send(encoder *codec.Encoder, payments ...payment) (outcomes []codec.Outcome) {

@@ -248,3 +248,25 @@ func TestAFillIsRefusedIfALateEventHasOtherValues(t *testing.T) {
 	late[0].shop = "wrong"
 	c.refused("can't be filled", func() (Report, error) { return c.job(late).Fill(t.Context(), Fill{Objects: []string{"card.shops"}}) })
 }
+
+func TestAFillAfterARaisedKeepIsNotHeldUpByLiveEvents(t *testing.T) {
+	c, fill := start(t, strings.Replace(extra, "24h", "5s", 1)), Fill{Objects: []string{"card.extra"}}
+	var sent []payment
+	flow := func(seconds int) {
+		for range seconds {
+			payments := series(fmt.Sprint(c.now), 2, 2500, c.now+2500)
+			c.live(payments...)
+			sent = append(sent, payments...)
+			c.pass(second)
+		}
+	}
+	flow(15)
+	c.evolve(cards(extra))
+	flow(3)
+	export := slices.Clone(sent)
+	flow(5)
+	c.refused("can't be filled", func() (Report, error) { return c.job(export[1:]).Fill(t.Context(), fill) })
+	c.must(c.fill(export, fill))
+	c.pass(3 * second)
+	c.want("c1", "extra", hour, len(sent))
+}

@@ -40,6 +40,18 @@ func (r *repair) findDisplaced(ctx context.Context, s *shard, unreplaced map[*co
 	return displaced, nil
 }
 
+// findCrowdedOut returns the period in which sets that lose members may have refused true ones after the repair's period.
+func (r *repair) findCrowdedOut(unreplaced map[*codec.Slot][]codec.Part, refusedBefore map[entityObject]int64) (p codec.Period) {
+	for object, parts := range unreplaced {
+		for _, part := range parts {
+			if before := refusedBefore[idOf(part).entityObject]; before > 0 {
+				p = p.Hull(codec.Period{From: horizon(&object.Object, r.ledgers[0].Now), To: before})
+			}
+		}
+	}
+	return p
+}
+
 // saveDisplaced records in the catalog that a repair of all entities is about to leave true events missing.
 func (r *repair) saveDisplaced(ctx context.Context, book *notebook) error {
 	if r.keys != nil || r.preview.displaced.Empty() {
@@ -51,15 +63,14 @@ func (r *repair) saveDisplaced(ctx context.Context, book *notebook) error {
 }
 
 // stillDisplaced returns the period in which earlier repairs have left true events missing, if a repair of p overlaps it
-// and doesn't cover it. The shards no longer have the wrong events, so only the notes show this.
+// and doesn't cover what is left of it. The shards no longer have the wrong events, so only the notes show this.
 func (b *notebook) stillDisplaced(p codec.Period) (displaced codec.Period) {
 	repaired := []codec.Period{p}
 	for _, n := range slices.Backward(b.earlier) {
-		covers := func(later codec.Period) bool { return later.Covers(n.period) }
 		switch {
 		case n.kind == notePeriodRepair && n.Done:
 			repaired = append(repaired, n.period)
-		case n.kind == noteDisplaced && n.period.Overlaps(p) && !slices.ContainsFunc(repaired, covers):
+		case n.kind == noteDisplaced && n.period.Overlaps(p) && !n.period.CoveredBy(slices.Values(repaired)):
 			displaced = displaced.Hull(n.period)
 		}
 	}

@@ -167,9 +167,10 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 			}
 			lenient := !since.IsZero() || witness.AddedIn > 1
 			for _, o := range overlaps[witness.ID] {
-				// The object has itself received the late events that have entered a span since the change.
+				// The object has itself received the events that have entered a span since the change. After a raised keep,
+				// the span also goes on past the times that the object lacks.
 				if slices.ContainsFunc(atChange[witness.ID], func(earlier overlap) bool {
-					return earlier.First <= o.First && o.Last <= earlier.Last && s.job.accountsForChange(&earlier, t, lenient)
+					return earlier.First <= o.First && min(o.Last, lacksBefore-1) <= earlier.Last && s.job.accountsForChange(&earlier, t, lenient)
 				}) {
 					continue
 				}

@@ -79,13 +79,14 @@ const (
 
 // Job is one import, fill or repair. Call one of those methods, once.
 type Job struct {
-	cluster Cluster
-	catalog Catalog
-	codec   *codec.Codec // for one version of the schema; the job fails if that changes
-	sources []ingest.Source
-	options Options
-	atOnce  int                 // shards worked on concurrently; tests set 1, so that a seed decides their order
-	sleep   func(time.Duration) // tests move their clock instead
+	cluster    Cluster
+	catalog    Catalog
+	codec      *codec.Codec // for one version of the schema; the job fails if that changes
+	sources    []ingest.Source
+	options    Options
+	batchBytes int                 // tests set less, so that a small file has several chunks
+	atOnce     int                 // shards worked on concurrently; tests set 1, so that a seed decides their order
+	sleep      func(time.Duration) // tests move their clock instead
 
 	version    uint32          // of the schema whose fields and entity types the updates have; see findEarlierRuns
 	ledgers    []*codec.Ledger // by shard, from before the files were read
@@ -107,7 +108,7 @@ type Job struct {
 func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options Options) *Job {
 	options.Mapping = *options.Mapping.Merged()
 	return &Job{
-		version: cluster.Codec().Schema().Version,
+		batchBytes: batchBytes, version: cluster.Codec().Schema().Version,
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
 		atOnce: shardsAtOnce, erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]int64{}},
 		sleep: time.Sleep, memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),

@@ -70,17 +70,23 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	supplied, edges := r.measure(sorted)
 	var inexact codec.Inexact
 	replaced := map[entityObject]uint64{}
+	slots := slotsOf(r.codec.Layout())
+	isOverflow := func(id partID) bool { return id.row == codec.OverflowRow }
+	refusedBefore := map[entityObject]int64{} // of the sets that have refused members since the period
 	batch := s.job.codec.NewPartBatch(func(parts []codec.Part) error {
 		answer, err := s.previewRemoval(ctx, r.period, parts)
 		for i, amount := range answer.Replaced {
-			replaced[idOf(parts[i]).entityObject] += amount
+			if id := idOf(parts[i]); isOverflow(id) {
+				refusedBefore[id.entityObject] = int64(amount)
+			} else {
+				replaced[id.entityObject] += amount
+			}
 		}
 		inexact.Add(answer.Inexact)
 		return err
 	})
 	sightings, added := r.lastSightings(sorted), map[partID]bool{}
 	maps.Copy(sightings, edges)
-	slots := slotsOf(r.codec.Layout())
 	unreplaced := map[*codec.Slot][]codec.Part{} // members without a true sighting, and sequences that get fewer items than they lose
 	add := func(part codec.Part) error {
 		id := idOf(part)
@@ -88,7 +94,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 			return nil
 		}
 		added[id], part.Seen = true, sightings[id]
-		if slot := slots[id.ref()]; slot != nil && slot.Kind == schema.Distinct && part.Seen == 0 {
+		if slot := slots[id.ref()]; slot != nil && slot.Kind == schema.Distinct && part.Seen == 0 && !isOverflow(id) {
 			unreplaced[slot] = append(unreplaced[slot], codec.Part{Key: []byte(id.key), Object: id.object, Row: id.row})
 		}
 		return batch.Add(part)
@@ -120,6 +126,7 @@ func (r *repair) previewShard(ctx context.Context, s *shard, sorted []update) er
 	if err != nil {
 		return err
 	}
+	displaced = displaced.Hull(r.findCrowdedOut(unreplaced, refusedBefore))
 
 	r.preview.mu.Lock()
 	defer r.preview.mu.Unlock()

@@ -215,3 +215,84 @@ func TestARepairThatReplacesEveryItemOfAFullSequenceSucceeds(t *testing.T) {
 	c.repair(codec.Period{From: noon - 3*hour, To: noon - 2*hour}, truth)
 	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "x", Last: 3}, "10 10 10")
 }
+
+func TestARepairEndsTheOverflowOfAFlood(t *testing.T) {
+	incident := codec.Period{From: noon - 3*hour, To: noon - 2*hour}
+	inShops := func(name string, count int, last int64) []payment {
+		return changed(series(name, count, second, last), func(p *payment) { p.shop = p.id })
+	}
+	for name, test := range map[string]struct {
+		others []payment // true events outside the incident
+		want   any
+	}{
+		"alone":                    {nil, 2},
+		"after earlier members":    {inShops("earlier", 1, noon-5*hour), 3},
+		"before refused members":   {inShops("later", 1, noon-hour), 3},
+		"after a set's true flood": {inShops("earlier", 9, noon-5*hour), "5?"},
+	} {
+		t.Log(name)
+		c := newCluster(t, 1, codec.NewestRules, onlyObject("{distinct: {of: shop, max_members: 5}, keep: 24h, bucket: 1h}"))
+		truth := append(inShops("true", 2, incident.From+minute), test.others...)
+		c.load(append(inShops("flood", 20, incident.From+9*minute), truth...), Import{})
+		_, err := c.jobOn(csvOf(truth), Options{Force: true}).Repair(t.Context(), repairOf(incident))
+		if unfinished, ok := errors.AsType[*Unfinished](err); ok {
+			c.want("c1", "x", day, spell(c.ask(api.Question{Entity: "card", Key: "c1", Object: "x", Window: api.Day}))+"?")
+			c.pass(6 * minute)
+			_, err = c.job(truth).Repair(t.Context(), repairOf(unfinished.Repair))
+		}
+		c.must(err)
+		c.failOver(c.shardOf("c1"))
+		c.want("c1", "x", day, test.want)
+	}
+}
+
+func TestASettledDoubtStaysSettled(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyObject("{counter: {}, keep: 365d, bucket: 1d}"))
+	truth := series("e", 160, 12*hour, someDay.To-hour)
+	c.load(truth, Import{})
+	whole := c.unfinished(truth, repairOf(codec.Period{From: someDay.From, To: someDay.To - 2*hour}), Options{})
+	c.repair(whole, truth)
+	for n := range int64(70) {
+		c.repair(codec.Period{From: someDay.From - (n+1)*day, To: someDay.From - n*day}, truth)
+	}
+	c.failOver(c.shardOf("c1"))
+	c.want("c1", "x", 365*day, 160)
+}
+
+func TestTwoRepairsTogetherSettleADoubt(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyObject("{distinct: {of: shop}, keep: 24h, bucket: 1h}"))
+	truth, incident := series("e", 2, 5*hour, noon-5*hour), codec.Period{From: noon - 3*hour, To: noon - 2*hour}
+	c.load(append(series("wrong", 1, 0, incident.From), truth...), Import{})
+	longer := c.unfinished(truth, repairOf(incident), Options{Force: true})
+	c.unfinished(truth, repairOf(codec.Period{From: longer.From, To: noon - 7*hour}), Options{})
+	c.want("c1", "x", day, "1?")
+	c.repair(codec.Period{From: noon - 7*hour, To: longer.To}, truth)
+	c.want("c1", "x", day, 1)
+}
+
+func TestTheAdvisedRepairFitsBucketsOfUnlikeSizes(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyObject("{counter: {}, keep: 364d, bucket: 7d}, y: {counter: {}, keep: 360d, bucket: 30d}"))
+	truth := series("e", 300, day, noon-day)
+	c.load(truth, Import{})
+	for _, daysAgo := range []int64{250, 100, 10} {
+		next := c.unfinished(truth, repairOf(codec.Period{From: noon - daysAgo*day, To: noon - daysAgo*day + hour}), Options{})
+		c.pass(7 * minute)
+		c.repair(next, truth)
+		c.want("c1", "x", 364*day, 300)
+		c.want("c1", "y", 360*day, 300)
+	}
+}
+
+func TestARepairLeavesAListOfTrueMembersComplete(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyObject("{distinct: {of: shop, list: 3}, keep: 30d, bucket: 1d}"))
+	truth := []payment{{id: "earlier", time: someDay.From - day, card: "c1", shop: "A"}, {id: "e", time: someDay.From + hour, card: "c1", shop: "B"}}
+	list := api.Question{Entity: "card", Key: "c1", Object: "x", Last: 3}
+	c.load(truth, Import{})
+	c.repair(someDay, truth)
+	c.wantOf(list, "B A")
+
+	c.pass(11 * minute)
+	c.load([]payment{{id: "wrong", time: someDay.From + 2*hour, card: "c1", shop: "A"}}, Import{})
+	c.unfinished(truth, repairOf(someDay), Options{Force: true})
+	c.wantOf(list, "B?")
+}

@@ -172,5 +172,5 @@ func (j *Job) chunkUpdates() uint32 {
 		bytes += j.spool.size(shard)
 		count += int64(j.spool.shards[shard].count)
 	}
-	return uint32(max(min(batchBytes*count/bytes, 16*batchBytes/int64(j.rows.largestUpdate)), 1))
+	return uint32(max(min(int64(j.batchBytes)*count/bytes, 16*batchBytes/int64(j.rows.largestUpdate)), 1))
 }

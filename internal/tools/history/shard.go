@@ -135,7 +135,7 @@ func (s *shard) chunks(updates []update, perChunk int, header *codec.ChunkHeader
 		for rest := s.job.withhold(updates); len(rest) > 0; next() {
 			var tally codec.Tally
 			count, size := 0, 0
-			for ; count < len(rest) && (count < perChunk || perChunk == 0 && size < batchBytes); count++ {
+			for ; count < len(rest) && (count < perChunk || perChunk == 0 && size < s.job.batchBytes); count++ {
 				size += len(rest[count].data)
 				rest[count].addTo(&tally)
 			}

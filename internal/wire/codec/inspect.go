@@ -73,6 +73,9 @@ type Part struct {
 	Seen int64
 }
 
+// OverflowRow is the Row of the part that is a set's record of having refused members. Shards list it under RulesV4.
+const OverflowRow = math.MaxUint64
+
 // AppendParts appends parts. A run of parts of one entity has the key once.
 func AppendParts(dst []byte, parts []Part) []byte {
 	var previous []byte

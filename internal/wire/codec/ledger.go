@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 
 	"github.com/latelydb/lately/internal/schema"
@@ -80,6 +81,19 @@ func (p Period) Contains(time int64) bool { return p.From <= time && time < p.To
 
 // Covers reports whether all of another period is in this one.
 func (p Period) Covers(other Period) bool { return p.From <= other.From && other.To <= p.To }
+
+// CoveredBy reports whether some periods together cover this one.
+func (p Period) CoveredBy(others iter.Seq[Period]) bool {
+	for shrunk := true; shrunk && !p.Empty(); {
+		shrunk = false
+		for other := range others {
+			if other.Contains(p.From) {
+				p.From, shrunk = other.To, true
+			}
+		}
+	}
+	return p.Empty()
+}
 
 // Overlaps reports whether two periods share a time.
 func (p Period) Overlaps(other Period) bool { return p.From < other.To && other.From < p.To }

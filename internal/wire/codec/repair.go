@@ -83,7 +83,8 @@ type RemovalPreview struct {
 	// has finished by Split.To.
 	Split Period
 	// Replaced has a number for each part: how many events it would lose if it is a count or a sequence, and otherwise 1
-	// if it has events of the period that would be removed or confirmed.
+	// if it has events of the period that would be removed or confirmed. For an OverflowRow it is one more than the time
+	// of the last refusal if that is after the period, and otherwise 0.
 	Replaced []uint64
 }
 
