@@ -25,3 +25,5 @@ Control: without the change, the retry is a `duplicate`.
 ## Cause
 
 `Write.encodeEvents` (`internal/client/encode.go`) rejects an event that the newest schema finds invalid, and asks no shard whether it has that ID.
+
+**Test.** `TestKnownARetryIsNotRejectedByANewField` in `internal/proof/e2e`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Void a comparison only for changes within the chunk's own period.
 
-**Test.** None yet.
+**Test.** None: it shows only as time, beside a backlog of millions of records.

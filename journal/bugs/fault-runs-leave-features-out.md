@@ -10,4 +10,4 @@ Found by a review of the tests and the manual.
 
 **Lead for a fix,** untried. Add those steps to a judged load on real processes.
 
-**Test.** None yet.
+**Test.** None: the missing test is the bug.

@@ -23,3 +23,5 @@ Control: with one question for 10 items, the peak is 158 MB.
 ## Cause
 
 From reading, not from a profile: `cmd/lately/gateway.go` lets `keepHeadroom` gather 768 MiB of garbage, which comes on top of the 320 MiB that `internal/server/httpapi/budget.go` allows for requests and answers. Nothing bounds their sum.
+
+**Test.** None: it takes over a gigabyte of memory and 20 s of full load.

@@ -28,3 +28,5 @@ Control: with `"Le Café du coin"` the cut is between characters, both answers a
 
 `Type.Convert` (`internal/schema/convert.go`) takes any `KindString` value as it is. Only the readers of JSON and files check the encoding. Since a shopper may choose the string, a check
 could treat it as it treats one that is too long.
+
+**Test.** `TestKnownAKeyThatIsNotUTF8IsRejected` in `internal/proof/e2e`.

@@ -27,3 +27,5 @@ Control: the timely records in batches of 10,000 peak at 450 MiB.
 
 `maxUnpackedBytes` and `maxBatchBytes` (`internal/tools/consume/fetch.go`) bound a poll by its bytes. Each record also costs a `kgo.Record`, an `event` and its updates (`Feed.encodeAll`), and
 `session.writeLetters` builds all of a batch's letters at once, with seven headers each.
+
+**Test.** None: it takes millions of records and up to 2 GiB of memory.

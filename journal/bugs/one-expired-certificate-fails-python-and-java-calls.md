@@ -26,3 +26,5 @@ Control: with n0 killed instead, no call fails.
 
 `_lost` (`clients/python/src/lately/_pool.py`) and `Pool.lost` (Java) call a refused certificate not retryable, and that ends the whole call. `aio.py` has the same rule. It should
 end only once every address has been refused so.
+
+**Test.** `TestKnownOneRefusedCertificateFailsNoPythonCall` in `clients`.

@@ -28,3 +28,5 @@ Control: with both clients made again after step 2, no call fails.
 
 `_cluster_context` (`clients/python/src/lately/_nodes.py`) and `ClusterTrust.context` (Java) read the file once. The asyncio client shares the first. `security.ClientTLS` reads it
 again for each connection, which is why the gateway survives. The two clients should do the same.
+
+**Test.** `TestKnownPythonTakesUpANewAuthority` in `clients`.

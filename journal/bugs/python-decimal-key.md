@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Lead for a fix,** untried. Send a JSON number.
 
-**Test.** None yet.
+**Test.** `TestKnownADecimalFromPythonIsTheKeyOfItsNumber` in `clients`.
