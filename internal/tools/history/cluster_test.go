@@ -285,7 +285,6 @@ func csvOf(payments []payment) string {
 func (c *cluster) jobOn(text string, options Options) *Job {
 	j := NewJob(c, c, []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}, options)
 	j.atOnce = 1
-	j.sleep = func(d time.Duration) { c.pass(d.Milliseconds()) }
 	j.batchBytes = cmp.Or(c.batchBytes, j.batchBytes)
 	return j
 }

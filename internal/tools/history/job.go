@@ -84,9 +84,8 @@ type Job struct {
 	codec      *codec.Codec // for one version of the schema; the job fails if that changes
 	sources    []ingest.Source
 	options    Options
-	batchBytes int                 // tests set less, so that a small file has several chunks
-	atOnce     int                 // shards worked on concurrently; tests set 1, so that a seed decides their order
-	sleep      func(time.Duration) // tests move their clock instead
+	batchBytes int // tests set less, so that a small file has several chunks
+	atOnce     int // shards worked on concurrently; tests set 1, so that a seed decides their order
 
 	version    uint32          // of the schema whose fields and entity types the updates have; see findEarlierRuns
 	ledgers    []*codec.Ledger // by shard, from before the files were read
@@ -111,7 +110,7 @@ func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options O
 		batchBytes: batchBytes, version: cluster.Codec().Schema().Version,
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
 		atOnce: shardsAtOnce, erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]int64{}},
-		sleep: time.Sleep, memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),
+		memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),
 	}
 }
 
