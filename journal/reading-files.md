@@ -54,16 +54,15 @@ and a reader that missed one would count deleted rows again.
 
 ## Values that may be what they look like
 
-`NA` is Namibia, and `2.0` is a version. So neither is converted, unless the file or the schema says more. R quotes all
-text, so there a bare `NA` is missing. A field that is named `..._id` never holds `4021.0` on purpose. JSON strings get only a
+`NA` is Namibia, and `2.0` is a version. So neither is converted, unless the file or the schema says more. A guess from
+R's quoting [lost values](bugs/nulls-and-keys-are-confused.md), and was deleted. A field that is named `..._id` never holds `4021.0` on purpose. JSON strings get only a
 note, since history must agree with what the same record does live. Parquet has a real null, but `astype(str)` makes `nan` and `4021.0` there
 too, so its keys and members get the same checks, except for `NA`.
 
 Unix seconds could be told from milliseconds by their size. They need a flag all the same, since a count of something else
 can fall in that range too: `202612011000` used to load as a day in 1976.
 
-Spark's `\"` is decided row by row, as a second try. Deciding from the top of the file would let one damaged row change how
-all the others are read. The price is that `\\` in a row without `\"` stays two backslashes unless the flag is given.
+Spark's `\"` was at first decided row by row, as a second try. That [left escapes in keys](bugs/escapes-stay-in-keys.md), so it needs its flag.
 
 ## IDs for files that have none
 

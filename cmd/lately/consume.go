@@ -7,13 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -24,7 +22,6 @@ type consumeCommand struct {
 	config                   consume.Config
 	kafka                    kafkaConnection
 	start, idMemory, metrics string
-	changes                  []string
 	dryRun                   bool
 }
 
@@ -50,7 +47,6 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.StringVar(&config.Group, "group", "", "the consumer group's `NAME` (default: lately-, the stream's, and the cluster's ID)")
 	flags.StringVar(&config.DeadLetters, "dead-letter", "", "keep rejected records in this `TOPIC`, and go on")
 	flags.StringVar(&c.start, "start", "", "read a new stream from this `TIME`, or from now (default: all that the topic holds)")
-	flags.StringSliceVar(&c.changes, "changes", []string{"insert"}, "the `KINDS` of change record that are events: insert, update, delete, snapshot")
 	flags.BoolVar(&config.Disjoint, "disjoint", false, "state that the topic's events reach the cluster in no other way")
 	flags.BoolVar(&config.CarriesAll, "carries-all-events", false, "state that every event is in some stream, so that answers are complete again after a restore")
 	flags.BoolVar(&config.UniqueKeys, "unique-keys", false, "read a topic that is, or may be, compacted, and state that this removes no event")
@@ -104,13 +100,6 @@ func (c *consumeCommand) configure() (err error) {
 		if err != nil {
 			return fmt.Errorf("--start: %w", err)
 		}
-	}
-	for _, name := range c.changes {
-		change := ingest.Change(name)
-		if !slices.Contains([]ingest.Change{ingest.Insert, ingest.Update, ingest.Delete, ingest.Snapshot}, change) {
-			return fmt.Errorf("--changes: %s is not insert, update, delete or snapshot", api.Quote(name))
-		}
-		config.Format.Changes = append(config.Format.Changes, change)
 	}
 	config.IDMemory, err = humanize.ParseBytes(c.idMemory)
 	if err != nil || config.IDMemory < 1<<20 {

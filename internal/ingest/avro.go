@@ -209,7 +209,7 @@ func (r *avroReader) integer(logical string, n int64) {
 	}
 	switch {
 	case logical == "date":
-		r.out.Str(time.Unix(0, 0).UTC().AddDate(0, 0, int(n)).Format(time.RFC3339))
+		r.out.Str(dateText(n))
 	case kind == "timestamp":
 		r.out.Str(at.UTC().Format(time.RFC3339Nano))
 	case kind == "local-timestamp": // written without a zone, so that the mapping must give one

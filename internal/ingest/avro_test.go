@@ -188,7 +188,7 @@ const (
 		{"name": "again", "type": "a.b.D"},
 		{"name": "lists", "type": {"type": "map", "values": {"type": "array", "items": ["null", "string", "long"]}}},
 		{"name": "tree", "type": {"type": "record", "name": "Node", "fields": [{"name": "next", "type": ["null", "Node"]}]}}]}`
-	everyAvroValue = `{"flag":true,"small":-7,"real":0.25,"day":"2027-01-05T00:00:00Z","clock":"01:00:00.5","at":"2027-01-05T12:00:00.000000001Z",` +
+	everyAvroValue = `{"flag":true,"small":-7,"real":0.25,"day":"2027-01-05","clock":"01:00:00.5","at":"2027-01-05T12:00:00.000000001Z",` +
 		`"uuid":"00112233-4455-6677-8899-aabbccddeeff","debt":-12.345,"again":7,"lists":{"k\"":[null,"é",3]},"tree":{"next":{"next":null}}}`
 )
 
@@ -230,24 +230,4 @@ func FuzzAvro(f *testing.F) {
 			t.Errorf("%s is not JSON", record.JSON)
 		}
 	})
-}
-
-func TestChangeRecordsAreRecognised(t *testing.T) {
-	for record, want := range map[string]Change{
-		`{"before":null,"after":{"id":1},"op":"c"}`:                    Insert,
-		`{"op" : "u", "after": {"id":1}}`:                              Update,
-		`{"schema":{},"payload":{"before":{},"after":null,"op":"d"}}`:  Delete,
-		`{"after":{"id":1},"op":"r"}`:                                  Snapshot,
-		`{"id":1,"__op":"u"}`:                                          Update,
-		`{"id":1,"__deleted":"true"}`:                                  Delete,
-		`{"database":"d","table":"t","type":"update","data":{"id":1}}`: Update,
-		`{"database":"d","table":"t","type":"INSERT","data":[]}`:       Insert,
-		`{"id":1,"op":"u","shop":"s"}`:                                 NoChange,
-		`{"id":1,"type":"update","table":"7","data":{}}`:               NoChange,
-		`{"op":`: NoChange,
-	} {
-		if got := (Record{JSON: []byte(record)}).Change(); got != want {
-			t.Errorf("%s: got %q, want %q", record, got, want)
-		}
-	}
 }

@@ -1,10 +1,13 @@
 package ingest
 
 import (
-	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
-	"github.com/go-faster/jx"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Change is what a change record, from a database's log, says of its row.
@@ -17,10 +20,29 @@ const (
 	Snapshot Change = "snapshot"
 	Update   Change = "update"
 	Delete   Change = "delete"
+
+	marker        Change = "marker" // it has no row, as the record of an ALTER TABLE
+	unknownChange Change = "unknown"
 )
 
-// DebeziumChange reads Debezium's code for an operation.
-func DebeziumChange(op string) Change {
+// NoEventError is the error for a change record that the mapping doesn't count.
+type NoEventError struct{ Change Change }
+
+func (e NoEventError) Error() string {
+	if e.Change == marker {
+		return "it is a change log's marker, which has no row"
+	}
+	return fmt.Sprintf("it is a change record of the kind %s, which --changes doesn't list", e.Change)
+}
+
+var (
+	// ErrUnreadRows says that a record may hold sound events, which can't be read.
+	ErrUnreadRows = errors.New("the record's rows can't be read")
+	// ErrUnfitMapping says that the mapping would misread every record of this form.
+	ErrUnfitMapping = errors.New("the mapping doesn't fit these change records")
+)
+
+func debeziumChange(op string) Change {
 	switch op {
 	case "c":
 		return Insert
@@ -30,42 +52,195 @@ func DebeziumChange(op string) Change {
 		return Update
 	case "d", "t": // t empties a table
 		return Delete
+	case "m": // a message that an application wrote to PostgreSQL's log
+		return marker
 	}
 	return NoChange
 }
 
-// Change recognises the change records of Debezium, with or without its envelopes, and of Maxwell and Canal.
-func (r Record) Change() Change {
-	// Most records are ordinary, and this spares them a second parse.
-	for _, telltale := range []string{`"op"`, `"__op"`, `"__deleted"`, `"table"`} {
-		if bytes.Contains(r.JSON, []byte(telltale)) {
-			return changeOf(r.JSON, true)
+// clue is a member by which a change record may be recognised.
+type clue struct {
+	prefix   string // the path of its object and a dot, or "" at the top
+	key      string
+	value    api.Value
+	leads    bool // the column lies inside this member
+	elements int  // of an array that the mapping reads inside
+}
+
+// isTelltale reports whether a key marks some kind of change record. The other clues are common in ordinary events.
+func isTelltale(key string) bool {
+	switch key {
+	case "op", "__op", "__deleted", "iodebeziumop", "isDdl", "database":
+		return true
+	}
+	return false
+}
+
+// cluesIn returns the clues among the parts of a path, from some byte on. A change record may be at the top, or be any
+// object that the mapping opens, such as the payload of Kafka Connect's envelope.
+func (p *plan) cluesIn(path string, from int) (clues []clue) {
+	for {
+		key, _, leads := strings.Cut(path[from:], ".")
+		isClue := isTelltale(key) || slices.Contains([]string{"before", "after", "source", "table", "type", "data", "sql"}, key)
+		if isClue && (from == 0 || p.opens(path[:from-1])) {
+			clues = append(clues, clue{prefix: path[:from], key: key, value: api.CompositeValue(), leads: leads})
+		}
+		if !leads {
+			return clues
+		}
+		from += len(key) + 1
+	}
+}
+
+// noteClues enters the clues of a column that has this value in the current record.
+func (b *builder) noteClues(clues []clue, value api.Value) {
+	for _, c := range clues {
+		if !c.leads {
+			c.value = value
+		}
+		b.clues = append(b.clues, c)
+	}
+}
+
+// envelope is an object that may describe a change.
+type envelope struct {
+	clues  []clue
+	prefix string
+}
+
+func (e envelope) find(key string) (clue, bool) {
+	if i := slices.IndexFunc(e.clues, func(c clue) bool { return c.key == key && c.prefix == e.prefix }); i >= 0 {
+		return e.clues[i], true
+	}
+	return clue{}, false
+}
+
+func (e envelope) has(key string) bool {
+	_, found := e.find(key)
+	return found
+}
+
+func (e envelope) text(key string) string {
+	c, _ := e.find(key)
+	return c.value.String()
+}
+
+// hasObject takes a null for an object too, but not a plain value such as a balance before and after.
+func (e envelope) hasObject(key string) bool {
+	c, found := e.find(key)
+	return found && (c.value.IsAbsent() || c.value == api.CompositeValue() || startsWithJSON(c.value.Text()))
+}
+
+func (e envelope) isCanal() bool { return e.has("isDdl") && e.has("type") }
+
+func (e envelope) isDebezium() bool {
+	return e.has("op") && (e.hasObject("after") || e.hasObject("before") || e.hasObject("source") && e.text("op") == "m")
+}
+
+var rowChanges = map[string]Change{
+	"insert": Insert, "update": Update, "delete": Delete,
+	"bootstrap-insert": Snapshot, "bootstrap-start": marker, "bootstrap-complete": marker,
+}
+
+// change recognises the records of Debezium (in its envelope, unwrapped, or as CloudEvents), of Maxwell and of Canal.
+func (e envelope) change() Change {
+	kind := strings.ToLower(e.text("type"))
+	switch data, _ := e.find("data"); {
+	case e.isDebezium() && e.has("source"):
+		return cmp.Or(debeziumChange(e.text("op")), unknownChange)
+	case e.isDebezium():
+		return debeziumChange(e.text("op"))
+	case e.has("iodebeziumop"):
+		return cmp.Or(debeziumChange(e.text("iodebeziumop")), unknownChange)
+	case e.text("__deleted") == "true":
+		return Delete
+	case e.has("__op"):
+		return debeziumChange(e.text("__op"))
+	case e.isCanal() && (e.text("isDdl") == "true" || data.value.IsAbsent() && rowChanges[kind] == NoChange):
+		return marker
+	case e.isCanal():
+		return cmp.Or(rowChanges[kind], unknownChange)
+	case e.has("database") && e.has("sql") && (strings.HasPrefix(kind, "table-") || strings.HasPrefix(kind, "database-")):
+		return marker
+	case e.has("database") && e.has("table") && e.has("data"):
+		return rowChanges[kind]
+	}
+	return NoChange
+}
+
+// Headers is what a stream's record says of its change outside its value.
+type Headers struct {
+	Op string // Debezium's code for the operation
+	// NewKey says that the row's primary key was updated, which Debezium sends as a delete and an insert.
+	NewKey bool
+}
+
+// checkChange returns nil if the current record is an event. columnOf names the column that has filled a slot.
+func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) error {
+	e, change := envelope{clues: b.clues}, NoChange
+	for _, c := range b.clues {
+		if change == NoChange && isTelltale(c.key) {
+			e.prefix = c.prefix
+			change = e.change()
 		}
 	}
-	return NoChange
+	change = cmp.Or(change, debeziumChange(headers.Op))
+	if headers.NewKey && (change == Insert || change == NoChange) {
+		change = Update
+	}
+	switch data, _ := e.find("data"); {
+	case change == NoChange:
+		return nil
+	case change == unknownChange:
+		return fmt.Errorf("%w: it is a change record of an unknown kind", ErrUnreadRows)
+	case !slices.Contains(b.Changes, string(change)) && (len(b.Changes) > 0 || change != Insert):
+		return NoEventError{change}
+	case data.elements > 1:
+		return fmt.Errorf("%w: it has %d, and a record is one event. Have the connector write one row in each", ErrUnreadRows, data.elements)
+	}
+	return b.checkEnvelopeUnused(e, columnOf)
 }
 
-func changeOf(object []byte, isTop bool) Change {
-	members := map[string]jx.Raw{}
-	// Whatever is malformed, the Decoder reports.
-	_ = jx.DecodeBytes(object).Obj(func(d *jx.Decoder, name string) (err error) {
-		members[name], err = d.Raw()
-		return err
-	})
-	has := func(name string) bool { return members[name] != nil }
-	text := func(name string) string { return strings.Trim(string(members[name]), "\" \t\r\n") }
+// checkEnvelopeUnused refuses a mapping that takes what the connector says of its own work for a fact about the row.
+func (b *builder) checkEnvelopeUnused(e envelope, columnOf func(slot int) string) error {
+	var sendTimes []string
+	var changeTime string
 	switch {
-	case has("op") && (has("after") || has("before")):
-		return DebeziumChange(text("op"))
-	case text("__deleted") == "true":
-		return Delete
-	case has("__op"):
-		return DebeziumChange(text("__op"))
-	case has("database") && has("table") && has("data"):
-		changes := map[string]Change{"insert": Insert, "bootstrap-insert": Snapshot, "update": Update, "delete": Delete}
-		return changes[strings.ToLower(text("type"))]
-	case isTop && has("payload"):
-		return changeOf(members["payload"], false)
+	case e.isCanal():
+		sendTimes, changeTime = []string{e.prefix + "ts", TimestampColumn}, e.prefix+"es"
+	case e.isDebezium() && e.has("source"):
+		sendTimes, changeTime = []string{e.prefix + "ts_ms", e.prefix + "ts_us", e.prefix + "ts_ns", TimestampColumn}, e.prefix+"source.ts_ms"
+	case e.has("__op"):
+		sendTimes, changeTime = []string{e.prefix + "__ts_ms", e.prefix + "__ts_us", e.prefix + "__ts_ns"}, e.prefix+"__source_ts_ms"
 	}
-	return NoChange
+	for i := range b.slots {
+		switch column, s := columnOf(i), &b.slots[i]; {
+		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, column):
+			return fmt.Errorf("%w: %s is when the connector sent the change, so one that it sends again would count twice. "+
+				"Take the time from the row, or give --rename %s", ErrUnfitMapping, column, argument(changeTime+"=time"))
+		case slices.Contains(b.idSlots, i) && e.isCanal() && column == e.prefix+"id":
+			return fmt.Errorf("%w: %s numbers Canal's batches, so different rows would count as one. Name the table's key, as --id-from %sdata.0.COLUMN",
+				ErrUnfitMapping, column, e.prefix)
+		case s.field != nil && len(s.columns) == 0 && column == e.prefix+"type" && (e.isCanal() || e.has("database")):
+			return fmt.Errorf("%w: %s is the kind of change, and no column of the row. Give --ignore %[2]s, or --set %s=VALUE", ErrUnfitMapping, column, s.name)
+		}
+	}
+	return nil
+}
+
+// passOver deals with a file's record that checkChange has refused. A file of snapshot rows or updates may be the only
+// copy of those rows, so they are bad until --changes says which kinds count.
+func (w *worker) passOver(line int, text string, refusal error) {
+	w.samples = w.samples[:0]
+	switch noEvent, isNoEvent := errors.AsType[NoEventError](refusal); {
+	case errors.Is(refusal, ErrUnfitMapping):
+		w.fatal = cmp.Or(w.fatal, fmt.Errorf("line %d: %w", line, refusal))
+	case isNoEvent && (noEvent.Change == marker || len(w.Changes) > 0):
+		w.survey.skipped++
+	case isNoEvent:
+		w.addUnreadable(line, text, fmt.Errorf("is a change record of the kind %s: to skip such records, as a consumer does, give --changes insert; "+
+			"to count them, --changes insert,%[1]s", noEvent.Change))
+	default:
+		w.addUnreadable(line, text, refusal)
+	}
 }

@@ -13,8 +13,9 @@ type columns struct {
 	all     []column
 	source  []int // by slot: the column that feeds it, or noColumn
 	ignored []int
-	watched []int // the ignored columns, if a field is missing that one of them might be
-	clash   error // two columns mean the same
+	watched []int    // the ignored columns, if a field is missing that one of them might be
+	clues   [][]clue // by column; nil unless the rows may be change records
+	clash   error    // two columns mean the same
 }
 
 const noColumn = -1
@@ -48,7 +49,34 @@ func resolveColumns(p *plan, names []string) *columns {
 			c.watched = c.ignored
 		}
 	}
+	for _, name := range names {
+		c.clues = append(c.clues, p.cluesIn(name, 0))
+	}
+	if !slices.ContainsFunc(slices.Concat(c.clues...), func(c clue) bool { return isTelltale(c.key) }) {
+		c.clues = nil
+	}
 	return c
+}
+
+// isUsed reports whether a column's values fill a slot, or tell the kind of a change record.
+func (c *columns) isUsed(column int) bool {
+	return slices.Contains(c.source, column) || c.clues != nil && slices.ContainsFunc(c.clues[column], func(c clue) bool { return !c.leads })
+}
+
+// checkChange returns nil if the current row is an event.
+func (c *columns) checkChange(w *worker, valueOf func(column int) api.Value) error {
+	w.clues = w.clues[:0]
+	for column, clues := range c.clues {
+		if len(clues) > 0 {
+			w.noteClues(clues, valueOf(column))
+		}
+	}
+	return w.checkChange(Headers{}, func(slot int) string {
+		if c.source[slot] == noColumn {
+			return ""
+		}
+		return c.all[c.source[slot]].name
+	})
 }
 
 func (c *columns) hasAll(slots []int) bool {

@@ -29,19 +29,7 @@ var (
 )
 
 // split appends the cells of text's first row, and returns that row's size. A bad row's size is that of one line.
-// A row that makes sense only with backslash escapes is read with them.
 func (d dialect) split(text string, cells []cell) (row []cell, size int, err error) {
-	row, size, err = d.splitStrictly(text, cells)
-	if (err != nil || len(row) != d.width) && !d.backslashes && strings.Contains(text[:size], `\"`) {
-		d.backslashes = true
-		if escaped, escapedSize, escapedErr := d.splitStrictly(text, nil); escapedErr == nil && len(escaped) == d.width {
-			return escaped, escapedSize, nil
-		}
-	}
-	return row, size, err
-}
-
-func (d dialect) splitStrictly(text string, cells []cell) (row []cell, size int, err error) {
 	line, rest, _ := strings.Cut(text, d.newline)
 	lineSize := len(text) - len(rest)
 	if strings.IndexByte(line, '"') < 0 {
@@ -143,4 +131,17 @@ func trimPadding(text string) string {
 		return text
 	}
 	return strings.Trim(text, " \t\r")
+}
+
+var withBackslashes = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
+
+// write returns text that is read as the cell.
+func (d dialect) write(c cell) string {
+	switch {
+	case !c.quoted:
+		return c.text
+	case d.backslashes:
+		return `"` + withBackslashes.Replace(c.text) + `"`
+	}
+	return `"` + strings.ReplaceAll(c.text, `"`, `""`) + `"`
 }

@@ -14,6 +14,9 @@ import (
 type Decoder struct {
 	json   *jsonWalker
 	values schema.Row
+
+	events   int        // that WatchForRenames has seen
+	arrivals []arrivals // by field slot
 }
 
 // NewDecoder checks the mapping against the schema.
@@ -28,13 +31,20 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 	case p.Encoding != "":
 		return nil, errors.New("--encoding is for files: JSON in a stream is UTF-8")
 	}
-	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen())}, nil
+	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen()), arrivals: make([]arrivals, len(s.Fields))}, nil
 }
 
 // Decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields
 // are appended to fields.
 func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
+	return d.decode(record, Headers{}, fields)
+}
+
+func (d *Decoder) decode(record string, headers Headers, fields []api.Field) (api.Event, error) {
 	if err := d.json.read(record, nil); err != nil {
+		return api.Event{}, err
+	}
+	if err := d.json.checkChange(headers, d.json.columnOf); err != nil {
 		return api.Event{}, err
 	}
 	var event api.Event
@@ -44,7 +54,10 @@ func (d *Decoder) Decode(record string, fields []api.Field) (api.Event, error) {
 
 // DecodeRecord is Decode for a record that may have come from Avro.
 func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, error) {
-	event, err := d.Decode(string(record.JSON), fields)
+	event, err := d.decode(string(record.JSON), record.Headers, fields)
+	if _, isNoEvent := errors.AsType[NoEventError](err); isNoEvent {
+		return event, err
+	}
 	if errors.Is(err, errNotUTF8) {
 		return event, errors.New("the record has text that is not UTF-8")
 	}
@@ -101,13 +114,14 @@ func NewSample(s *schema.Schema, m *Mapping) (*Sample, error) {
 	return &Sample{decoder: decoder, survey: newSurvey(p), keywords: p.keywords()}, nil
 }
 
-// Add takes a record in. One that is no event is no evidence.
-func (s *Sample) Add(record string) {
+// Add takes a record in, and reports whether it is an event. One that isn't is no evidence.
+func (s *Sample) Add(record Record) bool {
 	walker, values := s.decoder.json, s.decoder.values
 	walker.survey = newSurvey(walker.plan) // its own, so that all its values are looked at
 	var samples []sample
-	if walker.read(record, &samples) != nil || walker.build(new(api.Event), nil, values) != nil {
-		return
+	if walker.read(string(record.JSON), &samples) != nil || walker.checkChange(record.Headers, walker.columnOf) != nil ||
+		walker.build(new(api.Event), nil, values) != nil {
+		return false
 	}
 	for _, ignored := range samples {
 		walker.survey.sample(walker.builder, ignored.column, ignored.value, values)
@@ -115,16 +129,28 @@ func (s *Sample) Add(record string) {
 	walker.survey.records = 1
 	walker.survey.noteValid(walker.builder, s.keywords, values, 0)
 	s.survey.add(walker.survey)
+	return true
 }
 
-// Check returns an error if a member that is ignored is probably a field under another name, or if --flatten or
-// --time-zone has had no effect.
+// Check returns an error if a member that is ignored is probably a field under another name, or if --rename,
+// --flatten or --time-zone has had no effect.
 func (s *Sample) Check() error {
 	p := s.decoder.json.plan
 	if s.survey.records == 0 {
 		return nil
 	}
-	return cmp.Or(p.effects.check(p.Mapping), s.survey.checkIgnored(p, false))
+	return cmp.Or(p.effects.check(p.Mapping), s.survey.checkIgnored(p, false), s.checkRenamed())
+}
+
+func (s *Sample) checkRenamed() error {
+	p := s.decoder.json.plan
+	for i, field := range p.schema.Fields {
+		if slot := &p.slots[i]; len(slot.columns) > 0 && !s.survey.named[i] && !slices.Contains(p.Absent, field.Name) {
+			return fmt.Errorf("--rename: no record so far has the column %s: correct its name, or if only some records have it, give --absent %s too",
+				quoteAll(slot.columns), field.Name)
+		}
+	}
+	return nil
 }
 
 // Missing lists the fields that objects use, and for which no record has had a value. It leaves out those that the

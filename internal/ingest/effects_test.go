@@ -103,7 +103,7 @@ func TestASampleOfAStreamIsJudgedAsAFileIs(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.Add(record)
+		s.Add(Record{JSON: []byte(record)})
 		return s
 	}
 	if s := sample(outbox, "--flatten", "payload", "--absent", "outcome"); s.Check() != nil || !slices.Equal(s.Missing(), []string{"device_id", "account_id", "merchant_id"}) {

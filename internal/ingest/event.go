@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ type input struct {
 	origin origin
 	// narrowBits is the precision of the float that a number was stored as, if that has fewer than 64 bits; else 0.
 	narrowBits uint8
+	nanos      int32 // of a utcTimestamp, past its millisecond
 }
 
 // origin says how far a value's text can be trusted to be what was meant.
@@ -33,6 +35,7 @@ const (
 type builder struct {
 	*plan
 	inputs []input
+	clues  []clue // of the current record
 	times  timeParser
 	// written is the last record's time as its clock showed it, whatever zone the mapping gave it; 0 if unreadable.
 	written int64
@@ -88,7 +91,11 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 	if firstErr != nil {
 		return firstErr
 	}
-	if invalid := b.schema.CheckRow(values); invalid != nil {
+	invalid := b.schema.CheckRow(values)
+	if invalid == nil && slices.ContainsFunc(values, schema.IsTooLong) {
+		_, _, invalid = b.schema.BindCheckEvent(make(schema.Row, len(values)), event) // some entity must be left
+	}
+	if invalid != nil {
 		return errors.New(invalid.Message)
 	}
 	return nil
@@ -154,7 +161,7 @@ func joinTime(first, second *input) *input {
 func (in *input) text() string {
 	switch in.origin {
 	case utcTimestamp:
-		return time.UnixMilli(in.Int()).UTC().Format(time.RFC3339Nano)
+		return time.UnixMilli(in.Int()).Add(time.Duration(in.nanos)).UTC().Format(time.RFC3339Nano)
 	case localTimestamp:
 		return time.UnixMilli(in.Int()).UTC().Format("2006-01-02T15:04:05.999")
 	default:

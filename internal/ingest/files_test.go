@@ -71,7 +71,6 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"zstd":               string(packer.EncodeAll([]byte(clean), nil)),
 		"Windows-1252":       replaced("é", "\xe9"),
 		"UTF-16, unmarked":   utf16[2:],
-		"Spark":              replaced(`""m""`, `\"m\"`),
 		"Spark, declared":    replaced(`""m""`, `\"m\"`),
 		"guarded zeros":      replaced("007", `="007"`),
 		"guarded and quoted": replaced("007", `"=""007"""`),
@@ -249,4 +248,29 @@ func FuzzAnyFile(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRowsAboveAHeaderAreNoTitles(t *testing.T) {
+	load(t, "Payments,,,,\n"+payment(1)+csvFile(payments(2, 10)), Mapping{}).wantRefusal(t, "line 2", "above the header")
+	load(t, "e1,1799100000000,,,c1\n"+csvFile(payments(2, 10)), Mapping{}).wantRefusal(t, "line 1", "above the header")
+}
+
+func TestRejectedRowsKeepTheirFoldersValues(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	type row struct {
+		ID     string `parquet:"id"`
+		Time   int64  `parquet:"time"`
+		Card   string `parquet:"card_id"`
+		Amount string `parquet:"amount"`
+	}
+	for _, file := range []string{
+		"id,time,card_id,amount\ne,1799100000000,c,$9\n",
+		"id;time;card_id;country;amount\ne;1799100000000;c;;$9\n",
+		`{"id":"e","time":1799100000000,"card_id":"c","country":null,"amount":"$9"}`,
+		parquetOfRows(t, row{"e", 1799100000000, "c", "$9"}),
+	} {
+		rejects := loadNamed(t, s, "country=TR/part-0", file, Mapping{}).rejects
+		loadFor(t, s, strings.ReplaceAll(rejects, "$", ""), Mapping{}).
+			want(t, `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c","country":"TR","amount":9}`)
+	}
 }

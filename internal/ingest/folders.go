@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/go-faster/jx"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -34,8 +37,64 @@ func (p *plan) readFolders(path string) (notes []string, _ error) {
 			if err != nil {
 				return nil, fmt.Errorf("the folder %s: %w. If it doesn't give that field, give --ignore %s", folder, err, argument(name))
 			}
+			p.folders = append(p.folders, folderValue{f.slot, name, text})
 			notes = append(notes, fmt.Sprintf("rows without %s take it from the folder %s", s.name, folder))
 		}
 	}
 	return notes, nil
+}
+
+// folderValue is what a folder gives to a slot. A row's Text carries it too, so that a rejected row keeps it in another folder.
+type folderValue struct {
+	slot       int
+	name, text string
+}
+
+// withFolders adds to the text of a JSON object the folders' values that the current record lacks.
+func (b *builder) withFolders(text string) string {
+	for _, f := range b.folders {
+		if !b.inputs[f.slot].IsAbsent() {
+			continue
+		}
+		var e jx.Encoder
+		if value := b.slots[f.slot].constant; value.Kind() == api.KindString {
+			e.Str(value.Text())
+		} else if !value.IsAbsent() {
+			e.RawStr(value.String())
+		} else {
+			continue
+		}
+		text = string(Record{JSON: []byte(text)}.With(f.name, Record{JSON: e.Bytes()}).JSON) + "\n"
+	}
+	return text
+}
+
+// folderNames returns the cells that withFolders puts before the header's.
+func (t *table) folderNames(p *plan) (names string) {
+	for _, f := range p.folders {
+		if t.source[f.slot] == noColumn {
+			names = t.write(cell{f.name, true}) + string(t.separator) + names
+		}
+	}
+	return names
+}
+
+// withFolders adds the folders' values to the text of a row. cells is nil if the row couldn't be split.
+func (t *table) withFolders(p *plan, text string, cells []cell) string {
+	var before string
+	for _, f := range p.folders {
+		switch column := t.source[f.slot]; {
+		case column == noColumn:
+			before = t.write(cell{f.text, true}) + string(t.separator) + before
+		case cells != nil && cells[column].value().IsAbsent():
+			cells = slices.Clone(cells)
+			cells[column] = cell{f.text, true}
+			var written []string
+			for _, c := range cells {
+				written = append(written, t.write(c))
+			}
+			text = strings.Join(written, string(t.separator)) + t.newline
+		}
+	}
+	return before + text
 }

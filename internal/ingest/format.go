@@ -150,9 +150,9 @@ func detectFormat(head string, p *plan, f *file, blocks *blockReader) error {
 			if strings.TrimSpace(head[:start]) != "" {
 				f.notes = append(f.notes, fmt.Sprintf("the header is on line %d; the lines above it are skipped", above+1))
 			}
-			f.columns, f.header, blocks.format = t.columns, f.header+line+blocks.newline, t
+			f.columns, f.header, blocks.format = t.columns, f.header+t.folderNames(p)+line+blocks.newline, t
 			blocks.skip(len(head) - len(rest))
-			return t.check(p)
+			return cmp.Or(t.check(p), t.checkTitles(head[:start], p))
 		}
 		if t != nil && (likeliest == nil || t.found() > likeliest.found()) {
 			likeliest = t

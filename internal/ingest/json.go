@@ -24,6 +24,7 @@ type jsonWalker struct {
 	// Of the current record:
 	sources   []jsonSource // by slot
 	sameNamed []*jsonNode
+	ignored   []ignoredMember
 	samples   *[]sample
 	doubt     error // it was read, but may not mean what the slots say
 }
@@ -31,6 +32,7 @@ type jsonWalker struct {
 type jsonNode struct {
 	column
 	key           string
+	clues         []clue
 	members       map[string]*jsonNode
 	first         *jsonNode // the member that came first last time
 	next          *jsonNode // the one that followed this
@@ -41,6 +43,7 @@ type jsonNode struct {
 
 	sampledFor *survey
 	samples    int
+	standIns   []standIn // by field slot
 }
 
 // jsonSource is where a slot's value came from.
@@ -71,6 +74,7 @@ func (j *jsonWalker) read(record string, samples *[]sample) error {
 	}
 	clear(j.inputs)
 	clear(j.sources)
+	j.clues, j.ignored = j.clues[:0], j.ignored[:0]
 	j.sameNamed, j.samples, j.doubt = j.sameNamed[:0], samples, nil
 	j.cursor.Reset(record)
 	if j.cursor.Peek() != '{' {
@@ -84,6 +88,14 @@ func (j *jsonWalker) read(record string, samples *[]sample) error {
 		j.doubt = j.findDoubt()
 	}
 	return nil
+}
+
+// columnOf names the member that has filled a slot, if one has.
+func (j *jsonWalker) columnOf(slot int) string {
+	if node := j.sources[slot].node; node != nil {
+		return node.name
+	}
+	return ""
 }
 
 func (j *jsonWalker) findDoubt() error {
@@ -140,6 +152,7 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 	}
 	node := &jsonNode{column: j.resolve(path), key: key, depth: parent.depth + 1, readInto: j.readsInside(path), sameNamedSlot: noSlot}
 	node.flattened = slices.Contains(j.Flatten, path)
+	node.clues = j.cluesIn(path, len(path)-len(key))
 	for i, similar := range node.resembles {
 		s := &j.slots[i]
 		if !similar || !s.expected || !s.constant.IsAbsent() {
@@ -158,14 +171,28 @@ func (j *jsonWalker) member(parent *jsonNode, key string) *jsonNode {
 }
 
 func (j *jsonWalker) readValue(node *jsonNode) {
-	switch first := j.cursor.Peek(); {
+	first, clues := j.cursor.Peek(), len(j.clues)
+	if first == '{' || first == '[' {
+		j.noteClues(node.clues, api.CompositeValue())
+	}
+	switch {
 	case first == '{' && (node.readInto || node.flattened || (node.depth < maxDepth && !node.excluded)):
 		j.put(node, api.CompositeValue())
 		j.readObject(node)
 	case first == '[' && node.readInto:
 		j.put(node, api.CompositeValue())
+		elements, flattensOne := 0, false
 		for i := range j.cursor.Elements {
-			j.readValue(j.member(node, strconv.Itoa(i)))
+			element := j.member(node, strconv.Itoa(i))
+			j.readValue(element)
+			elements, flattensOne = i+1, flattensOne || element.flattened
+		}
+		if len(node.clues) > 0 {
+			j.clues[clues].elements = elements
+		}
+		if flattensOne && elements > 1 {
+			j.doubt = fmt.Errorf("%w: %s has %d elements, and --flatten takes one. Write a record for each, or name the values that you mean with --rename",
+				ErrUnreadRows, node.name, elements)
 		}
 	case first == '[' && node.flattened:
 		for range j.cursor.Elements { // an empty array is PHP's empty object
@@ -179,9 +206,15 @@ func (j *jsonWalker) readValue(node *jsonNode) {
 
 // readScalar takes a value that the cursor doesn't enter.
 func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
-	switch {
-	case (node.readInto || node.flattened) && startsWithJSON(value.Text()):
+	if (node.readInto || node.flattened) && startsWithJSON(value.Text()) {
 		j.readEmbedded(node, value.Text())
+		return
+	}
+	if node.key == "NULL" && node.depth > 1 && value == api.BoolValue(true) {
+		value = api.Value{} // DynamoDB writes a null as {"NULL": true}
+	}
+	j.noteClues(node.clues, value)
+	switch {
 	case len(node.feeds) > 0:
 		j.put(node, value)
 	case node.flattened && !value.IsAbsent():
@@ -238,6 +271,8 @@ func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
 	if node.sameNamedSlot != noSlot {
 		j.sameNamed = append(j.sameNamed, node)
 		value = api.Value{} // each record answers for it, so the survey need only list it
+	} else if len(node.resembles) > 0 {
+		j.ignored = append(j.ignored, ignoredMember{node, value})
 	}
 	if node.sampledFor != j.survey {
 		node.sampledFor, node.samples = j.survey, 0

@@ -85,7 +85,13 @@ func nextInSequence(text string) (size int, whole bool) {
 func (w *worker) addJSON(line int, text, record string) {
 	w.json.survey = w.survey
 	if err := w.json.read(record, &w.samples); err != nil {
-		w.addUnreadable(line, text, err)
+		clear(w.inputs)
+		w.addUnreadable(line, w.withFolders(text), err)
+		return
+	}
+	text = w.withFolders(text)
+	if err := w.checkChange(Headers{}, w.json.columnOf); err != nil {
+		w.passOver(line, text, err)
 	} else if row := w.addRecord(line, text); w.json.doubt != nil {
 		row.Err = w.json.doubt
 	}

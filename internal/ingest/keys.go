@@ -187,8 +187,10 @@ func (l KeyList) checkPart(text string) error {
 		doubt = "has spaces or a byte-order mark around it"
 	case strings.ContainsAny(text, "\t\r\n;"):
 		doubt = "has a semicolon, a tab or a line break, so it may be several values"
-	case unguard(text) != text || len(text) > 2 && text[0] == '\'' && text[len(text)-1] == '\'':
+	case unguard(text) != text || mayBeGuarded(text) || len(text) > 2 && text[0] == '\'' && text[len(text)-1] == '\'':
 		doubt = "has a spreadsheet's or a query's quotes"
+	case strings.Contains(text, `\\`):
+		doubt = "has two backslashes, which may stand for one"
 	case looksRounded(text):
 		doubt = "looks like a long number that a spreadsheet has rounded"
 	case hasZeroDecimals:

@@ -2,15 +2,19 @@ package ingest
 
 import (
 	"cmp"
+	"encoding/csv"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v4"
 
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Mapping says where an event's ID, time and fields come from, and how they are written. The zero Mapping takes
@@ -22,6 +26,9 @@ type Mapping struct {
 	Set     map[string]string `yaml:"set"`
 	Ignore  []string          `yaml:"ignore"`
 	Absent  []string          `yaml:"absent"`
+
+	// Changes are the kinds of change record that are events. The default is inserts alone.
+	Changes []string `yaml:"changes"`
 
 	IDFrom  []string `yaml:"id-from"`
 	MakeIDs bool     `yaml:"make-ids"`
@@ -51,11 +58,12 @@ type Mapping struct {
 // AddFlags declares a flag for each setting, and --mapping for a file of them.
 func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.Func("mapping", "take the settings for reading events from this YAML `FILE`; flags add to it", m.readFile)
-	flags.StringToStringVar(&m.Rename, "rename", nil, "read a column, or a path such as actor.id, as a field: `COLUMN=FIELD`")
+	flags.Func("rename", "read a column, or a path such as actor.id, as a field: `COLUMN=FIELD`", addPairs(&m.Rename))
 	flags.StringSliceVar(&m.Flatten, "flatten", nil, "read the members of the object at this `PATH` as if they were at the top")
-	flags.StringToStringVar(&m.Set, "set", nil, "give every event this value: `FIELD=VALUE`")
+	flags.Func("set", "give every event this value: `FIELD=VALUE`", addPairs(&m.Set))
 	flags.StringSliceVar(&m.Ignore, "ignore", nil, "this `COLUMN` means nothing, whatever it looks like")
 	flags.StringSliceVar(&m.Absent, "absent", nil, "the data doesn't have this `FIELD` under another name")
+	flags.StringSliceVar(&m.Changes, "changes", nil, "the `KINDS` of change record that are events: insert (the default), update, delete, snapshot")
 	flags.StringSliceVar(&m.IDFrom, "id-from", nil, "join these `COLUMNS` to make the event's ID")
 	flags.BoolVar(&m.MakeIDs, "make-ids", false, "the file has no IDs: make them from each row's time and key")
 	flags.BoolVar(&m.Parts, "parts", false, "with --make-ids: the files are parts of one export, so equal rows in two of them are two events")
@@ -68,7 +76,30 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&m.DecimalComma, "decimal-comma", false, "numbers are written as 1.234,50")
 	flags.BoolVar(&m.DecimalPoint, "decimal-point", false, "numbers are written as 1,234.50")
 	flags.StringVar(&m.Encoding, "encoding", "", "the `NAME` of the text's encoding, such as windows-1252 (default UTF-8)")
-	flags.BoolVar(&m.BackslashEscapes, "backslash-escapes", false, `in quoted CSV cells, \" is a quote and \\ a backslash, as Spark writes them`)
+	flags.BoolVar(&m.BackslashEscapes, "backslash-escapes", false, `\" is a quote and \\ a backslash, as in Spark's CSV and PostgreSQL's tab-separated text`)
+}
+
+// addPairs reads a flag as pflag's StringToString does, but refuses a second value for a name, which that would let win.
+func addPairs(pairs *map[string]string) func(string) error {
+	return func(text string) (err error) {
+		list := []string{strings.Trim(text, `"`)}
+		if strings.Count(text, "=") > 1 {
+			if list, err = csv.NewReader(strings.NewReader(text)).Read(); err != nil {
+				return err
+			}
+		}
+		for _, pair := range list {
+			name, value, found := strings.Cut(pair, "=")
+			if !found {
+				return fmt.Errorf("%s has no =", api.Quote(pair))
+			}
+			if earlier, given := (*pairs)[name]; given && earlier != value {
+				return fmt.Errorf("%s is given as %s already: name it once, and export a column twice if two fields need it", api.Quote(name), api.Quote(earlier))
+			}
+			*pairs = overlay(*pairs, map[string]string{name: value})
+		}
+		return nil
+	}
 }
 
 func (m *Mapping) readFile(path string) error {
@@ -112,6 +143,9 @@ func (m Mapping) Merged() *Mapping {
 	m.Parts = m.Parts || f.Parts
 	if len(m.IDFrom) == 0 && !m.MakeIDs {
 		m.IDFrom, m.MakeIDs = f.IDFrom, f.MakeIDs
+	}
+	if len(m.Changes) == 0 {
+		m.Changes = f.Changes
 	}
 	if len(m.TimeFrom) == 0 {
 		m.TimeFrom = f.TimeFrom

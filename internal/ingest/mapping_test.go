@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/pflag"
+
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -157,5 +159,29 @@ func TestADecoderDoesNotAllocate(t *testing.T) {
 	fields := make([]api.Field, 0, 8)
 	if allocations := testing.AllocsPerRun(10, func() { event, err = decoder.Decode(record, fields) }); allocations != 0 || err != nil || len(event.Fields) != 2 {
 		t.Errorf("%v allocations for %+v, error %v", allocations, event, err)
+	}
+}
+
+func TestASecondValueForOneNameIsRefused(t *testing.T) {
+	for _, args := range []string{"--rename user=account_id --rename user=card_id", "--rename user=account_id,user=card_id", "--set type=a --set type=b"} {
+		set := pflag.NewFlagSet("", pflag.ContinueOnError)
+		new(Mapping).AddFlags(set)
+		if err := set.Parse(strings.Fields(args)); err == nil || !strings.Contains(err.Error(), "name it once") {
+			t.Errorf("%s: got %v", args, err)
+		}
+	}
+}
+
+func TestAStreamsRenameMustFindItsColumn(t *testing.T) {
+	for args, isRefused := range map[string]bool{"--rename shop_id=merchant_id": true, "--rename shopId=merchant_id": false, "--rename shop_id=merchant_id --absent merchant_id": false} {
+		m := flags(t, strings.Fields(args)...)
+		s, err := NewSample(parseSchema(t, examples.Tallowmere), &m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Add(Record{JSON: []byte(`{"id":"e","time":1799100000000,"card_id":"c","shopId":"m"}`)})
+		if err := s.Check(); (err != nil) != isRefused {
+			t.Errorf("%s: got %v", args, err)
+		}
 	}
 }

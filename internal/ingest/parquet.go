@@ -82,7 +82,8 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	r.spare.New = func() any {
 		return &parquetRows{inputs: make([][]input, len(names)), values: make([]parquet.Value, parquetChunkRows)}
 	}
-	return &file{next: r.next, ahead: parquetChunksAhead, columns: r.columns, notes: r.readBinaryAsHex(p)}, r.check(p)
+	notes, err := r.readBinaryAsHex(p)
+	return &file{next: r.next, ahead: parquetChunksAhead, columns: r.columns, notes: notes}, cmp.Or(r.check(p), err)
 }
 
 // collectionName returns the name of the outermost list or map on the path to a column.
@@ -141,27 +142,36 @@ func (r *parquetReader) refuseFieldsInMaps(p *plan) error {
 	return nil
 }
 
-// readBinaryAsHex has the columns of bytes that feed strings read as hexadecimal, as a stream's Avro is. Some writers
-// store text as plain bytes too, so a column is binary only if most of its first values are no text. It returns a note
-// for each.
-func (r *parquetReader) readBinaryAsHex(p *plan) (notes []string) {
-	paths := r.file.Schema().Columns()
-	for column, path := range paths {
+// readBinaryAsHex has the columns of plain bytes that feed strings read as hexadecimal, as a stream's Avro is, unless
+// their field is verbatim. The values never decide, or one key would be spelt differently in two files. But some writers
+// store text as plain bytes, so it refuses a column whose first values contradict its reading. It returns a note for each.
+func (r *parquetReader) readBinaryAsHex(p *plan) (notes []string, _ error) {
+	for column, path := range r.file.Schema().Columns() {
 		leaf, _ := r.file.Schema().Lookup(path...)
 		t := leaf.Node.Type()
 		isBytes := (t.Kind() == parquet.ByteArray || t.Kind() == parquet.FixedLenByteArray) && logicalTypeOf(t) == nil
-		// A number field would take some hexadecimal digits for decimal ones.
-		feedsOnlyStrings := !slices.ContainsFunc(r.all[column].feeds, func(f feed) bool { return p.slots[f.slot].kind != schema.String })
+		// A number or a time would take some hexadecimal digits for decimal ones.
+		feedsOnlyStrings := !slices.ContainsFunc(r.all[column].feeds, func(f feed) bool {
+			return p.slots[f.slot].kind != schema.String || p.slots[f.slot].field == nil && !slices.Contains(p.idSlots, f.slot)
+		})
 		if !isBytes || !slices.Contains(r.source, column) || !feedsOnlyStrings {
 			continue
 		}
+		s, name := &p.slots[slices.Index(r.source, column)], api.Quote(r.all[column].name)
 		values := r.firstValues(column)
-		if all := len(values); 2*len(slices.DeleteFunc(values, isText)) > all {
+		all := len(values)
+		switch binary := len(slices.DeleteFunc(values, isText)); {
+		case s.verbatim && 2*binary > all:
+			return nil, fmt.Errorf("the column %s is binary, and --verbatim %s takes it for text: leave that flag out, and it is read as hexadecimal", name, s.name)
+		case s.verbatim:
+		case t.Kind() == parquet.ByteArray && 2*binary < all:
+			return nil, fmt.Errorf("the column %s is declared as bytes, but looks like text: if it is, give --verbatim %s; if not, export it as hexadecimal text", name, s.name)
+		default:
 			r.converters[column] = convertToHex
-			notes = append(notes, fmt.Sprintf("the column %s is binary, and is read as hexadecimal", api.Quote(r.all[column].name)))
+			notes = append(notes, fmt.Sprintf("the column %s is binary, and is read as hexadecimal", name))
 		}
 	}
-	return notes
+	return notes, nil
 }
 
 func errDamaged(cause any) error {
@@ -203,12 +213,12 @@ func (r *parquetReader) next() (chunk, error) {
 	}, nil
 }
 
-// beginGroup opens the next row group's columns that are used, and at the top of the file also those that are watched.
+// beginGroup opens the next row group's columns that are used or watched.
 func (r *parquetReader) beginGroup() (err error) {
 	defer recoverDamage(&err)
 	r.cursors = make([]*parquetCursor, len(r.all))
 	for i := range r.all {
-		if slices.Contains(r.source, i) || (r.done == 0 && slices.Contains(r.watched, i)) {
+		if r.converters[i] != nil && (r.isUsed(i) || slices.Contains(r.watched, i)) {
 			pages, filter := r.openPages(r.begun, i, &r.excess[i])
 			r.cursors[i] = &parquetCursor{name: r.all[i].name, pages: pages, filter: filter}
 		}
@@ -218,19 +228,16 @@ func (r *parquetReader) beginGroup() (err error) {
 	return nil
 }
 
-// slicePages takes the next rows of the open columns. Of a column that is only watched, it takes just the first.
+// slicePages takes the next rows of the open columns.
 func (r *parquetReader) slicePages(rows int) (pages [][]parquet.Page, err error) {
 	pages = make([][]parquet.Page, len(r.cursors))
 	var group errgroup.Group
 	for i, cursor := range r.cursors {
-		isUsed := slices.Contains(r.source, i)
-		if !isUsed {
-			r.cursors[i] = nil
-		}
 		take := func() (err error) {
 			defer recoverDamage(&err)
 			pages[i], err = cursor.take(int64(rows))
-			if !isUsed && errors.Is(err, errHugeValues) {
+			if errors.Is(err, errHugeValues) && !r.isUsed(i) {
+				r.cursors[i] = nil
 				return nil // such a column is no field
 			}
 			return err
@@ -295,8 +302,16 @@ func (r *parquetReader) readRow(w *worker, inputs [][]input, index, number int) 
 			w.watch(r.columns, n, inputs[column][index].Value)
 		}
 	}
-	if row := w.addRecord(number, ""); row.Err != nil {
-		row.Text = r.asJSON(inputs, index)
+	refusal := r.checkChange(w, func(column int) api.Value {
+		if len(inputs[column]) == 0 {
+			return api.CompositeValue()
+		}
+		return inputs[column][index].Value
+	})
+	if refusal != nil {
+		w.passOver(number, w.withFolders(r.asJSON(inputs, index)), refusal)
+	} else if row := w.addRecord(number, ""); row.Err != nil {
+		row.Text = w.withFolders(r.asJSON(inputs, index))
 	}
 }
 
@@ -305,7 +320,7 @@ func (r *parquetReader) asJSON(inputs [][]input, index int) string {
 	var e jx.Encoder
 	e.ObjStart()
 	for column := range inputs {
-		if !slices.Contains(r.source, column) {
+		if len(inputs[column]) == 0 || !r.isUsed(column) {
 			continue
 		}
 		e.FieldStart(r.all[column].name)

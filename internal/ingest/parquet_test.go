@@ -198,7 +198,10 @@ func TestBinaryColumnsAreReadAsHexadecimal(t *testing.T) {
 	s := parseSchema(t, []byte(shopSchema))
 	loadFor(t, s, parquetOf(t, [4]byte{0xfa, 0x3c, 0, 1}, []byte{0, 0, 'A'}), Mapping{}).want(t, eventOf("fa3c0001", "000041"))
 	// Impala stores text as plain bytes.
-	loadFor(t, s, parquetOf(t, [2]byte{'c', '1'}, []byte("Türkiye")), Mapping{}).want(t, eventOf("c1", "Türkiye"))
+	impala := parquetOf(t, [2]byte{'c', '1'}, []byte("Türkiye"))
+	loadFor(t, s, impala, Mapping{}).wantRefusal(t, "--verbatim country")
+	loadFor(t, s, impala, flags(t, "--verbatim", "country")).want(t, eventOf("6331", "Türkiye"))
+	loadFor(t, s, impala, flags(t, "--verbatim", "country,card_id")).want(t, eventOf("c1", "Türkiye"))
 }
 
 func TestAHugeParquetValueIsNeverUnpacked(t *testing.T) {
@@ -225,7 +228,7 @@ func TestAHugeParquetValueIsNeverUnpacked(t *testing.T) {
 	}
 
 	// A shorter one spoils only its row, and can't be loaded from the rejects either.
-	o := loadFor(t, s, parquetOf(t, "c", strings.Repeat("x", 1<<20)), Mapping{})
+	o := loadFor(t, s, parquetOf(t, "c", strings.Repeat("x", MaxRecordBytes+1)), Mapping{})
 	o.wantRefusal(t, "country: text far over the limit")
 	loadFor(t, s, o.rejects, Mapping{}).wantRefusal(t, "country")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/x448/float16"
 
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/apijson"
 )
 
 // converter sets an input for each of some values of one Parquet column. They don't refer to the values' memory.
@@ -37,11 +38,14 @@ func converterFor(t parquet.Type) converter {
 		if logical.IsAdjustedToUTC {
 			from = utcTimestamp
 		}
-		return each(from, func(v parquet.Value) api.Value { return api.IntValue(v.Int64() / int64(time.Millisecond/unit)) })
-	case *format.DateType:
-		return eachAsText(func(v parquet.Value) string {
-			return time.Unix(int64(v.Int32())*int64(api.Day/time.Second), 0).UTC().Format(time.DateOnly)
+		perSecond := int64(time.Second / unit)
+		return eachAsTimestamp(from, func(v parquet.Value) time.Time {
+			return time.Unix(v.Int64()/perSecond, v.Int64()%perSecond*int64(unit))
 		})
+	case *format.JsonType:
+		return convertJSON
+	case *format.DateType:
+		return eachAsText(func(v parquet.Value) string { return dateText(int64(v.Int32())) })
 	case *format.TimeType:
 		return eachAsText(func(v parquet.Value) string {
 			return time.Time{}.Add(time.Duration(v.Int64()) * logical.Unit.Value.Duration()).Format("15:04:05.999")
@@ -74,7 +78,7 @@ func converterForKind(kind parquet.Kind) converter {
 	case parquet.Int64:
 		return each(typed, func(v parquet.Value) api.Value { return api.IntValue(v.Int64()) })
 	case parquet.Int96:
-		return each(utcTimestamp, sparkTimestamp)
+		return eachAsTimestamp(utcTimestamp, sparkTimestamp)
 	case parquet.Float:
 		return eachAsNarrowFloat(float32Bits, parquet.Value.Float)
 	case parquet.Double:
@@ -98,6 +102,39 @@ func each(from origin, convert func(parquet.Value) api.Value) converter {
 
 func eachAsText(convert func(parquet.Value) string) converter {
 	return each(typed, func(v parquet.Value) api.Value { return api.StringValue(convert(v)) })
+}
+
+// dateText writes a count of days since 1970, as Parquet and Avro store a date.
+func dateText(days int64) string {
+	return time.Unix(days*int64(api.Day/time.Second), 0).UTC().Format(time.DateOnly)
+}
+
+// eachAsTimestamp keeps the fraction of a millisecond, which tells values apart if they are used as text.
+func eachAsTimestamp(from origin, read func(parquet.Value) time.Time) converter {
+	return func(dst []input, values []parquet.Value) {
+		for i := range values {
+			dst[i] = input{}
+			if !values[i].IsNull() {
+				at := read(values[i])
+				dst[i] = input{Value: api.IntValue(at.UnixMilli()), origin: from, nanos: int32(at.Nanosecond() % int(time.Millisecond))}
+			}
+		}
+	}
+}
+
+// convertJSON reads a string, a number, a bool or a null as a JSON file has it. An object or an array stays text.
+func convertJSON(dst []input, values []parquet.Value) {
+	convertStrings(dst, values)
+	for i := range values {
+		if dst[i].Kind() != api.KindString || startsWithJSON(dst[i].Text()) {
+			continue
+		}
+		var cursor apijson.Cursor
+		cursor.Reset(dst[i].Text())
+		if value := cursor.Value(); cursor.Finish() == nil {
+			dst[i].Value = value
+		}
+	}
 }
 
 // The precision of floats, in bits. They hold every whole number below two to that power.
@@ -125,7 +162,7 @@ func halfFloat(v parquet.Value) float32 {
 	return float16.Frombits(binary.LittleEndian.Uint16(v.ByteArray())).Float32()
 }
 
-// maxCopiedBytes is the longest value that is copied out of its page. One of a dictionary can be in every row. It is above
+// maxCopiedBytes is the longest value that is always copied out of its page. One of a dictionary can be in every row. It is above
 // the limit for a field, so that the survey can look inside JSON text.
 const maxCopiedBytes = 8 * api.MaxStringBytes
 
@@ -148,9 +185,9 @@ var convertToHex = each(typed, func(v parquet.Value) api.Value {
 	return api.StringValue(hex.EncodeToString(v.ByteArray()))
 })
 
-// convertStrings copies all the strings in one allocation.
+// convertStrings copies the strings of ordinary length in one allocation, and longer ones up to MaxRecordBytes in all.
 func convertStrings(dst []input, values []parquet.Value) {
-	size := 0
+	size, allowance := 0, MaxRecordBytes
 	for i := range values {
 		size += len(copiedBytes(values[i]))
 	}
@@ -165,8 +202,14 @@ func convertStrings(dst []input, values []parquet.Value) {
 		text := rest[:len(copiedBytes(values[i]))]
 		rest = rest[len(text):]
 		dst[i].Value, dst[i].origin = api.StringValue(text), typed
-		if len(text) < len(values[i].ByteArray()) {
+		if long := values[i].ByteArray(); len(text) < len(long) {
 			dst[i].Value = api.OversizedValue()
+			if len(long) <= allowance {
+				allowance -= len(long)
+				if utf8.Valid(long) {
+					dst[i].Value = api.StringValue(string(long))
+				}
+			}
 		}
 		// A part of valid text is valid, unless it is cut inside a character.
 		if (!allValid || !startsWithCharacter(text) || !startsWithCharacter(rest)) && !utf8.ValidString(text) {
@@ -186,11 +229,11 @@ func floatOrMissing(f float64) api.Value {
 }
 
 // sparkTimestamp reads the nanoseconds of a day, and then its Julian number.
-func sparkTimestamp(v parquet.Value) api.Value {
+func sparkTimestamp(v parquet.Value) time.Time {
 	const julianDayOfEpoch = 2_440_588
 	parts := v.Int96()
 	nanos := time.Duration(parts[1])<<32 | time.Duration(parts[0])
-	return api.IntValue((int64(parts[2])-julianDayOfEpoch)*api.Day.Milliseconds() + nanos.Milliseconds())
+	return time.UnixMilli((int64(parts[2]) - julianDayOfEpoch) * api.Day.Milliseconds()).Add(nanos)
 }
 
 // decimalText writes a count of units, which is an integer or big-endian two's complement, with its decimal point.

@@ -22,6 +22,7 @@ type plan struct {
 	slots     []slot // the schema's fields in their order, then the ID's parts, the time's parts, and the date
 	idSlots   []int  // empty with MakeIDs
 	timeSlots []int
+	folders   []folderValue
 	dateSlot  int // of a column named date, which completes a bare time of day; noSlot with TimeFrom
 }
 
@@ -109,6 +110,11 @@ func (p *plan) check() error {
 			if p.schema.Field(name) == nil && !slices.Contains(setting.and, name) {
 				return fmt.Errorf("%s: the schema has no field %s", setting.flag, api.Quote(name))
 			}
+		}
+	}
+	for _, name := range p.Changes {
+		if !slices.Contains([]Change{Insert, Update, Delete, Snapshot}, Change(name)) {
+			return fmt.Errorf("--changes: %s is not insert, update, delete or snapshot", api.Quote(name))
 		}
 	}
 	for name, value := range p.Set {

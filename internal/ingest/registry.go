@@ -16,9 +16,13 @@ import (
 
 // Record is a value of a stream, as JSON.
 type Record struct {
-	JSON  []byte
-	marks []mark
+	JSON    []byte
+	Headers Headers
+	marks   []mark
 }
+
+// TimestampColumn is the column by which a mapping reaches a record's own timestamp.
+const TimestampColumn = "kafka:timestamp"
 
 // mark notes what JSON can't say of an Avro value, and what makes it unfit for some fields.
 type mark struct {
@@ -39,7 +43,7 @@ func (r Record) With(name string, member Record) Record {
 	if !isObject {
 		return r // the Decoder refuses it
 	}
-	with := Record{JSON: fmt.Appendf(nil, "{%q:%s", name, member.JSON), marks: slices.Clone(r.marks)}
+	with := Record{JSON: fmt.Appendf(nil, "{%q:%s", name, member.JSON), Headers: r.Headers, marks: slices.Clone(r.marks)}
 	if !bytes.HasPrefix(bytes.TrimSpace(rest), []byte("}")) {
 		with.JSON = append(with.JSON, ',')
 	}

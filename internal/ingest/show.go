@@ -11,7 +11,7 @@ import (
 // their types.
 func Show(s *schema.Schema, event api.Event) string {
 	values := make(schema.Row, s.RowLen())
-	if _, invalid := s.Bind(values, &event); invalid != nil {
+	if _, _, invalid := s.BindCheckEvent(values, &event); invalid != nil {
 		return invalid.Message
 	}
 	var e jx.Encoder

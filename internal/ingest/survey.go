@@ -15,14 +15,17 @@ import (
 // survey is what a file, or one batch of it, shows beside its events: which columns it has, and whether one that is
 // ignored is probably a field under another name.
 type survey struct {
-	records  int
-	named    []bool // by slot: some record has a column for it
-	arrived  []bool // by field slot: some valid record has a value for it
-	valid    int    // records
-	ignored  []string
-	evidence map[string][]evidence // by ignored column, and then by field slot
-	nearMiss string
-	castText string // describes a value that looksCast or isPadded
+	records   int
+	named     []bool // by slot: some record has a column for it
+	arrived   []bool // by field slot: some valid record has a value for it
+	valid     int    // records
+	skipped   int    // change records that are no events, and that records leaves out
+	long      int    // valid records with a string that is too long
+	firstLong string
+	ignored   []string
+	evidence  map[string][]evidence // by ignored column, and then by field slot
+	nearMiss  string
+	castText  string // describes a value that looksCast or isPadded
 }
 
 // evidence says whether an ignored column is a certain field.
@@ -98,6 +101,9 @@ var memberName = regexp.MustCompile(`"[^"]+"\s*:`)
 // noteValid enters a valid record that b has just built. line is 0 in a stream.
 func (s *survey) noteValid(b *builder, keywords []keywords, row schema.Row, line int) {
 	s.valid++
+	if slices.ContainsFunc(row, schema.IsTooLong) {
+		s.long++
+	}
 	for i := range b.schema.Fields {
 		slot := &b.slots[i]
 		value := &row[slot.field.ID]
@@ -105,6 +111,9 @@ func (s *survey) noteValid(b *builder, keywords []keywords, row schema.Row, line
 			continue
 		}
 		s.arrived[i] = true
+		if s.firstLong == "" && schema.IsTooLong(*value) {
+			s.firstLong = onLine(line, fmt.Sprintf("%s has over %d bytes", slot.name, api.MaxStringBytes))
+		}
 		if s.castText == "" && value.Kind() == api.KindString && !slot.verbatim && (looksCast(value.Text()) || isPadded(value.Text())) {
 			s.castText = onLine(line, describeCast(slot.name, value.Text()))
 		}
@@ -211,6 +220,9 @@ func rulesOut(where schema.Where, row schema.Row) bool {
 func (s *survey) add(batch *survey) {
 	s.records += batch.records
 	s.valid += batch.valid
+	s.skipped += batch.skipped
+	s.long += batch.long
+	s.firstLong = cmp.Or(s.firstLong, batch.firstLong)
 	s.nearMiss = cmp.Or(s.nearMiss, batch.nearMiss)
 	s.castText = cmp.Or(s.castText, batch.castText)
 	for i, arrived := range batch.arrived {
@@ -258,6 +270,12 @@ func (s *survey) notes(p *plan, subject string) (notes []string) {
 	}
 	if empty := slices.DeleteFunc(s.missing(p), func(field string) bool { return slices.Contains(absent, field) }); len(empty) > 0 {
 		notes = append(notes, subject+" a column but never a value for: "+strings.Join(empty, ", "))
+	}
+	if s.skipped > 0 {
+		notes = append(notes, fmt.Sprintf("markers, and changes that --changes doesn't list, are skipped: there are %d", s.skipped))
+	}
+	if s.long > 0 {
+		notes = append(notes, fmt.Sprintf("%s. As in a check, such an event counts only where that value isn't needed: there are %d", s.firstLong, s.long))
 	}
 	for _, note := range []string{s.nearMiss, s.castText} {
 		if note != "" {

@@ -1,11 +1,13 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -13,8 +15,7 @@ import (
 type table struct {
 	dialect
 	*columns
-	origin       origin
-	quotedHeader bool
+	origin origin
 }
 
 // separators are those that CSV files use.
@@ -33,7 +34,7 @@ func readHeader(line, newline string, p *plan) *table {
 		for _, c := range cells {
 			names = append(names, strings.TrimSpace(c.text))
 		}
-		t.columns, t.width, t.quotedHeader = resolveColumns(p, names), len(names), cells[0].quoted
+		t.columns, t.width = resolveColumns(p, names), len(names)
 		if separator == ';' {
 			t.origin = semicolonCell
 		}
@@ -70,29 +71,21 @@ func (t *table) readRecord(w *worker, text string, line int) (size int) {
 	var err error
 	w.cells, size, err = t.split(text, w.cells[:0])
 	text = text[:size]
-	switch {
-	case err != nil:
-		w.addUnreadable(line, text, err)
+	if err == nil && t.isBlankOrHeader(w.cells, t.source[w.timeSlots[0]]) {
 		return size
-	case t.isBlankOrHeader(w.cells, t.source[w.timeSlots[0]]):
-		return size
-	case len(w.cells) != t.width:
+	}
+	if err == nil && len(w.cells) != t.width {
 		// Even an empty extra cell may mean that an unquoted 1,299 has pushed every later value aside.
-		w.addUnreadable(line, text, fmt.Errorf("the header has %d cells, and this row has %d (a value that contains %q needs quotes)", t.width, len(w.cells), t.separator))
-	default:
-		for slot, column := range t.source {
-			if column != noColumn {
-				in := &w.inputs[slot]
-				in.Value, in.origin = t.read(w.cells, column)
-			}
-		}
-		for n, column := range t.watched {
-			value, _ := t.read(w.cells, column)
-			w.watch(t.columns, n, value)
-		}
-		if w.addRecord(line, text).Err == nil {
-			return size
-		}
+		err = fmt.Errorf("the header has %d cells, and this row has %d (a value that contains %q needs quotes)", t.width, len(w.cells), t.separator)
+	}
+	switch {
+	case err == nil && t.readCells(w, line, t.withFolders(w.plan, text, w.cells)):
+		return size
+	case err != nil && !t.backslashes && strings.Contains(text, `\"`):
+		err = fmt.Errorf(`%w. If the file writes a quote as \", give --backslash-escapes`, err)
+		fallthrough
+	case err != nil:
+		w.addUnreadable(line, t.withFolders(w.plan, text, nil), err)
 	}
 	if w.fatal == nil && t.isOtherHeader(w.cells, t.source[w.timeSlots[0]]) {
 		w.fatal = fmt.Errorf("line %d is a header with other columns than the first: read the parts of this file separately", line)
@@ -100,23 +93,68 @@ func (t *table) readRecord(w *worker, text string, line int) (size int) {
 	return size
 }
 
-func (t *table) read(cells []cell, column int) (api.Value, origin) {
-	switch c := &cells[column]; {
-	case !c.quoted && (c.text == "NULL" || c.text == "null" || c.text == `\N`):
-		return api.Value{}, t.origin
-	case !t.quotedHeader || (c.text != "NA" && c.quoted) || !marksMissing(c.text) || !t.quotesAllText(cells):
-		return api.StringValue(c.text), t.origin
-	case c.quoted: // R puts quotes around all text, so its "NA" is Namibia
-		return api.StringValue(c.text), typed
+// readCells reports whether the worker's cells have made a valid event.
+func (t *table) readCells(w *worker, line int, text string) bool {
+	valueOf := func(column int) api.Value { return w.cells[column].value() }
+	if err := t.checkChange(w, valueOf); err != nil {
+		w.passOver(line, text, err)
+		return false
 	}
-	return api.Value{}, t.origin
+	var doubt error
+	for slot, column := range t.source {
+		if column == noColumn {
+			continue
+		}
+		value, err := t.read(w.cells[column], &w.slots[slot], w.plan)
+		w.inputs[slot].Value, w.inputs[slot].origin = value, t.origin
+		if err != nil && doubt == nil {
+			doubt = fmt.Errorf("%s: %w", w.slots[slot].name, err)
+		}
+	}
+	for n, column := range t.watched {
+		w.watch(t.columns, n, valueOf(column))
+	}
+	row := w.addRecord(line, text)
+	row.Err = cmp.Or(doubt, row.Err)
+	return row.Err == nil
 }
 
-// quotesAllText reports whether a row has quotes where none were needed.
-func (t *table) quotesAllText(cells []cell) bool {
-	return slices.ContainsFunc(cells, func(c cell) bool {
-		return c.quoted && c.text != "" && !strings.ContainsAny(c.text, "\"\r\n"+string(t.separator))
-	})
+func (c cell) value() api.Value {
+	if !c.quoted && (c.text == "NULL" || c.text == "null" || c.text == `\N`) {
+		return api.Value{}
+	}
+	return api.StringValue(c.text)
+}
+
+// read returns a cell's value for a slot, and an error if the file's way of writing gives the cell two meanings.
+func (t *table) read(c cell, s *slot, p *plan) (api.Value, error) {
+	value := c.value()
+	isEscaped := t.backslashes && t.separator == '\t' && !c.quoted
+	switch {
+	case value.IsAbsent() && s.verbatim && c.text != "" && c.text != `\N` && !slices.Contains(p.Null, c.text):
+		return value, fmt.Errorf("%s may stand for a missing value, though the field is --verbatim: if so, give --null-values %[1]s; if it is a value, put it in quotes", c.text)
+	case value.IsAbsent() || s.kind != schema.String || strings.IndexByte(c.text, '\\') < 0 || marksMissing(c.text):
+	case isEscaped && !s.verbatim && strings.Contains(strings.ReplaceAll(c.text, `\\`, ""), `\`):
+		return value, fmt.Errorf("%s has a backslash that may start an escape: if so, export the table as JSON; if not, give --verbatim %s", api.Quote(c.text), s.name)
+	case isEscaped:
+		return api.StringValue(withoutBackslashes.Replace(c.text)), nil
+	case !t.backslashes && !s.verbatim && strings.Contains(c.text, `\\`):
+		return value, fmt.Errorf("%s has two backslashes, which may stand for one: if so, give --backslash-escapes; if not, --verbatim %s", api.Quote(c.text), s.name)
+	}
+	return value, nil
+}
+
+// checkTitles refuses a row among the lines above the header, as sorting a file leaves there. A title has no time in that column.
+func (t *table) checkTitles(above string, p *plan) error {
+	for line := 1; above != ""; line++ {
+		cells, size, err := t.split(above, nil)
+		filled := len(slices.DeleteFunc(slices.Clone(cells), func(c cell) bool { return c.text == "" }))
+		if err == nil && len(cells) == t.width && filled >= 2 && strings.ContainsAny(cells[t.source[p.timeSlots[0]]].text, "0123456789") {
+			return fmt.Errorf("line %d looks like a row, but is above the header: move the header to the top, or remove that line if it is a title", line)
+		}
+		above = above[size:]
+	}
+	return nil
 }
 
 // isBlankOrHeader spots rows of bare separators, and the headers inside files that were joined with cat.

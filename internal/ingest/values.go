@@ -47,6 +47,9 @@ func (b *builder) value(s *slot, in *input) (api.Value, error) {
 		return api.Value{}, err
 	}
 	converted, err := s.kind.Convert(meant)
+	if err != nil && s.field != nil && schema.IsTooLong(meant) {
+		return api.StringValue(meant.Text()), nil // as in a check's event; see schema.LongFields
+	}
 	if err != nil {
 		return api.Value{}, fmt.Errorf("%w%s", err, b.advise(s, meant))
 	}
@@ -75,6 +78,10 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 		}
 		if !s.verbatim {
 			text = unguard(text)
+		}
+		if !s.verbatim && kind == schema.String && mayBeGuarded(text) {
+			return api.Value{}, fmt.Errorf("%s may begin with the apostrophe that guards a spreadsheet against formulas: "+
+				"if so, export it without that, or as JSON; if it is part of the value, give --verbatim %s", api.Quote(text), s.name)
 		}
 	}
 	switch {
@@ -116,11 +123,16 @@ func unguard(text string) string {
 	return text
 }
 
+// mayBeGuarded reports whether text has an apostrophe before a character that would start a formula.
+func mayBeGuarded(text string) bool {
+	return len(text) > 1 && text[0] == '\'' && strings.IndexByte("=+-@|%", text[1]) >= 0
+}
+
 // marksMissing reports whether some tool writes text for a missing value. It may still be a value: NA is also Namibia.
 func marksMissing(text string) bool {
 	switch text {
 	case "NA", "N/A", "n/a", "#N/A", "#NA", "<NA>", "NaN", "nan", "NAN", "NaT", "None", "Null", "(null)", "<null>", "[NULL]", "nil", "<nil>", "undefined",
-		`\\N`, "#NULL!", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!":
+		"NULL", "null", `\N`, `\\N`, "#NULL!", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!":
 		return true
 	}
 	return false

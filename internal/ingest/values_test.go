@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,7 +29,7 @@ func TestValuesAsExportsWriteThem(t *testing.T) {
 		{",", "card_id", "1e10", "", `"1e10"`},
 		{",", "card_id", `="0042"`, "", `"0042"`},
 		{",", "card_id", `="4021.0"`, "--verbatim card_id", `"=\"4021.0\""`},
-		{",", "card_id", `"NULL"`, "", `"NULL"`},
+		{",", "card_id", `"NULL"`, "--verbatim card_id", `"NULL"`},
 		{",", "country", "250.0", "--numeric country", `"250"`},
 		{",", "country", "NA", "--verbatim country --null-values NA", `"NA"`},
 		{",", "country", "NA", "--null-values NA", ""},
@@ -88,13 +89,57 @@ func TestADoubtfulValueIsRefusedWithTheFlagThatSettlesIt(t *testing.T) {
 	}
 }
 
-func TestWhereAllTextIsQuotedOnlyABareNAIsMissing(t *testing.T) {
-	text := `"id","time","card_id","country","amount"
-"e1",1799100000000,"c","NA",NA
-"e2",1799100000000,"c",NA,5`
-	loadFor(t, parseSchema(t, []byte(shopSchema)), text, Mapping{}).want(t,
-		`{"id":"e1","time":"2027-01-04T22:00:00Z","card_id":"c","country":"NA"}`,
-		`{"id":"e2","time":"2027-01-04T22:00:00Z","card_id":"c","amount":5}`)
+func TestQuotesDoNotSayWhetherNAIsMissing(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	for _, cell := range []string{`"NA"`, "NA", `"NULL"`, `"null"`, `"\N"`} {
+		text := `"id","time","card_id","country"` + "\n" + `"e",1799100000000,"c",` + cell
+		value := strings.Trim(cell, `"`)
+		loadFor(t, s, text, Mapping{}).wantRefusal(t, "--null-values", "--verbatim country")
+		loadFor(t, s, text, Mapping{Verbatim: []string{"country"}}).want(t, eventOf("c", value))
+		loadFor(t, s, text, Mapping{Null: []string{value}}).want(t, `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c"}`)
+	}
+	const bare = "id,time,card_id,country\ne,1799100000000,c,NULL"
+	loadFor(t, s, bare, flags(t, "--verbatim", "country")).wantRefusal(t, "--null-values NULL")
+	loadFor(t, s, bare, flags(t, "--verbatim", "country", "--null-values", "NULL")).want(t, `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c"}`)
+}
+
+func TestDynamoDBsNullIsNoValue(t *testing.T) {
+	const item = `{"id":"e","time":1799100000000,"card_id":"c","Item":{"device":{"NULL":true}}}`
+	const event = `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c"}`
+	load(t, item, Mapping{}).want(t, event)
+	load(t, item, flags(t, "--rename", "Item.device.NULL=device_id")).want(t, event)
+}
+
+func TestAnEscapeIsUndoneOrRefused(t *testing.T) {
+	s := parseSchema(t, []byte(shopSchema))
+	read := func(separator, cell string, args ...string) outcome {
+		return loadFor(t, s, strings.ReplaceAll("id,time,card_id,country\ne,1799100000000,c,", ",", separator)+cell, flags(t, args...))
+	}
+	read(",", "'-Nq3kZ_a").wantRefusal(t, "apostrophe", "--verbatim country")
+	read(",", "'-Nq3kZ_a", "--verbatim", "country").want(t, eventOf("c", "'-Nq3kZ_a"))
+	read(",", `CORP\till`).want(t, eventOf("c", `CORP\till`))
+	read(",", `"a\"b"`).wantRefusal(t, "--backslash-escapes")
+	read("\t", `a\tb`, "--backslash-escapes").wantRefusal(t, "may start an escape")
+	for separator, cell := range map[string]string{",": `"CORP\\till"`, "\t": `CORP\\till`} {
+		read(separator, cell).wantRefusal(t, "--backslash-escapes", "--verbatim country")
+		read(separator, cell, "--backslash-escapes").want(t, eventOf("c", `CORP\till`))
+		read(separator, cell, "--verbatim", "country").want(t, eventOf("c", `CORP\\till`))
+	}
+}
+
+func TestAnOverlongStringIsKeptWholeInEveryFormat(t *testing.T) {
+	s, long := parseSchema(t, []byte(shopSchema)), strings.Repeat("x", 20_000)
+	for _, file := range []string{
+		"id,time,card_id,country\ne,1799100000000,c," + long,
+		`{"id":"e","time":1799100000000,"card_id":"c","country":"` + long + `"}`,
+		parquetOf(t, "c", long),
+	} {
+		o := loadFor(t, s, file, Mapping{})
+		if !slices.Equal(o.events, []string{eventOf("c", long)}) || !strings.Contains(fmt.Sprint(o.notes), "country has over 1024 bytes") {
+			t.Errorf("got %.100s, bad rows %q, notes %q, error %v", o.events, o.bad, o.notes, o.err)
+		}
+	}
+	loadFor(t, s, parquetOf(t, long, "TR"), Mapping{}).wantRefusal(t, "card_id") // no entity is left
 }
 
 func TestJSONValuesMeanWhatTheyDoLive(t *testing.T) {

@@ -1,6 +1,6 @@
 # A Parquet column of the type JSON keeps its quotes in a key
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357, with DuckDB 1.5.1.
 
@@ -27,3 +27,9 @@ Control: the same query, exported to `a.json`, gives `c1` its 1,000.
 
 `converterFor` (`internal/ingest/parquetvalues.go`) has no case for the logical type JSON, so `convertStrings` takes its text as the value. It should decode a scalar. By the code, a JSON
 `null` likewise becomes the key `null`.
+
+**Fix.** A string, a number, a bool or a null in such a column is decoded as in a JSON file.
+
+**Test.** `TestAColumnOfTheTypeJSONIsDecoded` in `internal/ingest`.
+
+**Cost.** None.

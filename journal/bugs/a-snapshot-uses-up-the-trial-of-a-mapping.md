@@ -1,6 +1,6 @@
 # A snapshot's skipped rows use up the trial of a stream's mapping
 
-State: open
+State: partly fixed
 
 Found by an independent tester, at 18b4357, against a broker that imitates Kafka.
 
@@ -29,3 +29,11 @@ Control: after a snapshot of 100 rows, the consumer refuses the stream.
 
 `trial.examine` (`internal/tools/consume/trial.go`) lowers `left` for a record that `Format.read` skips. `session.refuseIfNew` (`run.go`) judges a stream's age by offsets, which count those
 too. `Preview` polls only the first 10,000 records. All three should count events.
+
+**Fix.** The trial counts events, and the records that it passes over don't make a stream old. A dry run reads past a snapshot for up to 30 s, and says so if it found no event.
+
+**What is left.** The shards keep offsets, and no count of events. So a consumer that starts after the snapshot, also after this very refusal, takes the stream for an old one. It warns, and marks the period only once 10,000 events have lacked the field.
+
+**Test.** `TestASnapshotDoesNotUseUpTheTrialOfAMapping` in `internal/proof/e2e`.
+
+**Cost.** A dry run may take 30 s.

@@ -1,6 +1,6 @@
 # Changes of a row count as new events
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,12 @@ Found by an independent tester.
 
 **Cause.** Only the consumer calls `Record.Change` (`internal/ingest/changes.go`), which knows neither `iodebeziumop` nor the header of a changed key.
 
-**Lead for a fix,** untried. Classify changes in `internal/ingest` for every reader, and refuse the envelope's time.
+**Fix.** The reader collects a few telltale members while it walks a record, at the top and in every object that the mapping opens, and one function judges them for JSON, CSV, Parquet and streams. `--changes` is part of the mapping. CloudEvents are recognised, and an insert with the header `__debezium.oldkey` is an update. A mapping that takes the connector's time is refused, also for a running stream.
 
-**Test.** `TestKnownAChangeLogsUpdateIsNoEvent` in `internal/ingest`.
+In a file, a change that isn't an insert is a bad row until `--changes` is given. Skipping it unasked would lose history, since a file of snapshot rows may be their only copy.
+
+**Siblings.** `kafka:timestamp` and an unwrapped record's `__ts_ms` are times of sending too, and are refused. A record without `source` isn't Debezium's own envelope, so its `ts_ms` is taken as the mapping says. A file has no headers, so there a changed key can't be told from a delete and an insert.
+
+**Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream` and `TestAFilesUpdatesAreBadUntilChangesSaysWhatCounts` in `internal/ingest`; `TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused` in `internal/proof/e2e`, which takes the place of the tester's case of a resend, since that mapping is refused.
+
+**Cost.** A consumer with `--rename ts_ms=time` stops until it is given `source.ts_ms`. The changes of a connector that was down for over 5 minutes are then late.

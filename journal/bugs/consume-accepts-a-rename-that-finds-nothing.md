@@ -1,6 +1,6 @@
 # A consumer accepts a `--rename` that finds nothing
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357, against a broker that imitates Kafka.
 
@@ -28,3 +28,9 @@ Control: with `--rename shopId=merchant` the count is 10.
 
 `Sample.Check` (`internal/ingest/decoder.go`) calls `effects.check` and `survey.checkIgnored`, but not `survey.checkNamed`, which is the check for `--rename`. A rare field may rightly be
 missing from a first poll, so a refusal may need to wait for the end of the trial, or to offer `--absent`.
+
+**Fix.** A new stream is refused if none of its events so far has the column. `--absent` says that only some records have it.
+
+**Test.** `TestAStreamsRenameMustFindItsColumn` in `internal/ingest`.
+
+**Cost.** A topic whose first records lack a renamed field needs `--absent`.

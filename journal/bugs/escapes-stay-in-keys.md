@@ -1,6 +1,6 @@
 # Escapes stay in keys
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,10 @@ Found by an independent tester.
 
 **Cause.** `unguard` (`internal/ingest/values.go`) takes the apostrophe off only before digits, and `internal/ingest/csv.go` chooses the escapes row by row.
 
-**Lead for a fix,** untried. Call such a cell a bad row, unless a flag says how to read it.
+**Fix.** The choice of escapes row by row is deleted. Two backslashes in a string make a row bad until `--backslash-escapes` or `--verbatim` settles them, and the first flag also covers the unquoted cells of tab-separated files. An apostrophe before a formula's first character makes a row bad.
 
-**Test.** `TestKnownASpreadsheetsGuardIsNoPartOfAKey` in `internal/ingest`.
+**Siblings.** A list of keys to erase refuses both forms too.
+
+**Test.** `TestAnEscapeIsUndoneOrRefused` in `internal/ingest`.
+
+**Cost.** Spark's files need the flag if any cell has a quote. A guarded export must be made again without its guards.

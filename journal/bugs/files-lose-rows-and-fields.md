@@ -1,6 +1,6 @@
 # Files lose rows above a header, and fields
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,10 @@ Found by an independent tester.
 
 **Cause.** `detectFormat` (`internal/ingest/format.go`) takes rows above the header for titles, `reportBadRow` (`cmd/lately/files.go`) writes only the row's text, and `Mapping.AddFlags` keeps renames in a map.
 
-**Lead for a fix,** untried. Refuse the first and the last, and write the folder's fields to the rejects.
+**Fix.** A line above the header that has the header's width, and a digit where the time belongs, refuses the file. A rejected row carries its folder's fields as columns or members. A second value for one name in `--rename` or `--set` is refused.
 
-**Test.** `TestKnownRowsAboveAHeaderAreNotSkipped` in `internal/ingest`; `TestKnownRejectsKeepTheirFoldersFields` in `internal/proof/e2e`.
+**Siblings.** The test that `erase --file` uses needs every cell filled, so it would have let a row with an empty cell pass for a title.
+
+**Test.** `TestRowsAboveAHeaderAreNoTitles`, `TestRejectedRowsKeepTheirFoldersValues` and `TestASecondValueForOneNameIsRefused` in `internal/ingest`; `TestRejectsKeepTheirFoldersFields` in `internal/proof/e2e`.
+
+**Cost.** A title that is as wide as the header and has a date in the time's column must be removed. Each row of a partitioned CSV or JSON file is copied once more.

@@ -1,6 +1,6 @@
 # Nulls become keys, and `NA` becomes a null
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `marksMissing` (`internal/ingest/values.go`) lacks those spellings, `table.read` guesses from the quotes that R wrote the file, and `survey.checkIgnored` offers a bool for a string.
 
-**Lead for a fix,** untried. Delete the guess, and call an ambiguous cell a bad row.
+**Fix.** The guess that R wrote the file is deleted. `NA`, and `NULL` in quotes, make a row bad until `--null-values` or `--verbatim` settles them. A bare `NULL` in a verbatim field has two readings, and is bad too. DynamoDB's `{"NULL": true}` is read as a null, so the advice is never given, and is harmless if it is followed.
 
-**Test.** `TestKnownAQuotedNullIsNoKey`, `TestKnownAVerbatimNAIsKept` in `internal/ingest`.
+**Test.** `TestQuotesDoNotSayWhetherNAIsMissing` and `TestDynamoDBsNullIsNoValue` in `internal/ingest`.
+
+**Cost.** R's files need `--null-values NA`, or `na = ""` if a column has Namibia too.

@@ -1,6 +1,6 @@
 # One value gets two keys from Avro and Parquet
 
-State: open
+State: fixed
 
 Found by a code review.
 
@@ -8,6 +8,8 @@ Found by a code review.
 
 **Cause.** Each reader in `internal/ingest` has a conversion of its own, and one of them guesses.
 
-**Lead for a fix,** untried. Use one conversion, by the declared type.
+**Fix.** The declared type decides. Plain bytes are hexadecimal, or text with `--verbatim`, and a column whose first values contradict that is refused. A date is `2027-01-05` from both formats, and a timestamp keeps its microseconds from both.
 
-**Test.** `TestKnownBytesGiveOneKeyInEveryParquetFile` in `internal/ingest`.
+**Test.** `TestPrintableBytesAreHexadecimalToo`, `TestBinaryColumnsAreReadAsHexadecimal` and `TestADateOrATimestampIsTheSameTextFromAvroAndParquet` in `internal/ingest`.
+
+**Cost.** Impala's text needs `--verbatim`. A key that is an Avro date, a Parquet timestamp finer than a millisecond, or printable bytes of fixed length is spelt anew, so its history needs a repair. An Avro date as the event's time needs `--time-zone`.

@@ -1,6 +1,6 @@
 # Only a check takes an overlong string
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,10 @@ Found by an independent tester.
 
 **Cause.** `builder.value` (`internal/ingest/values.go`) is strict, and only a check encodes an event without its long fields.
 
-**Lead for a fix,** untried. Keep such a row in every reader, and encode it as a check does.
+**Fix.** Every reader keeps the whole string, and the encoder leaves the event out of just those entities and objects that a check would, with the same fingerprint. A note or the log says so. Replay lists a value whose key is too long as incomplete, as the live check does.
 
-**Test.** `TestKnownAFileMayHoldWhatACheckHasSaved` in `internal/proof/e2e`.
+**Siblings.** Parquet didn't copy values of over 8 KiB. It copies 4 MiB of them for each column in 512 rows, since a dictionary can put one huge value in every row. Past that, the row is bad.
+
+**Test.** `TestAnOverlongStringIsKeptWholeInEveryFormat` in `internal/ingest`; `TestAnOverlongKeyLeavesTheOtherEntitiesTheirEvent` in `internal/tools/replay`; `TestAFileMayHoldWhatACheckHasSaved` and `TestAStreamTakesAnOverlongStringAndFlagsARenamedField` in `internal/proof/e2e`.
+
+**Cost.** A file or a stream saves in part what `POST /v1/events` rejects.

@@ -1,6 +1,6 @@
 # A 32-bit Parquet column with 33-bit deltas is read as other numbers
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357, with DuckDB 1.5.1.
 
@@ -31,3 +31,9 @@ Control: with `parquet_version v1`, which is DuckDB's default, all 100,000 are r
 DuckDB writes such a column as `DELTA_BINARY_PACKED` with miniblocks of 33 bits, wider than the type. `decodeInt32Blocks` (`encoding/delta/binary_packed.go` of parquet-go 0.34.2)
 passes that width to `bitpack.Unpack` for `int32` without checking it, and gets wrong values and no error. `pageFilter.nextPage` (`internal/ingest/parquetpages.go`) lets the page through.
 It should refuse a width over 32, or decode the page as 64-bit numbers and keep their low halves.
+
+**Fix.** The page filter decodes such a page as 64-bit numbers, and encodes their low halves again for the library.
+
+**Test.** `TestDeltasOf33BitsAreRead` in `internal/ingest`, for both versions of a page.
+
+**Cost.** Pages of 32-bit deltas are unpacked twice.

@@ -1,6 +1,6 @@
 # A Parquet file loses a field if the column under another name begins with nulls
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -29,4 +29,8 @@ Control: with the rows in reverse order, the Parquet file is refused too.
 `parquetReader.beginGroup` and `slicePages` (`internal/ingest/parquet.go`) read a watched column for the first chunk of 512 rows only. `worker.watch` takes no sample of a null, and
 `survey.sample` notes even a similar name only beside a value. A watched column should be read until it has given some values.
 
-**Test.** `TestKnownASparseParquetColumnUnderAnotherNameIsNoticed` in `internal/ingest`.
+**Fix.** A watched column is read to the end of the file, as in CSV.
+
+**Test.** `TestASparseColumnUnderAnotherNameIsNoticed` in `internal/ingest`.
+
+**Cost.** If a field that objects use has no column, the ignored columns are unpacked too. `--absent` spares that.

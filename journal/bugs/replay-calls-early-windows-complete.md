@@ -1,6 +1,6 @@
 # Replay doesn't mark windows that start before its data
 
-State: open
+State: fixed
 
 Found by a code review.
 
@@ -8,6 +8,8 @@ Found by a code review.
 
 **Cause.** `player.play` (`internal/tools/replay/apply.go`) starts each shard empty and complete.
 
-**Lead for a fix,** untried. List such values as incomplete.
+**Fix.** Replay notes the earliest arrival in its input, or the earliest time of an imported event, and lists a value as incomplete if its window starts before that.
 
-**Test.** `TestKnownAWindowThatStartsBeforeTheDataIsIncomplete` in `internal/tools/replay`.
+**Test.** `TestAWindowThatStartsBeforeTheDataIsIncomplete` in `internal/tools/replay`.
+
+**Cost.** The rows of the first window are marked even if there really was nothing earlier.

@@ -130,3 +130,74 @@ func TestASchemasIDMayBeInAHeaderAndAnUnusableSchemaStopsTheConsumer(t *testing.
 		t.Error("the consumer doesn't name the schema")
 	}
 }
+
+func TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused(t *testing.T) {
+	s := startStreamed(t)
+	insert := func(id int) []byte {
+		return []byte(strings.Replace(changeRecord("c", id, "ok"), `"op"`, `"source":{"ts_ms":NOW},"op"`, 1))
+	}
+	s.sendRecord(&kgo.Record{Value: insert(1)})
+	s.sendRecord(&kgo.Record{Value: insert(2), Headers: []kgo.RecordHeader{{Key: "__debezium.oldkey", Value: []byte(`{"id":1}`)}}})
+	s.refused("--rename source.ts_ms=time", s.consumeArgs("--flatten", "after", "--rename", "ts_ms=time", "--dead-letter", "rejected")...)
+	s.consume("--flatten", "after", "--rename", "source.ts_ms=time")
+	s.spent[0] = 10
+	s.wantAll(true)
+}
+
+func TestCanalsMarkersAreSkippedAndARecordOfSeveralRowsIsFlagged(t *testing.T) {
+	s := startStreamed(t)
+	const row = `{"no":%d,"type":"payment","outcome":"ok","card_id":"c0","amount":10}`
+	const insert = `{"database":"d","table":"t","id":7,"es":NOW,"isDdl":false,"type":"INSERT","data":[%s]}`
+	mapping := []string{"--flatten", "data.0", "--rename", "es=time", "--id-from", "data.0.no", "--ignore", "type"}
+	s.sendValues(`{"database":"d","table":"t","id":6,"es":NOW,"isDdl":true,"type":"ALTER","data":null}`, fmt.Sprintf(insert, fmt.Sprintf(row, 1)))
+	consumer := s.consume(mapping...)
+	s.spent[0] = 10
+	s.wantAll(true)
+	s.interrupt(consumer)
+
+	s.sendValues(fmt.Sprintf(insert, fmt.Sprintf(row+","+row, 2, 3)))
+	s.consume(append(mapping, "--dead-letter", "rejected")...)
+	s.deadLetters(1)
+	eventually(t, "an incomplete answer", streamTimeout, func() bool { return !s.spendOf(0).Complete })
+}
+
+func TestAStreamTakesAnOverlongStringAndFlagsARenamedField(t *testing.T) {
+	s := startStreamed(t)
+	const record = `{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":"c0",%s}`
+	send := func(from, to int, members string) {
+		for id := from; id < to; id++ {
+			s.sendValues(fmt.Sprintf(record, id, members))
+		}
+	}
+	send(0, 99, `"amount":1`)
+	send(99, 100, `"amount":1,"device_id":"`+strings.Repeat("d", 2000)+`"`)
+	consumer := s.consume()
+	s.spent[0] = 100
+	s.wantAll(true)
+
+	// Past its trial, a stream is flagged and not refused.
+	s.sendMany(10_100, func(i int) string { return fmt.Sprintf(record, 100+i, `"amount":1`) })
+	s.spent[0] += 10_100
+	s.wantAll(true)
+	send(20_000, 20_100, `"amt":1`)
+	s.waitForLog(consumer, "--rename amt=amount")
+	eventually(t, "an incomplete answer", streamTimeout, func() bool { return !s.spendOf(0).Complete })
+}
+
+func TestASnapshotDoesNotUseUpTheTrialOfAMapping(t *testing.T) {
+	s := startStreamed(t)
+	s.sendMany(10_100, func(i int) string { return changeRecord("r", i, "ok") })
+	s.sendValues(strings.Replace(changeRecord("c", 20_000, "ok"), `"amount"`, `"amount_cents"`, 1))
+	mapping := []string{"--flatten", "after", "--rename", "ts_ms=time"}
+	s.refused("--rename after.amount_cents=amount", s.consumeArgs(append(mapping, "--dry-run")...)...)
+	s.refused("--rename after.amount_cents=amount", s.consumeArgs(mapping...)...)
+}
+
+func (s *streamed) sendMany(count int, value func(i int) string) {
+	s.t.Helper()
+	records, now := make([]*kgo.Record, count), fmt.Sprint(time.Now().UnixMilli())
+	for i := range records {
+		records[i] = &kgo.Record{Value: []byte(strings.ReplaceAll(value(i), "NOW", now))}
+	}
+	must(s.t, s.producer.ProduceSync(s.t.Context(), records...).FirstErr())
+}

@@ -141,13 +141,12 @@ func TestKnownTheResendOfAChecksEventIsNotRejected(t *testing.T) {
 	}
 }
 
-func TestKnownAFileMayHoldWhatACheckHasSaved(t *testing.T) {
-	bug := knownbug.Open(t, "only-a-check-takes-a-long-string")
+func TestAFileMayHoldWhatACheckHasSaved(t *testing.T) {
 	c, device := startSingle(t), strings.Repeat("d", 2000)
 	event := c.checkWithLongDevice(device)
 	export := fmt.Sprintf("id,time,type,outcome,amount,card_id,device_id\ne1,%d,payment,ok,10,c1,%s\n", event.Time.UnixMilli(), device)
 	if out, err := c.command("import", "--dry-run", writeFile(t, "export.csv", export)).CombinedOutput(); err != nil {
-		bug.Errorf("the true export is refused: %.300s", out)
+		t.Errorf("the true export is refused: %.300s", out)
 	}
 }
 
@@ -162,8 +161,7 @@ func TestKnownTheCommandLineSaysWhereAnEventWasNotSaved(t *testing.T) {
 	}
 }
 
-func TestKnownRejectsKeepTheirFoldersFields(t *testing.T) {
-	bug := knownbug.Open(t, "files-lose-rows-and-fields")
+func TestRejectsKeepTheirFoldersFields(t *testing.T) {
 	c, dir := startSingle(t), filepath.Join(t.TempDir(), "type=payment")
 	part, rejects := filepath.Join(dir, "part-0.csv"), filepath.Join(t.TempDir(), "rejects.csv")
 	must(t, os.Mkdir(dir, 0o700))
@@ -174,7 +172,7 @@ func TestKnownRejectsKeepTheirFoldersFields(t *testing.T) {
 	must(t, err)
 	c.lately("import", writeFile(t, "corrected.csv", strings.ReplaceAll(string(rejected), "$", "")))
 	if got := ask(t, c.client, lately.Question{Entity: "card", Key: "c1", Object: "spend", Window: time.Hour}); got.Value != 1000 {
-		bug.Errorf("the card has spent %d of 1000", got.Value)
+		t.Errorf("the card has spent %d of 1000", got.Value)
 	}
 }
 

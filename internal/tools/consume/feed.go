@@ -32,7 +32,7 @@ type Feed struct {
 
 	Counts      *Counts
 	Log         *slog.Logger
-	skipsLogged sync.Map // the reasons, of the type skipped
+	skipsLogged sync.Map // what is logged once: reasons of the type skipped, and fields that events go without
 
 	seenEnds map[int]seenEnd // by partition; it belongs to the caller of NoteEnds
 

@@ -2,7 +2,6 @@ package consume
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,18 +18,16 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// Format says how a topic's records are written, and which of them are events.
+// Format says how a topic's records are written.
 type Format struct {
 	Registry *ingest.Registry // nil if the records are plain JSON
-	// Changes are the kinds of change record that are events. The default is inserts alone.
-	Changes []ingest.Change
 }
 
 // The columns by which a mapping reaches the parts of a record outside its value.
 const (
 	keyColumn       = "kafka:key"
 	headersColumn   = "kafka:headers"
-	timestampColumn = "kafka:timestamp"
+	timestampColumn = ingest.TimestampColumn
 )
 
 // skipped is the error for a routine record that is no event.
@@ -49,10 +46,12 @@ func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) 
 	if err != nil {
 		return value, err
 	}
-	change := cmp.Or(value.Change(), ingest.DebeziumChange(string(bytes.Trim(header(record, "__op"), `"`))))
-	if !f.isEvent(change) {
-		return value, skipped{fmt.Sprintf("it is a change record of the kind %s, which --changes doesn't list", change)}
+	for _, name := range []string{"__op", "ce_iodebeziumop"} {
+		if op := header(record, name); op != nil {
+			value.Headers.Op = string(bytes.Trim(op, `"`))
+		}
 	}
+	value.Headers.NewKey = header(record, "__debezium.oldkey") != nil
 	if names(columns, keyColumn) && len(record.Key) > 0 {
 		key, err := f.readKey(ctx, record)
 		if err != nil {
@@ -71,13 +70,6 @@ func (f Format) read(ctx context.Context, record *kgo.Record, columns []string) 
 		value = value.With(timestampColumn, ingest.Record{JSON: fmt.Appendf(nil, "%q", record.Timestamp.UTC().Format(time.RFC3339Nano))})
 	}
 	return value, nil
-}
-
-func (f Format) isEvent(change ingest.Change) bool {
-	if len(f.Changes) == 0 && change == ingest.Insert {
-		return true
-	}
-	return change == ingest.NoChange || slices.Contains(f.Changes, change)
 }
 
 // names reports whether one of the columns is a part of a record, or lies within it.
@@ -141,6 +133,8 @@ func halts(record *kgo.Record, err error) error {
 	switch {
 	case errors.Is(err, ingest.ErrRegistry):
 		return err
+	case errors.Is(err, ingest.ErrUnfitMapping):
+		return stop("offset %d of partition %d: %v\nNothing was skipped.", record.Offset, record.Partition, err)
 	case errors.Is(err, ingest.ErrUnusableSchema):
 		return stop("offset %d of partition %d: %v\nNothing was skipped. Correct the schema in the registry. "+
 			"If that can't be done, retire the stream, start it again with a --start after such records, and repair the period between.", record.Offset, record.Partition, err)

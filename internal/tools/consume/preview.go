@@ -13,6 +13,9 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
+// maxPreviewSearch is how long Preview looks for a first event.
+const maxPreviewSearch = 30 * time.Second
+
 // Preview shows what would become of the first records that the brokers hold, and changes nothing. Its notes are
 // about more records than it shows.
 func Preview(ctx context.Context, config *Config, count int, show, note func(line string)) error {
@@ -33,9 +36,12 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 	}
 	defer client.Close()
 	const wait = 5 * time.Second
-	polling, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	fetches := client.PollRecords(polling, trialRecords)
+	poll := func() kgo.Fetches {
+		polling, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		return client.PollRecords(polling, trialRecords)
+	}
+	fetches := poll()
 	if errors.Is(fetches.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("the topic %s gave no record to show", config.Topic)
 	}
@@ -48,6 +54,16 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 		show(line)
 	}
 	err = s.trial.examine(ctx, fetches)
+	// A topic may begin with a snapshot, which says nothing of the mapping.
+	for deadline := time.Now().Add(maxPreviewSearch); err == nil && s.trial.left == trialRecords && fetches.NumRecords() > 0 && time.Now().Before(deadline); {
+		if fetches = poll(); errors.Is(fetches.Err(), context.DeadlineExceeded) {
+			fetches = nil
+		}
+		err = s.trial.examine(ctx, fetches)
+	}
+	if err == nil && s.trial.left == trialRecords {
+		note(fmt.Sprintf("none of the first %d records is an event, so the mapping is untried; --start begins at a later time", s.trial.passed))
+	}
 	for _, text := range s.trial.Notes() {
 		note(text)
 	}

@@ -56,6 +56,7 @@ type Reader struct {
 	encoder *codec.Encoder
 
 	fields  []api.Field
+	time    int64 // of the last event
 	updates []codec.Update
 	bytes   []byte
 	// The updates of the records that are being added, by shard: those to queue, and those of untimely events.
@@ -80,7 +81,10 @@ func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, erro
 		return api.Event{}, err
 	}
 	event, err := r.decoder.DecodeRecord(value, r.fields[:0])
-	r.fields = event.Fields
+	r.fields, r.time = event.Fields, event.Time.UnixMilli()
+	if noEvent, isNoEvent := errors.AsType[ingest.NoEventError](err); isNoEvent {
+		return event, skipped{noEvent.Error()}
+	}
 	return event, err
 }
 
@@ -112,7 +116,7 @@ func (r *Reader) encode(ctx context.Context, e *event) (untimely *api.Error, err
 		r.bytes = make([]byte, 0, slabBytes)
 	}
 	var invalid *api.Error
-	if r.updates, r.bytes, _, invalid = r.encoder.Append(r.updates[:0], r.bytes, &event); invalid != nil {
+	if r.updates, r.bytes, _, invalid = r.encoder.AppendCheckEvent(r.updates[:0], r.bytes, &event); invalid != nil {
 		return nil, errors.New(invalid.Message)
 	}
 	lists := r.byShard
@@ -198,6 +202,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			rejected = api.Errorf(api.CodeInvalid, "%v", err)
 		}
 		if rejected == nil {
+			f.flagLostFields(r, p, record)
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue
 		}
@@ -207,7 +212,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			Record: record, Err: rejected, event: e,
 			// An invalid record can't be looked up. A shard that is past a record may have taken it, by an earlier schema or mapping.
 			MayCount: err != nil || record.Offset < p.furthest,
-			doubtful: rejected == errBehindPartition && clockIsUnproved || errors.Is(err, ingest.ErrUnknownSchema),
+			doubtful: rejected == errBehindPartition && clockIsUnproved || errors.Is(err, ingest.ErrUnknownSchema) || errors.Is(err, ingest.ErrUnreadRows),
 		})
 	}
 	return read, rejections, nil

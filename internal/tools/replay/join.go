@@ -166,6 +166,9 @@ func (j *joiner) beginRow(event []byte) {
 		answer := &j.answers[i] // it stays so if the event lacks its key
 		answer.Kind, answer.Complete, answer.Err = api.AnswerNone, true, nil
 	}
+	for in.More() {
+		j.answers[in.Uvarint()].Complete = false
+	}
 	j.rows++
 }
 
@@ -188,7 +191,7 @@ func (j *joiner) endRow() error {
 		default:
 			c.value = answer.Number()
 		}
-		if !answer.Complete {
+		if !answer.Complete || answer.Kind != api.AnswerNone && answer.From.UnixMilli() < j.start {
 			incomplete = append(incomplete, j.check.Names[i])
 		}
 	}

@@ -117,8 +117,12 @@ func TestNoRowDiffersFromALiveCluster(t *testing.T) {
 			result.Answers[excluding] = asSaved[excluding]
 		}
 		s.arrival = arrival
+		start := arrival
+		if len(history) > 0 {
+			start = history[0].arrival
+		}
 		if s.event.Fields[0].Value.Text() == "payment" {
-			s.row = rowOf(client.Schema(), &s.event, &result, status)
+			s.row = rowOf(client.Schema(), &s.event, &result, status, start)
 		}
 		history = append(history, s)
 		time.Sleep(time.Duration(random.IntN(4)) * time.Millisecond)
@@ -183,7 +187,7 @@ func isOfOneMoment(s *schema.Schema, result *api.CheckResult) bool {
 	return true
 }
 
-func rowOf(s *schema.Schema, event *api.Event, result *api.CheckResult, status string) []string {
+func rowOf(s *schema.Schema, event *api.Event, result *api.CheckResult, status string, start time.Time) []string {
 	const layout = "2006-01-02T15:04:05.000Z"
 	values, incomplete := make([]string, len(s.Check("checkout").Values)), []string{}
 	for i, answer := range result.Answers {
@@ -197,7 +201,7 @@ func rowOf(s *schema.Schema, event *api.Event, result *api.CheckResult, status s
 			e.Items(answer.Items)
 			values[i] = string(e.Bytes())
 		}
-		if !answer.Complete {
+		if !answer.Complete || answer.Kind != api.AnswerNone && answer.From.UnixMilli() < start.UnixMilli() {
 			incomplete = append(incomplete, result.Names[i])
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -81,6 +82,7 @@ type Replay struct {
 	stage atomic.Pointer[func() Progress]
 
 	summary Summary
+	start   int64 // the time from which the input can have every event
 	shapes  shapes
 	groupOf []int // by batch of the input: the group of output rows that its events belong to
 }
@@ -100,7 +102,7 @@ func New(options Options) (*Replay, error) {
 	if options.BufferBytes == 0 {
 		options.BufferBytes = DefaultBufferBytes
 	}
-	r := &Replay{Options: options, definition: d, workers: runtime.GOMAXPROCS(0), groupRows: groupRows}
+	r := &Replay{Options: options, definition: d, workers: runtime.GOMAXPROCS(0), groupRows: groupRows, start: math.MaxInt64}
 	r.track("reading", 1)
 	return r, nil
 }

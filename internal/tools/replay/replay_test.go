@@ -27,8 +27,11 @@ e3,2020-01-01T10:10:59Z,payment,c1,s2,200,-25,,,
 e5,2020-01-01T10:11:00Z,payment,,s1,7,,,,
 `
 
+// longBefore is an event that puts the start of the data before every window.
+const longBefore = "e0,2018-01-01T00:00:00Z,login,c0,,,,,,\n"
+
 func TestARowHasTheValuesOfItsMoment(t *testing.T) {
-	o := run(t, shopSchema, Options{Check: "wide", On: []string{"type=payment"}, Labels: []string{"fraud:bool", "price"}}, unsorted)
+	o := run(t, shopSchema, Options{Check: "wide", On: []string{"type=payment"}, Labels: []string{"fraud:bool", "price"}}, unsorted+longBefore)
 	const (
 		e1 = `{""time"":""2020-01-01T10:00:00Z"",""shop"":""s1"",""price"":19.99,""gift"":true}`
 		e3 = `{""time"":""2020-01-01T10:10:59Z"",""shop"":""s2"",""price"":-25}`
@@ -41,13 +44,13 @@ e1,2020-01-01T10:00:00.000Z,100,19.99,0.5,2020-01-01T10:00:00.000Z,"[`+e1+`]",1,
 e3,2020-01-01T10:10:59.000Z,300,-5.01,0.25,2020-01-01T10:10:59.000Z,"[`+e3+","+e1+`]",1,,-25,saved,
 e5,2020-01-01T10:11:00.000Z,,,,,,2,,,saved,
 `)
-	if o.Events != 5 || o.Rows != 4 || o.Incomplete != 1 || o.Statuses["saved"] != 4 {
+	if o.Events != 6 || o.Rows != 4 || o.Incomplete != 1 || o.Statuses["saved"] != 4 {
 		t.Errorf("the summary is %+v", o.Summary)
 	}
 }
 
 func TestParquetHasTypedColumnsInOrder(t *testing.T) {
-	file := run(t, shopSchema, Options{Check: "wide", Labels: []string{"fraud:bool"}, AskFirst: true, Output: "out.parquet"}, unsorted).text(t)
+	file := run(t, shopSchema, Options{Check: "wide", Labels: []string{"fraud:bool"}, AskFirst: true, Output: "out.parquet"}, unsorted+longBefore).text(t)
 	reader := parquet.NewGenericReader[any](strings.NewReader(file))
 	var got []string
 	for _, field := range reader.Schema().Fields() {
@@ -90,7 +93,7 @@ func TestParquetHasTypedColumnsInOrder(t *testing.T) {
 		" e1 1577872800000 0 0…0000 null0 null0 null1 null1 null1 null1 0 false saved null0",
 		" e5 1577873460000 null0 null0 null0 null0 null0 null0 null0 null0 1 null0 saved null0",
 	}
-	if len(got) != 5 || !slices.Equal([]string{got[0], got[1], got[4]}, want) {
+	if len(got) != 6 || !slices.Equal([]string{got[0], got[1], got[4]}, want) {
 		t.Errorf("the rows are\n%s", strings.Join(got, "\n"))
 	}
 }
@@ -107,11 +110,11 @@ last,2020-01-01T10:10:00Z,c,s,2020-01-01 10:11:00Z
 `
 	run(t, shopSchema, Options{Check: "small", Arrival: "received", Labels: []string{"received"}}, events).want(t, `
 id,time,count,received,lately_status,lately_incomplete
-late,2020-01-01T10:00:00.000Z,2,2020-01-01T10:05:00.000Z,saved,
-first,2020-01-01T10:01:00.000Z,1,2020-01-01T10:01:00.000Z,saved,
+late,2020-01-01T10:00:00.000Z,2,2020-01-01T10:05:00.000Z,saved,count
+first,2020-01-01T10:01:00.000Z,1,2020-01-01T10:01:00.000Z,saved,count
 too late,2020-01-01T10:00:00.000Z,,2020-01-01T10:05:00.001Z,too_late,
 too early,2020-01-01T10:07:00.000Z,,2020-01-01T10:05:59.000Z,too_early,
-first,2020-01-01T10:01:00.000Z,2,2020-01-01T10:09:00.000Z,duplicate,
+first,2020-01-01T10:01:00.000Z,2,2020-01-01T10:09:00.000Z,duplicate,count
 first,2020-01-01T10:09:00.000Z,,2020-01-01T10:09:00.000Z,id_conflict,
 last,2020-01-01T10:10:00.000Z,2,2020-01-01T10:11:00.000Z,saved,
 `)
@@ -243,7 +246,7 @@ func TestAMistakeNamesItsCauseAndWritesNothing(t *testing.T) {
 
 func TestBadRowsCanBeLeftOut(t *testing.T) {
 	o := run(t, shopSchema, Options{Check: "small", SkipBad: true}, "id,time,card,amount\na,1577872800000,c,$1\nb,1577872800000,c,1\n")
-	o.want(t, "id,time,count,lately_status,lately_incomplete\nb,2020-01-01T10:00:00.000Z,1,saved,\n")
+	o.want(t, "id,time,count,lately_status,lately_incomplete\nb,2020-01-01T10:00:00.000Z,1,saved,count\n")
 	if o.Bad != 1 || len(o.bad) != 1 || !strings.HasPrefix(o.bad[0], "line 2: amount") {
 		t.Errorf("got %+v", o)
 	}
@@ -268,4 +271,27 @@ func TestAnInterruptedReplayKeepsTheEarlierOutput(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	outcome{path: path}.want(t, "earlier")
+}
+
+func TestAWindowThatStartsBeforeTheDataIsIncomplete(t *testing.T) {
+	const events = "id,time,type,card,shop,amount\ne1,2020-01-01T10:00:00Z,payment,c1,s1,100\ne2,2021-01-01T10:00:00Z,payment,c1,s1,100\n"
+	rows := run(t, shopSchema, Options{Check: "wide"}, events).rows(t)
+	if first, later := rows[0][len(rows[0])-1], rows[1][len(rows[1])-1]; first == "" || later != "" {
+		t.Errorf("incomplete are %q in the first row, and %q a year later", first, later)
+	}
+}
+
+func TestAnOverlongKeyLeavesTheOtherEntitiesTheirEvent(t *testing.T) {
+	const schema = `
+fields: {card: string, device: string}
+entities:
+  card: {key: card, objects: {uses: {counter: {}, keep: 1h, bucket: 1m}}}
+  device: {key: device, objects: {uses: {counter: {}, keep: 1h, bucket: 1m}}}
+checks: {pay: {of_card: {ask: card.uses, window: 1h}, of_device: {ask: device.uses, window: 1h}}}
+`
+	events := "id,time,card,device\ne0,2020-01-01T00:00:00Z,c0,d0\ne1,2020-01-01T10:00:00Z,c1," + strings.Repeat("d", 2000) + "\ne2,2020-01-01T10:00:01Z,c1,d1\n"
+	rows := run(t, schema, Options{Check: "pay"}, events).rows(t)
+	if got, want := fmt.Sprint(rows[1][2:], rows[2][2:]), "[1  saved of_device] [2 1 saved ]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
 }

@@ -27,6 +27,7 @@ type splitter struct {
 	out         *shuffleWriter
 	encoder     *codec.Encoder
 	knownShapes []codec.Query
+	start       int64 // of this batch
 
 	builder                codec.Builder
 	plan                   codec.Plan
@@ -38,6 +39,7 @@ type splitter struct {
 // splitBatch is what is left to do for a batch, in the input's order.
 type splitBatch struct {
 	events int
+	start  int64 // as in Replay
 	bad    []badRow
 	rows   []byte // the index and the partEvent of each event that gets a row
 	err    error
@@ -93,7 +95,7 @@ func (r *Replay) readSources(ctx context.Context, idle chan *shuffleWriter, rows
 		progress := func() Progress { return Progress{"reading", start + reader.BytesRead(), total} }
 		r.stage.Store(&progress)
 		err = ingest.Read(ctx, reader, func(batch []ingest.Row) splitBatch {
-			s := &splitter{Replay: r, out: <-idle, encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
+			s := &splitter{Replay: r, start: math.MaxInt64, out: <-idle, encoder: r.codec.NewEncoder(), answers: make([]api.Answer, len(r.check.Names))}
 			defer func() { idle <- s.out }()
 			return s.splitRows(batch, firstBatch)
 		}, func(batch splitBatch) error { return r.take(source.Name, batch, rows) })
@@ -125,6 +127,7 @@ func (r *Replay) take(source string, batch splitBatch, rows *shuffleWriter) erro
 	number, group := len(r.groupOf), r.summary.Rows/r.groupRows
 	r.groupOf = append(r.groupOf, group)
 	r.summary.Events += batch.events
+	r.start = min(r.start, batch.start)
 	r.summary.Bad += len(batch.bad)
 	for _, bad := range batch.bad {
 		if r.OnBadRow != nil {
@@ -154,7 +157,7 @@ func (s *splitter) splitRows(rows []ingest.Row, firstBatch int) (batch splitBatc
 			batch.rows = codec.AppendBytes(binary.AppendUvarint(batch.rows, uint64(i)), s.describe(row))
 		}
 	}
-	batch.err = s.out.err
+	batch.start, batch.err = s.start, s.out.err
 	return batch
 }
 
@@ -166,12 +169,22 @@ func (s *splitter) splitEvent(row *ingest.Row, at position, getsRow bool) error 
 		}
 		arrival = row.Values[s.arrival].Int()
 	}
+	for _, label := range s.labels {
+		if value := row.Values[label.ID]; schema.IsTooLong(value) {
+			return fmt.Errorf("%s: has %d bytes, and a label may have %d", label.Name, len(value.Text()), api.MaxStringBytes)
+		}
+	}
 	s.updates, s.data = s.encoder.AppendBound(s.updates[:0], s.data[:0], row.Values, row.Event.Time.UnixMilli())
 	update := stepUpdate
 	if getsRow {
 		update = stepUpdateOfRow
 	}
 	imported := s.countsDespiteDelay(row, arrival)
+	if imported {
+		s.start = min(s.start, row.Event.Time.UnixMilli())
+	} else {
+		s.start = min(s.start, arrival)
+	}
 	for i, u := range s.updates {
 		header := updateHeader{index: byte(i), imported: imported}
 		if s.Sent != "" {
@@ -217,6 +230,7 @@ func (s *splitter) countsDespiteDelay(row *ingest.Row, arrival int64) bool {
 
 // planRow plans the check of the event that has just been split.
 func (s *splitter) planRow(plan *codec.Plan, row *ingest.Row) {
+	clear(s.answers)
 	s.check.PlanRow(plan, row.Values, s.answers)
 	if !s.AskFirst {
 		s.codec.SaveFirstAlone(plan, s.updates)
@@ -240,6 +254,11 @@ func (s *splitter) describe(row *ingest.Row) []byte {
 	s.payload = append(codec.AppendTime(s.payload, row.Event.Time.UnixMilli()), byte(len(s.updates)))
 	for _, label := range s.labels {
 		s.payload = appendLabel(s.payload, row.Values[label.ID])
+	}
+	for i := range s.answers {
+		if s.answers[i].Reason != "" { // its key or member is too long to ask about
+			s.payload = binary.AppendUvarint(s.payload, uint64(i))
+		}
 	}
 	return s.payload
 }

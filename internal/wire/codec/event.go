@@ -84,10 +84,17 @@ func (e *Encoder) AppendCheckEvent(updates []Update, buf []byte, event *api.Even
 	return updates, buf, undeclared, err
 }
 
-// AppendBound is Append for an event that the schema has bound already. Values past the schema's own are ignored.
+// AppendBound is AppendCheckEvent for an event that the schema has bound already. Values past the schema's own are ignored.
 func (e *Encoder) AppendBound(updates []Update, buf []byte, row schema.Row, time int64) ([]Update, []byte) {
 	copy(e.row, row)
-	return e.appendUpdates(updates, buf, time)
+	for field, value := range e.row {
+		if schema.IsTooLong(value) {
+			e.long = append(e.long, schema.FieldID(field))
+		}
+	}
+	updates, buf = e.appendUpdates(updates, buf, time)
+	e.long = nil
+	return updates, buf
 }
 
 func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Update, []byte) {

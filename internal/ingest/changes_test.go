@@ -1,0 +1,88 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
+	const (
+		row     = `{"id":"e","time":1799100000000,"card_id":"c","country":"TR"}`
+		canal   = `{"database":"d","table":"t","id":7,"es":1799100000000,"ts":1799100000000,`
+		maxwell = `{"database":"d","table":"t",`
+	)
+	s := parseSchema(t, []byte(shopSchema))
+	for _, c := range []struct {
+		record, args string
+		want         error
+	}{
+		{`{"before":null,"after":ROW,"op":"c"}`, "--flatten after", nil},
+		{`{"op" : "u", "after": ROW}`, "--flatten after", NoEventError{Update}},
+		{`{"op":"u","after":ROW}`, "--flatten after --changes update", nil},
+		{`{"schema":{},"payload":{"before":{},"after":null,"op":"d"}}`, "--flatten payload.after", NoEventError{Delete}},
+		{`{"payload":"{\"after\":{},\"op\":\"u\"}"}`, "--flatten payload.after", NoEventError{Update}},
+		{`{"after":ROW,"op":"r"}`, "--flatten after", NoEventError{Snapshot}},
+		{`{"after":ROW,"op":"x","source":{}}`, "--flatten after", ErrUnreadRows},
+		{`{"op":"m","source":{},"message":{}}`, "--flatten after", NoEventError{marker}},
+		{`{"iodebeziumop":"u","data":{"after":ROW}}`, "--flatten data.after", NoEventError{Update}},
+		{`{"id":1,"__op":"u"}`, "", NoEventError{Update}},
+		{`{"id":1,"__deleted":"true"}`, "", NoEventError{Delete}},
+		{`{"after":ROW,"op":"c","source":{"ts_ms":1799100000000},"ts_ms":1799100000001}`, "--flatten after --rename source.ts_ms=time", nil},
+		{`{"after":ROW,"op":"c","source":{"ts_ms":1799100000000},"ts_ms":1799100000001}`, "--flatten after --rename ts_ms=time", ErrUnfitMapping},
+		{maxwell + `"type":"update","data":ROW}`, "--flatten data", NoEventError{Update}},
+		{maxwell + `"type":"bootstrap-start","data":{}}`, "--flatten data", NoEventError{marker}},
+		{maxwell + `"type":"table-alter","sql":"ALTER"}`, "--flatten data", NoEventError{marker}},
+		{canal + `"isDdl":true,"type":"ALTER","data":null}`, "--flatten data.0", NoEventError{marker}},
+		{canal + `"isDdl":false,"type":"INSERT","data":[ROW]}`, "--flatten data.0 --id-from data.0.id", nil},
+		{canal + `"isDdl":false,"type":"INSERT","data":[ROW]}`, "--flatten data.0 --id-from data.0.id --rename ts=time", ErrUnfitMapping},
+		{canal + `"isDdl":false,"type":"INSERT","data":[{"card_id":"c"}]}`, "--flatten data.0 --rename es=time", ErrUnfitMapping},
+		{canal + `"isDdl":false,"type":"INSERT","data":[ROW,ROW]}`, "--rename data.0.id=id,es=time,data.0.card_id=card_id", ErrUnreadRows},
+		{`{"rows":[ROW,ROW]}`, "--flatten rows.0", ErrUnreadRows},
+		{`{"op":"u","before":5,"after":6,"row":ROW}`, "--flatten row", nil},
+		{`{"type":"update","table":"7","data":ROW}`, "--flatten data", nil},
+	} {
+		record, m := strings.ReplaceAll(c.record, "ROW", row), flags(t, strings.Fields(c.args+" --absent amount")...)
+		decoder, err := NewDecoder(s, &m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := decoder.Decode(record, nil); !errors.Is(err, c.want) {
+			t.Errorf("%s with %s: got %v, want %v", c.record, c.args, err, c.want)
+		}
+		if o := loadFor(t, s, record, m); c.want == nil {
+			o.want(t, eventOf("c", "TR"))
+		} else if len(o.events) > 0 || o.err == nil && len(o.bad) == 0 && !errors.Is(c.want, NoEventError{marker}) {
+			t.Errorf("%s with %s: as a file it gave %+v", c.record, c.args, o)
+		}
+	}
+}
+
+func TestAFilesUpdatesAreBadUntilChangesSaysWhatCounts(t *testing.T) {
+	type after struct {
+		ID      string `parquet:"id"`
+		Time    int64  `parquet:"time"`
+		Card    string `parquet:"card_id"`
+		Country string `parquet:"country"`
+	}
+	type change struct {
+		Op    string `parquet:"op"`
+		After after  `parquet:"after"`
+	}
+	const line = `{"op":%q,"after":{"id":"e","time":1799100000000,"card_id":"c","country":%q}}` + "\n"
+	s := parseSchema(t, []byte(shopSchema))
+	for _, file := range []string{
+		fmt.Sprintf(line+line, "c", "TR", "u", "ZA"),
+		"op,after.id,after.time,after.card_id,after.country\nc,e,1799100000000,c,TR\nu,e,1799100000000,c,ZA\n",
+		parquetOfRows(t, change{"c", after{"e", 1799100000000, "c", "TR"}}, change{"u", after{"e", 1799100000000, "c", "ZA"}}),
+	} {
+		o := loadFor(t, s, file, flags(t, "--flatten", "after"))
+		if len(o.events) != 1 || len(o.bad) != 1 {
+			t.Errorf("got %+v", o)
+		}
+		loadFor(t, s, o.rejects, flags(t, "--flatten", "after")).wantRefusal(t, "--changes insert,update")
+		loadFor(t, s, file, flags(t, "--flatten", "after", "--changes", "insert")).want(t, eventOf("c", "TR"))
+		loadFor(t, s, file, flags(t, "--flatten", "after", "--changes", "insert,update")).want(t, eventOf("c", "TR"), eventOf("c", "ZA"))
+	}
+}

@@ -1,0 +1,107 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/delta"
+)
+
+func parquetOfRows[Row any](t *testing.T, rows ...Row) string {
+	var file bytes.Buffer
+	if err := parquet.Write(&file, rows); err != nil {
+		t.Fatal(err)
+	}
+	return file.String()
+}
+
+func TestPrintableBytesAreHexadecimalToo(t *testing.T) {
+	loadFor(t, parseSchema(t, []byte(shopSchema)), parquetOf(t, [4]byte{65, 66, 67, 68}, "TR"), Mapping{}).want(t, eventOf("41424344", "TR"))
+}
+
+func TestADateOrATimestampIsTheSameTextFromAvroAndParquet(t *testing.T) {
+	type row struct {
+		ID   string `parquet:"id"`
+		Time int64  `parquet:"time"`
+		Day  int32  `parquet:"card_id,date"`
+		At   int64  `parquet:"country,timestamp(microsecond)"`
+	}
+	const day, at = 20_823, 1799100000_000_123
+	var r avroReader
+	r.out.ArrStart()
+	r.integer("date", day)
+	r.integer("timestamp-micros", at)
+	if got, want := r.out.String(), `["2027-01-05","2027-01-04T22:00:00.000123Z"`; got != want {
+		t.Errorf("Avro gave %s, want %s", got, want)
+	}
+	loadFor(t, parseSchema(t, []byte(shopSchema)), parquetOfRows(t, row{"e", 1799100000000, day, at}), Mapping{}).
+		want(t, eventOf("2027-01-05", "2027-01-04T22:00:00.000123Z"))
+}
+
+func TestAColumnOfTheTypeJSONIsDecoded(t *testing.T) {
+	type row struct {
+		ID      string `parquet:"id"`
+		Time    int64  `parquet:"time"`
+		Card    string `parquet:"card_id,json"`
+		Country string `parquet:"country,json"`
+		Amount  string `parquet:"amount,json"`
+	}
+	loadFor(t, parseSchema(t, []byte(shopSchema)), parquetOfRows(t, row{"e", 1799100000000, `"c\u0031"`, "null", "10"}), Mapping{}).
+		want(t, `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c1","amount":10}`)
+}
+
+func TestASparseColumnUnderAnotherNameIsNoticed(t *testing.T) {
+	type row struct {
+		ID     string `parquet:"id"`
+		Time   int64  `parquet:"time,timestamp"`
+		Card   string `parquet:"card_id"`
+		Amount *int64 `parquet:"amount_cents,optional"`
+	}
+	rows := make([]row, 1000)
+	for i := range rows {
+		rows[i] = row{ID: fmt.Sprint(i), Time: 1799100000000, Card: "c1"}
+	}
+	rows[999].Amount = new(int64(10))
+	load(t, parquetOfRows(t, rows...), Mapping{}).wantRefusal(t, "--rename amount_cents=amount")
+}
+
+// wideDeltas computes the deltas of 32-bit numbers in 64 bits, as DuckDB does.
+type wideDeltas struct{ delta.BinaryPackedEncoding }
+
+func (e *wideDeltas) EncodeInt32(dst []byte, src []int32) ([]byte, error) {
+	var wide []int64
+	for _, n := range src {
+		wide = append(wide, int64(n))
+	}
+	return e.EncodeInt64(dst, wide)
+}
+
+func TestDeltasOf33BitsAreRead(t *testing.T) {
+	for _, version := range []int{1, 2} {
+		for _, wrap := range []func(parquet.Node) parquet.Node{parquet.Required, parquet.Optional} {
+			columns := parquet.NewSchema("", parquet.Group{
+				"id": parquet.String(), "time": parquet.Int(64), "country": parquet.String(),
+				"card_id": wrap(parquet.Encoded(parquet.Int(32), new(wideDeltas))),
+			})
+			var file strings.Builder
+			var want []string
+			w := parquet.NewGenericWriter[map[string]any](&file, columns, parquet.DataPageVersion(version), parquet.Compression(&parquet.Snappy))
+			random := rand.New(rand.NewPCG(1, 2))
+			for range 200 {
+				card := int32(random.Uint32())
+				want = append(want, eventOf(fmt.Sprint(card), "TR"))
+				if _, err := w.Write([]map[string]any{{"id": "e", "time": int64(1799100000000), "country": "TR", "card_id": card}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := w.Close(); err != nil {
+				t.Fatal(err)
+			}
+			loadFor(t, parseSchema(t, []byte(shopSchema)), file.String(), Mapping{}).want(t, want...)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package ingest
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestARenamedFieldIsNoticedAndARareOneIsNot(t *testing.T) {
+	const start, change = 1799100000000, 12_000
+	// when returns the members of an event from the change on, if its number is a multiple of every, and else the usual ones.
+	when := func(every int, changed, usual string) func(int) string {
+		return func(i int) string {
+			if i >= change && i%every == 0 {
+				return changed
+			}
+			return usual
+		}
+	}
+	for name, c := range map[string]struct {
+		members func(i int) string
+		since   int // the first event that has lost the field, or -1
+	}{
+		"a similar name":          {when(1, `"amt":1`, `"amount":1`), change},
+		"an unrelated name":       {when(1, `"total":1`, `"amount":1`), change},
+		"one producer of many":    {when(10, `"amt":1`, `"amount":1`), change},
+		"renamed before a start":  {func(int) string { return `"amt":1` }, 0},
+		"a new member beside it":  {when(1, `"amount":1,"amount_due":2`, `"amount":1`), -1},
+		"a new kind of event":     {when(2, `"attempt":1`, `"amount":1`), -1},
+		"a field that just stops": {when(1, `"note":"x"`, `"amount":1`), -1},
+		"a field that never came": {func(int) string { return `"attempt":1` }, -1},
+		"a rare field": {func(i int) string {
+			members := when(1, `"amount_due":2`, `"note":"x"`)(i)
+			if i%5000 == 4999 {
+				members += `,"amount":1`
+			}
+			return members
+		}, -1},
+	} {
+		decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), &Mapping{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		since := -1
+		for i := 0; i < 2*change && since < 0; i++ {
+			if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":%d,"card_id":"c",%s}`, start+i, c.members(i)), nil); err != nil {
+				t.Fatal(err)
+			}
+			for _, renamed := range decoder.WatchForRenames(int64(start + i)) {
+				since = int(renamed.Since - start)
+			}
+		}
+		if since != c.since {
+			t.Errorf("%s: noticed since %d, want %d", name, since, c.since)
+		}
+	}
+}

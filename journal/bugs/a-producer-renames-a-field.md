@@ -1,0 +1,19 @@
+# A producer renames a field, and sums stop growing
+
+State: fixed
+
+Found by a code review.
+
+**How it shows.** After 10,000 records `amount` became `amt`. Sums stopped growing and stayed complete, and nothing was logged.
+
+**Cause.** A consumer judged its mapping only by its first 10,000 records.
+
+**Fix.** Each decoder counts the events that lack a field which they need, and have an ignored member in its place (`internal/ingest/renames.go`). When there are enough, the consumer logs an error and marks the period from the first of them. The stream goes on.
+
+Repeating the first trial would have flagged healthy streams, since any run of records may lack a rare field. So the count that convinces is the one in which the field would have come 30 times at its earlier rate, and at most 10,000. One event with both clears the member. A number under an unrelated name counts only once the field has stopped altogether.
+
+**Limits.** This is evidence, and no proof. The events before the count is reached are marked only afterwards, and a restart begins the count again. A string under an unrelated name can't be noticed; `require` in the schema covers that.
+
+**Test.** `TestARenamedFieldIsNoticedAndARareOneIsNot` in `internal/ingest`; `TestAStreamTakesAnOverlongStringAndFlagsARenamedField` in `internal/proof/e2e`.
+
+**Cost.** Each event's ignored members are compared with the fields. A field that is rarer than 1 in 10,000, beside an ignored member of a similar name, flags the stream until that member is given to `--ignore`.
