@@ -1,6 +1,6 @@
 # A snapshot's skipped rows use up the trial of a stream's mapping
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester, at 18b4357, against a broker that imitates Kafka.
 
@@ -32,8 +32,8 @@ too. `Preview` polls only the first 10,000 records. All three should count event
 
 **Fix.** The trial counts events, and the records that it passes over don't make a stream old. A dry run reads past a snapshot for up to 30 s, and says so if it found no event.
 
-**What is left.** The shards keep offsets, and no count of events. So a consumer that starts after the snapshot, also after this very refusal, takes the stream for an old one. It warns, and marks the period only once 10,000 events have lacked the field.
+**A first try** counted only the records that the running consumer had passed over, so a restart got past the refusal. The shards keep offsets and no count of events, so a consumer whose trial fails reads the stream's start again to count them.
 
-**Test.** `TestASnapshotDoesNotUseUpTheTrialOfAMapping` in `internal/proof/e2e`.
+**Test.** `TestASnapshotDoesNotUseUpTheTrialOfAMapping` and `TestADryRunReadsPastASnapshot` in `internal/proof/e2e`.
 
-**Cost.** A dry run may take 30 s.
+**Cost.** A dry run, or a consumer whose trial fails, may spend 30 s on a snapshot. After a restart, a snapshot that takes longer than that to read still makes the stream count as old. The consumer then warns, and marks the period once 10,000 events have lacked the field.

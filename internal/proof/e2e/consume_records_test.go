@@ -187,10 +187,23 @@ func TestAStreamTakesAnOverlongStringAndFlagsARenamedField(t *testing.T) {
 func TestASnapshotDoesNotUseUpTheTrialOfAMapping(t *testing.T) {
 	s := startStreamed(t)
 	s.sendMany(10_100, func(i int) string { return changeRecord("r", i, "ok") })
+	mapping := []string{"--flatten", "after", "--rename", "ts_ms=time"}
+	// An earlier consumer takes the snapshot, as the answer that counts its one event shows.
+	s.sendValues(changeRecord("c", 19_999, "ok"))
+	consumer := s.consume(mapping...)
+	s.spent[0] = 10
+	s.wantAll(true)
+	s.interrupt(consumer)
+	s.sendValues(strings.Replace(changeRecord("c", 20_000, "ok"), `"amount"`, `"amount_cents"`, 1))
+	s.refused("--rename after.amount_cents=amount", s.consumeArgs(mapping...)...)
+}
+
+func TestADryRunReadsPastASnapshot(t *testing.T) {
+	s := startStreamed(t)
+	s.sendMany(10_100, func(i int) string { return changeRecord("r", i, "ok") })
 	s.sendValues(strings.Replace(changeRecord("c", 20_000, "ok"), `"amount"`, `"amount_cents"`, 1))
 	mapping := []string{"--flatten", "after", "--rename", "ts_ms=time"}
 	s.refused("--rename after.amount_cents=amount", s.consumeArgs(append(mapping, "--dry-run")...)...)
-	s.refused("--rename after.amount_cents=amount", s.consumeArgs(mapping...)...)
 }
 
 func (s *streamed) sendMany(count int, value func(i int) string) {

@@ -13,9 +13,6 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// maxPreviewSearch is how long Preview looks for a first event.
-const maxPreviewSearch = 30 * time.Second
-
 // Preview shows what would become of the first records that the brokers hold, and changes nothing. Its notes are
 // about more records than it shows.
 func Preview(ctx context.Context, config *Config, count int, show, note func(line string)) error {
@@ -39,6 +36,7 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 	poll := func() kgo.Fetches {
 		polling, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
+		s.unpacker.startPoll()
 		return client.PollRecords(polling, trialRecords)
 	}
 	fetches := poll()
@@ -55,7 +53,7 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 	}
 	err = s.trial.examine(ctx, fetches)
 	// A topic may begin with a snapshot, which says nothing of the mapping.
-	for deadline := time.Now().Add(maxPreviewSearch); err == nil && s.trial.left == trialRecords && fetches.NumRecords() > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxSearch); err == nil && s.trial.left == trialRecords && fetches.NumRecords() > 0 && time.Now().Before(deadline); {
 		if fetches = poll(); errors.Is(fetches.Err(), context.DeadlineExceeded) {
 			fetches = nil
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -16,6 +17,9 @@ import (
 
 // trialRecords is how many events a session judges its mapping by, and for how many a stream counts as new.
 const trialRecords = 10_000
+
+// maxSearch is how long a consumer reads through a snapshot in search of events, for a trial.
+const maxSearch = 30 * time.Second
 
 // trial looks for a field that the records have under another name, since every answer from it would be short.
 type trial struct {
@@ -58,7 +62,11 @@ func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
 	}
 	err := t.examine(ctx, fetches)
 	if _, isStop := errors.AsType[*Stop](err); isStop {
-		return s.refuseIfNew(ctx, trialRecords+t.passed, err)
+		skipped, countErr := s.countSkipped(ctx)
+		if countErr != nil {
+			return countErr
+		}
+		return s.refuseIfNew(ctx, trialRecords+max(skipped, t.passed), err)
 	}
 	if missing := t.describeMissing(); missing != "" && (!t.warned || t.left == 0) {
 		t.warned = true
@@ -68,6 +76,52 @@ func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
 		}
 	}
 	return err
+}
+
+// countSkipped reads the stream's start again, and counts the records that it has taken and that were no events. The
+// shards keep only offsets, by which a stream that began with a snapshot looks old before it has brought any event.
+func (s *session) countSkipped(ctx context.Context) (count int64, _ error) {
+	held, err := inspect(ctx, s.shards, 0)
+	if err != nil || held.Named(s.Name) == nil {
+		return 0, err
+	}
+	starts, ends := map[int32]kgo.Offset{}, map[int32]int64{}
+	for number, p := range held.Named(s.Name).Partitions {
+		if end := kafkaOffset(p.Offset); end > p.Start {
+			starts[int32(number)], ends[int32(number)] = kgo.NewOffset().At(p.Start), end
+		}
+	}
+	if len(ends) == 0 {
+		return 0, nil
+	}
+	batches := &unpacker{one: s.unpacker.one}
+	client, err := kgo.NewClient(slices.Concat(s.Kafka, s.fetchOptions(), []kgo.Opt{
+		kgo.WithDecompressor(batches), kgo.KeepControlRecords(), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
+	})...)
+	if err != nil {
+		return 0, err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, maxSearch)
+	defer cancel()
+	for others := 0; others <= trialRecords && len(ends) > 0 && ctx.Err() == nil; batches.startPoll() {
+		for record := range client.PollFetches(ctx).RecordsAll() {
+			end := ends[record.Partition]
+			if record.Offset+1 >= end {
+				delete(ends, record.Partition)
+			}
+			if record.Offset >= end {
+				continue
+			}
+			_, err := s.trial.reader.event(ctx, record)
+			if _, isSkipped := errors.AsType[skipped](err); isSkipped || record.Attrs.IsControl() {
+				count++
+			} else {
+				others++
+			}
+		}
+	}
+	return count, nil
 }
 
 // describeMissing returns "" if every field that objects use has come in some record.
