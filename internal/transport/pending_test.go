@@ -200,6 +200,27 @@ func TestALargeEventKeepsAFieldThatWasJustDeclared(t *testing.T) {
 	})
 }
 
+// The check's definition changes between its first answer and its event, so it has to ask again before the event is saved.
+func TestNoRetryOfAnEventOvertakesAQuestionThatExcludesIt(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		const definition = "checks: {earlier: {attempts: {ask: card.attempts, window: %s, exclude_event: true}}}\n"
+		f := startFake(t, fakeOptions{nodes: 3, shards: 1, schema: cardsOnly + fmt.Sprintf(definition, "1m")})
+		client := f.dial(t, transport.Config{})
+		f.evolve(t, cardsOnly+fmt.Sprintf(definition, "2m"))
+		f.setScript(func(x *exchange) bool {
+			if x.Kind == kindWrite {
+				f.apply(f.shards[0], codec.SetSchema(f.shardMap.Schema))
+				f.script = nil
+			}
+			return false
+		})
+		checked, err := client.Check(t.Context(), api.Check{Name: "earlier", Event: new(attempt("e1", "c1")), Save: api.SaveAfter})
+		if err != nil || checked.SchemaVersion != 2 || checked.Answers[0].Value != 0 || !checked.Answers[0].Complete {
+			t.Errorf("the check got %+v, %v", checked, err)
+		}
+	})
+}
+
 func TestACutOffNodeKeepsNoClientFromTheNewSchema(t *testing.T) {
 	for name, call := range map[string]func(*testing.T, *transport.Client){
 		"an event that the shard refuses": func(t *testing.T, c *transport.Client) { save(t, c, attempt("e1", "c1")) },

@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/host"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // slowRounds leaves admitted writes waiting for most of the time between two of a host's ticks.
@@ -91,6 +94,28 @@ func TestABurstIsFlaggedUntilAPausedSenderHasBroughtItsEvents(t *testing.T) {
 		}
 		paused.resume()
 		s.expectSaved(calls...)
+	})
+}
+
+// A client of the last release sends the event in one packet with the question that excludes it. A new primary that is still
+// replaying holds the question, and must not log the event meanwhile.
+func TestANodeRefusesAnEventWhileItHoldsTheQuestionThatExcludesIt(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.n2.process.applyStalled = true
+		s.save()
+		s.keepFromStanding(s.n3)
+		s.n1.kill()
+		s.untilLeads(s.n2)
+		check := s.probes.newCheck(0, wire.PrimaryOnly, 0)
+		event := check.saves.events[0]
+		var plan codec.Plan
+		s.codec.Plan(&plan, check.key.questions(true))
+		s.codec.SaveFirst(&plan, []codec.Update{{Data: s.probes.updateOf(event)}})
+		excluding := &read{key: check.key, mode: wire.PrimaryOnly, query: &plan.Queries[0]}
+		p, conn := s.n2.process, statusCounter{s.cluster, map[wire.Status]int{}}
+		p.serveRequest(p.worker, conn, []wire.Op{excluding.op(), check.op()})
+		s.expect(conn.counts[wire.Unavailable] == 1 && p.server.InFlight() == 0, "the replies so far are %v, and %d bytes were admitted", conn.counts, p.server.InFlight())
+		s.run(flow.MaxHold + time.Millisecond)
 	})
 }
 
