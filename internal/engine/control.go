@@ -56,6 +56,9 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.openStream(&c.Stream, c.Number)
 	case c.Kind == codec.KindRetireStream:
 		return st.retireStream(c.Stream.Name)
+	case c.Kind == codec.KindShedIDs:
+		st.shedIDs()
+		return codec.Saved
 	case c.Kind == codec.KindAdvanceStream:
 		return new(streamCommand).open(st, c.Data, 0)
 	case c.Kind == codec.KindMarkMissing:

@@ -88,7 +88,12 @@ func (st *store) expireIDs() {
 	if st.streaming {
 		reached = s.reached
 		st.ids.limitOverdue(st.stamp, st.rememberIDs, s.heldIDs)
-		s.backlog.limitOverdue(math.MaxInt64, 0, 2*s.heldIDs)
+		if st.rules >= codec.RulesV4 {
+			// A current stream would hold the younger ones too, so only a shortage of memory ends those (shed.go).
+			s.backlog.limitOverdue(s.backlog.last(), st.rememberIDs+maxLateness, 2*s.heldIDs)
+		} else {
+			s.backlog.limitOverdue(math.MaxInt64, 0, 2*s.heldIDs)
+		}
 	}
 	s.backlog.expire(reached, st.rememberIDs+maxLateness)
 	st.backlogged = s.backlog.Len() > 0

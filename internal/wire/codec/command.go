@@ -41,6 +41,7 @@ const (
 	KindMarkMissing
 	KindExtendLoss
 	KindErasure
+	KindShedIDs
 	kinds
 )
 
@@ -120,6 +121,9 @@ func ExtendLoss(p Period) []byte { return p.AppendTo([]byte{byte(KindExtendLoss)
 // Rewind returns the command that sets a shard's stamp back to that of its entry. Windows that reach data which the
 // old stamp had expired become incomplete.
 func Rewind() []byte { return []byte{byte(KindRewind)} }
+
+// ShedIDs returns the command that has a shard forget the older half of the IDs that it holds for streams that are behind.
+func ShedIDs() []byte { return []byte{byte(KindShedIDs)} }
 
 // RestoreBegin returns the command that empties a shard, which then answers nothing until RestoreEnd. The backup must
 // come from the shard of the same number in a cluster with the same secret and number of shards.
@@ -248,7 +252,7 @@ func ParseControl(command []byte) (Control, error) {
 		if !c.Resumes && len(command) > 1 {
 			r.Fail()
 		}
-	case KindAcceptLoss, KindRewind, KindRestoreEnd:
+	case KindShedIDs, KindAcceptLoss, KindRewind, KindRestoreEnd:
 	default:
 		r.Fail()
 	}

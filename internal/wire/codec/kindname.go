@@ -27,6 +27,7 @@ var kindNames = [kinds]string{
 	KindVouch:         "vouch for history",
 	KindBackedUp:      "note backup",
 	KindMarkMissing:   "mark missing events",
+	KindShedIDs:       "shed IDs",
 	KindSetRules:      "set rules",
 }
 
