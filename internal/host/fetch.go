@@ -21,7 +21,9 @@ type Fetch struct {
 	From  shardmap.NodeID
 	// Urgent says that commits wait for this copy, so the transfer isn't paced.
 	Urgent bool
-	asker  *group
+	// Replaces says that the copy is a voter, whose old state the checkpoint will free.
+	Replaces bool
+	asker    *group
 }
 
 func (h *Host) startFetches() {
@@ -35,9 +37,13 @@ func (h *Host) startFetches() {
 			if h.fetching >= fetchesAtOnce || !voter && h.fetching >= pacedFetchesAtOnce {
 				continue
 			}
+			// The reserves have room for one checkpoint, and none for a copy that the node doesn't have yet.
+			if h.room.isFull() && h.fetching > 0 || h.room.DiskFull && !voter && g.id != shardmap.Catalog {
+				continue
+			}
 			g.fetching = true
 			h.fetching++
-			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, urgent, g})
+			h.out.Fetches = append(h.out.Fetches, Fetch{g.id, from, urgent, voter, g})
 		}
 	}
 }

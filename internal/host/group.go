@@ -53,7 +53,7 @@ type group struct {
 	// checkpointWanted asks for a checkpoint before it is due. unreadable has the log before that checkpoint discarded.
 	checkpointWanted, unreadable bool
 	fetching                     bool
-	fetchAt, unpinAt             replica.Instant
+	fetchAt, unpinAt, shedAt     replica.Instant
 }
 
 type proposal struct {

@@ -59,7 +59,7 @@ func (h *Host) health(id shardmap.NodeID) replica.Health {
 	}
 	if i, known := h.findPeer(id); known && h.alive(h.peers[i]) {
 		p := h.peers[i]
-		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.last.Slow, CaughtUp: h.now.Mono-p.behindAt > settleTime}
+		return replica.Health{Alive: true, Fit: p.last.Fit, Slow: p.last.Slow, CaughtUp: h.now.Mono-p.behindAt > settleTime, Full: p.last.Room.isFull()}
 	}
 	return replica.Health{}
 }

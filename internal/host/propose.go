@@ -27,6 +27,7 @@ const (
 	OldRules
 	OldSchema
 	NewSchema
+	RestoreTooLarge // only of a restore's pages
 	TooFewCopies
 	Restoring
 	MemoryShort // only of imports, and of the updates that package pressure picks
@@ -39,20 +40,21 @@ var refusals = [...]struct {
 	label  string
 	text   string
 }{
-	Accepted:      {wire.OK, "accepted", ""},
-	NotPrimary:    {wire.NotPrimary, "not_primary", ""},
-	ClockInDoubt:  {wire.Unavailable, "clock", "this node's clock is more than a second from its peers', or has not been compared with them yet"},
-	StampAhead:    {wire.Unavailable, "stamp_ahead", "the shard's time is in the future, since all clocks were wrong together; see `lately recover`"},
-	DiskBehind:    {wire.Overloaded, "disk_behind", "the primary's disk is not keeping up"},
-	DiskExhausted: {wire.Overloaded, "disk_full", "a disk that the shard needs is full, and its reserve is used up"},
-	OldRules:      {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
-	OldSchema:     {wire.WrongSchema, "old_schema", "the shard has yet to apply the schema that the events were encoded with"},
-	NewSchema:     {wire.WrongSchema, "new_schema", "the shard has a newer schema than the one that the events were encoded with"},
-	TooFewCopies:  {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
-	Restoring:     {wire.Unavailable, "restoring", "a backup is being restored"},
-	MemoryShort:   {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},
-	MemoryFull:    {wire.Overloaded, "memory_full", "a node that holds this shard has reached its memory budget"},
-	DiskFull:      {wire.Overloaded, "disk_full", "the disks that hold this shard are full"},
+	Accepted:        {wire.OK, "accepted", ""},
+	NotPrimary:      {wire.NotPrimary, "not_primary", ""},
+	ClockInDoubt:    {wire.Unavailable, "clock", "this node's clock is more than a second from its peers', or has not been compared with them yet"},
+	StampAhead:      {wire.Unavailable, "stamp_ahead", "the shard's time is in the future, since all clocks were wrong together; see `lately recover`"},
+	DiskBehind:      {wire.Overloaded, "disk_behind", "the primary's disk is not keeping up"},
+	DiskExhausted:   {wire.Overloaded, "disk_full", "a disk that the shard needs is full, and its reserve is used up"},
+	OldRules:        {wire.Unavailable, "old_rules", "the shard takes this command once every node has been upgraded; see `lately status`"},
+	OldSchema:       {wire.WrongSchema, "old_schema", "the shard has yet to apply the schema that the events were encoded with"},
+	NewSchema:       {wire.WrongSchema, "new_schema", "the shard has a newer schema than the one that the events were encoded with"},
+	RestoreTooLarge: {wire.Overloaded, "memory_full", "the backup doesn't fit into a node's memory budget; restart the nodes with more --memory, and restore again"},
+	TooFewCopies:    {wire.Unavailable, "too_few_copies", "the shard was recovered from one copy, and takes writes once it has a second"},
+	Restoring:       {wire.Unavailable, "restoring", "a backup is being restored"},
+	MemoryShort:     {wire.Overloaded, "memory_short", "a node that holds this shard is near its memory budget, and keeps the rest for known entities"},
+	MemoryFull:      {wire.Overloaded, "memory_full", "a node that holds this shard has reached its memory budget"},
+	DiskFull:        {wire.Overloaded, "disk_full", "the disks that hold this shard are full"},
 }
 
 func (r Refusal) String() string { return refusals[r].text }
@@ -87,7 +89,7 @@ func (h *Host) refusalAsPrimary(g *group, v *View) Refusal {
 		return StampAhead
 	case g.id != shardmap.Catalog && (h.store.Space().Exhausted || g.copy.AwaitsRoom()):
 		return DiskExhausted
-	case g.id != shardmap.Catalog && 2*len(voters) <= len(h.shards.Group(g.id).Want):
+	case g.id != shardmap.Catalog && g.copy.Ballot().Epoch.TooFewVoters(len(voters), len(h.shards.Group(g.id).Want)):
 		return TooFewCopies
 	case h.diskBacklogged():
 		return DiskBehind
@@ -187,6 +189,7 @@ func (h *Host) logHousekeeping() {
 		if g.id != shardmap.Catalog && g.view != nil && g.view.LeaseUntil != 0 && h.readPath.clockAgrees(h.now) {
 			h.logRules(g)
 			h.logSchema(g)
+			h.logShedding(g)
 			// All shards tick in the same step, and so share one fsync.
 			if g.copy.LastStamp()/period < h.now.WallMs/period-1 {
 				h.propose(g, replica.Entry{}, nil, false)

@@ -69,5 +69,8 @@ func (v *View) RefusalOf(command []byte) Refusal {
 	if v.Writes == Accepted && v.Memory > pressure.None && codec.KindOf(command) == codec.KindImport {
 		return MemoryShort
 	}
+	if v.Writes == Restoring && v.Memory == pressure.Full && codec.KindOf(command) == codec.KindRestorePage {
+		return RestoreTooLarge
+	}
 	return v.Writes
 }

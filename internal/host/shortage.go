@@ -6,6 +6,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Room describes the shortage of memory or disk space on a node, or on a shard's nodes.
@@ -14,12 +15,17 @@ type Room struct {
 	DiskFull bool
 }
 
+// isFull reports whether a node has only its reserves left.
+func (r Room) isFull() bool { return r.DiskFull || r.Memory == pressure.Full }
+
 const (
 	// roomLasts is how long a silent peer's last Room still counts. A peer that has only paused will need memory to apply all
 	// that it missed.
 	roomLasts = 3 * time.Second
 	// refusalShows is how long answers have RefusingWrites after an event was refused.
 	refusalShows = 2 * time.Second
+	// shedEvery leaves the sweeps time to free what was shed, before a shard sheds more.
+	shedEvery = 2 * time.Second
 )
 
 // SetRoom sets this node's Room, and sends it to the peers at once in a heartbeat.
@@ -53,6 +59,17 @@ func (h *Host) roomOf(g *group) (shard Room) {
 	}
 	shard.DiskFull = fullDisks > 0 && 2*(heard-fullDisks) <= len(voters)
 	return shard
+}
+
+// logShedding has a shard that is short of memory forget IDs that it holds for a stream.
+func (h *Host) logShedding(g *group) {
+	if g.view.Memory < pressure.Severe || h.now.Mono < g.shedAt || h.appliedRules(g) < codec.KindShedIDs.Rules() {
+		return
+	}
+	g.shedAt = h.now.Mono + shedEvery
+	if g.machine.Shard.ShouldShedIDs() {
+		h.propose(g, replica.Entry{Data: codec.AppendCommand(nil, codec.ShedIDs())}, nil, false)
+	}
 }
 
 // NoteRefusal sets RefusingWrites in the shard's answers for the time refusalShows. It is for refusals that the View doesn't

@@ -189,7 +189,7 @@ func (c *Copy) observe(e Epoch) {
 func (c *Copy) enter(b Ballot) {
 	c.resign(0)
 	c.primary, c.matched, c.pagesFrom = 0, 0, 0
-	c.election.polls, c.election.votes = nil, nil
+	c.election.polls, c.election.votes, c.election.syncing = nil, nil, false
 	c.quorum.abandon()
 	b.Receipt = c.ballot.Receipt
 	c.ballot = b

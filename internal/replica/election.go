@@ -13,6 +13,9 @@ type election struct {
 	// failures counts elections since a primary was last heard. Each lengthens
 	// the wait, so that one can finish even on disks that take a second to sync.
 	failures uint
+	// syncing is set while the copy's vote in this epoch waits for its fsync. The copy takes part in no poll meanwhile, since
+	// a new election would void that vote, and need as long again.
+	syncing bool
 	// released is the last epoch for which the copy has sent or received a Release.
 	released Epoch
 	// invited says that the copy last became a candidate because the primary handed over to it.
@@ -71,6 +74,7 @@ func (c *Copy) awaitElection() {
 	wait := electionWait << min(c.election.failures, 3)
 	c.election.failures++
 	c.deferStanding(wait + c.jitter(standStep))
+	c.election.syncing = true
 }
 
 func (c *Copy) mayStand() bool {
@@ -79,7 +83,7 @@ func (c *Copy) mayStand() bool {
 
 func (c *Copy) tickElection() {
 	e, now := &c.election, c.env.Now()
-	if now < e.standAt+c.env.Grace() {
+	if now < e.standAt+c.env.Grace() || e.syncing {
 		return
 	}
 	c.primary, e.expected = 0, 0
@@ -101,6 +105,9 @@ func (c *Copy) wouldBack(m *Message) bool {
 }
 
 func (c *Copy) onPoll(m *Message) {
+	if c.election.syncing {
+		return
+	}
 	yes := m.Epoch >= c.ballot.Epoch && !c.hasPromised() && c.wouldBack(m)
 	if yes && c.lead == nil && m.From < c.self {
 		// If two copies poll at once, the one with the higher ID abandons its poll.
@@ -154,6 +161,7 @@ func (c *Copy) onVote(m *Message) {
 		c.ballot.Vote, c.election.expected = m.From, m.From
 		c.env.SaveBallot(c.ballot)
 		c.awaitElection()
+		c.sendDurable(c.self, &Message{Kind: VoteReply})
 	}
 	// The host attaches the incarnations that it knows for these voters. They are the candidate's voters, because this copy's own
 	// membership may lack some whose votes the candidate counts.
@@ -161,6 +169,10 @@ func (c *Copy) onVote(m *Message) {
 }
 
 func (c *Copy) onVoteReply(m *Message) {
+	if e := &c.election; m.From == c.self && e.syncing {
+		// The other copies learn of the vote only now.
+		e.syncing, e.standAt = false, max(e.standAt, c.env.Now()+electionWait)
+	}
 	votes, membership := c.election.votes, c.log.membership()
 	if votes == nil {
 		return

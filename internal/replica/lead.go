@@ -247,11 +247,15 @@ func (c *Copy) AwaitsRoom() bool { return c.lead != nil && c.lead.awaitsRoom }
 
 // commitTimeout is how long the primary waits for a commit before it resigns. It is shorter for a successor's first commit, which
 // should take no longer than its election did, because the previous primary can lead again at once.
+//
+// It is longer after a slow election. That took at least one fsync of the slowest disk that a majority needs, and a commit may
+// wait for two.
 func (c *Copy) commitTimeout() Instant {
+	election := c.lead.electedAt - c.election.stoodAt
 	if c.Invited() && c.commit < c.lead.servesAt {
-		return min(LeaseTime+2*(c.lead.electedAt-c.election.stoodAt), stallLimit)
+		return min(LeaseTime+2*election, maxStallLimit)
 	}
-	return stallLimit
+	return min(max(3*election, stallLimit), maxStallLimit)
 }
 
 // awaitsCatchUp reports whether a majority is alive, and some follower is still catching up. Resigning would not help then, since

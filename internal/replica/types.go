@@ -139,6 +139,8 @@ type Health struct {
 	Slow bool
 	// CaughtUp is false while the node replays or fetches a backlog.
 	CaughtUp bool
+	// Full is true for a node whose memory or disk may have no room for a checkpoint beside the copy that it would replace.
+	Full bool
 }
 
 // Env is what a copy needs from its node: the clock, the network and the disk. Saves are buffered, and become durable in call
@@ -203,6 +205,7 @@ const (
 	maxHandoverRest = 5 * time.Minute
 	leaselessGrace  = 300 * time.Millisecond
 	stallLimit      = 2 * time.Second
+	maxStallLimit   = 8 * time.Second
 )
 
 // Bounds on entry bytes, for each group.

@@ -1,6 +1,6 @@
 # Growing from one node stops writes
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `refusal` (`internal/host/propose.go`) takes one voter of two wanted for a recovered shard, which must not acknowledge on one disk. `whyNoWrites` (`internal/cluster/health/shard.go`) repeats the test.
 
-**Lead for a fix,** untried. Refuse only if the epoch's lineage is above 0, and let a node that votes nowhere be drained.
+**Fix.** Only a shard that has been recovered, and so has a lineage above 0, refuses writes for too few voters (`Epoch.TooFewVoters`, which the host and the status share). Once a newcomer that never voted is declared dead, the planner keeps no place for it, and `lately remove` works. A shard whose second copy had begun to vote needs both nodes, as in any cluster of two.
 
-**Test.** `TestKnownWritesGoOnIfASecondNodeDiesAsItJoins` in `internal/proof/e2e`.
+**Test.** `TestWritesGoOnWhileASingleNodeWaitsForASecond` in `internal/proof/sim`; `TestNoPlaceIsKeptForANodeThatDiedJoiningASingleOne` in `internal/cluster/placement`.
+
+**Cost.** None: until its second copy votes, a shard saves on one disk, as it did before the join.

@@ -1,6 +1,6 @@
 # A failover never ends beside a slow disk
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** A commit may wait for two fsyncs, and `tickPrimary` (`internal/replica/lead.go`) resigns after 2 s without one. Each new epoch keeps the disk busy.
 
-**Lead for a fix,** untried. Double `stallLimit` after each resignation with no commit, and likewise the wait for an election.
+**Fix.** A primary waits for a commit three times as long as its election took, between 2 and 8 s, since an election needs at least one fsync of the slowest disk in a majority. A copy whose vote waits for its fsync neither polls nor answers polls, so no new election voids one that is under way.
 
-**Test.** `TestKnownAFailoverEndsBesideSlowDisks` in `internal/proof/sim`.
+**Test.** `TestAFailoverEndsBesideSlowDisks` in `internal/proof/sim`.
+
+**Cost.** A primary whose election took over 0.7 s resigns later than after 2 s, if its log links break.
