@@ -30,11 +30,11 @@ this command is interrupted. A plain restart needs no drain.`,
 			fmt.Fprintf(out, "%s may hold copies again.\n", words.List(names))
 			return nil
 		}
-		cluster, err := drain.Start(ctx, cluster, names)
+		cluster, version, err := drain.Start(ctx, cluster, names)
 		if err != nil || noWait {
 			return err
 		}
-		if err := drain.Await(ctx, out, cluster, names); err != nil {
+		if err := drain.Await(ctx, out, cluster, names, version); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "Drained %s.\n", words.List(names))

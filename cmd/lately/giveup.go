@@ -62,7 +62,7 @@ Nothing changes until you confirm. If this command is interrupted, run it again.
 		if plan.Refused != nil {
 			return refusedGroups(names, plan)
 		}
-		if err := drain.Remove(ctx, out, cluster, names); err != nil {
+		if err := drain.Remove(ctx, out, cluster, names, 0); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "Gave up %s for good. A new node may take a lost one's name, on an empty directory.\n", words.List(names))

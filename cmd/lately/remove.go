@@ -21,11 +21,11 @@ run it again.`,
 	conn := addConnectionFlags(cmd)
 	cmd.RunE = conn.runAdmin(func(cmd *cobra.Command, first *admin.Client, names []string) error {
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
-		cluster, err := drain.Start(ctx, first, names)
+		cluster, version, err := drain.Start(ctx, first, names)
 		if err != nil {
 			return err
 		}
-		if err := drain.Remove(ctx, out, cluster, names); err != nil {
+		if err := drain.Remove(ctx, out, cluster, names, version); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "Removed %s.\n", words.List(names))

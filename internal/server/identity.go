@@ -58,7 +58,7 @@ func (s *server) loadIdentity(listening net.Addr) (*identity, error) {
 }
 
 func (s *server) identity(*http.Request) (admin.Identity, error) {
-	identity := admin.Identity{Node: s.self, Process: s.process, NewestRules: codec.NewestRules}
+	identity := admin.Identity{Node: s.self, Process: s.process, NewestRules: codec.NewestRules, MemoryBudget: s.config.MemoryBudget}
 	if m := s.member.Load(); m != nil {
 		identity.Node.ID, identity.Cluster = m.id, m.cluster
 	} else {

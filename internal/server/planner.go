@@ -115,6 +115,7 @@ func (m *member) plan(ctx context.Context) {
 		m.planner.progress.Store(nil)
 	}()
 
+	var surveying sync.Map // the IDs of the nodes that are being asked out of turn
 	var now time.Time
 	planner := placement.NewPlanner(m.config.ReplaceAfter, time.Now(), func() {
 		if time.Since(now) < searchPauseLimit {
@@ -136,8 +137,18 @@ func (m *member) plan(ctx context.Context) {
 		if work, known := planner.Remaining(current); known {
 			m.planner.progress.Store(&progress{current.Nodes, work})
 		}
+		awaited := planner.AwaitedSurveys()
+		for _, id := range awaited {
+			if _, busy := surveying.LoadOrStore(id, true); !busy {
+				n, _ := current.Node(id)
+				surveyor.Go(func() {
+					defer surveying.Delete(id)
+					m.surveyLoad(ctx, n)
+				})
+			}
+		}
 		retry.Sleep(ctx, planEvery)
-		for m.latest.Load() == current && time.Since(now) < idlePlanEvery && ctx.Err() == nil {
+		for len(awaited) == 0 && m.latest.Load() == current && time.Since(now) < idlePlanEvery && ctx.Err() == nil {
 			retry.Sleep(ctx, planEvery)
 		}
 	}
@@ -167,23 +178,36 @@ func (m *member) surveyLoads(ctx context.Context) {
 		if n.State == shardmap.Dead {
 			continue
 		}
-		answer := m.fetchAnswer(ctx, n)
-		if answer == nil || answer.Starting {
+		answer := m.surveyLoad(ctx, n)
+		if answer == nil {
 			continue
 		}
 		interval = loadEvery
 		if answer.ReadsPerSecond+answer.UpdatesPerSecond == 0 {
 			interval = idleLoadEvery
 		}
-		m.planner.post(observationKey{from: n.ID, isLoad: true}, func(p *placement.Planner) { p.ObserveLoad(n.ID, loadOf(answer)) })
 	}
 }
 
-func loadOf(a *health.Answer) placement.Load {
-	load := placement.Load{MemoryUsed: a.MemoryUsed, MemoryBudget: a.MemoryBudget}
+// surveyLoad passes a node's load to the planner. It returns the node's answer, or nil if that has no load.
+func (m *member) surveyLoad(ctx context.Context, n shardmap.Node) *health.Answer {
+	asked := time.Now()
+	answer := m.fetchAnswer(ctx, n)
+	if answer == nil || answer.Starting {
+		return nil
+	}
+	m.planner.post(observationKey{from: n.ID, isLoad: true}, func(p *placement.Planner) { p.ObserveLoad(n.ID, loadOf(answer, asked)) })
+	return answer
+}
+
+func loadOf(a *health.Answer, asked time.Time) placement.Load {
+	load := placement.Load{
+		At: asked, MemoryUsed: a.MemoryUsed, MemoryBudget: a.MemoryBudget, DiskFull: a.DiskFull, CopyBytes: map[shardmap.ShardID]int64{},
+	}
 	for _, c := range a.Copies {
+		load.CopyBytes[c.Shard] = c.Bytes
 		if c.Serving && c.Shard != shardmap.Catalog {
-			load.Primaries = append(load.Primaries, placement.ShardLoad{Shard: c.Shard, Rate: c.ReadsPerSecond + c.UpdatesPerSecond, Bytes: c.Bytes})
+			load.Primaries = append(load.Primaries, placement.ShardLoad{Shard: c.Shard, Rate: c.ReadsPerSecond + c.UpdatesPerSecond})
 		}
 	}
 	return load

@@ -1,6 +1,6 @@
 # A removal waits for another silent node
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -23,3 +23,9 @@ If n4 keeps running, the command ends and every shard has three copies (2 of 2).
 
 `Plan` in `internal/cluster/placement/plan.go` knows nodes' states and not their silence, so it gives some of n6's copies to n4. `move` in `pacer.go` then waits for that destination.
 `declareDead` in `planner.go` never marks n4 as dead, since the draining n6 still counts toward a mass outage, so no other plan is made.
+
+**Fix.** When a move's destination has been silent for 5 s, the planner closes that node and plans again without it, as it does for a node without memory. It reopens the node once that answers a survey. No move is ordered toward a node that has not just answered one.
+
+**Test.** `TestARemovalPassesOverAnotherSilentNode` in `internal/cluster/placement`.
+
+**Cost.** Some copies move a second time when the silent node returns.

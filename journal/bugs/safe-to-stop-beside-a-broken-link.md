@@ -1,6 +1,6 @@
 # A stop beside a broken link is called safe
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `Survey.Status` (`internal/cluster/health/cluster.go`) counts the copies that hear the primary, and never asks whether the rest hear each other.
 
-**Lead for a fix,** untried. Use each report's `Peers[].SilentMs`, and name the link.
+**Fix.** A node is safe to stop only if one of each group's other working voters hears, and is heard by, a majority without it. The reason names the link.
 
-**Test.** `TestKnownAStopBesideABrokenLinkIsNotSafe` in `internal/cluster/health`.
+**Test.** `TestAStopBesideABrokenLinkIsNotSafe` in `internal/cluster/health`.
+
+**Cost.** None. A link counts as broken once it has been silent for longer than a failover.

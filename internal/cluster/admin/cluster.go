@@ -97,8 +97,12 @@ func (c *Client) FinishRestore(ctx context.Context) error {
 }
 
 // Drain has a node's copies moved to others. It returns before they have moved.
-func (c *Client) Drain(ctx context.Context, node string) error {
-	return c.Call(ctx, http.MethodPost, nodePath(node)+"/drain", nil, nil)
+// It returns the version of a map that has the order.
+func (c *Client) Drain(ctx context.Context, node string) (uint64, error) {
+	reply, err := call[struct {
+		MapVersion uint64 `json:"map_version"`
+	}](ctx, c, http.MethodPost, nodePath(node)+"/drain", nil)
+	return reply.MapVersion, err
 }
 
 // Undrain lets a node hold copies again.

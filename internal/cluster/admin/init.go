@@ -43,6 +43,8 @@ type Identity struct {
 	FirstTokens []shardmap.Token `json:"first_tokens,omitempty"`
 	// NewestRules are the newest that the node's release knows.
 	NewestRules codec.Rules `json:"newest_rules,omitempty"`
+	// MemoryBudget is 0 from a release that doesn't report it.
+	MemoryBudget int64 `json:"memory_budget,omitempty"`
 }
 
 // Reservation makes a process a founder of a cluster whose ID was drawn after
@@ -68,6 +70,8 @@ type InitRequest struct {
 	BackupID []byte
 	// Needs are the rules that the backup to be restored was made under.
 	Needs codec.Rules
+	// ShardBytes has the size of each of that backup's shards, which the nodes must have the memory for.
+	ShardBytes []int64
 }
 
 // Identity asks a node who it is.
@@ -188,5 +192,21 @@ func firstMap(r InitRequest, founders []Identity) (*shardmap.Map, error) {
 		m.Nodes = append(m.Nodes, n)
 	}
 	placement.First(m, cmp.Or(r.Shards, placement.DefaultShards(len(m.Nodes))))
-	return m, nil
+	return m, checkMemory(m, founders, r.ShardBytes)
+}
+
+func checkMemory(m *shardmap.Map, founders []Identity, shardBytes []int64) error {
+	needed := map[shardmap.NodeID]int64{}
+	for shard, bytes := range shardBytes {
+		for _, id := range m.Shards[shard].Want {
+			needed[id] += bytes
+		}
+	}
+	for i, n := range m.Nodes {
+		if budget := founders[i].MemoryBudget; budget > 0 && needed[n.ID] > budget {
+			return api.Errorf(api.CodeInvalid, "the backup doesn't fit: %s would need over %d MiB, and has a budget of %d MiB; raise --memory, or use more nodes",
+				n.Name, needed[n.ID]>>20, budget>>20)
+		}
+	}
+	return nil
 }

@@ -19,6 +19,7 @@ func (s *Survey) Status() *admin.Status {
 	}
 	copies, primaries := map[shardmap.NodeID]int{}, map[shardmap.NodeID]int{}
 	needed, onlyClock := map[shardmap.NodeID][]shardmap.ShardID{}, map[shardmap.NodeID][]shardmap.ShardID{}
+	bridged, links := map[shardmap.NodeID][]shardmap.ShardID{}, map[shardmap.NodeID][]string{}
 	for id := range s.m.Groups() {
 		g := s.group(id)
 		// A group that waits needs every copy that it has left.
@@ -27,6 +28,11 @@ func (s *Survey) Status() *admin.Status {
 				if g.primary == nil || slices.Contains(working, node) {
 					needed[node] = append(needed[node], id)
 				}
+			}
+		}
+		for _, node := range g.working() {
+			if link := g.brokenLinkWithout(node); link != nil {
+				bridged[node], links[node] = append(bridged[node], id), link
 			}
 		}
 		if leader, ok := g.onlyPossiblePrimary(); ok {
@@ -59,6 +65,8 @@ func (s *Survey) Status() *admin.Status {
 		}
 		if groups := needed[n.ID]; groups != nil {
 			node.SafeToStop, node.Why = false, Groups(groups)+" would have no majority without it"
+		} else if groups := bridged[n.ID]; groups != nil {
+			node.SafeToStop, node.Why = false, Groups(groups)+" would have no majority without it, as the link between "+words.List(links[n.ID])+" is broken"
 		} else if groups := onlyClock[n.ID]; groups != nil {
 			node.SafeToStop, node.Why = false, Groups(groups)+" would have no copy with a trusted clock without it"
 		}

@@ -71,6 +71,30 @@ func (g *group) working() []shardmap.NodeID {
 	})
 }
 
+// brokenLinkWithout names the ends of a broken link, if such links keep each of the other working voters from a majority.
+func (g *group) brokenLinkWithout(node shardmap.NodeID) (link []string) {
+	rest := slices.DeleteFunc(g.working(), func(id shardmap.NodeID) bool { return id == node })
+	for _, candidate := range rest {
+		reached := 0
+		for _, other := range rest {
+			if g.hearsNothing(candidate, other) || g.hearsNothing(other, candidate) {
+				link = g.names([]shardmap.NodeID{min(candidate, other), max(candidate, other)})
+			} else {
+				reached++
+			}
+		}
+		if g.isMajority(reached) {
+			return nil
+		}
+	}
+	return link
+}
+
+// hearsNothing reports whether a node that answered has heard nothing from a peer for longer than a failover.
+func (g *group) hearsNothing(node, peer shardmap.NodeID) bool {
+	return slices.ContainsFunc(g.answers[node].Peers, func(p admin.PeerReport) bool { return p.ID == peer && p.SilentMs > failoverTime.Milliseconds() })
+}
+
 // onlyPossiblePrimary gives the one working voter that trusts its clock, if the others don't.
 func (g *group) onlyPossiblePrimary() (shardmap.NodeID, bool) {
 	trusted := slices.DeleteFunc(g.working(), func(id shardmap.NodeID) bool { return g.answers[id].ClockInDoubt })

@@ -78,12 +78,11 @@ func (g *group) isLongGone(id shardmap.NodeID) bool {
 	if g.answers[id] != nil {
 		return false
 	}
-	isSilent := func(p admin.PeerReport) bool { return p.ID == id && p.SilentMs > failoverTime.Milliseconds() }
-	return slices.ContainsFunc(g.held, func(c copyAt) bool { return slices.ContainsFunc(g.answers[c.node].Peers, isSilent) })
+	return slices.ContainsFunc(g.held, func(c copyAt) bool { return g.hearsNothing(c.node, id) })
 }
 
 func (g *group) whyNoWrites() []string {
-	if 2*len(g.voters) <= len(g.Want) {
+	if replica.Epoch(g.primary.Epoch).TooFewVoters(len(g.voters), len(g.Want)) {
 		return []string{"one copy is too few to save on; if no node can take another, start one with --join"}
 	}
 	full := func(test func(admin.Vitals) bool) []shardmap.NodeID {

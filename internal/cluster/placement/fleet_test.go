@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -15,6 +16,8 @@ import (
 const (
 	grace = time.Minute
 	tick  = time.Second
+
+	copyBytes = 100
 )
 
 // fleet runs a real catalog and planner over a data plane that finishes, in one
@@ -28,6 +31,8 @@ type fleet struct {
 	down    map[shardmap.NodeID]time.Time
 	joined  int
 	copied  int
+	// budgets has the memory of the nodes that don't have plenty. Each copy of a shard takes copyBytes.
+	budgets map[shardmap.NodeID]int64
 }
 
 func inZones(zones int) func(int) (string, string) {
@@ -112,11 +117,33 @@ func (f *fleet) step() bool {
 			f.planner.ObserveSilence(from, silent, f.now)
 		}
 	}
-	for _, c := range f.planner.Step(m, f.now) {
+	commands := f.planner.Step(m, f.now)
+	awaited := f.planner.AwaitedSurveys()
+	for _, id := range awaited {
+		f.survey(id)
+	}
+	if commands == nil && awaited != nil {
+		commands = f.planner.Step(m, f.now) // surveys take far less than a tick
+	}
+	for _, c := range commands {
 		f.apply(c)
 	}
 	f.finishMoves(m)
 	return f.state.Map() != m
+}
+
+func (f *fleet) survey(node shardmap.NodeID) {
+	if f.isDown(node) {
+		return
+	}
+	load := Load{At: f.now, MemoryBudget: cmp.Or(f.budgets[node], 1<<40), CopyBytes: map[shardmap.ShardID]int64{}}
+	for id, s := range f.state.Map().Shards {
+		if slices.Contains(s.Have, node) {
+			load.CopyBytes[shardmap.ShardID(id)] = copyBytes
+			load.MemoryUsed += copyBytes
+		}
+	}
+	f.planner.ObserveLoad(node, load)
 }
 
 // finishMoves also checks that no step is too large, or passes through a worse placement.

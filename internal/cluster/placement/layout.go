@@ -52,6 +52,7 @@ type link struct{ peer, shards int }
 // nodeLayout is one node's part of a layout.
 type nodeLayout struct {
 	shardmap.Node
+	closed bool // it takes no copy that it doesn't have
 	shards []int
 	links  []link
 	// peers is len(links), but counts a link that few shards use as less than
@@ -161,6 +162,9 @@ func (l *layout) linked(a, b int) bool {
 }
 
 func (l *layout) canTake(shard, node int) bool {
+	if l.nodes[node].closed && !slices.Contains(l.origin[shard], node) {
+		return false
+	}
 	return l.nodes[node].State == shardmap.Active && !slices.Contains(l.sets[shard], node)
 }
 

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 )
@@ -11,35 +12,38 @@ const (
 	quietRate = 200
 	// fullShare is the part of its memory budget beyond which a node is given no copies.
 	fullShare = 0.85
+	// surveyTTL is how old a survey may be for a move to be ordered on it.
+	surveyTTL = 5 * time.Second
 )
 
 // Load is what one node bears.
 type Load struct {
-	MemoryUsed   int64       `json:"memory_used"`
-	MemoryBudget int64       `json:"memory_budget"`
-	Primaries    []ShardLoad `json:"primaries"`
+	// At is when the node was asked.
+	At                       time.Time
+	MemoryUsed, MemoryBudget int64
+	DiskFull                 bool
+	// CopyBytes has the size of each copy on the node, also of those that are still being filled.
+	CopyBytes map[shardmap.ShardID]int64
+	Primaries []ShardLoad
 }
 
 // ShardLoad is what one shard costs its primary.
 type ShardLoad struct {
-	Shard shardmap.ShardID `json:"shard"`
+	Shard shardmap.ShardID
 	// Rate counts reads and updates per second.
-	Rate  float64 `json:"rate"`
-	Bytes int64   `json:"bytes"`
+	Rate float64
 }
 
 // loads holds the latest survey of nodes and shards.
 type loads struct {
-	room   map[shardmap.NodeID]int64 // the bytes that each node can still take
+	nodes  map[shardmap.NodeID]Load
 	shards map[shardmap.ShardID]ShardLoad
 	// weights holds each shard's last two rates, the older first, each as a multiple of the median rate at its time.
 	weights map[shardmap.ShardID][2]float64
 }
 
 func (l *loads) observe(node shardmap.NodeID, load Load) {
-	if load.MemoryBudget > 0 {
-		l.room[node] = int64(fullShare*float64(load.MemoryBudget)) - load.MemoryUsed
-	}
+	l.nodes[node] = load
 	for _, s := range load.Primaries {
 		l.shards[s.Shard] = s
 	}
@@ -53,16 +57,35 @@ func (l *loads) observe(node shardmap.NodeID, load Load) {
 	}
 }
 
-// reserve takes room for a copy from a node until its next survey. A node not yet surveyed has room.
-func (l *loads) reserve(node shardmap.NodeID, shard shardmap.ShardID) bool {
-	room, known := l.room[node]
-	if known && room < l.shards[shard].Bytes {
-		return false
+func (l *loads) isFresh(node shardmap.NodeID, now time.Time) bool {
+	load, surveyed := l.nodes[node]
+	return surveyed && now.Sub(load.At) <= surveyTTL
+}
+
+// size gives the bytes of a group's largest copy, as far as its voters have been surveyed.
+func (l *loads) size(id shardmap.ShardID, s shardmap.Shard) (bytes int64) {
+	for _, node := range s.Have {
+		bytes = max(bytes, l.nodes[node].CopyBytes[id])
 	}
-	if known {
-		l.room[node] -= l.shards[shard].Bytes
+	return bytes
+}
+
+// rooms gives the bytes that each surveyed node can still take, once it has all the copies that the map wants on it.
+func (l *loads) rooms(m *shardmap.Map) map[shardmap.NodeID]int64 {
+	rooms := make(map[shardmap.NodeID]int64, len(l.nodes))
+	for node, load := range l.nodes {
+		rooms[node] = int64(fullShare*float64(load.MemoryBudget)) - load.MemoryUsed
+		if load.DiskFull {
+			rooms[node] = -1
+		}
 	}
-	return true
+	for id, s := range m.Groups() {
+		size := l.size(id, s)
+		for _, node := range s.Want {
+			rooms[node] -= max(size-l.nodes[node].CopyBytes[id], 0)
+		}
+	}
+	return rooms
 }
 
 // heats gives each shard's load beyond the median shard's, as a multiple of that. A value

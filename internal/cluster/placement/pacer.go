@@ -14,6 +14,8 @@ const (
 	maxTransfers = 4
 	// maxHandovers is how many primaries a node gives up in one step.
 	maxHandovers = 2
+	// closeAfter is how long a move waits for a silent destination before it is planned for another.
+	closeAfter = 5 * time.Second
 )
 
 // pacer picks one step's placements. A group changes by one copy at a time, so
@@ -21,13 +23,18 @@ const (
 type pacer struct {
 	*Planner
 	m      *shardmap.Map
+	now    time.Time
 	silent map[shardmap.NodeID]time.Duration
+	rooms  map[shardmap.NodeID]int64
 
 	receiving, sending, handingOver map[shardmap.NodeID]int
 }
 
-func newPacer(planner *Planner, m *shardmap.Map, silent map[shardmap.NodeID]time.Duration) *pacer {
-	p := &pacer{planner, m, silent, map[shardmap.NodeID]int{}, map[shardmap.NodeID]int{}, map[shardmap.NodeID]int{}}
+func newPacer(planner *Planner, m *shardmap.Map, silent map[shardmap.NodeID]time.Duration, now time.Time) *pacer {
+	p := &pacer{
+		Planner: planner, m: m, now: now, silent: silent, rooms: planner.loads.rooms(m),
+		receiving: map[shardmap.NodeID]int{}, sending: map[shardmap.NodeID]int{}, handingOver: map[shardmap.NodeID]int{},
+	}
 	for _, s := range m.Groups() {
 		for _, to := range missing(s.Want, s.Have) {
 			// A move that can't go on holds up no other.
@@ -115,13 +122,60 @@ func (p *pacer) move(id shardmap.ShardID, s shardmap.Shard, leaving, arriving []
 			continue
 		}
 		withinLimits := p.receiving[to] < maxTransfers && p.sending[from] < maxTransfers
-		if p.isUp(to) && withinLimits && p.loads.reserve(to, id) {
+		if p.silent[to] >= closeAfter {
+			p.closeNode(to, 0)
+		}
+		if p.isUp(to) && withinLimits && p.reserve(to, id, s) {
 			p.receiving[to]++
 			p.sending[from]++
 			return p.ordered(id, want)
 		}
 	}
 	return s.Want
+}
+
+// reserve takes room for a copy from a node. It refuses until it has fresh surveys of the node and of one of the group's voters.
+func (p *pacer) reserve(to shardmap.NodeID, id shardmap.ShardID, s shardmap.Shard) bool {
+	isFresh := func(node shardmap.NodeID) bool { return p.loads.isFresh(node, p.now) }
+	var unknown []shardmap.NodeID
+	if !slices.ContainsFunc(s.Have, isFresh) {
+		unknown = slices.Clone(s.Have)
+	}
+	if !isFresh(to) {
+		unknown = append(unknown, to)
+	}
+	for _, node := range unknown {
+		if p.isUp(node) {
+			p.awaited[node] = true
+		}
+	}
+	if unknown != nil {
+		return false
+	}
+	size := p.loads.size(id, s)
+	if size > p.rooms[to] {
+		p.closeNode(to, size)
+		return false
+	}
+	p.rooms[to] -= size
+	return true
+}
+
+// closeNode has the next plan give a node no copies, until it answers and has so many bytes of room.
+func (p *pacer) closeNode(node shardmap.NodeID, room int64) {
+	if _, closed := p.closed[node]; !closed {
+		p.closed[node], p.outdated = room, true
+	}
+}
+
+// reopenNodes ends each closure whose cause has gone.
+func (p *pacer) reopenNodes() {
+	for node, room := range p.closed {
+		if p.isUp(node) && p.rooms[node] >= room && p.loads.isFresh(node, p.now) {
+			delete(p.closed, node)
+			p.outdated = true
+		}
+	}
 }
 
 // ordered puts the shard's planned primary first, once it is among the nodes.

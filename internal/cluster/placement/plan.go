@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 )
 
 // catalogCopies is the size of the catalog's group in a cluster of that many nodes or more.
@@ -59,12 +60,12 @@ func First(m *shardmap.Map, shards int) {
 }
 
 // Plan finds where the groups should be, starting from where they are wanted now.
-// It calls pause about twice a millisecond.
-func Plan(m *shardmap.Map, pause func()) Target {
+// It calls pause about twice a millisecond. The closed nodes may keep their copies, and get no others.
+func Plan(m *shardmap.Map, pause func(), closed ...shardmap.NodeID) Target {
 	s := &search{layout: newLayout(m.Nodes, len(m.Shards)), rng: rand.New(rand.NewPCG(m.Version, 0)), pause: pause}
 	index := make(map[shardmap.NodeID]int, len(m.Nodes))
 	for i, n := range m.Nodes {
-		index[n.ID] = i
+		index[n.ID], s.nodes[i].closed = i, slices.Contains(closed, n.ID)
 	}
 	indexes := func(ids []shardmap.NodeID) []int {
 		set := make([]int, len(ids))
@@ -74,7 +75,7 @@ func Plan(m *shardmap.Map, pause func()) Target {
 		return set
 	}
 	for _, shard := range m.Shards {
-		s.origin = append(s.origin, indexes(shard.Want))
+		s.origin = append(s.origin, indexes(stillWanted(m, shard)))
 	}
 	for shard, set := range s.origin {
 		for _, node := range set {
@@ -87,7 +88,19 @@ func Plan(m *shardmap.Map, pause func()) Target {
 	s.fill()
 	s.anneal(startTemperature)
 	s.connect()
-	return Target{Shards: s.ids(), Catalog: s.placeCatalog(indexes(m.Catalog.Want))}
+	return Target{Shards: s.ids(), Catalog: s.placeCatalog(indexes(stillWanted(m, m.Catalog)))}
+}
+
+// stillWanted gives a group's wanted nodes, without any that died while joining a group of one copy. No place is kept for
+// those, so that they can be removed.
+func stillWanted(m *shardmap.Map, s shardmap.Shard) []shardmap.NodeID {
+	if len(s.Have) != 1 || replica.Epoch(s.HaveEpoch).Lineage() > 0 {
+		return s.Want
+	}
+	return slices.DeleteFunc(slices.Clone(s.Want), func(id shardmap.NodeID) bool {
+		n, _ := m.Node(id)
+		return n.State == shardmap.Dead && id != s.Have[0]
+	})
 }
 
 // seed makes a first layout out of copysets: trios of nodes that share several
@@ -130,12 +143,15 @@ func (s *search) leastUsed(shard int) int {
 func (l *layout) placeCatalog(present []int) []shardmap.NodeID {
 	var candidates []int
 	for node, s := range l.nodes {
-		if s.State == shardmap.Active || (s.State == shardmap.Dead && slices.Contains(present, node)) {
+		if (s.State == shardmap.Active && !s.closed) || (s.State != shardmap.Draining && slices.Contains(present, node)) {
 			candidates = append(candidates, node)
 		}
 	}
+	if len(candidates) < min(Copies, len(present)) {
+		candidates = slices.Clone(present) // a draining node's copy stays until another node can take it
+	}
 	size := catalogCopies
-	if len(l.active) < size {
+	if min(len(l.active), len(candidates)) < size {
 		size = min(Copies, len(candidates))
 	}
 	var chosen []int

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,11 @@ type Planner struct {
 	noReplacementsUntil time.Time
 	silenceReports      silenceReports
 	loads               loads
+	// awaited has the nodes whose surveys the last step lacked.
+	awaited map[shardmap.NodeID]bool
+	// closed has the nodes that can't take copies, each with the room that it lacks. A change sets outdated until the next plan.
+	closed   map[shardmap.NodeID]int64
+	outdated bool
 
 	members      []shardmap.Node // those of the target, or of the one to be made
 	membersSince time.Time
@@ -36,8 +42,9 @@ type Planner struct {
 func NewPlanner(replaceAfter time.Duration, now time.Time, pause func()) *Planner {
 	return &Planner{
 		replaceAfter: replaceAfter, pause: pause, noReplacementsUntil: now.Add(reportTTL), silenceReports: silenceReports{},
+		awaited: map[shardmap.NodeID]bool{}, closed: map[shardmap.NodeID]int64{},
 		loads: loads{
-			room: map[shardmap.NodeID]int64{}, shards: map[shardmap.ShardID]ShardLoad{}, weights: map[shardmap.ShardID][2]float64{},
+			nodes: map[shardmap.NodeID]Load{}, shards: map[shardmap.ShardID]ShardLoad{}, weights: map[shardmap.ShardID][2]float64{},
 		},
 	}
 }
@@ -50,8 +57,12 @@ func (p *Planner) ObserveSilence(from shardmap.NodeID, silent []Silence, now tim
 // ObserveLoad notes a node's memory and the load of the shards that it leads.
 func (p *Planner) ObserveLoad(node shardmap.NodeID, load Load) { p.loads.observe(node, load) }
 
+// AwaitedSurveys gives the nodes whose load must be observed before the next moves can begin.
+func (p *Planner) AwaitedSurveys() []shardmap.NodeID { return slices.Sorted(maps.Keys(p.awaited)) }
+
 // Step gives the commands that take the map one step further, often none.
 func (p *Planner) Step(m *shardmap.Map, now time.Time) []catalog.Command {
+	clear(p.awaited)
 	silent := p.silenceReports.silent(m, now)
 	if deaths := p.declareDead(m, silent, now); deaths != nil {
 		return deaths
@@ -59,7 +70,9 @@ func (p *Planner) Step(m *shardmap.Map, now time.Time) []catalog.Command {
 	if !p.updateTarget(m, now) {
 		return nil
 	}
-	if placements := newPacer(p, m, silent).release(); placements != nil {
+	pacer := newPacer(p, m, silent, now)
+	pacer.reopenNodes()
+	if placements := pacer.release(); placements != nil {
 		return []catalog.Command{{Place: placements}}
 	}
 	return nil
@@ -73,7 +86,7 @@ type Work struct {
 
 // Remaining gives the work that is left; known is false until there is a plan.
 func (p *Planner) Remaining(m *shardmap.Map) (work Work, known bool) {
-	if p.target == nil || !slices.Equal(p.members, m.Nodes) {
+	if p.target == nil || p.outdated || !slices.Equal(p.members, m.Nodes) {
 		return work, false
 	}
 	for id, s := range m.Groups() {
@@ -109,12 +122,13 @@ func (p *Planner) declareDead(m *shardmap.Map, silent map[shardmap.NodeID]time.D
 func (p *Planner) updateTarget(m *shardmap.Map, now time.Time) bool {
 	if !slices.Equal(p.members, m.Nodes) {
 		p.members, p.membersSince, p.target, p.heats = m.Nodes, now, nil, nil
+		clear(p.closed)
 	}
-	if p.target == nil {
+	if p.target == nil || p.outdated {
 		if now.Sub(p.membersSince) < joinWait {
 			return false
 		}
-		p.target = new(Plan(m, p.pause))
+		p.target, p.heats, p.outdated = new(Plan(m, p.pause, slices.Collect(maps.Keys(p.closed))...)), nil, false
 	}
 	if heats := p.loads.heats(m); !slices.Equal(heats, p.heats) {
 		goal := m.Clone()

@@ -272,19 +272,6 @@ func TestTrafficThatStartsAndStopsMakesNoShardHot(t *testing.T) {
 	}
 }
 
-func TestFullNodeIsGivenNoCopies(t *testing.T) {
-	f := newFleet(t, 3, 24, inZones(3))
-	load := Load{MemoryUsed: 500, MemoryBudget: 1000}
-	for id := range shardmap.ShardID(24) {
-		load.Primaries = append(load.Primaries, ShardLoad{Shard: id, Bytes: 100})
-	}
-	f.growTo(4)
-	f.planner.ObserveLoad(4, load)
-	if copied := f.settle(); copied != 3 {
-		t.Errorf("a node with room for 3 copies got %d", copied)
-	}
-}
-
 func TestRecoveredCatalogLeavesItsLostNodes(t *testing.T) {
 	f := newFleet(t, 3, 3, inZones(5))
 	f.kill(1, 3)

@@ -17,8 +17,9 @@ import (
 
 const (
 	// callTimeout bounds one call to the cluster, and outlasts any failover.
-	callTimeout  = 15 * time.Second
-	pollInterval = 250 * time.Millisecond
+	callTimeout   = 15 * time.Second
+	memberTimeout = time.Second
+	pollInterval  = 250 * time.Millisecond
 	// reportInterval is the least time between two lines of progress.
 	reportInterval = 5 * time.Second
 	// stallAfter is how long no copy may move before the cluster's status is shown.
@@ -26,18 +27,18 @@ const (
 )
 
 // Start checks the whole request before it drains any node. It gives a
-// client that falls back on the nodes that stay, as --addr may be one that leaves.
-func Start(ctx context.Context, cluster *admin.Client, names []string) (*admin.Client, error) {
+// client that falls back on the nodes that stay, as --addr may be one that leaves, and the version of a map that has the order.
+func Start(ctx context.Context, cluster *admin.Client, names []string) (_ *admin.Client, version uint64, _ error) {
 	first, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	m, err := cluster.Map(first)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	leaving := map[string]bool{}
 	for _, name := range names {
 		if _, ok := m.NodeNamed(name); !ok {
-			return nil, fmt.Errorf("the cluster has no node named %q", name)
+			return nil, 0, fmt.Errorf("the cluster has no node named %q", name)
 		}
 		leaving[name] = true
 	}
@@ -48,10 +49,14 @@ func Start(ctx context.Context, cluster *admin.Client, names []string) (*admin.C
 		}
 	}
 	if len(staying) < m.Copies() {
-		return nil, fmt.Errorf("that would leave %s for %s of each shard; add nodes first",
+		return nil, 0, fmt.Errorf("that would leave %s for %s of each shard; add nodes first",
 			words.Count(len(staying), "active node"), words.Count(m.Copies(), "copy"))
 	}
-	return cluster.Then(staying[:min(len(staying), 3)]...), forEachNode(ctx, names, cluster.Drain)
+	err = forEachNode(ctx, names, func(ctx context.Context, name string) (err error) {
+		version, err = cluster.Drain(ctx, name)
+		return err
+	})
+	return cluster.Then(staying[:min(len(staying), 3)]...), version, err
 }
 
 // Undo lets the nodes hold copies again.
@@ -60,8 +65,8 @@ func Undo(ctx context.Context, cluster *admin.Client, names []string) error {
 }
 
 // Remove waits until draining nodes hold no copy, and then takes them out of the cluster for good.
-func Remove(ctx context.Context, out io.Writer, cluster *admin.Client, names []string) error {
-	if err := Await(ctx, out, cluster, names); err != nil {
+func Remove(ctx context.Context, out io.Writer, cluster *admin.Client, names []string, version uint64) error {
+	if err := Await(ctx, out, cluster, names, version); err != nil {
 		return err
 	}
 	var before *shardmap.Map
@@ -99,20 +104,29 @@ func awaitExit(ctx context.Context, node *admin.Client, known *shardmap.Map, id 
 	}
 }
 
-// Await returns once draining nodes hold no copy. It writes its progress to out.
-func Await(ctx context.Context, out io.Writer, cluster *admin.Client, names []string) error {
+// Await returns once draining nodes hold no copy, by a map of at least that version. It writes its progress to out.
+func Await(ctx context.Context, out io.Writer, cluster *admin.Client, names []string, version uint64) error {
 	var m *shardmap.Map
 	var lastHeld int
 	var shown time.Time
 	moved := time.Now()
-	for {
+	for turn := 0; ; turn++ {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
 		next, err := cluster.Refresh(call, m)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("the moves go on, but can't be watched: %w", err)
 		}
+		if m != nil && next.Version == m.Version {
+			next = askMember(ctx, cluster, m, turn)
+		}
 		m = next
+		if m.Version < version {
+			if time.Since(moved) > callTimeout || !retry.Sleep(ctx, pollInterval) {
+				return errors.New("the moves go on, but can't be watched: the nodes that answer have an old map")
+			}
+			continue
+		}
 		held := 0
 		for _, name := range names {
 			n, _ := m.NodeNamed(name)
@@ -138,6 +152,16 @@ func Await(ctx context.Context, out io.Writer, cluster *admin.Client, names []st
 			return errors.New("interrupted; the moves go on, unless you run \"lately drain --undo\"")
 		}
 	}
+}
+
+// askMember gives the newer of m and the map of the member whose turn it is. The first address may be cut off from the rest.
+func askMember(ctx context.Context, cluster *admin.Client, m *shardmap.Map, turn int) *shardmap.Map {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	if next, err := cluster.At(m.Nodes[turn%len(m.Nodes)].Addr).Refresh(ctx, m); err == nil {
+		return next
+	}
+	return m
 }
 
 func explainStall(ctx context.Context, out io.Writer, cluster *admin.Client) {

@@ -57,7 +57,10 @@ func (in *Injector) replace(nodes []int) {
 func (in *Injector) moveAway(node int) {
 	name := in.name(node)
 	in.note("drain %s", name)
-	in.ask(func(ctx context.Context) error { return in.cluster.Admin().Drain(ctx, name) })
+	in.ask(func(ctx context.Context) error {
+		_, err := in.cluster.Admin().Drain(ctx, name)
+		return err
+	})
 	in.failMidMove(holdsCopies(name, false))
 }
 

@@ -1,0 +1,94 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+func TestANodeIsGivenOnlyTheCopiesThatFit(t *testing.T) {
+	f := newFleet(t, 3, 24, inZones(3))
+	f.budgets = map[shardmap.NodeID]int64{4: 4 * copyBytes}
+	f.growTo(4)
+	if copied := f.settle(); copied != 3 {
+		t.Errorf("a node with room for 3 copies got %d", copied)
+	}
+	f.newPlanner()
+	if copied := f.settle(); copied != 0 {
+		t.Errorf("a new planner made %d more copies", copied)
+	}
+	f.budgets = nil
+	f.survey(4)
+	if f.settle() == 0 {
+		t.Error("the node got no copies once it had room")
+	}
+}
+
+func TestMovesUnderWayCountAgainstANodesRoom(t *testing.T) {
+	f := newFleet(t, 3, 24, inZones(3))
+	f.budgets = map[shardmap.NodeID]int64{4: 3 * copyBytes}
+	f.growTo(4)
+	for range 10 { // no move finishes
+		f.now = f.now.Add(tick)
+		for _, n := range f.state.Map().Nodes {
+			f.survey(n.ID)
+		}
+		for _, c := range f.planner.Step(f.state.Map(), f.now) {
+			f.apply(c)
+		}
+	}
+	if ordered := f.state.Map().Held(4); ordered != 2 {
+		t.Errorf("%d copies were ordered for a node with room for 2", ordered)
+	}
+}
+
+func TestADrainPassesOverAFullNode(t *testing.T) {
+	f := newFleet(t, 6, 24, inZones(6))
+	held := f.state.Map().Held(1)
+	f.budgets = map[shardmap.NodeID]int64{1: int64(held) * copyBytes}
+	f.setState(6, shardmap.Draining)
+	f.settle()
+	if m := f.state.Map(); m.Held(6) > 0 || m.Held(1) > held {
+		t.Errorf("the drained node holds %d copies, and the full one went from %d to %d", m.Held(6), held, m.Held(1))
+	}
+}
+
+func TestARemovalPassesOverAnotherSilentNode(t *testing.T) {
+	f := newFleet(t, 6, 24, inZones(7))
+	f.kill(4, 6)
+	f.growTo(7)
+	f.setState(6, shardmap.Draining)
+	f.run(30 * time.Second)
+	for id, s := range f.state.Map().Groups() {
+		if s.Holds(6) && !slices.Contains(s.Have, 4) {
+			t.Errorf("%v is still on %v, and wanted on %v", id, s.Have, s.Want)
+		}
+	}
+	clear(f.down)
+	f.run(2 * reportTTL)
+	f.survey(4)
+	f.settle()
+	f.checkGood()
+}
+
+func TestNoPlaceIsKeptForANodeThatDiedJoiningASingleOne(t *testing.T) {
+	f := newFleet(t, 1, 4, inZones(3))
+	f.growTo(2)
+	f.survey(2)
+	f.kill(2)
+	f.planner.Step(f.state.Map(), f.now)
+	f.now = f.now.Add(tick)
+	f.survey(1)
+	for _, c := range f.planner.Step(f.state.Map(), f.now) {
+		f.apply(c)
+	}
+	if f.state.Map().Held(2) == 0 {
+		t.Fatal("no copy was ordered")
+	}
+	f.run(2 * grace)
+	if held := f.state.Map().Held(2); held > 0 {
+		t.Errorf("the dead node is still wanted for %d copies", held)
+	}
+}
