@@ -121,7 +121,9 @@ func (n *Node) Recover(ctx context.Context, group shardmap.ShardID, aboveEpoch u
 }
 
 // Backup streams a checkpoint that holds every write acknowledged before the call.
-func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer) error {
+//
+// While it waits for that checkpoint, it calls onProgress in each second in which the node writes some of one, until one fails.
+func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer, onProgress func()) error {
 	if !n.Leads(shard) {
 		return NotPrimaryError{n.Primary(shard)}
 	}
@@ -130,7 +132,7 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 		askedAt time.Time
 		lost    bool
 	)
-	err := n.await(ctx, func(h *host.Host) bool {
+	isWritten := func(h *host.Host) bool {
 		c, held := h.CopyStatus(shard)
 		if from.View == nil {
 			from = c
@@ -144,11 +146,24 @@ func (n *Node) Backup(ctx context.Context, shard shardmap.ShardID, out io.Writer
 			h.RequestCheckpoint(shard)
 		}
 		return false
-	})
-	switch {
-	case err != nil:
-		return err
-	case lost:
+	}
+	failures := n.checkpointFailures.Load()
+	for {
+		steps := n.checkpointSteps.Load()
+		second, cancel := context.WithTimeout(ctx, time.Second)
+		err := n.await(second, isWritten)
+		cancel()
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		if n.checkpointSteps.Load() > steps && n.checkpointFailures.Load() == failures {
+			onProgress()
+		}
+	}
+	if lost {
 		return NotPrimaryError{n.Primary(shard)}
 	}
 	return n.sendCheckpoint(shard, out)

@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/pressure"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 const (
@@ -26,21 +27,22 @@ const (
 	quietLogBytesPerSecond = 256 << 10
 )
 
-// runBackground writes checkpoints and sweeps. One goroutine does both, so
-// together they never take more than part of a core.
-func (n *Node) runBackground() {
-	sweeper := sweeper{node: n, passAt: time.Now(), packed: n.pool.Resident()}
-	timer := time.NewTimer(sweepPause)
-	defer timer.Stop()
+func (n *Node) runCheckpoints() {
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case snapshot := <-n.snapshots:
 			n.writeCheckpoint(snapshot)
-		case <-timer.C:
-			timer.Reset(sweeper.runSlice())
 		}
+	}
+}
+
+// runSweeps has its own goroutine, so that memory is freed however long checkpoints take.
+func (n *Node) runSweeps() {
+	sweeper := sweeper{node: n, passAt: time.Now(), packed: n.pool.Resident()}
+	for pause := sweepPause; retry.Sleep(n.ctx, pause); {
+		pause = sweeper.runSlice()
 	}
 }
 
@@ -55,6 +57,7 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot) {
 	}
 	for !done && n.ctx.Err() == nil {
 		done, err = snapshot.Step()
+		n.checkpointSteps.Add(1)
 		leisure := snapshot.Leisure()
 		pace.pauseAtLeast(time.Duration(leisure * leisure * float64(leisurelyRest)))
 	}
@@ -62,6 +65,7 @@ func (n *Node) writeCheckpoint(snapshot *store.Snapshot) {
 		return
 	}
 	if err != nil && !errors.Is(err, store.ErrRetired) {
+		n.checkpointFailures.Add(1)
 		n.log.Error("writing a checkpoint failed", "group", snapshot.Group.String(), "error", err)
 	}
 	n.metrics.checkpointBytes.Add(float64(snapshot.Written))

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -298,7 +299,7 @@ func (l *link) encode(f *host.Frame, messages []replica.Message) []replica.Messa
 		l.scratch, err = l.node.store.Fill(m.Group, m.Entries, l.scratch[:0])
 		if err == nil {
 			out = m.Append(out)
-		} else if errors.Is(err, disk.ErrDamaged) {
+		} else if errors.Is(err, disk.ErrDamaged) || errors.Is(err, syscall.EIO) {
 			l.node.unreadable(m.Group, err)
 		}
 	}

@@ -54,3 +54,6 @@ func (n *Node) manageDiskSpace() error {
 	}
 	return err
 }
+
+// MakeRoom draws on the disk's reserve, if a small file would not fit otherwise.
+func (n *Node) MakeRoom() error { return n.store.MakeRoom(0) }

@@ -1,6 +1,10 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/latelydb/lately/internal/host"
+)
 
 func TestTheDefaultBudgetLeavesRoomToWork(t *testing.T) {
 	const mib = 1 << 20
@@ -9,5 +13,16 @@ func TestTheDefaultBudgetLeavesRoomToWork(t *testing.T) {
 		if budget/mib != want || limit >= 1024 && budget+budget/8+384*mib > limit*mib {
 			t.Errorf("within %d MiB the budget is %d MiB, want %d", limit, budget/mib, want)
 		}
+	}
+}
+
+func TestAFullNodeFetchesOnlyWhatReplacesACopy(t *testing.T) {
+	const budget = 128 << 20
+	replacing := host.Fetch{Replaces: true}
+	if !fetchFits(replacing, budget+4<<20, budget) {
+		t.Error("a full node can't replace a copy that is behind")
+	}
+	if fetchFits(host.Fetch{}, budget, budget) || fetchFits(replacing, budget+leastWorkingMemory/2, budget) {
+		t.Error("a full node takes a new copy, or uses up its working memory")
 	}
 }

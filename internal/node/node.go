@@ -93,6 +93,8 @@ type Node struct {
 	stepping atomic.Bool
 	tickAt   atomic.Int64
 
+	checkpointSteps, checkpointFailures atomic.Uint64
+
 	syncDue, maintenanceDue signal
 	snapshots               chan *store.Snapshot
 	loops                   loopGroup
@@ -158,7 +160,7 @@ func Open(config Config) (*Node, error) {
 	})
 	n.step(n.tick)
 	config.Metrics.MustRegister(collector{n})
-	for _, run := range []func(){func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.runBackground, n.largeReader.run} {
+	for _, run := range []func(){func() { n.loops.run(n) }, func() { n.runSyncer(opened) }, n.runMaintenance, n.runCheckpoints, n.runSweeps, n.largeReader.run} {
 		n.goroutines.Go(run)
 	}
 	if v := n.readPath.View(shardmap.Catalog); v != nil {

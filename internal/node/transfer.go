@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"io"
-	"io/fs"
 	"net"
 	"time"
 
@@ -66,8 +65,14 @@ func (n *Node) fetch(f host.Fetch) {
 	}
 }
 
+// fetchFits reports whether a node has the memory to begin a fetch. One that replaces a copy may use some of the working
+// memory, since the data of a copy that is behind doesn't expire.
+func fetchFits(f host.Fetch, used, budget int64) bool {
+	return f.Urgent || used < budget || f.Replaces && used < budget+leastWorkingMemory/4
+}
+
 func (n *Node) receivePages(f host.Fetch) (store.Checkpoint, *store.Machine, error) {
-	if n.pool.Used() >= n.config.MemoryBudget && !f.Urgent {
+	if !fetchFits(f, n.pool.Used(), n.config.MemoryBudget) {
 		return store.Checkpoint{}, nil, errors.New("the memory budget is used up")
 	}
 	conn, err := n.dial(f.From, wire.Pages)
@@ -115,7 +120,7 @@ func (n *Node) sendCheckpoint(group shardmap.ShardID, out io.Writer) error {
 	}
 	defer n.cleanup.pin(checkpoint, -1)
 	err := n.store.Send(checkpoint, out)
-	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, disk.ErrDamaged) {
 		n.unreadable(group, err)
 	}
 	return err

@@ -61,7 +61,9 @@ type statusReply struct {
 }
 
 func (s *statusReply) WriteHeader(status int) {
-	s.status = status
+	if status >= http.StatusOK { // an informational reply is not the outcome
+		s.status = status
+	}
 	s.ResponseWriter.WriteHeader(status)
 }
 

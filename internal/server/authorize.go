@@ -160,7 +160,7 @@ func (a *authorizer) authorize(r *http.Request, need wire.Rights) *api.Error {
 			return a.authorize(r, need)
 		}
 		if !upToDate {
-			return a.refuse(api.CodeUnavailable, "this node has restarted, doesn't know the token, and can't reach the catalog to ask about it")
+			return a.refuse(api.CodeUnavailable, "this node doesn't know the token, and can't reach the catalog to ask about it")
 		}
 		return a.refuse(api.CodeUnauthenticated, "the token is not one of this cluster's, or has been revoked")
 	}

@@ -18,7 +18,7 @@ func (m *member) backup(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	stream := &deadlineWriter{ResponseWriter: w}
-	err = m.node.Backup(r.Context(), shard, stream)
+	err = m.node.Backup(r.Context(), shard, stream, func() { w.WriteHeader(http.StatusProcessing) })
 	if err != nil && stream.started {
 		m.log.Warn("a backup broke off", "shard", uint32(shard), "error", err)
 		panic(http.ErrAbortHandler)

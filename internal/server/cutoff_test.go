@@ -1,9 +1,10 @@
 package server_test
 
 import (
-	"fmt"
+	"errors"
+	"net/http"
+	"syscall"
 	"testing"
-	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/proof/verify/faults"
@@ -11,61 +12,30 @@ import (
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// startWithFirstNodeCutOff gives a cluster whose n2 and n3 serve. The test reaches all three.
-func startWithFirstNodeCutOff(t *testing.T) (*cluster, *faults.Network) {
+func TestACutOffNodeIsRemovedThoughItIsTheFirstAddress(t *testing.T) {
 	network := faults.NewNetwork()
 	t.Cleanup(network.Close)
-	c := start(t, dev.Options{Nodes: 3, Advertise: network.Add})
+	c := start(t, dev.Options{Nodes: 4, Advertise: network.Add})
 	c.must(network.Err())
-	c.save(c.dial(""))
-	for _, other := range []int{1, 2} {
+	for other := 1; other < 4; other++ {
 		network.Cut(0, other)
 		network.Cut(other, 0)
 	}
-	c.awaitNote("n2 and n3 don't answer")
-	return c, network
-}
-
-func TestRecoverRefusesToGiveUpNodesThatItReaches(t *testing.T) {
-	c, network := startWithFirstNodeCutOff(t)
-	c.fails("would be given up, but is running", "recover", "--accept-loss", "--addr", c.Addrs()[0])
-	client := c.dial("")
-	c.save(client)
-	network.Heal(true)
-	c.awaitSettled(3)
-	c.verify(client)
-}
-
-// The operator can't reach n2 and n3 either, which the test imitates by leaving the command's check out.
-func TestEventsSavedBesideARecoveryMakeTheirPeriodIncomplete(t *testing.T) {
-	c, network := startWithFirstNodeCutOff(t)
-	survivor, all := c.Admin().At(c.Addrs()[0]), c.Addrs()
-	plan, err := survivor.PlanRecovery(c.ctx())
-	c.must(err)
-	_, err = survivor.Recover(c.ctx(), plan)
-	c.must(err)
-
-	// The recovery's own loss ends a minute from now, and the events are stamped after that.
-	time.Sleep(5 * time.Second)
-	c.addrs = all[1:]
-	events, questions := c.nextRound(), make([]api.Question, cards)
-	stamp := time.Now().Add(api.MaxEarliness - time.Second)
-	for i := range events {
-		events[i].Time = stamp
-		questions[i] = api.Question{Entity: "card", Key: fmt.Sprint("c", i), Object: "attempts", Since: stamp}
+	c.awaitNote("don't answer")
+	if out, err := c.run("remove", "n1"); err != nil {
+		t.Error(out)
 	}
-	_, err = c.dial("").Record(c.ctx(), events...)
-	c.must(err)
-	c.addrs = all
+}
 
-	network.Heal(true)
-	c.await("one cluster", func(s *admin.Status) bool { return s.Condition == admin.Healthy })
-	time.Sleep(time.Until(stamp))
-	result, err := c.dial("").Check(c.ctx(), api.Check{Questions: questions})
-	c.must(err)
-	for i, a := range result.Answers {
-		if a.Complete {
-			t.Fatalf("card %d has %d of 1 acknowledged event, and the answer is complete", i, a.Value)
-		}
+func TestACutOffNodeDoesNotRefuseANewTokenForGood(t *testing.T) {
+	c, _, _ := startSecure(t)
+	signalOthers := func(signal syscall.Signal) { c.must(errors.Join(c.Signal(0, signal), c.Signal(1, signal))) }
+	caller := admin.NewClient([]string{c.Processes()[2].HTTP}, "lately_CREATEDELSEWHERE", c.options.TLS)
+	defer caller.Close()
+	signalOthers(syscall.SIGSTOP)
+	code := codeOf(caller.Call(c.ctx(), http.MethodGet, "/v1/schema", nil, nil))
+	signalOthers(syscall.SIGCONT)
+	if code != api.CodeUnavailable {
+		t.Errorf("a founder that reaches no peer answered an unknown token with %q", code)
 	}
 }

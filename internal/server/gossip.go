@@ -137,6 +137,7 @@ func (m *member) saveMaps(ctx context.Context) {
 		}
 		next := m.latest.Load()
 		if affectsNode(m.id, saved, next) {
+			_ = m.node.MakeRoom() // if the disk is at fault, saving fails too
 			if err := m.saveMap(next); err != nil {
 				m.log.Error("saving the map failed; carrying on with the old one", "error", err)
 				retry.Sleep(ctx, time.Second)

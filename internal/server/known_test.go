@@ -14,26 +14,9 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/proof/knownbug"
-	"github.com/latelydb/lately/internal/proof/verify/faults"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/api"
 )
-
-func TestKnownACutOffNodeIsRemovedThoughItIsTheFirstAddress(t *testing.T) {
-	bug := knownbug.Open(t, "a-cut-off-node-misleads")
-	network := faults.NewNetwork()
-	t.Cleanup(network.Close)
-	c := start(t, dev.Options{Nodes: 4, Advertise: network.Add})
-	c.must(network.Err())
-	for other := 1; other < 4; other++ {
-		network.Cut(0, other)
-		network.Cut(other, 0)
-	}
-	c.awaitNote("don't answer")
-	if out, err := c.run("remove", "n1"); err != nil {
-		bug.Error(out)
-	}
-}
 
 func TestKnownARepairIsTakenAfterManyImports(t *testing.T) {
 	bug := knownbug.Open(t, "a-full-catalog-refuses-repairs")

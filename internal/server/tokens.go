@@ -27,7 +27,7 @@ const (
 type tokenLookUps struct {
 	mu     sync.Mutex
 	nextAt time.Time
-	// upToDate says that the node has had the catalog's list since it started. Gossip keeps it so.
+	// upToDate says that the last look-up reached a majority of the catalog.
 	upToDate bool
 }
 
@@ -57,7 +57,7 @@ func (m *member) lookUpToken(found func() bool) bool {
 		}
 	})
 	majorityAnswered := 2*int(answers.Load()) > len(holders)
-	t.upToDate = t.upToDate || majorityAnswered
+	t.upToDate = majorityAnswered
 	switch {
 	case found():
 	case majorityAnswered:

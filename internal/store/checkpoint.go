@@ -104,7 +104,7 @@ func (c *Snapshot) step() (done bool, err error) {
 	defer pages.Put(space)
 	page, last, err := c.nextPage(space[:0])
 	if err == nil {
-		err = c.store.makeRoom(len(page))
+		err = c.store.MakeRoom(len(page))
 	}
 	if err == nil && c.writer == nil {
 		c.writer, err = c.store.create(c.store.checkpointDir(), c.Checkpoint, appendMeta(c.Base, c.ids.files))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/replica"
@@ -47,10 +46,14 @@ func (s *Store) eachPageOf(from source, use func(page []byte) error) error {
 	}
 	for _, file := range from.idFiles {
 		r, err := checkpoint.Open(s.config.FS, s.idDir(), s.config.Map.Cluster, from.Ref().Group, file.serial)
+		var useErr error
 		if err == nil {
-			err = errors.Join(eachPage(r, use), r.Close())
+			err = errors.Join(eachPage(r, func(page []byte) error {
+				useErr = use(page)
+				return useErr
+			}), r.Close())
 		}
-		if errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		if err != nil && useErr == nil {
 			s.idFiles.distrust(file)
 		}
 		if err != nil {
@@ -133,8 +136,29 @@ func (s *Store) loadFile(c *Checkpoint) (*Machine, error) {
 	})
 }
 
-// Send streams a checkpoint, its IDs included, verifying it on the way.
+// Send streams a checkpoint, its IDs included, verifying it on the way. Any failure to read it is disk.ErrDamaged.
 func (s *Store) Send(c Checkpoint, out io.Writer) error {
+	to := &watchedWriter{Writer: out}
+	err := s.send(c, to)
+	if to.failed || errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	return damaged(err)
+}
+
+// watchedWriter tells a receiver's failures from those of the disk.
+type watchedWriter struct {
+	io.Writer
+	failed bool
+}
+
+func (w *watchedWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	w.failed = w.failed || err != nil
+	return n, err
+}
+
+func (s *Store) send(c Checkpoint, out io.Writer) error {
 	r, err := s.open(c)
 	if err != nil {
 		return err
@@ -166,12 +190,20 @@ func (s *Store) Receive(group shardmap.ShardID, in io.Reader) (Checkpoint, *Mach
 		return c, nil, err
 	}
 	c.Base, from.idFiles = from.base, nil // a stream holds its own IDs
+	if err := s.MakeRoom(0); err != nil {
+		return c, nil, err
+	}
 	w, err := s.create(s.checkpointDir(), c, c.Base.Append(nil))
 	if err != nil {
 		return c, nil, err
 	}
 	defer w.Abort()
-	m, err := s.load(c, from, w.Page)
+	m, err := s.load(c, from, func(page []byte) error {
+		if err := s.MakeRoom(len(page)); err != nil {
+			return err
+		}
+		return w.Page(page)
+	})
 	if err != nil {
 		return c, nil, err
 	}

@@ -17,7 +17,11 @@ import (
 // room as a file, the ballast, which only checkpoints draw on, as the log holds its own reserves. Neither can take the
 // other's, and a disk that fills can always be cleared of log.
 
-const ballastFile = "ballast"
+const (
+	ballastFile = "ballast"
+	// probeFile exists for a moment, to test whether the free blocks can be had.
+	probeFile = "probe"
+)
 
 // Space is what ManageSpace last found.
 type Space struct {
@@ -66,6 +70,8 @@ type ballast struct {
 	mu    sync.Mutex
 	known bool
 	bytes int64
+	// refusesFiles says that the last probe failed.
+	refusesFiles bool
 }
 
 // ManageSpace prepares the log's next files, holds room for checkpoints of these machines, and measures the disk. Call it
@@ -81,6 +87,12 @@ func (s *Store) ManageSpace(machines []*Machine) error {
 		return errors.Join(err, freeErr)
 	}
 	segment, ready := s.log.SegmentBytes(), s.log.Ready()
+	if ready < wal.WantedReady || s.ballast.refusesFiles || errors.Is(err, disk.ErrFull) {
+		s.ballast.refusesFiles = free > 2*segment && !s.takesFile(segment)
+	}
+	if s.ballast.refusesFiles {
+		free = 0
+	}
 	surplus := int64(ready-wal.WantedReady) * segment // of the log's files; negative once it has drawn on its reserves
 	afterCheckpoints := min(free, math.MaxInt64/4) + s.ballast.bytes - needed
 	// One segment is for the events that are in flight when refusals begin, and one for what they add to checkpoints.
@@ -100,6 +112,14 @@ func (s *Store) ManageSpace(machines []*Machine) error {
 	}
 	s.space.Store(space)
 	return err
+}
+
+// takesFile reports whether the disk has room for a new file. Without inodes or quota it has none, whatever blocks are free.
+func (s *Store) takesFile(bytes int64) bool {
+	path := filepath.Join(s.config.Dir, probeFile)
+	err := s.config.FS.Allocate(path, bytes)
+	_ = s.config.FS.Remove(path) // the next probe reuses what this leaves
+	return !errors.Is(err, disk.ErrFull)
 }
 
 // checkpointRoomNeeded is the most room that new checkpoints of all the machines could take, one at a time.
@@ -174,9 +194,9 @@ func (s *Store) freeUp(wanted int64) (free int64, err error) {
 	}
 }
 
-// makeRoom gives ballast back to the disk if a checkpoint's next page might not fit. It gives little at a time, as
-// whatever filled the disk may be waiting for more.
-func (s *Store) makeRoom(page int) error {
+// MakeRoom gives ballast back to the disk if a checkpoint's next page, or a file of that size, might not fit. It gives
+// little at a time, as whatever filled the disk may be waiting for more.
+func (s *Store) MakeRoom(page int) error {
 	b := &s.ballast
 	b.mu.Lock()
 	defer b.mu.Unlock()

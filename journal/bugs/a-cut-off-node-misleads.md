@@ -1,6 +1,6 @@
 # A cut-off node refuses new tokens, and misleads `drain`
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `lookUpToken` (`internal/server/tokens.go`) stays `upToDate` once it has been. `drain.Await` polls the first node that answers, and ignores the version of the map in the drain's reply.
 
-**Lead for a fix,** untried. Answer 503 when a look-up reaches no majority, and accept only a map of at least that version.
+**Fix.** A node refuses an unknown token for good only if its last look-up reached a majority of the catalog, and otherwise answers 503. `drain` and `remove` accept only a map that has their own order, and ask the other members in turn while the first has nothing new.
 
-**Test.** `TestKnownACutOffNodeIsRemovedThoughItIsTheFirstAddress` in `internal/server`.
+**Test.** `TestACutOffNodeIsRemovedThoughItIsTheFirstAddress` and `TestACutOffNodeDoesNotRefuseANewTokenForGood` in `internal/server`.
+
+**Cost.** While the catalog is out of reach, a wrong token gets 503 in place of 401.

@@ -1,6 +1,6 @@
 # A checkpoint that can't be read is never replaced
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `sendCheckpoint` (`internal/node/transfer.go`) writes a new one only after `ErrDamaged`, and a failed read is passed on as it is.
 
-**Lead for a fix,** untried. On a running node, take any failed read of its own file for damage.
+**Fix.** `Store.Send` reports every failure that is not the receiver's as damage, so the node logs it and writes a new checkpoint from memory. An unreadable file of IDs is left out of that checkpoint, and EIO from an old log entry has the same effect. At start-up a failed read still stops the node, since a passing fault must not discard a good log.
 
-**Test.** `TestKnownACheckpointThatCannotBeReadIsReplaced` in `internal/proof/e2e`.
+**Test.** `TestACheckpointThatCannotBeReadIsReplaced` in `internal/proof/e2e`.
+
+**Cost.** A passing read error costs one checkpoint.

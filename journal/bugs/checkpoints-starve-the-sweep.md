@@ -1,6 +1,6 @@
 # Checkpoints starve the sweep
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `runBackground` (`internal/node/background.go`) does both on one goroutine, and gives the sweep 300 µs between two checkpoints.
 
-**Lead for a fix,** untried. Give the sweep its own goroutine.
+**Fix.** The sweep has its own goroutine.
 
-**Test.** None yet.
+**Test.** `TestTheSweepGoesOnWhileACheckpointWaits` in `internal/node`.
+
+**Cost.** Up to a quarter of a core more, while memory is short and checkpoints are written.

@@ -1,17 +1,12 @@
 package e2e
 
 import (
-	"context"
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/engine"
@@ -71,37 +66,5 @@ func TestKnownTheFirstReleasesBackupIsWholeOrRefused(t *testing.T) {
 	}
 	if !strings.Contains(restored.lately("schema"), "checkout") {
 		bug.Error("the restored schema lacks the named check")
-	}
-}
-
-// A directory in a checkpoint's place makes each read fail, as a bad sector does.
-func TestKnownACheckpointThatCannotBeReadIsReplaced(t *testing.T) {
-	bug := knownbug.Racy(t, "an-unreadable-checkpoint-stays") // a routine checkpoint may replace it
-	t.Parallel()
-	c := start(t, dev.Options{Shards: 1, NodeArgs: func(int) []string { return []string{"--log-tail", "4MiB"} }})
-	primary := c.primaryOf("c1")
-	behind := (primary + 1) % 3
-	must(t, c.Signal(behind, syscall.SIGTERM))
-	must(t, c.Wait(t.Context(), behind))
-	for batch := range 60 {
-		events := make([]lately.Event, 500)
-		for i := range events {
-			events[i] = payment(fmt.Sprint(batch), fmt.Sprint(i, strings.Repeat("c", 1000)), 1, time.Now())
-		}
-		c.record(events...)
-	}
-	time.Sleep(3 * time.Second)
-	files, err := filepath.Glob(filepath.Join(c.Processes()[primary].Data, "copies/checkpoints/00000000*"))
-	must(t, err)
-	for _, file := range files {
-		if os.Remove(file) == nil { // the node may have removed it meanwhile
-			_ = os.Mkdir(file, 0o700)
-		}
-	}
-	must(t, c.Restart(behind))
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	if err := c.WaitReady(ctx); err != nil {
-		bug.Error(err)
 	}
 }

@@ -252,35 +252,6 @@ func TestKnownOnePositionHasOneAnswer(t *testing.T) {
 	}
 }
 
-func TestKnownARestoreThatDoesNotFitIsRefused(t *testing.T) {
-	bug := knownbug.Open(t, "moves-overfill-nodes")
-	old, dir := startSingle(t), filepath.Join(t.TempDir(), "backup")
-	old.lately("import", "--unique-ids", writeFile(t, "history.csv", historyOf(100_000, 100_000)))
-	old.lately("backup", dir)
-	small := start(t, dev.Options{Nodes: 1, NoInit: true, NodeArgs: func(int) []string { return []string{"--memory", "1MiB"} }})
-	if small.command("restore", dir).Run() == nil {
-		bug.Error("100,000 cards were restored into 1 MiB")
-	}
-}
-
-func TestKnownWritesGoOnIfASecondNodeDiesAsItJoins(t *testing.T) {
-	bug := knownbug.Racy(t, "growing-from-one-node-stops-writes") // the node may die before it is planned for
-	c := startSingle(t)
-	joiner, err := c.Add()
-	must(t, err)
-	eventually(t, "the join", waitTimeout, func() bool {
-		m, err := c.Admin().Map(t.Context())
-		return err == nil && len(m.Nodes) == 2
-	})
-	must(t, c.Kill(joiner))
-	time.Sleep(3 * time.Second)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := c.client.Record(ctx, payment("e1", "c1", 1, time.Now())); err != nil {
-		bug.Error(err)
-	}
-}
-
 func TestKnownHelpForNoCommandFails(t *testing.T) {
 	bug := knownbug.Open(t, "the-manual-contradicts-itself")
 	if command(t, nil, "help", "nonsense").Run() == nil {

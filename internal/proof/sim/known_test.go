@@ -59,21 +59,6 @@ func TestKnownAnOldSnapshotBesideAnEmptyDiskLosesNothingUnseen(t *testing.T) {
 	})
 }
 
-func TestKnownAFailoverEndsBesideSlowDisks(t *testing.T) {
-	bug := knownbug.Open(t, "no-failover-beside-a-slow-disk")
-	tellKnown(t, bug, "", threeNodes.with(func(s *shape) { s.shards = 12 }), func(s *story) {
-		s.probes.start(50 * time.Millisecond)
-		s.run(time.Second)
-		s.syncTime = 1300 * time.Millisecond
-		s.n1.kill()
-		before, orphans := s.epochs(), s.shards/s.nodes
-		s.run(30 * time.Second)
-		if elections := s.epochs() - before; elections > 5*orphans {
-			bug.Errorf("the death of %d shards' primary led to %d elections in 30 s", orphans, elections)
-		}
-	})
-}
-
 func TestKnownWritesGoOnWhenCallersLoseThePrimary(t *testing.T) {
 	bug := knownbug.Open(t, "a-primary-cut-off-from-its-callers")
 	tellKnown(t, bug, "", datacentre, func(s *story) {
@@ -156,23 +141,6 @@ func TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess(t *testing.T) {
 	})
 }
 
-func TestKnownACopyOnAFullDiskCatchesUp(t *testing.T) {
-	slowtest.SkipUnlessRace(t)
-	bug := knownbug.Open(t, "a-full-node-never-catches-up")
-	tellKnown(t, bug, "", roomySegments.with(func(s *shape) { s.logTail = 1 << 10 }), func(s *story) {
-		reconnect := s.isolate(s.n3)
-		s.saveMany(50)
-		s.run(10 * time.Second)
-		s.keepFull(s.n3)
-		s.run(2 * time.Second)
-		reconnect()
-		s.run(20 * time.Second)
-		if wait := s.state(s.n3).Wait; wait != "" {
-			bug.Errorf("after 20 s, n3 still waits for %v", wait)
-		}
-	})
-}
-
 func TestKnownARefusedFloodIsNotSavedOnceItHasEnded(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	bug := knownbug.Open(t, "a-refused-flood-lands-later")
@@ -214,6 +182,23 @@ func TestKnownASecondarySaysThatItsLoadedShardRefusesEvents(t *testing.T) {
 		s.expect(primary.reply.RefusingWrites && secondary.answered(), "the replies are %+v and %+v", primary.reply, secondary.reply)
 		if !secondary.reply.RefusingWrites {
 			bug.Error("only the primary's answer says that events are refused")
+		}
+	})
+}
+
+func TestKnownACopyOnADiskThatIsKeptFullCatchesUp(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "a-full-node-never-catches-up")
+	tellKnown(t, bug, "", roomySegments.with(func(s *shape) { s.logTail = 1 << 10 }), func(s *story) {
+		reconnect := s.isolate(s.n3)
+		s.saveMany(50)
+		s.run(10 * time.Second)
+		s.keepFull(s.n3)
+		s.run(2 * time.Second)
+		reconnect()
+		s.run(20 * time.Second)
+		if wait := s.state(s.n3).Wait; wait != "" {
+			bug.Errorf("after 20 s, n3 still waits for %v", wait)
 		}
 	})
 }

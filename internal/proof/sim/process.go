@@ -85,7 +85,9 @@ func (p *process) unless(stalled *bool, wait time.Duration, run func()) {
 }
 
 // onDisk runs something once the disk has had time for it.
-func (p *process) onDisk(run func()) { p.unless(&p.diskStalled, p.c.about(p.c.syncTime), run) }
+func (p *process) onDisk(run func()) {
+	p.unless(&p.diskStalled, max(p.c.about(p.c.syncTime), p.c.minSyncTime), run)
+}
 
 func (p *process) perform(run func()) {
 	switch {

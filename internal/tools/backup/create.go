@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"path/filepath"
 	"slices"
@@ -196,6 +198,11 @@ func download(ctx context.Context, node *admin.Client, cluster [16]byte, shard i
 	defer cancel()
 	silence := time.AfterFunc(silenceLimit, cancel)
 	defer silence.Stop()
+	// The node sends 102 Processing while it writes the checkpoint.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		silence.Reset(silenceLimit)
+		return nil
+	}})
 	stream, err := node.Backup(ctx, shardmap.ShardID(shard))
 	if err != nil {
 		return err

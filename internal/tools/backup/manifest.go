@@ -49,6 +49,9 @@ type Manifest struct {
 	Tokens []admin.TokenName `json:"tokens,omitempty"`
 	// RevokedTokens are the fingerprints of the first tokens that the cluster no longer accepted.
 	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+
+	// shardBytes has the size of each shard's pages, as Check found it.
+	shardBytes []int64
 }
 
 // ID tells the backup from any other.

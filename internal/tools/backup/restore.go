@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -24,7 +23,7 @@ const loadsAtOnce = 32
 func Restore(ctx context.Context, config transport.Config, dir string, m *Manifest, progress *Progress, onNewAdmin func(name, token string)) error {
 	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
 	defer cluster.Close()
-	if err := createCluster(ctx, cluster, dir, m); err != nil {
+	if err := createCluster(ctx, cluster, m); err != nil {
 		return err
 	}
 	config.Timeout = retryTimeout
@@ -62,19 +61,11 @@ func Restore(ctx context.Context, config transport.Config, dir string, m *Manife
 }
 
 // createCluster creates the cluster, or accepts one that an interrupted restore of the same backup created.
-func createCluster(ctx context.Context, cluster *admin.Client, dir string, m *Manifest) error {
-	sizes := make([]int64, m.Shards)
-	for shard := range sizes {
-		file, err := os.Stat(shardFile(dir, shard))
-		if err != nil {
-			return err
-		}
-		sizes[shard] = file.Size()
-	}
+func createCluster(ctx context.Context, cluster *admin.Client, m *Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	_, err := cluster.Init(ctx, admin.InitRequest{
-		Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, BackupID: m.ID(), Needs: m.Format, ShardBytes: sizes,
+		Schema: m.Schema, Shards: m.Shards, Secret: m.Secret, Restoring: true, BackupID: m.ID(), Needs: m.Format, ShardBytes: m.shardBytes,
 	})
 	if !errors.Is(err, admin.ErrInitialised) {
 		return err

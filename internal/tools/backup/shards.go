@@ -34,8 +34,10 @@ func Check(ctx context.Context, dir string, progress *Progress) (*Manifest, erro
 	if err != nil {
 		return nil, err
 	}
+	m.shardBytes = make([]int64, m.Shards)
 	err = eachShard(ctx, m.Shards, runtime.GOMAXPROCS(0), progress, func(ctx context.Context, shard int) error {
 		return readShard(dir, m, shard, func(page []byte) error {
+			m.shardBytes[shard] += int64(len(page))
 			progress.Bytes.Add(int64(len(page)))
 			return ctx.Err()
 		})

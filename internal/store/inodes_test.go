@@ -3,7 +3,6 @@ package store
 import (
 	"testing"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store/disk"
 )
@@ -41,8 +40,7 @@ func (f *inodeless) Allocate(path string, size int64) error {
 	return f.FS.Allocate(path, size)
 }
 
-func TestKnownADiskThatTakesNoNewFileIsFull(t *testing.T) {
-	bug := knownbug.Open(t, "a-disk-without-inodes-is-not-full")
+func TestADiskThatTakesNoNewFileIsFull(t *testing.T) {
 	files := &inodeless{FS: disk.NewMem(1)}
 	s, _ := bootstrap(t, files)
 	if err := s.ManageSpace(nil); err != nil || s.Space().Full {
@@ -61,6 +59,10 @@ func TestKnownADiskThatTakesNoNewFileIsFull(t *testing.T) {
 		t.Fatal("the store needed no new file")
 	}
 	if !s.Space().Full {
-		bug.Errorf("%d files were refused, and events are still taken", files.refused)
+		t.Errorf("%d files were refused, and events are still taken", files.refused)
+	}
+	files.refuses = false
+	if err := s.ManageSpace(nil); err != nil || s.Space().Full {
+		t.Errorf("a disk that takes files again gives %v, %+v", err, s.Space())
 	}
 }
