@@ -126,121 +126,158 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
-- [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
-- [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
-- [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
-- [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
-- [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
 - [A far deadline breaks a client's connections](bugs/a-far-deadline-breaks-connections.md)
-- [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
 - [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
+- [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
-- [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
-- [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
-- [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
-- [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
-- [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
-- [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
-- [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
-- [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
 - [An empty member gets the size of the whole set](bugs/an-empty-member-counts-the-set.md)
-- [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
-- [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
-- [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
-- [Canal's records are misread](bugs/canal-records-are-misread.md)
-- [Changes of a row count as new events](bugs/changes-count-as-events.md)
-- [Checkpoints starve the sweep](bugs/checkpoints-starve-the-sweep.md)
 - [Clients and the status page drop flags](bugs/clients-drop-flags.md)
-- [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
-- [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
-- [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
-- [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
-- [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
-- [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
-- [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
-- [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
-- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
-- [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
-- [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
-- [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradict each other or the product](bugs/the-manual-contradicts-itself.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
-- [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [With `save: no`, `exclude_event` leaves nothing out](bugs/exclude-event-without-saving.md)
 
 ### Partly fixed
 
+- [A file loses an event that came just after an erasure](bugs/a-file-loses-an-event-just-after-an-erasure.md)
+- [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
+- [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
+- [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
+- [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
+- [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
 
 ### Fixed
 
+- [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
+- [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
 - [A `--start` in the future reads from the present](bugs/a-start-in-the-future-reads-at-once.md)
+- [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
+- [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
+- [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
+- [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
+- [A cut-off node refuses new tokens, and misleads `drain`](bugs/a-cut-off-node-misleads.md)
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
+- [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
+- [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
+- [A fill after a raised `keep` is refused under live traffic](bugs/a-fill-after-a-raised-keep-is-refused.md)
+- [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
+- [A fill or a `--disjoint` import goes on after a repair](bugs/a-job-goes-on-after-a-repair.md)
+- [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
+- [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
+- [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
+- [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
+- [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
+- [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
+- [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
+- [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
+- [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
+- [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
+- [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
+- [A repair prints its own command for ever](bugs/a-repair-advises-itself.md)
+- [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
+- [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
+- [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
+- [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
 - [A running consumer never fed a new entity type](bugs/consumer-passes-records-under-an-old-schema.md)
+- [A schema change drops admitted events](bugs/schema-change-drops-admitted-events.md)
+- [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
+- [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
+- [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
+- [A standby that stops takes events with it](bugs/stopping-standby-takes-events-with-it.md)
+- [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
+- [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
+- [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
+- [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An erased member floods other entities' lists](bugs/an-erased-member-floods-a-list.md)
+- [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
+- [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
+- [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
+- [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Callers with no token blocked a gateway](bugs/tokenless-callers-block-a-gateway.md)
+- [Canal's records are misread](bugs/canal-records-are-misread.md)
+- [Changes of a row count as new events](bugs/changes-count-as-events.md)
+- [Checkpoints starve the sweep](bugs/checkpoints-starve-the-sweep.md)
 - [Clients of 063c2de get a burst's answers with no flag](bugs/old-clients-lose-the-burst-flag.md)
+- [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
+- [Events that are given up are not always marked](bugs/counted-events-vanish-with-their-sender.md)
+- [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
+- [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
+- [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
+- [For 30 s after an upgrade's switch, nodes use no standby](bugs/no-standby-after-a-switch-of-rules.md)
+- [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
+- [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
+- [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
+- [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
+- [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
+- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
+- [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
+- [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
+- [Rows with rounded, shifted or corrected times count twice](bugs/rows-at-other-times-count-twice.md)
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
+- [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
+- [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)
+- [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
+- [Valid events are rejected under a schema that nobody has confirmed](bugs/unconfirmed-schema-rejects-events.md)
 - [`where: {outcome: != ok}` counted the opposite](bugs/not-equal-counts-the-opposite.md)
+- [With large answers, two racing checks leave each other out](bugs/large-answers-reorder-a-burst.md)
 - [With one clock off, the loss of a good node stopped every shard](bugs/one-wrong-clock-and-a-stop.md)

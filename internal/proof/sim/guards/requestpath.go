@@ -53,7 +53,7 @@ var requestPathGuards = []guard{
 		" && !slices.Contains(outcomes, byte(codec.Duplicate))", ""},
 	{"questions that exclude the event go first", simulator, "client/check.go",
 		"[...]bool{true, false}", "[...]bool{false, true}"},
-	{"no retry of an event overtakes such a question", simulator, "client/saveafter.go",
+	{"no retry of an event overtakes such a question", "transport", "client/saveafter.go",
 		"s.client, s.retriesWait = c, checkExcludesEvent", "s.client = c"},
 	{"a check that saves first asks such a question first", simulator, "client/plan.go",
 		"k.askingBeforeSave = k.excludes", "k.askingBeforeSave = false"},
