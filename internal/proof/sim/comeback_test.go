@@ -73,3 +73,19 @@ func TestAShardThatIsShortOfMemoryShedsTheIDsOfAStoppedStream(t *testing.T) {
 		s.n3.memoryFull = false
 	})
 }
+
+func TestAFullNodeIsSentTheLogInPlaceOfACheckpoint(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	tellOnce(t, threeNodes.with(func(s *shape) { s.logTail = 128 << 10 }), func(s *story) {
+		reconnect := s.isolate(s.n3)
+		s.saveMany(1200)
+		s.n3.memoryFull = true
+		s.run(2 * time.Second)
+		reconnect()
+		s.run(10 * time.Second)
+		if wait, fetched := s.state(s.n3).Wait, s.stats["checkpoints fetched"]; wait != "" || fetched > 0 {
+			t.Errorf("n3 fetched %d checkpoints, and waits for %q", fetched, wait)
+		}
+		s.n3.memoryFull = false
+	})
+}

@@ -171,7 +171,7 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 			node, _ := clusterMap.Node(id)
 			out := &fileWriter{file: file, total: &c.progress.Bytes}
 			hash := sha256.New()
-			err = download(ctx, c.cluster.At(node.Addr), clusterMap.Cluster, shard, io.MultiWriter(out, hash))
+			err = download(ctx, c.cluster.At(node.Addr), clusterMap.Cluster, shard, io.MultiWriter(out, hash), silenceLimit)
 			c.hashes[shard] = hex.EncodeToString(hash.Sum(nil))
 			diskErr = out.err
 			if err == nil || diskErr != nil {
@@ -193,14 +193,14 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 }
 
 // download verifies a checkpoint as it copies it.
-func download(ctx context.Context, node *admin.Client, cluster [16]byte, shard int, out io.Writer) error {
+func download(ctx context.Context, node *admin.Client, cluster [16]byte, shard int, out io.Writer, limit time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(silenceLimit, cancel)
+	silence := time.AfterFunc(limit, cancel)
 	defer silence.Stop()
 	// The node sends 102 Processing while it writes the checkpoint.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		silence.Reset(silenceLimit)
+		silence.Reset(limit)
 		return nil
 	}})
 	stream, err := node.Backup(ctx, shardmap.ShardID(shard))
@@ -209,7 +209,7 @@ func download(ctx context.Context, node *admin.Client, cluster [16]byte, shard i
 	}
 	defer stream.Close()
 	return readPages(bufio.NewReaderSize(io.TeeReader(stream, out), bufferBytes), cluster, shard, func([]byte) error {
-		silence.Reset(silenceLimit)
+		silence.Reset(limit)
 		return nil
 	})
 }

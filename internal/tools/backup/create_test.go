@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+)
+
+func TestADownloadWaitsForANodeThatShowsProgress(t *testing.T) {
+	t.Parallel()
+	const limit = 3 * time.Second
+	m := &Manifest{Cluster: [16]byte{1}}
+	stream := writeShard(t, t.TempDir(), m, 0, "a page")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for start := time.Now(); time.Since(start) < limit+time.Second; time.Sleep(50 * time.Millisecond) {
+			w.WriteHeader(http.StatusProcessing)
+		}
+		_, _ = w.Write(stream) // the download reports a failure
+	}))
+	defer server.Close()
+	node := admin.NewClient([]string{server.Listener.Addr().String()}, "", nil)
+	defer node.Close()
+	must(t, download(t.Context(), node, m.Cluster, 0, io.Discard, limit))
+}
