@@ -280,7 +280,7 @@ func TestAnExportOfLiveEventsAtOtherTimesIsRefused(t *testing.T) {
 func TestAFileWithAFewCorrectedTimesIsRefused(t *testing.T) {
 	for _, grown := range [][]payment{nil, series("more", 2, second, noon-hour)} {
 		c := start(t)
-		file := append(series("wrong", 2, second, noon-20*hour), series("e", 5000, second, noon-10*hour)...)
+		file := append(series("wrong", 2, second, noon-20*hour-second), series("e", 5000, second, noon-10*hour)...)
 		c.load(file, Import{UniqueIDs: true})
 		file[0].time, file[1].time = noon-3*hour, noon-2*hour
 		file = append(file, grown...)
