@@ -12,7 +12,7 @@
 //
 // A job records its plan, and no progress. If it is killed and run again, the comparison finds what it had sent.
 //
-// The operator can settle a refusal in three ways. Disjoint and Since state a fact that the cluster can't check, and are
+// The operator can settle a refusal in several ways. Disjoint, Since and Events state a fact that the cluster can't check, and are
 // refused where it can see that they are false. Force trusts the files where they contradict the cluster. Vouch is no
 // option of a job: it confirms that the changes which a restore has undone have been repeated.
 package history
