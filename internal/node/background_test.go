@@ -70,7 +70,7 @@ func saveCards(t *testing.T, n *Node, shard shardmap.ShardID, field string, coun
 		if err != nil {
 			t.Fatal(err)
 		}
-		if int(updates[0].Shard) == int(shard) {
+		if updates[0].Shard == int(shard) {
 			builder.Add(updates[0].Data)
 		}
 	}
