@@ -1,6 +1,6 @@
 # A full catalog refuses repairs
 
-State: open
+State: fixed
 
 Found by a code review.
 
@@ -8,6 +8,6 @@ Found by a code review.
 
 **Cause.** `State.recordJob` (`internal/cluster/catalog/jobs.go`) has one limit for all jobs, and drops only those that have expired.
 
-**Lead for a fix,** untried. Keep room for repairs, and let a finished repair drop the notes that its period covers.
+**Fix.** Under rules 4, repairs have 4 MiB more than the 32 that imports can fill. By arithmetic that is some thousands of repairs, and the catalog still fits a checkpoint's page. The limit on imports stays, and the manual states it. Letting a repair drop the notes that it covers was not tried.
 
-**Test.** `TestKnownARepairIsTakenAfterManyImports` in `internal/server`.
+**Test.** `TestARepairIsTakenAfterManyImports` in `internal/server`.

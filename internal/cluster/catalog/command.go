@@ -89,6 +89,8 @@ type Job struct {
 	// ShortNote, unless it is 0, is the length to which the note may be cut once many newer jobs have come.
 	ShortNote int  `json:"short_note,omitempty"`
 	Done      bool `json:"done,omitempty"`
+	// Repair asks for the room that is kept for repairs. It is not recorded.
+	Repair bool `json:"repair,omitempty"`
 }
 
 // Reply is the result of a Command.

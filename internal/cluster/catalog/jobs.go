@@ -15,6 +15,8 @@ const (
 	wholeJobBytes = 4 << 20
 	// maxJobBytes bounds all job records together.
 	maxJobBytes = 32 << 20
+	// repairJobBytes is the further room for repairs, so that wrong values can be corrected when imports have filled the rest.
+	repairJobBytes = 4 << 20
 )
 
 func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
@@ -40,7 +42,12 @@ func (s *State) recordJob(job Job, stamp int64) (*Job, *api.Error) {
 	for i := range s.jobs {
 		size += s.sizeOf(&s.jobs[i])
 	}
-	if size > maxJobBytes {
+	limit := maxJobBytes
+	if job.Repair && s.current.Rules >= codec.RulesV4 {
+		limit += repairJobBytes
+	}
+	job.Repair = false
+	if size > limit {
 		return nil, api.Errorf(api.CodeTooLarge, "job: the catalog is full, with %d import jobs, until the oldest has passed every object's keep; "+
 			"send more files or chunks in one job", len(s.jobs))
 	}

@@ -283,7 +283,7 @@ func (n *note) finish(lastJob string) {
 
 // saveNote writes a note to the catalog. If that has a note of this name already, only Done changes.
 func (j *Job) saveNote(ctx context.Context, n *note, done bool) error {
-	job := admin.Job{Name: n.Name, Note: n.Note, ShortNote: n.ShortNote, Done: done}
+	job := admin.Job{Name: n.Name, Note: n.Note, ShortNote: n.ShortNote, Done: done, Repair: !n.kind.isImport() && n.kind != noteFill}
 	if err := retry.Within(ctx, requestTimeout, func(ctx context.Context) error {
 		_, err := j.catalog.Job(ctx, job)
 		return err
