@@ -216,6 +216,18 @@ func TestKnownTheDroppedEventOfADeadSenderIsMarked(t *testing.T) {
 	}
 }
 
+func TestASuccessorMarksOnlyTheEventsOfChecksThatSaveAfter(t *testing.T) {
+	old, successor := newPrimary(t), newPrimary(t)
+	old.take(old.newEvent("recorded", "")) // its caller is told that the write failed
+	old.expect("recorded", nil, "1!")
+	old.expect("checked", old.newEvent("checked", ""), 1)
+	r := varint.NewReader(old.readPath.pending[0].transfer(old.now).append(nil))
+	successor.readPath.pending[0].inbox.addTransfer(readPendingTransfer(&r))
+	successor.wait(2 * KeptFor)
+	successor.expect("recorded", nil, "0!")
+	successor.expect("checked", nil, "0+!")
+}
+
 func TestAStandInCountsALongBurstOrSaysThatItCannot(t *testing.T) {
 	p := newPrimary(t)
 	p.view.Leads, p.view.LeaseUntil = false, 0

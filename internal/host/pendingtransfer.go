@@ -152,7 +152,7 @@ func (rp *ReadPath) NoteRefusedRetry(id shardmap.ShardID, command []byte, now re
 	t := new(PendingTransfer)
 	for range batch.Count {
 		if key, body, time := batch.Next(); key != nil {
-			t.updates = append(t.updates, transferredUpdate{pendingUpdate{key: key, body: body, time: time, version: batch.Version}, KeptFor})
+			t.updates = append(t.updates, transferredUpdate{pendingUpdate{key: key, body: body, time: time, version: batch.Version, savesAfter: true}, KeptFor})
 		}
 	}
 	rp.pending[id].inbox.addTransfer(t)
@@ -166,7 +166,6 @@ func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
 	}
 	for _, u := range t.updates {
 		update := p.arrive(u.pendingUpdate)
-		update.savesAfter = true // a transfer doesn't say, and a needless mark does less harm than a missing one
 		if fromPredecessor {
 			update.arrival += math.MinInt64
 		}
@@ -181,10 +180,17 @@ func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
 	}
 }
 
+// needsNoMark is a bit above a transferred update's schema version. Nodes that don't know RulesV4 neither set nor read it.
+const needsNoMark = 1 << 32
+
 func (t *PendingTransfer) append(dst []byte) []byte {
 	dst = varint.Append(dst, uint64(t.Group), uint64(t.Epoch), uint64(t.MayMissFor), uint64(len(t.updates)))
 	for _, u := range t.updates {
-		dst = varint.Append(dst, uint64(u.version), uint64(u.time), uint64(u.keepFor))
+		version := uint64(u.version)
+		if !u.savesAfter {
+			version |= needsNoMark
+		}
+		dst = varint.Append(dst, version, uint64(u.time), uint64(u.keepFor))
 		dst = codec.AppendBytes(codec.AppendBytes(dst, u.key), u.body)
 	}
 	return codec.AppendBytes(codec.AppendBytes(dst, t.dropped[0]), t.dropped[1])
@@ -194,7 +200,8 @@ func readPendingTransfer(r *varint.Reader) *PendingTransfer {
 	t := &PendingTransfer{Group: replica.ReadGroup(r), Epoch: replica.Epoch(r.Uvarint()), MayMissFor: time.Duration(r.AtMost(uint64(MayMissFor)))}
 	for range r.Count() {
 		var u transferredUpdate
-		u.version = uint32(r.Uvarint())
+		version := r.Uvarint()
+		u.version, u.savesAfter = uint32(version), version&needsNoMark == 0
 		u.time = int64(r.Uvarint())
 		u.keepFor = min(time.Duration(r.Uvarint()), KeptFor)
 		u.key, u.body = r.Bytes(), r.Bytes()

@@ -12,4 +12,4 @@ Found by an independent tester.
 
 **Test.** `TestAStandInLeavesOutTheEventOfACheckThatIsSentOnce` in the simulator.
 
-**Cost.** A check that saves after and has `exclude_event` takes two round trips instead of one.
+**Cost.** A check that saves after and has `exclude_event` takes two round trips instead of one. Its answers with and without the event then [come from two moments](answers-from-two-moments.md) whenever others race with it, as those of a check that saves first do.
