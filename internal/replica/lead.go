@@ -253,9 +253,9 @@ func (c *Copy) AwaitsRoom() bool { return c.lead != nil && c.lead.awaitsRoom }
 func (c *Copy) commitTimeout() Instant {
 	election := c.lead.electedAt - c.election.stoodAt
 	if c.Invited() && c.commit < c.lead.servesAt {
-		return min(LeaseTime+2*election, maxStallLimit)
+		return min(LeaseTime+2*election, maxCommitWait)
 	}
-	return min(max(3*election, stallLimit), maxStallLimit)
+	return min(max(3*election, commitWait), maxCommitWait)
 }
 
 // awaitsCatchUp reports whether a majority is alive, and some follower is still catching up. Resigning would not help then, since

@@ -205,7 +205,10 @@ const (
 	maxHandoverRest = 5 * time.Minute
 	leaselessGrace  = 300 * time.Millisecond
 	stallLimit      = 2 * time.Second
-	maxStallLimit   = 8 * time.Second
+
+	// commitWait outlasts two fsyncs of a disk that doesn't yet count as stalled.
+	commitWait    = 3200 * time.Millisecond
+	maxCommitWait = 8 * time.Second
 )
 
 // Bounds on entry bytes, for each group.

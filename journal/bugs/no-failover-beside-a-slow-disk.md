@@ -8,8 +8,10 @@ Found by an independent tester.
 
 **Cause.** A commit may wait for two fsyncs, and `tickPrimary` (`internal/replica/lead.go`) resigns after 2 s without one. Each new epoch keeps the disk busy.
 
-**Fix.** A primary waits for a commit three times as long as its election took, between 2 and 8 s, since an election needs at least one fsync of the slowest disk in a majority. A copy whose vote waits for its fsync neither polls nor answers polls, so no new election voids one that is under way.
+**Fix.** A primary waits for a commit three times as long as its election took, between 3.2 and 8 s, since an election needs at least one fsync of the slowest disk in a majority. A copy whose vote waits for its fsync neither polls nor answers polls, so no new election voids one that is under way.
+
+**A failed try.** With the lower limit left at 2 s the failover ended, but primaries that had been elected quickly still resigned now and then.
 
 **Test.** `TestAFailoverEndsBesideSlowDisks` in `internal/proof/sim`.
 
-**Cost.** A primary whose election took over 0.7 s resigns later than after 2 s, if its log links break.
+**Cost.** A primary whose log links break resigns after 3.2 s in place of 2, or later if its election was slow.

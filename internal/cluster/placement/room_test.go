@@ -58,7 +58,6 @@ func TestADrainPassesOverAFullNode(t *testing.T) {
 func TestARemovalPassesOverAnotherSilentNode(t *testing.T) {
 	f := newFleet(t, 6, 24, inZones(7))
 	f.kill(4, 6)
-	f.growTo(7)
 	f.setState(6, shardmap.Draining)
 	f.run(30 * time.Second)
 	for id, s := range f.state.Map().Groups() {

@@ -39,8 +39,6 @@ type shape struct {
 	segmentBytes  int64
 	// latency is the usual time of a message, and syncTime of an fsync.
 	latency, syncTime time.Duration
-	// minSyncTime makes disks steadily slow, where syncTime has outliers that count as stalls.
-	minSyncTime time.Duration
 	// round, if not zero, is how often a busy node proposes the writes that it has gathered, and fsyncs.
 	round time.Duration
 	// crowded says that the clients are many enough for a node to judge its own load.

@@ -25,22 +25,6 @@ func TestACopyOnAFullDiskFetchesACheckpointIntoItsReserve(t *testing.T) {
 	})
 }
 
-func TestAFailoverEndsBesideSlowDisks(t *testing.T) {
-	tell(t, threeNodes, func(s *story) {
-		s.probes.start(50 * time.Millisecond)
-		s.run(time.Second)
-		s.minSyncTime = 1300 * time.Millisecond
-		s.n1.kill()
-		s.run(10 * time.Second)
-		settled, commit := s.epochs(), s.state(s.n2).Commit
-		s.run(20 * time.Second)
-		if elections := s.epochs() - settled; elections > 0 || s.state(s.n2).Commit == commit {
-			t.Errorf("%d elections were held over 10 s after the death, and the commit index went from %d to %d", elections, commit, s.state(s.n2).Commit)
-		}
-		s.minSyncTime = 0
-	})
-}
-
 func TestWritesGoOnWhileASingleNodeWaitsForASecond(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.planner.want(0, 1)
@@ -88,4 +72,25 @@ func TestAFullNodeIsSentTheLogInPlaceOfACheckpoint(t *testing.T) {
 		}
 		s.n3.memoryFull = false
 	})
+}
+
+func TestAFailoverEndsBesideSlowDisks(t *testing.T) {
+	const slow = 1300 * time.Millisecond
+	for name, delays := range map[string][2]time.Duration{"one": {0, slow}, "both": {slow, slow}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, threeNodes.with(func(s *shape) { s.shards = 12 }), func(s *story) {
+				s.probes.start(50 * time.Millisecond)
+				s.run(time.Second)
+				s.n2.syncDelay, s.n3.syncDelay = delays[0], delays[1]
+				s.n1.kill()
+				s.run(10 * time.Second)
+				settled, commit := s.epochs(), s.state(s.n2).Commit
+				s.run(20 * time.Second)
+				if elections := s.epochs() - settled; elections > 0 || s.state(s.n2).Commit == commit {
+					t.Errorf("%d elections were held over 10 s after the death, and the commit index went from %d to %d", elections, commit, s.state(s.n2).Commit)
+				}
+				s.n2.syncDelay, s.n3.syncDelay = 0, 0
+			})
+		})
+	}
 }

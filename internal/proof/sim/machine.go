@@ -36,6 +36,8 @@ type machine struct {
 	diskStalled bool
 	full        bool
 	memoryFull  bool
+	// syncDelay lengthens each fsync. What is saved meanwhile waits for the next.
+	syncDelay time.Duration
 	// off says that it has no power, so it neither refuses nor resets a connection.
 	off bool
 	// onCrash runs when the disk's CrashAt, or a failed sync, has stopped the process.

@@ -85,9 +85,7 @@ func (p *process) unless(stalled *bool, wait time.Duration, run func()) {
 }
 
 // onDisk runs something once the disk has had time for it.
-func (p *process) onDisk(run func()) {
-	p.unless(&p.diskStalled, max(p.c.about(p.c.syncTime), p.c.minSyncTime), run)
-}
+func (p *process) onDisk(run func()) { p.unless(&p.diskStalled, p.c.about(p.c.syncTime), run) }
 
 func (p *process) perform(run func()) {
 	switch {
@@ -217,7 +215,7 @@ func (p *process) sync() {
 		p.syncDue = false
 		synced, err := p.store.Sync()
 		p.check("syncing", err)
-		wait := p.c.about(p.c.syncTime / 4)
+		wait := p.c.about(p.c.syncTime/4) + p.syncDelay
 		if err != nil {
 			p.c.stats["syncs on a full disk"]++
 			wait = 100 * time.Millisecond
