@@ -1,0 +1,21 @@
+# After a restore, a repeated erasure lets events that were stamped ahead come back
+
+State: open
+
+Found by an independent tester.
+
+## Steps
+
+1. Start three nodes, with a counter `n` on `card`, and a sequence of cards on `device`. Take a backup.
+2. For each of ten cards, save an event that is stamped 20 s ahead. Run `lately erase card KEY`, and keep the output. The cards have 0, and the devices' items have no card.
+3. After 22 s, restore the backup onto new nodes. Run `lately erase card --repeat` on the output, `lately vouch`, and the printed repair with every acknowledged event.
+
+## Expected and seen
+
+The manual says that such an event stays erased. All 20 cards of two runs had 1, complete, and the erased key was readable again in the four devices' sequences that were looked at.
+With events that are stamped at the present, all 10 had 0.
+
+## Cause
+
+`formatErasure` in `cmd/lately/erasures.go` prints the erasure's time, but not its reach. `eraseAsOf` in `internal/engine/eraseasof.go` sets the reach to that time, so the
+repair takes the erased event for a later one, and `doubtIfMaybeLater` doesn't flag it.
