@@ -12,6 +12,6 @@ Found by an independent tester.
 
 **Still open.** If another program takes every block the moment that it is freed, it takes the ballast too, and a copy that the log no longer reaches waits for room. A primary also still goes by its own room, so a failover among disks that filled during a large burst may wait. The lead for that is to carry each node's room in heartbeats, and keep uncommitted bytes within a majority's.
 
-**Test.** `TestACopyOnAFullDiskFetchesACheckpointIntoItsReserve` and `TestAFullNodeIsSentTheLogInPlaceOfACheckpoint` in `internal/proof/sim`; `TestAFullNodeFetchesOnlyWhatReplacesACopy` in `internal/node`. `TestKnownACopyOnADiskThatIsKeptFullCatchesUp` shows the first open part.
+**Test.** `TestACopyOnAFullDiskFetchesACheckpointIntoItsReserve` and `TestAFullNodeIsSentTheLogInPlaceOfACheckpoint` in `internal/proof/sim`; `TestAFullNodeFetchesOnlyWhatReplacesACopy` in `internal/node`. `TestKnownACopyOnADiskThatIsKeptFullCatchesUp` and `TestKnownAFailoverAfterABurstOnFullDisksLeavesChecksAnswered` show the open parts.
 
 **Cost.** A full node holds one shard twice for a moment, and catches up one shard at a time.

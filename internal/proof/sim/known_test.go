@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -199,6 +200,26 @@ func TestKnownACopyOnADiskThatIsKeptFullCatchesUp(t *testing.T) {
 		s.run(20 * time.Second)
 		if wait := s.state(s.n3).Wait; wait != "" {
 			bug.Errorf("after 20 s, n3 still waits for %v", wait)
+		}
+	})
+}
+
+func TestKnownAFailoverAfterABurstOnFullDisksLeavesChecksAnswered(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "a-full-node-never-catches-up")
+	tellKnown(t, bug, "", roomySegments, func(s *story) {
+		w := s.probes.newWrite(0, 20, 0)
+		s.resend(w, codec.Saved)
+		s.run(time.Second)
+		s.keepFull(s.machines...)
+		for range 1000 {
+			w.send(s.n1)
+		}
+		s.run(5 * time.Second)
+		s.n1.kill()
+		s.run(10 * time.Second)
+		if !s.ask(s.n2, wire.Primary).answered() && !s.ask(s.n3, wire.Primary).answered() {
+			bug.Error("10 s after the primary's death, no copy answers")
 		}
 	})
 }
