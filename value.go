@@ -9,7 +9,7 @@ type Field struct {
 }
 
 // String returns a string field. An empty string means that the field is absent.
-func String(name, v string) Field { return Field{name, StringValue(v)} }
+func String(name, v string) Field { return Field{name, Value{api.StringValue(v)}} }
 
 // Int returns an integer field.
 func Int(name string, v int64) Field { return Field{name, IntValue(v)} }
@@ -41,8 +41,14 @@ const (
 	KindDecimal
 )
 
-// StringValue returns a string as a Value. The empty string is absent.
-func StringValue(v string) Value { return Value{api.StringValue(v)} }
+// StringValue returns a string as a Value. The empty string is absent, and is refused as a Question's Member, so it
+// doesn't equal the zero Value.
+func StringValue(v string) Value {
+	if v == "" {
+		return Value{api.EmptyValue()}
+	}
+	return Value{api.StringValue(v)}
+}
 
 // IntValue returns an integer as a Value.
 func IntValue(v int64) Value { return Value{api.IntValue(v)} }

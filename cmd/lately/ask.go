@@ -50,7 +50,13 @@ A key of several fields takes an argument for each. A TIME is RFC 3339, such as
 	flags.StringVar(&c.ago, "ago", "", "end it this `DURATION` ago instead")
 	flags.IntVar(&c.skip, "skip", 0, "how many of a sequence's newest events to leave out")
 	flags.IntVar(&c.last, "last", 0, "how many of a sequence's events to show (default all)")
-	flags.StringVar(&c.member, "member", "", "ask whether a distinct set holds this `VALUE`")
+	flags.Func("member", "ask whether a distinct set holds this `VALUE`", func(member string) error {
+		if member == "" {
+			return errors.New("it is empty, and no set holds an empty value")
+		}
+		c.member = member
+		return nil
+	})
 	flags.StringVar(&c.seen, "seen", "", "ask when the entity, or --member, was seen: `first|last`")
 	flags.BoolVar(&c.secondary, "secondary", false, "ask a secondary, which may be up to 2 s behind")
 	flags.BoolVar(&c.asJSON, "json", false, "print what POST /v1/check would return")

@@ -171,7 +171,7 @@ func (k *Check) isDue(query *codec.Query) bool {
 	if k.askingBeforeSave && !query.ExcludesEvent {
 		return false
 	}
-	return query.Use == codec.CountEvent || slices.ContainsFunc(query.Questions, k.isOpen)
+	return query.Use == codec.CountEvent || query.AwaitsVersion() || slices.ContainsFunc(query.Questions, k.isOpen)
 }
 
 func (k *Check) isOpen(question int) bool {
@@ -270,6 +270,9 @@ func (k *Check) decode(c *Client, query *codec.Query, answers []byte, reply *wir
 }
 
 func (k *Check) refuseAll(query *codec.Query, reason *api.Error) {
+	if k.err == nil && query.AwaitsVersion() {
+		k.err = reason
+	}
 	for _, i := range query.Questions {
 		k.refuse(i, reason, false)
 	}
@@ -344,7 +347,8 @@ func (k *Check) abort(c *Client, reason *api.Error) {
 		changing.Message += " while the schema was changing"
 		reason = &changing
 	}
-	if k.err == nil && (k.mustSave() || k.check.Name != "" && k.result.Names == nil) { // even if it is partial
+	unconfirmed := k.plan != nil && len(k.plan.Queries) == 1 && k.plan.Queries[0].AwaitsVersion()
+	if k.err == nil && (k.mustSave() || k.check.Name != "" && (k.result.Names == nil || unconfirmed)) { // even if it is partial
 		k.err = reason
 	}
 	for i := range k.result.Answers {

@@ -52,6 +52,25 @@ func (e *encoding) sizesIfLarge(shards int) []int {
 	return sizes
 }
 
+// sortByType orders the updates by entity type, and keeps their order within each.
+func (e *encoding) sortByType() {
+	order := e.order(func(a, b *codec.Update) int { return int(a.Entity) - int(b.Entity) })
+	updates, indexes := slices.Clone(e.updates), slices.Clone(e.indexes)
+	for to, from := range order {
+		e.updates[to], e.indexes[to] = updates[from], indexes[from]
+	}
+}
+
+// order returns the positions of the updates, as a stable sort would arrange them.
+func (e *encoding) order(compare func(a, b *codec.Update) int) []int {
+	order := make([]int, len(e.updates))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return compare(&e.updates[a], &e.updates[b]) })
+	return order
+}
+
 func (e *encoding) liveEncoder(current *codec.Codec) *codec.Encoder {
 	if e.live == nil || e.live.Codec() != current {
 		e.live = current.NewEncoder()
@@ -186,11 +205,7 @@ func (w *Write) addUpdates(e *encoding, event int, earlier []update, encoded []c
 
 // ownWrites makes one write for each shard, shared with no other call.
 func (w *Write) ownWrites(e *encoding, encoder *codec.Encoder) (writes []*write) {
-	order := make([]int, len(e.updates))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return e.updates[a].Shard - e.updates[b].Shard })
+	order := e.order(func(a, b *codec.Update) int { return a.Shard - b.Shard })
 	var builder codec.Builder
 	for len(order) > 0 {
 		own, shard := new(write), e.updates[order[0]].Shard

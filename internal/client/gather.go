@@ -63,15 +63,25 @@ func (c *Client) gather(call *Write) {
 	e := call.takeEncoding()
 	defer e.recycle()
 	sizes := e.sizesIfLarge(len(c.shards))
+	// A call that may not fit one command gets one for each entity type, which keeps each entity's updates in order.
+	byType := len(e.updates) > codec.MaxLiveUpdates
+	if byType {
+		e.sortByType()
+	}
+	call.unsettled++ // or a write that fails at once would end the call before the rest are gathered
 	for i := range e.updates {
 		encoded, u := &e.updates[i], &call.updates[e.indexes[i]]
 		open := &c.shards[encoded.Shard].open
-		// The call's first update for a shard decides for all of them.
-		if open.write == nil || open.members[len(open.members)-1].call != call || open.codec != call.codec {
+		// The call's first update for a command decides for all of them.
+		if open.write == nil || open.members[len(open.members)-1].call != call || open.codec != call.codec ||
+			byType && call.updates[open.members[len(open.members)-1].index].entity != u.entity {
+			if open.write != nil && len(open.members)+len(e.updates) > codec.MaxLiveUpdates {
+				c.seal(encoded.Shard)
+			}
 			if u.err = c.openBatch(encoded.Shard, call.codec); u.err != nil {
 				continue
 			}
-			if sizes != nil {
+			if sizes != nil && !byType {
 				open.builder.Grow(sizes[encoded.Shard]) // growing by steps would leave five times the size as garbage
 			}
 		}
@@ -83,6 +93,7 @@ func (c *Client) gather(call *Write) {
 		u.write = open.write
 		call.unsettled++
 	}
+	call.unsettled--
 	call.endIfSettled(c)
 }
 

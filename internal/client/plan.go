@@ -20,9 +20,11 @@ func (k *Check) encode(view *View) {
 	}
 	if unplanned == nil && k.check.Saves() {
 		unplanned = k.planEvent(view)
+	} else if unplanned == nil {
+		k.planUnsavedEvent(view)
 	}
 	if k.mustSave() {
-		k.refuseSincePastKeep(view)
+		k.refusePastKeep(view)
 	}
 	// The schema that this client knows may be old, so it looks before it says "invalid".
 	k.needsMap = !k.confirmed && (unplanned != nil || slices.ContainsFunc(k.plan.Refused, func(r codec.Refusal) bool { return r.Stale }))
@@ -37,9 +39,26 @@ func (k *Check) encode(view *View) {
 	}
 }
 
+func excludesEvent(q codec.Query) bool { return q.ExcludesEvent }
+
+// planUnsavedEvent puts the event's ID into the queries that exclude it, since another call may have saved it.
+func (k *Check) planUnsavedEvent(view *View) {
+	event := k.check.Event
+	if event == nil || event.ID == "" || !slices.ContainsFunc(k.plan.Queries, excludesEvent) {
+		return
+	}
+	var at int64
+	if api.CheckTime(event.Time) == nil {
+		at = event.Time.UnixMilli()
+	}
+	e := newEncoding()
+	defer e.recycle()
+	e.liveEncoder(view.Codec).SaveNo(k.plan, event.ID, at)
+}
+
 // planEvent puts the event into the queries that need it, and prepares its write unless that has been sent.
 func (k *Check) planEvent(view *View) *api.Error {
-	k.excludes = slices.ContainsFunc(k.plan.Queries, func(q codec.Query) bool { return q.ExcludesEvent })
+	k.excludes = slices.ContainsFunc(k.plan.Queries, excludesEvent)
 	if !k.savesAfter() && k.mustSave() {
 		k.askingBeforeSave = k.excludes
 		k.saveFirst = &Write{events: []api.Event{*k.check.Event}, ofCheck: true, check: k}
@@ -69,23 +88,27 @@ func (k *Check) planEvent(view *View) *api.Error {
 	return nil
 }
 
-// refuseSincePastKeep finds questions that only the shard's clock could refuse exactly, but that plainly will be, before
+// refusePastKeep finds questions that only the shard's clock could refuse exactly, but that plainly will be, before
 // the event is saved. This process's clock may be ahead, so the event's time must say the same: a shard that saves the event has
 // a clock of at least that time, less api.MaxEarliness.
-func (k *Check) refuseSincePastKeep(view *View) {
+func (k *Check) refusePastKeep(view *View) {
 	now := k.Wall
 	if k.check.Event.Time.Before(now) {
 		now = k.check.Event.Time
 	}
 	for i := range k.check.Questions {
 		q := &k.check.Questions[i]
-		if q.Since.IsZero() {
+		problem, earliest := "since: is", q.Since
+		if earliest.IsZero() && !q.Until.IsZero() {
+			problem, earliest = "until: puts the window", q.Until.Add(-q.Window)
+		}
+		if earliest.IsZero() {
 			continue
 		}
 		if entity := view.Schema.Entity(q.Entity); entity != nil {
 			o := entity.Object(q.Object)
-			if o != nil && (now.Sub(q.Since)-api.MaxEarliness).Milliseconds() > o.Keep+o.Bucket {
-				err := api.Errorf(api.CodeInvalid, "since: is further back than the object's keep, %s",
+			if o != nil && (now.Sub(earliest)-api.MaxEarliness).Milliseconds() > o.Keep+o.Bucket {
+				err := api.Errorf(api.CodeInvalid, "%s further back than the object's keep, %s", problem,
 					api.FormatDuration(time.Duration(o.Keep)*time.Millisecond))
 				k.plan.Refused = append(k.plan.Refused, codec.Refusal{Question: i, Err: err, Stale: true})
 			}
@@ -106,6 +129,9 @@ func (k *Check) planNamed(current *codec.Codec) *api.Error {
 	answers := k.newAnswers(len(named.Names))
 	if err := named.Plan(k.plan, k.check.Event.Fields, answers); err != nil {
 		return err
+	}
+	if len(k.plan.Queries) == 0 && !k.savesAfter() { // else the queries that carry the event name the version
+		named.AskVersion(k.plan)
 	}
 	for i := 0; len(earlier) > 0 && i < len(answers); i++ {
 		value := &named.Values[i]

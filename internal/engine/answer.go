@@ -61,7 +61,7 @@ func (st *store) selectObject(v *view, o *object, from int64) *view {
 func (st *store) answer(dst []byte, v *view) []byte {
 	o, ask := v.object, &v.ask
 	from := o.floor(ask.Start(v.now))
-	if ask.Since && from < o.horizon(v.now) {
+	if horizon := o.horizon(v.now); ask.Since && from < horizon || ask.End != 0 && !ask.Ago && ask.End <= horizon {
 		return codec.AppendAnswer(dst, codec.FormPastKeep, codec.GapNone, from, 0)
 	}
 	v.until = math.MaxInt64

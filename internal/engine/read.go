@@ -99,6 +99,9 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		}
 		dst[start] = byte(verdict)
 		v.holdsOwnEvent = v.holdsOwnEvent || verdict.Outcome() == codec.Duplicate && own.Use != codec.CountEvent
+		if own.IsOnlyID() {
+			v.holdsOwnEvent = verdict.Outcome() != codec.Saved || own.Time > 0 && st.forgot(e.ordinal, own.Time)
+		}
 	}
 	for n := 0; r.More(); n++ {
 		r.Ask(&v.ask)

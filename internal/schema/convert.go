@@ -15,7 +15,10 @@ func (t Type) Convert(v api.Value) (api.Value, error) {
 	if IsTooLong(v) {
 		return api.Value{}, tooLong(len(v.Text()))
 	}
-	if v.IsAbsent() || (v.Kind() == api.KindString && t == String) {
+	if v.IsAbsent() {
+		return api.Value{}, nil
+	}
+	if v.Kind() == api.KindString && t == String {
 		return v, nil
 	}
 	if t.IsDecimal() {

@@ -21,6 +21,8 @@ func (o *Object) CheckOptions(q *api.Question) error {
 	switch hasMember := !q.Member.IsAbsent(); {
 	case q.Seen != "" && q.Seen != api.SeenFirst && q.Seen != api.SeenLast:
 		return errors.New(`seen: must be "first" or "last"`)
+	case q.Member == api.EmptyValue():
+		return errors.New("member: is empty")
 	case o.ID == SeenObjectID && (q.Seen == "" || hasMember):
 		return errors.New("object: is missing")
 	case hasMember && o.Kind != Distinct:

@@ -1,6 +1,10 @@
 package schema
 
-import "github.com/latelydb/lately/internal/wire/api"
+import (
+	"unicode/utf8"
+
+	"github.com/latelydb/lately/internal/wire/api"
+)
 
 // Row holds one event's declared fields, converted to their types and indexed by FieldID. Row[EventID] is its ID.
 type Row []api.Value
@@ -22,6 +26,8 @@ func CheckEnvelope(event *api.Event) *api.Error {
 		return api.Errorf(api.CodeInvalid, "id: is missing")
 	case len(event.ID) > api.MaxStringBytes:
 		return api.Errorf(api.CodeInvalid, "id: %v", tooLong(len(event.ID)))
+	case !utf8.ValidString(event.ID):
+		return api.Errorf(api.CodeInvalid, "id: is not valid UTF-8")
 	}
 	if err := api.CheckTime(event.Time); err != nil {
 		return api.Errorf(api.CodeInvalid, "time: %v", err)
@@ -72,6 +78,8 @@ func (s *Schema) bindFields(row Row, fields []api.Field, long *LongFields) (unde
 		switch {
 		case err != nil:
 			return undeclared, api.Errorf(api.CodeInvalid, "%s: %v", field.Name, err)
+		case !utf8.ValidString(value.Text()):
+			return undeclared, api.Errorf(api.CodeInvalid, "%s: is not valid UTF-8", field.Name)
 		case row[field.ID].IsAbsent():
 			row[field.ID] = value
 		case row[field.ID] != value && !value.IsAbsent():

@@ -8,6 +8,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/fatal"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -103,6 +104,7 @@ func (c *Client) optionsOf(ctx context.Context) (options client.Options) {
 			options.Timeout, options.Expires = left, false
 		}
 	}
+	options.Timeout = min(options.Timeout, wire.MaxTimeLeft)
 	options.AwaitsEvent = ctx.Value(awaitsEventKey{}) != nil
 	if name, ok := ctx.Value(onlyNodeKey{}).(string); ok {
 		node, known := c.directory.view().NodeNamed(name)

@@ -189,6 +189,8 @@ func (c *Client) Addrs() []string {
 // Refresh fetches changes to the cluster's nodes and schema now. The client
 // does so by itself whenever a reply or a question shows that it should.
 func (c *Client) Refresh(ctx context.Context) error {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
 	if err := c.refresh(ctx, true); err != nil {
 		return err
 	}

@@ -15,9 +15,8 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func TestKnownRefreshEndsAtTheClientsTimeout(t *testing.T) {
+func TestRefreshEndsAtTheClientsTimeout(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
-		bug := knownbug.Open(t, "refresh-has-no-timeout")
 		f := startFake(t, fakeOptions{nodes: 3, shards: 3})
 		client := f.dial(t, transport.Config{Timeout: time.Second})
 		for _, n := range f.nodes {
@@ -30,7 +29,7 @@ func TestKnownRefreshEndsAtTheClientsTimeout(t *testing.T) {
 			t.Fatal("a frozen node gave a map")
 		}
 		if took := time.Since(began); took > 2*time.Second {
-			bug.Errorf("with a timeout of 1 s, Refresh took %v", took)
+			t.Errorf("with a timeout of 1 s, Refresh took %v", took)
 		}
 	})
 }

@@ -97,7 +97,7 @@ func appendOpBeforeCommand(dst []byte, o *Op) []byte {
 	dst = binary.AppendUvarint(append(dst, flags), o.AnswerTag>>1)
 	dst = binary.AppendUvarint(dst, uint64(o.Shard))
 	if o.Asks {
-		microseconds := (o.TimeLeft + time.Microsecond - 1) / time.Microsecond // rounded up, since zero means no limit
+		microseconds := (min(o.TimeLeft, MaxTimeLeft) + time.Microsecond - 1) / time.Microsecond // rounded up, since zero means no limit
 		dst = binary.AppendUvarint(append(dst, byte(o.Mode)), uint64(microseconds))
 		dst = append(binary.AppendUvarint(dst, uint64(len(o.Query))), o.Query...)
 	}
@@ -172,3 +172,6 @@ func (r *Request) Next(o *Op) error {
 	}
 	return nil
 }
+
+// MaxTimeLeft is the longest timeout that is sent. A node accepts it, and adding it to a clock can't overflow.
+const MaxTimeLeft = 100 * 365 * 24 * time.Hour

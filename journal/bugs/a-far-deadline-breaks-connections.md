@@ -1,6 +1,6 @@
 # A far deadline breaks a client's connections
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `appendOpBeforeCommand` (`internal/wire/request.go`) writes any `TimeLeft`, and `Request.Next` refuses one that large.
 
-**Lead for a fix,** untried. Cap the timeout in `optionsOf`, and in the encoder.
+**Fix.** `optionsOf` and the encoder cap a timeout at 100 years, which also keeps a call's deadline from overflowing.
 
-**Test.** `TestKnownAFarDeadlineIsMet` in `internal/proof/e2e`.
+**Test.** `TestAFarDeadlineIsMet` in `internal/proof/e2e`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A legal batch can't be saved
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `gather` (`internal/client/gather.go`) puts all of a call's updates for a shard into one command, whatever the limit in `internal/wire/codec/limits.go`.
 
-**Lead for a fix,** untried. Split by entity type, which keeps each entity's order, and start a new batch before the open one passes the limit.
+**Fix.** A call with more updates than one command may hold gets a command for each entity type in each shard. An open batch is sent first if the next call might take it past the limit. Chunks of history have a limit of their own that any call fits.
 
-**Test.** `TestKnownTheLargestCallIsSavedOnOneShard` in `internal/proof/e2e`.
+**Test.** `TestTheLargestCallIsSavedOnOneShard` in `internal/proof/e2e`.
+
+**Cost.** Such a call is sorted, and shares no command with earlier calls.

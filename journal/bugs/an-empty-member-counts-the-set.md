@@ -1,6 +1,6 @@
 # An empty member gets the size of the whole set
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `StringValue("")` is the zero `Value`, which means no member.
 
-**Lead for a fix,** untried. Tell the two apart, and refuse the empty one.
+**Fix.** The Go client's `StringValue("")` is still absent, but differs from the zero `Value`, and `CheckOptions` refuses it as a member. `lately ask` refuses `--member ""`.
 
-**Test.** `TestKnownAnEmptyMemberIsNotTheWholeSet` in `internal/proof/e2e`.
+**Test.** `TestAnEmptyMemberIsNotTheWholeSet` and `TestAskRefusesAnEmptyMember` in `internal/proof/e2e`.
+
+**Cost.** `StringValue("") == Value{}` is false. `IsAbsent` is true of both.

@@ -1,6 +1,6 @@
 # Clients and the status page drop flags
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** Each has its own list of a reply's members.
 
-**Lead for a fix,** untried. Add them, and test each client with a reply that has every member.
+**Fix.** Python's and Java's `Result` have the two lists. The command line prints them, and one function gives the flags of a copy to every table and to a bare value's notes. Both boxes of the status page show those flags.
 
-**Test.** `TestKnownTheCommandLineSaysWhereAnEventWasNotSaved` in `internal/proof/e2e`.
+**Test.** `TestTheCommandLineSaysWhereAnEventWasNotSaved` in `internal/proof/e2e`. `TestEveryFormShowsTheFlagsOfACopy` in `internal/tools/display`. `TestPythonSaysWhereAnEventWasNotSaved` and Java's `aResultSaysWhereItsEventWasNotSaved` in `clients`. `TestThePageShowsAnAnswersFlags` in `internal/proof/e2e`.
+
+**Cost.** Java's `Result` has two more components, and keeps its shorter constructor.

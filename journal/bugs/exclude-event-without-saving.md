@@ -1,6 +1,6 @@
 # With `save: no`, `exclude_event` leaves nothing out
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `encode` (`internal/client/plan.go`) sends the event's ID only if the check saves.
 
-**Lead for a fix,** untried. Send it as replay does, so that the shard can flag the answer.
+**Fix.** Each query that excludes the event brings its ID. The answer is incomplete if the shard holds that ID, or has forgotten the IDs of the event's time. Sending the whole event, as replay does, would not do: with `save: no` it may lack fields, and would then pass for another event.
 
-**Test.** `TestKnownACheckThatDoesNotSaveExcludesItsEvent` in `internal/proof/e2e`.
+**Test.** `TestACheckThatDoesNotSaveExcludesItsEvent` and `TestAnUnsavedEventIsExcludedByItsIDAlone` in `internal/proof/e2e`. No test covers the forgotten IDs.
+
+**Cost.** About 20 bytes in such a query. An event without an ID can't be recognised, and nothing is left out for it.

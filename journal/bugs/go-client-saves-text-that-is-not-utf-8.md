@@ -1,6 +1,6 @@
 # The Go client saves a string that is not UTF-8, which no other path can name
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -29,4 +29,8 @@ Control: with `"Le Café du coin"` the cut is between characters, both answers a
 `Type.Convert` (`internal/schema/convert.go`) takes any `KindString` value as it is. Only the readers of JSON and files check the encoding. Since a shopper may choose the string, a check
 could treat it as it treats one that is too long.
 
-**Test.** `TestKnownAKeyThatIsNotUTF8IsRejected` in `internal/proof/e2e`.
+**Fix.** Binding an event refuses an ID or a declared string that isn't UTF-8, in a check too, as HTTP does. The test is not in `Convert`, so a key that was saved so can still be asked about and erased from Go.
+
+**Test.** `TestAKeyThatIsNotUTF8IsRejected` in `internal/proof/e2e`.
+
+**Cost.** One pass over each string. A program that sent raw bytes must encode them.

@@ -1,6 +1,6 @@
 # One node's expired certificate fails Python and Java calls that other nodes would serve
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -27,4 +27,8 @@ Control: with n0 killed instead, no call fails.
 `_lost` (`clients/python/src/lately/_pool.py`) and `Pool.lost` (Java) call a refused certificate not retryable, and that ends the whole call. `aio.py` has the same rule. It should
 end only once every address has been refused so.
 
-**Test.** `TestKnownOneRefusedCertificateFailsNoPythonCall` in `clients`.
+**Fix.** A call drops an address whose certificate is refused, and goes on with the others. It ends as not retryable once it has none left.
+
+**Test.** `TestOneRefusedCertificateFailsNoPythonCall` in `clients`. Java's half has no test of its own.
+
+**Cost.** With a wrong authority, a call makes one handshake with each address before it fails.

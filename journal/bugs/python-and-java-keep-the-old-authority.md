@@ -1,6 +1,6 @@
 # Replacing the authority cuts off running Python and Java clients
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -29,4 +29,8 @@ Control: with both clients made again after step 2, no call fails.
 `_cluster_context` (`clients/python/src/lately/_nodes.py`) and `ClusterTrust.context` (Java) read the file once. The asyncio client shares the first. `security.ClientTLS` reads it
 again for each connection, which is why the gateway survives. The two clients should do the same.
 
-**Test.** `TestKnownPythonTakesUpANewAuthority` in `clients`.
+**Fix.** Both read the file for each new connection, and parse it if it has changed. While it can't be read, its last content serves.
+
+**Test.** `TestPythonTakesUpANewAuthority` and Java's `aNewAuthorityIsTakenUp`, in `clients`.
+
+**Cost.** A small file is read for each new connection.

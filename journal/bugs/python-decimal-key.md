@@ -1,6 +1,6 @@
 # Python sends a `Decimal` as another key
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `_plain_fraction` (`clients/python/src/lately/_events.py`) sends a JSON string, which a string field keeps as it is.
 
-**Lead for a fix,** untried. Send a JSON number.
+**Fix.** A whole `Decimal` that fits 64 bits is sent as an integer. Any other has the same digits as text and as a number.
 
-**Test.** `TestKnownADecimalFromPythonIsTheKeyOfItsNumber` in `clients`.
+**Test.** `TestADecimalFromPythonIsTheKeyOfItsNumber` in `clients`.
+
+**Cost.** Events that Python saved under a key such as `4021.00` stay under it until their period is repaired.

@@ -1,6 +1,6 @@
 # `Refresh` ignores `Config.Timeout`
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `Refresh` (`internal/transport/client.go`) doesn't apply the timeout.
 
-**Lead for a fix,** untried. Apply it, as the other calls do, and keep the context's error as the cause.
+**Fix.** `Refresh` applies the timeout, as the other calls do.
 
-**Test.** `TestKnownRefreshEndsAtTheClientsTimeout` in `internal/transport`.
+**Test.** `TestRefreshEndsAtTheClientsTimeout` in `internal/transport`.
+
+**Cost.** None.

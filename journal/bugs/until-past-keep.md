@@ -1,6 +1,6 @@
 # An `until` past `keep` gives no items, or saves a refused check's event
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `answer` (`internal/engine/answer.go`) tests only the window's start, which `setWindow` has put at `keep`. `refuseSincePastKeep` (`internal/client/plan.go`) ignores `Until`.
 
-**Lead for a fix,** untried. Compute a question's start and end in one place, and test both in the client and in the engine.
+**Fix.** The shard refuses a window that ends at or before its horizon. Before it saves an event, the client tests `Until` less `Window` as it tests `Since`.
 
-**Test.** `TestKnownAnUntilPastKeepIsRefusedWhole` in `internal/proof/e2e`.
+**Test.** `TestAnUntilPastKeepIsRefusedWhole` in `internal/proof/e2e`.
+
+**Cost.** None. As with `since`, a window that is past `keep` by under a minute and a bucket is refused only by the shard, and the check's result then says that the event is saved.

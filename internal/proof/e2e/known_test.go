@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -72,57 +71,6 @@ func TestKnownARetryIsNotRejectedByANewRequire(t *testing.T) {
 	}
 }
 
-func TestKnownAReaderHearsOfALongerKeep(t *testing.T) {
-	bug := knownbug.Racy(t, "a-reader-keeps-an-old-schema") // the client's routine refresh may come first
-	c := startSingle(t)
-	c.editSchema("keep: 1m}", "keep: 1h}")
-	_, err := dial(t, c.Addrs()).Record(t.Context(), payment("e1", "c1", 1, time.Now().Add(-2*time.Minute)))
-	must(t, err)
-	if got := ask(t, c.client, lately.Question{Entity: "card", Key: "c1", Object: "recent"}); got.Complete && got.Items.Len() != 1 {
-		bug.Errorf("%d of 1 item, complete", got.Items.Len())
-	}
-}
-
-func TestKnownAnEmptyMemberIsNotTheWholeSet(t *testing.T) {
-	bug := knownbug.Open(t, "an-empty-member-counts-the-set")
-	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
-	event.Fields = append(event.Fields, lately.String("device_id", "d1"))
-	c.record(event)
-	question := lately.Question{Entity: "card", Key: "c1", Object: "devices", Window: time.Hour, Member: lately.StringValue("")}
-	if got, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{question}}); err == nil && got.Answers[0].Value != 0 {
-		bug.Error("the card has been seen with the empty device")
-	}
-}
-
-func TestKnownACheckThatDoesNotSaveExcludesItsEvent(t *testing.T) {
-	bug := knownbug.Open(t, "exclude-event-without-saving")
-	c, event, question := startSingle(t), payment("e1", "c1", 1, time.Now()), attemptsOfC1()
-	c.record(event)
-	question.ExcludeEvent = true
-	got, err := c.client.Check(t.Context(), lately.Check{Event: &event, Save: lately.SaveNo, Questions: []lately.Question{question}})
-	must(t, err)
-	if answer := got.Answers[0]; answer.Complete && answer.Value != 0 {
-		bug.Errorf("a first payment has %d earlier attempt, complete", answer.Value)
-	}
-}
-
-func TestKnownAnUntilPastKeepIsRefusedWhole(t *testing.T) {
-	bug := knownbug.Open(t, "until-past-keep")
-	c, event, counter := startSingle(t), payment("e1", "c1", 1, time.Now()), attemptsOfC1()
-	yesterday := time.Now().Add(-24 * time.Hour)
-	sequence := lately.Question{Entity: "card", Key: "c1", Object: "recent", Last: 5, Until: yesterday}
-	if got, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{sequence}}); err == nil && got.Answers[0].Complete {
-		bug.Error("a sequence that keeps a minute is complete for yesterday")
-	}
-	counter.Until = yesterday
-	if _, err := c.client.Check(t.Context(), lately.Check{Event: &event, Questions: []lately.Question{counter}}); err == nil {
-		t.Fatal("a counter that keeps an hour answered for yesterday")
-	}
-	if ask(t, c.client, attemptsOfC1()).Value != 0 {
-		bug.Error("an invalid check saved its event")
-	}
-}
-
 // checkWithLongDevice saves a payment of 10 as only a check can.
 func (c *cluster) checkWithLongDevice(device string) lately.Event {
 	event := payment("e1", "c1", 10, time.Now())
@@ -150,17 +98,6 @@ func TestAFileMayHoldWhatACheckHasSaved(t *testing.T) {
 	}
 }
 
-func TestKnownTheCommandLineSaysWhereAnEventWasNotSaved(t *testing.T) {
-	bug := knownbug.Open(t, "clients-drop-flags")
-	c := startSingle(t)
-	c.editSchema("entities:", "checks: {pay: {n: {ask: card.attempts, window: 1h}}}\nentities:")
-	out, err := c.command("check", "pay", "--save", "first", "type=payment", "card_id=c1", "device_id="+strings.Repeat("d", 2000)).CombinedOutput()
-	must(t, err)
-	if !strings.Contains(string(out), "device") {
-		bug.Errorf("nothing names the overlong device:\n%s", out)
-	}
-}
-
 func TestRejectsKeepTheirFoldersFields(t *testing.T) {
 	c, dir := startSingle(t), filepath.Join(t.TempDir(), "type=payment")
 	part, rejects := filepath.Join(dir, "part-0.csv"), filepath.Join(t.TempDir(), "rejects.csv")
@@ -173,34 +110,6 @@ func TestRejectsKeepTheirFoldersFields(t *testing.T) {
 	c.lately("import", writeFile(t, "corrected.csv", strings.ReplaceAll(string(rejected), "$", "")))
 	if got := ask(t, c.client, lately.Question{Entity: "card", Key: "c1", Object: "spend", Window: time.Hour}); got.Value != 1000 {
 		t.Errorf("the card has spent %d of 1000", got.Value)
-	}
-}
-
-func TestKnownAFarDeadlineIsMet(t *testing.T) {
-	bug := knownbug.Open(t, "a-far-deadline-breaks-connections")
-	c := startSingle(t)
-	client, err := lately.Dial(t.Context(), lately.Config{Addrs: c.Addrs(), Timeout: 200 * 365 * 24 * time.Hour})
-	must(t, err)
-	defer client.Close()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	defer time.AfterFunc(2*time.Second, cancel).Stop()
-	if _, err := client.Check(ctx, lately.Check{Questions: []lately.Question{attemptsOfC1()}}); err != nil {
-		bug.Errorf("after 2 s: %v", err)
-	}
-}
-
-func TestKnownTheLargestCallIsSavedOnOneShard(t *testing.T) {
-	bug := knownbug.Open(t, "a-legal-batch-is-refused")
-	t.Parallel()
-	c, events := start(t, dev.Options{Nodes: 1, Shards: 1}), make([]lately.Event, lately.MaxEvents)
-	for i := range events {
-		key := fmt.Sprint("k", i)
-		events[i] = payment(key, key, 1, time.Now())
-		events[i].Fields = append(events[i].Fields, lately.String("device_id", key), lately.String("account_id", key), lately.String("merchant_id", key))
-	}
-	if _, err := c.client.Record(t.Context(), events...); err != nil {
-		bug.Error(err)
 	}
 }
 

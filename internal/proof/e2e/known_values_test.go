@@ -18,10 +18,3 @@ func TestKnownARetryIsNotRejectedByANewField(t *testing.T) {
 		bug.Errorf("the retry of a saved event got %v", got.Err)
 	}
 }
-
-func TestKnownAKeyThatIsNotUTF8IsRejected(t *testing.T) {
-	bug := knownbug.Open(t, "go-client-saves-text-that-is-not-utf-8")
-	if got := startSingle(t).resultOf(payment("e1", "caf\xe9", 1, time.Now())); got.Status != lately.Rejected {
-		bug.Errorf("the event is %v", got.Status)
-	}
-}

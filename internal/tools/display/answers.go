@@ -3,6 +3,7 @@ package display
 import (
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -16,6 +17,9 @@ const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 func Answer(out, notes io.Writer, answer api.Answer) error {
 	if !answer.Complete {
 		fmt.Fprintln(notes, "incomplete:", answer.Reason)
+	}
+	if flags := servedFlags(&answer.Served); len(flags) > 0 {
+		fmt.Fprintln(notes, "note:", strings.Join(flags, ", "))
 	}
 	if answer.Kind != api.AnswerItems {
 		_, err := fmt.Fprintln(out, answerText(answer))
@@ -81,25 +85,36 @@ func timeOrDash(t time.Time) string {
 
 func servedText(served *api.Served) string {
 	text := fmt.Sprintf("%s %s, shard %d, epoch %d, position %d", served.Role, Printable(served.Node), served.Shard, served.Epoch, served.Position)
+	return strings.Join(append([]string{text}, servedFlags(served)...), ", ")
+}
+
+// servedFlags says why even a complete answer may lack events.
+func servedFlags(served *api.Served) (flags []string) {
 	if served.Staleness > 0 {
-		text += fmt.Sprintf(", %v stale", served.Staleness)
+		flags = append(flags, fmt.Sprintf("%v stale", served.Staleness))
 	}
 	if served.StreamLag > 0 {
-		text += fmt.Sprintf(", stream %v behind", served.StreamLag)
+		flags = append(flags, fmt.Sprintf("stream %v behind", served.StreamLag))
 	}
 	if served.RefusingWrites {
-		text += ", refusing writes"
+		flags = append(flags, "refusing writes")
 	}
 	if served.MayMissConcurrent {
-		text += ", may miss concurrent attempts"
+		flags = append(flags, "may miss concurrent attempts")
 	}
-	return text
+	return flags
 }
 
 func printFooter(table io.Writer, result *api.CheckResult) {
 	fmt.Fprintf(table, "\nby schema version %d, at %s", result.SchemaVersion, result.At.Format(timeLayout))
 	if result.Result != nil {
 		fmt.Fprintf(table, "; %v %s", result.Result.Status, Printable(result.Result.ID))
+		if long := result.Result.TooLong; len(long) > 0 {
+			fmt.Fprintf(table, "; too long: %s", strings.Join(long, ", "))
+		}
+		if omitted := result.Result.NotSavedFor; len(omitted) > 0 {
+			fmt.Fprintf(table, "; not saved for %s", strings.Join(omitted, ", "))
+		}
 	}
 	fmt.Fprintln(table)
 }
@@ -108,6 +123,9 @@ func printRow(table io.Writer, label string, answer api.Answer) error {
 	fmt.Fprintf(table, "%s\t%s", label, answerText(answer))
 	if !answer.Complete {
 		fmt.Fprintf(table, "  (incomplete: %s)", answer.Reason)
+	}
+	if flags := servedFlags(&answer.Served); len(flags) > 0 {
+		fmt.Fprintf(table, "  (%s)", strings.Join(flags, ", "))
 	}
 	fmt.Fprintln(table)
 	return printItems(table, "  ", answer.Items)

@@ -38,6 +38,10 @@ func StringValue(s string) Value {
 	return Value{kind: KindString, text: s}
 }
 
+// EmptyValue is an empty string that a caller has given. It is absent, but differs from the zero Value, so that a
+// question with an empty member can't pass for one about the whole set.
+func EmptyValue() Value { return Value{bits: 1} }
+
 // IntValue returns n as a Value.
 func IntValue(n int64) Value { return Value{kind: KindInt, bits: uint64(n)} }
 

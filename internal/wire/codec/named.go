@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -10,10 +11,10 @@ import (
 )
 
 // pinMark may follow a query's header, where it can't be the head of a question. It asks the shard to refuse the query
-// if it has a later schema, in which the check may be defined otherwise, and to start its answer with its clock.
+// if it has a later schema, in which a check or a keep may differ, and to start its answer with its clock.
 const pinMark = 0xff
 
-// Pinned reads the mark of a named check's query, if that is next.
+// Pinned reads the mark of a query that depends on its version, if that is next.
 func (r *Reader) Pinned() bool {
 	if !r.More() || r.Rest()[0] != pinMark {
 		return false
@@ -91,7 +92,7 @@ func (c *Codec) encodeCheck(definition *schema.Check) *NamedCheck {
 			return nil
 		}
 		query := &plan.Queries[0]
-		question := encodedQuestion{index: i, asks: query.Data[query.keyEnd:], slots: query.slots}
+		question := encodedQuestion{index: i, asks: bytes.TrimPrefix(query.Data[query.keyEnd:], []byte{pinMark}), slots: query.slots}
 		if value.Member != "" {
 			question.member = c.schema.Field(value.Member).ID
 		}
@@ -172,8 +173,22 @@ func (s *subject) setKey(p *Plan, row schema.Row) bool {
 	return true
 }
 
+// AskVersion adds a pinned query without questions, about an arbitrary entity. A check that would ask no shard needs
+// one, or it would never learn that a later schema defines it otherwise.
+func (k *NamedCheck) AskVersion(p *Plan) {
+	about := &k.subjects[0]
+	p.key = binary.AppendUvarint(p.key[:0], uint64(about.entity))
+	for i := range about.key {
+		p.key = appendKeyPart(p.key, api.StringValue("0"), i == len(about.key)-1)
+	}
+	k.codec.queryFor(p, false).pin()
+}
+
+// AwaitsVersion reports whether the query comes from AskVersion, and has no answer yet.
+func (q *Query) AwaitsVersion() bool { return q.pinned && len(q.Questions) == 0 && q.Now == 0 }
+
 func (q *Query) pin() {
 	if !q.pinned { // two subjects may turn out to be one entity
-		q.pinned, q.Data = true, append(q.Data, pinMark)
+		q.pinned, q.Data = true, slices.Insert(q.Data, q.keyEnd, pinMark)
 	}
 }

@@ -34,6 +34,9 @@ type OwnEvent struct {
 	Body []byte // empty if the event doesn't update the entity
 }
 
+// IsOnlyID reports whether the event comes without its values, from a check that doesn't save it.
+func (e *OwnEvent) IsOnlyID() bool { return e.Use == UnsentEvent && len(e.Body) == IDBytes }
+
 // ReadOwnEvent reads the event that may follow a query's header into e, which must be zero. It fills e in place,
 // since a copy of a fresh struct stalls the processor.
 func (r *Reader) ReadOwnEvent(e *OwnEvent) {
@@ -130,6 +133,19 @@ func (c *Codec) SaveFirst(p *Plan, updates []Update) { p.exclude(LeaveOutEvent, 
 
 // SaveFirstAlone is SaveFirst for a shard that has no pending events, as in a replay.
 func (c *Codec) SaveFirstAlone(p *Plan, updates []Update) { p.exclude(UnsentEvent, updates) }
+
+// SaveNo readies the queries that exclude an event which the check doesn't save. They bring only its ID and its time,
+// which may be 0, since the event need not have all the fields that it was saved with.
+func (e *Encoder) SaveNo(p *Plan, eventID string, time int64) {
+	clear(e.row)
+	id := e.identify(eventID)
+	for i := range p.Queries {
+		if q := &p.Queries[i]; q.ExcludesEvent {
+			e.scratch = AppendProbe(e.scratch[:0], time, q.Key(), id)
+			q.bring(p, UnsentEvent, []Update{{Data: e.scratch}})
+		}
+	}
+}
 
 func (p *Plan) exclude(use EventUse, updates []Update) {
 	for i := range p.Queries {

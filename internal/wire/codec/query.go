@@ -16,7 +16,7 @@ type Query struct {
 	Shard     int
 	Data      []byte
 	Questions []int // their indexes in the check
-	Now       int64 // of a named check's query, once it is decoded: the shard's clock when it answered
+	Now       int64 // of a pinned query, once it is decoded: the shard's clock when it answered
 	// ExcludesEvent says that its questions leave out the check's event. The entity's others are in another query.
 	ExcludesEvent bool
 	Use           EventUse
@@ -73,6 +73,9 @@ func (c *Codec) Plan(p *Plan, questions []api.Question) {
 			continue
 		}
 		query := c.queryFor(p, q.ExcludeEvent)
+		if q.Window == 0 && q.Since.IsZero() { // its window is this version's keep
+			query.pin()
+		}
 		query.Data, query.Questions, query.slots = ask.appendTo(query.Data), append(query.Questions, i), append(query.slots, slot)
 	}
 }

@@ -121,6 +121,8 @@ class Call(ABC, Generic[T]):
             error=_error(reply["error"]) if "error" in reply else None,
             saved_for=tuple(reply.get("saved_for", ())),
             may_count=reply.get("may_count", False) or (reply["status"] == "rejected" and self._tries > 1),
+            too_long=tuple(reply.get("too_long", ())),
+            not_saved_for=tuple(reply.get("not_saved_for", ())),
         )
 
 

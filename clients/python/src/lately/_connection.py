@@ -23,7 +23,7 @@ class Connection:
         self._socket = socket.create_connection((node.host, node.port), _seconds_until(deadline))
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if nodes.tls:
-            self._socket = nodes.tls.wrap_socket(self._socket, server_hostname=nodes.server_name or node.host)
+            self._socket = nodes.tls.wrap_socket(self._socket, server_hostname=node.host)
 
     def is_open(self) -> bool:
         """Returns whether an idle connection is fit for a request: the other end has neither closed it nor written."""

@@ -44,12 +44,16 @@ def _plain(field: str, value: object) -> object:
     raise _unsupported(field, value)
 
 
-def _plain_fraction(field: str, value: float | Decimal) -> float | str | None:
+def _plain_fraction(field: str, value: float | Decimal) -> int | float | str | None:
     if math.isnan(value):  # a data frame's mark for a gap
         return None
     if math.isinf(value):
         raise ValueError(f"field {field!r}: {value} is not a finite number")
-    return format(value, "f") if isinstance(value, Decimal) else value
+    if not isinstance(value, Decimal):
+        return value
+    if -(2**63) <= value < 2**63 and value == int(value):  # as text, 4021.00 would be another key than 4021
+        return int(value)
+    return format(value, "f")
 
 
 def _is_pandas_gap(value: object) -> bool:

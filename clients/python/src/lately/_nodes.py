@@ -3,10 +3,12 @@
 import itertools
 import os
 import random
+import socket
 import ssl
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -35,15 +37,38 @@ class Node:
 
 
 class _ClusterContext(ssl.SSLContext):
-    """Checks NODE_NAME on asyncio's connections. Before 3.9, aiohttp can only ask for the name in the address."""
+    """Makes each connection trust the authorities that a file has at that moment, and checks NODE_NAME.
+
+    It chooses the name itself because, before 3.9, aiohttp can only ask for the name in the address.
+    """
+
+    ca: Path
+    loaded: tuple[bytes, ssl.SSLContext] | None = None
+
+    def load(self) -> ssl.SSLContext:
+        try:
+            content = self.ca.read_bytes()
+            if not self.loaded or self.loaded[0] != content:
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # which requires a certificate, and checks its name
+                context.load_verify_locations(self.ca)
+                self.loaded = content, context
+        except OSError:  # while the file is being replaced, its last content serves
+            if not self.loaded:
+                raise
+        assert self.loaded
+        return self.loaded[1]
 
     def wrap_bio(self, incoming: ssl.MemoryBIO, outgoing: ssl.MemoryBIO, *_: Any, **__: Any) -> ssl.SSLObject:
-        return super().wrap_bio(incoming, outgoing, server_hostname=NODE_NAME)
+        return self.load().wrap_bio(incoming, outgoing, server_hostname=NODE_NAME)
+
+    def wrap_socket(self, sock: socket.socket, *_: Any, **__: Any) -> ssl.SSLSocket:
+        return self.load().wrap_socket(sock, server_hostname=NODE_NAME)
 
 
 def _cluster_context(ca: str | os.PathLike[str]) -> ssl.SSLContext:
-    context = _ClusterContext(ssl.PROTOCOL_TLS_CLIENT)  # which requires a certificate, and checks its name
-    context.load_verify_locations(ca)
+    context = _ClusterContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.ca = Path(ca).absolute()
+    context.load()
     return context
 
 
@@ -59,7 +84,6 @@ class Nodes:
             raise ValueError("give either tls or ca")
         self.all = [_parse(addr) for addr in ([addrs] if isinstance(addrs, str) else addrs)]
         self.tls = _cluster_context(ca) if ca else tls
-        self.server_name = NODE_NAME if ca else None
         self.headers = {"Content-Type": "application/json", "Lately-Numbers": "typed"}
         if token:
             if not (token.isascii() and token.strip().isprintable()):

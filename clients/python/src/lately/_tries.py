@@ -97,7 +97,10 @@ class Tries(Generic[T]):
         """Passes a try's outcome to the call, and schedules a retry if the call needs one."""
         now = time.monotonic()
         self.in_flight.remove(attempt)
-        self._free.append(attempt.node)
+        if isinstance(outcome, Lost) and not outcome.retryable and (self._free or self.in_flight):
+            outcome = replace(outcome, retryable=True)  # this node's certificate is refused, but another's may do
+        else:
+            self._free.append(attempt.node)
         if isinstance(outcome, Lost):
             self.over = self._call.lost(attempt.node.addr, outcome)
         else:

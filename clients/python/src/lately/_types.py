@@ -55,6 +55,10 @@ class Result:
     """The entity types that do hold a rejected event."""
     may_count: bool = False
     """An earlier try of a rejected event may have been saved."""
+    too_long: Sequence[str] = ()
+    """The fields of a check's event whose strings are too long to be stored."""
+    not_saved_for: Sequence[str] = ()
+    """The entities and objects that need those fields, and so go without the event."""
 
     @property
     def ok(self) -> bool:

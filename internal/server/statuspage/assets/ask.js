@@ -1,7 +1,7 @@
 // The box that asks one question. Its choices come from the schema.
 
 import {showChecks} from './check.js';
-import {byId, call, el, setChoices, pasteExactly, quoteIfNeeded, tableOf, unquote, update} from './common.js';
+import {byId, call, el, setChoices, pasteExactly, quoteIfNeeded, tableOf, unquote, update, warningsOf} from './common.js';
 
 let schema;
 let schemaOf; // the cluster and version that it came from
@@ -113,6 +113,7 @@ function describe({value, time, items, from, until, complete, reason, served}) {
   return [
     el('span', {className: 'value'}, items ? `${items.length} ${items.length === 1 ? 'item' : 'items'}` : value ?? time ?? 'none'),
     complete ? '' : el('p', {className: 'warn'}, `Incomplete: ${reason}.`),
+    ...warningsOf(served),
     el('p', {className: 'quiet'}, `From ${from}${until ? ` until ${until}` : ''}. Answered at ${new Date().toLocaleTimeString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
     items?.length ? tableOf(items) : '',
   ];

@@ -1,6 +1,6 @@
 // The box that runs a named check. It never saves the event.
 
-import {byId, call, el, withId, setChoices, pasteExactly, tableOf, unquote, update} from './common.js';
+import {byId, call, el, withId, setChoices, pasteExactly, tableOf, unquote, update, warningsOf} from './common.js';
 
 let schema;
 let asked = 0;
@@ -45,13 +45,14 @@ async function run(event) {
   if (turn === asked) byId('check-values').replaceChildren(...shown);
 }
 
-function describe({values, incomplete, errors = {}, schema_version: version, at}) {
+function describe({values, incomplete, errors = {}, schema_version: version, at, ...flags}) {
   const row = (name, ...cells) => el('tr', {}, el('td', {}, name), el('td', {}, ...cells));
   const note = name => Object.hasOwn(incomplete, name) ? el('span', {className: 'warn'}, ` Incomplete: ${incomplete[name]}.`) : '';
   return [
     el('table', {},
       ...Object.entries(errors).map(([name, error]) => row(name, el('span', {className: 'bad'}, `${error.message}.`))),
       ...Object.entries(values).map(([name, value]) => row(name, describeValue(value), note(name)))),
+    ...warningsOf(flags),
     el('p', {className: 'quiet'}, `By schema version ${version}, at ${at}.`),
   ];
 }

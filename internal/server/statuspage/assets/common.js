@@ -134,3 +134,12 @@ export async function call(path, body) {
   if (!response.ok || !Object.keys(reply).length) throw new Error(`Something other than a node answered, with HTTP status ${response.status}`);
   return reply;
 }
+
+// warningsOf says why even a complete answer may lack events.
+export function warningsOf({refusing_writes: refusing, may_miss_concurrent: racing, stream_lag_ms: lag}) {
+  return [
+    refusing && 'A shard is refusing writes, so events that were sent may be missing.',
+    racing && 'Attempts that raced with this question may be missing.',
+    lag && `A stream is ${lag / 1000} s behind.`,
+  ].filter(Boolean).map(text => el('p', {className: 'warn'}, text));
+}

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -37,7 +38,7 @@ final class Connection {
      * @param serverName the name that the certificate must have
      * @param headers those of every request, each ending in CRLF
      */
-    record Target(String host, int port, SSLContext tls, String serverName, String headers) {}
+    record Target(String host, int port, Supplier<SSLContext> tls, String serverName, String headers) {}
 
     Connection(Target target, long deadline) throws IOException {
         headers = target.headers();
@@ -54,7 +55,7 @@ final class Connection {
     }
 
     private Socket handshake(Target target) throws IOException {
-        var factory = target.tls().getSocketFactory();
+        var factory = target.tls().get().getSocketFactory();
         var tls = (SSLSocket) factory.createSocket(tcp, target.serverName(), target.port(), true);
         SSLParameters parameters = tls.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");

@@ -31,14 +31,20 @@ final class Json {
 
     static Result result(JsonNode result, boolean triedBefore) {
         var status = Result.Status.valueOf(result.required("status").asText().toUpperCase(Locale.ROOT));
-        var savedFor = new ArrayList<String>();
-        result.path("saved_for").forEach(entity -> savedFor.add(entity.asText()));
         return new Result(
                 result.required("id").asText(),
                 status,
                 result.has("error") ? failure(result.get("error")) : null,
-                List.copyOf(savedFor),
-                result.path("may_count").asBoolean() || status == Result.Status.REJECTED && triedBefore);
+                names(result.path("saved_for")),
+                result.path("may_count").asBoolean() || status == Result.Status.REJECTED && triedBefore,
+                names(result.path("too_long")),
+                names(result.path("not_saved_for")));
+    }
+
+    private static List<String> names(JsonNode array) {
+        var names = new ArrayList<String>();
+        array.forEach(name -> names.add(name.asText()));
+        return List.copyOf(names);
     }
 
     static Explanation explanation(JsonNode explanation) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 
@@ -79,7 +80,7 @@ public final class LatelyClient {
     public static final class Builder {
         private final List<String> addrs;
         private String token;
-        private SSLContext tls;
+        private Supplier<SSLContext> tls;
         private String serverName;
         private Duration timeout = Duration.ofSeconds(2);
 
@@ -98,14 +99,14 @@ public final class LatelyClient {
 
         /** Turns on TLS with the cluster's ca.crt, and the name that every node's certificate has. */
         public Builder ca(Path file) throws IOException {
-            this.tls = ClusterTrust.context(file);
+            this.tls = new ClusterTrust(file);
             this.serverName = ClusterTrust.NODE_NAME;
             return this;
         }
 
         /** Turns on TLS for a gateway or a proxy, whose certificate has the name in its address. */
         public Builder tls(SSLContext context) {
-            this.tls = context;
+            this.tls = context == null ? null : () -> context;
             this.serverName = null;
             return this;
         }

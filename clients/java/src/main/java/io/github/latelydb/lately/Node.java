@@ -1,6 +1,7 @@
 package io.github.latelydb.lately;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -16,7 +17,7 @@ final class Node {
     private volatile long failedAt;
 
     /** Any setting but the address may be null. The server's name is then the host's. */
-    Node(String addr, String token, SSLContext tls, String serverName) {
+    Node(String addr, String token, Supplier<SSLContext> tls, String serverName) {
         Matcher parts = HOST_PORT.matcher(addr);
         int port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
         if (port < 1 || port > 65535) {

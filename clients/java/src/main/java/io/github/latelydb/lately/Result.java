@@ -9,9 +9,23 @@ import java.util.List;
  * @param failure why it is rejected or unknown; otherwise null
  * @param savedFor the entity types that do hold a rejected event
  * @param mayCount whether an earlier try of a rejected event may have been saved
+ * @param tooLong the fields of a check's event whose strings are too long to be stored
+ * @param notSavedFor the entities and objects that need those fields, and so go without the event
  */
-public record Result(String id, Status status, Failure failure, List<String> savedFor, boolean mayCount)
+public record Result(
+        String id,
+        Status status,
+        Failure failure,
+        List<String> savedFor,
+        boolean mayCount,
+        List<String> tooLong,
+        List<String> notSavedFor)
         implements Serializable {
+
+    /** Makes the result of an event that has no string that is too long. */
+    public Result(String id, Status status, Failure failure, List<String> savedFor, boolean mayCount) {
+        this(id, status, failure, savedFor, mayCount, List.of(), List.of());
+    }
 
     /** What can become of an event. */
     public enum Status {

@@ -99,6 +99,13 @@ final class Tries {
 
     private boolean finish(Try attempt) {
         inFlight.remove(attempt);
+        if (attempt.outcome instanceof Try.Lost lost && !lost.retryable() && !(free.isEmpty() && inFlight.isEmpty())) {
+            // This node's certificate is refused, but another's may do.
+            call.lost(attempt.node.addr, new Try.Lost(lost.cause(), true));
+            attempt.node.note(false);
+            nextAt = System.nanoTime();
+            return false;
+        }
         free.addLast(attempt.node);
         boolean overloaded = false;
         if (attempt.outcome instanceof Try.Reply reply) {

@@ -11,10 +11,11 @@ import io.github.latelydb.lately.Event;
 import io.github.latelydb.lately.Item;
 import io.github.latelydb.lately.LatelyClient;
 import io.github.latelydb.lately.LatelyException;
-import io.github.latelydb.lately.Result;
 import io.github.latelydb.lately.Result.Status;
+import io.github.latelydb.lately.Result;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClusterTest {
     private final LatelyClient client;
@@ -42,6 +44,13 @@ class ClusterTest {
 
     private Event payment(Instant time) {
         return Event.of(UUID.randomUUID().toString(), time).with("card", card);
+    }
+
+    @Test
+    void aResultSaysWhereItsEventWasNotSaved() throws IOException {
+        Result result = client.check("pay", payment(now).with("shop", "s".repeat(2000))).result().orElseThrow();
+        assertEquals(List.of("shop"), result.tooLong());
+        assertTrue(result.notSavedFor().contains("card.latest"));
     }
 
     @Test
@@ -182,6 +191,14 @@ class ClusterTest {
         assertRefused("unauthenticated", Cluster.as("write").token("wrong"), "pay");
         assertRefused("unavailable", Cluster.as("write").ca(Path.of(System.getenv("LATELY_OTHER_CA"))), "pay");
         assertRefused("unavailable", Cluster.as("write").tls(null), "pay");
+    }
+
+    @Test
+    void aNewAuthorityIsTakenUp(@TempDir Path folder) throws IOException {
+        Path ca = Files.copy(Path.of(System.getenv("LATELY_OTHER_CA")), folder.resolve("ca.crt"));
+        LatelyClient running = Cluster.as("write").ca(ca).build();
+        Files.write(ca, Files.readAllBytes(Path.of(System.getenv("LATELY_CERTS"), "ca.crt")));
+        assertEquals(OptionalLong.of(1), running.check("pay", payment(now)).getLong("tries"));
     }
 
     @Test

@@ -7,8 +7,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-
-	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 // runPython runs a script that has the client's source, and returns what it prints.
@@ -30,21 +28,19 @@ def event(id, card):
 	return strings.TrimSpace(string(out))
 }
 
-func TestKnownADecimalFromPythonIsTheKeyOfItsNumber(t *testing.T) {
+func TestADecimalFromPythonIsTheKeyOfItsNumber(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "python-decimal-key")
 	if tries := setUp(t, "python").runPython(`
 client = lately.Client(addrs, token=token, ca=certs + "/ca.crt", timeout=30)
 client.record([event("e1", 4021)])
 print(client.check("pay", event("e2", Decimal("4021.00")))["tries"])
 `); tries != "2" {
-		bug.Errorf("the card has %s of 2 tries", tries)
+		t.Errorf("the card has %s of 2 tries", tries)
 	}
 }
 
-func TestKnownPythonTakesUpANewAuthority(t *testing.T) {
+func TestPythonTakesUpANewAuthority(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "python-and-java-keep-the-old-authority")
 	if status := setUp(t, "python").runPython(`
 shutil.copy(os.environ["LATELY_OTHER_CA"], "ca.crt")
 client = lately.Client(addrs, token=token, ca="ca.crt", timeout=30)
@@ -54,14 +50,13 @@ try:
 except lately.Error as error:
     print(error)
 `); status != "saved" {
-		bug.Errorf("with the nodes' authority in its file, the client says: %s", status)
+		t.Errorf("with the nodes' authority in its file, the client says: %s", status)
 	}
 }
 
 // The server's certificate is from no known authority, which the client refuses as it does an expired one.
-func TestKnownOneRefusedCertificateFailsNoPythonCall(t *testing.T) {
+func TestOneRefusedCertificateFailsNoPythonCall(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Racy(t, "one-expired-certificate-fails-python-and-java-calls") // the client chooses its first address
 	refused := httptest.NewTLSServer(http.NotFoundHandler())
 	defer refused.Close()
 	b := setUp(t, "python")
@@ -76,6 +71,17 @@ for n in range(20):
         failed += 1
 print(failed)
 `); failed != "0" {
-		bug.Errorf("%s of 20 calls failed", failed)
+		t.Errorf("%s of 20 calls failed", failed)
+	}
+}
+
+func TestPythonSaysWhereAnEventWasNotSaved(t *testing.T) {
+	t.Parallel()
+	if got := setUp(t, "python").runPython(`
+client = lately.Client(addrs, token=token, ca=certs + "/ca.crt", timeout=30)
+result = client.check("pay", event("e1", "c1") | {"shop": "s" * 2000}).result
+print(*result.too_long, "card.latest" in result.not_saved_for)
+`); got != "shop True" {
+		t.Errorf("the result says: %s", got)
 	}
 }
