@@ -171,7 +171,7 @@ func (k *Check) isDue(query *codec.Query) bool {
 	if k.askingBeforeSave && !query.ExcludesEvent {
 		return false
 	}
-	return query.Use == codec.CountEvent || query.AwaitsVersion() || slices.ContainsFunc(query.Questions, k.isOpen)
+	return query.Use == codec.CountEvent || slices.ContainsFunc(query.Questions, k.isOpen) || query.AwaitsVersion()
 }
 
 func (k *Check) isOpen(question int) bool {
