@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -17,6 +18,7 @@ import (
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // visit opens the page of a new cluster without tokens.
@@ -26,6 +28,23 @@ func visit(t *testing.T) (*browser, *dev.Cluster) {
 	b.call("Page.navigate", params{"url": "http://" + cluster.Addrs()[0]}, nil)
 	b.await("#verdict", "with all its copies")
 	return b, cluster
+}
+
+// submitUnchecked sends an event of strings as the Go client of an earlier release does, even if they aren't UTF-8.
+func submitUnchecked(ctx context.Context, client *transport.Client, event api.Event) {
+	current := client.Codec()
+	row := make(schema.Row, current.Schema().RowLen())
+	row[schema.EventID] = api.StringValue(event.ID)
+	for _, field := range event.Fields {
+		row[current.Schema().Field(field.Name).ID] = field.Value
+	}
+	updates, _ := current.NewEncoder().AppendBound(nil, nil, row, event.Time.UnixMilli())
+	for _, update := range updates {
+		var batch codec.Builder
+		batch.ResetLive(current)
+		batch.Add(update.Data)
+		_, _ = client.Submit(ctx, update.Shard, batch.AppendTo(nil))
+	}
 }
 
 // sendEvery sends a payment of each card at its interval, until the test ends.
@@ -44,7 +63,13 @@ func sendEvery(t *testing.T, cluster *dev.Cluster, intervals map[string]time.Dur
 				due = due.Add(interval)
 				event := pagePayment(card, "", 1)
 				event.Fields = []api.Field{api.String("type", "payment"), api.String("card_id", card)}
-				senders.Go(func() { _, _ = client.Record(t.Context(), event) }) // the page shows whether it arrives
+				senders.Go(func() { // the page shows whether it arrives
+					if utf8.ValidString(card) {
+						_, _ = client.Record(t.Context(), event)
+					} else {
+						submitUnchecked(t.Context(), client, event)
+					}
+				})
 			}
 		})
 	}
