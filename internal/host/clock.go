@@ -83,7 +83,8 @@ func (h *Host) judgeClock() {
 	if trusted := h.readPath.skew.Load(); trusted != inDoubt && h.countClockVotes(trusted).refute() {
 		h.readPath.skew.Store(inDoubt)
 	}
-	if votes := h.countClockVotes(h.now.skew()); votes.confirm() || h.startsInOutage(votes) {
+	votes, hasNone := h.countClockVotes(h.now.skew()), h.readPath.skew.Load() == inDoubt
+	if votes.confirm() || hasNone && votes.passOn() || h.startsInOutage(votes) {
 		h.trustClock()
 	}
 	if h.readPath.clockAgrees(h.now) {
@@ -141,7 +142,11 @@ func (h *Host) clockOf(id shardmap.NodeID) (c clockSample, alive bool) {
 	return c, h.alive(h.peers[i])
 }
 
-func (v clockVotes) confirm() bool { return 2*v.agree > v.voters || v.trustedAgrees && !v.refute() }
+func (v clockVotes) confirm() bool { return 2*v.agree > v.voters }
+
+// passOn reports whether a witness lends its own trust. It must not move a skew that is trusted already, or two clocks that drift
+// together would confirm each other's every small step.
+func (v clockVotes) passOn() bool { return v.trustedAgrees && !v.refute() }
 
 // refute reports whether the skew is outvoted. Two trusted clocks can also be far apart because a machine was frozen together
 // with its clock, which is no step. The one that is behind is then the wrong one.

@@ -117,3 +117,19 @@ func TestAClockThatIsBehindDelaysNoCheckpoint(t *testing.T) {
 		s.n3.jumpMs = 0
 	})
 }
+
+func TestTwoClocksThatDriftTogetherCarryNoTrustAlong(t *testing.T) {
+	for _, shape := range []shape{fiveNodes, fiveCopies} {
+		tell(t, shape, func(s *story) {
+			s.probes.start(10 * time.Millisecond)
+			s.isolate(s.machines[4]) // so that the right clocks are no majority
+			for range 30 {
+				s.n1.jumpMs += 400
+				s.n2.jumpMs += 400
+				s.run(250 * time.Millisecond)
+			}
+			s.neverTrustsClock(2*time.Second, s.n1, s.n2)
+			s.n1.jumpMs, s.n2.jumpMs = 0, 0
+		})
+	}
+}

@@ -11,14 +11,11 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// wasRevoked reports whether the backup's cluster had revoked a first token. A backup of the last release has only the names of
-// the valid tokens.
+// wasRevoked reports whether the backup's cluster had revoked a first token, or any token of its name. RevokedTokens alone isn't
+// enough: it has only those that the backup's node knew of, and is empty in a backup of the last release.
 func (m *Manifest) wasRevoked(first admin.TokenName) bool {
-	hasOnlyNames := len(m.Tokens) > 0 && m.Tokens[0].Fingerprint == ""
-	if hasOnlyNames {
-		return !slices.ContainsFunc(m.Tokens, func(t admin.TokenName) bool { return t.Name == first.Name })
-	}
-	return slices.Contains(m.RevokedTokens, first.Fingerprint)
+	nameWasValid := slices.ContainsFunc(m.Tokens, func(t admin.TokenName) bool { return t.Name == first.Name })
+	return len(m.Tokens) > 0 && !nameWasValid || slices.Contains(m.RevokedTokens, first.Fingerprint)
 }
 
 // restoredAdmin starts the name of an admin token that a restore has made.
