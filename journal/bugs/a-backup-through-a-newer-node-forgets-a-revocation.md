@@ -1,6 +1,6 @@
 # A backup through a node with other first tokens forgets a revocation
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -20,3 +20,10 @@ With the backup through n1, the token gets 401 (1 of 1). At 18b4357 the steps ha
 
 `member.listTokens` (`internal/server/tokens.go`) derives `Revoked` from the `first-tokens.json` of whichever node answers, and not from the catalog's revocations. A node without
 that file lists none. And `tokenStep` (`internal/tools/backup/redo.go`) no longer names a token that is valid now and wasn't at the backup.
+
+## Fix
+
+A restore revokes a first token whose name had no valid token at the backup, whichever node was asked. That was the rule for older backups already, so a special case is gone.
+A token that was replaced under its own name, and that the asked node didn't know, is still only named in the printed steps.
+
+`TestAFirstTokenWhoseNameTheBackupLacksWasRevoked` (`internal/tools/backup`) shows it. It costs a restore with new certificates the first token of that name, which can be created again.

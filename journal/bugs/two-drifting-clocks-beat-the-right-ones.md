@@ -1,6 +1,6 @@
 # Two drifting clocks of five beat the right ones while a node is down
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,3 +24,13 @@ In `internal/host/clock.go`, `clockVotes.confirm` accepts a new skew if one trus
 so each wrong node confirms the other's next small step. At 5 s, `refute` makes the right nodes give up, since it takes the clock that is behind for the wrong one.
 
 By the code, one slewed clock of three does the same while a node is down: a slew moves the monotonic clock too, so it is no step. That was not shown.
+
+## Fix
+
+A witness lends its trust only to a node that has no trusted clock. A trusted one moves only by a majority, so two clocks that drift are both in doubt after a second.
+Refusing the loan whenever another trusted witness disagrees was considered: it fails if the two hear only each other.
+
+`TestTwoClocksThatDriftTogetherCarryNoTrustAlong` (the simulator) gave a window that was 3 s off without it.
+
+It costs this: a clock that is rightly stepped by 1 to 5 s, while half of its witnesses are down, waits for more of them. The slewed clock beside one right one is not covered, as
+one against one is a tie. The tester could not show that case.

@@ -81,10 +81,11 @@ func TestAStreamKeepsItsPlaceWhenItsConsumersAreUpgraded(t *testing.T) {
 	old := kafkatest.Spawn(t, commandOf(t, devtest.LastRelease.Binary(t), s.Addrs(), s.consumeArgs()...))
 	s.produce(300)
 	s.wantAll(true)
-	s.interrupt(old)
-	s.produce(100)
 	metrics := valueOf(dev.FreeAddr())
-	s.waitForLog(s.consume("--metrics", metrics), "consuming")
+	s.waitForLog(s.consume("--metrics", metrics, "--group", "upgraded"), "consuming")
+	s.produce(100) // which both read, each in its own group
+	s.wantAll(true)
+	s.interrupt(old)
 	s.produce(100)
 	s.wantAll(true)
 	if !strings.Contains(s.get(metrics, "/metrics"), "\nlately_consumer_records_total 200\n") {
