@@ -71,7 +71,7 @@ func (r removal) remove(part *codec.Part, now int64) (replaced uint64) {
 		return oneIf(r.removeSightings(part, o, held) && held.last >= o.horizon(now))
 	}
 	// A repair that cut through a bucket has added the true members and left the wrong ones, so such a set has to shrink.
-	wasCut := r.preview != nil && !r.doubtIn(part.Key, o, r.period).Empty()
+	wasCut := r.preview != nil && !r.doubtIn(part.Key, o, r.period.Hull(codec.Period{From: held.last, To: held.last + o.Bucket})).Empty()
 	return oneIf(r.removeMember(part, o, held) && held.last >= o.horizon(now) && !wasCut)
 }
 

@@ -35,11 +35,15 @@ var disturbances = map[string]func(*world, backup){
 // then make all answers complete, so that no case passes for its flags alone.
 func TestEachWayOfCountingOnceOutlastsEachDisturbance(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
+	count := max(*seeds/2, 1)
+	if testing.Short() {
+		count = 1
+	}
 	for _, way := range slices.Sorted(maps.Keys(waysOfCountingOnce)) {
 		for _, disturbance := range slices.Sorted(maps.Keys(disturbances)) {
 			t.Run(way+"/"+disturbance, func(t *testing.T) {
 				t.Parallel()
-				for seed := *firstSeed; seed < *firstSeed+max(*seeds/2, 1); seed++ {
+				for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 					t.Log("seed", seed)
 					w := newWorld(t, seed)
 					w.scale, w.batchBytes, w.hasCountry = 30, 300, true

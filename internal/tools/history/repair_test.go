@@ -296,3 +296,14 @@ func TestARepairLeavesAListOfTrueMembersComplete(t *testing.T) {
 	c.unfinished(truth, repairOf(someDay), Options{Force: true})
 	c.wantOf(list, "B?")
 }
+
+func TestAWrongMemberThatACutRepairLeftIsNoShortfall(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyObject("{distinct: {of: shop}, keep: 24h, bucket: 1h}"))
+	bucket := noon - 3*hour
+	truth := series("e", 1, 0, bucket+30*minute)
+	c.load(append(truth, payment{id: "wrong", time: bucket + minute, card: "c1", shop: "wrong"}), Import{})
+	c.unfinished(truth, repairOf(codec.Period{From: bucket, To: bucket + 10*minute}), Options{Force: true})
+	c.repair(codec.Period{From: bucket + 10*minute, To: bucket + hour}, truth)
+	c.repair(codec.Period{From: bucket, To: bucket + hour}, truth)
+	c.want("c1", "x", day, 1)
+}
