@@ -155,7 +155,8 @@ func (c *Copy) becomeTrusted() {
 // Distrust makes the copy a suspect. Its node has already recorded that on disk.
 func (c *Copy) Distrust() {
 	c.suspect(WentBack)
-	c.unstored = true // the node has dropped the messages that waited for an fsync, including this copy's Stored
+	// The node has dropped the messages that waited for an fsync, including this copy's Stored and its own VoteReply.
+	c.unstored, c.election.syncing = true, false
 }
 
 func (c *Copy) suspect(trust Trust) {

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+)
+
+// unsyncedEnv is a node whose fsync never ends.
+type unsyncedEnv struct {
+	Env
+	sent []Message
+}
+
+func (*unsyncedEnv) Now() Instant        { return time.Second }
+func (*unsyncedEnv) Random() uint64      { return 1 }
+func (*unsyncedEnv) SaveBallot(Ballot)   {}
+func (*unsyncedEnv) SendDurable(Message) {}
+func (e *unsyncedEnv) Send(m Message)    { e.sent = append(e.sent, m) }
+
+func (*unsyncedEnv) Health(NodeID) Health { return Health{Alive: true, Fit: true} }
+
+func TestACopyWhoseVoteWasDroppedAnswersPolls(t *testing.T) {
+	env, voters := new(unsyncedEnv), []NodeID{1, 2, 3}
+	c := New(env, 1, 0, shardmap.Shard{Want: voters, Have: voters}, Saved{Bootstrap: true, Ballot: Ballot{Trust: Trusted}, Log: NewLog(Base{})})
+	answersPoll := func() bool {
+		c.Step(&Message{Kind: Poll, From: 3, Epoch: 1})
+		return slices.ContainsFunc(env.sent, func(m Message) bool { return m.Kind == PollReply })
+	}
+	c.Step(&Message{Kind: Vote, From: 2, Epoch: 1})
+	if answersPoll() {
+		t.Fatal("the copy answers a poll while its vote waits for an fsync")
+	}
+	c.Distrust()
+	if !answersPoll() {
+		t.Error("the copy still waits for a vote that its node has dropped")
+	}
+}
