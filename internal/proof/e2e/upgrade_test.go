@@ -158,6 +158,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// The repair leaves c3 one of its 200 events, so it needs --force. It ends on a bucket's edge, so the result is complete.
 	to := time.Now().Add(-10 * time.Minute).Truncate(time.Minute).Format(time.RFC3339)
 	repair := []string{"repair", "--force", "--to", to, "--entity", "card", "--key", "c3", writeFile(t, "c3.csv", historyOf(4, 4))}
+	c.refused("upgrade", repair...) // this release's repair needs its own rules
 	if out := c.lately("status", "--addr", c.Addrs()[0]); !strings.Contains(out, "The upgrade is waiting: n3 runs an older release") {
 		t.Errorf("the status doesn't say what the upgrade waits for:\n%s", out)
 	}
@@ -169,6 +170,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	c.awaitNewestRules()
 	c.want("c3", "attempts", 200, true)
 	c.lately(repair...)
+	c.lately("erase", "card", "c4")
 	advance()
 	compareCopies()
 	for _, l := range loads {
@@ -179,7 +181,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			t.Errorf("%s clients waited %s, and 10 s are promised", l.prefix, longest)
 		}
 	}
-	for card, n := range map[string]int64{"c0": 200, "c1": 0, "c2": 0, "c3": 1} {
+	for card, n := range map[string]int64{"c0": 200, "c1": 0, "c2": 0, "c3": 1, "c4": 0} {
 		c.want(card, "attempts", n, true)
 	}
 }
