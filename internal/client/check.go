@@ -43,6 +43,9 @@ type Check struct {
 	// At most one of these is set, if the check saves its event.
 	saveFirst *Write
 	saveAfter *eventSave
+	// lookup, until it is sent, is for an event that is invalid. mayCount is what it has found.
+	lookup   *Write
+	mayCount bool
 	// successorIn is set if the check only saves the event of another, which ended while it waited for the map.
 	successorIn *Client
 
@@ -99,6 +102,10 @@ func (k *Check) submit(c *Client) {
 		k.abort(c, k.Failure)
 	case k.needsMap:
 		c.awaitMap(&k.call)
+	case k.lookup != nil && !k.ContextEnded:
+		k.saveFirst, k.lookup = k.lookup, nil
+		k.saveFirst.state = callWaiting
+		k.saveFirst.submit(c)
 	case k.err != nil:
 		k.end(c)
 	case k.ContextEnded: // nobody waits for answers
@@ -320,6 +327,11 @@ func (k *Check) queryToSendAlong(shard int) *codec.Query {
 
 // eventSettled takes the result of the event that the check saves first.
 func (k *Check) eventSettled(c *Client, result *api.Result, err *api.Error) {
+	if k.saveFirst.refusal != nil {
+		k.mayCount = result.MayCount
+		k.end(c)
+		return
+	}
 	k.result.Result = result
 	if err != nil { // else an answer that came with the write may have failed the check
 		k.err = err
@@ -377,7 +389,7 @@ func (k *Check) finish() {
 	if k.mustSave() { // it was never sent
 		result.Result = &api.Result{ID: k.check.Event.ID, Status: api.Unknown, Err: k.err}
 		if k.err.Code == api.CodeInvalid || k.err.Code == api.CodeNotFound {
-			result.Result.Status = api.Rejected
+			result.Result.Status, result.Result.MayCount = api.Rejected, k.mayCount || k.lookup != nil
 		}
 		if k.successorIn != nil && result.Result.Status == api.Unknown {
 			k.successorIn.giveUp(GivenUp{Event: k.check.Event, Reason: k.err})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -143,7 +144,7 @@ func (w *Write) encodeEvents(e *encoding, encoder *codec.Encoder, firstRound boo
 			e.bytes = make([]byte, 0, maxKeptBuffer+maxKeptBuffer/8)
 		}
 		first, undeclared := len(e.updates), 0
-		invalid := w.pastCutOff(&w.events[i])
+		invalid := cmp.Or(w.refusal, w.pastCutOff(&w.events[i]))
 		if invalid == nil {
 			e.updates, e.bytes, undeclared, invalid = appendEvent(encoder, e.updates, e.bytes, &w.events[i])
 			// The schema that this client knows may be old, so look before saying "invalid".
@@ -168,8 +169,17 @@ func (w *Write) encodeEvents(e *encoding, encoder *codec.Encoder, firstRound boo
 		for n < len(earlier) && int(earlier[n].event) == i {
 			n++
 		}
-		e.updates = append(e.updates[:first], w.addUpdates(e, i, earlier[:n], e.updates[first:])...)
+		tried, listed := earlier[:n], len(w.updates)
+		if n > 0 && tried[0].isLookup {
+			tried = nil
+		}
+		e.updates = append(e.updates[:first], w.addUpdates(e, i, tried, e.updates[first:])...)
 		earlier = earlier[n:]
+		// The event of a check that saves after was valid when it was first sent, and its own updates tell its fate.
+		if invalid != nil && len(w.updates) == listed && w.imported == nil && (!w.ofCheck || w.check != nil) &&
+			(w.confirmed || w.refusal != nil) && mayHaveBeenAccepted(w.codec.Schema(), &w.events[i]) {
+			w.addLookups(e, encoder, i)
+		}
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ func (k *Check) encode(view *View) {
 	case k.needsMap:
 	case unplanned != nil:
 		k.err = unplanned
+		k.planLookup(view)
 	default:
 		for _, refusal := range k.plan.Refused {
 			k.refuse(refusal.Question, refusal.Err, k.mustSave())

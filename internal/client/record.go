@@ -20,6 +20,8 @@ type Write struct {
 	// ofCheck says that its event is a check's, and check is that check if it waits for the event to be saved.
 	ofCheck bool
 	check   *Check
+	// refusal, if set, rejects that event under any schema, and the call only looks its ID up.
+	refusal *api.Error
 
 	codec *codec.Codec // that the updates were encoded with
 	// encoding and writes are what encode has prepared for submit: updates to gather, or writes that no other call shares.
@@ -59,8 +61,10 @@ type update struct {
 	entity  schema.EntityID
 	outcome codec.Outcome // Unavailable while it isn't known
 	inDoubt bool          // an earlier attempt may have been saved, or may yet be
-	write   *write        // that carries it, while it is unsettled
-	err     *api.Error    // why its outcome isn't known
+	// isLookup says that the event is invalid, and the update only asks whether the entity holds its ID.
+	isLookup bool
+	write    *write     // that carries it, while it is unsettled
+	err      *api.Error // why its outcome isn't known
 }
 
 // NewRecord returns a call that saves events. Until done has its results, the events must not be changed.
@@ -159,8 +163,9 @@ func (w *Write) submitOwnWrites(c *Client) {
 		if codec.KindOf(own.command).FromConsumer() {
 			own.ackWithin = c.pace().Acknowledge - c.pace().Gather
 		}
-		if w.check != nil {
-			own.urgent, own.check, own.along = true, w.check, w.check.queryToSendAlong(int(own.shard))
+		own.urgent = own.urgent || w.check != nil
+		if w.check != nil && !w.updates[own.members[0].index].isLookup {
+			own.check, own.along = w.check, w.check.queryToSendAlong(int(own.shard))
 		}
 		own.fromCheck = w.ofCheck && w.check == nil
 		c.submit(&own.op, len(own.command)+len(own.members)*bytesPerUpdate)
@@ -256,7 +261,11 @@ func (w *Write) summarizeAll() *api.Error {
 			n++
 		}
 		r := &w.results[i]
-		w.summarize(r, updates[:n])
+		if n > 0 && updates[0].isLookup {
+			r.MayCount = r.Status == api.Rejected && w.lookupsLeaveDoubt(&w.events[i], updates[:n])
+		} else {
+			w.summarize(r, updates[:n])
+		}
 		updates = updates[n:]
 		if w.ofCheck {
 			w.codec.Schema().ExplainLongFields(&w.events[i], r)

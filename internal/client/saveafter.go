@@ -162,7 +162,9 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 				r.Status = api.Unknown
 			}
 		default:
-			mayCount = mayCount || q.Verdict.MayCount()
+			// A try that got no reply may yet arrive, and be on time by then.
+			unanswered := q.Update < len(s.writes) && s.writes[q.Update].inDoubt
+			mayCount = mayCount || q.Verdict.MayCount() || outcome == codec.TooEarly && unanswered
 			if rejection == nil || rejection.Code == api.CodeErased {
 				rejection = outcome.Err()
 			}

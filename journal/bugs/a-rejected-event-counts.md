@@ -1,6 +1,6 @@
 # An event is called `rejected`, and counts
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `encodeEvents` (`internal/client/encode.go`) rejects before any shard has looked at the ID. `eventSave.checkHasEnded` ignores a try that got no reply.
 
-**Lead for a fix,** untried. Ask the shard for the ID first, and set `may_count` whenever a try is in doubt.
+**Fix.** Before the client rejects an event that an earlier schema or a check may have accepted, it sends each of the event's entities a lookup: an update with the ID, no inputs, and a time so far ahead that it can't be saved. The event is `rejected` with `may_count` if an entity holds the ID, doesn't answer, or may have forgotten it. It is not called `duplicate`, since values that don't fit can't be compared. A check's event that a stand-in finds too early has `may_count` if a try of it got no reply.
 
-**Test.** `TestKnownARetryIsNotRejectedByANewRequire` in `internal/proof/e2e`.
+**Test.** `TestARetryIsNotRejectedByANewRequire` and `TestOnlyAnInvalidEventThatWasSavedMayCount` in `internal/proof/e2e`. The too early event was shown on real processes only.
+
+**Cost.** Once a schema has been changed, an invalid event takes a logged write before it is rejected, and nodes count that write as `too_early`.

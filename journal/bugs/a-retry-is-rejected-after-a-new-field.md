@@ -1,6 +1,6 @@
 # After a field is declared, the retry of a saved event is `rejected`, though it counts
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357. It had been suspected from the code, as a sibling of the same fault after a new `require`.
 
@@ -26,4 +26,8 @@ Control: without the change, the retry is a `duplicate`.
 
 `Write.encodeEvents` (`internal/client/encode.go`) rejects an event that the newest schema finds invalid, and asks no shard whether it has that ID.
 
-**Test.** `TestKnownARetryIsNotRejectedByANewField` in `internal/proof/e2e`.
+**Fix.** The client looks the ID up before it rejects the event, and sets `may_count`: see [the same fault after `require`](a-rejected-event-counts.md).
+
+**Test.** `TestARetryIsNotRejectedByANewField` in `internal/proof/e2e`.
+
+**Cost.** A write for each such event.

@@ -1,6 +1,6 @@
 # The resend of a check's event is rejected, and counts
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -27,4 +27,8 @@ Control: with a short `agent`, or with `score: string`, the resend gets `duplica
 
 `internal/client/encode.go`, `Write.encodeEvents` encodes a check's event with `AppendCheckEvent`, and any other with `Append`, which refuses long strings. It marks an event that it can't encode as `Rejected` without asking a shard for its ID, and sets `MayCount` only for an import's cut-off.
 
-**Test.** `TestKnownTheResendOfAChecksEventIsNotRejected` in `internal/proof/e2e`.
+**Fix.** The client looks the ID up before it rejects the event, and sets `may_count`: see [the same fault after `require`](a-rejected-event-counts.md). Only a check can complete such an event if it is `unknown`.
+
+**Test.** `TestTheResendOfAChecksEventIsNotRejected` in `internal/proof/e2e`.
+
+**Cost.** A write for each event that is rejected for a long string.

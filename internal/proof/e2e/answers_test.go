@@ -150,3 +150,57 @@ func TestThePageShowsAnAnswersFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryIsNotRejectedByANewRequire(t *testing.T) {
+	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
+	c.record(event)
+	c.editSchema("entities:", "require: [device_id]\nentities:")
+	if got := c.resultOf(event); got.Status == lately.Rejected && !got.MayCount {
+		t.Errorf("the retry of a saved event got %v", got.Err)
+	}
+}
+
+func TestTheResendOfAChecksEventIsNotRejected(t *testing.T) {
+	c := startSingle(t)
+	if got := c.resultOf(c.checkWithLongDevice(strings.Repeat("d", 2000))); got.Status == lately.Rejected && !got.MayCount {
+		t.Errorf("an event that counts got %v", got.Err)
+	}
+}
+
+func TestARetryIsNotRejectedByANewField(t *testing.T) {
+	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
+	event.Fields = append(event.Fields, lately.String("score", "n/a"))
+	c.record(event)
+	c.editSchema("fields: {", "fields: {score: int, ")
+	if got := c.resultOf(event); got.Status == lately.Rejected && !got.MayCount {
+		t.Errorf("the retry of a saved event got %v", got.Err)
+	}
+}
+
+func TestOnlyAnInvalidEventThatWasSavedMayCount(t *testing.T) {
+	c, at := startSingle(t), time.Now()
+	c.record(payment("e1", "c1", 1, at))
+	c.editSchema("entities:", "require: [device_id]\nentities:")
+	client := dial(t, c.Addrs())
+	for id, saved := range map[string]bool{"e1": true, "e2": false} {
+		event := payment(id, "c1", 1, at)
+		results := []lately.Result{c.resultOf(event)}
+		for _, save := range []lately.SaveMode{lately.SaveFirst, lately.SaveAfter} {
+			got, _ := client.Check(t.Context(), lately.Check{Event: &event, Save: save, Questions: []lately.Question{attemptsOfC1()}}) // the result has the error too
+			results = append(results, *got.Result)
+		}
+		for way, got := range results {
+			if got.Status != lately.Rejected || got.Err.Code != lately.CodeInvalid || got.MayCount != saved {
+				t.Errorf("%s, way %d: %+v", id, way, got)
+			}
+		}
+	}
+	c.want("c1", "attempts", 1, true)
+	event := payment("e2", "c1", 1, at)
+	event.Fields = append(event.Fields, lately.String("device_id", "d1"))
+	results, _ := client.Record(t.Context(), payment("e3", "c1", 1, at), event)
+	if results[0].Status != lately.Rejected || results[1].Status != lately.Saved {
+		t.Errorf("an invalid event and a corrected one got %+v", results)
+	}
+	c.want("c1", "attempts", 2, true)
+}

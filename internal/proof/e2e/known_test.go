@@ -61,16 +61,6 @@ func TestKnownAChangedEventConflictsAfterANewField(t *testing.T) {
 	}
 }
 
-func TestKnownARetryIsNotRejectedByANewRequire(t *testing.T) {
-	bug := knownbug.Open(t, "a-rejected-event-counts")
-	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
-	c.record(event)
-	c.editSchema("entities:", "require: [device_id]\nentities:")
-	if got := c.resultOf(event); got.Status == lately.Rejected && !got.MayCount {
-		bug.Errorf("the retry of a saved event got %v", got.Err)
-	}
-}
-
 // checkWithLongDevice saves a payment of 10 as only a check can.
 func (c *cluster) checkWithLongDevice(device string) lately.Event {
 	event := payment("e1", "c1", 10, time.Now())
@@ -79,14 +69,6 @@ func (c *cluster) checkWithLongDevice(device string) lately.Event {
 	must(c.t, err)
 	c.want("c1", "spend", 10, true)
 	return event
-}
-
-func TestKnownTheResendOfAChecksEventIsNotRejected(t *testing.T) {
-	bug := knownbug.Open(t, "resend-of-checks-event-is-rejected")
-	c := startSingle(t)
-	if got := c.resultOf(c.checkWithLongDevice(strings.Repeat("d", 2000))); got.Status == lately.Rejected && !got.MayCount {
-		bug.Errorf("an event that counts got %v", got.Err)
-	}
 }
 
 func TestAFileMayHoldWhatACheckHasSaved(t *testing.T) {

@@ -66,7 +66,7 @@ type Result struct {
 	Status   Status
 	Err      *Error   // why it is Rejected or Unknown
 	SavedFor []string // of a Rejected event: the entity types that do hold it
-	MayCount bool     // of a Rejected event: an earlier try may have been saved and forgotten
+	MayCount bool     // of a Rejected event: an earlier try may have been saved
 	// TooLong names the fields of a check's event whose strings pass MaxStringBytes. NotSavedFor names the entities and
 	// objects that need those fields, as "device" or "card.merchants". The event counts everywhere else.
 	TooLong     []string

@@ -97,6 +97,19 @@ func (e *Encoder) AppendBound(updates []Update, buf []byte, row schema.Row, time
 	return updates, buf
 }
 
+// AppendLookups appends, for each entity that an invalid event names, an update that only finds out whether the entity
+// holds the event's ID. It is stamped so far ahead that a shard which lacks the ID answers TooEarly, and saves nothing.
+func (e *Encoder) AppendLookups(updates []Update, event *api.Event) []Update {
+	e.codec.schema.BindWhatFits(e.row, event.Fields)
+	e.row[schema.EventID] = api.StringValue(event.ID)
+	first := len(updates)
+	updates, _ = e.appendUpdates(updates, nil, api.MaxTimeMillis)
+	for i := first; i < len(updates); i++ {
+		updates[i].Data = e.codec.WithoutInputs(updates[i].Data)
+	}
+	return updates
+}
+
 func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Update, []byte) {
 	id := e.identify(e.row[schema.EventID].Text())
 	skipped := e.chunk.needless(e.row, time)
