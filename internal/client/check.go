@@ -206,6 +206,9 @@ func (k *Check) answered(c *Client, r *read, reply *wire.Reply, from *node) {
 	c.retire(&r.op)
 	switch reply.Status {
 	case wire.OK:
+		if r.rerouted && k.saveAfter != nil {
+			k.saveAfter.askedAgain = true
+		}
 		k.decode(c, r.query, reply.Body, reply, from)
 	case wire.WrongSchema:
 		k.stale = true

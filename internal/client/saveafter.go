@@ -22,6 +22,8 @@ type eventSave struct {
 	sentRest, checkEnded bool
 	// counted says that a copy has counted the event, in a check that didn't call it rejected.
 	counted bool
+	// askedAgain says that some verdict came from a read that was sent again, apart from the event's first try.
+	askedAgain bool
 	// firstCodec accepts the event, which the client's newest may not.
 	firstCodec *codec.Codec
 
@@ -163,7 +165,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 			}
 		default:
 			// A try that got no reply may yet arrive, and be on time by then.
-			unanswered := q.Update < len(s.writes) && s.writes[q.Update].inDoubt
+			unanswered := s.askedAgain || q.Update < len(s.writes) && s.writes[q.Update].inDoubt
 			mayCount = mayCount || q.Verdict.MayCount() || outcome == codec.TooEarly && unanswered
 			if rejection == nil || rejection.Code == api.CodeErased {
 				rejection = outcome.Err()
