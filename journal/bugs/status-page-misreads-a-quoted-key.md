@@ -1,6 +1,6 @@
 # The status page answers a quoted key for another entity
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** The question box reads the key as JSON.
 
-**Lead for a fix,** untried. Send a string's key as it was typed.
+**Fix.** Both boxes take text as it is typed. A key that an input field can't hold is written as a JSON string after `json:`, which a click on a hot key does by itself. Typed text that is also how the page shows another key is refused, with both spellings.
 
-**Test.** `TestKnownThePageAsksWhatWasTyped` in `internal/proof/e2e`.
+**Test.** `TestThePageAsksAboutAQuotedKeyAsTyped` in `internal/proof/e2e`.
+
+**Cost.** A quoted key that is copied from the page needs `json:` in front.

@@ -204,3 +204,15 @@ func TestOnlyAnInvalidEventThatWasSavedMayCount(t *testing.T) {
 	}
 	c.want("c1", "attempts", 2, true)
 }
+
+func TestThePageAsksAboutAQuotedKeyAsTyped(t *testing.T) {
+	b, nodes := visit(t)
+	now := time.Now()
+	_, err := dial(t, nodes.Addrs()).Record(t.Context(), payment("e1", `"c1"`, 1, now), payment("e2", "c1", 20, now), payment("e3", " c1", 300, now))
+	must(t, err)
+	for typed, want := range map[string]string{`"c1"`: "1", "c1": "20", `json:" c1"`: "300", `" c1"`: "This has two readings"} {
+		if got := askOnPage(b, typed, "spend", ""); !strings.HasPrefix(got, want) {
+			t.Errorf("for %s the page says %s", typed, got)
+		}
+	}
+}

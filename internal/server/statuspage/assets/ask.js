@@ -1,7 +1,7 @@
 // The box that asks one question. Its choices come from the schema.
 
 import {showChecks} from './check.js';
-import {byId, call, el, setChoices, pasteExactly, quoteIfNeeded, tableOf, unquote, update, warningsOf} from './common.js';
+import {asTyped, byId, call, el, setChoices, pasteExactly, tableOf, unquote, update, warningsOf} from './common.js';
 
 let schema;
 let schemaOf; // the cluster and version that it came from
@@ -34,7 +34,7 @@ export function askAbout(name, key) {
     byId('entity').value = name;
     showEntity();
   }
-  keyInputs().forEach((input, i) => input.value = quoteIfNeeded(key[i]));
+  keyInputs().forEach((input, i) => input.value = asTyped(key[i]));
   byId('member').value = byId('ago').value = '';
   byId('ask').requestSubmit();
 }

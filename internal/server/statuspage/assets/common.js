@@ -54,19 +54,41 @@ export function withId(id, element) {
   return element;
 }
 
-// Text that would be invisible, or that an input field would drop, is written as a JSON string, here and when typed.
+// Text that would be invisible, or that an input field would drop, is written as a JSON string.
 export function quoteIfNeeded(text) {
-  if (!/[\p{C}\p{Zl}\p{Zp}]|^["\s]|\s$/u.test(text)) return text;
+  return /[\p{C}\p{Zl}\p{Zp}]|^["\s]|\s$/u.test(text) ? quote(text) : text;
+}
+
+function quote(text) {
   const escape = character => character.split('').map(unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`).join('');
   return JSON.stringify(text).replace(/[\p{C}\p{Zl}\p{Zp}]/gu, escape);
 }
 
+const jsonMark = 'json:';
+
+// asTyped returns what to put in an input field so that unquote gives the text.
+export function asTyped(text) {
+  return quoteIfNeeded(text) !== text || text.startsWith(`${jsonMark}"`) ? jsonMark + quote(text) : text;
+}
+
+// unquote takes text as it is typed, unless it is a JSON string after jsonMark. It refuses text that is also how the
+// page shows another text.
 export function unquote(typed) {
-  if (!typed.startsWith('"')) return typed;
+  const marked = typed.startsWith(`${jsonMark}"`);
+  const meant = stringOf(marked ? typed.slice(jsonMark.length) : typed);
+  if (marked && meant === undefined) throw new Error(`Text that starts with ${jsonMark}" is read as a JSON string, and this is not one`);
+  if (marked) return meant;
+  if (meant !== undefined && quoteIfNeeded(meant) === typed) {
+    throw new Error(`This has two readings: type ${asTyped(meant)} if the quotes only enclose the text, or ${asTyped(typed)} if they are part of it`);
+  }
+  return typed;
+}
+
+function stringOf(json) {
   try {
-    return JSON.parse(typed);
+    return json.startsWith('"') ? JSON.parse(json) : undefined;
   } catch {
-    throw new Error('Text that starts with a quote is read as a JSON string, and this is not one');
+    return undefined;
   }
 }
 
@@ -75,7 +97,7 @@ export function pasteExactly(event) {
   const pasted = event.clipboardData.getData('text');
   if (!/[\r\n]/.test(pasted) || !event.target.matches('input')) return;
   event.preventDefault();
-  event.target.value = quoteIfNeeded(pasted);
+  event.target.value = asTyped(pasted);
   event.target.dispatchEvent(new Event('input', {bubbles: true}));
 }
 
