@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -59,7 +58,7 @@ key has had events since, it keeps them and fails. --now erases those too.`,
 		defer client.Close()
 		request.Entity = args[0]
 		if *log != "" {
-			if request.Keys, err = erasuresToRepeat(args, *log); err != nil {
+			if request.Keys, err = erasuresToRepeat(args, *log, list.Encoding); err != nil {
 				return err
 			}
 			return erase(cmd, client, request)
@@ -94,16 +93,19 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 	line.Stop()
 
 	out := cmd.OutOrStdout()
-	var missing, later []string
+	var missing, earlier, later []string
 	for _, result := range report.Results {
 		if result.Time != 0 {
 			fmt.Fprintln(out, formatErasure(request.Entity, result))
 		}
+		key := api.Quote(strings.Join(result.Parts, ","))
 		if !result.Matched {
-			missing = append(missing, api.Quote(strings.Join(result.Parts, ",")))
+			missing = append(missing, key)
 		}
 		if result.HasLater {
-			later = append(later, api.Quote(strings.Join(result.Parts, ",")))
+			later = append(later, key)
+		} else if result.Earlier {
+			earlier = append(earlier, key)
 		}
 	}
 	switch {
@@ -131,9 +133,14 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 	if report.OutdatesBackup {
 		fmt.Fprintln(cmd.ErrOrStderr(), history.OutdatedBackup)
 	}
-	switch isRepeat := len(request.Keys) > 0 && request.Keys[0].AsOf != 0; {
-	case isRepeat: // its keys may be newer than the backup, and their later events are meant to stay
-		return nil
+	if len(request.Keys) > 0 && request.Keys[0].AsOf != 0 {
+		return nil // a repeat's keys may be newer than the backup, and their later events are meant to stay
+	}
+	if len(earlier) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "only finished the earlier erasure of %s: %s. Later events that are still on their way will count. For a new request, give --now\n",
+			words.Count(len(earlier), "key"), firstKeys(earlier))
+	}
+	switch {
 	case len(later) > 0:
 		return fmt.Errorf("kept the events that %s had since an earlier erasure: %s. That erasure is finished. To erase those events too, give --now",
 			words.Count(len(later), "key"), firstKeys(later))
@@ -158,7 +165,7 @@ func firstKeys(keys []string) string {
 	return strings.Join(keys, ", ")
 }
 
-func erasuresToRepeat(args []string, path string) ([]erasure.Key, error) {
+func erasuresToRepeat(args []string, path, encoding string) ([]erasure.Key, error) {
 	if len(args) > 1 {
 		return nil, errors.New("give a key or --repeat, and not both")
 	}
@@ -167,7 +174,7 @@ func erasuresToRepeat(args []string, path string) ([]erasure.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := readErasures(io.NewSectionReader(sources[0].Data, 0, sources[0].Size), args[0])
+	keys, err := readErasures(sources[0], encoding, args[0])
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

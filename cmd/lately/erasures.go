@@ -3,48 +3,56 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // lately erase prints one line for each erasure, and --repeat reads those lines back.
 
 var (
-	plainKeyPart = regexp.MustCompile(`^[\pL\pN_.:@/+=-]+$`)
+	plainKeyPart = regexp.MustCompile(`^[\w.:@/+=-]+$`)
 	keyPart      = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^ ]+`)
 	erasureLine  = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ]+)$`)
+	// keyListLine matches the other lines that name keys, which may have any words in them.
+	keyListLine = regexp.MustCompile(`^(\d+ not found: |only finished the earlier |lately: kept the events )`)
 )
 
 func formatErasure(entity string, r erasure.Result) string {
 	return fmt.Sprintf("erased %s %s as of %s", entity, formatKey(r.Parts), time.UnixMilli(r.Time).UTC().Format("2006-01-02T15:04:05.000Z"))
 }
 
+// formatKey writes only ASCII, so that no shell or editor can change a key by saving it in another encoding.
 func formatKey(parts []string) string {
 	shown := make([]string, len(parts))
 	for i, part := range parts {
 		shown[i] = part
 		if !plainKeyPart.MatchString(part) {
-			shown[i] = strconv.Quote(part)
+			shown[i] = strconv.QuoteToASCII(part)
 		}
 	}
 	return strings.Join(shown, " ")
 }
 
 // readErasures returns the erasures of one entity type in the saved output of lately erase, which has other lines too.
-func readErasures(from io.Reader, entity string) (keys []erasure.Key, _ error) {
-	text, err := io.ReadAll(from)
+func readErasures(source ingest.Source, encoding, entity string) (keys []erasure.Key, _ error) {
+	text, err := source.ReadText(encoding)
 	if err != nil {
 		return nil, err
 	}
-	for i, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
-		line = strings.TrimSpace(line)
-		if !strings.HasPrefix(line, "erased ") && !strings.Contains(line, " as of ") {
+	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
+		line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")) // each of several joined files may have a mark
+		// formatKey escapes these characters, so only a wrong encoding brings them.
+		if !utf8.ValidString(line) || strings.ContainsAny(line, "\x00\ufffd") {
+			return nil, fmt.Errorf("line %d is in another encoding: save the whole file as UTF-8, or name its one encoding, as --encoding windows-1252", i+1)
+		}
+		if keyListLine.MatchString(line) || !strings.HasPrefix(line, "erased ") && !strings.Contains(line, " as of ") {
 			continue
 		}
 		of, key, err := parseErasure(line)
@@ -56,7 +64,7 @@ func readErasures(from io.Reader, entity string) (keys []erasure.Key, _ error) {
 		}
 	}
 	if len(keys) == 0 {
-		return nil, fmt.Errorf(`no line reads "erased %s KEY as of TIME"; give the output of lately erase, in UTF-8`, entity)
+		return nil, fmt.Errorf(`no line reads "erased %s KEY as of TIME"; give the output of lately erase`, entity)
 	}
 	return keys, nil
 }

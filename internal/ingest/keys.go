@@ -4,11 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -73,15 +71,10 @@ func (l KeyList) readText(source Source) (string, error) {
 	if source.startsWith(parquetMagic) {
 		return "", errors.New("this is a Parquet file: " + wanted)
 	}
-	reader, err := source.text(l.Encoding, new(atomic.Int64))
+	text, err := source.ReadText(l.Encoding)
 	if err != nil {
 		return "", err
 	}
-	data, err := io.ReadAll(reader)
-	if err != nil {
-		return "", fmt.Errorf("the file is damaged or cut short: %w", err)
-	}
-	text := string(data)
 	if startsWithJSON(text) && json.NewDecoder(strings.NewReader(text)).Decode(new(json.RawMessage)) == nil && !l.Verbatim {
 		return "", fmt.Errorf("this is JSON: %s, as jq -r '.[]' prints an array of keys, and jq -r .%s a member of each line", wanted, l.Fields[0])
 	}

@@ -82,6 +82,19 @@ func (s Source) text(encodingName string, read *atomic.Int64) (io.Reader, error)
 	return transform.NewReader(data, unicode.BOMOverride(decoder)), nil
 }
 
+// ReadText returns a whole small file, unpacked and decoded as a file of events is.
+func (s Source) ReadText(encodingName string) (string, error) {
+	reader, err := s.text(encodingName, new(atomic.Int64))
+	if err != nil {
+		return "", err
+	}
+	data, err := io.ReadAll(reader)
+	if err != nil {
+		return "", fmt.Errorf("the file is damaged or cut short: %w", err)
+	}
+	return string(data), nil
+}
+
 type countingReader struct {
 	io.Reader
 	count *atomic.Int64

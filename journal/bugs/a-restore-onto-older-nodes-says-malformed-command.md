@@ -1,6 +1,6 @@
 # A restore onto nodes of the last release fails with "malformed command"
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -18,3 +18,10 @@ The program of 18b4357 then finishes the restore, with the right values. Onto no
 ## Cause
 
 `loadShard` in `internal/tools/backup/restore.go` always sends `RestoreResume`, which those nodes don't know. `createCluster` asks only that they can read the backup's format.
+
+## Fix
+
+A restore refuses nodes of an earlier release before it creates a cluster, and says to use that release's program or to upgrade them. Sending them the older command
+would have brought back [another bug](two-restores-leave-shards-half-loaded.md).
+
+`TestARestoreOntoAnEarlierReleaseNamesTheProgramToUse` follows that advice on real processes.

@@ -1,6 +1,6 @@
 # A second request for erasure exits with 0, and misses events that are on their way
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -20,3 +20,10 @@ The event is then saved, and the card has 1, complete (2 of 2 runs). Without the
 
 `plan` in `internal/erasure/erase.go` sees only the later events that have arrived. It sets `Result.Earlier`, but `erase` in `cmd/lately/erase.go` never shows that.
 By the code, the same happens between a restore's `vouch` and the repair of its gap.
+
+## Fix
+
+The command names the keys whose earlier erasure it has only finished, says that events which are on their way will count, and names `--now`.
+It still exits with 0, and the event still counts without `--now`: a rerun and a second request look alike, and erasing again would take a rerun's later events in silence.
+
+`TestASecondErasureSaysThatItOnlyFinishedTheFirst` shows it on real processes. It costs one line on standard error.

@@ -1,6 +1,6 @@
 # erase --repeat misreads other encodings, and exits with 0
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -20,3 +20,11 @@ The command also refuses its own output if a key that was not found contains ` a
 ## Cause
 
 `readErasures` in `cmd/lately/erasures.go` doesn't decode or validate its text, and skips lines that it doesn't recognise. `--encoding` is accepted and ignored. A repeat exits with 0 even if no key is found.
+
+## Fix
+
+`--repeat` decodes its file with the reader of all other files, so `--encoding` and byte-order marks work. A line that isn't valid text then, or has a zero byte, is refused with its number.
+The command prints other characters than ASCII as escapes, so that a shell which saves the output in another code page can't change a key. The lines that list keys are skipped, whatever the keys contain.
+
+A repeat that finds no key still exits with 0, since its keys may be newer than the backup. `TestSavedErasuresAreReadExactlyOrRefused` shows the rest.
+The cost is that a key such as Müller is printed as `"M\u00fcller"`.

@@ -182,6 +182,9 @@ func firstMap(r InitRequest, founders []Identity) (*shardmap.Map, error) {
 		if founder.NewestRules.OrFirst() < needs {
 			return nil, api.Errorf(api.CodeInvalid, "the node at %s runs a release of Lately that is too old for %s; upgrade it", r.Addrs[i], feature)
 		}
+		if r.Restoring && founder.NewestRules < codec.RulesV4 { // it doesn't know codec.RestoreResume
+			return nil, api.Errorf(api.CodeInvalid, "the node at %s runs an earlier release of Lately; restore with that release's program, or upgrade the node", r.Addrs[i])
+		}
 		m.Rules = min(m.Rules, founder.NewestRules)
 		n := founder.Node
 		if twin := slices.IndexFunc(m.Nodes, func(o shardmap.Node) bool { return o.Name == n.Name || o.Addr == n.Addr }); twin >= 0 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/tools/dev/devtest"
 )
 
 // holds reports whether any file of the cluster, its logs included, contains text.
@@ -148,6 +149,31 @@ func TestARepeatedErasureKeepsLaterEvents(t *testing.T) {
 	c.want(card, "attempts", 0, false)
 	c.record(later)
 	c.want(card, "attempts", 1, false)
+}
+
+func TestASecondErasureSaysThatItOnlyFinishedTheFirst(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	c.record(payment("old", "c1", 1, time.Now().Add(-time.Minute)))
+	for _, wantsNotice := range []bool{false, true} {
+		out, err := c.command("erase", "card", "c1").CombinedOutput()
+		if err != nil || bytes.Contains(out, []byte("For a new request, give --now")) != wantsNotice {
+			t.Errorf("got %s and %v", out, err)
+		}
+	}
+}
+
+func TestARestoreOntoAnEarlierReleaseNamesTheProgramToUse(t *testing.T) {
+	last := released(t, devtest.LastRelease)
+	old := startReleased(t, last, dev.Options{})
+	old.record(payment("old", "c1", 1, time.Now()))
+	dir := filepath.Join(t.TempDir(), "backup")
+	old.lately("backup", dir)
+	empty := startEmpty(t, last, dev.Options{})
+	empty.using(devtest.Binary(t)).refused("restore with that release's program", "restore", dir)
+	empty.lately("restore", dir)
+	empty.client = dial(t, empty.Addrs())
+	empty.want("c1", "attempts", 1, false)
 }
 
 func TestTheClientsEraseReachesSequences(t *testing.T) {
