@@ -77,6 +77,14 @@ func (n *Node) Leads(group shardmap.ShardID) bool {
 	return v != nil && systemClock{}.Mono() < v.LeaseUntil
 }
 
+// Lineage counts the recoveries that this node's copy of the group knows of.
+func (n *Node) Lineage(group shardmap.ShardID) uint64 {
+	if v := n.readPath.View(group); v != nil {
+		return v.Epoch.Lineage()
+	}
+	return 0
+}
+
 // Primary returns the node that this node's copy takes for the group's primary, or zero.
 func (n *Node) Primary(group shardmap.ShardID) shardmap.NodeID {
 	if v := n.readPath.View(group); v != nil {

@@ -43,6 +43,9 @@ const lineageSpan Epoch = 1_000_000_000
 // lineages may disagree even about committed entries.
 func (e Epoch) Lineage() uint64 { return uint64(e / lineageSpan) }
 
+// FirstEpoch gives the epoch with which a lineage begins.
+func FirstEpoch(lineage uint64) Epoch { return Epoch(lineage) * lineageSpan }
+
 // Index numbers a group's entries from 1, across epochs.
 type Index uint64
 

@@ -94,8 +94,10 @@ func (m *member) peerPropose(r *http.Request, p proposal) (catalog.Reply, error)
 
 // proposeHere runs a command on the catalog that this node leads. A catalog
 // that is behind this node's map, being new or recovered, is first given that map.
+// One that was given up, as the map of its successor shows, takes nothing.
 func (m *member) proposeHere(ctx context.Context, command catalog.Command) (catalog.Reply, error) {
-	if !m.node.Leads(shardmap.Catalog) {
+	current, lineage := m.latest.Load(), m.node.Lineage(shardmap.Catalog)
+	if !m.node.Leads(shardmap.Catalog) || lineage < catalog.LineageOf(current) {
 		return catalog.Reply{}, errNotCatalogPrimary
 	}
 	apply := func(c catalog.Command) (catalog.Reply, error) {
@@ -105,19 +107,21 @@ func (m *member) proposeHere(ctx context.Context, command catalog.Command) (cata
 		}
 		return catalog.ParseReply(data)
 	}
-	current := m.latest.Load()
 	if refusal := checkRules(current, command); refusal != nil {
 		return catalog.Reply{Version: current.Version, Err: refusal}, nil
 	}
 	if err := m.fence.raise(max(current.Rules, command.Rules)); err != nil {
 		return catalog.Reply{}, err
 	}
-	command.Seen = current.Version
+	command.Seen = max(current.Version, catalog.FirstVersion(lineage))
 	reply, err := apply(command)
 	if err != nil || !reply.Behind {
 		return reply, err
 	}
-	if _, err := apply(catalog.Command{Adopt: current}); err != nil {
+	if current.Version < reply.Version {
+		return reply, errors.New("this node's map lacks some of the catalog's changes")
+	}
+	if _, err := apply(catalog.Command{Adopt: catalog.InLineage(current, lineage)}); err != nil {
 		return reply, err
 	}
 	reply, err = apply(command)

@@ -132,9 +132,9 @@ func (m *member) recoverHere(r *http.Request, order recoveryOrder) (struct{}, er
 	if order.Shard != shardmap.Catalog {
 		return struct{}{}, nil
 	}
-	// Adopting lifts the version above any that only the lost nodes have seen.
+	// Any proposal has the catalog adopt the map, at a version above all that the lost nodes can publish.
 	return struct{}{}, retry.Every(proposalRetry.MinPause, retry.NeverFinal).Until(ctx, func(ctx context.Context) error {
-		_, err := m.proposeHere(ctx, catalog.Command{Adopt: m.latest.Load()})
+		_, err := m.proposeHere(ctx, catalog.Command{})
 		return err
 	})
 }

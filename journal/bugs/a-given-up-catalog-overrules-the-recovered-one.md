@@ -1,30 +1,30 @@
-# A catalog that was given up overrules the recovered one
+# A catalog that was given up overruled the recovered one
 
-State: open
+State: fixed
 
-Found by an independent tester.
+**Found by** an independent tester. n1 and the operator were cut off from n2 and n3, and `lately recover` ran through n1. A token was then revoked there.
 
-## Steps
+**How it showed.** When the cut ended, the revoked token worked again, and the status was healthy. Nodes that had been removed after the recovery were members again.
+There were two ways to it:
 
-1. Start three nodes with TLS, and create a token. Cut n1 and the operator off from n2 and n3.
-2. Run `lately recover --accept-loss` through n1.
-3. Add n4 with `--join` n1, as the manual asks. It reaches n2 and n3 for a moment, and is then cut off from them too.
-4. Through n1, revoke the token `read`. It gets 401.
-5. A minute later end the cut, wait 12 s, and use that token.
+- A new node reached n2 and n3 for a moment, and passed the recovered map on to them.
+- The map had not changed since `lately init`, and n2 took 12 token commands during the cut.
 
-## Expected and seen
+**Cause.** Maps are ordered by version alone, and a recovery only added a million to it. A catalog that is behind its node's map adopts that map, and adds the million
+too. So the catalog that was given up adopted its successor's map, and overtook it: 2,000,011 against 1,000,018. A map of version 1 got no million at all, so 14 beat 5.
 
-`docs/operations.md` says that what the cut-off nodes save is lost. Here it is the recovered side's changes that are lost: the revoked token works again on n1, and the status
-is healthy (3 of 3 runs). If n4 never reaches n2 and n3, the token stays revoked (1 of 1). With `lately remove n2 n3` as step 4, the command succeeds, and after the
-cut both are members again (2 of 2). The events that n2 and n3 saved were flagged in every run.
+**Fix.** Each lineage of the catalog, which is its history between two recoveries, has its own range of ten billion versions. A primary has its catalog adopt the map
+into that range before it proposes anything else. A primary whose node holds a map of a later range proposes nothing, since it has been given up. The proposer does all
+of this, so no entry applies differently, and the map has no new field.
 
-There is a second way, with no n4. If the map has not changed since `lately init`, and n2 takes 12 token commands during the cut, the token also works again (2 of 2;
-not without those commands).
+**A sibling.** That refusal alone would leave no catalog if the recovered one were lost in its turn, after n2 and n3 had heard of it: theirs has a primary, so
+`lately recover` would see nothing to do. The survey therefore doesn't count a primary that was given up, and a recovery starts above the map's lineage.
 
-## Cause
+**Tests.** `TestABusyCatalogThatWasGivenUpUndoesNoChange`, `TestACatalogThatHearsOfItsSuccessorUndoesNoChange` and
+`TestACatalogThatWasGivenUpIsRecoveredIfItsSuccessorIsLost`, on real processes. The tester's first script passes. The second expects 401 for the revoked token during the cut, and stops at
+the 503 that a node gives while it can't reach most of the catalog's holders. It passes once it takes either.
 
-Maps are ordered by version alone. Once n2 has fetched the recovered map, its own catalog is `Behind`, so `member.proposeHere` (`internal/server/propose.go`) has it adopt that
-map, which adds `recoveryVersionGap` again: 2,000,011 against the true 1,000,018. When the cut ends every node takes the higher one, and the true catalog adopts it.
-Nothing keeps a catalog of an earlier lineage from adopting a map that shows its own recovery.
+**Cost.** Versions of the map have eleven digits after a recovery of the catalog. Nodes that were given up, and know it, take no change to nodes, schema or tokens until the cut ends.
 
-In the second way, `State.adopt` (`internal/cluster/catalog/state.go`) adds no gap to a map of version 1, so 14 beats 5.
+**What remains.** If the operator recovers the catalog on both sides of one cut, both get the same lineage, and the busier one's map wins. A node of the previous release that leads
+the catalog which was given up still adopts its successor's map.

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/replica"
 )
 
 // Recoveries lists a remedy for each group that can't help itself, the catalog's first.
@@ -26,6 +28,9 @@ func (s *Survey) Recoveries() []admin.Recovery {
 // HighestEpoch gives the highest epoch that anything in the survey shows for a group.
 func (s *Survey) HighestEpoch(id shardmap.ShardID) uint64 {
 	epoch := s.m.Group(id).HaveEpoch
+	if id == shardmap.Catalog {
+		epoch = max(epoch, uint64(replica.FirstEpoch(catalog.LineageOf(s.m))))
+	}
 	for _, c := range s.copies[id] {
 		epoch = max(epoch, c.Epoch)
 	}

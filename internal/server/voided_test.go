@@ -1,0 +1,76 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/proof/verify/faults"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/wire/api"
+)
+
+// startWithFirstNodeCutOff gives a cluster whose n2 and n3 serve. The test reaches all three.
+func startWithFirstNodeCutOff(t *testing.T) (*cluster, *faults.Network) {
+	network := faults.NewNetwork()
+	t.Cleanup(network.Close)
+	c := start(t, dev.Options{Nodes: 3, Advertise: network.Add})
+	c.must(network.Err())
+	c.save(c.dial(""))
+	for _, other := range []int{1, 2} {
+		network.Cut(0, other)
+		network.Cut(other, 0)
+	}
+	c.awaitNote("n2 and n3 don't answer")
+	return c, network
+}
+
+func TestRecoverRefusesToGiveUpNodesThatItReaches(t *testing.T) {
+	c, network := startWithFirstNodeCutOff(t)
+	c.fails("would be given up, but is running", "recover", "--accept-loss", "--addr", c.Addrs()[0])
+	client := c.dial("")
+	c.save(client)
+	network.Heal(true)
+	c.awaitSettled(3)
+	c.verify(client)
+}
+
+// recoverOnFirstNode imitates an operator who can't reach n2 and n3 either, by leaving the command's check out.
+func (c *cluster) recoverOnFirstNode() {
+	survivor := c.Admin().At(c.Addrs()[0])
+	plan, err := survivor.PlanRecovery(c.ctx())
+	c.must(err)
+	_, err = survivor.Recover(c.ctx(), plan)
+	c.must(err)
+}
+
+func TestEventsSavedBesideARecoveryMakeTheirPeriodIncomplete(t *testing.T) {
+	c, network := startWithFirstNodeCutOff(t)
+	all := c.Addrs()
+	c.recoverOnFirstNode()
+
+	// The recovery's own loss ends a minute from now, and the events are stamped after that.
+	time.Sleep(5 * time.Second)
+	c.addrs = all[1:]
+	events, questions := c.nextRound(), make([]api.Question, cards)
+	stamp := time.Now().Add(api.MaxEarliness - time.Second)
+	for i := range events {
+		events[i].Time = stamp
+		questions[i] = api.Question{Entity: "card", Key: fmt.Sprint("c", i), Object: "attempts", Since: stamp}
+	}
+	_, err := c.dial("").Record(c.ctx(), events...)
+	c.must(err)
+	c.addrs = all
+
+	network.Heal(true)
+	c.await("one cluster", func(s *admin.Status) bool { return s.Condition == admin.Healthy })
+	time.Sleep(time.Until(stamp))
+	result, err := c.dial("").Check(c.ctx(), api.Check{Questions: questions})
+	c.must(err)
+	for i, a := range result.Answers {
+		if a.Complete {
+			t.Fatalf("card %d has %d of 1 acknowledged event, and the answer is complete", i, a.Value)
+		}
+	}
+}
