@@ -287,7 +287,7 @@ components:
     Store:
       name: Lately-Store
       in: header
-      description: On any data call, as an earlier reply gave it. A cluster that is neither that one nor a restore of it fails with `unavailable`.
+      description: On any data call, as an earlier reply gave it. Any other cluster, also a restore of that one, fails with `unavailable`.
       schema: {type: string}
     RequestID:
       name: X-Request-ID

@@ -1,22 +1,18 @@
-# A gateway whose first nodes were replaced leaves its cluster for a test of its backup
+# A gateway whose first nodes were replaced left its cluster for a test of its backup
 
-State: open
+State: fixed
 
-Found by an independent tester.
+**Found by** an independent tester. The three nodes in a gateway's `--addr` were replaced, and a backup was restored to the old machines as a test. The gateway was then cut off
+from its cluster for 4 s.
 
-## Steps
+**How it showed.** The gateway moved to the test for good. It acknowledged 50 events, and the cluster answered 0, complete.
 
-1. Start n1, n2 and n3, and a gateway with their addresses. Keep calling it.
-2. Add n4, n5 and n6, and remove the first three. The gateway follows.
-3. Take a backup, and restore it to empty nodes at the three old addresses, as a test. The gateway still uses its cluster.
-4. Cut the gateway off from n4, n5 and n6 for 4 s. Wait 10 s, and save 50 events through it.
+**Cause.** A gateway took its cluster for gone if that answered at none of the configured addresses. Here that was always so, and one failed refresh was enough.
 
-## Expected and seen
+**Fix.** An address that the cluster has vacated doesn't count toward the majority that a restore needs, since the cluster's silence there says nothing. Vacated means that
+the gateway's first map or its last has a node there, and the last has no active one. So it covers nodes that were removed, drained, declared dead or moved. The restore's own
+map is held against the same list, because `--addr` may use other names for the machines.
 
-The gateway should go on with its cluster. It has moved to the test for good: all 50 events are acknowledged, and the cluster answers 0, complete (2 of 2 runs).
-Without the cut it answers 50 (1 of 1).
+**Tests.** `TestAGatewayIgnoresATestOfItsBackupAtAddressesThatItsClusterHasLeft`, on real processes. It removes a node. The other ways to vacate an address, and other names for one, have no test.
 
-## Cause
-
-`Gateway.seekRestore` (`internal/server/httpapi/follow.go`) takes its cluster for gone if it answers at none of the configured addresses. Here that is always so, and one failed
-refresh is enough. It doesn't ask the nodes of its map, nor notice that the map has had none of those addresses since before the backup. `former` then bars the way back.
+**Cost.** After a real restore to addresses that the cluster had left, a gateway must be restarted. It says so to callers whose token has no client yet.

@@ -1,27 +1,20 @@
-# The Python client shares its calls between a cluster and its restore
+# The Python and Java clients shared their calls between a cluster and its restore
 
-State: open
+State: fixed
 
-Found by an independent tester.
+**Found by** an independent tester. A Python client had the addresses of four nodes. One was removed, and a backup was restored at its address, as a test.
 
-## Steps
+**How it showed.** All 200 events of a card were acknowledged, and the cluster answered 150, complete. After a real restore, old nodes that started again got two calls in three.
 
-1. Start four nodes. Make a Python client with all four addresses, and save an event.
-2. Take a backup, and remove n4.
-3. Start an empty node at n4's address, and restore the backup to it, as a test.
-4. Wait 12 s, and save 200 events of one card through the client.
+**Cause.** `Lately-Store` was a hash of the secret, which every restore shares. The clients take turns among their addresses, and could not tell the two clusters apart.
 
-## Expected and seen
+**Fix.** The header names the cluster too, after a dot, and a node refuses any other name. An unfinished restore gives no name. Both clients note what each address last named,
+and move as a gateway does: to a restore that is at more than half of their addresses while their cluster is at none, and never back. They have no map that would show which addresses the cluster has left.
+Instead, a restore is barred for good once their own cluster has served a whole call after they saw it.
 
-All 200 are acknowledged, and the cluster answers 150, complete (2 of 2 runs). No fault is needed. If step 3 runs `lately init`, it answers 200 (1 of 1).
+**Tests.** `test_store.py` and `StoreTest` in the clients, against scripted nodes, and `TestACallThatNamesAnotherStoreIsRefused` on real ones.
 
-A real restore shows it too. Stop three nodes, restore to n1's address and two new ones, and let the client use the restore. If the old n2 and n3 then start again,
-the client goes back to them for two calls in three: 133 of 200 never reached the restored cluster (1 of 1; none without their return).
+**Cost.** A client must be restarted after a restore that has half of its addresses or fewer, or that it saw beside the working cluster. The tester's second case has one address in three, so
+the client refuses that restore, as a gateway would.
 
-A gateway guards against both cases. `docs/python-and-java.md` says that a client keeps to its cluster "and to restores of that one", not that it uses both at once.
-The Java client sends the same header, and was not tried.
-
-## Cause
-
-`Lately-Store` is a hash of the secret, which every restore shares (`checkStore` in `internal/server/httpapi/store.go`). The clients take turns among their addresses, and
-never learn the cluster's ID, so they have neither the gateway's rule of most addresses nor its list of clusters that it has left.
+**What remains.** If a test of a backup has most of a client's addresses, and the cluster answers at none of the others from the moment that the client first sees the test, nothing tells it from a real restore.

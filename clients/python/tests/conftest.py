@@ -73,6 +73,8 @@ class ScriptedNode(ThreadingHTTPServer):
         self.requests: list[Any] = []
         self.request_ids: list[str | None] = []
         self.stores: list[str | None] = []
+        self.store: str | None = None
+        """If set, the node has this name, and refuses a request that names another."""
         self.callers: set[int] = set()
         self.stopping = threading.Event()
 
@@ -91,10 +93,13 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         node.stores.append(self.headers["Lately-Store"])
         node.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
         reply = node.replies[min(len(node.requests), len(node.replies)) - 1]
+        if node.store and self.headers["Lately-Store"] not in (None, node.store):
+            reply = 503, {"error": {"code": "unavailable", "message": "another cluster", "retryable": True}}
         if isinstance(reply, tuple):
             time.sleep(reply[2] if len(reply) > 2 else 0)
             body = json.dumps(reply[1]).encode()
-            head = b"HTTP/1.1 %d -\r\nLately-Store: s%d\r\n" % (reply[0], len(node.requests))
+            store = node.store or f"s{len(node.requests)}"
+            head = b"HTTP/1.1 %d -\r\nLately-Store: %s\r\n" % (reply[0], store.encode())
             self.wfile.write(head + b"Content-Length: %d\r\n\r\n%s" % (len(body), body))
             return
         if reply == "stall":

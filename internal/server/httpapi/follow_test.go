@@ -150,17 +150,43 @@ func TestAGatewayWaitsForItsStalledClusterBesideATestOfItsBackup(t *testing.T) {
 	gateway.record(payment(card)).is(200)
 	other.run("restore", cluster.backUp())
 	gateway.record(payment(card)).is(200)
+	cluster.stallBeside(gateway, card, 3)
+}
+
+// stallBeside stops the first nodes for a while. The gateway must answer nothing meanwhile, and then count the card's two events.
+func (o operator) stallBeside(gateway caller, card string, nodes int) {
 	signalAll := func(signal syscall.Signal) {
-		for i := range cluster.Processes() {
-			cluster.must(cluster.Signal(i, signal))
+		for i := range nodes {
+			o.must(o.Signal(i, signal))
 		}
 	}
 	signalAll(syscall.SIGSTOP)
-	t.Cleanup(func() { signalAll(syscall.SIGCONT) })
+	o.t.Cleanup(func() { signalAll(syscall.SIGCONT) })
 	gateway.eventually(func() reply { return gateway.askBriefly(card, false) }, "error.code", "unavailable") // a signal takes a moment
 	gateway.answersNothing(card)
 	signalAll(syscall.SIGCONT)
 	gateway.eventually(func() reply { return gateway.ask(attempts(card)) }, "answers.0.value", "2")
+}
+
+func TestAGatewayIgnoresATestOfItsBackupAtAddressesThatItsClusterHasLeft(t *testing.T) {
+	t.Parallel()
+	cluster, card := operate(t, dev.Options{Nodes: 4}), fresh()
+	left := cluster.Addrs()[3]
+	gateway := startGateway(t, "--addr", left)
+	gateway.record(payment(card)).is(200)
+	cluster.run("remove", "n4")
+	cluster.must(cluster.Kill(3))
+	backup := cluster.backUp()
+	gateway.record(payment(card)).is(200)
+	gateway.get("/readyz").is(200) // which refreshes its map
+
+	drill := cluster.Command(t.Context(), "node", "--name", "drill", "--data", t.TempDir(), "--mark-dir", t.TempDir(), "--listen", left)
+	cluster.must(drill.Start())
+	t.Cleanup(func() { _ = drill.Wait() }) // it is killed
+	if out, err := cluster.Command(t.Context(), "restore", backup, "--addr", left).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	cluster.stallBeside(gateway, card, 3)
 }
 
 func firstToken(t *testing.T, certs, name string) string {
@@ -177,9 +203,17 @@ func TestACallThatNamesAnotherStoreIsRefused(t *testing.T) {
 	card := fresh()
 	store := callerAt(t, cluster.addrs()).record(payment(card)).is(200).header.Get("Lately-Store")
 	restored.run("restore", cluster.backUp())
-	callerAt(t, restored.addrs()).with("Lately-Store", store).ask(attempts(card)).values("1")
+	successor := callerAt(t, restored.addrs()).with("Lately-Store", store).record(payment(card)).is(503).header.Get("Lately-Store")
+	callerAt(t, restored.addrs()).with("Lately-Store", successor).ask(attempts(card)).values("1")
+	family, _, _ := strings.Cut(store, ".")
+	if !strings.HasPrefix(successor, family+".") {
+		t.Errorf("a restore of %s is named %s", store, successor)
+	}
 	for _, stranger := range []caller{callerAt(t, other.addrs()), startGateway(t, "--addr", other.addrs())} {
-		stranger.with("Lately-Store", store).record(payment(card)).is(503, "error.retryable", "true")
+		refusal := stranger.with("Lately-Store", store).record(payment(card)).is(503, "error.retryable", "true")
+		if name := refusal.header.Get("Lately-Store"); strings.HasPrefix(name, family) {
+			t.Errorf("%s is named as a restore of %s", name, store)
+		}
 		stranger.ask(attempts(card)).values("0")
 	}
 }

@@ -35,7 +35,7 @@ type Gateway struct {
 	home          home
 	byToken       map[string]*tokenClient
 	dials         int
-	lastAddrs     []string // of the last client to be retired
+	lastMap       *shardmap.Map // of the last client to be retired
 	retiredCounts clientCounts
 	closing       sync.WaitGroup // of retired clients
 
@@ -179,6 +179,17 @@ func (g *Gateway) latestClient() *tokenClient {
 	return latest
 }
 
+// latestMap gives the map of the client that was used last, or nil if there has been none.
+func (g *Gateway) latestMap() *shardmap.Map {
+	if c := g.latestClient(); c != nil {
+		defer g.giveBack(c)
+		return c.client.Map()
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lastMap
+}
+
 func (g *Gateway) giveBack(c *tokenClient) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -271,7 +282,7 @@ func (g *Gateway) retireIf(chosen func(*tokenClient) bool) {
 func (g *Gateway) retire(c *tokenClient) {
 	delete(g.byToken, c.token)
 	g.retiredCounts = g.retiredCounts.plus(c.client)
-	g.lastAddrs = c.client.Addrs()
+	g.lastMap = c.client.Map()
 	c.retired = true
 	g.closeIfDone(c)
 }

@@ -59,13 +59,8 @@ func askNodes[Reply any](g *Gateway, nodes *admin.Client, path string) (Reply, e
 // someAddrs gives a few of the cluster's nodes, and then the configured ones, which may be long gone.
 func (g *Gateway) someAddrs() []string {
 	var addrs []string
-	if c := g.latestClient(); c != nil {
-		addrs = c.client.Addrs()
-		g.giveBack(c)
-	} else {
-		g.mu.Lock()
-		addrs = slices.Clone(g.lastAddrs)
-		g.mu.Unlock()
+	if m := g.latestMap(); m != nil {
+		addrs = addrsOf(m.Nodes)
 	}
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	return slices.Concat(addrs[:min(len(addrs), nodesAsked)], g.config.Addrs)

@@ -20,7 +20,7 @@ SERVER_SHARE = 0.9
 """The part of a call's remaining time that the node gets, so that its reason for giving up arrives."""
 
 STORE_HEADER = "Lately-Store"
-"""Names a cluster and its restores. A node refuses a request that names another."""
+"""Names a cluster. A node refuses a request that names another."""
 
 MAX_REQUEST_ID = 128
 """As much of a request's ID as a node logs."""
@@ -104,6 +104,10 @@ class Call(ABC, Generic[T]):
     def has_failed(self) -> bool:
         return self._error is not None
 
+    def is_whole(self) -> bool:
+        """Returns whether the last reply has all that was asked. A gateway answers a partial check with no cluster."""
+        return self._error is None and all(result.ok for result in self._results)
+
     def outcome(self) -> T:
         """Returns the call's value, or raises its Error."""
         error = self._error or next((result.error for result in self._results if result.status == "rejected"), None)
@@ -180,6 +184,9 @@ class Check(Call[CheckResult]):
                 result=self._results[0] if self._results else None,
                 explain={name: _explanation(value) for name, value in reply.get("explain", {}).items()},
             )
+
+    def is_whole(self) -> bool:
+        return super().is_whole() and not self._checked.errors
 
     def _value(self) -> CheckResult:
         return self._checked

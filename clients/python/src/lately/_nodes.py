@@ -12,6 +12,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+from ._store import Store
+
 NODE_NAME = "node.lately.internal"
 """The name in every node's certificate, whatever its address."""
 
@@ -89,14 +91,14 @@ class Nodes:
             if not (token.isascii() and token.strip().isprintable()):
                 raise ValueError("the token has a character that no token has, such as a line break inside it")
             self.headers["Authorization"] = "Bearer " + token.strip()
-        self.store: str | None = None
-        """The store that first served a call. No other may serve a later one."""
+        self.store = Store(len({node.addr for node in self.all}))
         self._turns = itertools.count(random.randrange(len(self.all)))
         self._usual_share = 0.0
         self._cold_until: float | None = None
 
     def note_new_process(self) -> None:
         self._cold_until = None
+        self.store.note_new_process()
 
     def allowed_seconds(self, timeout: float, now: float) -> float:
         """Returns how long a call that begins now may take."""

@@ -11,6 +11,7 @@ from typing import Generic, TypeVar
 
 from ._calls import STORE_HEADER, Call, Lost, Reply, Request
 from ._nodes import Node, Nodes
+from ._store import Store
 
 T = TypeVar("T")
 
@@ -24,6 +25,7 @@ LONGEST_PAUSE_SECONDS = 0.2
 @dataclass(slots=True)
 class Try:
     node: Node
+    store: Store
     request: Request
     began: float
     give_up_at: float
@@ -33,7 +35,9 @@ class Try:
 
     def ended(self, outcome: Reply | Lost) -> None:
         """Updates the node's standing, even if the call is over: a late reply shows that the node is alive."""
-        self.node.note(served=isinstance(outcome, Reply) and outcome.status == 200)
+        served = isinstance(outcome, Reply) and outcome.status == 200
+        self.node.note(served=served)
+        self.store.note(self.node.addr, outcome.store if isinstance(outcome, Reply) else None, accepted=served)
 
 
 class Tries(Generic[T]):
@@ -69,9 +73,9 @@ class Tries(Generic[T]):
         if node.avoid_until:  # while this call finds out whether the node is back, other calls keep away
             node.note(served=False)
         request = self._call.request(self._deadline - now)
-        if self._nodes.store:
-            request = replace(request, headers={**request.headers, STORE_HEADER: self._nodes.store})
-        attempt = Try(node, request, now, self._deadline + GRACE_SECONDS)
+        if store := self._nodes.store.name:
+            request = replace(request, headers={**request.headers, STORE_HEADER: store})
+        attempt = Try(node, self._nodes.store, request, now, self._deadline + GRACE_SECONDS)
         self.in_flight.append(attempt)
         self._count += 1
         self._next_at = now + self._timeout * self._nodes.patience()
@@ -104,9 +108,9 @@ class Tries(Generic[T]):
         if isinstance(outcome, Lost):
             self.over = self._call.lost(attempt.node.addr, outcome)
         else:
-            if outcome.status == 200:
-                self._nodes.store = self._nodes.store or outcome.store
             self.over = self._call.replied(attempt.node.addr, attempt.request, outcome)
+            if self._call.is_whole():
+                self._nodes.store.note_working(outcome.store, attempt.began)
         attempt.node.note(served=self.over and isinstance(outcome, Reply))
         if self.over:
             self._nodes.note_duration((now - attempt.began) / self._timeout)

@@ -77,6 +77,11 @@ abstract class Call<T> {
         return failure == null || !failure.retryable();
     }
 
+    /** Returns whether the last reply has all that was asked. A gateway answers a partial check with no cluster. */
+    boolean isWhole() {
+        return failure == null && results.stream().allMatch(Result::ok);
+    }
+
     T outcome() {
         Failure cause = failure != null
                 ? failure
@@ -161,6 +166,11 @@ abstract class Call<T> {
             if (failure == null) {
                 checked = new CheckResult(reply, results.stream().findFirst());
             }
+        }
+
+        @Override
+        boolean isWhole() {
+            return super.isWhole() && checked.failures().isEmpty();
         }
 
         @Override

@@ -20,8 +20,7 @@ final class Nodes {
     private static final Duration COLD_START = Duration.ofMillis(100);
 
     final List<Node> all;
-    /** Names the cluster that first served a call, and its restores. No other may serve a later one. */
-    volatile String store;
+    final Store store;
     private final AtomicInteger turns = new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private volatile double usualShare;
     /** A reading of System.nanoTime, or null before the first call. */
@@ -32,6 +31,7 @@ final class Nodes {
             throw new IllegalArgumentException("give the HOST:PORT of a gateway or of some nodes");
         }
         this.all = all;
+        this.store = new Store(all.stream().map(node -> node.addr).distinct().count());
     }
 
     int size() {

@@ -64,7 +64,8 @@ final class Tries {
     private void start() {
         avoidOverdueNodes();
         long now = System.nanoTime();
-        var attempt = new Try(free.removeFirst(), call.request(deadline - now, nodes.store), now, deadline, ended);
+        Call.Request request = call.request(deadline - now, nodes.store.name());
+        var attempt = new Try(free.removeFirst(), nodes.store, request, now, deadline, ended);
         inFlight.add(attempt);
         count++;
         nextAt = now + (long) (timeout * nodes.patience());
@@ -109,10 +110,10 @@ final class Tries {
         free.addLast(attempt.node);
         boolean overloaded = false;
         if (attempt.outcome instanceof Try.Reply reply) {
-            if (nodes.store == null && reply.status() == 200) {
-                nodes.store = reply.store();
-            }
             call.replied(attempt.node.addr, attempt.request, reply);
+            if (call.isWhole()) {
+                nodes.store.noteWorking(reply.store(), attempt.began);
+            }
             overloaded = reply.status() == 429;
         } else {
             call.lost(attempt.node.addr, (Try.Lost) attempt.outcome);

@@ -13,10 +13,12 @@ final class Try {
     volatile boolean wanted = true;
     /** Set by {@link #end}. */
     Outcome outcome;
+    private final Store store;
     private final Queue<Try> ended;
 
-    Try(Node node, Call.Request request, long began, long deadline, Queue<Try> ended) {
+    Try(Node node, Store store, Call.Request request, long began, long deadline, Queue<Try> ended) {
         this.node = node;
+        this.store = store;
         this.request = request;
         this.began = began;
         this.deadline = deadline;
@@ -24,7 +26,9 @@ final class Try {
     }
 
     void end(Outcome outcome) {
-        node.note(outcome instanceof Reply reply && reply.status() == 200); // even a late reply shows that it is alive
+        boolean served = outcome instanceof Reply reply && reply.status() == 200;
+        node.note(served); // even a late reply shows that it is alive
+        store.note(node.addr, outcome instanceof Reply reply ? reply.store() : null, served);
         this.outcome = outcome;
         ended.add(this);
     }

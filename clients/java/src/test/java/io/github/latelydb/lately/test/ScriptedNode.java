@@ -19,11 +19,16 @@ import java.util.concurrent.Executors;
  * space and a body in which ' stands for a double quote. It answers a client's pings and warm-up outside the script.
  */
 final class ScriptedNode implements AutoCloseable {
+    private static final String OTHER_CLUSTER =
+            "503 {'error': {'code': 'unavailable', 'message': 'another cluster', 'retryable': true}}";
+
     final List<JsonNode> requests = new CopyOnWriteArrayList<>();
     final List<String> requestIds = new CopyOnWriteArrayList<>();
     final List<String> stores = new CopyOnWriteArrayList<>();
     final Set<Integer> callers = ConcurrentHashMap.newKeySet();
     volatile long delayMillis;
+    /** If set, the node has this name, and refuses a request that names another. An empty one hangs up. */
+    volatile String store;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     private final String[] replies;
@@ -46,8 +51,12 @@ final class ScriptedNode implements AutoCloseable {
         requestIds.add(String.valueOf(exchange.getRequestHeaders().getFirst("X-Request-ID")));
         requests.add(new ObjectMapper().readTree(exchange.getRequestBody().readAllBytes()));
         stores.add(String.valueOf(exchange.getRequestHeaders().getFirst("Lately-Store")));
-        exchange.getResponseHeaders().set("Lately-Store", "s" + requests.size());
+        exchange.getResponseHeaders().set("Lately-Store", store != null ? store : "s" + requests.size());
         String reply = replies[Math.min(requests.size(), replies.length) - 1];
+        String meant = exchange.getRequestHeaders().getFirst("Lately-Store");
+        if (store != null && meant != null && !meant.equals(store)) {
+            reply = store.isEmpty() ? "hang up" : OTHER_CLUSTER;
+        }
         sleep(delayMillis);
         if (reply.equals("hang up")) {
             throw new IOException("on cue");

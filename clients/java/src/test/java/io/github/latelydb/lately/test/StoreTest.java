@@ -1,0 +1,84 @@
+package io.github.latelydb.lately.test;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.github.latelydb.lately.Event;
+import io.github.latelydb.lately.LatelyClient;
+import io.github.latelydb.lately.LatelyException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Which cluster a client uses, when its addresses change hands. */
+@Timeout(60)
+class StoreTest {
+    private static final String OWN = "a.1";
+    private static final String RESTORE = "a.2";
+    private static final String OTHER = "b.3";
+    private static final String DOWN = "";
+
+    private final List<ScriptedNode> nodes = new ArrayList<>();
+    private LatelyClient client;
+
+    @BeforeEach
+    void connect() throws IOException {
+        for (int i = 0; i < 3; i++) {
+            nodes.add(new ScriptedNode("200 {'results': [{'id': '" + i + "', 'status': 'saved'}]}"));
+        }
+        String[] addrs = nodes.stream().map(ScriptedNode::addr).toArray(String[]::new);
+        client = LatelyClient.builder(addrs).timeout(Duration.ofSeconds(2)).build();
+        assertEquals(Set.of(OWN), serving(OWN, OWN, OWN));
+    }
+
+    @AfterEach
+    void close() {
+        nodes.forEach(ScriptedNode::close);
+    }
+
+    /** Gives the addresses to these clusters, and returns those that then serve calls. */
+    private Set<String> serving(String... stores) {
+        for (int i = 0; i < stores.length; i++) {
+            nodes.get(i).store = stores[i];
+        }
+        var served = new HashSet<String>();
+        try {
+            for (int i = 0; i < 9; i++) {
+                served.add(stores[Integer.parseInt(client.record(List.of(Event.of("e1", Instant.EPOCH))).get(0).id())]);
+            }
+        } catch (LatelyException e) {
+            return Set.of();
+        }
+        return served;
+    }
+
+    @Test
+    void aRestoreAtOneAddressIsNotUsed() {
+        assertEquals(Set.of(), serving(DOWN, DOWN, RESTORE));
+        assertEquals(Set.of(OWN), serving(OWN, OWN, RESTORE));
+    }
+
+    @Test
+    void aRestoreAtMostAddressesIsFollowedForGood() {
+        assertEquals(Set.of(RESTORE), serving(RESTORE, RESTORE, DOWN));
+        assertEquals(Set.of(), serving(DOWN, OWN, OWN));
+    }
+
+    @Test
+    void aRestoreBesideTheWorkingClusterIsNeverUsed() {
+        assertEquals(Set.of(OWN), serving(OWN, RESTORE, RESTORE));
+        assertEquals(Set.of(), serving(DOWN, RESTORE, RESTORE));
+    }
+
+    @Test
+    void anotherClusterIsNotUsed() {
+        assertEquals(Set.of(), serving(OTHER, OTHER, OTHER));
+    }
+}

@@ -1,0 +1,48 @@
+"""Which cluster a client uses, when its addresses change hands."""
+
+from collections.abc import Callable
+
+import pytest
+from test_retries import CHECKED, EVENT, Connect, Scripted
+
+import lately
+
+Serving = Callable[..., set[str | None]]
+OWN, RESTORE, OTHER, DOWN = "a.1", "a.2", "b.3", None
+
+
+@pytest.fixture
+def serving(connect: Connect, scripted: Scripted) -> Serving:
+    """Gives three addresses to these clusters, and returns those that then serve the calls of one client."""
+    nodes = [scripted(CHECKED) for _ in range(3)]
+    client = connect([node.addr for node in nodes])
+
+    def call(*stores: str | None) -> set[str | None]:
+        for index, (node, store) in enumerate(zip(nodes, stores)):
+            node.store, node.replies = store, ((200, CHECKED[1] | {"values": {"n": index}}) if store else "hang up",)
+        try:
+            return {stores[client.check("pay", EVENT)["n"]] for _ in range(9)}  # type: ignore[index]
+        except lately.Error:
+            return set()
+
+    assert call(OWN, OWN, OWN) == {OWN}
+    return call
+
+
+def test_a_restore_at_one_address_is_not_used(serving: Serving) -> None:
+    assert serving(DOWN, DOWN, RESTORE) == set()
+    assert serving(OWN, OWN, RESTORE) == {OWN}
+
+
+def test_a_restore_at_most_addresses_is_followed_for_good(serving: Serving) -> None:
+    assert serving(RESTORE, RESTORE, DOWN) == {RESTORE}
+    assert serving(DOWN, OWN, OWN) == set()
+
+
+def test_a_restore_beside_the_working_cluster_is_never_used(serving: Serving) -> None:
+    assert serving(OWN, RESTORE, RESTORE) == {OWN}
+    assert serving(DOWN, RESTORE, RESTORE) == set()
+
+
+def test_another_cluster_is_not_used(serving: Serving) -> None:
+    assert serving(OTHER, OTHER, OTHER) == set()
