@@ -128,11 +128,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
-- [A catalog that was given up overrules the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
-- [A gateway whose first nodes were replaced leaves its cluster for a test of its backup](bugs/gateway-leaves-a-live-cluster-for-a-test-of-its-backup.md)
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
+- [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
@@ -141,24 +140,20 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
+- [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
-- [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
-- [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
-- [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [An erasure through the API has no time to repeat, and the manual's stand-in loses events](bugs/an-api-erasure-has-no-time-to-repeat.md)
 - [An erasure's search takes later events from other entities, unflagged](bugs/an-erasures-search-takes-later-events.md)
-- [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
-- [erase --repeat misreads other encodings, and exits with 0](bugs/repeating-erasures-misreads-other-encodings.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
@@ -169,14 +164,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
+- [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradict each other or the product](bugs/the-manual-contradicts-itself.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
-- [The Python client shares its calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
-- [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
-- [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
+- [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 
 ### Partly fixed
@@ -198,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
+- [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
 - [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
@@ -212,6 +207,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
+- [A gateway whose first nodes were replaced left its cluster for a test of its backup](bugs/gateway-leaves-a-live-cluster-for-a-test-of-its-backup.md)
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
@@ -231,10 +227,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
+- [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
 - [A running consumer never fed a new entity type](bugs/consumer-passes-records-under-an-old-schema.md)
 - [A schema change drops admitted events](bugs/schema-change-drops-admitted-events.md)
+- [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
@@ -242,7 +240,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A standby that stops takes events with it](bugs/stopping-standby-takes-events-with-it.md)
 - [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
+- [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
+- [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
@@ -253,6 +253,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
+- [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
@@ -263,6 +264,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Checkpoints starve the sweep](bugs/checkpoints-starve-the-sweep.md)
 - [Clients and the status page drop flags](bugs/clients-drop-flags.md)
 - [Clients of 063c2de get a burst's answers with no flag](bugs/old-clients-lose-the-burst-flag.md)
+- [erase --repeat misreads other encodings, and exits with 0](bugs/repeating-erasures-misreads-other-encodings.md)
 - [Escapes stay in keys](bugs/escapes-stay-in-keys.md)
 - [Events that are given up are not always marked](bugs/counted-events-vanish-with-their-sender.md)
 - [`exclude_event` counts the check's own first try](bugs/exclude-event-counts-its-own-first-try.md)
@@ -288,7 +290,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
+- [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
+- [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
+- [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)
