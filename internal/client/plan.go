@@ -38,6 +38,10 @@ func (k *Check) encode(view *View) {
 			k.refuse(refusal.Question, refusal.Err, k.mustSave())
 		}
 	}
+	// A check that fails for its name or a question may be the retry of one that an earlier schema answered.
+	if k.err != nil && k.lookup == nil && k.mustSave() && view.Schema.Version > 1 {
+		k.mayCount = mayHaveBeenAccepted(view.Schema, k.check.Event)
+	}
 }
 
 func excludesEvent(q codec.Query) bool { return q.ExcludesEvent }

@@ -33,11 +33,14 @@ const (
 
 func reserveOf(budget int64) int64 { return max(budget/reserveShare, min(minReserve, budget/4)) }
 
+// ReserveStart returns the use at which a node with this budget begins to refuse some writes.
+func ReserveStart(budget int64) int64 { return budget - reserveOf(budget) }
+
 // Next returns the level of a node that was at l. A level is left only once there is real
 // room, or else it would come and go with every slab that the sweep frees.
 func (l Level) Next(used, budget int64) Level {
 	reserve := reserveOf(budget)
-	thresholds := [...]int64{Moderate: budget - reserve, Severe: budget - reserve/2, Full: budget}
+	thresholds := [...]int64{Moderate: ReserveStart(budget), Severe: budget - reserve/2, Full: budget}
 	for level := Full; level > None; level-- {
 		threshold := thresholds[level]
 		if level <= l {

@@ -1,6 +1,6 @@
 # A join fills a small node into its reserve, and imports stop
 
-State: open
+State: fixed
 
 Found by an independent tester. It remains after [the fix of overfilled nodes](moves-overfill-nodes.md).
 
@@ -29,3 +29,9 @@ Control: if the new node has 512 MiB, the cluster is healthy and the import ends
 The planner fills a node to `fullShare`, 85% (`internal/cluster/placement/load.go`, `rooms`). But a small node's reserve begins earlier
 (`reserveOf` in `internal/pressure/level.go`): at 75% of a budget of up to 128 MiB, and below 85% for any budget under 213 MiB.
 A node's room should end below its reserve.
+
+## Fix
+
+A node's room ends at 97% of the memory before its reserve. That is 85% of a large budget, as before, and 73% of a small one.
+
+`TestASmallNodeIsNotFilledIntoItsReserve` (`internal/cluster/placement`) shows it. The test beside it has a budget of 4.5 copies in place of 4, so that three still fit.

@@ -1,6 +1,6 @@
 # The retry of a check is `rejected`, and counts, once its question is no longer valid
 
-State: open
+State: fixed
 
 Found by an independent tester. It is a sibling of [a rejected event that counts](a-rejected-event-counts.md), and shows at 18b4357 too.
 
@@ -28,3 +28,10 @@ Control: after a schema that only adds an object, both retries get `duplicate`.
 
 `Check.planLookup` (`internal/client/lookup.go`) looks the ID up only if the event itself is invalid. `Check.finish` (`internal/client/check.go`)
 calls the event of any check that fails with `invalid` or `not_found` rejected.
+
+## Fix
+
+Once the schema has changed, the event of a check that fails for its name or a question has `may_count`. Its ID is not looked up: such a check is a caller's mistake, and
+would cost a logged write each time. So the flag is also set for an event that was never sent before.
+
+`TestTheRetryOfACheckWhoseObjectWasDroppedMayCount` (`internal/proof/e2e`) shows it.

@@ -1,6 +1,6 @@
 # Growing from one node stops writes
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -8,8 +8,10 @@ Found by an independent tester.
 
 **Cause.** `refusal` (`internal/host/propose.go`) takes one voter of two wanted for a recovered shard, which must not acknowledge on one disk. `whyNoWrites` (`internal/cluster/health/shard.go`) repeats the test.
 
-**Fix.** Only a shard that has been recovered, and so has a lineage above 0, refuses writes for too few voters (`Epoch.TooFewVoters`, which the host and the status share). Once a newcomer that never voted is declared dead, the planner keeps no place for it, and `lately remove` works. A shard whose second copy had begun to vote needs both nodes, as in any cluster of two.
+**Fix.** Only a shard that has been recovered, and so has a lineage above 0, refuses writes for too few voters (`Epoch.TooFewVoters`, which the host and the status share). A shard whose second copy had begun to vote needs both nodes, as in any cluster of two.
 
-**Test.** `TestWritesGoOnWhileASingleNodeWaitsForASecond` in `internal/proof/sim`; `TestNoPlaceIsKeptForANodeThatDiedJoiningASingleOne` in `internal/cluster/placement`.
+**Open.** A newcomer that died can't be removed until another node takes its place. Dropping it from the plan was tried, and [stranded shards](remove-strands-the-shards-of-a-dead-newcomer.md) in which it already voted.
+
+**Test.** `TestWritesGoOnWhileASingleNodeWaitsForASecond` in `internal/proof/sim`; for the open part, `TestKnownNoPlaceIsKeptForANodeThatDiedJoiningASingleOne` in `internal/cluster/placement`.
 
 **Cost.** None: until its second copy votes, a shard saves on one disk, as it did before the join.

@@ -1,6 +1,6 @@
 # `remove` takes out a dead newcomer that some shards need
 
-State: open
+State: fixed
 
 Found by an independent tester. It came with [the fix of growing from one node](growing-from-one-node-stops-writes.md).
 
@@ -32,3 +32,8 @@ Read from the code. A shard's log makes the newcomer a voter before the map's `H
 `stillWanted` (`internal/cluster/placement/plan.go`) takes `len(s.Have) == 1` to mean that the dead node never voted, and drops it from `Want`.
 `Map.Held` is then 0, so `drain.Start` and the catalog's `remove` let it go. The place should be given up only once the shard's primary
 confirms that it is the only voter.
+
+## Fix
+
+That part of [the earlier fix](growing-from-one-node-stops-writes.md) is undone, since the bug that it ended was the milder one. The planner keeps a dead newcomer's place, so
+`lately remove` is refused again. The test of the undone part is marked as expected to fail, and so fails if the place is given up on the map's word alone.

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/pressure"
 )
 
 const (
 	// quietRate is the work per second below which no shard is worth a handover.
 	quietRate = 200
-	// fullShare is the part of its memory budget beyond which a node is given no copies.
-	fullShare = 0.85
+	// fullShare is the part of the memory before its reserve beyond which a node is given no copies: 85% of all but a small budget.
+	fullShare = 0.97
 	// surveyTTL is how old a survey may be for a move to be ordered on it.
 	surveyTTL = 5 * time.Second
 )
@@ -74,7 +75,7 @@ func (l *loads) size(id shardmap.ShardID, s shardmap.Shard) (bytes int64) {
 func (l *loads) rooms(m *shardmap.Map) map[shardmap.NodeID]int64 {
 	rooms := make(map[shardmap.NodeID]int64, len(l.nodes))
 	for node, load := range l.nodes {
-		rooms[node] = int64(fullShare*float64(load.MemoryBudget)) - load.MemoryUsed
+		rooms[node] = int64(fullShare*float64(pressure.ReserveStart(load.MemoryBudget))) - load.MemoryUsed
 		if load.DiskFull {
 			rooms[node] = -1
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/replica"
 )
 
 // catalogCopies is the size of the catalog's group in a cluster of that many nodes or more.
@@ -75,7 +74,7 @@ func Plan(m *shardmap.Map, pause func(), closed ...shardmap.NodeID) Target {
 		return set
 	}
 	for _, shard := range m.Shards {
-		s.origin = append(s.origin, indexes(stillWanted(m, shard)))
+		s.origin = append(s.origin, indexes(shard.Want))
 	}
 	for shard, set := range s.origin {
 		for _, node := range set {
@@ -88,19 +87,7 @@ func Plan(m *shardmap.Map, pause func(), closed ...shardmap.NodeID) Target {
 	s.fill()
 	s.anneal(startTemperature)
 	s.connect()
-	return Target{Shards: s.ids(), Catalog: s.placeCatalog(indexes(stillWanted(m, m.Catalog)))}
-}
-
-// stillWanted gives a group's wanted nodes, without any that died while joining a group of one copy. No place is kept for
-// those, so that they can be removed.
-func stillWanted(m *shardmap.Map, s shardmap.Shard) []shardmap.NodeID {
-	if len(s.Have) != 1 || replica.Epoch(s.HaveEpoch).Lineage() > 0 {
-		return s.Want
-	}
-	return slices.DeleteFunc(slices.Clone(s.Want), func(id shardmap.NodeID) bool {
-		n, _ := m.Node(id)
-		return n.State == shardmap.Dead && id != s.Have[0]
-	})
+	return Target{Shards: s.ids(), Catalog: s.placeCatalog(indexes(m.Catalog.Want))}
 }
 
 // seed makes a first layout out of copysets: trios of nodes that share several

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestANodeIsGivenOnlyTheCopiesThatFit(t *testing.T) {
 	f := newFleet(t, 3, 24, inZones(3))
-	f.budgets = map[shardmap.NodeID]int64{4: 4 * copyBytes}
+	f.budgets = map[shardmap.NodeID]int64{4: 9 * copyBytes / 2}
 	f.growTo(4)
 	if copied := f.settle(); copied != 3 {
 		t.Errorf("a node with room for 3 copies got %d", copied)
@@ -23,6 +24,15 @@ func TestANodeIsGivenOnlyTheCopiesThatFit(t *testing.T) {
 	f.survey(4)
 	if f.settle() == 0 {
 		t.Error("the node got no copies once it had room")
+	}
+}
+
+func TestASmallNodeIsNotFilledIntoItsReserve(t *testing.T) {
+	f := newFleet(t, 3, 24, inZones(3))
+	f.budgets = map[shardmap.NodeID]int64{4: 4 * copyBytes} // of which a quarter is the reserve
+	f.growTo(4)
+	if copied := f.settle(); copied != 2 {
+		t.Errorf("a node that refuses writes from its third copy on got %d", copied)
 	}
 }
 
@@ -72,7 +82,9 @@ func TestARemovalPassesOverAnotherSilentNode(t *testing.T) {
 	f.checkGood()
 }
 
-func TestNoPlaceIsKeptForANodeThatDiedJoiningASingleOne(t *testing.T) {
+// The map can't tell whether the newcomer votes already, so the place may go only once the shard's primary has said that it doesn't.
+func TestKnownNoPlaceIsKeptForANodeThatDiedJoiningASingleOne(t *testing.T) {
+	bug := knownbug.Open(t, "growing-from-one-node-stops-writes")
 	f := newFleet(t, 1, 4, inZones(3))
 	f.growTo(2)
 	f.survey(2)
@@ -88,6 +100,6 @@ func TestNoPlaceIsKeptForANodeThatDiedJoiningASingleOne(t *testing.T) {
 	}
 	f.run(2 * grace)
 	if held := f.state.Map().Held(2); held > 0 {
-		t.Errorf("the dead node is still wanted for %d copies", held)
+		bug.Errorf("the dead node is still wanted for %d copies", held)
 	}
 }

@@ -177,6 +177,21 @@ func TestARetryIsNotRejectedByANewField(t *testing.T) {
 	}
 }
 
+func TestTheRetryOfACheckWhoseObjectWasDroppedMayCount(t *testing.T) {
+	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
+	c.record(event)
+	c.editSchema("entities:", "remember_ids: 1h\nentities:")
+	gone := lately.Question{Entity: "card", Key: "c1", Object: "dropped", Window: time.Hour}
+	for _, save := range []lately.SaveMode{lately.SaveFirst, lately.SaveAfter} {
+		for _, check := range []lately.Check{{Questions: []lately.Question{gone}}, {Name: "renamed"}} {
+			check.Event, check.Save = &event, save
+			if got, _ := dial(t, c.Addrs()).Check(t.Context(), check); got.Result.Status != lately.Rejected || !got.Result.MayCount {
+				t.Errorf("%+v got %+v", check, got.Result)
+			}
+		}
+	}
+}
+
 func TestOnlyAnInvalidEventThatWasSavedMayCount(t *testing.T) {
 	c, at := startSingle(t), time.Now()
 	c.record(payment("e1", "c1", 1, at))

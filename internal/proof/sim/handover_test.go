@@ -74,6 +74,23 @@ func TestOldPrimaryAnswersWhileItsReleaseIsOnTheWay(t *testing.T) {
 	})
 }
 
+func TestSuccessorWaitsForVotesThatAreSlowToCome(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		s.keepFromStanding(s.n1)
+		s.keepFromStanding(s.n3)
+		s.run(time.Second)
+		votes := []*rule{s.intercept(1, 2, replica.VoteReply), s.intercept(3, 2, replica.VoteReply)}
+		s.handOverToN2()
+		epoch := s.n1.view(0).Epoch
+		s.run(time.Second)
+		for _, held := range votes {
+			held.deliver()
+		}
+		s.run(time.Second)
+		s.expect(s.leads(s.n2) && s.n2.view(0).Epoch == epoch+1, "n2 lost its election")
+	})
+}
+
 func TestSuccessorAnswersThroughAnElectionThatOutlastsALease(t *testing.T) {
 	tell(t, threeNodes, func(s *story) {
 		s.handOverToN2()

@@ -59,7 +59,7 @@ var requestPathGuards = []guard{
 		"k.askingBeforeSave = k.excludes", "k.askingBeforeSave = false"},
 	{"an event travels with its query", simulator, "client/read.go",
 		"r.event != nil && !r.rerouted", "false"},
-	{"each of an event's entities gives its verdict", simulator, "client/check.go",
+	{"each of an event's entities gives its verdict", "transport", "client/check.go",
 		"query.Use == codec.CountEvent || slices", "slices"},
 	{"only an event that was taken is pending", simulator, "client/saveafter.go",
 		"if !q.Verdict.Taken() {", "if false {"},
