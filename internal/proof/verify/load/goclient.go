@@ -127,8 +127,9 @@ func allAcknowledged(writes []history.Write) bool {
 func goQuestions(questions []history.Question) []lately.Question {
 	converted := make([]lately.Question, len(questions))
 	for i, q := range questions {
-		converted[i] = lately.Question{
-			Entity: q.Entity, Key: q.Key, Object: q.Object, Window: q.Window, Last: q.Last, Member: lately.StringValue(q.Member),
+		converted[i] = lately.Question{Entity: q.Entity, Key: q.Key, Object: q.Object, Window: q.Window, Last: q.Last}
+		if q.Member != "" {
+			converted[i].Member = lately.StringValue(q.Member)
 		}
 	}
 	return converted
