@@ -80,9 +80,9 @@ type event struct {
 
 func (e *event) String() string { return fmt.Sprintf("%s/%d", e.key.name, bits.TrailingZeros64(e.bit)) }
 
-// outlivedItsSender reports whether the event was still unsaved when a copy that had counted it stopped waiting for it.
-func (e *event) outlivedItsSender(now time.Duration) bool {
-	return e.checkedAt != 0 && min(e.ackedAt, now) > e.checkedAt+stillCountedFor
+// outlivedItsSender reports whether the event is unsaved, though a copy that had counted it has stopped waiting for it.
+func (e *event) outlivedItsSender(askedAt, now time.Duration) bool {
+	return e.checkedAt != 0 && e.ackedAt > askedAt && now > e.checkedAt+stillCountedFor
 }
 
 func (e *event) fields() []api.Field {
@@ -327,7 +327,7 @@ func (l *oracle) decode(a *answer, count, sum *api.Answer) {
 	case sum.Complete || l.recovered[a.key.shard]:
 	case a.leftOut != nil && a.leftOut.logged > 0: // an event that is committed can no longer be left out
 	case a.countsPending && c.codec.Schema() != eventSchema: // a copy can't read pending events of a version that it never had
-	case slices.ContainsFunc(a.key.events, func(e *event) bool { return e.outlivedItsSender(c.now) }):
+	case slices.ContainsFunc(a.key.events, func(e *event) bool { return e.outlivedItsSender(a.askedAt, c.now) }):
 	default:
 		c.fail("durable", "%s is incomplete for no cause: %s", a.key.name, sum.Reason)
 	}
