@@ -10,6 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/server/standby"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 func TestAnotherClustersNodeChangesNoMap(t *testing.T) {
@@ -65,9 +66,14 @@ func TestAnIdleClientOutlivesTheReplacementOfAllNodes(t *testing.T) {
 	c := start(t, dev.Options{Nodes: 3})
 	client := c.dial("")
 	c.save(client)
+	added := time.Now()
 	c.add(3)
 	c.await("the new nodes", func(s *admin.Status) bool { return len(s.Nodes) == 6 })
 	c.succeeds("remove", "n1", "n2", "n3", "--addr", strings.Join(c.Addrs()[3:], ","))
+	// This client may have asked for the map by luck. Another may wait for the whole gap.
+	if overlap := time.Since(added); overlap < transport.RoutineRefreshGap {
+		t.Errorf("the old nodes were gone %v after the new ones came, and an idle client may be silent for %v", overlap, transport.RoutineRefreshGap)
+	}
 	c.kill("n1", "n2", "n3") // unless they have exited
 	c.save(client)
 	c.verify(client)

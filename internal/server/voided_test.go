@@ -50,8 +50,8 @@ func TestEventsSavedBesideARecoveryMakeTheirPeriodIncomplete(t *testing.T) {
 	all := c.Addrs()
 	c.recoverOnFirstNode()
 
-	// The recovery's own loss ends a minute from now, and the events are stamped after that.
-	time.Sleep(5 * time.Second)
+	// The events are saved after the recovery's own loss has ended, and stamped as far ahead as they may be.
+	time.Sleep(api.MaxEarliness + 5*time.Second)
 	c.addrs = all[1:]
 	events, questions := c.nextRound(), make([]api.Question, cards)
 	stamp := time.Now().Add(api.MaxEarliness - time.Second)
