@@ -15,6 +15,6 @@ Instead, a restore is barred for good once their own cluster has served a whole 
 **Tests.** `test_store.py` and `StoreTest` in the clients, against scripted nodes, and `TestACallThatNamesAnotherStoreIsRefused` on real ones.
 
 **Cost.** A client must be restarted after a restore that has half of its addresses or fewer, or that it saw beside the working cluster. The tester's second case has one address in three, so
-the client refuses that restore, as a gateway would.
+the client refuses that restore, as a gateway would. With two in three it follows, and all 200 events reach the restore although an old node returns.
 
 **What remains.** If a test of a backup has most of a client's addresses, and the cluster answers at none of the others from the moment that the client first sees the test, nothing tells it from a real restore.

@@ -19,6 +19,8 @@ copy of the earlier lineage was dropped without a word.
 
 **Tests.** `TestRecoverRefusesToGiveUpNodesThatItReaches` and `TestEventsSavedBesideARecoveryMakeTheirPeriodIncomplete`, on real processes. The tester's script
 expected the command to succeed, so the refusal stops it. The second test has its check, with the command's refusal left out.
+An independent tester found that it saved its events so soon that too short an extension could pass, so it waits until the recovery's own loss has ended.
+Another change overwrote the file of both tests, and they were missing for a while.
 
 **Cost.** `recover` waits up to 2 s for nodes that are silent. The record and the command need rules 4.
 
