@@ -317,6 +317,7 @@ components:
             required: [status]
             properties:
               status: {type: string, enum: [erased, filled]}
+              as_of: {type: string, description: "An erasure's time, in RFC 3339. Repeating the erasure after a restore needs it."}
     Failure:
       description: >
         400 invalid, 401 unauthenticated, 403 forbidden, 404 not_found, 413 too_large, 422 overflow or a check's rejected event,

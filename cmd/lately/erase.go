@@ -130,6 +130,10 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 		fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
 			words.Count(report.Entities, "other key"), words.Count(report.Sequences, "mention"))
 	}
+	if report.Incomplete > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "A bucket that spans the erasure can't be divided, so %s may have lost later events. "+
+			"Those answers are incomplete until lately repair has covered the bucket.\n", words.Count(report.Incomplete, "key"))
+	}
 	if report.OutdatesBackup {
 		fmt.Fprintln(cmd.ErrOrStderr(), history.OutdatedBackup)
 	}

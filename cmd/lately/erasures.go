@@ -19,13 +19,18 @@ import (
 var (
 	plainKeyPart = regexp.MustCompile(`^[\w.:@/+=-]+$`)
 	keyPart      = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^ ]+`)
-	erasureLine  = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ]+)$`)
+	erasureLine  = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ,]+)(?:, reaching ([^ ]+))?$`)
 	// keyListLine matches the other lines that name keys, which may have any words in them.
 	keyListLine = regexp.MustCompile(`^(\d+ not found: |only finished the earlier |lately: kept the events )`)
 )
 
 func formatErasure(entity string, r erasure.Result) string {
-	return fmt.Sprintf("erased %s %s as of %s", entity, formatKey(r.Parts), time.UnixMilli(r.Time).UTC().Format("2006-01-02T15:04:05.000Z"))
+	format := func(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z") }
+	line := fmt.Sprintf("erased %s %s as of %s", entity, formatKey(r.Parts), format(r.Time))
+	if r.Reach > r.Time {
+		line += ", reaching " + format(r.Reach)
+	}
+	return line
 }
 
 // formatKey writes only ASCII, so that no shell or editor can change a key by saving it in another encoding.
@@ -79,6 +84,13 @@ func parseErasure(line string) (entity string, key erasure.Key, _ error) {
 		return "", key, err
 	}
 	key.AsOf = asOf.UnixMilli()
+	if match[4] != "" {
+		reach, err := api.ParseTime(match[4])
+		if err != nil {
+			return "", key, err
+		}
+		key.Reach = reach.UnixMilli()
+	}
 	for _, part := range keyPart.FindAllString(match[2], -1) {
 		if part[0] == '"' {
 			if part, err = strconv.Unquote(part); err != nil {

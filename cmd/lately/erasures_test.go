@@ -29,3 +29,11 @@ func TestSavedErasuresAreReadExactlyOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASavedErasureKeepsItsReach(t *testing.T) {
+	want := []erasure.Key{{Parts: []string{"c1"}, AsOf: 1e12, Reach: 1e12 + 20_000}}
+	line := formatErasure("card", erasure.Result{Parts: want[0].Parts, Time: want[0].AsOf, Reach: want[0].Reach})
+	if got, err := readErasures(ingest.Source{Data: strings.NewReader(line), Size: int64(len(line))}, "", "card"); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v and %v", got, err)
+	}
+}

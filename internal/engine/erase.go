@@ -19,6 +19,7 @@ const (
 	erasureFinished  // 1 if the last one has removed the key from all other entities
 	erasureAhead     // the time of an event that was stamped ahead and has been erased, if the shard knew one
 	erasureNextID    // the IDs before this one in the ID log came before the last erasure
+	erasureRepeated  // the reach of an erasure that was repeated, by which time the shard had lost the erased events' IDs
 )
 
 // applyErasure applies a command of codec.KindErasure.
@@ -39,6 +40,10 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 			return codec.Duplicate
 		}
 		st.erase(c.Key)
+	case codec.EraseHolder:
+		if outcome := st.eraseHolder(e, c, last); outcome != codec.Saved {
+			return outcome
+		}
 	case codec.FinishErasure:
 		if last.Time == 0 || c.Time != last.Time || last.Finished {
 			return codec.Duplicate
@@ -49,7 +54,7 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 		if c.Time <= last.Time {
 			return codec.Duplicate
 		}
-		st.eraseAsOf(e, c)
+		st.eraseAsOf(e, c, c.Action == codec.EraseWholeBuckets && !st.mayHaveUndone(c.Time))
 	}
 	st.writeNote(note, erasureUnmatched, int64(oneIf(!c.Matched && !last.Matched)))
 	return codec.Saved
@@ -61,7 +66,8 @@ func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 		Version: st.schema.Version, Now: max(now, st.stamp), Newest: st.newest, Outdated: st.revisions.sinceBackup(),
 		AwaitsVouch: slices.ContainsFunc(st.losses, isUndone),
 	}
-	if st.entityOf(key) == nil {
+	e := st.entityOf(key)
+	if e == nil {
 		return s
 	}
 	s.Held = st.index.Find(key, st.index.Hash(key)) != nil
@@ -73,6 +79,9 @@ func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 	s.Count, s.Reach = uint64(row(erasureCount)), row(erasureReach)
 	s.Time = cmp.Or(row(erasureStamp), s.Reach)
 	s.Matched, s.Finished = s.Time > 0 && row(erasureUnmatched) == 0, row(erasureFinished) == 1
+	for i := range e.objects {
+		s.Doubted = s.Doubted || !st.openDoubt(st.doubtNote(key, &e.objects[i]), s.Time+1).Empty()
+	}
 	return s
 }
 
@@ -182,6 +191,9 @@ func (st *store) erased(u *update, isNew bool) bool {
 	effect, count := st.erasureAt(u.key, u.time)
 	if effect != erasesEarlier {
 		return effect == erasesAll
+	}
+	if repeated, _ := st.readNote(st.erasureNote(u.key), erasureRepeated); u.time <= repeated {
+		return true
 	}
 	exemptFrom, _ := st.readNote(exemptionNote(u), exemptFromErasure)
 	return !isNew && exemptFrom != count

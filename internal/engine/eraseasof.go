@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/engine/run"
 	"github.com/latelydb/lately/internal/engine/tree"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -21,12 +22,19 @@ type division struct {
 	keepsSpanning bool
 }
 
-// eraseAsOf applies codec.EraseAsOf and codec.EraseWholeBuckets.
-func (st *store) eraseAsOf(e *entity, c *codec.Erasure) {
+// mayHaveUndone reports whether a restore or a recovery may have undone what the shard did at a time.
+func (st *store) mayHaveUndone(time int64) bool {
+	return slices.ContainsFunc(st.losses, func(l loss) bool {
+		return (l.Gap == codec.GapRestore || l.Gap == codec.GapLoss) && l.entity == 0 && l.Contains(time)
+	})
+}
+
+// eraseAsOf erases an entity as of the command's time. keepsSpanning is as in a division.
+func (st *store) eraseAsOf(e *entity, c *codec.Erasure, keepsSpanning bool) {
 	erased := codec.Period{To: c.Time + 1}
 	st.dropDoubts(e, c.Key, erased)
 	st.clearMissing(erased, st.lossKey(c.Key))
-	d := division{store: st, key: c.Key, upTo: c.Time, keepsSpanning: c.Action == codec.EraseWholeBuckets}
+	d := division{store: st, key: c.Key, upTo: c.Time, keepsSpanning: keepsSpanning}
 	if st.newest <= c.Time {
 		st.dropSplitTotals(e, c.Key)
 		st.dropKey(c.Key)
@@ -35,9 +43,18 @@ func (st *store) eraseAsOf(e *entity, c *codec.Erasure) {
 	}
 	note := st.erasureNote(c.Key)
 	reach, _ := st.readNote(note, erasureReach)
-	st.writeNote(note, erasureReach, max(reach, c.Time))
+	reach = max(reach, c.Time)
+	if ahead := (codec.Period{From: c.Time + 1, To: min(c.Reach, st.stamp+maxEarliness) + 1}); !ahead.Empty() {
+		// Nothing tells the erased events of this period from later ones, so all stay out, and the answers say so.
+		reach = max(reach, ahead.To-1)
+		st.writeNote(note, erasureRepeated, ahead.To-1)
+		for i := range e.objects {
+			st.doubt(c.Key, &e.objects[i], ahead)
+		}
+	}
+	st.writeNote(note, erasureReach, reach)
 	st.writeNote(note, erasureStamp, c.Time)
-	st.erasedUpTo = max(st.erasedUpTo, c.Time)
+	st.erasedUpTo = max(st.erasedUpTo, reach)
 	st.noteErased(note)
 }
 
@@ -54,11 +71,7 @@ func (d division) divide(e *entity) (remains bool) {
 			remains = true // the set has refused a later member, and the record holds the mark of that
 		}
 	}
-	l := &lister{store: d.store, period: codec.Period{To: math.MaxInt64}}
-	for !l.listRecord(record) {
-		l.work = 0
-	}
-	for _, part := range l.parts {
+	for _, part := range d.partsOf(record) {
 		part.Key = d.key // the listed key lies in the record, which moves
 		switch o := e.object(part.Object); o.content {
 		case tree.HoldsBuckets:
@@ -73,6 +86,15 @@ func (d division) divide(e *entity) (remains bool) {
 		}
 	}
 	return remains
+}
+
+// partsOf lists all that a record stores, expired or not.
+func (st *store) partsOf(record block.Block) []codec.Part {
+	l := &lister{store: st, period: codec.Period{To: math.MaxInt64}}
+	for !l.listRecord(record) {
+		l.work = 0
+	}
+	return l.parts
 }
 
 func (d division) divideBucket(o *object, bucket uint64) (remains bool) {

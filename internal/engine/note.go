@@ -17,6 +17,7 @@ const (
 	noteDoubt            // of an entity's object: what a repair has left inexact
 	noteSplit            // of a bucket or a set's member: its events by the minute, during a bucketSplit
 	noteExemption        // of an update whose time an erasure's reach covers: whether it counts
+	noteHolder           // of an entity whose key holds one that was just erased: its updates since
 
 	chunksPerNote = 128
 )

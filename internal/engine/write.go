@@ -24,6 +24,10 @@ func (st *store) write(u *update, s *keyindex.Slot, mode fillMode) (held int) {
 	if u.time <= st.erasedUpTo {
 		st.blankBlockedValues(u)
 	}
+	if st.isWatched(u.key) {
+		st.noteHoldersUpdate(u)
+		s = st.findAgain(u)
+	}
 	var record block.Editor
 	s = st.editRecord(&record, s, u.key, u.hash)
 	for i := range u.inputs {

@@ -2,7 +2,7 @@
 //
 // An erasure has a time, which the entity's shard gives it. It takes the keys in slices that fit a blocklist, and for each slice:
 //
-//  1. It puts the keys on every shard's blocklist, waiting for room.
+//  1. It notes the items that hold the keys and are stamped ahead, and puts the keys on every shard's blocklist, waiting for room.
 //  2. It drops the entities. From then on their shards reject their earlier events.
 //  3. It gives the blocklists the erasures' times, so that no earlier event can bring the keys into other entities.
 //  4. It searches every shard for the keys that other entities hold already.
@@ -34,12 +34,14 @@ type Request struct {
 type Key struct {
 	Parts []string
 	AsOf  int64 // if set, repeat the erasure of this time, and keep later events
+	Reach int64 // with AsOf: as in that erasure's Result
 }
 
 // Result is what became of one key.
 type Result struct {
 	Parts    []string
 	Time     int64 // of its erasure, or 0 if the call failed before that
+	Reach    int64 // if later than Time, it may have had events that were stamped ahead until then
 	Earlier  bool  // it had been erased before, and this call has only finished that
 	Matched  bool  // this erasure or an earlier one has found the key
 	HasLater bool  // it has had events since Time, which are kept
@@ -50,6 +52,7 @@ type Report struct {
 	Results        []Result // in the order of the request
 	Entities       int      // other entities that were erased too, because their keys held an erased key
 	Sequences      int      // sequences and lists from whose items a key was removed
+	Incomplete     int      // entities that lost later events with a bucket that spans the erasure, and need a repair
 	OutdatesBackup bool     // restoring the newest backup would undo a change
 }
 
@@ -59,13 +62,14 @@ var ErrTimeNeeded = errors.New("a restore or a recovery may have undone erasures
 // target is one key's erasure. It outlasts a change of the schema, so that the next attempt doesn't erase again.
 type target struct {
 	Result
-	asOf        int64
-	key         []byte
-	command     *codec.Erasure // that erases it, until its shard has confirmed that
-	isNew       bool           // this call gave it its time
-	finished    bool
-	reach       int64
-	blockedUpTo int64
+	asOf         int64
+	givenReach   int64
+	key          []byte
+	command      *codec.Erasure // that erases it, until its shard has confirmed that
+	isNew        bool           // this call gave it its time
+	finished     bool
+	watchedSince []codec.ErasureState // the shards' states from just before a new erasure blocked the key
+	blockedUpTo  int64
 }
 
 // run is one call of Erase.
@@ -75,9 +79,11 @@ type run struct {
 	targets    []*target
 	references []Reference // to the request's type
 
-	mu        sync.Mutex // guards what follows, and the targets during a search
-	entities  int
-	sequences map[sequenceValue]bool
+	mu          sync.Mutex // guards what follows, and the targets during a search
+	entities    int
+	incomplete  int
+	sequences   map[sequenceValue]bool
+	newestItems map[sequenceValue]int64 // the times of those from before a new erasure
 }
 
 type sequenceValue struct {
@@ -91,7 +97,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (report Report, _ e
 	if err := e.requireRules(ctx); err != nil {
 		return report, err
 	}
-	r := &run{Eraser: e, request: request, sequences: map[sequenceValue]bool{}}
+	r := &run{Eraser: e, request: request, sequences: map[sequenceValue]bool{}, newestItems: map[sequenceValue]int64{}}
 	err := e.withShardsSchema(ctx, func() error {
 		if err := r.attempt(ctx); err != nil {
 			return err
@@ -106,7 +112,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (report Report, _ e
 		}
 		report.Results = append(report.Results, t.Result)
 	}
-	report.Entities, report.Sequences = r.entities, len(r.sequences)
+	report.Entities, report.Sequences, report.Incomplete = r.entities, len(r.sequences), r.incomplete
 	return report, err
 }
 
@@ -155,7 +161,7 @@ func (r *run) encodeKeys() error {
 			t = &target{Result: Result{Parts: given.Parts}, key: key}
 			byKey[string(key)] = t
 		}
-		t.asOf = max(t.asOf, given.AsOf)
+		t.asOf, t.givenReach = max(t.asOf, given.AsOf), max(t.givenReach, given.Reach)
 		if !listed[t] {
 			targets, listed[t] = append(targets, t), true
 		}
@@ -168,9 +174,17 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 	if err := r.eachTarget(ctx, Finding, targets, r.plan); err != nil {
 		return err
 	}
+	if err := r.noteItemsAhead(ctx, targets); err != nil {
+		return err
+	}
 	before, err := r.reserve(ctx, targets)
 	if err != nil {
 		return err
+	}
+	for _, t := range targets {
+		if t.watchedSince == nil {
+			t.watchedSince = before
+		}
 	}
 	if err := r.eachTarget(ctx, Erasing, targets, r.drop); err != nil {
 		return err
@@ -178,7 +192,7 @@ func (r *run) eraseSlice(ctx context.Context, targets []*target) error {
 	if _, err := r.block(ctx, targets); err != nil {
 		return err
 	}
-	if err := r.removeMentions(ctx, targets, before); err != nil {
+	if err := r.removeMentions(ctx, targets); err != nil {
 		return err
 	}
 	return r.eachTarget(ctx, Erasing, targets, func(ctx context.Context, t *target) error {
@@ -198,12 +212,12 @@ func (r *run) plan(ctx context.Context, t *target) error {
 	t.Matched = last.Matched || last.Held
 	switch {
 	case t.asOf > last.Time:
-		t.Time, t.command = t.asOf, &codec.Erasure{Action: codec.EraseAsOf, Key: t.key, Time: t.asOf, Matched: t.Matched}
+		t.Time, t.command = t.asOf, &codec.Erasure{Action: codec.EraseAsOf, Key: t.key, Time: t.asOf, Reach: t.givenReach, Matched: t.Matched}
 	case last.Time == 0 || r.request.Now && t.asOf == 0:
 		t.isNew, t.command = true, &codec.Erasure{Action: codec.EraseNow, Key: t.key, Count: last.Count, Matched: t.Matched}
 	default:
 		t.Time, t.Earlier, t.finished = last.Time, true, last.Finished
-		t.reach, t.HasLater = last.Reach, last.Held
+		t.Reach, t.HasLater = last.Reach, last.Held
 	}
 	return nil
 }
@@ -221,87 +235,11 @@ func (r *run) drop(ctx context.Context, t *target) error {
 		return err
 	}
 	t.command, t.HasLater = nil, state.Held && !t.isNew
-	t.Time, t.reach, t.blockedUpTo = state.Time, state.Reach, state.Time
-	return nil
-}
-
-// removeMentions searches for the keys. before has the shards' states from just before the entities were dropped.
-func (r *run) removeMentions(ctx context.Context, targets []*target, before []codec.ErasureState) error {
-	keys, byKey := make([]string, len(targets)), map[string]*target{}
-	for i, t := range targets {
-		keys[i] = string(t.key)
-		byKey[keys[i]] = t
-	}
-	for _, reference := range r.references {
-		if !reference.isHeld(r.codec) {
-			continue
-		}
-		err := r.search(ctx, reference, keys, func(ctx context.Context, m mention) (int64, error) {
-			if m.Object == 0 {
-				return 0, r.eraseHolder(ctx, byKey[m.erased], m.Key)
-			}
-			return r.judgeItem(byKey[m.erased], m, before[m.shard].Newest), nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// judgeItem is the visitor of an item. newest is the time of the latest event that its shard had before a new erasure.
-func (r *run) judgeItem(t *target, m mention, newest int64) (before int64) {
-	upTo := t.Time
-	if !t.finished { // events that were stamped ahead are erased too
-		upTo = t.reach
-	}
-	if t.isNew {
-		upTo = max(upTo, newest)
-	}
+	t.Time, t.Reach, t.blockedUpTo = state.Time, state.Reach, state.Time
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m.Seen > upTo+1 {
-		t.HasLater = !t.isNew
-		return 0
-	}
-	t.Matched, r.sequences[sequenceValue{string(m.Key), int(m.Object), m.Row}] = true, true
-	return upTo + 1
-}
-
-// eraseHolder erases an entity whose key holds an erased one.
-func (r *run) eraseHolder(ctx context.Context, t *target, key []byte) error {
-	holder, err := r.stateOf(ctx, key)
-	if err != nil {
-		return err
-	}
-	command := codec.Erasure{Action: codec.EraseAsOf, Key: key, Time: t.Time, Matched: true}
-	if t.finished {
-		command.Action = codec.EraseWholeBuckets
-	} else if t.isNew {
-		// A bucket can't be divided. Unless the erased entity shows that events have come since, the holder goes whole.
-		erased, err := r.stateOf(ctx, t.key)
-		if err != nil {
-			return err
-		}
-		if !erased.Held && (holder.Time < t.Time || holder.Time == t.Time && holder.Held) {
-			command = codec.Erasure{Action: codec.EraseNow, Key: key, Count: holder.Count, Matched: true}
-		}
-	}
-	if err := r.send(ctx, command); err != nil {
-		return err
-	}
-	if !t.isNew {
-		if holder, err = r.stateOf(ctx, key); err != nil {
-			return err
-		}
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if holder.Held && !t.isNew {
-		t.HasLater = true
-	} else {
-		t.Matched = true
-		r.entities++
+	if state.Doubted && !t.isNew {
+		r.incomplete++
 	}
 	return nil
 }

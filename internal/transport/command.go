@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/erasure"
@@ -12,17 +13,20 @@ import (
 
 // Erase erases one entity up to the present, and removes its key from all others. The key has one part for each of
 // the entity's key fields. Config.Timeout bounds each of its requests, since the search takes longer in a larger cluster.
-func (c *Client) Erase(ctx context.Context, entity string, key ...string) error {
+func (c *Client) Erase(ctx context.Context, entity string, key ...string) (asOf time.Time, _ error) {
 	err := c.withFreshSchema(ctx, func(current *codec.Codec) *api.Error {
 		_, err := current.Key(entity, key)
 		return err
 	})
 	if err != nil {
-		return err
+		return asOf, err
 	}
 	eraser := erasure.Eraser{Cluster: c, RequestTimeout: c.config.Timeout}
-	_, failure := eraser.Erase(ctx, erasure.Request{Entity: entity, Keys: []erasure.Key{{Parts: key}}, Now: true})
-	return failure
+	report, failure := eraser.Erase(ctx, erasure.Request{Entity: entity, Keys: []erasure.Key{{Parts: key}}, Now: true})
+	if failure != nil {
+		return asOf, failure
+	}
+	return time.UnixMilli(report.Results[0].Time).UTC(), nil
 }
 
 // Submit logs an encoded command in a shard and returns its outcomes. It serves

@@ -371,11 +371,12 @@ func TestEraseAndSubmit(t *testing.T) {
 	})
 	client := f.dial(t, transport.Config{})
 	save(t, client, attempt("e1", "c1"), attempt("e2", "c2"))
-	if err := client.Erase(t.Context(), "card", "c1"); err != nil {
+	if _, err := client.Erase(t.Context(), "card", "c1"); err != nil {
 		t.Fatal(err)
 	}
 	wantAttempts(t, client, "c1", 0)
-	wantCode(t, client.Erase(t.Context(), "cart", "c1"), api.CodeInvalid)
+	_, refusal := client.Erase(t.Context(), "cart", "c1")
+	wantCode(t, refusal, api.CodeInvalid)
 
 	shard, _ := f.cardShard("c2")
 	if outcomes, err := client.Submit(t.Context(), int(shard), codec.AcceptLoss()); err != nil || len(outcomes) != 1 || !outcomes[0].OK() {

@@ -1,6 +1,6 @@
 # A repeated erasure misses longer keys, if it first ran during the backup
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -22,3 +22,9 @@ The answers are flagged by the restore's gap, and its repair brings them to 0 (2
 
 The card's shard was copied after the erasure had finished, and the pair's before it began. `eraseHolder` in `internal/erasure/erase.go` trusts `finished`, and sends `EraseWholeBuckets`, which keeps the
 bucket that spans the erasure once the shard has any later event. By the code, the recovery of the pair's shard alone does the same.
+
+## Fix
+
+The longer key's own shard decides. If the gap of a restore or a recovery contains the erasure's time, the shard may never have seen the search, so it drops the bucket that spans that time, and flags the rest of it.
+
+`TestARepeatReachesLongerKeysThatTheBackupCopiedBeforeTheErasure` shows it. The cost: repeating an erasure that ended in the five minutes before the backup drops such a bucket needlessly, until a repair.

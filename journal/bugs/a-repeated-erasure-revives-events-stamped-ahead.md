@@ -1,6 +1,6 @@
 # After a restore, a repeated erasure lets events that were stamped ahead come back
 
-State: open
+State: partly fixed
 
 Found by an independent tester.
 
@@ -19,3 +19,18 @@ With events that are stamped at the present, all 10 had 0.
 
 `formatErasure` in `cmd/lately/erasures.go` prints the erasure's time, but not its reach. `eraseAsOf` in `internal/engine/eraseasof.go` sets the reach to that time, so the
 repair takes the erased event for a later one, and `doubtIfMaybeLater` doesn't flag it.
+
+## Fix
+
+The command prints the reach if it is later than the time, and `--repeat` gives it back to the shard.
+
+Restoring only the reach was tried, and failed: the restored shard has never seen the erased event's ID, so it told the repair that the event was new, and the other entities got the key.
+So a repeat keeps out every event of the key up to the reach, and flags that period. `TestARepeatedErasureKeepsOutTheEventsThatWereStampedAhead` shows it.
+
+The cost is that a later event within the reach, which is at most a minute, stays out too. The entity is flagged for it, but [its longer keys are not](a-file-loses-an-event-just-after-an-erasure.md).
+
+## Open
+
+- A stream or a retry brings the event to the other entities, whose blocklists end at the erasure's time, [as without a restore](an-erased-key-comes-back.md).
+  Test: `TestARetryAfterARestoreCannotReviveAnEventThatWasStampedAhead`.
+- `--as-of` takes no reach, and the API gives none.

@@ -1,6 +1,6 @@
 # An erasure through the API has no time to repeat, and the manual's stand-in loses events
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -23,3 +23,10 @@ The calls took about 50 ms. One that waits for a failover or a large search take
 The reply is only `{"status": "erased"}`, and Go's `Erase` returns only an error: `Client.Erase` in `internal/transport/command.go` discards the report.
 The shard gives the time when it drops the entity, and the call returns after the search. Events between the two count, and the repeat erases them.
 The HTTP reply could carry the time.
+
+## Fix
+
+The HTTP reply has the shard's time in `as_of`. Go's `Erase` must keep its signature, so `EraseWithTime` returns it. The manual's advice to use the time of the call's return is gone.
+A caller who kept no time can still get it from `lately erase`, as long as the cluster has the erasure.
+
+`TestAnErasureThroughTheAPIGivesItsTime` compares both with what the command prints.

@@ -1,6 +1,6 @@
 # An erasure's search takes later events from other entities, unflagged
 
-State: open
+State: partly fixed
 
 Found by an independent tester.
 
@@ -24,3 +24,21 @@ Both are in `internal/erasure/erase.go`.
 
 1. `judgeItem` blanks items up to the newest event of the whole shard, so one fast clock anywhere moves the limit up to a minute ahead.
 2. `eraseHolder` erases the longer key up to the present unless the erased entity is held again. Any `where` on the entity's objects defeats that test, and not only a payee.
+
+## Fix
+
+Both places guessed afterwards which events had come before the erasure. Each has a record of that instead.
+
+1. If any shard has an event that is stamped ahead, the erasure searches the items once before it drops the entities. Each sequence then loses the key only up to its own newest such item.
+2. For five minutes after a key is blocked, a shard notes each update of an entity whose key holds it. One with no update goes whole, and one with only later events stays.
+   One with both loses the bucket that spans the erasure, which is flagged, reported, and mended by a repair. The shard decides this as it applies the command, so no event can slip between the test and the drop.
+
+Two mistakes on the way: the short path for usual live updates skipped the note, which a test showed. And "the entity had no record" is no test for a new one, since copies sweep expired records at different moments.
+
+The tests are in `internal/tools/history/erasesearch_test.go`. The costs were not measured: up to one more search, and a lookup in the blocklist for each update of a longer key in those five minutes.
+An event that is stamped ahead, and arrives between the first search and the drop, keeps its key in a sequence. A second run of the command names that key.
+
+## Open
+
+A redaction goes by time. If one sequence has an erased item that is stamped ahead of a later event's item, and that event comes during the search, both lose the key.
+Test: `TestALaterItemKeepsItsKeyBesideAnItemThatWasStampedAhead`.

@@ -1,6 +1,6 @@
 # Finishing an erasure drops a longer key's later events, and says that it kept them
 
-State: open
+State: partly fixed
 
 Found by an independent tester.
 
@@ -20,3 +20,12 @@ goes from 3 to 0, and is incomplete until a repair (2 of 2 runs). The command do
 
 An erasure of an earlier release has no `erasureFinished` row. So `eraseHolder` in `internal/erasure/erase.go` sends `EraseAsOf`, which drops the bucket that spans the erasure.
 By the code, the rerun of an erasure that was interrupted does the same.
+
+## Fixed
+
+The command says how many keys may have lost later events, and names the repair. The manual says so too.
+
+## Open
+
+The bucket is still dropped. Nothing records whether an earlier release's erasure reached this longer key, or whether its bucket has erased events, and keeping it could leave those for good.
+So it goes, flagged, and a repair brings the later events back. `TestFinishingAnErasureKeepsALongerKeyThatHasOnlyLaterEvents` shows the loss, the flag and the repair.

@@ -149,6 +149,9 @@ func TestARepeatedErasureKeepsLaterEvents(t *testing.T) {
 	c.want(card, "attempts", 0, false)
 	c.record(later)
 	c.want(card, "attempts", 1, false)
+	c.lately("vouch")
+	c.refused("give --now", "erase", "card", card)
+	c.want(card, "attempts", 1, false) // the gap awaits its repair
 }
 
 func TestASecondErasureSaysThatItOnlyFinishedTheFirst(t *testing.T) {
@@ -174,6 +177,23 @@ func TestARestoreOntoAnEarlierReleaseNamesTheProgramToUse(t *testing.T) {
 	empty.lately("restore", dir)
 	empty.client = dial(t, empty.Addrs())
 	empty.want("c1", "attempts", 1, false)
+}
+
+func TestAnErasureThroughTheAPIGivesItsTime(t *testing.T) {
+	t.Parallel()
+	c := start(t, dev.Options{})
+	c.record(payment("e1", "c1", 1, time.Now().Add(-time.Minute)), payment("e2", "c2", 1, time.Now().Add(-time.Minute)))
+	fromGo, err := c.client.EraseWithTime(t.Context(), "card", "c1")
+	must(t, err)
+	var reply struct {
+		AsOf time.Time `json:"as_of"`
+	}
+	must(t, post(t.Context(), c.Addrs()[0], "/v1/erase", object{"entity": "card", "key": "c2"}, &reply))
+	for card, asOf := range map[string]time.Time{"c1": fromGo, "c2": reply.AsOf} {
+		if out := c.lately("erase", "card", card); !strings.Contains(out, asOf.Format("as of 2006-01-02T15:04:05.000Z")) {
+			t.Errorf("the call gave %v, and the command says %s", asOf, out)
+		}
+	}
 }
 
 func TestTheClientsEraseReachesSequences(t *testing.T) {

@@ -204,7 +204,8 @@ func (x *exchange) erase() *api.Error {
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
-	return x.replyValue(map[string]string{"status": "erased"}, x.client.Erase(ctx, request.Entity, request.Key...))
+	asOf, failure := x.client.Erase(ctx, request.Entity, request.Key...)
+	return x.replyValue(map[string]any{"status": "erased", "as_of": asOf}, failure)
 }
 
 func (x *exchange) filled() *api.Error {

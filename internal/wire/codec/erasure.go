@@ -15,10 +15,14 @@ const (
 	// EraseAsOf drops the entity's events up to Time, unless an erasure has reached that far. A bucket that spans Time can't
 	// be divided, so it is dropped too, and its later part is incomplete until a repair.
 	EraseAsOf
-	// EraseWholeBuckets is EraseAsOf for an entity that is known to have got a bucket that spans Time afterwards. That stays.
+	// EraseWholeBuckets is EraseAsOf for an entity that is known to have got a bucket that spans Time afterwards. That stays,
+	// unless the shard may have lost what it did at Time, and so the first erasure.
 	EraseWholeBuckets
 	// FinishErasure records that the erasure of Time has removed the key from all other entities.
 	FinishErasure
+	// EraseHolder is for an entity whose key holds one that was just erased, as of Time. If it has had no update since
+	// WatchedSince, it goes whole, with its events that were stamped ahead. Otherwise this is EraseAsOf.
+	EraseHolder
 )
 
 // Erasure is a command of KindErasure.
@@ -26,24 +30,29 @@ type Erasure struct {
 	Version uint32 // of the schema
 	Action  ErasureAction
 	Key     []byte
-	Count   uint64 // of EraseNow, from the entity's ErasureState
-	Time    int64  // of the other actions
-	Matched bool   // this erasure or an earlier one has found the key in the cluster
+	Count   uint64 // of EraseNow and EraseHolder, from the entity's ErasureState
+	Time    int64  // of all actions but EraseNow
+	Reach   int64  // of EraseAsOf: that of the erasure which it repeats, if known
+	// WatchedSince, of EraseHolder, is the shard's time from just before the held key was put on its blocklist.
+	WatchedSince int64
+	Matched      bool // this erasure or an earlier one has found the key in the cluster
 }
 
 // Command encodes the erasure.
 func (e *Erasure) Command() []byte {
 	dst := binary.AppendUvarint([]byte{byte(KindErasure), byte(e.Action)}, uint64(e.Version))
 	dst = appendFlags(AppendTime(binary.AppendUvarint(dst, e.Count), e.Time), e.Matched)
+	dst = AppendTime(AppendTime(dst, e.Reach), e.WatchedSince)
 	return AppendBytes(dst, e.Key)
 }
 
 func (e *Erasure) read(r *Reader) {
-	e.Action = ErasureAction(r.Int(int(FinishErasure)))
+	e.Action = ErasureAction(r.Int(int(EraseHolder)))
 	e.Version = uint32(r.Int(maxVersion))
 	e.Count = r.Uvarint()
 	e.Time = r.Time()
 	r.flags(&e.Matched)
+	e.Reach, e.WatchedSince = r.Time(), r.Time()
 	e.Key = r.Take(uint64(r.Int(MaxKeyBytes)))
 }
 
@@ -63,6 +72,7 @@ type ErasureState struct {
 	Reach    int64  // no event that this erasure dropped is later
 	Matched  bool   // an erasure has found the key
 	Finished bool   // the last one has removed the key from all other entities
+	Doubted  bool   // a period after Time is incomplete until a repair
 }
 
 // AppendTo appends the state's encoding.
@@ -71,14 +81,14 @@ func (s *ErasureState) AppendTo(dst []byte) []byte {
 	for _, time := range []int64{s.Now, s.Newest, s.Time, s.Reach} {
 		dst = AppendTime(dst, time)
 	}
-	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished)
+	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished, s.Doubted)
 }
 
 // ParseErasureState parses the answer to InspectErasure.
 func ParseErasureState(answer []byte) (ErasureState, error) {
 	r := NewReader(answer)
 	s := ErasureState{Version: uint32(r.Int(maxVersion)), Count: r.Uvarint(), Now: r.Time(), Newest: r.Time(), Time: r.Time(), Reach: r.Time()}
-	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished)
+	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished, &s.Doubted)
 	if !r.Done() {
 		return ErasureState{}, ErrMalformed
 	}

@@ -1,0 +1,173 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/latelydb/lately/internal/erasure"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// fewPayments has shops that count only payments of 1, so that other events reach only the other entities.
+const fewPayments = `
+fields: {card: string, device: string, shop: string, amount: int}
+entities:
+  shop: {key: shop, objects: {n: {counter: {}, where: {amount: 1}, keep: 24h, bucket: 1m}}}
+  visit: {key: [card, shop], objects: {n: {counter: {}, keep: 24h, bucket: 1m}}}
+  card: {key: card, objects: {short: {sequence: {fields: [amount, shop], limit: 3}, keep: 24h}}}
+`
+
+func visitOf(card string) api.Question {
+	return api.Question{Entity: "visit", KeyParts: []string{card, "gone"}, Object: "n", Window: api.Day}
+}
+
+// eraseAround erases the shop, and calls meanwhile between the drop of the shop and the search.
+func (c *cluster) eraseAround(meanwhile func()) erasure.Report {
+	c.onSubmit = func() {
+		if c.ask(shopCount).Value == 0 {
+			c.onSubmit = nil
+			meanwhile()
+		}
+	}
+	return c.eraseEverywhere("shop", "gone")
+}
+
+// elsewhere returns events of a time for every shard.
+func elsewhere(time int64) (others []payment) {
+	for i := range 40 {
+		others = append(others, payment{id: fmt.Sprint("other", i), time: time, card: fmt.Sprint("other", i), shop: "other"})
+	}
+	return others
+}
+
+func TestAnotherEntitysFastClockTakesNoKeyFromALaterItem(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, fewPayments)
+	c.payAtGone(1)
+	c.live(elsewhere(c.now + 30*second)...)
+	c.live(payment{id: "ahead", time: c.now + 30*second, card: "c1", shop: "gone", amount: 5})
+	c.eraseAround(func() { c.payAtGone(2) })
+	c.wantOf(lastItems, "2gone 1")
+	c.wantOf(api.Question{Entity: "card", Key: "c1", Object: "short", Last: 3}, "5")
+	c.wantOf(visitOf("c1"), 0)
+}
+
+func TestALongerKeyKeepsOrFlagsTheEventsThatComeDuringTheSearch(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, fewPayments)
+	export := []payment{c.payAtGone(1), {id: "idle", time: c.now, card: "idle", shop: "gone"}}
+	c.live(export[1])
+	report := c.eraseAround(func() {
+		export = append(export, c.payAtGone(2))
+		export = append(export, payment{id: "new", time: c.now, card: "new", shop: "gone"})
+		c.live(export[3])
+		c.live(elsewhere(c.now)...)
+	})
+	c.wantOf(visitOf("new"), 1)
+	c.wantOf(visitOf("idle"), 0)
+	if got := c.ask(visitCount); got.Complete || report.Incomplete != 1 {
+		t.Errorf("a bucket with both kinds of event has %+v, and %d are reported", got, report.Incomplete)
+	}
+	c.pass(20 * minute)
+	c.repair(codec.Period{From: noon, To: noon + minute}, append(export, elsewhere(export[3].time)...))
+	for card, want := range map[string]int{"c0": 1, "new": 1, "idle": 0} {
+		c.wantOf(visitOf(card), want)
+	}
+}
+
+// One copy may have swept the record, and another not.
+func TestALongerKeyWhoseEventsHaveExpiredCountsAsNewDuringTheSearch(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, fewPayments)
+	c.payAtGone(3)
+	c.pass(25 * hour)
+	c.live(payment{id: "recent", time: c.now, card: "c1", shop: "gone", amount: 1})
+	c.eraseAround(func() { c.payAtGone(2) })
+	c.wantOf(visitCount, 1)
+}
+
+func TestASearchThatOutlastsTheWatchKeepsLaterEvents(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, fewPayments)
+	c.payAtGone(1)
+	c.eraseAround(func() {
+		c.pass(6 * minute)
+		c.payAtGone(2)
+	})
+	if got := c.ask(visitCount); got.Value != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestARepeatedErasureKeepsOutTheEventsThatWereStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	request, export := c.eraseAheadAndRestore()
+	c.eraseBy(request)
+	c.vouch()
+	c.pass(20 * minute)
+	c.repair(codec.Period{From: noon - hour, To: noon + 15*minute}, export)
+	c.wantNowhere("gone")
+}
+
+// eraseAheadAndRestore undoes an erasure of an event that was stamped ahead, and returns the request that repeats it.
+func (c *cluster) eraseAheadAndRestore() (erasure.Request, []payment) {
+	b := c.backUp()
+	c.pass(second)
+	ahead := payment{id: "ahead", time: c.now + 20*second, card: "c0", shop: "gone", amount: 1}
+	c.live(ahead)
+	first := c.eraseEverywhere("shop", "gone").Results[0]
+	c.pass(2 * minute)
+	c.restore(b)
+	return erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: first.Parts, AsOf: first.Time, Reach: first.Reach}}}, []payment{ahead}
+}
+
+func TestARetryAfterARestoreCannotReviveAnEventThatWasStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	request, export := c.eraseAheadAndRestore()
+	c.eraseBy(request)
+	c.live(export...)
+	c.t = knownbug.Open(t, "a-repeated-erasure-revives-events-stamped-ahead")
+	c.wantNowhere("gone")
+}
+
+func TestARepeatReachesLongerKeysThatTheBackupCopiedBeforeTheErasure(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.pass(second)
+	for i := range 20 {
+		c.live(payment{id: fmt.Sprint(i), time: c.now, card: fmt.Sprint("c", i), shop: "gone"})
+	}
+	b := c.backUp()
+	erasedAt := c.eraseEverywhere("shop", "gone").Results[0].Time
+	key, _ := c.codec.Key("shop", []string{"gone"})
+	shard := c.codec.ShardOfKey(key)
+	b.pages[shard] = c.backUp().pages[shard]
+	c.pass(2 * minute)
+	c.restore(b)
+	c.live(elsewhere(c.now)...)
+	c.eraseBy(requestFor("shop", erasedAt, "gone"))
+	c.wantNowhere("gone")
+}
+
+func TestFinishingAnErasureKeepsALongerKeyThatHasOnlyLaterEvents(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.pass(second)
+	shard, command, _ := c.codec.Erase("shop", "gone") // as an earlier release does
+	c.apply(shard, command)
+	later := c.payAtGone(2)
+	report, got := c.eraseEverywhere("shop", "gone"), c.ask(visitCount)
+	if bug := knownbug.Open(t, "finishing-an-erasure-drops-a-longer-keys-later-events"); got.Value != 1 {
+		bug.Errorf("got %+v", got)
+		if got.Complete || report.Incomplete != 1 {
+			t.Errorf("the loss is silent: got %+v, and %d are reported", got, report.Incomplete)
+		}
+	}
+	c.pass(20 * minute)
+	c.repair(codec.Period{From: noon, To: noon + minute}, []payment{later})
+	c.wantOf(visitCount, 1)
+}
+
+func TestALaterItemKeepsItsKeyBesideAnItemThatWasStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, fewPayments)
+	c.live(payment{id: "ahead", time: c.now + 30*second, card: "c0", shop: "gone", amount: 1})
+	c.eraseAround(func() { c.payAtGone(2) })
+	c.t = knownbug.Open(t, "an-erasures-search-takes-later-events")
+	c.wantOf(lastItems, "1 2gone")
+}
