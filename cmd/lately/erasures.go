@@ -51,7 +51,7 @@ func readErasures(source ingest.Source, encoding, entity string) (keys []erasure
 	if err != nil {
 		return nil, err
 	}
-	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
+	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ").Replace(text), "\n") {
 		line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")) // each of several joined files may have a mark
 		// formatKey escapes these characters, so only a wrong encoding brings them.
 		if !utf8.ValidString(line) || strings.ContainsAny(line, "\x00\ufffd") {

@@ -16,6 +16,7 @@ func TestSavedErasuresAreReadExactlyOrRefused(t *testing.T) {
 	utf16 := strings.Join(strings.Split(printed, ""), "\x00") + "\x00"
 	for name, file := range map[string]struct{ text, encoding, refusal string }{
 		"as printed":             {text: printed},
+		"no-break spaces":        {text: strings.ReplaceAll(printed, " ", "\u00a0")},
 		"UTF-16":                 {text: "\xff\xfe" + utf16},
 		"a mark inside":          {text: "found and erased 1 of 2 keys of shop\r\n\ufeff" + printed},
 		"a key that wasn't seen": {text: printed + "1 not found: \"n as of m\"\n"},

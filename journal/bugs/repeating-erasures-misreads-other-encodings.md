@@ -25,6 +25,7 @@ The command also refuses its own output if a key that was not found contains ` a
 
 `--repeat` decodes its file with the reader of all other files, so `--encoding` and byte-order marks work. A line that isn't valid text then, or has a zero byte, is refused with its number.
 The command prints other characters than ASCII as escapes, so that a shell which saves the output in another code page can't change a key. The lines that list keys are skipped, whatever the keys contain.
+A line with no-break spaces, as copied from a web page, was skipped too; they count as spaces.
 
 A repeat that finds no key still exits with 0, since its keys may be newer than the backup. `TestSavedErasuresAreReadExactlyOrRefused` shows the rest.
 The cost is that a key such as Müller is printed as `"M\u00fcller"`.
