@@ -129,10 +129,7 @@ func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
 	if !found {
 		return otherwise
 	}
-	held := ids.At(at).Fingerprint
-	fieldsChanged := at < ids.fieldsSince
-	sameAsImported := st.rules >= codec.RulesV2 && held == u.datedFingerprint()
-	if held == u.id.Fingerprint || fieldsChanged || sameAsImported {
+	if st.isRetry(u, ids, at) {
 		if ids == &st.ids && st.wasRejectedAsErased(u, at) {
 			return codec.Erased
 		}
@@ -141,7 +138,24 @@ func (st *store) recognise(u *update, otherwise codec.Outcome) codec.Outcome {
 	return codec.IDConflict
 }
 
+// isRetry reports whether an update has the values that its ID, at a position of a log, was saved with. If the fields have
+// changed and the update doesn't say what it was before, a retry can't be told from another event, and must not be rejected.
+func (st *store) isRetry(u *update, ids *recentIDs, at uint64) bool {
+	held, fingerprint := ids.At(at).Fingerprint, u.id.Fingerprint
+	if at < ids.fieldsSince {
+		var known bool
+		if fingerprint, known = st.fingerprintUnder(ids.versionAt(at), fingerprint, u.earlier); !known {
+			return true
+		}
+	}
+	return held == fingerprint || st.rules >= codec.RulesV2 && held == dateFingerprint(fingerprint, u.time)
+}
+
 // datedFingerprint returns the fingerprint that is remembered for an imported update, which also covers its time. A live
 // retry may carry another time and is still a duplicate, but a file's row with another time has been corrected, and must
 // be a conflict.
-func (u *update) datedFingerprint() uint32 { return u.id.Fingerprint ^ uint32(mix(uint64(u.time))>>40) }
+func (u *update) datedFingerprint() uint32 { return dateFingerprint(u.id.Fingerprint, u.time) }
+
+func dateFingerprint(fingerprint uint32, time int64) uint32 {
+	return fingerprint ^ uint32(mix(uint64(time))>>40)
+}

@@ -102,6 +102,8 @@ type update struct {
 	idHash uint64 // places id in the shard's ID index
 	event  uint64 // a hash of the event's ID alone
 	entity int    // the ordinal of its type
+
+	earlier codec.EarlierFingerprints
 }
 
 // Apply applies jobs in order. Malformed bytes give the outcome Invalid. It never reads a job after it returns.
@@ -199,6 +201,11 @@ func (a *Applier) parseUpdates(p *batchSlice, batch *codec.Batch, command arena.
 		keyAt, keyBytes, bodyAt, bodyBytes, time := batch.NextOffsets()
 		u.key, u.time = command.Bytes(keyAt, keyBytes), time
 		e, body := st.entityOf(u.key), command.From(bodyAt)
+		u.earlier = nil
+		if e != nil && e.mayEndWithEarlier {
+			_, u.earlier = codec.CutEarlier(body.Bytes(0, bodyBytes))
+			bodyBytes -= len(u.earlier)
+		}
 		inputs := a.inputs[a.inputCount:][:schema.MaxObjects+1]
 		n := e.parsePlainInputs(body, bodyBytes, inputs)
 		if n < 0 {

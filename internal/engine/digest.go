@@ -55,6 +55,9 @@ func (s *Shard) Digest() uint64 {
 		d.add(st.hasher.Sum64(st.lastChange.appendTo(nil)))
 		d.add(st.hasher.Sum64(st.missing.appendTo(nil)))
 	}
+	if st.knowsEarlierFields() {
+		d.add(st.hasher.Sum64(st.appendEarlierFields(nil)))
+	}
 	d.addIDs(&st.ids.Table)
 	for _, o := range st.allObjects() {
 		d.add(uint64(st.history(o).completeFrom), uint64(st.history(o).fedFrom))

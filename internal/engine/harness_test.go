@@ -75,6 +75,9 @@ func (r *rig) evolve(schemaText string) {
 		r.t.Fatal(err)
 	}
 	if next.Version != r.codec.Schema().Version {
+		if r.shard.Rules() >= codec.RulesV4 {
+			next.RememberFields(r.codec.Schema())
+		}
 		r.useSchema(next)
 	}
 }

@@ -26,6 +26,9 @@ func (in *input) storedBytes() int {
 // parseInputs checks the whole of an update's body, so that nothing can fail once it has begun to count. It returns
 // how many of inputs it filled, or -1. e may be nil.
 func (e *entity) parseInputs(body []byte, inputs []input) int {
+	if e != nil && e.mayEndWithEarlier {
+		body, _ = codec.CutEarlier(body)
+	}
 	if n := e.parsePlainInputs(arena.MemOf(body), len(body), inputs); n >= 0 {
 		return n
 	}

@@ -111,6 +111,7 @@ func (st *store) eachInspected(command []byte, visit func(*update)) error {
 			return ErrInvalid
 		}
 		*u = update{key: key, time: time, entity: e.ordinal, id: dedup.NewID(body, st.boundHash(key))}
+		_, u.earlier = codec.CutEarlier(body)
 		visit(u)
 	}
 	return nil

@@ -19,6 +19,8 @@ type entity struct {
 	plainSlots     uint64 // a bit for each slot whose object isPlain; 0 if there are over 64 slots
 	ordinal        int    // among the schema's
 	keepsFirstSeen bool   // some object does
+	// mayEndWithEarlier says that an update's body may end with codec.EarlierFingerprints.
+	mayEndWithEarlier bool
 	*codec.EntityLayout
 }
 

@@ -320,6 +320,7 @@ func (r *overlayRead) judge(p *pendingUpdate, u *update) (_ codec.Verdict, isNew
 	u.time = p.time
 	u.entity = r.entity.ordinal
 	u.id = dedup.NewID(p.body, r.bound)
+	_, u.earlier = codec.CutEarlier(p.body)
 	if outcome := r.parse(p, u); outcome != codec.Saved {
 		return codec.Verdict(outcome), false
 	}
@@ -338,13 +339,27 @@ func (r *overlayRead) judge(p *pendingUpdate, u *update) (_ codec.Verdict, isNew
 	case !repeats:
 		return takenIf(p.taken, outcome), outcome == codec.Saved
 	}
-	// A change of the schema's fields changes an event's fingerprint.
 	counted := &r.updates[first]
-	if counted.fingerprint != u.id.Fingerprint && counted.version == p.version {
+	if st.conflicts(counted, p) {
 		return codec.Verdict(codec.IDConflict) | codec.VerdictTentative, false
 	}
 	counted.taken = counted.taken || p.taken && p.version == st.schema.Version
 	return takenIf(counted.taken, codec.Saved), false
+}
+
+// conflicts reports whether two pending updates with one ID are known to have different values.
+func (st *store) conflicts(older, newer *pendingUpdate) bool {
+	if older.version > newer.version {
+		older, newer = newer, older
+	}
+	_, first := codec.IdentityOf(older.body)
+	_, second := codec.IdentityOf(newer.body)
+	if first == second || older.version == newer.version {
+		return first != second
+	}
+	_, earlier := codec.CutEarlier(newer.body)
+	second, known := st.fingerprintUnder(older.version, second, earlier)
+	return known && first != second
 }
 
 func takenIf(taken bool, outcome codec.Outcome) codec.Verdict {

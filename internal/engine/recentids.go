@@ -18,7 +18,9 @@ type recentIDs struct {
 	// forgotten is the latest event time among expired IDs. It is recent only after a rewind, and then keeps a retry
 	// that can no longer be recognised from counting twice.
 	forgotten   int64
-	dedup.Table // last, since an update needs only its start
+	dedup.Table // after what every update needs, since it needs only its start
+
+	earlierFields []fieldsPeriod // of the IDs before fieldsSince
 }
 
 // idPeriod describes the IDs saved during a short while.

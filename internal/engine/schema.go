@@ -145,6 +145,7 @@ func (p *parsedSchema) compile() {
 			e.keepsFirstSeen = e.keepsFirstSeen || o.FirstSeen
 			p.objects, p.shortestKeep = append(p.objects, o), min(p.shortestKeep, o.Keep)
 		}
+		e.mayEndWithEarlier = p.knowsEarlierFields()
 		e.numberObjects()
 		e.describeMask()
 		p.entities = append(p.entities, e)

@@ -34,9 +34,7 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 		return codec.Invalid
 	default:
 		st.Era++
-		if !slices.Equal(next.schema.Fields, st.schema.Fields) {
-			st.ids.fieldsSince, st.streams.backlog.fieldsSince = st.ids.Tail, st.streams.backlog.Tail
-		}
+		st.noteFieldsChange(next)
 	}
 	histories, usage := make([]history, len(next.objects)), make([]objectUsage, len(next.objects))
 	for i, o := range next.objects {

@@ -100,6 +100,9 @@ func (st *store) appendState(dst []byte) []byte {
 		dst = st.lastChange.appendTo(dst)
 		dst = st.missing.appendTo(dst)
 	}
+	if st.knowsEarlierFields() {
+		dst = st.appendEarlierFields(dst)
+	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
 		for _, c := range h.cuts {
@@ -154,6 +157,10 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			blocked = readBlocklist(r)
 			changed = readLastChange(r, len(parsed.entities))
 			missing = readMissingEvents(r)
+		}
+		if parsed.knowsEarlierFields() {
+			ids.earlierFields = readEarlierFields(r)
+			streamed.backlog.earlierFields = readEarlierFields(r)
 		}
 	}
 	for i := range histories {

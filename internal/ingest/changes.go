@@ -213,7 +213,7 @@ func (b *builder) checkEnvelopeUnused(e envelope, columnOf func(slot int) string
 	case e.has("__op"):
 		sendTimes, changeTime = []string{e.prefix + "__ts_ms", e.prefix + "__ts_us", e.prefix + "__ts_ns"}, e.prefix+"__source_ts_ms"
 	}
-	for i := range b.slots {
+	for i := range b.slots[:b.firstDropped] {
 		switch column, s := columnOf(i), &b.slots[i]; {
 		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, column):
 			return fmt.Errorf("%w: %s is when the connector sent the change, so one that it sends again would count twice. "+

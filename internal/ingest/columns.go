@@ -33,14 +33,14 @@ func resolveColumns(p *plan, names []string) *columns {
 	}
 	for i, column := range c.all {
 		for _, f := range column.feeds {
-			if first := c.source[f.slot]; f.match == best[f.slot] && first != i && f.slot != p.dateSlot {
+			if first := c.source[f.slot]; f.match == best[f.slot] && first != i && f.slot != p.dateSlot && !p.isDropped(f.slot) {
 				c.clash = fmt.Errorf("columns %d (%s) and %d (%s) both mean %q: remove one, or choose with --rename or --ignore",
 					first+1, api.Quote(names[first]), i+1, api.Quote(names[i]), p.slots[f.slot].name)
 			}
 		}
 		// Data frames write their index under no name, or one of these.
 		isIndex := column.name == "" || column.name == "Unnamed: 0" || column.name == "__index_level_0__"
-		if !slices.Contains(c.source, i) && !column.excluded && !isIndex {
+		if !slices.Contains(c.source[:p.firstDropped], i) && !column.excluded && !isIndex {
 			c.ignored = append(c.ignored, i)
 		}
 	}

@@ -71,7 +71,7 @@ func (d *Decoder) DecodeRecord(record Record, fields []api.Field) (api.Event, er
 
 // checkMark returns an error if a marked value of the last record went to a slot that would misread it.
 func (d *Decoder) checkMark(m mark) error {
-	for i, source := range d.json.sources {
+	for i, source := range d.json.sources[:d.json.firstDropped] {
 		if source.node == nil || source.node.name != m.path {
 			continue
 		}

@@ -87,6 +87,7 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 			last.Name, last.Value = s.name, *value
 		}
 	}
+	fields = b.appendDropped(fields)
 	event.Fields = fields[first:len(fields):len(fields)]
 	if firstErr != nil {
 		return firstErr

@@ -34,7 +34,7 @@ func (p *plan) readFolders(path string) (notes []string, _ error) {
 			}
 			var err error
 			s.constant, err = newBuilder(p).value(s, &input{Value: api.StringValue(text), origin: csvCell})
-			if err != nil {
+			if err != nil && !p.isDropped(f.slot) {
 				return nil, fmt.Errorf("the folder %s: %w. If it doesn't give that field, give --ignore %s", folder, err, argument(name))
 			}
 			p.folders = append(p.folders, folderValue{f.slot, name, text})

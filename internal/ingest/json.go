@@ -99,7 +99,7 @@ func (j *jsonWalker) columnOf(slot int) string {
 }
 
 func (j *jsonWalker) findDoubt() error {
-	for i := range j.sources {
+	for i := range j.sources[:j.firstDropped] {
 		switch source := &j.sources[i]; {
 		case source.conflict == nil || i == j.dateSlot:
 		case source.conflict == source.node:
@@ -215,11 +215,12 @@ func (j *jsonWalker) readScalar(node *jsonNode, value api.Value) {
 	}
 	j.noteClues(node.clues, value)
 	switch {
-	case len(node.feeds) > 0:
+	case j.isNeeded(&node.column):
 		j.put(node, value)
 	case node.flattened && !value.IsAbsent():
 		j.doubt = fmt.Errorf("%s: %s is no JSON object, which --flatten needs", node.name, api.Quote(value.String()))
 	default:
+		j.put(node, value) // for a dropped field
 		j.skip(node, value)
 	}
 }

@@ -67,10 +67,14 @@ func openParquet(source Source, p *plan, read *atomic.Int64) (_ *file, err error
 	}
 	r.columns = resolveColumns(p, names)
 	r.excess = make([]int64, len(names))
-	for _, column := range r.source {
-		if column != noColumn && r.converters[column] == nil {
+	for slot, column := range r.source {
+		if column == noColumn || r.converters[column] != nil {
+			continue
+		}
+		if !p.isDropped(slot) {
 			return nil, fmt.Errorf("the column %s is a list or a map, and a field takes one value: export it on its own", api.Quote(names[column]))
 		}
+		r.source[slot] = noColumn
 	}
 	if err := r.refuseFieldsInMaps(p); err != nil {
 		return nil, err
@@ -152,15 +156,23 @@ func (r *parquetReader) readBinaryAsHex(p *plan) (notes []string, _ error) {
 		isBytes := (t.Kind() == parquet.ByteArray || t.Kind() == parquet.FixedLenByteArray) && logicalTypeOf(t) == nil
 		// A number or a time would take some hexadecimal digits for decimal ones.
 		feedsOnlyStrings := !slices.ContainsFunc(r.all[column].feeds, func(f feed) bool {
+			if p.isDropped(f.slot) && p.isNeeded(&r.all[column]) {
+				return false
+			}
 			return p.slots[f.slot].kind != schema.String || p.slots[f.slot].field == nil && !slices.Contains(p.idSlots, f.slot)
 		})
 		if !isBytes || !slices.Contains(r.source, column) || !feedsOnlyStrings {
 			continue
 		}
-		s, name := &p.slots[slices.Index(r.source, column)], api.Quote(r.all[column].name)
+		slot := slices.Index(r.source, column)
+		s, name := &p.slots[slot], api.Quote(r.all[column].name)
 		values := r.firstValues(column)
 		all := len(values)
 		switch binary := len(slices.DeleteFunc(values, isText)); {
+		case p.isDropped(slot):
+			if !s.verbatim {
+				r.converters[column] = convertToHex
+			}
 		case s.verbatim && 2*binary > all:
 			return nil, fmt.Errorf("the column %s is binary, and --verbatim %s takes it for text: leave that flag out, and it is read as hexadecimal", name, s.name)
 		case s.verbatim:

@@ -19,11 +19,13 @@ type plan struct {
 	times   *timeRules
 	effects *effects
 
-	slots     []slot // the schema's fields in their order, then the ID's parts, the time's parts, and the date
+	slots     []slot // the schema's fields in their order, then the ID's parts, the time's parts, the date, and dropped fields
 	idSlots   []int  // empty with MakeIDs
 	timeSlots []int
 	folders   []folderValue
 	dateSlot  int // of a column named date, which completes a bare time of day; noSlot with TimeFrom
+
+	firstDropped int // the first slot of a dropped field
 }
 
 const noSlot = -1
@@ -85,6 +87,7 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 	if len(p.TimeFrom) == 0 {
 		p.dateSlot = p.addSlot("date", schema.String, nil)
 	}
+	p.addDroppedSlots()
 	return p, nil
 }
 
@@ -107,7 +110,8 @@ func (p *plan) check() error {
 		{"--numeric", p.Numeric, []string{"id"}},
 	} {
 		for _, name := range setting.fields {
-			if p.schema.Field(name) == nil && !slices.Contains(setting.and, name) {
+			wasDropped := slices.ContainsFunc(p.schema.DroppedFields, func(f schema.DroppedField) bool { return f.Name == name })
+			if p.schema.Field(name) == nil && !wasDropped && !slices.Contains(setting.and, name) {
 				return fmt.Errorf("%s: the schema has no field %s", setting.flag, api.Quote(name))
 			}
 		}
@@ -182,7 +186,7 @@ type column struct {
 	name      string
 	feeds     []feed
 	excluded  bool   // by Ignore
-	resembles []bool // by field slot, if it feeds nothing
+	resembles []bool // by field slot, unless it is needed
 }
 
 type feed struct {
@@ -224,7 +228,7 @@ func (p *plan) resolve(name string) column {
 			c.feeds = append(c.feeds, feed{i, looseMatch})
 		}
 	}
-	if len(c.feeds) == 0 && !c.excluded {
+	if !p.isNeeded(&c) && !c.excluded {
 		for _, field := range p.schema.Fields {
 			c.resembles = append(c.resembles, resembles(name, field.Name))
 		}

@@ -107,7 +107,7 @@ func (t *table) readCells(w *worker, line int, text string) bool {
 		}
 		value, err := t.read(w.cells[column], &w.slots[slot], w.plan)
 		w.inputs[slot].Value, w.inputs[slot].origin = value, t.origin
-		if err != nil && doubt == nil {
+		if err != nil && doubt == nil && !w.isDropped(slot) {
 			doubt = fmt.Errorf("%s: %w", w.slots[slot].name, err)
 		}
 	}

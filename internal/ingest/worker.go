@@ -75,7 +75,7 @@ func (w *worker) addRecord(line int, text string) *Row {
 		w.values = make([]api.Value, 0, 2*cap(w.values)+width) // earlier rows keep the old one
 	}
 	w.values = w.values[:len(w.values)+width]
-	w.fields = slices.Grow(w.fields, len(w.schema.Fields))
+	w.fields = slices.Grow(w.fields, len(w.schema.Fields)+len(w.schema.DroppedFields))
 
 	w.rows = append(w.rows, Row{})
 	row := &w.rows[len(w.rows)-1]

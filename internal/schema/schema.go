@@ -61,6 +61,11 @@ type Schema struct {
 	// DroppedEntities has the IDs of entity types that were dropped. One that is added again gets its ID back, and so
 	// its keys their shards, which know of its erasures. Its objects are new.
 	DroppedEntities map[string]EntityID `json:"dropped_entities,omitempty"`
+
+	// FieldsKnownFrom is the earliest version whose fields follow from Fields and DroppedFields. It is 0 until
+	// RememberFields has seen the fields change.
+	FieldsKnownFrom uint32         `json:"fields_known_from,omitempty"`
+	DroppedFields   []DroppedField `json:"dropped_fields,omitempty"`
 }
 
 // Type is a field's type.

@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/health"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -46,6 +47,9 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 		return result, m.awaitSchema(r.Context(), next.Version)
 	case request.IfVersion != 0 && request.IfVersion != result.Version:
 		return result, api.Errorf(api.CodeInvalid, "the schema has changed meanwhile, to version %d; look at the difference again", result.Version)
+	}
+	if current.Rules >= codec.RulesV4 {
+		next.RememberFields(current.Schema)
 	}
 	if _, err := m.propose(r.Context(), catalog.Command{Schema: next}); err != nil {
 		return result, err

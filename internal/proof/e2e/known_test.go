@@ -51,14 +51,29 @@ func attemptsOfC1() lately.Question {
 	return lately.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
 }
 
-func TestKnownAChangedEventConflictsAfterANewField(t *testing.T) {
-	bug := knownbug.Open(t, "a-changed-event-is-a-duplicate")
+func TestAChangedEventConflictsAfterAChangeOfFields(t *testing.T) {
 	c, at := startSingle(t), time.Now()
-	c.record(payment("e1", "c1", 1, at))
-	c.editSchema("fields: {", "fields: {note: string, ")
-	if got := c.resultOf(payment("e1", "c1", 500, at)); got.Status != lately.Rejected {
-		bug.Errorf("another amount under a saved ID got %v", got.Status)
+	noted := func(id string, amount int64, note string) lately.Event {
+		event := payment(id, "c1", amount, at)
+		event.Fields = append(event.Fields, lately.String("note", note))
+		return event
 	}
+	want := func(event lately.Event, status lately.Status) {
+		t.Helper()
+		if got := c.resultOf(event); got.Status != status {
+			t.Errorf("%v got %v, want %v", event, got.Status, status)
+		}
+	}
+	want(noted("e1", 1, "a"), lately.Saved)
+	c.editSchema("fields: {", "fields: {note: string, ")
+	want(noted("e1", 1, "a"), lately.Duplicate)
+	want(noted("e1", 500, "a"), lately.Rejected)
+	want(noted("e2", 2, "a"), lately.Saved)
+	c.editSchema("", "")
+	want(noted("e2", 2, "a"), lately.Duplicate)
+	want(noted("e2", 2, "b"), lately.Rejected)
+	want(noted("e2", 500, "a"), lately.Rejected)
+	c.want("c1", "spend", 3, true)
 }
 
 // checkWithLongDevice saves a payment of 10 as only a check can.

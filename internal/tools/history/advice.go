@@ -205,6 +205,9 @@ func (j *Job) refuseUnproven(targets []*target, options Fill) error {
 			}
 		case !options.Since.IsZero():
 			problem = "the files have other events there than the cluster has saved. If they are right, give --force"
+		case span.sameEvents():
+			problem = "the files have other events or values there than the cluster has saved, or no column for a field that was declared then. " +
+				"Export all those fields; or, if the files are right, and whole from some time on, give that as --since"
 		}
 		problems = append(problems, fmt.Sprintf("%s can't be filled for windows that start before %s. From %s to %s, %s.",
 			t.name, formatTime(t.provenSince), formatTime(span.First), formatTime(span.Last), problem))

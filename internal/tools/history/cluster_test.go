@@ -96,6 +96,9 @@ func (c *cluster) useSchema(s *schema.Schema) {
 func (c *cluster) evolve(text string) {
 	next, _, err := schema.Evolve(c.codec.Schema(), c.parse(text), true)
 	c.must(err)
+	if c.Map().Rules >= codec.RulesV4 && next != c.codec.Schema() {
+		next.RememberFields(c.codec.Schema())
+	}
 	c.useSchema(next)
 	c.propose(catalog.Command{Schema: next})
 }

@@ -35,7 +35,7 @@ func (t *rowTable) dropRepeats(updates []update) []update {
 			}
 			kept++
 			*first = uint32(kept)
-		case bytes.Equal(updates[*first-1].data, u.data):
+		case bytes.Equal(updates[*first-1].withoutEarlier(), u.withoutEarlier()):
 			t.mark(u.row, repeated)
 		default:
 			t.mark(u.row, reusesID)
@@ -80,6 +80,8 @@ type overlap struct {
 	indexes     []int
 	inFileOrder bool
 	first       codec.Tally // of the first Count of those updates
+	// sameEarlierValues says that those have the span's values under fields that the schema had before. Only a fill sets it.
+	sameEarlierValues bool
 }
 
 // tallyFirst sets first. It switches the indexes to the files' order if only that order matches the span's checksum.

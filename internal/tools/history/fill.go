@@ -52,7 +52,7 @@ func (j *Job) Fill(ctx context.Context, options Fill) (report Report, err error)
 	if err != nil || len(targets) == 0 {
 		return report, err
 	}
-	selected := selection{period: periodBefore(options.Before)}
+	selected := selection{period: periodBefore(options.Before), fills: true}
 	for _, t := range targets {
 		selected.only = append(selected.only, t.name)
 		j.options.Mapping.Objects = append(j.options.Mapping.Objects, t.ID)
@@ -150,7 +150,7 @@ func (s *shard) prove(ctx context.Context, sorted []update, targets []*target, s
 	if err != nil {
 		return err
 	}
-	overlaps := findOverlaps(ledger, sorted)
+	overlaps := s.job.findFillOverlaps(ledger, sorted)
 	atChange, err := s.overlapsAtLastChange(ctx, sorted)
 	if err != nil {
 		return err
@@ -216,7 +216,7 @@ func (s *shard) overlapsAtLastChange(ctx context.Context, sorted []update) (map[
 			}
 		}
 	}
-	return findOverlaps(ledger, savedBefore), nil
+	return s.job.findFillOverlaps(ledger, savedBefore), nil
 }
 
 func (s *shard) lastChange(ctx context.Context, updates []update) (*codec.LastChange, error) {
@@ -236,7 +236,7 @@ func (j *Job) accountsFor(o *overlap, t *target, lenient bool) bool {
 	case o.Count == 0:
 		return true
 	case o.sameEvents():
-		return lenient || o.sameValues() || !j.fingerprintsComparable()
+		return lenient || o.sameValues() || o.sameEarlierValues
 	default:
 		return lenient && uint64(len(o.indexes)) > o.Count
 	}
@@ -246,13 +246,6 @@ func (j *Job) accountsFor(o *overlap, t *target, lenient bool) bool {
 // further rows there, since those could be late events with wrong values, which a set would accept.
 func (j *Job) accountsForChange(o *overlap, t *target, lenient bool) bool {
 	return !o.Unverifiable && (lenient || uint64(len(o.indexes)) == o.Count) && j.accountsFor(o, t, lenient)
-}
-
-// fingerprintsComparable reports whether a row must have the fingerprint that its event had when it was saved.
-func (j *Job) fingerprintsComparable() bool {
-	s := j.codec.Schema()
-	added := slices.ContainsFunc(s.Fields, func(f schema.Field) bool { return f.AddedIn > 1 })
-	return !added && int(s.LastField) == len(s.Fields) && len(j.absent) == 0
 }
 
 // disprove raises provenSince to before, because the files may lack events of the span o.
@@ -271,6 +264,9 @@ func (s *shard) sendFill(ctx context.Context, updates []update, targets []*targe
 	var lacksBefore int64
 	for _, t := range targets {
 		lacksBefore = max(lacksBefore, s.job.ledgers[s.number].Lacking[t.ref()])
+	}
+	for i := range updates {
+		updates[i].data = updates[i].withoutEarlier()
 	}
 	updates = slices.DeleteFunc(updates, func(u update) bool {
 		if u.time < proven {

@@ -19,6 +19,7 @@ import (
 type selection struct {
 	period codec.Period
 	only   []string        // objects, or none for all
+	fills  bool            // the updates end with their earlier fingerprints, for findFillOverlaps
 	keys   map[string]bool // encoded keys, or nil for all
 	// witnessed has, by shard and entity type, the times whose updates are kept as witnesses if they aren't selected. It may be nil.
 	witnessed []map[schema.EntityID]codec.Period
@@ -136,6 +137,9 @@ func (j *Job) encode(rows []ingest.Row, selected *selection) *encoded {
 	b := encodedPool.Get().(*encoded)
 	b.reset(j.codec.Shards())
 	encoder, _ := j.codec.NewHistoryEncoder(selected.only) // read has already checked this error
+	if selected.fills {
+		encoder.TellAllFingerprints()
+	}
 	horizons := j.horizons()
 	hasErasures := slices.ContainsFunc(j.ledgers, func(l *codec.Ledger) bool { return l.ErasedUpTo > 0 })
 	for i := range rows {
@@ -196,6 +200,7 @@ func (j *Job) encodeRow(b *encoded, index int, encoder *codec.Encoder, row *inge
 	case selected.period.Contains(time) && time > j.ledgers[0].Now+api.MaxEarliness.Milliseconds():
 		return invalid, fmt.Errorf("time: %s is in the future; check its time zone and its unit", formatTime(time))
 	}
+	j.codec.Schema().BindDropped(row.Values, row.Event.Fields)
 	b.updates, b.bytes = encoder.AppendBound(b.updates[:0], b.bytes[:0], row.Values, time)
 	if j.version < j.codec.Schema().Version {
 		b.updates = j.asOfVersion(b.updates, encoder, row.Values, time)

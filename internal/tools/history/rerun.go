@@ -96,10 +96,12 @@ func (j *Job) asOfVersion(updates []codec.Update, encoder *codec.Encoder, row sc
 		return slices.ContainsFunc(s.Entities, func(e schema.Entity) bool { return e.ID == u.Entity && e.AddedIn > j.version })
 	})
 	identified, _ := encoder.AppendBound(nil, nil, earlier, time)
-	for _, u := range updates { // their keys are of earlier fields, so identified isn't empty
+	for i, u := range updates { // their keys are of earlier fields, so identified isn't empty
 		_, body, _ := codec.SplitUpdate(u.Data)
 		_, earlierBody, _ := codec.SplitUpdate(identified[0].Data)
 		copy(body, earlierBody[:codec.IDBytes])
+		_, others := codec.CutEarlier(body) // they go with the fingerprint that was just replaced
+		updates[i].Data = u.Data[:len(u.Data)-len(others)]
 	}
 	return updates
 }

@@ -22,11 +22,16 @@ type Codec struct {
 	hasher Hasher
 	shards int
 	checks func() map[string]*NamedCheck // encoded when the first is needed
+
+	fieldLives   []fieldLife
+	fieldChanges []fieldChange
 }
 
 // New returns the codec of a cluster with this secret and number of shards.
 func New(s *schema.Schema, secret [16]byte, shards int) *Codec {
 	c := &Codec{schema: s, layout: NewLayout(s), hasher: NewHasher(secret), shards: shards}
+	c.fieldLives = fieldLives(s)
+	c.fieldChanges = fieldChanges(c.fieldLives)
 	c.checks = sync.OnceValue(c.encodeChecks)
 	return c
 }

@@ -42,7 +42,8 @@ func AppendProbe(dst []byte, time int64, key []byte, id [IDBytes]byte) []byte {
 func (c *Codec) WithoutInputs(data []byte) []byte {
 	key, body, _ := SplitUpdate(data)
 	i := slices.IndexFunc(c.layout.Entities, func(e EntityLayout) bool { return e.ID == EntityOf(key) })
-	return slices.Concat(data[:len(data)-len(body)+IDBytes], make([]byte, c.layout.Entities[i].MaskBytes()))
+	_, earlier := CutEarlier(body)
+	return slices.Concat(data[:len(data)-len(body)+IDBytes], make([]byte, c.layout.Entities[i].MaskBytes()), earlier)
 }
 
 // Encoder turns events into updates. It holds scratch space, so it serves one goroutine at a time.
@@ -52,11 +53,14 @@ type Encoder struct {
 	row     schema.Row
 	long    schema.LongFields // of the row
 	scratch []byte
+
+	earlier     EarlierFingerprints // of the row
+	earlierFrom uint32              // the earliest version that those cover, or 0 if updates go without them
 }
 
 // NewEncoder returns an encoder of live events.
 func (c *Codec) NewEncoder() *Encoder {
-	return &Encoder{codec: c, row: make(schema.Row, c.schema.RowLen())}
+	return &Encoder{codec: c, row: make(schema.Row, c.schema.RowLen()), earlierFrom: c.schema.FieldsKnownFrom}
 }
 
 // Codec returns the codec that made e.
@@ -69,6 +73,7 @@ func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Up
 	if err != nil {
 		return updates, buf, undeclared, err
 	}
+	e.codec.schema.BindDropped(e.row, event.Fields)
 	updates, buf = e.appendUpdates(updates, buf, event.Time.UnixMilli())
 	return updates, buf, undeclared, nil
 }
@@ -78,6 +83,7 @@ func (e *Encoder) Append(updates []Update, buf []byte, event *api.Event) (_ []Up
 func (e *Encoder) AppendCheckEvent(updates []Update, buf []byte, event *api.Event) (_ []Update, _ []byte, undeclared int, err *api.Error) {
 	undeclared, e.long, err = e.codec.schema.BindCheckEvent(e.row, event)
 	if err == nil {
+		e.codec.schema.BindDropped(e.row, event.Fields)
 		updates, buf = e.appendUpdates(updates, buf, event.Time.UnixMilli())
 	}
 	e.long = nil
@@ -101,6 +107,7 @@ func (e *Encoder) AppendBound(updates []Update, buf []byte, row schema.Row, time
 // holds the event's ID. It is stamped so far ahead that a shard which lacks the ID answers TooEarly, and saves nothing.
 func (e *Encoder) AppendLookups(updates []Update, event *api.Event) []Update {
 	e.codec.schema.BindWhatFits(e.row, event.Fields)
+	e.codec.schema.BindDropped(e.row, event.Fields)
 	e.row[schema.EventID] = api.StringValue(event.ID)
 	first := len(updates)
 	updates, _ = e.appendUpdates(updates, nil, api.MaxTimeMillis)
@@ -131,28 +138,10 @@ func (e *Encoder) appendUpdates(updates []Update, buf []byte, time int64) ([]Upd
 		key := buf[start+updateKeyAt:]
 		binary.LittleEndian.PutUint16(buf[start+TimeBytes:], uint16(len(key)))
 		shard := e.codec.ShardOfKey(key)
-		buf = e.appendInputs(append(buf, id[:]...), entity, from, time)
+		buf = append(e.appendInputs(append(buf, id[:]...), entity, from, time), e.earlier...)
 		updates = append(updates, Update{Shard: shard, Entity: entity.ID, Data: buf[start:len(buf):len(buf)]})
 	}
 	return updates, buf
-}
-
-// identify hashes the event's ID and its fields. The time is left out, since a retry may carry another.
-func (e *Encoder) identify(eventID string) (id [IDBytes]byte) {
-	e.scratch = append(e.scratch[:0], eventID...)
-	low, high := e.codec.hasher.Sum128(e.scratch)
-	e.scratch = e.scratch[:0]
-	for field := 1; field < len(e.row); field++ {
-		if value := e.row[field]; !value.IsAbsent() {
-			e.scratch = appendCell(binary.AppendUvarint(e.scratch, uint64(field)), value)
-		}
-	}
-	// The ID's spare bits are mixed in, so that two contents that share a fingerprint do so under one ID only.
-	e.scratch = binary.LittleEndian.AppendUint32(e.scratch, uint32(high>>32))
-	fingerprint := e.codec.hasher.Sum64(e.scratch)
-	binary.LittleEndian.PutUint64(id[:], low)
-	binary.LittleEndian.PutUint32(id[8:], uint32(high&0xff|fingerprint<<8))
-	return id
 }
 
 // appendInputs appends the mask of the objects that take the event, then what each needs of it. from is nil,
