@@ -133,29 +133,27 @@ func (c *Client) refresh(ctx context.Context, newest bool) *api.Error {
 }
 
 // refresh with newest goes on asking nodes until one has a newer schema, or until enough have answered to confirm the present
-// one. Any one node may be cut off from the rest, and still answer with its old map.
+// one. Any one node or zone may be cut off from the rest, and still answer with its old map.
 func (d *directory) refresh(ctx context.Context, newest bool) (confirmed bool, _ *api.Error) {
 	if !newest {
 		return false, typedError(d.fetch(ctx, false, nil))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	before, needed := d.view(), int32(client.SchemaWitnesses(d.view().Map))
-	var answers, witnesses atomic.Int32
+	before := d.view()
+	witnesses := schemaWitnesses{cluster: before.Map}
+	var answers atomic.Int32
 	err := d.fetch(ctx, true, func(addr string) bool {
 		if answers.Add(1) == 1 {
 			time.AfterFunc(refreshTimeout, cancel) // a caller with no deadline doesn't wait for frozen nodes
 		}
-		// A seed may be another name of a node that has answered.
-		if needed == 1 || slices.ContainsFunc(before.Nodes, func(n shardmap.Node) bool { return n.Addr == addr }) {
-			witnesses.Add(1)
-		}
-		return witnesses.Load() >= needed || d.view().Schema.Version > before.Schema.Version
+		witnesses.add(addr)
+		return witnesses.suffice() || d.view().Schema.Version > before.Schema.Version
 	})
 	if answers.Load() == 0 {
 		return false, typedError(err)
 	}
-	return witnesses.Load() >= needed, nil
+	return witnesses.suffice(), nil
 }
 
 var errUnconfirmed = api.Errorf(api.CodeUnavailable, "too few nodes have answered to confirm that the client has the newest schema")

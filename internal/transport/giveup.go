@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
@@ -55,7 +56,10 @@ func (c *Client) giveUp(g client.GivenUp) {
 		if with == nil {
 			continue
 		}
-		updates, _, _, _ := with.NewEncoder().AppendCheckEvent(nil, nil, g.Event)
+		updates, _, _, refusal := with.NewEncoder().AppendCheckEvent(nil, nil, g.Event)
+		if refusal != nil && g.Codec == nil {
+			updates = updatesOfRefused(with, g.Event)
+		}
 		for _, u := range updates {
 			if !slices.Contains(done, u.Entity) {
 				done = append(done, u.Entity)
@@ -63,6 +67,16 @@ func (c *Client) giveUp(g client.GivenUp) {
 			}
 		}
 	}
+}
+
+// updatesOfRefused returns an update for each entity that an event names, although the schema refuses the event. A mark needs
+// only the key, the ID and the time.
+func updatesOfRefused(with *codec.Codec, event *api.Event) []codec.Update {
+	row := make(schema.Row, with.Schema().RowLen())
+	with.Schema().BindWhatFits(row, event.Fields)
+	row[schema.EventID] = api.StringValue(event.ID)
+	updates, _ := with.NewEncoder().AppendBound(nil, nil, row, event.Time.UnixMilli())
+	return updates
 }
 
 func (c *Client) queueMark(with *codec.Codec, u codec.Update) {

@@ -267,3 +267,62 @@ func TestNothingIsRejectedUnderASchemaThatIsNotConfirmed(t *testing.T) {
 		wantResults(t, results, "rejected invalid")
 	})
 }
+
+// startInZones returns a cluster with a node in each of these zones. The first three have the catalog.
+func startInZones(t *testing.T, zones ...string) *fakeCluster {
+	f := startFake(t, fakeOptions{nodes: len(zones), shards: 1, schema: cardsOnly})
+	f.locked(func() {
+		for i, zone := range zones {
+			f.shardMap.Nodes[i].Zone = zone
+		}
+	})
+	return f
+}
+
+func TestACutOffZoneConfirmsNoSchema(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startInZones(t, "a", "b", "c", "a", "a", "a")
+		var clients []*transport.Client
+		for range 30 { // each asks other nodes, at random
+			clients = append(clients, f.dial(t, transport.Config{}))
+		}
+		f.locked(func() {
+			for _, i := range []int{0, 3, 4, 5} {
+				f.nodes[i].cutOffAt = f.shardMap
+			}
+		})
+		f.evolve(t, shopsToo)()
+		for i, client := range clients {
+			save(t, client, shopVisit(fmt.Sprint("e", i)))
+		}
+	})
+}
+
+func TestAZoneWithMostOfTheCatalogConfirmsASchema(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startInZones(t, "a", "a", "b")
+		client := f.dial(t, transport.Config{})
+		f.nodes[2].kill()
+		results, _ := client.Record(t.Context(), shopVisit("e1"))
+		wantResults(t, results, "rejected invalid")
+	})
+}
+
+func TestAnotherSendersEventIsMarkedThoughTheSchemaRefusesIt(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startRefusingEvents(t, transport.Config{})
+		f.setScript(nil)
+		lost, saved := attempt("e1", "lost"), attempt("e2", "saved")
+		save(t, client, saved)
+		f.evolve(t, string(examples.Tallowmere)+"\nrequire: [merchant_id]\n")()
+		if err := client.Refresh(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		for _, event := range []*api.Event{&lost, &saved} {
+			client.GiveUp(event, api.Errorf(api.CodeInvalid, "merchant_id: is missing"))
+		}
+		time.Sleep(time.Second)
+		wantComplete(t, f, "lost", false)
+		wantComplete(t, f, "saved", true)
+	})
+}

@@ -1,6 +1,6 @@
 # A handover makes cards incomplete for the events of failed checks
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -27,3 +27,11 @@ Control: without `exclude_event`, all stay complete. With it, release 18b4357 al
 
 `pendingList.inherit` (`internal/host/pendingtransfer.go`) sets `savesAfter` on every update of a transfer, and `markExpired` then logs a mark, silently, that lasts until a repair.
 [The fix that added this](counted-events-vanish-with-their-sender.md) names it as a cost. It takes only a planned restart, which is the usual cure for the shortage, and the transfer could carry the bit.
+
+## Fix
+
+A transfer says of each update whether it needs a mark, and a successor marks only the events of checks that save after. The tester's program was built just before that change.
+
+## Test
+
+`TestASuccessorMarksOnlyTheEventsOfChecksThatSaveAfter` in `host`.

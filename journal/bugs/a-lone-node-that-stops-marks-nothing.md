@@ -25,3 +25,12 @@ Controls: the answer is incomplete if the stop comes 35 s after step 3, or if on
 
 `Run` (`internal/server/server.go`) shuts the listener down before `member.close` closes the node's own client, which only then gives the events up. Checks' events travel on the client's connection for reads, and a mark needs the one for writes
 (`internal/client/write.go`). If that isn't open already, it can't be made. The primary's own mark would come after 40 s, but it is the same process. With three nodes, the other two have exited by then.
+
+## Why it is open
+
+No fix has been tried. Closing the client before the listener would abort the calls that a stopping node is still answering. The node needs to go on accepting its own client's connections after it has stopped taking calls.
+That would not help a cluster whose nodes all stop at once.
+
+## Test
+
+`TestKnownALoneNodeMarksWhatItGivesUpAsItStops` in `e2e`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A standby marks nothing when a new require refuses its events
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -27,3 +27,12 @@ Control: if step 3 adds an unused field instead, nothing is missing or logged (6
 
 `saveOrphans` (`internal/server/standby.go`) calls `Client.GiveUp` (`internal/transport/giveup.go`), which passes no codec. `giveUp` then has only the newest, which refuses the event, so there is no update to mark.
 The dead node was the event's primary too, so no other copy has counted it. [The same fault in a first sender](give-up-after-new-require.md) was fixed with the codec that first accepted the event, which a standby doesn't have.
+
+## Fix
+
+If the newest schema refuses an event and no earlier codec is at hand, `giveUp` binds the fields that fit, and marks each entity that they name. A mark needs only the key, the ID and the time.
+The event itself is still given up: it is logged, and its windows are incomplete. The shard ignores the mark of an event that it holds. The standby can't tell which those are, so it still logs them as given up.
+
+## Test
+
+`TestAnotherSendersEventIsMarkedThoughTheSchemaRefusesIt` in `transport`, which fails without the fix.

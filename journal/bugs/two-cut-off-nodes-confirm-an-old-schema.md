@@ -1,6 +1,6 @@
 # Two cut-off nodes confirm an old schema to a client that reaches all
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -25,3 +25,19 @@ Control: with only the preferred primary cut off, all 20 are saved. Release 18b4
 
 `directory.refresh` (`internal/transport/directory.go`) takes any two answers as confirmation (`client.SchemaWitnesses`). It asks the preferred primary first, and then a node at random, which is the other one of the zone one time in five.
 Neither node says that it has lost touch with the catalog. [The earlier fix](unconfirmed-schema-rejects-events.md) leaves this open only for a client that is cut off with them, but the client needn't be, and the loss of one zone is enough.
+
+## Fix
+
+The witnesses must be of two zones (`internal/transport/witnesses.go`). Two of one zone suffice only if the other zones lack a majority of the catalog's copies, so a cluster in one zone works as before.
+
+## What remains
+
+Two nodes of different zones, or with no zone, that are cut off together can confirm an old schema. That takes two failures. Asking the catalog instead would make calls depend on it.
+
+## Cost
+
+A refresh may ask more nodes. A client that reaches only one zone of three gets `unknown` for an event that its schema refuses.
+
+## Test
+
+`TestACutOffZoneConfirmsNoSchema` in `transport` fails without the fix. `TestAZoneWithMostOfTheCatalogConfirmsASchema` covers the exception.
