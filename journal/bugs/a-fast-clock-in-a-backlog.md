@@ -17,8 +17,8 @@ clock makes late is marked as missing for its entities, and so is one that a sha
 since even its first record's timestamp may be ahead. Ignoring producers' timestamps altogether was rejected: IDs would then be held until the stream had caught up, and a long
 backlog would pass their bound.
 
-**Tests.** `TestRecordsThatAnotherProducersClockMakesLateAreFlagged`, and for the open part `TestAFastClockInABacklogHidesNoLag` (`internal/tools/history`).
+**Tests.** `TestRecordsThatAnotherProducersClockMakesLateAreFlagged`, and for the open part `TestKnownAFastClockInABacklogHidesNoLag` (`internal/tools/history`).
 
 **Cost.** A truly late record in a backlog is flagged too, until it is imported.
 
-**Test.** `TestAFastClockInABacklogHidesNoLag` in `internal/tools/history`.
+**Test.** `TestKnownAFastClockInABacklogHidesNoLag` in `internal/tools/history`.

@@ -1,6 +1,6 @@
 # A catalog that was given up overruled the recovered one
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester. n1 and the operator were cut off from n2 and n3, and `lately recover` ran through n1. A token was then revoked there.
 

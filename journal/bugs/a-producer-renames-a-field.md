@@ -1,6 +1,6 @@
 # A producer renames a field, and sums stop growing
 
-State: fixed
+State: partly fixed
 
 Found by a code review.
 

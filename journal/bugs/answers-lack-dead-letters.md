@@ -1,6 +1,6 @@
 # Answers lacked a run of dead letters, and were complete
 
-State: fixed
+State: partly fixed
 
 **Found by** a code review, and by an independent tester who restarted a consumer in the midst of invalid records.
 
@@ -14,7 +14,7 @@ as missing for their own entities, as a given-up event is, so the runbook's impo
 Marking every late record was rejected. Marks past 2,048 go into a filter, so a steady trickle would in the end flag every entity.
 
 **What is still a plain rejection.** The count is still in memory, so a restart can hide up to nine records before it. Records that reuse an ID for other values are rejected by
-the shards, and are not counted towards a run.
+the shards, and are not counted towards a run. That part is open, and `TestKnownARunOfReusedIDsIsFlagged` shows it.
 
 **Tests** (`internal/tools/history`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing` and
 `TestATopicThatGoesWholeToTheDeadLettersIsFlagged`, whose edge moved from 100 to 10. `TestDeadLettersFitWhateverTheirTopicsLimit` has 3,001 letters, and now expects the flag.

@@ -1,6 +1,6 @@
 # Changes of a row count as new events
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 

@@ -201,7 +201,7 @@ func TestAStreamThatWasRetiredUnderOldRulesCountsOnce(t *testing.T) {
 	w.want("c1", "n", hour, "10?")
 }
 
-func TestAFastClockInABacklogHidesNoLag(t *testing.T) {
+func TestKnownAFastClockInABacklogHidesNoLag(t *testing.T) {
 	bug := knownbug.Open(t, "a-fast-clock-in-a-backlog")
 	s := steadyStream(t, 100_000)
 	for partition := range s.logs {
@@ -219,5 +219,19 @@ func TestAFastClockInABacklogHidesNoLag(t *testing.T) {
 	s.flushAll(c)
 	if reached := s.copies[0][0].StreamsReached(); reached > arrived {
 		bug.Errorf("the lag is %d ms, and a record has been unread for %d", s.now-reached, s.now-arrived)
+	}
+}
+
+func TestKnownARunOfReusedIDsIsFlagged(t *testing.T) {
+	bug := knownbug.Open(t, "answers-lack-dead-letters")
+	s := steadyStream(t, 1000)
+	for amount := range int64(50) {
+		p := payment{id: "always the same", time: s.now, card: "c1", amount: amount}
+		s.due[jsonOf(p)] = amount > 0
+		s.appendRecord(0, jsonOf(p), s.now)
+	}
+	s.catchUp()
+	if answer := s.ask(api.Question{Entity: "card", Key: "c1", Object: "count", Window: time.Hour}); answer.Complete {
+		bug.Errorf("49 of 50 records are dead letters, and the count is %d, complete", answer.Value)
 	}
 }
