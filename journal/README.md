@@ -130,8 +130,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
-- [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
-- [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
@@ -140,21 +138,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
-- [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
-- [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
-- [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
-- [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
-- [An erasure through the API has no time to repeat, and the manual's stand-in loses events](bugs/an-api-erasure-has-no-time-to-repeat.md)
-- [An erasure's search takes later events from other entities, unflagged](bugs/an-erasures-search-takes-later-events.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
-- [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
@@ -164,21 +155,27 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
-- [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradict each other or the product](bugs/the-manual-contradicts-itself.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
-- [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
-- [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 
 ### Partly fixed
 
+- [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A file loses an event that came just after an erasure](bugs/a-file-loses-an-event-just-after-an-erasure.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
+- [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
+- [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
+- [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
+- [An erasure's search takes later events from other entities, unflagged](bugs/an-erasures-search-takes-later-events.md)
+- [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
+- [Changes of a row count as new events](bugs/changes-count-as-events.md)
+- [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
+- [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
@@ -192,7 +189,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
-- [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
 - [A consumer accepts a `--rename` that finds nothing](bugs/consume-accepts-a-rename-that-finds-nothing.md)
@@ -209,6 +205,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
 - [A gateway whose first nodes were replaced left its cluster for a test of its backup](bugs/gateway-leaves-a-live-cluster-for-a-test-of-its-backup.md)
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
+- [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
+- [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
@@ -217,7 +215,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
-- [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
@@ -226,6 +223,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
+- [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
@@ -237,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
+- [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A standby that stops takes events with it](bugs/stopping-standby-takes-events-with-it.md)
 - [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
@@ -252,15 +251,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An erased member floods other entities' lists](bugs/an-erased-member-floods-a-list.md)
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
+- [An erasure through the API has no time to repeat, and the manual's stand-in loses events](bugs/an-api-erasure-has-no-time-to-repeat.md)
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
-- [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Callers with no token blocked a gateway](bugs/tokenless-callers-block-a-gateway.md)
 - [Canal's records are misread](bugs/canal-records-are-misread.md)
-- [Changes of a row count as new events](bugs/changes-count-as-events.md)
 - [Checkpoints starve the sweep](bugs/checkpoints-starve-the-sweep.md)
 - [Clients and the status page drop flags](bugs/clients-drop-flags.md)
 - [Clients of 063c2de get a burst's answers with no flag](bugs/old-clients-lose-the-burst-flag.md)
@@ -271,7 +269,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Far fewer than 2,048 given-up events go to the filter](bugs/few-given-up-events-go-to-the-filter.md)
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
 - [For 30 s after an upgrade's switch, nodes use no standby](bugs/no-standby-after-a-switch-of-rules.md)
-- [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
@@ -283,6 +280,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
+- [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
 - [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
@@ -293,7 +291,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
+- [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
+- [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)
