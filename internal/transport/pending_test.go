@@ -326,3 +326,21 @@ func TestAnotherSendersEventIsMarkedThoughTheSchemaRefusesIt(t *testing.T) {
 		wantComplete(t, f, "saved", true)
 	})
 }
+
+func TestKnownTwoCutOffNodesOfTwoZonesConfirmNoSchema(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		bug := knownbug.Racy(t, "two-cut-off-nodes-confirm-an-old-schema")
+		f := startInZones(t, "a", "b", "c", "b", "c", "a")
+		var clients []*transport.Client
+		for range 50 { // each asks other nodes, at random
+			clients = append(clients, f.dial(t, transport.Config{}))
+		}
+		f.locked(func() { f.nodes[0].cutOffAt, f.nodes[3].cutOffAt = f.shardMap, f.shardMap })
+		f.evolve(t, shopsToo)()
+		for i, client := range clients {
+			if results, _ := client.Record(t.Context(), shopVisit(fmt.Sprint("e", i))); results[0].Status == api.Rejected {
+				bug.Errorf("a valid event got %v", results[0].Err)
+			}
+		}
+	})
+}

@@ -1,6 +1,6 @@
 # Two cut-off nodes confirm an old schema to a client that reaches all
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -41,3 +41,4 @@ A refresh may ask more nodes. A client that reaches only one zone of three gets 
 ## Test
 
 `TestACutOffZoneConfirmsNoSchema` in `transport` fails without the fix. `TestAZoneWithMostOfTheCatalogConfirmsASchema` covers the exception.
+`TestKnownTwoCutOffNodesOfTwoZonesConfirmNoSchema` shows what remains, and is expected to fail.
