@@ -15,8 +15,8 @@ type Decoder struct {
 	json   *jsonWalker
 	values schema.Row
 
-	events   int        // that WatchForRenames has seen
-	arrivals []arrivals // by field slot
+	events   int   // that WatchForRenames has seen
+	arrivals []int // how many events had each field slot
 }
 
 // NewDecoder checks the mapping against the schema.
@@ -31,7 +31,7 @@ func NewDecoder(s *schema.Schema, m *Mapping) (*Decoder, error) {
 	case p.Encoding != "":
 		return nil, errors.New("--encoding is for files: JSON in a stream is UTF-8")
 	}
-	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen()), arrivals: make([]arrivals, len(s.Fields))}, nil
+	return &Decoder{json: newJSONWalker(newBuilder(p)), values: make(schema.Row, s.RowLen()), arrivals: make([]int, len(s.Fields))}, nil
 }
 
 // Decode returns the record's event, which is valid for the schema. Its strings are parts of record, and its Fields

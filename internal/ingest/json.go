@@ -24,7 +24,7 @@ type jsonWalker struct {
 	// Of the current record:
 	sources   []jsonSource // by slot
 	sameNamed []*jsonNode
-	ignored   []ignoredMember
+	ignored   []*jsonNode
 	samples   *[]sample
 	doubt     error // it was read, but may not mean what the slots say
 }
@@ -273,7 +273,7 @@ func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
 		j.sameNamed = append(j.sameNamed, node)
 		value = api.Value{} // each record answers for it, so the survey need only list it
 	} else if len(node.resembles) > 0 {
-		j.ignored = append(j.ignored, ignoredMember{node, value})
+		j.ignored = append(j.ignored, node)
 	}
 	if node.sampledFor != j.survey {
 		node.sampledFor, node.samples = j.survey, 0

@@ -199,8 +199,8 @@ func TestBinaryColumnsAreReadAsHexadecimal(t *testing.T) {
 	loadFor(t, s, parquetOf(t, [4]byte{0xfa, 0x3c, 0, 1}, []byte{0, 0, 'A'}), Mapping{}).want(t, eventOf("fa3c0001", "000041"))
 	// Impala stores text as plain bytes.
 	impala := parquetOf(t, [2]byte{'c', '1'}, []byte("Türkiye"))
-	loadFor(t, s, impala, Mapping{}).wantRefusal(t, "--verbatim country")
-	loadFor(t, s, impala, flags(t, "--verbatim", "country")).want(t, eventOf("6331", "Türkiye"))
+	loadFor(t, s, impala, Mapping{Verbatim: []string{"card_id"}}).wantRefusal(t, "--verbatim country")
+	loadFor(t, s, impala, flags(t, "--verbatim", "country")).wantRefusal(t, "--verbatim card_id")
 	loadFor(t, s, impala, flags(t, "--verbatim", "country,card_id")).want(t, eventOf("c1", "Türkiye"))
 }
 

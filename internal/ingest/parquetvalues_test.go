@@ -19,8 +19,10 @@ func parquetOfRows[Row any](t *testing.T, rows ...Row) string {
 	return file.String()
 }
 
-func TestPrintableBytesAreHexadecimalToo(t *testing.T) {
-	loadFor(t, parseSchema(t, []byte(shopSchema)), parquetOf(t, [4]byte{65, 66, 67, 68}, "TR"), Mapping{}).want(t, eventOf("41424344", "TR"))
+func TestPrintableBytesOfFixedLengthAreRefusedUnlessVerbatim(t *testing.T) {
+	s, file := parseSchema(t, []byte(shopSchema)), parquetOf(t, [4]byte{65, 66, 67, 68}, "TR")
+	loadFor(t, s, file, Mapping{}).wantRefusal(t, "--verbatim card_id")
+	loadFor(t, s, file, Mapping{Verbatim: []string{"card_id"}}).want(t, eventOf("ABCD", "TR"))
 }
 
 func TestADateOrATimestampIsTheSameTextFromAvroAndParquet(t *testing.T) {

@@ -17,23 +17,11 @@ const (
 	maxStandIns = 10_000
 )
 
-// arrivals is what a Decoder has seen of one field.
-type arrivals struct {
-	count int
-	gap   int // events since the last
-}
-
 // standIn is the evidence that an ignored member is a certain field.
 type standIn struct {
 	cleared       bool
 	count, enough int
 	since         int64 // the earliest time among the events that are counted and not yet reported
-}
-
-// ignoredMember is a value of the current record that feeds nothing.
-type ignoredMember struct {
-	node  *jsonNode
-	value api.Value
 }
 
 // Renamed says that a field seems to come under another name, so that answers from it are short.
@@ -51,22 +39,21 @@ func (r Renamed) String() string {
 func (d *Decoder) WatchForRenames(time int64) (renamed []Renamed) {
 	d.events++
 	for i := range d.arrivals {
-		s, seen := &d.json.slots[i], &d.arrivals[i]
+		s := &d.json.slots[i]
 		if !s.mustArrive() {
 			continue
 		}
 		hasField := !d.values[s.field.ID].IsAbsent()
-		if seen.gap++; hasField {
-			seen.count, seen.gap = seen.count+1, 0
+		if hasField {
+			d.arrivals[i]++
 		}
-		for _, member := range d.json.ignored {
-			node := member.node
+		for _, node := range d.json.ignored {
 			if node.standIns == nil {
 				node.standIns = make([]standIn, len(d.arrivals))
 			}
 			evidence := &node.standIns[i]
 			evidence.cleared = evidence.cleared || hasField
-			if !evidence.cleared && d.standsIn(i, member, time) {
+			if !evidence.cleared && d.standsIn(i, node, time) {
 				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
 				evidence.since = math.MaxInt64
 			}
@@ -75,24 +62,20 @@ func (d *Decoder) WatchForRenames(time int64) (renamed []Renamed) {
 	return renamed
 }
 
-// standsIn weighs a member of an event that lacks a field, and reports whether there have been enough like it. A number
-// under an unrelated name is evidence only of a field that was arriving, and has stopped.
-func (d *Decoder) standsIn(slot int, member ignoredMember, time int64) bool {
-	s, seen, evidence := &d.json.slots[slot], d.arrivals[slot], &member.node.standIns[slot]
-	hasSimilarName := member.node.resembles[slot]
-	if !hasSimilarName && (seen.count == 0 || !s.kind.IsNumber() || d.json.fit(s.field, member.value) != fittingValue) {
-		return false
-	}
-	if d.json.need(s.field.ID, d.values) == notNeeded {
+// standsIn weighs a member of an event that lacks a field, and reports whether there have been enough like it. Only a
+// similar name is evidence, since events of another kind, with numbers of their own, come in runs.
+func (d *Decoder) standsIn(slot int, member *jsonNode, time int64) bool {
+	s, arrivals, evidence := &d.json.slots[slot], d.arrivals[slot], &member.standIns[slot]
+	if !member.resembles[slot] || d.json.need(s.field.ID, d.values) == notNeeded {
 		return false
 	}
 	if evidence.count == 0 {
 		evidence.enough, evidence.since = maxStandIns, time
-		if seen.count > 0 {
+		if arrivals > 0 {
 			const caution = 100 // keeps a few first events from making a field look common
-			evidence.enough = min(expectedArrivals*(d.events+caution)/seen.count, maxStandIns)
+			evidence.enough = min(expectedArrivals*(d.events+caution)/arrivals, maxStandIns)
 		}
 	}
 	evidence.count, evidence.since = evidence.count+1, min(evidence.since, time)
-	return evidence.count >= evidence.enough && (hasSimilarName || seen.gap >= evidence.enough)
+	return evidence.count >= evidence.enough
 }

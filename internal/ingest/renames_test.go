@@ -21,7 +21,7 @@ func TestARenamedFieldIsNoticedAndARareOneIsNot(t *testing.T) {
 		since   int // the first event that has lost the field, or -1
 	}{
 		"a similar name":          {when(1, `"amt":1`, `"amount":1`), change},
-		"an unrelated name":       {when(1, `"total":1`, `"amount":1`), change},
+		"a run of another kind":   {when(1, `"attempt":1`, `"amount":1`), -1},
 		"one producer of many":    {when(10, `"amt":1`, `"amount":1`), change},
 		"renamed before a start":  {func(int) string { return `"amt":1` }, 0},
 		"a new member beside it":  {when(1, `"amount":1,"amount_due":2`, `"amount":1`), -1},

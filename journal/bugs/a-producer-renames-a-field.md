@@ -10,9 +10,13 @@ Found by a code review.
 
 **Fix.** Each decoder counts the events that lack a field which they need, and have an ignored member in its place (`internal/ingest/renames.go`). When there are enough, the consumer logs an error and marks the period from the first of them. The stream goes on.
 
-Repeating the first trial would have flagged healthy streams, since any run of records may lack a rare field. So the count that convinces is the one in which the field would have come 30 times at its earlier rate, and at most 10,000. One event with both clears the member. A number under an unrelated name counts only once the field has stopped altogether.
+Repeating the first trial would have flagged healthy streams, since any run of records may lack a rare field. So the count that convinces is the one in which the field would have come 30 times at its earlier rate, and at most 10,000. One event with both clears the member.
 
-**Limits.** This is evidence, and no proof. The events before the count is reached are marked only afterwards, and a restart begins the count again. A string under an unrelated name can't be noticed; `require` in the schema covers that.
+The first version also took a number under an unrelated name for evidence, once the field had stopped. An independent tester then flagged every entity of a healthy stream with 40 logins in a row that had an `attempt`. Kinds of event come in runs, so that guess is deleted.
+
+**Open.** The same tester renamed a field in the usual way, by writing both names first. One such event clears the member for the session, so 11,000 later events without `amount` left a sum short and complete. Counting again after each event with both would flag a member that merely outlasts the field in some kinds of event. `TestKnownARenameThatBeginsWithBothNamesIsNoticed` shows it.
+
+**Limits.** This is evidence, and no proof. The events before the count is reached are marked only afterwards, and a restart begins the count again. A value under an unrelated name can't be noticed; `require` in the schema covers that.
 
 **Test.** `TestARenamedFieldIsNoticedAndARareOneIsNot` in `internal/ingest`; `TestAStreamTakesAnOverlongStringAndFlagsARenamedField` in `internal/proof/e2e`.
 

@@ -1,6 +1,6 @@
 # One value gets two keys from Avro and Parquet
 
-State: fixed
+State: partly fixed
 
 Found by a code review.
 
@@ -10,6 +10,10 @@ Found by a code review.
 
 **Fix.** The declared type decides. Plain bytes are hexadecimal, or text with `--verbatim`, and a column whose first values contradict that is refused. A date is `2027-01-05` from both formats, and a timestamp keeps its microseconds from both.
 
-**Test.** `TestPrintableBytesAreHexadecimalToo`, `TestBinaryColumnsAreReadAsHexadecimal` and `TestADateOrATimestampIsTheSameTextFromAvroAndParquet` in `internal/ingest`.
+The first version read a column of fixed length as hexadecimal even if it was all text. An independent tester showed that such IDs then doubled events that had come live, and that such keys split. That column is refused too.
 
-**Cost.** Impala's text needs `--verbatim`. A key that is an Avro date, a Parquet timestamp finer than a millisecond, or printable bytes of fixed length is spelt anew, so its history needs a repair. An Avro date as the event's time needs `--time-zone`.
+**Open.** The same tester imported a file under the third release with `--disjoint --id-from card,created`, where `created` is a Parquet timestamp with microseconds, and ran the command again after the upgrade. The IDs and the job's checksum differ, so it was taken for a new file, and 10 events counted 20. A lead: refuse `--disjoint` beside an earlier release's note with the same period and count. It has no test yet.
+
+**Test.** `TestPrintableBytesOfFixedLengthAreRefusedUnlessVerbatim`, `TestBinaryColumnsAreReadAsHexadecimal` and `TestADateOrATimestampIsTheSameTextFromAvroAndParquet` in `internal/ingest`.
+
+**Cost.** Text in plain bytes needs `--verbatim`, and binary values that are mostly printable must be exported as hexadecimal text. A key that is an Avro date or a Parquet timestamp finer than a millisecond is spelt anew, so its history needs a repair. An Avro date as the event's time needs `--time-zone`.

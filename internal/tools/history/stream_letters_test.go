@@ -235,3 +235,18 @@ func TestKnownARunOfReusedIDsIsFlagged(t *testing.T) {
 		bug.Errorf("49 of 50 records are dead letters, and the count is %d, complete", answer.Value)
 	}
 }
+
+func TestKnownTheImportOfALargeRunEndsItsFlag(t *testing.T) {
+	bug := knownbug.Open(t, "an-import-leaves-late-records-flagged")
+	s := steadyStream(t, 1000)
+	late := s.appendLate(0, 3000)
+	s.catchUp()
+	s.chunk(api.Import{Job: "letters", Before: time.UnixMilli(s.now - 5*minute), Disjoint: true}, late...)
+	answer := s.ask(api.Question{Entity: "card", Key: "c1", Object: "count", Window: time.Hour})
+	if answer.Value != 3000 {
+		t.Fatalf("%d events count", answer.Value)
+	}
+	if !answer.Complete {
+		bug.Errorf("every letter is imported, and the answer says: %s", answer.Reason)
+	}
+}
