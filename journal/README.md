@@ -138,6 +138,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
+- [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
@@ -150,6 +151,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
+- [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
@@ -160,6 +162,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradict each other or the product](bugs/the-manual-contradicts-itself.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
+- [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
 
 ### Partly fixed
 
@@ -178,8 +181,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
+- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
+- [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 
 ### Fixed
 
@@ -275,7 +280,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
-- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
@@ -289,11 +293,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
+- [The rerun of a `--disjoint` import from files that have grown loses rows](bugs/a-rerun-from-grown-files-loses-rows.md)
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
-- [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)

@@ -195,7 +195,9 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 	}
 	switch {
 	case same != nil && (same.Done || same.kind == noteUnverifiedImport || found.period.Empty()):
-		return same, nil
+		resumed := *same
+		resumed.rows = book.draft.rows // every update is the note's, wherever rows that are left out have pushed it
+		return &resumed, nil
 	case book.halfLoaded && j.rows.any(differs):
 		return nil, j.refuseHalfLoaded(book)
 	case !book.moved.Hull(book.retimed).Empty() && !j.options.Force:

@@ -125,6 +125,17 @@ func TestAnImportIsFinishedFromALongerExport(t *testing.T) {
 	}
 }
 
+func TestAnImportIsFinishedFromFilesWhoseRowsHaveMoved(t *testing.T) {
+	c, logins := interleaved(t, cards(devices))
+	options := Import{Disjoint: true, Before: time.UnixMilli(noon)}
+	c.killImport(2, csvOf(logins), options)
+	leftOut := series("later", 1000, 1, noon+second)
+	c.pass(11 * minute)
+	c.load(slices.Concat(logins[:manyRows/2], leftOut, logins[manyRows/2:]), options)
+	c.want("c1", "n", day, 100+manyRows)
+	c.wantUses(100 + manyRows)
+}
+
 func TestAFileThatALongerOneFinishedIsAlreadySaved(t *testing.T) {
 	c, all, options := start(t), series("e", manyRows, 100, noon-hour), Import{UniqueIDs: true}
 	first := all[:manyRows-100]
