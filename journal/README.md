@@ -284,6 +284,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
+- [`remove` misses a node that has just joined](bugs/remove-misses-a-node-that-has-just-joined.md)
 - [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)

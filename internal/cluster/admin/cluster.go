@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -27,6 +29,24 @@ func (c *Client) Refresh(ctx context.Context, m *shardmap.Map) (*shardmap.Map, e
 		return nil, err
 	}
 	return m.Merge(&delta)
+}
+
+// NewestMap asks every node of a map at once, and gives the newest map of those that answer in time, or else that one.
+func (c *Client) NewestMap(ctx context.Context, known *shardmap.Map, timeout time.Duration) *shardmap.Map {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	maps := make([]*shardmap.Map, len(known.Nodes))
+	var asking sync.WaitGroup
+	for i, node := range known.Nodes {
+		asking.Go(func() { maps[i], _ = c.At(node.Addr).Refresh(ctx, known) })
+	}
+	asking.Wait()
+	for _, m := range maps {
+		if m != nil && m.Version > known.Version {
+			known = m
+		}
+	}
+	return known
 }
 
 // Schema gives the present schema.

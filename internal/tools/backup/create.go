@@ -82,7 +82,7 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 	if err != nil {
 		return nil, fmt.Errorf("listing the tokens' names: %w", err)
 	}
-	newest := newestMap(ctx, cluster, clusterMap)
+	newest := cluster.NewestMap(ctx, clusterMap, silenceLimit/4) // so that no shard's schema or rules are newer
 	m.Schema, m.Format = newest.Schema, newest.Rules.OrFirst()
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
 	return m, writeManifest(dir, m)
@@ -96,24 +96,6 @@ func listJobs(ctx context.Context, cluster *admin.Client) (jobs []admin.Job, err
 		return err
 	})
 	return jobs, err
-}
-
-// newestMap asks every node, so that no shard's schema or rules are newer than those that it gives.
-func newestMap(ctx context.Context, cluster *admin.Client, known *shardmap.Map) *shardmap.Map {
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit/4)
-	defer cancel()
-	maps := make([]*shardmap.Map, len(known.Nodes))
-	var asking sync.WaitGroup
-	for i, node := range known.Nodes {
-		asking.Go(func() { maps[i], _ = cluster.At(node.Addr).Refresh(ctx, known) })
-	}
-	asking.Wait()
-	for _, m := range maps {
-		if m != nil && m.Version > known.Version {
-			known = m
-		}
-	}
-	return known
 }
 
 func prepareDir(dir string) error {
@@ -183,7 +165,7 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 				c.silent.Store(id, nil)
 			}
 		}
-		clusterMap = newestMap(ctx, c.cluster, clusterMap)
+		clusterMap = c.cluster.NewestMap(ctx, clusterMap, silenceLimit/4)
 		return err
 	})
 	if err := errors.Join(err, diskErr); err != nil {

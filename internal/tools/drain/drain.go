@@ -35,10 +35,26 @@ func Start(ctx context.Context, cluster *admin.Client, names []string) (_ *admin
 	if err != nil {
 		return nil, 0, err
 	}
+	staying, err := stayingAddrs(m, names)
+	if err != nil { // the node that was asked may not have heard of one that has just joined
+		staying, err = stayingAddrs(cluster.NewestMap(ctx, m, memberTimeout), names)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	err = forEachNode(ctx, names, func(ctx context.Context, name string) (err error) {
+		version, err = cluster.Drain(ctx, name)
+		return err
+	})
+	return cluster.Then(staying[:min(len(staying), 3)]...), version, err
+}
+
+// stayingAddrs returns the addresses of the active nodes that aren't named, or why the named ones can't leave.
+func stayingAddrs(m *shardmap.Map, names []string) ([]string, error) {
 	leaving := map[string]bool{}
 	for _, name := range names {
 		if _, ok := m.NodeNamed(name); !ok {
-			return nil, 0, fmt.Errorf("the cluster has no node named %q", name)
+			return nil, fmt.Errorf("the cluster has no node named %q", name)
 		}
 		leaving[name] = true
 	}
@@ -49,14 +65,10 @@ func Start(ctx context.Context, cluster *admin.Client, names []string) (_ *admin
 		}
 	}
 	if len(staying) < m.Copies() {
-		return nil, 0, fmt.Errorf("that would leave %s for %s of each shard; add nodes first",
+		return nil, fmt.Errorf("that would leave %s for %s of each shard; add nodes first",
 			words.Count(len(staying), "active node"), words.Count(m.Copies(), "copy"))
 	}
-	err = forEachNode(ctx, names, func(ctx context.Context, name string) (err error) {
-		version, err = cluster.Drain(ctx, name)
-		return err
-	})
-	return cluster.Then(staying[:min(len(staying), 3)]...), version, err
+	return staying, nil
 }
 
 // Undo lets the nodes hold copies again.

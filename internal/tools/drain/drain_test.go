@@ -1,0 +1,57 @@
+package drain
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/latelydb/lately/examples"
+	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/schema"
+)
+
+// serveMap starts a node that has a map, and accepts every other call.
+func serveMap(t *testing.T, m *shardmap.Map) string {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var reply any = struct{}{}
+		if r.URL.Path == "/v1/map" {
+			reply = m.Since(0)
+		}
+		if err := json.NewEncoder(w).Encode(reply); err != nil {
+			t.Error(err)
+		}
+	}))
+	t.Cleanup(node.Close)
+	return node.Listener.Addr().String()
+}
+
+func TestADrainCountsANodeThatTheAskedOneHasNotHeardOf(t *testing.T) {
+	var older, newer shardmap.Map
+	trailing, informed := serveMap(t, &older), serveMap(t, &newer)
+	var nodes []shardmap.Node
+	for i, addr := range []string{informed, trailing, informed} {
+		nodes = append(nodes, shardmap.Node{ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i+1), Addr: addr, State: shardmap.Active})
+	}
+	compiled, err := schema.Parse(examples.Tallowmere)
+	if err != nil {
+		t.Fatal(err)
+	}
+	group := shardmap.Shard{Want: []shardmap.NodeID{1, 2}}
+	older = shardmap.Map{Version: 1, Schema: compiled, Nodes: nodes[:2], Shards: []shardmap.Shard{group}, Catalog: group}
+	newer = older
+	newer.Version, newer.Nodes = 2, nodes
+	cluster := admin.NewClient([]string{trailing}, "", nil)
+
+	for _, name := range []string{"n1", "n3"} {
+		if _, _, err := Start(t.Context(), cluster, []string{name}); err != nil {
+			t.Errorf("draining %s: %v", name, err)
+		}
+	}
+	if _, _, err := Start(t.Context(), cluster, []string{"n1", "n2"}); err == nil || !strings.Contains(err.Error(), "1 active node") {
+		t.Errorf("draining two nodes of three: got %v, want a refusal", err)
+	}
+}
