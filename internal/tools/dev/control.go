@@ -18,8 +18,8 @@ func (c *Cluster) Running(i int) bool { return c.child(i).running() }
 // Kill ends node i with SIGKILL, if it is running, and returns once it is gone.
 func (c *Cluster) Kill(i int) error { return c.child(i).kill() }
 
-// Signal sends a signal to node i.
-func (c *Cluster) Signal(i int, signal os.Signal) error { return c.child(i).process.Signal(signal) }
+// Signal sends a signal to node i. With SIGSTOP, on Linux, it returns once the node has stopped.
+func (c *Cluster) Signal(i int, signal os.Signal) error { return c.child(i).signal(signal) }
 
 // Wait returns once node i has exited, with the reason if it failed.
 func (c *Cluster) Wait(ctx context.Context, i int) error {

@@ -79,6 +79,13 @@ func (c *child) running() bool {
 	}
 }
 
+func (c *child) signal(signal os.Signal) error {
+	if err := c.process.Signal(signal); err != nil || signal != syscall.SIGSTOP {
+		return err
+	}
+	return awaitStop(c.process.Pid)
+}
+
 // kill returns once the process is gone.
 func (c *child) kill() error {
 	c.expected.Store(true)

@@ -16,3 +16,6 @@ func confineThread(cpus []int) error {
 	}
 	return nil
 }
+
+// awaitStop doesn't wait: only Linux offers a way that leaves the child for its other waiter.
+func awaitStop(int) error { return nil }
