@@ -31,13 +31,13 @@ func (c *Client) Refresh(ctx context.Context, m *shardmap.Map) (*shardmap.Map, e
 	return m.Merge(&delta)
 }
 
-// NewestMap asks every node of a map at once, and gives the newest map of those that answer in time, or else that one.
-func (c *Client) NewestMap(ctx context.Context, known *shardmap.Map, timeout time.Duration) *shardmap.Map {
+// NewestMap asks the nodes at once, and gives the newest among known and the maps of those that answer in time.
+func (c *Client) NewestMap(ctx context.Context, known *shardmap.Map, nodes []shardmap.Node, timeout time.Duration) *shardmap.Map {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	maps := make([]*shardmap.Map, len(known.Nodes))
+	maps := make([]*shardmap.Map, len(nodes))
 	var asking sync.WaitGroup
-	for i, node := range known.Nodes {
+	for i, node := range nodes {
 		asking.Go(func() { maps[i], _ = c.At(node.Addr).Refresh(ctx, known) })
 	}
 	asking.Wait()

@@ -82,7 +82,7 @@ func Create(ctx context.Context, cluster *admin.Client, dir string, progress *Pr
 	if err != nil {
 		return nil, fmt.Errorf("listing the tokens' names: %w", err)
 	}
-	newest := cluster.NewestMap(ctx, clusterMap, silenceLimit/4) // so that no shard's schema or rules are newer
+	newest := cluster.NewestMap(ctx, clusterMap, clusterMap.Nodes, silenceLimit/4) // so that no shard's schema or rules are newer
 	m.Schema, m.Format = newest.Schema, newest.Rules.OrFirst()
 	m.Finished, m.Bytes = time.Now().UTC(), progress.Bytes.Load()
 	return m, writeManifest(dir, m)
@@ -165,7 +165,7 @@ func (c *copier) saveShard(ctx context.Context, shard int) error {
 				c.silent.Store(id, nil)
 			}
 		}
-		clusterMap = c.cluster.NewestMap(ctx, clusterMap, silenceLimit/4)
+		clusterMap = c.cluster.NewestMap(ctx, clusterMap, clusterMap.Nodes, silenceLimit/4)
 		return err
 	})
 	if err := errors.Join(err, diskErr); err != nil {

@@ -35,10 +35,8 @@ func Start(ctx context.Context, cluster *admin.Client, names []string) (_ *admin
 	if err != nil {
 		return nil, 0, err
 	}
-	staying, err := stayingAddrs(m, names)
-	if err != nil { // the node that was asked may not have heard of one that has just joined
-		staying, err = stayingAddrs(cluster.NewestMap(ctx, m, memberTimeout), names)
-	}
+	// The node that was asked may not have heard of the last join or drain.
+	staying, err := stayingAddrs(cluster.NewestMap(ctx, m, m.Nodes, memberTimeout), names)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -130,7 +128,8 @@ func Await(ctx context.Context, out io.Writer, cluster *admin.Client, names []st
 			return fmt.Errorf("the moves go on, but can't be watched: %w", err)
 		}
 		if m != nil && next.Version == m.Version {
-			next = askMember(ctx, cluster, m, turn)
+			i := turn % len(m.Nodes) // the first address may be cut off from the rest
+			next = cluster.NewestMap(ctx, m, m.Nodes[i:i+1], memberTimeout)
 		}
 		m = next
 		if m.Version < version {
@@ -164,16 +163,6 @@ func Await(ctx context.Context, out io.Writer, cluster *admin.Client, names []st
 			return errors.New("interrupted; the moves go on, unless you run \"lately drain --undo\"")
 		}
 	}
-}
-
-// askMember gives the newer of m and the map of the member whose turn it is. The first address may be cut off from the rest.
-func askMember(ctx context.Context, cluster *admin.Client, m *shardmap.Map, turn int) *shardmap.Map {
-	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
-	defer cancel()
-	if next, err := cluster.At(m.Nodes[turn%len(m.Nodes)].Addr).Refresh(ctx, m); err == nil {
-		return next
-	}
-	return m
 }
 
 func explainStall(ctx context.Context, out io.Writer, cluster *admin.Client) {
