@@ -159,7 +159,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
-- [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradict each other or the product](bugs/the-manual-contradicts-itself.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
@@ -217,6 +216,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
+- [A node that a test had paused still answered](bugs/a-paused-node-still-answers.md)
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
@@ -290,6 +290,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
 - [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
 - [Rows with rounded, shifted or corrected times count twice](bugs/rows-at-other-times-count-twice.md)
+- [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)

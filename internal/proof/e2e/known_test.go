@@ -165,26 +165,6 @@ func TestKnownHelpForNoCommandFails(t *testing.T) {
 	}
 }
 
-// askOnPage returns what the status page shows for a question about a card, once it shows anything.
-func askOnPage(b *browser, key, object, ago string) string {
-	eventually(b.t, "the schema", waitTimeout, func() bool { return b.eval(`$('#keys input') !== null`) == "true" })
-	b.fill("#entity", "card")
-	b.fill("#keys input", key)
-	b.fill("#object", object)
-	b.fill("#ago", ago)
-	b.click("#ask button")
-	eventually(b.t, "an answer", waitTimeout, func() bool { return b.text("#answer .value")+b.text("#answer .bad") != "" })
-	return b.text("#answer .value") + b.text("#answer .bad")
-}
-
-func TestKnownThePageAsksWhatWasTyped(t *testing.T) {
-	ended := knownbug.Open(t, "faults-of-the-status-page")
-	b, _ := visit(t)
-	if got := askOnPage(b, "c1", "spend", "10m"); got != "0" {
-		ended.Errorf("with the prefilled window, the page says %s", got)
-	}
-}
-
 func TestKnownAnIdleConsumerIsNoTraffic(t *testing.T) {
 	bug := knownbug.Open(t, "an-idle-consumer-counts-as-traffic")
 	s := streamTo(startSingle(t))

@@ -104,6 +104,7 @@ func TestHotKeysAreListedAndAskedAsTheyAre(t *testing.T) {
 	b.mouse("mouseMoved", "#hottest button")
 	b.mouse("mousePressed", "#hottest button")
 	b.awaitRefresh()
+	b.await("#paused", "paused")
 	b.mouse("mouseReleased", "#hottest button")
 	b.await("#answer", "as primary of shard")
 	if value := b.text("#answer .value"); value == "0" {
@@ -115,6 +116,7 @@ func TestHotKeysAreListedAndAskedAsTheyAre(t *testing.T) {
 		t.Errorf("after a refresh, the focus and the selection are %q", got)
 	}
 	b.keep("hot.png")
+	eventually(t, "the list to go on", waitTimeout, func() bool { return b.text("#paused") == "" })
 
 	b.fill("#keys input", "another")
 	if answer := b.text("#answer"); answer != "" {
@@ -147,10 +149,13 @@ func TestThePageFitsAPhone(t *testing.T) {
 	b.await("#hottest tr", uuid)
 	b.keep("phone.png")
 	b.eval(`$('#nodes .name').textContent = 'lately-0.lately.payments.svc.cluster.local:7400'
-		window.stateEnd = $('#nodes td.good').getBoundingClientRect().right`)
+		window.stateEnd = $('#nodes td.good').getBoundingClientRect().right
+		$('#answer').append(Object.assign(document.createElement('span'), {className: 'value', textContent: '-9223372036854775807.123456'}))`)
 	for flaw, script := range map[string]string{
 		"scrolls sideways":     `document.documentElement.scrollWidth > 360`,
 		"hides a node's state": `stateEnd > 340`,
+		"cuts a node's figure": `$('#nodes').parentNode.offsetWidth > $('#nodes').closest('.scroll').clientWidth`,
+		"cuts a long total":    `$('#answer').scrollWidth > $('#answer').clientWidth`,
 		"cuts a UUID short":    `const key = $('#hottest button'); key.scrollWidth > key.clientWidth || key.scrollHeight > key.clientHeight`,
 		"has a very tall row":  `[...$('#hottest').rows].some(row => row.offsetHeight > 80)`,
 	} {
@@ -186,6 +191,10 @@ func TestThePageFollowsItsNodeAndCluster(t *testing.T) {
 	b.await("#verdict.warn", "slow to answer")
 	b.await("#age", "s ago")
 	b.keep("frozen.png")
+	b.call("Emulation.setDeviceMetricsOverride", params{"width": 1280, "height": 300, "deviceScaleFactor": 1, "mobile": false}, nil)
+	if hidden := b.eval(`$('#ask').scrollIntoView(); $('#verdict').getBoundingClientRect().top < 0`); hidden != "false" {
+		t.Error("the warning scrolls out of sight")
+	}
 
 	// A new cluster on the same ports has an earlier version of another schema, and an unfinished restore.
 	for i := range cluster.Processes() {

@@ -62,6 +62,18 @@ func TestStatusPage(t *testing.T) {
 	if shown := b.text("#cluster"); shown != "" {
 		t.Errorf("without the read right, the page shows %q", shown)
 	}
+	reader, record, err := security.NewToken("reader", "read")
+	must(t, err)
+	must(t, cluster.Admin().AddToken(t.Context(), record))
+	b.fill("#token", reader)
+	b.click("#sign-in button")
+	b.await("#legend", "24 healthy")
+	askOnPage(b, "rich", "spend", "")
+	must(t, cluster.Admin().RevokeToken(t.Context(), "reader"))
+	b.await("#verdict", "Refused")
+	if left := b.eval(`$('#answer').textContent`); left != "" {
+		t.Errorf("the next token would see %q", left)
+	}
 	b.fill("#token", " "+token("read")+" ")
 	b.click("#sign-in button")
 	b.await("#legend", "24 healthy")

@@ -1,11 +1,14 @@
 // The box that asks one question. Its choices come from the schema.
 
-import {showChecks} from './check.js';
+import {forgetValues, showChecks} from './check.js';
 import {asTyped, byId, call, el, setChoices, pasteExactly, tableOf, unquote, update, warningsOf} from './common.js';
+
+const unitsMs = {d: 864e5, h: 36e5, m: 6e4, s: 1e3, ms: 1};
 
 let schema;
 let schemaOf; // the cluster and version that it came from
 let asked = 0;
+let offeredWindow; // what the page last put in the window's field
 
 const entity = () => schema.entities.find(e => e.name === byId('entity').value);
 const object = () => entity().objects?.find(o => o.name === byId('object').value);
@@ -36,6 +39,7 @@ export function askAbout(name, key) {
   }
   keyInputs().forEach((input, i) => input.value = asTyped(key[i]));
   byId('member').value = byId('ago').value = '';
+  followAgo();
   byId('ask').requestSubmit();
 }
 
@@ -61,12 +65,24 @@ function showObjectChoices() {
 }
 
 function showObject() {
-  const keep = object()?.keep_ms ?? entity().seen_keep_ms;
-  const [unit, size] = Object.entries({d: 864e5, h: 36e5, m: 6e4, s: 1e3, ms: 1}).find(([, size]) => keep % size === 0);
-  byId('window').value = keep / size + unit;
   byId('member').value = byId('ago').value = '';
+  byId('window').value = offeredWindow = longestWindow();
   showOptionalFields();
   forgetAnswer();
+}
+
+// longestWindow reaches from the window's end back to the oldest data that is kept. The node checks the end's syntax.
+function longestWindow() {
+  const parts = [...byId('ago').value.matchAll(/([\d.]+)(ms|[smhd])/g)];
+  const ago = parts.reduce((total, [, count, unit]) => total + (Math.ceil(count * unitsMs[unit]) || 0), 0);
+  const length = Math.max((object()?.keep_ms ?? entity().seen_keep_ms) - ago, object()?.bucket_ms ?? 1);
+  const [unit, size] = Object.entries(unitsMs).find(([, size]) => length % size === 0);
+  return length / size + unit;
+}
+
+// followAgo fits the window to a new end, unless the user has typed a window.
+function followAgo() {
+  if (byId('window').value === offeredWindow) byId('window').value = offeredWindow = longestWindow();
 }
 
 function showOptionalFields() {
@@ -80,6 +96,12 @@ function showOptionalFields() {
 function forgetAnswer() {
   byId('answer').replaceChildren();
   asked++;
+}
+
+// forgetAnswers removes what the last token was allowed to see.
+export function forgetAnswers() {
+  forgetAnswer();
+  forgetValues();
 }
 
 async function ask(event) {
@@ -102,7 +124,7 @@ function typedQuestion() {
   return {
     entity: entity().name,
     key: keyInputs().map(input => unquote(input.value)),
-    window: byId('window').value.trim() || undefined,
+    window: byId('window').value.trim() || longestWindow(),
     ago: byId('ago').value.trim() || undefined,
     member: unquote(byId('member').value) || undefined,
     ...(object() ? {object: object().name} : {seen: byId('object').value.split(' ')[1]}),
@@ -114,13 +136,14 @@ function describe({value, time, items, from, until, complete, reason, served}) {
     el('span', {className: 'value'}, items ? `${items.length} ${items.length === 1 ? 'item' : 'items'}` : value ?? time ?? 'none'),
     complete ? '' : el('p', {className: 'warn'}, `Incomplete: ${reason}.`),
     ...warningsOf(served),
-    el('p', {className: 'quiet'}, `From ${from}${until ? ` until ${until}` : ''}. Answered at ${new Date().toLocaleTimeString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
+    el('p', {className: 'quiet'}, `From ${from}${until ? ` until ${until}` : ''}. Answered at ${new Date().toISOString()} by ${served.node}, as ${served.role} of shard ${served.shard}.`),
     items?.length ? tableOf(items) : '',
   ];
 }
 
 byId('entity').onchange = showEntity;
 byId('object').onchange = showObject;
+byId('ago').oninput = followAgo;
 byId('ask').oninput = forgetAnswer;
 byId('ask').onpaste = pasteExactly;
 byId('ask').onsubmit = ask;

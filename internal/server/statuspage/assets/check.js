@@ -25,7 +25,7 @@ function showFields() {
   forgetValues();
 }
 
-function forgetValues() {
+export function forgetValues() {
   byId('check-values').replaceChildren();
   asked++;
 }

@@ -101,7 +101,7 @@ function describeShard(s) {
 function showNodes(nodes) {
   const urgency = n => ['bad', 'warn', 'good'].indexOf(stateOf(n).tone);
   const sorted = nodes.toSorted((a, b) => urgency(a) - urgency(b) || byName(a.zone ?? '', b.zone ?? '') || byName(a.name, b.name));
-  update(byId('nodes'), ...sorted.map(n => withId(n.name, el('tr', {},
+  update(byId('nodes'), ...sorted.map(n => withId(n.name, nodeRow(
     el('td', {className: 'quiet detail'}, n.zone ?? '–'),
     el('td', {}, el('span', {className: 'name'}, n.name)),
     el('td', {className: 'quiet detail'}, n.addr),
@@ -111,6 +111,13 @@ function showNodes(nodes) {
     ...[whole(n.reads_per_s), whole(n.updates_per_s), millis(n.read_p99_ms), millis(n.write_p99_ms)].map(text => number(n.up ? text : '–')),
     el('td', {}, ...n.up ? [el('meter', {value: n.memory_used / n.memory_budget || 0, high: 0.8}), `${bytes(n.memory_used)} of ${bytes(n.memory_budget)}`] : ['–']),
   ))));
+}
+
+// nodeRow gives each cell its column's heading, which a narrow screen shows beside it.
+function nodeRow(...cells) {
+  const headings = byId('nodes').parentNode.tHead.rows[0].cells;
+  cells.forEach((cell, i) => cell.dataset.heading = headings[i].textContent);
+  return el('tr', {}, ...cells);
 }
 
 function stateOf(n) {
@@ -124,7 +131,7 @@ function stateOf(n) {
     [n.memory_short, 'warn', 'memory short'],
     [n.slow, 'warn', 'slow'],
     [n.leaving, 'warn', 'stopping'],
-    [n.state === 'draining', 'warn', 'draining'],
+    [n.state === 'draining', 'warn', n.copies ? 'draining' : 'drained'],
     [!n.ready, 'warn', 'not ready'],
     [true, 'good', 'up'],
   ].find(([applies]) => applies);
@@ -136,8 +143,9 @@ function showHottest(nodes) {
   const hottest = nodes.flatMap(n => n.hottest ?? []).sort((a, b) => b.updates_per_s - a.updates_per_s).slice(0, hottestShown);
   const list = byId('hottest');
   let rows = hottest.map(hotRow);
-  const aiming = list.matches(':active') || Date.now() - aimedAt < aimingMs;
-  if (aiming && list.querySelector('button')) {
+  const paused = (list.matches(':active') || Date.now() - aimedAt < aimingMs) && list.querySelector('button');
+  byId('paused').style.visibility = paused ? 'visible' : 'hidden'; // it keeps its room, so the list doesn't move
+  if (paused) {
     rows = [...list.rows].map(old => rows.find(row => row.dataset.id === old.dataset.id) ?? withoutRate(old));
   }
   update(list, ...rows.length ? rows : [el('tr', {}, el('td', {className: 'quiet', colSpan: 4}, 'None stands out.'))]);

@@ -1,6 +1,6 @@
 // Keeps the page current, and asks for a token when the node wants one.
 
-import {followSchema} from './ask.js';
+import {followSchema, forgetAnswers} from './ask.js';
 import {showCluster} from './cluster.js';
 import {byId, call, token, update} from './common.js';
 
@@ -47,6 +47,7 @@ async function refresh() {
     if (error.code === 'unauthenticated' || error.code === 'forbidden') {
       showVerdict('warn', token.get() ? `Refused: ${error.message}.` : 'This cluster needs a token.');
       token.forget();
+      forgetAnswers();
       awaitingToken = true;
       byId('cluster').hidden = byId('sign-out').hidden = true;
       byId('sign-in').hidden = false;
