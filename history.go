@@ -20,7 +20,8 @@ type Import struct {
 
 // Import loads one chunk of history, with no limit on lateness. A chunk that is
 // sent again with the same job and number, however much later, counts once.
-// Results and error are as for Record.
+// Results and error are as for Record. Unless the chunk is Disjoint, its events are rejected
+// as too_late if the cluster has others of their period and has forgotten those IDs.
 //
 // A job's first chunk fixes its cut-off: chunk.Before, or else the present.
 // Events from the cut-off on are rejected as too_early, since live traffic has them.

@@ -29,7 +29,7 @@ const (
 	Unknown   Status = iota // it may count for none, some or all of its entities: send it again with the same ID
 	Saved                   // durable on a majority of copies, for every entity that it updates
 	Duplicate               // the same, and all of it was saved before
-	Rejected                // not saved, and sending it again won't help
+	Rejected                // not saved, except as SavedFor and MayCount say, and sending it again won't help
 	Pending                 // of a check with SaveAfter: its primaries have admitted it, and it isn't durable yet
 )
 
@@ -45,7 +45,7 @@ type Result struct {
 	Status   Status
 	Err      *Error   // why it is Rejected or Unknown
 	SavedFor []string // of a Rejected event: the entity types that do hold it
-	MayCount bool     // of a Rejected event: an earlier try may have been saved
+	MayCount bool     // of a Rejected event: it may count all the same, as when an earlier try was saved
 	// TooLong names the fields of a check's event whose strings pass MaxStringBytes. NotSavedFor names the entities and
 	// objects that need those fields, as "device" or "card.merchants". The event counts everywhere else.
 	TooLong     []string

@@ -3,7 +3,7 @@ info:
   title: Lately
   version: "1"
   description: >
-    Save events, and ask windowed questions about one entity. Every node and every gateway serves these calls.
+    Save events, and ask windowed questions about one entity. Every node serves these calls, and a gateway all but two.
     An option of a request that is null counts as left out, except for `member`.
 servers:
   - url: http://127.0.0.1:7400
@@ -331,8 +331,9 @@ components:
     Timeout:
       type: integer
       minimum: 1
-      description: Bounds the wait, in milliseconds. By default 2000; for an import and for filled, 30000.
+      description: Bounds the wait, in milliseconds. By default 2000; for an import and for filled, 30000; for an erasure, 300000, which is also the most that counts.
     Scalar:
+      description: A string may have 1,024 bytes of UTF-8, which can be fewer characters.
       oneOf: [{type: string, minLength: 1, maxLength: 1024}, {type: number}, {type: boolean}]
     Key:
       description: A list for a key of several fields.

@@ -27,7 +27,8 @@ func newAskCommand() *cobra.Command {
 		Use:   "ask ENTITY KEY... [OBJECT [WINDOW]]",
 		Short: "Ask about one entity",
 		Long: `Asks about one object of an entity, and prints the bare answer. Without an object,
-it shows all of them. Unless you give a window, it is all that the object keeps.
+it shows all of them. Unless you give a window, it is all that the object keeps;
+with --until, a counter needs --window or --since.
 A key of several fields takes an argument for each. A TIME is RFC 3339, such as
 2027-01-05T10:00:00Z, or Unix milliseconds.`,
 		Example: `  lately ask card c1

@@ -50,3 +50,13 @@ func flagsBySection(flags *pflag.FlagSet) string {
 	}
 	return text.String()
 }
+
+// refuseUnknownHelpTopics makes "lately help" fail for what is no command, as the command itself would.
+func refuseUnknownHelpTopics(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"})
+	help.Args = func(_ *cobra.Command, args []string) error {
+		_, _, err := root.Find(args)
+		return err
+	}
+}

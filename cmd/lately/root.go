@@ -37,6 +37,7 @@ New here? Run "lately demo".`,
 	addGroup(root, "Measure and prove", newBenchCommand(), newVerifyCommand())
 
 	root.AddCommand(newVersionCommand())
+	refuseUnknownHelpTopics(root)
 	explainArgs(root)
 	listFlagsBySection(root)
 	return root

@@ -13,6 +13,8 @@ const (
 	// blockBytes is how much text one goroutine parses at a time.
 	blockBytes  = 256 << 10
 	blocksAhead = 4
+	// tailBytes holds the longest ending, with a timeout.
+	tailBytes = 40
 	// maxRecordBytes bounds the memory that a file without line breaks can take.
 	maxRecordBytes = api.MaxRequestBytes
 )
@@ -22,7 +24,7 @@ type blockReader struct {
 	text    io.Reader
 	format  textFormat
 	newline string
-	ending  string // what the text must end with, white space aside
+	ending  string // what the text must end with, white space and a request's timeout aside
 
 	pending []byte // read, and not yet in a chunk
 	atEnd   bool
@@ -66,7 +68,7 @@ func (r *blockReader) next() (chunk, error) {
 		switch {
 		case text != "":
 			return r.take(text), nil
-		case r.atEnd && r.tail != r.ending:
+		case r.atEnd && !strings.HasSuffix(timeoutMember.ReplaceAllString(r.tail, ""), r.ending):
 			return nil, fmt.Errorf("the file is damaged or cut short: it doesn't end with %s", r.ending)
 		case r.atEnd:
 			return nil, io.EOF
@@ -81,7 +83,7 @@ func (r *blockReader) take(text string) chunk {
 	line := r.line
 	r.line += strings.Count(text, r.newline)
 	r.pending = r.pending[:copy(r.pending, r.pending[len(text):])]
-	r.tail = lastVisible(r.tail+lastVisible(text, len(r.ending)), len(r.ending))
+	r.tail = lastVisible(r.tail+lastVisible(text, tailBytes), tailBytes)
 	return func(w *worker) {
 		for text != "" {
 			size := r.format.readRecord(w, text, line)

@@ -83,6 +83,8 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"pretty array":       "[\r\n" + strings.ReplaceAll(strings.Join(reference.events, ","), `,"`, ",\r\n  \"") + "\r\n]\r\n",
 		"pretty objects":     strings.ReplaceAll(strings.Join(reference.events, "\n"), `{"`, "{\n  \""),
 		"request body":       `{"events": [` + strings.Join(reference.events, ", ") + "] }",
+		"timeout last":       `{"events": [` + strings.Join(reference.events, ", ") + `], "timeout_ms": 500 }`,
+		"timeout first":      `{"timeout_ms": 500, "events": [` + strings.Join(reference.events, ", ") + "]}",
 		"JSON names":         strings.NewReplacer("card_id", "cardId", "amount", "Amount", `"id"`, `"_id"`).Replace(strings.Join(reference.events, "\n")),
 		"JSON Lines": `{"id":"e1","time":1799143200250,"type":"payment","amount":"1299","card_id":"007","merchant_id":"Caf\u00e9 Nord"}
 
@@ -125,6 +127,7 @@ func TestAFileInAnotherFormIsRefusedWhole(t *testing.T) {
 	for text, cause := range map[string]string{
 		`[{"id": 1}, {"id": 2}`:                               "cut short",
 		`{"events": [{"id": 1}]`:                              "cut short",
+		`{"events": [{"id": 1}], "timeout_ms": 5`:             "cut short",
 		"ORC\n\x06\x12\x04\x08":                               "this is an ORC file",
 		"<?xml version=\"1.0\"?>":                             "this is XML",
 		"\x89PNG\r\n\x1a\n\x00\x00":                           "binary file",

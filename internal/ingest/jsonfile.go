@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 )
 
@@ -27,6 +28,9 @@ type jsonSequence struct{}
 // betweenObjects is what may stand between the objects of a sequence, or at its ends.
 const betweenObjects = " \t\r\n,[]}" + byteOrderMark
 
+// timeoutMember is the only other member that the body of a request to save events can have.
+var timeoutMember = regexp.MustCompile(`,?"timeout_ms"\s*:\s*\d+`)
+
 func (jsonSequence) wholeRecords(text string) int {
 	for at := 0; ; {
 		size, whole := nextInSequence(text[at:])
@@ -43,6 +47,7 @@ func (jsonSequence) readRecord(w *worker, text string, line int) int {
 	size, whole := nextInSequence(text)
 	switch record := text[:size]; {
 	case strings.TrimLeft(record, betweenObjects) == "":
+	case record[0] == '"' && strings.TrimLeft(timeoutMember.ReplaceAllString(record, ""), betweenObjects) == "":
 	case !whole && record[0] == '{':
 		// The objects that follow can't be told from its members.
 		w.addUnreadable(line, onOneLine.Replace(record)+"\n", errors.New("has a brace or a quote that is never closed, so nothing after it could be read"))

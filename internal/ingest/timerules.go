@@ -119,7 +119,7 @@ func newTimeRules(format, zone string, e *effects) (*timeRules, error) {
 		// A format that loses part of a date would put every event into one month or year.
 		sample := time.Date(2027, 11, 28, 0, 0, 0, 0, time.UTC)
 		if back, err := time.Parse(r.layouts[0].reference, sample.Format(r.layouts[0].reference)); err != nil || !back.Equal(sample) {
-			return nil, fmt.Errorf("--time-format: %s must have a year (%%Y), a month (%%m) and a day (%%d)", api.Quote(format))
+			return nil, fmt.Errorf("--time-format: %s must have a year (%%Y), a month (%%m) and a day (%%d), and AM or PM (%%p) beside a 12-hour clock (%%I)", api.Quote(format))
 		}
 	case format != "":
 		return nil, fmt.Errorf("--time-format: %s is not seconds, milliseconds, microseconds, nanoseconds, or a format such as '%%d/%%m/%%Y %%H:%%M:%%S'", api.Quote(format))

@@ -66,6 +66,7 @@ func TestABadTimeNamesItsTrueCause(t *testing.T) {
 		{"1970-01-02 10:00:00 UTC", "", "", "before 1973"},
 		{"yesterday", "", "", "known form"},
 		{"x", "%H:%M", "", "must have a year"},
+		{"x", "%d/%m/%Y %I:%M", "", "(%p)"},
 		{"x", "yyyy-MM-dd", "", "--time-format: "},
 		{"x", "", "Paris", "--time-zone: "},
 	} {

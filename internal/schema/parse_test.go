@@ -122,6 +122,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{"{type: payment}", "{type: <> view}", "line 15: entities.card.objects.attempts.where.type: begins like a comparison"},
 		{"{type: payment}", "{type: == payment}", "begins like a comparison"},
 		{"{type: payment}", "{type: NOT view}", "begins like a comparison"},
+		{"{type: payment}", "{amount: {gt: 200, lt: 100}}", "where.amount: can never hold"},
+		{"{type: payment}", "{amount: {gt: 1, lt: 2}}", "can never hold"},
 		{"{type: payment}", "{type: []}", "where.type: is an empty list"},
 		{"{type: payment}", "{type: null}", "write {exists: false}"},
 		{"{type: payment}", "{type: {lt: 3}}", "compares numbers, and type is a string"},

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -117,8 +118,38 @@ func (s *Schema) parseWhere(where setting) Where {
 		if len(conditions) == before {
 			entry.failf("needs a value, a list, or some of %s", strings.Join(tests, ", "))
 		}
+		if entry.given() && isEmptyRange(conditions[before:]) {
+			entry.misleadsf("can never hold, since no value is within both bounds")
+		}
 	}
 	return conditions
+}
+
+// isEmptyRange reports whether the least value that a lower bound of one field allows fails an upper bound.
+func isEmptyRange(conditions Where) bool {
+	for _, lower := range conditions {
+		if lower.Op != Gt && lower.Op != Gte {
+			continue
+		}
+		least := lower.leastValue()
+		if slices.ContainsFunc(conditions, func(c Condition) bool { return (c.Op == Lt || c.Op == Lte) && !c.orders(least) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// leastValue is the least value that meets a lower bound.
+func (c *Condition) leastValue() api.Value {
+	switch {
+	case c.Op == Gte && c.Floats != nil:
+		return api.FloatValue(c.Floats[0])
+	case c.Op == Gte:
+		return api.IntValue(c.Ints[0])
+	case c.Floats != nil:
+		return api.FloatValue(math.Nextafter(c.Floats[0], math.Inf(1)))
+	}
+	return api.IntValue(min(c.Ints[0], math.MaxInt64-1) + 1)
 }
 
 func (s *Schema) parseCondition(field *Field, op Op, operand setting) Condition {

@@ -158,13 +158,6 @@ func TestKnownOnePositionHasOneAnswer(t *testing.T) {
 	}
 }
 
-func TestKnownHelpForNoCommandFails(t *testing.T) {
-	bug := knownbug.Open(t, "the-manual-contradicts-itself")
-	if command(t, nil, "help", "nonsense").Run() == nil {
-		bug.Error("lately help nonsense exits with 0")
-	}
-}
-
 func TestKnownAnIdleConsumerIsNoTraffic(t *testing.T) {
 	bug := knownbug.Open(t, "an-idle-consumer-counts-as-traffic")
 	s := streamTo(startSingle(t))
