@@ -1,7 +1,7 @@
 # Limits that no fix can remove
 
-A code review listed thirteen limits as inherent. This page checks each argument. Most hold because two different histories leave the cluster in the same state, so that no
-program can act differently in them. Four hold only in part, and say what is a choice.
+A code review listed thirteen limits as inherent, and fixes have added some. This page checks each argument. Most hold because two different histories leave the cluster in the same state, so that no
+program can act differently in them. Those that hold only in part say what is a choice.
 
 | limit | the argument | holds? |
 | --- | --- | --- |
@@ -14,7 +14,9 @@ program can act differently in them. Four hold only in part, and say what is a c
 | An event is saved entity by entity, and `saved` can go to two racing calls or to none. | No server knows that its reply arrived, so "to none" is inherent. | In part. A transaction across shards would end the rest, and would make every write wait for its slowest shard twice. Each entity still counts the event once. |
 | While memory is full, events are refused, and a bot's new cards shut out honest new ones. | Acknowledged data may not be evicted, and an unknown card says nothing of its sender's intent. | In part. Senders with different tokens could have quotas, which would be a feature. |
 | A false `--force`, `--disjoint`, `--since`, `--carries-all-events` or `vouch` gives wrong counts. | Each states something that the cluster has no record of. | Yes, for as long as each is asked only for what the cluster can't check. Some of the [bugs](README.md#bugs) were cases in which it could. |
-| With `--make-ids`, equal rows that go to two commands count once. Corrected times, imported by themselves, can count twice. | The first is the same input as [an overlapping export](bugs/made-ids-double-overlapping-files.md). The second is [an ID that returns with a new time](bugs/rows-at-other-times-count-twice.md). | Yes. These two were not on the review's list. |
+| With `--make-ids`, equal rows that go to two commands count once. | The second command's input is the same as that of an overlapping export. | No. That shows only that the count can't be found. The notes tell a rerun from a partial overlap, which [is refused](bugs/made-ids-double-overlapping-files.md). Only a file that has all the rows of an earlier one is taken to repeat it. |
+| A few corrected times, imported by themselves, can count twice. | Each is [an ID that returns with a new time](bugs/rows-at-other-times-count-twice.md), and matches nothing that the cluster keeps, so there is no sign on which to refuse. | In part. Refusing every import into a cluster that has forgotten any ID would end the silence, and would make `--disjoint` a routine word that guards nothing. |
+| A field that a producer renames to an unrelated name goes unnoticed. | Its records are the same bytes as valid events of another kind, which lack an optional field. | Yes, unless the schema has `require`. A similar name [is noticed](bugs/a-producer-renames-a-field.md). |
 | Most wall clocks must agree. | Windows are defined by time, and clocks that are all wrong together look right. | Yes. A minority of wrong clocks is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | Hashes collide. | An ID or a member of up to 1,024 bytes has a fixed number of bits. | In part. Keeping members whole would be exact, and would multiply a set's memory. The odds are in [the guarantees](../docs/guarantees.md). |
 | A node that is cut off honours a revoked token. | It can't hear of the revocation. Refusing all tokens after some silence would make every read depend on the catalog. | Yes, given that reads go on without the catalog. Such a node serves no data once its leases have ended. |

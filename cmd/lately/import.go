@@ -31,12 +31,14 @@ changes an event that was saved: "lately repair" does that.`,
 	files, flags := addFileFlags(cmd), cmd.Flags()
 	flags.Var(timeFlag{&options.Before}, "before", "leave out the events from this time on")
 	flags.BoolVar(&options.Disjoint, "disjoint", false, "state that the cluster has none of these events, though it has others of their period")
+	flags.BoolVar(&options.Overlap, "overlap", false, "with --make-ids: state that a row which equals one of an earlier import is the same event")
 	flags.BoolVar(&options.UniqueIDs, "unique-ids", false, "save the nodes' memory: don't have them remember the IDs of old events")
 	flags.StringSliceVar(&fill.Objects, "only", nil, "fill only this new `OBJECT` (card.merchants, or card for its seen), and mark it complete")
 	flags.Var(timeFlag{&fill.Since}, "since", "with --only: state that the files have every event from this time on")
 	flags.BoolVar(&files.options.Force, "force", false, forceUsage)
 	cmd.MarkFlagsMutuallyExclusive("only", "disjoint")
 	cmd.MarkFlagsMutuallyExclusive("only", "unique-ids")
+	cmd.MarkFlagsMutuallyExclusive("only", "overlap")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if len(fill.Objects) == 0 && !fill.Since.IsZero() {
 			return errors.New("--since goes with --only")

@@ -209,9 +209,13 @@ func (r *avroReader) integer(logical string, n int64) {
 	}
 	switch {
 	case logical == "date":
-		r.out.Str(dateText(n))
+		r.out.Str(midnightOf(n).Format(time.RFC3339))
+		r.mark(unlikeParquet)
 	case kind == "timestamp":
 		r.out.Str(at.UTC().Format(time.RFC3339Nano))
+		if at.Nanosecond()%int(time.Millisecond) != 0 {
+			r.mark(unlikeParquet)
+		}
 	case kind == "local-timestamp": // written without a zone, so that the mapping must give one
 		r.out.Str(at.UTC().Format("2006-01-02T15:04:05.999"))
 	case kind == "time":

@@ -188,7 +188,7 @@ const (
 		{"name": "again", "type": "a.b.D"},
 		{"name": "lists", "type": {"type": "map", "values": {"type": "array", "items": ["null", "string", "long"]}}},
 		{"name": "tree", "type": {"type": "record", "name": "Node", "fields": [{"name": "next", "type": ["null", "Node"]}]}}]}`
-	everyAvroValue = `{"flag":true,"small":-7,"real":0.25,"day":"2027-01-05","clock":"01:00:00.5","at":"2027-01-05T12:00:00.000000001Z",` +
+	everyAvroValue = `{"flag":true,"small":-7,"real":0.25,"day":"2027-01-05T00:00:00Z","clock":"01:00:00.5","at":"2027-01-05T12:00:00.000000001Z",` +
 		`"uuid":"00112233-4455-6677-8899-aabbccddeeff","debt":-12.345,"again":7,"lists":{"k\"":[null,"é",3]},"tree":{"next":{"next":null}}}`
 )
 

@@ -102,6 +102,7 @@ type Sample struct {
 	decoder  *Decoder
 	survey   *survey
 	keywords []keywords
+	spelling error // from the first record that checkSpelling refuses
 }
 
 // NewSample checks the mapping against the schema.
@@ -123,6 +124,7 @@ func (s *Sample) Add(record Record) bool {
 		walker.build(new(api.Event), nil, values) != nil {
 		return false
 	}
+	s.spelling = cmp.Or(s.spelling, s.decoder.checkSpelling(record))
 	for _, ignored := range samples {
 		walker.survey.sample(walker.builder, ignored.column, ignored.value, values)
 	}
@@ -132,15 +134,20 @@ func (s *Sample) Add(record Record) bool {
 	return true
 }
 
-// Check returns an error if a member that is ignored is probably a field under another name, or if --rename,
-// --flatten or --time-zone has had no effect.
-func (s *Sample) Check() error {
+// CheckFirst judges a stream's first events. It returns an error if --rename, --flatten or --time-zone has had no effect.
+func (s *Sample) CheckFirst() error {
 	p := s.decoder.json.plan
 	if s.survey.records == 0 {
 		return nil
 	}
-	return cmp.Or(p.effects.check(p.Mapping), s.survey.checkIgnored(p, false), s.checkRenamed())
+	return cmp.Or(p.effects.check(p.Mapping), s.checkRenamed())
 }
+
+// CheckSpelling returns an error if a key, a member or an ID is a value that Parquet spells differently.
+func (s *Sample) CheckSpelling() error { return s.spelling }
+
+// CheckIgnored returns an error if a member that is ignored is probably a field under another name.
+func (s *Sample) CheckIgnored() error { return s.survey.checkIgnored(s.decoder.json.plan, false) }
 
 func (s *Sample) checkRenamed() error {
 	p := s.decoder.json.plan

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -106,11 +107,11 @@ func TestASampleOfAStreamIsJudgedAsAFileIs(t *testing.T) {
 		s.Add(Record{JSON: []byte(record)})
 		return s
 	}
-	if s := sample(outbox, "--flatten", "payload", "--absent", "outcome"); s.Check() != nil || !slices.Equal(s.Missing(), []string{"device_id", "account_id", "merchant_id"}) {
-		t.Errorf("got %v, and %q are missing", s.Check(), s.Missing())
+	if s := sample(outbox, "--flatten", "payload", "--absent", "outcome"); cmp.Or(s.CheckFirst(), s.CheckIgnored()) != nil || !slices.Equal(s.Missing(), []string{"device_id", "account_id", "merchant_id"}) {
+		t.Errorf("got %v, and %q are missing", cmp.Or(s.CheckFirst(), s.CheckIgnored()), s.Missing())
 	}
 	for _, args := range [][]string{{"--flatten", "data"}, {"--time-zone", "Asia/Tokyo"}} {
-		if err := sample(`{"id":"e","time":1799100000000,"card_id":"c"}`, args...).Check(); err == nil || !strings.Contains(err.Error(), "had no effect") {
+		if err := sample(`{"id":"e","time":1799100000000,"card_id":"c"}`, args...).CheckFirst(); err == nil || !strings.Contains(err.Error(), "had no effect") {
 			t.Errorf("%s gives %v", args, err)
 		}
 	}

@@ -17,7 +17,8 @@ type input struct {
 	origin origin
 	// narrowBits is the precision of the float that a number was stored as, if that has fewer than 64 bits; else 0.
 	narrowBits uint8
-	nanos      int32 // of a utcTimestamp, past its millisecond
+	quoted     bool // it is a CSV cell in quotes
+	unlikeAvro bool // a stream spells this value of a Parquet file differently; see spelling.go
 }
 
 // origin says how far a value's text can be trusted to be what was meant.
@@ -162,7 +163,7 @@ func joinTime(first, second *input) *input {
 func (in *input) text() string {
 	switch in.origin {
 	case utcTimestamp:
-		return time.UnixMilli(in.Int()).Add(time.Duration(in.nanos)).UTC().Format(time.RFC3339Nano)
+		return time.UnixMilli(in.Int()).UTC().Format(time.RFC3339Nano)
 	case localTimestamp:
 		return time.UnixMilli(in.Int()).UTC().Format("2006-01-02T15:04:05.999")
 	default:

@@ -39,6 +39,7 @@ type Mapping struct {
 	TimeZone   string   `yaml:"time-zone"`
 
 	Null         []string `yaml:"null-values"`
+	QuotedText   bool     `yaml:"quoted-text"`
 	Verbatim     []string `yaml:"verbatim"`
 	Numeric      []string `yaml:"numeric"`
 	DecimalComma bool     `yaml:"decimal-comma"`
@@ -51,6 +52,8 @@ type Mapping struct {
 	Objects []schema.ObjectID `yaml:"-"`
 	// TimeFields are int fields that are written as the event's time is. Their values are Unix milliseconds.
 	TimeFields []string `yaml:"-"`
+	// BesideStreams says that the events go to a cluster which consumes a stream.
+	BesideStreams bool `yaml:"-"`
 
 	file *Mapping // what --mapping read
 }
@@ -71,6 +74,7 @@ func (m *Mapping) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&m.TimeFormat, "time-format", "", "the `FORMAT` of times: seconds, milliseconds, microseconds, nanoseconds, one of those after local-, or as '%d/%m/%Y %H:%M'")
 	flags.StringVar(&m.TimeZone, "time-zone", "", "the `ZONE` of times without an offset (UTC, Europe/Paris)")
 	flags.StringSliceVar(&m.Null, "null-values", nil, "this `TEXT`, such as NA, means that a value is missing")
+	flags.BoolVar(&m.QuotedText, "quoted-text", false, `a CSV cell in quotes is never a missing value, as R writes "NA" beside NA`)
 	flags.StringSliceVar(&m.Verbatim, "verbatim", nil, "take this `FIELD`'s text as it is, even NA or 2.0")
 	flags.StringSliceVar(&m.Numeric, "numeric", nil, "this string `FIELD` holds numbers, so 4021.0 is 4021")
 	flags.BoolVar(&m.DecimalComma, "decimal-comma", false, "numbers are written as 1.234,50")
@@ -141,6 +145,7 @@ func (m Mapping) Merged() *Mapping {
 	m.Verbatim = slices.Concat(f.Verbatim, m.Verbatim)
 	m.Numeric = slices.Concat(f.Numeric, m.Numeric)
 	m.Parts = m.Parts || f.Parts
+	m.QuotedText = m.QuotedText || f.QuotedText
 	if len(m.IDFrom) == 0 && !m.MakeIDs {
 		m.IDFrom, m.MakeIDs = f.IDFrom, f.MakeIDs
 	}

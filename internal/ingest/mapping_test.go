@@ -180,7 +180,7 @@ func TestAStreamsRenameMustFindItsColumn(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.Add(Record{JSON: []byte(`{"id":"e","time":1799100000000,"card_id":"c","shopId":"m"}`)})
-		if err := s.Check(); (err != nil) != isRefused {
+		if err := s.CheckFirst(); (err != nil) != isRefused {
 			t.Errorf("%s: got %v", args, err)
 		}
 	}

@@ -176,7 +176,7 @@ func (r *parquetReader) readBinaryAsHex(p *plan) (notes []string, _ error) {
 		case s.verbatim && 2*binary > all:
 			return nil, fmt.Errorf("the column %s is binary, and --verbatim %s takes it for text: leave that flag out, and it is read as hexadecimal", name, s.name)
 		case s.verbatim:
-		case 2*binary < all:
+		case 2*binary <= all && all > 0:
 			return nil, fmt.Errorf("the column %s is declared as bytes, but looks like text: if it is, give --verbatim %s; if not, export it as hexadecimal text", name, s.name)
 		default:
 			r.converters[column] = convertToHex

@@ -45,7 +45,7 @@ func converterFor(t parquet.Type) converter {
 	case *format.JsonType:
 		return convertJSON
 	case *format.DateType:
-		return eachAsText(func(v parquet.Value) string { return dateText(int64(v.Int32())) })
+		return convertDates
 	case *format.TimeType:
 		return eachAsText(func(v parquet.Value) string {
 			return time.Time{}.Add(time.Duration(v.Int64()) * logical.Unit.Value.Duration()).Format("15:04:05.999")
@@ -104,19 +104,22 @@ func eachAsText(convert func(parquet.Value) string) converter {
 	return each(typed, func(v parquet.Value) api.Value { return api.StringValue(convert(v)) })
 }
 
-// dateText writes a count of days since 1970, as Parquet and Avro store a date.
-func dateText(days int64) string {
-	return time.Unix(days*int64(api.Day/time.Second), 0).UTC().Format(time.DateOnly)
+func convertDates(dst []input, values []parquet.Value) {
+	eachAsText(func(v parquet.Value) string { return midnightOf(int64(v.Int32())).Format(time.DateOnly) })(dst, values)
+	for i := range values {
+		dst[i].unlikeAvro = true
+	}
 }
 
-// eachAsTimestamp keeps the fraction of a millisecond, which tells values apart if they are used as text.
+// eachAsTimestamp cuts off the fraction of a millisecond.
 func eachAsTimestamp(from origin, read func(parquet.Value) time.Time) converter {
 	return func(dst []input, values []parquet.Value) {
 		for i := range values {
 			dst[i] = input{}
 			if !values[i].IsNull() {
 				at := read(values[i])
-				dst[i] = input{Value: api.IntValue(at.UnixMilli()), origin: from, nanos: int32(at.Nanosecond() % int(time.Millisecond))}
+				isCut := at.Nanosecond()%int(time.Millisecond) != 0
+				dst[i] = input{Value: api.IntValue(at.UnixMilli()), origin: from, unlikeAvro: isCut && from == utcTimestamp}
 			}
 		}
 	}

@@ -25,23 +25,14 @@ func TestPrintableBytesOfFixedLengthAreRefusedUnlessVerbatim(t *testing.T) {
 	loadFor(t, s, file, Mapping{Verbatim: []string{"card_id"}}).want(t, eventOf("ABCD", "TR"))
 }
 
-func TestADateOrATimestampIsTheSameTextFromAvroAndParquet(t *testing.T) {
+func TestBytesOfWhichHalfAreTextAreRefused(t *testing.T) {
 	type row struct {
 		ID   string `parquet:"id"`
 		Time int64  `parquet:"time"`
-		Day  int32  `parquet:"card_id,date"`
-		At   int64  `parquet:"country,timestamp(microsecond)"`
+		Card []byte `parquet:"card_id"`
 	}
-	const day, at = 20_823, 1799100000_000_123
-	var r avroReader
-	r.out.ArrStart()
-	r.integer("date", day)
-	r.integer("timestamp-micros", at)
-	if got, want := r.out.String(), `["2027-01-05","2027-01-04T22:00:00.000123Z"`; got != want {
-		t.Errorf("Avro gave %s, want %s", got, want)
-	}
-	loadFor(t, parseSchema(t, []byte(shopSchema)), parquetOfRows(t, row{"e", 1799100000000, day, at}), Mapping{}).
-		want(t, eventOf("2027-01-05", "2027-01-04T22:00:00.000123Z"))
+	file := parquetOfRows(t, row{"a", 1799100000000, []byte("c1")}, row{"b", 1799100000000, []byte{1, 2}})
+	loadFor(t, parseSchema(t, []byte(shopSchema)), file, Mapping{}).wantRefusal(t, "--verbatim card_id")
 }
 
 func TestAColumnOfTheTypeJSONIsDecoded(t *testing.T) {

@@ -33,8 +33,9 @@ type mark struct {
 type markKind uint8
 
 const (
-	hexadecimal  markKind = iota // bytes, which a number field could mistake for decimal digits
-	roundedFloat                 // a float too large to tell neighbouring whole numbers apart, as a key must
+	hexadecimal   markKind = iota // bytes, which a number field could mistake for decimal digits
+	roundedFloat                  // a float too large to tell neighbouring whole numbers apart, as a key must
+	unlikeParquet                 // see spelling.go
 )
 
 // With returns a record, which must be an object, with one more member.

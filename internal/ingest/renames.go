@@ -1,15 +1,16 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // A stream has no end at which a survey could judge it, and its producer may rename a field at any time. So a Decoder
 // counts the events that have an ignored member in place of a field. A rare field is missing from most events anyway, so
-// the count that convinces grows with the field's rarity, and one event that has both clears the member.
+// the count that convinces grows with the field's rarity. An event that has both starts the count again, but doesn't
+// clear the member for good, since a producer often writes both names for a while.
 const (
 	// expectedArrivals is how many of those events would have had the field, at its earlier rate.
 	expectedArrivals = 30
@@ -19,9 +20,9 @@ const (
 
 // standIn is the evidence that an ignored member is a certain field.
 type standIn struct {
-	cleared       bool
-	count, enough int
-	since         int64 // the earliest time among the events that are counted and not yet reported
+	events, both  int   // that have had the member, and the field too
+	count, enough int   // of the events without the field, since the last with both
+	since         int64 // the earliest time among the events without the field that are not yet reported, or 0
 }
 
 // Renamed says that a field seems to come under another name, so that answers from it are short.
@@ -52,10 +53,13 @@ func (d *Decoder) WatchForRenames(time int64) (renamed []Renamed) {
 				node.standIns = make([]standIn, len(d.arrivals))
 			}
 			evidence := &node.standIns[i]
-			evidence.cleared = evidence.cleared || hasField
-			if !evidence.cleared && d.standsIn(i, node, time) {
+			evidence.events++
+			if hasField {
+				evidence.both++
+				evidence.count = 0
+			} else if d.standsIn(i, node, time) {
 				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
-				evidence.since = math.MaxInt64
+				evidence.since = 0
 			}
 		}
 	}
@@ -65,17 +69,21 @@ func (d *Decoder) WatchForRenames(time int64) (renamed []Renamed) {
 // standsIn weighs a member of an event that lacks a field, and reports whether there have been enough like it. Only a
 // similar name is evidence, since events of another kind, with numbers of their own, come in runs.
 func (d *Decoder) standsIn(slot int, member *jsonNode, time int64) bool {
-	s, arrivals, evidence := &d.json.slots[slot], d.arrivals[slot], &member.standIns[slot]
+	s, evidence := &d.json.slots[slot], &member.standIns[slot]
 	if !member.resembles[slot] || d.json.need(s.field.ID, d.values) == notNeeded {
 		return false
 	}
 	if evidence.count == 0 {
-		evidence.enough, evidence.since = maxStandIns, time
+		events, arrivals := d.events, d.arrivals[slot]
+		if evidence.both > 0 { // the field may be rarer beside this member than elsewhere
+			events, arrivals = evidence.events, evidence.both
+		}
+		evidence.enough = maxStandIns
 		if arrivals > 0 {
 			const caution = 100 // keeps a few first events from making a field look common
-			evidence.enough = min(expectedArrivals*(d.events+caution)/arrivals, maxStandIns)
+			evidence.enough = min(expectedArrivals*(events+caution)/arrivals, maxStandIns)
 		}
 	}
-	evidence.count, evidence.since = evidence.count+1, min(evidence.since, time)
+	evidence.count, evidence.since = evidence.count+1, min(cmp.Or(evidence.since, time), time)
 	return evidence.count >= evidence.enough
 }

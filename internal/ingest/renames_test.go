@@ -28,6 +28,22 @@ func TestARenamedFieldIsNoticedAndARareOneIsNot(t *testing.T) {
 		"a new kind of event":     {when(2, `"attempt":1`, `"amount":1`), -1},
 		"a field that just stops": {when(1, `"note":"x"`, `"amount":1`), -1},
 		"a field that never came": {func(int) string { return `"attempt":1` }, -1},
+		"both names for a while":  {when(1, `"amount_cents":1`, `"amount":1,"amount_cents":1`), change},
+		"both names once": {func(i int) string {
+			if i == change-1 {
+				return `"amount":1,"amount_cents":1`
+			}
+			return when(1, `"amount_cents":1`, `"amount":1`)(i)
+		}, change},
+		"runs of a kind that seldom has both": {func(i int) string {
+			switch {
+			case i%1000 == 0:
+				return `"amount":1,"amount_due":1`
+			case i%1000 <= 100:
+				return `"amount_due":1`
+			}
+			return `"amount":1`
+		}, -1},
 		"a rare field": {func(i int) string {
 			members := when(1, `"amount_due":2`, `"note":"x"`)(i)
 			if i%5000 == 4999 {

@@ -106,7 +106,7 @@ func (t *table) readCells(w *worker, line int, text string) bool {
 			continue
 		}
 		value, err := t.read(w.cells[column], &w.slots[slot], w.plan)
-		w.inputs[slot].Value, w.inputs[slot].origin = value, t.origin
+		w.inputs[slot] = input{Value: value, origin: t.origin, quoted: w.cells[column].quoted}
 		if err != nil && doubt == nil && !w.isDropped(slot) {
 			doubt = fmt.Errorf("%s: %w", w.slots[slot].name, err)
 		}

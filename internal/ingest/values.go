@@ -18,7 +18,7 @@ import (
 func (s *slot) takesAsIs(in *input) bool {
 	text := in.Text()
 	switch {
-	case !s.plain || in.Kind() != api.KindString || len(text) > api.MaxStringBytes:
+	case !s.plain || in.unlikeAvro || in.Kind() != api.KindString || len(text) > api.MaxStringBytes:
 		return false
 	case in.origin == typed:
 		return !s.mayBeCast || !looksCast(text)
@@ -59,14 +59,16 @@ func (b *builder) value(s *slot, in *input) (api.Value, error) {
 // meaning undoes what exports do to a value. It refuses what the schema would convert, without complaint, to something
 // that may not be what was meant.
 func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
-	kind := s.kind
+	kind, isText := s.kind, in.quoted && b.QuotedText
 	switch {
-	case len(b.Null) > 0 && !s.verbatim && slices.Contains(b.Null, in.text()):
+	case len(b.Null) > 0 && !s.verbatim && !isText && slices.Contains(b.Null, in.text()):
 		b.effects.nullValues.mark()
 		return api.Value{}, nil
 	case s.isTime:
 		at, _, err := b.times.parse(in)
 		return api.IntValue(at), err
+	case in.unlikeAvro && b.BesideStreams && s.needsOneSpelling():
+		return api.Value{}, errUnlikeAvro(s, in)
 	case in.Kind() != api.KindString:
 		return nonText(s, in)
 	}
@@ -91,8 +93,10 @@ func (b *builder) meaning(s *slot, in *input) (api.Value, error) {
 		return api.Value{}, errRounded(text, s.name)
 	case kind.IsNumber():
 		return b.number(trimPadding(text), kind, in.origin)
-	case s.verbatim:
+	case s.verbatim, isText && marksMissing(text):
 		return in.Value, nil
+	case in.quoted && marksMissing(text):
+		return api.Value{}, fmt.Errorf("%w; if it is a value only in quotes, as R writes it, --null-values %s --quoted-text", errMayBeMissing(s, text), argument(text))
 	case in.origin == typed && !s.numeric && (!s.mayBeCast || !looksCast(text)):
 		return in.Value, nil
 	}
@@ -148,12 +152,15 @@ func looksCast(text string) bool {
 	return looksRounded(text) || (marksMissing(text) && text != "NA" && !strings.EqualFold(text, "N/A"))
 }
 
+func errMayBeMissing(s *slot, text string) error {
+	return fmt.Errorf("%s may stand for a missing value: if so, give --null-values %s; if it is a value, --verbatim %s", api.Quote(text), argument(text), s.name)
+}
+
 // cellAsString reads a cell of a string field.
 func cellAsString(s *slot, text string) (api.Value, error) {
 	switch {
 	case marksMissing(text):
-		return api.Value{}, fmt.Errorf("%s may stand for a missing value: if so, give --null-values %s; if it is a value, --verbatim %s",
-			api.Quote(text), argument(text), s.name)
+		return api.Value{}, errMayBeMissing(s, text)
 	case looksRounded(text):
 		return api.Value{}, errRounded(text, s.name)
 	}

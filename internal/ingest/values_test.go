@@ -165,3 +165,11 @@ func FuzzTheShortWayChangesNoValue(f *testing.F) {
 		}
 	})
 }
+
+func TestAnRFileHasNamibiaAndAMissingValue(t *testing.T) {
+	const file = `"id","time","card_id","country"` + "\n" + `"e",1799100000000,"c1","NA"` + "\n" + `"e",1799100000000,"c2",NA` + "\n"
+	s := parseSchema(t, []byte(shopSchema))
+	loadFor(t, s, file, Mapping{}).wantRefusal(t, "--null-values NA --quoted-text")
+	loadFor(t, s, file, flags(t, "--null-values", "NA", "--quoted-text")).
+		want(t, eventOf("c1", "NA"), `{"id":"e","time":"2027-01-04T22:00:00Z","card_id":"c2"}`)
+}

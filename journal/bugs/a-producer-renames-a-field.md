@@ -1,6 +1,6 @@
 # A producer renames a field, and sums stop growing
 
-State: partly fixed
+State: fixed
 
 Found by a code review.
 
@@ -10,14 +10,14 @@ Found by a code review.
 
 **Fix.** Each decoder counts the events that lack a field which they need, and have an ignored member in its place (`internal/ingest/renames.go`). When there are enough, the consumer logs an error and marks the period from the first of them. The stream goes on.
 
-Repeating the first trial would have flagged healthy streams, since any run of records may lack a rare field. So the count that convinces is the one in which the field would have come 30 times at its earlier rate, and at most 10,000. One event with both clears the member.
+Repeating the first trial would have flagged healthy streams, since any run of records may lack a rare field. So the count that convinces is the one in which the field would have come 30 times at its earlier rate, and at most 10,000.
 
 The first version also took a number under an unrelated name for evidence, once the field had stopped. An independent tester then flagged every entity of a healthy stream with 40 logins in a row that had an `attempt`. Kinds of event come in runs, so that guess is deleted.
 
-**Open.** The same tester renamed a field in the usual way, by writing both names first. One such event clears the member for the session, so 11,000 later events without `amount` left a sum short and complete. Counting again after each event with both would flag a member that merely outlasts the field in some kinds of event. `TestKnownARenameThatBeginsWithBothNamesIsNoticed` shows it.
+It also cleared a member for good once one event had both names. The same tester renamed a field in the usual way, by writing both first, and 11,000 later events left a sum short and complete. An event with both only starts the count again. The rate is then that of the field beside this member, so a kind of event that seldom has both is not flagged.
 
-**Limits.** This is evidence, and no proof. The events before the count is reached are marked only afterwards, and a restart begins the count again. A value under an unrelated name can't be noticed; `require` in the schema covers that.
+**Limits.** This is evidence, and no proof. The events before the count is reached are marked only afterwards, and a restart begins the count again. A value under an unrelated name can't be noticed; `require` in the schema covers that. That rest is [inherent](../inherent-limits.md).
 
 **Test.** `TestARenamedFieldIsNoticedAndARareOneIsNot` in `internal/ingest`; `TestAStreamTakesAnOverlongStringAndFlagsARenamedField` in `internal/proof/e2e`.
 
-**Cost.** Each event's ignored members are compared with the fields. A field that is rarer than 1 in 10,000, beside an ignored member of a similar name, flags the stream until that member is given to `--ignore`.
+**Cost.** Each event's ignored members are compared with the fields. A field that is rarer than 1 in 10,000, beside an ignored member of a similar name, flags the stream until that member is given to `--ignore`. So does a sudden run of events that have such a member without the field.

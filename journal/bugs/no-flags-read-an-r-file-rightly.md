@@ -1,6 +1,6 @@
 # No flags read R's CSV rightly if it has both Namibia and a missing value
 
-State: open
+State: fixed
 
 **Found by** an independent tester of [the fix that deleted the guess](nulls-and-keys-are-confused.md), which causes it.
 
@@ -9,6 +9,10 @@ value becomes a country.
 
 **Cause.** In a verbatim field, `--null-values` applies only to `NULL` and its like.
 
-**Lead for a fix.** Take a bare cell that `--null-values` lists for absent in a verbatim field too. That alone would lose Namibia in a file without quotes, so it was not done.
+**Fix.** `--quoted-text` states that a cell in quotes is never a missing value, and the refusal of such a cell names it.
 
-It has no test yet.
+Taking a bare cell that `--null-values` lists for absent in a verbatim field was rejected: it would lose Namibia in a file without quotes, which those two flags read rightly.
+
+**Test.** `TestAnRFileHasNamibiaAndAMissingValue` in `internal/ingest`.
+
+**Cost.** One more flag.

@@ -1,21 +1,28 @@
 # One value gets two keys from Avro and Parquet
 
-State: partly fixed
+State: fixed
 
 Found by a code review.
 
-**How it shows.** Dates, timestamps and bytes are spelt differently by the Avro and Parquet readers. A Parquet `BINARY(4)` is text or hexadecimal, by the file's first values.
+**How it showed.** Dates, timestamps and bytes were spelt differently by the Avro and Parquet readers. A Parquet `BINARY(4)` was text or hexadecimal, by the file's first values.
 
-**Cause.** Each reader in `internal/ingest` has a conversion of its own, and one of them guesses.
+**Cause.** Each reader in `internal/ingest` has a conversion of its own, and one of them guessed.
 
-**Fix.** The declared type decides. Plain bytes are hexadecimal, or text with `--verbatim`, and a column whose first values contradict that is refused. A date is `2027-01-05` from both formats, and a timestamp keeps its microseconds from both.
+**Fix.** For bytes, the declared type decides. Plain bytes are hexadecimal, or text with `--verbatim`, and a column whose first values contradict that is refused.
 
-The first version read a column of fixed length as hexadecimal even if it was all text. An independent tester showed that such IDs then doubled events that had come live, and that such keys split. That column is refused too.
+Dates and timestamps keep the spellings that clusters hold (`spelling.go`). Where the two formats can meet in a key, a member or an ID, the one that comes second is refused until `--verbatim`
+confirms its spelling: a Parquet file for a cluster that has a stream, and a new Avro stream for a cluster that has events. A stream that has taken events goes on, with a warning.
 
-**Open.** The same tester imported a file under the third release with `--disjoint --id-from card,created`, where `created` is a Parquet timestamp with microseconds, and ran the command again after the upgrade. The IDs and the job's checksum differ, so it was taken for a new file, and 10 events counted 20. A lead: refuse `--disjoint` beside an earlier release's note with the same period and count. It has no test yet.
+**Failed tries.** The first version gave both formats one spelling. An independent tester then showed two doubled counts across the upgrade, both complete: an Avro date as a set's member
+or in `--id-from`, and the rerun of a `--disjoint` import whose `--id-from` had a Parquet timestamp with microseconds. Only hashes are stored, so nothing can be respelt, and that change is undone.
 
-The new spelling also splits what a stream brings on both sides of the upgrade. Consume an Avro topic with the third release, with a `date` as a set's member and in `--id-from`. Upgrade, then produce the same record again and another with the same date. The count was 3 for 2 and the distinct dates 2 for 1, both complete, in 2 of 2 runs. The member's half lasts for the set's `keep` unless the period is repaired. A lead: give Avro its old spelling back, which no stored data contradicts, and refuse the mix instead. This has no test either.
+It also read a column of fixed length as hexadecimal even if it was all text, so such IDs doubled events that had come live. That column is refused too.
 
-**Test.** `TestPrintableBytesOfFixedLengthAreRefusedUnlessVerbatim`, `TestBinaryColumnsAreReadAsHexadecimal` and `TestADateOrATimestampIsTheSameTextFromAvroAndParquet` in `internal/ingest`.
+**Siblings.** A column of which exactly half looked like text had been text, and had become hexadecimal. It is refused. IDs from [a JSON column](a-parquet-json-column-keeps-its-quotes.md) do change, since they were misread.
+So `--disjoint` is refused beside an earlier release's import with the same count, first time and last time.
 
-**Cost.** Text in plain bytes needs `--verbatim`, and binary values that are mostly printable must be exported as hexadecimal text. A key that is an Avro date or a Parquet timestamp finer than a millisecond is spelt anew, so its history needs a repair. An Avro date as the event's time needs `--time-zone`.
+**Tests.** `TestParquetKeepsItsSpellingsAndIsRefusedBesideAStream`, `TestAvroKeepsItsSpellingsAndATrialAsksToConfirmThem`, `TestPrintableBytesOfFixedLengthAreRefusedUnlessVerbatim`, `TestBytesOfWhichHalfAreTextAreRefused` and
+`TestBinaryColumnsAreReadAsHexadecimal` in `internal/ingest`; `TestAFileThatAnEarlierReleaseReadWithOtherIDsIsNotDisjoint` in `internal/tools/history`; `TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents` in `internal/proof/e2e`.
+
+**Cost.** Text in plain bytes needs `--verbatim`, and binary values that are mostly printable must be exported as hexadecimal text. The cluster doesn't know a stream's format, so a JSON stream
+brings the refusal of Parquet's dates too, and a retired stream brings none.

@@ -10,6 +10,6 @@ Found by independent testers.
 
 **Fix.** A tally's checksum of the fields doesn't depend on times. `moved.go` uses it to find an earlier import whose events the files all have, a span whose events they have within 3 ms or in another zone, and a span of one event at any time. The import is then refused with a repair. Refusing whenever a span has no row was the other lead, but it would refuse true files of other events.
 
-**What is inherent.** A few corrected rows without the rest of their file, whose old spans have other events too and whose new times lie in no span, look like new events once their IDs are forgotten. Only keeping every ID could tell.
+**What is inherent.** A few corrected rows without the rest of their file, whose old spans have other events too and whose new times lie in no span, look like new events once their IDs are forgotten. Only keeping every ID could tell. Unlike [a partial overlap of made IDs](made-ids-double-overlapping-files.md), such rows match nothing that the cluster keeps, so a refusal would have to meet every import into a cluster that has forgotten an ID.
 
 **Test.** `TestAnExportOfLiveEventsAtOtherTimesIsRefused`, `TestAFileWithAFewCorrectedTimesIsRefused`.

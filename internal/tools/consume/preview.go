@@ -65,6 +65,9 @@ func Preview(ctx context.Context, config *Config, count int, show, note func(lin
 	for _, text := range s.trial.Notes() {
 		note(text)
 	}
+	if spelling := s.trial.CheckSpelling(); spelling != nil {
+		note(spelling.Error())
+	}
 	if missing := s.trial.describeMissing(); missing != "" {
 		note(missing)
 	}

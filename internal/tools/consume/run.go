@@ -198,24 +198,26 @@ func (s *session) checkConfigs(ctx context.Context) error {
 	return nil
 }
 
-// refuseIfNew returns the refusal if the cluster has taken no more than so many of the stream's records. It only warns
+// refuseIfNew returns the refusal if no shard has taken more than so many of the stream's records. It only warns
 // of an established stream, since to halt that would make every answer stale.
 func (s *session) refuseIfNew(ctx context.Context, records int64, refusal error) error {
-	held, err := inspect(ctx, s.shards, 0)
+	shards, err := s.shards.inspectAll(ctx)
 	if err != nil {
 		return err
 	}
-	var taken int64
-	if stream := held.Named(s.Name); stream != nil {
-		for _, p := range stream.Partitions {
-			taken += kafkaOffset(p.Offset) - p.Start
+	for _, held := range shards {
+		var taken int64
+		if stream := held.Named(s.Name); stream != nil {
+			for _, p := range stream.Partitions {
+				taken += kafkaOffset(p.Offset) - p.Start
+			}
+		}
+		if taken > records {
+			s.Log.Warn("a new stream would be refused; this one goes on", "cause", refusal)
+			return nil
 		}
 	}
-	if taken <= records {
-		return refusal
-	}
-	s.Log.Warn("a new stream would be refused; this one goes on", "cause", refusal)
-	return nil
+	return refusal
 }
 
 // BytesPerHeldID is what a shard spends on an ID at the worst moment, when it has both an old index and a new one.

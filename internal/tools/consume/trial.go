@@ -1,11 +1,13 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -13,6 +15,7 @@ import (
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // trialRecords is how many events a session judges its mapping by, and for how many a stream counts as new.
@@ -28,9 +31,19 @@ type trial struct {
 	warned bool // of missing fields
 	left   int
 	passed int64 // records that were no events, such as a snapshot's rows
+
+	spellingJudged bool
 }
 
-// examine returns a *Stop for such a field, and then examines nothing more.
+// check returns a *Stop if the records so far would refuse a new stream.
+func (t *trial) check() error {
+	if err := cmp.Or(t.CheckFirst(), t.CheckIgnored()); err != nil {
+		return stop("%v", err)
+	}
+	return nil
+}
+
+// examine adds records to the sample, and checks it.
 func (t *trial) examine(ctx context.Context, fetches kgo.Fetches) error {
 	for record := range fetches.RecordsAll() {
 		if t.left == 0 || record.Attrs.IsControl() {
@@ -46,11 +59,7 @@ func (t *trial) examine(ctx context.Context, fetches kgo.Fetches) error {
 			t.passed++
 		}
 	}
-	if err := t.Check(); err != nil {
-		t.left = 0
-		return stop("%v", err)
-	}
-	return nil
+	return t.check()
 }
 
 // tryMapping refuses a new stream whose mapping seems to lose a field. It warns of fields that no record has brought,
@@ -62,11 +71,14 @@ func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
 	}
 	err := t.examine(ctx, fetches)
 	if _, isStop := errors.AsType[*Stop](err); isStop {
-		skipped, countErr := s.countSkipped(ctx)
-		if countErr != nil {
-			return countErr
-		}
-		return s.refuseIfNew(ctx, trialRecords+max(skipped, t.passed), err)
+		err = s.judgeWithStart(ctx)
+	}
+	if err == nil && !t.spellingJudged && t.CheckSpelling() != nil {
+		t.spellingJudged = true
+		err = s.refuseIfMixed(ctx, t.CheckSpelling())
+	}
+	if err != nil {
+		return err
 	}
 	if missing := t.describeMissing(); missing != "" && (!t.warned || t.left == 0) {
 		t.warned = true
@@ -75,12 +87,54 @@ func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
 			s.Log.Info(note)
 		}
 	}
-	return err
+	return nil
 }
 
-// countSkipped reads the stream's start again, and counts the records that it has taken and that were no events. The
+// judgeWithStart follows a failed check. A session that has just begun may have seen a single record, so the check is
+// repeated with those that the stream has taken.
+func (s *session) judgeWithStart(ctx context.Context) error {
+	t := &s.trial
+	skipped, err := s.readStartAgain(ctx)
+	if err != nil || t.check() == nil {
+		return err
+	}
+	t.left = 0
+	noEvents := max(skipped, t.passed)
+	// A stream that has taken an event has passed this check before, though the brokers may have deleted that record.
+	if first := t.CheckFirst(); first != nil {
+		if err := s.refuseIfNew(ctx, noEvents, stop("%v", first)); err != nil {
+			return err
+		}
+	}
+	if ignored := t.CheckIgnored(); ignored != nil {
+		return s.refuseIfNew(ctx, trialRecords+noEvents, stop("%v", ignored))
+	}
+	return nil
+}
+
+// refuseIfMixed refuses a new stream if the cluster has events, which came in other ways.
+func (s *session) refuseIfMixed(ctx context.Context, cause error) error {
+	var hasEvents atomic.Bool
+	err := s.shards.each(ctx, func(ctx context.Context, shard int) error {
+		answer, err := query(ctx, s.shards, shard, codec.Inspection{Kind: codec.InspectLedger})
+		if err != nil {
+			return err
+		}
+		ledger, err := codec.ParseLedger(answer)
+		if err == nil && len(ledger.Spans) > 0 {
+			hasEvents.Store(true)
+		}
+		return err
+	})
+	if err != nil || !hasEvents.Load() {
+		return err
+	}
+	return s.refuseIfNew(ctx, s.trial.passed, stop("%v", cause))
+}
+
+// readStartAgain adds the first records that the stream has taken to the sample, and counts those that were no events. The
 // shards keep only offsets, by which a stream that began with a snapshot looks old before it has brought any event.
-func (s *session) countSkipped(ctx context.Context) (count int64, _ error) {
+func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
 	held, err := inspect(ctx, s.shards, 0)
 	if err != nil || held.Named(s.Name) == nil {
 		return 0, err
@@ -118,6 +172,9 @@ func (s *session) countSkipped(ctx context.Context) (count int64, _ error) {
 				count++
 			} else {
 				others++
+			}
+			if value, err := s.trial.reader.format.read(ctx, record, s.trial.reader.columns); err == nil && !record.Attrs.IsControl() {
+				s.trial.Add(value)
 			}
 		}
 	}

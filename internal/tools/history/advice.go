@@ -81,7 +81,7 @@ func (j *Job) repairCommand(p codec.Period) string {
 // exportAfter returns the earliest moment at which an export up to a time is final: no late event from before that
 // time can arrive after it, if the streams keep up.
 func (j *Job) exportAfter(time int64) int64 {
-	if first := j.ledgers[0]; first.Settled < first.Now-api.MaxLateness.Milliseconds() { // only a stream makes Settled older than the lateness limit
+	if j.hasStreams() {
 		return time + 2*api.MaxLateness.Milliseconds()
 	}
 	return time + api.MaxLateness.Milliseconds()
@@ -170,6 +170,11 @@ func (j *Job) refuseUnknown(p codec.Period) error {
 func (j *Job) refuseRecentMadeIDs() error {
 	return refuse("events from %s on can still arrive live or by a stream, under their own IDs, and would then count twice. "+
 		"Give --before %[1]s to leave those rows out, or --disjoint if these events come in no other way.", formatTime(j.settled()))
+}
+
+func refusePartialOverlap() error {
+	return refuse("--make-ids: some rows have the time and key of rows that another command has loaded, so they may be the same events or further ones. " +
+		"If the exports overlap, give --overlap. If they are parts of one export, give the earlier parts first and then these, all to one command, with --parts --overlap.")
 }
 
 func (j *Job) refuseDisjoint(p codec.Period) error {

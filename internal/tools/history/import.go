@@ -19,6 +19,8 @@ type Import struct {
 	Before    time.Time // rows from this time on are left out; zero means none
 	UniqueIDs bool      // the shards need not remember the IDs of old events
 	Disjoint  bool      // the operator states that the cluster has none of these events, though it has others of their period
+	// Overlap is the operator's word that a row with a made ID is the same event as an earlier command's row with its time and key.
+	Overlap bool
 }
 
 // Report says how a job ended.
@@ -34,6 +36,7 @@ type undecided struct {
 	period     codec.Period
 	changed    codec.Period // the part of period in which the shards have the same events with other values
 	held       bool         // the shards certainly have some of the files' other updates
+	repeats    codec.Tally  // with made IDs, those of them that no import of the files' first rows accounts for
 	recognised bool         // an earlier job's note has one of the undecided updates
 }
 
@@ -136,7 +139,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	}
 	s.job.findMoved(book, ledger, sorted)
 	var own undecided
-	loadedRows := book.loadedRows()
+	loadedRows, prefixRows := book.loadedRows(), book.prefixRows()
 	for i, v := range verdicts {
 		u := &sorted[i]
 		if u.row < loadedRows && v != isNew {
@@ -145,6 +148,9 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 		s.job.rows.prefetch(sorted[min(i+prefetchRows, len(sorted)-1)].row)
 		if v == isHeld && !s.job.rows.has(u.row, differs) {
 			own.held = own.held || !s.job.rows.has(u.row, erased|bad)
+			if s.job.options.Mapping.MakeIDs && u.row >= prefixRows && !s.job.rows.has(u.row, erased|bad) {
+				u.addTo(&own.repeats)
+			}
 			continue
 		}
 		sameTime, moment := book.recognise(u, codec.Period{}), codec.Period{From: u.time, To: u.time + 1}
@@ -169,6 +175,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	found.period = found.period.Hull(own.period)
 	found.changed = found.changed.Hull(own.changed)
 	found.held = found.held || own.held
+	found.repeats.Merge(own.repeats)
 	found.recognised = found.recognised || own.recognised
 	return nil
 }
@@ -202,13 +209,15 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		return nil, j.refuseHalfLoaded(book)
 	case !book.moved.Hull(book.retimed).Empty() && !j.options.Force:
 		return nil, j.refuseMoved(book, j.rows.period)
+	case found.period.Empty() && found.repeats.Count > 0 && !book.hasImportOf(found.repeats) && !options.Overlap && !j.options.Force:
+		return nil, refusePartialOverlap()
 	case found.period.Empty():
 		return book.finish(noteImport), nil
 	case j.options.Force:
 		return unverified()
 	case !found.changed.Empty():
 		return nil, j.refuseChanged(found.changed)
-	case options.Disjoint && (same != nil || found.held || found.recognised):
+	case options.Disjoint && (same != nil || found.held || found.recognised || book.resemblesEarlierRelease()):
 		return nil, j.refuseDisjoint(found.period)
 	case options.Disjoint:
 		return unverified()

@@ -33,6 +33,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -225,6 +226,11 @@ func (j *Job) settled() int64 {
 		settled = min(settled, ledger.Settled)
 	}
 	return settled
+}
+
+// hasStreams goes by Settled, which only a stream makes older than the lateness limit.
+func (j *Job) hasStreams() bool {
+	return j.ledgers[0].Settled < j.ledgers[0].Now-api.MaxLateness.Milliseconds()
 }
 
 func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.999Z") }

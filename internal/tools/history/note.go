@@ -247,6 +247,27 @@ func (b *notebook) same() *note {
 	return nil
 }
 
+// hasImportOf reports whether an import in force had just the events of this tally.
+func (b *notebook) hasImportOf(events codec.Tally) bool {
+	for n := range b.importsInForce(b.draft.period) {
+		if sameEvents(n.content, events) {
+			return true
+		}
+	}
+	return false
+}
+
+// resemblesEarlierRelease reports whether an earlier release has imported as many updates, from the same first to the same
+// last millisecond. It misread some columns, such as Parquet's JSON, so those may be these rows under other IDs.
+func (b *notebook) resemblesEarlierRelease() bool {
+	for n := range b.importsInForce(b.draft.period) {
+		if n.rows == 0 && n.period == b.draft.period && n.content.Count == b.draft.content.Count {
+			return true
+		}
+	}
+	return false
+}
+
 // repeatsRepair reports whether the draft has at least as many updates as the last repair of its period. A note doesn't
 // name a repair's entities, so for those the draft must have the same IDs and times, with no import since.
 func (b *notebook) repeatsRepair(kind noteKind, p codec.Period) bool {

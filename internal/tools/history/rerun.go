@@ -153,6 +153,14 @@ func (b *notebook) loadedRows() uint32 {
 	return 0
 }
 
+// prefixRows returns how many of the files' first rows some import has had, whether or not it ended.
+func (b *notebook) prefixRows() uint32 {
+	if len(b.prefixes) == 0 {
+		return 0
+	}
+	return b.prefixes[len(b.prefixes)-1].rows
+}
+
 // canResume reports whether an unfinished, unverified import can go on by its chunks' numbers. It can't if a later import
 // has brought some of its events, or if the rows that it left out are in another place.
 func (b *notebook) canResume(n *note) bool {

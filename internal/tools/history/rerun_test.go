@@ -96,6 +96,17 @@ func TestADisjointImportOfAnEarlierReleaseStopsAtAChangedChunk(t *testing.T) {
 	c.want("c1", "n", day, spell(before))
 }
 
+func TestAFileThatAnEarlierReleaseReadWithOtherIDsIsNotDisjoint(t *testing.T) {
+	c, logins := interleaved(t, cards())
+	job := c.job(changed(logins, func(p *payment) { p.id = "misread " + p.id }))
+	book, err := job.prepare(t.Context(), selection{period: periodBefore(time.Time{})})
+	c.must(err)
+	c.must(job.survey(t.Context(), book, func() {}, func(context.Context, *shard, []update) error { return nil }))
+	c.must(job.sendImport(t.Context(), book.finish(noteUnverifiedImport), 0, false))
+	c.pass(11 * minute)
+	c.importRefused("--disjoint is wrong", logins, Import{Disjoint: true})
+}
+
 func TestADisjointImportIsNotResumedOverAnotherImportOfItsRows(t *testing.T) {
 	c, logins := interleaved(t, cards())
 	logins = append(logins, series("later", manyRows, 100, noon-30*minute)...)

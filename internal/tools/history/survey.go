@@ -12,6 +12,7 @@ func (j *Job) prepare(ctx context.Context, selected selection) (book *notebook, 
 			return nil, err
 		}
 	}
+	j.options.Mapping.BesideStreams = j.hasStreams()
 	book, err = j.readNotes(ctx)
 	if err != nil {
 		return nil, err

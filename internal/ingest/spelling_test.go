@@ -1,0 +1,69 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+)
+
+const someDay, someMicros = 20_823, 1799100000_000_123
+
+// Clusters hold keys, members and IDs in these spellings, which are those of every release.
+func TestParquetKeepsItsSpellingsAndIsRefusedBesideAStream(t *testing.T) {
+	type dated struct {
+		ID   string `parquet:"id"`
+		Time int64  `parquet:"time"`
+		Day  int32  `parquet:"card_id,date"`
+		At   int64  `parquet:"country,timestamp(microsecond)"`
+	}
+	s, file := parseSchema(t, []byte(shopSchema)), parquetOfRows(t, dated{"e", 1799100000000, someDay, someMicros})
+	event := eventOf("2027-01-05", "2027-01-04T22:00:00Z")
+	loadFor(t, s, file, Mapping{}).want(t, event)
+	loadFor(t, s, file, Mapping{BesideStreams: true}).wantRefusal(t, `"2027-01-05T00:00:00Z"`, "--verbatim card_id")
+	loadFor(t, s, file, Mapping{BesideStreams: true, Verbatim: []string{"card_id"}}).want(t, event)
+
+	derived := Mapping{IDFrom: []string{"id", "country"}, Verbatim: []string{"card_id"}}
+	event = strings.Replace(event, `"e"`, `"e/2027-01-04T22:00:00Z"`, 1)
+	loadFor(t, s, file, derived).want(t, event)
+	derived.BesideStreams = true
+	loadFor(t, s, file, derived).wantRefusal(t, "all its decimals", "--verbatim id")
+	loadFor(t, s, parquetOfRows(t, dated{"e", 1799100000000, someDay, someMicros / 1000 * 1000}), derived).want(t, event)
+	derived.Verbatim = []string{"card_id", "id"}
+	loadFor(t, s, file, derived).want(t, event)
+}
+
+func TestAvroKeepsItsSpellingsAndATrialAsksToConfirmThem(t *testing.T) {
+	avro := &avroType{kind: "record", fields: []avroField{
+		{"id", &avroType{kind: "long"}},
+		{"time", &avroType{kind: "int", logical: "date"}},
+		{"card_id", &avroType{kind: "int", logical: "date"}},
+		{"country", &avroType{kind: "long", logical: "timestamp-micros"}},
+	}}
+	var body []byte
+	for _, n := range []int64{7, someDay, someDay, someMicros} {
+		body = binary.AppendVarint(body, n)
+	}
+	record, err := avroToJSON(avro, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := parseSchema(t, []byte(shopSchema))
+	for _, c := range []struct{ args, cure string }{
+		{"", "--verbatim card_id"},
+		{"--verbatim card_id", ""},
+		{"--verbatim card_id --id-from id,country", "--verbatim id"},
+	} {
+		sample, err := NewSample(s, new(flags(t, strings.Fields(c.args)...)))
+		if err != nil || !sample.Add(record) {
+			t.Fatal("the record is no event:", err)
+		}
+		if err := sample.CheckSpelling(); (err == nil) != (c.cure == "") || err != nil && !strings.Contains(err.Error(), c.cure) {
+			t.Errorf("%q: got %v, want %q", c.args, err, c.cure)
+		}
+		event, err := sample.decoder.DecodeRecord(record, nil)
+		const want = `"time":"2027-01-05T00:00:00Z","card_id":"2027-01-05T00:00:00Z","country":"2027-01-04T22:00:00.000123Z"}`
+		if got := Show(s, event); err != nil || !strings.HasSuffix(got, want) {
+			t.Errorf("%q: got %s and %v", c.args, got, err)
+		}
+	}
+}
