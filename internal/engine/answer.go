@@ -154,6 +154,9 @@ func (st *store) member(v *view, ask *codec.Ask) (codec.Form, int64) {
 	seen, found := v.pendingSighting(ask.Member)
 	if found {
 		found = seen.last >= v.start
+		if st.lingers(v.object) {
+			seen.first = st.firstOfRun(v, ask.Member, seen.first)
+		}
 	} else {
 		seen, found = st.storedSighting(v, ask.Member)
 	}

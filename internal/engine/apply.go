@@ -354,6 +354,9 @@ func (st *store) advance(stamp int64) {
 	if st.hasMissing {
 		st.expireMissing(before)
 	}
+	if st.rules >= codec.RulesV4 {
+		st.expectLateSightings()
+	}
 	if st.parsedSchema != nil {
 		st.expireIDs()
 	}

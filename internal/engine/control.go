@@ -111,6 +111,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 		st.doubtRetries(stamp)
 		st.doubtStreams(stamp)
 		st.rewindErasures(stamp)
+		st.late = lateSightings{min(st.late.expectedFrom, stamp), min(st.late.firstWrite, stamp)}
 	}
 	st.wroteAt, st.erasedUpTo = min(st.wroteAt, stamp), min(st.erasedUpTo, stamp)
 	st.blocked.rewind(stamp)

@@ -38,6 +38,6 @@ func (st *store) addToTree(o *object, t *tree.Tree, bucket uint64, value int64) 
 	if len(leaf.Bytes()) > tree.HoldsBuckets.LeafBytes() {
 		st.trees.SplitLeaf(st.size(o), &p)
 		// One leaf more at the end, so up to two fewer at the start.
-		st.trimFront(o, t, o.horizon(st.stamp), 2)
+		st.trimFront(o, t, st.storedFrom(o), 2)
 	}
 }

@@ -49,6 +49,12 @@ func (s *Shard) Digest() uint64 {
 			d.add(uint64(h.orphans.From), uint64(h.orphans.To))
 		}
 	}
+	if st.rules >= codec.RulesV4 {
+		d.add(uint64(st.late.expectedFrom), uint64(st.late.firstWrite))
+		for _, h := range st.histories {
+			d.add(st.hasher.Sum64(h.lateFirsts.appendTo(nil)))
+		}
+	}
 	if st.rules >= codec.RulesV3 {
 		d.add(st.hasher.Sum64(st.split.appendTo(nil)))
 		d.add(st.hasher.Sum64(st.blocked.appendTo(nil)))

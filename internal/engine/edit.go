@@ -16,7 +16,7 @@ func (st *store) viewOf(key []byte, o *object) view {
 	if s := st.index.Find(key, st.index.Hash(key)); s != nil {
 		v.record = st.Block(s.Ref())
 		section := v.record.Find(o.ID)
-		v.from = st.horizonFor(o, v.record)
+		v.from = max(v.from, st.cutFor(o, v.record))
 		v.data, v.isTree = v.record[section.Start:section.End], section.Form() == block.FormTree
 	}
 	return v

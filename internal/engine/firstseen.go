@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -54,8 +55,35 @@ func (st *store) backdate(u *update, extend bool) (changed bool) {
 // firstSeenGap says whether a sighting that would have led to a first one may be missing.
 func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
 	before := codec.Period{From: v.floor(first - v.Keep), To: first + 1}
-	if before.From >= st.allCompleteFrom {
-		return codec.GapNone
+	if before.From < st.allCompleteFrom {
+		if gap := st.periodGap(v, before, true); gap != codec.GapNone {
+			return gap
+		}
 	}
-	return st.periodGap(v, before, true)
+	if st.history(v.object).lateFirsts.contains(first) {
+		return codec.GapFirstSeen
+	}
+	if st.overflows && v.record != nil && st.lastRefusal(v.object, v.record) >= before.From {
+		return codec.GapMaxMembers
+	}
+	return codec.GapNone
+}
+
+// overflowBearsOnFirsts reports whether a set's expired overflow mark must stay. The member that was refused may have
+// got in within keep of that, and then has a late first sighting for as long as it is in the set. So a mark goes only once
+// the set is empty and no sighting within keep of the mark can be stored, when no answer depends on whether it has gone.
+func (st *store) overflowBearsOnFirsts(o *object, record block.Block) bool {
+	if !o.FirstSeen {
+		return false
+	}
+	refused := st.lastRefusal(o, record)
+	return refused >= 0 && record.Find(o.ID).Exists() || refused >= o.horizon(o.horizon(st.stamp))
+}
+
+// lastRefusal returns when a full set last refused a member, or -1. After a cut, first sightings are incomplete anyway.
+func (st *store) lastRefusal(o *object, record block.Block) int64 {
+	if s := record.Overflow(o.ID); s.Exists() && codec.LoadTime(record[s.Start:]) >= st.cutFor(o, record) {
+		return codec.LoadTime(record[s.Start:])
+	}
+	return -1
 }

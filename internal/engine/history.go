@@ -24,6 +24,8 @@ type history struct {
 
 	cuts    []cut
 	orphans codec.Period // spans the expired sightings that were imported and extended nothing
+
+	lateFirsts lateFirsts
 }
 
 // cut says that when an era began, the object's data before horizon had expired. It must stay so even though the
@@ -54,9 +56,9 @@ func (st *store) owner(e *entity, record block.Block, s block.Section) *object {
 	return nil
 }
 
-// horizonFor returns the time before which the object's data in a block has expired.
+// horizonFor returns the time before which the object's data in a block may be trimmed.
 func (st *store) horizonFor(o *object, b block.Block) int64 {
-	return max(o.horizon(st.stamp), st.cutFor(o, b))
+	return max(st.storedFrom(o), st.cutFor(o, b))
 }
 
 // cutFor returns the latest horizon among the cuts that were made since a block was last trimmed, or 0.

@@ -154,6 +154,7 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot,
 		return codec.Erased
 	}
 	if outcome == codec.Saved {
+		st.noteLateFirsts(u, writerOf(c), false)
 		if st.entities[u.entity].keepsFirstSeen && st.backdate(u, !c.Backdates) {
 			s = st.findAgain(u)
 		}

@@ -11,13 +11,14 @@ import (
 // Notes are numbers that a shard must remember beside its entities. They are kept as records of entity type 0, each with one
 // table, so that the index, snapshots and digests need nothing more for them. A note's key holds only hashes.
 const (
-	noteErasure   = iota // of an entity: up to what event time
-	noteChunks           // of an import job: the digests of the chunks that were taken
-	noteRejection        // of an update in a chunk: its outcome, for when the chunk comes again
-	noteDoubt            // of an entity's object: what a repair has left inexact
-	noteSplit            // of a bucket or a set's member: its events by the minute, during a bucketSplit
-	noteExemption        // of an update whose time an erasure's reach covers: whether it counts
-	noteHolder           // of an entity whose key holds one that was just erased: its updates since
+	noteErasure      = iota // of an entity: up to what event time
+	noteChunks              // of an import job: the digests of the chunks that were taken
+	noteRejection           // of an update in a chunk: its outcome, for when the chunk comes again
+	noteDoubt               // of an entity's object: what a repair has left inexact
+	noteSplit               // of a bucket or a set's member: its events by the minute, during a bucketSplit
+	noteExemption           // of an update whose time an erasure's reach covers: whether it counts
+	noteHolder              // of an entity whose key holds one that was just erased: its updates since
+	noteRemovedFirst        // of a set's member: the first sighting that the repair under way has removed
 
 	chunksPerNote = 128
 )

@@ -59,8 +59,8 @@ func (st *store) outgrows(c tree.Content, data []byte) bool {
 func (st *store) promoteIfLarge(o *object, record *block.Editor) {
 	// An object may hold expired rows or items, but they must not be what promotes it.
 	tooLarge := st.outgrows(o.content, record.Bytes())
-	if tooLarge && st.hasExpired(o, o.content, record.Bytes(), o.horizon(st.stamp)) {
-		st.trim(o, o.content, record, o.horizon(st.stamp))
+	if tooLarge && st.hasExpired(o, o.content, record.Bytes(), st.storedFrom(o)) {
+		st.trim(o, o.content, record, st.storedFrom(o))
 		tooLarge = st.outgrows(o.content, record.Bytes())
 	}
 	if tooLarge || (len(record.Block) > largeRecordBytes && len(record.Bytes()) > tinySectionBytes) {

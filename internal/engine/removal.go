@@ -65,6 +65,9 @@ func (r removal) remove(part *codec.Part, now int64) (replaced uint64) {
 	}
 	held, found := r.sightingOf(part.Key, o, part.Row)
 	switch {
+	case !found && r.lingers(o):
+		r.removeLingering(part, o)
+		return 0
 	case !found:
 		return 0
 	case o.FirstSeen:
@@ -211,6 +214,8 @@ func (r removal) removeSightings(part *codec.Part, o *object, held sighting) (re
 	}
 	if held.first < p.From {
 		times = append(times, held.first)
+	} else {
+		r.noteRemovedFirst(part, o, held.first)
 	}
 	r.rewriteMember(part, o, times...)
 	return p.Contains(held.last)
@@ -224,6 +229,9 @@ func (r removal) removeOverflow(key []byte, o *object) (refusedBefore uint64) {
 		return 0
 	}
 	last := codec.LoadTime(v.record[v.record.Overflow(o.ID).Start:])
+	if o.FirstSeen { // the refusal bears on first sightings after it has expired
+		v.from = 0
+	}
 	switch {
 	case last >= r.period.To:
 		return uint64(last) + 1

@@ -120,6 +120,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 			st.ledgers[i].TrimAround(p, st.stamp, ledger.Edges{SchemaChange: st.changedAt, Repair: p})
 		}
 	}
+	st.settleLateFirsts(p)
 	for i := range st.histories {
 		if h := &st.histories[i]; p.Covers(h.orphans) {
 			h.orphans = codec.Period{}
@@ -165,6 +166,7 @@ func (st *store) saveRepaired(u *update, erased bool) codec.Outcome {
 		o := in.object
 		return o.content == tree.HoldsBuckets && u.time >= o.horizon(st.stamp) && !st.removal().replacesBucket(u.key, o, u.time)
 	})
+	st.noteLateFirsts(u, ledger.NoWriter, true)
 	st.backdate(u, false)
 	st.write(u, st.findAgain(u), rewriteInFill)
 	return codec.Saved

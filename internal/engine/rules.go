@@ -39,5 +39,6 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 	}
 	if crosses(codec.RulesV4) {
 		st.beginRepeats()
+		st.late = lateSightings{expectedFrom: st.stamp} // some copies have trimmed all that has expired
 	}
 }

@@ -13,30 +13,39 @@ import (
 //
 // A member last seen before the horizon is absent, whether or not its row has been trimmed yet.
 
-// seenAt returns a member's row after one more sighting.
-func (o *object) seenAt(r table.Row, at int64) table.Row {
-	last := max(r.A, at)
+// joined returns a member's row with the sightings of another.
+func (o *object) joined(r, other table.Row) table.Row {
+	last := max(r.A, other.A)
 	if o.FirstSeen {
-		r.B = last - min(r.A-r.B, at)
+		r.B = last - min(r.A-r.B, other.A-other.B)
 	}
 	r.A = last
 	return r
 }
 
-// addMember notes a sighting in the inline set in ed, unless the set is full.
-func (st *store) addMember(o *object, ed *block.Editor, member uint64, time int64) (added bool) {
+// writeMember notes a sighting in the set that record is narrowed to, unless the set is full.
+func (st *store) writeMember(o *object, record *block.Editor, form block.Form, member uint64, time int64) (added bool) {
+	if st.lingers(o) {
+		return st.addSighting(o, record, form, member, time)
+	}
+	return st.addMember(o, record, form, table.Row{Key: member, Total: table.Total{A: time / o.unit}}, o.horizon(st.stamp), o.MaxMembers)
+}
+
+// addMember joins a row to its member's, or adds it unless the set has limit members. Rows before horizon count as absent.
+func (st *store) addMember(o *object, ed *block.Editor, form block.Form, r table.Row, horizon int64, limit int) (added bool) {
+	if form == block.FormTree {
+		return st.addMemberToTree(o, st.treeAt(ed.Bytes(), 0), st.treeAt(ed.Bytes(), 1), r, horizon, int64(limit))
+	}
 	var t table.Table
-	horizon := o.horizon(st.stamp)
 	t.Open(ed.Bytes())
-	if t.Rows > 0 && int64(t.Base)*o.unit < horizon {
-		st.scratch.Tables.TrimMembers(ed, horizon/o.unit)
+	if from := st.storedFrom(o); t.Rows > 0 && int64(t.Base)*o.unit < from {
+		st.scratch.Tables.TrimMembers(ed, from/o.unit)
 		t.Open(ed.Bytes())
 	}
-	r := table.Row{Key: member, Total: table.Total{A: time / o.unit}}
-	i, found := t.Search(member)
-	if found {
-		r = o.seenAt(t.Row(i), r.A)
-	} else if t.Rows >= o.MaxMembers {
+	i, found := t.Search(r.Key)
+	if found && t.Row(i).A*o.unit >= horizon {
+		r = o.joined(t.Row(i), r)
+	} else if t.Rows >= limit && table.MembersSince(ed.Bytes(), horizon/o.unit) >= int64(limit) {
 		return false
 	}
 	st.scratch.Tables.Put(ed, &t, i, found, r, true)
@@ -44,7 +53,7 @@ func (st *store) addMember(o *object, ed *block.Editor, member uint64, time int6
 }
 
 // addMemberToTree is addMember for a large set.
-func (st *store) addMemberToTree(o *object, members, counts *tree.Tree, member uint64, time, horizon int64) (added bool) {
+func (st *store) addMemberToTree(o *object, members, counts *tree.Tree, r table.Row, horizon, limit int64) (added bool) {
 	var (
 		p     tree.Path
 		t     table.Table
@@ -52,22 +61,21 @@ func (st *store) addMemberToTree(o *object, members, counts *tree.Tree, member u
 		found bool
 		old   table.Row
 	)
-	r := table.Row{Key: member, Total: table.Total{A: time / o.unit}}
-	hasLeaf := st.seekMember(&p, o, members, member)
+	hasLeaf := st.seekMember(&p, o, members, r.Key)
 	if hasLeaf {
 		t.Open(st.Block(p.Leaf).Body())
-		i, found = t.Search(member)
+		i, found = t.Search(r.Key)
 		if found {
 			old = t.Row(i)
 		}
 	}
 	live := found && old.A*o.unit >= horizon
 	if live {
-		r = o.seenAt(old, r.A)
+		r = o.joined(old, r)
 		if r == old {
 			return true
 		}
-	} else if members.Rows >= int64(o.MaxMembers) && st.membersInTree(counts, uint64(horizon/o.Bucket)) >= int64(o.MaxMembers) {
+	} else if members.Rows >= limit && st.membersInTree(counts, uint64(horizon/o.Bucket)) >= limit {
 		return false
 	}
 	if bucket := o.bucketOf(r); !live || bucket != o.bucketOf(old) {
@@ -84,8 +92,8 @@ func (st *store) addMemberToTree(o *object, members, counts *tree.Tree, member u
 	var leaf tree.LeafEdit
 	leaf.Open(&st.trees, &p)
 	st.scratch.Tables.Put(&leaf.Editor, &t, i, found, r, true)
-	if len(leaf.Bytes()) > tree.HoldsMembers.LeafBytes() && st.hasExpired(o, tree.HoldsMembers, leaf.Bytes(), horizon) {
-		st.scratch.Tables.TrimMembers(&leaf.Editor, horizon/o.unit)
+	if from := st.storedFrom(o); len(leaf.Bytes()) > tree.HoldsMembers.LeafBytes() && st.hasExpired(o, tree.HoldsMembers, leaf.Bytes(), from) {
+		st.scratch.Tables.TrimMembers(&leaf.Editor, from/o.unit)
 	}
 	st.trees.CloseLeaf(st.size(o), &p, &leaf)
 	if len(leaf.Bytes()) > tree.HoldsMembers.LeafBytes() {

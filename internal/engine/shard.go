@@ -100,6 +100,7 @@ type store struct {
 	blocked    blocklist
 	lastChange lastChange
 	missing    missingEvents
+	late       lateSightings
 
 	earlierSchemas []*parsedSchema // oldest first, for the pending updates that were encoded with them
 

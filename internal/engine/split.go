@@ -57,7 +57,10 @@ func (st *store) splitNote(key []byte, o *object, row uint64) noteKey {
 
 // isStaleNote reports whether a record is a note of a split that has ended. Copies sweep those at different moments.
 func (st *store) isStaleNote(key []byte) bool {
-	return isNote(key) && key[1] == noteSplit && (!st.splitting() || binary.LittleEndian.Uint32(key[10:]) != st.split.number)
+	if !isNote(key) {
+		return false
+	}
+	return st.isStaleRemovedFirst(key) || key[1] == noteSplit && (!st.splitting() || binary.LittleEndian.Uint32(key[10:]) != st.split.number)
 }
 
 // recordInSplit adds an update that has just been written to the notes of the active split.

@@ -103,6 +103,9 @@ func (st *store) appendState(dst []byte) []byte {
 	if st.knowsEarlierFields() {
 		dst = st.appendEarlierFields(dst)
 	}
+	if st.rules >= codec.RulesV4 {
+		dst = appendUvarints(dst, uint64(st.late.expectedFrom), uint64(st.late.firstWrite))
+	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
 		for _, c := range h.cuts {
@@ -110,6 +113,9 @@ func (st *store) appendState(dst []byte) []byte {
 		}
 		if st.rules >= codec.RulesV2 {
 			dst = h.orphans.AppendTo(dst)
+		}
+		if st.rules >= codec.RulesV4 {
+			dst = h.lateFirsts.appendTo(dst)
 		}
 	}
 	return dst
@@ -137,6 +143,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		split      bucketSplit
 		blocked    blocklist
 		missing    missingEvents
+		late       lateSightings
 	)
 	if r.More() {
 		parsed = st.shared.parseSchema(r.Bytes())
@@ -162,6 +169,9 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 			ids.earlierFields = readEarlierFields(r)
 			streamed.backlog.earlierFields = readEarlierFields(r)
 		}
+		if format >= codec.RulesV4 {
+			late = lateSightings{expectedFrom: readTime(r), firstWrite: readTime(r)}
+		}
 	}
 	for i := range histories {
 		st.readHistory(&histories[i], r, format)
@@ -185,6 +195,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.split = split
 	st.maySplit = split.until > 0
 	st.missing = missing
+	st.late = late
 	st.reviewMissing()
 	st.moveNear()
 	st.reviewStreams()
@@ -219,6 +230,9 @@ func (st *store) readHistory(h *history, r *codec.Reader, format codec.Rules) {
 	}
 	if format >= codec.RulesV2 {
 		h.orphans = r.Period()
+	}
+	if format >= codec.RulesV4 {
+		h.lateFirsts = readLateFirsts(r)
 	}
 }
 

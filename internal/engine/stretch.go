@@ -5,6 +5,7 @@ import (
 
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/keyindex"
+	"github.com/latelydb/lately/internal/engine/ledger"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -106,6 +107,7 @@ func (c *streamCommand) save(st *store, u *update, clock int64, s *keyindex.Slot
 		s = st.findAgain(u)
 	}
 	if outcome == codec.Saved {
+		st.noteLateFirsts(u, ledger.NoWriter, false)
 		if u.time < st.stamp-maxLateness && st.entities[u.entity].keepsFirstSeen && st.backdate(u, true) {
 			s = st.findAgain(u)
 		}

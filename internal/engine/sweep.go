@@ -155,13 +155,13 @@ func (st *store) trimSection(o *object, record *block.Editor, s *block.Section, 
 	record.NarrowTo(*s)
 	switch s.Form() {
 	case block.FormOverflow:
-		return codec.LoadTime(record.Bytes()) >= horizon
+		return codec.LoadTime(record.Bytes()) >= horizon || st.overflowBearsOnFirsts(o, record.Block)
 	case block.FormTree:
 		timeline := st.timeline(record.Bytes())
 		if !st.hasDataFrom(o, timeline, horizon) {
 			return false
 		}
-		if horizon > o.horizon(st.stamp) {
+		if horizon > st.storedFrom(o) {
 			st.trimFront(o, timeline, horizon, math.MaxInt)
 		}
 		if sweeping {
@@ -237,7 +237,7 @@ func (st *store) sweepLeaf(o *object, t *tree.Tree) (work int, more bool) {
 	if st.snapshotNeeds(leaf) {
 		return leafWork, more
 	}
-	horizon := o.horizon(st.stamp)
+	horizon := st.storedFrom(o)
 	expired := st.hasExpired(o, t.Content, leaf.Body(), horizon)
 	work = leafWork
 	switch {

@@ -42,7 +42,7 @@ func validSections(e *entity, r codec.Reader, thorough bool) bool {
 
 func (o *object) validSection(f block.Form, data []byte) bool {
 	switch {
-	case o.ID == codec.SeenObject && (f == block.FormTree || len(data) > tinySectionBytes/2):
+	case o.ID == codec.SeenObject && (f == block.FormTree || len(data) > tinySectionBytes):
 		return false
 	case f == block.FormInline:
 		return validContent(o.content, data)

@@ -102,12 +102,12 @@ const smallItemBytes = 512
 func (st *store) writeAnyObject(record *block.Editor, form block.Form, in *input, time int64) (added bool) {
 	switch o := in.object; {
 	case o.isList() && !st.removeFromList(o, record, form, in.cells, time):
+	case o.content == tree.HoldsMembers:
+		return st.writeMember(o, record, form, uint64(in.value), time)
 	case form == block.FormTree:
-		return st.writeTree(record.Bytes(), in, time)
+		st.writeTree(record.Bytes(), in, time)
 	case o.content == tree.HoldsBuckets:
 		st.addToBuckets(record, o, time, in.value)
-	case o.content == tree.HoldsMembers:
-		return st.addMember(o, record, uint64(in.value), time)
 	case in.storedBytes() <= tree.HoldsItems.LeafBytes()/2:
 		st.addToRun(o, record, in.cells, time)
 	default:
@@ -117,14 +117,11 @@ func (st *store) writeAnyObject(record *block.Editor, form block.Form, in *input
 	return true
 }
 
-func (st *store) writeTree(numbers []byte, in *input, time int64) (added bool) {
-	switch o, t := in.object, st.treeAt(numbers, 0); t.Content {
-	case tree.HoldsBuckets:
+// writeTree counts an input in a large counter or sequence.
+func (st *store) writeTree(numbers []byte, in *input, time int64) {
+	if o, t := in.object, st.treeAt(numbers, 0); t.Content == tree.HoldsBuckets {
 		st.addToTree(o, t, uint64(time)/uint64(o.unit), in.value)
-	case tree.HoldsMembers:
-		return st.addMemberToTree(o, t, st.treeAt(numbers, 1), uint64(in.value), time, o.horizon(st.stamp))
-	case tree.HoldsItems:
+	} else {
 		st.addToRuns(o, t, in, time)
 	}
-	return true
 }

@@ -1,6 +1,6 @@
 # A restore loses a first sighting, and the answer is complete
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -26,4 +26,15 @@ several years then looks new. By the code, `lately recover` has the same fault, 
 `endRestore` in `internal/engine/control.go` advances the shard to the present, which expires the backup's sighting before the repair can bring the one that would have kept it.
 `recoverLosses` in `loss.go` then clears the gap, and leaves no `GapFirstSeen` for the `keep` before it. So `firstSeenGap` in `firstseen.go` finds nothing.
 
-**Test.** `TestKnownARestoreAndItsRepairKeepAFirstSighting` in `internal/engine`.
+## Fix
+
+Expired rows [linger](late-event-loses-first-sighting.md) for as long as late sightings are expected. That is from the start of a restore's or a recovery's gap until its repair, and from a lagging stream's clock, for up to a day. The first sighting is then exact.
+
+Any older sighting, whether it comes by an import, a repair or a stream, may have continued one that is gone. If the shard's ledger has events in that time, the set notes the sighting's time, and a first sighting at that time is incomplete.
+A repair notes each first sighting that it removes, so that putting it back raises no doubt. A repair that has the whole `keep` before a doubted time ends the doubt.
+
+The lead was to flag the `keep` before the gap. That would have flagged every account that was new in the last 90 days, for good.
+
+**Tests.** `TestARestoreAndItsRepairKeepAFirstSighting`, `TestAFirstSightingThatARepairAddsTooLateIsIncomplete` and `TestFirstSightingsAgainstAListOfEvents` in `internal/engine`.
+
+**Cost.** In a cluster that is older than `keep`, a member that an import or a repair brings in as new has an incomplete first sighting. A set lists 64 such periods for each shard, and then joins the nearest, which flags the first sightings between them too.

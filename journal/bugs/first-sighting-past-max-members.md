@@ -1,6 +1,6 @@
 # A first sighting after `max_members` is late and complete
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,11 @@ Found by an independent tester.
 
 **Cause.** The overflow's mark expires with `keep`, and `firstSeenGap` (`internal/engine/firstseen.go`) never looks at it.
 
-**Lead for a fix,** untried. Keep the last overflow's time, and doubt a first sighting up to `keep` after it. That changes how entries apply.
+**Fix.** A set with first sightings keeps its mark for as long as it has members, and a first sighting is incomplete unless the last refusal is over `keep` before it.
+The sweep drops the mark only when no answer can depend on it, so copies agree, and entries apply as before. A repair that covers the refusal removes the mark.
 
-**Test.** `TestKnownAFirstSightingAfterAnOverflowIsTrueOrIncomplete` in `internal/engine`.
+**Wrong guess.** A note for each set looked necessary. But a note would outlive its entity, and can't be written while the entity's record is open.
+
+**Test.** `TestAFirstSightingAfterAnOverflowIsIncomplete` in `internal/engine`.
+
+**Cost.** The mark holds only the last refusal, so the members that were in the set before it are flagged too, for as long as they stay. A mark that an earlier release has swept is gone.

@@ -1,6 +1,6 @@
 # A late event that closes a gap loses the first sighting
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -25,4 +25,15 @@ Control: if the second event is sent on time, both answers at T + 8 s are T (1 o
 
 `internal/engine/set.go`, `addMember` and `addMemberToTree` take a member for absent once its last sighting is before the horizon of the shard's stamp. An event may be 5 minutes older than that stamp, so a row must be kept that much longer, and be judged by the event's own time.
 
-**Test.** `TestKnownALateEventThatClosesAGapKeepsTheFirstSighting` in `internal/engine`.
+## Fix
+
+Under rules 4 the row lingers for 10 minutes after it expires, which is how late a stream's event may be, and for one `keep` at most. No question sees it. A sighting continues it if the two are within `keep` by event time.
+
+Keeping the row is not enough. The member may come back on time first, after what looks like a gap, and overwrite it. So the old row then moves to a second key in the same table,
+where snapshots, erasures and the sweep treat it like any other. Checks count a pending event in the same way.
+
+Siblings: a stream's backlog, an import and a repair bring still older sightings. See [the restore](a-restore-loses-a-first-sighting.md). An event that is older than `keep` when it comes live counts for nothing, also not for a first sighting. That takes a `keep` under 5 minutes.
+
+**Tests.** `TestALateEventThatClosesAGapKeepsTheFirstSighting` and the seeded `TestFirstSightingsAgainstAListOfEvents` in `internal/engine`.
+
+**Cost.** Up to twice the memory for such a set if its `keep` is 10 minutes or less, and next to nothing for a long one. Each write to it searches twice. Speed was not measured.

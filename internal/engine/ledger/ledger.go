@@ -145,6 +145,22 @@ func (l *Ledger) Overlaps(p codec.Period) bool {
 	return !p.Empty() && i < l.count && l.at(i).First < p.To
 }
 
+// NoWriter names neither live events nor any import, whose names are odd.
+const NoWriter = 2
+
+// OverlapsOthers is Overlaps without the spans of one writer.
+func (l *Ledger) OverlapsOthers(p codec.Period, writer uint32) bool {
+	if p.Empty() {
+		return false
+	}
+	for i := l.search(p.From); i < l.count && l.at(i).First < p.To; i++ {
+		if l.at(i).writer != writer {
+			return true
+		}
+	}
+	return false
+}
+
 // NewestFor returns the newest span if, outside a repair, SpanFor would choose it and do no more than extend it. That
 // holds for nearly every live update. Otherwise it returns nil.
 func (l *Ledger) NewestFor(time int64, writer uint32, schemaChange int64) *Span {

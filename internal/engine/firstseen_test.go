@@ -1,0 +1,202 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+const sightingsSchema = `
+fields: {card: string, shop: string}
+entities:
+  card:
+    key: card
+    seen: {keep: 1h}
+    objects:
+      shops:  {distinct: {of: shop, first_seen: true, max_members: 2}, keep: 1h, bucket: 1m}
+      recent: {sequence: {fields: [shop], limit: 10}, keep: 1h}
+`
+
+func newSightingsRig(t *testing.T) *rig {
+	r := newRig(t, sightingsSchema)
+	r.must(codec.SetRules(codec.RulesV4))
+	return r
+}
+
+func (r *rig) payAtShop(shop string, at int64) {
+	r.t.Helper()
+	r.must(r.live(event(shop+time.UnixMilli(at).String(), at, api.String("card", "c1"), api.String("shop", shop))))
+}
+
+func firstAtShop(shop string) api.Question {
+	return api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue(shop), Seen: api.SeenFirst}
+}
+
+func shopEvent(shop string, at int64) api.Event {
+	return event(fmt.Sprint(shop, at), at, api.String("card", "c1"), api.String("shop", shop))
+}
+
+// repairWith repairs a period of all entities. Its events must be in order of time.
+func (r *rig) repairWith(p codec.Period, events ...api.Event) {
+	r.t.Helper()
+	st := r.shard.store
+	step := codec.RepairStep{Version: st.schema.Version, Run: r.index, Period: p, Revision: st.revision}
+	r.must(step.Command())
+	l := &lister{store: st, period: p}
+	for _, part := range l.list(&codec.Inspection{}, l.listRecord).Parts {
+		part.Key = slices.Clone(part.Key)
+		step.Parts = append(step.Parts, part)
+	}
+	step.Action, step.Number = codec.RepairRemove, 1
+	r.must(step.Command())
+	for _, e := range events {
+		updates, _, _, err := r.codec.NewEncoder().Append(nil, nil, &e)
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		step.Number++
+		var chunk codec.Builder
+		chunk.ResetImport(r.codec, codec.ChunkHeader{Mode: codec.Repairing, Job: step.Run, Number: step.Number})
+		chunk.Add(updates[0].Data)
+		r.must(chunk.AppendTo(nil))
+	}
+	step.Action, step.Parts = codec.RepairEnd, nil
+	step.Number++
+	r.must(step.Command())
+}
+
+func TestAFirstSightingAfterAnOverflowIsIncomplete(t *testing.T) {
+	r := newSightingsRig(t)
+	for _, shop := range []string{"s1", "s2", "s3"} {
+		r.payAtShop(shop, noon)
+	}
+	for range 30 {
+		r.pass(10 * minute)
+		r.payAtShop("s3", r.now)
+		sweepAll(r.shard)
+	}
+	r.restart()
+	r.want(firstAtShop("s3"), fmt.Sprint(noon+70*minute, "+"))
+	r.payAtShop("s4", r.now)
+	r.want(firstAtShop("s4"), fmt.Sprint(r.now))
+}
+
+func TestALateEventThatClosesAGapKeepsTheFirstSighting(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		r := newSightingsRig(t)
+		r.payAtShop("s1", noon)
+		r.pass(hour + 3*minute)
+		sweepAll(r.shard)
+		r.want(firstAtShop("s1"), "none")
+		if overtaken {
+			r.payAtShop("s1", r.now)
+			r.want(firstAtShop("s1"), fmt.Sprint(r.now))
+			r.want(question("card", "c1", "shops", hour), "1")
+		}
+		r.restart()
+		r.payAtShop("s1", noon+59*minute)
+		r.want(firstAtShop("s1"), fmt.Sprint(noon))
+		r.want(api.Question{Entity: "card", Key: "c1", Seen: api.SeenFirst}, fmt.Sprint(noon))
+	}
+}
+
+func TestARestoreAndItsRepairKeepAFirstSighting(t *testing.T) {
+	r := newSightingsRig(t)
+	r.payAtShop("s1", noon)
+	r.pass(55 * minute)
+	backup := drain(r.shard.Snapshot())
+	lost := shopEvent("s1", r.now+minute)
+	r.now += 20 * minute
+	r.must(codec.RestoreBegin())
+	for i, page := range backup {
+		r.must(codec.RestorePage(uint64(i), page))
+	}
+	r.must(codec.RestoreEnd())
+	restoredAt := r.now
+	r.must(codec.Vouch(restoredAt + day))
+	r.pass(10 * minute)
+	sweepAll(r.shard)
+	r.repairWith(codec.Period{From: noon + 45*minute, To: restoredAt + 2*minute}, lost)
+	r.want(firstAtShop("s1"), fmt.Sprint(noon))
+}
+
+func TestAFirstSightingThatARepairAddsTooLateIsIncomplete(t *testing.T) {
+	r := newSightingsRig(t)
+	r.payAtShop("s1", noon)
+	r.pass(55 * minute)
+	missed, saved := shopEvent("s1", r.now), shopEvent("s2", r.now+minute)
+	r.pass(minute)
+	r.must(r.live(saved))
+	r.pass(30 * minute)
+	r.repairWith(codec.Period{From: noon + 50*minute, To: noon + 60*minute}, missed, saved)
+	r.restart()
+	r.want(firstAtShop("s1"), fmt.Sprint(noon+55*minute, "+"))
+	r.want(firstAtShop("s2"), fmt.Sprint(noon+56*minute))
+}
+
+// firstSighting returns the start of the last run of some sightings, in a set with buckets of a minute.
+func firstSighting(times []int64, keep int64) int64 {
+	slices.Sort(times)
+	i := len(times) - 1
+	for i > 0 && times[i-1] >= (times[i]-keep)/minute*minute {
+		i--
+	}
+	return times[i]
+}
+
+// Live events give exact first sightings in any order. With imports among them, an answer may be incomplete instead.
+func TestFirstSightingsAgainstAListOfEvents(t *testing.T) {
+	const keep = 30 * minute
+	for seed := range uint64(8) {
+		random, imports, shops := rand.New(rand.NewPCG(seed, 0)), seed%2 == 1, []int{20, 900}[seed/2%2]
+		r := newRig(t, "fields: {card: string, shop: string}\nentities:\n  card: {key: card, objects: {shops: {distinct: {of: shop, first_seen: true}, keep: 30m, bucket: 1m}}}")
+		r.must(codec.SetRules(codec.RulesV4))
+		swept := load(t, NewSeededPool([32]byte{1}), drain(r.shard.Snapshot()))
+		r.onEntry = func(job Job) {
+			job.Shard, job.Outcomes = swept, nil
+			new(Applier).Apply([]Job{job})
+			sweepAll(swept)
+		}
+		sightings := map[string][]int64{}
+		for step := range 200 {
+			r.pass(random.Int64N(4 * minute))
+			imported, lateness := imports && step%10 == 9, 5*minute
+			if imported {
+				lateness = keep
+			}
+			var events []api.Event
+			for i := range shops / 15 {
+				shop, at := fmt.Sprint("s", random.IntN(shops)), r.now-random.Int64N(lateness)
+				sightings[shop] = append(sightings[shop], at)
+				events = append(events, event(fmt.Sprint(step, "-", i), at, api.String("card", "c1"), api.String("shop", shop)))
+			}
+			if imported {
+				r.must(r.chunk(api.Import{Job: fmt.Sprint("job", step), Events: events, Disjoint: true}))
+			} else {
+				r.must(r.live(events...))
+			}
+			members := 0
+			for shop, times := range sightings {
+				want := "none"
+				if slices.Max(times) >= (r.now-keep)/minute*minute {
+					want = fmt.Sprint(firstSighting(times, keep))
+					members++
+				}
+				if got := r.askShard(swept, firstAtShop(shop)); show(got) != want && (got.Complete || !imports) {
+					t.Fatalf("seed %d, step %d: %s was first seen at %s, want %s", seed, step, shop, show(got), want)
+				}
+			}
+			r.want(question("card", "c1", "shops", keep), fmt.Sprint(members))
+			if swept.Digest() != r.shard.Digest() {
+				t.Fatalf("seed %d, step %d: the copies differ", seed, step)
+			}
+		}
+		checkAccounts(t, swept)
+		swept.Close()
+	}
+}

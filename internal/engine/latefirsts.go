@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// An import, a repair or a stream's backlog may bring a sighting that is older than any for which rows linger. If the shard
+// has events of the keep before it, one of those may have been the same member's, and has expired. Under RulesV4 the set
+// notes the time of such a sighting, and a first sighting at that time is incomplete.
+
+// lateFirsts lists those times, as periods that are in order and apart.
+type lateFirsts []codec.Period
+
+// maxLateFirsts bounds the list. Past it, the two nearest periods become one.
+const maxLateFirsts = 64
+
+func (l lateFirsts) contains(time int64) bool {
+	return slices.ContainsFunc(l, func(p codec.Period) bool { return p.Contains(time) })
+}
+
+func (l lateFirsts) with(time int64) lateFirsts {
+	i := 0
+	for i < len(l) && l[i].To <= time {
+		i++
+	}
+	if i < len(l) && l[i].Contains(time) {
+		return l
+	}
+	return slices.Insert(l, i, codec.Period{From: time, To: time + 1}).bounded()
+}
+
+func (l lateFirsts) without(settled codec.Period) (left lateFirsts) {
+	if settled.Empty() {
+		return l
+	}
+	for _, p := range l {
+		left = append(left, codec.Period{From: p.From, To: min(p.To, settled.From)}, codec.Period{From: max(p.From, settled.To), To: p.To})
+	}
+	return slices.DeleteFunc(left, codec.Period.Empty).bounded()
+}
+
+func (l lateFirsts) bounded() lateFirsts {
+	if len(l) <= maxLateFirsts {
+		return l
+	}
+	nearest := 0
+	for i := range len(l) - 1 {
+		if l[i+1].From-l[i].To < l[nearest+1].From-l[nearest].To {
+			nearest = i
+		}
+	}
+	l[nearest].To = l[nearest+1].To
+	return slices.Delete(l, nearest+1, nearest+2)
+}
+
+func (l lateFirsts) appendTo(dst []byte) []byte {
+	dst = appendUvarints(dst, uint64(len(l)))
+	for _, p := range l {
+		dst = p.AppendTo(dst)
+	}
+	return dst
+}
+
+func readLateFirsts(r *codec.Reader) lateFirsts {
+	l := make(lateFirsts, r.Int(maxLateFirsts))
+	for i := range l {
+		l[i] = r.Period()
+	}
+	return l
+}
+
+// noteLateFirsts is called before an update of history is written. importer names its import, which sends its own expired
+// sightings again, or is ledger.NoWriter. A repair does that too, for its period.
+func (st *store) noteLateFirsts(u *update, importer uint32, repairing bool) {
+	for _, in := range u.inputs {
+		o, member := in.object, uint64(in.value)
+		if !st.lingers(o) {
+			continue
+		}
+		expired := codec.Period{From: o.horizon(max(u.time, st.late.firstWrite)), To: min(u.time, st.storedFrom(o))}
+		if repairing {
+			expired.To = min(expired.To, st.repair.period.From)
+		}
+		if !st.ledgers[u.entity].OverlapsOthers(expired, importer) {
+			continue
+		}
+		if seen, found := st.sightingOf(u.key, o, member); found && seen.first < u.time {
+			continue
+		}
+		if first, found := st.readNote(st.removedFirstNote(u.key, o, member), 0); repairing && found && first <= u.time {
+			continue // the member had no sighting in the keep before that one
+		}
+		h := st.history(o)
+		h.lateFirsts = h.lateFirsts.with(u.time)
+	}
+}
+
+// noteRemovedFirst lets the repair under way put a member's first sighting back without a doubt.
+func (r removal) noteRemovedFirst(part *codec.Part, o *object, first int64) {
+	if r.preview == nil && r.lingers(o) && !r.history(o).lateFirsts.contains(first) {
+		r.foldIntoNote(r.removedFirstNote(part.Key, o, part.Row), 0, table.FoldMin, first)
+	}
+}
+
+func (st *store) removedFirstNote(key []byte, o *object, member uint64) noteKey {
+	low, high := st.hasher.Sum128(key)
+	return newNoteKey(noteRemovedFirst, low^mix(member^mix(uint64(o.ID))), high<<32|uint64(uint32(st.repair.revision)))
+}
+
+// isStaleRemovedFirst reports whether a note is of a repair that has ended, or that another has replaced.
+func (st *store) isStaleRemovedFirst(key []byte) bool {
+	return key[1] == noteRemovedFirst && (!st.repair.active || binary.LittleEndian.Uint32(key[10:]) != uint32(st.repair.revision))
+}
+
+// settleLateFirsts ends the doubt of the first sightings for which a repair of all entities has the whole keep before them.
+func (st *store) settleLateFirsts(repaired codec.Period) {
+	for _, o := range st.objects {
+		h := st.history(o)
+		h.lateFirsts = h.lateFirsts.without(codec.Period{From: repaired.From + o.Keep + o.Bucket, To: repaired.To})
+	}
+}

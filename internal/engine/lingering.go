@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"math"
+
+	"github.com/latelydb/lately/internal/engine/block"
+	"github.com/latelydb/lately/internal/engine/table"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A sighting continues a member's run of sightings if it is within keep of the last one, by event time. It may arrive
+// after that last one has expired. So under RulesV4 the row of a set with first sightings lingers past its expiry, for as
+// long as a late event is expected. No question sees it.
+//
+// If the member returns after a real gap, the lingering row moves to a second key, since a late event may yet close the gap.
+
+// lateSightings says how late a sighting may be, and still find the row that it continues.
+type lateSightings struct {
+	// expectedFrom is the earliest event time for which rows linger. It only moves back with the stamp.
+	expectedFrom int64
+	// firstWrite is the stamp up to which the shard was empty, or 0 if that is unknown.
+	firstWrite int64
+}
+
+// maxLinger bounds how long rows wait for a stream that lags, or for the repair of a loss.
+const maxLinger = 24 * 60 * 60 * 1000
+
+// expectLateSightings follows a change of the stamp.
+func (st *store) expectLateSightings() {
+	from := st.stamp - maxStreamLateness
+	if st.streaming {
+		from = min(from, st.streams.reached-maxStreamLateness)
+	}
+	for _, l := range st.losses {
+		if (l.Gap == codec.GapRestore || l.Gap == codec.GapLoss) && l.To > st.late.expectedFrom {
+			from = min(from, l.From)
+		}
+	}
+	st.late.expectedFrom = max(st.late.expectedFrom, from, st.stamp-maxLinger)
+	if st.newest == 0 {
+		st.late.firstWrite = st.stamp
+	}
+}
+
+func (st *store) lingers(o *object) bool { return o.FirstSeen && st.rules >= codec.RulesV4 }
+
+// storedFrom returns the time before which an object's contents may be trimmed. Rows linger for one keep at most.
+func (st *store) storedFrom(o *object) int64 {
+	horizon := o.horizon(st.stamp)
+	if st.lingers(o) {
+		return o.horizon(max(st.late.expectedFrom, horizon))
+	}
+	return horizon
+}
+
+// earlierRunOf returns the key of the row that holds a member's previous run of sightings.
+func earlierRunOf(member uint64) uint64 { return member ^ 1 }
+
+// storedRun returns the sightings of a row, whether it lingers or not. It is given a copy of the view, which it widens.
+func (st *store) storedRun(v view, row uint64) (_ sighting, found bool) {
+	v.from = st.storedFrom(v.object)
+	if v.record != nil {
+		v.from = st.horizonFor(v.object, v.record)
+	}
+	return st.storedSighting(&v, row)
+}
+
+// firstOfRun returns the first sighting of the run that a member's sighting at a time continues, or else that time.
+func (st *store) firstOfRun(v *view, member uint64, time int64) int64 {
+	for _, row := range [...]uint64{member, earlierRunOf(member)} {
+		if run, found := st.storedRun(*v, row); found && run.last >= v.horizon(time) {
+			time = min(time, run.first)
+		}
+	}
+	return time
+}
+
+// addSighting is addMember for a set whose rows linger. record is narrowed to the set's section.
+func (st *store) addSighting(o *object, record *block.Editor, form block.Form, member uint64, time int64) (added bool) {
+	v := view{object: o, record: record.Block, data: record.Bytes(), isTree: form == block.FormTree}
+	horizon := o.horizon(st.stamp)
+	held, found := st.storedRun(v, member)
+	first := time
+	if !found || held.last < horizon || held.first > time {
+		first = st.firstOfRun(&v, member, time)
+	}
+	if !st.addMember(o, record, form, sightingRow(member, sighting{first, time}), horizon, o.MaxMembers) {
+		return false
+	}
+	if found && held.last < horizon && held.first < first {
+		st.addMember(o, record, form, sightingRow(earlierRunOf(member), held), st.storedFrom(o), math.MaxInt)
+	}
+	return true
+}
+
+func sightingRow(key uint64, s sighting) table.Row {
+	return table.Row{Key: key, Total: table.Total{A: s.last, B: s.last - s.first}}
+}
+
+// removeLingering removes a lingering row that a repair's period bears on. A sighting outside the period goes with it.
+func (r removal) removeLingering(part *codec.Part, o *object) {
+	held, found := r.storedRun(r.viewOf(part.Key, o), part.Row)
+	if !found || !r.period.Contains(held.first) && !r.period.Contains(held.last) {
+		return
+	}
+	r.rewriteMember(part, o)
+	if run := (codec.Period{From: held.first, To: held.last + 1}); !r.period.Covers(run) {
+		r.addDoubt(part.Key, o, run)
+	}
+}
