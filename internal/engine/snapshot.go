@@ -49,6 +49,11 @@ type Snapshot struct {
 	room     int    // in page
 	ended    bool
 
+	// What the schema of the cut lacks is left out. The sweep may not have freed it yet, and no erasure searches it.
+	schema *parsedSchema
+	era    uint16
+	kept   []byte // scratch space
+
 	ids         IDRange
 	detached    pinnedLog // has no table unless the IDs are
 	logs        []pinnedLog
@@ -88,7 +93,7 @@ func (s *Shard) Snapshot() *Snapshot {
 
 func (s *Shard) beginSnapshot() *Snapshot {
 	st := s.store
-	sn := &Snapshot{store: st, queued: arena.NewQueue(st.Pool)}
+	sn := &Snapshot{store: st, queued: arena.NewQueue(st.Pool), schema: st.parsedSchema, era: st.Era}
 	st.snapshot = sn
 	st.Serial++
 	sn.write(itemHead, nil, s.appendHead(nil))
@@ -121,18 +126,40 @@ const blockSavedAt = 5
 // record.
 func (st *store) preserveRecord(b block.Block) {
 	if st.snapshotNeeds(b) {
-		st.snapshot.write(itemRecord, nil, b[blockSavedAt:])
+		st.snapshot.writeRecord(b)
 		b.SetSnapshot(uint16(st.Serial))
 	}
 }
 
+func (sn *Snapshot) writeRecord(b block.Block) {
+	key, sections := b.Key()
+	if b.Era() == sn.era || isNote(key) {
+		sn.write(itemRecord, nil, b[blockSavedAt:])
+		return
+	}
+	e := sn.schema.entityOf(key)
+	if e == nil {
+		return
+	}
+	sn.kept = append(sn.kept[:0], b[blockSavedAt:sections]...)
+	for s := b.FirstSection(); s.Exists(); s = b.SectionAt(s.End) {
+		if e.object(s.Object()) != nil {
+			sn.kept = append(sn.kept, b[s.Head:s.End]...)
+		}
+	}
+	sn.write(itemRecord, nil, sn.kept)
+}
+
 // PreserveLeaf is preserveRecord for a tree's leaf.
 func (st *store) PreserveLeaf(t *tree.Tree, b block.Block) {
-	if st.snapshotNeeds(b) {
-		var space [4 * binary.MaxVarintLen32]byte
-		st.snapshot.write(itemLeaf, appendUvarints(space[:0], uint64(t.Number), uint64(t.Entity), uint64(t.Object), uint64(t.Content)), b[blockSavedAt:])
-		b.SetSnapshot(uint16(st.Serial))
+	if !st.snapshotNeeds(b) {
+		return
 	}
+	if sn := st.snapshot; sn.schema.entity(t.Entity).object(t.Object) != nil {
+		var space [4 * binary.MaxVarintLen32]byte
+		sn.write(itemLeaf, appendUvarints(space[:0], uint64(t.Number), uint64(t.Entity), uint64(t.Object), uint64(t.Content)), b[blockSavedAt:])
+	}
+	b.SetSnapshot(uint16(st.Serial))
 }
 
 func (sn *Snapshot) write(kind byte, prefix, data []byte) {

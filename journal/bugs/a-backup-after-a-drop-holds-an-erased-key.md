@@ -1,6 +1,6 @@
 # A backup after a drop holds an erased key
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -25,4 +25,11 @@ checkpoints lose the key later, but the backup keeps it for good.
 `listMentions` in `internal/engine/mention.go` skips the records of a dropped type and the sections of dropped objects. `preserveRecord` and `PreserveLeaf` in
 `internal/engine/snapshot.go` write blocks as they are, with whatever the sweep has not yet freed.
 
-**Test.** `TestKnownABackupAfterADropHoldsNoErasedKey` in `internal/engine`.
+## Fix
+
+A snapshot leaves out the records, sections and leaves that the schema at its cut lacks. Loading already threw those away, so nothing else changes, and checkpoints gain too.
+Making a backup wait for the sweep was considered: a pass skips the blocks that a running snapshot needs, so its end proves nothing.
+
+**Test.** `TestASnapshotAfterADropHoldsNoErasedKey` in `internal/engine`, which failed before.
+
+**Cost.** After a schema change, a snapshot copies each record that hasn't been written or swept since once more. Not measured.
