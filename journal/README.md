@@ -126,7 +126,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
@@ -137,8 +136,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
+- [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
-- [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
@@ -151,7 +150,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
-- [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
@@ -165,21 +163,17 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Partly fixed
 
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
-- [A file loses an event that came just after an erasure](bugs/a-file-loses-an-event-just-after-an-erasure.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
-- [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
-- [An erasure's search takes later events from other entities, unflagged](bugs/an-erasures-search-takes-later-events.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Changes of a row count as new events](bugs/changes-count-as-events.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
-- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
@@ -189,6 +183,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
 - [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
 - [A `--start` in the future reads from the present](bugs/a-start-in-the-future-reads-at-once.md)
+- [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
@@ -200,6 +195,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
 - [A far deadline breaks a client's connections](bugs/a-far-deadline-breaks-connections.md)
+- [A file loses an event that came just after an erasure](bugs/a-file-loses-an-event-just-after-an-erasure.md)
 - [A fill after a raised `keep` is refused under live traffic](bugs/a-fill-after-a-raised-keep-is-refused.md)
 - [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
 - [A fill or a `--disjoint` import goes on after a repair](bugs/a-job-goes-on-after-a-repair.md)
@@ -219,16 +215,19 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
+- [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
+- [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
 - [A repair prints its own command for ever](bugs/a-repair-advises-itself.md)
 - [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
+- [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
@@ -256,6 +255,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
 - [An erasure leaves the key behind](bugs/an-erasure-leaves-the-key-behind.md)
 - [An erasure through the API has no time to repeat, and the manual's stand-in loses events](bugs/an-api-erasure-has-no-time-to-repeat.md)
+- [An erasure's search takes later events from other entities, unflagged](bugs/an-erasures-search-takes-later-events.md)
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
@@ -277,8 +277,10 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
+- [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
+- [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)

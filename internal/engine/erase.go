@@ -236,6 +236,17 @@ func (st *store) doubtIfMaybeLater(u *update) {
 	if at, found := st.ids.Find(u.id); u.time == ahead || found && at < uint64(nextID) {
 		return
 	}
+	st.doubtTimeOf(u)
+}
+
+// isWithheldAfterErasure reports whether an update of history lacks its inputs because its key holds an erased one, although
+// it is of the minute after that erasure. It may then be a later event, as in doubtIfMaybeLater.
+func (st *store) isWithheldAfterErasure(u *update) bool {
+	return len(u.inputs) == 0 && st.rules >= codec.RulesV4 && len(st.blocked.entries) > 0 && st.holdsBlockedKey(u.key, u.time-maxEarliness)
+}
+
+// doubtTimeOf makes the entity's windows that reach an update incomplete.
+func (st *store) doubtTimeOf(u *update) {
 	e := st.entityOf(u.key)
 	for i := range e.objects {
 		st.doubt(u.key, &e.objects[i], codec.Period{From: u.time, To: u.time + 1})

@@ -131,6 +131,10 @@ func (st *store) saveImported(c *codec.ChunkHeader, u *update, s *keyindex.Slot,
 		}
 		s = st.findAgain(u)
 	}
+	if !erased && st.isWithheldAfterErasure(u) {
+		st.doubtTimeOf(u)
+		s = st.findAgain(u)
+	}
 	switch {
 	case u.time < 0:
 		return codec.Invalid

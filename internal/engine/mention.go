@@ -14,7 +14,8 @@ import (
 // This file finds and removes an erased key where other entities hold it. codec/mention.go has the terms.
 
 // listMentions is listRecord for a search. It gives a part with no object for a key that has a value, and for each
-// value in each sequence or list one for its oldest item, and one for its newest if that is later. It looks at every item that is still stored, expired or not.
+// value in each sequence or list, in order of time, one for its oldest item, its newest, and each that another shard's clock may take
+// for stamped ahead. It looks at every item that is still stored, expired or not.
 func (l *lister) listMentions(record block.Block) (done bool) {
 	key, _ := record.Key()
 	e := l.entityOf(key)
@@ -36,20 +37,23 @@ func (l *lister) listMentions(record block.Block) (done bool) {
 		if column < 0 || !s.Exists() {
 			continue
 		}
-		found := map[uint64]codec.Period{}
+		found := map[uint64][]int64{}
 		l.eachRun(&view{object: o, data: record[s.Start:s.End], isTree: s.Form() == block.FormTree}, func(r run.Run) bool {
 			l.work += 1 + r.Count()/itemsPerWork
 			for _, it := range r.AppendItems(nil, 0) {
 				hash, _, _ := l.mentionAt(o, it.Cells, column)
 				if l.mentions.Has(hash) {
-					found[hash] = found[hash].Hull(codec.Period{From: it.Time, To: it.Time + 1})
+					found[hash] = append(found[hash], it.Time)
 				}
 			}
 			return true
 		})
 		for _, hash := range slices.Sorted(maps.Keys(found)) {
-			for _, seen := range slices.Compact([]int64{found[hash].From + 1, found[hash].To}) {
-				l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: hash, Seen: seen})
+			times := slices.Compact(slices.Sorted(slices.Values(found[hash])))
+			for i, time := range times {
+				if i == 0 || i == len(times)-1 || time > l.stamp-maxEarliness {
+					l.parts = append(l.parts, codec.Part{Key: key, Object: o.ID, Row: hash, Seen: time + 1})
+				}
 			}
 		}
 	}
@@ -89,7 +93,7 @@ func (st *store) mentionAt(o *object, cells []byte, column int) (hash uint64, st
 
 func (st *store) redact(d *codec.Redaction) codec.Outcome {
 	switch {
-	case st.rules < codec.RulesV2, st.itemsIn(d.Parts) > codec.MaxRemovedItems:
+	case st.rules < codec.RulesV2, d.OneMoment && st.rules < codec.RulesV4, st.itemsIn(d.Parts) > codec.MaxRemovedItems:
 		return codec.Invalid
 	case d.Version != st.schema.Version:
 		return codec.WrongSchema
@@ -103,7 +107,7 @@ func (st *store) redact(d *codec.Redaction) codec.Outcome {
 		items := st.keptItems(&v)
 		for i, it := range items {
 			hash, start, end := st.mentionAt(o, it.Cells, o.columnOf(d.Field))
-			if hash == part.Row && end > 0 && it.Time < part.Seen {
+			if hash == part.Row && end > 0 && it.Time < part.Seen && (!d.OneMoment || it.Time == part.Seen-1) {
 				items[i].Cells = slices.Replace(it.Cells, start, end, st.blankFor(o, hash)...)
 			}
 		}

@@ -2,6 +2,8 @@ package erasure
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -63,25 +65,17 @@ func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ erro
 
 // BlockAgain puts encoded keys that were erased earlier back on the blocklists, as many as have room. An import calls it
 // before it sends their events.
-func (e *Eraser) BlockAgain(ctx context.Context, keys []string) error {
-	if e.Cluster.Map().Rules < codec.RulesV4 {
+func (e *Eraser) BlockAgain(ctx context.Context, erased map[string]Extent) error {
+	if len(erased) == 0 || e.Cluster.Map().Rules < codec.RulesV4 {
 		return nil
 	}
 	err := e.withShardsSchema(ctx, func() error {
 		for _, reference := range HeldReferences(e.codec) {
 			var targets []*target
-			for _, key := range keys {
+			for _, key := range slices.Sorted(maps.Keys(erased)) {
 				if codec.EntityOf([]byte(key)) == reference.Entity && len(targets) < codec.MaxBlocked {
-					targets = append(targets, &target{key: []byte(key)})
+					targets = append(targets, &target{key: []byte(key), blockedUpTo: erased[key].Before - 1})
 				}
-			}
-			err := e.eachTarget(ctx, Finding, targets, func(ctx context.Context, t *target) error {
-				state, err := e.stateOf(ctx, t.key)
-				t.blockedUpTo = state.Time
-				return err
-			})
-			if err != nil {
-				return err
 			}
 			if _, err := (&run{Eraser: e, references: []Reference{reference}}).block(ctx, targets); err != nil {
 				return err

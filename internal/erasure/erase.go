@@ -79,11 +79,11 @@ type run struct {
 	targets    []*target
 	references []Reference // to the request's type
 
-	mu          sync.Mutex // guards what follows, and the targets during a search
-	entities    int
-	incomplete  int
-	sequences   map[sequenceValue]bool
-	newestItems map[sequenceValue]int64 // the times of those from before a new erasure
+	mu         sync.Mutex // guards what follows, and the targets during a search
+	entities   int
+	incomplete int
+	sequences  map[sequenceValue]bool
+	itemsAhead map[sequenceValue][]int64 // the times of those from before a new erasure
 }
 
 type sequenceValue struct {
@@ -97,7 +97,7 @@ func (e *Eraser) Erase(ctx context.Context, request Request) (report Report, _ e
 	if err := e.requireRules(ctx); err != nil {
 		return report, err
 	}
-	r := &run{Eraser: e, request: request, sequences: map[sequenceValue]bool{}, newestItems: map[sequenceValue]int64{}}
+	r := &run{Eraser: e, request: request, sequences: map[sequenceValue]bool{}, itemsAhead: map[sequenceValue][]int64{}}
 	err := e.withShardsSchema(ctx, func() error {
 		if err := r.attempt(ctx); err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 
 // eachMention searches for the keys by each of the references that pass a test.
 func (r *run) eachMention(ctx context.Context, targets []*target, isSearched func(Reference, *codec.Codec) bool,
-	visit func(context.Context, *target, mention) (before int64, _ error),
+	visit func(context.Context, *target, mention) (Extent, error),
 ) error {
 	keys, byKey := make([]string, len(targets)), map[string]*target{}
 	for i, t := range targets {
@@ -20,7 +20,7 @@ func (r *run) eachMention(ctx context.Context, targets []*target, isSearched fun
 		if !isSearched(reference, r.codec) {
 			continue
 		}
-		err := r.search(ctx, reference, keys, func(ctx context.Context, m mention) (int64, error) { return visit(ctx, byKey[m.erased], m) })
+		err := r.search(ctx, reference, keys, func(ctx context.Context, m mention) (Extent, error) { return visit(ctx, byKey[m.erased], m) })
 		if err != nil {
 			return err
 		}
@@ -47,43 +47,46 @@ func (r *run) noteItemsAhead(ctx context.Context, targets []*target) error {
 		return nil
 	}
 	targets = slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return !t.isNew || t.command == nil })
-	return r.eachMention(ctx, targets, Reference.inItems, func(_ context.Context, _ *target, m mention) (int64, error) {
+	return r.eachMention(ctx, targets, Reference.inItems, func(_ context.Context, _ *target, m mention) (Extent, error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if value := m.sequenceValue(); m.Object != 0 && m.Seen-1 > now {
-			r.newestItems[value] = max(r.newestItems[value], m.Seen-1)
+		for _, time := range m.times {
+			if value := m.sequenceValue(); time > now {
+				r.itemsAhead[value] = append(r.itemsAhead[value], time)
+			}
 		}
-		return 0, nil
+		return Extent{}, nil
 	})
 }
 
 // removeMentions takes the keys out of all other entities.
 func (r *run) removeMentions(ctx context.Context, targets []*target) error {
-	return r.eachMention(ctx, targets, Reference.isHeld, func(ctx context.Context, t *target, m mention) (int64, error) {
+	return r.eachMention(ctx, targets, Reference.isHeld, func(ctx context.Context, t *target, m mention) (Extent, error) {
 		if m.Object == 0 {
-			return 0, r.eraseHolder(ctx, t, m)
+			return Extent{}, r.eraseHolder(ctx, t, m)
 		}
-		return r.judgeItem(t, m), nil
+		return r.judgeItems(t, m), nil
 	})
 }
 
-// judgeItem is the visitor of an item.
-func (r *run) judgeItem(t *target, m mention) (before int64) {
+// judgeItems is the visitor of a sequence or a list.
+func (r *run) judgeItems(t *target, m mention) Extent {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	upTo := t.Time
+	extent := Extent{Before: t.Time + 1}
 	switch { // events that were stamped ahead are erased too
 	case t.isNew:
-		upTo = max(upTo, r.newestItems[m.sequenceValue()])
+		extent = newExtent(t.Time+1, r.itemsAhead[m.sequenceValue()])
 	case !t.finished:
-		upTo = t.Reach
+		extent.Before = t.Reach + 1
 	}
-	if m.Seen > upTo+1 {
+	if !extent.Has(m.times[len(m.times)-1]) {
 		t.HasLater = !t.isNew
-		return 0
 	}
-	t.Matched, r.sequences[m.sequenceValue()] = true, true
-	return upTo + 1
+	if slices.ContainsFunc(m.times, extent.Has) {
+		t.Matched, r.sequences[m.sequenceValue()] = true, true
+	}
+	return extent
 }
 
 // eraseHolder erases an entity whose key holds an erased one.

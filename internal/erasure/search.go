@@ -8,15 +8,16 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// mention is a place where another entity holds an erased key: its own key if Object is 0, and otherwise an item.
+// mention is a place where another entity holds an erased key: its own key if Object is 0, and otherwise a sequence or a list.
 type mention struct {
 	codec.Part
 	shard  int
-	erased string // the encoded key
+	erased string  // the encoded key
+	times  []int64 // of its items, in order: the oldest, the newest, and all that may be stamped ahead
 }
 
-// visitor sees to a mention. For an item, it returns the time before which the object's items lose the key, or 0.
-type visitor func(context.Context, mention) (before int64, _ error)
+// visitor sees to a mention. It returns the extent of the items that lose the key.
+type visitor func(context.Context, mention) (Extent, error)
 
 // search scans every shard for the mentions of encoded keys.
 func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit visitor) error {
@@ -35,13 +36,13 @@ func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit v
 		}
 		mentions := codec.NewMentions(r.Fields[0], hashes)
 		err := e.eachShard(ctx, Searching, func(ctx context.Context, shard int) error {
-			return e.searchShard(ctx, shard, &mentions, func(part codec.Part) (int64, error) {
-				m := mention{Part: part, shard: shard, erased: byCell[part.Row]}
-				if part.Object == 0 {
-					m.erased = r.HeldKey(e.codec, part.Key)
+			return e.searchShard(ctx, shard, &mentions, func(m mention) (Extent, error) {
+				m.erased = byCell[m.Row]
+				if m.Object == 0 {
+					m.erased = r.HeldKey(e.codec, m.Key)
 				}
 				if !wanted[m.erased] {
-					return 0, nil
+					return Extent{}, nil
 				}
 				return visit(ctx, m)
 			})
@@ -53,45 +54,75 @@ func (e *Eraser) search(ctx context.Context, r Reference, keys []string, visit v
 	return nil
 }
 
-func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Mentions, visit func(codec.Part) (before int64, _ error)) error {
-	redactions := e.codec.NewPartBatch(func(parts []codec.Part) error {
-		return e.submit(ctx, shard, (&codec.Redaction{Version: e.codec.Schema().Version, Field: mentions.Field, Parts: parts}).Command())
-	})
-	ask := func(q codec.Inspection) ([]byte, error) { return e.inspect(ctx, shard, q) }
-	var last codec.Part
-	err := codec.Inspection{Kind: codec.InspectMentions, Batch: mentions.Bytes()}.EachPart(ask, func(part codec.Part) error {
-		// A shard lists a value's oldest item and then its newest, and one redaction serves both.
-		isListedAgain := part.Object != 0 && part.Object == last.Object && part.Row == last.Row && slices.Equal(part.Key, last.Key)
-		before, err := visit(part)
-		last = part
-		if err != nil || before == 0 || isListedAgain {
+func (e *Eraser) searchShard(ctx context.Context, shard int, mentions *codec.Mentions, visit func(mention) (Extent, error)) error {
+	newBatch := func(oneMoment bool) *codec.PartBatch {
+		return e.codec.NewPartBatch(func(parts []codec.Part) error {
+			redaction := codec.Redaction{Version: e.codec.Schema().Version, Field: mentions.Field, Parts: parts, OneMoment: oneMoment}
+			return e.submit(ctx, shard, redaction.Command())
+		})
+	}
+	earlier, ahead := newBatch(false), newBatch(true)
+	err := e.listMentions(ctx, shard, mentions, func(m mention) error {
+		extent, err := visit(m)
+		if err != nil || m.Object == 0 {
 			return err
 		}
-		part.Seen = before
-		return redactions.Add(part)
+		part, oldest, newest := m.Part, m.times[0], m.times[len(m.times)-1]
+		if part.Seen = extent.Before; oldest < extent.Before {
+			err = earlier.Add(part)
+		}
+		for _, time := range extent.at {
+			if part.Seen = time + 1; err == nil && oldest <= time && time <= newest {
+				err = ahead.Add(part)
+			}
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	return redactions.Flush()
+	if err := earlier.Flush(); err != nil {
+		return err
+	}
+	return ahead.Flush()
 }
 
-// Redact removes keys that were erased earlier from all sequences and lists. before has, by encoded key, the time before
-// which the items lose it.
-func (e *Eraser) Redact(ctx context.Context, before map[string]int64) error {
+// listMentions joins the parts that a shard lists for one value in one place.
+func (e *Eraser) listMentions(ctx context.Context, shard int, mentions *codec.Mentions, visit func(mention) error) error {
+	ask := func(q codec.Inspection) ([]byte, error) { return e.inspect(ctx, shard, q) }
+	var items mention
+	endItems := func() error {
+		if items.times == nil {
+			return nil
+		}
+		return visit(items)
+	}
+	err := codec.Inspection{Kind: codec.InspectMentions, Batch: mentions.Bytes()}.EachPart(ask, func(part codec.Part) (err error) {
+		if part.Object == 0 {
+			return visit(mention{Part: part, shard: shard})
+		}
+		if part.Object != items.Object || part.Row != items.Row || !slices.Equal(part.Key, items.Key) {
+			err = endItems()
+			items = mention{Part: part, shard: shard}
+		}
+		items.times = append(items.times, part.Seen-1)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return endItems()
+}
+
+// Redact removes keys that were erased earlier, which are encoded, from all sequences and lists.
+func (e *Eraser) Redact(ctx context.Context, erased map[string]Extent) error {
 	return e.withShardsSchema(ctx, func() error {
 		for _, r := range references(e.codec.Schema()) {
 			if !r.inItems(e.codec) {
 				continue
 			}
-			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(before)), func(key string) bool { return codec.EntityOf([]byte(key)) != r.Entity })
-			err := e.search(ctx, r, keys, func(_ context.Context, m mention) (int64, error) {
-				if m.Object == 0 {
-					return 0, nil
-				}
-				return before[m.erased], nil
-			})
-			if err != nil {
+			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(erased)), func(key string) bool { return codec.EntityOf([]byte(key)) != r.Entity })
+			if err := e.search(ctx, r, keys, func(_ context.Context, m mention) (Extent, error) { return erased[m.erased], nil }); err != nil {
 				return err
 			}
 		}

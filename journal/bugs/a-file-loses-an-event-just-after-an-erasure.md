@@ -1,6 +1,6 @@
 # A file loses an event that came just after an erasure
 
-State: partly fixed
+State: fixed
 
 Found by a property test, and reproduced by an independent tester.
 
@@ -11,6 +11,10 @@ Found by a property test, and reproduced by an independent tester.
 **Fix.** From rules 4, such a row still stays out, and gives the entity's objects a doubt, so windows that reach it are incomplete. There is no doubt if the ID is remembered from before the erasure,
 or if the row has the exact time of the entity's newest erased event. `lately erase --now` ends the doubt, with all of the entity's events.
 
-**What is left.** Longer keys that hold the erased one lose that row too, and are not flagged. An exact answer needs a record of every event that is stamped ahead, which a sender with a fast clock would make large.
+The first fix forgot longer keys that hold the erased one: they lost the row with no flag. A job sends them such a row without its inputs. Their shards now give the same doubt to an
+update that has no inputs and falls in the minute after its key was blocked. Having the job send the doubt at its end was considered, but a killed job would have left none.
 
-**Test.** `TestAFilesEventThatMayFollowAnErasureIsFlagged`.
+**Cost.** The answer is flagged, not exact. That would need a record of every event that is stamped ahead, which a sender with a fast clock would make large. A longer key that never had the
+erased event is flagged for it too.
+
+**Test.** `TestAFilesEventThatMayFollowAnErasureIsFlagged` and `TestALongerKeyIsFlaggedWhenAFilesEventMayFollowAnErasure` in `internal/tools/history`.

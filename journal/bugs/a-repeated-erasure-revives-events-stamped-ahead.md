@@ -27,7 +27,7 @@ The command prints the reach if it is later than the time, and `--repeat` gives 
 Restoring only the reach was tried, and failed: the restored shard has never seen the erased event's ID, so it told the repair that the event was new, and the other entities got the key.
 So a repeat keeps out every event of the key up to the reach, and flags that period. `TestARepeatedErasureKeepsOutTheEventsThatWereStampedAhead` shows it.
 
-The cost is that a later event within the reach, which is at most a minute, stays out too. The entity is flagged for it, but [its longer keys are not](a-file-loses-an-event-just-after-an-erasure.md).
+The cost is that a later event within the reach, which is at most a minute, stays out too. The entity is flagged for it, and [so are its longer keys](a-file-loses-an-event-just-after-an-erasure.md).
 
 ## Open
 

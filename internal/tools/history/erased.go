@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -23,25 +22,26 @@ import (
 type erasures struct {
 	references []erasure.Reference
 
-	mu   sync.Mutex       // guards keys until the comparison begins, from when they are only read
-	keys map[string]int64 // by encoded key, the time before which its events don't count
+	mu   sync.Mutex                // guards keys until the comparison begins, from when they are only read
+	keys map[string]erasure.Extent // by encoded key
 
 	blocking sync.Once
 	blockErr error
 }
 
-func (e *erasures) add(key []byte, before int64) {
+func (e *erasures) add(extents map[string]erasure.Extent) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.keys[string(key)] = max(e.keys[string(key)], before)
+	for key, extent := range extents {
+		e.keys[key] = extent.Union(e.keys[key])
+	}
 }
 
-// within returns the time before which an entity's events don't count because its key holds an erased one, or 0.
-func (j *Job) within(key []byte) (before int64) {
-	for _, r := range j.erasures.references {
-		before = max(before, j.erasures.keys[r.HeldKey(j.codec, key)])
-	}
-	return before
+// holdsErasedKey reports whether an update doesn't count because its key holds one whose event is erased.
+func (j *Job) holdsErasedKey(u *update) bool {
+	return slices.ContainsFunc(j.erasures.references, func(r erasure.Reference) bool {
+		return j.erasures.keys[r.HeldKey(j.codec, u.key())].Has(u.time)
+	})
 }
 
 // addProbes adds a probe for each entity that a row names, that may have been erased since, and for which b's updates
@@ -103,18 +103,21 @@ func (s *shard) findErased(ctx context.Context, updates []update) error {
 			asked = append(asked, u)
 		}
 	}
+	rejected := map[string][]int64{}
 	for updates := range slices.Chunk(asked, codec.MaxInspectedUpdates) {
 		outcomes, err := s.try(ctx, updates)
 		if err != nil {
 			return err
 		}
 		for i, outcome := range outcomes {
-			if outcome == codec.Erased {
-				s.job.erasures.add(updates[i].key(), updates[i].time+1)
+			if key := string(updates[i].key()); outcome == codec.Erased {
+				rejected[key] = append(rejected[key], updates[i].time)
 			}
 		}
 	}
-	return nil
+	extents, err := s.job.eraser().Extents(ctx, rejected)
+	s.job.erasures.add(extents)
+	return err
 }
 
 // withhold strips the inputs from each update whose key holds one that was erased after the event. The empty
@@ -125,7 +128,7 @@ func (j *Job) withhold(updates []update) []update {
 	}
 	updates = slices.Clone(updates)
 	for i := range updates {
-		if u := &updates[i]; u.time < j.within(u.key()) {
+		if u := &updates[i]; j.holdsErasedKey(u) {
 			u.data = j.codec.WithoutInputs(u.data)
 		}
 	}
@@ -136,7 +139,7 @@ func (j *Job) withhold(updates []update) []update {
 // even if the job is killed. finish removes those for which there was no room.
 func (j *Job) blockErased(ctx context.Context) error {
 	e := &j.erasures
-	e.blocking.Do(func() { e.blockErr = j.eraser().BlockAgain(ctx, slices.Sorted(maps.Keys(e.keys))) })
+	e.blocking.Do(func() { e.blockErr = j.eraser().BlockAgain(ctx, e.keys) })
 	return e.blockErr
 }
 

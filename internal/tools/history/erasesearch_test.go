@@ -168,6 +168,27 @@ func TestALaterItemKeepsItsKeyBesideAnItemThatWasStampedAhead(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, fewPayments)
 	c.live(payment{id: "ahead", time: c.now + 30*second, card: "c0", shop: "gone", amount: 1})
 	c.eraseAround(func() { c.payAtGone(2) })
-	c.t = knownbug.Open(t, "an-erasures-search-takes-later-events")
+	c.wantOf(lastItems, "1 2gone")
+}
+
+func TestALaterItemKeepsItsKeyBetweenItemsThatWereStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, fewPayments)
+	for _, ahead := range []int64{10, 20, 30} {
+		c.live(payment{id: fmt.Sprint(ahead), time: c.now + ahead*second, card: "c0", shop: "gone", amount: 1})
+	}
+	c.eraseAround(func() { c.live(payment{id: "later", time: c.now + 25*second, card: "c0", shop: "gone", amount: 2}) })
+	c.wantOf(lastItems, "1 2gone 1")
+}
+
+func TestARepairKeepsALaterEventBesideOneThatWasStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	export := []payment{{id: "ahead", time: noon + 50*second, card: "c0", shop: "gone", amount: 1}}
+	c.live(export[0])
+	c.eraseEverywhere("shop", "gone")
+	export = append(export, c.payAtGone(2))
+	c.pass(hour)
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.wantOf(shopCount, 1)
+	c.wantOf(visitCount, 1)
 	c.wantOf(lastItems, "1 2gone")
 }

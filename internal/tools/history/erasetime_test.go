@@ -347,8 +347,11 @@ func TestALongerKeyIsFlaggedWhenAFilesEventMayFollowAnErasure(t *testing.T) {
 	c.eraseEverywhere("shop", "gone")
 	c.pass(hour)
 	c.repair(codec.Period{From: noon, To: noon + minute}, export)
-	bug := knownbug.Open(t, "a-file-loses-an-event-just-after-an-erasure")
 	if got := c.ask(visitCount); got.Complete && got.Value != 1 {
-		bug.Errorf("got %d, complete", got.Value)
+		t.Errorf("got %d, complete", got.Value)
 	}
+	c.wantOf(visitOf("c1"), 0)
+	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}}}, Now: true})
+	c.repair(codec.Period{From: noon, To: noon + minute}, export)
+	c.wantOf(visitCount, 0)
 }

@@ -110,7 +110,7 @@ func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options O
 	return &Job{
 		batchBytes: batchBytes, version: cluster.Codec().Schema().Version,
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
-		atOnce: shardsAtOnce, erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]int64{}},
+		atOnce: shardsAtOnce, erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]erasure.Extent{}},
 		memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),
 	}
 }

@@ -92,15 +92,26 @@ type Redaction struct {
 	Version uint32 // of the schema
 	Field   schema.FieldID
 	Parts   []Part // within MaxRemovedParts and MaxRemovedItems
+	// OneMoment limits each part to the items of the millisecond before its Seen. It needs RulesV4.
+	OneMoment bool
 }
+
+// oneMomentBit stands above the field's ID.
+const oneMomentBit = math.MaxUint16 + 1
 
 // Command encodes the redaction.
 func (d *Redaction) Command() []byte {
+	field := uint64(d.Field)
+	if d.OneMoment {
+		field |= oneMomentBit
+	}
 	dst := binary.AppendUvarint([]byte{byte(KindRedact)}, uint64(d.Version))
-	return AppendParts(binary.AppendUvarint(dst, uint64(d.Field)), d.Parts)
+	return AppendParts(binary.AppendUvarint(dst, field), d.Parts)
 }
 
 func (d *Redaction) read(r *Reader) {
-	d.Version, d.Field = uint32(r.Int(maxVersion)), schema.FieldID(r.Int(math.MaxUint16))
+	d.Version = uint32(r.Int(maxVersion))
+	field := r.Int(oneMomentBit | math.MaxUint16)
+	d.Field, d.OneMoment = schema.FieldID(field), field >= oneMomentBit
 	d.Parts = r.Parts(MaxRemovedParts)
 }

@@ -1,0 +1,57 @@
+package erasure
+
+import (
+	"context"
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Extent says which of a key's events are erased: all before a time, and some later ones, which were stamped ahead. Other
+// events of that minute came after the erasure, and count.
+type Extent struct {
+	Before int64
+	at     []int64 // in order, and none is before Before
+}
+
+func newExtent(before int64, times []int64) Extent {
+	later := slices.DeleteFunc(slices.Sorted(slices.Values(times)), func(time int64) bool { return time < before })
+	return Extent{before, slices.Clone(slices.Compact(later))}
+}
+
+// Union returns the extent of the events that are in either.
+func (e Extent) Union(other Extent) Extent {
+	return newExtent(max(e.Before, other.Before), slices.Concat(e.at, other.at))
+}
+
+// Has reports whether the events of a time are erased.
+func (e Extent) Has(time int64) bool {
+	_, found := slices.BinarySearch(e.at, time)
+	return found || time < e.Before
+}
+
+// Extents makes the extents of erased keys, which are encoded, from the times of events that their shards reject.
+func (e *Eraser) Extents(ctx context.Context, rejected map[string][]int64) (map[string]Extent, error) {
+	var targets []*target
+	for key, times := range rejected {
+		targets = append(targets, &target{key: []byte(key), Result: Result{Time: slices.Max(times)}})
+	}
+	if len(targets) > 0 && e.Cluster.Map().Rules >= codec.RulesV4 { // earlier shards tell no time, and redact only up to one
+		slices.SortFunc(targets, func(a, b *target) int { return slices.Compare(a.key, b.key) })
+		err := e.withShardsSchema(ctx, func() error {
+			return e.eachTarget(ctx, Finding, targets, func(ctx context.Context, t *target) error {
+				state, err := e.stateOf(ctx, t.key)
+				t.Time = state.Time
+				return err
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	extents := map[string]Extent{}
+	for _, t := range targets {
+		extents[string(t.key)] = newExtent(t.Time+1, rejected[string(t.key)])
+	}
+	return extents, nil
+}
