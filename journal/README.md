@@ -127,18 +127,14 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
-- [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
-- [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
-- [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
-- [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
@@ -199,6 +195,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A fill after a raised `keep` is refused under live traffic](bugs/a-fill-after-a-raised-keep-is-refused.md)
 - [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
 - [A fill or a `--disjoint` import goes on after a repair](bugs/a-job-goes-on-after-a-repair.md)
+- [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
@@ -207,6 +204,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
+- [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
@@ -215,6 +213,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
+- [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
@@ -228,6 +227,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
+- [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)

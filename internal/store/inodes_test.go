@@ -66,3 +66,14 @@ func TestADiskThatTakesNoNewFileIsFull(t *testing.T) {
 		t.Errorf("a disk that takes files again gives %v, %+v", err, s.Space())
 	}
 }
+
+// A primary must not wait for its log to need a file: it saves no map, so after a schema change it takes no events.
+func TestAnIdleDiskThatTakesNoNewFileIsFull(t *testing.T) {
+	files := &inodeless{FS: disk.NewMem(1)}
+	s, _ := bootstrap(t, files)
+	for _, files.refuses = range []bool{false, true, false} {
+		if err := s.ManageSpace(nil); err != nil || s.Space().Full != files.refuses {
+			t.Errorf("a disk that refuses files (%v) gives %v, %+v", files.refuses, err, s.Space())
+		}
+	}
+}

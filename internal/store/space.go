@@ -87,9 +87,11 @@ func (s *Store) ManageSpace(machines []*Machine) error {
 		return errors.Join(err, freeErr)
 	}
 	segment, ready := s.log.SegmentBytes(), s.log.Ready()
+	probe := int64(disk.BlockBytes)
 	if ready < wal.WantedReady || s.ballast.refusesFiles || errors.Is(err, disk.ErrFull) {
-		s.ballast.refusesFiles = free > 2*segment && !s.takesFile(segment)
+		probe = segment // a quota may leave a few blocks
 	}
+	s.ballast.refusesFiles = free > 2*segment && !s.takesFile(probe)
 	if s.ballast.refusesFiles {
 		free = 0
 	}

@@ -1,6 +1,6 @@
 # A primary whose disk has no inodes stops its shards at the next schema change
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -33,3 +33,13 @@ The events were refused in 2 of 2 runs, and the backup and the schema change fai
 `ManageSpace` (`internal/store/space.go`) probes for a new file only once the log lacks some of its prepared files. Until the log has used one up, nothing shows the disk as full:
 neither a checkpoint nor a map that fails with `disk.ErrFull` sets `refusesFiles`. `saveMaps` (`internal/server/gossip.go`) installs no map that it can't save, so the node leads
 its shards under the old schema for ever, while every sender has the new one. The refused events never use up a log file. By the code, any lasting failure to save the map has this effect.
+
+## Fix
+
+The store probes with a file of one block every second, and not only once the log lacks a file. So the node counts as full within a second, and hands its primaries over. The steps above passed on real processes.
+
+A map that can't be saved for another reason, such as a changed permission on the data directory, still only logs an error each second.
+
+**Test.** `TestAnIdleDiskThatTakesNoNewFileIsFull` in `internal/store`, which failed before.
+
+**Cost.** Each node creates and deletes one file a second.
