@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/proof/knownbug"
-	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // Each rig is one shard of a cluster, and only the first has heard of the change.
