@@ -41,10 +41,8 @@ An event may be stamped a minute ahead, so whatever was missed *until now* can l
 minute *from now*. A new entity type allowed for that from the start. An accepted loss and a restore didn't, and a test
 showed a window that began a second after the loss claiming to be complete. All three now use the same minute.
 
-One gap is left, found by reasoning and not reproduced. A new type's shards start counting when *they* log the version,
-but its events are missed for as long as *any* shard takes the old one. A shard that is cut off for over a minute,
-together with a client, outlasts the allowance. Closing it takes a second entry in every shard, once all have the
-version; that isn't built, and `apply` fails and names the shards instead.
+A new type's events are missed for as long as *any* shard takes the old version. So its minute runs from a second entry, which each
+shard logs once all have the version. See [the bug](bugs/a-new-type-misses-events.md) that showed the need.
 
 ## Small decisions where a guess would be a silent zero
 

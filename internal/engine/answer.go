@@ -103,6 +103,9 @@ func (st *store) storedMembers(v *view) int64 {
 }
 
 func (st *store) gap(v *view, from int64) codec.Gap {
+	if st.hasNewTypes && st.awaitsShards(st.entity(v.entity)) {
+		return codec.GapAdded
+	}
 	if from < st.allCompleteFrom {
 		window := codec.Period{From: from, To: math.MaxInt64}
 		if v.content == tree.HoldsBuckets { // in a sequence, later events displace earlier ones

@@ -351,6 +351,9 @@ func (st *store) advance(stamp int64) {
 	if st.streaming {
 		st.noteLeap(before)
 	}
+	if st.hasNewTypes {
+		st.extendNewTypesGap()
+	}
 	if st.hasMissing {
 		st.expireMissing(before)
 	}

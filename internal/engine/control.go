@@ -56,6 +56,8 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return st.openStream(&c.Stream, c.Number)
 	case c.Kind == codec.KindRetireStream:
 		return st.retireStream(c.Stream.Name)
+	case c.Kind == codec.KindSchemaInForce:
+		return st.setSchemaInForce(c.Version)
 	case c.Kind == codec.KindShedIDs:
 		st.shedIDs()
 		return codec.Saved

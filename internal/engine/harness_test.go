@@ -68,7 +68,16 @@ func (r *rig) useSchema(s *schema.Schema) {
 	r.must(codec.SetSchema(s))
 }
 
+// evolve changes the schema in a cluster whose shards all take it at once.
 func (r *rig) evolve(schemaText string) {
+	r.t.Helper()
+	r.evolveAlone(schemaText)
+	if version := r.codec.Schema().Version; r.shard.Rules() >= codec.RulesV4 && r.shard.SchemaInForce() < version {
+		r.must(codec.SchemaInForce(version))
+	}
+}
+
+func (r *rig) evolveAlone(schemaText string) {
 	r.t.Helper()
 	next, _, err := schema.Evolve(r.codec.Schema(), mustParse(r.t, schemaText), true)
 	if err != nil {

@@ -39,6 +39,7 @@ func (st *store) upgradeFrom(earlier codec.Rules) {
 	}
 	if crosses(codec.RulesV4) {
 		st.beginRepeats()
+		st.schemaInForce = st.schema.Version
 		st.late = lateSightings{expectedFrom: st.stamp} // some copies have trimmed all that has expired
 	}
 }

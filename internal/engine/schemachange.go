@@ -73,6 +73,10 @@ func (st *store) setSchema(text []byte) codec.Outcome {
 	st.usage = usage
 	st.ledgers = ledgers
 	st.moveNear()
+	if !isChange {
+		st.schemaInForce = next.schema.Version
+	}
+	st.reviewNewTypes()
 	if isChange && st.rules >= codec.RulesV3 {
 		st.noteSchemaChange()
 		st.noteRevision() // restoring an earlier backup would undo the change

@@ -65,6 +65,7 @@ type store struct {
 	// later, and need no look at those.
 	allCompleteFrom int64
 	overflows       bool // some set has, or once had, a section of block.FormOverflow
+	hasNewTypes     bool // some entity type awaits other shards
 	rules           codec.Rules
 	*parsedSchema
 	index keyindex.Index
@@ -101,6 +102,8 @@ type store struct {
 	lastChange lastChange
 	missing    missingEvents
 	late       lateSightings
+
+	schemaInForce uint32 // every shard has this version
 
 	earlierSchemas []*parsedSchema // oldest first, for the pending updates that were encoded with them
 

@@ -104,7 +104,7 @@ func (st *store) appendState(dst []byte) []byte {
 		dst = st.appendEarlierFields(dst)
 	}
 	if st.rules >= codec.RulesV4 {
-		dst = appendUvarints(dst, uint64(st.late.expectedFrom), uint64(st.late.firstWrite))
+		dst = appendUvarints(dst, uint64(st.late.expectedFrom), uint64(st.late.firstWrite), uint64(st.schemaInForce))
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
@@ -144,6 +144,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		blocked    blocklist
 		missing    missingEvents
 		late       lateSightings
+		inForce    uint32
 	)
 	if r.More() {
 		parsed = st.shared.parseSchema(r.Bytes())
@@ -171,6 +172,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		}
 		if format >= codec.RulesV4 {
 			late = lateSightings{expectedFrom: readTime(r), firstWrite: readTime(r)}
+			inForce = uint32(r.Int(math.MaxUint32))
 		}
 	}
 	for i := range histories {
@@ -196,10 +198,14 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.maySplit = split.until > 0
 	st.missing = missing
 	st.late = late
+	st.schemaInForce = inForce
 	st.reviewMissing()
 	st.moveNear()
 	st.reviewStreams()
 	st.upgradeFrom(format)
+	if parsed != nil {
+		st.reviewNewTypes()
+	}
 	for _, h := range histories {
 		st.allCompleteFrom = max(st.allCompleteFrom, h.completeFrom, h.fedFrom)
 	}

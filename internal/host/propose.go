@@ -189,6 +189,7 @@ func (h *Host) logHousekeeping() {
 		if g.id != shardmap.Catalog && g.view != nil && g.view.LeaseUntil != 0 && h.readPath.clockAgrees(h.now) {
 			h.logRules(g)
 			h.logSchema(g)
+			h.logSchemaInForce(g)
 			h.logShedding(g)
 			// All shards tick in the same step, and so share one fsync.
 			if g.copy.LastStamp()/period < h.now.WallMs/period-1 {
@@ -213,6 +214,8 @@ type shardSchema struct {
 	version uint32
 	// due is the schema that Flush is to log.
 	due *schema.Schema
+	// inForce is the newest version that the primary of epoch has logged, or found, to be on all shards.
+	inForce uint32
 }
 
 // logSchema has a newer schema logged at the end of this step. The shard would refuse events of the old one that came after it
@@ -224,10 +227,23 @@ func (h *Host) logSchema(g *group) {
 	s := &g.schema
 	if s.epoch != g.view.Epoch {
 		s.epoch, s.version = g.view.Epoch, g.machine.Shard.SchemaVersion()
+		s.inForce = g.machine.Shard.SchemaInForce()
 	}
 	if s.version < h.shards.Schema.Version && g.copy.Successor() == 0 {
 		s.version, s.due = h.shards.Schema.Version, h.shards.Schema
 		h.closeAdmission(g)
+	}
+}
+
+// logSchemaInForce follows logSchema. It tells the shard once all shards have a version, which ends the gap of a new entity type.
+func (h *Host) logSchemaInForce(g *group) {
+	version := h.shards.SchemaInForce
+	if g.schema.inForce >= version || h.shards.Restoring || h.appliedRules(g) < codec.KindSchemaInForce.Rules() {
+		return
+	}
+	if _, ok := g.copy.Propose(codec.AppendCommand(nil, codec.SchemaInForce(version)), nil, false); ok {
+		g.schema.inForce = version
+		h.touch(g)
 	}
 }
 

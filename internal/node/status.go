@@ -39,6 +39,7 @@ func (n *Node) Status() admin.Report {
 			rate := rates.byShard[c.Group]
 			report.Bytes, report.ReadsPerSecond, report.UpdatesPerSecond = c.Machine.Shard.Bytes(), rate.reads, rate.updates
 			report.Schema = c.Machine.Shard.SchemaVersion()
+			report.SchemaInForce = c.Machine.Shard.SchemaInForce()
 			r.ReadsPerSecond, r.UpdatesPerSecond = r.ReadsPerSecond+rate.reads, r.UpdatesPerSecond+rate.updates
 		}
 		r.Copies = append(r.Copies, report)

@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/catalog"
 	"github.com/latelydb/lately/internal/cluster/health"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -59,15 +60,46 @@ func (m *member) applySchema(r *http.Request, request admin.SchemaRequest) (admi
 	return result, m.awaitSchema(r.Context(), next.Version)
 }
 
-// awaitSchema returns once every shard has logged a version of the schema, so
-// that no event acknowledged afterwards misses a new object.
+// awaitSchema returns once every shard has logged a version of the schema, so that no event acknowledged afterwards misses
+// a new object. If an entity type is new, every shard must also know that.
 func (m *member) awaitSchema(ctx context.Context, version uint32) error {
 	return retry.Within(ctx, schemaTimeout, func(ctx context.Context) error {
-		lacking := m.survey(ctx).LackingSchema(version)
+		survey := m.survey(ctx)
+		lacking := survey.LackingSchema(version)
+		if current := m.latest.Load(); lacking == nil {
+			if min(version, newestTypeOf(current)) > current.SchemaInForce {
+				if _, err := m.propose(ctx, catalog.Command{SchemaInForce: version}); err != nil {
+					return err
+				}
+			}
+			lacking = survey.UnawareOfSchema(min(version, newestTypeOf(current)))
+		}
 		if lacking == nil {
 			return nil
 		}
 		return api.Errorf(api.CodeUnavailable, "schema version %d is recorded, but not yet in force in %s, which take it as soon as they serve",
 			version, health.Groups(lacking))
 	})
+}
+
+// newestTypeOf returns the version that last added an entity type, or 0 if none needs to be confirmed to the shards.
+func newestTypeOf(current *shardmap.Map) (version uint32) {
+	for _, e := range current.Schema.Entities {
+		if e.AddedIn > 1 && current.Rules >= codec.RulesV4 {
+			version = max(version, e.AddedIn)
+		}
+	}
+	return version
+}
+
+// confirmNewTypes does what an apply that failed has left undone, whenever this node leads the catalog. A new entity type
+// is incomplete until the map says that every shard has it.
+func (m *member) confirmNewTypes(ctx context.Context) {
+	for retry.Sleep(ctx, time.Second) {
+		current := m.latest.Load()
+		if version := newestTypeOf(current); version > current.SchemaInForce && !current.Restoring && m.node.Leads(shardmap.Catalog) &&
+			m.survey(ctx).LackingSchema(version) == nil {
+			m.proposeAsLeader(ctx, catalog.Command{SchemaInForce: version})
+		}
+	}
 }

@@ -1,6 +1,6 @@
 # A new entity type misses the events of a sender that lags
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,11 @@ Found by an independent tester.
 
 **Cause.** `store.inherit` (`internal/engine/schemachange.go`) calls the type complete from a minute after its own shard got the schema.
 
-**Lead for a fix,** untried. Keep it incomplete until a second entry says that every shard has the version.
+**Fix.** Under rules 4 a new type is incomplete until a second entry says that every shard has the version, and its minute runs from there. `apply` records that in the map, from which each primary logs it.
+If `apply` fails, the catalog's primary does so as soon as it is true. The gap grows with each entry meanwhile, and not once at the end, or a fill would count the events of that time twice.
 
-**Test.** `TestKnownANewTypeIsIncompleteWhileAnotherShardLags` in `internal/engine`.
+Siblings: a new object of an existing type is safe, since its own shard refuses events of the earlier version.
+
+**Tests.** `TestANewTypeIsIncompleteUntilAllShardsHaveIt` in `internal/engine`, and `TestTheCatalogConfirmsANewType` in `internal/server`.
+
+**Cost.** One more entry in each shard and in the catalog. While any shard is down, a type that was just added stays incomplete on all of them. A type that is added before the upgrade has ended has only the minute.

@@ -63,6 +63,8 @@ type CopyReport struct {
 	Applied  uint64 `json:"applied"`
 	// Schema is the version that the copy has applied.
 	Schema uint32 `json:"schema"`
+	// SchemaInForce is the version that the copy knows all shards to have.
+	SchemaInForce uint32 `json:"schema_in_force,omitempty"`
 	// Stamp is the time of the last entry, in Unix milliseconds.
 	Stamp      int64 `json:"stamp"`
 	StampAhead bool  `json:"stamp_ahead,omitempty"`

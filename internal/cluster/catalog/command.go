@@ -39,6 +39,8 @@ type Command struct {
 	FinishRestore bool            `json:"finish_restore,omitempty"`
 	// Fingerprint goes with RevokeToken. From RulesV4 on, a repeat of the command then succeeds, and spares a new token of that name.
 	Fingerprint string `json:"fingerprint,omitempty"`
+	// SchemaInForce reports a version of the schema that every shard has logged. It needs RulesV4.
+	SchemaInForce uint32 `json:"schema_in_force,omitempty"`
 	// Rules raises the map's. Only a node that requires them of its peers may propose it.
 	Rules codec.Rules `json:"rules,omitempty"`
 }

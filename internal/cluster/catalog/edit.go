@@ -50,6 +50,8 @@ func (e *edit) apply(c Command) *api.Error {
 		return e.revokeToken(c.RevokeToken, c.Fingerprint)
 	case c.FinishRestore:
 		e.changed, e.Restoring = e.Restoring, false
+	case c.SchemaInForce > e.SchemaInForce && e.Rules >= codec.RulesV4:
+		e.changed, e.SchemaInForce = true, c.SchemaInForce
 	case c.Rules > e.Rules.OrFirst():
 		e.changed, e.Rules = true, c.Rules
 	}

@@ -96,11 +96,19 @@ func (s *Survey) Amend(later *Survey) {
 
 // LackingSchema gives the shards whose primary hasn't applied a version of the schema, or that have none.
 func (s *Survey) LackingSchema(version uint32) []shardmap.ShardID {
-	var lacking []shardmap.ShardID
+	return s.shardsBelow(version, func(c *admin.CopyReport) uint32 { return c.Schema })
+}
+
+// UnawareOfSchema gives the shards whose primary doesn't know that all shards have a version of the schema, or that have none.
+func (s *Survey) UnawareOfSchema(version uint32) []shardmap.ShardID {
+	return s.shardsBelow(version, func(c *admin.CopyReport) uint32 { return c.SchemaInForce })
+}
+
+func (s *Survey) shardsBelow(version uint32, versionOf func(*admin.CopyReport) uint32) (below []shardmap.ShardID) {
 	for id := range shardmap.ShardID(len(s.m.Shards)) {
-		if primary := s.group(id).primary; primary == nil || primary.Schema < version {
-			lacking = append(lacking, id)
+		if primary := s.group(id).primary; primary == nil || versionOf(primary.CopyReport) < version {
+			below = append(below, id)
 		}
 	}
-	return lacking
+	return below
 }

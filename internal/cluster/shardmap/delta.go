@@ -25,6 +25,7 @@ type Delta struct {
 
 	Schema        *schema.Schema `json:"schema,omitempty"`
 	SchemaChanged uint64         `json:"schema_changed"`
+	SchemaInForce uint32         `json:"schema_in_force,omitempty"`
 	Nodes         []Node         `json:"nodes,omitempty"`
 	Removed       []Node         `json:"removed,omitempty"`
 	Groups        []GroupChange  `json:"groups,omitempty"`
@@ -47,7 +48,7 @@ func (m *Map) Since(version uint64) *Delta {
 	d := &Delta{
 		Cluster: m.Cluster, Secret: m.Secret, From: version, Version: m.Version, Base: m.Base,
 		Restoring: m.Restoring, Rules: m.Rules, ShardCount: len(m.Shards),
-		SchemaChanged: m.SchemaChanged, TokensChanged: m.TokensChanged,
+		SchemaChanged: m.SchemaChanged, SchemaInForce: m.SchemaInForce, TokensChanged: m.TokensChanged,
 	}
 	isNew := func(changed uint64) bool { return version == 0 || changed > version }
 	if isNew(m.SchemaChanged) {
@@ -93,6 +94,7 @@ func (m *Map) Merge(d *Delta) (*Map, error) {
 
 	next := m.Clone()
 	next.Version, next.Base, next.Restoring, next.Rules = d.Version, d.Base, d.Restoring, d.Rules
+	next.SchemaInForce = d.SchemaInForce
 	// An unchanged schema keeps its pointer, so that what was compiled from it stays valid.
 	if d.Schema != nil && (next.Schema == nil || d.SchemaChanged != m.SchemaChanged) {
 		next.Schema, next.SchemaChanged = d.Schema, d.SchemaChanged

@@ -27,6 +27,8 @@ type Map struct {
 
 	Schema        *schema.Schema `json:"schema"`
 	SchemaChanged uint64         `json:"schema_changed"`
+	// SchemaInForce is a version that every shard has logged. From RulesV4 on, it rises after an entity type is added.
+	SchemaInForce uint32 `json:"schema_in_force,omitempty"`
 
 	// Nodes holds the members, sorted by ID.
 	Nodes []Node `json:"nodes"`

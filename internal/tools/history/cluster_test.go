@@ -101,6 +101,9 @@ func (c *cluster) evolve(text string) {
 	}
 	c.useSchema(next)
 	c.propose(catalog.Command{Schema: next})
+	if c.Map().Rules >= codec.RulesV4 {
+		c.everywhere(codec.SchemaInForce(next.Version))
+	}
 }
 
 func (c *cluster) everywhere(command []byte) {

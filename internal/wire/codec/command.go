@@ -42,6 +42,7 @@ const (
 	KindExtendLoss
 	KindErasure
 	KindShedIDs
+	KindSchemaInForce
 	kinds
 )
 
@@ -110,6 +111,11 @@ func SetSchema(s *schema.Schema) []byte {
 		panic(err) // a schema is plain data, and its floats are finite
 	}
 	return append([]byte{byte(KindSetSchema)}, text...)
+}
+
+// SchemaInForce returns the command that tells a shard that all shards have logged a version of the schema.
+func SchemaInForce(version uint32) []byte {
+	return binary.AppendUvarint([]byte{byte(KindSchemaInForce)}, uint64(version))
 }
 
 // AcceptLoss returns the command that makes incomplete every window that an event saved before its entry could be in.
@@ -191,7 +197,7 @@ type Control struct {
 	Blocking  Blocking
 	Erasure   Erasure
 	Stream    Stream
-	Version   uint32 // the rest is of KindMarkFilled
+	Version   uint32 // of KindSchemaInForce, and with the rest of KindMarkFilled
 	Since     int64
 	Objects   []ObjectRef
 }
@@ -240,6 +246,8 @@ func ParseControl(command []byte) (Control, error) {
 		c.UpTo = r.Time()
 	case KindBackedUp:
 		c.Number = r.Uvarint()
+	case KindSchemaInForce:
+		c.Version = uint32(r.Int(maxVersion))
 	case KindSetRules:
 		c.Rules = Rules(r.Int(math.MaxUint8))
 	case KindMarkFilled:

@@ -28,6 +28,7 @@ var kindNames = [kinds]string{
 	KindBackedUp:      "note backup",
 	KindMarkMissing:   "mark missing events",
 	KindShedIDs:       "shed IDs",
+	KindSchemaInForce: "schema in force",
 	KindSetRules:      "set rules",
 }
 

@@ -1,0 +1,50 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// A new entity type misses events for as long as any shard of the cluster acknowledges those of an earlier schema, whose
+// senders know nothing of the type. So under RulesV4 the type is incomplete until the shard has logged that all have it.
+
+// SchemaInForce returns the newest version of the schema that the shard knows all shards to have.
+func (s *Shard) SchemaInForce() uint32 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.store.schemaInForce
+}
+
+func (st *store) setSchemaInForce(version uint32) codec.Outcome {
+	if version <= st.schemaInForce {
+		return codec.Duplicate
+	}
+	st.schemaInForce = version
+	st.reviewNewTypes()
+	return codec.Saved
+}
+
+// awaitsShards reports whether some shard may still lack an entity type.
+func (st *store) awaitsShards(e *entity) bool {
+	return st.rules >= codec.RulesV4 && e.AddedIn > st.schemaInForce
+}
+
+func (st *store) reviewNewTypes() {
+	st.hasNewTypes = slices.ContainsFunc(st.entities, func(e entity) bool { return st.awaitsShards(&e) })
+}
+
+// extendNewTypesGap makes the types that await other shards lack all events so far. It follows each change of the stamp, so that
+// their objects also note every event for a fill.
+func (st *store) extendNewTypesGap() {
+	for i := range st.entities {
+		e := &st.entities[i]
+		if !st.awaitsShards(e) {
+			continue
+		}
+		st.changedAt = max(st.changedAt, st.stamp+maxEarliness+1)
+		for j := range e.objects {
+			st.markIncomplete(&e.objects[j], st.history(&e.objects[j]), st.stamp+maxEarliness+1, codec.GapAdded)
+		}
+	}
+}
