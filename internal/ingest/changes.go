@@ -85,6 +85,9 @@ func (p *plan) cluesIn(path string, from int) (clues []clue) {
 		if isClue && (from == 0 || p.opens(path[:from-1])) {
 			clues = append(clues, clue{prefix: path[:from], key: key, value: api.CompositeValue(), leads: leads})
 		}
+		if !leads && namesPlace(path[:from], key) {
+			clues = append(clues, clue{key: placeKey})
+		}
 		if !leads {
 			return clues
 		}
@@ -188,17 +191,23 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 	if headers.NewKey && (change == Insert || change == NoChange) {
 		change = Update
 	}
+	b.change = change
 	switch data, _ := e.find("data"); {
 	case change == NoChange:
 		return nil
 	case change == unknownChange:
 		return fmt.Errorf("%w: it is a change record of an unknown kind", ErrUnreadRows)
-	case !slices.Contains(b.Changes, string(change)) && (len(b.Changes) > 0 || change != Insert):
+	case !b.counts(change):
 		return NoEventError{change}
 	case data.elements > 1:
 		return fmt.Errorf("%w: it has %d, and a record is one event. Have the connector write one row in each", ErrUnreadRows, data.elements)
 	}
 	return b.checkEnvelopeUnused(e, columnOf)
+}
+
+// counts reports whether change records of a kind are events.
+func (p *plan) counts(change Change) bool {
+	return slices.Contains(p.Changes, string(change)) || len(p.Changes) == 0 && change == Insert
 }
 
 // checkEnvelopeUnused refuses a mapping that takes what the connector says of its own work for a fact about the row.
@@ -232,6 +241,7 @@ func (b *builder) checkEnvelopeUnused(e envelope, columnOf func(slot int) string
 // copy of those rows, so they are bad until --changes says which kinds count.
 func (w *worker) passOver(line int, text string, refusal error) {
 	w.samples = w.samples[:0]
+	w.notePlace(line)
 	switch noEvent, isNoEvent := errors.AsType[NoEventError](refusal); {
 	case errors.Is(refusal, ErrUnfitMapping):
 		w.fatal = cmp.Or(w.fatal, fmt.Errorf("line %d: %w", line, refusal))

@@ -86,3 +86,53 @@ func TestAFilesUpdatesAreBadUntilChangesSaysWhatCounts(t *testing.T) {
 		loadFor(t, s, file, flags(t, "--flatten", "after", "--changes", "insert,update")).want(t, eventOf("c", "TR"), eventOf("c", "ZA"))
 	}
 }
+
+func TestAChangedKeyInAFileIsRefused(t *testing.T) {
+	type after struct {
+		ID   string `parquet:"id"`
+		Time int64  `parquet:"time"`
+		Card string `parquet:"card_id"`
+	}
+	type source struct {
+		LSN int `parquet:"lsn"`
+	}
+	type change struct {
+		Op     string `parquet:"op"`
+		After  after  `parquet:"after"`
+		Source source `parquet:"source"`
+	}
+	asText := func(header, line string) func(...change) string {
+		return func(changes ...change) string {
+			text := header
+			for _, c := range changes {
+				text += fmt.Sprintf(line+"\n", c.Op, c.After.ID, c.Source.LSN)
+			}
+			return text
+		}
+	}
+	const row = `"after":{"id":%q,"time":1799100000000,"card_id":"c"}`
+	of := func(op, id string, lsn int) change { return change{op, after{id, 1799100000000, "c"}, source{lsn}} }
+	first, deleted, rekeyed := of("c", "1", 10), of("d", "1", 20), of("c", "2", 20)
+	s, m := parseSchema(t, []byte(shopSchema)), flags(t, "--flatten", "after", "--changes", "insert", "--absent", "amount")
+	for name, write := range map[string]func(...change) string{
+		"JSON":        asText("", `{"op":%q,`+row+`,"source":{"lsn":%d,"table":"t"}}`),
+		"CloudEvents": asText("", `{"iodebeziumop":%q,`+row+`,"iodebeziumlsn":%d}`),
+		"CSV":         asText("op,after.id,after.time,after.card_id,source.lsn\n", "%s,%s,1799100000000,c,%d"),
+		"Parquet":     func(changes ...change) string { return parquetOfRows(t, changes...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			loadFor(t, s, write(first, deleted, rekeyed), m).wantRefusal(t, "primary key")
+			files := NewFiles(s, &m)
+			loadNext(t, files, "b", write(rekeyed))
+			loadNext(t, files, "a", write(first, deleted))
+			if _, err := files.Check(); err == nil || !strings.Contains(err.Error(), "the insert at b:") {
+				t.Errorf("in two files: %v", err)
+			}
+			for want, changes := range map[int][]change{1: {first, deleted}, 2: {first, rekeyed}, 3: {first, deleted, of("c", "2", 21), of("c", "3", 21)}} {
+				if o := loadFor(t, s, write(changes...), m); o.err != nil || len(o.events) != want {
+					t.Errorf("got %+v, want %d events", o, want)
+				}
+			}
+		})
+	}
+}

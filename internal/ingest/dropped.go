@@ -13,7 +13,8 @@ import (
 func (p *plan) addDroppedSlots() {
 	p.firstDropped = len(p.slots)
 	for _, dropped := range slices.Backward(p.schema.DroppedFields) {
-		if slices.ContainsFunc(p.slots, func(s slot) bool { return s.field != nil && s.name == dropped.Name }) {
+		if i := slices.IndexFunc(p.slots, func(s slot) bool { return s.field != nil && s.name == dropped.Name }); i >= 0 {
+			p.slots[i].retyped = p.slots[i].retyped || p.slots[i].kind != dropped.Type
 			continue
 		}
 		s := &p.slots[p.addSlot(dropped.Name, dropped.Type, p.renamedTo(dropped.Name))]
@@ -40,8 +41,18 @@ func (b *builder) appendDropped(fields []api.Field) []api.Field {
 			value, _ = b.value(s, in) // it is absent after an error
 		}
 		if !value.IsAbsent() {
-			fields = append(fields, api.Field{Name: s.name, Value: value})
+			fields = append(fields, api.Field{Name: s.name, Value: b.forEveryType(s, in, value)})
 		}
 	}
 	return fields
+}
+
+// forEveryType returns what an event gives for a slot whose value has been read. If the field had another type, that is the
+// value before its conversion, since the text 12.50 can't be had back from a float.
+func (b *builder) forEveryType(s *slot, in *input, converted api.Value) api.Value {
+	if !s.retyped || in.IsAbsent() {
+		return converted
+	}
+	meant, _ := b.meaning(s, in) // it has been read without an error, or the event is invalid
+	return meant
 }

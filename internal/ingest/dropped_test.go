@@ -42,3 +42,27 @@ func TestADroppedFieldIsReadButNeverRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFieldThatWasDeclaredAgainIsReadInItsEarlierTypeToo(t *testing.T) {
+	const entities = "}\nentities: {card: {key: card, objects: {n: {counter: {}, keep: 1h, bucket: 1m}}}}"
+	s := parseSchema(t, []byte("fields: {card: string, price: string"+entities))
+	earlier := s.Field("price").ID
+	for _, price := range []string{"", ", price: float", ""} {
+		next, _, err := schema.Evolve(s, parseSchema(t, []byte("fields: {card: string"+price+entities)), true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		next.RememberFields(s)
+		s = next
+		d, err := NewDecoder(s, &Mapping{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		event, err := d.Decode(`{"id": "e1", "time": "2027-01-05T12:00:00Z", "card": "c1", "price": "12.50"}`, nil)
+		row := make(schema.Row, s.RowLen())
+		s.BindDropped(row, event.Fields)
+		if err != nil || row[earlier] != api.StringValue("12.50") {
+			t.Errorf("with %q the earlier field is %v, and the error %v", price, row[earlier], err)
+		}
+	}
+}

@@ -37,6 +37,7 @@ type builder struct {
 	*plan
 	inputs []input
 	clues  []clue // of the current record
+	change Change // likewise
 	times  timeParser
 	// written is the last record's time as its clock showed it, whatever zone the mapping gave it; 0 if unreadable.
 	written int64
@@ -85,7 +86,7 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 		if !value.IsAbsent() {
 			fields = append(fields, api.Field{})
 			last := &fields[len(fields)-1] // filled in place, which saves a slow copy
-			last.Name, last.Value = s.name, *value
+			last.Name, last.Value = s.name, b.forEveryType(s, in, *value)
 		}
 	}
 	fields = b.appendDropped(fields)
@@ -97,11 +98,19 @@ func (b *builder) build(event *api.Event, fields []api.Field, values schema.Row)
 	if invalid == nil && slices.ContainsFunc(values, schema.IsTooLong) {
 		_, _, invalid = b.schema.BindCheckEvent(make(schema.Row, len(values)), event) // some entity must be left
 	}
-	if invalid != nil {
-		return errors.New(invalid.Message)
+	switch {
+	case invalid == nil:
+		return nil
+	case !slices.ContainsFunc(b.schema.Entities, func(e schema.Entity) bool { return e.HasKey(values) }):
+		return KeylessError(invalid.Message)
 	}
-	return nil
+	return errors.New(invalid.Message)
 }
+
+// KeylessError is the error of a record that can be read, and has no entity's key.
+type KeylessError string
+
+func (e KeylessError) Error() string { return string(e) }
 
 var (
 	errMissing = errors.New("is missing")

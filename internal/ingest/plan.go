@@ -46,6 +46,7 @@ type slot struct {
 	isCompared bool // it is an event's ID, a key or a set's member, so that another spelling changes a count
 	mayBeCast  bool // its typed text may be what a data frame made of numbers and nulls; see looksCast
 	isTime     bool
+	retyped    bool // a dropped field had its name and another type
 	expected   bool // objects use it, and the user hasn't said that the data lacks it
 }
 

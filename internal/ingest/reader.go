@@ -8,6 +8,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ type Files struct {
 	mapping *Mapping
 	effects *effects
 	ids     *idMaker // nil unless the mapping asks for it
+	changes changeLog
 }
 
 // NewFiles prepares to read files with a mapping.
@@ -59,7 +61,7 @@ func (f *Files) Check() (notes []string, _ error) {
 		return notes, fmt.Errorf("--make-ids: some rows (%d) have the time and key of a row in an earlier file, so they may be the same events or further ones. "+
 			"If the files overlap, cut them so that they don't. If they are parts of one export, give --parts", f.ids.inEarlierFiles)
 	}
-	return notes, f.effects.check(f.mapping)
+	return notes, cmp.Or(f.effects.check(f.mapping), f.changes.check())
 }
 
 // Reader reads one Source once.
@@ -70,6 +72,7 @@ type Reader struct {
 	survey   *survey
 	keywords []keywords
 	ids      *idMaker // nil unless the mapping asks for it
+	changes  *changeLog
 }
 
 // file is an opened source, in whatever format.
@@ -94,7 +97,8 @@ func (f *Files) Open(source Source) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords(), ids: f.ids}
+	r := &Reader{plan: p, survey: newSurvey(p), keywords: p.keywords(), ids: f.ids, changes: &f.changes}
+	f.changes.files = append(f.changes.files, source.Name)
 	if r.ids != nil {
 		r.ids.file++
 	}
@@ -179,6 +183,7 @@ func Read[T any](ctx context.Context, r *Reader, parse func(rows []Row) T, consu
 		for done := range inOrder {
 			batch := <-done
 			r.survey.add(batch.survey)
+			r.changes.add(batch.survey.changes)
 			if batch.err == nil && r.file.columns != nil {
 				batch.err = r.survey.checkIgnored(r.plan, true)
 			}

@@ -24,6 +24,7 @@ type survey struct {
 	firstLong string
 	ignored   []string
 	evidence  map[string][]evidence // by ignored column, and then by field slot
+	changes   []loggedChange        // of a batch
 	nearMiss  string
 	castText  string // describes a value that looksCast or isPadded
 }

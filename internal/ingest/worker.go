@@ -84,6 +84,7 @@ func (w *worker) addRecord(line int, text string) *Row {
 	w.fields = w.fields[:len(w.fields)+len(row.Event.Fields)]
 
 	w.survey.records++
+	w.notePlace(line)
 	for _, s := range w.samples {
 		w.survey.sample(w.builder, s.column, s.value, row.Values)
 	}

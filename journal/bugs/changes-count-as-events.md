@@ -1,6 +1,6 @@
 # Changes of a row count as new events
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
@@ -12,8 +12,12 @@ Found by an independent tester.
 
 In a file, a change that isn't an insert is a bad row until `--changes` is given. Skipping it unasked would lose history, since a file of snapshot rows may be their only copy.
 
-**Siblings.** `kafka:timestamp` and an unwrapped record's `__ts_ms` are times of sending too, and are refused. A record without `source` isn't Debezium's own envelope, so its `ts_ms` is taken as the mapping says. A file has no headers, so there a changed key can't be told from a delete and an insert.
+**Siblings.** `kafka:timestamp` and an unwrapped record's `__ts_ms` are times of sending too, and are refused. A record without `source` isn't Debezium's own envelope, so its `ts_ms` is taken as the mapping says.
 
-**Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream` and `TestAFilesUpdatesAreBadUntilChangesSaysWhatCounts` in `internal/ingest`; `TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused` in `internal/proof/e2e`, which takes the place of the tester's case of a resend, since that mapping is refused.
+**A changed key in a file.** A file has no headers, and this was first taken for inherent. But both records have the same `source`, so `keychanges.go` refuses files in which an insert has that of a delete, and
+names the lines. Skipping the insert was rejected, since a `source` that has been cut down to a time may be equal by chance. That the two are equal is known from Debezium's design, and was not tried on a real
+connector. Unwrapped records have no `source`, which leaves [a limit](../inherent-limits.md).
 
-**Cost.** A consumer with `--rename ts_ms=time` stops until it is given `source.ts_ms`. The changes of a connector that was down for over 5 minutes are then late.
+**Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream`, `TestAChangedKeyInAFileIsRefused` and `TestAFilesUpdatesAreBadUntilChangesSaysWhatCounts` in `internal/ingest`; `TestAChangedKeyIsNoNewEventAndTheConnectorsTimeIsRefused` in `internal/proof/e2e`, which takes the place of the tester's case of a resend, since that mapping is refused.
+
+**Cost.** A consumer with `--rename ts_ms=time` stops until it is given `source.ts_ms`. The changes of a connector that was down for over 5 minutes are then late. Reading a file takes 24 bytes of memory for each insert and delete.

@@ -1,0 +1,83 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Debezium sends the update of a primary key as a delete and an insert, and marks them only in Kafka's headers, which a
+// file lacks. But both records name the same place in the database's log. They may be far apart, since their keys differ,
+// so the files are judged once all have been read.
+
+// placeKey is the key of the clues that together name a record's place in the log. No member has it.
+const placeKey = "."
+
+// namesPlace reports whether a member of the object at a prefix is such a clue.
+func namesPlace(prefix, key string) bool {
+	return prefix == "source." || strings.HasSuffix(prefix, ".source.") || strings.HasPrefix(key, "iodebezium") && key != "iodebeziumop"
+}
+
+// loggedChange is an insert or a delete in a file.
+type loggedChange struct {
+	place    uint64
+	line     uint32
+	file     uint32
+	isDelete bool
+}
+
+// notePlace follows checkChange.
+func (w *worker) notePlace(line int) {
+	if w.change != Insert && w.change != Delete || w.counts(Insert) == w.counts(Update) {
+		return
+	}
+	var place uint64
+	for _, c := range w.clues {
+		if c.key == placeKey && !c.value.IsAbsent() {
+			place = xxh3.HashStringSeed(c.value.String(), place)
+		}
+	}
+	if place != 0 {
+		w.survey.changes = append(w.survey.changes, loggedChange{place: place, line: uint32(line), isDelete: w.change == Delete})
+	}
+}
+
+// changeLog has the inserts and deletes of a command's files.
+type changeLog struct {
+	files   []string
+	changes []loggedChange
+}
+
+// add takes changes of the last file.
+func (l *changeLog) add(changes []loggedChange) {
+	for _, c := range changes {
+		c.file = uint32(len(l.files) - 1)
+		l.changes = append(l.changes, c)
+	}
+}
+
+// check refuses the files if an insert has the place of a delete.
+func (l *changeLog) check() error {
+	deletes := map[uint64]loggedChange{}
+	for _, c := range l.changes {
+		if c.isDelete {
+			deletes[c.place] = c
+		}
+	}
+	const shown = 20
+	var pairs []string
+	count := 0
+	for _, c := range l.changes {
+		if deleted, found := deletes[c.place]; found && !c.isDelete {
+			if count++; count <= shown {
+				pairs = append(pairs, fmt.Sprintf("\n  the insert at %s:%d, and the delete at %s:%d", l.files[c.file], c.line, l.files[deleted.file], deleted.line))
+			}
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	return fmt.Errorf("some inserts (%d) have the same source as a delete, which is how Debezium sends the update of a primary key, so a row would count twice. "+
+		"Remove each such insert; or, if it is a new row, the delete. Or export the table's rows instead of its changes:%s", count, strings.Join(pairs, ""))
+}
