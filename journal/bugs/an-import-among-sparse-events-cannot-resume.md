@@ -1,0 +1,24 @@
+# An interrupted import among a few earlier events can't be run again
+
+State: open
+
+Found by an independent tester.
+
+`docs/import.md` says: "If an import is interrupted, run it again." An import that was accepted among sparse earlier events is refused on its rerun, with the same file and schema.
+Nothing counts twice, and the printed repair is a way out, but it needs an export of all the period's events. Until then the period is half loaded. 18b4357 does the same.
+
+## Steps
+
+1. Start three nodes with 2 shards and daily buckets. Import 400 events spread over one day, with `--unique-ids`, in place of waiting until their IDs are forgotten.
+2. Import 432,000 other events of that day. The import is accepted. Kill it once 300,000 count.
+3. Run the same command again.
+
+## Expected and seen
+
+The rerun should load the rest. It is refused with "it can't tell which rows are new. If it has none of these rows, give --disjoint" (3 of 3 runs). With `--disjoint` on both runs it says
+"--disjoint is wrong ... Leave out the files that were imported" (2 of 2), although the file is only 70% loaded. With no earlier events the rerun finishes (3 of 3).
+
+## Cause
+
+Every row of the first run lies between the earlier events' spans, so `chooseNote` (`internal/tools/history/import.go`) makes it a `noteImport`, which is resumed by the ledger, even under `--disjoint`.
+Its own spans then fill the ledger, and `merge` (`internal/engine/ledger/ledger.go`) joins earlier events' spans across the times of rows that aren't sent yet. On the rerun those rows are undecided.
