@@ -16,6 +16,8 @@ program can act differently in them. Those that hold only in part say what is a 
 | A false `--force`, `--disjoint`, `--since`, `--carries-all-events` or `vouch` gives wrong counts. | Each states something that the cluster has no record of. | Yes, for as long as each is asked only for what the cluster can't check. Some of the [bugs](README.md#bugs) were cases in which it could. |
 | With `--make-ids`, equal rows that go to two commands count once. | The second command's input is the same as that of an overlapping export. | No. That shows only that the count can't be found. The notes tell a rerun from a partial overlap, which [is refused](bugs/made-ids-double-overlapping-files.md). Only a file that has all the rows of an earlier one is taken to repeat it. |
 | A few corrected times, imported by themselves, can count twice. | Each is [an ID that returns with a new time](bugs/rows-at-other-times-count-twice.md), and matches nothing that the cluster keeps, so there is no sign on which to refuse. | In part. Refusing every import into a cluster that has forgotten any ID would end the silence, and would make `--disjoint` a routine word that guards nothing. |
+| A stream that is behind saves backdated events that came up to 10 minutes late. | Without `LogAppendTime` and a running consumer, nobody notes when a record arrives. | Yes. A current stream [applies the 5 minutes](bugs/a-stream-saves-late-events.md). No count is wrong for it. |
+| In a file of unwrapped change records, a changed primary key is a new event. | Without Kafka's headers and the record's `source`, it is the same bytes as a delete and an unrelated insert. | Yes. With its `source` it [is refused](bugs/changes-count-as-events.md). |
 | A field that a producer renames to an unrelated name goes unnoticed. | Its records are the same bytes as valid events of another kind, which lack an optional field. | Yes, unless the schema has `require`. A similar name [is noticed](bugs/a-producer-renames-a-field.md). |
 | Most wall clocks must agree. | Windows are defined by time, and clocks that are all wrong together look right. | Yes. A minority of wrong clocks is no such case, and [was a bug](bugs/two-wrong-clocks.md). |
 | Hashes collide. | An ID or a member of up to 1,024 bytes has a fixed number of bits. | In part. Keeping members whole would be exact, and would multiply a set's memory. The odds are in [the guarantees](../docs/guarantees.md). |

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -80,6 +81,7 @@ func (c *consumeCommand) run(cmd *cobra.Command) error {
 		go func() { _ = server.Serve(listener) }() // it ends with Close
 		defer server.Close()
 	}
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), consume.HeapLimit))
 	return consume.Run(cmd.Context(), &c.config)
 }
 

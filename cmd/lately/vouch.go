@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -17,28 +18,36 @@ func newVouchCommand() *cobra.Command {
 began, and "lately recover" may undo the last ones. The cluster can't know whether
 there were any, so its answers about all earlier time say "complete: false".
 
-Repeat them, the erasures first and each with --as-of its time. Start the consumers
-of every stream. Then run this command. If one is still missing, answers will be
-wrong and say that they are complete.
+Repeat them, the erasures first and each with --as-of its time. Then run this
+command. If one is still missing, answers will be wrong and say that they are complete.
 
-The live events that the cluster has missed still need a repair, or a stream.`,
+The live events that the cluster has missed still need a repair. If every event is
+in some stream, start all their consumers and name them with --streams instead. Take
+the names from your own records: the cluster doesn't know of one that is newer than
+the backup.`,
 		Args: cobra.NoArgs,
 	}
 	conn := addConnectionFlags(cmd)
+	streams := cmd.Flags().StringSlice("streams", nil, "state that these `NAMES` are all your streams, so that they close the gap")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		shards, err := history.Vouch(cmd.Context(), client)
-		switch {
+		shards, err := history.Vouch(cmd.Context(), client, *streams...)
+		switch _, isRefused := errors.AsType[*history.Refusal](err); {
+		case isRefused:
+			return err
 		case err != nil:
 			return fmt.Errorf("%w; run the same command again", err)
 		case shards == 0:
 			fmt.Fprintln(cmd.OutOrStdout(), "No shard was waiting for lately vouch.")
 		default:
 			fmt.Fprintf(cmd.OutOrStdout(), "Vouched for the history of %s.\n", words.Count(shards, "shard"))
+		}
+		if shards > 0 && len(*streams) > 0 {
+			fmt.Fprintln(cmd.OutOrStdout(), "The streams close the gap about 11 minutes after it ends, once they have caught up. Repair only what is left then.")
 		}
 		return printGaps(cmd, client)
 	}

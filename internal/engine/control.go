@@ -23,7 +23,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Invalid
 	case s.closed || s.loader != nil:
 		return codec.Unavailable
-	case c.Resumes && st.rules < codec.RulesV4:
+	case (c.Resumes || c.AllStreams) && st.rules < codec.RulesV4:
 		return codec.Invalid
 	case c.Resumes && (s.restore != nil && !s.restore.failed || s.isRestored()):
 		return codec.Duplicate
@@ -70,6 +70,9 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 		return codec.Saved
 	case c.Kind == codec.KindVouch:
 		st.vouch(c.UpTo)
+		if c.AllStreams {
+			st.vouchForStreams(c.UpTo)
+		}
 		return codec.Saved
 	case c.Kind == codec.KindBackedUp:
 		st.noteBackup(c.Number)
@@ -112,6 +115,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	if st.rules >= codec.RulesV4 {
 		st.doubtRetries(stamp)
 		st.doubtStreams(stamp)
+		st.revision++ // see isAtRevision
 		st.rewindErasures(stamp)
 		st.late = lateSightings{min(st.late.expectedFrom, stamp), min(st.late.firstWrite, stamp)}
 	}

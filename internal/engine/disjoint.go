@@ -40,6 +40,7 @@ func (s *streams) noteForgotten(periods []idPeriod) {
 func (st *store) beginRepeats() {
 	s := &st.streams
 	s.repeats = slices.Repeat([]possibleRepeats{{upTo: max(s.backlog.forgotten, s.retiredUpTo)}}, len(s.list))
+	s.proved = s.reached
 	if s.passed > 0 {
 		st.noteRetirement()
 	}

@@ -64,9 +64,9 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 		// A command that leaves no IDs can't be known again by them, if its reply is lost.
 		name := c.Job ^ mix(c.Basis.Revision<<32|uint64(c.Digest))
 		switch {
-		case c.Unique && name == st.lastUnique && c.Basis.Revision+1 == st.revision:
+		case c.Unique && name == st.lastUnique && st.isAtRevision(c.Basis.Revision+1, c.Settled):
 			return codec.Duplicate
-		case c.Basis.Revision != st.revision || c.Basis.NextID < st.ids.Head:
+		case !st.isAtRevision(c.Basis.Revision, c.Settled) || c.Basis.NextID < st.ids.Head:
 			return codec.Overtaken
 		case c.Unique:
 			st.lastUnique = name

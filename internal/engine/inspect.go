@@ -85,6 +85,13 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 	for _, lost := range st.losses {
 		l.Losses = append(l.Losses, lost.Loss)
 	}
+	marked := st.missing.unlistedIn
+	for _, mark := range st.missing.marks {
+		marked = marked.Hull(codec.Period{From: mark.time, To: mark.time + 1})
+	}
+	if !marked.Empty() {
+		l.Losses = append(l.Losses, codec.Loss{Period: marked, Gap: codec.GapPending})
+	}
 	return l
 }
 

@@ -32,6 +32,9 @@ type streams struct {
 	// empty before RulesV4.
 	repeats   []possibleRepeats
 	recovered codec.Period
+	// proved is the last reading of reached that rests on no producer's timestamp. The operator has named all streams for
+	// the losses that end by namedUpTo. Both are 0 before RulesV4.
+	proved, namedUpTo int64
 }
 
 // maxStreamLateness is how far an event may be behind its partition's clock. Half of it is the event's lateness, and
@@ -41,7 +44,7 @@ const maxStreamLateness = 2 * maxLateness
 // maxBacklogLead is how far ahead of the slowest partition the backlog takes IDs.
 const maxBacklogLead = 2 * maxLateness
 
-// StreamsReached returns the time up to which the shard has taken all its streams, or 0 if it has none.
+// StreamsReached returns a time up to which the shard has certainly taken all its streams, or 0 if it has none.
 func (s *Shard) StreamsReached() int64 { return s.reached.Load() }
 
 // Streams describes the shard's streams.
@@ -55,7 +58,24 @@ func (s *Shard) Streams() []codec.Stream {
 	return list
 }
 
-func (s *Shard) publishStreams() { s.reached.Store(s.store.streams.reached) }
+func (s *Shard) publishStreams() { s.reached.Store(s.store.provedReached()) }
+
+func (st *store) provedReached() int64 {
+	if s := &st.streams; st.rules >= codec.RulesV4 {
+		return min(s.reached, max(s.proved, 1))
+	}
+	return st.streams.reached
+}
+
+// isProof reports whether a stream's clock comes from the brokers' offsets. A consumer lets no record's timestamp move it
+// to within maxLateness of the present, which it may read from another node's clock.
+func (st *store) isProof(clock int64) bool { return clock > st.stamp-maxLateness+maxEarliness }
+
+func (st *store) noteProof() {
+	if s := &st.streams; st.rules >= codec.RulesV4 && st.isProof(s.reached) {
+		s.proved = s.reached
+	}
+}
 
 // idClock is the "now" by which IDs age. Short of a rewind it never goes back, since copies sweep at different moments.
 func (st *store) idClock() int64 {
@@ -100,6 +120,24 @@ func (st *store) expireIDs() {
 	s.noteForgotten(periods[:len(periods)-len(s.backlog.periods)])
 }
 
+// backlogRevision is what an update of a backlog adds to the shard's revision under RulesV4. Any other change adds 1, so the
+// low bits count those alone.
+const backlogRevision = 1 << 20
+
+func (st *store) reviseForBacklog() {
+	if st.rules >= codec.RulesV4 {
+		st.revision += backlogRevision
+	} else {
+		st.revision++
+	}
+}
+
+// isAtRevision reports whether a comparison with the ledger of that revision still holds. One of settled times outlasts
+// any updates of a backlog, since those are later. Whatever moves the settled time back must therefore add 1.
+func (st *store) isAtRevision(revision uint64, ofSettled bool) bool {
+	return revision == st.revision || ofSettled && (st.revision-revision)%backlogRevision == 0
+}
+
 // reviewStreams follows any change to the list.
 func (st *store) reviewStreams() {
 	s := &st.streams
@@ -118,7 +156,7 @@ func (st *store) reviewStreams() {
 func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome {
 	s := &st.streams
 	i := slices.IndexFunc(s.list, func(held codec.Stream) bool { return held.Name == opened.Name })
-	partitions := len(opened.Partitions)
+	partitions, settled := len(opened.Partitions), st.settled(st.stamp)
 	for n := range s.list {
 		if n != i {
 			partitions += len(s.list[n].Partitions)
@@ -135,6 +173,10 @@ func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome
 		if st.rules >= codec.RulesV4 {
 			s.repeats = append(s.repeats, possibleRepeats{s.retiredUpTo, s.backlog.Tail})
 			st.noteRevision() // a restore from an earlier backup would not know of this stream
+			// Only timestamps date the records that wait for a new stream, so any window may lack them.
+			if !st.isProof(opened.Clock()) {
+				s.proved = st.longestHorizon()
+			}
 		}
 	case s.list[i].ID == opened.ID:
 		held := &s.list[i]
@@ -152,6 +194,10 @@ func (st *store) openStream(opened *codec.Stream, replaces uint64) codec.Outcome
 		return codec.Overtaken
 	}
 	st.reviewStreams()
+	if st.rules >= codec.RulesV4 && st.settled(st.stamp) < settled {
+		st.revision++
+	}
+	st.noteProof()
 	return codec.Saved
 }
 
@@ -167,6 +213,7 @@ func (st *store) retireStream(name string) codec.Outcome {
 	}
 	st.noteRetirement()
 	st.reviewStreams()
+	st.noteProof()
 	return codec.Saved
 }
 
@@ -180,11 +227,16 @@ func (st *store) loseStreamed(p codec.Period) {
 // recoverByStreams ends the losses of a restore or a recovery that the streams have made good. Both take the shard's
 // offsets back with its events, so the streams bring again all that they carry.
 //
-// The shard doesn't know of a stream that began after the state which it went back to. So it waits for lately vouch,
-// before which the operator starts every consumer.
+// The shard doesn't know of a stream that began after the state which it went back to. So it waits until the operator
+// has named all streams to lately vouch.
 func (st *store) recoverByStreams() {
-	if st.rules >= codec.RulesV4 && slices.ContainsFunc(st.losses, func(l loss) bool { return l.Gap == codec.GapUndone }) {
-		return
+	st.noteProof()
+	brought := st.settled(st.stamp) // the streams have brought every event before this time
+	if st.rules >= codec.RulesV4 {
+		if slices.ContainsFunc(st.losses, isUndone) {
+			return
+		}
+		brought = min(st.provedReached()-maxStreamLateness, st.streams.namedUpTo)
 	}
 	var covered int64 // the streams have every event from this time on
 	for i := range st.streams.list {
@@ -195,7 +247,7 @@ func (st *store) recoverByStreams() {
 		covered = max(covered, s.Since+maxEarliness)
 	}
 	for i := range st.losses {
-		if l := &st.losses[i]; l.streamsMayEnd() && l.To <= st.settled(st.stamp) {
+		if l := &st.losses[i]; l.streamsMayEnd() && l.To <= brought {
 			if st.rules >= codec.RulesV4 {
 				st.streams.recovered = st.streams.recovered.Hull(l.Period)
 			}
@@ -203,6 +255,11 @@ func (st *store) recoverByStreams() {
 		}
 	}
 	st.losses = slices.DeleteFunc(st.losses, func(l loss) bool { return l.Empty() })
+}
+
+// vouchForStreams notes that the shard's streams are all that there are. upTo is as in vouch.
+func (st *store) vouchForStreams(upTo int64) {
+	st.streams.namedUpTo = max(st.streams.namedUpTo, min(upTo, st.stamp+maxEarliness+1))
 }
 
 func (l *loss) streamsMayEnd() bool { return l.Gap == codec.GapRestore || l.Gap == codec.GapLoss }
@@ -227,6 +284,7 @@ func (s *streams) rewind(stamp int64) {
 	}
 	s.passed, s.unremembered = min(s.passed, stamp), min(s.unremembered, stamp+maxEarliness)
 	s.retiredUpTo = min(s.retiredUpTo, stamp+maxEarliness)
+	s.proved, s.namedUpTo = min(s.proved, stamp), min(s.namedUpTo, stamp)
 	for i := range s.repeats {
 		s.repeats[i].upTo = min(s.repeats[i].upTo, stamp+maxEarliness)
 	}
@@ -244,7 +302,7 @@ func (st *store) appendStreams(dst []byte) []byte {
 		for _, r := range s.repeats {
 			dst = appendUvarints(dst, uint64(r.upTo), r.backlogFrom)
 		}
-		dst = s.recovered.AppendTo(dst)
+		dst = appendUvarints(s.recovered.AppendTo(dst), uint64(s.proved), uint64(s.namedUpTo))
 	}
 	return dst
 }
@@ -260,6 +318,7 @@ func (st *store) readStreams(r *codec.Reader, format codec.Rules) streams {
 			s.repeats = append(s.repeats, possibleRepeats{readTime(r), readPosition(r)})
 		}
 		s.recovered = r.Period()
+		s.proved, s.namedUpTo = readTime(r), readTime(r)
 	}
 	return s
 }

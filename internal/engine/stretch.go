@@ -54,6 +54,8 @@ func (c *streamCommand) finishStretches(st *store) {
 		if p := &c.partitions[s.Partition]; !c.halted && s.To.Offset >= p.Offset {
 			st.loseStreamed(s.Lost)
 			p.Position = codec.Position{Offset: s.To.Offset, Epoch: s.To.Epoch, Clock: max(p.Clock, min(s.To.Clock, st.stamp))}
+		} else if s.To.Offset == 0 && st.rules >= codec.RulesV4 {
+			st.loseStreamed(s.Lost) // see codec.OnlyLoss
 		}
 		c.stretch++
 		if c.stretch == len(c.Stretches) {
@@ -152,7 +154,8 @@ func (st *store) admitStreamed(u *update, line *dedup.Line) bool {
 	}
 	backlog.stampNewest(max(u.time, backlog.last()), u.time, st.rememberIDs, true)
 	// To an import this is an update without an ID, since the backlog keeps another pace than the log that it goes by.
-	st.backlogged, st.revision = true, st.revision+1
+	st.backlogged = true
+	st.reviseForBacklog()
 	span := st.spanFor(u, 0)
 	span.Add(u.event, u.id.Fingerprint, u.time)
 	span.FirstID = 0

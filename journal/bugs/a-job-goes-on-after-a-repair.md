@@ -10,6 +10,6 @@ Found by an independent tester.
 
 **Fix.** Under rules 4 those jobs' chunks carry it too, and a shard rejects them if a repair has begun since. It compares with the last repair's revision and not its own, which every event of a stream's backlog raises. Marking an object filled needs no such fence: a repair that follows the last chunk rebuilds that object too.
 
-**Test.** `TestARepairStopsTheJobsThatComparedBeforeIt`. The tester's check of the `--disjoint` case wanted all rows to count even if the import had failed. `TestARepairBesideADisjointImport` takes its place on real processes: the repaired day must be exact at once, and the whole once the printed advice has been followed.
+**Test.** `TestARepairStopsTheJobsThatComparedBeforeIt`. The tester's check of the `--disjoint` case wanted all rows to count even if the import had failed. `TestARepairBesideADisjointImport` takes its place on real processes, with 25 cards and an import that is shown to be midway: the import must stop and add nothing, the repaired period must be exact at once, and the whole once the printed advice has been followed.
 
 **Cost.** A repair of any period stops such a job, which must be run again.

@@ -1,6 +1,6 @@
 # A stream saves events that are over 5 minutes late
 
-State: open
+State: fixed
 
 Found by a code review.
 
@@ -8,6 +8,11 @@ Found by a code review.
 
 **Cause.** `timeliness` (`internal/tools/consume/read.go`) allows twice the limit.
 
-**Lead for a fix,** untried. Apply the 5 minutes wherever the clock comes from a watermark.
+**Fix.** While a partition is current, its clock comes from the brokers' offsets, and proves that the next record arrived after it. The 5 minutes then apply. In a backlog nothing says when a record
+arrived, which is [inherent](../inherent-limits.md).
 
-**Test.** `TestKnownAStreamRejectsAnEventThatIsEightMinutesLate` in `internal/proof/e2e`.
+A consumer that reads such a record again, after a crash or a restore, may lack the proof and save it. So its letter says that it may count.
+
+**Tests.** `TestABackdatedRecordIsLateIfItProvablyArrivedLate` in `internal/tools/history`, and `TestAStreamRejectsABackdatedEventThatIsEightMinutesLate` in `internal/proof/e2e`.
+
+**Cost.** The records that a producer has buffered for 5 to 10 minutes are dead letters, and stop a consumer that has no dead-letter topic.

@@ -1,6 +1,6 @@
 # The import of late records doesn't always end their flag
 
-State: open
+State: fixed
 
 **Found by** an independent tester of [the fix that flags them](answers-lack-dead-letters.md), which causes it.
 
@@ -9,6 +9,10 @@ a connector's restart from an old offset, or if a shard has over 2,048 of them. 
 
 **Cause.** A mark is cleared only when its update is saved, and an import sends none that the ledger holds. Past 2,048, marks go into a filter that only a repair of all entities clears.
 
-**Lead for a fix,** untried. Have the import name the period that is still marked, and clear the marks of rows that it finds saved.
+**Fix.** A shard's ledger reports the period of its marks, so an import that leaves any prints their repair, as for any other loss.
 
-**Test.** `TestKnownTheImportOfALargeRunEndsItsFlag` (`internal/tools/history`).
+The flag itself still takes that repair. The filter can't tell which events it stands for, and it bounds the memory of marks that come just when memory is short.
+
+**Test.** `TestAnImportNamesTheRepairForLateRecordsThatStayFlagged` (`internal/tools/history`) follows the printed command to a complete answer, in both forms. It takes the place of a test that expected the import alone to do so.
+
+**Cost.** Every job prints that advice while a shard has any mark, also of an event that a client gave up.

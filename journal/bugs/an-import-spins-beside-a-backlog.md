@@ -1,13 +1,18 @@
 # An import spins beside a stream's backlog
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
 **How it shows.** An import that takes 1 s alone took 12 to 17 s, and six times the CPU, while a consumer worked through a backlog. Its counts were right.
 
-**Cause.** By reading: each chunk rests on a comparison with the shard's ledger, which the stream keeps changing, so the import compares again and again.
+**Cause.** Each chunk rests on a comparison with the shard's ledger, which the stream keeps changing, so the import compares again and again.
 
-**Lead for a fix,** untried. Void a comparison only for changes within the chunk's own period.
+**Fix.** A stream brings nothing from before the ledger's settled time. So a chunk of only such times says so, and the shard then disregards the backlog's changes. It tells those from others by the bits of its
+revision that they raise. A new stream and a rewind move the settled time back, and void the comparison as before.
 
-**Test.** None: it shows only as time, beside a backlog of millions of records.
+An import of times that the stream has yet to pass still compares again after each of its changes, and so in effect waits for it: both may bring the same events.
+
+**Tests.** `TestABacklogDoesNotOvertakeAnImportOfEarlierTimes` and `TestABacklogOvertakesAnImportOfItsOwnEvents` in `internal/tools/history`.
+
+**Cost.** Rules 4: a flag in a chunk's header.

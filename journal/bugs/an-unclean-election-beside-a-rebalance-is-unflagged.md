@@ -1,6 +1,6 @@
 # With several consumers, an unclean election cuts records that one had seen, with no flag
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -20,3 +20,11 @@ These brokers forget the group at the election. Apache Kafka, which was not trie
 18b4357 flags no unread records at all: the fix is incomplete.
 
 **Cause.** `Feed.NoteEnds` (`internal/tools/consume/unread.go`) compares `seenEnds` only for the partitions that are assigned now. The consumer that saw the end no longer checks it, and the new owner has seen none.
+
+**Fix.** A consumer goes on checking an end that it has seen, whoever has the partition. It marks a loss on every shard at once, with a stretch that moves no offset, and forgets the end only then.
+
+**Sibling.** A loss that the owner had noticed waited in its queues, and was dropped if the partition was revoked before the next command.
+
+**Test.** `TestAnUncleanElectionIsFlaggedThoughThePartitionMoves` in `internal/tools/history`.
+
+**Cost.** Rules 4. The new owner's answers are complete until the former one's next heartbeat, which is normally a second.

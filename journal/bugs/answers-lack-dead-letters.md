@@ -1,6 +1,6 @@
 # Answers lacked a run of dead letters, and were complete
 
-State: partly fixed
+State: fixed
 
 **Found by** a code review, and by an independent tester who restarted a consumer in the midst of invalid records.
 
@@ -13,10 +13,12 @@ as missing for their own entities, as a given-up event is, so the runbook's impo
 
 Marking every late record was rejected. Marks past 2,048 go into a filter, so a steady trickle would in the end flag every entity.
 
-**What is still a plain rejection.** The count is still in memory, so a restart can hide up to nine records before it. Records that reuse an ID for other values are rejected by
-the shards, and are not counted towards a run. That part is open, and `TestKnownARunOfReusedIDsIsFlagged` shows it.
+**What is still a plain rejection.** The count is still in memory, so a restart can hide up to nine records before it.
 
-**Tests** (`internal/tools/history`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing` and
+**Reused IDs.** The first version missed these, since the shards reject them, each at its own pace. `conflicts.go` keeps their offsets until every shard has passed them, and counts a run
+across all shards. Their times are marked on their own shards. A mark for one entity would not do, because a shard drops the mark of an ID that it holds.
+
+**Tests** (`internal/tools/history`): `TestARunOfLateRecordsIsFlaggedForItsEntitiesUntilItIsImported`, `TestATrickleOfDeadLettersFlagsNothing`, `TestARunOfReusedIDsIsFlagged` and
 `TestATopicThatGoesWholeToTheDeadLettersIsFlagged`, whose edge moved from 100 to 10. `TestDeadLettersFitWhateverTheirTopicsLimit` has 3,001 letters, and now expects the flag.
 
 **Cost.** A producer that sends an old day again flags its entities, though they count, since the IDs are forgotten. The `stream` right now allows marks.

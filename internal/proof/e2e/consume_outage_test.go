@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,6 +125,9 @@ func TestAStreamThatCarriesAllEventsClosesARestoresGap(t *testing.T) {
 			s.lately("vouch")
 			s.consume(c.args...)
 			s.wantAll(false)
+			if slices.Contains(c.args, "--carries-all-events") {
+				s.lately("vouch", "--streams", "payments")
+			}
 			time.Sleep(gapCloses)
 			s.wantAll(c.complete)
 		})

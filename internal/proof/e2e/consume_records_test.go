@@ -34,6 +34,20 @@ func changeRecord(op string, id int, outcome string) string {
 	return fmt.Sprintf(`{"before":null,"after":%s,"op":%q,"ts_ms":NOW}`, row, op)
 }
 
+func TestAStreamRejectsABackdatedEventThatIsEightMinutesLate(t *testing.T) {
+	s := startStreamed(t)
+	s.waitForLog(s.consume("--dead-letter", "rejected"), "consuming")
+	s.produce(1)
+	s.wantAll(true)
+	at := time.Now().Add(-8 * time.Minute)
+	s.send(s.producer, &kgo.Record{Value: []byte(paymentJSON("late", "late", 1, at)), Timestamp: at})
+	s.wantAll(true)
+	s.want("late", "attempts", 0, true)
+	if code := headerOf(s.deadLetters(1)[0], "lately-code"); code != "too_late" {
+		t.Errorf("its letter says %q", code)
+	}
+}
+
 func TestOnlyTheInsertsAmongChangeRecordsAreEvents(t *testing.T) {
 	s := startStreamed(t)
 	// Payment 9 was inserted long ago, so no ID could keep its update or its snapshot from counting.

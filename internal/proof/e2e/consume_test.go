@@ -147,8 +147,10 @@ func TestAStreamCatchesUpAfterARestore(t *testing.T) {
 	s.wantAll(true)
 	s.interrupt(consumer)
 	s.replaceFromBackup(dir)
+	s.refused(`no stream "newer"`, "vouch", "--streams", "payments,newer")
 	s.consume()
 	s.wantAll(false)
+	s.refused("--carries-all-events", "vouch", "--streams", "payments")
 }
 
 func TestARunningConsumerFollowsARestoreAtTheSameAddresses(t *testing.T) {

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kgo"
-
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
@@ -170,19 +168,5 @@ func TestKnownAnIdleConsumerIsNoTraffic(t *testing.T) {
 	}
 	if !strings.HasSuffix(lines[counted], " 0") {
 		bug.Errorf("with no event at all: %s", lines[counted])
-	}
-}
-
-func TestKnownAStreamRejectsAnEventThatIsEightMinutesLate(t *testing.T) {
-	bug := knownbug.Open(t, "a-stream-saves-late-events")
-	s := streamTo(startSingle(t))
-	s.waitForLog(s.consume("--dead-letter", "rejected"), "consuming")
-	s.produce(1)
-	s.wantAll(true)
-	at := time.Now().Add(-8 * time.Minute)
-	s.send(s.producer, &kgo.Record{Value: []byte(paymentJSON("late", "late", 1, at)), Timestamp: at})
-	s.wantAll(true)
-	if ask(t, s.client, lately.Question{Entity: "card", Key: "late", Object: "attempts", Window: time.Hour}).Value != 0 {
-		bug.Error("the event was saved")
 	}
 }

@@ -60,21 +60,38 @@ func TestAFillRefusesFlagsThatItWouldIgnore(t *testing.T) {
 // An import is paused while a repair loads some of its rows. It must not count those again, and its advice must lead to the right total.
 func TestARepairBesideADisjointImport(t *testing.T) {
 	t.Parallel()
-	const rows, step = 60_000, 20
+	for range 5 { // nothing but a signal holds the import, and that may come too late
+		if repairBesideADisjointImport(t) {
+			return
+		}
+	}
+	t.Fatal("the import was never caught midway")
+}
+
+// repairBesideADisjointImport reports whether it has caught the import midway, and so has checked anything.
+func repairBesideADisjointImport(t *testing.T) bool {
+	// The last card has half of the rows, so that its shard is still loading when the others have begun or ended.
+	const rows, cards, step = 120_000, 24, 10
+	rowsOf := func(card int) int64 {
+		if card == cards {
+			return rows / 2
+		}
+		return rows / (2 * cards)
+	}
 	c := start(t, dev.Options{})
 	from := time.Now().Add(-45 * time.Minute).Truncate(time.Minute)
-	to := from.Add(rows * step * time.Millisecond)
+	middle, to := from.Add(rows*step*time.Millisecond/2), from.Add(rows*step*time.Millisecond)
 	export := func(name string, offset int) string {
 		var text strings.Builder
 		text.WriteString("id,time,type,outcome,amount,card_id\n")
 		for i := range rows {
-			fmt.Fprintf(&text, "%s%d,%d,payment,ok,1,c0\n", name, i, from.UnixMilli()+int64(i*step+offset))
+			fmt.Fprintf(&text, "%s%d,%d,payment,ok,1,c%d\n", name, i, from.UnixMilli()+int64(i*step+offset), min(i%(2*cards), cards))
 		}
 		return writeFile(t, name+".csv", text.String())
 	}
 	first, second := export("first", 0), export("second", 1)
-	spend := func(window time.Duration) lately.Answer {
-		return ask(t, c.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: window})
+	spend := func(card int, since time.Time) lately.Answer {
+		return ask(t, c.client, lately.Question{Entity: "card", Key: fmt.Sprint("c", card), Object: "spend", Since: since})
 	}
 	repair := func(from time.Time) {
 		c.lately("repair", "--from", from.Format(time.RFC3339), "--to", to.Format(time.RFC3339), first, second)
@@ -82,20 +99,42 @@ func TestARepairBesideADisjointImport(t *testing.T) {
 	c.lately("import", "--unique-ids", first)
 
 	paused := command(t, c.Addrs(), "import", "--disjoint", second)
+	var said strings.Builder
+	paused.Stderr = &said
 	must(t, paused.Start())
-	eventually(t, "the import to begin", waitTimeout, func() bool { return spend(time.Hour).Value > rows })
-	must(t, paused.Process.Signal(syscall.SIGSTOP))
-	repair(from.Add(10 * time.Minute))
+	loaded := func() int64 { return spend(cards, from).Value - rowsOf(cards) }
+	eventually(t, "the import to begin", streamTimeout, func() bool {
+		must(t, paused.Process.Signal(syscall.SIGCONT))
+		time.Sleep(20 * time.Millisecond)
+		must(t, paused.Process.Signal(syscall.SIGSTOP))
+		return loaded() > 0
+	})
+	if loaded() > rowsOf(cards)/2 { // the rest leaves room for a chunk in flight
+		must(t, paused.Process.Kill())
+		_ = paused.Wait() // it was killed
+		return false
+	}
+	repair(middle)
+	var repaired [cards + 1]int64
+	for card := range repaired {
+		repaired[card] = spend(card, from).Value
+	}
 	must(t, paused.Process.Signal(syscall.SIGCONT))
-	stopped := paused.Wait() != nil
-
-	repaired := spend(time.Since(from.Add(15 * time.Minute)).Truncate(time.Minute))
-	if want := 2 * to.Sub(repaired.From).Milliseconds() / step; repaired.Value != want || !repaired.Complete {
-		t.Errorf("the repaired period has %+v, want %d", repaired, want)
+	if err := paused.Wait(); err == nil || !strings.Contains(said.String(), "has changed the same shard") {
+		t.Errorf("the import ended with %v: %s", err, &said)
 	}
-	if stopped {
-		c.refused("lately repair --from", "import", "--disjoint", second)
-		repair(from)
+	for card, before := range repaired {
+		if got := spend(card, middle); got.Value != rowsOf(card) || !got.Complete || !got.From.Equal(middle) {
+			t.Errorf("card %d has %+v in the repaired half, want %d", card, got, rowsOf(card))
+		}
+		if got := spend(card, from).Value; got != before {
+			t.Errorf("card %d went from %d to %d after the repair", card, before, got)
+		}
 	}
-	c.want("c0", "spend", 2*rows, true)
+	c.refused("lately repair --from", "import", "--disjoint", second)
+	repair(from)
+	for card := range repaired {
+		c.want(fmt.Sprint("c", card), "spend", 2*rowsOf(card), true)
+	}
+	return true
 }

@@ -21,9 +21,9 @@ func StepsAfterRestore(m *Manifest, present []admin.TokenName, gapRepair string)
 		"Repeat the erasures that ended after the backup began, each as of its own time. Until then, those entities are back.\n"+
 			"  lately erase ENTITY KEY --as-of TIME\n  lately erase ENTITY --repeat FILE   # the saved output of lately erase",
 		"Repeat the imports and repairs made since the backup, and fill the objects that step 1 has added.",
-		"Start every stream's consumers, until lately status lists them all. Then confirm that nothing is left to repeat.\n"+
-			"Until then, older windows answer complete: false.\n  lately vouch",
-		"Load the events since the backup, unless a stream carries them all. If your services resume writing after the --to\n"+
+		"Start every stream's consumers. Then confirm that nothing is left to repeat. Until then, older windows answer\n"+
+			"complete: false. If streams carry all events, name every one of them with --streams.\n  lately vouch",
+		"Load the events since the backup, unless streams carry them all. If your services resume writing after the --to\n"+
 			"below, give that time instead.\n  "+gapRepair)
 }
 

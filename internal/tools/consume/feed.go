@@ -21,6 +21,8 @@ type Feed struct {
 	stream   uint64
 	senders  []sender
 
+	stampedByBrokers bool
+
 	// DeadLetter must have kept the rejections for good when it returns nil. If it is nil, a rejection stops the feed.
 	DeadLetter func(context.Context, []Rejection) error
 	rejecting  sync.Mutex
@@ -56,6 +58,9 @@ type partition struct {
 	queues     []queue        // by shard
 	watermarks []watermark    // not yet reached, oldest first
 	revoked    bool
+	// conflicts has the recent offsets whose records have reused an ID, and those of their updates that are not marked.
+	conflicts      map[int64][]conflict
+	conflictLogged bool // of the present run
 }
 
 // queue is what one shard has yet to take of a partition.
@@ -70,6 +75,7 @@ type queue struct {
 // NewFeed returns a feed of a stream that is registered.
 func NewFeed(shards Shards, topic *Topic, settings *Settings) *Feed {
 	f := &Feed{shards: shards, codec: shards.Codec(), settings: settings, stream: streamID(settings.Name, topic), Counts: new(Counts)}
+	f.stampedByBrokers = topic.StampedByBrokers
 	f.Log = slog.New(slog.DiscardHandler)
 	f.Rules = func() codec.Rules { return codec.NewestRules }
 	f.seenEnds = map[int]seenEnd{}

@@ -2,6 +2,7 @@ package consume
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,8 +24,15 @@ const (
 	maxUnpackedBytes = 16 << 20
 	// maxBatchBytes is what one batch may decompress to.
 	maxBatchBytes = 64 << 20
+	// maxBatchRecords bounds a compressed batch too, since the client takes about 200 bytes for each record, however short.
+	maxBatchRecords = 1 << 20
 	// maxQueuedBytes is how much the consumer reads ahead of the slowest shard.
 	maxQueuedBytes = 64 << 20
+	// maxAddedRecords is how many records of a partition are turned into updates and dead letters at a time.
+	maxAddedRecords = 16 << 10
+
+	// HeapLimit is the heap at which a consumer should collect its garbage, so as to stay within 1 GiB.
+	HeapLimit = 768 << 20
 )
 
 // unpacker decompresses batches until a poll's budget is spent. The client drops the batches that it refuses, and
@@ -45,8 +53,23 @@ func (u *unpacker) Decompress(packed []byte, codec kgo.CompressionCodecType) ([]
 		return nil, errPollIsFull
 	}
 	batch, err := u.one.Decompress(packed, codec)
+	if countRecords(batch) > maxBatchRecords {
+		return nil, kgo.ErrMaxDecompress
+	}
 	u.unpacked += len(batch)
 	return batch, err
+}
+
+// countRecords counts the records of a decompressed batch, each of which begins with its length.
+func countRecords(batch []byte) (count int) {
+	for {
+		length, size := binary.Varint(batch)
+		if size <= 0 || length <= 0 || length > int64(len(batch)-size) {
+			return count
+		}
+		batch = batch[size+int(length):]
+		count++
+	}
 }
 
 func (u *unpacker) startPoll() {
@@ -61,11 +84,7 @@ func (s *session) fetchOptions() []kgo.Opt {
 }
 
 func (s *session) poll(ctx context.Context) error {
-	for ctx.Err() == nil {
-		if s.feed.queued.Load() > maxQueuedBytes {
-			time.Sleep(flow.ShortWait)
-			continue
-		}
+	for s.feed.waitForRoom(ctx) == nil {
 		fetches := s.group.PollFetches(ctx)
 		s.unpacker.startPoll()
 		err := s.read(ctx, fetches)
@@ -75,6 +94,14 @@ func (s *session) poll(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForRoom waits until the queues may grow.
+func (f *Feed) waitForRoom(ctx context.Context) error {
+	for ctx.Err() == nil && f.queued.Load() > maxQueuedBytes {
+		time.Sleep(flow.ShortWait)
+	}
+	return ctx.Err()
 }
 
 // read queues what was fetched, with the partitions spread over the readers.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -145,12 +146,16 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 	}
 	var kept []update
 	var duplicates, erased, freed int64
+	var reused codec.Period
 	for i, u := range sent.updates {
 		switch outcome := outcomes[i]; {
 		case outcome == codec.Forgotten || outcome == codec.UnderRepair || outcome == codec.TooLate || outcome == codec.TooLateForgotten:
 			// The consumer took the event to be on time, so it may be sound.
 			_, _, time := codec.SplitUpdate(u.data)
 			q.lost = q.lost.Hull(codec.Period{From: time, To: time + 1})
+		case outcome == codec.IDConflict:
+			_, _, time := codec.SplitUpdate(u.data)
+			reused = reused.Hull(p.noteConflict(u.Offset, conflict{shard, time}))
 		case isRejection(outcome):
 		case u.Offset >= q.taken:
 			kept = append(kept, u)
@@ -161,6 +166,14 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 			erased++
 		}
 		freed += u.release()
+	}
+	if !reused.Empty() && !p.conflictLogged {
+		p.conflictLogged = true
+		f.logLoss("records reuse IDs for other values", p.number, codec.Period{From: reused.From, To: api.MaxTimeMillis})
+	}
+	if len(p.conflicts) > 0 {
+		p.forgetConflicts()
+		p.conflictLogged = p.conflictLogged && len(p.conflicts) > 0
 	}
 	f.Counts.Updates.Add(int64(len(outcomes) - len(kept)))
 	f.Counts.Duplicates.Add(duplicates)

@@ -87,7 +87,7 @@ func (s *session) preview(ctx context.Context, record *kgo.Record) (string, erro
 	case err != nil:
 		return fmt.Sprintf("%s is rejected as %s: %v", place, api.CodeInvalid, err), halts(record, err)
 	}
-	if untimely := timeliness(&event, record, 0); untimely != nil {
+	if untimely := timeliness(&event, record, 0, 0); untimely != nil {
 		return fmt.Sprintf("%s is rejected as %s: %s", place, untimely.Code, untimely.Message), nil
 	}
 	return ingest.Show(s.shards.Codec().Schema(), event), nil

@@ -28,7 +28,7 @@ type update struct {
 	data []byte
 }
 
-// batch accounts for the records of one call of Add. They share their memory, so one queued update keeps all of it.
+// batch accounts for the records that are added together. They share their memory, so one queued update keeps all of it.
 type batch struct {
 	bytes  int64
 	queued int // updates; under their partition's lock
@@ -90,7 +90,8 @@ func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, erro
 
 // timeliness returns nil if an event's time is near enough to its record's timestamp, and to its partition's clock.
 // The shards apply the second rule too, but each by the clock that it last heard, so they could disagree about one event.
-func timeliness(event *api.Event, record *kgo.Record, clock int64) *api.Error {
+// arrivedAfter is a time before which the record had not reached its partition, or 0.
+func timeliness(event *api.Event, record *kgo.Record, clock, arrivedAfter int64) *api.Error {
 	switch ahead := event.Time.UnixMilli() - record.Timestamp.UnixMilli(); {
 	case ahead < -maxLateness:
 		return api.Errorf(api.CodeTooLate, "time: is more than %s before the record's own timestamp, %s; load history with an import",
@@ -100,13 +101,15 @@ func timeliness(event *api.Event, record *kgo.Record, clock int64) *api.Error {
 			api.FormatDuration(api.MaxEarliness), formatTime(record.Timestamp.UnixMilli()))
 	case event.Time.UnixMilli() < clock-2*maxLateness:
 		return errBehindPartition
+	case event.Time.UnixMilli() < arrivedAfter-maxLateness:
+		return errArrivedLate
 	}
 	return nil
 }
 
 // encode adds a record's updates to r.byShard, or to r.untimely if it returns that the event is too late or too early.
 // err says that the record holds no valid event.
-func (r *Reader) encode(ctx context.Context, e *event) (untimely *api.Error, err error) {
+func (r *Reader) encode(ctx context.Context, e *event, arrivedAfter int64) (untimely *api.Error, err error) {
 	const slabBytes, usualEventBytes = 32 << 10, 1 << 10
 	event, err := r.event(ctx, e.Record)
 	if err != nil {
@@ -121,7 +124,7 @@ func (r *Reader) encode(ctx context.Context, e *event) (untimely *api.Error, err
 	}
 	lists := r.byShard
 	e.entities = len(r.updates)
-	if untimely = timeliness(&event, e.Record, e.before.Clock); untimely != nil {
+	if untimely = timeliness(&event, e.Record, e.before.Clock, arrivedAfter); untimely != nil {
 		lists, e.untimely = r.untimely, slices.Clone(r.updates)
 	}
 	for _, u := range r.updates {
@@ -139,12 +142,25 @@ func (r *Reader) reset() {
 	}
 }
 
-// Add queues a partition's next records. Those that it rejects are dealt with before any shard can pass them.
+// Add queues a partition's next records, and waits for Flush while the queues are full. Those that it rejects are dealt with
+// before any shard can pass them.
 func (f *Feed) Add(ctx context.Context, r *Reader, number int, records []*kgo.Record) error {
 	p := f.partition(number)
 	if p == nil {
 		return nil
 	}
+	for some := range slices.Chunk(records, maxAddedRecords) {
+		if err := f.waitForRoom(ctx); err != nil {
+			return err
+		}
+		if err := f.add(ctx, r, p, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Feed) add(ctx context.Context, r *Reader, p *partition, records []*kgo.Record) error {
 	defer r.reset()
 	read, rejections, err := f.encodeAll(ctx, r, p, records)
 	if err == nil {
@@ -190,7 +206,13 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		if record.Attrs.IsControl() { // it ends a transaction
 			continue
 		}
-		rejected, err := r.encode(ctx, e)
+		// Only timestamps move the clock of a partition that is this far behind, and another producer's may be wrong.
+		clockIsUnproved := read.Clock <= now-maxLateness
+		var arrivedAfter int64
+		if !clockIsUnproved && !f.stampedByBrokers { // the brokers' own timestamp is better evidence
+			arrivedAfter = read.Clock
+		}
+		rejected, err := r.encode(ctx, e, arrivedAfter)
 		switch skip, isSkipped := errors.AsType[skipped](err); {
 		case err == nil:
 		case isSkipped:
@@ -206,12 +228,11 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue
 		}
-		// Only timestamps move the clock of a partition that is this far behind, and another producer's may be wrong.
-		clockIsUnproved := read.Clock <= now-maxLateness
 		rejections = append(rejections, Rejection{
 			Record: record, Err: rejected, event: e,
 			// An invalid record can't be looked up. A shard that is past a record may have taken it, by an earlier schema or mapping.
-			MayCount: err != nil || record.Offset < p.furthest,
+			// A consumer that reads a record again, after a crash or a restore, may lack the proof of when it arrived, and save it.
+			MayCount: err != nil || record.Offset < p.furthest || rejected == errArrivedLate,
 			doubtful: rejected == errBehindPartition && clockIsUnproved || errors.Is(err, ingest.ErrUnknownSchema) || errors.Is(err, ingest.ErrUnreadRows),
 		})
 	}

@@ -26,6 +26,8 @@ type Rejection struct {
 
 var errBehindPartition = api.Errorf(api.CodeTooLate, "time: is too far behind the records that came before it in its partition; load history with an import")
 
+var errArrivedLate = api.Errorf(api.CodeTooLate, "time: is more than %s before the record reached its partition; load history with an import", api.FormatDuration(api.MaxLateness))
+
 func rejectionOf(e *event, outcome codec.Outcome) Rejection {
 	// The shards of the event's other entities may have taken it.
 	r := Rejection{Record: e.Record, Err: outcome.Err(), MayCount: outcome.MayCount() || e.entities > 1, event: e}
@@ -95,7 +97,7 @@ func (f *Feed) reject(ctx context.Context, rejections []Rejection) error {
 func (f *Feed) rejectBatch(ctx context.Context, p *partition, tooLarge *kgo.ErrDecompressTooLarge) error {
 	read := p.position()
 	e := &event{Record: &kgo.Record{Topic: tooLarge.Topic, Partition: tooLarge.Partition, Offset: tooLarge.Offset, Timestamp: time.UnixMilli(read.Clock)}}
-	cause := api.Errorf(api.CodeInvalid, "the batch from here to offset %d decompresses to over %d MiB", tooLarge.NextOffset-1, maxBatchBytes>>20)
+	cause := api.Errorf(api.CodeInvalid, "the batch from here to offset %d decompresses to over %d MiB or %d records", tooLarge.NextOffset-1, maxBatchBytes>>20, maxBatchRecords)
 	if err := f.reject(ctx, []Rejection{{Record: e.Record, Err: cause, MayCount: true, event: e}}); err != nil {
 		return err
 	}

@@ -135,7 +135,8 @@ func (j *Job) refuseUnderRepair(p codec.Period) error {
 	for _, ledger := range j.ledgers {
 		for _, loss := range ledger.Losses {
 			if loss.Gap == codec.GapRepairing && loss.Overlaps(p) {
-				return j.refuseForRepair(loss.Period, "a repair of this period has begun and not ended. Let it end, or run the same one again, or one of all entities:")
+				return j.refuseForRepair(loss.Period, "a repair of this period has begun and not ended. Let it end, or run the same one again, or the one below, of all entities. "+
+					"Then run this command again.")
 			}
 		}
 	}
@@ -152,8 +153,13 @@ func (j *Job) refuseMoved(book *notebook, p codec.Period) *Refusal {
 		"give them their own, as with --id-from id,time. If the times have been corrected or rounded, run a repair %s", example, withAllEvents)
 }
 
+// refuseImport proposes the repair of p and of the files' whole period, since a refused import loads none of their rows.
+func (j *Job) refuseImport(p codec.Period, format string, args ...any) error {
+	return j.refuseForRepair(p.Hull(j.rows.period), format, args...)
+}
+
 func (j *Job) refuseChanged(p codec.Period) error {
-	return j.refuseForRepair(p, "the cluster has these events with other values, or had other fields when it saved them. "+
+	return j.refuseImport(p, "the cluster has these events with other values, or had other fields when it saved them. "+
 		"An import never replaces an event. To fill a new object, give --only. To replace the values, run a repair %s", withAllEvents)
 }
 
@@ -162,7 +168,7 @@ func (j *Job) refuseUnknown(p codec.Period) error {
 	if !j.goesByIDs(p) {
 		cause = "their IDs or the rows' are made from other columns"
 	}
-	return j.refuseForRepair(p, "the cluster has saved events from %s to %s that aren't exactly those of these files, and %s, "+
+	return j.refuseImport(p, "the cluster has saved events from %s to %s that aren't exactly those of these files, and %s, "+
 		"so it can't tell which rows are new. If it has none of these rows, give --disjoint. Otherwise run a repair %s",
 		formatTime(p.From), formatTime(p.To-1), cause, withAllEvents)
 }
@@ -178,7 +184,12 @@ func refusePartialOverlap() error {
 }
 
 func (j *Job) refuseDisjoint(p codec.Period) error {
-	return j.refuseForRepair(p, "--disjoint is wrong: the cluster has some of these events. Leave out the files that were imported, or run a repair %s", withAllEvents)
+	return j.refuseImport(p, "--disjoint is wrong: the cluster has some of these events. Leave out the files that were imported, or run a repair %s", withAllEvents)
+}
+
+func (j *Job) refuseRepaired(p codec.Period) error {
+	return j.refuseImport(p, "these events were imported before, and a repair of their period has followed. If its files had them, they count already. "+
+		"If they didn't, give --force. If you can't tell, run a repair %s", withAllEvents)
 }
 
 func (j *Job) refuseAbsent(targets []*target) error {

@@ -179,18 +179,31 @@ func (r *repair) refuseUncounted(book *notebook) error {
 		"of all events from %s to %s, whose other rows are only counted. Or %s", cannot, formatTime(wider.From), formatTime(wider.To), state)}
 }
 
-// checkStatedEvents refuses files that don't have as many events as the operator has counted.
+// checkStatedEvents refuses files that don't have as many events as the operator has counted. A database counts
+// the rows without a key too, and no entity loses anything when they are skipped.
 func (r *repair) checkStatedEvents() error {
-	found := 0
+	var loaded, withoutKey, otherwiseBad int
 	for _, f := range r.rows.fates {
-		if f&leftOut == 0 {
-			found++
+		switch {
+		case f&leftOut == 0:
+			loaded++
+		case f&keyless != 0:
+			withoutKey++
+		case f&bad != 0:
+			otherwiseBad++
 		}
 	}
-	if r.events == 0 || r.events == found {
+	if r.events == 0 || r.events == loaded+withoutKey {
 		return nil
 	}
-	return refuse("--events is %d, but the files have %d to load. Export them again.", r.events, found)
+	found, cure := fmt.Sprint(loaded, " to load"), "Export them again."
+	if withoutKey > 0 {
+		found += fmt.Sprintf(" and %d without a key, which count towards it", withoutKey)
+	}
+	if otherwiseBad > 0 {
+		cure = "Other bad rows don't count: correct them, or export the files again."
+	}
+	return refuse("--events is %d, but the files have %s. %s", r.events, found, cure)
 }
 
 // periodChanged is the message of a repair whose comparison is outdated.

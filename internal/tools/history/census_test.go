@@ -208,3 +208,19 @@ func TestARepairNeedsEachColumnInEachFile(t *testing.T) {
 		c.wantOf(q, want)
 	}
 }
+
+func TestAStatedCountIncludesTheRowsWithoutAKey(t *testing.T) {
+	c, repair := start(t), repairOf(codec.Period{From: noon - 2*hour, To: noon - hour})
+	saved := series("e", 10, second, noon-hour-minute)
+	c.load(saved, Import{})
+	keyless := []payment{{id: "inside", time: saved[0].time}, {id: "outside", time: noon - 3*hour}}
+	file := slices.Concat(keyless, changed(saved, func(p *payment) { p.amount = 20 }))
+	run := func(file []payment) (Report, error) {
+		return c.jobOn(csvOf(file), Options{SkipBadRows: true}).Repair(t.Context(), repair)
+	}
+	repair.Events = 11
+	c.refused("9 to load and 1 without a key", func() (Report, error) { return run(file[:len(file)-1]) })
+	_, err := run(file)
+	c.must(err)
+	c.want("c1", "spend", day, 200)
+}

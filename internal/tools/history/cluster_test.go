@@ -196,8 +196,8 @@ func (c *cluster) recoverFrom(shard int, pages [][]byte) {
 	c.apply(shard, codec.AcceptLoss())
 }
 
-func (c *cluster) vouch() {
-	_, err := c.jobOn("", Options{}).vouch(c.t.Context())
+func (c *cluster) vouch(streams ...string) {
+	_, err := c.jobOn("", Options{}).vouch(c.t.Context(), streams...)
 	c.must(err)
 }
 

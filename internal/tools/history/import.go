@@ -38,6 +38,7 @@ type undecided struct {
 	held       bool         // the shards certainly have some of the files' other updates
 	repeats    codec.Tally  // with made IDs, those of them that no import of the files' first rows accounts for
 	recognised bool         // an earlier job's note has one of the undecided updates
+	repaired   bool         // so has the note of a job whose period was repaired since
 }
 
 // Import saves those events of the files that the cluster doesn't have. If it can't tell, it changes nothing.
@@ -167,6 +168,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 		default:
 			own.period = own.period.Hull(moment)
 			own.recognised = own.recognised || sameTime
+			own.repaired = own.repaired || book.wasRepaired(u)
 			s.job.rows.mark(u.row, doubtful)
 		}
 	}
@@ -177,6 +179,7 @@ func (s *shard) surveyImport(ctx context.Context, sorted []update, book *noteboo
 	found.held = found.held || own.held
 	found.repeats.Merge(own.repeats)
 	found.recognised = found.recognised || own.recognised
+	found.repaired = found.repaired || own.repaired
 	return nil
 }
 
@@ -219,6 +222,8 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 		return nil, j.refuseChanged(found.changed)
 	case options.Disjoint && (same != nil || found.held || found.recognised || book.resemblesEarlierRelease()):
 		return nil, j.refuseDisjoint(found.period)
+	case options.Disjoint && found.repaired:
+		return nil, j.refuseRepaired(found.period)
 	case options.Disjoint:
 		return unverified()
 	default:
@@ -273,11 +278,24 @@ func (s *shard) importChunks(ctx context.Context, sorted []update, n *note, load
 		return nil, err
 	}
 	header.Mode, header.Basis = codec.Checked, ledger.Basis
-	return slices.Collect(s.chunks(unsent, 0, &header, func() {
-		if uniqueIDs {
-			header.Basis.Revision++
+	encode := func(updates []update) []chunk {
+		return slices.Collect(s.chunks(updates, 0, &header, func() {
+			if uniqueIDs {
+				header.Basis.Revision++
+			}
+		}))
+	}
+	// A stream's backlog keeps overtaking the comparison, but not for the times that it has passed.
+	settled := 0
+	if s.job.hasStreams() && s.job.cluster.Map().Rules >= codec.RulesV4 {
+		for settled < len(unsent) && unsent[settled].time < ledger.Settled {
+			settled++
 		}
-	})), nil
+	}
+	header.Settled = true
+	chunks := encode(unsent[:settled])
+	header.Settled = false
+	return append(chunks, encode(unsent[settled:])...), nil
 }
 
 // findNew returns the updates to send. It compares again, since the shard may have changed since the first comparison.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -105,6 +106,8 @@ type notebook struct {
 	earlier []*note // oldest first
 	newest  string  // the name of the catalog's last job
 	known   map[uint64]knownEvent
+	// repaired has the events that have left known for a repair of their time, which may have loaded them again.
+	repaired map[uint64]knownEvent
 	// beforeForeign is how many of earlier precede the catalog's last job that has no note, such as an import over HTTP.
 	beforeForeign int
 	// prefixes are the imports whose files had just the first rows of this job's, shortest first.
@@ -134,7 +137,7 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 	}); err != nil {
 		return nil, fmt.Errorf("listing earlier imports: %w", err)
 	}
-	b := &notebook{known: map[uint64]knownEvent{}}
+	b := &notebook{known: map[uint64]knownEvent{}, repaired: map[uint64]knownEvent{}}
 	for _, job := range jobs {
 		b.newest = job.Name
 		n, ok := decodeNote(job)
@@ -143,11 +146,7 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 			continue
 		}
 		if n.kind == notePeriodRepair && n.Done {
-			for name, event := range b.known {
-				if n.period.Contains(event.time) {
-					delete(b.known, name)
-				}
-			}
+			b.followRepair(n)
 		}
 		for _, s := range n.sample {
 			b.known[s.name] = knownEvent{s.time, n}
@@ -161,6 +160,41 @@ func (j *Job) readNotes(ctx context.Context) (*notebook, error) {
 		}
 	}
 	return b, nil
+}
+
+// followRepair moves the events of a repair's period from known to repaired. It forgets those of any job of which the
+// repair's sample shows an event to be gone.
+func (b *notebook) followRepair(repair *note) {
+	for name, event := range b.known {
+		if repair.period.Contains(event.time) {
+			b.repaired[name] = event
+			delete(b.known, name)
+		}
+	}
+	removed := map[*note]bool{}
+	for name, event := range b.repaired {
+		if repair.period.Contains(event.time) && repair.lacks(name) {
+			removed[event.note] = true
+		}
+	}
+	maps.DeleteFunc(b.repaired, func(_ uint64, event knownEvent) bool {
+		return removed[event.note] && repair.period.Contains(event.time)
+	})
+}
+
+// lacks reports whether the job certainly had no update of a name. Its sample has all the names up to its last.
+func (n *note) lacks(name uint64) bool {
+	at, found := slices.BinarySearchFunc(n.sample, name, func(s sampled, name uint64) int { return cmp.Compare(s.name, name) })
+	return !found && (at < len(n.sample) || uint64(len(n.sample)) == n.content.Count)
+}
+
+// wasRepaired reports whether an earlier job had the update, and a repair since may have kept it.
+func (b *notebook) wasRepaired(u *update) bool {
+	if len(b.repaired) == 0 {
+		return false
+	}
+	event, found := b.repaired[u.name()]
+	return found && event.time == u.time
 }
 
 func (b *notebook) reset(period codec.Period, derivedIDs bool) {

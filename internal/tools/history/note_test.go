@@ -85,3 +85,24 @@ func TestADisjointImportCanFollowTheRepairThatRemovedIt(t *testing.T) {
 		c.want("c1", "n", day, 50)
 	}
 }
+
+func TestASmallDisjointImportIsNotRepeatedAfterALargeRepair(t *testing.T) {
+	payments, notices := series("p", 20_000, 10, noon-hour), series("n", 2, second, noon-hour-second-1)
+	for _, repairHadThem := range []bool{true, false} {
+		c, files := start(t), payments
+		c.load(payments, Import{UniqueIDs: true})
+		c.load(notices, Import{UniqueIDs: true, Disjoint: true})
+		if repairHadThem {
+			files = slices.Concat(payments, notices)
+		}
+		_, err := c.jobOn(csvOf(files), Options{Force: true}).Repair(t.Context(), repairOf(periodOf(payments)))
+		c.must(err)
+		c.pass(11 * minute)
+		c.importRefused("a repair of their period has followed", notices, Import{Disjoint: true})
+		if !repairHadThem {
+			_, err = c.jobOn(csvOf(notices), Options{Force: true}).Import(t.Context(), Import{Disjoint: true})
+			c.must(err)
+		}
+		c.want("c1", "n", day, len(payments)+len(notices))
+	}
+}

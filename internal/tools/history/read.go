@@ -192,7 +192,9 @@ func emptyRuns(runs []spoolRun, shards int) []spoolRun {
 // encodeRow sets b.updates to the row's selected updates. If there are none, the fate that it returns says why.
 func (j *Job) encodeRow(b *encoded, index int, encoder *codec.Encoder, row *ingest.Row, selected *selection) (fate, error) {
 	time := row.Event.Time.UnixMilli()
-	switch {
+	switch _, isKeyless := errors.AsType[ingest.KeylessError](row.Err); {
+	case isKeyless && selected.keys == nil && selected.period.Contains(time):
+		return invalid | keyless, row.Err
 	case row.Err != nil:
 		return invalid, row.Err
 	case !selected.period.Contains(time) && selected.witnessed == nil:

@@ -310,3 +310,22 @@ func TestAFileWithAFewCorrectedTimesIsRefused(t *testing.T) {
 		c.want("c1", "n", day, len(file))
 	}
 }
+
+func TestTheRepairThatARefusedImportPrintsLoadsAllItsRows(t *testing.T) {
+	saved, older := series("saved", 30, second, noon-hour), series("older", 20, minute, noon-5*hour)
+	between := series("between", 1, 0, noon-hour-5*second-1)
+	for because, c := range map[string]struct {
+		file    []payment
+		options Import
+	}{
+		"can't tell which rows": {slices.Concat(between, saved), Import{}},
+		"--disjoint is wrong":   {slices.Concat(between, saved), Import{Disjoint: true}},
+		"with other values":     {changed(saved, func(p *payment) { p.amount++ }), Import{}},
+	} {
+		cluster, file := start(t), slices.Concat(older, c.file)
+		cluster.load(saved, Import{})
+		cluster.pass(11 * minute)
+		cluster.repair(cluster.importRefused(because, file, c.options), file)
+		cluster.want("c1", "n", day, len(file))
+	}
+}

@@ -24,6 +24,7 @@ const (
 	fresh                     // some entity didn't have it
 	doubtful                  // some entity may or may not have it
 	beside                    // it lies just outside a span, perhaps only because its time is rounded
+	keyless                   // it is in the period, and invalid since it has no entity's key
 	reported                  // it has been reported as bad
 
 	bad     = invalid | reusesID | differs

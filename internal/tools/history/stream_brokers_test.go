@@ -271,3 +271,28 @@ func TestAnUncleanElectionThatCutsOnlyUnreadRecordsIsFlagged(t *testing.T) {
 		s.want("c1", "count", 5*hour, want)
 	}
 }
+
+func TestAnUncleanElectionIsFlaggedThoughThePartitionMoves(t *testing.T) {
+	for _, revoked := range []string{"before the election", "once it is noticed"} {
+		s := steadyStream(t, 1000)
+		s.appendPayments(0, 10)
+		s.catchUp()
+		c := s.start()
+		list := func() {
+			topic, _ := s.describe(t.Context())
+			c.NoteEnds(t.Context(), topic, map[int]int64{0: s.logs[0].end})
+		}
+		s.appendPayments(0, 20)
+		list()
+		if revoked == "before the election" {
+			c.Revoke([]int{0, 1})
+			list()
+		}
+		s.truncateAt(&s.logs[0], 10)
+		list()
+		c.Revoke([]int{0, 1})
+		s.catchUp()
+		s.want("c1", "count", 5*hour, "10?")
+		s.want("c2", "count", 5*hour, "0?")
+	}
+}

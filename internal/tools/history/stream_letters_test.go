@@ -3,10 +3,10 @@ package history
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -122,7 +122,7 @@ func TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsLate(t *testing.T) {
 			s.catchUp() // a duplicate
 		}
 		s.restore(b)
-		s.vouch()
+		s.vouch("payments")
 		s.due[jsonOf(p)] = false
 		s.catchUp()
 		s.pass(12 * minute)
@@ -136,17 +136,52 @@ func TestAnEventThatARestoreLostIsFlaggedIfItsRecordIsLate(t *testing.T) {
 	}
 }
 
-func TestStreamsCloseARestoresGapOnlyAfterTheVouch(t *testing.T) {
+func TestStreamsCloseARestoresGapOnlyOnceAllAreNamed(t *testing.T) {
 	s := carryingStream(t)
-	s.restore(s.backUp())
-	s.pass(12 * minute)
-	s.catchUp()
-	if !s.hasLoss(codec.GapRestore) {
-		t.Fatal("the gap closed while a stream that the backup lacks could still come")
+	b := s.backUp()
+	newer := &stream{world: s.world, topicID: 9, settings: consume.Settings{Name: "newer", HeldIDs: 1000, CarriesAll: true, Disjoint: true}}
+	newer.appendRecord(0, jsonOf(payment{id: "early", time: s.now - hour, card: "c2"}), s.now-hour)
+	newer.appendPayments(0, 50)
+	catchUp := func(streams ...*stream) {
+		for _, one := range streams {
+			c := one.start()
+			for number := range one.logs {
+				one.must(one.read(c, number, 100))
+			}
+			one.flushAll(c)
+		}
 	}
+	catchUp(newer)
+	s.restore(b)
+	vouch := func(streams ...string) func() (Report, error) {
+		return func() (Report, error) {
+			_, err := s.jobOn("", Options{}).vouch(t.Context(), streams...)
+			return Report{}, err
+		}
+	}
+	s.pass(12 * minute)
 	s.vouch()
-	s.catchUp()
-	s.want("c1", "count", hour, 0)
+	catchUp(s)
+	s.want("c1", "count", 30*minute, "0?")
+	s.refused(`no stream "newer"`, vouch("payments", "newer"))
+
+	newer.settings.CarriesAll = false
+	catchUp(newer)
+	s.refused("without --carries-all-events", vouch("payments", "newer"))
+	newer.settings.CarriesAll = true
+	catchUp(newer, s)
+	s.refused(`lacks "newer"`, vouch("payments"))
+	s.want("c1", "count", 30*minute, "50?")
+	s.vouch("payments", "newer")
+	s.failOver(0)
+	catchUp(s)
+	s.want("c1", "count", 30*minute, 50)
+
+	s.restore(s.backUp()) // the names were for the earlier restore
+	s.vouch()
+	s.pass(12 * minute)
+	catchUp(s, newer)
+	s.want("c1", "count", 30*minute, "50?")
 }
 
 func TestOneStreamsHistoryDoesNotVoidAnothersDisjoint(t *testing.T) {
@@ -201,52 +236,116 @@ func TestAStreamThatWasRetiredUnderOldRulesCountsOnce(t *testing.T) {
 	w.want("c1", "n", hour, "10?")
 }
 
-func TestKnownAFastClockInABacklogHidesNoLag(t *testing.T) {
-	bug := knownbug.Open(t, "a-fast-clock-in-a-backlog")
-	s := steadyStream(t, 100_000)
-	for partition := range s.logs {
-		for range 42 {
-			s.appendBatch(partition, "c2", 12*minute)
+func TestAFastClockInABacklogHidesNoLag(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		s := steadyStream(t, 100_000)
+		if isNew {
+			s.everywhere(codec.RetireStream("payments"))
+		}
+		for partition := range s.logs {
+			for range 42 {
+				s.appendBatch(partition, "c2", 12*minute)
+			}
+		}
+		arrived := s.now
+		s.pass(hour)
+		c := s.start()
+		for number, log := range s.logs {
+			s.must(s.read(c, number, len(log.records)-1))
+		}
+		c.Heartbeat(s.now, nil)
+		s.flushAll(c)
+		s.failOver(0)
+		for _, held := range s.copies[0] {
+			if reached := held.StreamsReached(); reached > arrived || reached == 0 || !isNew && reached != arrived {
+				t.Errorf("new: %v: the lag is %d ms, and a record has been unread for %d", isNew, s.now-reached, s.now-arrived)
+			}
+		}
+		s.catchUp() // which requires a lag of 0
+	}
+}
+
+func TestARunOfReusedIDsIsFlagged(t *testing.T) {
+	for _, c := range []struct {
+		reuses, between int
+		want            string
+	}{{9, 0, "1"}, {10, 0, "1?"}, {10, 10, "1?"}, {50, 11, "1"}} {
+		s := steadyStream(t, 10_000)
+		cards := []string{"c1", "c2", "c3", "c4"} // of several shards, none of which sees a run
+		for _, card := range cards {
+			s.appendRecord(0, jsonOf(payment{id: "always the same", time: s.now, card: card}), s.now)
+		}
+		for n := range c.reuses {
+			p := payment{id: "always the same", time: s.now, card: cards[n%len(cards)], amount: int64(n + 1)}
+			s.due[jsonOf(p)] = true
+			s.appendRecord(0, jsonOf(p), s.now)
+			for other := range c.between {
+				s.appendRecord(0, jsonOf(payment{id: fmt.Sprint(n, "-", other), time: s.now, card: "other"}), s.now)
+			}
+		}
+		s.mayLose = c.want == "1?"
+		s.catchUp()
+		for _, card := range cards {
+			s.want(card, "count", hour, c.want)
 		}
 	}
-	arrived := s.now
-	s.pass(hour)
+}
+
+func TestABackdatedRecordIsLateIfItProvablyArrivedLate(t *testing.T) {
+	for age, want := range map[int64]int{5 * minute: 1, 5*minute + 1: 0} {
+		s := steadyStream(t, 1000)
+		s.appendRecord(0, jsonOf(payment{id: "p", time: s.now - age, card: "c1"}), s.now-age)
+		if got := s.mayCountOf(0); got != []string{"[true]", "[]"}[want] {
+			t.Errorf("at an age of %d ms, may-count is %s", age, got)
+		}
+		s.want("c1", "count", hour, want)
+	}
+}
+
+func TestAnImportNamesTheRepairForLateRecordsThatStayFlagged(t *testing.T) {
+	for count, wereSaved := range map[int]bool{20: true, 3000: false} {
+		s := carryingStream(t)
+		late := series("late", count, 10, s.now-hour)
+		if wereSaved {
+			s.cluster.load(late, Import{UniqueIDs: true})
+		}
+		for _, p := range late {
+			s.due[jsonOf(p)] = true
+			s.appendRecord(0, jsonOf(p), s.now)
+		}
+		s.catchUp()
+		advice := strings.Join(s.cluster.load(late, Import{}).Advice, "\n")
+		s.want("c1", "count", 5*hour, fmt.Sprint(count, "?"))
+		var from, to string
+		_, command, _ := strings.Cut(advice, "lately repair ")
+		if _, err := fmt.Sscanf(command, "--from %s --to %s", &from, &to); err != nil {
+			t.Fatalf("the import said %q", advice)
+		}
+		parse := func(text string) time.Time {
+			at, err := time.Parse(time.RFC3339, text)
+			s.must(err)
+			return at
+		}
+		_, err := s.job(late).Repair(t.Context(), Repair{From: parse(from), To: parse(to)})
+		s.must(err)
+		s.want("c1", "count", 5*hour, count)
+	}
+}
+
+func TestALargeBatchIsReadInParts(t *testing.T) {
+	const records = 50_000
+	s := steadyStream(t, 1000)
+	for range records {
+		s.appendRecord(0, "garbage", s.now)
+	}
+	var most, all int
 	c := s.start()
-	for number, log := range s.logs {
-		s.must(s.read(c, number, len(log.records)-1))
+	c.DeadLetter = func(_ context.Context, rejections []consume.Rejection) error {
+		most, all = max(most, len(rejections)), all+len(rejections)
+		return nil
 	}
-	c.Heartbeat(s.now, nil)
-	s.flushAll(c)
-	if reached := s.copies[0][0].StreamsReached(); reached > arrived {
-		bug.Errorf("the lag is %d ms, and a record has been unread for %d", s.now-reached, s.now-arrived)
-	}
-}
-
-func TestKnownARunOfReusedIDsIsFlagged(t *testing.T) {
-	bug := knownbug.Open(t, "answers-lack-dead-letters")
-	s := steadyStream(t, 1000)
-	for amount := range int64(50) {
-		p := payment{id: "always the same", time: s.now, card: "c1", amount: amount}
-		s.due[jsonOf(p)] = amount > 0
-		s.appendRecord(0, jsonOf(p), s.now)
-	}
-	s.catchUp()
-	if answer := s.ask(api.Question{Entity: "card", Key: "c1", Object: "count", Window: time.Hour}); answer.Complete {
-		bug.Errorf("49 of 50 records are dead letters, and the count is %d, complete", answer.Value)
-	}
-}
-
-func TestKnownTheImportOfALargeRunEndsItsFlag(t *testing.T) {
-	bug := knownbug.Open(t, "an-import-leaves-late-records-flagged")
-	s := steadyStream(t, 1000)
-	late := s.appendLate(0, 3000)
-	s.catchUp()
-	s.chunk(api.Import{Job: "letters", Before: time.UnixMilli(s.now - 5*minute), Disjoint: true}, late...)
-	answer := s.ask(api.Question{Entity: "card", Key: "c1", Object: "count", Window: time.Hour})
-	if answer.Value != 3000 {
-		t.Fatalf("%d events count", answer.Value)
-	}
-	if !answer.Complete {
-		bug.Errorf("every letter is imported, and the answer says: %s", answer.Reason)
+	s.must(s.read(c, 0, records))
+	if most > records/2 || all != records {
+		t.Errorf("%d dead letters, of which %d were in memory together", all, most)
 	}
 }

@@ -364,6 +364,9 @@ func (s *stream) restoreAndWait() {
 		return
 	}
 	s.vouch()
+	if s.settings.CarriesAll {
+		s.vouch("payments")
+	}
 	s.catchUp()
 	switch open := s.hasLoss(codec.GapRestore); {
 	case !open && !s.settings.CarriesAll:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -39,25 +40,65 @@ func (j *Job) beginBackup(ctx context.Context) (finish func(context.Context) err
 
 // Vouch confirms that the operator has repeated every undone import, repair and erasure, so that older windows can be complete
 // again. It returns how many shards were waiting for that.
-func Vouch(ctx context.Context, cluster Cluster) (shards int, _ error) {
-	return NewJob(cluster, nil, nil, Options{}).vouch(ctx)
+//
+// streams, if not empty, are all those that the operator has, and the events that they bring then end a restore's gap.
+func Vouch(ctx context.Context, cluster Cluster, streams ...string) (shards int, _ error) {
+	return NewJob(cluster, nil, nil, Options{}).vouch(ctx, streams...)
 }
 
-func (j *Job) vouch(ctx context.Context) (shards int, _ error) {
+func (j *Job) vouch(ctx context.Context, streams ...string) (shards int, _ error) {
+	if len(streams) > 0 {
+		if err := j.eachShard(ctx, func(ctx context.Context, s *shard) error { return s.checkStreams(ctx, streams) }); err != nil {
+			return 0, err
+		}
+	}
+	namesStreams := len(streams) > 0 && j.cluster.Map().Rules >= codec.RulesV4 // earlier rules don't wait for their names
 	var waiting atomic.Int64
 	err := j.eachShard(ctx, func(ctx context.Context, s *shard) error {
 		ledger, err := s.anyLedger(ctx)
 		if err != nil {
 			return err
 		}
-		undone := lossOf(ledger, codec.GapUndone)
-		if undone.Empty() {
+		awaited, command := lossOf(ledger, codec.GapUndone), codec.Vouch
+		if namesStreams {
+			awaited = awaited.Hull(lossOf(ledger, codec.GapRestore)).Hull(lossOf(ledger, codec.GapLoss))
+			command = codec.VouchForStreams
+		}
+		if awaited.Empty() {
 			return nil
 		}
 		waiting.Add(1)
-		return s.command(ctx, codec.Vouch(undone.To))
+		return s.command(ctx, command(awaited.To))
 	})
 	return int(waiting.Load()), err
+}
+
+// checkStreams refuses unless the shard has just these streams, and each is said to carry all events.
+func (s *shard) checkStreams(ctx context.Context, names []string) error {
+	answer, err := s.inspect(ctx, codec.Inspection{Kind: codec.InspectStreams})
+	if err != nil {
+		return err
+	}
+	held, err := codec.ParseStreams(answer)
+	if err != nil {
+		return err
+	}
+	const otherwise = "Or leave out --streams, and repair the gap."
+	for _, name := range names {
+		if held.Named(name) == nil {
+			return refuse("the cluster has no stream %s, so nothing would bring its events again. Start its consumer, and follow its message if it is refused. %s",
+				api.Quote(name), otherwise)
+		}
+	}
+	for _, stream := range held.Streams {
+		switch {
+		case !slices.Contains(names, stream.Name):
+			return refuse("--streams must name every stream, and lacks %s. Add it, and any other that you have, or retire it.", api.Quote(stream.Name))
+		case !stream.CarriesAll:
+			return refuse("the consumers of %s run without --carries-all-events. If every event is in some stream, start them with it. %s", api.Quote(stream.Name), otherwise)
+		}
+	}
+	return nil
 }
 
 // lossOf returns the period that covers a shard's losses of one kind.

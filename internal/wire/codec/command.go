@@ -152,6 +152,10 @@ func RestoreEnd() []byte { return []byte{byte(KindRestoreEnd)} }
 // Vouch returns the command that ends a shard's losses of GapUndone, if they reach no further than a time.
 func Vouch(upTo int64) []byte { return AppendTime([]byte{byte(KindVouch)}, upTo) }
 
+// VouchForStreams is Vouch, and also states that the shard knows of every stream, so that those may end its losses up to
+// that time. It needs RulesV4.
+func VouchForStreams(upTo int64) []byte { return append(Vouch(upTo), 1) }
+
 // BackedUp returns the command that tells a shard of a whole backup, which began when its Ledger had so many Revisions.
 func BackedUp(revisions uint64) []byte {
 	return binary.AppendUvarint([]byte{byte(KindBackedUp)}, revisions)
@@ -184,22 +188,23 @@ func (c *Codec) MarkFilled(objects []string, since time.Time) ([]byte, *api.Erro
 
 // Control is a parsed command other than a batch.
 type Control struct {
-	Kind      Kind
-	Data      []byte // the key to erase, the schema as JSON, the page, the Progress, or the name of the stream to retire
-	Number    uint64 // of the page; of KindOpenStream, the ID that it replaces; of KindBackedUp, the revisions
-	UpTo      int64  // of KindVouch
-	Rules     Rules  // of KindSetRules
-	Lost      Period // of KindExtendLoss
-	Resumes   bool   // of KindRestoreBegin
-	Step      RepairStep
-	Redaction Redaction
-	Missing   Missing
-	Blocking  Blocking
-	Erasure   Erasure
-	Stream    Stream
-	Version   uint32 // of KindSchemaInForce, and with the rest of KindMarkFilled
-	Since     int64
-	Objects   []ObjectRef
+	Kind       Kind
+	Data       []byte // the key to erase, the schema as JSON, the page, the Progress, or the name of the stream to retire
+	Number     uint64 // of the page; of KindOpenStream, the ID that it replaces; of KindBackedUp, the revisions
+	UpTo       int64  // of KindVouch
+	Rules      Rules  // of KindSetRules
+	Lost       Period // of KindExtendLoss
+	Resumes    bool   // of KindRestoreBegin
+	AllStreams bool   // of KindVouch
+	Step       RepairStep
+	Redaction  Redaction
+	Missing    Missing
+	Blocking   Blocking
+	Erasure    Erasure
+	Stream     Stream
+	Version    uint32 // of KindSchemaInForce, and with the rest of KindMarkFilled
+	Since      int64
+	Objects    []ObjectRef
 }
 
 // ObjectRef names an object by its IDs.
@@ -244,6 +249,9 @@ func ParseControl(command []byte) (Control, error) {
 		c.Lost = r.Period()
 	case KindVouch:
 		c.UpTo = r.Time()
+		if c.AllStreams = r.More(); c.AllStreams && r.Byte() != 1 {
+			r.Fail()
+		}
 	case KindBackedUp:
 		c.Number = r.Uvarint()
 	case KindSchemaInForce:

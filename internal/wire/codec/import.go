@@ -35,6 +35,8 @@ type ChunkHeader struct {
 	Disjoint  bool // the sender states that no other chunk or path has brought these events
 	Backdates bool // the sender will bring expired events again in the mode Backdating
 	Fenced    bool // the shard must reject the command if a repair has begun since Basis.Revision
+	// Settled says that a checked chunk's updates are all from before its ledger's Settled, so that no stream can bring them.
+	Settled bool
 }
 
 // ImportMode is the way in which an import command makes sure that it counts once.
@@ -57,11 +59,12 @@ const (
 	flagBackdates
 	importModeShift = iota
 	flagFenced      = 1 << 7 // above the mode
+	flagSettled     = 1 << 8
 )
 
 // Rules returns the earliest rules under which a shard can take the command.
 func (h *ChunkHeader) Rules() Rules {
-	if h.Fenced {
+	if h.Fenced || h.Settled {
 		return RulesV4
 	}
 	if h.Mode != Numbered || h.Disjoint || h.Backdates {
@@ -193,6 +196,9 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 	if h.Fenced {
 		flags |= flagFenced
 	}
+	if h.Settled {
+		flags |= flagSettled
+	}
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
 	if h.Mode == Checked || h.Fenced {
@@ -202,9 +208,9 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 }
 
 func (h *ChunkHeader) read(r *Reader) {
-	flags := r.Int(flagFenced<<1 - 1)
+	flags := r.Int(flagSettled<<1 - 1)
 	*h = ChunkHeader{
-		Mode: ImportMode(flags &^ flagFenced >> importModeShift), Fenced: flags&flagFenced != 0,
+		Mode: ImportMode(flags &^ (flagFenced | flagSettled) >> importModeShift), Fenced: flags&flagFenced != 0, Settled: flags&flagSettled != 0,
 		Job: r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
 		Only: flags&flagOnly != 0, Unique: flags&flagUnique != 0, Disjoint: flags&flagDisjoint != 0, Backdates: flags&flagBackdates != 0,
 	}

@@ -147,6 +147,11 @@ type Stretch struct {
 	Lost      Period // events of this period may be missing from it
 }
 
+// OnlyLoss returns a stretch that ends at offset 0, and so moves no shard. From RulesV4 on, a shard notes its loss all the same.
+func OnlyLoss(partition int, lost Period) Stretch {
+	return Stretch{Partition: partition, To: Position{Epoch: -1}, Lost: lost}
+}
+
 // Progress is what a stream's command covers. A shard takes the command only if no stretch starts beyond what it has,
 // and is otherwise Overtaken. It skips the updates that it has.
 //

@@ -1,0 +1,51 @@
+package consume
+
+import (
+	"maps"
+	"math"
+
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// Only a shard can tell that a record reuses an ID for other values. The shards answer at their own pace, so these
+// rejections come in no order, and are counted towards a run apart from those of doubt.go.
+
+// conflict is an update that a shard has rejected for its ID.
+type conflict struct {
+	shard int
+	time  int64
+}
+
+// noteConflict marks the rejections of every run that this one is part of, on their own shards, and returns the period
+// that it has marked. It needs p.mu.
+func (p *partition) noteConflict(offset int64, c conflict) (marked codec.Period) {
+	p.conflicts[offset] = append(p.conflicts[offset], c)
+	var near []int64
+	for other := offset - runSpan + 1; other < offset+runSpan; other++ {
+		if _, found := p.conflicts[other]; found {
+			near = append(near, other)
+		}
+	}
+	for ; len(near) >= runLength; near = near[1:] {
+		if near[runLength-1]-near[0] >= runSpan {
+			continue
+		}
+		for _, member := range near[:runLength] {
+			for _, c := range p.conflicts[member] {
+				moment, q := codec.Period{From: c.time, To: c.time + 1}, &p.queues[c.shard]
+				q.lost, marked = q.lost.Hull(moment), marked.Hull(moment)
+			}
+			p.conflicts[member] = nil
+		}
+	}
+	return marked
+}
+
+// forgetConflicts drops the rejections that no shard can add a run to. It needs p.mu.
+func (p *partition) forgetConflicts() {
+	slowest := int64(math.MaxInt64)
+	for i := range p.queues {
+		slowest = min(slowest, p.queues[i].taken)
+	}
+	maps.DeleteFunc(p.conflicts, func(offset int64, _ []conflict) bool { return offset <= slowest-runSpan })
+}
