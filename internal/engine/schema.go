@@ -154,3 +154,13 @@ func (p *parsedSchema) compile() {
 		p.byKeyByte[id] = p.entity(schema.EntityID(id))
 	}
 }
+
+// Schema returns the shard's schema, or nil if it has none yet. The caller must not change it.
+func (s *Shard) Schema() *schema.Schema {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.store.parsedSchema == nil {
+		return nil
+	}
+	return s.store.schema
+}

@@ -1,6 +1,6 @@
 # The first release's backup command strips the schema
 
-State: open
+State: fixed
 
 Found by an independent tester, at 18b4357.
 
@@ -26,4 +26,10 @@ With the second release's program (063c2de) in step 2, the schema is the same an
 The old program decodes the map's schema into its own type, which drops the settings that it doesn't know, and writes that into the manifest. `backup` in `internal/server/backup.go` serves any release.
 `Check` and `Restore` in `internal/tools/backup` never compare the manifest's format or schema with those in the shards' pages. So the map and the shards hold two schemas under one version, and senders encode for the wrong one.
 
-**Test.** `TestKnownTheFirstReleasesBackupIsWholeOrRefused` in `internal/proof/e2e`.
+## Fix
+
+When a manifest has format 1, the check reads the start of each shard's file, and takes the format and the schema from there. Refusing that program at the node was considered, but it would leave the backups that it has already made broken.
+
+**Test.** `TestTheFirstReleasesProgramBacksUpANewerClusterWhole` in `internal/proof/e2e`, with the real program of 9dbbff6. It failed before.
+
+**Cost.** Checking such a backup reads one more page of each shard.

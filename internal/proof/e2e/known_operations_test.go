@@ -1,19 +1,13 @@
 package e2e
 
 import (
-	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/engine"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/tools/dev"
-	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -52,19 +46,5 @@ func TestAnErasureIsRefusedDuringARestore(t *testing.T) {
 	}
 	if outcomes, err := client.Submit(t.Context(), 0, erase); err == nil && outcomes[0].OK() {
 		t.Error("an erasure was acknowledged by a shard that a rerun of the restore would replace")
-	}
-}
-
-func TestKnownTheFirstReleasesBackupIsWholeOrRefused(t *testing.T) {
-	bug := knownbug.Open(t, "the-first-releases-backup-strips-the-schema")
-	t.Parallel()
-	program, dir := devtest.FirstRelease.Binary(t), filepath.Join(t.TempDir(), "backup")
-	old := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: slices.Concat(examples.Tallowmere, examples.Checkout)})
-	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
-	if commandOf(t, program, old.Addrs(), "backup", dir).Run() != nil || restored.command("restore", dir).Run() != nil {
-		return
-	}
-	if !strings.Contains(restored.lately("schema"), "checkout") {
-		bug.Error("the restored schema lacks the named check")
 	}
 }

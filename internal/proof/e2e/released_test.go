@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/tools/dev"
@@ -143,4 +145,21 @@ func TestAnEntryThatKilledTheFirstReleaseApplies(t *testing.T) {
 			t.Fatalf("%s has %v, want 1 event", users[i], answer)
 		}
 	}
+}
+
+func TestTheFirstReleasesProgramBacksUpANewerClusterWhole(t *testing.T) {
+	t.Parallel()
+	program, dir := devtest.FirstRelease.Binary(t), filepath.Join(t.TempDir(), "backup")
+	original := start(t, dev.Options{Nodes: 1, Shards: 2, Schema: slices.Concat(examples.Tallowmere, examples.Checkout)})
+	original.record(payment("e1", "c1", 5, time.Now()))
+	must(t, commandOf(t, program, original.Addrs(), "backup", dir).Run())
+
+	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+	restored.lately("restore", dir)
+	if got, want := restored.lately("schema"), original.lately("schema"); got != want {
+		t.Errorf("the restored schema is\n%s\nand not\n%s", got, want)
+	}
+	restored.client = dial(t, restored.Addrs())
+	restored.record(payment("e2", "c1", 7, time.Now()))
+	restored.want("c1", "spend", 12, false)
 }

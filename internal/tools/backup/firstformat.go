@@ -1,0 +1,33 @@
+package backup
+
+import (
+	"errors"
+
+	"github.com/latelydb/lately/internal/engine"
+)
+
+var errReadEnough = errors.New("the rest is not needed")
+
+// completeFromShards corrects a manifest that the first release's program wrote. That program backs up a cluster of any
+// release, but always writes format 1, and leaves out the settings of the schema that it doesn't know. The shards have both.
+func completeFromShards(dir string, m *Manifest) error {
+	pool := engine.NewPool()
+	for number := range m.Shards {
+		shard := engine.NewShard(pool, m.Secret, number, m.Shards)
+		err := readShard(dir, m, number, func(page []byte) error {
+			if err := shard.Load(page); err != nil || shard.Schema() == nil {
+				return err
+			}
+			return errReadEnough
+		})
+		if held := shard.Schema(); held != nil && held.Version == m.Schema.Version {
+			m.Schema = held
+		}
+		m.Format = max(m.Format, shard.Rules())
+		shard.Close()
+		if err != nil && !errors.Is(err, errReadEnough) {
+			return err
+		}
+	}
+	return nil
+}
