@@ -87,13 +87,28 @@ After a loss, that lasts until "lately vouch" and the repair that it names.`,
 		if len(done.Recoveries) > 0 {
 			fmt.Fprintf(out, "Recovered %s. A shard takes writes once it has a second copy; see \"lately status\".\n", display.RecoveryGroups(done.Recoveries))
 		}
-		if slices.ContainsFunc(done.Recoveries, func(r admin.Recovery) bool { return r.Remedy != admin.Rewind && r.Shard != shardmap.Catalog }) {
-			fmt.Fprintln(out, `The last imports, repairs and erasures may be undone. Make them again, the erasures first and each with --as-of its time, and then run "lately vouch".`)
-		}
+		fmt.Fprint(out, adviseOnUndone(done.Recoveries))
 		if skipped := len(plan.Recoveries) - len(done.Recoveries); skipped > 0 {
 			return fmt.Errorf("left %s alone, which changed meanwhile; run it again", words.Count(skipped, "group"))
 		}
 		return nil
 	})
 	return cmd
+}
+
+// adviseOnUndone says what the operator must repeat after some recoveries, if anything.
+func adviseOnUndone(recoveries []admin.Recovery) string {
+	anyShardHad := func(remedy admin.Remedy) bool {
+		return slices.ContainsFunc(recoveries, func(r admin.Recovery) bool { return r.Remedy == remedy && r.Shard != shardmap.Catalog })
+	}
+	switch {
+	case anyShardHad(admin.Restart):
+		return `A shard that starts anew has forgotten all its erasures, however old, and a repair would bring those entities back.
+Repeat every erasure that was ever made, with "lately erase ENTITY --repeat FILE". Then make the last imports and repairs again, and run "lately vouch".
+`
+	case anyShardHad(admin.Promote):
+		return `The last imports, repairs and erasures may be undone. Make them again, the erasures first and each with --as-of its time, and then run "lately vouch".
+`
+	}
+	return ""
 }
