@@ -35,7 +35,7 @@ func (st *store) recordRepair(ended repairRecord) {
 		return
 	}
 	oldest := st.longestHorizon()
-	if slices.ContainsFunc(st.objects, func(o *object) bool { return o.FirstSeen }) {
+	if st.keepsFirstSightings() {
 		oldest = 0 // the doubt of a first sighting outlasts the horizon
 	}
 	st.repairs = slices.DeleteFunc(st.repairs, func(r repairRecord) bool { return r.To <= oldest || ended.Covers(r.Period) })
@@ -63,7 +63,10 @@ func (st *store) doubtNote(key []byte, o *object) noteKey {
 
 // doubt notes that the repair under way leaves a period of an object inexact.
 func (st *store) doubt(key []byte, o *object, p codec.Period) {
-	note := st.doubtNote(key, o)
+	st.extendDoubt(st.doubtNote(key, o), p)
+}
+
+func (st *store) extendDoubt(note noteKey, p codec.Period) {
 	p = p.Hull(st.openDoubt(note, 0))
 	st.writeNote(note, doubtFrom, p.From)
 	st.writeNote(note, doubtTo, p.To)

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/latelydb/lately/internal/engine/block"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -14,6 +16,10 @@ import (
 
 // sighting is when a member was first and last seen. Of a set that keeps no first times, both are its bucket's start.
 type sighting struct{ first, last int64 }
+
+func (st *store) keepsFirstSightings() bool {
+	return slices.ContainsFunc(st.objects, func(o *object) bool { return o.FirstSeen })
+}
 
 func (st *store) sightingOf(key []byte, o *object, member uint64) (_ sighting, found bool) {
 	v := st.viewOf(key, o)
@@ -59,6 +65,9 @@ func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
 		if gap := st.periodGap(v, before, true); gap != codec.GapNone {
 			return gap
 		}
+	}
+	if before.From < st.doubtsBefore && st.openDoubt(missedNote(st.hasher.Sum64(v.key)), before.From).Overlaps(before) {
+		return codec.GapPending
 	}
 	if st.history(v.object).lateFirsts.contains(first) {
 		return codec.GapFirstSeen

@@ -37,6 +37,9 @@ func compareMissing(a, b missingEvent) int {
 // markMissing applies a command of KindMarkMissing. It passes over the events that the shard has, or could never take.
 func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
 	m, possible := &st.missing, codec.Period{From: st.longestHorizon(), To: st.stamp + maxEarliness + 1}
+	if st.marksOutlastWindows() {
+		possible.From = 0
+	}
 	for u := range reported.Listed() {
 		if possible.Contains(u.Time) && !st.holdsID(dedup.NewID(u.ID, st.boundHash(u.Key))) {
 			event, _ := codec.IdentityOf(u.ID)
@@ -101,10 +104,34 @@ func (st *store) clearMarkOf(u *update) {
 // expireMissing drops the marks that no window reaches, whenever the stamp has moved from before into another hour.
 func (st *store) expireMissing(before int64) {
 	const hourMs = 3_600_000
-	if st.stamp/hourMs != before/hourMs {
-		st.clearMissing(codec.Period{To: st.longestHorizon()}, 0)
+	if st.stamp/hourMs == before/hourMs {
+		return
+	}
+	expired := codec.Period{To: st.longestHorizon()}
+	if st.marksOutlastWindows() {
+		st.doubtFirstSightings(expired)
+	}
+	st.clearMissing(expired, 0)
+}
+
+// marksOutlastWindows reports whether a missing event matters once it has expired: a first sighting may be of any age.
+func (st *store) marksOutlastWindows() bool {
+	return st.rules >= codec.RulesV4 && st.keepsFirstSightings()
+}
+
+// doubtFirstSightings keeps what the marks of a period mean for first sightings.
+func (st *store) doubtFirstSightings(p codec.Period) {
+	for _, mark := range st.missing.marks {
+		if p.Contains(mark.time) {
+			st.extendDoubt(missedNote(mark.entity), codec.Period{From: mark.time, To: mark.time + 1})
+		}
+	}
+	if unlisted := st.missing.unlistedIn.Intersect(p); !unlisted.Empty() {
+		st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapFirstSeen, Period: unlisted}})
 	}
 }
+
+func missedNote(entity uint64) noteKey { return newNoteKey(noteMissed, entity, 0) }
 
 // clearMissing drops the marks of a period. entity is as in a loss.
 func (st *store) clearMissing(p codec.Period, entity uint64) {

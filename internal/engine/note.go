@@ -19,6 +19,7 @@ const (
 	noteExemption           // of an update whose time an erasure's reach covers: whether it counts
 	noteHolder              // of an entity whose key holds one that was just erased: its updates since
 	noteRemovedFirst        // of a set's member: the first sighting that the repair under way has removed
+	noteMissed              // of an entity: a doubt for its first sightings, since events that have expired were given up
 
 	chunksPerNote = 128
 )
