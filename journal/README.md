@@ -126,35 +126,36 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [`--backslash-escapes` leaves both backslashes in an unquoted cell, unless tabs separate it](bugs/backslash-escapes-skips-unquoted-cells.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
-- [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
+- [A record's timestamp is accepted as the time of unwrapped, CloudEvents and Maxwell changes, and a resend counts twice](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
-- [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
+- [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
+- [An empty batch keeps a Python client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
-- [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
+- [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
+- [Beside a crash, the resend of a check's event with a long string is `rejected` without `may_count`, and counts](bugs/a-resend-overtakes-a-checks-event.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
-- [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
+- [Ordinary events with `op`, `source` and `before` are refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
-- [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
-- [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
 
 ### Partly fixed
 
@@ -164,11 +165,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
-- [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
-- [Changes of a row count as new events](bugs/changes-count-as-events.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
-- [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
@@ -178,6 +176,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
 - [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
+- [A `--disjoint` import that a repair has stopped counts twice when it is run again](bugs/a-disjoint-import-counts-twice-after-a-repair.md)
 - [A `--start` in the future reads from the present](bugs/a-start-in-the-future-reads-at-once.md)
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
@@ -191,6 +190,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
 - [A far deadline breaks a client's connections](bugs/a-far-deadline-breaks-connections.md)
+- [A field that is declared again with another type makes a stream's true copy a conflict](bugs/a-retyped-field-conflicts-in-a-stream.md)
 - [A file loses an event that came just after an erasure](bugs/a-file-loses-an-event-just-after-an-erasure.md)
 - [A fill after a raised `keep` is refused under live traffic](bugs/a-fill-after-a-raised-keep-is-refused.md)
 - [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
@@ -207,6 +207,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
+- [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
 - [A node that a test had paused still answered](bugs/a-paused-node-still-answers.md)
@@ -221,6 +222,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
 - [A repair prints its own command for ever](bugs/a-repair-advises-itself.md)
+- [A repair refuses the database's count if a row has no key](bugs/a-stated-count-is-refused-for-a-keyless-row.md)
 - [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
@@ -231,19 +233,23 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
+- [A running consumer leaves a live cluster for another at one of its addresses](bugs/a-consumer-leaves-its-cluster-for-another.md)
 - [A running consumer never fed a new entity type](bugs/consumer-passes-records-under-an-old-schema.md)
 - [A schema change drops admitted events](bugs/schema-change-drops-admitted-events.md)
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
+- [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
 - [A standby marks nothing when a new require refuses its events](bugs/a-standby-marks-nothing-after-a-new-require.md)
 - [A standby that stops takes events with it](bugs/stopping-standby-takes-events-with-it.md)
 - [A stop beside a broken link is called safe](bugs/safe-to-stop-beside-a-broken-link.md)
+- [A stream saves events that are over 5 minutes late](bugs/a-stream-saves-late-events.md)
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
+- [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
@@ -259,10 +265,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
+- [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
+- [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Callers with no token blocked a gateway](bugs/tokenless-callers-block-a-gateway.md)
 - [Canal's records are misread](bugs/canal-records-are-misread.md)
+- [Changes of a row count as new events](bugs/changes-count-as-events.md)
 - [Checkpoints starve the sweep](bugs/checkpoints-starve-the-sweep.md)
 - [Clients and the status page drop flags](bugs/clients-drop-flags.md)
 - [Clients of 063c2de get a burst's answers with no flag](bugs/old-clients-lose-the-burst-flag.md)
@@ -274,7 +283,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Files lose rows above a header, and fields](bugs/files-lose-rows-and-fields.md)
 - [For 30 s after an upgrade's switch, nodes use no standby](bugs/no-standby-after-a-switch-of-rules.md)
 - [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
+- [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
+- [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
 - [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
@@ -295,8 +306,11 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Some pages contradicted each other or the product](bugs/the-manual-contradicts-itself.md)
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
+- [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
+- [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
+- [The repair that a refused import prints leaves the rest of its files unloaded](bugs/an-imports-advised-repair-leaves-rows-out.md)
 - [The rerun of a `--disjoint` import from files that have grown loses rows](bugs/a-rerun-from-grown-files-loses-rows.md)
 - [The rerun of a `--disjoint` import loses or doubles rows](bugs/a-disjoint-rerun-loses-rows.md)
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
@@ -311,3 +325,4 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [With `save: no`, `exclude_event` leaves nothing out](bugs/exclude-event-without-saving.md)
 - [With large answers, two racing checks leave each other out](bugs/large-answers-reorder-a-burst.md)
 - [With one clock off, the loss of a good node stopped every shard](bugs/one-wrong-clock-and-a-stop.md)
+- [With several consumers, an unclean election cuts records that one had seen, with no flag](bugs/an-unclean-election-beside-a-rebalance-is-unflagged.md)

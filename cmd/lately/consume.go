@@ -56,7 +56,12 @@ rejected goes to --dead-letter. Without that, the consumer stops at it.`,
 	flags.BoolVar(&c.dryRun, "dry-run", false, "show the first few events as they would be saved, and change nothing")
 	addSection(flags, kafkaSection, c.kafka.addFlags)
 	addSection(flags, mappingSection, config.Mapping.AddFlags)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return c.run(cmd) }
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if config.Cluster, err = conn.clientConfig(); err != nil {
+			return err
+		}
+		return c.run(cmd)
+	}
 	cmd.AddCommand(newRetireCommand(conn))
 	return cmd
 }

@@ -1,6 +1,6 @@
 # A running consumer leaves a live cluster for another at one of its addresses
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -19,3 +19,12 @@ It shows in 2 of 2 runs. With nothing at the old address, the live cluster count
 18b4357 has it too.
 
 **Cause.** `connect` (`internal/tools/consume/run.go`) calls `Config.Dial` for each session with no binding to the cluster of the last one, so the first address that answers wins.
+
+## Fix
+
+The gateway's rule moved to `internal/cluster/home`, and the consumer uses it too. Each later session names the cluster of the first, and also tries the nodes of its last map.
+It follows a restore only if that answers at most of its addresses, and its own cluster at none. The steps above passed on real processes.
+
+**Test.** `TestARunningConsumerKeepsToItsClusterBesideATestRestore` and `TestARunningConsumerFeedsNoOtherClusterAtItsAddresses` in `internal/proof/e2e`. Both failed before.
+
+**Cost.** A consumer must be restarted to feed a new cluster that is no restore.

@@ -1,6 +1,6 @@
 # A shard that is recovered empty forgets every erasure, and its repair brings the entities back
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,3 +24,15 @@ If one copy of the shard survives, none returns.
 
 An erasure's lasting record is a note on the entity's own shard (`erasureNote` in `internal/engine/erase.go`), and `findErased` (`internal/tools/history/erased.go`) asks only that shard.
 `newRecoverCommand` (`cmd/lately/recover.go`) prints the same advice for `admin.Restart` as for `admin.Promote`. The other shards' blocklists, and the backup, still have these erasures, but nothing reads them for this.
+
+## Fix
+
+The erasures are part of what such a shard loses, and its answers are incomplete until `lately vouch`. The fault was that the command and the manual asked for too little before that.
+After a shard has started anew, `lately recover` asks for every erasure, and the manual says to keep the output of `lately erase` for as long as exports have the events.
+With that step added, the steps above left all 60 cards erased, and no answer incomplete.
+
+Copying another shard's blocklist was considered, and not tried. It holds only the last 65,536 erasures, so the operator would still have to repeat them all.
+
+**Test.** `TestAShardThatStartsAnewNeedsEveryErasure` in `cmd/lately` checks the advice.
+
+**Cost.** Operators keep a list of erased keys.

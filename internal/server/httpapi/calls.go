@@ -61,9 +61,7 @@ func (x *exchange) replyResults(batch *apijson.Batch, results []api.Result, fail
 	return nil
 }
 
-func denied(err *api.Error) bool {
-	return err != nil && (err.Code == api.CodeForbidden || err.Code == api.CodeUnauthenticated)
-}
+func denied(err *api.Error) bool { return err.DeniesToken() }
 
 func statusOf(result *api.Result) int {
 	switch {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/home"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
@@ -32,7 +33,7 @@ type Gateway struct {
 	log         *slog.Logger
 
 	mu            sync.Mutex
-	home          home
+	home          home.Home
 	byToken       map[string]*tokenClient
 	dials         int
 	lastMap       *shardmap.Map // of the last client to be retired
@@ -112,7 +113,7 @@ func (g *Gateway) ForReaders(next http.Handler) http.Handler {
 
 // confirmRights asks a node about a token, for a call that the gateway answers by itself.
 func (g *Gateway) confirmRights(r *http.Request, need wire.Rights) *api.Error {
-	rights, err := g.askRights(g.currentHome().cluster, security.BearerToken(r))
+	rights, err := g.askRights(g.currentHome().Cluster(), security.BearerToken(r))
 	if err != nil {
 		return err
 	}
@@ -217,7 +218,7 @@ func (g *Gateway) dial(c *tokenClient) (*transport.Client, error) {
 	config := g.config
 	config.Token, config.Addrs = c.token, g.someAddrs()
 	client, err := transport.DialCluster(ctx, config, transport.Binding{
-		Cluster: g.currentHome().cluster, OnRefreshFailure: func(err *api.Error) { g.noteFailure(c, err) },
+		Cluster: g.currentHome().Cluster(), OnRefreshFailure: func(err *api.Error) { g.noteFailure(c, err) },
 	})
 	if err != nil {
 		return nil, err
@@ -242,7 +243,7 @@ func (g *Gateway) connect(c *tokenClient) {
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err == nil && !g.home.adopt(client.Map()) {
+	if err == nil && !g.home.Adopt(client.Map()) {
 		stranger := client
 		g.closing.Go(func() { _ = stranger.Close() }) // it has made no call
 		client, err = nil, api.Errorf(api.CodeUnavailable, "the gateway has settled on another cluster meanwhile")

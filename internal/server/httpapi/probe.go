@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/home"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
@@ -60,7 +61,7 @@ func askNodes[Reply any](g *Gateway, nodes *admin.Client, path string) (Reply, e
 func (g *Gateway) someAddrs() []string {
 	var addrs []string
 	if m := g.latestMap(); m != nil {
-		addrs = addrsOf(m.Nodes)
+		addrs = home.AddrsOf(m.Nodes)
 	}
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	return slices.Concat(addrs[:min(len(addrs), nodesAsked)], g.config.Addrs)

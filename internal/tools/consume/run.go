@@ -24,7 +24,9 @@ import (
 // Config describes a consumer.
 type Config struct {
 	Settings
-	Dial func(context.Context) (*transport.Client, error)
+	// Dial makes the first connection. Later ones use Cluster, and keep to the cluster that the first has reached.
+	Dial    func(context.Context) (*transport.Client, error)
+	Cluster transport.Config
 	// Kafka says how to reach the brokers.
 	Kafka []kgo.Opt
 	Topic string
@@ -46,6 +48,7 @@ type Config struct {
 //
 // Whatever is unexpected has one cure: it connects again, and goes on from the shards' offsets.
 func Run(ctx context.Context, config *Config) error {
+	config.Dial = (&clusterDialer{Config: config, first: config.Dial}).dial
 	started, seenEnds := false, map[int]seenEnd{}
 	endsRun := func(err error) bool {
 		failedToStart := !started && !errors.Is(err, ErrMoved) && !errors.Is(err, errNoLeader) && !errors.Is(err, errBeforeStart)
@@ -82,7 +85,7 @@ func runSession(ctx context.Context, config *Config, seenEnds map[int]seenEnd) (
 
 func isFinal(err error) bool {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		return refusal.Code == api.CodeForbidden || refusal.Code == api.CodeUnauthenticated
+		return refusal.DeniesToken()
 	}
 	_, isStop := errors.AsType[*Stop](err)
 	return isStop || errors.Is(err, kerr.SaslAuthenticationFailed) || errors.Is(err, kerr.TopicAuthorizationFailed) || errors.Is(err, kerr.GroupAuthorizationFailed)

@@ -47,6 +47,11 @@ func Errorf(code Code, format string, args ...any) *Error {
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
+// DeniesToken reports whether the error refuses the caller's token or its rights. e may be nil.
+func (e *Error) DeniesToken() bool {
+	return e != nil && (e.Code == CodeForbidden || e.Code == CodeUnauthenticated)
+}
+
 func (e *Error) Unwrap() error { return e.Cause }
 
 // Is makes errors.Is match any Error with the same code.
