@@ -52,8 +52,11 @@ func TestABacklogOvertakesAnImportOfItsOwnEvents(t *testing.T) {
 		s.onSubmit = func() {
 			s.onSubmit = nil
 			c := bringer.start()
-			s.must(bringer.read(c, 0, len(events)))
+			for number := range bringer.logs {
+				s.must(bringer.read(c, number, len(events)))
+			}
 			s.flushAll(c)
+			s.pass(second) // the stream is current, so the shard forgets their IDs
 		}
 		s.cluster.load(events, Import{})
 		s.want("c1", "count", 5*hour, len(events))

@@ -238,9 +238,10 @@ func TestAStreamThatWasRetiredUnderOldRulesCountsOnce(t *testing.T) {
 
 func TestAFastClockInABacklogHidesNoLag(t *testing.T) {
 	for _, isNew := range []bool{false, true} {
-		s := steadyStream(t, 100_000)
+		current := steadyStream(t, 100_000)
+		s := current
 		if isNew {
-			s.everywhere(codec.RetireStream("payments"))
+			s = &stream{world: s.world, topicID: 9, settings: consume.Settings{Name: "new", HeldIDs: 100_000}}
 		}
 		for partition := range s.logs {
 			for range 42 {
@@ -249,6 +250,9 @@ func TestAFastClockInABacklogHidesNoLag(t *testing.T) {
 		}
 		arrived := s.now
 		s.pass(hour)
+		if isNew {
+			current.catchUp()
+		}
 		c := s.start()
 		for number, log := range s.logs {
 			s.must(s.read(c, number, len(log.records)-1))
