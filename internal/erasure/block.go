@@ -66,10 +66,17 @@ func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ erro
 // BlockAgain puts encoded keys that were erased earlier back on the blocklists, as many as have room. An import calls it
 // before it sends their events.
 func (e *Eraser) BlockAgain(ctx context.Context, erased map[string]Extent) error {
+	if err := e.blockAgain(ctx, erased); !isExactly(err, errBlocklistFull) {
+		return err
+	}
+	return nil
+}
+
+func (e *Eraser) blockAgain(ctx context.Context, erased map[string]Extent) error {
 	if len(erased) == 0 || e.Cluster.Map().Rules < codec.RulesV4 {
 		return nil
 	}
-	err := e.withShardsSchema(ctx, func() error {
+	return e.withShardsSchema(ctx, func() error {
 		for _, reference := range HeldReferences(e.codec) {
 			var targets []*target
 			for _, key := range slices.Sorted(maps.Keys(erased)) {
@@ -83,8 +90,4 @@ func (e *Eraser) BlockAgain(ctx context.Context, erased map[string]Extent) error
 		}
 		return nil
 	})
-	if isExactly(err, errBlocklistFull) {
-		return nil
-	}
-	return err
 }

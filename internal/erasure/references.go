@@ -56,6 +56,16 @@ func (r Reference) inItems(c *codec.Codec) bool {
 	})
 }
 
+// KeyIn returns the encoded key that an event has in the reference's fields, and whether it has one.
+func (r Reference) KeyIn(c *codec.Codec, row schema.Row) (_ []byte, named bool) {
+	var parts []string
+	for _, field := range r.Fields {
+		parts = append(parts, row[field].String())
+	}
+	key, err := c.Key(r.Type.Name, parts)
+	return key, err == nil
+}
+
 // HeldKey returns the encoded key that another entity's key holds in the reference's fields, or "" if it holds none.
 func (r Reference) HeldKey(c *codec.Codec, key []byte) string {
 	holder := c.Schema().EntityByID(codec.EntityOf(key))

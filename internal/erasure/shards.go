@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -124,10 +125,17 @@ func (e *Eraser) withShardsSchema(ctx context.Context, attempt func() error) err
 }
 
 func (e *Eraser) inspect(ctx context.Context, shard int, q codec.Inspection) (answer []byte, err error) {
+	var schemaDiffers bool
 	err = retry.Within(ctx, e.requestTimeout(), func(ctx context.Context) (err error) {
 		answer, err = e.Cluster.Query(ctx, shard, q.Query())
+		if schemaDiffers = isExactly(err, client.ErrWrongSchema); schemaDiffers {
+			return nil // the same query would be refused again
+		}
 		return err
 	})
+	if schemaDiffers {
+		return nil, errSchemaDiffers
+	}
 	return answer, err
 }
 

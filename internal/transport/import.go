@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/client"
+	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -30,6 +31,9 @@ func (c *Client) Import(ctx context.Context, chunk api.Import) ([]api.Result, er
 	if err == nil {
 		job, err = c.job(ctx, chunk.Job, chunk.Before)
 		chunk.Before = job.Before
+	}
+	if err == nil && len(chunk.Events) <= api.MaxEvents {
+		err = typedError((&erasure.Eraser{Cluster: c}).BlockKeysIn(ctx, chunk.Events))
 	}
 	if err != nil && !err.Retryable {
 		return nil, err

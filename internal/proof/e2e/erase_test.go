@@ -13,6 +13,7 @@ import (
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
+	"github.com/latelydb/lately/internal/transport"
 )
 
 // holds reports whether any file of the cluster, its logs included, contains text.
@@ -203,5 +204,27 @@ func TestTheClientsEraseReachesSequences(t *testing.T) {
 	must(t, c.client.Erase(t.Context(), "merchant", "m1"))
 	if actions := c.lately("ask", "account", "a1", "actions"); strings.Contains(actions, "m1") || !strings.Contains(actions, "amount=5") {
 		t.Errorf("the account's actions are %q", actions)
+	}
+}
+
+func TestAnImportThroughTheAPIRevivesNoKeyThatIsOffTheBlocklists(t *testing.T) {
+	t.Parallel()
+	const merchant = "merchant-that-left"
+	c := start(t, dev.Options{Nodes: 1})
+	raw, err := transport.Dial(t.Context(), transport.Config{Addrs: c.Addrs(), Timeout: waitTimeout})
+	must(t, err)
+	defer raw.Close()
+	shard, command, _ := raw.Codec().Erase("merchant", merchant) // as an earlier release does, which blocks nothing
+	_, err = raw.Submit(t.Context(), shard, command)
+	must(t, err)
+
+	old := payment("old", "c1", 5, time.Now().Add(-time.Hour))
+	old.Fields = append(old.Fields, lately.String("account_id", "a1"), lately.String("merchant_id", merchant))
+	results, _ := c.client.Import(t.Context(), lately.Import{Job: "j", Events: []lately.Event{old}})
+	if len(results) != 1 || results[0].Status != lately.Rejected {
+		t.Fatalf("got %+v", results)
+	}
+	if items := c.lately("ask", "account", "a1", "actions"); !strings.Contains(items, "payment") || strings.Contains(items, merchant) {
+		t.Errorf("the account's actions are %s", items)
 	}
 }

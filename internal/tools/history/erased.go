@@ -52,13 +52,9 @@ func (j *Job) addProbes(b *encoded, index int, row schema.Row, time int64) {
 		if r.IsOwnKey() && slices.ContainsFunc(b.updates, isForEntity) {
 			continue
 		}
-		var parts []string
-		for _, field := range r.Fields {
-			parts = append(parts, row[field].String())
-		}
-		key, err := j.codec.Key(r.Type.Name, parts)
-		if err != nil {
-			continue // the row lacks the key
+		key, named := r.KeyIn(j.codec, row)
+		if !named {
+			continue
 		}
 		if shard := j.codec.ShardOfKey(key); time <= j.ledgers[shard].ErasedUpTo {
 			_, body, _ := codec.SplitUpdate(b.updates[0].Data)

@@ -324,9 +324,18 @@ func TestAKilledImportLeavesNoErasedKey(t *testing.T) {
 func TestAnImportedChunkCannotBringBackAKeyThatLeftTheBlocklists(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.eraseLongAgo("shop", "gone")
-	c.chunk(api.Import{Job: "j"}, payment{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1})
-	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	old := payment{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1}
+	eraser := erasure.Eraser{Cluster: c, Serial: true}
+	if eraser.BlockKeysIn(t.Context(), []api.Event{old.event()}) == nil {
+		t.Fatal("the blocklists have no room, and the chunk may be sent")
+	}
+	c.pass(6 * minute)
+	if err := eraser.BlockKeysIn(t.Context(), []api.Event{old.event()}); err != nil {
+		t.Fatal(err)
+	}
+	c.chunk(api.Import{Job: "j"}, old)
 	c.wantNowhere("gone")
+	c.wantOf(lastItems, "1")
 }
 
 func TestTheRetryOfAnEventThatWasStampedAheadCannotBringAKeyBack(t *testing.T) {
