@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -220,6 +221,68 @@ func TestKnownAFailoverAfterABurstOnFullDisksLeavesChecksAnswered(t *testing.T) 
 		s.run(10 * time.Second)
 		if !s.ask(s.n2, wire.Primary).answered() && !s.ask(s.n3, wire.Primary).answered() {
 			bug.Error("10 s after the primary's death, no copy answers")
+		}
+	})
+}
+
+// Every node has the same quota, so none would serve its peers' shards better.
+func TestKnownNodesWithEqualCPUQuotasKeepTheirPrimaries(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "healthy-nodes-are-taken-for-slow")
+	tellKnown(t, bug, "", nearby.with(func(s *shape) { s.shards = 3 }), func(s *story) {
+		s.warmUp()
+		before := s.epochs()
+		for _, m := range s.machines {
+			const period = 100 * time.Millisecond
+			var throttle func()
+			throttle = func() {
+				m.process.pause()
+				s.after(period/2, m.process.resume)
+				s.after(period, throttle)
+			}
+			s.after(s.between(0, period), throttle)
+		}
+		s.run(20 * time.Second)
+		if handovers := s.epochs() - before; handovers > 0 {
+			bug.Errorf("%d primaries were handed over", handovers)
+		}
+	})
+}
+
+func TestKnownAnImportBesideASlowNodeFailsNoLiveEvent(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	bug := knownbug.Open(t, "imports-and-moves-fail-live-events")
+	tellKnown(t, bug, "", crowded.with(func(s *shape) { s.applyPerByte = 100 * time.Nanosecond }), func(s *story) {
+		s.n1.applyDelay = 400 * time.Nanosecond
+		live := s.newWriters(4, 100)
+		live.timeout = 200 * time.Millisecond
+		live.start(1000)
+		s.run(time.Second)
+		s.expect(live.shed+live.timedOut == 0, "live events failed without an import")
+
+		// As over HTTP, the next chunk of each shard leaves when its last is answered.
+		importer, began, payload := s.newCrowd(1), time.UnixMilli(s.trueMs()), strings.Repeat("p", 1000)
+		l := importer.callers[0]
+		var importInto func(card string)
+		importInto = func(card string) {
+			importer.sent++
+			chunk := client.Import{Import: api.Import{Job: "history", Chunk: uint64(importer.sent), Before: began, Disjoint: true}, Recorded: began}
+			for i := range 50 {
+				event := importer.newEvent(l, card, i, payload)
+				event.Time = began.Add(-time.Minute)
+				chunk.Events = append(chunk.Events, event)
+			}
+			l.start(client.NewImport(l.view, l.options(0), chunk, receiver[[]api.Result](func(_ []api.Result, err *api.Error) {
+				s.expect(err == nil || err.Retryable, "a chunk failed: %v", err)
+				s.after(time.Millisecond, func() { importInto(card) })
+			})), len(chunk.Events))
+		}
+		for _, card := range s.crowdCards()[:s.shards] {
+			importInto(card)
+		}
+		s.run(3 * time.Second)
+		if failed := live.shed + live.timedOut; failed > live.sent/100 {
+			bug.Errorf("%d of %d live calls failed", failed, live.sent)
 		}
 	})
 }

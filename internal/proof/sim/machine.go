@@ -38,6 +38,8 @@ type machine struct {
 	memoryFull  bool
 	// syncDelay lengthens each fsync. What is saved meanwhile waits for the next.
 	syncDelay time.Duration
+	// applyDelay lengthens the applying of each byte, in a crowded cluster.
+	applyDelay time.Duration
 	// off says that it has no power, so it neither refuses nor resets a connection.
 	off bool
 	// onCrash runs when the disk's CrashAt, or a failed sync, has stopped the process.

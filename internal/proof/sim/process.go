@@ -279,7 +279,7 @@ func (p *process) queueTasks(tasks []*store.Task) {
 		_, err := p.store.Fill(t.Group, entries, nil)
 		p.check("reading entries back", err)
 		for _, e := range entries {
-			took += time.Duration(len(e.Data)) * p.c.applyPerByte
+			took += time.Duration(len(e.Data)) * (p.c.applyPerByte + p.applyDelay)
 			for command := range codec.Commands(e.Data) {
 				took += time.Duration(codec.Count(command)) * p.c.applyPerUpdate
 			}

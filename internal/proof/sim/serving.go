@@ -65,7 +65,7 @@ func (p *process) endHotPeriod() {
 }
 
 func (p *process) newSession(conn serve.Conn) *serve.Session {
-	return p.server.NewSession(conn, func() wire.Rights { return wire.RightRead | wire.RightWrite }, func(string) {})
+	return p.server.NewSession(conn, func() wire.Rights { return wire.RightRead | wire.RightWrite | wire.RightAdmin }, func(string) {})
 }
 
 func (p *process) receiveRequest(worker *serve.Worker, session *serve.Session, message []byte, notBefore flow.Instant) {
