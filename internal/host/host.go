@@ -23,6 +23,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // Time is one reading of both clocks.
@@ -120,6 +121,7 @@ func New(config Config, now Time) *Host {
 		nonce: config.Rand.Uint64(), incarnations: config.State.Incarnations, tickAt: now.Mono,
 	}
 	h.disk.synced, h.disk.asked, h.checkpointer.floor = h.store.End(), h.store.End(), config.State.Floor
+	h.readPath.keptBudget.hasher = codec.NewHasher(config.Map.Secret)
 	h.round.Period = config.Round
 	h.clock.startedAt = now.Mono
 	for _, c := range config.State.Copies {

@@ -202,16 +202,50 @@ func TestAnEventNearTheLimitsOfLatenessIsNotCalledTaken(t *testing.T) {
 	}
 }
 
-func TestKnownTheDroppedEventOfADeadSenderIsMarked(t *testing.T) {
-	bug := knownbug.Open(t, "dropped-events-of-a-dead-sender")
-	p := newPrimary(t)
-	p.expect("early", p.newEvent("early", ""), 1)
+// overflow checks a card until the node has dropped all the events that it kept before.
+func (p *primary) overflow() {
 	long := strings.Repeat("x", 1000)
 	for range maxKeptBytes / len(long) {
 		p.check("flood", p.newEvent("flood", long))
 	}
-	p.wait(3 * KeptFor)
-	if got := p.check("early", nil); got == "0!" {
+}
+
+func TestADroppedEventIsMarkedUnlessItsSenderSavesIt(t *testing.T) {
+	p := newPrimary(t)
+	saved := p.newEvent("saved", "")
+	p.expect("saved", saved, 1)
+	p.expect("lost", p.newEvent("lost", ""), 1)
+	p.overflow()
+	p.commit(p.take(saved))
+	for range 3 * KeptFor / time.Second {
+		p.wait(time.Second)
+		p.expect("lost", nil, "0+!")
+	}
+	p.wait(KeptFor)
+	p.expect("saved", nil, "1!")
+	if used := p.readPath.keptBudget.droppedBytes.Load(); used != 0 {
+		t.Errorf("%d bytes of marks are left", used)
+	}
+}
+
+func TestADroppedEventIsMarkedThoughNoListHasRoomForIt(t *testing.T) {
+	p := newPrimary(t)
+	p.readPath.keptBudget.droppedBytes.Store(maxDroppedBytes + 1)
+	p.expect("lost", p.newEvent("lost", ""), 1)
+	p.overflow()
+	p.wait(4 * KeptFor)
+	p.expect("lost", nil, "0+!")
+	p.expect("other", nil, "0!")
+}
+
+func TestKnownADroppedEventIsMarkedAfterAHandover(t *testing.T) {
+	bug := knownbug.Open(t, "dropped-events-of-a-dead-sender")
+	old, successor := newPrimary(t), newPrimary(t)
+	old.expect("lost", old.newEvent("lost", ""), 1)
+	old.overflow()
+	successor.readPath.pending[0].inbox.addTransfer(old.readPath.pending[0].transfer(old.now))
+	successor.wait(3 * KeptFor)
+	if got := successor.check("lost", nil); got == "0!" {
 		bug.Error("the event has vanished, and the answer is complete")
 	}
 }
@@ -226,6 +260,18 @@ func TestASuccessorMarksOnlyTheEventsOfChecksThatSaveAfter(t *testing.T) {
 	successor.wait(2 * KeptFor)
 	successor.expect("recorded", nil, "0!")
 	successor.expect("checked", nil, "0+!")
+}
+
+func TestASuccessorDoesNotMarkWhatTheLastReleaseHandsOver(t *testing.T) {
+	p := newPrimary(t)
+	key, body, at := codec.SplitUpdate(p.newEvent("recorded", "")[0].Data)
+	const group, epoch, mayMissFor, updates, version, emptyFilter = 0, 1, 0, 1, 1, 0
+	data := varint.Append(nil, group, epoch, mayMissFor, updates, version, uint64(at), uint64(markingTime))
+	r := varint.NewReader(varint.Append(codec.AppendBytes(codec.AppendBytes(data, key), body), emptyFilter, emptyFilter))
+	p.readPath.pending[0].inbox.addTransfer(readPendingTransfer(&r))
+	p.expect("recorded", nil, "1!")
+	p.wait(2 * KeptFor)
+	p.expect("recorded", nil, "0!")
 }
 
 func TestAStandInCountsALongBurstOrSaysThatItCannot(t *testing.T) {
@@ -329,7 +375,8 @@ func TestAnUpdateIsPendingUntilItsOwnEntryIsFinished(t *testing.T) {
 func TestAnEntityWhoseEventsWereDroppedIsIncomplete(t *testing.T) {
 	p := newPrimary(t)
 	p.expect("early", p.newEvent("early", ""), 1)
-	p.expect("dropped", p.newEvent("dropped", ""), 1)
+	dropped := p.newEvent("dropped", "")
+	p.expect("dropped", dropped, 1)
 	long := strings.Repeat("x", 1000)
 	for n := range maxKeptBytes / len(long) {
 		card := fmt.Sprint("flood", n)
@@ -341,8 +388,9 @@ func TestAnEntityWhoseEventsWereDroppedIsIncomplete(t *testing.T) {
 	p.expect("untouched", p.newEvent("untouched", ""), 1)
 	p.now += KeptFor - time.Second
 	p.expect("early", p.newEvent("early", ""), "1+")
+	p.commit(p.take(dropped))
 	p.wait(2 * KeptFor)
-	p.expect("dropped", p.newEvent("dropped", ""), 1)
+	p.expect("dropped", p.newEvent("dropped", ""), 2)
 }
 
 func TestAReadThatIsHeldUpDelaysNoWrite(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/wire/bloom"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 const (
@@ -28,6 +29,9 @@ const (
 type keptBudget struct {
 	used  atomic.Int64
 	share int64
+	// droppedBytes counts the lists of dropped events, and hasher is the one that shards use for marks.
+	droppedBytes atomic.Int64
+	hasher       codec.Hasher
 }
 
 // keptUpdates holds the updates that checks have counted, and that are neither saved nor in an admitted entry.
@@ -46,6 +50,9 @@ type keptUpdates struct {
 	// discarded.
 	dropped  [2]bloom.Filter
 	rotateAt replica.Instant
+	// droppedLists and unlisted have the marks that dropped events may need (pendingdropped.go).
+	droppedLists []*droppedEvents
+	unlisted     codec.Missing
 	// No update or filter expires before frozenUntil.
 	frozenUntil replica.Instant
 	// marksDue says that some updates wait for markExpired.
@@ -69,6 +76,10 @@ func keptIDOf(entity uint64, body []byte) keptID {
 func (u *keptUpdate) isGone() bool { return u.key == nil }
 
 func (u *pendingUpdate) keptBytes() int64 { return int64(len(u.key) + len(u.body) + keptOverhead) }
+
+func (u *pendingUpdate) missingUpdate() codec.MissingUpdate {
+	return codec.MissingUpdate{Key: u.key, ID: u.body[:codec.IDBytes], Time: u.time}
+}
 
 func (k *keptUpdates) isEmpty() bool { return len(k.byID) == 0 }
 
@@ -156,9 +167,13 @@ func (k *keptUpdates) ofEntity(entity uint64) []*keptUpdate {
 
 // dropOldest drops updates until the rest use no more than so many bytes.
 func (k *keptUpdates) dropOldest(bytes int64) {
+	var list *droppedEvents
 	for ; k.bytes > bytes; k.queue = k.queue[1:] {
 		if u := k.queue[0]; !u.isGone() {
 			k.dropped[0].Add(u.id.entity)
+			if u.savesAfter {
+				list = k.noteDropped(list, u)
+			}
 			k.forget(u)
 		}
 	}
@@ -184,7 +199,11 @@ func (k *keptUpdates) sweep(now replica.Instant, v *View) {
 	if len(k.queue) == 0 { // a map never shrinks
 		k.queue, k.byID, k.byEntity = nil, nil, nil
 	}
-	if !frozen && now >= k.rotateAt {
+	if frozen {
+		return
+	}
+	k.sweepDropped(now, v)
+	if now >= k.rotateAt {
 		k.dropped = [2]bloom.Filter{nil, k.dropped[0]}
 		k.rotateAt = now + KeptFor
 	}

@@ -28,9 +28,13 @@ func (k *keptUpdates) expire(u *keptUpdate, now replica.Instant, v *View) bool {
 	return true
 }
 
-// markExpired has a primary log one command of marks, if any are due. Their updates go on counting until it has committed.
+// markExpired has a primary log the marks that are due. Their updates go on counting until it has committed.
 func (k *keptUpdates) markExpired(now replica.Instant, v *View, propose func(command []byte) Refusal) {
-	if !k.marksDue || !v.Leads || v.Rules < codec.KindMarkMissing.Rules() {
+	if !v.Leads || v.Rules < codec.KindMarkMissing.Rules() {
+		return
+	}
+	k.markDropped(now, v, propose)
+	if !k.marksDue {
 		return
 	}
 	var (
@@ -39,7 +43,7 @@ func (k *keptUpdates) markExpired(now replica.Instant, v *View, propose func(com
 	)
 	for _, u := range k.queue {
 		if !u.isGone() && u.savesAfter && now >= u.forgetAt && u.markedIn != v.Epoch && !missing.IsFull() {
-			missing.List(codec.MissingUpdate{Key: u.key, ID: u.body[:codec.IDBytes], Time: u.time})
+			missing.List(u.missingUpdate())
 			marked = append(marked, u)
 		}
 	}

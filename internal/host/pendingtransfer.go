@@ -180,15 +180,16 @@ func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
 	}
 }
 
-// needsNoMark is a bit above a transferred update's schema version. Nodes that don't know RulesV4 neither set nor read it.
-const needsNoMark = 1 << 32
+// needsMark is a bit above a transferred update's schema version. Nodes that don't know RulesV4 neither set nor read it, so only
+// their senders mark the events that such a node has passed on.
+const needsMark = 1 << 32
 
 func (t *PendingTransfer) append(dst []byte) []byte {
 	dst = varint.Append(dst, uint64(t.Group), uint64(t.Epoch), uint64(t.MayMissFor), uint64(len(t.updates)))
 	for _, u := range t.updates {
 		version := uint64(u.version)
-		if !u.savesAfter {
-			version |= needsNoMark
+		if u.savesAfter {
+			version |= needsMark
 		}
 		dst = varint.Append(dst, version, uint64(u.time), uint64(u.keepFor))
 		dst = codec.AppendBytes(codec.AppendBytes(dst, u.key), u.body)
@@ -201,7 +202,7 @@ func readPendingTransfer(r *varint.Reader) *PendingTransfer {
 	for range r.Count() {
 		var u transferredUpdate
 		version := r.Uvarint()
-		u.version, u.savesAfter = uint32(version), version&needsNoMark == 0
+		u.version, u.savesAfter = uint32(version), version&needsMark != 0
 		u.time = int64(r.Uvarint())
 		u.keepFor = min(time.Duration(r.Uvarint()), KeptFor)
 		u.key, u.body = r.Bytes(), r.Bytes()

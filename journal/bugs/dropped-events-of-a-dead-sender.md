@@ -1,6 +1,6 @@
 # A flood's oldest events are flagged for only a minute if their sender is killed
 
-State: open
+State: partly fixed
 
 Found by a code review.
 
@@ -8,6 +8,12 @@ Found by a code review.
 
 **Cause.** `keptUpdates.dropOldest` keeps only a filter of the entities. A mark needs the key, the ID and the time.
 
-**Fix.** None yet. Marking each event as it is dropped would work, but a shard lists only 2,048 marks. After a short flood whose events are all saved in the end, the rest would flag their entities until a repair. That was judged worse, and not built.
+**Fix.** A copy keeps those three for each event that it drops, in up to 16 MiB more (`internal/host/pendingdropped.go`). After 40 s a primary logs marks for those that the shard still lacks. Past that budget, it logs a filter of the entities at once.
 
-**Test.** `TestKnownTheDroppedEventOfADeadSenderIsMarked` in `host`, which is expected to fail.
+**Rejected.** Marking each event as it is dropped. A shard lists only 2,048 marks, so after a short flood whose events are all saved in the end, the rest would flag their entities until a repair.
+
+**What remains.** The lists stay with the copy that made them. If the shard gets another primary within those 40 s, and the sender is killed too, the dropped events are flagged for only a minute. The same holds for what a handover can't carry in its 1 MiB.
+
+**Cost.** Up to 16 MiB on each node during a flood.
+
+**Test.** `TestADroppedEventIsMarkedUnlessItsSenderSavesIt` and `TestADroppedEventIsMarkedThoughNoListHasRoomForIt` in `host`. `TestKnownADroppedEventIsMarkedAfterAHandover` shows what remains, and is expected to fail.
