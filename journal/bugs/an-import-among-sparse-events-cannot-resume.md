@@ -22,3 +22,11 @@ The rerun should load the rest. It is refused with "it can't tell which rows are
 
 Every row of the first run lies between the earlier events' spans, so `chooseNote` (`internal/tools/history/import.go`) makes it a `noteImport`, which is resumed by the ledger, even under `--disjoint`.
 Its own spans then fill the ledger, and `merge` (`internal/engine/ledger/ledger.go`) joins earlier events' spans across the times of rows that aren't sent yet. On the rerun those rows are undecided.
+
+**So far.** The refusal says what has happened, with or without `--disjoint`, and its repair covers the whole file. It had advised to leave out a file that was only partly loaded.
+
+**Considered, and not built.** A merged span's tally can't be split into the earlier events and the rows that were sent, since a note has no room for every shard's tallies. Numbering the chunks of every such import would
+let it resume, but a numbered chunk isn't checked against the ledger, so an import of the same rows beside it could count twice. That would trade a refusal for a wrong answer. A fix needs each shard to note how far a checked
+import has come, and a rerun to prove that nothing else has reached the rest since.
+
+**Test.** `TestKnownAnImportAmongSparseEventsCanBeRunAgain` in `internal/tools/history`, which also follows the repair to the right count.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,42 @@ func TestAStreamRejectsABackdatedEventThatIsEightMinutesLate(t *testing.T) {
 	s.want("late", "attempts", 0, true)
 	if code := headerOf(s.deadLetters(1)[0], "lately-code"); code != "too_late" {
 		t.Errorf("its letter says %q", code)
+	}
+}
+
+func TestTheImportOfLateRecordsNamesTheRepairThatEndsTheirFlag(t *testing.T) {
+	for name, count := range map[string]int{"that count already": 20, "by the thousand": 3000} {
+		t.Run(name, func(t *testing.T) {
+			s, first := startStreamed(t), time.Now().Add(-50*time.Minute)
+			late := func(i int) string {
+				return paymentJSON(fmt.Sprint("late", i), "c0", 1, first.Add(time.Duration(i)*time.Millisecond))
+			}
+			var text strings.Builder
+			for i := range count {
+				fmt.Fprintln(&text, late(i))
+			}
+			file := writeFile(t, "late.jsonl", text.String())
+			if count == 20 {
+				s.lately("import", "--unique-ids", file)
+				s.spent[0] = 20
+			}
+			s.sendMany(count, late)
+			s.consume("--dead-letter", "rejected", "--disjoint")
+			s.deadLetters(count)
+			eventually(t, "the stream to catch up", streamTimeout, func() bool {
+				answer := s.spendOf(0)
+				return !answer.Complete && answer.Served.StreamLag < time.Minute
+			})
+			out, err := s.command("import", file).CombinedOutput()
+			must(t, err)
+			repair := regexp.MustCompile(`lately (repair .*) FILE`).FindSubmatch(out)
+			if repair == nil {
+				t.Fatalf("the import said %s", out)
+			}
+			s.spent[0] = int64(count)
+			s.lately(append(strings.Fields(string(repair[1])), "--absent", "merchant_id,device_id", file)...)
+			s.wantAll(true)
+		})
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/wire/codec"
 	"github.com/latelydb/lately/internal/wire/retry"
-	"github.com/latelydb/lately/internal/wire/varint"
 )
 
 // A ledger finds events by their time, so it can't recognise a file whose times have been corrected. For that, each job
@@ -80,7 +79,7 @@ func (n *note) encode(events int) []byte {
 	}
 	data := span.AppendTo(n.period.AppendTo([]byte{first}))
 	if n.rows > 0 {
-		data = varint.Append(data, uint64(n.rows), uint64(n.version), uint64(n.firstRow), uint64(n.chunkUpdates))
+		data = appendPair(appendPair(data, n.rows, n.version), n.firstRow, n.chunkUpdates)
 	}
 	for _, s := range n.sample[:min(events, len(n.sample))] {
 		data = codec.AppendTime(binary.LittleEndian.AppendUint64(data, s.name), s.time)
@@ -88,12 +87,24 @@ func (n *note) encode(events int) []byte {
 	return data
 }
 
+// appendPair writes two numbers of a plan in the shape of a sampled update. A program of the third release, which knows no
+// plans, can then still read the sample, and refuses to load those events again.
+func appendPair(data []byte, a, b uint32) []byte {
+	return codec.AppendTime(binary.LittleEndian.AppendUint64(data, uint64(a)<<32|uint64(b)), 0)
+}
+
+func readPair(r *codec.Reader) (a, b uint32) {
+	both, _ := r.Uint64(), r.Time()
+	return uint32(both >> 32), uint32(both)
+}
+
 func decodeNote(job admin.Job) (n *note, ok bool) {
 	r := codec.NewReader(job.Note)
 	first := r.Byte()
 	n = &note{Job: job, kind: noteKind(first &^ (noteDerivedIDs | noteHasPlan)), derivedIDs: first&noteDerivedIDs != 0, period: r.Period(), content: r.Span().Tally}
 	if first&noteHasPlan != 0 {
-		n.plan = plan{uint32(r.Uvarint()), uint32(r.Uvarint()), uint32(r.Uvarint()), uint32(r.Uvarint())}
+		n.rows, n.version = readPair(&r)
+		n.firstRow, n.chunkUpdates = readPair(&r)
 	}
 	for r.More() {
 		n.sample = append(n.sample, sampled{r.Uint64(), r.Time()})

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -328,4 +329,22 @@ func TestTheRepairThatARefusedImportPrintsLoadsAllItsRows(t *testing.T) {
 		cluster.repair(cluster.importRefused(because, file, c.options), file)
 		cluster.want("c1", "n", day, len(file))
 	}
+}
+
+func TestKnownAnImportAmongSparseEventsCanBeRunAgain(t *testing.T) {
+	bug := knownbug.Open(t, "an-import-among-sparse-events-cannot-resume")
+	c := start(t)
+	few, many := series("few", 200, 5*minute, noon-hour-37), series("many", 20_000, 3*second, noon-hour-501)
+	c.load(few, Import{UniqueIDs: true})
+	c.batchBytes = 4 << 10
+	c.killImport(100, csvOf(many), Import{})
+	_, err := c.job(many).Import(t.Context(), Import{})
+	if refusal, refused := errors.AsType[*Refusal](err); refused {
+		bug.Errorf("the rerun is refused: %v", err)
+		c.importRefused("began and didn't end", many, Import{Disjoint: true})
+		c.repair(refusal.Repair, slices.Concat(few, many))
+	} else {
+		c.must(err)
+	}
+	c.want("c1", "n", day, len(few)+len(many))
 }
