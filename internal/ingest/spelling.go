@@ -16,7 +16,7 @@ import (
 //
 // Clusters hold keys, members and IDs in all four spellings, so none may change. Where the two formats can meet, the
 // operator must instead confirm a spelling with --verbatim: in a Parquet file for a cluster that has a stream, and in a
-// new stream's Avro for a cluster that has events.
+// new stream's Avro for a cluster that has earlier events.
 
 // midnightOf reads a count of days since 1970, as both formats store a date.
 func midnightOf(days int64) time.Time { return time.Unix(days*int64(api.Day/time.Second), 0).UTC() }

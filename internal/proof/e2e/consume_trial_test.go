@@ -53,7 +53,7 @@ func TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents(t *testing.T) {
 			must(t, s.producer.ProduceSync(t.Context(), &kgo.Record{Value: value}).FirstErr())
 			args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok"}
 			if besideOthers {
-				s.record(payment("live", "other", 1, time.Now()))
+				s.lately("import", "--unique-ids", writeFile(t, "history.jsonl", paymentJSON("old", "other", 1, time.Now().Add(-time.Hour))))
 				s.refused("--verbatim card_id", s.consumeArgs(args...)...)
 				args = append(args, "--verbatim", "card_id")
 			}

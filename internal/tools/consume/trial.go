@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -112,21 +111,11 @@ func (s *session) judgeWithStart(ctx context.Context) error {
 	return nil
 }
 
-// refuseIfMixed refuses a new stream if the cluster has events, which came in other ways.
+// refuseIfMixed refuses a new stream if the cluster has earlier events, which came in other ways. All that the stream right
+// shows of those is that their IDs are forgotten.
 func (s *session) refuseIfMixed(ctx context.Context, cause error) error {
-	var hasEvents atomic.Bool
-	err := s.shards.each(ctx, func(ctx context.Context, shard int) error {
-		answer, err := query(ctx, s.shards, shard, codec.Inspection{Kind: codec.InspectLedger})
-		if err != nil {
-			return err
-		}
-		ledger, err := codec.ParseLedger(answer)
-		if err == nil && len(ledger.Spans) > 0 {
-			hasEvents.Store(true)
-		}
-		return err
-	})
-	if err != nil || !hasEvents.Load() {
+	shards, err := s.shards.inspectAll(ctx)
+	if err != nil || !slices.ContainsFunc(shards, func(held *codec.Streams) bool { return held.Forgotten > 0 }) {
 		return err
 	}
 	return s.refuseIfNew(ctx, s.trial.passed, stop("%v", cause))
