@@ -18,6 +18,10 @@ func (k *Check) encode(view *View) {
 	} else {
 		view.Codec.Plan(k.plan, k.check.Questions)
 	}
+	// A check that saves first can't do this, since its other answers must count only what is durable.
+	if unplanned == nil && view.Rules >= codec.RulesV4 && (k.savesAfter() || !k.check.Saves()) {
+		k.plan.Join(k.isOpen)
+	}
 	if unplanned == nil && k.check.Saves() {
 		unplanned = k.planEvent(view)
 	} else if unplanned == nil {

@@ -54,6 +54,9 @@ type Applier struct {
 	hints   arena.Hints
 	probes  []tree.Probe
 	extras  [groupSize]batchExtras // by slice
+
+	partialJob *Job // the one that is applied in part, if any
+	partial    partialEntry
 }
 
 const (
@@ -125,6 +128,7 @@ func (a *Applier) Apply(jobs []Job) {
 			command := commands.Bytes()
 			a.addCommand(job, command, !commands.More())
 		}
+		a.endPartial()
 	}
 	a.flush()
 	a.forgetJobs()
@@ -240,6 +244,9 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	a.flush()
 	shard := job.Shard
 	shard.pool.arena.Maintain()
+	if !last {
+		a.beginPartial(job)
+	}
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	shard.store.lend(&a.scratch)
@@ -247,7 +254,10 @@ func (a *Applier) applyControl(job *Job, command []byte, last bool) {
 	job.Outcomes = append(job.Outcomes, shard.control(command, job.stamp()))
 	shard.publishStreams()
 	if last {
-		shard.index = job.Index
+		shard.endEntry(job.Index)
+	} else {
+		a.partial.all = true
+		shard.pauseEntry(&a.partial)
 	}
 }
 
@@ -259,6 +269,9 @@ func (a *Applier) flush() {
 	pool := a.pool
 	pool.arena.Maintain()
 	a.prefetch(pool.arena)
+	if last := &a.slices[len(a.slices)-1]; !last.endsJob {
+		a.beginPartial(last.job)
+	}
 	a.cache = pool.arena.BorrowCache(a.cache)
 	for i := 0; i < len(a.slices); {
 		shard := a.slices[i].job.Shard
@@ -326,7 +339,10 @@ func (a *Applier) applySlice(p *batchSlice) {
 		job.Shard.publishStreams()
 	}
 	if p.endsJob {
-		job.Shard.index = job.Index
+		job.Shard.endEntry(job.Index)
+	} else if job == a.partialJob {
+		a.partial.add(a.updates[p.from:p.to])
+		job.Shard.pauseEntry(&a.partial)
 	}
 }
 

@@ -145,6 +145,7 @@ func (l *Lookahead) addProbes(q *queuedQuery) {
 	q.data.Pinned()
 	var ask codec.Ask
 	for n := 0; n < maxQuestions && q.data.More(); n++ {
+		q.data.IncludesEvent()
 		q.data.Ask(&ask)
 		o := e.object(ask.Object)
 		if o == nil || ask.Op == codec.OpItems {

@@ -39,6 +39,8 @@ type Overlay struct {
 	judged int
 	inputs []input        // of the counted updates
 	byID   map[uint64]int // the counted update of each ID
+	// leftOut says that the next update is the event that the present read leaves out.
+	leftOut bool
 	// unreadable says that an update is of a schema version that the shard no longer knows.
 	unreadable bool
 	totals     pendingTotals
@@ -159,10 +161,24 @@ type overlayRead struct {
 	holdsOwnEvent bool
 }
 
+func (o *Overlay) readFor(s *Shard, v *view, e *entity) overlayRead {
+	return overlayRead{Overlay: o, st: s.store, entity: e, bound: s.store.boundHash(v.key), key: v.key, record: v.record, now: v.now}
+}
+
+// countLeftOut adds to the totals the event that cover has left out of them, and no other.
+func (o *Overlay) countLeftOut(s *Shard, v *view, e *entity) {
+	if o.leftOut {
+		r := o.readFor(s, v, e)
+		r.judgeUpTo(o.judged + 1)
+		o.leftOut = false
+	}
+}
+
 // cover brings the totals up to date, points the view at them, and returns what will become of the read's own event.
 // It adds that event, unless it has it already or the event would count for nothing.
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
-	r := overlayRead{Overlay: o, st: s.store, entity: e, bound: s.store.boundHash(v.key), key: v.key, record: v.record, now: v.now}
+	r := o.readFor(s, v, e)
+	o.leftOut = false
 	if o.CatchUp != nil {
 		o.CatchUp()
 	}
@@ -295,6 +311,7 @@ func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
 	}
 	r.judgeUpTo(ownAt)
 	verdict, isNew := r.judge(&own, new(update))
+	r.leftOut = isNew
 	switch {
 	case !isNew:
 		r.judgeUpTo(len(r.updates))

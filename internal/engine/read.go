@@ -12,7 +12,7 @@ import (
 )
 
 // Read appends the answer to a query, taken from one moment of the entity's state. index is that of the last entry
-// that was wholly applied. The questions' "now" is the later of now and the shard's stamp. On an error dst comes back
+// that the state reflects. The questions' "now" is the later of now and the shard's stamp. On an error dst comes back
 // as it was.
 func (s *Shard) Read(dst, query []byte, now int64) (answer []byte, index uint64, err error) {
 	return s.ReadOver(dst, query, nil, now)
@@ -40,7 +40,7 @@ func (n NeedsRoom) Error() string { return fmt.Sprintf("the answer needs %d byte
 
 // ReadWithin is ReadOver, but only measures an answer whose items would take it past room bytes.
 func (s *Shard) ReadWithin(dst, query []byte, pending *Overlay, now int64, room int) (answer []byte, index uint64, err error) {
-	s.mu.RLock()
+	s.lockFor(query)
 	defer s.mu.RUnlock()
 	if !s.serving() {
 		return dst, s.index, ErrUnavailable
@@ -104,6 +104,12 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		}
 	}
 	for n := 0; r.More(); n++ {
+		if r.IncludesEvent() {
+			v.holdsOwnEvent = false
+			if own.Use == codec.LeaveOutEvent {
+				pending.countLeftOut(s, &v, e)
+			}
+		}
 		r.Ask(&v.ask)
 		if r.Failed() || n == api.MaxQuestions {
 			return nil, ErrInvalid

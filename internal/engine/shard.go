@@ -49,6 +49,10 @@ type Shard struct {
 	stores  uint64       // how often it was
 	reached atomic.Int64 // a copy of the streams', for readers that hold no lock
 	closed  bool
+
+	// wholeEntry is held while an entry is applied in part, and before mu.
+	wholeEntry sync.RWMutex
+	partial    *partialEntry // of that entry, while store.inEntry is set
 }
 
 // shardHotBytes, at the start of a Shard, hold all that a read or an update usually needs of it. A test checks that.
@@ -66,6 +70,7 @@ type store struct {
 	allCompleteFrom int64
 	overflows       bool // some set has, or once had, a section of block.FormOverflow
 	hasNewTypes     bool // some entity type awaits other shards
+	inEntry         bool // the next entry is applied in part
 	rules           codec.Rules
 	*parsedSchema
 	index keyindex.Index

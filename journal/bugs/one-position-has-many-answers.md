@@ -1,6 +1,6 @@
 # One log position has many answers
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,9 @@ Found by an independent tester.
 
 **Cause.** The applier (`internal/engine/apply.go`) releases the shard every 64 updates, and a read reports the last entry that is wholly applied.
 
-**Lead for a fix,** untried. Mark an answer from the middle of an entry, or make it wait for the entry's end.
+**Fix.** While an entry is applied in part, the applier keeps a filter of the entities that it has changed. A read of one of those waits for the entry's end. Any other entity is still as the last whole entry left it.
+Holding the shard for the whole entry would have been shorter, but a large import would then stall every check of its shard.
 
-**Test.** `TestKnownOnePositionHasOneAnswer` in `internal/proof/e2e`.
+**Test.** `TestOnePositionHasOneAnswer` in `internal/engine`.
+
+**Cost.** A read of an entity that a large batch is changing waits for that batch, and so do the reads behind it. An entry that spans two groups of updates ends the second early. Speed was not measured.

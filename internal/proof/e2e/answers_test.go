@@ -231,3 +231,20 @@ func TestThePageAsksAboutAQuotedKeyAsTyped(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswersWithAndWithoutAnEventThatIsNotSavedFirstComeFromOneMoment(t *testing.T) {
+	c, with, without := startSingle(t), attemptsOfC1(), attemptsOfC1()
+	without.ExcludeEvent = true
+	c.keepPaying(1)
+	for i := range 200 {
+		event, save, own := payment(fmt.Sprint(i), "c1", 1, time.Now()), lately.SaveAfter, int64(1)
+		if i%2 == 0 {
+			save, own = lately.SaveNo, 0
+		}
+		got, err := c.client.Check(t.Context(), lately.Check{Event: &event, Save: save, Questions: []lately.Question{with, without}})
+		must(t, err)
+		if a := got.Answers; a[0].Complete && a[1].Complete && a[0].Value != a[1].Value+own {
+			t.Fatalf("with save %v, %d attempts with the event, and %d without it", save, a[0].Value, a[1].Value)
+		}
+	}
+}

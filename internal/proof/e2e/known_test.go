@@ -141,21 +141,6 @@ func TestKnownAChecksAnswersComeFromOneMoment(t *testing.T) {
 	}
 }
 
-func TestKnownOnePositionHasOneAnswer(t *testing.T) {
-	bug := knownbug.Racy(t, "one-position-has-many-answers")
-	c := startSingle(t)
-	c.keepPaying(lately.MaxEvents)
-	var last lately.Answer
-	for end := time.Now().Add(time.Second); time.Now().Before(end); {
-		got := ask(t, c.client, attemptsOfC1())
-		if got.Served.Position == last.Served.Position && got.Value != last.Value {
-			bug.Errorf("position %d has %d and %d attempts", got.Served.Position, last.Value, got.Value)
-			return
-		}
-		last = got
-	}
-}
-
 func TestKnownAnIdleConsumerIsNoTraffic(t *testing.T) {
 	bug := knownbug.Open(t, "an-idle-consumer-counts-as-traffic")
 	s := streamTo(startSingle(t))

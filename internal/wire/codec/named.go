@@ -15,8 +15,11 @@ import (
 const pinMark = 0xff
 
 // Pinned reads the mark of a query that depends on its version, if that is next.
-func (r *Reader) Pinned() bool {
-	if !r.More() || r.Rest()[0] != pinMark {
+func (r *Reader) Pinned() bool { return r.mark(pinMark) }
+
+// mark reads a byte if it is the next one.
+func (r *Reader) mark(want byte) bool {
+	if !r.More() || r.Rest()[0] != want {
 		return false
 	}
 	r.Byte()

@@ -17,7 +17,7 @@ type Query struct {
 	Data      []byte
 	Questions []int // their indexes in the check
 	Now       int64 // of a pinned query, once it is decoded: the shard's clock when it answered
-	// ExcludesEvent says that its questions leave out the check's event. The entity's others are in another query.
+	// ExcludesEvent says that its questions leave out the check's event. The entity's others are in another query, or after Join at its end.
 	ExcludesEvent bool
 	Use           EventUse
 	Update        int     // with a Use: which of the event's updates is for its entity, or -1

@@ -164,10 +164,9 @@ func (j *judge) judgeShown(totals []reading) {
 	}
 }
 
-// judgePositions checks that a later position never holds less, whichever
+// judgePositions checks that a later position never holds less, and an equal one the same, whichever
 // copies answer. It fails when copies diverge, or show what isn't committed.
 func (j *judge) judgePositions(totals []reading) {
-	// Equal positions may differ by an entry that is being applied.
 	sorted := slices.SortedFunc(slices.Values(totals), func(a, b reading) int {
 		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Value, b.Value))
 	})
@@ -175,6 +174,9 @@ func (j *judge) judgePositions(totals []reading) {
 		earlier, later := sorted[i-1], sorted[i]
 		j.expect(Durable, later.Value >= earlier.Value, func() string {
 			return fmt.Sprintf("%s holds less than the earlier position of %s", j.describe(later), j.describe(earlier))
+		})
+		j.expect(Durable, later.Position != earlier.Position || later.Value == earlier.Value, func() string {
+			return fmt.Sprintf("%s differs from %s, at the same position", j.describe(later), j.describe(earlier))
 		})
 	}
 }
