@@ -4,8 +4,7 @@
 a client's own resend, which gets `saved`, from another caller's retry, which gets `duplicate`. The count is always right,
 but `saved` is not exact enough to guard an action that must happen once.
 
-A node that refuses a part of a batch changes the batch's bytes, so its resend isn't recognised. A stress test with full memory and a restart then got `duplicate` for a caller's own
-first try. For 30 s after a shard has refused a part of a batch, the client now says `unknown` for such a duplicate. One gap remains: the first such refusal may be in the reply that was lost.
+A node that refuses a part of a batch changes the batch's bytes, so a hash of the whole batch, as below, missed its resend. Each update therefore has [a claim of its own](bugs/a-first-send-gets-duplicate.md).
 
 A busy shard remembers its batches for only some seconds, and at first doubted every resent duplicate whose event was under a minute older than that. So a failover at 10,000 checks a second
 made 5 callers' retries `unknown`. The reply now gives the position up to which the shard has forgotten, and the client keeps a position that it saw before its first try. Comparing ages instead would have

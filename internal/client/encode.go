@@ -90,7 +90,7 @@ func (w *Write) encode(view *View) {
 	e, firstRound, earlier := newEncoding(), w.codec == nil, w.updates
 	w.codec, w.stale = view.Codec, false
 	w.encodedFor, w.mayBeValid = view.Schema.Version, nil
-	encoder, failure := w.encoder(e)
+	encoder, failure := w.encoder(e, view.Rules)
 	if failure == nil {
 		failure = w.encodeEvents(e, encoder, firstRound)
 	}
@@ -111,13 +111,16 @@ func (w *Write) encode(view *View) {
 	e.recycle()
 }
 
-func (w *Write) encoder(e *encoding) (*codec.Encoder, *api.Error) {
+func (w *Write) encoder(e *encoding, rules codec.Rules) (*codec.Encoder, *api.Error) {
 	if w.imported == nil {
 		return e.liveEncoder(w.codec), nil
 	}
 	chunk, err := w.codec.NewChunk(&w.imported.Import)
 	if err != nil {
 		return nil, err
+	}
+	if rules >= codec.RulesV4 {
+		chunk.DigestValues(w.imported.Events)
 	}
 	// Trusting one clock alone, if it ran ahead, would lose events.
 	if recorded := w.imported.Recorded; !recorded.IsZero() && recorded.Before(w.Wall.Add(time.Second)) {

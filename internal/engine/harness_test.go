@@ -149,6 +149,9 @@ func (r *rig) chunk(imported api.Import) []byte {
 	if err != nil {
 		r.t.Fatal(err)
 	}
+	if r.shard.Rules() >= codec.RulesV4 {
+		chunk.DigestValues(imported.Events)
+	}
 	return r.encode(chunk.NewEncoder(), imported.Events)
 }
 

@@ -75,7 +75,7 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 		key, number := chunkNote(c)
 		digest, taken := st.readNote(key, number)
 		switch {
-		case taken && uint32(digest) != c.Digest:
+		case taken && (uint32(digest) != c.Digest || st.hadOtherValues(c, number)):
 			return codec.IDConflict
 		case taken:
 			b.repeated = true
@@ -86,11 +86,20 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 			return codec.Forgotten
 		}
 		st.writeNote(key, number, int64(int32(c.Digest)))
+		if c.HasValues {
+			st.writeNote(chunkValuesNote(c), number, int64(st.schema.Version)<<32|int64(c.Values))
+		}
 	}
 	if c.Unique && st.rules >= codec.RulesV2 {
 		st.revision++
 	}
 	return codec.Saved
+}
+
+// hadOtherValues reports whether a chunk was taken with other times or values. Digests of different fields can't show that.
+func (st *store) hadOtherValues(c *codec.ChunkHeader, number uint64) bool {
+	noted, found := st.readNote(chunkValuesNote(c), number)
+	return c.HasValues && found && uint32(noted) != c.Values && !st.schema.FieldsChangedSince(uint32(noted>>32))
 }
 
 func (b *batchState) applyImported(st *store, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {
@@ -117,6 +126,10 @@ func (st *store) outcomeAgain(c *codec.ChunkHeader, u *update) codec.Outcome {
 	}
 	if st.rules >= codec.RulesV2 && st.erased(u, false) {
 		return codec.Erased
+	}
+	// The update's own fingerprint outlasts a change of fields, for as long as its ID is remembered.
+	if st.rules >= codec.RulesV4 && st.recognise(u, codec.Duplicate) == codec.IDConflict {
+		return codec.IDConflict
 	}
 	return codec.Duplicate
 }

@@ -20,6 +20,7 @@ const (
 	noteHolder              // of an entity whose key holds one that was just erased: its updates since
 	noteRemovedFirst        // of a set's member: the first sighting that the repair under way has removed
 	noteMissed              // of an entity: a doubt for its first sightings, since events that have expired were given up
+	noteChunkValues         // of an import job: the digests of those chunks' values, and the schema versions that they are of
 
 	chunksPerNote = 128
 )
@@ -38,6 +39,10 @@ func newNoteKey(kind byte, low, high uint64) (key noteKey) {
 
 func chunkNote(chunk *codec.ChunkHeader) (key noteKey, number uint64) {
 	return newNoteKey(noteChunks, chunk.Job, chunk.Number/chunksPerNote), chunk.Number % chunksPerNote
+}
+
+func chunkValuesNote(chunk *codec.ChunkHeader) noteKey {
+	return newNoteKey(noteChunkValues, chunk.Job, chunk.Number/chunksPerNote)
 }
 
 func rejectionNote(chunk *codec.ChunkHeader, u *update) noteKey {

@@ -2,29 +2,32 @@ package store
 
 import (
 	"slices"
-	"sort"
-
-	"github.com/zeebo/xxh3"
+	"time"
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// generationSize ends a generation of batches. The one before it is kept too.
-const generationSize = 4096
+// A generation of claims ends once it has minClaims and has outlasted a failover, or else once it has maxClaims. The one
+// before it is kept too.
+const (
+	minClaims     = 4096
+	maxClaims     = 1 << 18
+	generationAge = 15 * time.Second
+)
 
-// RecentBatches remembers the batches that a shard has applied lately. A client whose
-// reply was lost sends the same bytes again, and can't tell by itself whether the
-// duplicates that it then hears of are its own work or another caller's.
+// RecentBatches remembers which batch has saved each of a shard's latest updates. A client whose reply was lost sends its
+// batch again, and can't tell by itself whether the duplicates that it then hears of are its own work or another caller's.
+// Either try may reach the log without some of its updates, so each update has its own claim.
 //
 // Every copy keeps them, so they outlast a failover. They decide only what is
 // said, never what is counted, and so checkpoints leave them out. Where the first
 // try may be among those that it has forgotten or never saw, it says that it can't tell.
 type RecentBatches struct {
 	opened       logMoment // when newer began
-	newer, older generation
-	// unknownUpTo is the latest entry that may have held a batch which isn't here, or zero.
+	newer, older []codec.Claim
+	// unknownUpTo is the latest entry that may have held a claim which isn't here, or zero.
 	unknownUpTo logMoment
 	started     bool
 }
@@ -38,107 +41,67 @@ type logMoment struct {
 // shard had applied that entry can take Unattributed for Duplicate.
 func (r *RecentBatches) ForgottenUpTo() uint64 { return r.unknownUpTo.index }
 
-// generation keeps its batches' duplicates apart from their hashes, so that a search takes no longer after a large batch.
-type generation struct {
-	hashes     []uint64
-	duplicates []duplicate // in order
-}
-
-// duplicate names an update by its batch's number in the generation, and its own in the batch.
-type duplicate struct {
-	batch, update int32
-	outcome       codec.Outcome // Duplicate or Unattributed
-}
-
-// duplicatesFrom returns the duplicates of a batch, and those of all later ones.
-func (g *generation) duplicatesFrom(batch int) []duplicate {
-	first := sort.Search(len(g.duplicates), func(i int) bool { return int(g.duplicates[i].batch) >= batch })
-	return g.duplicates[first:]
-}
-
-// Review notes an applied entry's batches. In one that was resent, it changes to
-// Repeated each Duplicate that wasn't one when the batch first came, or else to Unattributed.
+// Review notes an applied entry's batches. In one that was resent, it changes to Repeated each Duplicate that an
+// earlier try of the batch has saved, and to Unattributed each of which it can't tell.
 func (r *RecentBatches) Review(job *engine.Job) {
+	now := logMoment{job.Index, job.Stamp}
 	if !r.started && job.Index > 1 { // the copy was loaded from a checkpoint
-		r.unknownUpTo = logMoment{job.Index, job.Stamp}
+		r.unknownUpTo, r.opened = now, now
 	}
 	r.started = true
-	// While every update is saved, no batch needs to be opened.
-	anyUnsaved := slices.ContainsFunc(job.Outcomes, func(outcome codec.Outcome) bool { return outcome != codec.Saved })
+	if n := len(r.newer); n >= maxClaims || n >= minClaims && now.stamp-r.opened.stamp >= generationAge.Milliseconds() {
+		if len(r.older) > 0 {
+			r.unknownUpTo = r.opened
+		}
+		r.opened, r.older, r.newer = now, r.newer, make([]codec.Claim, 0, n)
+	}
 	rest := job.Outcomes
 	for command := range codec.Commands(job.Data) {
-		var outcomes []codec.Outcome
-		if anyUnsaved {
-			count := codec.Count(command)
-			outcomes, rest = rest[:count], rest[count:]
+		var batch codec.Batch
+		count := 1
+		if batch.Open(command) {
+			count = batch.Count
 		}
-		salt, resent, body := codec.Unsalt(command)
+		outcomes := rest[:count]
+		rest = rest[count:]
+		salt, resent, _ := codec.Unsalt(command)
 		if salt == 0 {
 			continue
 		}
-		hash := xxh3.Hash(body) ^ uint64(salt)<<48
-		if resent && r.recognise(hash, outcomes) {
-			continue
+		if resent && slices.Contains(outcomes, codec.Duplicate) {
+			r.attribute(batch, outcomes)
 		}
-		if resent {
-			r.doubt(command, outcomes)
+		for _, outcome := range outcomes {
+			if claim, _ := batch.NextClaim(); outcome == codec.Saved {
+				r.newer = append(r.newer, claim)
+			}
 		}
-		r.add(hash, logMoment{job.Index, job.Stamp}, outcomes)
 	}
 }
 
-// doubt changes to Unattributed each Duplicate that a forgotten first try may have saved. No try can have saved an
-// event while that was too early.
-func (r *RecentBatches) doubt(command []byte, outcomes []codec.Outcome) {
-	var batch codec.Batch
-	if r.unknownUpTo.stamp == 0 || !batch.Open(command) {
-		return
-	}
+// attribute decides whose work each Duplicate of a resent batch is.
+func (r *RecentBatches) attribute(batch codec.Batch, outcomes []codec.Outcome) {
+	var salt uint16
+	unclaimed := map[codec.Claim]int{} // of an update that the batch has twice, only the first was saved
 	for i, outcome := range outcomes {
-		if _, _, time := batch.Next(); outcome == codec.Duplicate && time-api.MaxEarliness.Milliseconds() <= r.unknownUpTo.stamp {
+		claim, time := batch.NextClaim()
+		if _, twice := unclaimed[claim]; outcome != codec.Duplicate || twice {
+			continue
+		}
+		unclaimed[claim], salt = i, claim.Salt()
+		// No try can have saved an event while that was too early.
+		if r.unknownUpTo.stamp != 0 && time-api.MaxEarliness.Milliseconds() <= r.unknownUpTo.stamp {
 			outcomes[i] = codec.Unattributed
 		}
 	}
-}
-
-func (r *RecentBatches) recognise(hash uint64, outcomes []codec.Outcome) bool {
-	for _, g := range [...]*generation{&r.older, &r.newer} {
-		at := slices.Index(g.hashes, hash)
-		if at < 0 {
-			continue
-		}
-		duplicates := g.duplicatesFrom(at)
-		for i, outcome := range outcomes {
-			if len(duplicates) > 0 && int(duplicates[0].batch) == at && int(duplicates[0].update) == i {
-				if outcome == codec.Duplicate {
-					outcomes[i] = duplicates[0].outcome
-				}
-				duplicates = duplicates[1:]
-			} else if outcome == codec.Duplicate {
+	for _, claims := range [...][]codec.Claim{r.older, r.newer} {
+		for _, claim := range claims {
+			if claim.Salt() != salt {
+				continue
+			}
+			if i, found := unclaimed[claim]; found {
 				outcomes[i] = codec.Repeated
 			}
-		}
-		return true
-	}
-	return false
-}
-
-func (r *RecentBatches) add(hash uint64, at logMoment, outcomes []codec.Outcome) {
-	if len(outcomes) > 0 && !slices.Contains(outcomes, codec.Saved) {
-		return // it has nothing to claim
-	}
-	if len(r.newer.hashes)+len(r.newer.duplicates) >= generationSize {
-		if len(r.older.hashes) > 0 {
-			r.unknownUpTo = r.opened
-		}
-		emptied := generation{hashes: r.older.hashes[:0]}
-		r.opened, r.older, r.newer = at, r.newer, emptied
-	}
-	g := &r.newer
-	g.hashes = append(g.hashes, hash)
-	for i, outcome := range outcomes {
-		if outcome == codec.Duplicate || outcome == codec.Unattributed {
-			g.duplicates = append(g.duplicates, duplicate{int32(len(g.hashes) - 1), int32(i), outcome})
 		}
 	}
 }

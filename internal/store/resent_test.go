@@ -8,96 +8,114 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
-	const saved, duplicate, repeated = codec.Saved, codec.Duplicate, codec.Repeated
-	type outcomes = []codec.Outcome
-	var recent RecentBatches
-	// apply reviews an entry with a batch of two updates for each salt. At even stamps they are marked as resent.
-	apply := func(stamp int64, salts []uint16, got, want outcomes) {
-		t.Helper()
-		job := engine.Job{Stamp: stamp, Outcomes: slices.Clone(got)}
-		for _, salt := range salts {
-			header := []byte{byte(codec.KindLive), byte(salt), byte(salt >> 8), 2}
-			if stamp%2 == 0 {
-				codec.MarkResent(header)
-			}
-			job.Data = codec.AppendCommand(job.Data, append(header, make([]byte, 60)...))
-		}
-		recent.Review(&job)
-		if !slices.Equal(job.Outcomes, want) {
-			t.Fatalf("salts %v at %d gave %v, want %v", salts, stamp, job.Outcomes, want)
-		}
-	}
-	fresh, known, own := outcomes{saved, saved}, outcomes{duplicate, duplicate}, outcomes{repeated, repeated}
+const saved, duplicate, repeated, unattributed = codec.Saved, codec.Duplicate, codec.Repeated, codec.Unattributed
 
-	apply(1, []uint16{1, 2, 0}, outcomes{saved, saved, saved, duplicate, saved, saved}, outcomes{saved, saved, saved, duplicate, saved, saved})
-	apply(2, []uint16{0, 2, 3, 1}, slices.Repeat(known, 4), slices.Concat(known, outcomes{repeated, duplicate}, known, own))
-	apply(3, []uint16{1}, known, known)
-	apply(4, []uint16{3}, known, known)
+type outcomes = []codec.Outcome
+
+// batchOf returns a live batch with an update for each letter of keys.
+func batchOf(salt uint16, time int64, keys string) []byte {
+	command := append(codec.AppendTime([]byte{byte(codec.KindLive), byte(salt), byte(salt >> 8), byte(len(keys)), 1}, time), 1)
+	for i := range len(keys) {
+		command = append(append(command, 2*codec.IDBytes, keys[i], 0), make([]byte, codec.IDBytes)...)
+	}
+	return command
+}
+
+func resent(command []byte) []byte {
+	codec.MarkResent(command)
+	return command
+}
+
+// reviewer gives a RecentBatches the entries of a log.
+type reviewer struct {
+	RecentBatches
+	t     *testing.T
+	index uint64
+	stamp int64
+}
+
+// want reviews an entry whose commands the engine gave some outcomes.
+func (r *reviewer) want(got, want outcomes, commands ...[]byte) {
+	r.t.Helper()
+	r.index++
+	job := engine.Job{Index: r.index, Stamp: r.stamp, Outcomes: slices.Clone(got)}
+	for _, command := range commands {
+		job.Data = codec.AppendCommand(job.Data, command)
+	}
+	if r.Review(&job); !slices.Equal(job.Outcomes, want) {
+		r.t.Fatalf("entry %d gave %v, want %v", r.index, job.Outcomes, want)
+	}
+}
+
+func TestReceiptsTellABatchsOwnDuplicates(t *testing.T) {
+	r := &reviewer{t: t, stamp: 1}
+	fresh, known, own := outcomes{saved, saved}, outcomes{duplicate, duplicate}, outcomes{repeated, repeated}
+	batch := func(salt uint16) []byte { return batchOf(salt, 1, "ab") }
+
+	first := outcomes{saved, saved, saved, duplicate, saved, saved}
+	r.want(first, first, batch(1), batch(2), batch(0))
+	r.want(slices.Repeat(known, 4), slices.Concat(known, outcomes{repeated, duplicate}, known, own),
+		resent(batch(0)), resent(batch(2)), resent(batch(3)), resent(batch(1)))
+	r.want(known, known, batch(1))
+	r.want(known, known, resent(batch(3)))
 
 	// A try that the shard couldn't apply claims nothing.
-	apply(5, []uint16{4}, outcomes{codec.Unavailable, codec.Unavailable}, outcomes{codec.Unavailable, codec.Unavailable})
-	apply(6, []uint16{4}, known, known)
+	refused := outcomes{codec.Unavailable, codec.Unavailable}
+	r.want(refused, refused, batch(4))
+	r.want(known, known, resent(batch(4)))
 
 	// No length of time makes it forget.
-	for stamp := int64(60_000); stamp < 600_000; stamp += 60_000 {
-		apply(stamp, []uint16{uint16(stamp / 1000)}, fresh, fresh)
+	for ; r.stamp < 600_000; r.stamp += 60_000 {
+		r.want(fresh, fresh, batch(uint16(100+r.stamp/1000)))
 	}
-	apply(600_000, []uint16{1}, known, own)
+	r.want(known, own, resent(batch(1)))
 
-	for salt := range uint16(2 * generationSize) {
-		apply(600_001, []uint16{1000 + salt}, fresh, fresh)
+	for salt := range uint16(2 * minClaims) {
+		r.stamp += 10
+		r.want(fresh, fresh, batch(1000+salt))
 	}
-	unsure := outcomes{codec.Unattributed, codec.Unattributed}
-	apply(600_002, []uint16{1, 1000 + generationSize}, slices.Repeat(known, 2), slices.Concat(unsure, own))
-	apply(600_003, []uint16{1}, known, known)
+	r.want(slices.Repeat(known, 2), slices.Concat(outcomes{unattributed, unattributed}, own), resent(batch(1)), resent(batch(999+2*minClaims-minClaims/2)))
+	r.want(known, known, batch(1))
+}
+
+func TestABatchThatLostSomeUpdatesIsRecognised(t *testing.T) {
+	r := &reviewer{t: t, stamp: 1}
+	first := outcomes{saved, duplicate, saved, duplicate}
+	r.want(first, first, codec.Filter(nil, batchOf(7, 1, "abcdd"), func(i int) bool { return i != 0 }))
+	r.want(slices.Repeat(outcomes{duplicate}, 5), outcomes{duplicate, repeated, duplicate, repeated, duplicate}, resent(batchOf(7, 1, "abcdd")))
+	r.want(outcomes{duplicate}, outcomes{repeated}, codec.Filter(nil, resent(batchOf(7, 1, "abcdd")), func(i int) bool { return i == 1 }))
 }
 
 func TestACopyThatWasLoadedCannotAttributeEarlierEvents(t *testing.T) {
 	const loadedAt = 1_000_000
-	var recent RecentBatches
-	recent.Review(&engine.Job{Index: 100, Stamp: loadedAt})
-	for time, want := range map[int64]codec.Outcome{loadedAt + 60_000: codec.Unattributed, loadedAt + 60_001: codec.Duplicate} {
-		command := append(codec.AppendTime([]byte{byte(codec.KindLive), 1, 0, 1, 1}, time), 1, 2*codec.IDBytes, 'k', 0)
-		codec.MarkResent(command)
-		job := engine.Job{Index: 101, Stamp: time, Outcomes: []codec.Outcome{codec.Duplicate}}
-		job.Data = codec.AppendCommand(nil, append(command, make([]byte, codec.IDBytes)...))
-		if recent.Review(&job); job.Outcomes[0] != want {
-			t.Errorf("a resent event from %d ms after the load is %v, want %v", time-loadedAt, job.Outcomes[0], want)
-		}
-	}
+	r := &reviewer{t: t, index: 99, stamp: loadedAt}
+	r.want(nil, nil)
+	r.want(outcomes{duplicate}, outcomes{unattributed}, resent(batchOf(1, loadedAt+60_000, "k")))
+	r.want(outcomes{duplicate}, outcomes{duplicate}, resent(batchOf(1, loadedAt+60_001, "k")))
 }
 
-func TestALargeBatchDoesNotLengthenLaterSearches(t *testing.T) {
-	var r RecentBatches
-	r.add(1, logMoment{}, append(slices.Repeat([]codec.Outcome{codec.Duplicate}, 100_000), codec.Saved))
-	if searched := len(r.newer.hashes) + len(r.older.hashes); searched != 1 {
-		t.Fatalf("a search goes through %d hashes", searched)
+func TestLargeBatchesDoNotLengthenSearchesWithoutBound(t *testing.T) {
+	r, fresh := &reviewer{t: t, stamp: 1}, slices.Repeat(outcomes{saved}, 100)
+	for range 4 * maxClaims / len(fresh) {
+		r.want(fresh, fresh, batchOf(1, 1, string(make([]byte, len(fresh)))))
+	}
+	if searched := len(r.newer) + len(r.older); searched > 2*(maxClaims+len(fresh)) {
+		t.Fatalf("a search goes through %d claims", searched)
 	}
 }
 
 func TestEveryBatchAfterForgottenUpToIsRecognised(t *testing.T) {
-	var recent RecentBatches
-	review := func(index uint64, salt uint16, resent bool, outcome codec.Outcome) codec.Outcome {
-		command := append([]byte{byte(codec.KindLive), byte(salt), byte(salt >> 8), 1}, make([]byte, 60)...)
-		if resent {
-			codec.MarkResent(command)
-		}
-		job := engine.Job{Index: index, Stamp: 1, Data: codec.AppendCommand(nil, command), Outcomes: []codec.Outcome{outcome}}
-		recent.Review(&job)
-		return job.Outcomes[0]
+	r := &reviewer{t: t, stamp: 1}
+	const last = 3*minClaims + 10
+	for salt := uint16(1); salt <= last; salt++ {
+		r.stamp += 10
+		r.want(outcomes{saved}, outcomes{saved}, batchOf(salt, 1, "k"))
 	}
-	const last = 3*generationSize + 10
-	for index := uint64(1); index <= last; index++ {
-		review(index, uint16(index), false, codec.Saved)
-	}
-	forgotten := recent.ForgottenUpTo()
-	if forgotten == 0 || last-forgotten < generationSize {
+	forgotten := r.ForgottenUpTo()
+	if forgotten == 0 || last-forgotten < minClaims {
 		t.Fatalf("batches are forgotten up to %d of %d", forgotten, last)
 	}
 	for index := forgotten + 1; index <= last; index++ {
-		if got := review(last+1, uint16(index), true, codec.Duplicate); got != codec.Repeated {
-			t.Fatalf("the batch at %d is %v, though only those up to %d are forgotten", index, got, forgotten)
-		}
+		r.want(outcomes{duplicate}, outcomes{repeated}, resent(batchOf(uint16(index), 1, "k")))
 	}
 }

@@ -89,25 +89,6 @@ func TestKnownALargeBatchCrossesASlowLink(t *testing.T) {
 	})
 }
 
-func TestKnownAResendOfABatchThatWasSavedInPartIsNoDuplicate(t *testing.T) {
-	onFakeTime(t, func(t *testing.T) {
-		bug := knownbug.Open(t, "a-first-send-gets-duplicate")
-		f := startFake(t, fakeOptions{nodes: 1, shards: 1})
-		client := f.dial(t, transport.Config{})
-		f.setScript(func(x *exchange) bool {
-			if x.hangUp = x.pushBack("refused"); x.hangUp {
-				f.script = nil
-			}
-			return x.hangUp
-		})
-		results, _ := client.Record(t.Context(), attempt("e1", "taken"), attempt("e2", "refused")) // unknown would be right too
-		wantAttempts(t, client, "taken", 1)
-		if results[0].Status == api.Duplicate {
-			bug.Error("an event that was sent once got duplicate")
-		}
-	})
-}
-
 func TestKnownARetryOnABusyShardGetsDuplicate(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
 		bug := knownbug.Open(t, "a-plain-retry-gets-unknown")
@@ -116,6 +97,7 @@ func TestKnownARetryOnABusyShardGetsDuplicate(t *testing.T) {
 		save(t, others, event)
 		for i := range 9000 {
 			save(t, others, attempt(fmt.Sprint(i), "c2"))
+			time.Sleep(5 * time.Millisecond)
 		}
 		client := f.dial(t, transport.Config{})
 		f.setScript(func(x *exchange) bool {

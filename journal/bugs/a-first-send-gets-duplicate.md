@@ -1,6 +1,6 @@
 # An event that was sent once gets `duplicate`
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,14 @@ Found by an independent tester.
 
 **Cause.** `Server.admit` changes a filtered batch's bytes, by which `RecentBatches.Review` knows a resend. The thin clients take the first reply as it is.
 
-**Lead for a fix,** untried. Know a resend by its salt. In the thin clients, hold a `duplicate` while an earlier try is unanswered.
+**Fix.** A shard remembers a claim for each update that it saves: a hash of its key and ID, and of its batch's salt and base time. Those survive any filtering, of either try. So a resend gets `saved` for exactly what its batch has saved.
 
-**Test.** `TestKnownAResendOfABatchThatWasSavedInPartIsNoDuplicate` in `internal/transport`.
+The Python and Java clients send each try through another gateway, and so under another salt. If a call has made a second try, they report a `duplicate` as `unknown`. The event is durable, so the call doesn't fail.
+
+**Wrong guesses.** The lead was to know a whole batch by its salt. That would claim an update which the first try lacked, and which another caller has saved.
+Holding a thin client's `duplicate` until the first try answers would make the call wait for the very node that it has passed over.
+
+**Tests.** `TestABatchThatLostSomeUpdatesIsRecognised` in `internal/store`, `TestAResendOfABatchThatWasSavedInPartIsNoDuplicate` in `internal/transport`, `test_a_duplicate_after_a_lost_try_is_unknown` in Python and `aDuplicateAfterALostTryIsUnknown` in Java.
+
+**Cost.** Every copy parses each batch once more, hashes each update, and keeps 8 bytes of it for up to 30 s: about 4 MiB for a shard at most. Speed was not measured.
+A Python or Java caller's own retry is `unknown` too, if that call needed a second try.

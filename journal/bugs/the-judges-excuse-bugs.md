@@ -1,6 +1,6 @@
 # The judges excuse some bugs
 
-State: partly fixed
+State: fixed
 
 Found by a review of the tests and the manual.
 
@@ -8,6 +8,6 @@ Found by a review of the tests and the manual.
 
 **Cause.** In `internal/proof/verify/judge`, `judgeRacingAfter` compares only checks within 1.5 s, `pendingSince` excuses events near the limit of lateness, and `judgeRetry` accepts `unknown` for any retry. The simulator's `couldReachNewPrimaries` excuses a sender that was cut off.
 
-**Fix.** Each excuse goes with its bug. `judgeRacingAfter` compares checks within 25 s, `pendingSince` holds every `pending` event to the promise, and `couldReachNewPrimaries` is gone. The excuse in `judgeRetry` remains.
+**Fix.** Each excuse goes with its bug. `judgeRacingAfter` compares checks within 25 s, `pendingSince` holds every `pending` event to the promise, and `couldReachNewPrimaries` is gone. `judgeRetry` accepts `unknown` only from a call that didn't wait, was refused for load, used half of its timeout, lost its connection or met a fault. `judgePositions` wants equal answers at equal positions.
 
-**Test.** In `internal/proof/verify/judge`, `TestABurstIsJudgedForAsLongAsItsEventsArePending` fails with the span of 1.5 s, and `TestKnownARetryThatGetsUnknownWithNoFaultIsCaught` shows the excuse that remains.
+**Test.** In `internal/proof/verify/judge`, `TestABurstIsJudgedForAsLongAsItsEventsArePending` fails with the span of 1.5 s, and the cases "retry is unknown with no cause" and "two answers at one position" cover the last two.

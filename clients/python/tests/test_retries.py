@@ -57,9 +57,15 @@ def test_only_unknown_events_are_sent_again(connect: Connect, scripted: Scripted
     assert [request["events"] for request in node.requests] == [events, events[1:]]
     assert [(r.status, r.may_count) for r in failure.value.results] == [
         ("saved", False),
-        ("duplicate", False),
+        ("unknown", False),
         ("rejected", True),
     ]
+
+
+def test_a_duplicate_after_a_lost_try_is_unknown(connect: Connect, scripted: Scripted) -> None:
+    duplicate = 200, {"results": [SAVED | {"status": "duplicate"}]}
+    client = connect([scripted("hang up", duplicate, duplicate).addr], timeout=30)
+    assert [client.record([EVENT])[0].status for _ in range(2)] == ["unknown", "duplicate"]
 
 
 def test_a_rejection_outlasts_a_retry_of_the_rest(connect: Connect, scripted: Scripted) -> None:

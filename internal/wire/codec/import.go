@@ -28,6 +28,7 @@ type ChunkHeader struct {
 	Job    uint64 // a hash of the job's name and of the objects that it fills; of a repair, the run
 	Number uint64 // of the chunk, or of the repair's step
 	Digest uint32 // of the IDs of the chunk's events, in any order
+	Values uint32 // HasValues: a digest of those events' times and declared fields
 	Basis  Basis  // Checked or Fenced
 
 	Only      bool // the updates are for chosen objects
@@ -35,6 +36,7 @@ type ChunkHeader struct {
 	Disjoint  bool // the sender states that no other chunk or path has brought these events
 	Backdates bool // the sender will bring expired events again in the mode Backdating
 	Fenced    bool // the shard must reject the command if a repair has begun since Basis.Revision
+	HasValues bool
 	// Settled says that a checked chunk's updates are all from before its ledger's Settled, so that no stream can bring them.
 	Settled bool
 }
@@ -60,11 +62,12 @@ const (
 	importModeShift = iota
 	flagFenced      = 1 << 7 // above the mode
 	flagSettled     = 1 << 8
+	flagValues      = 1 << 9
 )
 
 // Rules returns the earliest rules under which a shard can take the command.
 func (h *ChunkHeader) Rules() Rules {
-	if h.Fenced || h.Settled {
+	if h.Fenced || h.Settled || h.HasValues {
 		return RulesV4
 	}
 	if h.Mode != Numbered || h.Disjoint || h.Backdates {
@@ -164,12 +167,38 @@ func (k *Chunk) digest(event *api.Event) uint32 {
 	return uint32(k.codec.hasher.Sum64(k.scratch))
 }
 
+// DigestValues lets shards tell whether the chunk, should it come again, has the same times and values. It needs RulesV4.
+func (k *Chunk) DigestValues(events []api.Event) {
+	k.header.HasValues = true
+	for i := range events {
+		k.header.Values += k.digestValues(&events[i])
+	}
+}
+
+// digestValues doesn't depend on the order of the event's fields, or on how a value is spelled.
+func (k *Chunk) digestValues(event *api.Event) (sum uint32) {
+	k.scratch = binary.AppendVarint(AppendBytes(k.scratch[:0], []byte(event.ID)), event.Time.UnixMilli())
+	sum, ofEvent := uint32(k.codec.hasher.Sum64(k.scratch)), len(k.scratch)
+	for _, given := range event.Fields {
+		field := k.codec.schema.Field(given.Name)
+		if field == nil || given.Value.IsAbsent() {
+			continue
+		}
+		if value, err := field.Type.Convert(given.Value); err == nil && !value.IsAbsent() {
+			k.scratch = appendCell(binary.AppendUvarint(k.scratch[:ofEvent], uint64(field.ID)), value)
+			sum += uint32(k.codec.hasher.Sum64(k.scratch))
+		}
+	}
+	return sum
+}
+
 // LeaveOut takes an event that won't be sent out of the digest of the encoder's chunk, if it has one. Should the chunk
 // come again with that event corrected, shards then see a conflict, and don't call it a duplicate. It must come before
 // Builder.Reset.
 func (e *Encoder) LeaveOut(event *api.Event) {
 	if e.chunk != nil {
 		e.chunk.header.Digest -= e.chunk.digest(event)
+		e.chunk.header.Values -= e.chunk.digestValues(event)
 	}
 }
 
@@ -199,8 +228,14 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 	if h.Settled {
 		flags |= flagSettled
 	}
+	if h.HasValues {
+		flags |= flagValues
+	}
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
+	if h.HasValues {
+		dst = binary.AppendUvarint(dst, uint64(h.Values))
+	}
 	if h.Mode == Checked || h.Fenced {
 		dst = h.Basis.appendTo(dst)
 	}
@@ -208,11 +243,15 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 }
 
 func (h *ChunkHeader) read(r *Reader) {
-	flags := r.Int(flagSettled<<1 - 1)
+	flags := r.Int(flagValues<<1 - 1)
 	*h = ChunkHeader{
-		Mode: ImportMode(flags &^ (flagFenced | flagSettled) >> importModeShift), Fenced: flags&flagFenced != 0, Settled: flags&flagSettled != 0,
-		Job: r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
+		Mode: ImportMode(flags % flagFenced >> importModeShift), Fenced: flags&flagFenced != 0, Settled: flags&flagSettled != 0,
+		HasValues: flags&flagValues != 0,
+		Job:       r.Uint64(), Number: r.Uvarint(), Digest: uint32(r.Uvarint()),
 		Only: flags&flagOnly != 0, Unique: flags&flagUnique != 0, Disjoint: flags&flagDisjoint != 0, Backdates: flags&flagBackdates != 0,
+	}
+	if h.HasValues {
+		h.Values = uint32(r.Uvarint())
 	}
 	if h.Mode >= importModes {
 		r.Fail()

@@ -116,7 +116,7 @@ class Client:
     ) -> list[Result]:
         """Saves events, and returns a result for each.
 
-        Raises Error, with the results, unless every one is saved or a duplicate. One bad event doesn't stop the others.
+        Raises Error, with the results, unless every one is durable. One bad event doesn't stop the others.
         """
         return self._run(Record(events, request_id), timeout)
 

@@ -22,6 +22,8 @@ SERVER_SHARE = 0.9
 STORE_HEADER = "Lately-Store"
 """Names a cluster. A node refuses a request that names another."""
 
+UNATTRIBUTED = "the event is saved, but a try went unanswered, and that may have saved it or an earlier call may have"
+
 MAX_REQUEST_ID = 128
 """As much of a request's ID as a node logs."""
 
@@ -64,6 +66,7 @@ class Call(ABC, Generic[T]):
         self._results = [Result(str(event.get("id", "")), "unknown") for event in saved_events]
         self._error: Error | None = None
         self._tries = 0
+        self._unattributed: set[int] = set()  # the events whose duplicate may be the work of another of the tries
 
     @abstractmethod
     def _members(self, events: Sequence[int]) -> Json:
@@ -113,12 +116,23 @@ class Call(ABC, Generic[T]):
         error = self._error or next((result.error for result in self._results if result.status == "rejected"), None)
         if error is None:
             return self._value()
-        results = [r if r.ok or r.error else replace(r, error=error) for r in self._results]
+        results = [r if r.ok or r.error else replace(r, error=error) for r in self._reported()]
         raise Error(error.code, error.message, error.retryable, results)
 
+    def _reported(self) -> list[Result]:
+        """Returns the results for the caller. An unattributed event is durable, so it doesn't fail the call."""
+        results = self._results.copy()
+        for index in self._unattributed:
+            results[index] = replace(results[index], status="unknown", error=Error("unavailable", UNATTRIBUTED, True))
+        return results
+
     def _settle(self, index: int, reply: Json) -> None:
-        if self._results[index].status not in ("unknown", "pending"):
+        if index in self._unattributed and reply["status"] == "saved":
+            self._unattributed.remove(index)
+        elif self._results[index].status not in ("unknown", "pending"):
             return
+        if reply["status"] == "duplicate" and self._tries > 1:
+            self._unattributed.add(index)
         self._results[index] = Result(
             id=reply["id"],
             status=reply["status"],
@@ -146,7 +160,7 @@ class Record(Call[list[Result]]):
                 self._settle(index, result)
 
     def _value(self) -> list[Result]:
-        return self._results
+        return self._reported()
 
 
 class Check(Call[CheckResult]):
@@ -181,7 +195,7 @@ class Check(Call[CheckResult]):
                 may_miss_concurrent=reply.get("may_miss_concurrent", False),
                 refusing_writes=reply.get("refusing_writes", False),
                 stream_lag=timedelta(milliseconds=reply["stream_lag_ms"]) if "stream_lag_ms" in reply else None,
-                result=self._results[0] if self._results else None,
+                result=self._reported()[0] if self._results else None,
                 explain={name: _explanation(value) for name, value in reply.get("explain", {}).items()},
             )
 

@@ -130,8 +130,10 @@ type Call struct {
 	SaveAfter bool    `json:"save_after,omitempty"`
 	Start     Instant `json:"start"`
 	End       Instant `json:"end"`
-	Writes    []Write `json:"writes,omitempty"`
-	Reads     []Read  `json:"reads,omitempty"` // only those that were answered
+	// Timeout is how long its caller would wait, if that was limited.
+	Timeout time.Duration `json:"timeout,omitempty"`
+	Writes  []Write       `json:"writes,omitempty"`
+	Reads   []Read        `json:"reads,omitempty"` // only those that were answered
 	// Produced is when the brokers had the event, if it went through a topic.
 	Produced Instant `json:"produced,omitempty"`
 	// Failure is the error code of a failed call; "transport" if no reply came.

@@ -200,6 +200,12 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"check that saves after counts its event twice", func(s *story) { s.at("after 1").Reads[0].Value = 2 }, Once, "too high"},
 		{"check that saves after counts a saved event again", func(s *story) { s.at("retry after").Reads[0].Value = 3 }, Once, "too high"},
 		{"check that saves after lacks an acknowledged event", func(s *story) { s.at("retry after").Reads[0].Value = 1 }, Fresh, "is short"},
+		{"retry is unknown with no cause", func(s *story) {
+			s.call("last retry", history.Call{Timeout: time.Second, Writes: wrote(0, history.Unknown, "unavailable")})
+		}, Once, "had been acknowledged"},
+		{"two answers at one position", func(s *story) {
+			s.at("race 1").Reads[0].Position = s.at("race 2").Reads[0].Position
+		}, Durable, "at the same position"},
 		{"secondary over 2 s behind", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 2001 }, Fresh, "behind"},
 		{"secondary staler than it says", func(s *story) { s.at("secondary read").Reads[0].StalenessMs = 900 }, Fresh, "is short"},
 		{"secondary answers a primary read", func(s *story) { s.at("later read").Reads[0].Role = history.RoleSecondary }, Fresh, "from a primary"},

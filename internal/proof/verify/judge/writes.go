@@ -60,7 +60,7 @@ func (j *judge) describeTry(t attempt) string {
 // judgeRetry checks a try that left after its event had been acknowledged.
 func (j *judge) judgeRetry(t attempt) {
 	switch {
-	case t.Open(), t.Status == history.Streamed:
+	case t.Open() && j.mayStayOpen(t), t.Status == history.Streamed:
 	case t.Variant == history.OtherAmount:
 		j.expect(Once, t.Status == history.Rejected && t.Code == "id_conflict", func() string {
 			return j.describeTry(t) + ", though its ID was already saved with another amount"
@@ -70,6 +70,25 @@ func (j *judge) judgeRetry(t attempt) {
 			return j.describeTry(t) + ", though it had been acknowledged before this retry left"
 		})
 	}
+}
+
+// primariesReturn is how long after a fault shards may be handed to copies that have just restarted, and remember no batch.
+const primariesReturn = 5 * time.Second
+
+// mayStayOpen reports whether a try had cause to end with no verdict: it didn't wait for one, it was turned away, it ran out
+// of time or lost its connection, or it met a fault.
+func (j *judge) mayStayOpen(t attempt) bool {
+	c := t.call
+	// A gateway keeps a part of the timeout for its reply. A call with none is a stream's, or the late result of a check.
+	timedOut := c.End-c.Start >= c.Timeout/2
+	if c.SaveAfter || c.Only != "" || t.Code == "overloaded" || timedOut || c.Failure == "transport" {
+		return true
+	}
+	if len(j.History.Faults) == 0 { // a cluster that is only watched has faults that no history lists
+		return true
+	}
+	f := j.faultBefore(c.End)
+	return f != nil && (f.Whole == 0 || c.Start <= max(f.End, f.Whole)+primariesReturn)
 }
 
 // judgeCredit checks that some try answers for having saved a duplicate. One

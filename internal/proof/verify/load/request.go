@@ -68,7 +68,7 @@ func (l *Load) send(r *request) history.Call {
 	for i := range call.Writes {
 		call.Writes[i].Status = history.Unknown
 	}
-	call.Start = l.Now()
+	call.Start, call.Timeout = l.Now(), r.timeout
 	if r.http {
 		// The node has the request's own timeout to answer in; this one is for a frozen node.
 		ctx, cancel := context.WithTimeout(context.Background(), r.timeout+time.Second)

@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,11 @@ import java.util.stream.IntStream;
 
 /** One call through all of its tries: what each sends, and what the replies add up to. It does no I/O. */
 abstract class Call<T> {
+    private static final Failure UNATTRIBUTED = new Failure(
+            "unavailable",
+            "the event is saved, but a try went unanswered, and that may have saved it or an earlier call may have",
+            true);
+
     private final String path;
     /** One for each event that is to be saved. */
     final List<Result> results = new ArrayList<>();
@@ -22,6 +28,8 @@ abstract class Call<T> {
     /** Header lines that each try adds to those of its connection. */
     String headers = "";
     private int tries;
+    /** The events whose duplicate may be the work of another of the tries. */
+    private final BitSet unattributed = new BitSet();
 
     Call(String path, List<Event> savedEvents) {
         this.path = path;
@@ -94,13 +102,27 @@ abstract class Call<T> {
             return value();
         }
         results.replaceAll(r -> r.ok() || r.failure() != null ? r : unknown(r.id(), cause));
-        throw new LatelyException(cause, results);
+        throw new LatelyException(cause, reported());
+    }
+
+    /** Returns the results for the caller. An unattributed event is durable, so it doesn't fail the call. */
+    List<Result> reported() {
+        var reported = new ArrayList<>(results);
+        unattributed.stream().forEach(index -> {
+            Result r = results.get(index);
+            reported.set(index, new Result(
+                    r.id(), Result.Status.UNKNOWN, UNATTRIBUTED, List.of(), false, r.tooLong(), r.notSavedFor()));
+        });
+        return List.copyOf(reported);
     }
 
     void settle(int index, JsonNode result) {
         Result.Status status = results.get(index).status();
-        if (status == Result.Status.UNKNOWN || status == Result.Status.PENDING) {
-            results.set(index, Json.result(result, tries > 1));
+        Result next = Json.result(result, tries > 1);
+        boolean attributed = unattributed.get(index) && next.status() == Result.Status.SAVED;
+        if (attributed || status == Result.Status.UNKNOWN || status == Result.Status.PENDING) {
+            results.set(index, next);
+            unattributed.set(index, next.status() == Result.Status.DUPLICATE && tries > 1);
         }
     }
 
@@ -133,7 +155,7 @@ abstract class Call<T> {
 
         @Override
         List<Result> value() {
-            return List.copyOf(results);
+            return reported();
         }
     }
 
@@ -164,7 +186,7 @@ abstract class Call<T> {
                 failure = null;
             }
             if (failure == null) {
-                checked = new CheckResult(reply, results.stream().findFirst());
+                checked = new CheckResult(reply, reported().stream().findFirst());
             }
         }
 

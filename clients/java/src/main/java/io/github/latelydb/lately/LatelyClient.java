@@ -63,7 +63,7 @@ public final class LatelyClient {
     }
 
     /**
-     * Saves events, and returns a result for each. Unless every one is saved or a duplicate it throws, and the
+     * Saves events, and returns a result for each. Unless every one is durable it throws, and the
      * exception has the results. One bad event doesn't stop the others.
      */
     public List<Result> record(List<Event> events) {

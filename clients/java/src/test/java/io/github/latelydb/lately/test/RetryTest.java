@@ -85,9 +85,19 @@ class RetryTest {
             var results = assertThrows(LatelyException.class, () -> retryingClient(node).record(events)).results();
             assertEquals(List.of("e2", "e3"), node.requests.get(1).findValuesAsText("id"));
             assertEquals(
-                    List.of(Status.SAVED, Status.DUPLICATE, Status.REJECTED),
+                    List.of(Status.SAVED, Status.UNKNOWN, Status.REJECTED),
                     results.stream().map(Result::status).toList());
             assertTrue(results.get(2).mayCount());
+        }
+    }
+
+    @Test
+    void aDuplicateAfterALostTryIsUnknown() throws IOException {
+        String duplicate = "200 {'results': [" + result("e1", "duplicate") + "]}";
+        try (var node = new ScriptedNode("hang up", duplicate, duplicate)) {
+            LatelyClient client = retryingClient(node);
+            assertEquals(Status.UNKNOWN, client.record(List.of(event("e1"))).get(0).status());
+            assertEquals(Status.DUPLICATE, client.record(List.of(event("e1"))).get(0).status());
         }
     }
 

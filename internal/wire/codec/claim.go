@@ -1,0 +1,26 @@
+package codec
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Claim names an update of a live batch, together with the batch. It stays the same if the batch is sent again, or if Filter
+// removes other updates from it.
+type Claim uint64
+
+const claimHashBits = 48
+
+// Salt returns that of the claim's batch.
+func (c Claim) Salt() uint16 { return uint16(c >> claimHashBits) }
+
+// NextClaim is Next, but returns the update's Claim, or 0 if it is malformed.
+func (b *Batch) NextClaim() (_ Claim, time int64) {
+	key, body, time := b.Next()
+	if key == nil {
+		return 0, 0
+	}
+	hash := xxh3.HashSeed(key, binary.LittleEndian.Uint64(body)^uint64(b.baseTime))
+	return Claim(uint64(b.Salt&MaxSalt)<<claimHashBits | hash>>(64-claimHashBits)), time
+}
