@@ -129,6 +129,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [`--backslash-escapes` leaves both backslashes in an unquoted cell, unless tabs separate it](bugs/backslash-escapes-skips-unquoted-cells.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
+- [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
@@ -136,6 +137,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A record's timestamp is accepted as the time of unwrapped, CloudEvents and Maxwell changes, and a resend counts twice](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
+- [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
 - [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
@@ -156,6 +158,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
+- [Valid checks fail at a schema change while a node or a zone is silent](bugs/checks-fail-at-a-schema-change-beside-a-silent-node.md)
 
 ### Partly fixed
 
@@ -196,6 +199,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
 - [A fill or a `--disjoint` import goes on after a repair](bugs/a-job-goes-on-after-a-repair.md)
 - [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
+- [A first sighting is late and complete once the mark of a given-up event has expired](bugs/a-first-sighting-outlives-a-given-up-events-mark.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)

@@ -1,6 +1,6 @@
 # A first sighting is late and complete once the mark of a given-up event has expired
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -25,3 +25,14 @@ Release 18b4357 has it too.
 ## Cause
 
 `expireMissing` (`internal/engine/missing.go`) drops, at each full hour, the marks that no window reaches. But `firstSeenGap` (`internal/engine/firstseen.go`) looks at the `keep` before a first sighting, which can be of any age. Losses never expire for that reason.
+
+## Fix
+
+From rules 4, in a schema that keeps first sightings, a mark that expires leaves a note of its time for its entity. A first sighting within `keep` after that time is incomplete until a repair of all entities covers it.
+Marks that had overflowed into the filter leave such a doubt for the whole shard. A sibling: a mark that arrived after its event had expired was passed over, and is now taken.
+
+Never expiring the marks was considered. It would keep every write off the short path for good, and let old incidents fill the filter.
+
+**Test.** `TestAFirstSightingStaysIncompleteAfterAGivenUpEventHasExpired` in `internal/engine`, which failed before. The steps above need a full hour to pass, and were not run again.
+
+**Cost.** One small note for each entity whose given-up event was never saved or repaired, for good.
