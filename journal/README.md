@@ -158,7 +158,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
-- [Valid checks fail at a schema change while a node or a zone is silent](bugs/checks-fail-at-a-schema-change-beside-a-silent-node.md)
 
 ### Partly fixed
 
@@ -173,7 +172,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 - [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
-- [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 
 ### Fixed
 
@@ -320,10 +318,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The resend of a check's event is rejected, and counts](bugs/resend-of-checks-event-is-rejected.md)
 - [The retry of a check is `rejected`, and counts, once its question is no longer valid](bugs/a-refused-checks-retry-is-rejected-and-counts.md)
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
+- [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)
 - [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
+- [Valid checks fail at a schema change while a node or a zone is silent](bugs/checks-fail-at-a-schema-change-beside-a-silent-node.md)
 - [Valid events are rejected under a schema that nobody has confirmed](bugs/unconfirmed-schema-rejects-events.md)
 - [`where: {outcome: != ok}` counted the opposite](bugs/not-equal-counts-the-opposite.md)
 - [With `save: no`, `exclude_event` leaves nothing out](bugs/exclude-event-without-saving.md)

@@ -205,8 +205,8 @@ func (c *Client) BeginRefresh() {
 	c.calls.awaitingMap = nil
 }
 
-// EndRefresh is called once that request has succeeded or failed, and after SetView. confirmed says that [SchemaWitnesses]
-// nodes have answered it. Without that, a call that the schema refuses waits for another refresh.
+// EndRefresh is called once that request has succeeded or failed, and after SetView. confirmed says that a node has
+// confirmed the schema as the newest in force. Without that, a call that the schema refuses waits for another refresh.
 func (c *Client) EndRefresh(confirmed bool) {
 	calls := c.calls.refreshing
 	c.calls.refreshing = nil
@@ -221,10 +221,6 @@ func (c *Client) FailRefresh(reason *api.Error) {
 		c.abort(k, reason)
 	}
 }
-
-// SchemaWitnesses returns how many different nodes must answer before a client takes its schema for the newest. One is too
-// few, since it may be cut off from the rest.
-func SchemaWitnesses(m *shardmap.Map) int { return min(len(m.Nodes), 2) }
 
 // resumeOutdated spares a second refresh to the writes that were refused during or after the one that brought their schema.
 func (c *Client) resumeOutdated() {

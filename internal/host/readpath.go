@@ -80,6 +80,17 @@ func (rp *ReadPath) View(id shardmap.ShardID) *View {
 	return nil
 }
 
+// ConfirmsSchema reports whether the node holds the lease of a shard that has no schema after a version. A schema is in force only
+// once every shard has it, so no later one is.
+func (rp *ReadPath) ConfirmsSchema(version uint32, now replica.Instant) bool {
+	for id := range shardmap.ShardID(len(rp.pending)) {
+		if v := rp.View(id); v != nil && now < v.LeaseUntil && v.LoggedSchema <= version {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *Host) publish(g *group) {
 	v := View{View: g.copy.View(), Machine: g.machine, Successor: g.copy.Successor(), Rules: h.appliedRules(g)}
 	v.StampAhead = g.id != shardmap.Catalog && max(g.copy.LastStamp(), g.copy.AppliedStamp()) > h.now.WallMs+futureStampMs

@@ -77,6 +77,11 @@ func (n *Node) Leads(group shardmap.ShardID) bool {
 	return v != nil && systemClock{}.Mono() < v.LeaseUntil
 }
 
+// ConfirmsSchema reports whether this node can tell that no schema after a version is in force.
+func (n *Node) ConfirmsSchema(version uint32) bool {
+	return n.readPath.ConfirmsSchema(version, systemClock{}.Mono())
+}
+
 // Lineage counts the recoveries that this node's copy of the group knows of.
 func (n *Node) Lineage(group shardmap.ShardID) uint64 {
 	if v := n.readPath.View(group); v != nil {

@@ -93,8 +93,9 @@ func (m *member) clientMap(r *http.Request) (*shardmap.Delta, error) {
 			return nil, api.Errorf(api.CodeInvalid, "since: must be a version of the map")
 		}
 	}
-	delta := m.latest.Load().Since(since)
-	delta.Tokens = nil
+	current := m.latest.Load()
+	delta := current.Since(since)
+	delta.Tokens, delta.SchemaIsNewest = nil, m.node.ConfirmsSchema(current.Schema.Version)
 	return delta, nil
 }
 

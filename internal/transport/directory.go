@@ -28,6 +28,8 @@ const (
 	// RoutineRefreshGap is the longest that a client goes without asking for the map.
 	RoutineRefreshGap = 30 * time.Second
 	refreshTimeout    = 2 * time.Second
+	// confirmationWait is how long a refresh that has an answer waits for silent nodes. Other calls may need the next refresh.
+	confirmationWait = 500 * time.Millisecond
 )
 
 // directory keeps the cluster's map, which it fetches from any node.
@@ -132,8 +134,8 @@ func (c *Client) refresh(ctx context.Context, newest bool) *api.Error {
 	return err
 }
 
-// refresh with newest goes on asking nodes until one has a newer schema, or until enough have answered to confirm the present
-// one. Any one node or zone may be cut off from the rest, and still answer with its old map.
+// refresh with newest goes on asking nodes until one has a newer schema, or confirms the present one. Any node may be cut off from
+// the rest, and still answer with its old map.
 func (d *directory) refresh(ctx context.Context, newest bool) (confirmed bool, _ *api.Error) {
 	if !newest {
 		return false, typedError(d.fetch(ctx, false, nil))
@@ -141,25 +143,29 @@ func (d *directory) refresh(ctx context.Context, newest bool) (confirmed bool, _
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	before := d.view()
-	witnesses := schemaWitnesses{cluster: before.Map}
 	var answers atomic.Int32
-	err := d.fetch(ctx, true, func(addr string) bool {
-		if answers.Add(1) == 1 {
-			time.AfterFunc(refreshTimeout, cancel) // a caller with no deadline doesn't wait for frozen nodes
+	var isConfirmed atomic.Bool
+	err := d.fetch(ctx, true, func(delta *shardmap.Delta) bool {
+		count := int(answers.Add(1))
+		if count == 1 {
+			time.AfterFunc(confirmationWait, cancel)
 		}
-		witnesses.add(addr)
-		return witnesses.suffice() || d.view().Schema.Version > before.Schema.Version
+		// Nodes of the last release confirm nothing, so until the upgrade ends, two answers must do.
+		if delta.SchemaIsNewest || delta.Rules < codec.RulesV4 && count >= min(len(before.Nodes), 2) {
+			isConfirmed.Store(true)
+		}
+		return isConfirmed.Load() || d.view().Schema.Version > before.Schema.Version
 	})
 	if answers.Load() == 0 {
 		return false, typedError(err)
 	}
-	return witnesses.suffice(), nil
+	return isConfirmed.Load(), nil
 }
 
-var errUnconfirmed = api.Errorf(api.CodeUnavailable, "too few nodes have answered to confirm that the client has the newest schema")
+var errUnconfirmed = api.Errorf(api.CodeUnavailable, "no node has confirmed that the client has the newest schema")
 
 // fetch merges the map of the first node that answers. If suffices is set, it asks further nodes until that accepts an answer.
-func (d *directory) fetch(ctx context.Context, newest bool, suffices func(addr string) bool) error {
+func (d *directory) fetch(ctx context.Context, newest bool, suffices func(*shardmap.Delta) bool) error {
 	var since uint64
 	if v := d.view(); v != nil {
 		since = v.Version
@@ -173,7 +179,7 @@ func (d *directory) fetch(ctx context.Context, newest bool, suffices func(addr s
 		if err := d.merge(&delta); err != nil {
 			return none, api.Errorf(api.CodeUnavailable, "the map from %s: %v", addr, err)
 		}
-		if suffices != nil && !suffices(addr) {
+		if suffices != nil && !suffices(&delta) {
 			return none, errUnconfirmed
 		}
 		return none, nil
@@ -182,7 +188,7 @@ func (d *directory) fetch(ctx context.Context, newest bool, suffices func(addr s
 }
 
 // sources lists a few nodes at random. For the newest news it starts with the
-// catalog's preferred primary, which hears of a change first.
+// catalog's preferred primary, which hears of a change first, and the nodes of a shard, whose primary can confirm the schema.
 func (d *directory) sources(newest bool) []string {
 	v := d.view()
 	if v == nil {
@@ -194,8 +200,12 @@ func (d *directory) sources(newest bool) []string {
 			sources = append(sources, addr)
 		}
 	}
-	if node, ok := v.Node(v.Catalog.Want[0]); ok && newest {
-		add(node.Addr)
+	if newest {
+		for _, id := range slices.Concat(v.Catalog.Want[:1], v.Shards[rand.IntN(len(v.Shards))].Have) {
+			if node, ok := v.Node(id); ok {
+				add(node.Addr)
+			}
+		}
 	}
 	for _, i := range rand.Perm(len(v.Nodes))[:min(len(v.Nodes), 3)] {
 		add(v.Nodes[i].Addr)

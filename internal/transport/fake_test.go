@@ -299,7 +299,9 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if f.laggingMap != nil {
 			served, f.laggingMap = f.laggingMap, nil
 		}
-		_ = json.NewEncoder(w).Encode(served.Since(since))
+		delta := served.Since(since)
+		delta.SchemaIsNewest = served == f.shardMap && served.Rules >= codec.RulesV4 // a node that is cut off holds no lease
+		_ = json.NewEncoder(w).Encode(delta)
 	case r.URL.Path == "/v1/jobs":
 		var job catalog.Job
 		_ = json.NewDecoder(r.Body).Decode(&job)

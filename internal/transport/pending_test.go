@@ -270,7 +270,7 @@ func TestNothingIsRejectedUnderASchemaThatIsNotConfirmed(t *testing.T) {
 
 // startInZones returns a cluster with a node in each of these zones. The first three have the catalog.
 func startInZones(t *testing.T, zones ...string) *fakeCluster {
-	f := startFake(t, fakeOptions{nodes: len(zones), shards: 1, schema: cardsOnly})
+	f := startFake(t, fakeOptions{nodes: len(zones), shards: 1, schema: cardsOnly, rules: codec.RulesV4})
 	f.locked(func() {
 		for i, zone := range zones {
 			f.shardMap.Nodes[i].Zone = zone
@@ -327,9 +327,8 @@ func TestAnotherSendersEventIsMarkedThoughTheSchemaRefusesIt(t *testing.T) {
 	})
 }
 
-func TestKnownTwoCutOffNodesOfTwoZonesConfirmNoSchema(t *testing.T) {
+func TestTwoCutOffNodesOfTwoZonesConfirmNoSchema(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
-		bug := knownbug.Racy(t, "two-cut-off-nodes-confirm-an-old-schema")
 		f := startInZones(t, "a", "b", "c", "b", "c", "a")
 		var clients []*transport.Client
 		for range 50 { // each asks other nodes, at random
@@ -339,8 +338,21 @@ func TestKnownTwoCutOffNodesOfTwoZonesConfirmNoSchema(t *testing.T) {
 		f.evolve(t, shopsToo)()
 		for i, client := range clients {
 			if results, _ := client.Record(t.Context(), shopVisit(fmt.Sprint("e", i))); results[0].Status == api.Rejected {
-				bug.Errorf("a valid event got %v", results[0].Err)
+				t.Errorf("a valid event got %v", results[0].Err)
 			}
+		}
+	})
+}
+
+func TestAnInvalidEventIsRejectedAtOnceBesideASilentZone(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f := startInZones(t, "a", "b", "c", "a", "b", "b", "b", "b")
+		client := f.dial(t, transport.Config{Timeout: time.Second})
+		f.nodes[0].freeze()
+		f.nodes[3].freeze()
+		for range 30 { // each asks other nodes, at random
+			results, _ := client.Record(t.Context(), api.Event{ID: "no key", Time: time.Now()})
+			wantResults(t, results, "rejected invalid")
 		}
 	})
 }

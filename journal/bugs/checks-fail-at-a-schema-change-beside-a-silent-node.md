@@ -1,6 +1,6 @@
 # Valid checks fail at a schema change while a node or a zone is silent
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -29,3 +29,12 @@ It is a regression: 18b4357 passes in both cases.
 
 `directory.refresh` (`internal/transport/directory.go`) needs answers from two zones, but `sources` draws only the catalog's first node, three at random and a seed, whatever their zones. If those that answer are of one zone, `retry.AnyOf` waits for the silent ones until `refreshTimeout`, which is 2 s, and asks no others.
 A client refreshes once at a time. So a valid check that has met a shard with another version of the schema waits behind that refresh, and its own 2 s pass.
+
+## Fix
+
+[One primary's reply confirms a schema](two-cut-off-nodes-confirm-an-old-schema.md), and a refresh asks the nodes of a shard, so the first live answer nearly always ends it. One that has an answer waits 500 ms for silent nodes, in place of 2 s.
+With the steps above, beside the zone and beside the node, all of some 78,000 checks were answered, and all 60 invalid events rejected.
+
+**Test.** `TestAnInvalidEventIsRejectedAtOnceBesideASilentZone` in `internal/transport`, which failed before.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Two cut-off nodes confirm an old schema to a client that reaches all
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
@@ -26,19 +26,22 @@ Control: with only the preferred primary cut off, all 20 are saved. Release 18b4
 `directory.refresh` (`internal/transport/directory.go`) takes any two answers as confirmation (`client.SchemaWitnesses`). It asks the preferred primary first, and then a node at random, which is the other one of the zone one time in five.
 Neither node says that it has lost touch with the catalog. [The earlier fix](unconfirmed-schema-rejects-events.md) leaves this open only for a client that is cut off with them, but the client needn't be, and the loss of one zone is enough.
 
+## A failed try
+
+The first fix asked for witnesses of two zones. Two nodes of different zones, or with none, could still confirm an old schema, and the search for a second zone
+[made valid checks fail](checks-fail-at-a-schema-change-beside-a-silent-node.md). Counting nodes was the wrong test: none of them knew whether it was current.
+
 ## Fix
 
-The witnesses must be of two zones (`internal/transport/witnesses.go`). Two of one zone suffice only if the other zones lack a majority of the catalog's copies, so a cluster in one zone works as before.
+A shard's lease is such knowledge. `lately schema apply` succeeds only once every shard has the schema, so a primary with a lease, whose shard has nothing newer than its map, proves that no newer schema is in force.
+It says so in its reply with the map (`ReadPath.ConfirmsSchema`), and one such reply confirms. The rule of zones is deleted. Until the switch to rules 4, two replies do too, since old nodes confirm nothing.
 
-## What remains
-
-Two nodes of different zones, or with no zone, that are cut off together can confirm an old schema. That takes two failures. Asking the catalog instead would make calls depend on it.
+If the cut-off nodes hold a shard's majority, they can still confirm the old schema. `lately schema apply` then fails, and says that the new one is not yet in force.
 
 ## Cost
 
-A refresh may ask more nodes. A client that reaches only one zone of three gets `unknown` for an event that its schema refuses.
+While no shard that the client asks about has a primary, an event that its schema refuses gets `unknown`. Otherwise a rejection takes one request in place of two or more.
 
 ## Test
 
-`TestACutOffZoneConfirmsNoSchema` in `transport` fails without the fix. `TestAZoneWithMostOfTheCatalogConfirmsASchema` covers the exception.
-`TestKnownTwoCutOffNodesOfTwoZonesConfirmNoSchema` shows what remains, and is expected to fail.
+`TestTwoCutOffNodesOfTwoZonesConfirmNoSchema` and `TestACutOffZoneConfirmsNoSchema` in `transport`, and `TestOnlyANodeWithALeaseConfirmsItsSchema` on real processes. With the steps above, all 20 events were saved.

@@ -32,6 +32,9 @@ type Delta struct {
 	// Tokens is the whole list, and is present if TokensChanged is after From.
 	Tokens        []Token `json:"tokens,omitempty"`
 	TokensChanged uint64  `json:"tokens_changed,omitempty"`
+
+	// SchemaIsNewest is no part of the map. With it, the node that answers a client confirms that no newer schema is in force.
+	SchemaIsNewest bool `json:"schema_is_newest,omitempty"`
 }
 
 // GroupChange is the new record of one shard or of the catalog.

@@ -124,23 +124,20 @@ func (l *caller) refreshIfWanted() {
 	}
 	awaited := l.wanted.Awaited
 	end := func() {
-		needed := 1
-		if awaited {
-			needed = client.SchemaWitnesses(l.view.Map)
-		}
+		confirmed := false
 		for _, i := range c.rand.Perm(c.nodes)[:3] {
 			if m := c.machines[i]; m.process != nil && !m.process.paused && c.network.cuts[link{l.id, m.id}] == 0 {
 				if m.shards.Version > l.view.Version {
 					l.takeMap(m.shards)
 				}
-				if needed--; needed == 0 {
+				if confirmed = m.process.host.ReadPath().ConfirmsSchema(m.shards.Schema.Version, m.Mono()); confirmed || !awaited {
 					break
 				}
 			}
 		}
 		l.refreshing = false
 		l.core.SetView(l.view)
-		l.core.EndRefresh(awaited && needed == 0)
+		l.core.EndRefresh(awaited && confirmed)
 	}
 	begin := func() {
 		if l.refreshAt != at {
