@@ -12,12 +12,13 @@ import (
 // memoryPressure applies package pressure to the writes of shards that are short of memory on some copy's node.
 // Keys are spread by a hash, so a primary sees the same mix of traffic as that node, and needs only its level.
 type memoryPressure struct {
-	mu     sync.Mutex
-	demand *pressure.Demand
+	mu sync.Mutex
+	// demand counts first tries, and judges them. withRetries also counts the retries that were admitted, and judges retries.
+	// So a refused flood lands no faster than the reserve can bear, and its retries get no first try refused once it has ended.
+	demand, withRetries *pressure.Demand
 }
 
 // refusedForMemory marks the updates of a live command that there is no memory for. It returns nil if there are none.
-// A retry is no new demand: counting it would keep the refusals going after the flood has ended.
 func (s *Server) refusedForMemory(shard shardmap.ShardID, command []byte, retry bool) []bool {
 	view := s.readPath.View(shard)
 	if view == nil || view.Memory == pressure.None {
@@ -42,19 +43,29 @@ func (s *Server) refusedForMemory(shard shardmap.ShardID, command []byte, retry 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.demand.Advance(at)
-	for key, bytes := range codec.Keys(command) {
-		if !retry {
+	m.withRetries.Advance(at)
+	judge := m.withRetries
+	if !retry {
+		judge = m.demand
+		for key, bytes := range codec.Keys(command) {
 			m.demand.Add(classOf[string(key)], bytes)
 		}
 	}
 	var refused []bool
 	count := 0
 	for key := range codec.Keys(command) {
-		refuses := m.demand.Refuses(view.Memory, classOf[string(key)])
+		refuses := judge.Refuses(view.Memory, classOf[string(key)])
 		refused = append(refused, refuses)
 		if refuses {
 			count++
 		}
+	}
+	i := 0
+	for key, bytes := range codec.Keys(command) {
+		if !retry || !refused[i] {
+			m.withRetries.Add(classOf[string(key)], bytes)
+		}
+		i++
 	}
 	if count == 0 {
 		return nil

@@ -65,6 +65,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, readPath: config.ReadPath}
 	s.writes.gatherer = flow.NewGatherer[pendingWrite](len(config.Map.Shards), s.readPath)
 	s.memory.demand = pressure.NewDemand(config.MemoryBudget)
+	s.memory.withRetries = pressure.NewDemand(config.MemoryBudget)
 	s.held.due.Store(int64(flow.Never))
 	s.acks.due.Store(int64(flow.Never))
 	s.news.primaries = make([]announcedPrimary, len(config.Map.Shards))

@@ -1,6 +1,6 @@
 # A refused flood is saved once it has ended
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** `refusedForMemory` (`internal/serve/pressure.go`) doesn't count a retry as demand, so the flood looks over once its first tries have faded.
 
-**Lead for a fix,** untried. Count a retry that is admitted.
+**Fix.** A second count of demand includes the retries that were admitted, and judges retries. They land no faster than would use up the reserve in an hour. First tries are still judged by the first count, so the retries don't get honest new cards refused after the flood.
 
-**Test.** `TestKnownARefusedFloodIsNotSavedOnceItHasEnded` in `internal/proof/sim`.
+**Cost.** Most of a refused flood's events of checks are given up after 30 s, logged and marked, where they were saved.
+
+**Test.** `TestARefusedFloodIsNotSavedOnceItHasEnded` in `internal/proof/sim`.
