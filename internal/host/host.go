@@ -157,6 +157,9 @@ func (h *Host) SetMap(m *shardmap.Map) {
 // Leave makes the node hand over its primaries, and be a candidate in no further election.
 func (h *Host) Leave() { h.leaving, h.tickAt, h.beatAt = true, h.now.Mono, h.now.Mono }
 
+// Stay undoes Leave.
+func (h *Host) Stay() { h.leaving, h.tickAt, h.beatAt = false, h.now.Mono, h.now.Mono }
+
 // fastTick is the time between ticks during an election, a handover or a recovery.
 const fastTick = 10 * time.Millisecond
 

@@ -196,6 +196,9 @@ func (n *Node) Digest(_ context.Context, group shardmap.ShardID) (position, dige
 // and clients hear of them, before it stops.
 const handOverSettle = 150 * time.Millisecond
 
+// Stay lets the node lead again after HandOver.
+func (n *Node) Stay() { n.step((*host.Host).Stay) }
+
 // HandOver passes on every group that another copy can take, before a planned stop.
 func (n *Node) HandOver(ctx context.Context) {
 	n.step((*host.Host).Leave)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/latelydb/lately/internal/server/httpapi"
 	"github.com/latelydb/lately/internal/server/standby"
@@ -18,13 +19,23 @@ type dataCalls struct {
 	handler       atomic.Pointer[httpapi.Handler]
 	standbySender *standby.Sender
 	standbyHolder *standby.Holder
+	endStandby    context.CancelFunc
+
+	// running counts the calls in progress. No call begins once refusing is set, and finished says that the client is closed.
+	running            atomic.Int64
+	refusing, finished atomic.Bool
 
 	mu     sync.Mutex
 	client *transport.Client
-	closed bool
 }
 
 func (m *member) serveData(w http.ResponseWriter, r *http.Request) error {
+	m.data.running.Add(1)
+	defer m.data.running.Add(-1)
+	if m.data.refusing.Load() {
+		w.Header().Set("Connection", "close")
+		return errStopping
+	}
 	if m.data.handler.Load() == nil {
 		// The event of a check that saves after is saved also if its caller hangs up meanwhile.
 		if _, err := m.openData(context.WithoutCancel(r.Context())); err != nil {
@@ -39,7 +50,7 @@ func (m *member) openData(ctx context.Context) (*transport.Client, error) {
 	d := &m.data
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.closed {
+	if d.refusing.Load() {
 		return nil, errStopping
 	}
 	if d.client != nil {
@@ -67,12 +78,24 @@ func (m *member) openData(ctx context.Context) (*transport.Client, error) {
 	return client, nil
 }
 
-func (d *dataCalls) close() error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.closed = true
-	if d.client == nil {
-		return nil
+// closeData refuses further calls, lets those in progress end, and closes the client.
+func (m *member) closeData() {
+	d := &m.data
+	if d.refusing.Swap(true) {
+		return
 	}
-	return d.client.Close()
+	defer d.finished.Store(true)
+	for end := time.Now().Add(shutdownTimeout); d.running.Load() > 0 && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
+	}
+	d.endStandby() // so that the standby takes over whatever the client fails to save
+	d.mu.Lock()
+	client := d.client
+	d.mu.Unlock()
+	if client == nil {
+		return
+	}
+	if err := client.Close(); err != nil {
+		m.log.Warn("closing the client of the HTTP interface", "error", err)
+	}
 }

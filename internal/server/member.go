@@ -130,14 +130,15 @@ func (m *member) dialPeer(ctx context.Context, dialer *wire.Dialer, to shardmap.
 
 // start runs the member's background work until the context ends.
 func (m *member) start(ctx context.Context, background *sync.WaitGroup) {
-	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.confirmNewTypes, m.data.standbySender.Run, m.watchReadiness, m.watchForVoidedLogs} {
+	for _, loop := range []func(context.Context){m.saveMaps, m.gossip, m.poll, m.reportMembership, m.reportNodes, m.planWhileLeading, m.raiseRules, m.confirmNewTypes, m.watchReadiness, m.watchForVoidedLogs} {
 		background.Go(func() { loop(ctx) })
 	}
+	sending, endStandby := context.WithCancel(ctx)
+	m.data.endStandby = endStandby
+	background.Go(func() { m.data.standbySender.Run(sending) })
 }
 
 func (m *member) close() error {
-	if err := m.data.close(); err != nil {
-		m.log.Warn("closing the client of the HTTP interface", "error", err)
-	}
+	m.closeData()
 	return m.node.Close()
 }

@@ -98,6 +98,7 @@ func (s *server) routes() http.Handler {
 	peerRoute("POST /v1/peer/vouch", memberPost(s, (*member).vouchHere))
 	peerRoute("POST /v1/peer/recover", memberPost(s, (*member).recoverHere))
 	peerRoute("GET /v1/peer/report", get(s.report))
+	route("GET "+closingPath, nodesOnly, memberGet(s, (*member).closing))
 	route("POST "+standby.Path, nodesOnly, s.requireCluster(memberPost(s, (*member).holdForPeer))) // it is no traffic of the catalog
 
 	route("GET /debug/pprof/", admins, plain(http.HandlerFunc(pprof.Index)))

@@ -31,7 +31,6 @@ const (
 	// DefaultReplaceAfter outlasts a restart and most reboots.
 	DefaultReplaceAfter = time.Minute
 
-	handOverTimeout = 10 * time.Second
 	shutdownTimeout = 5 * time.Second
 )
 
@@ -147,13 +146,7 @@ func Run(ctx context.Context, config Config) error {
 
 	select {
 	case <-ctx.Done():
-		s.log.Info("stopping; handing primaries over")
-		s.stopping.Store(true)
-		m.data.standbyHolder.Stop()
-		handOver, cancel := context.WithTimeout(lifetime, handOverTimeout)
-		m.node.HandOver(handOver)
-		cancel()
-		m.node.LeaveReceipts(lifetime)
+		m.stop(lifetime)
 	case <-m.removed:
 		m.reportVoidedLogs(lifetime)
 		m.stayForIdleClients(ctx)

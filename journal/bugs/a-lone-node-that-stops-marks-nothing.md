@@ -1,6 +1,6 @@
 # A lone node that stops can't mark the events that it gives up
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -26,11 +26,17 @@ Controls: the answer is incomplete if the stop comes 35 s after step 3, or if on
 `Run` (`internal/server/server.go`) shuts the listener down before `member.close` closes the node's own client, which only then gives the events up. Checks' events travel on the client's connection for reads, and a mark needs the one for writes
 (`internal/client/write.go`). If that isn't open already, it can't be made. The primary's own mark would come after 40 s, but it is the same process. With three nodes, the other two have exited by then.
 
-## Why it is open
+## Fix
 
-No fix has been tried. Closing the client before the listener would abort the calls that a stopping node is still answering. The node needs to go on accepting its own client's connections after it has stopped taking calls.
-That would not help a cluster whose nodes all stop at once.
+A stopping node refuses new calls of the HTTP interface, lets the running ones end, and closes its client while it still listens and votes (`internal/server/stop.go`). It then stays for as long as a stopping peer is closing its own client.
+
+The first try stopped there, and still failed on three nodes. From reading, the primary hands over to a node that has just begun to stop, and no stopping node stands for election. So a node that a peer has kept waiting for a second may lead again.
+
+## Cost
+
+Nodes that stop together all take as long as the slowest, at most 40 s. A silent peer adds half a second to a stop. Calls that reach a stopping node after its handover get 503.
+A node that is told to stop only after its peers have exited has no majority, and can only log its events.
 
 ## Test
 
-`TestKnownALoneNodeMarksWhatItGivesUpAsItStops` in `e2e`, which is expected to fail.
+`TestALoneNodeMarksWhatItGivesUpAsItStops` and `TestNodesThatAllStopAtOnceMarkWhatTheyGiveUp` in `e2e`.

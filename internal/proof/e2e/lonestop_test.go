@@ -9,21 +9,30 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
-func TestKnownALoneNodeMarksWhatItGivesUpAsItStops(t *testing.T) {
+func TestALoneNodeMarksWhatItGivesUpAsItStops(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Racy(t, "a-lone-node-that-stops-marks-nothing")
+	stopAllBesideARefusedEvent(t, 1)
+}
+
+func TestNodesThatAllStopAtOnceMarkWhatTheyGiveUp(t *testing.T) {
+	t.Parallel()
+	stopAllBesideARefusedEvent(t, 3)
+}
+
+func stopAllBesideARefusedEvent(t *testing.T, nodes int) {
 	var flags []string
-	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(singleSchema), NodeArgs: func(int) []string { return flags }})
+	c := start(t, dev.Options{Nodes: nodes, Shards: 1, Schema: []byte(singleSchema), NodeArgs: func(int) []string { return flags }})
 	for i := range 100 {
 		c.record(payment(fmt.Sprint("w", i), fmt.Sprint("w", i), 1, time.Now()))
 	}
 	flags = []string{"--memory", "64KiB"}
-	must(t, c.Kill(0))
-	must(t, c.Restart(0))
+	for i := range nodes {
+		must(t, c.Kill(i))
+		must(t, c.Restart(i))
+	}
 
 	// The node refuses the event for want of memory, and says so with an error, but the check counts it.
 	check := object{
@@ -41,12 +50,18 @@ func TestKnownALoneNodeMarksWhatItGivesUpAsItStops(t *testing.T) {
 		defer response.Body.Close()
 		return json.NewDecoder(response.Body).Decode(&reply) == nil && len(reply.Answers) == 1 && reply.Answers[0].Value == 1
 	})
-	must(t, c.Signal(0, syscall.SIGTERM))
-	must(t, c.awaitExit(0))
+	for i := range nodes {
+		must(t, c.Signal(i, syscall.SIGTERM))
+	}
+	for i := range nodes {
+		must(t, c.awaitExit(i))
+	}
 	flags = nil
-	must(t, c.Restart(0))
+	for i := range nodes {
+		must(t, c.Restart(i))
+	}
 	c.awaitReady()
 	if got := ask(t, dial(t, c.Addrs()), attemptsOfC1()); got.Value == 0 && got.Complete {
-		bug.Error("the event has vanished, and the answer is complete")
+		t.Error("the event has vanished, and the answer is complete")
 	}
 }
