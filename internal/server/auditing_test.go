@@ -58,8 +58,10 @@ func TestAdministrativeActsAreLoggedWithTheirToken(t *testing.T) {
 	for i := range c.Processes() {
 		c.must(c.Signal(i, syscall.SIGTERM))
 	}
+	for i := range c.Processes() {
+		c.must(c.Wait(c.ctx(), i)) // or an empty node would join what is left of the cluster
+	}
 	for i, p := range c.Processes() {
-		c.must(c.Wait(c.ctx(), i))
 		c.must(os.RemoveAll(p.Data))
 		c.must(c.Restart(i))
 	}
