@@ -1,9 +1,13 @@
 package client
 
 import (
+	"maps"
 	"math"
 
+	"github.com/latelydb/lately/internal/flow"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 var errOverLimit = api.Errorf(api.CodeOverloaded, "a node has more checks than it can answer in time, so this one was not sent")
@@ -16,7 +20,8 @@ func (k *Check) isOverLimit(c *Client) bool {
 	}
 	share := 1.0
 	for i := range k.plan.Queries {
-		share = min(share, c.nodeFor(k.plan.Queries[i].Shard).checks.Share(c.now))
+		query := &k.plan.Queries[i]
+		share = min(share, c.nodeFor(query.Shard).shareOf(c.now, query))
 	}
 	if share == 1 {
 		return false
@@ -24,4 +29,44 @@ func (k *Check) isOverLimit(c *Client) bool {
 	// Multiples of the golden ratio spread evenly over the range, without the runs that random numbers have.
 	_, c.limitDraw = math.Modf(c.limitDraw + math.Phi)
 	return c.limitDraw >= share
+}
+
+// shareOf returns the share of the checks with this query that the node is sent.
+func (n *node) shareOf(now flow.Instant, query *codec.Query) float64 {
+	share := n.checks.Share(now)
+	if len(n.hotChecks) == 0 {
+		return share
+	}
+	_, key, _ := codec.EventOfQuery(query.Data)
+	if limit := n.hotChecks[string(key)]; limit != nil {
+		return min(share, limit.Share(now))
+	}
+	return share
+}
+
+// lowerLimit has the client send fewer checks of the kind that a node has too many of.
+func (c *Client) lowerLimit(n *node, refused *read, concerns wire.Concern) {
+	took := c.now - refused.call.Began
+	switch concerns {
+	case wire.AllReads:
+		n.checks.Refused(c.now, took)
+	case wire.HotEntityReads:
+		_, key, _ := codec.EventOfQuery(refused.query.Data)
+		n.hotLimit(string(key)).Refused(c.now, took)
+	case wire.LargeReads: // the node refuses those cheaply, and the client can't tell which they will be
+	}
+}
+
+func (n *node) hotLimit(key string) *flow.CheckLimit {
+	if n.hotChecks == nil {
+		n.hotChecks = map[string]*flow.CheckLimit{}
+	}
+	if n.hotChecks[key] == nil {
+		n.hotChecks[key] = new(flow.CheckLimit)
+	}
+	return n.hotChecks[key]
+}
+
+func (n *node) forgetCooledEntities(now flow.Instant) {
+	maps.DeleteFunc(n.hotChecks, func(_ string, limit *flow.CheckLimit) bool { return limit.Recovered(now) })
 }

@@ -98,6 +98,8 @@ type Client struct {
 	retries  retryState
 	gatherer gatherer
 	hedging  flow.Hedging
+	// holdingEvents are the nodes for whose windows the events of checks may wait.
+	holdingEvents []*node
 	// limitDraw picks the checks that are over a node's limit.
 	limitDraw float64
 	detector  detector
@@ -141,10 +143,11 @@ func (c *Client) Tick() {
 // Flush ends a step.
 func (c *Client) Flush() *Output {
 	c.resumeOutdated()
+	eventsDue := c.sendHeldEvents()
 	c.sendThrottled()
 	c.sendGatheredIfIdle()
 	c.scheduleThrottled()
-	c.out.TickAt = min(c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt)
+	c.out.TickAt = min(c.calls.nextDeadline(), c.detector.due(), c.retries.due, c.gatherer.due, c.maintainAt, eventsDue)
 	c.out, c.flushed = c.flushed, c.out
 	clear(c.out.Dial)
 	clear(c.out.Send)

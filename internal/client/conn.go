@@ -125,12 +125,16 @@ func (c *Client) leaveAttempt(o *op) {
 	if o.conn == nil {
 		return
 	}
+	n := o.conn.node
 	o.conn = nil
-	if o.kind == readOp {
+	switch w, isWrite := o.self.(*write); {
+	case !isWrite:
 		o.unlist()
-	}
-	if w, ok := o.self.(*write); ok && !w.fromCheck {
+	case !w.fromCheck:
 		c.gatherer.inFlight--
+	case w.inEventWindow:
+		w.inEventWindow = false
+		n.events.window.Ended(len(n.events.shards) > 0)
 	}
 }
 
@@ -236,10 +240,14 @@ func (c *Client) Receive(conn *Conn, reply *wire.Reply) error {
 			c.learn(leadership)
 		}
 	case index == pingSlot && conn.pingedAt != 0:
+		wasBackedUp := conn.node.isBackedUp(c.now)
 		conn.pingedAt = 0
 		conn.node.notePong()
 		c.gotAnswer(conn)
 		c.hedgeOvertaken(conn)
+		if wasBackedUp {
+			c.probeShardsOf(conn.node)
+		}
 	case index >= uint64(len(conn.slots)):
 		return errStrayReply
 	case isAck && conn.slots[index].write != nil:
@@ -259,6 +267,9 @@ func (c *Client) receiveAnswer(conn *Conn, index uint32, reply *wire.Reply) {
 		conn.free = append(conn.free, index)
 	}
 	c.gotAnswer(conn)
+	if conn.pingedAt == 0 && conn.owed > 0 && c.now-s.sentAt > backedUpAfter {
+		c.ping(conn)
+	}
 	if reply.Status == wire.OK && reply.Role == wire.RolePrimary {
 		reply.Primary = n.id
 		c.notePrimaryAnswered(r, n, c.now-max(s.sentAt, conn.connectedAt))

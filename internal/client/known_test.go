@@ -29,33 +29,6 @@ func (h *harness) refuseEvents() {
 	}
 }
 
-func TestKnownABacklogIsNotSentToASilentPrimarysSecondaries(t *testing.T) {
-	bug := knownbug.Open(t, "a-flood-outlasts-itself")
-	const events = 1000
-	h := newHarnessOf(t, time.Millisecond, 1, 2, 3)
-	h.checkNewCards(0, events)
-	for _, op := range h.takeSent() {
-		h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Invalid})
-	}
-	redirected := 0
-	for range 100 {
-		h.pass(10 * time.Millisecond)
-		for _, op := range h.takeSent() {
-			switch {
-			case op.conn.Node == 1: // it is too busy to reply
-			case op.Writes():
-				redirected++
-				h.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.NotPrimary, Primary: 1, Epoch: 1})
-			default:
-				h.serve(op)
-			}
-		}
-	}
-	if redirected > events/4 {
-		bug.Errorf("in one second, %d waiting events caused %d writes to secondaries", events, redirected)
-	}
-}
-
 func TestKnownRefusedEventsLeaveRoomForOthers(t *testing.T) {
 	bug := knownbug.Open(t, "refused-events-fill-a-client")
 	h := newHarness(t, time.Millisecond)
@@ -80,31 +53,5 @@ func TestKnownRefusedEventsLeaveRoomForOthers(t *testing.T) {
 	}
 	if failed > 0 {
 		bug.Errorf("%d of 10 events of a known card failed without being sent", failed)
-	}
-}
-
-// A node refuses large answers while other clients leave theirs unread.
-func TestKnownRefusalsOfLargeAnswersFailNoSmallCheck(t *testing.T) {
-	bug := knownbug.Open(t, "a-slow-reader-fails-other-checks")
-	h := newHarness(t, time.Millisecond)
-	unsent := 0
-	for range 200 {
-		h.check(2 * time.Second) // stands for a large one
-		for _, op := range h.takeSent() {
-			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded})
-		}
-		h.takeSent()
-		h.check(2 * time.Second)
-		sent := h.takeSent()
-		if len(sent) == 0 {
-			unsent++
-		}
-		for _, op := range sent {
-			h.serve(op)
-		}
-		h.pass(20 * time.Millisecond)
-	}
-	if unsent > 0 {
-		bug.Errorf("the client failed %d of 200 small checks by itself", unsent)
 	}
 }

@@ -34,6 +34,7 @@ type node struct {
 	liveness
 	sendQueue
 	throttle
+	events eventThrottle
 
 	// Refusals come in runs, so the last one's error is kept.
 	lastRefusal struct {
@@ -45,7 +46,9 @@ type node struct {
 	newsAt flow.Instant
 	// hedgeAt is when it may be sent hedges again, after it was too busy for one.
 	hedgeAt flow.Instant
-	checks  flow.CheckLimit
+	// checks limits all checks that need it, and hotChecks those of the entities that it has called hot, by their keys.
+	checks    flow.CheckLimit
+	hotChecks map[string]*flow.CheckLimit
 }
 
 // node returns nil for a node that the map doesn't have.
@@ -141,6 +144,7 @@ func (c *Client) maintain() {
 				c.connTo(n, opKind(kind))
 			}
 		}
+		n.forgetCooledEntities(c.now)
 		c.reviewFailure(n, inUse != [2]bool{})
 		if n.conns != [2]*Conn{} {
 			c.maintainAt = c.now + c.maintenanceInterval()

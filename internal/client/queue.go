@@ -13,6 +13,8 @@ import (
 const (
 	// Probes of a shard that no copy serves are minProbeGap apart at first, and further as the outage wears on.
 	minProbeGap, maxProbeGap = 2 * time.Millisecond, 100 * time.Millisecond
+	// No other copy may serve a write, so a sweep only frees the memory of those that have ended.
+	sweepWritesEvery = time.Second
 	// restPerOutage spaces the looks at the outages.
 	restPerOutage = 50 * time.Microsecond
 	// The client asks for the map once a shard has been unserved for suggestMapAfter. Copies that have just fallen
@@ -61,7 +63,7 @@ func (c *Client) enqueue(q *outageQueue, o *op) {
 	if q.since == 0 || !q.listed && c.now-q.probeAt > outageForgottenAfter {
 		q.since, q.probeAt, q.sweepAt = c.now, c.now+minProbeGap, c.now+maxProbeGap
 	}
-	if o.refusal != nil && (!isSilence(o.refusal) || c.now-q.since > suggestMapAfter) {
+	if o.refusal != nil && o.refusal != errBackedUp && (!isSilence(o.refusal) || c.now-q.since > suggestMapAfter) {
 		c.out.Refresh.Suggested = true
 	}
 	if !q.listed {
@@ -161,6 +163,9 @@ func (c *Client) sweep(q *outageQueue) {
 		return
 	}
 	q.sweepAt, q.restUntil = c.now+maxProbeGap, c.now+pauseAfterSearch(len(q.waiting))
+	if len(q.waiting) > 0 && q.waiting[0].kind == writeOp {
+		q.sweepAt = c.now + sweepWritesEvery
+	}
 	var moved []*op
 	q.waiting = slices.DeleteFunc(q.waiting, func(o *op) bool {
 		if c.discard(o) {

@@ -10,7 +10,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-func TestANewPrimaryGetsEveryRefusedEventAtOnce(t *testing.T) {
+func TestANewPrimaryGetsEveryRefusedEventAsFastAsItSavesThem(t *testing.T) {
 	const events = 1000 // far more than the retry budget allows
 	h := newHarness(t, time.Millisecond)
 	for i := range events {
@@ -29,7 +29,7 @@ func TestANewPrimaryGetsEveryRefusedEventAtOnce(t *testing.T) {
 	}
 
 	h.reply(conn, wire.Reply{Tag: wire.TagPrimaries, Body: wire.Leadership{Primary: 1, Epoch: 2}.Append(nil)})
-	if resent := len(h.takeSent()); resent != events {
+	if resent := sum(h.serveFlights()); resent != events {
 		t.Errorf("the new primary got %d of the %d events", resent, events)
 	}
 }
@@ -91,5 +91,29 @@ func TestAResentDuplicateIsUnknownOnlyIfTheFirstTryMayBeForgotten(t *testing.T) 
 		if len(got.results) != 1 || got.results[0].Status != want {
 			t.Errorf("with batches forgotten up to %d, got %+v, and want %v", forgottenUpTo, got.results, want)
 		}
+	}
+}
+
+func TestRefusalsOfLargeAnswersFailNoSmallCheck(t *testing.T) {
+	h := newHarness(t, time.Millisecond)
+	unsent := 0
+	for range 200 {
+		h.check(2 * time.Second) // stands for a large one
+		for _, op := range h.takeSent() {
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Concerns: wire.LargeReads})
+		}
+		h.takeSent()
+		h.check(2 * time.Second)
+		sent := h.takeSent()
+		if len(sent) == 0 {
+			unsent++
+		}
+		for _, op := range sent {
+			h.serve(op)
+		}
+		h.pass(20 * time.Millisecond)
+	}
+	if unsent > 0 {
+		t.Errorf("the client failed %d of 200 small checks by itself", unsent)
 	}
 }

@@ -22,6 +22,10 @@ type shardState struct {
 	standIns []shardmap.NodeID
 	// checkEvents lists those events' writes.
 	checkEvents opList
+	held        heldEvents
+	// scout is the one operation that may ask the other copies until scoutUntil.
+	scout      *op
+	scoutUntil flow.Instant
 
 	// pending is the memory of its unfinished operations, by opKind, and backingOff is the part that a busy node refused.
 	pending    [2]int
@@ -68,6 +72,7 @@ func (c *Client) learn(l wire.Leadership) {
 	s.refusingSince, s.refusedAt = 0, 0
 	// Within an epoch, copies may name the old primary and its successor in turn. Only probes follow those.
 	if newEpoch {
+		c.rerouteHeldEvents(l.Shard)
 		c.releaseAll(l.Shard)
 		c.resendRefusedEvents(l.Shard)
 	}
@@ -90,10 +95,13 @@ func (c *Client) tryNextCopy(o *op) {
 	if n == nil {
 		n = c.choose(o, true)
 	}
-	if n != nil {
-		if n.id != c.Primary(o.shard) && o.only == 0 {
-			c.markRerouted(o)
+	if n != nil && n.id != c.Primary(o.shard) && o.only == 0 {
+		c.markRerouted(o)
+		if !c.mayLeavePrimary(o) {
+			n = c.usable(o, c.Primary(o.shard), true)
 		}
+	}
+	if n != nil {
 		o.tried[o.tries] = n.id
 		o.tries++
 		o.self.sendTo(c, n)
@@ -106,6 +114,29 @@ func (c *Client) tryNextCopy(o *op) {
 	}
 	c.out.Refresh.Suggested = true
 	c.fail(o, c.explain(o, errNoCopy))
+}
+
+// mayLeavePrimary reports whether an operation may ask a copy that the client doesn't take for the primary.
+//
+// A primary that is backed up is alive, and its peers are likely as busy. And to an operation that needs the primary, another
+// copy can mostly just name it. So one such operation at a time asks, and the shard's others wait in its queue. While the
+// primary is merely silent, that one pays as a probe does.
+func (c *Client) mayLeavePrimary(o *op) bool {
+	s, primary, copies := &c.shards[o.shard], c.byID[c.Primary(o.shard)], o.self.copies(c)
+	switch {
+	case copies == anySecondary:
+		return true
+	case primary != nil && primary.silent == nil && primary.isBackedUp(c.now):
+		return false
+	case copies == anyFreshCopy:
+		return true
+	case c.now < s.scoutUntil:
+		return s.scout == o
+	case primary != nil && primary.silent != nil && !o.paid && (c.now < c.retries.budget.ProbeAt(c.now) || !c.payForRetry(o)):
+		return false
+	}
+	s.scout, s.scoutUntil = o, c.now+minProbeGap
+	return true
 }
 
 // choose returns the next node to ask, or nil. A lenient choice also takes a node that has only just fallen silent.
@@ -157,6 +188,10 @@ func (c *Client) usable(o *op, id shardmap.NodeID, lenient bool) *node {
 	}
 	silence := n.silence(c.now)
 	if n.down == nil && (silence == 0 || silence < c.patience(o, n) || lenient && silence < maxSilence) {
+		if n.isBackedUp(c.now) {
+			c.noteRefusal(o, errBackedUp)
+			return nil
+		}
 		return n
 	}
 	c.probeNode(n, o.kind)

@@ -23,6 +23,8 @@ const (
 	minDialSilence = 50 * time.Millisecond
 	// A ping queues behind the writes that were sent before it. This allows for 40 Mbit/s.
 	silencePerByte = 200 * time.Nanosecond
+	// backedUpAfter is more than a node takes for a ping while it is merely busy.
+	backedUpAfter = 2 * maxSilence
 	// TCP backs off for a long time after a cut, so a new connection finds a returning node sooner than a silent one does.
 	reconnectAfter = time.Second + maxSilence
 )
@@ -73,6 +75,7 @@ func (c *Client) whyUnusable(n *node) *api.Error {
 		n.silent = api.Errorf(api.CodeUnavailable, "%s is silent", n.name)
 		n.silent.Cause = errSilent
 		c.stats.Silences++
+		n.events.window.TimedOut(c.now)
 	}
 	return n.silent
 }
@@ -180,6 +183,19 @@ func (conn *Conn) beginWait(now flow.Instant) {
 func (conn *Conn) isOverdue(now flow.Instant) bool {
 	return conn.owed+conn.unacknowledged > 0 && now-conn.heardAt > conn.node.ackWithin+maxSilence
 }
+
+// isBackedUp reports whether the node is still replying to requests that are older than a ping which left long ago. A new
+// request would wait as long, and keep the queue from ever draining. So the node gets none until it has reached the ping.
+func (n *node) isBackedUp(now flow.Instant) bool {
+	for _, conn := range n.conns {
+		if conn != nil && conn.pingedAt != 0 && conn.heardAt > conn.pingLeftAt && now-conn.pingLeftAt > backedUpAfter+conn.sendTime() {
+			return true
+		}
+	}
+	return false
+}
+
+var errBackedUp = api.Errorf(api.CodeOverloaded, "a node is far behind with this client's requests")
 
 // isDead reports whether the connection is to be replaced.
 func (conn *Conn) isDead(now flow.Instant) bool {

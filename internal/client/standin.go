@@ -51,7 +51,7 @@ func (c *Client) handEventsTo(n *node, shard shardmap.ShardID) {
 	s.standIns = append(s.standIns, n.id)
 	for o := range s.checkEvents.all() {
 		// The answered check of a write no longer counts it anywhere. An unanswered one brings its event along.
-		if w := o.self.(*write); w.save.waiting() && w.save.checkEnded {
+		if w := o.self.(*write); w.save.waiting() && w.save.counted {
 			c.sendExtra(n, &w.save.call, &codec.Query{Shard: int(shard), Data: w.eventQuery}, nil)
 		}
 	}

@@ -48,7 +48,7 @@ func (c *Client) throttle(n *node, w *write, reason *api.Error) {
 	w.refusal, w.small, w.tries, w.backoff = reason, false, 0, flow.Backoff(w.backoff)
 	if w.window != &n.window {
 		w.leaveWindow()
-		w.countIn(&n.window, max(len(w.command), len(w.eventQuery)))
+		w.countIn(&n.window, len(w.command))
 	}
 	if !n.window.Limited() {
 		c.gatherer.throttled = append(c.gatherer.throttled, n)

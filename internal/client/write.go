@@ -38,6 +38,8 @@ type write struct {
 	salt       uint16
 	eventQuery []byte
 	save       *eventSave
+	// inEventWindow says that its present attempt counts in an eventThrottle.
+	inEventWindow bool
 	// heldBy, if set, is the read that leaves the event out, and must end before the first attempt.
 	heldBy *read
 	// along is the query of a check that saves first. Its answer follows the outcomes.
@@ -91,7 +93,7 @@ func (w *write) describe(encoded *wire.Op) {
 }
 
 func (w *write) sendTo(c *Client, n *node) {
-	if w.fromCheck && !w.maySendAlone(c) {
+	if w.fromCheck && (!w.maySendAlone(c) || !c.admitEvent(n, w)) {
 		return
 	}
 	if len(w.command) == 0 {
@@ -178,6 +180,9 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		c.abort(&w.check.call, w.refusal)
 	}
 	switch {
+	case reply.Congested && w.fromCheck:
+		c.stats.PushedBack += uint64(len(w.members))
+		c.throttleEvent(from, w, from.refusal(reply))
 	case reply.Congested:
 		c.stats.PushedBack += uint64(len(w.members))
 		c.throttle(from, w, from.refusal(reply))
@@ -194,6 +199,9 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 		w.inDoubt = true
 		c.fail(&w.op, api.Errorf(api.CodeUnavailable, "%s sent a malformed reply", from.name))
 	default:
+		if w.fromCheck {
+			from.events.window.Served(c.now, len(from.events.shards) > 0)
+		}
 		w.takeAnswer(c, reply, from)
 		w.applied(c, w.attribute(w.outcomesIn(reply), reply.ForgottenUpTo))
 	}

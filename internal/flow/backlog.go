@@ -9,15 +9,17 @@ const largeWriteBytes = minBacklogBytes / 8
 type load struct {
 	// live is what live writes count against others, and oversize is the rest of the large ones.
 	live, oversize int
-	// counted is the part of live that checks have brought.
-	counted  int
-	imported int
+	// counted is the part of live that checks have brought, and apart the part that is events of checks sent by themselves.
+	counted, apart int
+	imported       int
 }
 
-func liveLoad(commandBytes int, counted bool) load {
+func liveLoad(commandBytes int, counted, apart bool) load {
 	size := commandBytes + writeOverhead
 	l := load{live: min(size, largeWriteBytes), oversize: max(size-largeWriteBytes, 0)}
-	if counted {
+	if apart {
+		l.apart = l.live
+	} else if counted {
 		l.counted = l.live
 	}
 	return l
@@ -25,7 +27,7 @@ func liveLoad(commandBytes int, counted bool) load {
 
 func (l *load) add(more load) {
 	l.live, l.oversize, l.imported = l.live+more.live, l.oversize+more.oversize, l.imported+more.imported
-	l.counted += more.counted
+	l.counted, l.apart = l.counted+more.counted, l.apart+more.apart
 }
 
 func (l load) total() int { return l.live + l.oversize + l.imported }
@@ -59,9 +61,13 @@ func (b *backlog) limit(now Instant) int {
 // a client may always have its equal share of the limit, so that a flood is paid for by those who send it.
 //
 // The event of a check competes only with its like. Refusing it saves no work, since it must be counted
-// all the same, and that slows its entity's checks just when the node is short of time.
+// all the same, and that slows its entity's checks just when the node is short of time. Those that
+// come apart from their queries have a limit of their own, so that a flood's backlog drains beside new calls.
 func (b *backlog) takesLive(now Instant, shard shardmap.ShardID, from *Sender, size load) bool {
-	rivals, limit := b.live, b.limit(now)
+	rivals, limit := b.live-b.apart, b.limit(now)
+	if size.apart > 0 {
+		return min(b.byShard[shard], b.apart) < limit-b.apart
+	}
 	if size.counted > 0 {
 		rivals, limit = b.counted, max(limit, checkEventBytes)
 	}
@@ -104,7 +110,7 @@ func (b *backlog) hold(from *Sender, bytes int) {
 }
 
 func (b *backlog) finish(now Instant, shard shardmap.ShardID, size load) {
-	b.load.add(load{-size.live, -size.oversize, -size.counted, -size.imported})
+	b.load.add(load{-size.live, -size.oversize, -size.counted, -size.apart, -size.imported})
 	b.byShard[shard] -= size.live
 	b.answered.add(now, float64(size.total()))
 }

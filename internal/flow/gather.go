@@ -19,6 +19,8 @@ type Write[R any] struct {
 	Lone bool
 	// Counted marks the event of a check that saves after.
 	Counted bool
+	// Apart says that such an event has come without its query, so it is part of a client's backlog.
+	Apart bool
 	// From, if set, is its client.
 	From  *Sender
 	Reply R
@@ -99,7 +101,7 @@ func NewGatherer[R any](shards int, observer Observer) *Gatherer[R] {
 // or a stream's that has caught up, counts as an import, and may first wait for room.
 func (g *Gatherer[R]) Admit(now Instant, w Write[R]) bool {
 	if codec.IsCurrent(w.Command) {
-		size := liveLoad(len(w.Command), w.Counted)
+		size := liveLoad(len(w.Command), w.Counted, w.Apart)
 		if !g.backlog.takesLive(now, w.Shard, w.From, size) || !g.fits(&w) {
 			return false
 		}
@@ -285,5 +287,5 @@ func (g *Gatherer[R]) InFlight() (bytes int, importing bool) {
 
 // CheckEvents returns the share of the backlog's limit that the events of checks fill. It may pass 1.
 func (g *Gatherer[R]) CheckEvents(now Instant) float64 {
-	return float64(g.backlog.counted) / float64(g.backlog.limit(now))
+	return float64(g.backlog.counted+g.backlog.apart) / float64(g.backlog.limit(now))
 }

@@ -69,6 +69,9 @@ const (
 	// Refused batches pause for a RoundInterval, and twice as long after each further refusal, up to maxBackoff.
 	maxBackoff = 500 * time.Millisecond
 
+	// An EventWindow starts at firstEvents, and refusals narrow it to no less than fewestEvents.
+	firstEvents, fewestEvents = 64, 8
+
 	// A client may send again retryShare of the requests that were served, and retryReserve more in each DecayTime.
 	retryShare, retryReserve = 0.2, 100
 
@@ -80,6 +83,8 @@ const (
 const (
 	// Refusals cut a CheckLimit by limitCut, at most once in each limitCutInterval, and never below minAdmitted.
 	limitCut, limitCutInterval, minAdmitted = 0.9, 15 * time.Millisecond, 0.1
+	// A loop tells hot entities by up to readsCounted reads, of which they must have at least fewestHotReads.
+	readsCounted, fewestHotReads = 1024, 32
 	// limitSlack lets the first two cuts pass without effect, so that a node's short stall fails no further checks.
 	limitSlack = 0.25
 )
@@ -115,6 +120,8 @@ const (
 	// AnswerBudget is how long a turn answers reads while the node has more of them than it can answer.
 	// For reads with long timeouts it grows to maxAnswerBudget, which still leaves time for heartbeats.
 	AnswerBudget, maxAnswerBudget = 4 * time.Millisecond, 60 * time.Millisecond
+	// MaxAnswering is how long a loop answers and refuses reads before it does a slice of its other work, even within a turn.
+	MaxAnswering = maxAnswerBudget
 	// applyTimePerByte is about what applying costs, and maxBatchTime is a batch that gains nothing by growing.
 	applyTimePerByte, maxBatchTime = 16 * time.Nanosecond, 400 * time.Microsecond
 	// A node whose oldest task has waited for behindBy is short of CPU.

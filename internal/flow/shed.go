@@ -12,10 +12,15 @@ import (
 // turns have been too long for half of a read's timeout, the load is lasting, and that read is answered only within a
 // turn's first AnswerBudget. So the node answers as many reads as it can, and refuses the others at once. A read with a long
 // timeout gets a longer budget. Longer turns are no threat to it, and more answers then share each packet.
+//
+// The reads of a hot entity are refused sooner, and get less of each turn. So if a bot is the load, it alone pays for it.
 type Shedder struct {
 	turnBegan Instant
 	// overloadedSince is when the first long turn of the present overload ended, and longTurnAt when the last did.
 	overloadedSince, longTurnAt Instant
+	// shedsHotUntil is shortly after a read was last refused as hot. Until then, a new overload is taken for the same bot's.
+	shedsHotUntil Instant
+	reads         readCounts
 }
 
 // BeginTurn notes the start of a turn.
@@ -33,14 +38,38 @@ func (s *Shedder) EndTurn(now Instant) {
 
 // Sheds reports whether to refuse a read, whose caller waits for timeLeft after its arrival. Zero means no limit.
 func (s *Shedder) Sheds(now, arrival Instant, timeLeft time.Duration) bool {
-	patience := MaxWait
-	if timeLeft > 0 {
-		if now-arrival >= timeLeft {
-			return true
-		}
-		patience = min(patience, timeLeft/2)
+	if timeLeft > 0 && now-arrival >= timeLeft {
+		return true
 	}
+	patience := patienceOf(timeLeft)
 	return s.overloadedSince != 0 && now-s.turnBegan > min(max(AnswerBudget, patience/16), maxAnswerBudget) && now-s.overloadedSince > patience
+}
+
+// Overloaded reports whether turns have lately been long. Only then need reads be passed to ShedsAsHot.
+func (s *Shedder) Overloaded() bool { return s.overloadedSince != 0 }
+
+// ShedsAsHot counts a read by the hash of its entity, and reports whether to refuse it because that entity is hot.
+func (s *Shedder) ShedsAsHot(now Instant, timeLeft time.Duration, entity uint64) bool {
+	if !s.reads.add(entity) || now-s.turnBegan <= AnswerBudget/2 {
+		return false
+	}
+	first := now >= s.shedsHotUntil
+	if first && now-s.overloadedSince <= patienceOf(timeLeft)*7/8 {
+		return false
+	}
+	// Other reads are refused only if the overload outlasts the bot's part in it.
+	if s.reads.refused++; first || 3*s.reads.refused > s.reads.total {
+		s.overloadedSince = now
+	}
+	s.shedsHotUntil = now + 2*DecayTime
+	return true
+}
+
+func patienceOf(timeLeft time.Duration) time.Duration {
+	if timeLeft > 0 {
+		return min(MaxWait, timeLeft/2)
+	}
+	return MaxWait
 }
 
 // Slice returns how long a loop works on writes, peers and applying before it looks for reads again. lag is how long

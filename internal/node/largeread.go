@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/latelydb/lately/internal/serve"
-	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -14,8 +13,9 @@ const (
 	// largeReadMaxWait is how long a large read may wait for its turn before it is refused.
 	largeReadMaxWait = time.Second
 	maxLargeReads    = 1024
-	// No large answer is built while clients have yet to take maxUnsentBytes of earlier ones.
-	maxUnsentBytes = api.MaxRequestBytes
+	// Clients may leave maxUnsentBytes of answers untaken. An answer may fill two thirds of what is still free, so that slow
+	// readers of long answers leave room for shorter ones.
+	maxUnsentBytes = 2 * api.MaxRequestBytes
 	// Building an answer is followed by largeReadPauseFactor times as long a pause, which also pays for sending it.
 	largeReadPauseFactor = 3
 )
@@ -24,6 +24,8 @@ const (
 type largeRead struct {
 	serve.DeferredRead
 	until time.Time
+	// needs is the size of its answer, if that has been built and found no room.
+	needs int
 }
 
 // largeReader builds large answers one at a time, on a part of one core. So however many callers
@@ -41,31 +43,39 @@ func (l *largeReader) init(n *Node) { l.node, l.due = n, newSignal() }
 
 // add never blocks.
 func (l *largeReader) add(r serve.DeferredRead) {
+	l.enqueue(largeRead{DeferredRead: r, until: time.Now().Add(largeReadMaxWait)})
+}
+
+func (l *largeReader) enqueue(r largeRead) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == maxLargeReads {
-		l.refuse(r)
+		l.refuse(r.DeferredRead)
 		return
 	}
-	l.waiting = append(l.waiting, largeRead{r, time.Now().Add(largeReadMaxWait)})
+	l.waiting = append(l.waiting, r)
 	l.due.raise()
 }
 
 func (l *largeReader) refuse(r serve.DeferredRead) {
 	l.node.metrics.Refused("large_answers", 1)
-	r.Session.Refuse(r.Tag, wire.Overloaded, "too many large answers are being asked for; ask for fewer items")
+	r.Session.RefuseLarge(r.Tag)
 }
 
 func (l *largeReader) run() {
 	const shortestPause = time.Millisecond
 	var owed time.Duration
 	for l.node.ctx.Err() == nil {
-		r, found, othersWait := l.next()
+		room := l.room()
+		r, found, othersWait := l.next(room)
 		switch {
 		case found:
 			started := time.Now()
-			l.node.server.AnswerDeferred(r.DeferredRead)
-			l.sending = append(l.sending, r.Session)
+			if r.needs = l.node.server.AnswerDeferred(r.DeferredRead, room); r.needs > 0 {
+				l.enqueue(r)
+			} else {
+				l.sending = append(l.sending, r.Session)
+			}
 			owed += largeReadPauseFactor * time.Since(started)
 		case othersWait:
 			owed = shortestPause
@@ -82,14 +92,19 @@ func (l *largeReader) run() {
 	}
 }
 
-// next refuses the reads that have waited too long, and takes the oldest whose client is taking its replies.
-func (l *largeReader) next() (r largeRead, found, othersWait bool) {
+// room returns how long the next answer may be.
+func (l *largeReader) room() int {
 	unsent := 0
 	l.sending = slices.DeleteFunc(l.sending, func(s *serve.Session) bool {
 		bytes := s.Unsent()
 		unsent += bytes
 		return bytes == 0
 	})
+	return (maxUnsentBytes - unsent) * 2 / 3
+}
+
+// next refuses the reads that have waited too long, and takes the oldest that may fit and whose client is taking its replies.
+func (l *largeReader) next(room int) (r largeRead, found, othersWait bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -100,8 +115,8 @@ func (l *largeReader) next() (r largeRead, found, othersWait bool) {
 		}
 		return expired
 	})
-	i := slices.IndexFunc(l.waiting, func(r largeRead) bool { return r.Session.Unsent() == 0 })
-	if i < 0 || unsent >= maxUnsentBytes {
+	i := slices.IndexFunc(l.waiting, func(r largeRead) bool { return r.needs < room && r.Session.Unsent() == 0 })
+	if i < 0 {
 		return r, false, len(l.waiting) > 0
 	}
 	r = l.waiting[i]

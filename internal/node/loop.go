@@ -41,6 +41,8 @@ type loop struct {
 	busySince flow.Instant
 	// polledAt is when this loop last looked at the sockets.
 	polledAt flow.Instant
+	// answeringSince is when it last turned from other work to checks.
+	answeringSince flow.Instant
 }
 
 // A loop claims smallPoll connections at a time. Other loops can then take the rest, and few checks wait for one that
@@ -136,14 +138,21 @@ func (l *loop) turn() {
 	backlog := n.tasks.backlog(began)
 	l.worker.Busy = backlog.Behind() || n.server.Importing()
 	l.answerChecks(began)
+	l.workForSlice(backlog)
+}
 
-	answered := now().Mono
-	slice := flow.Slice(backlog.Lag, answered-began, n.server.CheckEvents())
+// workForSlice does steps 3 to 5 of a turn.
+func (l *loop) workForSlice(backlog flow.ApplyBacklog) {
+	n, answered := l.node, now().Mono
+	slice := flow.Slice(backlog.Lag, answered-l.answeringSince, n.server.CheckEvents())
 	if backlog.Outlasts(flow.MinSlice) {
 		n.loops.keepPolling()
 	}
-	l.readPeers()
-	n.stepIfDue()
+	// Peers that are far ahead get as much time as the checks have just had, since nothing commits without them.
+	for until, again := 2*answered-l.answeringSince, true; again; again = len(l.peers) > 0 && now().Mono < until {
+		l.readPeers()
+		n.stepIfDue()
+	}
 	l.admitWrites(slice / 2)
 	l.apply(answered + slice)
 	n.stepIfDue()
@@ -154,6 +163,7 @@ func (l *loop) turn() {
 
 // answerChecks serves a share of what each connection with questions has sent.
 func (l *loop) answerChecks(began flow.Instant) {
+	l.answeringSince = began
 	l.worker.Begin(began)
 	unfinished, answered := 0, len(l.askers) > 0
 	for last := false; ; {
@@ -174,18 +184,34 @@ func (l *loop) answerChecks(began flow.Instant) {
 	}
 }
 
-// answerFrom serves the askers from an index on, and releases those that it drains. It returns how many askers remain.
+// answerFrom serves the askers from an index on, and releases those that it drains. It returns how many of the served askers remain.
 func (l *loop) answerFrom(first int) int {
 	connections := len(l.askers)
 	if l.moreReady {
 		connections = largePoll
 	}
-	for _, s := range l.askers[first:] {
-		s.receive(l.worker, flow.TurnShare(connections))
+	end := len(l.askers)
+	for i := first; i < end; i++ {
+		l.askers[i].receive(l.worker, flow.TurnShare(connections))
+		l.interruptIfLong()
 	}
 	l.worker.Flush()
-	l.askers = l.askers[:first+len(slices.DeleteFunc(l.askers[first:], (*session).leavesLoop))]
-	return len(l.askers)
+	remaining := first + len(slices.DeleteFunc(l.askers[first:end], (*session).leavesLoop))
+	l.askers = slices.Delete(l.askers, remaining, end)
+	return remaining
+}
+
+// interruptIfLong does the turn's other work early. Refusing a flood on hundreds of connections can take seconds, in which
+// the node would otherwise lose its leases and apply nothing.
+func (l *loop) interruptIfLong() {
+	at := now().Mono
+	if at-l.answeringSince < flow.MaxAnswering {
+		return
+	}
+	l.worker.Flush()
+	l.poll(largePoll, 0)
+	l.workForSlice(l.node.tasks.backlog(at))
+	l.answeringSince = now().Mono
 }
 
 // admitWrites serves the connections without questions in rotation: at least one, and more until the time is up.

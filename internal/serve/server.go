@@ -32,7 +32,7 @@ type Config struct {
 	MemoryBudget int64
 	Metrics      Metrics
 	// Defer takes a read that would delay other clients if a worker answered it: its answer is large, or its client is
-	// slow to take replies. The shell later calls Server.AnswerDeferred or Session.Refuse. Defer must not block.
+	// slow to take replies. The shell later calls Server.AnswerDeferred or Session.RefuseLarge. Defer must not block.
 	Defer func(DeferredRead)
 	// NeverQuiet lets a simulation with few clients gather writes and hold acknowledgements, as a busy node does.
 	NeverQuiet bool
@@ -118,13 +118,17 @@ type DeferredRead struct {
 	ticket  replica.Ticket
 }
 
-// AnswerDeferred builds an answer of any legal size, and sends it. It passes a refusal on even where a worker would
-// have held the read, and the client then asks again.
-func (s *Server) AnswerDeferred(r DeferredRead) {
+// AnswerDeferred builds an answer of any legal size, and sends it if it fits the room. Otherwise it returns the room that it
+// needs. It passes a refusal on even where a worker would have held the read, and the client then asks again.
+func (s *Server) AnswerDeferred(r DeferredRead, room int) (needs int) {
 	reply := s.readPath.ReadLarge(r.Read, r.ticket, s.config.Clock)
+	if len(reply.Body) > room {
+		return len(reply.Body)
+	}
 	s.countRead(r.Shard, reply.Status)
 	r.Session.out.add(reply)
 	r.Session.out.flush()
+	return 0
 }
 
 func (s *Server) countRead(shard shardmap.ShardID, status wire.Status) {

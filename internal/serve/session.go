@@ -53,9 +53,10 @@ func (s *Session) Asks() bool { return s.asks }
 // Unsent returns how many bytes of replies the client has yet to take.
 func (s *Session) Unsent() int { return s.out.conn.Unsent() }
 
-// Refuse sends a refusal at once. Any goroutine may call it.
-func (s *Session) Refuse(tag uint64, status wire.Status, why string) {
-	s.out.add(wire.Reply{Tag: tag, Status: status, Body: []byte(why)})
+// RefuseLarge refuses a deferred read at once. Any goroutine may call it.
+func (s *Session) RefuseLarge(tag uint64) {
+	const why = "too many large answers are being asked for; ask for fewer items"
+	s.out.add(wire.Reply{Tag: tag, Status: wire.Overloaded, Concerns: wire.LargeReads, Body: []byte(why)})
 	s.out.flush()
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
@@ -175,6 +177,10 @@ func (w *Worker) read(op *queuedOp) {
 		// This is counted as no refusal, since the primary's answer is on its way.
 		w.send(s, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Body: tooBusyForHedges})
 		return
+	case w.shedsAsHot(op):
+		server.config.Metrics.Refused("hot_entity_checks", 1)
+		w.send(s, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Concerns: wire.HotEntityReads, Body: tooHot})
+		return
 	case w.shedder.Sheds(w.now, op.arrival, op.TimeLeft):
 		server.config.Metrics.Refused("deadline", 1)
 		w.send(s, wire.Reply{Tag: op.AnswerTag, Status: wire.Overloaded, Body: tooLate})
@@ -203,6 +209,14 @@ func (w *Worker) read(op *queuedOp) {
 	}
 }
 
+func (w *Worker) shedsAsHot(op *queuedOp) bool {
+	if !w.shedder.Overloaded() || len(op.Query) == 0 {
+		return false
+	}
+	_, key, _ := codec.EventOfQuery(op.Query)
+	return len(key) > 0 && w.shedder.ShedsAsHot(w.now, op.TimeLeft, xxh3.Hash(key))
+}
+
 const (
 	noSuchShard = "the cluster has no such shard"
 	lacksRight  = "the token lacks the right"
@@ -210,6 +224,7 @@ const (
 
 var (
 	tooBusyForHedges = []byte("the node is too busy for hedged reads")
+	tooHot           = []byte("the node has more checks than it can answer, and one of this check's entities has more than its share")
 	tooLate          = []byte("the node has more checks than it can answer within this one's timeout")
 )
 

@@ -110,7 +110,8 @@ func (s *Server) admit(now flow.Instant, from *Session, op *wire.Op, command []b
 		return s.RefusalReply(op.Shard, refusal), false
 	}
 	w := flow.Write[pendingWrite]{
-		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, Counted: op.FromCheck, From: &from.sender,
+		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, From: &from.sender,
+		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
 		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: from.asks},
 	}
 	// If the client may not ask this query, it gets no answer here, and a refusal when it asks again as a read.

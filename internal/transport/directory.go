@@ -25,6 +25,9 @@ const (
 	// that a failed request merely suggests.
 	awaitedRefreshGap   = 25 * time.Millisecond
 	suggestedRefreshGap = 500 * time.Millisecond
+	// A slow refresh opens connections to several nodes, which may all be short of CPU. The next suggested one therefore
+	// waits slowRefreshFactor times as long as it took.
+	slowRefreshFactor = 3
 	// RoutineRefreshGap is the longest that a client goes without asking for the map.
 	RoutineRefreshGap = 30 * time.Second
 	refreshTimeout    = 2 * time.Second
@@ -79,14 +82,14 @@ func (d *directory) request(why client.Refresh) {
 
 // takeIfDue returns how long the next refresh must still wait. If it needn't, it takes the reasons for it. A node
 // announces a version only once, and a refresh may ask another that is behind, so refreshes go on until one brings it.
-func (d *directory) takeIfDue(sinceLast, routine time.Duration) (wait time.Duration, awaited bool) {
+func (d *directory) takeIfDue(sinceLast, lastTook, routine time.Duration) (wait time.Duration, awaited bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	gap, awaited := routine, d.wanted.Awaited
 	if awaited {
 		gap = awaitedRefreshGap
 	} else if d.wanted.Suggested || d.wanted.Announced > d.view().Version {
-		gap = suggestedRefreshGap
+		gap = max(suggestedRefreshGap, slowRefreshFactor*lastTook)
 	}
 	if sinceLast >= gap {
 		d.wanted.Awaited, d.wanted.Suggested = false, false
@@ -99,8 +102,9 @@ func (c *Client) runRefresher() {
 	d, ctx := c.directory, c.lifetime
 	defer d.httpClient.Close()
 	routine := RoutineRefreshGap - rand.N(RoutineRefreshGap/2) // so that clients which start together don't ask together
+	var took time.Duration
 	for last := now(); ctx.Err() == nil; {
-		wait, awaited := d.takeIfDue(now()-last, routine)
+		wait, awaited := d.takeIfDue(now()-last, took, routine)
 		if wait > 0 {
 			select {
 			case <-time.After(wait):
@@ -119,6 +123,7 @@ func (c *Client) runRefresher() {
 			d.onRefreshFailure(err)
 		}
 		cancel()
+		took = min(now()-last, refreshTimeout)
 		if core := c.lock(now()); err != nil && (err.Code == api.CodeUnauthenticated || err.Code == api.CodeForbidden) {
 			core.FailRefresh(err)
 		} else {

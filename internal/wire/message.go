@@ -117,6 +117,8 @@ type Reply struct {
 	StalenessMs uint32
 	// Congested, with Overloaded, says that the node has too many writes in hand, so that sending fewer would help.
 	Congested bool
+	// Concerns, of a read that is refused as Overloaded, says which of the client's reads are too many.
+	Concerns Concern
 	// RefusingWrites, of an answer, says that the shard is turning events away. Of a write, it says
 	// that what was refused will be for a while.
 	RefusingWrites bool
@@ -152,8 +154,11 @@ func AppendReply(dst []byte, r Reply) []byte {
 	dst = binary.AppendUvarint(dst, uint64(r.Primary))
 	dst = binary.AppendUvarint(dst, r.Epoch)
 	dst = binary.AppendUvarint(dst, r.Position)
+	// A refusal has no other use for this field.
 	if r.Congested {
-		r.StalenessMs = 1 // a refusal has no other use for the field
+		r.StalenessMs = 1
+	} else if r.Concerns != AllReads {
+		r.StalenessMs = 1 + uint32(r.Concerns)
 	}
 	dst = binary.AppendUvarint(dst, uint64(r.StalenessMs))
 	if r.StreamLagMs != 0 {
@@ -192,8 +197,23 @@ func ParseReply(message []byte) (Reply, error) {
 		return Reply{}, ErrMalformed
 	}
 	if r.Status == Overloaded {
-		r.Congested, r.StalenessMs = r.StalenessMs != 0, 0
+		if r.StalenessMs > 1 && r.StalenessMs-1 <= uint32(LargeReads) {
+			r.Concerns = Concern(r.StalenessMs - 1)
+		}
+		r.Congested, r.StalenessMs = r.StalenessMs == 1, 0
 	}
 	r.Body = d.Rest()
 	return r, nil
 }
+
+// Concern says which reads a node has too many of.
+type Concern uint8
+
+// The concerns.
+const (
+	AllReads Concern = iota
+	// HotEntityReads are those of the refused read's entity.
+	HotEntityReads
+	// LargeReads are those with large answers. The node has time for others.
+	LargeReads
+)

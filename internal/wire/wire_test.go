@@ -123,6 +123,7 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 		{request(saveFirst), []byte{12, 0, 0, 0, 4, 7, 0x0b, 5, 17, 0, 0, 1, 'q', 0, 1, 'c'}},
 		{request(Op{AnswerTag: 12}), []byte{5, 0, 0, 0, 4, 7, 0, 6, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: Overloaded, Congested: true, Primary: 2}), []byte{7, 0, 0, 0, 5, 0, 5, 2, 0, 0, 1}},
+		{AppendReply(nil, Reply{Tag: 5, Status: Overloaded, Concerns: LargeReads}), []byte{7, 0, 0, 0, 5, 0, 5, 0, 0, 0, 3}},
 		{AppendReply(nil, Reply{Tag: 5, Role: RoleSecondary, RefusingWrites: true}), []byte{7, 0, 0, 0, 0, 0x82, 5, 0, 0, 0, 0}},
 		{AppendReply(nil, Reply{Tag: 5, Status: NotPrimary, Primary: 2, Epoch: 3}), []byte{7, 0, 0, 0, 1, 0, 5, 2, 3, 0, 0}},
 	} {
@@ -134,7 +135,7 @@ func TestMessagesHaveTheirDocumentedBytes(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	f.Add(request(read, write, saveFirst, saveAfter, Op{}))
-	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, true, 6, true, 1 << 40, []byte("body")}))
+	f.Add(AppendReply(nil, Reply{1, TooStale, 2, RoleSecondary, 3, 4, 5, false, AllReads, true, 6, true, 1 << 40, []byte("body")}))
 	f.Add(AppendReply(nil, Reply{Status: Overloaded, Congested: true}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		r := NewReader(bytes.NewReader(stream), 1<<16)

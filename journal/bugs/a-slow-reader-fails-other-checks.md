@@ -1,13 +1,15 @@
 # A slow reader makes other clients' checks fail
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
-**How it shows.** One client asked for large answers and didn't read them. Another client's large answers were then refused, and it began to fail its own small counts.
+**How it showed.** Four clients each read an answer of 14 MB at 2 Mbit/s. Another client's answers of 100 KB were then refused, and it began to fail its own small counts.
 
-**Cause.** A node builds no large answer while 16 MiB are unsent to anyone (`internal/node/largeread.go`). `Check.answered` takes that refusal for overload, and lowers its limit for the whole node.
+**Cause.** A node built no large answer while 16 MiB were unsent to anyone (`internal/node/largeread.go`). `Check.answered` took that refusal for overload, and lowered its limit for the whole node.
 
-**Lead for a fix,** untried. Lower the limit only for lateness, and close a connection that holds an answer for long.
+**Fix.** The refusal says that it concerns only large answers, and lowers no limit. And an answer may fill two thirds of what is still free of 32 MiB, so slow readers of long answers leave room for shorter ones. The most that can be unsent is as before.
 
-**Test.** `TestKnownRefusalsOfLargeAnswersFailNoSmallCheck` in `internal/client`.
+**Tests.** `TestRefusalsOfLargeAnswersFailNoSmallCheck` in `internal/client`, and `TestSlowReadersLeaveRoomForShorterAnswers` in `internal/proof/verify/stress`.
+
+**Cost.** An answer that finds no room is built twice. Slow readers still keep out answers as long as their own.

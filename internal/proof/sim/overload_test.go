@@ -154,3 +154,19 @@ func TestEventsThatAreRefusedForMemoryDoNotMultiply(t *testing.T) {
 		s.expect(saved == payments.sent, "%d of %d events count", saved, payments.sent)
 	})
 }
+
+func TestABotThatSaturatesANodeSparesItsNeighbours(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	tellOnce(t, answering, func(s *story) {
+		clients := s.newCrowd(20)
+		bot, neighbours := clients.checkers([]string{s.oracle.nameIn(0, card, "hot")}, false), clients.checkers(s.crowdCards(), false)
+		bot.timeout, neighbours.timeout = 100*time.Millisecond, 100*time.Millisecond
+		bot.start(10_000)
+		neighbours.start(1500)
+		s.run(2 * time.Second)
+		bot.perSecond, neighbours.perSecond = 0, 0
+		if failed := neighbours.shed + neighbours.timedOut; failed > neighbours.sent/100 {
+			t.Errorf("%d of the neighbours' %d checks failed", failed, neighbours.sent)
+		}
+	})
+}

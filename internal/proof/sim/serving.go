@@ -52,7 +52,9 @@ type appliedEntry struct{ data, outcomes []byte }
 func (p *process) startServing() {
 	p.server = serve.New(serve.Config{
 		Self: p.id, Map: p.shards, ReadPath: p.host.ReadPath(), Clock: loopClock{p}, MemoryBudget: memoryBudget, Metrics: loopCosts{p},
-		Defer:      func(r serve.DeferredRead) { p.later(time.Millisecond, func() { p.server.AnswerDeferred(r) }) },
+		Defer: func(r serve.DeferredRead) {
+			p.later(time.Millisecond, func() { p.server.AnswerDeferred(r, wire.MaxMessageBytes) })
+		},
 		NeverQuiet: p.c.round > 0 && !p.c.crowded,
 	})
 	p.worker, p.wakeAt = p.server.NewWorker(), flow.Never
