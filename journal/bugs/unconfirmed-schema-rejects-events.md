@@ -10,7 +10,7 @@ Found by several independent testers.
 
 **Fix.** A refresh that calls wait for asks nodes until one has a newer schema or two have answered (one, in a cluster of one). Only two answers confirm. Until then a call that the schema refuses waits, and ends as `unknown`. A bad ID or time is rejected at once, since no schema changes that. `Erase`, `Locate` and imports follow the same rule. A refused token ends the waiting calls.
 
-**What remains.** Two nodes that are cut off together can confirm an old schema, [unless they share a zone](two-cut-off-nodes-confirm-an-old-schema.md). Asking the catalog instead would make calls depend on it.
+**Later.** Two nodes that were cut off together could still confirm an old schema, so [a primary's lease took their place](two-cut-off-nodes-confirm-an-old-schema.md).
 
 **Test.** `TestNothingIsRejectedUnderASchemaThatIsNotConfirmed` and `TestACutOffNodeKeepsNoClientFromTheNewSchema` in `transport`. `TestCallsThroughFailures` had expected a lone node to reject an event by its schema. It expects `unknown` for that, and a rejection for an event with no ID.
 
