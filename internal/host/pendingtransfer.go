@@ -48,7 +48,7 @@ type pendingSuccession struct {
 	// owedTo is the successor that has yet to be sent the transfer of owedEpoch.
 	owedTo    shardmap.NodeID
 	owedEpoch replica.Epoch
-	// servedEpoch is the last in which this copy has served as primary. Its answers may miss attempts until mayMissUntil.
+	// servedEpoch is the last in which this copy has served as primary, or has handed over. Its answers may miss attempts until mayMissUntil.
 	servedEpoch  replica.Epoch
 	mayMissUntil replica.Instant
 	// inheritedEpoch is that of the newest transfer received, whose sender may have missed attempts until inheritedDoubt.
@@ -58,26 +58,33 @@ type pendingSuccession struct {
 
 // mayMissUntil returns the View's MayMissUntil.
 func (h *Host) mayMissUntil(g *group, v *View) replica.Instant {
-	s := &g.succession
 	if v.LeaseUntil == 0 || g.id == shardmap.Catalog {
 		return 0
 	}
-	if s.servedEpoch != v.Epoch {
-		s.servedEpoch, s.mayMissUntil = v.Epoch, h.now.Mono+MayMissFor
-		if v.SchemaVersion == 0 { // no earlier primary can have answered
-			s.mayMissUntil = 0
-		}
+	s := &g.succession
+	if s.servedEpoch != v.Epoch && v.SchemaVersion == 0 { // no earlier primary can have answered
+		s.servedEpoch, s.mayMissUntil = v.Epoch, 0
 	}
-	if s.inheritedEpoch+1 == v.Epoch {
+	return s.doubtIn(v.Epoch, h.now.Mono)
+}
+
+// doubtIn returns until when this copy, as the primary of an epoch, may not know of events that earlier primaries have counted.
+func (s *pendingSuccession) doubtIn(epoch replica.Epoch, now replica.Instant) replica.Instant {
+	if s.servedEpoch != epoch {
+		s.servedEpoch, s.mayMissUntil = epoch, now+MayMissFor
+	}
+	if s.inheritedEpoch+1 == epoch {
 		s.mayMissUntil = min(s.mayMissUntil, s.inheritedDoubt)
 	}
 	return s.mayMissUntil
 }
 
-// noteHandover schedules a transfer, if the change of view shows that this primary has just handed over.
+// noteHandover schedules a transfer, if the change of view shows that this primary has just handed over. One that has not
+// served yet passes on what it has inherited.
 func (h *Host) noteHandover(g *group, before, after *View) {
 	handedOver := before != nil && before.Leads && !after.Leads && before.Epoch == after.Epoch && after.Primary != 0
-	if handedOver && g.succession.servedEpoch == after.Epoch && h.shards.Rules >= codec.RulesV3 {
+	if handedOver && g.id != shardmap.Catalog && h.shards.Rules >= codec.RulesV3 {
+		g.succession.doubtIn(after.Epoch, h.now.Mono)
 		g.succession.owedTo, g.succession.owedEpoch = after.Primary, after.Epoch
 	}
 }

@@ -1,6 +1,6 @@
 # A join or a removal can flag a shard's answers for 40 s
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -27,3 +27,13 @@ Release 18b4357 has it too, but there the flag lasts 3 s.
 
 From reading, and not confirmed by a trace: `noteHandover` (`internal/host/pendingtransfer.go`) sends a transfer only if the copy has served in its epoch. A successor that hands over again before it serves sends none, so the next one takes its election for unplanned.
 In the run under load, the flag began after an epoch in which no node answered, between two that were 100 ms apart.
+
+A trace on real processes then confirmed it: in both runs that showed the flag, that shard alone had a handover by a primary that had not served. Such a primary also dropped the events that it had been handed, though the flag covered for that.
+
+## Fix
+
+Every primary that hands over sends a transfer. One that has not served passes on the events and the doubt that it has inherited. The steps above then passed in 4 of 4 runs of 16 changes, after failing in 2 of 3.
+
+**Test.** `TestASuccessorThatHandsOverBeforeItServesPassesOnWhatItWasHanded` in `internal/proof/sim`, which failed before.
+
+**Cost.** None.

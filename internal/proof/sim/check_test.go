@@ -150,6 +150,22 @@ func TestASuccessorIsHandedTheEventsThatChecksHaveCounted(t *testing.T) {
 	})
 }
 
+func TestASuccessorThatHandsOverBeforeItServesPassesOnWhatItWasHanded(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.countRefused(5)
+		before, _ := s.checkAt(s.n1)
+		s.planner.want(0, 2, 1, 3)
+		s.until("an election", func() bool { return s.n2.view(0).Leads })
+		s.n2.process.applyStalled = true
+		s.planner.want(0, 3, 1, 2)
+		s.until("a second handover", func() bool { return s.n2.view(0).Successor == s.n3.id })
+		s.expect(s.n2.view(0).LeaseUntil == 0, "the first successor has served")
+		s.n2.process.applyStalled = false
+		after, mayMiss := s.checkAt(s.n3)
+		s.expect(after == before+1 && !mayMiss, "a check saw %d events, and the next %d; it may miss some: %t", before, after, mayMiss)
+	})
+}
+
 // The successor admits the event before it has looked at what it was handed.
 func TestAQuestionThatExcludesItsEventCountsWhatItsPrimaryWasHanded(t *testing.T) {
 	tell(t, datacentre, func(s *story) {
