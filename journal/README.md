@@ -127,22 +127,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [`--backslash-escapes` leaves both backslashes in an unquoted cell, unless tabs separate it](bugs/backslash-escapes-skips-unquoted-cells.md)
-- [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
-- [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
-- [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
-- [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A record's timestamp is accepted as the time of unwrapped, CloudEvents and Maxwell changes, and a resend counts twice](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
-- [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
-- [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
-- [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
-- [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
-- [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [An empty batch keeps a Python client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
-- [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [Beside a crash, the resend of a check's event with a long string is `rejected` without `may_count`, and counts](bugs/a-resend-overtakes-a-checks-event.md)
@@ -151,8 +141,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
-- [One check's answers come from two moments](bugs/answers-from-two-moments.md)
-- [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
 - [Ordinary events with `op`, `source` and `before` are refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
@@ -162,6 +150,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Partly fixed
 
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
+- [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
@@ -170,8 +159,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
+- [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
-- [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
 
 ### Fixed
 
@@ -182,6 +171,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
+- [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
 - [A checkpoint that can't be read is never replaced](bugs/an-unreadable-checkpoint-stays.md)
@@ -191,7 +181,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
 - [A far deadline breaks a client's connections](bugs/a-far-deadline-breaks-connections.md)
-- [A field that is declared again with another type makes a stream's true copy a conflict](bugs/a-retyped-field-conflicts-in-a-stream.md)
 - [A file loses an event that came just after an erasure](bugs/a-file-loses-an-event-just-after-an-erasure.md)
 - [A fill after a raised `keep` is refused under live traffic](bugs/a-fill-after-a-raised-keep-is-refused.md)
 - [A fill clears the marks of given-up events](bugs/fill-clears-given-up-marks.md)
@@ -205,10 +194,12 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A handover drops admitted events](bugs/handover-drops-admitted-events.md)
 - [A handover makes cards incomplete for the events of failed checks](bugs/a-handover-marks-the-events-of-failed-checks.md)
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
+- [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
+- [A lone node that stops can't mark the events that it gives up](bugs/a-lone-node-that-stops-marks-nothing.md)
 - [A new entity type misses the events of a sender that lags](bugs/a-new-type-misses-events.md)
 - [A new object skips events that were removed and imported again](bugs/a-new-object-skips-events-that-come-again.md)
 - [A new primary's flag ends before earlier attempts are back](bugs/burst-flag-ends-too-early.md)
@@ -220,6 +211,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
+- [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
@@ -234,6 +226,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
 - [A retirement, or a start before retention, left short answers complete](bugs/short-answers-after-a-retirement-or-a-start.md)
+- [A rolling upgrade makes cards incomplete for the events of failed checks](bugs/an-upgrade-marks-the-events-of-failed-checks.md)
 - [A row that an import left out is later called already saved](bugs/a-row-left-out-is-already-saved.md)
 - [A running consumer leaves a live cluster for another at one of its addresses](bugs/a-consumer-leaves-its-cluster-for-another.md)
 - [A running consumer never fed a new entity type](bugs/consumer-passes-records-under-an-old-schema.md)
@@ -241,6 +234,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A second request for erasure exits with 0, and misses events that are on their way](bugs/a-second-erasure-misses-events-on-their-way.md)
 - [A shard forgets to wait for vouch](bugs/a-shard-forgets-to-wait-for-vouch.md)
 - [A shard that is recovered empty forgets every erasure, and its repair brings the entities back](bugs/an-empty-shard-forgets-old-erasures.md)
+- [A slow reader makes other clients' checks fail](bugs/a-slow-reader-fails-other-checks.md)
 - [A snapshot's skipped rows use up the trial of a stream's mapping](bugs/a-snapshot-uses-up-the-trial-of-a-mapping.md)
 - [A spin lock froze a whole node](bugs/spin-lock-freezes-a-node.md)
 - [A stand-in forgets each attempt after 5 s](bugs/stand-in-forgets-a-burst.md)
@@ -252,7 +246,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
+- [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
+- [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
@@ -267,6 +263,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event given up after a new require is never marked](bugs/give-up-after-new-require.md)
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
+- [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
@@ -292,6 +289,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
 - [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
+- [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
 - [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
@@ -311,6 +309,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
 - [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
+- [The judges excuse some bugs](bugs/the-judges-excuse-bugs.md)
+- [The last release's program loads a newer program's `--disjoint` import again](bugs/the-last-release-repeats-a-newer-import.md)
 - [The Python and Java clients shared their calls between a cluster and its restore](bugs/python-client-uses-a-test-of-a-backup.md)
 - [The repair that a refused import prints leaves the rest of its files unloaded](bugs/an-imports-advised-repair-leaves-rows-out.md)
 - [The rerun of a `--disjoint` import from files that have grown loses rows](bugs/a-rerun-from-grown-files-loses-rows.md)
