@@ -35,9 +35,10 @@ type writeQueue struct {
 
 // pendingWrite is what it takes to acknowledge an admitted write.
 type pendingWrite struct {
-	session  *Session
-	tag      uint64
-	outcomes int
+	session    *Session
+	tag        uint64
+	outcomes   int
+	hasUpdates bool // or else its one outcome is of a command such as a stream's heartbeat
 	// deadline is how long the acknowledgement may wait to share a packet, and sessionAsks says that answers go its way.
 	deadline    flow.Instant
 	sessionAsks bool
@@ -112,7 +113,7 @@ func (s *Server) admit(now flow.Instant, from *Session, op *wire.Op, command []b
 	w := flow.Write[pendingWrite]{
 		Shard: op.Shard, Command: command, Urgent: op.Urgent, Lone: op.Lone, From: &from.sender,
 		Counted: op.FromCheck, Apart: op.FromCheck && !op.SavesEvent,
-		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: from.asks},
+		Reply: pendingWrite{session: from, tag: op.AckTag, deadline: now + op.AckWithin, sessionAsks: from.asks, hasUpdates: kind.HasUpdates()},
 	}
 	// If the client may not ask this query, it gets no answer here, and a refusal when it asks again as a read.
 	if len(op.Command) > 0 && len(op.Query) > 0 && from.rights.Has(rightToAsk(op.Query)) {
@@ -250,11 +251,26 @@ func (q *writeQueue) finish(now flow.Instant, p *Proposal, applied bool) {
 	q.gatherer.Finish(now, (*flow.Entry[pendingWrite])(p), applied)
 }
 
+// outcomesOfUpdates leaves out those of the commands that have none.
+func (p *Proposal) outcomesOfUpdates(outcomes []byte) (ofUpdates []byte) {
+	if !slices.ContainsFunc(p.Replies, func(w pendingWrite) bool { return !w.hasUpdates }) {
+		return outcomes
+	}
+	for i := range p.Replies {
+		write := &p.Replies[i]
+		if write.hasUpdates {
+			ofUpdates = append(ofUpdates, outcomes[:write.outcomes]...)
+		}
+		outcomes = outcomes[write.outcomes:]
+	}
+	return ofUpdates
+}
+
 // Applied acknowledges the writes of an entry that has been applied. The replies leave in RunDue, or with an answer.
 func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte, forgottenUpTo uint64) {
 	s := w.server
 	now := s.config.Clock.Mono()
-	s.config.Metrics.Acknowledged(p.Shard, outcomes, now-p.ProposedAt)
+	s.config.Metrics.Acknowledged(p.Shard, p.outcomesOfUpdates(outcomes), now-p.ProposedAt)
 	// A shard that has no schema yet, or another, logs updates and doesn't apply them. Checks must go on counting those.
 	applied := !slices.ContainsFunc(outcomes, func(outcome byte) bool { return codec.Outcome(outcome).Retryable() })
 	for i := range p.Replies {

@@ -1,13 +1,15 @@
 # An idle consumer counts as traffic
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
 **How it shows.** A consumer on an empty topic shows as 192 updates a second on the status page, in `lately top` and in `lately_updates_total`, so dead producers look alive.
 
-**Cause.** By reading: its advances are counted as acknowledged updates.
+**Cause.** Its advances are counted as acknowledged updates.
 
-**Lead for a fix,** untried. Count only events' updates.
+**Fix.** Only the outcomes of live, imported and streamed updates count. Other commands, such as a repair's steps, had counted too, also as unsaved updates.
 
-**Test.** `TestKnownAnIdleConsumerIsNoTraffic` in `internal/proof/e2e`.
+**Test.** `TestAnIdleConsumerIsNoTraffic` in `internal/proof/e2e`.
+
+**Cost.** An entry that has both kinds of command copies its outcomes. Not measured.

@@ -359,3 +359,16 @@ func TestAConsumerWithTLSAndSASLAndItsOwnRight(t *testing.T) {
 	c.refused("forbidden", asConsumer("record", "card_id=c1")...)
 	c.refused("forbidden", asConsumer("consume", "retire", "payments", "--abandon")...)
 }
+
+func TestAnIdleConsumerIsNoTraffic(t *testing.T) {
+	s := streamTo(startSingle(t))
+	s.waitForLog(s.consume(), "consuming")
+	for _, want := range []string{"0", "1"} {
+		s.wantAll(true)
+		if metrics := s.get(s.Addrs()[0], "/metrics"); !strings.Contains(metrics, "\nlately_updates_total "+want+"\n") {
+			_, rest, _ := strings.Cut(metrics, "\nlately_updates_total ")
+			t.Fatalf("after %s events, the node counts %.10q updates", want, rest)
+		}
+		s.produce(1)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -138,20 +137,5 @@ func TestKnownAChecksAnswersComeFromOneMoment(t *testing.T) {
 			bug.Errorf("%d attempts with the event, and %d without it", a[0].Value, a[1].Value)
 			return
 		}
-	}
-}
-
-func TestKnownAnIdleConsumerIsNoTraffic(t *testing.T) {
-	bug := knownbug.Open(t, "an-idle-consumer-counts-as-traffic")
-	s := streamTo(startSingle(t))
-	s.waitForLog(s.consume(), "consuming")
-	s.wantAll(true)
-	lines := strings.Split(s.get(s.Addrs()[0], "/metrics"), "\n")
-	counted := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "lately_updates_total") })
-	if counted < 0 {
-		t.Fatal("the node has no lately_updates_total")
-	}
-	if !strings.HasSuffix(lines[counted], " 0") {
-		bug.Errorf("with no event at all: %s", lines[counted])
 	}
 }
