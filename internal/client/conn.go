@@ -16,6 +16,8 @@ import (
 // one for reads and the small writes that share their packets, and one for other writes.
 type Conn struct {
 	Node shardmap.NodeID
+	// Relay, if not zero, is the node that the shell dials through if it can't reach Node.
+	Relay shardmap.NodeID
 	// Shell is for the shell's own state of the connection.
 	Shell any
 

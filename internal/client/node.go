@@ -30,6 +30,7 @@ type node struct {
 	redialGap time.Duration
 	// predial says that the node is to be dialed before any operation needs it.
 	predial bool
+	relays  relays
 
 	liveness
 	sendQueue
@@ -69,7 +70,7 @@ func (c *Client) node(id shardmap.NodeID) *node {
 // connTo returns a node's connection for reads or for writes, and dials it if need be.
 func (c *Client) connTo(n *node, kind opKind) *Conn {
 	if n.conns[kind] == nil {
-		n.conns[kind] = &Conn{Node: n.id, node: n, usedAt: c.now, heardAt: c.now}
+		n.conns[kind] = &Conn{Node: n.id, Relay: n.takeRelay(), node: n, usedAt: c.now, heardAt: c.now}
 		c.out.Dial = append(c.out.Dial, n.conns[kind])
 		if c.maintainAt == flow.Never {
 			// Each client maintains at another moment, so that a thousand don't dial a new node together.

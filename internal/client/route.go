@@ -251,6 +251,9 @@ func (c *Client) handle(o *op, reply *wire.Reply, from *node, sentAt flow.Instan
 		} else if reply.Status != wire.TooStale && from.id == c.Primary(o.shard) {
 			c.shards[o.shard].notePrimaryRefused(sentAt, c.now)
 		}
+		if reply.Primary == c.Primary(o.shard) {
+			c.noteNamedPrimary(from, reply.Primary)
+		}
 		c.retry(o, from.refusal(reply))
 	default:
 		c.deliver(o, reply, from)

@@ -14,8 +14,8 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return api.Errorf(api.CodeInvalid, "%v", err)
 	}
-	need := anyToken
-	if hello.Purpose != wire.Client {
+	need, fromNode := anyToken, hello.Purpose != wire.Client && hello.Purpose != wire.Relay
+	if fromNode {
 		need = nodesOnly
 	}
 	if err := s.admit(r, need); err != nil {
@@ -24,7 +24,7 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 	m := s.member.Load()
 	switch {
 	case m == nil:
-		if hello.Purpose != wire.Client && hello.FromAddr != "" {
+		if fromNode && hello.FromAddr != "" {
 			trySend(s.bootstrap.callers, hello)
 		}
 		return errNotMember
@@ -34,6 +34,8 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 		return api.Errorf(api.CodeUnavailable, "this is node %d (%s), not node %d", m.id, s.self.Name, hello.To)
 	case hello.Purpose == wire.Client:
 		return m.serveClient(w, r)
+	case hello.Purpose == wire.Relay:
+		return m.serveRelay(w, r, hello.RelayTo)
 	}
 	return m.servePeer(w, r, hello)
 }

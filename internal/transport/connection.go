@@ -91,9 +91,9 @@ func (c *Client) runConnection(conn *connection) {
 }
 
 func (c *Client) dialAndReceive(conn *connection, addr string) error {
-	ctx, cancel := context.WithTimeout(c.lifetime, dialTimeout)
-	dialed, nodeRules, err := c.dialer.Dial(ctx, addr, conn.core.Node, wire.Client)
-	cancel()
+	ctx, cancel := context.WithCancel(c.lifetime)
+	defer cancel()
+	dialed, nodeRules, err := c.dial(ctx, conn, addr)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ const (
 	headerFrom    = "Lately-From"
 	headerTo      = "Lately-To"
 	headerPurpose = "Lately-Purpose"
+	headerRelayTo = "Lately-Relay-To"
 	headerRules   = "Lately-Rules"
 
 	// HeaderCluster names the cluster that a request is meant for, in hexadecimal. A node of any other refuses it.
@@ -44,9 +45,10 @@ const (
 // queues behind another.
 type Purpose string
 
-// The purposes of a connection. All but Client are between nodes.
+// The purposes of a connection. All but Client and Relay are between nodes.
 const (
 	Client    Purpose = "client"
+	Relay     Purpose = "relay"
 	Log       Purpose = "log"
 	Heartbeat Purpose = "heartbeat"
 	Pages     Purpose = "pages"
@@ -60,6 +62,8 @@ type Hello struct {
 	FromAddr string          // where From listens
 	To       shardmap.NodeID
 	Purpose  Purpose
+	// RelayTo is the node that a Relay connection leads to.
+	RelayTo shardmap.NodeID
 	// Rules are those that From requires of its peers.
 	Rules codec.Rules
 }
@@ -87,12 +91,14 @@ func (d *Dialer) Dial(ctx context.Context, addr string, to shardmap.NodeID, purp
 
 // DialRequiring is Dial for a node that requires these rules of its peers. It returns those that the peer requires.
 func (d *Dialer) DialRequiring(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose, ours codec.Rules) (net.Conn, codec.Rules, error) {
-	request, err := d.request(ctx, addr, to, purpose)
+	request, err := d.request(ctx, addr, to, purpose, ours)
 	if err != nil {
 		return nil, 0, err
 	}
-	request.Header.Set(headerRules, strconv.Itoa(int(ours)))
-	request.Header.Set(HeaderNewestRules, strconv.Itoa(int(codec.NewestRules)))
+	return d.open(ctx, addr, request)
+}
+
+func (d *Dialer) open(ctx context.Context, addr string, request *http.Request) (net.Conn, codec.Rules, error) {
 	dial := d.DialContext
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
@@ -124,7 +130,7 @@ func (d *Dialer) DialRequiring(ctx context.Context, addr string, to shardmap.Nod
 	return conn, theirs, nil
 }
 
-func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose) (*http.Request, error) {
+func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, purpose Purpose, ours codec.Rules) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+Path, nil)
 	if err != nil {
 		return nil, err
@@ -136,6 +142,8 @@ func (d *Dialer) request(ctx context.Context, addr string, to shardmap.NodeID, p
 	header.Set(headerFrom, strconv.FormatUint(uint64(d.From), 10))
 	header.Set(headerTo, strconv.FormatUint(uint64(to), 10))
 	header.Set(headerPurpose, string(purpose))
+	header.Set(headerRules, strconv.Itoa(int(ours)))
+	header.Set(HeaderNewestRules, strconv.Itoa(int(codec.NewestRules)))
 	if d.FromAddr != "" {
 		header.Set(HeaderFromAddr, d.FromAddr)
 	}
@@ -200,7 +208,7 @@ func ParseHello(r *http.Request) (Hello, error) {
 		return Hello{}, errors.New("the caller was built with the second release of Lately, which this node can't talk to; upgrade it")
 	}
 	switch hello.Purpose {
-	case Client, Log, Heartbeat, Pages:
+	case Client, Relay, Log, Heartbeat, Pages:
 	default:
 		return Hello{}, fmt.Errorf("%s: unknown purpose %q", headerPurpose, hello.Purpose)
 	}
@@ -214,6 +222,9 @@ func ParseHello(r *http.Request) (Hello, error) {
 		return Hello{}, err
 	}
 	hello.To, err = nodeHeader(r, headerTo)
+	if err == nil && hello.Purpose == Relay {
+		hello.RelayTo, err = nodeHeader(r, headerRelayTo)
+	}
 	if err != nil {
 		return Hello{}, err
 	}

@@ -1,13 +1,19 @@
 # A primary that only its callers can't reach takes no writes
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
-**How it shows.** A gateway lost its path to one node, which its peers still reached. That node's shards took none of the gateway's events until the path was back.
+**How it showed.** A gateway lost its path to one node, which its peers still reached. That node's shards took none of the gateway's events until the path was back. So it was for a node's own HTTP callers when one link between two nodes broke.
 
-**Cause.** Writes go only straight to the primary, and nobody is elected while its peers hear it.
+**Cause.** Writes went only straight to the primary, and nobody is elected while its peers hear it.
 
-**Lead for a fix,** untried. When a dial times out, let another node relay the connection, with the caller's token.
+**Fix.** If a dial has failed and another copy still names that node as primary, the client has that copy's node relay its next connection (`client/relay.go`, `transport/relay.go`, `server/relay.go`). Writes resumed after 4.4 s in both cases. Every 5 s the client tries the direct path, and returns to it once it works.
 
-**Test.** `TestKnownWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`.
+The relay only copies bytes, to a node of its map, for a caller with a valid token. TLS and the handshake run from end to end, so it lends no right.
+
+**Rejected.** Letting a client force a handover would let any token move primaries. Relaying after every failed dial would make a dead zone cost the other nodes a handshake for each client and dead node, every few seconds.
+
+**Tests.** `TestWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`, and those of `internal/server/relay_test.go`, on real processes with TLS. The former first gave an idle client 2 s for a call long after the cut. A client learns of a cut only by a call, so that call has 5 s.
+
+**Cost.** One more hop during the cut. The primary's audit log shows the relay's address, with the caller's token. Nodes and Go clients of the last release don't relay.

@@ -42,6 +42,8 @@ type connection struct {
 type pipe struct {
 	c    *cluster
 	link link
+	// detour, if set, has the two links through a relay, which replace link.
+	detour []link
 	// lastAt is when its newest packet arrives, unless the link is cut.
 	lastAt time.Duration
 	// stuck wait for a retransmission to get through.
@@ -66,8 +68,13 @@ func (p *pipe) send(wait time.Duration, arrive func()) {
 	})
 }
 
+func (p *pipe) isCut() bool {
+	isCut := func(l link) bool { return p.c.network.cuts[l] > 0 }
+	return p.detour == nil && isCut(p.link) || slices.ContainsFunc(p.detour, isCut)
+}
+
 func (p *pipe) deliver(backoff time.Duration) {
-	if p.c.network.cuts[p.link] > 0 {
+	if p.isCut() {
 		p.c.after(backoff, func() { p.deliver(2 * backoff) })
 		return
 	}
@@ -84,6 +91,10 @@ func (l *caller) dial(core *client.Conn) {
 	core.Shell = k
 	l.dials++
 	c.logf("%v dials n%d", l, core.Node)
+	// A relay is only a path here, and its process's later faults don't affect the connection.
+	if via := core.Relay; via != 0 && (k.toNode.isCut() || k.toCaller.isCut()) && c.network.route(via) != nil {
+		k.toNode.detour, k.toCaller.detour = []link{{l.id, via}, {via, core.Node}}, []link{{core.Node, via}, {via, l.id}}
+	}
 	c.after(c.about(2*c.latency), k.knock)
 	c.after(retransmitSYNAfter, k.knock)
 	c.after(wire.ConnectTimeout, func() {
@@ -106,7 +117,7 @@ func (k *connection) knock() {
 	}
 	p := c.network.route(k.core.Node)
 	switch {
-	case c.network.cuts[k.toNode.link]+c.network.cuts[k.toCaller.link] > 0 || p == nil && c.node(k.core.Node).off:
+	case k.toNode.isCut() || k.toCaller.isCut() || p == nil && c.node(k.core.Node).off:
 	case p == nil:
 		k.answered = true
 		k.toCaller.send(0, func() { k.disconnect("connection refused", true) })

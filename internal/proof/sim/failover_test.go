@@ -427,3 +427,14 @@ func TestACallEndsAtItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesGoOnWhenCallersLoseThePrimary(t *testing.T) {
+	tellOnce(t, datacentre, func(s *story) {
+		l := s.newClient()
+		s.expectSaved(l.record(time.Second, s.pay()))
+		s.callers.cut(s.callers.linksWith(s.n1)...)
+		s.expectSaved(l.record(5*time.Second, s.pay()))
+		s.run(10 * time.Second)
+		s.expectSaved(l.record(time.Second, s.pay()))
+	})
+}

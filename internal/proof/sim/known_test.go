@@ -58,19 +58,6 @@ func TestKnownAnOldSnapshotBesideAnEmptyDiskLosesNothingUnseen(t *testing.T) {
 	})
 }
 
-func TestKnownWritesGoOnWhenCallersLoseThePrimary(t *testing.T) {
-	bug := knownbug.Open(t, "a-primary-cut-off-from-its-callers")
-	tellKnown(t, bug, "", datacentre, func(s *story) {
-		l := s.newClient()
-		s.expectSaved(l.record(time.Second, s.pay()))
-		s.callers.cut(s.callers.linksWith(s.n1)...)
-		s.run(10 * time.Second)
-		if err := s.awaitEnd(l.record(2*time.Second, s.pay())).err; err != nil {
-			bug.Errorf("10 s after the cut: %v", err)
-		}
-	})
-}
-
 func TestKnownALoneCallerThatPausesIsAcknowledgedAtOnce(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	bug := knownbug.Open(t, "a-lone-caller-waits-for-rounds")

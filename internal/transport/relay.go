@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
+)
+
+const (
+	// directDialTimeout replaces dialTimeout where a relay is at hand.
+	directDialTimeout = 500 * time.Millisecond
+	// A relayed connection tries the direct path every directRetryInterval, and ends once that works.
+	directRetryInterval = 5 * time.Second
+)
+
+// dial opens a connection, through its relay if it has one and the direct path fails. ctx must last as long as the connection.
+func (c *Client) dial(ctx context.Context, conn *connection, addr string) (net.Conn, codec.Rules, error) {
+	to := conn.core.Node
+	relay, hasRelay := c.directory.view().Node(conn.core.Relay)
+	if !hasRelay {
+		return dialWithin(ctx, dialTimeout, &c.dialer, addr, to)
+	}
+	dialed, rules, directErr := dialWithin(ctx, directDialTimeout, &c.dialer, addr, to)
+	if directErr == nil {
+		return dialed, rules, nil
+	}
+	dialed, rules, err := dialWithin(ctx, dialTimeout, c.dialer.Through(relay.Addr, relay.ID, to), addr, to)
+	if err != nil {
+		return nil, 0, directErr // a relay's refusal says nothing of the node
+	}
+	go c.closeOnceDirect(ctx, dialed, addr, to)
+	return dialed, rules, nil
+}
+
+func (c *Client) closeOnceDirect(ctx context.Context, relayed net.Conn, addr string, to shardmap.NodeID) {
+	for retry.Sleep(ctx, directRetryInterval); ctx.Err() == nil; retry.Sleep(ctx, directRetryInterval) {
+		if direct, _, err := dialWithin(ctx, directDialTimeout, &c.dialer, addr, to); err == nil {
+			_ = direct.Close()
+			_ = relayed.Close() // the state machine dials again
+			return
+		}
+	}
+}
+
+func dialWithin(ctx context.Context, limit time.Duration, dialer *wire.Dialer, addr string, to shardmap.NodeID) (net.Conn, codec.Rules, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return dialer.Dial(ctx, addr, to, wire.Client)
+}
