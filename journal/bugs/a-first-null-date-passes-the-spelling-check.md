@@ -1,0 +1,15 @@
+# A new Avro stream passes the check of spellings if its first record has no date
+
+State: open
+
+Found by an independent tester. Release 18b4357 counts two as well: the fix (9ee6035) is incomplete.
+
+**Steps.** Give `card` a distinct set of the string field `day`. Import a Parquet file in which `day` is a date. Start a consumer on an empty Avro topic whose `day` is an optional date.
+Produce a record with a null `day`, and two seconds later one with the file's date.
+
+**Expected.** The stream is refused, as `docs/kafka.md` says of a new stream on a cluster that has events, or the set has one member.
+
+**Seen,** in 2 of 2 runs. The consumer only warns ("a new stream would be refused; this one goes on"), and the set has 2 members, complete. If the first record has the date, the stream is refused.
+
+**Cause.** `refuseIfMixed` in `internal/tools/consume/trial.go` calls `refuseIfNew` with the count of records that were no events, so one saved event makes the stream established.
+The check goes by values, though the Avro schema shows the type in the first record.
