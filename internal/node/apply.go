@@ -11,6 +11,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/serve"
 	"github.com/latelydb/lately/internal/store"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // taskQueue holds the committed entries that wait for a loop to apply them.
@@ -71,10 +72,10 @@ func (l *loop) apply(until flow.Instant) {
 }
 
 // entryApplied passes an entry's result to whoever proposed it on this node.
-func (l *loop) entryApplied(token any, at replica.Position, result []byte, forgottenUpTo uint64) {
+func (l *loop) entryApplied(token any, at replica.Position, result []byte, known codec.KnownClaims) {
 	switch token := token.(type) {
 	case *serve.Proposal:
-		l.worker.Applied(token, at, result, forgottenUpTo)
+		l.worker.Applied(token, at, result, known)
 	case adminCall:
 		token.succeed(result)
 	}

@@ -267,7 +267,7 @@ func (p *Proposal) outcomesOfUpdates(outcomes []byte) (ofUpdates []byte) {
 }
 
 // Applied acknowledges the writes of an entry that has been applied. The replies leave in RunDue, or with an answer.
-func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte, forgottenUpTo uint64) {
+func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte, known codec.KnownClaims) {
 	s := w.server
 	now := s.config.Clock.Mono()
 	s.config.Metrics.Acknowledged(p.Shard, p.outcomesOfUpdates(outcomes), now-p.ProposedAt)
@@ -280,11 +280,10 @@ func (w *Worker) Applied(p *Proposal, position replica.Position, outcomes []byte
 		reply.Body = write.expandOutcomes(outcomes[:write.outcomes])
 		inDoubt := slices.Contains(reply.Body, byte(codec.Unattributed))
 		outcomes = outcomes[write.outcomes:]
-		if write.query != nil {
+		if inDoubt { // the reply has no room for an answer's staleness, so the client asks that as a read
+			reply.ForgottenUpTo, reply.StalenessMs = known.After, known.ForMs
+		} else if write.query != nil {
 			reply = w.answerAfterSaving(p.Shard, write, reply)
-		}
-		if inDoubt {
-			reply.ForgottenUpTo = forgottenUpTo
 		}
 		s.acks.acknowledge(now, write, reply)
 	}

@@ -117,7 +117,7 @@ func (a *admitting) apply() {
 	for command := range codec.Commands(entry.Data) {
 		outcomes = append(outcomes, slices.Repeat([]byte{byte(codec.Saved)}, codec.Count(command))...)
 	}
-	a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, outcomes, 0)
+	a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, outcomes, codec.KnownClaims{})
 }
 
 // commit applies the gathered entry, and returns the body of the last reply.
@@ -135,10 +135,10 @@ func TestAnUnattributedOutcomeComesWithWhatTheShardHasForgotten(t *testing.T) {
 		a := newAdmitting(t)
 		a.offer("c1")
 		entry := a.server.writes.gatherer.Seal(time.Second, flow.FullRound, nil)[0]
-		a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, []byte{byte(test.outcome)}, 7)
+		a.server.NewWorker().Applied((*Proposal)(entry), replica.Position{}, []byte{byte(test.outcome)}, codec.KnownClaims{After: 7, ForMs: 7000})
 		a.server.NewWorker().RunDue(time.Second, true)
-		if got := a.conn.replies[0].ForgottenUpTo; got != test.want {
-			t.Errorf("%+v: the reply says %d", test, got)
+		if got := a.conn.replies[0]; got.ForgottenUpTo != test.want || uint64(got.StalenessMs) != 1000*test.want {
+			t.Errorf("%+v: the reply is %+v", test, got)
 		}
 	}
 }
@@ -174,7 +174,7 @@ func TestAnAcknowledgementWaitsForTheClientsLastOneButNotPastItsDeadline(t *test
 		entries = a.server.writes.gatherer.Seal(time.Second, flow.FullRound, entries)
 	}
 	for i, want := range []flow.Instant{deadline, time.Second + flow.ShortWait} {
-		a.server.NewWorker().Applied((*Proposal)(entries[i]), replica.Position{}, []byte{byte(codec.Saved)}, 0)
+		a.server.NewWorker().Applied((*Proposal)(entries[i]), replica.Position{}, []byte{byte(codec.Saved)}, codec.KnownClaims{})
 		if due := a.server.Due(); due != want {
 			t.Errorf("after %d of two writes, the acknowledgements are due at %v, want %v", i+1, due, want)
 		}

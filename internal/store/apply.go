@@ -40,8 +40,8 @@ type Applier struct {
 	Store *Store
 	// Done gets each entry that has a token, once it is applied, with the outcomes
 	// of its commands or the catalog's reply. The result is valid during the call.
-	// forgottenUpTo is that of the shard's RecentBatches.
-	Done func(token any, at replica.Position, result []byte, forgottenUpTo uint64)
+	// known is that of the shard's RecentBatches.
+	Done func(token any, at replica.Position, result []byte, known codec.KnownClaims)
 
 	engine engine.Applier
 	jobs   []engine.Job
@@ -105,7 +105,7 @@ func (a *Applier) finish(t *Task, jobs []engine.Job) []engine.Job {
 			m.published.Store(m.catalog.Map())
 		}
 		if t.Tokens[i] != nil {
-			a.Done(t.Tokens[i], e.Position, a.result, m.recent.ForgottenUpTo())
+			a.Done(t.Tokens[i], e.Position, a.result, m.recent.Known())
 		}
 	}
 	if t.Snapshot != nil {

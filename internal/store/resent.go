@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type RecentBatches struct {
 	newer, older []codec.Claim
 	// unknownUpTo is the latest entry that may have held a claim which isn't here, or zero.
 	unknownUpTo logMoment
+	stamp       int64 // of the last entry
 	started     bool
 }
 
@@ -37,9 +39,10 @@ type logMoment struct {
 	stamp int64
 }
 
-// ForgottenUpTo returns the index after which every batch is remembered. A client that sent its first try after the
-// shard had applied that entry can take Unattributed for Duplicate.
-func (r *RecentBatches) ForgottenUpTo() uint64 { return r.unknownUpTo.index }
+// Known says how far back from the last entry every batch is remembered.
+func (r *RecentBatches) Known() codec.KnownClaims {
+	return codec.KnownClaims{After: r.unknownUpTo.index, ForMs: uint32(min(max(r.stamp-r.unknownUpTo.stamp, 0), math.MaxUint32))}
+}
 
 // Review notes an applied entry's batches. In one that was resent, it changes to Repeated each Duplicate that an
 // earlier try of the batch has saved, and to Unattributed each of which it can't tell.
@@ -48,7 +51,7 @@ func (r *RecentBatches) Review(job *engine.Job) {
 	if !r.started && job.Index > 1 { // the copy was loaded from a checkpoint
 		r.unknownUpTo, r.opened = now, now
 	}
-	r.started = true
+	r.started, r.stamp = true, job.Stamp
 	if n := len(r.newer); n >= maxClaims || n >= minClaims && now.stamp-r.opened.stamp >= generationAge.Milliseconds() {
 		if len(r.older) > 0 {
 			r.unknownUpTo = r.opened

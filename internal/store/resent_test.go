@@ -111,7 +111,10 @@ func TestEveryBatchAfterForgottenUpToIsRecognised(t *testing.T) {
 		r.stamp += 10
 		r.want(outcomes{saved}, outcomes{saved}, batchOf(salt, 1, "k"))
 	}
-	forgotten := r.ForgottenUpTo()
+	forgotten := r.Known().After
+	if got, want := r.Known().ForMs, 10*uint32(last-forgotten); got != want {
+		t.Fatalf("batches are remembered for %d ms, want %d", got, want)
+	}
 	if forgotten == 0 || last-forgotten < minClaims {
 		t.Fatalf("batches are forgotten up to %d of %d", forgotten, last)
 	}

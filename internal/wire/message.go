@@ -128,7 +128,8 @@ type Reply struct {
 	// one doesn't know. It is sent only to a client that knows RulesV3.
 	MayMissConcurrent bool
 	// ForgottenUpTo, of outcomes that include codec.Unattributed, is the position after which the shard remembers every
-	// batch. It is 0 if the node doesn't say, and is sent only to a client that knows RulesV3.
+	// batch. It is 0 if the node doesn't say, and is sent only to a client that knows RulesV3. With it, and no answer in
+	// Body, StalenessMs is how long ago that position was.
 	ForgottenUpTo uint64
 	Body          []byte // if OK, the answer or one outcome an update; else a message for people
 }

@@ -152,10 +152,10 @@ func (p *process) scheduleWake() {
 }
 
 // entryApplied takes the outcomes of an entry that this node has proposed.
-func (p *process) entryApplied(token any, at replica.Position, outcomes []byte, forgottenUpTo uint64) {
+func (p *process) entryApplied(token any, at replica.Position, outcomes []byte, known codec.KnownClaims) {
 	proposal := token.(*serve.Proposal)
 	p.applied = append(p.applied, appliedEntry{bytes.Clone(proposal.Data), bytes.Clone(outcomes)})
-	p.worker.Applied(proposal, at, outcomes, forgottenUpTo)
+	p.worker.Applied(proposal, at, outcomes, known)
 }
 
 // judgeApplied runs before any of those outcomes can have left the node.

@@ -24,3 +24,10 @@ func (b *Batch) NextClaim() (_ Claim, time int64) {
 	hash := xxh3.HashSeed(key, binary.LittleEndian.Uint64(body)^uint64(b.baseTime))
 	return Claim(uint64(b.Salt&MaxSalt)<<claimHashBits | hash>>(64-claimHashBits)), time
 }
+
+// KnownClaims says how far back a shard remembers every claim. A client whose first try is within that can take Unattributed
+// for Duplicate.
+type KnownClaims struct {
+	After uint64 // a position of its log
+	ForMs uint32 // how long ago that was, by its stamps
+}
