@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/socket"
 )
+
+// gatewayMemoryLimit has the collector keep garbage and live memory together within the 850 MB that the manual allows.
+const gatewayMemoryLimit = 700 << 20
 
 type gatewayFlags struct {
 	listen, certFile, keyFile string
@@ -70,6 +74,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 				return err
 			}
 		}
+		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), gatewayMemoryLimit))
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
 		go keepHeadroom(cmd.Context(), collectionSpacing, 768<<20)
 		slog.SetDefault(newJSONLogger(cmd, slog.LevelInfo))

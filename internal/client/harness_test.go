@@ -146,3 +146,13 @@ func (h *harness) serve(op sentOp) {
 		h.reply(op.conn, wire.Reply{Tag: op.AnswerTag})
 	}
 }
+
+// checkNewCards starts checks that save after, each for a card of its own.
+func (h *harness) checkNewCards(from, to int) {
+	for i := from; i < to; i++ {
+		card := fmt.Sprint("new", i)
+		event := api.Event{ID: card, Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", card)}}
+		check := api.Check{Event: &event, Save: api.SaveAfter, Questions: []api.Question{{Entity: "card", Key: card, Object: "attempts", Window: time.Hour}}}
+		h.start(NewCheck(h.client.view, Options{Began: h.client.now}, check, nil, ignored[api.CheckResult]{}))
+	}
+}

@@ -29,6 +29,8 @@ type op struct {
 	rerouted bool
 	// paid says that the retry budget has paid for an attempt of it.
 	paid bool
+	// refusedEvent marks the event of a check that a shard has had no memory or disk space for.
+	refusedEvent bool
 
 	// conn and slot name its present attempt, if it is sent. Earlier attempts may still get a reply.
 	conn  *Conn
@@ -89,6 +91,10 @@ func (c *Client) charge(o *op, bytes int) {
 	o.bytes += bytes
 	c.shards[o.shard].pending[o.kind] += bytes
 	c.pending[o.kind] += bytes
+	if o.refusedEvent {
+		c.shards[o.shard].refusedEvents += bytes
+		c.retries.refusedEvents += bytes
+	}
 }
 
 // submit charges and routes a new operation, or fails it if there is no room.
@@ -109,6 +115,7 @@ func (c *Client) retire(o *op) {
 	o.done = true
 	if w, ok := o.self.(*write); ok {
 		w.leaveWindow()
+		w.passChargeOn(c)
 	}
 }
 

@@ -34,6 +34,8 @@ type retryState struct {
 	outages    []*outageQueue
 	backingOff backoffHeap
 	due        flow.Instant
+	// refusedEvents is the sum of the shards'.
+	refusedEvents int
 }
 
 // outageQueue holds a shard's operations while no copy serves them. They go out one at a time, as probes, so an outage
@@ -226,21 +228,37 @@ func (c *Client) payForRetry(o *op) bool {
 
 // backOff sends an operation again after a growing pause, since its node was too busy or too full for it.
 //
-// The room for such operations is small, so that a hot entity's retries don't crowd out its neighbours. The event of a
-// check may always wait, since its caller has gone and can't send it again.
+// The room for such operations is small, so that a hot entity's retries don't crowd out its neighbours. The events of
+// checks have more, since their callers have gone and can't send them again.
 func (c *Client) backOff(o *op, reason *api.Error) {
 	s, limit := &c.shards[o.shard], c.config.MaxPendingBytes
 	o.refusal, o.tries, o.backoff = reason, 0, flow.Backoff(o.backoff)
 	w, isWrite := o.self.(*write)
+	isEvent := isWrite && w.fromCheck
 	full := s.backingOff > limit/256 || c.pending[o.kind] > limit/2
-	if !o.self.wanted() || full && (!isWrite || !w.fromCheck) {
+	if isEvent {
+		full = !c.keepRefusedEvent(o)
+	}
+	if !o.self.wanted() || full {
 		c.fail(o, reason)
 		return
 	}
 	s.backingOff += o.bytes
 	o.retryAt = c.now + o.backoff/2 + time.Duration(c.config.Rand.Int64N(int64(o.backoff)))
-	heap.Push(&c.retries.backingOff, pausedOp{o, o.bytes})
+	heap.Push(&c.retries.backingOff, pausedOp{op: o, retryAt: o.retryAt, bytes: o.bytes, shard: o.shard, isEvent: isEvent})
 	c.retries.due = min(c.retries.due, o.retryAt)
+}
+
+// keepRefusedEvent reports whether the refused event of a check may wait. Such events share half of the client's memory for
+// writes, by the rule of hasRoom, so that a flood of them leaves room for the events that the shards do accept.
+func (c *Client) keepRefusedEvent(o *op) bool {
+	if !o.refusedEvent && c.shards[o.shard].refusedEvents < c.config.MaxPendingBytes/2-c.retries.refusedEvents {
+		bytes := o.bytes
+		c.charge(o, -bytes)
+		o.refusedEvent = true
+		c.charge(o, bytes)
+	}
+	return o.refusedEvent
 }
 
 // resendRefusedEvents sends a shard's new primary the events of checks that the old one counted but had no room to save.
@@ -252,8 +270,7 @@ func (c *Client) resendRefusedEvents(shard shardmap.ShardID) {
 	}
 	var events []*op
 	c.retries.backingOff = slices.DeleteFunc(c.retries.backingOff, func(paused pausedOp) bool {
-		w, isWrite := paused.self.(*write)
-		if !isWrite || !w.fromCheck || paused.shard != shard {
+		if !paused.isEvent || paused.shard != shard {
 			return false
 		}
 		s.backingOff -= paused.bytes
@@ -269,10 +286,14 @@ func (c *Client) resendRefusedEvents(shard shardmap.ShardID) {
 	}
 }
 
-// pausedOp has its size beside it, since a late reply to an earlier attempt may end the operation meanwhile.
+// pausedOp has its size beside it, since a late reply to an earlier attempt may end the operation meanwhile. The other copies
+// let a pass over the heap, which each new primary takes, touch no operation.
 type pausedOp struct {
-	*op
-	bytes int
+	op      *op
+	retryAt flow.Instant
+	bytes   int
+	shard   shardmap.ShardID
+	isEvent bool
 }
 
 // backoffHeap is a container/heap by retryAt.

@@ -46,6 +46,8 @@ type Write struct {
 
 	// These are for the event of a check that saves after. While retriesWait is set, its writes collect in waitingRetries.
 	// rejected, if set, is what the check has told its caller, and the event is then not sent again.
+	// heldBytes is the memory that it keeps alive until its last write ends.
+	heldBytes      int
 	retriesWait    bool
 	waitingRetries []*op
 	rejected       *api.Result
@@ -168,7 +170,8 @@ func (w *Write) submitOwnWrites(c *Client) {
 			own.check, own.along = w.check, w.check.queryToSendAlong(int(own.shard))
 		}
 		own.fromCheck = w.ofCheck && w.check == nil
-		c.submit(&own.op, len(own.command)+len(own.members)*bytesPerUpdate)
+		own.saveBytes = w.heldBytes / len(writes)
+		c.submit(&own.op, len(own.command)+len(own.members)*bytesPerUpdate+own.saveBytes)
 	}
 	w.unsettled--
 	w.endIfSettled(c)

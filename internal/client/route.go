@@ -30,6 +30,8 @@ type shardState struct {
 	// pending is the memory of its unfinished operations, by opKind, and backingOff is the part that a busy node refused.
 	pending    [2]int
 	backingOff int
+	// refusedEvents is the part that operations with refusedEvent hold.
+	refusedEvents int
 	// queues hold the operations that no copy serves, by their copies. refusal is the latest reason.
 	queues  [anySecondary]outageQueue
 	refusal *api.Error

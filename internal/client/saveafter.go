@@ -28,15 +28,17 @@ type eventSave struct {
 	firstCodec *codec.Codec
 
 	event         [1]api.Event
-	eventBytes    int
 	inlineWrites  [4]write
 	inlineMembers [4]member
 }
 
+// bytesPerSave is the size of an eventSave, and bytesPerSpilledWrite what each entity adds if its inline arrays are too small.
+const bytesPerSave, bytesPerSpilledWrite = 2304, 384
+
 func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undeclared int) *eventSave {
 	s := &eventSave{onResult: k.check.OnResult, firstCodec: current}
 	s.Options, s.self = Options{Began: k.Began, Wall: k.Wall, Timeout: flow.SaveAfterTimeout, Expires: true, Only: k.Only}, s
-	s.event[0], s.eventBytes = copyEvent(k.check.Event)
+	s.event[0], s.heldBytes = copyEvent(k.check.Event)
 	s.events, s.ofCheck, s.codec, s.undeclared = s.event[:], true, current, undeclared
 	s.results = s.inlineResults[:]
 	s.results[0].ID, s.predicted.ID = s.event[0].ID, s.event[0].ID
@@ -50,6 +52,10 @@ func newEventSave(k *Check, current *codec.Codec, updates []codec.Update, undecl
 		size += len(updates[i].Data) + 8 // with the rest of a query's header
 	}
 	queries := make([]byte, 0, size)
+	s.heldBytes += bytesPerSave + 2*size // a retry's command is as large as its query
+	if len(updates) > len(s.inlineWrites) {
+		s.heldBytes += len(updates) * bytesPerSpilledWrite
+	}
 	for i := range k.plan.Queries {
 		query := &k.plan.Queries[i]
 		if query.Use != codec.CountEvent || query.Update < 0 {
@@ -107,9 +113,26 @@ func (s *eventSave) start(c *Client, checkExcludesEvent bool) {
 			w.ackWithin = c.pace().AcknowledgeCheck
 		}
 		if c.hasRoom(writeOp, w.shard) {
-			c.charge(&w.op, 2*bytesPerUpdate+s.eventBytes/len(s.writes))
+			w.saveBytes = s.heldBytes / len(s.writes)
+			c.charge(&w.op, w.saveBytes)
 		} else {
 			c.fail(&w.op, errQueueFull)
+		}
+	}
+}
+
+// passChargeOn has another write of a check's event pay for this one's part of the eventSave, since any of them keeps it all alive.
+func (w *write) passChargeOn(c *Client) {
+	bytes := w.saveBytes
+	w.saveBytes = 0
+	if bytes == 0 || len(w.members) == 0 {
+		return
+	}
+	for _, u := range w.members[0].call.updates {
+		if heir := u.write; heir != nil && !heir.done {
+			heir.saveBytes += bytes
+			c.charge(&heir.op, bytes)
+			return
 		}
 	}
 }

@@ -42,6 +42,8 @@ type write struct {
 	inEventWindow bool
 	// heldBy, if set, is the read that leaves the event out, and must end before the first attempt.
 	heldBy *read
+	// saveBytes is the part of its charge that is for the eventSave.
+	saveBytes int
 	// along is the query of a check that saves first. Its answer follows the outcomes.
 	along *codec.Query
 	check *Check
@@ -268,7 +270,7 @@ func (w *write) applied(c *Client, outcomes []byte) {
 			return false
 		})
 		w.members, w.endedMembers = rest, 0
-		c.charge(&w.op, len(w.command)+len(rest)*bytesPerUpdate-w.bytes)
+		c.charge(&w.op, len(w.command)+len(rest)*bytesPerUpdate+w.saveBytes-w.bytes)
 	}
 	w.pushBack(c, codec.Outcome(outcomes[first]).Err())
 }

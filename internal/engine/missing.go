@@ -43,7 +43,7 @@ func (st *store) markMissing(reported *codec.Missing) codec.Outcome {
 	for u := range reported.Listed() {
 		if possible.Contains(u.Time) && !st.holdsID(dedup.NewID(u.ID, st.boundHash(u.Key))) {
 			event, _ := codec.IdentityOf(u.ID)
-			m.marks = append(m.marks, missingEvent{st.hasher.Sum64(u.Key), event, u.Time})
+			m.add(missingEvent{st.hasher.Sum64(u.Key), event, u.Time})
 		}
 	}
 	if period := reported.UnlistedIn.Intersect(possible); !period.Empty() {
@@ -64,11 +64,18 @@ func (st *store) longestHorizon() int64 {
 	return earliest
 }
 
-// tidy sorts the marks, keeps the latest of each event's, and moves the oldest into the filter if there are too many.
+// add keeps the later of an event's two marks. It doesn't sort, since a flood brings every shard several commands a second.
+func (m *missingEvents) add(mark missingEvent) {
+	if i, found := slices.BinarySearchFunc(m.marks, mark, compareMissing); found {
+		m.marks[i].time = max(m.marks[i].time, mark.time)
+	} else {
+		m.marks = slices.Insert(m.marks, i, mark)
+	}
+}
+
+// tidy moves the oldest marks into the filter if there are too many.
 func (m *missingEvents) tidy() {
 	newestFirst := func(a, b missingEvent) int { return cmp.Compare(b.time, a.time) }
-	slices.SortFunc(m.marks, func(a, b missingEvent) int { return cmp.Or(compareMissing(a, b), newestFirst(a, b)) })
-	m.marks = slices.CompactFunc(m.marks, func(a, b missingEvent) bool { return compareMissing(a, b) == 0 })
 	if len(m.marks) <= maxMissingEvents {
 		return
 	}

@@ -1,6 +1,6 @@
 # Large answers take a gateway past its 850 MB
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,4 +24,11 @@ Control: with one question for 10 items, the peak is 158 MB.
 
 From reading, not from a profile: `cmd/lately/gateway.go` lets `keepHeadroom` gather 768 MiB of garbage, which comes on top of the 320 MiB that `internal/server/httpapi/budget.go` allows for requests and answers. Nothing bounds their sum.
 
-**Test.** None: it takes over a gigabyte of memory and 20 s of full load.
+## Fix
+
+A gateway sets Go's memory limit to 700 MiB, unless `GOMEMLIMIT` is lower. The steps above then peaked at 732 MB. It collects garbage more often near that limit.
+The limit is soft: each token has its own client, so several tokens with full backlogs of unsaved events can still pass it.
+
+## Test
+
+`TestAGatewayLimitsItsMemory` in `e2e` reads the limit from the gateway's metrics. The load itself takes too much memory and time for CI.

@@ -12,9 +12,14 @@ import (
 )
 
 // metric reads one of a node's metrics that has no labels.
-func (c *cluster) metric(node int, name string) (value float64) {
+func (c *cluster) metric(node int, name string) float64 {
 	c.t.Helper()
-	response, err := http.Get("http://" + c.Addrs()[node] + "/metrics")
+	return c.metricAt(c.Addrs()[node], name)
+}
+
+func (c *cluster) metricAt(addr, name string) (value float64) {
+	c.t.Helper()
+	response, err := http.Get("http://" + addr + "/metrics")
 	must(c.t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

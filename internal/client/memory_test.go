@@ -1,0 +1,69 @@
+package client
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// refuseOneEntity sends a check whose event has four entities. The shard saves it for three, and has no memory for the fourth.
+func (h *harness) refuseOneEntity(id string) {
+	event := api.Event{ID: id, Time: time.Now(), Fields: []api.Field{
+		api.String("type", "payment"), api.String("card_id", id), api.String("device_id", "d"), api.String("merchant_id", "m"), api.String("account_id", "a"),
+	}}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now}, api.Check{Event: &event, Save: api.SaveAfter}, nil, ignored[api.CheckResult]{}))
+	sent := h.takeSent()
+	for i, op := range sent {
+		outcome := codec.Saved
+		if i == 0 {
+			outcome = codec.Overloaded
+		}
+		h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Invalid})
+		h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(outcome)}})
+	}
+}
+
+func TestARefusedEventIsChargedWhatItKeepsAlive(t *testing.T) {
+	liveBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	const events = 10_000
+	h := newHarness(t, time.Millisecond)
+	before := liveBytes()
+	for i := range events {
+		h.refuseOneEntity(fmt.Sprint("new", i))
+	}
+	held := liveBytes() - before
+	if charged := h.client.Pending(); h.client.Unsaved() != events || charged < held*4/5 {
+		t.Errorf("%d unsaved events hold %d bytes, and are charged %d", h.client.Unsaved(), held, charged)
+	}
+}
+
+func TestRefusedEventsLeaveRoomForOthers(t *testing.T) {
+	const events = 1000
+	h := newHarness(t, time.Millisecond)
+	givenUp := 0
+	h.client.config.MaxPendingBytes, h.client.config.OnGiveUp = 256<<10, func(GivenUp) { givenUp++ }
+	for i := range events {
+		h.refuseOneEntity(fmt.Sprint("new", i))
+	}
+	if waiting := h.client.Unsaved(); waiting == 0 || waiting+givenUp != events {
+		t.Errorf("of %d events, %d wait and %d were given up", events, waiting, givenUp)
+	}
+	for i := range 10 {
+		var got lastResults
+		event := api.Event{ID: fmt.Sprint(i), Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "known")}}
+		h.start(NewRecord(h.client.view, Options{Began: h.client.now}, []api.Event{event}, &got))
+		if got.results != nil {
+			t.Fatalf("an event of a known card ended without being sent: %+v", got.results)
+		}
+	}
+}
