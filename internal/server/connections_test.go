@@ -2,17 +2,21 @@ package server_test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/tools/dev/devtest"
 	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 func TestIdleConnectionsLockNoClientOut(t *testing.T) {
@@ -45,5 +49,26 @@ func TestAnUnfinishedBodyHoldsNoConnection(t *testing.T) {
 	c.must(err)
 	if _, err := io.ReadAll(conn); os.IsTimeout(err) {
 		t.Error("the node kept the connection")
+	}
+}
+
+func TestStalledBodiesOfOneTokenStopNoOthersChecks(t *testing.T) {
+	c, _, tokens := startSecure(t, "--memory", "256MiB")
+	const announced = 100 << 10
+	// Ever shorter bodies fill what the longer ones have left of the budget.
+	for _, sent := range slices.Concat(slices.Repeat([]int{announced - 1}, 300), slices.Repeat([]int{announced / 8}, 50), slices.Repeat([]int{1}, 50)) {
+		conn, err := tls.Dial("tcp", c.Addrs()[0], c.options.TLS)
+		c.must(err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "POST /v1/check HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%*s", tokens["read"], announced, sent, "")
+		c.must(err)
+	}
+	question := map[string]any{"entity": "card", "key": "c1", "object": "attempts", "window": "1h"}
+	check := map[string]any{"questions": slices.Repeat([]any{question}, 200)}
+	for range 20 {
+		if err := c.Admin().At(c.Addrs()[0]).Call(c.ctx(), http.MethodPost, "/v1/check", check, nil); codeOf(err) == api.CodeOverloaded {
+			t.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }

@@ -1,17 +1,17 @@
 # One caller can hold a node's connections
 
-State: partly fixed
+State: fixed
 
 Found by a code review.
 
-**How it shows.** One token of any right can open as many binary connections as a node allows, and leave them idle, so other clients are refused. It can also fill the budget for arriving bodies. Outside the data calls, a caller with no token can hold a connection by never finishing its body.
+**How it showed.** One token of any right could open as many binary connections as a node allows, and leave them idle, so other clients were refused. It could also fill the budget for arriving bodies, so that other tokens' calls got 429. Outside the data calls, a caller with no token could hold a connection by never finishing its body.
 
-**Cause.** `member.serveClient` (`internal/server/connect.go`) refuses the newcomer, and a session has no idle limit. The budgets are not shared out by token. Only the data calls set a deadline for the body.
+**Cause.** `member.serveClient` (`internal/server/connect.go`) refused the newcomer, and a session has no idle limit. The budgets were not shared out by token. Only the data calls set a deadline for the body.
 
-**Fix.** At the limit, a node lets the newcomer in, and closes the oldest connection of the token that has the most. Every route gives a body 30 s.
+**Fix.** At the limit, a node lets the newcomer in, and closes the oldest connection of the token that has the most. Arriving bodies follow the same rule, in nodes and gateways (`httpapi/arriving.go`): the oldest of that token get 429. Every route gives a body 30 s.
 
-**Tests.** `TestIdleConnectionsLockNoClientOut` and `TestAnUnfinishedBodyHoldsNoConnection` in `internal/server`.
+**Rejected.** A fixed share for each token would have to hold a legal body of 16 MiB, which is most of a small node's budget.
 
-**Cost.** The oldest connection may be a busy one, whose client then dials again. Without TLS all clients count as one token.
+**Tests.** `TestIdleConnectionsLockNoClientOut`, `TestStalledBodiesOfOneTokenStopNoOthersChecks` and `TestAnUnfinishedBodyHoldsNoConnection` in `internal/server`.
 
-**What is open.** The budget for arriving bodies is not shared out by token, which was not attempted. `TestKnownStalledBodiesOfOneTokenStopNoOthersChecks` shows it.
+**Cost.** The oldest connection or body may be a busy one, whose client then tries again. Each HTTP call takes one more lock. Without TLS all clients of the binary protocol count as one token.

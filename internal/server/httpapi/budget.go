@@ -43,12 +43,12 @@ func (b *budget) release(bytes int64) { b.used.Add(-bytes) }
 
 // mayFit reports whether a body of the announced size could be served now. It spares the garbage of reading
 // most of one that would then be refused. It reserves nothing, since the caller may never send that much.
-func (h *Handler) mayFit(bodyBytes int64) bool {
+func (h *Handler) mayFit(token string, bodyBytes int64) bool {
 	const minCost = 4 // bytes of memory to decode one byte of a body
 	if h.isOversized(minCost*bodyBytes) && h.oversized.Load() {
 		return false
 	}
-	return h.arriving.used.Load()+bodyBytes <= h.arriving.limit
+	return h.arriving.mayFit(token, bodyBytes)
 }
 
 func (h *Handler) isOversized(cost int64) bool { return cost > h.budget.limit/2 }

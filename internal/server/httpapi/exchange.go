@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -97,12 +98,13 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 	if encoding := x.r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return api.Errorf(api.CodeInvalid, "Content-Encoding: %s is not supported; send plain JSON", api.Quote(encoding))
 	}
+	body := &arrivingBody{token: security.BearerToken(x.r), interrupt: func() { _ = connection.SetReadDeadline(x.start) }}
 	isLarge := x.r.ContentLength > smallBytes && x.r.ContentLength <= api.MaxRequestBytes
-	if isLarge && !x.h.mayFit(x.r.ContentLength) {
+	if isLarge && !x.h.mayFit(body.token, x.r.ContentLength) {
 		return errOverloaded
 	}
 	charged := 0
-	defer func() { x.h.arriving.release(int64(charged)) }()
+	defer x.h.arriving.leave(body)
 	for {
 		if max(int64(len(x.body)), x.r.ContentLength) > api.MaxRequestBytes {
 			return api.Errorf(api.CodeTooLarge, "the body is over the limit of %d MiB", api.MaxRequestBytes>>20)
@@ -116,7 +118,7 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 			if err := x.hold(more, mayUseReserve); err != nil {
 				return err
 			}
-			if !x.h.arriving.take(int64(more), mayUseReserve) {
+			if !x.h.arriving.take(body, int64(more), mayUseReserve) {
 				return errOverloaded
 			}
 			charged += more
@@ -128,6 +130,8 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 		x.body = x.body[:len(x.body)+n]
 		switch {
 		case err == nil || len(x.body) > api.MaxRequestBytes:
+		case x.h.arriving.leave(body): // any error ends the body
+			return errOverloaded
 		case errors.Is(err, io.EOF):
 			x.read = true
 			_ = connection.SetReadDeadline(time.Time{}) // or its passing would cancel a long call

@@ -46,7 +46,7 @@ type Handler struct {
 	options         Options
 	clients         clientSource
 	budget          budget
-	arriving        budget      // the bodies that aren't yet whole, which callers can hold for a long time
+	arriving        arrivingBodies
 	oversized       atomic.Bool // a request is being served outside the budget
 	transferTimeout time.Duration
 	metrics         *metrics
@@ -90,7 +90,7 @@ func newHandler(clients clientSource, options Options) *Handler {
 		options:         options,
 		clients:         clients,
 		budget:          budget{limit: limit},
-		arriving:        budget{limit: limit * 2 / 5},
+		arriving:        arrivingBodies{budget: budget{limit: limit * 2 / 5}, byToken: map[string]*tokenBodies{}},
 		transferTimeout: transferTimeout,
 		metrics:         newMetrics(options.Metrics, clients.counts),
 		checkMetrics:    newCheckMetrics(options.Metrics),
