@@ -79,6 +79,7 @@ func (h *Host) heartbeatTo(p *peer) *Heartbeat {
 	}
 	for _, g := range h.groups {
 		if claim, ok := g.copy.Claim(p.id); ok {
+			claim.RefusingWrites = h.readPath.refusedLately(g.id, h.now.Mono)
 			b.Claims = append(b.Claims, claim)
 		}
 	}
@@ -121,6 +122,9 @@ func (h *Host) onHeartbeat(p *peer, b *Heartbeat) {
 	for _, claim := range b.Claims {
 		if g := h.group(claim.Group); g != nil {
 			g = h.inLineage(g, claim.Epoch)
+			if claim.RefusingWrites {
+				h.readPath.showRefusalUntil(g.id, h.now.Mono+claimedRefusalShows)
+			}
 			if g.copy.OnClaim(p.id, claim, askedAt) {
 				p.supports = append(p.supports, Support{g.id, claim.Epoch})
 			}

@@ -24,6 +24,8 @@ const (
 	roomLasts = 3 * time.Second
 	// refusalShows is how long answers have RefusingWrites after an event was refused.
 	refusalShows = 2 * time.Second
+	// claimedRefusalShows is the same for another copy, after a heartbeat in which the primary has said so.
+	claimedRefusalShows = time.Second
 	// shedEvery leaves the sweeps time to free what was shed, before a shard sheds more.
 	shedEvery = 2 * time.Second
 )
@@ -75,16 +77,23 @@ func (h *Host) logShedding(g *group) {
 // NoteRefusal sets RefusingWrites in the shard's answers for the time refusalShows. It is for refusals that the View doesn't
 // show.
 func (rp *ReadPath) NoteRefusal(id shardmap.ShardID, now replica.Instant) {
+	rp.showRefusalUntil(id, now+refusalShows)
+}
+
+func (rp *ReadPath) showRefusalUntil(id shardmap.ShardID, until replica.Instant) {
 	if slot, ok := rp.slot(id); ok {
-		rp.refusingUntil[slot].Store(int64(now + refusalShows))
+		rp.refusingUntil[slot].Store(int64(until))
 	}
+}
+
+func (rp *ReadPath) refusedLately(id shardmap.ShardID, now replica.Instant) bool {
+	slot, _ := rp.slot(id)
+	return int64(now) < rp.refusingUntil[slot].Load()
 }
 
 // refusesWrites reports whether a shard is turning events away. Only its primary knows whether
 // a shortage of memory has led to that, so another copy assumes that it has.
 func (rp *ReadPath) refusesWrites(id shardmap.ShardID, v *View, now replica.Instant) bool {
-	slot, _ := rp.slot(id)
-	refusedLately := int64(now) < rp.refusingUntil[slot].Load()
 	assumesRefusals := !v.Leads && v.Room != Room{}
-	return v.Writes.Lasting() || refusedLately || assumesRefusals
+	return v.Writes.Lasting() || rp.refusedLately(id, now) || assumesRefusals
 }

@@ -85,4 +85,6 @@ type Claim struct {
 	// Commit covers every acknowledged write, if Leased.
 	Commit Index
 	Leased bool
+	// RefusingWrites says that the primary has lately refused events. The host sets and reads it.
+	RefusingWrites bool
 }

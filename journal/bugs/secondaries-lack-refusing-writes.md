@@ -1,6 +1,6 @@
 # Secondaries don't say that a loaded shard refuses events
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -22,6 +22,11 @@ Control: if the shard refuses for memory instead, 1,582 of 1,582 secondary answe
 
 ## Cause
 
-`internal/host/room.go`, `ReadPath.refusesWrites`: a copy that doesn't lead knows only the `Room` of heartbeats. `NoteRefusal` for a hot entity or a backlog stays on the primary. By the code, `quorum` answers lack the flag too, and those are the ones that a loaded primary causes.
+A copy that didn't lead knew only the `Room` of heartbeats. `NoteRefusal` for a hot entity or a backlog stayed on the primary, so `quorum` answers lacked the flag too.
 
-**Test.** `TestKnownASecondarySaysThatItsLoadedShardRefusesEvents` in `internal/proof/sim`.
+## Fix
+
+A primary's claim in each heartbeat says whether it has lately refused events, and the other copies then set the flag for a second. The last release ignores that bit.
+A secondary learns of the first refusal up to a heartbeat late, which is 100 ms.
+
+**Test.** `TestASecondarySaysThatItsLoadedShardRefusesEvents` in `internal/proof/sim`.

@@ -111,22 +111,6 @@ func TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess(t *testing.T) {
 	})
 }
 
-func TestKnownASecondarySaysThatItsLoadedShardRefusesEvents(t *testing.T) {
-	slowtest.SkipUnlessRace(t)
-	bug := knownbug.Open(t, "secondaries-lack-refusing-writes")
-	tellKnown(t, bug, "", crowded.with(func(s *shape) { s.shards, s.applyPerByte = 1, 400*time.Nanosecond }), func(s *story) {
-		s.newWriters(200, 1000).start(12_000)
-		s.until("a refusal", func() bool { return s.stats["refused: write_backlog"] > 0 })
-		s.run(time.Second / 2)
-		primary, secondary := s.ask(s.n1, wire.Primary), s.ask(s.n2, wire.Secondary)
-		s.until("the answers", func() bool { return primary.done && secondary.done })
-		s.expect(primary.reply.RefusingWrites && secondary.answered(), "the replies are %+v and %+v", primary.reply, secondary.reply)
-		if !secondary.reply.RefusingWrites {
-			bug.Error("only the primary's answer says that events are refused")
-		}
-	})
-}
-
 func TestKnownACopyOnADiskThatIsKeptFullCatchesUp(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	bug := knownbug.Open(t, "a-full-node-never-catches-up")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/proof/slowtest"
+	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -167,6 +168,23 @@ func TestABotThatSaturatesANodeSparesItsNeighbours(t *testing.T) {
 		bot.perSecond, neighbours.perSecond = 0, 0
 		if failed := neighbours.shed + neighbours.timedOut; failed > neighbours.sent/100 {
 			t.Errorf("%d of the neighbours' %d checks failed", failed, neighbours.sent)
+		}
+	})
+}
+
+func TestASecondarySaysThatItsLoadedShardRefusesEvents(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	tellOnce(t, crowded.with(func(s *shape) { s.shards, s.applyPerByte = 1, 400*time.Nanosecond }), func(s *story) {
+		flood := s.newWriters(200, 1000)
+		flood.start(12_000)
+		s.until("a refusal", func() bool { return s.stats["refused: write_backlog"] > 0 })
+		s.run(time.Second / 2)
+		primary, secondary := s.ask(s.n1, wire.Primary), s.ask(s.n2, wire.Secondary)
+		s.until("the answers", func() bool { return primary.done && secondary.done })
+		s.expect(primary.reply.RefusingWrites && secondary.answered(), "the replies are %+v and %+v", primary.reply, secondary.reply)
+		flood.perSecond = 0
+		if !secondary.reply.RefusingWrites {
+			t.Error("only the primary's answer says that events are refused")
 		}
 	})
 }
