@@ -127,13 +127,16 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 ### Open
 
 - [`--backslash-escapes` leaves both backslashes in an unquoted cell, unless tabs separate it](bugs/backslash-escapes-skips-unquoted-cells.md)
+- [A first sighting rests on an event that a repair has removed](bugs/a-first-sighting-rests-on-a-removed-event.md)
+- [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
+- [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
 - [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
-- [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A record's timestamp is accepted as the time of unwrapped, CloudEvents and Maxwell changes, and a resend counts twice](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
+- [A repair that removes a lingering row flags other first sightings, and doesn't say so](bugs/a-repair-of-a-lingering-row-flags-other-members.md)
+- [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
 - [An empty batch keeps a Python client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
-- [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [Beside a crash, the resend of a check's event with a long string is `rejected` without `may_count`, and counts](bugs/a-resend-overtakes-a-checks-event.md)
 - [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
@@ -146,6 +149,9 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
+- [SQL Server's change of a primary key counts twice in a file](bugs/a-sql-server-key-change-counts-twice-in-a-file.md)
+- [The advised repairs of first sightings go in circles](bugs/advised-repairs-of-first-sightings-go-in-circles.md)
+- [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
 
 ### Partly fixed
 
@@ -207,6 +213,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
+- [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
@@ -215,6 +222,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
 - [A repair drops a later event from an erased entity's longer keys](bugs/a-repair-drops-a-later-event-from-longer-keys.md)
+- [A repair of one entity doesn't end the doubt of an expired given-up event](bugs/an-entitys-repair-leaves-an-expired-marks-doubt.md)
 - [A repair prints its own command for ever](bugs/a-repair-advises-itself.md)
 - [A repair refuses the database's count if a row has no key](bugs/a-stated-count-is-refused-for-a-keyless-row.md)
 - [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
@@ -245,6 +253,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A stream's IDs fill the nodes, and end all writes](bugs/a-streams-ids-fill-the-nodes.md)
 - [A true export is refused beside a cut bucket](bugs/a-true-export-is-refused-beside-a-cut-bucket.md)
 - [A true repair leaves answers incomplete](bugs/a-true-repair-leaves-answers-incomplete.md)
+- [A type that is added again brings an erased key into a backup](bugs/a-type-that-is-added-again-brings-an-erased-key-into-a-backup.md)
 - [A vouch closes a restore's gap without a stream that is newer than the backup](bugs/a-vouch-closes-a-gap-without-a-newer-stream.md)
 - [After a field is declared again with another type, a stream's true copy of an event gets `id_conflict`](bugs/a-redeclared-field-makes-a-streams-copy-conflict.md)
 - [After a field is declared, the retry of a saved event is `rejected`, though it counts](bugs/a-retry-is-rejected-after-a-new-field.md)
@@ -264,6 +273,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An event is called `rejected`, and counts](bugs/a-rejected-event-counts.md)
 - [An event rejected as erased later gets duplicate](bugs/erased-rejection-keeps-its-id.md)
 - [An event that was sent once gets `duplicate`](bugs/a-first-send-gets-duplicate.md)
+- [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)

@@ -120,8 +120,11 @@ func (st *store) dropDoubts(e *entity, key []byte, p codec.Period) {
 	if st.doubtsBefore == 0 {
 		return
 	}
+	notes := []noteKey{missedNote(st.hasher.Sum64(key))}
 	for i := range e.objects {
-		note := st.doubtNote(key, &e.objects[i])
+		notes = append(notes, st.doubtNote(key, &e.objects[i]))
+	}
+	for _, note := range notes {
 		if doubt := st.openDoubt(note, 0); doubt.Empty() || p.Covers(doubt) {
 			st.dropNote(note)
 		}

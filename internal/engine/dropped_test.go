@@ -42,3 +42,23 @@ entities:
 		t.Errorf("the object that stays has %+v", got)
 	}
 }
+
+func TestASnapshotHoldsNoErasedKeyOfATypeThatIsAddedAgain(t *testing.T) {
+	const card = "4000123412341234"
+	const withPairs = sightingsSchema + "  pair: {key: [card, shop], seen: {keep: 1h}, objects: {n: {counter: {}, keep: 1h, bucket: 1m}}}\n"
+	r := newSightingsRig(t)
+	r.evolve(withPairs)
+	r.must(r.live(event("e1", r.now, api.String("card", card), api.String("shop", "s1"))))
+	r.evolve(sightingsSchema)
+	r.erase("card", card)
+	r.evolve(withPairs)
+	r.must(r.live(event("e2", r.now, api.String("card", "another"), api.String("shop", "s1"))))
+	r.evolve(withPairs + "  shop: {key: shop, seen: {keep: 1h}}\n")
+	if bytes.Contains(bytes.Join(drain(r.shard.Snapshot()), nil), []byte(card)) {
+		t.Error("the snapshot holds the erased key")
+	}
+	r.restart()
+	if got := r.ask(api.Question{Entity: "pair", KeyParts: []string{"another", "s1"}, Seen: api.SeenLast}); got.Time.UnixMilli() != r.now {
+		t.Errorf("a pair of the new type has %+v", got)
+	}
+}

@@ -50,3 +50,22 @@ func (r *rig) backdateWith(e api.Event) {
 	chunk.Add(updates[0].Data)
 	r.must(chunk.AppendTo(nil))
 }
+
+func TestAnEntitysRepairEndsTheDoubtOfAnExpiredMark(t *testing.T) {
+	r := newSightingsRig(t)
+	r.giveUp(shopEvent("s1", noon))
+	for range 8 {
+		r.pass(30 * minute)
+		r.payAtShop("s1", r.now)
+	}
+	key, _ := r.codec.Key("card", []string{"c1"})
+	for _, c := range []struct {
+		from     int64
+		complete bool
+	}{{noon + minute, false}, {noon, true}} {
+		r.repairNothing(codec.Period{From: c.from, To: c.from + minute}, key)
+		if got := r.ask(firstAtShop("s1")); got.Complete != c.complete {
+			t.Errorf("after a repair from %v on, got %+v", duration(c.from-noon), got)
+		}
+	}
+}

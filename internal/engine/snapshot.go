@@ -10,6 +10,8 @@ import (
 	"github.com/latelydb/lately/internal/engine/dedup"
 	"github.com/latelydb/lately/internal/engine/hashing"
 	"github.com/latelydb/lately/internal/engine/tree"
+	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // MaxPageBytes is the most that Snapshot.Next appends.
@@ -52,7 +54,9 @@ type Snapshot struct {
 	// What the schema of the cut lacks is left out. The sweep may not have freed it yet, and no erasure searches it.
 	schema *parsedSchema
 	era    uint16
-	kept   []byte // scratch space
+	// seenSince has the era in which a type's sightings were added again, since they then take their old ID.
+	seenSince map[schema.EntityID]uint16
+	kept      []byte // scratch space
 
 	ids         IDRange
 	detached    pinnedLog // has no table unless the IDs are
@@ -93,7 +97,7 @@ func (s *Shard) Snapshot() *Snapshot {
 
 func (s *Shard) beginSnapshot() *Snapshot {
 	st := s.store
-	sn := &Snapshot{store: st, queued: arena.NewQueue(st.Pool), schema: st.parsedSchema, era: st.Era}
+	sn := &Snapshot{store: st, queued: arena.NewQueue(st.Pool), schema: st.parsedSchema, era: st.Era, seenSince: st.erasOfSeen()}
 	st.snapshot = sn
 	st.Serial++
 	sn.write(itemHead, nil, s.appendHead(nil))
@@ -143,11 +147,29 @@ func (sn *Snapshot) writeRecord(b block.Block) {
 	}
 	sn.kept = append(sn.kept[:0], b[blockSavedAt:sections]...)
 	for s := b.FirstSection(); s.Exists(); s = b.SectionAt(s.End) {
-		if e.object(s.Object()) != nil {
+		if e.object(s.Object()) != nil && (s.Object() != codec.SeenObject || b.Era() >= sn.seenSince[e.id]) {
 			sn.kept = append(sn.kept, b[s.Head:s.End]...)
 		}
 	}
-	sn.write(itemRecord, nil, sn.kept)
+	if len(sn.kept) > sections-blockSavedAt {
+		sn.write(itemRecord, nil, sn.kept)
+	}
+}
+
+// erasOfSeen returns, for each entity type whose sightings were dropped and added again, the era of that.
+func (st *store) erasOfSeen() map[schema.EntityID]uint16 {
+	eras := map[schema.EntityID]uint16{}
+	if st.parsedSchema == nil {
+		return eras
+	}
+	for _, o := range st.objects {
+		for _, c := range st.history(o).cuts {
+			if o.ID == codec.SeenObject && c.horizon == cutAll {
+				eras[o.entity] = c.era
+			}
+		}
+	}
+	return eras
 }
 
 // PreserveLeaf is preserveRecord for a tree's leaf.

@@ -28,7 +28,7 @@ Release 18b4357 has it too.
 
 ## Fix
 
-From rules 4, in a schema that keeps first sightings, a mark that expires leaves a note of its time for its entity. A first sighting within `keep` after that time is incomplete until a repair of all entities covers it.
+From rules 4, in a schema that keeps first sightings, a mark that expires leaves a note of its time for its entity. A first sighting within `keep` after that time is incomplete until a repair covers it.
 Marks that had overflowed into the filter leave such a doubt for the whole shard. A sibling: a mark that arrived after its event had expired was passed over, and is now taken.
 
 Never expiring the marks was considered. It would keep every write off the short path for good, and let old incidents fill the filter.

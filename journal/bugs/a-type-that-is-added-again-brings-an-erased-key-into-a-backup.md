@@ -1,6 +1,6 @@
 # A type that is added again brings an erased key into a backup
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,3 +24,11 @@ All of it must come before the sweep has freed the dropped records. Release 18b4
 
 A type that is added again has its old ID. So `Snapshot.writeRecord` (`internal/engine/snapshot.go`) finds a type for the old record, leaves out all its sections, and still writes its key.
 A record with no section left should be left out.
+
+## Fix
+
+A snapshot leaves out a record of which no section is left. A sibling: `seen` takes its old ID again too, so its section counts as dropped if the record is from before that.
+
+**Test.** `TestASnapshotHoldsNoErasedKeyOfATypeThatIsAddedAgain` in `internal/engine`, which failed before.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A repair of one entity doesn't end the doubt of an expired given-up event
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,3 +24,11 @@ In release 18b4357 it is complete too, so [the fix for expired marks](a-first-si
 ## Cause
 
 `dropDoubts` (`internal/engine/doubt.go`) drops the notes of the entity's objects, and not its `missedNote` (`missing.go`).
+
+## Fix
+
+`dropDoubts` treats that note like the entity's others, so a repair of the entity that covers its time ends it, and so does an erasure.
+
+**Test.** `TestAnEntitysRepairEndsTheDoubtOfAnExpiredMark` in `internal/engine`, which failed before.
+
+**Cost.** None.
