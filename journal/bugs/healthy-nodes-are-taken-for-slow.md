@@ -10,4 +10,4 @@ Found by the project's benchmarks.
 
 **Lead for a fix,** untried. Require the slowness to last for some seconds.
 
-**Test.** None: it has shown only on many machines or under a quota, and its cause is not traced.
+**Test.** `TestKnownNodesWithEqualCPUQuotasKeepTheirPrimaries` in `internal/proof/sim`, where every node is stopped for half of each 100 ms. The handovers in the large fleet have no test.

@@ -10,4 +10,4 @@ Found by the project's benchmarks.
 
 **Lead for a fix,** untried. Let heartbeats say that a node is behind, and have imports and transfers wait for it.
 
-**Test.** None: it takes saturated nodes, and the simulator has neither imports nor the cost of transfers.
+**Test.** `TestKnownAnImportBesideASlowNodeFailsNoLiveEvent` in `internal/proof/sim`. Moves have none, since the simulator charges nothing for a transfer.

@@ -37,6 +37,14 @@ type Header struct {
 	HedgesWon int `json:"hedges_won,omitempty"`
 	// GuardsPending says that all nodes were of a release that stops a burst across epochs, and loses no pending event unflagged.
 	GuardsPending bool `json:"guards_pending,omitempty"`
+	// SchemaChanges are those that an operator made during the run. None touched an object.
+	SchemaChanges []Span `json:"schema_changes,omitempty"`
+}
+
+// Span is the time that a command took.
+type Span struct {
+	Start Instant `json:"start"`
+	End   Instant `json:"end"`
 }
 
 // WallMs returns the recorder's wall clock at an instant, in Unix milliseconds.
@@ -121,7 +129,7 @@ const (
 // Call is one request and its reply.
 type Call struct {
 	Purpose Purpose `json:"purpose,omitempty"`
-	Via     string  `json:"via"` // "go", "http" or "kafka"
+	Via     string  `json:"via"` // "go", "http", "gateway" or "kafka"
 	// Only names the node that was told to answer from its own copies alone.
 	Only      string `json:"only,omitempty"`
 	Named     bool   `json:"named,omitempty"` // its questions were those of a named check

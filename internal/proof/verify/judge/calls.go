@@ -42,7 +42,7 @@ func (j *judge) judgeCalls() {
 			}
 			j.judgeLabels(r, spec)
 			l := j.entity(r.Entity, r.Key)
-			j.expect(WellFormed, !r.Incomplete || l.mayLackAnEvent(r), func() string { return j.describe(r) + " is marked incomplete" })
+			j.expect(WellFormed, !r.Incomplete || l.mayLackAnEvent(r) || j.mayBeUnableToCount(l, r), func() string { return j.describe(r) + " is marked incomplete" })
 			l.readings = append(l.readings, r)
 		}
 	}

@@ -241,6 +241,12 @@ func TestViolationsAreCaught(t *testing.T) {
 		}, WellFormed, "in order"},
 		{"more items than were asked for", func(s *story) { s.at("sequence").Reads[0].Last = 1 }, WellFormed, "in order"},
 		{"a login counted as a payment", func(s *story) { s.Events[6].Type = "login" }, Once, "too high"},
+		{"flag after a schema change, on a read of saved events", func(s *story) {
+			s.SchemaChanges, s.at("read after both").Reads[0].Incomplete = []history.Span{{End: s.now}}, true
+		}, WellFormed, "incomplete"},
+		{"flag after a schema change that no unsaved event preceded", func(s *story) {
+			s.SchemaChanges, s.at("after 2").Reads[0].Incomplete = []history.Span{{End: s.at("named").End}}, true
+		}, WellFormed, "incomplete"},
 		{"incomplete answer", func(s *story) { s.at("later read").Reads[0].Incomplete = true }, WellFormed, "incomplete"},
 		{"forwarded against orders", func(s *story) { s.at("later read").Only = "n1" }, WellFormed, "forwarded"},
 		{"valid request called invalid", func(s *story) { s.at("aimed write").Failure = "invalid" }, WellFormed, "failed as invalid"},

@@ -139,6 +139,16 @@ func (l *entityHistory) mayLackAnEvent(r reading) bool {
 	return slices.ContainsFunc(l.updates, func(u *update) bool { return u.flaggable < r.call.End && u.acked >= r.owed() })
 }
 
+// mayBeUnableToCount reports whether a reading that counts pending events may be incomplete, because an unsaved event of its
+// entity is from before a schema change. A copy that has restarted, or seen many changes since, can't read such an event.
+func (j *judge) mayBeUnableToCount(l *entityHistory, r reading) bool {
+	return r.provisional() && slices.ContainsFunc(j.SchemaChanges, func(change history.Span) bool {
+		return change.Start < r.call.End && slices.ContainsFunc(l.updates, func(u *update) bool {
+			return u.tried < min(change.End, r.call.End) && u.acked >= r.owed() && !r.saves(u)
+		})
+	})
+}
+
 // judgePending checks that the audit counts every event that was called pending, unless it says that it is incomplete.
 func (j *judge) judgePending(l *entityHistory, spec *workload.Object, readings []reading) {
 	if !slices.ContainsFunc(l.updates, func(u *update) bool { return u.pending != never }) {

@@ -176,6 +176,7 @@ func (j *judge) enter(index int, tries []attempt) {
 				refusal = &tries[i]
 			}
 		}
+		u.tried = u.sent
 		if refusal == nil || j.perhapsOnTime(u) {
 			u.offered = u.sent
 		}

@@ -86,7 +86,11 @@ func (l *Load) post(ctx context.Context, r *request) (status int, reply []byte, 
 	if r.only {
 		client.Header = http.Header{"Lately-Forward": {"no"}}
 	}
-	response, err := client.Do(ctx, r.node.Addr, http.MethodPost, path, encoded)
+	addr := r.node.Addr
+	if r.usesGateway() {
+		addr = l.options.Gateway
+	}
+	response, err := client.Do(ctx, addr, http.MethodPost, path, encoded)
 	if err != nil {
 		return 0, nil, err
 	}

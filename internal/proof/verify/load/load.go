@@ -26,11 +26,24 @@ type Node struct{ Name, Addr string }
 type Options struct {
 	Map   *shardmap.Map // of any version; it says which shard holds a key
 	Nodes func() []Node // asked for every call, since nodes may join
-	Token string
-	TLS   *tls.Config
-	Topic Topic // nil if every event goes straight to the cluster
-	Seed  uint64
-	Rate  int // calls a second, apart from probes and retries
+	// Gateway, if set, is the address that takes half of the HTTP calls that may be forwarded.
+	Gateway string
+	Token   string
+	TLS     *tls.Config
+	Topic   Topic // nil if every event goes straight to the cluster
+	Seed    uint64
+	Rate    int // calls a second, apart from probes and retries
+}
+
+func (o *Options) dial(ctx context.Context, nodes []Node) (*lately.Client, error) {
+	var addrs []string
+	for _, node := range nodes {
+		addrs = append(addrs, node.Addr)
+	}
+	return lately.Dial(ctx, lately.Config{
+		Addrs: addrs, Token: o.Token, TLS: o.TLS,
+		Logger: slog.New(slog.DiscardHandler), // the record has each event that is given up
+	})
 }
 
 // Load is traffic on one cluster. Its keys are new, so the cluster may hold other data.
@@ -59,16 +72,9 @@ type Load struct {
 
 // Start connects, and sends until Finish.
 func Start(ctx context.Context, options Options) (*Load, error) {
-	var addrs []string
-	for _, node := range options.Nodes() {
-		addrs = append(addrs, node.Addr)
-	}
 	dialing, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	client, err := lately.Dial(dialing, lately.Config{
-		Addrs: addrs, Token: options.Token, TLS: options.TLS,
-		Logger: slog.New(slog.DiscardHandler), // the record has each event that is given up
-	})
+	client, err := options.dial(dialing, options.Nodes())
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +140,10 @@ func (l *Load) Finish(ctx context.Context) *history.History {
 	l.stop()
 	l.running.Wait()
 	l.awaitStream(ctx)
+	return l.readBack(ctx)
+}
+
+func (l *Load) readBack(ctx context.Context) *history.History {
 	l.resend(ctx)
 	l.audit(ctx)
 	l.close()

@@ -15,6 +15,7 @@ type request struct {
 	purpose   history.Purpose
 	node      Node // takes an HTTP request; ignored by the Go client unless only is set
 	http      bool
+	gateway   bool // with http, the gateway takes the request, unless only is set
 	only      bool // the node must not forward
 	secondary bool
 	saveAfter bool
@@ -33,8 +34,13 @@ type event struct {
 	history.Event
 }
 
+func (r *request) usesGateway() bool { return r.http && r.gateway && !r.only }
+
 func (r *request) via() string {
-	if r.http {
+	switch {
+	case r.usesGateway():
+		return "gateway"
+	case r.http:
 		return "http"
 	}
 	return "go"

@@ -134,6 +134,7 @@ func (l *Load) route(nodes []Node) *request {
 	return &request{
 		node:    nodes[l.rand.IntN(len(nodes))],
 		http:    l.rand.IntN(3) == 0,
+		gateway: l.options.Gateway != "" && l.rand.IntN(2) == 0,
 		timeout: []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second}[l.rand.IntN(3)],
 	}
 }

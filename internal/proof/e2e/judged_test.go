@@ -1,0 +1,168 @@
+package e2e
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/verify"
+	"github.com/latelydb/lately/internal/proof/verify/faults"
+	"github.com/latelydb/lately/internal/proof/verify/history"
+	"github.com/latelydb/lately/internal/proof/verify/judge"
+	judged "github.com/latelydb/lately/internal/proof/verify/load"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+// stepTimeout bounds a step of the judged run. It is far longer than any takes, since the run judges answers and not speed.
+const stepTimeout = 3 * time.Minute
+
+// judgedRun is the load of "lately verify", on a cluster whose operator works while nodes fail.
+type judgedRun struct {
+	*cluster
+	injector *faults.Injector
+	traffic  *judged.Load
+	faults   []history.Fault
+	// schemas are the load's schema with one more field, and without.
+	schemas [2]string
+	changes []history.Span
+}
+
+func startJudgedRun(t *testing.T) *judgedRun {
+	network := faults.NewNetwork()
+	t.Cleanup(network.Close)
+	r := &judgedRun{cluster: start(t, dev.Options{Schema: judged.Schema, Advertise: network.Add})}
+	must(t, network.Err())
+	r.schemas = [2]string{
+		writeFile(t, "wider.yaml", strings.Replace(string(judged.Schema), "\nfields:\n", "\nfields:\n  country: string\n", 1)),
+		writeFile(t, "narrower.yaml", string(judged.Schema)),
+	}
+	gateway := r.gateway()
+	must(t, post(t.Context(), gateway, "/v1/check", object{"questions": []object{}}, new(object)))
+	m, err := r.Admin().Map(t.Context())
+	must(t, err)
+	r.injector = faults.NewInjector(r.Cluster, m.Cluster, network, 1, []string{"planned-stop", "slow", "kill"})
+	nodes := verify.Nodes(r.Processes())
+	r.traffic, err = judged.Start(t.Context(), judged.Options{Map: m, Nodes: func() []judged.Node { return nodes }, Gateway: gateway, Seed: 1, Rate: 300})
+	must(t, err)
+	return r
+}
+
+// insist repeats a command until it succeeds, as an operator would beside a fault, and returns its output.
+func (r *judgedRun) insist(args ...string) string {
+	r.t.Helper()
+	for deadline := time.Now().Add(stepTimeout); ; time.Sleep(100 * time.Millisecond) {
+		out, err := r.command(args...).CombinedOutput()
+		if err == nil {
+			return string(out)
+		}
+		r.t.Logf("lately %s: %v\n%s", strings.Join(args, " "), err, out)
+		if time.Now().After(deadline) {
+			r.t.FailNow()
+		}
+	}
+}
+
+func (r *judgedRun) timed(args ...string) history.Span {
+	start := r.traffic.Now()
+	r.insist(args...)
+	return history.Span{Start: start, End: r.traffic.Now()}
+}
+
+func (r *judgedRun) changeFields() {
+	r.changes = append(r.changes, r.timed("schema", "apply", r.schemas[len(r.changes)%2]))
+}
+
+// duringFault takes a step while the next fault begins, and then changes the fields a few times while it lasts.
+func (r *judgedRun) duringFault(step func()) {
+	ended := make(chan history.Fault, 1)
+	go func() { ended <- r.injector.Inject(r.t.Context(), r.traffic) }()
+	step()
+	for n := 0; n < 4 && len(ended) == 0; n++ {
+		r.changeFields()
+	}
+	r.faults = append(r.faults, <-ended)
+}
+
+// wantErased checks that a card has no events, and that the retry of its payment brings none back.
+func (c *cluster) wantErased(card string, paid lately.Event, complete bool) {
+	c.t.Helper()
+	if results, _ := c.client.Record(c.t.Context(), paid); results[0].Status != lately.Rejected || results[0].Err.Code != lately.CodeErased {
+		c.t.Errorf("the retry of %s's payment got %+v", card, results[0])
+	}
+	c.want(card, "attempts", 0, complete)
+}
+
+func wantPromisesKept(t *testing.T, which string, record *history.History) *judge.Report {
+	t.Helper()
+	report := judge.Judge(record)
+	if report.Violations() > 0 {
+		t.Errorf("the %s cluster broke a promise:\n%s", which, report)
+	}
+	return report
+}
+
+// The judge knows no erasure. So the erased cards are not the load's, and the judge shows that erasing them harms no other entity.
+func TestAJudgedLoadThroughHandoversChangesOfFieldsErasuresAndARestore(t *testing.T) {
+	t.Parallel()
+	r := startJudgedRun(t)
+	early, late := payment("early", "early", 1, time.Now()), payment("late", "late", 1, time.Now())
+	r.record(early, late)
+	var (
+		backup      = filepath.Join(t.TempDir(), "backup")
+		backedUp    history.Span
+		lateErasure string
+	)
+	for _, step := range []func(){
+		r.changeFields,
+		r.changeFields,
+		func() { r.insist("erase", "card", "early") },
+		r.changeFields,
+		func() { backedUp = r.timed("backup", backup) },
+		func() { lateErasure = r.insist("erase", "card", "late") },
+	} {
+		r.duringFault(step)
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*stepTimeout)
+	defer cancel()
+	record := r.traffic.Finish(ctx)
+	record.Faults, record.SchemaChanges = r.faults, r.changes
+	report := wantPromisesKept(t, "first", record)
+	pendingAtGateway := slices.ContainsFunc(record.Calls, func(call history.Call) bool {
+		return call.Via == "gateway" && call.SaveAfter && len(call.Reads) > 0
+	})
+	if !pendingAtGateway || report.Seen["writes pending"] == 0 || report.Seen["changes of primary seen"] == 0 {
+		t.Errorf("the run lacked the gateway, pending events or changes of primary:\n%s", report)
+	}
+	r.wantErased("early", early, true)
+	r.wantErased("late", late, true)
+	if t.Failed() {
+		return // while the nodes still have their logs
+	}
+	must(t, r.Destroy())
+
+	restored := start(t, dev.Options{NoInit: true})
+	restored.lately("restore", backup)
+	restored.client = dial(t, restored.Addrs())
+	restored.want("late", "attempts", 1, false)
+	restored.lately("erase", "card", "--repeat", writeFile(t, "erasures.log", lateErasure))
+	restored.wantErased("early", early, false)
+	restored.wantErased("late", late, false)
+
+	record, err := r.traffic.ReadRestored(ctx, verify.Nodes(restored.Processes()), backedUp)
+	must(t, err)
+	// Every window reaches the restore's gap, so it must have the flag that the judge would object to.
+	for _, call := range record.Calls {
+		for i := range call.Reads {
+			if !call.Reads[i].Incomplete {
+				t.Fatalf("after the restore, an answer is complete: %+v", call.Reads[i])
+			}
+			call.Reads[i].Incomplete = false
+		}
+	}
+	wantPromisesKept(t, "restored", record)
+}
