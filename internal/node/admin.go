@@ -82,7 +82,7 @@ func (n *Node) ConfirmsSchema(version uint32) bool {
 	return n.readPath.ConfirmsSchema(version, systemClock{}.Mono())
 }
 
-// Lineage counts the recoveries that this node's copy of the group knows of.
+// Lineage gives that of this node's copy of the group.
 func (n *Node) Lineage(group shardmap.ShardID) uint64 {
 	if v := n.readPath.View(group); v != nil {
 		return v.Epoch.Lineage()

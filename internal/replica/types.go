@@ -39,9 +39,18 @@ type Epoch uint64
 // it tells which recovery a log descends from.
 const lineageSpan Epoch = 1_000_000_000
 
-// Lineage counts the recoveries that came before the epoch. Logs of different
+// Lineage is 0 until an operator recovers the group, and rises with each recovery. Logs of different
 // lineages may disagree even about committed entries.
 func (e Epoch) Lineage() uint64 { return uint64(e / lineageSpan) }
+
+// lineagesPerRecovery is more than a cluster has nodes.
+const lineagesPerRecovery = 1024
+
+// BeforeRecoveryBy gives the last epoch below the lineage that a recovery through the node begins. The lineage depends on the node,
+// since an operator may recover a group on both sides of a cut. With one lineage for both, each would stay a primary for good.
+func (e Epoch) BeforeRecoveryBy(node NodeID) Epoch {
+	return FirstEpoch((e.Lineage()/lineagesPerRecovery+1)*lineagesPerRecovery+uint64(node)%lineagesPerRecovery) - 1
+}
 
 // FirstEpoch gives the epoch with which a lineage begins.
 func FirstEpoch(lineage uint64) Epoch { return Epoch(lineage) * lineageSpan }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -86,4 +87,47 @@ func TestACatalogThatWasGivenUpIsRecoveredIfItsSuccessorIsLost(t *testing.T) {
 		t.Errorf("the plan was:\n%s", out)
 	}
 	c.expectToken("after")
+}
+
+// recoverOnBothSides recovers through n2 and then through n1, which are cut off from each other, and ends the cut. Meanwhile n1
+// adds many tokens, and n2 one. It reports whose tokens the cluster has once it has settled.
+func recoverOnBothSides(t *testing.T) (ofN1, ofN2 bool) {
+	c, network := startWithFirstNodeCutOff(t)
+	c.kill("n3")
+	all := c.Addrs()
+	c.addrs = all[1:2]
+	c.awaitNote("n1 and n3 don't answer")
+	c.recoverOnFirstNode()
+	c.must(c.addToken("n2", all[1]))
+	c.addrs = all[:1]
+	c.recoverOnFirstNode()
+	for i := range 50 {
+		c.must(c.addToken(fmt.Sprint("n1-", i), all[0]))
+	}
+	c.addrs = all
+
+	network.Heal(true)
+	c.restart("n3")
+	c.awaitSettled(3)
+	c.save(c.dial(""))
+	list, err := c.Admin().Tokens(c.ctx())
+	c.must(err)
+	has := func(prefix string) bool {
+		return slices.ContainsFunc(list.Tokens, func(t admin.TokenName) bool { return strings.HasPrefix(t.Name, prefix) })
+	}
+	return has("n1"), has("n2")
+}
+
+// Each side's recovery gives the other side up, so only one can last.
+func TestRecoveriesOnBothSidesOfACutEndAsOneCluster(t *testing.T) {
+	if ofN1, ofN2 := recoverOnBothSides(t); ofN1 == ofN2 {
+		t.Errorf("the cluster has tokens of n1: %t, and of n2: %t", ofN1, ofN2)
+	}
+}
+
+func TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges(t *testing.T) {
+	bug := knownbug.Open(t, "a-given-up-catalog-overrules-the-recovered-one")
+	if ofN1, _ := recoverOnBothSides(t); !ofN1 {
+		bug.Error("the node that was given up last has undone the other's changes")
+	}
 }

@@ -107,7 +107,7 @@ func (m *member) recoverGroup(ctx context.Context, r admin.Recovery, aboveEpoch 
 			return err
 		}
 	}
-	order := recoveryOrder{m.cluster, r.Shard, r.Remedy, aboveEpoch, m.self.Addr}
+	order := recoveryOrder{m.cluster, r.Shard, r.Remedy, uint64(replica.Epoch(aboveEpoch).BeforeRecoveryBy(m.id)), m.self.Addr}
 	return m.peers.At(m.addresses.of(target)).Call(ctx, http.MethodPost, "/v1/peer/recover", order, nil)
 }
 

@@ -24,7 +24,29 @@ of this, so no entry applies differently, and the map has no new field.
 `TestACatalogThatWasGivenUpIsRecoveredIfItsSuccessorIsLost`, on real processes. The tester's first script passes. The second expects 401 for the revoked token during the cut, and stops at
 the 503 that a node gives while it can't reach most of the catalog's holders. It passes once it takes either.
 
-**Cost.** Versions of the map have eleven digits after a recovery of the catalog, and from the upgrade on if an earlier release recovered it. One such upgrade was tried by hand, and saved all 836 events of its load. Nodes that were given up, and know it, take no change to nodes, schema or tokens until the cut ends.
+**Cost.** Versions of the map have fourteen digits after a recovery of the catalog, and eleven from the upgrade on if an earlier release recovered it. One such upgrade was tried by hand, and saved all 836 events of its load. Nodes that were given up, and know it, take no change to nodes, schema or tokens until the cut ends.
 
-**What remains.** If the operator recovers the catalog on both sides of one cut, both get the same lineage, and the busier one's map wins. A node of the previous release that leads
-the catalog which was given up still adopts its successor's map.
+## Recoveries on both sides of one cut
+
+**Found by** the writing of a test for the rest of this bug. n1 and n2 were cut off from each other and from n3. Each was recovered, was given a new node, and saved 50 events.
+
+**How it showed.** After the cut, shards kept two primaries in one epoch, and 57 of the 100 events were missing from complete answers.
+
+**Causes.** Both recoveries began lineage 1, so neither voided the other. And both catalogs gave their new nodes the same ID, so each passed for the other with a wrong disk.
+With only the first cause fixed, half of the shards waited for an operator. The second needs only one recovery, if a node joins the side that was given up, and then too half of the shards waited.
+
+**Fix.** A recovery's lineage depends on the ID of the node that the command went through (`Epoch.BeforeRecoveryBy`), so the two sides differ, and the one with the higher ID wins in every group that both recovered.
+The other is then a side that was given up, and has its lost events' period marked. Under rules 4, each lineage also has its own range of node IDs.
+
+**Tests.** `TestRecoveriesOnBothSidesOfACutEndAsOneCluster` on real processes, and `TestCatalogsOfDifferentLineagesGiveNoNodeIDTwice` in `catalog`. The case above, and the one with a single recovery, were
+each run once by hand: the cluster was healthy 25 s after the cut, one side's events all counted, and the other's answers were all incomplete.
+
+**Cost.** Epochs have thirteen digits after a recovery. A node that joined the losing side is no member afterwards, but keeps running until it is stopped.
+
+**Considered and dropped.** A lineage taken from the clock would let the later recovery win. But one wrong clock would then decide, and the map's versions would pass what JavaScript can hold.
+
+## What remains
+
+- Of two recoveries in one cut, the later may be the one that loses, with its changes to tokens, nodes and schema. `TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges` shows it.
+- By a reading of the code, if one side recovers the catalog and the other a shard that the first still serves, the first's events are lost, and only the periods around the recovery and the cut's end are marked.
+- A node of the previous release that leads the catalog which was given up still adopts its successor's map.

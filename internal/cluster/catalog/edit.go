@@ -84,6 +84,9 @@ func (e *edit) join(joiner shardmap.Node) *api.Error {
 			n.ID = max(n.ID, other.ID)
 		}
 		n.ID++
+		if e.Rules >= codec.RulesV4 {
+			n.ID = nodeIDInLineage(n.ID, LineageOf(e.Map))
+		}
 	}
 	n.Addr, n.Zone, n.Machine = joiner.Addr, joiner.Zone, joiner.Machine
 	e.setNode(n)

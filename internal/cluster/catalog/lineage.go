@@ -6,7 +6,7 @@ import "github.com/latelydb/lately/internal/cluster/shardmap"
 // version alone, so each lineage has its own range: a catalog that was given up, and runs on behind a cut, can't overtake its successor.
 const versionsPerLineage = 10_000_000_000
 
-// FirstVersion gives the lowest version that a catalog may publish after so many recoveries.
+// FirstVersion gives the lowest version that a catalog of the lineage may publish.
 func FirstVersion(lineage uint64) uint64 { return lineage * versionsPerLineage }
 
 // LineageOf gives the lineage of the catalog that published a map.
@@ -17,4 +17,13 @@ func InLineage(m *shardmap.Map, lineage uint64) *shardmap.Map {
 	next := m.Clone()
 	next.Version = max(m.Version, FirstVersion(lineage))
 	return next
+}
+
+// nodeIDsPerLineage gives each lineage its own range of node IDs too. A catalog that was given up may admit a node meanwhile, which
+// would otherwise pass for the one that its successor has admitted.
+const nodeIDsPerLineage = 4096
+
+// nodeIDInLineage moves an ID of an earlier lineage into this one's range. It keeps the low bits, which tell recoveries apart.
+func nodeIDInLineage(id shardmap.NodeID, lineage uint64) shardmap.NodeID {
+	return max(id, shardmap.NodeID(lineage*nodeIDsPerLineage)+id%nodeIDsPerLineage)
 }
