@@ -1,13 +1,21 @@
 # No judged fault run covers much of the product
 
-State: open
+State: partly fixed
 
-Found by a review of the tests and the manual.
+**Found by** a review of the tests and the manual.
 
-**How it shows.** No judged run under faults has a gateway, a change of fields, an erasure or a restore. The consumer has never met Apache Kafka, and CI skips the long test of a restore's gap.
+**How it showed.** No judged run under faults had a gateway, a change of fields, an erasure or a restore, and many bugs were found where two of those meet.
 
-**Cause.** `lately verify` drives only the Go client, and the simulator replaces the shells in which many bugs were found.
+**Cause.** `lately verify` calls only nodes, and the simulator replaces the shells in which those bugs were.
 
-**Lead for a fix,** untried. Add those steps to a judged load on real processes.
+**Fix.** `TestAJudgedLoadThroughHandoversChangesOfFieldsErasuresAndARestore` in `internal/proof/e2e` sends the load of `lately verify`, partly through a gateway. While nodes are stopped, slowed
+and killed, it changes the fields, erases two cards and takes a backup. The same judge then reads the record of the cluster, and that of its restore. On 18b4357 it found 20 breaches of "Once", and 12 of "Well-formed replies".
 
-**Test.** None: the missing test is the bug.
+**What it found.** At first about a third of the runs had answers that were incomplete for no cause that the judge knew. They were those of checks that save after, on entities with an unsaved event from before a schema change.
+A copy that has restarted since, or has seen over eight changes, can't read such an event, and says so. Without that flag, 20 of 20 runs passed. The flag is true, so the judge allows it for just those checks and entities.
+It still bounds their values.
+
+**What remains.** The judge knows no erasure, so the erased cards are outside the load, and the test checks them itself. Imports, repairs and `lately recover` are in no judged run. The consumer has met only an imitation of Kafka, as
+[its page](../../docs/kafka.md) says, and CI skips the long test of a restore's gap.
+
+**Cost.** The test takes about 20 s.
