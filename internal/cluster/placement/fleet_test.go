@@ -33,6 +33,8 @@ type fleet struct {
 	copied  int
 	// budgets has the memory of the nodes that don't have plenty. Each copy of a shard takes copyBytes.
 	budgets map[shardmap.NodeID]int64
+	// overhead is the memory that each node uses beside its copies.
+	overhead int64
 }
 
 func inZones(zones int) func(int) (string, string) {
@@ -136,7 +138,7 @@ func (f *fleet) survey(node shardmap.NodeID) {
 	if f.isDown(node) {
 		return
 	}
-	load := Load{At: f.now, MemoryBudget: cmp.Or(f.budgets[node], 1<<40), CopyBytes: map[shardmap.ShardID]int64{}}
+	load := Load{At: f.now, MemoryUsed: f.overhead, MemoryBudget: cmp.Or(f.budgets[node], 1<<40), CopyBytes: map[shardmap.ShardID]int64{}}
 	for id, s := range f.state.Map().Shards {
 		if slices.Contains(s.Have, node) {
 			load.CopyBytes[shardmap.ShardID(id)] = copyBytes

@@ -27,6 +27,15 @@ func TestANodeIsGivenOnlyTheCopiesThatFit(t *testing.T) {
 	}
 }
 
+func TestMemoryThatHoldsNoCopyCountsAgainstANodesRoom(t *testing.T) {
+	f := newFleet(t, 3, 24, inZones(3))
+	f.budgets, f.overhead = map[shardmap.NodeID]int64{4: 10 * copyBytes}, 4*copyBytes
+	f.growTo(4)
+	if copied := f.settle(); copied != 3 {
+		t.Errorf("a node with room for 3 copies got %d", copied)
+	}
+}
+
 func TestASmallNodeIsNotFilledIntoItsReserve(t *testing.T) {
 	f := newFleet(t, 3, 24, inZones(3))
 	f.budgets = map[shardmap.NodeID]int64{4: 4 * copyBytes} // of which a quarter is the reserve

@@ -93,6 +93,19 @@ func TestAStreamKeepsItsPlaceWhenItsConsumersAreUpgraded(t *testing.T) {
 	}
 }
 
+func TestConsumersOfBothReleasesShareAGroup(t *testing.T) {
+	s := startStreamed(t)
+	old := kafkatest.Spawn(t, commandOf(t, devtest.LastRelease.Binary(t), s.Addrs(), s.consumeArgs()...))
+	s.produce(300)
+	s.wantAll(true)
+	s.waitForLog(s.consume(), "consuming")
+	s.produce(100)
+	s.wantAll(true)
+	s.interrupt(old)
+	s.produce(100)
+	s.wantAll(true)
+}
+
 func TestCompactionThatIsTurnedOnAndOffUnseenIsFlagged(t *testing.T) {
 	s := startStreamed(t)
 	consumer := s.consume()

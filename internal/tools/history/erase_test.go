@@ -199,6 +199,14 @@ func TestAJobForOtherEntitiesCannotBringAnErasedKeyBack(t *testing.T) {
 		c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "added", Last: 3}, "1")
 		c.wantNowhere(gone)
 	})
+	t.Run("import after an earlier release's erasure", func(t *testing.T) {
+		c := newCluster(t, 1, codec.RulesV2, payees)
+		c.erase("card", gone)
+		c.everywhere(codec.SetRules(codec.NewestRules))
+		c.load(file, Import{})
+		c.wantOf(api.Question{Entity: "card", Key: "c0", Object: "sent", Last: 3}, "1")
+		c.wantNowhere(gone)
+	})
 	t.Run("import that names it as a payee", func(t *testing.T) {
 		c := newCluster(t, 1, codec.NewestRules, payees)
 		c.eraseLongAgo("card", gone)
