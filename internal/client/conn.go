@@ -38,6 +38,8 @@ type Conn struct {
 	searchAt flow.Instant
 	// owed counts the reads and pings that have no reply, and unacknowledged the writes, whose size is unacknowledgedBytes.
 	owed, unacknowledged, unacknowledgedBytes int
+	// doublings is the most that one of its writes has had, since it last had none.
+	doublings uint8
 	// pingLeftAt is when its last ping left. While that is unanswered, pingedAt is the later of then and the node's last
 	// word on any connection. Otherwise pingedAt is zero.
 	pingLeftAt, pingedAt flow.Instant
@@ -88,6 +90,7 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 		if !w.inDoubt {
 			w.sentAfter = c.shards[w.shard].position
 		}
+		conn.doublings = max(conn.doublings, w.doublings)
 		conn.unacknowledged++
 		conn.unacknowledgedBytes += len(encoded.Command)
 		c.expectAck(conn.node, encoded.AckWithin)
@@ -306,6 +309,9 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	}
 	conn.unacknowledged--
 	conn.unacknowledgedBytes -= s.writeBytes
+	if conn.unacknowledged == 0 {
+		conn.doublings = 0
+	}
 	c.learnFrom(w.shard, reply)
 	switch {
 	case w.done:

@@ -24,7 +24,9 @@ func (h *harness) refuseOneEntity(id string) {
 			outcome = codec.Overloaded
 		}
 		h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Invalid})
-		h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(outcome)}})
+		if op.Writes() {
+			h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(outcome)}})
+		}
 	}
 }
 

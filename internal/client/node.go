@@ -167,7 +167,8 @@ func (c *Client) reviewFailure(n *node, inUse bool) {
 
 func (c *Client) dropIfIdleOrStuck(conn *Conn) {
 	idle := conn.owed+conn.unacknowledged == 0 && c.now-conn.usedAt >= c.config.IdleTimeout
-	stuck := slices.ContainsFunc(conn.slots, func(s slot) bool { return (s.read != nil || s.write != nil) && c.now-s.sentAt > maxReplyWait })
+	limit := maxReplyWait + conn.sendTime()
+	stuck := slices.ContainsFunc(conn.slots, func(s slot) bool { return (s.read != nil || s.write != nil) && c.now-s.sentAt > limit })
 	if idle || stuck {
 		c.drop(conn, api.Errorf(api.CodeUnavailable, "%s did not reply", conn.node.name), false)
 	}

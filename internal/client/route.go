@@ -229,6 +229,10 @@ func (c *Client) retry(o *op, refusal *api.Error) {
 		return
 	}
 	c.stats.Retries++
+	// The events of checks are small, and a backlog of them would only hide the next silence.
+	if w, ok := o.self.(*write); ok && !w.fromCheck && isSilence(refusal) {
+		w.doublings = min(w.doublings+1, maxDoublings)
+	}
 	c.markRerouted(o)
 	c.noteRefusal(o, refusal)
 	c.tryNextCopy(o)

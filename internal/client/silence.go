@@ -23,6 +23,8 @@ const (
 	minDialSilence = 50 * time.Millisecond
 	// A ping queues behind the writes that were sent before it. This allows for 40 Mbit/s.
 	silencePerByte = 200 * time.Nanosecond
+	// The link may be slower, so a write that has met silence gets twice the time in its next attempt, down to 40 kbit/s.
+	maxDoublings = 10
 	// backedUpAfter is more than a node takes for a ping while it is merely busy.
 	backedUpAfter = 2 * maxSilence
 	// TCP backs off for a long time after a cut, so a new connection finds a returning node sooner than a silent one does.
@@ -129,8 +131,9 @@ func (c *Client) patience(o *op, n *node) time.Duration {
 	return min(patience, maxSilence)
 }
 
+// sendTime is how long the connection's writes may take to reach the node.
 func (conn *Conn) sendTime() time.Duration {
-	return time.Duration(conn.unacknowledgedBytes) * silencePerByte
+	return time.Duration(conn.unacknowledgedBytes) * silencePerByte << conn.doublings
 }
 
 // readPatience is how long a read that another copy may answer waits for the node. A loaded node has a long round

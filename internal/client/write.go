@@ -24,6 +24,9 @@ type write struct {
 	// sentAfter is a position of the shard's log that precedes every attempt which may take effect.
 	sentAfter uint64
 
+	// doublings counts the attempts that have met silence. Each doubles the time that the next is given to reach its node.
+	doublings uint8
+
 	// gathered says that the gatherer made it, and may use it again.
 	gathered bool
 	// small says that it may share a connection with reads.

@@ -1,6 +1,6 @@
 # Slow work starts again for ever
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -8,6 +8,10 @@ Found by an independent tester.
 
 **Cause.** `sendTime` (`internal/client/silence.go`) assumes 40 Mbit/s, so the client drops a working connection as silent.
 
-**Lead for a fix,** untried. Double the allowance after each such drop.
+**Fix.** Each attempt of a write that meets silence doubles the time that its next attempt is allowed, up to ten times. The 30 s after which a connection counts as stuck are longer by that time too.
 
-**Test.** `TestKnownALargeBatchCrossesASlowLink` in `internal/transport`.
+**Rejected.** Keeping the allowance for each node. Every outage would raise it for good, and failures would be noticed ever later.
+
+**Cost.** Each large batch on a slow link is sent a few times before one attempt is given long enough, so its call needs a timeout of about three times its transfer. A second failure during a large retry is noticed later.
+
+**Test.** `TestALargeBatchCrossesASlowLink` in `internal/transport`.
