@@ -138,7 +138,11 @@ func (t *table) read(c cell, s *slot, p *plan) (api.Value, error) {
 		return value, fmt.Errorf("%s has a backslash that may start an escape: if so, export the table as JSON; if not, give --verbatim %s", api.Quote(c.text), s.name)
 	case isEscaped:
 		return api.StringValue(withoutBackslashes.Replace(c.text)), nil
-	case !t.backslashes && !s.verbatim && strings.Contains(c.text, `\\`):
+	case s.verbatim || !strings.Contains(c.text, `\\`):
+	case !c.quoted && t.separator != '\t':
+		// No flag settles this: Spark escapes only inside quotes, and databases escape everywhere, the separator too.
+		return value, fmt.Errorf("%s has two backslashes outside quotes, which may stand for one: if so, export the table as JSON, or with tabs; if not, give --verbatim %s", api.Quote(c.text), s.name)
+	case !t.backslashes:
 		return value, fmt.Errorf("%s has two backslashes, which may stand for one: if so, give --backslash-escapes; if not, --verbatim %s", api.Quote(c.text), s.name)
 	}
 	return value, nil

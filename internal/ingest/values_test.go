@@ -120,6 +120,12 @@ func TestAnEscapeIsUndoneOrRefused(t *testing.T) {
 	read(",", `CORP\till`).want(t, eventOf("c", `CORP\till`))
 	read(",", `"a\"b"`).wantRefusal(t, "--backslash-escapes")
 	read("\t", `a\tb`, "--backslash-escapes").wantRefusal(t, "may start an escape")
+	for _, separator := range []string{",", ";", "|"} {
+		read(separator, `CORP\\till`).wantRefusal(t, "outside quotes", "--verbatim country")
+		read(separator, `CORP\\till`, "--backslash-escapes").wantRefusal(t, "outside quotes", "--verbatim country")
+		read(separator, `CORP\\till`, "--backslash-escapes", "--verbatim", "country").want(t, eventOf("c", `CORP\\till`))
+		read(separator, `CORP\till`, "--backslash-escapes").want(t, eventOf("c", `CORP\till`))
+	}
 	for separator, cell := range map[string]string{",": `"CORP\\till"`, "\t": `CORP\\till`} {
 		read(separator, cell).wantRefusal(t, "--backslash-escapes", "--verbatim country")
 		read(separator, cell, "--backslash-escapes").want(t, eventOf("c", `CORP\till`))

@@ -1,21 +1,19 @@
-# `--backslash-escapes` leaves both backslashes in an unquoted cell, unless tabs separate it
+# `--backslash-escapes` left both backslashes in an unquoted cell, unless tabs separated it
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
-**Steps.**
+**How it showed.** A comma-separated export from MySQL with the key `CORP\\bob` was refused, with the advice to give the flag. With it the import succeeded, and `CORP\bob` answered 0, complete.
 
-1. Start three nodes, with a counter by `card`.
-2. Write a comma-separated file with three rows whose card is `CORP\\bob`, without quotes. MySQL with `FIELDS TERMINATED BY ','` writes `CORP\bob` so.
-3. Import it. It is refused: "has two backslashes, which may stand for one: if so, give --backslash-escapes".
-4. Import it with that flag, and ask about `CORP\bob`.
+**Cause.** `table.read` (`internal/ingest/table.go`) undid the escapes of an unquoted cell only between tabs, but the flag turned the refusal off for every separator.
 
-**Expected.** 3, or a refusal.
+**Fix.** Such a row is bad with or without the flag. The message names the cures: an export as JSON or with tabs, or `--verbatim`.
 
-**Seen.** The import succeeds with no note. The card answers 0, complete, and the key with two backslashes has the three events, in 2 of 2 runs. Dry runs give the same key with `|` and `;`.
-With tabs the card answers 3.
+**Not done.** Undoing the escapes would be a guess. The flag also declares Spark's CSV, which escapes only inside quotes, so that its unquoted `\\` is two backslashes.
 
-18b4357 has it too: the fix of escapes is incomplete, and its advice now leads here.
+**Siblings.** A list of keys to erase already refuses two backslashes. A lone backslash outside quotes stays as it is between commas, as it does without the flag.
 
-**Cause.** `table.read` (`internal/ingest/table.go`) undoes the escapes of an unquoted cell only if the separator is a tab, and the flag turns off the refusal for every separator.
+**Test.** `TestAnEscapeIsUndoneOrRefused` in `internal/ingest`.
+
+**Cost.** Spark's files need `--verbatim FIELD` if an unquoted value has two backslashes in a row.
