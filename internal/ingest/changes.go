@@ -23,6 +23,7 @@ const (
 
 	marker        Change = "marker" // it has no row, as the record of an ALTER TABLE
 	unknownChange Change = "unknown"
+	unknownOp     Change = "unknown op" // it looks like Debezium's envelope, but may be an ordinary event
 )
 
 // NoEventError is the error for a change record that the mapping doesn't count.
@@ -64,6 +65,8 @@ type clue struct {
 	key      string
 	value    api.Value
 	leads    bool // the column lies inside this member
+	opened   bool // the mapping reads inside this member
+	ignored  bool // by Ignore
 	elements int  // of an array that the mapping reads inside
 }
 
@@ -83,7 +86,11 @@ func (p *plan) cluesIn(path string, from int) (clues []clue) {
 		key, _, leads := strings.Cut(path[from:], ".")
 		isClue := isTelltale(key) || slices.Contains([]string{"before", "after", "source", "table", "type", "data", "sql"}, key)
 		if isClue && (from == 0 || p.opens(path[:from-1])) {
-			clues = append(clues, clue{prefix: path[:from], key: key, value: api.CompositeValue(), leads: leads})
+			member := path[:from+len(key)]
+			clues = append(clues, clue{
+				prefix: path[:from], key: key, value: api.CompositeValue(), leads: leads,
+				opened: p.opens(member), ignored: slices.Contains(p.Ignore, member),
+			})
 		}
 		if !leads && namesPlace(path[:from], key) {
 			clues = append(clues, clue{key: placeKey})
@@ -128,16 +135,30 @@ func (e envelope) text(key string) string {
 	return c.value.String()
 }
 
-// hasObject takes a null for an object too, but not a plain value such as a balance before and after.
 func (e envelope) hasObject(key string) bool {
+	c, _ := e.find(key)
+	return c.value == api.CompositeValue() || startsWithJSON(c.value.Text())
+}
+
+// hasRow takes a null for a row too, but not a plain value such as a balance before and after.
+func (e envelope) hasRow(key string) bool {
 	c, found := e.find(key)
-	return found && (c.value.IsAbsent() || c.value == api.CompositeValue() || startsWithJSON(c.value.Text()))
+	return found && (c.value.IsAbsent() || e.hasObject(key))
+}
+
+// isReadForItsRow reports whether the mapping reads inside before or after.
+func (e envelope) isReadForItsRow() bool {
+	before, _ := e.find("before")
+	after, _ := e.find("after")
+	return before.opened || after.opened
 }
 
 func (e envelope) isCanal() bool { return e.has("isDdl") && e.has("type") }
 
+func (e envelope) isMaxwell() bool { return e.has("database") && e.has("table") && e.has("data") }
+
 func (e envelope) isDebezium() bool {
-	return e.has("op") && (e.hasObject("after") || e.hasObject("before") || e.hasObject("source") && e.text("op") == "m")
+	return e.has("op") && (e.hasRow("after") || e.hasRow("before") || e.hasRow("source") && e.text("op") == "m")
 }
 
 var rowChanges = map[string]Change{
@@ -148,24 +169,26 @@ var rowChanges = map[string]Change{
 // change recognises the records of Debezium (in its envelope, unwrapped, or as CloudEvents), of Maxwell and of Canal.
 func (e envelope) change() Change {
 	kind := strings.ToLower(e.text("type"))
+	op, _ := e.find("op")
 	switch data, _ := e.find("data"); {
-	case e.isDebezium() && e.has("source"):
-		return cmp.Or(debeziumChange(e.text("op")), unknownChange)
-	case e.isDebezium():
-		return debeziumChange(e.text("op"))
 	case e.has("iodebeziumop"):
 		return cmp.Or(debeziumChange(e.text("iodebeziumop")), unknownChange)
 	case e.text("__deleted") == "true":
 		return Delete
 	case e.has("__op"):
 		return debeziumChange(e.text("__op"))
+	// Audit logs have these members too. Ignore settles only an unknown op, since it may also keep a known one out of a field.
+	case e.isDebezium() && e.hasObject("source") && e.isReadForItsRow() && !op.ignored:
+		return cmp.Or(debeziumChange(e.text("op")), unknownOp)
+	case e.isDebezium():
+		return debeziumChange(e.text("op"))
 	case e.isCanal() && (e.text("isDdl") == "true" || data.value.IsAbsent() && rowChanges[kind] == NoChange):
 		return marker
 	case e.isCanal():
 		return cmp.Or(rowChanges[kind], unknownChange)
 	case e.has("database") && e.has("sql") && (strings.HasPrefix(kind, "table-") || strings.HasPrefix(kind, "database-")):
 		return marker
-	case e.has("database") && e.has("table") && e.has("data"):
+	case e.isMaxwell():
 		return rowChanges[kind]
 	}
 	return NoChange
@@ -197,12 +220,15 @@ func (b *builder) checkChange(headers Headers, columnOf func(slot int) string) e
 		return nil
 	case change == unknownChange:
 		return fmt.Errorf("%w: it is a change record of an unknown kind", ErrUnreadRows)
+	case change == unknownOp:
+		return fmt.Errorf("%w: it looks like a change record, but %s is no known kind of change. If it is an ordinary event, give --ignore %s",
+			ErrUnreadRows, api.Quote(e.text("op")), argument(e.prefix+"op"))
 	case !b.counts(change):
 		return NoEventError{change}
 	case data.elements > 1:
 		return fmt.Errorf("%w: it has %d, and a record is one event. Have the connector write one row in each", ErrUnreadRows, data.elements)
 	}
-	return b.checkEnvelopeUnused(e, columnOf)
+	return b.checkEnvelopeUnused(e, headers, columnOf)
 }
 
 // counts reports whether change records of a kind are events.
@@ -210,18 +236,35 @@ func (p *plan) counts(change Change) bool {
 	return slices.Contains(p.Changes, string(change)) || len(p.Changes) == 0 && change == Insert
 }
 
-// checkEnvelopeUnused refuses a mapping that takes what the connector says of its own work for a fact about the row.
-func (b *builder) checkEnvelopeUnused(e envelope, columnOf func(slot int) string) error {
-	var sendTimes []string
-	var changeTime string
+// times returns the columns that say when the connector sent a change, and the one that says when it was made.
+func (e envelope) times(headers Headers) (sent []string, made string) {
+	var members []string
 	switch {
+	case e.has("iodebeziumop"):
+		made = "time"
+	case e.has("__op") || e.has("__deleted") || headers != Headers{} && !e.isDebezium():
+		sent = []string{HeadersColumn + ".__ts_ms", HeadersColumn + ".__ts_us", HeadersColumn + ".__ts_ns"}
+		members, made = []string{"__ts_ms", "__ts_us", "__ts_ns"}, "__source_ts_ms"
+	case e.isDebezium() && e.hasObject("source"):
+		members, made = []string{"ts_ms", "ts_us", "ts_ns"}, "source.ts_ms"
+	case e.isDebezium() && !e.isReadForItsRow() && headers == Headers{}:
+		return nil, "" // an ordinary event may have such members, and no other time
+	case e.isDebezium():
+		made = "source.ts_ms"
 	case e.isCanal():
-		sendTimes, changeTime = []string{e.prefix + "ts", TimestampColumn}, e.prefix+"es"
-	case e.isDebezium() && e.has("source"):
-		sendTimes, changeTime = []string{e.prefix + "ts_ms", e.prefix + "ts_us", e.prefix + "ts_ns", TimestampColumn}, e.prefix+"source.ts_ms"
-	case e.has("__op"):
-		sendTimes, changeTime = []string{e.prefix + "__ts_ms", e.prefix + "__ts_us", e.prefix + "__ts_ns"}, e.prefix+"__source_ts_ms"
+		members, made = []string{"ts"}, "es"
+	case e.isMaxwell():
+		members, made = []string{"push_ts"}, "ts"
 	}
+	for _, member := range members {
+		sent = append(sent, e.prefix+member)
+	}
+	return append(sent, TimestampColumn), e.prefix + made
+}
+
+// checkEnvelopeUnused refuses a mapping that takes what the connector says of its own work for a fact about the row.
+func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func(slot int) string) error {
+	sendTimes, changeTime := e.times(headers)
 	for i := range b.slots[:b.firstDropped] {
 		switch column, s := columnOf(i), &b.slots[i]; {
 		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, column):

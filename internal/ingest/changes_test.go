@@ -42,6 +42,12 @@ func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
 		{`{"rows":[ROW,ROW]}`, "--flatten rows.0", ErrUnreadRows},
 		{`{"op":"u","before":5,"after":6,"row":ROW}`, "--flatten row", nil},
 		{`{"type":"update","table":"7","data":ROW}`, "--flatten data", nil},
+		{`{"op":"change_email","source":"web","before":{},"after":{},"row":ROW}`, "--flatten row", nil},
+		{`{"op":"change_email","source":{},"before":null,"after":{},"row":ROW}`, "--flatten row", nil},
+		{`{"op":"change_email","source":"web","after":ROW}`, "--flatten after", nil},
+		{`{"op":"change_email","source":{},"after":ROW}`, "--flatten after --ignore op", nil},
+		{`{"op":"u","source":{},"after":ROW}`, "--flatten after --ignore op", NoEventError{Update}},
+		{`{"id":1,"op":"change_email","before":null,"__op":"u"}`, "", NoEventError{Update}},
 	} {
 		record, m := strings.ReplaceAll(c.record, "ROW", row), flags(t, strings.Fields(c.args+" --absent amount")...)
 		decoder, err := NewDecoder(s, &m)
@@ -55,6 +61,48 @@ func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
 			o.want(t, eventOf("c", "TR"))
 		} else if len(o.events) > 0 || o.err == nil && len(o.bad) == 0 && !errors.Is(c.want, NoEventError{marker}) {
 			t.Errorf("%s with %s: as a file it gave %+v", c.record, c.args, o)
+		}
+	}
+}
+
+func TestALedgersColumnsAreNoChangeRecord(t *testing.T) {
+	const ledger = "id,time,card_id,country,op,source,before,after\ne,1799100000000,c,TR,open,web,,5\ne,1799100000000,c,ZA,open,,,5\n"
+	loadFor(t, parseSchema(t, []byte(shopSchema)), ledger, flags(t, "--absent", "amount")).want(t, eventOf("c", "TR"), eventOf("c", "ZA"))
+}
+
+func TestNoChangeIsTimedByItsSending(t *testing.T) {
+	const row = `"id":"e","card_id":"c","at":1799100000000`
+	s := parseSchema(t, []byte(shopSchema))
+	for _, c := range []struct {
+		members, opHeader, flatten string
+		sent                       []string // beside the record's timestamp
+		isOrdinary                 bool
+	}{
+		{members: `"op":"c","source":{},"after":{ROW}`, flatten: "after", sent: []string{"ts_ms"}},
+		{members: `"op":"c","after":{ROW}`, flatten: "after"},
+		{members: `"iodebeziumop":"c","data":{"after":{ROW}}`, flatten: "data.after"},
+		{members: `"__op":"c",ROW`, sent: []string{"__ts_ms"}},
+		{members: `ROW`, opHeader: "c", sent: []string{"__ts_ms", "kafka:headers.__ts_ms"}},
+		{members: `"database":"d","table":"t","type":"insert","data":{ROW}`, flatten: "data", sent: []string{"push_ts"}},
+		{members: `"isDdl":false,"type":"INSERT","data":[{ROW}]`, flatten: "data.0", sent: []string{"ts"}},
+		{members: `ROW`, isOrdinary: true},
+		{members: `"op":"c","source":"web","before":null,ROW`, sent: []string{"ts_ms"}, isOrdinary: true},
+	} {
+		inRow := strings.TrimPrefix(c.flatten+".at", ".")
+		for _, column := range append(c.sent, TimestampColumn, inRow) {
+			m := Mapping{Rename: map[string]string{column: "time"}, Flatten: strings.Fields(c.flatten), Ignore: []string{"type"}}
+			decoder, err := NewDecoder(s, &m)
+			if err != nil {
+				t.Fatal(err)
+			}
+			record := fmt.Sprintf(`{%s,%q:1799100000000}`, strings.ReplaceAll(c.members, "ROW", row), column)
+			want := ErrUnfitMapping
+			if c.isOrdinary || column == inRow {
+				want = nil
+			}
+			if _, err := decoder.DecodeRecord(Record{JSON: []byte(record), Headers: Headers{Op: c.opHeader}}, nil); !errors.Is(err, want) {
+				t.Errorf("%s timed by %s: got %v, want %v", record, column, err, want)
+			}
 		}
 	}
 }

@@ -24,6 +24,9 @@ type Record struct {
 // TimestampColumn is the column by which a mapping reaches a record's own timestamp.
 const TimestampColumn = "kafka:timestamp"
 
+// HeadersColumn is the object in which a mapping finds a record's headers.
+const HeadersColumn = "kafka:headers"
+
 // mark notes what JSON can't say of an Avro value, and what makes it unfit for some fields.
 type mark struct {
 	path string

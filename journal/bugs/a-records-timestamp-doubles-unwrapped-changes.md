@@ -1,20 +1,19 @@
-# A record's timestamp is accepted as the time of unwrapped, CloudEvents and Maxwell changes, and a resend counts twice
+# A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
-**Steps.**
+**How it showed.** With `--rename kafka:timestamp=time`, ten inserts that a connector sent again after 10.5 minutes counted 20, complete.
 
-1. Start three nodes, and four consumers with `--rename kafka:timestamp=time --dead-letter dead`, one for each form: a row with `"__op": "c"`; a row with the header `__op`;
-   Maxwell's insert, with `--flatten data`; and a CloudEvent with `"iodebeziumop": "c"`, with `--flatten data.after`.
-2. Send ten inserts of one card to each topic.
-3. After 10.5 minutes send the same values in new records, as a connector does after a restart.
+**Cause.** `checkEnvelopeUnused` (`internal/ingest/changes.go`) refused that column only for Canal and for Debezium's envelope with a `source`.
 
-**Expected.** The mapping is refused, as it is for Debezium's envelope and for Canal.
+**Fix.** It is refused for every form of change record, also one that is known only by a header. `envelope.times` lists each form's times.
+The one exception is a record with `op` and `before` or `after` that has no `source` object and whose row the mapping doesn't read, which is most likely an ordinary event.
 
-**Seen.** The mapping is taken, and each card answers 20, complete, with no dead letter, in 2 of 2 runs of all four forms. With the time from the row, each answers 10.
+**Siblings.** Maxwell's `push_ts`, and `__ts_ms` as a header or beside the header `__op`, are times of sending too, and are refused.
+An unwrapped row that says nothing of its operation can't be told from an ordinary event.
 
-18b4357 has it too: the fix is incomplete.
+**Test.** `TestNoChangeIsTimedByItsSending` in `internal/ingest`.
 
-**Cause.** `builder.checkEnvelopeUnused` (`internal/ingest/changes.go`) lists `TimestampColumn` only for Canal and for Debezium's envelope. The case of `__op` lacks it, and there is no case for a header, CloudEvents or Maxwell.
+**Cost.** A consumer with such a mapping stops, with nothing skipped, until it takes the time from the row or from the change.

@@ -1,21 +1,22 @@
-# Ordinary events with `op`, `source` and `before` are refused as change records
+# Ordinary events with `op`, `source` and `before` were refused as change records
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
-**Steps.**
+**How it showed.** An audit event such as `{"op": "change_email", "source": "web", "before": {...}, "after": {...}}` was a dead letter or a bad row,
+"a change record of an unknown kind", and no flag helped. So was a ledger's row with those columns and an empty `before`. The last release counted both.
 
-1. Start three nodes, with the fields `card` and `amount` and a counter by card.
-2. Put three events like this in a topic, and one in a file:
-   `{"id": "s1", "time": NOW, "card": "c1", "amount": 1, "op": "change_email", "source": "web", "before": {"email": "a"}, "after": {"email": "b"}}`.
-3. Run `lately consume --dead-letter dead --ignore op,source,before,after`, and `lately import --dry-run` with and without that `--ignore`, and with `--changes insert,update,delete,snapshot`.
+**Cause.** The [fix of change records](changes-count-as-events.md) took any `op` beside a `source` of any kind for Debezium's envelope.
 
-**Expected.** They count, as they do through `/v1/events`, or some flag makes them count.
+**Fix.** An unknown `op` is refused only if `source` is an object and the mapping reads inside `before` or `after`. The refusal names `--ignore op`, which settles it.
 
-**Seen.** Each is a dead letter or a bad row: "it is a change record of an unknown kind". The card has none of the three, and is incomplete. No flag helps, and `repair` uses the same reader.
-A CSV ledger with the columns `op,source,before,after` has the same refusal for each row whose `before` is empty. It shows in every run. With `op` called `action`, all count.
+**Not done.** `--ignore op` doesn't hide a known `op`. The advice for two columns that both mean a field `op` leads to that flag, and updates would then count.
+Ordinary events whose `op` is `u`, `d` or `r` beside `before` count with `--changes`.
 
-18b4357 passes: the fix of change records caused this, so such a running stream stops counting at the upgrade.
+**Siblings.** An unwrapped row of such an audit table hid its own `__op`, so its updates counted: the connector's members are looked at first.
+An ordinary event with `"op": "c"` and a plain `source` may be timed by `ts_ms` or by its record.
 
-**Cause.** `envelope.change` (`internal/ingest/changes.go`) takes any `op` beside a `source` of any kind, and an object or null in `before` or `after`, for Debezium's envelope, and returns `unknownChange`. `plan.cluesIn` collects clues whatever `--ignore` says.
+**Tests.** `TestAChangeRecordMeansTheSameInAFileAndAStream` and `TestALedgersColumnsAreNoChangeRecord` in `internal/ingest`.
+
+**Cost.** A stream of ordinary events that meets both conditions needs the flag.

@@ -26,7 +26,7 @@ type Format struct {
 // The columns by which a mapping reaches the parts of a record outside its value.
 const (
 	keyColumn       = "kafka:key"
-	headersColumn   = "kafka:headers"
+	headersColumn   = ingest.HeadersColumn
 	timestampColumn = ingest.TimestampColumn
 )
 
