@@ -7,8 +7,8 @@ but `saved` is not exact enough to guard an action that must happen once.
 A node that refuses a part of a batch changes the batch's bytes, so a hash of the whole batch, as below, missed its resend. Each update therefore has [a claim of its own](bugs/a-first-send-gets-duplicate.md).
 
 A busy shard remembers its batches for only some seconds, and at first doubted every resent duplicate whose event was under a minute older than that. So a failover at 10,000 checks a second
-made 5 callers' retries `unknown`. The reply now gives the position up to which the shard has forgotten, and the client keeps a position that it saw before its first try. Comparing ages instead would have
-needed the clocks of two primaries to agree. A client that has not heard from the shard for longer than its memory still says `unknown`.
+made 5 callers' retries `unknown`. The reply now gives the position up to which the shard has forgotten, and the client keeps a position that it saw before its first try. A client that has not heard from the shard
+lately [compares ages](bugs/a-plain-retry-gets-unknown.md), with a margin for the clocks of two primaries.
 
 ## The problem
 

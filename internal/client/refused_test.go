@@ -117,3 +117,24 @@ func TestRefusalsOfLargeAnswersFailNoSmallCheck(t *testing.T) {
 		t.Errorf("the client failed %d of 200 small checks by itself", unsent)
 	}
 }
+
+func TestAResentDuplicateIsUnknownIfItsCallMayBeOlderThanTheShardsMemory(t *testing.T) {
+	for rememberedMs, want := range map[uint32]api.Status{3000: api.Unknown, 4000: api.Duplicate} {
+		h := newHarness(t, time.Millisecond)
+		var got lastResults
+		event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+		h.start(NewRecord(h.client.view, Options{Began: h.client.now}, []api.Event{event}, &got))
+		for _, reply := range []wire.Reply{
+			{Status: wire.Unknown},
+			{Position: 900, ForgottenUpTo: 500, StalenessMs: rememberedMs, Body: []byte{byte(codec.Unattributed)}},
+		} {
+			h.pass(50 * time.Millisecond)
+			op := h.takeSent()[0]
+			reply.Tag = op.AckTag
+			h.reply(op.conn, reply)
+		}
+		if len(got.results) != 1 || got.results[0].Status != want {
+			t.Errorf("with batches remembered for %d ms, got %+v, and want %v", rememberedMs, got.results, want)
+		}
+	}
+}

@@ -163,10 +163,10 @@ func (w *write) settle(c *Client, m member, outcome codec.Outcome, reason *api.E
 	}
 	u := &m.call.updates[m.index]
 	if outcome == codec.Duplicate && u.inDoubt {
-		outcome = codec.Unattributed // a try under an earlier schema may have saved it, and the shard knows a retry only by its bytes
+		outcome = codec.Unattributed // a try under an earlier schema may have saved it, and the shard knows a retry only by its batch
 	}
-	if outcome == codec.Duplicate && w.inDoubt && c.now < c.shards[w.shard].splitUntil {
-		outcome = codec.Unattributed // a node that refuses a part of a batch changes its bytes too
+	if outcome == codec.Duplicate && w.inDoubt && c.view.Rules < codec.RulesV4 && c.now < c.shards[w.shard].splitUntil {
+		outcome = codec.Unattributed // a node of an earlier release doesn't recognise a batch of which it has refused a part
 	}
 	u.write, u.outcome, u.err = nil, outcome, reason
 	u.inDoubt = u.inDoubt || w.inDoubt
@@ -208,13 +208,22 @@ func (w *write) served(c *Client, reply *wire.Reply, from *node) {
 			from.events.window.Served(c.now, len(from.events.shards) > 0)
 		}
 		w.takeAnswer(c, reply, from)
-		w.applied(c, w.attribute(w.outcomesIn(reply), reply.ForgottenUpTo))
+		w.applied(c, w.attribute(c, reply))
 	}
 }
 
+// stampsDiffer is more than the clocks of two primaries may disagree by.
+const stampsDiffer = 3 * time.Second
+
 // attribute changes Unattributed to Duplicate if the shard would have remembered an earlier attempt of the write.
-func (w *write) attribute(outcomes []byte, forgottenUpTo uint64) []byte {
-	if forgottenUpTo == 0 || w.sentAfter < forgottenUpTo {
+func (w *write) attribute(c *Client, reply *wire.Reply) []byte {
+	outcomes := w.outcomesIn(reply)
+	if reply.ForgottenUpTo == 0 {
+		return outcomes
+	}
+	// Each of the write's calls began before its first attempt.
+	isRecent := len(reply.Body) == len(outcomes) && c.now-w.members[0].call.Began+stampsDiffer < time.Duration(reply.StalenessMs)*time.Millisecond
+	if !isRecent && w.sentAfter < reply.ForgottenUpTo {
 		return outcomes
 	}
 	outcomes = slices.Clone(outcomes)

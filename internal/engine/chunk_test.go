@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -30,4 +31,17 @@ func TestAChunkThatComesAgainWithOtherValuesConflicts(t *testing.T) {
 	r.codec = codec.New(mustParse(t, sightingsSchema), testSecret, 1)
 	r.pass(day) // its ID is forgotten
 	compare()
+}
+
+func TestKnownAChangedChunkConflictsLongAfterAChangeOfFields(t *testing.T) {
+	bug, r := knownbug.Open(t, "a-changed-event-is-a-duplicate"), newSightingsRig(t)
+	chunk := func(shop string) []byte {
+		return r.chunk(api.Import{Job: "history", Events: []api.Event{event("e1", noon, api.String("card", "c1"), api.String("shop", shop))}})
+	}
+	r.must(chunk("s1"))
+	r.evolve(strings.Replace(sightingsSchema, "fields: {", "fields: {added: string, ", 1))
+	r.pass(day)
+	if got := r.apply(chunk("s2"))[0]; got != codec.IDConflict {
+		bug.Errorf("a chunk with another shop got %v", got)
+	}
 }

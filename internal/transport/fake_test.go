@@ -432,6 +432,10 @@ func (x *exchange) serve() {
 	switch {
 	case x.Kind == kindWrite && leads:
 		x.reply.Body = f.apply(s, x.Body)
+		if known := s.recent.Known(); slices.Contains(x.reply.Body, byte(codec.Unattributed)) {
+			x.reply.ForgottenUpTo, x.reply.StalenessMs = known.After, known.ForMs
+			return
+		}
 		x.answerAlong()
 		return
 	case x.Kind == kindWrite || !holds || leads == (x.Mode == wire.Secondary) && x.Mode != wire.Quorum:

@@ -22,7 +22,7 @@ from such a client, and for an ID that was saved before a change of fields under
 A numbered chunk also gets `duplicate` if its IDs are forgotten, and the upgrade or a change of fields lies between its two tries.
 
 **Tests.** `TestAChunkThatComesAgainWithOtherValuesConflicts`, `TestAnEventIsComparedByTheFieldsThatItWasSavedWith` and the others of `earlierfields_test.go` in `internal/engine` and `internal/tools/history`, `TestADroppedFieldIsReadButNeverRefused` in `internal/ingest`,
-and `TestAChangedEventConflictsAfterAChangeOfFields` in `internal/proof/e2e`. `TestKnownAnOldClientsChangedEventConflicts` in `internal/engine` shows what remains.
+and `TestAChangedEventConflictsAfterAChangeOfFields` in `internal/proof/e2e`. `TestKnownAnOldClientsChangedEventConflicts` and `TestKnownAChangedChunkConflictsLongAfterAChangeOfFields` in `internal/engine` show what remains.
 
 **Cost.** Once the fields have changed, each update is 10 bytes longer for good, and takes 7 more bytes and one more hash for each change that touched a field of its event. A retry that leaves out a dropped field is a conflict.
 A fill refuses some true files: one that lacks a column which the saved events had, or whose events reached a shard out of order across a change of their fields, or across two changes within one span, or had a field that was dropped under rules 3. `--since` accepts those, and compares no values.
