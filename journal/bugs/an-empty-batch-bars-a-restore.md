@@ -1,20 +1,18 @@
-# An empty batch keeps a Python client from ever following a restore
+# An empty batch kept a Python or Java client from ever following a restore
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
-**Steps.**
+**How it showed.** Two of three nodes were lost, and a backup was restored at their addresses while the third still ran. A service called `record([])`.
+After that all its checks failed, even once the third node was stopped.
 
-1. Start three nodes, and a Python client with their addresses. Make a few checks, and take a backup.
-2. Kill two nodes. Start two new ones at their addresses, and restore the backup there. The third node still runs, with no majority.
-3. Call `check`, which fails, and `record([])`, three times each.
-4. Stop the third node, and call `check`.
+**Cause.** A node answers an empty batch with 200, and needs no shard for it. The client took that for proof that the old cluster worked beside the restore, and barred the restore for good.
 
-**Expected.** The client follows the restore, since the old cluster could serve nothing.
+**Fix.** An empty batch proves nothing: `Record.is_whole` in Python, and `Save.isWhole` in Java, which had the same fault.
 
-**Seen.** All 8 checks fail, in 3 of 3 runs. Without the empty batches, all 8 succeed. Java has a like `isWhole`, and was not tried.
+**Siblings.** An event with no key, and a check whose key is missing or too long, were tried on a node with no majority. Each is `unavailable`, so none passes for proof.
 
-This is in new code: the client of 18b4357 keeps to no cluster, and was not run.
+**Tests.** `test_an_empty_batch_bars_no_restore` in Python, and `anEmptyBatchBarsNoRestore` in Java.
 
-**Cause.** A node answers an empty batch with 200 and needs no shard for it. `Call.is_whole` (`clients/python/src/lately/_calls.py`) is true of no results, so `Store.note_working` bars the restore for good.
+**Cost.** None.

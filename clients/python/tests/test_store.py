@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 import pytest
+from conftest import ScriptedNode
 from test_retries import CHECKED, EVENT, Connect, Scripted
 
 import lately
@@ -12,10 +13,18 @@ OWN, RESTORE, OTHER, DOWN = "a.1", "a.2", "b.3", None
 
 
 @pytest.fixture
-def serving(connect: Connect, scripted: Scripted) -> Serving:
+def nodes(scripted: Scripted) -> list[ScriptedNode]:
+    return [scripted(CHECKED) for _ in range(3)]
+
+
+@pytest.fixture
+def client(connect: Connect, nodes: list[ScriptedNode]) -> lately.Client:
+    return connect([node.addr for node in nodes])
+
+
+@pytest.fixture
+def serving(client: lately.Client, nodes: list[ScriptedNode]) -> Serving:
     """Gives three addresses to these clusters, and returns those that then serve the calls of one client."""
-    nodes = [scripted(CHECKED) for _ in range(3)]
-    client = connect([node.addr for node in nodes])
 
     def call(*stores: str | None) -> set[str | None]:
         for index, (node, store) in enumerate(zip(nodes, stores)):
@@ -42,6 +51,14 @@ def test_a_restore_at_most_addresses_is_followed_for_good(serving: Serving) -> N
 def test_a_restore_beside_the_working_cluster_is_never_used(serving: Serving) -> None:
     assert serving(OWN, RESTORE, RESTORE) == {OWN}
     assert serving(DOWN, RESTORE, RESTORE) == set()
+
+
+def test_an_empty_batch_bars_no_restore(serving: Serving, client: lately.Client, nodes: list[ScriptedNode]) -> None:
+    for node, store in zip(nodes, (OWN, RESTORE, RESTORE)):
+        node.store, node.replies = store, ((200, {"results": []}),)
+    for _ in range(9):
+        assert client.record([]) == []
+    assert serving(DOWN, RESTORE, RESTORE) == {RESTORE}
 
 
 def test_another_cluster_is_not_used(serving: Serving) -> None:

@@ -78,6 +78,16 @@ class StoreTest {
     }
 
     @Test
+    void anEmptyBatchBarsNoRestore() {
+        nodes.get(1).store = RESTORE;
+        nodes.get(2).store = RESTORE;
+        for (int i = 0; i < 9; i++) {
+            assertEquals(List.of(), client.record(List.of()));
+        }
+        assertEquals(Set.of(RESTORE), serving(DOWN, RESTORE, RESTORE));
+    }
+
+    @Test
     void anotherClusterIsNotUsed() {
         assertEquals(Set.of(), serving(OTHER, OTHER, OTHER));
     }
