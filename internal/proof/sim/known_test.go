@@ -156,16 +156,17 @@ func TestKnownNodesWithEqualCPUQuotasKeepTheirPrimaries(t *testing.T) {
 		s.warmUp()
 		before := s.epochs()
 		for _, m := range s.machines {
-			const period = 100 * time.Millisecond
+			// The periods differ a little, so that the nodes' pauses overlap in every way.
+			period := 100*time.Millisecond + time.Duration(m.id*m.id)*100*time.Microsecond
 			var throttle func()
 			throttle = func() {
 				m.process.pause()
 				s.after(period/2, m.process.resume)
 				s.after(period, throttle)
 			}
-			s.after(s.between(0, period), throttle)
+			throttle()
 		}
-		s.run(20 * time.Second)
+		s.run(2 * time.Minute)
 		if handovers := s.epochs() - before; handovers > 0 {
 			bug.Errorf("%d primaries were handed over", handovers)
 		}
