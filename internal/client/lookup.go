@@ -17,8 +17,14 @@ func mayHaveBeenAccepted(current *schema.Schema, event *api.Event) bool {
 		(current.Version > 1 || slices.ContainsFunc(event.Fields, func(f api.Field) bool { return schema.IsTooLong(f.Value) }))
 }
 
-// addLookups lists the lookups of an invalid event, and adds them to the updates to send.
+// addLookups lists the lookups of an invalid event, and adds them to the updates to send. An event that a check would
+// accept may count whatever a lookup says, since a check's node or a standby may still be trying to save it.
 func (w *Write) addLookups(e *encoding, encoder *codec.Encoder, event int) {
+	current := w.codec.Schema()
+	if _, long, invalid := current.BindCheckEvent(make(schema.Row, current.RowLen()), &w.events[event]); invalid == nil && len(long) > 0 {
+		w.results[event].MayCount = true
+		return
+	}
 	first := len(e.updates)
 	e.updates = encoder.AppendLookups(e.updates, &w.events[event])
 	for _, lookup := range e.updates[first:] {

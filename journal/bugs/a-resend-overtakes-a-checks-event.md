@@ -1,22 +1,19 @@
-# Beside a crash, the resend of a check's event with a long string is `rejected` without `may_count`, and counts
+# Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
-**Steps.**
+**How it showed.** Checks saved after, with a string of 2,000 bytes, and each event was sent to `/v1/events` at once. With a node killed six times,
+45 of about 26,600 resends were `rejected` with no `may_count`, and every one of them counted.
 
-1. Start three nodes, with a string field `merchant` and a named check of a counter by `card`.
-2. From 24 threads, send the check with `"save": "after"` and `"timeout_ms": 300` to a random node. Each event has a new card, and a `merchant` of 2,000 bytes.
-3. Send each event at once to `/v1/events` at a random node.
-4. Kill a node, start it after 4 s, and wait 5 s. Do that six times.
-5. Ask about the cards whose resend was `rejected` with no `may_count`.
+**Cause.** The client [looked the ID up](resend-of-checks-event-is-rejected.md), and took its absence for proof. After a failover the lookup can come before the event,
+which the check's node or a standby is still trying to save.
 
-**Expected.** Those cards count 0.
+**Fix.** No lookup can rule that out, so an event that a check would accept is always rejected with `may_count`, and is not looked up (`Write.addLookups` in `internal/client`).
 
-**Seen.** Every one of them counts: 45 and 44 in two runs, of about 26,600 and 19,700 events. The check had said `unknown` for 43 in each run, and `pending` for the rest.
-With no kill, all 23,261 resends had `may_count`.
+**Siblings.** An event that is invalid for a check too is still looked up, since only an earlier schema can have accepted it.
 
-18b4357 has it for every such resend: the fix is incomplete.
+**Test.** `TestAResendThatOvertakesItsCheckMayCount` in `internal/proof/e2e`.
 
-**Cause.** From reading: `Write.lookupsLeaveDoubt` (`internal/client/lookup.go`) takes a shard's `TooEarly` for proof that the event won't count. After a failover the lookup can come before the event, which the check's node or a standby is still trying to save.
+**Cost.** An event with an overlong string has `may_count` even if no check ever carried it. Its rejection takes no write.

@@ -31,4 +31,4 @@ Control: with a short `agent`, or with `score: string`, the resend gets `duplica
 
 **Test.** `TestTheResendOfAChecksEventIsNotRejected` in `internal/proof/e2e`.
 
-**Cost.** A write for each event that is rejected for a long string.
+The lookup [was not enough](a-resend-overtakes-a-checks-event.md) for a long string, and is left out there.

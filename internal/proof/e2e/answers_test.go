@@ -167,6 +167,25 @@ func TestTheResendOfAChecksEventIsNotRejected(t *testing.T) {
 	}
 }
 
+func TestAResendThatOvertakesItsCheckMayCount(t *testing.T) {
+	c, long := startSingle(t), strings.Repeat("d", 2000)
+	event := payment("e1", "c1", 10, time.Now())
+	event.Fields = append(event.Fields, lately.String("device_id", long))
+	if got := c.resultOf(event); got.Status != lately.Rejected || !got.MayCount {
+		t.Errorf("an event that a check is about to save got %+v", got)
+	}
+	c.want("c1", "spend", 0, true)
+	_, err := c.client.Check(t.Context(), lately.Check{Event: &event, Questions: []lately.Question{attemptsOfC1()}})
+	must(t, err)
+	c.want("c1", "spend", 10, true)
+
+	event = payment("e2", "c1", 10, time.Now())
+	event.Fields = append(event.Fields, lately.String("device_id", long), lately.String("amount", "ten"))
+	if got := c.resultOf(event); got.Status != lately.Rejected || got.MayCount {
+		t.Errorf("an event that no check would save got %+v", got)
+	}
+}
+
 func TestARetryIsNotRejectedByANewField(t *testing.T) {
 	c, event := startSingle(t), payment("e1", "c1", 1, time.Now())
 	event.Fields = append(event.Fields, lately.String("score", "n/a"))
