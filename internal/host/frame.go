@@ -43,7 +43,8 @@ func (f *Frame) add(m replica.Message) {
 // AppendHead encodes all but the messages, which follow it to the end of the
 // frame. From and To are known from the connection.
 func (f *Frame) AppendHead(dst []byte) []byte {
-	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Pending != nil), uint64(len(f.Known)))
+	hasMarks := f.Pending != nil && len(f.Pending.marks) > 0
+	dst = varint.Append(dst, f.Incarnation, varint.Flags(f.Heartbeat != nil, f.DeferSync, f.Pending != nil, hasMarks), uint64(len(f.Known)))
 	for _, k := range f.Known {
 		dst = varint.Append(dst, uint64(k.Node), k.Incarnation)
 	}
@@ -52,6 +53,9 @@ func (f *Frame) AppendHead(dst []byte) []byte {
 	}
 	if f.Pending != nil {
 		dst = f.Pending.append(dst)
+	}
+	if hasMarks {
+		dst = f.Pending.appendMarks(dst)
 	}
 	return dst
 }
@@ -72,10 +76,10 @@ func (f *Frame) Recycle() {
 // Decode fills in an empty frame, but for From and To. It copies the data.
 func (f *Frame) Decode(data []byte) error {
 	f.input = refcount.Clone(data)
-	var hasHeartbeat, hasPending bool
+	var hasHeartbeat, hasPending, hasMarks bool
 	r := varint.NewReader(f.input.Bytes)
 	f.Incarnation = r.Uvarint()
-	r.Flags(&hasHeartbeat, &f.DeferSync, &hasPending)
+	r.Flags(&hasHeartbeat, &f.DeferSync, &hasPending, &hasMarks)
 	for range r.Count() {
 		f.Known = append(f.Known, Known{replica.ReadNodeID(&r), r.Uvarint()})
 	}
@@ -84,6 +88,9 @@ func (f *Frame) Decode(data []byte) error {
 	}
 	if hasPending {
 		f.Pending = readPendingTransfer(&r)
+		if hasMarks {
+			f.Pending.readMarks(&r)
+		}
 		f.input.Retain() // for good, since a pending list keeps views of it for as long as it likes
 	}
 	for r.More() {

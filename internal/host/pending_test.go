@@ -9,7 +9,6 @@ import (
 
 	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/store"
@@ -238,16 +237,27 @@ func TestADroppedEventIsMarkedThoughNoListHasRoomForIt(t *testing.T) {
 	p.expect("other", nil, "0!")
 }
 
-func TestKnownADroppedEventIsMarkedAfterAHandover(t *testing.T) {
-	bug := knownbug.Open(t, "dropped-events-of-a-dead-sender")
+func TestASuccessorMarksTheEventsThatItWasNotHandedWhole(t *testing.T) {
 	old, successor := newPrimary(t), newPrimary(t)
-	old.expect("lost", old.newEvent("lost", ""), 1)
+	saved := old.newEvent("saved", "")
+	old.expect("saved", saved, 1)
+	old.expect("dropped", old.newEvent("dropped", ""), 1)
 	old.overflow()
-	successor.readPath.pending[0].inbox.addTransfer(old.readPath.pending[0].transfer(old.now))
-	successor.wait(3 * KeptFor)
-	if got := successor.check("lost", nil); got == "0!" {
-		bug.Error("the event has vanished, and the answer is complete")
+	old.expect("cut off", old.newEvent("cut off", ""), 1)
+	for long, n := strings.Repeat("x", 1000), 0; n < maxTransferBytes; n += len(long) {
+		old.check("flood", old.newEvent("flood", long))
 	}
+	var received Frame
+	if err := received.Decode(encode(&Frame{Pending: old.readPath.pending[0].transfer(old.now)})); err != nil {
+		t.Fatal(err)
+	}
+	successor.readPath.pending[0].inbox.addTransfer(received.Pending)
+	successor.wait(time.Second)
+	successor.commit(successor.take(saved))
+	successor.wait(4 * KeptFor)
+	successor.expect("dropped", nil, "0+!")
+	successor.expect("cut off", nil, "0+!")
+	successor.expect("saved", nil, "1!")
 }
 
 func TestASuccessorMarksOnlyTheEventsOfChecksThatSaveAfter(t *testing.T) {

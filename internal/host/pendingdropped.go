@@ -25,10 +25,10 @@ type droppedEvents struct {
 }
 
 // noteDropped adds an update to a list, which may be nil, and returns the list for the next one.
-func (k *keptUpdates) noteDropped(list *droppedEvents, u *keptUpdate) *droppedEvents {
+func (k *keptUpdates) noteDropped(list *droppedEvents, u codec.MissingUpdate, dueAt replica.Instant) *droppedEvents {
 	if k.budget.droppedBytes.Load() > maxDroppedBytes {
-		k.unlisted.Unlisted.Add(k.budget.hasher.Sum64(u.key))
-		k.unlisted.UnlistedIn = k.unlisted.UnlistedIn.Hull(codec.Period{From: u.time, To: u.time + 1})
+		k.unlisted.Unlisted.Add(k.budget.hasher.Sum64(u.Key))
+		k.unlisted.UnlistedIn = k.unlisted.UnlistedIn.Hull(codec.Period{From: u.Time, To: u.Time + 1})
 		return list
 	}
 	if list == nil || list.missing.IsFull() {
@@ -36,16 +36,17 @@ func (k *keptUpdates) noteDropped(list *droppedEvents, u *keptUpdate) *droppedEv
 		k.droppedLists = append(k.droppedLists, list)
 	}
 	const timeAndSlack = 16
-	bytes := int64(len(u.key) + codec.IDBytes + timeAndSlack)
-	list.missing.List(u.missingUpdate())
-	list.dueAt, list.bytes = max(list.dueAt, u.forgetAt), list.bytes+bytes
+	bytes := int64(len(u.Key) + codec.IDBytes + timeAndSlack)
+	list.missing.List(u)
+	list.dueAt, list.bytes = max(list.dueAt, dueAt), list.bytes+bytes
 	k.budget.droppedBytes.Add(bytes)
 	return list
 }
 
 // sweepDropped forgets the lists that need no mark from this copy, and passes the others that are due to markDropped.
 func (k *keptUpdates) sweepDropped(now replica.Instant, v *View) {
-	if !k.unlisted.UnlistedIn.Empty() {
+	// A filter is large and outside the budget, so it grows in place while the shard takes no mark.
+	if !k.unlisted.IsEmpty() && !slices.ContainsFunc(k.droppedLists, func(list *droppedEvents) bool { return list.isDue }) {
 		k.droppedLists = append(k.droppedLists, &droppedEvents{missing: k.unlisted})
 		k.unlisted = codec.Missing{}
 	}
@@ -66,16 +67,14 @@ func (k *keptUpdates) sweepDropped(now replica.Instant, v *View) {
 // the copy's own filter until the mark has committed.
 func (k *keptUpdates) keepUnsaved(list *droppedEvents, v *View) bool {
 	unsaved := codec.Missing{Unlisted: list.missing.Unlisted, UnlistedIn: list.missing.UnlistedIn}
-	anyLeft := !unsaved.UnlistedIn.Empty()
 	for u := range list.missing.Listed() {
 		if !v.Machine.Shard.HasSaved(u.Key, u.ID) {
 			unsaved.List(u)
 			k.dropped[0].Add(hashKey(u.Key))
-			anyLeft = true
 		}
 	}
 	list.missing = unsaved
-	return anyLeft
+	return !unsaved.IsEmpty()
 }
 
 // markDropped has a primary log the lists that are due.
@@ -88,5 +87,28 @@ func (k *keptUpdates) markDropped(now replica.Instant, v *View, propose func(com
 			return
 		}
 		list.isDue, list.markedIn, list.dueAt = false, v.Epoch, now+markingTime
+	}
+}
+
+// droppedMarks returns all lists, for a successor.
+func (k *keptUpdates) droppedMarks() (marks []codec.Missing) {
+	for _, list := range k.droppedLists {
+		marks = append(marks, list.missing)
+	}
+	if !k.unlisted.IsEmpty() {
+		marks = append(marks, codec.Missing{Unlisted: slices.Clone(k.unlisted.Unlisted), UnlistedIn: k.unlisted.UnlistedIn})
+	}
+	return marks
+}
+
+// inheritMarks treats a predecessor's dropped events as this copy's own.
+func (k *keptUpdates) inheritMarks(marks []codec.Missing, dueAt replica.Instant) {
+	var list *droppedEvents
+	for _, missing := range marks {
+		for u := range missing.Listed() {
+			list = k.noteDropped(list, u, dueAt)
+		}
+		k.unlisted.Unlisted.Merge(missing.Unlisted)
+		k.unlisted.UnlistedIn = k.unlisted.UnlistedIn.Hull(missing.UnlistedIn)
 	}
 }

@@ -172,7 +172,7 @@ func (k *keptUpdates) dropOldest(bytes int64) {
 		if u := k.queue[0]; !u.isGone() {
 			k.dropped[0].Add(u.id.entity)
 			if u.savesAfter {
-				list = k.noteDropped(list, u)
+				list = k.noteDropped(list, u.missingUpdate(), u.forgetAt)
 			}
 			k.forget(u)
 		}

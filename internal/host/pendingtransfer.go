@@ -36,6 +36,8 @@ type PendingTransfer struct {
 
 	updates []transferredUpdate // oldest first
 	dropped [2]bloom.Filter
+	// marks are those that the dropped events will need if they stay unsaved. They are sent only once every node has RulesV4.
+	marks []codec.Missing
 }
 
 type transferredUpdate struct {
@@ -106,6 +108,7 @@ func (h *Host) sendTransfer(g *group) {
 	t.Group, t.Epoch, t.MayMissFor = g.id, s.owedEpoch, max(s.mayMissUntil-h.now.Mono, 0)
 	if h.shards.Rules < codec.RulesV4 {
 		t.MayMissFor = min(t.MayMissFor, maxMayMissForV3)
+		t.marks = nil
 	}
 	h.frameTo(h.peer(s.owedTo)).Pending = t
 	s.owedTo = 0
@@ -121,7 +124,8 @@ func (p *pendingList) transfer(now replica.Instant) *PendingTransfer {
 			}
 		}
 	}
-	t, bytes := new(PendingTransfer), 0
+	t, bytes := &PendingTransfer{marks: p.kept.droppedMarks()}, 0
+	var cutOff codec.Missing
 	for i, filter := range p.kept.dropped {
 		t.dropped[i].Merge(filter)
 	}
@@ -131,9 +135,18 @@ func (p *pendingList) transfer(now replica.Instant) *PendingTransfer {
 		case u.isGone():
 		case bytes > maxTransferBytes:
 			t.dropped[0].Add(u.id.entity)
+			if u.savesAfter {
+				cutOff.List(u.missingUpdate())
+			}
+			if cutOff.IsFull() {
+				t.marks, cutOff = append(t.marks, cutOff), codec.Missing{}
+			}
 		default:
 			t.updates = append(t.updates, transferredUpdate{u.pendingUpdate, max(u.forgetAt-now, markingTime)})
 		}
+	}
+	if !cutOff.IsEmpty() {
+		t.marks = append(t.marks, cutOff)
 	}
 	slices.SortFunc(t.updates, func(a, b transferredUpdate) int { return cmp.Compare(a.arrival, b.arrival) })
 	return t
@@ -181,6 +194,7 @@ func (p *pendingList) inherit(now replica.Instant, t *PendingTransfer) {
 			o.Add(u.version, u.time, u.body, false)
 		}
 	}
+	p.kept.inheritMarks(t.marks, now+KeptFor)
 	// The two nodes rotate their filters at different times, so both count as new.
 	for _, filter := range t.dropped {
 		p.kept.dropped[0].Merge(filter)
@@ -226,4 +240,23 @@ func readPendingTransfer(r *varint.Reader) *PendingTransfer {
 		}
 	}
 	return t
+}
+
+func (t *PendingTransfer) appendMarks(dst []byte) []byte {
+	dst = varint.Append(dst, uint64(len(t.marks)))
+	for _, missing := range t.marks {
+		dst = codec.AppendBytes(dst, missing.Command())
+	}
+	return dst
+}
+
+func (t *PendingTransfer) readMarks(r *varint.Reader) {
+	for range r.Count() {
+		control, err := codec.ParseControl(r.Bytes())
+		if err != nil || control.Kind != codec.KindMarkMissing {
+			r.Fail()
+			return
+		}
+		t.marks = append(t.marks, control.Missing)
+	}
 }

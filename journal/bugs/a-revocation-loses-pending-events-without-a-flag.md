@@ -36,6 +36,11 @@ A primary that lives saves what it has admitted, and [marks what it has counted 
 The steps above still lost 4 of 14,209 pending events, since they take away both processes that know an event: the primary dies, and the sender may no longer write.
 The gateway has no token of its own. Letting a revoked token send marks would let whoever stole it make any entity's answers incomplete, so that was not built.
 
+Two other ways were weighed, and neither was tried:
+
+- Marking every entity of a shard that fails over near a revocation. It believes no revoked caller, but makes all of that shard's windows incomplete until a repair.
+- A receipt for each pending event, signed with a secret that only nodes have, with which a revoked sender may mark that one event. It needs a new secret, a longer answer, and a way in for revoked tokens.
+
 ## Test
 
 `TestKnownAnEventIsMarkedThoughItsSendersTokenIsRevoked` in `transport`, which is expected to fail. Its shard, like a new primary, has no memory of the event.

@@ -1,6 +1,6 @@
 # A flood's oldest events are flagged for only a minute if their sender is killed
 
-State: partly fixed
+State: fixed
 
 Found by a code review.
 
@@ -10,10 +10,10 @@ Found by a code review.
 
 **Fix.** A copy keeps those three for each event that it drops, in up to 16 MiB more (`internal/host/pendingdropped.go`). After 40 s a primary logs marks for those that the shard still lacks. Past that budget, it logs a filter of the entities at once.
 
+A handover passes those lists on, with the events that its 1 MiB has no room for, once the cluster has rules 4.
+
 **Rejected.** Marking each event as it is dropped. A shard lists only 2,048 marks, so after a short flood whose events are all saved in the end, the rest would flag their entities until a repair.
 
-**What remains.** The lists stay with the copy that made them. If the shard gets another primary within those 40 s, and the sender is killed too, the dropped events are flagged for only a minute. The same holds for what a handover can't carry in its 1 MiB.
+**Cost.** Up to 16 MiB on each node during a flood, and as much in its handovers.
 
-**Cost.** Up to 16 MiB on each node during a flood.
-
-**Test.** `TestADroppedEventIsMarkedUnlessItsSenderSavesIt` and `TestADroppedEventIsMarkedThoughNoListHasRoomForIt` in `host`. `TestKnownADroppedEventIsMarkedAfterAHandover` shows what remains, and is expected to fail.
+**Test.** `TestADroppedEventIsMarkedUnlessItsSenderSavesIt` and `TestADroppedEventIsMarkedThoughNoListHasRoomForIt` in `host`, and `TestASuccessorMarksTheEventsThatItWasNotHandedWhole`.

@@ -31,6 +31,9 @@ type MissingUpdate struct {
 // MaxMissingEvents is how many missing events a shard keeps track of one by one.
 const MaxMissingEvents = 2048
 
+// IsEmpty reports whether it has no update, listed or not.
+func (m *Missing) IsEmpty() bool { return len(m.listed) == 0 && m.UnlistedIn.Empty() }
+
 // IsFull reports whether the list takes no further update.
 func (m *Missing) IsFull() bool { return len(m.listed) >= maxMissingBytes }
 
