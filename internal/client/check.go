@@ -214,7 +214,6 @@ func (k *Check) answered(c *Client, r *read, reply *wire.Reply, from *node) {
 		k.stale = true
 	case wire.Overloaded: // asking again, here or elsewhere, would only add to the load
 		c.stats.PushedBack++
-		c.lowerLimit(from, r, reply.Concerns)
 		fallthrough
 	default:
 		k.refuseAll(r.query, from.refusal(reply))

@@ -3,6 +3,7 @@ package client
 import (
 	"maps"
 	"math"
+	"time"
 
 	"github.com/latelydb/lately/internal/flow"
 	"github.com/latelydb/lately/internal/wire"
@@ -44,15 +45,17 @@ func (n *node) shareOf(now flow.Instant, query *codec.Query) float64 {
 	return share
 }
 
-// lowerLimit has the client send fewer checks of the kind that a node has too many of.
-func (c *Client) lowerLimit(n *node, refused *read, concerns wire.Concern) {
-	took := c.now - refused.call.Began
+// lowerLimit has the client send fewer checks of the kind that a node has too many of. A refusal that comes after its
+// check's timeout counts too: those are the only ones that a node gives once it is far behind.
+func (c *Client) lowerLimit(n *node, refused *read, concerns wire.Concern, took time.Duration) {
 	switch concerns {
 	case wire.AllReads:
 		n.checks.Refused(c.now, took)
 	case wire.HotEntityReads:
-		_, key, _ := codec.EventOfQuery(refused.query.Data)
-		n.hotLimit(string(key)).Refused(c.now, took)
+		if refused.wanted() { // else its query is gone
+			_, key, _ := codec.EventOfQuery(refused.query.Data)
+			n.hotLimit(string(key)).Refused(c.now, took)
+		}
 	case wire.LargeReads: // the node refuses those cheaply, and the client can't tell which they will be
 	}
 }

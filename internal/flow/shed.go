@@ -10,8 +10,9 @@ import (
 //
 // A read whose deadline has passed is always refused. A backlog that a stall has left is otherwise worked off. But once
 // turns have been too long for half of a read's timeout, the load is lasting, and that read is answered only within a
-// turn's first AnswerBudget. So the node answers as many reads as it can, and refuses the others at once. A read with a long
-// timeout gets a longer budget. Longer turns are no threat to it, and more answers then share each packet.
+// turn's first AnswerBudget, and the first quarter of its timeout. So the node answers as many reads as it can, spends nothing on
+// answers that would come too late, and refuses the others at once. A read with a long timeout gets a longer budget. Longer
+// turns are no threat to it, and more answers then share each packet.
 //
 // The reads of a hot entity are refused sooner, and get less of each turn. So if a bot is the load, it alone pays for it.
 type Shedder struct {
@@ -42,7 +43,8 @@ func (s *Shedder) Sheds(now, arrival Instant, timeLeft time.Duration) bool {
 		return true
 	}
 	patience := patienceOf(timeLeft)
-	return s.overloadedSince != 0 && now-s.turnBegan > min(max(AnswerBudget, patience/16), maxAnswerBudget) && now-s.overloadedSince > patience
+	overBudget := now-s.turnBegan > min(max(AnswerBudget, patience/16), maxAnswerBudget)
+	return s.overloadedSince != 0 && now-s.overloadedSince > patience && (overBudget || now-arrival > patience/2)
 }
 
 // Overloaded reports whether turns have lately been long. Only then need reads be passed to ShedsAsHot.

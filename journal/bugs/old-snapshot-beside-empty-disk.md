@@ -34,4 +34,9 @@ copy, its mark is gone, n1 is empty, and n3 last heard of both at the same entry
 So the only fix is to make both histories wait for an operator's word, as `lately give-up` does for a machine that never returns. That was not attempted: it changes the
 election's rules, and every power cut that costs a disk would need an operator. The manual lists the case under what can't be detected.
 
+A second review checked this. Nothing that n3 holds can differ either: it is cut off before the writes in both histories, and what it heard of n2 between the copy and the cut, such as heartbeats,
+changes nothing on n2's disk. The case needs two bad disks of three, and both of the disks that held the writes. One old, empty or damaged disk beside a dead primary and a copy that lags is
+detected (`TestBadDiskNeverOutvotesAGoodOne`), and so are two empty ones (`TestTwoEmptyDisksWaitForAnOperator`). Waiting only while n3 has stayed up would pass the steps above, and would
+lose the same writes if n3 had rebooted too.
+
 **Test.** `TestKnownAnOldSnapshotBesideAnEmptyDiskLosesNothingUnseen` in `internal/proof/sim`.

@@ -1,13 +1,15 @@
 # Callers with a 10 ms timeout keep failing
 
-State: open
+State: partly fixed
 
 Found by an independent tester.
 
-**How it shows.** With one of three busy nodes dead, 70 to 90% of checks with a timeout of 10 ms failed for as long as it was away, and none with 2 s. The first calls of the Python and Java clients may take 100 ms. At twice the capacity, as little as 23% of the capacity was answered.
+**How it showed.** With one of three busy nodes dead, 70 to 90% of checks with a timeout of 10 ms failed for as long as it was away, and none with 2 s. In the simulator, twice the capacity of such checks got 3% of the capacity answered.
 
-**Cause.** Not fully traced. Each node sheds by itself, so its work on a check that another node refuses is wasted. `Client.patience` may wait for a frozen primary past the check's timeout, and `COLD_START` in the thin clients overrides it.
+**Cause.** An overloaded node answered any read whose timeout had not quite passed, so most of its answers came too late. And a client ignored a refusal that came after its check's timeout, so it lowered no limit.
 
-**Lead for a fix,** untried. Let all nodes shed the same checks, cap the patience, and open connections at start-up.
+**Fix.** In a lasting overload, a node refuses a read that has waited for a quarter of its timeout (`Shedder.Sheds`). Every refusal lowers the client's limit. The simulator's case then gets 85% of the capacity. Counting late refusals alone gave 8%, and refusing at half of the timeout 59%.
 
-**Test.** `TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess` in `internal/proof/sim`.
+**Test.** `TestChecksWithAShortTimeoutDoNotCollapse` in `internal/proof/sim`.
+
+**What is open.** The target is 90%, which `TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess` shows. Each node sheds by itself, so its work on a check that another node refuses is wasted. `Client.patience` may wait for a frozen primary past the check's timeout, and the first calls of the Python and Java clients may take 100 ms. Those were not attempted.

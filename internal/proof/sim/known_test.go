@@ -92,21 +92,8 @@ func TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess(t *testing.T) {
 	slowtest.SkipUnlessRace(t)
 	bug := knownbug.Open(t, "short-timeouts-collapse")
 	tellKnown(t, bug, "", answering, func(s *story) {
-		cards, w := s.crowdCards(), s.newCrowd(20)
-		const questions, capacity = 4, 3 * 5000 / 4
-		w.send = func(l *caller, done func(*api.Error)) {
-			var check api.Check
-			for range questions {
-				check.Questions = append(check.Questions, countOf(pick(s.rand, cards...))...)
-			}
-			l.start(client.NewCheck(l.view, l.options(10*time.Millisecond), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), questions)
-		}
-		w.start(2 * capacity)
-		s.run(time.Second)
-		before := w.served
-		s.run(time.Second)
-		if served := w.served - before; served < capacity*9/10 {
-			bug.Errorf("%d checks a second were answered, of a capacity of %d", served, capacity)
+		if share := s.answeredAtTwiceTheCapacity(); share < 0.9 {
+			bug.Errorf("%.0f%% of capacity was answered", 100*share)
 		}
 	})
 }

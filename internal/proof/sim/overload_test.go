@@ -188,3 +188,30 @@ func TestASecondarySaysThatItsLoadedShardRefusesEvents(t *testing.T) {
 		}
 	})
 }
+
+// answeredAtTwiceTheCapacity returns the share of the capacity that is answered, if checks ask about four cards within 10 ms.
+func (s *story) answeredAtTwiceTheCapacity() float64 {
+	cards, w := s.crowdCards(), s.newCrowd(20)
+	const questions, capacity = 4, 3 * 5000 / 4
+	w.send = func(l *caller, done func(*api.Error)) {
+		var check api.Check
+		for range questions {
+			check.Questions = append(check.Questions, countOf(pick(s.rand, cards...))...)
+		}
+		l.start(client.NewCheck(l.view, l.options(10*time.Millisecond), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), questions)
+	}
+	w.start(2 * capacity)
+	s.run(time.Second)
+	before := w.served
+	s.run(time.Second)
+	w.perSecond = 0
+	return float64(w.served-before) / capacity
+}
+
+func TestChecksWithAShortTimeoutDoNotCollapse(t *testing.T) {
+	slowtest.SkipUnlessRace(t)
+	tellOnce(t, answering, func(s *story) {
+		share := s.answeredAtTwiceTheCapacity()
+		s.expect(share >= 0.75, "%.0f%% of capacity was answered", 100*share)
+	})
+}
