@@ -187,7 +187,9 @@ func (l *caller) check(timeout time.Duration, how checkOptions, p *payment) *cal
 		check.OnResult = k.settle
 	}
 	for _, e := range p.parts {
-		e.checkedAt = cmp.Or(e.checkedAt, l.c.now)
+		if how.save == api.SaveAfter {
+			e.checkedAt = cmp.Or(e.checkedAt, l.c.now)
+		}
 		if !how.omitsIncluding {
 			check.Questions = append(check.Questions, e.key.questions(false)...)
 			k.answers = append(k.answers, answer{key: e.key, countsPending: how.save == api.SaveAfter})

@@ -71,7 +71,7 @@ type event struct {
 	firstOfferedMs int64
 	// ackedAt is when it was first called saved or a duplicate, and shownAt when a primary first counted it.
 	ackedAt, shownAt time.Duration
-	// checkedAt is when a check first brought it, or zero.
+	// checkedAt is when a check that saves after first brought it, or zero.
 	checkedAt time.Duration
 	// seen is set once any copy has counted it.
 	seen, rejected   bool
