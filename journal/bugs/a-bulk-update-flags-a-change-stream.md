@@ -12,3 +12,5 @@ Found by an independent tester. Release 18b4357 writes the same dead letters, an
 **Seen,** in 2 of 2 runs. The consumer logs "records reuse IDs for other values", and all 20 cards are incomplete until a repair. An update of 9 rows flags nothing, nor does one of a column that the schema doesn't declare.
 
 **Cause.** `noteConflict` in `internal/tools/consume/conflicts.go` counts every `id_conflict`. Under this mapping, an update of a declared column within 10 minutes is one by design, and ten in a row are any bulk `UPDATE`.
+
+**Test.** `TestKnownABulkUpdateOfAnUnusedColumnFlagsNothing` in `internal/proof/e2e`.

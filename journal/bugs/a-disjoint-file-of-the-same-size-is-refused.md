@@ -13,3 +13,5 @@ Upgrade, and import the third in the same way.
 `--force` loads it rightly, but the message doesn't name that. With 999 rows it loads.
 
 **Cause.** `resemblesEarlierRelease` in `internal/tools/history/note.go` is a guess from the count and the period, and `chooseNote` reports it with the message for a certain overlap.
+
+**Test.** `TestKnownAnotherPartOfAnEarlierReleasesExportLoadsOrIsToldHow` in `internal/tools/history`.
