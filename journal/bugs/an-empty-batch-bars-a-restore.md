@@ -12,6 +12,7 @@ After that all its checks failed, even once the third node was stopped.
 **Fix.** An empty batch proves nothing: `Record.is_whole` in Python, and `Save.isWhole` in Java, which had the same fault.
 
 **Siblings.** An event with no key, and a check whose key is missing or too long, were tried on a node with no majority. Each is `unavailable`, so none passes for proof.
+A survivor that is a primary does answer checks for the half second that its lease lasts. If a tiny backup is restored within that time, the client has seen the two work side by side, and must be restarted.
 
 **Tests.** `test_an_empty_batch_bars_no_restore` in Python, and `anEmptyBatchBarsNoRestore` in Java.
 
