@@ -45,8 +45,13 @@ func (st *store) backdate(u *update, extend bool) (changed bool) {
 		case found && seen.first <= u.time:
 			continue
 		case expired && (!found || u.time < o.floor(seen.first-o.Keep)):
-			h.orphans = h.orphans.Hull(codec.Period{From: u.time, To: u.time + 1})
-			continue
+			row, lingers := st.lingeringRowFor(u.key, o, uint64(in.value), u.time)
+			if !lingers {
+				h.orphans = h.orphans.Hull(codec.Period{From: u.time, To: u.time + 1})
+				continue
+			}
+			st.writeInput(u.key, &input{object: o, value: int64(row)}, u.time)
+			changed = true
 		case expired:
 			st.writeInput(u.key, in, u.time)
 			changed = true

@@ -50,6 +50,14 @@ func (r *rig) repairWith(p codec.Period, events ...api.Event) {
 	l := &lister{store: st, period: p}
 	for _, part := range l.list(&codec.Inspection{}, l.listRecord).Parts {
 		part.Key = slices.Clone(part.Key)
+		for _, e := range events {
+			key, body, time := codec.SplitUpdate(r.updatesOf(e)[0].Data)
+			NewUpdateReader(st.schema).Inputs(key, body, func(object *codec.Slot, member uint64) {
+				if object.ID == part.Object && object.FirstSeen && member == part.Row {
+					part.Seen = time + 1
+				}
+			})
+		}
 		step.Parts = append(step.Parts, part)
 	}
 	step.Action, step.Number = codec.RepairRemove, 1
@@ -199,4 +207,34 @@ func TestFirstSightingsAgainstAListOfEvents(t *testing.T) {
 		checkAccounts(t, swept)
 		swept.Close()
 	}
+}
+
+func TestALateEventContinuesASightingThatWasImportedAfterItsExpiry(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		r := newSightingsRig(t)
+		r.pass(20 * minute)
+		if overtaken {
+			r.payAtShop("s1", r.now)
+		}
+		last := r.now - hour - 2*minute
+		r.must(r.chunk(api.Import{Job: "history", Events: []api.Event{shopEvent("s1", last), shopEvent("s1", last-50*minute)}}))
+		r.want(question("card", "c1", "shops", hour), fmt.Sprint(oneIf(overtaken)))
+		r.payAtShop("s1", r.now-4*minute)
+		r.want(firstAtShop("s1"), fmt.Sprint(last-50*minute))
+	}
+}
+
+func TestARepairWithTheSameEventsKeepsALingeringRun(t *testing.T) {
+	r := newSightingsRig(t)
+	var events []api.Event
+	for i, shop := range []string{"s1", "s2", "s1", "s2"} {
+		r.pass(20 * minute * int64(min(i, 1)))
+		events = append(events, shopEvent(shop, r.now))
+		r.must(r.live(events[i]))
+	}
+	r.pass(42 * minute) // s1 has just expired
+	r.repairWith(codec.Period{From: noon + 30*minute, To: noon + 70*minute}, events[2:]...)
+	r.want(firstAtShop("s2"), fmt.Sprint(noon+20*minute))
+	r.payAtShop("s1", r.now-4*minute)
+	r.want(firstAtShop("s1"), fmt.Sprint(noon))
 }

@@ -84,6 +84,9 @@ func (st *store) addSighting(o *object, record *block.Editor, form block.Form, m
 	if !found || held.last < horizon || held.first > time {
 		first = st.firstOfRun(&v, member, time)
 	}
+	if time < horizon { // it comes from history, whose caller has chosen the row
+		return st.addMember(o, record, form, sightingRow(member, sighting{first, time}), st.storedFrom(o), math.MaxInt)
+	}
 	if !st.addMember(o, record, form, sightingRow(member, sighting{first, time}), horizon, o.MaxMembers) {
 		return false
 	}
@@ -97,14 +100,39 @@ func sightingRow(key uint64, s sighting) table.Row {
 	return table.Row{Key: key, Total: table.Total{A: s.last, B: s.last - s.first}}
 }
 
-// removeLingering removes a lingering row that a repair's period bears on. A sighting outside the period goes with it.
-func (r removal) removeLingering(part *codec.Part, o *object) {
-	held, found := r.storedRun(r.viewOf(part.Key, o), part.Row)
-	if !found || !r.period.Contains(held.first) && !r.period.Contains(held.last) {
-		return
+// lingeringRowFor returns the row for an expired sighting that continues no live one: that of the lingering run which it
+// continues, or a new one if the sighting is recent enough to linger itself.
+func (st *store) lingeringRowFor(key []byte, o *object, member uint64, time int64) (row uint64, found bool) {
+	if !st.lingers(o) {
+		return 0, false
 	}
-	r.rewriteMember(part, o)
-	if run := (codec.Period{From: held.first, To: held.last + 1}); !r.period.Covers(run) {
-		r.addDoubt(part.Key, o, run)
+	v := st.viewOf(key, o)
+	for _, row := range [...]uint64{member, earlierRunOf(member)} {
+		run, found := st.storedRun(v, row)
+		if !found && time >= st.storedFrom(o) {
+			return row, true
+		}
+		if found && time >= o.horizon(run.first) && run.last >= o.horizon(time) {
+			return row, true
+		}
+	}
+	return 0, false
+}
+
+// removeLingering is removeSightings for a row that lingers. A repair knows only a member's last true sighting in its period.
+// If that is of a later run, it says nothing of this one, which stays unless the period has all of it.
+func (r removal) removeLingering(part *codec.Part, o *object) {
+	v := r.viewOf(part.Key, o)
+	held, found := r.storedRun(v, part.Row)
+	later, hasLater := r.storedRun(v, earlierRunOf(part.Row))
+	seen, isTrue := r.trueSighting(part)
+	switch {
+	case !found:
+	case r.period.Covers(codec.Period{From: held.first, To: held.last + 1}):
+		r.noteRemovedFirst(part, o, held.first)
+		r.rewriteMember(part, o)
+	case isTrue && seen > held.last, hasLater && later.last > held.last:
+	default:
+		r.removeSightings(part, o, held)
 	}
 }

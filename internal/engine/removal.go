@@ -155,7 +155,7 @@ func (r removal) rewriteMember(part *codec.Part, o *object, times ...int64) {
 		return
 	}
 	r.replaceRow(part.Key, o, part.Row)
-	if len(times) == 0 || times[0] < o.horizon(r.stamp) {
+	if len(times) == 0 || times[0] < r.storedFrom(o) {
 		return
 	}
 	for _, time := range times {
