@@ -101,3 +101,16 @@ func (st *store) lastRefusal(o *object, record block.Block) int64 {
 	}
 	return -1
 }
+
+// doubtLongRuns is for a repair that removes events. A row doesn't show which sightings lie between its first and its last, so
+// any run that began before the period, and is longer than keep, may have a gap now.
+func (st *store) doubtLongRuns() {
+	for _, o := range st.objects {
+		oldest, before := st.ledgers[st.entity(o.entity).ordinal].First(), min(st.repair.period.From, o.horizon(st.stamp))
+		if o.FirstSeen && oldest < before {
+			// A loss bears on the first sightings of the keep after it too.
+			doubted := codec.Period{From: oldest, To: max(oldest, before-o.Keep) + 1}
+			st.addLoss(loss{codec.Loss{Gap: codec.GapFirstSeen, Period: doubted}, st.repair.entity})
+		}
+	}
+}

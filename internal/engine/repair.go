@@ -32,7 +32,7 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.Invalid
 	case step.Version != st.schema.Version:
 		return codec.WrongSchema
-	case step.Action == codec.RepairSplit && st.rules < codec.RulesV3:
+	case step.Action == codec.RepairSplit && st.rules < codec.RulesV3, step.Action == codec.RepairThinned && st.rules < codec.RulesV4:
 		return codec.Invalid
 	case step.Action == codec.RepairSplit:
 		st.startSplit()
@@ -47,6 +47,9 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		return outcome
 	}
 	st.noteRevision()
+	if step.Action == codec.RepairThinned {
+		st.doubtLongRuns()
+	}
 	if step.Action == codec.RepairEnd {
 		st.endRepair()
 	}

@@ -52,11 +52,12 @@ func (r *RecentBatches) Review(job *engine.Job) {
 		r.unknownUpTo, r.opened = now, now
 	}
 	r.started, r.stamp = true, job.Stamp
-	if n := len(r.newer); n >= maxClaims || n >= minClaims && now.stamp-r.opened.stamp >= generationAge.Milliseconds() {
+	isLarge := len(r.newer) >= minClaims || len(r.older) >= 2*minClaims // so a shard that falls idle frees its claims
+	if len(r.newer) >= maxClaims || isLarge && now.stamp-r.opened.stamp >= generationAge.Milliseconds() {
 		if len(r.older) > 0 {
 			r.unknownUpTo = r.opened
 		}
-		r.opened, r.older, r.newer = now, r.newer, make([]codec.Claim, 0, n)
+		r.opened, r.older, r.newer = now, r.newer, nil
 	}
 	rest := job.Outcomes
 	for command := range codec.Commands(job.Data) {

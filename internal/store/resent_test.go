@@ -102,6 +102,13 @@ func TestLargeBatchesDoNotLengthenSearchesWithoutBound(t *testing.T) {
 	if searched := len(r.newer) + len(r.older); searched > 2*(maxClaims+len(fresh)) {
 		t.Fatalf("a search goes through %d claims", searched)
 	}
+	for range 2 {
+		r.stamp += generationAge.Milliseconds()
+		r.want(nil, nil)
+	}
+	if held := cap(r.newer) + cap(r.older); held > 0 {
+		t.Fatalf("an idle shard holds room for %d claims", held)
+	}
 }
 
 func TestEveryBatchAfterForgottenUpToIsRecognised(t *testing.T) {

@@ -17,5 +17,5 @@ Holding a thin client's `duplicate` until the first try answers would make the c
 
 **Tests.** `TestABatchThatLostSomeUpdatesIsRecognised` in `internal/store`, `TestAResendOfABatchThatWasSavedInPartIsNoDuplicate` in `internal/transport`, `test_a_duplicate_after_a_lost_try_is_unknown` in Python and `aDuplicateAfterALostTryIsUnknown` in Java.
 
-**Cost.** Every copy parses each batch once more, hashes each update, and keeps 8 bytes of it for up to 30 s: about 4 MiB for a shard at most. Speed was not measured.
+**Cost.** Every copy parses each batch once more, hashes each update, and keeps 8 bytes of it for up to 30 s: 5 MiB for a copy at most. The first version kept that much while idle, which a review found. A resent batch that has a duplicate searches all of its shard's claims. Speed was not measured.
 A Python or Java caller's own retry is `unknown` too, if that call needed a second try.

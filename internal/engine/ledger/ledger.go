@@ -90,6 +90,14 @@ func (l *Ledger) All(yield func(codec.Span) bool) {
 	}
 }
 
+// First returns the earliest time in the ledger, or math.MaxInt64.
+func (l *Ledger) First() int64 {
+	if l.count == 0 {
+		return math.MaxInt64
+	}
+	return l.at(0).First
+}
+
 // Last returns the latest time in the ledger, or 0.
 func (l *Ledger) Last() int64 {
 	if l.count == 0 {

@@ -270,6 +270,11 @@ func (r *run) next(ctx context.Context, action codec.RepairAction, parts []codec
 
 // complete sends every step after RepairBegin: the removals, the true events and RepairEnd.
 func (r *run) complete(ctx context.Context, sorted []update) error {
+	if r.job.cluster.Map().Rules >= codec.RulesV4 && r.thins(sorted) {
+		if err := r.next(ctx, codec.RepairThinned, nil); err != nil {
+			return err
+		}
+	}
 	if err := r.remove(ctx, sorted); err != nil {
 		return err
 	}

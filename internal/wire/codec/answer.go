@@ -62,7 +62,7 @@ var gapReasons = [Gaps]string{
 	GapInexact:    "a repair could not make all of the window exact, so the value may be too low or too high",
 	GapStream:     "a stream's events inside the window were deleted before they were read, could not be read, or could not be told from ones that count already",
 	GapUndone:     "a restore or a recovery may have undone an import, a repair or an erasure, and no operator has vouched that it hasn't",
-	GapFirstSeen:  "an import, a repair or a stream brought a sighting after an earlier one may have expired",
+	GapFirstSeen:  "history has changed where sightings had expired, so a first sighting may be wrong",
 }
 
 // Reason says what a gap means, as an answer does.

@@ -21,6 +21,9 @@ const (
 	// RepairSplit belongs to no run. It has the shard record its open buckets by the minute for an hour, so that a later
 	// repair can end inside them. It needs RulesV3.
 	RepairSplit
+	// RepairThinned is a step that says that the true events lack some which the shard had, and which may have joined two runs of
+	// sightings. It needs RulesV4.
+	RepairThinned
 )
 
 // SplitUnit is the minute, in ms, by which RepairSplit divides buckets.
@@ -63,7 +66,7 @@ func (s *RepairStep) Command() []byte {
 }
 
 func (s *RepairStep) read(r *Reader) {
-	s.Action, s.Version = RepairAction(r.Int(int(RepairSplit))), uint32(r.Int(maxVersion))
+	s.Action, s.Version = RepairAction(r.Int(int(RepairThinned))), uint32(r.Int(maxVersion))
 	s.Run, s.Number = r.Uint64(), r.Uvarint()
 	switch s.Action {
 	case RepairBegin:

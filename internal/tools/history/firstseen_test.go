@@ -1,0 +1,69 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+var firstSeenOfC1 = api.Question{Entity: "card", Key: "c1", Seen: api.SeenFirst}
+
+// startBridged loads two true events that are over keep apart, and a false one between them.
+func startBridged(t *testing.T) (c *cluster, truth, bridge []payment, around codec.Period) {
+	c = newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 90d}\n    objects:", 1))
+	truth, bridge = append(series("old", 1, 0, noon-130*day), series("new", 1, 0, noon-3*day)...), series("false", 1, 0, noon-60*day)
+	c.load(slices.Concat(truth, bridge), Import{})
+	c.wantOf(firstSeenOfC1, noon-130*day)
+	return c, truth, bridge, codec.Period{From: noon - 61*day - 12*hour, To: noon - 59*day - 12*hour}
+}
+
+func TestAFirstSightingThatMayRestOnARemovedEventIsIncomplete(t *testing.T) {
+	c, truth, bridge, around := startBridged(t)
+	c.repair(around, bridge)
+	c.wantOf(firstSeenOfC1, noon-130*day)
+
+	c.removeBy(around, nil)
+	c.wantOf(firstSeenOfC1, fmt.Sprint(noon-130*day, "?"))
+	c.repair(c.advisedForFirstSightings(), truth)
+	c.wantOf(firstSeenOfC1, noon-3*day)
+}
+
+func TestKnownAFirstSightingThatRestsOnACorrectedMemberIsIncomplete(t *testing.T) {
+	bug := knownbug.Open(t, "a-first-sighting-rests-on-a-removed-event")
+	c, _, bridge, around := startBridged(t)
+	bridge[0].shop = "s2"
+	c.repair(around, bridge)
+	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst})
+	if got.Complete && got.Time.UnixMilli() != noon-3*day {
+		bug.Errorf("the shop was first seen at %v, complete", got.Time)
+	}
+}
+
+func TestTheAdvisedRepairOfFirstSightingsIsTheLast(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 90d}\n    objects:", 1))
+	file := slices.Concat(series("a", 1, 0, noon-300*day), series("b", 1, 0, noon-100*day), series("c", 1, 0, noon-70*day),
+		series("d", 1, 0, noon-65*day), series("e", 1, 0, noon-day))
+	file[1].card = "c2"
+	c.load(file, Import{})
+	c.repair(codec.Period{From: noon - 120*day - 12*hour, To: noon - 60*day - 12*hour}, file)
+	c.wantOf(firstSeenOfC1, fmt.Sprint(noon-70*day, "?"))
+	c.repair(c.advisedForFirstSightings(), file)
+	c.wantOf(firstSeenOfC1, noon-70*day)
+	if advice, err := Advise(t.Context(), c); err != nil || len(advice) > 0 {
+		t.Errorf("the advice is still %q, %v", advice, err)
+	}
+}
+
+func (c *cluster) advisedForFirstSightings() codec.Period {
+	j := NewJob(c, nil, nil, Options{})
+	var err error
+	j.ledgers, err = j.readLedgers(context.Background())
+	c.must(err)
+	return j.aligned(j.lossPeriods(j.ledgers)[codec.GapFirstSeen])
+}
