@@ -1,6 +1,6 @@
 # A first sighting rests on an event that a repair has removed
 
-State: open
+State: partly fixed
 
 Found by an independent tester.
 
@@ -26,3 +26,16 @@ Release 18b4357 has it too.
 
 `removeSightings` (`internal/engine/removal.go`) leaves a row alone if neither its first nor its last sighting is in the period, and keeps `held.first` whenever that is before the period.
 Nothing tests whether the run still holds together without the period's events. It can only have broken if the member's true sightings in the period leave room for a gap of `keep`.
+
+## Fix
+
+A repair that finds fewer events in its files than in a span of a shard's ledger tells the shard so before it removes anything. First sightings from before both the period and the last `keep` are then incomplete on that shard,
+and the command advises a repair of all history. A repair of named entities does the same for those, if one of their objects shrinks.
+
+**What remains.** The tool goes by counts, so it misses a corrected member or key, a removal beside an addition, and one in a span that crosses the period's edge, has no count, or was dropped by an interrupted run.
+Flagging after every repair that differs at all would cover those, and would flag all old accounts after each corrected amount. The exact cure is to keep more than two sightings.
+A repair of only the oldest part of the advised period also ends the flag, and doesn't find the gap.
+
+**Tests.** `TestAFirstSightingThatMayRestOnARemovedEventIsIncomplete` in `internal/tools/history`. `TestKnownAFirstSightingThatRestsOnACorrectedMemberIsIncomplete` there shows what remains.
+
+**Cost.** In a cluster that is older than `keep`, removing one event flags all the old first sightings of its shard until all history is repaired.

@@ -1,6 +1,6 @@
 # A late event doesn't continue a sighting that history brought just after its expiry
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -26,3 +26,9 @@ It takes a member whose last sighting expired in the 5 minutes before an import 
 
 `backdate` (`internal/engine/firstseen.go`) makes an orphan of every sighting before the horizon that extends no live row, although rows of that age now linger. `removeLingering`
 (`lingering.go`) removes such a row, and the repair's own event doesn't put it back. The path of live events never looks at `orphans`, so nothing is flagged.
+
+## Fix
+
+An expired sighting extends a lingering row, or makes one if it is recent enough. A repair [rewrites such a row](a-repair-of-a-lingering-row-flags-other-members.md).
+
+**Test.** `TestALateEventContinuesASightingThatWasImportedAfterItsExpiry` in `internal/engine`.

@@ -1,6 +1,6 @@
 # A repair that removes a lingering row flags other first sightings, and doesn't say so
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -26,3 +26,10 @@ It takes a repair whose period reaches back to the end of `keep`. The rows that 
 
 `removeLingering` (`internal/engine/lingering.go`) drops the row, and gives the entity's whole set a doubt for the row's whole run, though the files have the true sighting.
 It doesn't count that in `inexact`, as `doubtDisplaced` does, so the command knows nothing of it.
+
+## Fix
+
+A repair rewrites a lingering row as it does a live one, and so reports any doubt that it leaves.
+The tool names only a member's last true sighting, so the row of an earlier run stays as it is unless the period covers all of it. That matters only to a late event in the minutes for which it still lingers.
+
+**Test.** `TestARepairWithTheSameEventsKeepsALingeringRun` in `internal/engine`.

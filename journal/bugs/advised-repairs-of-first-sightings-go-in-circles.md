@@ -1,6 +1,6 @@
 # The advised repairs of first sightings go in circles
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -24,3 +24,11 @@ Control: one repair of all history makes all complete. Release 18b4357 has it to
 
 By the code: `backdate` (`internal/engine/firstseen.go`) adds a loss of `GapFirstSeen` for just the orphans' period, and the advice names that. A repair of it clears the loss, and its own expired sightings become
 orphans that the next period's sightings may join. The advice has to name one period that reaches from the oldest orphan to the sightings that they lead to.
+
+## Fix
+
+For first sightings the advice names all the history that has settled.
+
+**Test.** `TestTheAdvisedRepairOfFirstSightingsIsTheLast` in `internal/tools/history`.
+
+**Cost.** The operator needs an export of all history, also where a shorter one would have done.

@@ -49,12 +49,13 @@ func TestTheAdvisedRepairOfFirstSightingsIsTheLast(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 90d}\n    objects:", 1))
 	file := slices.Concat(series("a", 1, 0, noon-300*day), series("b", 1, 0, noon-100*day), series("c", 1, 0, noon-70*day),
 		series("d", 1, 0, noon-65*day), series("e", 1, 0, noon-day))
-	file[1].card = "c2"
+	file[1].shop = "s2"
+	first := api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst}
 	c.load(file, Import{})
 	c.repair(codec.Period{From: noon - 120*day - 12*hour, To: noon - 60*day - 12*hour}, file)
-	c.wantOf(firstSeenOfC1, fmt.Sprint(noon-70*day, "?"))
+	c.wantOf(first, fmt.Sprint(noon-70*day, "?"))
 	c.repair(c.advisedForFirstSightings(), file)
-	c.wantOf(firstSeenOfC1, noon-70*day)
+	c.wantOf(first, noon-70*day)
 	if advice, err := Advise(t.Context(), c); err != nil || len(advice) > 0 {
 		t.Errorf("the advice is still %q, %v", advice, err)
 	}
