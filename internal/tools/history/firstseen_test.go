@@ -50,6 +50,10 @@ func TestTheAdvisedRepairOfFirstSightingsIsTheLast(t *testing.T) {
 	file := slices.Concat(series("a", 1, 0, noon-300*day), series("b", 1, 0, noon-100*day), series("c", 1, 0, noon-70*day),
 		series("d", 1, 0, noon-65*day), series("e", 1, 0, noon-day))
 	file[1].shop = "s2"
+	for _, p := range series("long", 5, 50*day, noon-2*day) { // a run that crosses every period
+		p.shop = "s3"
+		file = append(file, p)
+	}
 	first := api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst}
 	c.load(file, Import{})
 	c.repair(codec.Period{From: noon - 120*day - 12*hour, To: noon - 60*day - 12*hour}, file)
