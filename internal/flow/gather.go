@@ -67,6 +67,11 @@ type Entry[R any] struct {
 
 // Gatherer admits a node's writes, and merges those of each shard into an entry.
 type Gatherer[R any] struct {
+	// PeerIsBehind lets in only one chunk of history in each MaxBacklog, which keeps an import from stopping for good. The
+	// shell sets it.
+	PeerIsBehind bool
+	chunkAt      Instant
+
 	observer Observer
 	entries  EntryNumber // how many there have been
 	backlog  backlog
@@ -150,9 +155,18 @@ func (g *Gatherer[R]) AdmitWaiting(now Instant, applying ApplyBacklog) (expired 
 	return expired
 }
 
+// DelaysLive reports whether the node has live writes, and is too far behind with applying to answer them by their deadlines.
+func (g *Gatherer[R]) DelaysLive(now Instant, applying ApplyBacklog) bool {
+	return now < g.backlog.liveUntil && applying.Lag > NodeDeadline
+}
+
 func (g *Gatherer[R]) addImport(now Instant, w *Write[R]) bool {
-	if !g.backlog.takesImport(now, g.unapplied) || !g.fits(w) {
+	isChunk := codec.KindOf(w.Command) == codec.KindImport
+	if isChunk && g.PeerIsBehind && now-g.chunkAt < MaxBacklog || !g.backlog.takesImport(now, g.unapplied) || !g.fits(w) {
 		return false
+	}
+	if isChunk {
+		g.chunkAt = now
 	}
 	g.add(now, w, load{imported: len(w.Command) + writeOverhead})
 	return true

@@ -102,11 +102,13 @@ type Host struct {
 	catchUp      catchUp
 	clock        clockGuard
 	slowPeriod   slowPeriod
-	room         Room
-	leaving      bool
-	caughtUp     bool
-	fetching     int
-	counters     Counters
+	// behindUntil is shortly after the last call of NoteBehind, and peerBehindUntil after the last heartbeat that told of one.
+	behindUntil, peerBehindUntil replica.Instant
+	room                         Room
+	leaving                      bool
+	caughtUp                     bool
+	fetching                     int
+	counters                     Counters
 
 	beatAt, tickAt replica.Instant
 	out, flushed   Output

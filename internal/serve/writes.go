@@ -205,13 +205,18 @@ func (s *Server) proposeRound(h *host.Host, now flow.Instant, applying flow.Appl
 	q := &s.writes
 	q.mu.Lock()
 	q.roundMoved.Store(false)
+	q.gatherer.PeerIsBehind = h.PeerIsBehind()
 	expired := q.gatherer.AdmitWaiting(now, applying)
 	q.round = q.gatherer.Seal(now, h.BeginRound(s.waiting(now)), q.round[:0])
 	q.reported = s.waiting(now)
 	_, importing := q.gatherer.InFlight()
 	q.checkEvents.Store(math.Float64bits(q.gatherer.CheckEvents(now)))
+	delaysLive := q.gatherer.DelaysLive(now, applying)
 	q.mu.Unlock()
 	q.importing.Store(importing)
+	if delaysLive {
+		h.NoteBehind()
+	}
 
 	h.Prefetch(len(q.round), func(i int) shardmap.ShardID { return q.round[i].Shard })
 	for _, e := range q.round {

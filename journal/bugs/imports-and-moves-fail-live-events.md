@@ -1,13 +1,19 @@
 # Imports and moves make live events fail
 
-State: open
+State: partly fixed
 
 Found by the project's benchmarks.
 
-**How it shows.** Beside one slow node, an import made over 1% of live events fail. Draining one of four saturated nodes shed up to 100,000 events.
+**How it showed.** Beside one slow node, an import made over 1% of live events fail, and 37% in the simulator. Draining one of four saturated nodes shed up to 100,000 events.
 
-**Cause.** `backlog.takesImport` (`internal/flow/backlog.go`) sees only the primary's load, and `internal/node/pacer.go` gives transfers a fixed share of a core.
+**Cause.** `backlog.takesImport` saw only the primary's load, while a slower copy had to apply the same chunks ahead of its own live writes. `internal/node/pacer.go` gives transfers a fixed share of a core.
 
-**Lead for a fix,** untried. Let heartbeats say that a node is behind, and have imports and transfers wait for it.
+**Fix.** A node that has live writes and is 30 ms behind with applying says so in its heartbeats (`internal/host/behind.go`). Its peers then admit ten chunks a second. The simulator's case fails no live event.
 
-**Test.** `TestKnownAnImportBesideASlowNodeFailsNoLiveEvent` in `internal/proof/sim`. Moves have none, since the simulator charges nothing for a transfer.
+**Failed tries.** At 100 ms behind, 13% still failed. Refusing the chunks instead halved an import's rate, and could have stopped it for good.
+
+**Test.** `TestAnImportBesideASlowNodeFailsNoLiveEvent` in `internal/proof/sim`.
+
+**Cost.** With three nodes on two cores and 1,000 checks a second, an import ran at 91,000 and 112,000 events a second, against 153,000 and 158,000. Without live traffic nothing changes.
+
+**What is open.** Moves don't give way, which was not attempted. They have no test, since the simulator charges nothing for a transfer.

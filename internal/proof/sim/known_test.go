@@ -2,11 +2,9 @@ package sim
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/client"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire"
@@ -156,44 +154,6 @@ func TestKnownNodesWithEqualCPUQuotasKeepTheirPrimaries(t *testing.T) {
 		s.run(2 * time.Minute)
 		if handovers := s.epochs() - before; handovers > 0 {
 			bug.Errorf("%d primaries were handed over", handovers)
-		}
-	})
-}
-
-func TestKnownAnImportBesideASlowNodeFailsNoLiveEvent(t *testing.T) {
-	slowtest.SkipUnlessRace(t)
-	bug := knownbug.Open(t, "imports-and-moves-fail-live-events")
-	tellKnown(t, bug, "", crowded.with(func(s *shape) { s.applyPerByte = 100 * time.Nanosecond }), func(s *story) {
-		s.n1.applyDelay = 400 * time.Nanosecond
-		live := s.newWriters(4, 100)
-		live.timeout = 200 * time.Millisecond
-		live.start(1000)
-		s.run(time.Second)
-		s.expect(live.shed+live.timedOut == 0, "live events failed without an import")
-
-		// As over HTTP, the next chunk of each shard leaves when its last is answered.
-		importer, began, payload := s.newCrowd(1), time.UnixMilli(s.trueMs()), strings.Repeat("p", 1000)
-		l := importer.callers[0]
-		var importInto func(card string)
-		importInto = func(card string) {
-			importer.sent++
-			chunk := client.Import{Import: api.Import{Job: "history", Chunk: uint64(importer.sent), Before: began, Disjoint: true}, Recorded: began}
-			for i := range 50 {
-				event := importer.newEvent(l, card, i, payload)
-				event.Time = began.Add(-time.Minute)
-				chunk.Events = append(chunk.Events, event)
-			}
-			l.start(client.NewImport(l.view, l.options(0), chunk, receiver[[]api.Result](func(_ []api.Result, err *api.Error) {
-				s.expect(err == nil || err.Retryable, "a chunk failed: %v", err)
-				s.after(time.Millisecond, func() { importInto(card) })
-			})), len(chunk.Events))
-		}
-		for _, card := range s.crowdCards()[:s.shards] {
-			importInto(card)
-		}
-		s.run(3 * time.Second)
-		if failed := live.shed + live.timedOut; failed > live.sent/100 {
-			bug.Errorf("%d of %d live calls failed", failed, live.sent)
 		}
 	})
 }
