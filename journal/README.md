@@ -126,50 +126,39 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [`--backslash-escapes` leaves both backslashes in an unquoted cell, unless tabs separate it](bugs/backslash-escapes-skips-unquoted-cells.md)
-- [A first sighting rests on an event that a repair has removed](bugs/a-first-sighting-rests-on-a-removed-event.md)
-- [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
-- [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
-- [A record's timestamp is accepted as the time of unwrapped, CloudEvents and Maxwell changes, and a resend counts twice](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
-- [A repair that removes a lingering row flags other first sightings, and doesn't say so](bugs/a-repair-of-a-lingering-row-flags-other-members.md)
+- [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
 - [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
-- [An empty batch keeps a Python client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
+- [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
-- [Beside a crash, the resend of a check's event with a long string is `rejected` without `may_count`, and counts](bugs/a-resend-overtakes-a-checks-event.md)
-- [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
-- [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
-- [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
-- [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
+- [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
-- [Ordinary events with `op`, `source` and `before` are refused as change records](bugs/audit-events-are-taken-for-change-records.md)
-- [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
-- [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
-- [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [SQL Server's change of a primary key counts twice in a file](bugs/a-sql-server-key-change-counts-twice-in-a-file.md)
-- [The advised repairs of first sightings go in circles](bugs/advised-repairs-of-first-sightings-go-in-circles.md)
 - [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
 
 ### Partly fixed
 
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
-- [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
+- [A first sighting rests on an event that a repair has removed](bugs/a-first-sighting-rests-on-a-removed-event.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
+- [Callers with a 10 ms timeout keep failing](bugs/short-timeouts-collapse.md)
 - [Finishing an erasure drops a longer key's later events, and says that it kept them](bugs/finishing-an-erasure-drops-a-longer-keys-later-events.md)
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
-- [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
+- [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
+- [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 
 ### Fixed
 
+- [`--backslash-escapes` left both backslashes in an unquoted cell, unless tabs separated it](bugs/backslash-escapes-skips-unquoted-cells.md)
 - [`--make-ids` doubles the rows of overlapping files](bugs/made-ids-double-overlapping-files.md)
 - [A 32-bit Parquet column with 33-bit deltas is read as other numbers](bugs/parquet-deltas-of-33-bits-are-misread.md)
 - [A `--disjoint` import that a repair has stopped counts twice when it is run again](bugs/a-disjoint-import-counts-twice-after-a-repair.md)
@@ -193,6 +182,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A fill or a `--disjoint` import goes on after a repair](bugs/a-job-goes-on-after-a-repair.md)
 - [A first sighting after `max_members` is late and complete](bugs/first-sighting-past-max-members.md)
 - [A first sighting is late and complete once the mark of a given-up event has expired](bugs/a-first-sighting-outlives-a-given-up-events-mark.md)
+- [A flood's oldest events are flagged for only a minute if their sender is killed](bugs/dropped-events-of-a-dead-sender.md)
 - [A full catalog refuses repairs](bugs/a-full-catalog-refuses-repairs.md)
 - [A gateway misjudges a check that its token may not make](bugs/gateway-misjudges-rights.md)
 - [A gateway went over to any other cluster at one of its addresses](bugs/gateway-joins-another-cluster.md)
@@ -202,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A join fills a small node into its reserve, and imports stop](bugs/a-join-fills-a-small-node-into-its-reserve.md)
 - [A join or a removal can flag a shard's answers for 40 s](bugs/a-planned-move-flags-a-shard-for-40-s.md)
 - [A large event loses fields that were just declared](bugs/large-event-loses-new-fields.md)
+- [A late event doesn't continue a sighting that history brought just after its expiry](bugs/a-late-event-misses-an-imported-sighting.md)
 - [A late event that closes a gap loses the first sighting](bugs/late-event-loses-first-sighting.md)
 - [A legal batch can't be saved](bugs/a-legal-batch-is-refused.md)
 - [A legal schema hung one node after another](bugs/large-schema-hangs-nodes.md)
@@ -213,11 +204,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A Parquet column of the type JSON keeps its quotes in a key](bugs/a-parquet-json-column-keeps-its-quotes.md)
 - [A Parquet file loses a field if the column under another name begins with nulls](bugs/parquet-misses-a-renamed-column-that-begins-with-nulls.md)
 - [A pending event ends rejected, with no log line or flag](bugs/pending-event-ends-rejected.md)
+- [A plain retry can get `unknown`](bugs/a-plain-retry-gets-unknown.md)
 - [A primary that only its callers can't reach takes no writes](bugs/a-primary-cut-off-from-its-callers.md)
 - [A primary whose disk has no inodes stops its shards at the next schema change](bugs/a-primary-without-inodes-stops-its-shards.md)
 - [A producer renames a field, and sums stop growing](bugs/a-producer-renames-a-field.md)
 - [A quiet gateway is stranded when all nodes are replaced](bugs/a-quiet-gateway-is-stranded-when-all-nodes-are-replaced.md)
 - [A reader keeps an old named check or `keep` for 30 s](bugs/a-reader-keeps-an-old-schema.md)
+- [A record's timestamp was accepted as the time of unwrapped, CloudEvents and Maxwell changes](bugs/a-records-timestamp-doubles-unwrapped-changes.md)
 - [A refused flood is saved once it has ended](bugs/a-refused-flood-lands-later.md)
 - [A removal waits for another silent node](bugs/a-removal-waits-for-another-silent-node.md)
 - [A repair crashes on rows of erased entities](bugs/a-repair-crashes-on-erased-rows.md)
@@ -228,6 +221,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
+- [A repair that removes a lingering row flags other first sightings, and doesn't say so](bugs/a-repair-of-a-lingering-row-flags-other-members.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
@@ -263,6 +257,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
+- [An empty batch kept a Python or Java client from ever following a restore](bugs/an-empty-batch-bars-a-restore.md)
 - [An empty member gets the size of the whole set](bugs/an-empty-member-counts-the-set.md)
 - [An erased member floods other entities' lists](bugs/an-erased-member-floods-a-list.md)
 - [An erasure during a restore is acknowledged, and undone](bugs/an-erasure-during-a-restore-is-undone.md)
@@ -278,6 +273,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
+- [Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted](bugs/a-resend-overtakes-a-checks-event.md)
 - [Callers with no token blocked a gateway](bugs/tokenless-callers-block-a-gateway.md)
 - [Canal's records are misread](bugs/canal-records-are-misread.md)
 - [Changes of a row count as new events](bugs/changes-count-as-events.md)
@@ -293,29 +289,36 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [For 30 s after an upgrade's switch, nodes use no standby](bugs/no-standby-after-a-switch-of-rules.md)
 - [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
+- [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)
 - [No flags read R's CSV rightly if it has both Namibia and a missing value](bugs/no-flags-read-an-r-file-rightly.md)
 - [Nulls become keys, and `NA` becomes a null](bugs/nulls-and-keys-are-confused.md)
+- [One caller can hold a node's connections](bugs/one-caller-holds-a-nodes-connections.md)
 - [One log position has many answers](bugs/one-position-has-many-answers.md)
 - [One node's expired certificate fails Python and Java calls that other nodes would serve](bugs/one-expired-certificate-fails-python-and-java-calls.md)
 - [One value gets two keys from Avro and Parquet](bugs/one-value-gets-two-keys.md)
 - [Only a check takes an overlong string](bugs/only-a-check-takes-a-long-string.md)
+- [Ordinary events with `op`, `source` and `before` were refused as change records](bugs/audit-events-are-taken-for-change-records.md)
 - [Python sends a `Decimal` as another key](bugs/python-decimal-key.md)
 - [`recover` gave up nodes that it could reach, and their later events vanished without a flag](bugs/recover-beside-cut-off-nodes.md)
 - [`Refresh` ignores `Config.Timeout`](bugs/refresh-has-no-timeout.md)
+- [Refused events fill a shared client or gateway](bugs/refused-events-fill-a-client.md)
 - [`remove` misses a node that has just joined](bugs/remove-misses-a-node-that-has-just-joined.md)
 - [`remove` takes out a dead newcomer that some shards need](bugs/remove-strands-the-shards-of-a-dead-newcomer.md)
 - [Removed nodes came back as a second cluster](bugs/removed-nodes-return.md)
 - [Replacing the authority cuts off running Python and Java clients](bugs/python-and-java-keep-the-old-authority.md)
 - [Replay doesn't mark windows that start before its data](bugs/replay-calls-early-windows-complete.md)
 - [Rows with rounded, shifted or corrected times count twice](bugs/rows-at-other-times-count-twice.md)
+- [Secondaries don't say that a loaded shard refuses events](bugs/secondaries-lack-refusing-writes.md)
+- [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradicted each other or the product](bugs/the-manual-contradicts-itself.md)
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
+- [The advised repairs of first sightings go in circles](bugs/advised-repairs-of-first-sightings-go-in-circles.md)
 - [The first release's backup command strips the schema](bugs/the-first-releases-backup-strips-the-schema.md)
 - [The Go client saves a string that is not UTF-8, which no other path can name](bugs/go-client-saves-text-that-is-not-utf-8.md)
 - [The import of late records doesn't always end their flag](bugs/an-import-leaves-late-records-flagged.md)
