@@ -69,3 +69,26 @@ func TestRefusedEventsLeaveRoomForOthers(t *testing.T) {
 		}
 	}
 }
+
+type lastCheck struct{ result api.CheckResult }
+
+func (r *lastCheck) Receive(result api.CheckResult, _ *api.Error) { r.result = result }
+
+func TestAPendingEventOutlastsAFloodOfRefusedOnes(t *testing.T) {
+	h := newHarness(t, time.Millisecond)
+	h.client.config.MaxPendingBytes = 256 << 10
+	for i := range 1000 {
+		h.refuseOneEntity(fmt.Sprint("new", i))
+	}
+	h.client.config.OnGiveUp = func(g GivenUp) { t.Errorf("%s was given up: %v", g.Event.ID, g.Reason) }
+
+	var got lastCheck
+	event := api.Event{ID: "pending", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now}, api.Check{Event: &event, Save: api.SaveAfter}, nil, &got))
+	op := h.takeSent()[0]
+	h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: []byte{byte(codec.Verdict(codec.Saved) | codec.VerdictTaken)}})
+	if result := got.result.Result; result == nil || result.Status != api.Pending {
+		t.Fatalf("the check's event is %+v", result)
+	}
+	h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(codec.Overloaded)}})
+}

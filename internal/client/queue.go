@@ -237,7 +237,7 @@ func (c *Client) backOff(o *op, reason *api.Error) {
 	isEvent := isWrite && w.fromCheck
 	full := s.backingOff > limit/256 || c.pending[o.kind] > limit/2
 	if isEvent {
-		full = !c.keepRefusedEvent(o)
+		full = !c.keepRefusedEvent(o) && !w.isOfPendingEvent()
 	}
 	if !o.self.wanted() || full {
 		c.fail(o, reason)

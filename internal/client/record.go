@@ -51,6 +51,8 @@ type Write struct {
 	retriesWait    bool
 	waitingRetries []*op
 	rejected       *api.Result
+	// calledPending says that the check's caller was told pending, and so won't send the event again.
+	calledPending bool
 
 	// Space for a call of one event, which then needs no other allocation.
 	inlineResults [1]api.Result

@@ -121,6 +121,11 @@ func (s *eventSave) start(c *Client, checkExcludesEvent bool) {
 	}
 }
 
+// isOfPendingEvent reports whether a write of a check's event must be tried for the whole time, however many others are refused.
+func (w *write) isOfPendingEvent() bool {
+	return len(w.members) > 0 && w.members[0].call.calledPending
+}
+
 // passChargeOn has another write of a check's event pay for this one's part of the eventSave, since any of them keeps it all alive.
 func (w *write) passChargeOn(c *Client) {
 	bytes := w.saveBytes
@@ -208,7 +213,7 @@ func (s *eventSave) checkHasEnded(c *Client, plan *codec.Plan, err *api.Error) *
 		r.Status, r.Err = api.Unknown, errNotTaken
 	case s.waiting():
 		// A pending event must be saved, even if its check was for one node and that is then deposed.
-		s.Only = 0
+		s.Only, s.calledPending = 0, true
 		for i := range s.writes {
 			s.writes[i].only = 0
 		}
