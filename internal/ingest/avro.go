@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -118,6 +119,9 @@ func (r *avroReader) decode(t *avroType) {
 		r.out.Bool(r.word(1) == 1)
 	case "int", "long":
 		r.integer(t.logical, r.long())
+		if t.isUnlikeParquet() {
+			r.mark(unlikeParquet)
+		}
 	case "float":
 		r.float(float64(math.Float32frombits(uint32(r.word(4)))), 32)
 	case "double":
@@ -135,6 +139,9 @@ func (r *avroReader) decode(t *avroType) {
 	case "union":
 		if index, ok := r.choice(len(t.branches)); ok {
 			r.value(t.branches[index])
+			if t.branches[index].kind == "null" && slices.ContainsFunc(t.branches, (*avroType).isUnlikeParquet) {
+				r.mark(unlikeParquet)
+			}
 		}
 	case "array":
 		r.out.ArrStart()
@@ -210,12 +217,8 @@ func (r *avroReader) integer(logical string, n int64) {
 	switch {
 	case logical == "date":
 		r.out.Str(midnightOf(n).Format(time.RFC3339))
-		r.mark(unlikeParquet)
 	case kind == "timestamp":
 		r.out.Str(at.UTC().Format(time.RFC3339Nano))
-		if at.Nanosecond()%int(time.Millisecond) != 0 {
-			r.mark(unlikeParquet)
-		}
 	case kind == "local-timestamp": // written without a zone, so that the mapping must give one
 		r.out.Str(at.UTC().Format("2006-01-02T15:04:05.999"))
 	case kind == "time":

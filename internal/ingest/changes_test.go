@@ -184,3 +184,19 @@ func TestAChangedKeyInAFileIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// SQL Server's connector numbers the two records of one change.
+func TestAChangedKeyIsRefusedThoughItsRecordsAreNumbered(t *testing.T) {
+	const row = `"after":{"id":%q,"time":1799100000000,"card_id":"c"}`
+	s, m := parseSchema(t, []byte(shopSchema)), flags(t, "--flatten", "after", "--changes", "insert", "--absent", "amount")
+	for _, line := range []string{
+		`{"op":%q,` + row + `,"source":{"change_lsn":%q,"event_serial_no":%d}}` + "\n",
+		`{"iodebeziumop":%q,` + row + `,"iodebeziumchangelsn":%q,"iodebeziumeventserialno":%d}` + "\n",
+	} {
+		deleted := fmt.Sprintf(line, "c", "1", "27:758:3", 1) + fmt.Sprintf(line, "d", "1", "27:ac0:2", 1)
+		loadFor(t, s, deleted+fmt.Sprintf(line, "c", "2", "27:ac0:2", 2), m).wantRefusal(t, "primary key")
+		if o := loadFor(t, s, deleted+fmt.Sprintf(line, "c", "2", "27:ac0:5", 1), m); o.err != nil || len(o.events) != 2 {
+			t.Errorf("got %+v, want 2 events", o)
+		}
+	}
+}

@@ -14,8 +14,12 @@ import (
 // placeKey is the key of the clues that together name a record's place in the log. No member has it.
 const placeKey = "."
 
-// namesPlace reports whether a member of the object at a prefix is such a clue.
+// namesPlace reports whether a member of the object at a prefix is such a clue. SQL Server's serial number is none,
+// since it tells the records of one place apart.
 func namesPlace(prefix, key string) bool {
+	if key == "event_serial_no" || key == "iodebeziumeventserialno" {
+		return false
+	}
 	return prefix == "source." || strings.HasSuffix(prefix, ".source.") || strings.HasPrefix(key, "iodebezium") && key != "iodebeziumop"
 }
 

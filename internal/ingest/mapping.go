@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -119,6 +120,9 @@ func (m *Mapping) readFile(path string) error {
 	if err != nil || root == nil {
 		return err
 	}
+	if err := checkSwitches(root); err != nil {
+		return err
+	}
 	// YAML would drop the NULL of "null-values: [NULL]".
 	for _, setting := range root.Content {
 		for _, element := range setting.Content {
@@ -128,6 +132,19 @@ func (m *Mapping) readFile(path string) error {
 		}
 	}
 	return root.Load(m.file, yaml.WithKnownFields())
+}
+
+// checkSwitches refuses a boolean with no value. YAML would leave it false, though the flag with no value is true.
+func checkSwitches(root *yaml.Node) error {
+	for i := 1; i < len(root.Content); i += 2 {
+		name := root.Content[i-1]
+		for field := range reflect.TypeFor[Mapping]().Fields() {
+			if field.Type.Kind() == reflect.Bool && field.Tag.Get("yaml") == name.Value && root.Content[i].ShortTag() == "!!null" {
+				return fmt.Errorf("line %d: %s needs true or false", name.Line, name.Value)
+			}
+		}
+	}
+	return nil
 }
 
 // Merged returns a mapping with the file's settings, and those of the flags on top.

@@ -122,7 +122,9 @@ func TestFlagsAddToAMappingFile(t *testing.T) {
 	load(t, strings.Replace(paid, "}", `,"merchant_id":"NULL"}`, 1), flags(t, "--mapping", path)).want(t, paid)
 
 	for text, want := range map[string]string{
-		"timezone: UTC\n": "timezone",
+		"timezone: UTC\n":                            "timezone",
+		"quoted-text:\n":                             "line 1: quoted-text needs true or false",
+		"ignore:\nmake-ids: ~\n":                     "line 2: make-ids needs true or false",
 		"time-zone: UTC\n---\ndecimal-comma: true\n": "line 2: a second YAML document",
 		"rename:\n  a:\u00a0id\n  b: time\n":         "line 2: not valid YAML: found a no-break space",
 		"time-format: %d.%m.%Y\n":                    "needs quotes",

@@ -48,6 +48,11 @@ type slot struct {
 	isTime     bool
 	retyped    bool // a dropped field had its name and another type
 	expected   bool // objects use it, and the user hasn't said that the data lacks it
+
+	// part is its column, if it is one of several parts of the ID. Verbatim may name that, to confirm this part's spelling
+	// and change no reading: for "id" it would also take a binary part for text.
+	part          string
+	partConfirmed bool
 }
 
 // mustArrive reports whether answers are short unless the records themselves bring this field.
@@ -81,8 +86,11 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 	if !p.MakeIDs {
 		p.idSlots = p.addParts("id", p.IDFrom)
 	}
-	for _, i := range p.idSlots {
+	for n, i := range p.idSlots {
 		p.slots[i].isCompared = true
+		if len(p.IDFrom) > 1 {
+			p.slots[i].part, p.slots[i].partConfirmed = p.IDFrom[n], slices.Contains(p.Verbatim, p.IDFrom[n])
+		}
 	}
 	p.timeSlots = p.addParts("time", p.TimeFrom)
 	if len(p.TimeFrom) == 0 {
@@ -100,6 +108,10 @@ func isKeyOrMember(s *schema.Schema, field schema.FieldID) bool {
 }
 
 func (p *plan) check() error {
+	idNames := []string{"id"}
+	if len(p.IDFrom) > 1 {
+		idNames = append(idNames, p.IDFrom...)
+	}
 	for _, setting := range []struct {
 		flag        string
 		fields, and []string
@@ -107,7 +119,7 @@ func (p *plan) check() error {
 		{"--rename", slices.Sorted(maps.Values(p.Rename)), []string{"id", "time"}},
 		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
 		{"--absent", p.Absent, nil},
-		{"--verbatim", p.Verbatim, []string{"id"}},
+		{"--verbatim", p.Verbatim, idNames},
 		{"--numeric", p.Numeric, []string{"id"}},
 	} {
 		for _, name := range setting.fields {

@@ -2,7 +2,10 @@ package ingest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestARenamedFieldIsNoticedAndARareOneIsNot(t *testing.T) {
@@ -68,5 +71,42 @@ func TestARenamedFieldIsNoticedAndARareOneIsNot(t *testing.T) {
 		if since != c.since {
 			t.Errorf("%s: noticed since %d, want %d", name, since, c.since)
 		}
+	}
+}
+
+// runWithoutAnOptionalField reads an event each second from 22:00. All have amount_kind. Each fiftieth lacks amount, and so
+// do the last 40, from 22:33:20.
+func runWithoutAnOptionalField(t *testing.T) (renamed []Renamed) {
+	decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), &Mapping{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range int64(2040) {
+		at, amount := 1799100000000+1000*i, `,"amount":1`
+		if i%50 == 9 || i >= 2000 {
+			amount = ""
+		}
+		if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":%d,"card_id":"c","amount_kind":1%s}`, at, amount), nil); err != nil {
+			t.Fatal(err)
+		}
+		renamed = append(renamed, decoder.WatchForRenames(at)...)
+	}
+	return renamed
+}
+
+func TestARenameIsMarkedFromItsRunAndNamesEarlierEvents(t *testing.T) {
+	renamed := runWithoutAnOptionalField(t)
+	if len(renamed) == 0 {
+		t.Fatal("nothing was noticed")
+	}
+	if r := renamed[0]; r.Since != 1799102000000 || !strings.Contains(r.String(), "repair from 2027-01-04T22:00:09Z") {
+		t.Errorf("since %d: %s", r.Since, r)
+	}
+}
+
+func TestKnownARunWithoutAnOptionalFieldIsNoRename(t *testing.T) {
+	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
+	if renamed := runWithoutAnOptionalField(t); len(renamed) > 0 {
+		bug.Errorf("%s", renamed[0])
 	}
 }

@@ -26,7 +26,7 @@ func TestParquetKeepsItsSpellingsAndIsRefusedBesideAStream(t *testing.T) {
 	event = strings.Replace(event, `"e"`, `"e/2027-01-04T22:00:00Z"`, 1)
 	loadFor(t, s, file, derived).want(t, event)
 	derived.BesideStreams = true
-	loadFor(t, s, file, derived).wantRefusal(t, "all its decimals", "--verbatim id")
+	loadFor(t, s, file, derived).wantRefusal(t, "all its decimals", "--verbatim country")
 	loadFor(t, s, parquetOfRows(t, dated{"e", 1799100000000, someDay, someMicros / 1000 * 1000}), derived).want(t, event)
 	derived.Verbatim = []string{"card_id", "id"}
 	loadFor(t, s, file, derived).want(t, event)
@@ -64,6 +64,60 @@ func TestAvroKeepsItsSpellingsAndATrialAsksToConfirmThem(t *testing.T) {
 		const want = `"time":"2027-01-05T00:00:00Z","card_id":"2027-01-05T00:00:00Z","country":"2027-01-04T22:00:00.000123Z"}`
 		if got := Show(s, event); err != nil || !strings.HasSuffix(got, want) {
 			t.Errorf("%q: got %s and %v", c.args, got, err)
+		}
+	}
+}
+
+func TestOnePartOfAnIDIsConfirmedBesideABinaryPart(t *testing.T) {
+	type ordered struct {
+		Order []byte `parquet:"order"`
+		Time  int64  `parquet:"time,timestamp(microsecond)"`
+		Card  string `parquet:"card_id"`
+	}
+	s, file := parseSchema(t, []byte(shopSchema)), parquetOfRows(t, ordered{[]byte{0xff, 0, 0xfe}, someMicros, "c"})
+	const event = `{"id":"ff00fe/2027-01-04T22:00:00Z","time":"2027-01-04T22:00:00Z","card_id":"c"}`
+	m := Mapping{IDFrom: []string{"order", "time"}}
+	loadFor(t, s, file, m).want(t, event)
+	m.BesideStreams = true
+	loadFor(t, s, file, m).wantRefusal(t, "--verbatim time")
+	m.Verbatim = []string{"order"}
+	loadFor(t, s, file, m).wantRefusal(t, "--verbatim time")
+	m.Verbatim = []string{"time"}
+	loadFor(t, s, file, m).want(t, event)
+}
+
+// A stream is new only until its first event, so that must show what later ones may bring.
+func TestATrialJudgesAvrosSpellingByItsTypes(t *testing.T) {
+	optional := func(kind, logical string) *avroType {
+		return &avroType{kind: "union", branches: []*avroType{{kind: "null"}, {kind: kind, logical: logical}}}
+	}
+	for name, c := range map[string]struct {
+		part    *avroType
+		value   int64
+		refused bool
+	}{
+		"a null date":               {optional("int", "date"), 0, true},
+		"null microseconds":         {optional("long", "timestamp-micros"), 0, true},
+		"a whole millisecond":       {&avroType{kind: "long", logical: "timestamp-nanos"}, 1799100000_000_000_000, true},
+		"null milliseconds":         {optional("long", "timestamp-millis"), 0, false},
+		"a null without a spelling": {optional("long", ""), 0, false},
+	} {
+		long := &avroType{kind: "long"}
+		var body []byte
+		for _, n := range []int64{7, 1799100000000, 1, c.value, 0} {
+			body = binary.AppendVarint(body, n)
+		}
+		fields := []avroField{{"id", long}, {"time", long}, {"card_id", long}, {"part", c.part}, {"unused", optional("int", "date")}}
+		record, err := avroToJSON(&avroType{kind: "record", fields: fields}, body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sample, err := NewSample(parseSchema(t, []byte(shopSchema)), &Mapping{IDFrom: []string{"id", "part"}})
+		if err != nil || !sample.Add(record) {
+			t.Fatal(name, "is no event:", err)
+		}
+		if err := sample.CheckSpelling(); (err != nil) != c.refused {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
