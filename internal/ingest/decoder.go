@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -86,6 +88,28 @@ func (d *Decoder) checkMark(m mark) error {
 		}
 	}
 	return nil
+}
+
+// ChangedRow is what an event from a change record says of its table's row.
+type ChangedRow struct {
+	ID       string // the event's
+	Used     uint64 // a hash of the values that objects use
+	IsUpdate bool
+}
+
+// ChangedRow follows a Decode that gave a valid event. ok says that it came from a change record, and that updates are events.
+func (d *Decoder) ChangedRow() (row ChangedRow, ok bool) {
+	if d.json.change == NoChange || !d.json.counts(Update) {
+		return row, false
+	}
+	row = ChangedRow{ID: d.values[schema.EventID].Text(), IsUpdate: d.json.change == Update}
+	for i := range d.arrivals {
+		if s := &d.json.slots[i]; s.isUsed {
+			value := d.values[s.field.ID]
+			row.Used = xxh3.HashStringSeed(value.String(), row.Used+uint64(value.Kind()))
+		}
+	}
+	return row, true
 }
 
 // Columns lists the columns that the mapping names.

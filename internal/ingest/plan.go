@@ -47,6 +47,7 @@ type slot struct {
 	mayBeCast  bool // its typed text may be what a data frame made of numbers and nulls; see looksCast
 	isTime     bool
 	retyped    bool // a dropped field had its name and another type
+	isUsed     bool // by some object
 	expected   bool // objects use it, and the user hasn't said that the data lacks it
 
 	// part is its column, if it is one of several parts of the ID. Verbatim may name that, to confirm this part's spelling
@@ -75,7 +76,8 @@ func newPlan(s *schema.Schema, m *Mapping, e *effects) (*plan, error) {
 		slot.field = field
 		slot.isCompared = isKeyOrMember(s, field.ID)
 		slot.isTime = slices.Contains(p.TimeFields, field.Name)
-		slot.expected = !slices.Contains(p.Absent, field.Name) && p.need(field.ID, nil) != notNeeded
+		slot.isUsed = p.need(field.ID, nil) != notNeeded
+		slot.expected = slot.isUsed && !slices.Contains(p.Absent, field.Name)
 		if text, isSet := p.Set[field.Name]; isSet {
 			slot.constant, err = field.Type.Convert(api.StringValue(text))
 			if err != nil {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"strings"
 	"testing"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 const someDay, someMicros = 20_823, 1799100000_000_123
@@ -119,5 +121,26 @@ func TestATrialJudgesAvrosSpellingByItsTypes(t *testing.T) {
 		if err := sample.CheckSpelling(); (err != nil) != c.refused {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+func TestKnownATrialSeesADateInsideANullRecord(t *testing.T) {
+	bug := knownbug.Open(t, "a-first-null-date-passes-the-spelling-check")
+	long, order := &avroType{kind: "long"}, &avroType{kind: "record", fields: []avroField{{"day", &avroType{kind: "int", logical: "date"}}}}
+	fields := []avroField{{"id", long}, {"time", long}, {"card_id", long}, {"order", &avroType{kind: "union", branches: []*avroType{{kind: "null"}, order}}}}
+	var body []byte
+	for _, n := range []int64{7, 1799100000000, 1, 0} {
+		body = binary.AppendVarint(body, n)
+	}
+	record, err := avroToJSON(&avroType{kind: "record", fields: fields}, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sample, err := NewSample(parseSchema(t, []byte(shopSchema)), &Mapping{IDFrom: []string{"id", "order.day"}})
+	if err != nil || !sample.Add(record) {
+		t.Fatal("the record is no event:", err)
+	}
+	if sample.CheckSpelling() == nil {
+		bug.Error("the first event passes, though later ones bring a date")
 	}
 }

@@ -1,6 +1,6 @@
 # One bulk update flags a change stream that has the manual's mapping
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 writes the same dead letters, and stays complete: the flag for reused IDs (49d5c4f) caused it.
 
@@ -13,4 +13,14 @@ Found by an independent tester. Release 18b4357 writes the same dead letters, an
 
 **Cause.** `noteConflict` in `internal/tools/consume/conflicts.go` counts every `id_conflict`. Under this mapping, an update of a declared column within 10 minutes is one by design, and ten in a row are any bulk `UPDATE`.
 
-**Test.** `TestKnownABulkUpdateOfAnUnusedColumnFlagsNothing` in `internal/proof/e2e`.
+**Fix.** A shard can't tell which values differ, so a consumer whose mapping counts updates remembers, for each recent ID, a hash of the values that objects use (`internal/tools/consume/repeats.go`).
+An update that equals the record before it in those is still a dead letter, but doesn't count towards a run. That earlier record was either saved, or counted towards a run itself.
+
+Leaving out every update was weighed and not built: under a mapping whose ID lacks the outcome, each new outcome would be lost without a flag.
+
+**Still open.** The consumer must have read the earlier record. After a restart, a rebalance or a change of schema, or past 100,000 other IDs, the run is flagged. `--ignore` for the unused column prevents that.
+
+**Cost.** For such a mapping only: a hash and a lock for each record, and a table of up to 200,000 IDs. Neither was measured.
+
+**Test.** `TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn`, and for the rest `TestKnownABulkUpdateAfterARestartFlagsNothing`, in `internal/proof/e2e`;
+`TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered` in `internal/tools/consume`.

@@ -1,6 +1,6 @@
 # After the upgrade, a disjoint file is refused for having an earlier one's size and period
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 loads it: the guard for that release's imports (9ee6035) caused it.
 
@@ -14,4 +14,9 @@ Upgrade, and import the third in the same way.
 
 **Cause.** `resemblesEarlierRelease` in `internal/tools/history/note.go` is a guess from the count and the period, and `chooseNote` reports it with the message for a certain overlap.
 
-**Test.** `TestKnownAnotherPartOfAnEarlierReleasesExportLoadsOrIsToldHow` in `internal/tools/history`.
+**Fix.** The guess has its own message, which says what is in doubt: give `--force` if the earlier import had other rows, and otherwise run the printed repair.
+The refusal stays, since without it a file that the earlier release [read with other IDs](one-value-gets-two-keys.md) counts twice.
+
+**Cost.** Such a part needs `--force`.
+
+**Test.** `TestAnotherPartOfAnEarlierReleasesExportLoadsWithTheFlagThatIsNamed` in `internal/tools/history`.

@@ -1,6 +1,6 @@
 # A new Avro stream passes the check of spellings if its first record has no date
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 counts two as well: the fix (9ee6035) is incomplete.
 
@@ -13,3 +13,11 @@ Produce a record with a null `day`, and two seconds later one with the file's da
 
 **Cause.** `refuseIfMixed` in `internal/tools/consume/trial.go` calls `refuseIfNew` with the count of records that were no events, so one saved event makes the stream established.
 The check goes by values, though the Avro schema shows the type in the first record.
+
+**Fix.** The check goes by the type. A null counts if its union has a date, or a timestamp in microseconds or nanoseconds. A sibling is fixed with it: such a timestamp passed if the first one fell on a whole millisecond.
+
+**Still open.** The type must be in the first event. A date inside a record that is null there, or one that a later schema adds, comes when the stream is established, and gets at most the warning.
+
+**Cost.** Beside earlier events, a new stream needs `--verbatim` for such a key, member or ID even if all its values are null or whole milliseconds.
+
+**Test.** `TestATrialJudgesAvrosSpellingByItsTypes`, and for the rest `TestKnownATrialSeesADateInsideANullRecord`, in `internal/ingest`.

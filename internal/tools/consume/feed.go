@@ -36,6 +36,8 @@ type Feed struct {
 	Log         *slog.Logger
 	skipsLogged sync.Map // what is logged once: reasons of the type skipped, and fields that events go without
 
+	rows recentRows
+
 	seenEnds map[int]seenEnd // by partition; it belongs to the caller of NoteEnds
 
 	mu         sync.Mutex

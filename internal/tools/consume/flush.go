@@ -153,7 +153,7 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 			// The consumer took the event to be on time, so it may be sound.
 			_, _, time := codec.SplitUpdate(u.data)
 			q.lost = q.lost.Hull(codec.Period{From: time, To: time + 1})
-		case outcome == codec.IDConflict:
+		case outcome == codec.IDConflict && !u.repeatsRow:
 			_, _, time := codec.SplitUpdate(u.data)
 			reused = reused.Hull(p.noteConflict(u.Offset, conflict{shard, time}))
 		case isRejection(outcome):

@@ -21,6 +21,7 @@ type event struct {
 	entities     int            // that it has an update for
 	untimely     []codec.Update // its updates, if it is too late or too early
 	deadLettered bool           // it is in the dead-letter topic; under Feed.rejecting
+	repeatsRow   bool           // it adds nothing to an earlier record of its ID; see repeats.go
 }
 
 type update struct {
@@ -225,6 +226,7 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		}
 		if rejected == nil {
 			f.flagLostFields(r, p, record)
+			e.repeatsRow = f.repeatsRow(r, record)
 			read.Clock = p.clock.advance(read.Clock, record.Timestamp.UnixMilli(), now)
 			continue
 		}

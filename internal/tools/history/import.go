@@ -223,8 +223,10 @@ func (j *Job) chooseNote(book *notebook, found *undecided, options Import) (*not
 	case same != nil:
 		return nil, j.refuseImport(found.period, "an import of these events began and didn't end, and the cluster has since counted some of them together "+
 			"with other events, so it can't tell which it lacks. Run a repair %s", withAllEvents)
-	case options.Disjoint && (found.held || found.recognised || book.resemblesEarlierRelease()):
+	case options.Disjoint && (found.held || found.recognised):
 		return nil, j.refuseDisjoint(found.period)
+	case options.Disjoint && book.resemblesEarlierRelease():
+		return nil, j.refuseResembling(found.period)
 	case options.Disjoint && found.repaired:
 		return nil, j.refuseRepaired(found.period)
 	case options.Disjoint:

@@ -313,6 +313,12 @@ func (b *notebook) resemblesEarlierRelease() bool {
 	return false
 }
 
+// refuseResembling follows resemblesEarlierRelease, which is no proof.
+func (j *Job) refuseResembling(p codec.Period) error {
+	return j.refuseImport(p, "an import by an earlier release was of the same size and period. That release read some columns differently, so those may be these rows under other IDs. "+
+		"If it had other rows, give --force. If it had these, or you can't tell, run a repair %s", withAllEvents)
+}
+
 // repeatsRepair reports whether the draft has at least as many updates as the last repair of its period. A note doesn't
 // name a repair's entities, so for those the draft must have the same IDs and times, with no import since.
 func (b *notebook) repeatsRepair(kind noteKind, p codec.Period) bool {

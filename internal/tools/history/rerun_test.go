@@ -105,7 +105,22 @@ func TestAFileThatAnEarlierReleaseReadWithOtherIDsIsNotDisjoint(t *testing.T) {
 	c.must(job.survey(t.Context(), book, func() {}, func(context.Context, *shard, []update) error { return nil }))
 	c.must(job.sendImport(t.Context(), book.finish(noteUnverifiedImport), 0, false))
 	c.pass(11 * minute)
-	c.importRefused("--disjoint is wrong", logins, Import{Disjoint: true})
+	c.importRefused("may be these rows under other IDs", logins, Import{Disjoint: true})
+}
+
+func TestAnotherPartOfAnEarlierReleasesExportLoadsWithTheFlagThatIsNamed(t *testing.T) {
+	c, part := interleaved(t, cards())
+	job := c.job(changed(part, func(p *payment) { p.id, p.amount = "other "+p.id, p.amount+1 }))
+	book, err := job.prepare(t.Context(), selection{period: periodBefore(time.Time{})})
+	c.must(err)
+	c.must(job.survey(t.Context(), book, func() {}, func(context.Context, *shard, []update) error { return nil }))
+	c.must(job.sendImport(t.Context(), book.finish(noteUnverifiedImport), 0, false)) // its note has no plan, as that release's hadn't
+	c.pass(11 * minute)
+	c.importRefused("If it had other rows, give --force", part, Import{Disjoint: true})
+	forced := c.job(part)
+	forced.options.Force = true
+	_, err = forced.Import(t.Context(), Import{Disjoint: true})
+	c.must(err)
 }
 
 func TestADisjointImportIsNotResumedOverAnotherImportOfItsRows(t *testing.T) {

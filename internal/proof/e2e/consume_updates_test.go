@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/dev"
+)
+
+// rowChange is a change record for each of a table's rows.
+type rowChange struct {
+	op, note string
+	amount   int
+}
+
+// completeAfter inserts 20 rows and changes them all. It checks that each counts once, and reports whether that answer is complete.
+func completeAfter(t *testing.T, second rowChange, restart bool) bool {
+	const schema = "fields: {card_id: string, outcome: string, note: string, amount: int}\n" +
+		"entities: {card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}, spend: {counter: {sum: amount}, keep: 1h, bucket: 1s}}}}\n"
+	s := streamTo(start(t, dev.Options{Nodes: 1, Schema: []byte(schema)}))
+	args := []string{"--dead-letter", "rejected", "--flatten", "after", "--rename", "source.ts_ms=time", "--changes", "insert,update", "--id-from", "after.id,after.outcome"}
+	const rows = 20
+	send := func(c rowChange) {
+		for row := range rows {
+			s.sendValues(fmt.Sprintf(`{"op":%q,"source":{"ts_ms":NOW},"after":{"id":%d,"card_id":"c1","outcome":"ok","note":%q,"amount":%d}}`, c.op, row, c.note, c.amount))
+		}
+		produced := time.Now()
+		eventually(t, "the stream to catch up", streamTimeout, func() bool {
+			asked := time.Now()
+			lag := ask(t, s.client, attemptsOfC1()).Served.StreamLag
+			return lag > 0 && asked.Add(-lag).After(produced)
+		})
+	}
+	consumer := s.consume(args...)
+	send(rowChange{"c", "new", 1})
+	if restart {
+		s.interrupt(consumer)
+		s.consume(args...)
+	}
+	send(second)
+	got := ask(t, s.client, attemptsOfC1())
+	if got.Value != rows {
+		t.Fatalf("%d of %d rows count", got.Value, rows)
+	}
+	return got.Complete
+}
+
+func TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rowChange
+		complete bool
+	}{
+		"an unused column":         {rowChange{"u", "reviewed", 1}, true},
+		"a used column":            {rowChange{"u", "reviewed", 2}, false},
+		"inserts that reuse an ID": {rowChange{"c", "another", 1}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := completeAfter(t, c.rowChange, false); got != c.complete {
+				t.Errorf("complete is %v", got)
+			}
+		})
+	}
+}
+
+func TestKnownABulkUpdateAfterARestartFlagsNothing(t *testing.T) {
+	bug := knownbug.Open(t, "a-bulk-update-flags-a-change-stream")
+	t.Parallel()
+	if !completeAfter(t, rowChange{"u", "reviewed", 1}, true) {
+		bug.Error("the count is right, but incomplete")
+	}
+}

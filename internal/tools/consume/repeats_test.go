@@ -1,0 +1,30 @@
+package consume
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+func TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered(t *testing.T) {
+	var rows recentRows
+	want := func(why string, offset int64, used uint64, repeats bool) {
+		t.Helper()
+		if got := rows.add(&kgo.Record{Offset: offset}, "id", used); got != repeats {
+			t.Errorf("%s: repeats is %v", why, got)
+		}
+	}
+	others := func(prefix string, count int) {
+		for i := range count {
+			rows.add(&kgo.Record{}, prefix+strconv.Itoa(i), 0)
+		}
+	}
+	want("the first record", 1, 7, false)
+	want("the same record, read again", 1, 7, false)
+	want("other values", 2, 8, false)
+	others("a", rememberedRows)
+	want("the same values", 3, 8, true)
+	others("b", 2*rememberedRows)
+	want("a forgotten record", 4, 8, false)
+}
