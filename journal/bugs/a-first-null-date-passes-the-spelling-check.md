@@ -16,8 +16,12 @@ The check goes by values, though the Avro schema shows the type in the first rec
 
 **Fix.** The check goes by the type. A null counts if its union has a date, or a timestamp in microseconds or nanoseconds. A sibling is fixed with it: such a timestamp passed if the first one fell on a whole millisecond.
 
+That alone left the tester's steps wrong, and so were those with a date in the first record. The consumer knew of earlier events only if their IDs were forgotten, so it missed an import of the last 10 minutes.
+It asks each shard whether it has any event (`InspectHasEvents`), once every node knows rules 4.
+
 **Still open.** The type must be in the first event. A date inside a record that is null there, or one that a later schema adds, comes when the stream is established, and gets at most the warning.
 
 **Cost.** Beside earlier events, a new stream needs `--verbatim` for such a key, member or ID even if all its values are null or whole milliseconds.
 
-**Test.** `TestATrialJudgesAvrosSpellingByItsTypes`, and for the rest `TestKnownATrialSeesADateInsideANullRecord`, in `internal/ingest`.
+**Test.** `TestATrialJudgesAvrosSpellingByItsTypes`, and for the rest `TestKnownATrialSeesADateInsideANullRecord`, in `internal/ingest`;
+`TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents` in `internal/proof/e2e`.

@@ -40,7 +40,7 @@ func TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents(t *testing.T) {
 			{"name": "card_id", "type": {"type": "int", "logicalType": "date"}}, {"name": "amount", "type": "long"}]}`
 		day, key = 20_823, "2027-01-05T00:00:00Z"
 	)
-	for name, besideOthers := range map[string]bool{"alone": false, "beside others": true} {
+	for name, earlier := range map[string][]string{"alone": nil, "beside others": {"import", "--unique-ids"}, "beside others whose IDs are remembered": {"import"}} {
 		t.Run(name, func(t *testing.T) {
 			s := startStreamed(t)
 			registry := srfake.New()
@@ -52,8 +52,8 @@ func TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents(t *testing.T) {
 			}
 			must(t, s.producer.ProduceSync(t.Context(), &kgo.Record{Value: value}).FirstErr())
 			args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok"}
-			if besideOthers {
-				s.lately("import", "--unique-ids", writeFile(t, "history.jsonl", paymentJSON("old", "other", 1, time.Now().Add(-time.Hour))))
+			if earlier != nil {
+				s.lately(append(earlier, writeFile(t, "history.jsonl", paymentJSON("old", "other", 1, time.Now().Add(-time.Hour))))...)
 				s.refused("--verbatim card_id", s.consumeArgs(args...)...)
 				args = append(args, "--verbatim", "card_id")
 			}

@@ -111,14 +111,27 @@ func (s *session) judgeWithStart(ctx context.Context) error {
 	return nil
 }
 
-// refuseIfMixed refuses a new stream if the cluster has earlier events, which came in other ways. All that the stream right
-// shows of those is that their IDs are forgotten.
+// refuseIfMixed refuses a new stream if the cluster has earlier events, which came in other ways.
 func (s *session) refuseIfMixed(ctx context.Context, cause error) error {
-	shards, err := s.shards.inspectAll(ctx)
-	if err != nil || !slices.ContainsFunc(shards, func(held *codec.Streams) bool { return held.Forgotten > 0 }) {
+	found := make([]bool, s.shards.Codec().Shards())
+	err := s.shards.each(ctx, func(ctx context.Context, shard int) (err error) {
+		found[shard], err = s.hasEvents(ctx, shard)
+		return err
+	})
+	if err != nil || !slices.Contains(found, true) {
 		return err
 	}
 	return s.refuseIfNew(ctx, s.trial.passed, stop("%v", cause))
+}
+
+// hasEvents reports whether a shard has taken any event. Earlier nodes show a consumer only those whose IDs they have forgotten.
+func (s *session) hasEvents(ctx context.Context, shard int) (bool, error) {
+	if s.feed.Rules() < codec.RulesV4 {
+		held, err := inspect(ctx, s.shards, shard)
+		return err == nil && held.Forgotten > 0, err
+	}
+	answer, err := query(ctx, s.shards, shard, codec.Inspection{Kind: codec.InspectHasEvents})
+	return slices.Equal(answer, []byte{1}), err
 }
 
 // readStartAgain adds the first records that the stream has taken to the sample, and counts those that were no events. The

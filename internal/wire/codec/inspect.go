@@ -24,6 +24,7 @@ const (
 	InspectIDs                                  // gets, for each update of Batch, the outcome that it would have if it were too late; needs RulesV3
 	InspectLastChange                           // gets a LastChange, about the updates of Batch, which may be empty
 	InspectErasure                              // gets the ErasureState of Key, which may be empty; needs RulesV4
+	InspectHasEvents                            // gets one byte, which is 1 if the shard has ever taken an event; needs a node that knows RulesV4
 )
 
 // MaxInspectedUpdates bounds the time for which InspectUpdates or InspectIDs holds a shard's lock.

@@ -281,5 +281,5 @@ func ParseStreams(answer []byte) (*Streams, error) {
 
 // InspectsStreams reports whether a query is one of the inspections that a consumer may make.
 func InspectsStreams(query []byte) bool {
-	return IsInspection(query) && len(query) > 1 && (InspectionKind(query[1]) == InspectStreams || InspectionKind(query[1]) == InspectIDs)
+	return IsInspection(query) && len(query) > 1 && slices.Contains([]InspectionKind{InspectStreams, InspectIDs, InspectHasEvents}, InspectionKind(query[1]))
 }
