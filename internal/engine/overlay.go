@@ -39,8 +39,6 @@ type Overlay struct {
 	judged int
 	inputs []input        // of the counted updates
 	byID   map[uint64]int // the counted update of each ID
-	// leftOut says that the next update is the event that the present read leaves out.
-	leftOut bool
 	// unreadable says that an update is of a schema version that the shard no longer knows.
 	unreadable bool
 	totals     pendingTotals
@@ -165,12 +163,12 @@ func (o *Overlay) readFor(s *Shard, v *view, e *entity) overlayRead {
 	return overlayRead{Overlay: o, st: s.store, entity: e, bound: s.store.boundHash(v.key), key: v.key, record: v.record, now: v.now}
 }
 
-// countLeftOut adds to the totals the event that cover has left out of them, and no other.
-func (o *Overlay) countLeftOut(s *Shard, v *view, e *entity) {
-	if o.leftOut {
+// countLeftOut follows cover, and adds to the totals what that has left out: the read's own event, and any admitted after it.
+func (o *Overlay) countLeftOut(s *Shard, v *view, e *entity, own codec.OwnEvent) {
+	if len(own.Body) > 0 {
 		r := o.readFor(s, v, e)
-		r.judgeUpTo(o.judged + 1)
-		o.leftOut = false
+		r.countOwn(pendingUpdate{body: own.Body, time: own.Time, version: s.store.schema.Version})
+		v.lacksPending = o.Incomplete || o.unreadable
 	}
 }
 
@@ -178,7 +176,6 @@ func (o *Overlay) countLeftOut(s *Shard, v *view, e *entity) {
 // It adds that event, unless it has it already or the event would count for nothing.
 func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
 	r := o.readFor(s, v, e)
-	o.leftOut = false
 	if o.CatchUp != nil {
 		o.CatchUp()
 	}
@@ -311,7 +308,6 @@ func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
 	}
 	r.judgeUpTo(ownAt)
 	verdict, isNew := r.judge(&own, new(update))
-	r.leftOut = isNew
 	switch {
 	case !isNew:
 		r.judgeUpTo(len(r.updates))

@@ -52,23 +52,46 @@ func (r *rig) readAttempts(card string) (value int64, index uint64) {
 	return answers[0].Value, index
 }
 
+// withAndWithout asks for a card's attempts with and without a check's event, in one read.
+func (w *waitingEvents) withAndWithout(own api.Event) string {
+	w.t.Helper()
+	with, without := question("card", "c1", "n", hour), question("card", "c1", "n", hour)
+	without.ExcludeEvent = true
+	var plan codec.Plan
+	w.codec.Plan(&plan, []api.Question{with, without, {Entity: "card", Key: "c1", Seen: api.SeenLast}})
+	plan.Join(func(int) bool { return true })
+	w.codec.SaveAfter(&plan, w.updatesOf(own))
+	query, answers := &plan.Queries[0], make([]api.Answer, 3)
+	data, _, err := w.shard.ReadOver(nil, query.Data, w.overlayOf(query.Key()), w.now)
+	if err != nil || query.Decode(data, answers) != nil || answers[2].Kind != api.AnswerTime {
+		w.t.Fatalf("got %+v, %v", answers, err)
+	}
+	return show(answers[0]) + " " + show(answers[1])
+}
+
+// Only the question that excludes a resent event leaves out those that were admitted after it.
 func TestOneReadAnswersWithAndWithoutTheEvent(t *testing.T) {
 	r, events := newRig(t, attemptsSchema), attemptsOn("c1", 0, 5)
 	r.must(r.live(events[0]))
-	with, without := question("card", "c1", "n", hour), question("card", "c1", "n", hour)
-	without.ExcludeEvent = true
-	for own, want := range []string{"4 4+", "2 1", "3 2", "4 3", "5 4"} {
-		var plan codec.Plan
-		r.codec.Plan(&plan, []api.Question{with, without, {Entity: "card", Key: "c1", Seen: api.SeenLast}})
-		plan.Join(func(int) bool { return true })
-		r.codec.SaveAfter(&plan, r.updatesOf(events[own]))
-		query, answers := &plan.Queries[0], make([]api.Answer, 3)
-		data, _, err := r.shard.ReadOver(nil, query.Data, r.wait(events[1:4]...).overlayOf(query.Key()), r.now)
-		if err != nil || query.Decode(data, answers) != nil {
-			t.Fatal(err)
-		}
-		if got := show(answers[0]) + " " + show(answers[1]); got != want || show(answers[2]) != fmt.Sprint(noon) {
+	for own, want := range []string{"4 4+", "4 1", "4 2", "4 3", "5 4"} {
+		if got := r.wait(events[1:4]...).withAndWithout(events[own]); got != want {
 			t.Errorf("with and without event %d: got %s, want %s", own, got, want)
 		}
+	}
+}
+
+func TestAResentEventCountsThoughItsFirstTryCannot(t *testing.T) {
+	card := api.String("card", "c1")
+	r := newRig(t, attemptsSchema)
+	if got := r.wait(event("e1", noon-6*minute, card), event("e2", noon, card)).withAndWithout(event("e1", noon, card)); got != "2 0" {
+		t.Errorf("after a try that is too late: got %s, want 2 0", got)
+	}
+
+	w := r.wait(event("e1", noon, card), event("e2", noon, card))
+	for i := range maxEarlierSchemas + 1 {
+		r.evolve(fmt.Sprint(attemptsSchema, "remember_ids: ", 11+i, "m"))
+	}
+	if got := w.withAndWithout(event("e1", noon, card)); got != "1+ 0" {
+		t.Errorf("after tries that the shard can't read: got %s, want 1+ 0", got)
 	}
 }

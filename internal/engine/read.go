@@ -107,7 +107,7 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 		if r.IncludesEvent() {
 			v.holdsOwnEvent = false
 			if own.Use == codec.LeaveOutEvent {
-				pending.countLeftOut(s, &v, e)
+				pending.countLeftOut(s, &v, e, own)
 			}
 		}
 		r.Ask(&v.ask)

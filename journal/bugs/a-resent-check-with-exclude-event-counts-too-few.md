@@ -1,6 +1,6 @@
 # A resent check that also has `exclude_event` counts too few
 
-State: open
+State: fixed
 
 Found by an independent tester, before the code was released.
 
@@ -31,4 +31,8 @@ Control: a resend with only the plain question gets 10. It is a regression: 18b4
 Since [the fix for two moments](answers-from-two-moments.md), one query answers both kinds. `leaveOutOwn` (`internal/engine/overlay.go`) stops judging at the first update with the event's ID, and `countLeftOut` then judges that one update and no later one.
 In the variants that update is the first try's, which is too late or unreadable by now, so nothing is added. `cover` has also set `lacksPending` before `countLeftOut` finds an update unreadable.
 
-Lead for a fix, untried: at the mark, do what `countOwn` does, and set `lacksPending` again.
+## Fix
+
+At the mark, the read counts as a plain query does, and decides again whether it lacks pending events. The first test of the joined query had the short answers as its expected ones: it took "one moment" to mean "exactly one more".
+
+**Tests.** `TestOneReadAnswersWithAndWithoutTheEvent` and `TestAResentEventCountsThoughItsFirstTryCannot` in `internal/engine`.
