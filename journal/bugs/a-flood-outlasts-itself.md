@@ -21,6 +21,8 @@ Found by an independent tester.
 
 **Failed tries.** The first three fixes alone passed the tester's case in 3 s, but a flood of twice the rate still never ended. Doubling the wait before each replacement of a silent connection barely lowered the dials, most of which were for the map, and it broke the simulator's limit of 2 s for recovery from a cut. It was taken out.
 
+**Measured,** once each, on a busy machine. Service was normal within a second of the tester's flood, and of one that lasted 40 s. It took 5 s after twice the rate, before the last of these fixes, and 2.4 s after two nodes were twice frozen for 0.6 s. An earlier state of these fixes took 10.4 s after freezes at a load beyond the nodes' capacity, which was not repeated.
+
 **Tests.** Those of `internal/client/eventwindow_test.go` count what a client sends. The loop's interruption and the wait between refreshes have no test of their own, and were measured on real processes.
 
 **Cost.** A backlog reaches a new primary in several round trips, and not in one. That primary flags its answers for longer than a sender tries, so none is short unseen.

@@ -12,4 +12,4 @@ Found by an independent tester.
 
 **Test.** `TestChecksWithAShortTimeoutDoNotCollapse` in `internal/proof/sim`.
 
-**What is open.** The target is 90%, which `TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess` shows. Each node sheds by itself, so its work on a check that another node refuses is wasted. `Client.patience` may wait for a frozen primary past the check's timeout, and the first calls of the Python and Java clients may take 100 ms. Those were not attempted.
+**What is open.** The tester's case still loses over a tenth of the checks in some seconds: 1 to 20% in those sampled from one run on a busy machine. The simulator's target is 90%, which `TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess` shows. Each node sheds by itself, so its work on a check that another node refuses is wasted. `Client.patience` may wait for a frozen primary past the check's timeout, and the first calls of the Python and Java clients may take 100 ms. Those were not attempted.
