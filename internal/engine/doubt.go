@@ -63,7 +63,18 @@ func (st *store) doubtNote(key []byte, o *object) noteKey {
 
 // doubt notes that the repair under way leaves a period of an object inexact.
 func (st *store) doubt(key []byte, o *object, p codec.Period) {
-	st.extendDoubt(st.doubtNote(key, o), p)
+	note := st.doubtNote(key, o)
+	if st.rules >= codec.RulesV4 && st.inRepair(key) && st.isBeingSettled(note) {
+		st.dropNote(note) // or the new doubt would renew it
+	}
+	st.extendDoubt(note, p)
+}
+
+// isBeingSettled reports whether the repair under way covers a doubt from before it began. The repair's own loss marks that
+// period until a repair of it ends.
+func (st *store) isBeingSettled(note noteKey) bool {
+	revision, found := st.readNote(note, doubtRevision)
+	return found && st.repair.active && uint64(revision) < st.repair.revision && st.repair.period.Covers(st.openDoubt(note, 0))
 }
 
 func (st *store) extendDoubt(note noteKey, p codec.Period) {

@@ -30,7 +30,8 @@ func (w *world) check(mustBeComplete bool) {
 				for _, q := range w.questions(entity.Name, key, &entity.Slots[i]) {
 					answer := w.ask(q)
 					// A shard can't tell a file's erased event that was stamped ahead from a later one, so it flags the entity.
-					inDoubt := w.reach[key] > w.erased[key] && answer.Reason == codec.GapInexact.Reason()
+					reaches := answer.From.UnixMilli() <= w.reach[key] || q.Seen == api.SeenFirst
+					inDoubt := w.reach[key] > w.erased[key] && reaches && answer.Reason == codec.GapInexact.Reason()
 					if mustBeComplete && !answer.Complete && !inDoubt {
 						w.t.Fatalf("%+v is still incomplete: %s", q, answer.Reason)
 					}
