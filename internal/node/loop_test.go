@@ -81,7 +81,7 @@ func TestAfterAStallATurnServesEveryClientAShareOfItsBacklog(t *testing.T) {
 		sessions[i], conns[i] = backloggedSession(t, l.node, 4*share)
 	}
 	l.askers = slices.Clone(sessions)
-	l.answerChecks(now().Mono)
+	l.answerChecks(now().Mono + time.Hour) // a turn that seems long stops for other work, of which this node has none
 	for i, s := range sessions {
 		if served := pongsOf(s, conns[i]); served == 0 || served > share {
 			t.Errorf("client %d had %d requests served, and its share is %d", i, served, share)
