@@ -126,25 +126,21 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
+- [A far client never reconnects to a primary while its relays run the last release](bugs/a-far-client-never-reconnects-beside-old-nodes.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
-- [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
-- [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
-- [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
-- [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
-- [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
-- [SQL Server's change of a primary key counts twice in a file](bugs/a-sql-server-key-change-counts-twice-in-a-file.md)
-- [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
 
 ### Partly fixed
 
 - [A catalog that was given up overruled the recovered one](bugs/a-given-up-catalog-overrules-the-recovered-one.md)
 - [A first sighting rests on an event that a repair has removed](bugs/a-first-sighting-rests-on-a-removed-event.md)
+- [A new Avro stream passes the check of spellings if its first record has no date](bugs/a-first-null-date-passes-the-spelling-check.md)
 - [A node whose memory or disk is full never catches up](bugs/a-full-node-never-catches-up.md)
 - [A revoked token worked again, after a restore or a late copy of its creation](bugs/revoked-tokens-return.md)
+- [A run of events without an optional field flags a healthy stream for its whole past](bugs/an-optional-field-flags-a-healthy-stream.md)
 - [After a change of fields, a changed event is a `duplicate`](bugs/a-changed-event-is-a-duplicate.md)
 - [After a restore, a repeated erasure lets events that were stamped ahead come back](bugs/a-repeated-erasure-revives-events-stamped-ahead.md)
 - [An erased key comes back into other entities](bugs/an-erased-key-comes-back.md)
@@ -153,6 +149,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Growing from one node stops writes](bugs/growing-from-one-node-stops-writes.md)
 - [Imports and moves make live events fail](bugs/imports-and-moves-fail-live-events.md)
 - [No judged fault run covers much of the product](bugs/fault-runs-leave-features-out.md)
+- [One bulk update flags a change stream that has the manual's mapping](bugs/a-bulk-update-flags-a-change-stream.md)
 - [One check's answers come from two moments](bugs/answers-from-two-moments.md)
 - [Revoking a token just after a primary fails loses pending events, and answers stay complete](bugs/a-revocation-loses-pending-events-without-a-flag.md)
 
@@ -166,6 +163,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A backup after a drop holds an erased key](bugs/a-backup-after-a-drop-holds-an-erased-key.md)
 - [A backup through a node with other first tokens forgets a revocation](bugs/a-backup-through-a-newer-node-forgets-a-revocation.md)
 - [A backup with another backup's files passes the check](bugs/a-backup-of-mixed-files-passes.md)
+- [A boolean with no value in a mapping file is false](bugs/an-empty-switch-in-a-mapping-file-is-false.md)
 - [A bot's checks on one card get other cards' checks refused](bugs/a-bots-checks-fail-its-neighbours.md)
 - [A busy shard with a slow checkpoint can't be backed up](bugs/a-slow-checkpoint-fails-a-backup.md)
 - [A change log's markers stop a consumer](bugs/change-markers-stop-a-consumer.md)
@@ -219,11 +217,13 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A repair prints its own command for ever](bugs/a-repair-advises-itself.md)
 - [A repair refuses the database's count if a row has no key](bugs/a-stated-count-is-refused-for-a-keyless-row.md)
 - [A repair removes an import that lands beside it](bugs/a-repair-removes-an-import.md)
+- [A repair renewed the doubt that it settled](bugs/a-repair-renews-the-doubt-that-it-settles.md)
 - [A repair takes a file that lacks a column](bugs/a-repair-takes-a-file-without-a-column.md)
 - [A repair takes a file that lacks rows](bugs/a-repair-takes-a-short-file.md)
 - [A repair that removes a lingering row flags other first sightings, and doesn't say so](bugs/a-repair-of-a-lingering-row-flags-other-members.md)
 - [A repeated erasure misses longer keys, if it first ran during the backup](bugs/a-repeat-misses-longer-keys-after-a-backup-beside-it.md)
 - [A repeated erasure removes the key's later events](bugs/a-repeated-erasure-removes-later-events.md)
+- [A resent check that also has `exclude_event` counts too few](bugs/a-resent-check-with-exclude-event-counts-too-few.md)
 - [A restart or a schema change stops a young consumer whose `--rename` is right](bugs/a-restart-stops-a-young-consumer.md)
 - [A restore loses a first sighting, and the answer is complete](bugs/a-restore-loses-a-first-sighting.md)
 - [A restore onto nodes of the last release fails with "malformed command"](bugs/a-restore-onto-older-nodes-says-malformed-command.md)
@@ -254,6 +254,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
+- [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
 - [An `until` past `keep` gives no items, or saves a refused check's event](bugs/until-past-keep.md)
@@ -316,6 +317,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Slow work starts again for ever](bugs/slow-work-starts-again-for-ever.md)
 - [Small faults of the status page](bugs/faults-of-the-status-page.md)
 - [Some pages contradicted each other or the product](bugs/the-manual-contradicts-itself.md)
+- [SQL Server's change of a primary key counts twice in a file](bugs/a-sql-server-key-change-counts-twice-in-a-file.md)
 - [Standby and join calls named no cluster](bugs/calls-without-a-cluster.md)
 - [Streams closed a restore's gap without proof](bugs/a-restores-gap-closes-without-proof.md)
 - [The advised repairs of first sightings go in circles](bugs/advised-repairs-of-first-sightings-go-in-circles.md)
@@ -333,6 +335,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [The status page answers a quoted key for another entity](bugs/status-page-misreads-a-quoted-key.md)
 - [Two cut-off nodes confirm an old schema to a client that reaches all](bugs/two-cut-off-nodes-confirm-an-old-schema.md)
 - [Two drifting clocks of five beat the right ones while a node is down](bugs/two-drifting-clocks-beat-the-right-ones.md)
+- [Two refusals contradict each other for a Parquet ID with a binary part](bugs/two-refusals-contradict-for-a-parquet-id.md)
 - [Two restores at once leave shards half loaded](bugs/two-restores-leave-shards-half-loaded.md)
 - [Two wrong clocks among five nodes expired whole shards](bugs/two-wrong-clocks.md)
 - [`unique_ids` counts live events again](bugs/unique-ids-count-live-events-again.md)
