@@ -1,0 +1,28 @@
+# A planned restart during moves flags shards for 40 s
+
+State: open
+
+Found by an independent tester.
+
+## Steps
+
+1. Start four nodes with 24 shards, and a gateway. Save an event in each shard every 50 ms.
+2. Run `lately drain X`, and 0.3 s after it ends, `lately drain --undo X`.
+3. After 0.3 to 1.2 s, stop another node with SIGTERM. Start it again within a second.
+4. Two seconds after it is ready, send each shard a check that saves after, with `primary_only`. Repeat from step 2, with other nodes.
+
+## Expected
+
+No answer has `may_miss_concurrent`, since every change was planned.
+
+## Seen
+
+Primaries of 2 to 7 shards set the flag, in round 1, 4 and 6 of three runs. The node had been down for about 0.9 s each time. Two recorded runs of planned changes under load showed it too, each just after a drain was undone.
+No count was wrong.
+
+Control: 17 rounds without step 2 pass. Release 18b4357 has it too, but there the flag lasts 3 s. So [the fix for planned moves](a-planned-move-flags-a-shard-for-40-s.md) leaves this case.
+
+## Cause
+
+Not traced. In the recorded runs, the shard's primary, which was not the restarted node, stopped answering within 0.1 s of that node's start. After 0.6 s the node that had been drained led the next epoch, with the flag.
+That looks like a handover that fails, or a primary that steps down, followed by an ordinary election with no transfer (`internal/host/pendingtransfer.go`).
