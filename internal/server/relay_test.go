@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -8,10 +9,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 func TestAClientThatCantReachAPrimaryGoesThroughAPeer(t *testing.T) {
@@ -82,4 +86,44 @@ func TestARelayNeedsATokenAndLeadsOnlyToNodes(t *testing.T) {
 	if _, _, err := dialer.Through(relay.Addr, relay.ID, target.ID).Dial(c.ctx(), target.Addr, target.ID, wire.Log); status(err) != http.StatusForbidden {
 		t.Errorf("posing as a peer: %v", err)
 	}
+}
+
+// unrelayed fails a request for a relay, as a node of the last release does.
+type unrelayed struct {
+	net.Conn
+	asked *atomic.Bool
+}
+
+func (c unrelayed) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte("Lately-Purpose: relay")) {
+		c.asked.Store(true)
+		return 0, errors.ErrUnsupported
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAFarClientReconnectsThoughNoNodeRelays(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 3})
+	c.awaitSettled(3)
+	var askedForRelay atomic.Bool
+	client, err := transport.Dial(c.ctx(), transport.Config{
+		Addrs: c.Addrs()[1:], Timeout: testTimeout,
+		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == c.Addrs()[0] {
+				if !askedForRelay.Load() {
+					return nil, syscall.EHOSTUNREACH
+				}
+				retry.Sleep(ctx, 600*time.Millisecond)
+			}
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return unrelayed{conn, &askedForRelay}, nil
+		},
+	})
+	c.must(err)
+	defer client.Close()
+	c.save(client)
+	c.verify(client)
 }

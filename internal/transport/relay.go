@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// directDialTimeout replaces dialTimeout where a relay is at hand.
+	// directDialTimeout is how long the direct path has before a relay is tried.
 	directDialTimeout = 500 * time.Millisecond
 	// A relayed connection tries the direct path every directRetryInterval, and ends once that works.
 	directRetryInterval = 5 * time.Second
@@ -25,13 +25,13 @@ func (c *Client) dial(ctx context.Context, conn *connection, addr string) (net.C
 	if !hasRelay {
 		return dialWithin(ctx, dialTimeout, &c.dialer, addr, to)
 	}
-	dialed, rules, directErr := dialWithin(ctx, directDialTimeout, &c.dialer, addr, to)
-	if directErr == nil {
+	if dialed, rules, err := dialWithin(ctx, directDialTimeout, &c.dialer, addr, to); err == nil {
 		return dialed, rules, nil
 	}
 	dialed, rules, err := dialWithin(ctx, dialTimeout, c.dialer.Through(relay.Addr, relay.ID, to), addr, to)
 	if err != nil {
-		return nil, 0, directErr // a relay's refusal says nothing of the node
+		// A relay's refusal says nothing of the node, which may just be too far for directDialTimeout.
+		return dialWithin(ctx, dialTimeout, &c.dialer, addr, to)
 	}
 	go c.closeOnceDirect(ctx, dialed, addr, to)
 	return dialed, rules, nil

@@ -12,6 +12,8 @@ Found by an independent tester.
 
 The relay only copies bytes, to a node of its map, for a caller with a valid token. TLS and the handshake run from end to end, so it lends no right.
 
+**A bug in the first fix.** With a relay at hand, the direct dial had only 500 ms. An independent tester found that a gateway 300 ms away then never reconnected while its relays, of the last release, refused. A failed relay is followed by a direct dial with the full time (`TestAFarClientReconnectsThoughNoNodeRelays`). A client that far away keeps a working relay until that connection ends.
+
 **Rejected.** Letting a client force a handover would let any token move primaries. Relaying after every failed dial would make a dead zone cost the other nodes a handshake for each client and dead node, every few seconds.
 
 **Tests.** `TestWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`, and those of `internal/server/relay_test.go`, on real processes with TLS. The former first gave an idle client 2 s for a call long after the cut. A client learns of a cut only by a call, so that call has 5 s.
