@@ -60,12 +60,34 @@ func TestRefusedEventsLeaveRoomForOthers(t *testing.T) {
 	if waiting := h.client.Unsaved(); waiting == 0 || waiting+givenUp != events {
 		t.Errorf("of %d events, %d wait and %d were given up", events, waiting, givenUp)
 	}
+	h.expectRoomForKnownCards()
+}
+
+func TestEventsThatAreRefusedWholeLeaveRoomForOthers(t *testing.T) {
+	h := newHarness(t, time.Millisecond)
+	h.client.config.MaxPendingBytes = 256 << 10
+	for i := range 1000 {
+		h.checkNewCards(i, i+1)
+		for _, op := range h.takeSent() {
+			if !op.Writes() {
+				h.serve(op)
+				continue
+			}
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Status: wire.Invalid})
+			h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(codec.Overloaded)}})
+		}
+	}
+	h.expectRoomForKnownCards()
+}
+
+func (h *harness) expectRoomForKnownCards() {
+	h.t.Helper()
 	for i := range 10 {
 		var got lastResults
 		event := api.Event{ID: fmt.Sprint(i), Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "known")}}
 		h.start(NewRecord(h.client.view, Options{Began: h.client.now}, []api.Event{event}, &got))
 		if got.results != nil {
-			t.Fatalf("an event of a known card ended without being sent: %+v", got.results)
+			h.t.Fatalf("an event of a known card ended without being sent: %+v", got.results)
 		}
 	}
 }

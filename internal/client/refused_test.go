@@ -29,8 +29,8 @@ func TestANewPrimaryGetsEveryRefusedEventAsFastAsItSavesThem(t *testing.T) {
 	}
 
 	h.reply(conn, wire.Reply{Tag: wire.TagPrimaries, Body: wire.Leadership{Primary: 1, Epoch: 2}.Append(nil)})
-	if resent := sum(h.serveFlights()); resent != events {
-		t.Errorf("the new primary got %d of the %d events", resent, events)
+	if flights := h.serveFlights(); sum(flights) != events || len(flights) > events/50 {
+		t.Errorf("the new primary got %d of the %d events, in %d round trips", sum(flights), events, len(flights))
 	}
 }
 

@@ -63,7 +63,7 @@ func (w *waitingEvents) withAndWithout(own api.Event) string {
 	w.codec.SaveAfter(&plan, w.updatesOf(own))
 	query, answers := &plan.Queries[0], make([]api.Answer, 3)
 	data, _, err := w.shard.ReadOver(nil, query.Data, w.overlayOf(query.Key()), w.now)
-	if err != nil || query.Decode(data, answers) != nil || answers[2].Kind != api.AnswerTime {
+	if err != nil || query.Decode(data, answers) != nil || answers[2].Time.UnixMilli() != noon || answers[2].Complete != answers[0].Complete {
 		w.t.Fatalf("got %+v, %v", answers, err)
 	}
 	return show(answers[0]) + " " + show(answers[1])

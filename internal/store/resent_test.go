@@ -94,6 +94,14 @@ func TestACopyThatWasLoadedCannotAttributeEarlierEvents(t *testing.T) {
 	r.want(outcomes{duplicate}, outcomes{duplicate}, resent(batchOf(1, loadedAt+60_001, "k")))
 }
 
+func TestDuplicatesDoNotLengthenLaterSearches(t *testing.T) {
+	r, batch := &reviewer{t: t, stamp: 1}, append(slices.Repeat(outcomes{duplicate}, 99), saved)
+	r.want(batch, batch, batchOf(1, 1, string(make([]byte, len(batch)))))
+	if searched := len(r.newer) + len(r.older); searched != 1 {
+		t.Fatalf("a search goes through %d claims", searched)
+	}
+}
+
 func TestLargeBatchesDoNotLengthenSearchesWithoutBound(t *testing.T) {
 	r, fresh := &reviewer{t: t, stamp: 1}, slices.Repeat(outcomes{saved}, 100)
 	for range 4 * maxClaims / len(fresh) {

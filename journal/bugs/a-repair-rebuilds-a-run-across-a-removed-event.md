@@ -15,3 +15,7 @@ In random histories with older events too, 2 of 12 first repairs that only remov
 
 **Cause.** `doubtLongRuns` in `internal/engine/firstseen.go` doubts only the runs that began before the period. For one that began in it and ends after it, `removeSightings` in `removal.go`
 writes the held last sighting and the period's last true one into one row, however far apart they are. The removed event may have been all that joined them.
+
+A period that begins after the run's start gives the same wrong answer if `repair --entity` has rebuilt another card of that shard before (2 of 2 runs). The span then has no count, so the tool doesn't see the removal.
+
+**Test.** `TestKnownARunThatBeganInARepairsPeriodDoesNotRestOnARemovedEvent` in `internal/tools/history`.

@@ -15,8 +15,17 @@ type rowChange struct {
 	amount   int
 }
 
+// interlude is what the consumer does between the inserts and the changes.
+type interlude int
+
+const (
+	goesOn interlude = iota
+	catchesUp
+	restarts
+)
+
 // completeAfter inserts 20 rows and changes them all. It checks that each counts once, and reports whether that answer is complete.
-func completeAfter(t *testing.T, second rowChange, restart bool) bool {
+func completeAfter(t *testing.T, second rowChange, between interlude) bool {
 	const schema = "fields: {card_id: string, outcome: string, note: string, amount: int}\n" +
 		"entities: {card: {key: card_id, objects: {attempts: {counter: {}, keep: 1h, bucket: 1s}, spend: {counter: {sum: amount}, keep: 1h, bucket: 1s}}}}\n"
 	s := streamTo(start(t, dev.Options{Nodes: 1, Schema: []byte(schema)}))
@@ -26,6 +35,8 @@ func completeAfter(t *testing.T, second rowChange, restart bool) bool {
 		for row := range rows {
 			s.sendValues(fmt.Sprintf(`{"op":%q,"source":{"ts_ms":NOW},"after":{"id":%d,"card_id":"c1","outcome":"ok","note":%q,"amount":%d}}`, c.op, row, c.note, c.amount))
 		}
+	}
+	catchUp := func() {
 		produced := time.Now()
 		eventually(t, "the stream to catch up", streamTimeout, func() bool {
 			asked := time.Now()
@@ -35,11 +46,15 @@ func completeAfter(t *testing.T, second rowChange, restart bool) bool {
 	}
 	consumer := s.consume(args...)
 	send(rowChange{"c", "new", 1})
-	if restart {
+	if between != goesOn {
+		catchUp()
+	}
+	if between == restarts {
 		s.interrupt(consumer)
 		s.consume(args...)
 	}
 	send(second)
+	catchUp()
 	got := ask(t, s.client, attemptsOfC1())
 	if got.Value != rows {
 		t.Fatalf("%d of %d rows count", got.Value, rows)
@@ -51,14 +66,16 @@ func TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		rowChange
+		between  interlude
 		complete bool
 	}{
-		"an unused column":         {rowChange{"u", "reviewed", 1}, true},
-		"a used column":            {rowChange{"u", "reviewed", 2}, false},
-		"inserts that reuse an ID": {rowChange{"c", "another", 1}, false},
+		"an unused column":         {rowChange{"u", "reviewed", 1}, catchesUp, true},
+		"an unused column at once": {rowChange{"u", "reviewed", 1}, goesOn, true},
+		"a used column":            {rowChange{"u", "reviewed", 2}, catchesUp, false},
+		"inserts that reuse an ID": {rowChange{"c", "another", 1}, catchesUp, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if got := completeAfter(t, c.rowChange, false); got != c.complete {
+			if got := completeAfter(t, c.rowChange, c.between); got != c.complete {
 				t.Errorf("complete is %v", got)
 			}
 		})
@@ -68,7 +85,7 @@ func TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn(t *testing.T) {
 func TestKnownABulkUpdateAfterARestartFlagsNothing(t *testing.T) {
 	bug := knownbug.Open(t, "a-bulk-update-flags-a-change-stream")
 	t.Parallel()
-	if !completeAfter(t, rowChange{"u", "reviewed", 1}, true) {
+	if !completeAfter(t, rowChange{"u", "reviewed", 1}, restarts) {
 		bug.Error("the count is right, but incomplete")
 	}
 }

@@ -45,6 +45,16 @@ func TestKnownAFirstSightingThatRestsOnACorrectedMemberIsIncomplete(t *testing.T
 	}
 }
 
+func TestKnownARunThatBeganInARepairsPeriodDoesNotRestOnARemovedEvent(t *testing.T) {
+	bug := knownbug.Open(t, "a-repair-rebuilds-a-run-across-a-removed-event")
+	c, truth, _, around := startBridged(t)
+	around.From -= 70 * day
+	c.removeBy(around, truth[:1])
+	if got := c.ask(firstSeenOfC1); got.Complete && got.Time.UnixMilli() != noon-3*day {
+		bug.Errorf("the card was first seen at %v, complete", got.Time)
+	}
+}
+
 func TestTheAdvisedRepairOfFirstSightingsIsTheLast(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 90d}\n    objects:", 1))
 	file := slices.Concat(series("a", 1, 0, noon-300*day), series("b", 1, 0, noon-100*day), series("c", 1, 0, noon-70*day),
