@@ -1,6 +1,6 @@
 # `lately remove` never returns if another node has the removed one's address
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -19,3 +19,7 @@ It also hung each time that the lost nodes were replaced at their addresses afte
 
 **Cause.** `awaitExit` (`internal/tools/drain/drain.go`) polls the removed node's address for as long as something there gives a map in which that node was removed.
 It doesn't ask which node answers, and has no time limit, though a removed node stays for at most 35 s.
+
+**Fix.** The wait ends once the map has another node at that address. It also ends after 45 s, for an address that is spelt differently.
+
+**Test.** `TestRemoveDoesNotWaitForTheNodeThatTookTheAddress` failed before. The time limit has no test. **Cost.** None.

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
+	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire/retry"
 	"github.com/latelydb/lately/internal/words"
 )
@@ -92,23 +94,28 @@ func Remove(ctx context.Context, out io.Writer, cluster *admin.Client, names []s
 	var exits sync.WaitGroup
 	for _, name := range names {
 		if n, ok := before.NodeNamed(name); ok {
-			exits.Go(func() { awaitExit(ctx, cluster.At(n.Addr), before, n.ID) })
+			exits.Go(func() { awaitExit(ctx, cluster.At(n.Addr), before, n) })
 		}
 	}
 	exits.Wait()
 	return ctx.Err()
 }
 
-// newsTimeout is how long a removed node may take to answer, and to hear of its removal.
-const newsTimeout = 3 * time.Second
+const (
+	// newsTimeout is how long a removed node may take to answer, and to hear of its removal.
+	newsTimeout = 3 * time.Second
+	// exitTimeout is longer than a removed node stays. Whatever answers at its address after that is another node.
+	exitTimeout = transport.RoutineRefreshGap + 15*time.Second
+)
 
 // awaitExit waits while a removed node stays to tell idle clients of new nodes, so that nobody turns it off before it has.
-func awaitExit(ctx context.Context, node *admin.Client, known *shardmap.Map, id shardmap.NodeID) {
-	for began := time.Now(); retry.Sleep(ctx, pollInterval); {
+func awaitExit(ctx context.Context, node *admin.Client, known *shardmap.Map, removed shardmap.Node) {
+	hasTakenAddress := func(n shardmap.Node) bool { return n.ID != removed.ID && n.Addr == removed.Addr }
+	for began := time.Now(); time.Since(began) < exitTimeout && retry.Sleep(ctx, pollInterval); {
 		call, cancel := context.WithTimeout(ctx, newsTimeout)
 		m, err := node.Refresh(call, known)
 		cancel()
-		if err != nil || !m.WasRemoved(id) && time.Since(began) > newsTimeout {
+		if err != nil || slices.ContainsFunc(m.Nodes, hasTakenAddress) || !m.WasRemoved(removed.ID) && time.Since(began) > newsTimeout {
 			return
 		}
 	}

@@ -1,12 +1,14 @@
 package drain
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -53,5 +55,25 @@ func TestADrainCountsANodeThatTheAskedOneHasNotHeardOf(t *testing.T) {
 	}
 	if _, _, err := Start(t.Context(), cluster, []string{"n1", "n2"}); err == nil || !strings.Contains(err.Error(), "1 active node") {
 		t.Errorf("draining two nodes of three: got %v, want a refusal", err)
+	}
+}
+
+func TestRemoveDoesNotWaitForTheNodeThatTookTheAddress(t *testing.T) {
+	compiled, err := schema.Parse(examples.Tallowmere)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var before, after shardmap.Map
+	addr := serveMap(t, &after)
+	group := shardmap.Shard{Want: []shardmap.NodeID{2}}
+	removed, successor := shardmap.Node{ID: 1, Name: "n1", Addr: addr, State: shardmap.Draining}, shardmap.Node{ID: 2, Name: "n2", Addr: addr, State: shardmap.Active}
+	before = shardmap.Map{Version: 1, Schema: compiled, Nodes: []shardmap.Node{removed, successor}, Shards: []shardmap.Shard{group}, Catalog: group}
+	after = before
+	after.Version, after.Nodes, after.Removed = 2, []shardmap.Node{successor}, []shardmap.Node{removed}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if awaitExit(ctx, admin.NewClient([]string{addr}, "", nil), &before, removed); ctx.Err() != nil {
+		t.Error("it waits for the node that has the removed one's address")
 	}
 }
