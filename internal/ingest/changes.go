@@ -84,7 +84,7 @@ func isTelltale(key string) bool {
 func (p *plan) cluesIn(path string, from int) (clues []clue) {
 	for {
 		key, _, leads := strings.Cut(path[from:], ".")
-		isClue := isTelltale(key) || slices.Contains([]string{"before", "after", "source", "table", "type", "data", "sql"}, key)
+		isClue := isTelltale(key) || slices.Contains([]string{"before", "after", "source", "table", "type", "data", "sql", "message"}, key)
 		if isClue && (from == 0 || p.opens(path[:from-1])) {
 			member := path[:from+len(key)]
 			clues = append(clues, clue{
@@ -158,7 +158,15 @@ func (e envelope) isCanal() bool { return e.has("isDdl") && e.has("type") }
 func (e envelope) isMaxwell() bool { return e.has("database") && e.has("table") && e.has("data") }
 
 func (e envelope) isDebezium() bool {
-	return e.has("op") && (e.hasRow("after") || e.hasRow("before") || e.hasRow("source") && e.text("op") == "m")
+	return e.has("op") && (e.hasRow("after") || e.hasRow("before") || e.hasObject("source") && e.opChange() == marker)
+}
+
+// opChange gives what op means in Debezium's envelope. Ordinary events have "m" too, but no message beside it.
+func (e envelope) opChange() Change {
+	if change := debeziumChange(e.text("op")); change != marker || e.hasObject("message") {
+		return change
+	}
+	return NoChange
 }
 
 var rowChanges = map[string]Change{
@@ -179,9 +187,9 @@ func (e envelope) change() Change {
 		return debeziumChange(e.text("__op"))
 	// Audit logs have these members too. Ignore settles only an unknown op, since it may also keep a known one out of a field.
 	case e.isDebezium() && e.hasObject("source") && e.isReadForItsRow() && !op.ignored:
-		return cmp.Or(debeziumChange(e.text("op")), unknownOp)
+		return cmp.Or(e.opChange(), unknownOp)
 	case e.isDebezium():
-		return debeziumChange(e.text("op"))
+		return e.opChange()
 	case e.isCanal() && (e.text("isDdl") == "true" || data.value.IsAbsent() && rowChanges[kind] == NoChange):
 		return marker
 	case e.isCanal():

@@ -1,6 +1,6 @@
 # An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -19,3 +19,7 @@ With `modify` in place of `m`, both count 3.
 
 **Cause.** `envelope.isDebezium` (`internal/ingest/changes.go`) takes `m` beside a `source` that is an object, null or empty for a message in PostgreSQL's log, though the record has no `message` member.
 `--ignore op` doesn't hide a known `op`, and a marker is no kind that `--changes` offers.
+
+**Fix.** In an envelope, `m` is a marker only beside a `message` object, which Debezium always sends with it. A first try moved `m` out of the table of ops, and would have lost it for a record's header.
+
+**Test.** Three cases of `TestAChangeRecordMeansTheSameInAFileAndAStream` failed before. **Cost.** None was measured.
