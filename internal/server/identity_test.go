@@ -69,6 +69,10 @@ func TestAnIdleClientOutlivesTheReplacementOfAllNodes(t *testing.T) {
 	added := time.Now()
 	c.add(3)
 	c.await("the new nodes", func(s *admin.Status) bool { return len(s.Nodes) == 6 })
+	c.await("a new node that serves", func(*admin.Status) bool {
+		_, err := c.Admin().At(c.Addrs()[3]).Map(c.ctx())
+		return err == nil
+	})
 	c.succeeds("remove", "n1", "n2", "n3", "--addr", strings.Join(c.Addrs()[3:], ","))
 	// This client may have asked for the map by luck. Another may wait for the whole gap.
 	if overlap := time.Since(added); overlap < transport.RoutineRefreshGap {
