@@ -131,11 +131,8 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A planned restart during moves flags shards for 40 s](bugs/a-restart-during-moves-flags-shards.md)
 - [A repair rebuilds a run of sightings across a removed event](bugs/a-repair-rebuilds-a-run-across-a-removed-event.md)
-- [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
 - [An interrupted import among a few earlier events can't be run again](bugs/an-import-among-sparse-events-cannot-resume.md)
-- [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [Healthy nodes are taken for slow](bugs/healthy-nodes-are-taken-for-slow.md)
-- [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)
 - [One old snapshot beside an empty disk loses writes unseen](bugs/old-snapshot-beside-empty-disk.md)
 
 ### Partly fixed
@@ -259,6 +256,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [After a flood, the cluster stays down](bugs/a-flood-outlasts-itself.md)
 - [After a restore, a gateway stranded some callers](bugs/gateway-strands-callers.md)
 - [After a slow restore, early windows are complete](bugs/a-slow-restore-calls-windows-complete.md)
+- [After an upgrade, no mapping counts the unwrapped changes that have only their record's time](bugs/unwrapped-changes-in-a-topic-are-left-without-a-time.md)
 - [After the upgrade, a disjoint file is refused for having an earlier one's size and period](bugs/a-disjoint-file-of-the-same-size-is-refused.md)
 - [After wrong clocks and `recover`, retries counted twice, good events were rejected, and erased keys stayed on disk](bugs/what-wrong-clocks-leave-behind.md)
 - [All streams shared one "forgotten" time](bugs/streams-share-one-forgotten-time.md)
@@ -277,6 +275,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [An idle consumer counts as traffic](bugs/an-idle-consumer-counts-as-traffic.md)
 - [An import spins beside a stream's backlog](bugs/an-import-spins-beside-a-backlog.md)
 - [An import that a new field interrupts can't be finished](bugs/a-new-field-strands-an-import.md)
+- [An ordinary event with `"op": "m"` is skipped as a marker, and answers are complete](bugs/an-ordinary-op-m-is-skipped-as-a-marker.md)
 - [An unclean election cut unread records with no sign](bugs/an-unclean-election-cuts-unread-records.md)
 - [Answers lacked a run of dead letters, and were complete](bugs/answers-lack-dead-letters.md)
 - [Beside a crash, the resend of a check's event with a long string was `rejected` without `may_count`, and counted](bugs/a-resend-overtakes-a-checks-event.md)
@@ -297,6 +296,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
+- [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)
 - [Legal batches of small records take a consumer past 1 GiB](bugs/large-batches-take-a-consumer-past-its-memory.md)
 - [Listing a shard's keys is not audited](bugs/listing-keys-is-not-audited.md)
 - [Moves and restores overfill nodes](bugs/moves-overfill-nodes.md)

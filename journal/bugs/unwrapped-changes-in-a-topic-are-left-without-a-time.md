@@ -1,6 +1,6 @@
 # After an upgrade, no mapping counts the unwrapped changes that have only their record's time
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -20,3 +20,6 @@ The [fix of records' timestamps](a-records-timestamp-doubles-unwrapped-changes.m
 
 **Cause.** `checkEnvelopeUnused` (`internal/ingest/changes.go`) refuses the record's timestamp even if the record has no other time. The changelog's upgrade step names only the consumer's flag,
 and names `source.ts_ms`, which in an unwrapped record is `__source_ts_ms`.
+
+**Fix.** The changelog's upgrade step gives the order: correct the connector, let the old consumer read what is in the topic, and then change the flag. The refusal stays, since such a record
+that is sent again gets a new time, and counts twice. The product is unchanged, so the steps above still end with dead letters, flagged.
