@@ -126,7 +126,6 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 
 ### Open
 
-- [A far client never reconnects to a primary while its relays run the last release](bugs/a-far-client-never-reconnects-beside-old-nodes.md)
 - [A lone caller waits for the nodes' rounds](bugs/a-lone-caller-waits-for-rounds.md)
 - [A machine that is frozen with its clock answers stale](bugs/a-frozen-clock-answers-stale.md)
 - [A planned restart during moves flags shards for 40 s](bugs/a-restart-during-moves-flags-shards.md)
@@ -176,6 +175,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [A dead letter said that it didn't count, and did](bugs/a-dead-letter-that-counts.md)
 - [A disk with no inodes left is not seen as full](bugs/a-disk-without-inodes-is-not-full.md)
 - [A failover never ends beside a slow disk](bugs/no-failover-beside-a-slow-disk.md)
+- [A far client never reconnects to a primary while its relays run the last release](bugs/a-far-client-never-reconnects-beside-old-nodes.md)
 - [A far deadline breaks a client's connections](bugs/a-far-deadline-breaks-connections.md)
 - [A file loses an event that came just after an erasure](bugs/a-file-loses-an-event-just-after-an-erasure.md)
 - [A fill after a raised `keep` is refused under live traffic](bugs/a-fill-after-a-raised-keep-is-refused.md)

@@ -1,6 +1,6 @@
 # A far client never reconnects to a primary while its relays run the last release
 
-State: open
+State: fixed
 
 Found by an independent tester, before the code was released.
 
@@ -25,4 +25,8 @@ It needs a client that is upgraded before its nodes, which is not the advised or
 
 Once a copy has named the unreachable primary, `Client.dial` (`internal/transport/relay.go`) gives the direct path 500 ms in place of 10 s. An old node refuses to relay, the dial fails, and the next `not_primary` names a relay again. So no dial ever gets the full time.
 
-Lead for a fix, untried: let the direct dial go on beside the relayed one, or dial again with the full time after a relay has refused.
+## Fix
+
+After a relay has failed, the client dials directly with the full time. `TestAFarClientReconnectsThoughNoNodeRelays` shows it, and the tester's steps pass.
+
+The cost, by a reading of the code: if the first relay is cut off too, the next one is tried 10 s later than it was.
