@@ -24,5 +24,13 @@ Control: 17 rounds without step 2 pass. Release 18b4357 has it too, but there th
 
 ## Cause
 
-Not traced. In the recorded runs, the shard's primary, which was not the restarted node, stopped answering within 0.1 s of that node's start. After 0.6 s the node that had been drained led the next epoch, with the flag.
-That looks like a handover that fails, or a primary that steps down, followed by an ordinary election with no transfer (`internal/host/pendingtransfer.go`).
+A trace on real processes showed that the primary resigned by itself, within 0.15 s of starting a copy on a new voter, while another voter was stopped.
+
+A learner becomes a voter once it has the log, which can be before it has granted a lease. The primary then computes its lease over the new voters (`internal/replica/membership.go`). With one of them stopped, the majority's
+oldest grant is the stopped node's, so the lease seems to have ended long ago. `tickPrimary` allows 0.3 s without a lease, but counts them from that end, and resigns at once. The election that follows has no transfer of pending events, so its winner rightly sets the flag.
+
+The restart and the undone drain are not needed. Any move beside a voter that is down can do it, such as the replacement of a dead node. The first guess, a handover that fails, was wrong.
+
+## Test
+
+`TestKnownAPrimaryStaysWhenItAddsAVoterBesideAStoppedOne` in `internal/proof/sim`.
