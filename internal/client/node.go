@@ -161,6 +161,7 @@ func (c *Client) reviewFailure(n *node, inUse bool) {
 	case inUse:
 		c.probeNode(n, readOp)
 	case owed == 0 && !n.isDialing():
+		n.relays.wasDown = n.relays.wasDown || n.down != nil && !n.gone
 		n.forgetFailure()
 	}
 }

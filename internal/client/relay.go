@@ -7,13 +7,17 @@ import "github.com/latelydb/lately/internal/cluster/shardmap"
 // shards have failed over by then, cost its peers nothing.
 
 // relays holds a node's relay for the next dial, and the one of its last dial.
-type relays struct{ next, last shardmap.NodeID }
+type relays struct {
+	next, last shardmap.NodeID
+	// wasDown says that an idle client has forgotten a failure of the node, and has not reached it since.
+	wasDown bool
+}
 
 // noteNamedPrimary takes a reply in which a copy has named another node as its primary. Such copies take turns, since one of
 // them may be cut off too.
 func (c *Client) noteNamedPrimary(by *node, primary shardmap.NodeID) {
 	n := c.byID[primary]
-	if n == nil || n == by || n.down == nil || n.gone {
+	if n == nil || n == by || n.down == nil && !n.relays.wasDown || n.gone {
 		return
 	}
 	if n.relays.next == 0 || n.relays.next == n.relays.last {
@@ -29,6 +33,6 @@ func (n *node) takeRelay() shardmap.NodeID {
 			return conn.Relay
 		}
 	}
-	n.relays = relays{last: n.relays.next}
+	n.relays.next, n.relays.last = 0, n.relays.next
 	return n.relays.last
 }

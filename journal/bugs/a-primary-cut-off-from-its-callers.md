@@ -14,12 +14,16 @@ The relay only copies bytes, to a node of its map, for a caller with a valid tok
 
 **A bug in the first fix.** With a relay at hand, the direct dial had only 500 ms. An independent tester found that a gateway 300 ms away then never reconnected while its relays, of the last release, refused. A failed relay is followed by a direct dial with the full time (`TestAFarClientReconnectsThoughNoNodeRelays`). A client that far away keeps a working relay until that connection ends.
 
-**Still open,** found by an independent tester. A quiet client whose calls are shorter than a dial never gets a relay. Drop all packets between a gateway and one primary of three nodes, and save an event on that node's shard
+**Quiet clients,** found by an independent tester. One whose calls were shorter than a dial never got a relay. Drop all packets between a gateway and one primary of three nodes, and save an event on that node's shard
 every 5 or 10 s, with a timeout of 200 ms or 1 s. None is saved in 70 s (2 of 2 runs). With two calls a second, or a timeout of 2 s, writes resume.
 `noteNamedPrimary` takes a relay only from a reply that comes after a dial has failed. Such a call has ended by then, and `reviewFailure` in `client/node.go` makes an idle client forget the failure before its next call.
 
+The client now remembers that much of a forgotten failure until it reaches the node (`TestAQuietCallerGetsPastACutFromItsPrimary`, which failed before). With a timeout of 1 s, 10 s apart, the third call then saved on real processes.
+
+**Still open.** With 200 ms, 5 or 10 s apart, none did in 70 s. The likely cause is that such a call ends before the client asks another copy, but that was not traced. And an idle client's first call needs over 2 s.
+
 **Rejected.** Letting a client force a handover would let any token move primaries. Relaying after every failed dial would make a dead zone cost the other nodes a handshake for each client and dead node, every few seconds.
 
-**Tests.** `TestWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`, and those of `internal/server/relay_test.go`, on real processes with TLS. The former first gave an idle client 2 s for a call long after the cut. A client learns of a cut only by a call, so that call has 5 s. `TestKnownAQuietCallerGetsPastACutFromItsPrimary` keeps the 2 s call, and shows what remains.
+**Tests.** `TestWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`, and those of `internal/server/relay_test.go`, on real processes with TLS. The former first gave an idle client 2 s for a call long after the cut. A client learns of a cut only by a call, so that call has 5 s. `TestKnownAnIdleCallersFirstCallGetsPastACutFromItsPrimary` keeps the 2 s call.
 
 **Cost.** One more hop during the cut. The primary's audit log shows the relay's address, with the caller's token. Nodes and Go clients of the last release don't relay.

@@ -438,3 +438,26 @@ func TestWritesGoOnWhenCallersLoseThePrimary(t *testing.T) {
 		s.expectSaved(l.record(time.Second, s.pay()))
 	})
 }
+
+// savesPastACut cuts a client off from the primary, and reports whether one of its next calls, 10 s apart, saves its event.
+func (s *story) savesPastACut(timeout time.Duration, calls int) bool {
+	l := s.newClient()
+	s.expectSaved(l.record(time.Second, s.pay()))
+	s.callers.cut(s.callers.linksWith(s.n1)...)
+	for range calls {
+		s.run(10 * time.Second)
+		if s.awaitEnd(l.record(timeout, s.pay())).err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Calls that are too short to find the cut by themselves must find it together, also with pauses between them.
+func TestAQuietCallerGetsPastACutFromItsPrimary(t *testing.T) {
+	tellOnce(t, datacentre, func(s *story) {
+		if !s.savesPastACut(time.Second, 6) {
+			t.Error("no event is saved within a minute of the cut")
+		}
+	})
+}

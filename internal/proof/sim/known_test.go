@@ -158,28 +158,13 @@ func TestKnownNodesWithEqualCPUQuotasKeepTheirPrimaries(t *testing.T) {
 	})
 }
 
-// Calls that are too short to find the cut by themselves must find it together, also with pauses between them.
-func TestKnownAQuietCallerGetsPastACutFromItsPrimary(t *testing.T) {
-	for name, c := range map[string]struct {
-		timeout time.Duration
-		calls   int
-	}{"one call of 2 s": {2 * time.Second, 1}, "six calls of 1 s": {time.Second, 6}} {
-		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Open(t, "a-primary-cut-off-from-its-callers")
-			tellKnown(t, bug, "", datacentre, func(s *story) {
-				l := s.newClient()
-				s.expectSaved(l.record(time.Second, s.pay()))
-				s.callers.cut(s.callers.linksWith(s.n1)...)
-				for range c.calls {
-					s.run(10 * time.Second)
-					if s.awaitEnd(l.record(c.timeout, s.pay())).err == nil {
-						return
-					}
-				}
-				bug.Errorf("no event is saved within %d s of the cut", 10*c.calls)
-			})
-		})
-	}
+func TestKnownAnIdleCallersFirstCallGetsPastACutFromItsPrimary(t *testing.T) {
+	bug := knownbug.Open(t, "a-primary-cut-off-from-its-callers")
+	tellKnown(t, bug, "", datacentre, func(s *story) {
+		if !s.savesPastACut(2*time.Second, 1) {
+			bug.Errorf("a call of 2 s, 10 s after the cut, saves nothing")
+		}
+	})
 }
 
 func TestKnownAPrimaryStaysWhenItAddsAVoterBesideAStoppedOne(t *testing.T) {
