@@ -16,6 +16,8 @@ type leadership struct {
 	leaseUntil Instant
 	// movedAt is when the commit index last rose, or the log last had no uncommitted entry.
 	electedAt, movedAt Instant
+	// votersSince is when the primary last logged its voters. A new one may have yet to grant a lease, so the wait for one starts again.
+	votersSince Instant
 	// awaitsRoom is set while full disks keep the last entries from committing.
 	awaitsRoom bool
 
@@ -75,7 +77,7 @@ func (l *leadership) follower(id NodeID) *follower {
 // promote makes the copy primary. It logs the voters, and committing that entry also commits those of earlier epochs.
 func (c *Copy) promote(voters []NodeID, first []byte) {
 	now, earlierEnd := c.env.Now(), c.log.last()
-	c.lead = &leadership{electedAt: now, movedAt: now}
+	c.lead = &leadership{electedAt: now, movedAt: now, votersSince: now}
 	c.primary, c.election.polls, c.election.votes = c.self, nil, nil
 	c.becomeTrusted()
 	if first != nil {
@@ -222,7 +224,7 @@ func (c *Copy) tickPrimary() (needsFastTick bool) {
 	c.advanceCommit() // a commit may have been waiting for the old primary's overlap to end
 	l, now := c.lead, c.env.Now()
 	grace := c.env.Grace()
-	leaseless := now-leaselessGrace-grace > max(l.leaseUntil, l.electedAt+LeaseTime)
+	leaseless := now-leaselessGrace-grace > max(l.leaseUntil, l.votersSince+LeaseTime)
 	stalled := c.commit < c.log.last() && now-l.movedAt > c.commitTimeout()+grace
 	// With full disks the primary stays, although it can't commit. It still answers reads, and a new primary could not until
 	// those entries had committed.

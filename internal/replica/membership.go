@@ -28,6 +28,7 @@ func (c *Copy) changeVoters() {
 	}
 	if voters := c.nextVoters(membership); voters != nil {
 		c.extend(Entry{Voters: voters}, false)
+		c.lead.votersSince = c.env.Now()
 		c.updateFollowers()
 	}
 }

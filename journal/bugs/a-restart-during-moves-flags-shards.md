@@ -1,6 +1,6 @@
 # A planned restart during moves flags shards for 40 s
 
-State: open
+State: fixed
 
 Found by an independent tester.
 
@@ -31,6 +31,16 @@ oldest grant is the stopped node's, so the lease seems to have ended long ago. `
 
 The restart and the undone drain are not needed. Any move beside a voter that is down can do it, such as the replacement of a dead node. The first guess, a handover that fails, was wrong.
 
+## Fix
+
+After a change of voters, the primary waits for a lease as long as it does after its election. Only its resignation is put off. The lease is computed as before, so it answers nothing without one.
+
+**Not tried.** Making a learner wait for its first grant would also spare reads their wait, but would change the timing of every move.
+
+## Cost
+
+In such a move, reads still wait for the new voter's first grant, which takes up to two heartbeats. A primary that loses its majority just as it changes its voters resigns up to 0.8 s after that change. The others' election doesn't wait for that, unless they still get its heartbeats.
+
 ## Test
 
-`TestKnownAPrimaryStaysWhenItAddsAVoterBesideAStoppedOne` in `internal/proof/sim`.
+`TestAPrimaryStaysWhenItAddsAVoterBesideAStoppedOne` in `internal/proof/sim`. Its steps flagged the answer before the fix.

@@ -166,18 +166,3 @@ func TestKnownAnIdleCallersFirstCallGetsPastACutFromItsPrimary(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownAPrimaryStaysWhenItAddsAVoterBesideAStoppedOne(t *testing.T) {
-	bug := knownbug.Open(t, "a-restart-during-moves-flags-shards")
-	tellKnown(t, bug, "", spareNodes, func(s *story) {
-		epoch := s.state(s.n1).Epoch
-		s.stopCleanly(s.n3)
-		s.run(time.Second)
-		s.planner.want(0, 1, 2, 4)
-		s.until("the move", func() bool { return !s.planner.latest.Shards[0].Moving() })
-		s.expectSettled()
-		if _, mayMiss := s.checkAt(s.n1); mayMiss {
-			bug.Errorf("the answer is flagged, in epoch %d after %d", s.state(s.n1).Epoch, epoch)
-		}
-	})
-}

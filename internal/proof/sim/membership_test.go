@@ -32,6 +32,20 @@ func TestLearnerIsWipedAroundItsPromotion(t *testing.T) {
 	}
 }
 
+// n4 has the log before it has granted a lease, and the four voters have no majority without it.
+func TestAPrimaryStaysWhenItAddsAVoterBesideAStoppedOne(t *testing.T) {
+	tell(t, spareNodes, func(s *story) {
+		epoch := s.state(s.n1).Epoch
+		s.stopCleanly(s.n3)
+		s.run(time.Second)
+		s.planner.want(0, 1, 2, 4)
+		s.until("the move", func() bool { return !s.planner.latest.Shards[0].Moving() })
+		s.expectSettled()
+		_, mayMiss := s.checkAt(s.n1)
+		s.expect(s.state(s.n1).Epoch == epoch && !mayMiss, "epoch %d followed %d; the answer is flagged: %t", s.state(s.n1).Epoch, epoch, mayMiss)
+	})
+}
+
 func TestFailoverAtEachStepOfAMove(t *testing.T) {
 	for entries := 1; entries <= 5; entries++ {
 		for _, wait := range []time.Duration{0, 2 * time.Millisecond, 10 * time.Millisecond} {
