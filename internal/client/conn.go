@@ -38,7 +38,8 @@ type Conn struct {
 	searchAt flow.Instant
 	// owed counts the reads and pings that have no reply, and unacknowledged the writes, whose size is unacknowledgedBytes.
 	owed, unacknowledged, unacknowledgedBytes int
-	// doublings is the most that one of its writes has had, since it last had none.
+	// doubled counts the unacknowledged writes that have met silence before. doublings is the most that one has had, since there were none.
+	doubled   int
 	doublings uint8
 	// pingLeftAt is when its last ping left. While that is unanswered, pingedAt is the later of then and the node's last
 	// word on any connection. Otherwise pingedAt is zero.
@@ -55,6 +56,7 @@ type slot struct {
 	read       *read
 	write      *write
 	writeBytes int
+	doubled    bool
 	sentAt     flow.Instant
 	serial     uint64
 }
@@ -90,7 +92,11 @@ func (c *Client) send(conn *Conn, r *read, w *write, encoded *wire.Op) {
 		if !w.inDoubt {
 			w.sentAfter = c.shards[w.shard].position
 		}
-		conn.doublings = max(conn.doublings, w.doublings)
+		if w.doublings > 0 {
+			conn.slots[index].doubled = true
+			conn.doubled++
+			conn.doublings = max(conn.doublings, w.doublings)
+		}
 		conn.unacknowledged++
 		conn.unacknowledgedBytes += len(encoded.Command)
 		c.expectAck(conn.node, encoded.AckWithin)
@@ -312,7 +318,10 @@ func (c *Client) receiveAck(conn *Conn, index uint32, reply *wire.Reply) {
 	}
 	conn.unacknowledged--
 	conn.unacknowledgedBytes -= s.writeBytes
-	if conn.unacknowledged == 0 {
+	if s.doubled {
+		conn.doubled--
+	}
+	if conn.doubled == 0 {
 		conn.doublings = 0
 	}
 	c.learnFrom(w.shard, reply)

@@ -86,3 +86,37 @@ func TestRepliesWithNewsSpareProbesDuringAnElection(t *testing.T) {
 		}
 	}
 }
+
+func TestAWritesLongerPatienceEndsWithIt(t *testing.T) {
+	h := newHarness(t, time.Millisecond)
+	takeWrites := func() (writes []sentOp) {
+		for _, op := range h.takeSent() {
+			if op.Writes() {
+				writes = append(writes, op)
+			} else {
+				h.serve(op)
+			}
+		}
+		return writes
+	}
+	h.record(1000)
+	h.pass(3 * maxSilence)
+	retried := takeWrites()
+	h.pass(maxSilence / 4)
+	retried = append(retried, takeWrites()...)
+	conn := retried[len(retried)-1].conn
+	usual := func() time.Duration { return time.Duration(conn.unacknowledgedBytes) * silencePerByte }
+
+	// As under steady load, the connection always has a write that is unacknowledged.
+	h.record(1000)
+	h.pass(2 * time.Millisecond)
+	if later := takeWrites(); len(later) == 0 || later[0].conn != conn || conn.sendTime() <= usual() {
+		t.Fatalf("%d later writes were sent, and all get %v in place of %v", len(later), conn.sendTime(), usual())
+	}
+	for _, op := range retried {
+		h.serve(op)
+	}
+	if usual() == 0 || conn.sendTime() != usual() {
+		t.Errorf("writes that have met no silence get %v, want %v", conn.sendTime(), usual())
+	}
+}
