@@ -50,7 +50,8 @@ type Config struct {
 	Gather time.Duration
 	// MaxPendingBytes bounds the memory of unfinished writes, and separately of
 	// unfinished checks. Past it, calls fail as overloaded. The default is 256 MiB.
-	// Events of checks that the cluster has refused may take half of it.
+	// Events of checks that the cluster has refused may take half of it, and
+	// those of one shard a quarter.
 	MaxPendingBytes int
 	// IdleTimeout closes a connection that has been unused for this long. The
 	// default is 2 minutes.

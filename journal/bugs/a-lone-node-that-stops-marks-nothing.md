@@ -37,6 +37,9 @@ The first try stopped there, and still failed on three nodes. From reading, the 
 Nodes that stop together all take as long as the slowest, at most 40 s. A silent peer adds half a second to a stop. Calls that reach a stopping node after its handover get 503.
 A node that is told to stop only after its peers have exited has no majority, and can only log its events.
 
+A node leaves its receipts only after its client has closed, so one that is killed during that time leaves none. A code review asked for the old order, and both were tried once on three nodes, with one dead and one event refused.
+With receipts last, the stop took 10.4 s, the event was marked, and the node served again without its disk mark. With receipts first, the node no longer counted toward the majority that the mark needed, and the answer was 0 and complete. So the order stays.
+
 ## Test
 
 `TestALoneNodeMarksWhatItGivesUpAsItStops` and `TestNodesThatAllStopAtOnceMarkWhatTheyGiveUp` in `e2e`.

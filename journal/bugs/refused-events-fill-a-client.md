@@ -8,7 +8,7 @@ Found by an independent tester.
 
 **Cause.** In `internal/client`, `backOff` exempts a check's event from the bound on refused writes, and `eventSave.start` charges far less than it keeps alive. `resendRefusedEvents` scans all shards' events for each new epoch, and sends them at once.
 
-**Fix.** Refused events share half of `MaxPendingBytes`. One that is refused while that is full is given up at once, logged and marked. An event is charged all that it keeps alive, until its last write ends. A pass over the refused events reads only the heap's own array, and what it finds goes through the node's window. The gateway has [a memory limit](gateway-passes-its-memory-with-large-answers.md).
+**Fix.** Refused events share half of `MaxPendingBytes`, and one shard's get at most a quarter. One that is refused while that is full is given up at once, logged and marked. An event is charged all that it keeps alive, until its last write ends. A pass over the refused events reads only the heap's own array, and what it finds goes through the node's window. The gateway has [a memory limit](gateway-passes-its-memory-with-large-answers.md).
 
 The first version also gave up a `pending` event whose retry was refused, which two of the simulator's 10,000 seeds showed. Such an event is exempt, since its caller won't send it again.
 
