@@ -274,8 +274,25 @@ func (k *Check) decode(c *Client, query *codec.Query, answers []byte, reply *wir
 		answer.Took = c.now - k.Began
 		if answer.Err != nil {
 			k.refuse(i, answer.Err, false)
+		} else if k.lacksEvent(query, i) {
+			*answer = api.Answer{Err: errEventNotCounted}
 		}
 	}
+}
+
+var errEventNotCounted = api.Errorf(api.CodeUnavailable,
+	"the copy that answered didn't count the event, which may be too late, too early, erased or in conflict with another")
+
+// lacksEvent reports whether a question that must count the event was answered, ahead of the event's own query, by a copy
+// that refuses the event. That second query normally brings the rejection, but it may fail, or find the event on time.
+func (k *Check) lacksEvent(query *codec.Query, question int) bool {
+	switch {
+	case query.Use != codec.LeaveOutEvent || query.Verdict.Outcome().OK():
+		return false
+	case k.named != nil:
+		return !k.named.Values[question].ExcludeEvent
+	}
+	return !k.check.Questions[question].ExcludeEvent
 }
 
 func (k *Check) refuseAll(query *codec.Query, reason *api.Error) {
@@ -376,6 +393,12 @@ func (k *Check) abort(c *Client, reason *api.Error) {
 func (k *Check) end(c *Client) {
 	c.end(&k.call)
 	if k.savesAfter() && !k.mustSave() {
+		// These fail the check only at its end, so that a rejection can take their place.
+		for i := range k.result.Answers {
+			if k.result.Answers[i].Err == errEventNotCounted {
+				k.refuse(i, errEventNotCounted, false)
+			}
+		}
 		k.err = k.saveAfter.checkHasEnded(c, k.plan, k.err)
 	}
 }

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/wire"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+type checkOutcome struct {
+	api.CheckResult
+	err   *api.Error
+	ended bool
+}
+
+func (o *checkOutcome) Receive(result api.CheckResult, err *api.Error) {
+	*o = checkOutcome{result, err, true}
+}
+
+// answer replies to the one query that has been sent with a verdict on its event, and with so many counts.
+func (h *harness) answer(verdict codec.Verdict, counts int) {
+	h.t.Helper()
+	body := []byte{byte(verdict)}
+	for range counts {
+		body = binary.AppendVarint(codec.AppendTime(append(body, byte(codec.FormInt)), 1), 7)
+	}
+	for _, op := range h.takeSent() {
+		if op.Asks {
+			h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: body})
+			return
+		}
+	}
+	h.t.Fatal("no query was sent")
+}
+
+func TestACheckGivesNoAnswerThatLacksItsEvent(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	saved, early, late := codec.Verdict(codec.Saved), codec.Verdict(codec.TooEarly), codec.Verdict(codec.TooLate)
+	taken := saved | codec.VerdictTaken
+	for name, c := range map[string]struct {
+		verdicts          []codec.Verdict // of the round trips that get a reply
+		partial, answered bool
+		status            api.Status
+	}{
+		"counted and taken":               {verdicts: []codec.Verdict{saved, taken}, answered: true, status: api.Pending},
+		"counted, then silence":           {verdicts: []codec.Verdict{saved}, answered: true, status: api.Unknown},
+		"too late twice":                  {verdicts: []codec.Verdict{late, late}, status: api.Rejected},
+		"too late, then silence":          {verdicts: []codec.Verdict{late}, status: api.Unknown},
+		"too early, then silence":         {verdicts: []codec.Verdict{early}, status: api.Unknown},
+		"too early, then on time":         {verdicts: []codec.Verdict{early, saved}, status: api.Unknown},
+		"too late, then silence, partial": {verdicts: []codec.Verdict{late}, partial: true, status: api.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, got := newHarness(t, 0), new(checkOutcome)
+			h.client.view.Rules = codec.RulesV4
+			with := api.Question{Entity: "card", Key: "c1", Object: "attempts", Window: time.Hour}
+			without := with
+			without.ExcludeEvent = true
+			event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+			check := api.Check{Event: &event, Save: api.SaveAfter, Partial: c.partial, Questions: []api.Question{with, without}}
+			h.start(NewCheck(h.client.view, Options{Began: h.client.now, Timeout: timeout, Expires: true}, check, nil, got))
+			h.answer(c.verdicts[0], 2)
+			if len(c.verdicts) > 1 {
+				h.answer(c.verdicts[1], 0)
+			}
+			h.pass(2 * timeout)
+			if !got.ended {
+				t.Fatal("the check has not ended")
+			}
+			if answered := got.err == nil && got.Answers[0].Err == nil; answered != c.answered || got.Result.Status != c.status {
+				t.Errorf("answered is %t and the event %v, want %t and %v", answered, got.Result.Status, c.answered, c.status)
+			}
+			if c.partial && (got.err != nil || got.Answers[1].Value != 7) {
+				t.Errorf("the answer without the event is lost: %v", got.err)
+			}
+		})
+	}
+}
