@@ -102,11 +102,21 @@ func (st *store) lastRefusal(o *object, record block.Block) int64 {
 	return -1
 }
 
+// thinning says what the repair under way does to runs of sightings.
+type thinning uint8
+
+const (
+	removesNone thinning = iota // as far as the tool can tell
+	removesEvents
+	// mayHaveBrokenRun says that a run began in the period, and was last seen over keep after its last true sighting there.
+	mayHaveBrokenRun
+)
+
 // doubtLongRuns is for a repair that removes events. A row doesn't show which sightings lie between its first and its last, so
-// any run that began before the period, and is longer than keep, may have a gap now.
-func (st *store) doubtLongRuns() {
+// any run that began before a time, and is longer than keep, may have a gap now.
+func (st *store) doubtLongRuns(beganBefore int64) {
 	for _, o := range st.objects {
-		oldest, before := st.ledgers[st.entity(o.entity).ordinal].First(), min(st.repair.period.From, o.horizon(st.stamp))
+		oldest, before := st.ledgers[st.entity(o.entity).ordinal].First(), min(beganBefore, o.horizon(st.stamp))
 		if o.FirstSeen && oldest < before {
 			// A loss bears on the first sightings of the keep after it too.
 			doubted := codec.Period{From: oldest, To: max(oldest, before-o.Keep) + 1}

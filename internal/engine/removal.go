@@ -204,6 +204,9 @@ func (r removal) removeSightings(part *codec.Part, o *object, held sighting) (re
 	switch {
 	case held.last >= p.To && isTrue:
 		times = append(times, held.last, seen)
+		if r.preview == nil && r.repair.thinning == removesEvents && held.first >= p.From && seen < o.horizon(held.last) {
+			r.repair.thinning = mayHaveBrokenRun // a removed event may have been all that joined the two
+		}
 	case held.last >= p.To:
 		times = append(times, held.last)
 		r.doubtDisplaced(part.Key, o, codec.Period{From: p.To, To: held.last})

@@ -19,6 +19,7 @@ import (
 // repairState is the last run that began.
 type repairState struct {
 	active        bool // every update looks at this, so it comes first
+	thinning      thinning
 	run, nextStep uint64
 	revision      uint64 // when it began
 	period        codec.Period
@@ -48,7 +49,8 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 	}
 	st.noteRevision()
 	if step.Action == codec.RepairThinned {
-		st.doubtLongRuns()
+		st.repair.thinning = removesEvents
+		st.doubtLongRuns(st.repair.period.From)
 	}
 	if step.Action == codec.RepairEnd {
 		st.endRepair()
@@ -144,7 +146,10 @@ func (st *store) endRepair() {
 			}
 		}
 	}
-	r.active = false
+	if r.thinning == mayHaveBrokenRun { // recoverLosses would have ended this loss
+		st.doubtLongRuns(r.period.To)
+	}
+	r.active, r.thinning = false, removesNone
 	st.revision++
 }
 

@@ -1,6 +1,6 @@
 # A repair rebuilds a run of sightings across a removed event
 
-State: open
+State: partly fixed
 
 Found by an independent tester. Release 18b4357 has it too: [the earlier fix](a-first-sighting-rests-on-a-removed-event.md) is incomplete.
 
@@ -16,6 +16,13 @@ In random histories with older events too, 2 of 12 first repairs that only remov
 **Cause.** `doubtLongRuns` in `internal/engine/firstseen.go` doubts only the runs that began before the period. For one that began in it and ends after it, `removeSightings` in `removal.go`
 writes the held last sighting and the period's last true one into one row, however far apart they are. The removed event may have been all that joined them.
 
-A period that begins after the run's start gives the same wrong answer if `repair --entity` has rebuilt another card of that shard before (2 of 2 runs). The span then has no count, so the tool doesn't see the removal.
+**Fix.** A repair that removes events notes when it writes such a row with the two sightings over `keep` apart. At its end it then doubts the runs that began up to the period's end,
+and the command advises a repair of all history. The doubt can't be added sooner, since a repair's end clears the losses of its period. The note is in the shard's snapshot.
 
-**Test.** `TestKnownARunThatBeganInARepairsPeriodDoesNotRestOnARemovedEvent` in `internal/tools/history`.
+**A try that was dropped.** Leaving the period's sighting out of the row, and doubting that entity's object, made this very case exact. But where it flagged, it flagged the set's counts too, and the command advised nothing.
+
+**Cost.** One such row flags the old first sightings of its whole shard, until all history is repaired.
+
+**What remains.** A period that begins after the run's start gives the same wrong answer if `repair --entity` has rebuilt another card of that shard before (2 of 2 runs). The span then has no count, so the tool doesn't see the removal.
+
+**Tests.** `TestARunThatARepairRebuildsAcrossARemovedEventIsIncomplete` in `internal/tools/history`. `TestKnownARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair` there shows what remains.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -45,11 +46,25 @@ func TestKnownAFirstSightingThatRestsOnACorrectedMemberIsIncomplete(t *testing.T
 	}
 }
 
-func TestKnownARunThatBeganInARepairsPeriodDoesNotRestOnARemovedEvent(t *testing.T) {
-	bug := knownbug.Open(t, "a-repair-rebuilds-a-run-across-a-removed-event")
+func TestARunThatARepairRebuildsAcrossARemovedEventIsIncomplete(t *testing.T) {
+	shop := api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst}
 	c, truth, _, around := startBridged(t)
-	around.From -= 70 * day
-	c.removeBy(around, truth[:1])
+	c.removeBy(codec.Period{From: noon - 131*day - 12*hour, To: around.To}, truth[:1])
+	c.wantOf(firstSeenOfC1, fmt.Sprint(noon-130*day, "?"))
+	c.wantOf(shop, fmt.Sprint(noon-130*day, "?"))
+
+	c.repair(c.advisedForFirstSightings(), truth)
+	c.wantOf(firstSeenOfC1, noon-3*day)
+	c.wantOf(shop, noon-3*day)
+}
+
+func TestKnownARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair(t *testing.T) {
+	bug := knownbug.Open(t, "a-repair-rebuilds-a-run-across-a-removed-event")
+	c, truth, bridge, around := startBridged(t)
+	_, err := c.job(append(bridge, truth[0])).Repair(t.Context(), Repair{Entity: "card", Keys: [][]string{{"c1"}}, To: time.UnixMilli(around.To)})
+	c.must(err)
+	_, err = c.jobOn(csvOf(nil), Options{Force: true}).Repair(t.Context(), repairOf(around))
+	c.must(err)
 	if got := c.ask(firstSeenOfC1); got.Complete && got.Time.UnixMilli() != noon-3*day {
 		bug.Errorf("the card was first seen at %v, complete", got.Time)
 	}
