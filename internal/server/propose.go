@@ -29,6 +29,10 @@ type proposal struct {
 
 // propose has the catalog apply a command. When it succeeds, this node's map shows the change.
 func (m *member) propose(ctx context.Context, command catalog.Command) (catalog.Reply, error) {
+	return m.proposeWithin(ctx, proposalTimeout, command)
+}
+
+func (m *member) proposeWithin(ctx context.Context, timeout time.Duration, command catalog.Command) (catalog.Reply, error) {
 	var reply catalog.Reply
 	proposeAt := func(ctx context.Context, addr string) (err error) {
 		if addr == "" {
@@ -41,7 +45,7 @@ func (m *member) propose(ctx context.Context, command catalog.Command) (catalog.
 		}
 		return err
 	}
-	err := proposalRetry.Within(ctx, proposalTimeout, func(ctx context.Context) error { return m.atCatalogPrimary(ctx, proposeAt) })
+	err := proposalRetry.Within(ctx, timeout, func(ctx context.Context) error { return m.atCatalogPrimary(ctx, proposeAt) })
 	if err != nil {
 		return reply, api.Errorf(api.CodeUnavailable,
 			"the catalog has no primary that %s can reach, so the change may not have been made; see \"lately status\"", m.self.Name)

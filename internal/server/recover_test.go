@@ -3,9 +3,12 @@ package server_test
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -93,6 +96,27 @@ func TestRecoverWithNoCopyLeft(t *testing.T) {
 	c.succeeds(append([]string{"remove"}, lost...)...)
 	c.awaitSettled(3)
 	c.checkRecovered(func(shard int) bool { return losses(shard) >= 2 }, func(shard int) bool { return losses(shard) == 3 })
+}
+
+// A machine that is off refuses no connection, so each call to it takes its whole time.
+func TestRecoverAfterTheCatalogsFirstHoldersFallSilent(t *testing.T) {
+	c := start(t, dev.Options{Nodes: 5})
+	c.awaitSettled(5)
+	before := c.currentMap()
+	holders := before.Catalog.Holders()
+	for _, id := range holders[:3] {
+		c.must(c.Signal(c.Index(before.Name(id)), syscall.SIGSTOP))
+	}
+	time.Sleep(5 * time.Second) // by the recovery's proposals, the node's search for the catalog is then back at the first holder
+	through := c.Addrs()[c.Index(before.Name(holders[4]))]
+	c.succeeds("recover", "--accept-loss", "--addr", through)
+	after, err := c.Admin().At(through).Map(c.ctx())
+	c.must(err)
+	for _, id := range holders[:3] {
+		if n, _ := after.Node(id); n.State != shardmap.Dead {
+			t.Errorf("%s was given up, and is %v", n.Name, n.State)
+		}
+	}
 }
 
 func (c *cluster) copiesAgree(status *admin.Status) bool {
