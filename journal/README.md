@@ -296,6 +296,7 @@ Each file says who found the bug, how it showed, its cause, the fix with its fai
 - [Honest reruns of an import are refused](bugs/honest-reruns-are-refused.md)
 - [In a backlog, one producer's fast clock harms the others](bugs/a-fast-clock-in-a-backlog.md)
 - [Large answers take a gateway past its 850 MB](bugs/gateway-passes-its-memory-with-large-answers.md)
+- [Large posts that compete took a node past its memory](bugs/large-posts-take-a-node-past-its-memory.md)
 - [Large posts took a node past its memory bound](bugs/large-posts-pass-the-memory-bound.md)
 - [`lately recover` gave up on the catalog that it had just recovered](bugs/recover-gives-up-beside-silent-holders.md)
 - [`lately remove` never returns if another node has the removed one's address](bugs/remove-waits-for-the-node-that-took-its-address.md)
