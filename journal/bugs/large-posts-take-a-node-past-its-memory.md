@@ -9,6 +9,12 @@ That made over 100 MB of garbage within one collection.
 
 **Wrong guess.** The peak came just before the next oversized request, so the last one's pages seemed to blame. Returning them to the system first changed nothing: 2 of 32 runs still failed. A profile of the large allocations showed the bodies.
 
-**Fix.** Past 256 KiB, a buffer grows eightfold, up to the announced size, so a body that won't fit is refused while it is small. In 32 runs, four at a time, the highest peak was 385 MiB. The test is unchanged.
+**Failed tries.** Growing a buffer eightfold past 256 KiB kept 32 runs under 385 MiB. But a caller that stalled then held far more than it had sent, and `TestLimits` failed.
+Checking at each doubling whether the rest could still fit left one peak of 469 in 32 runs.
 
-**Cost.** A caller that stalls in a large body holds up to eight times what it has sent, in place of twice. The bound on all arriving bodies is the same.
+**Fix.** Once 256 KiB of a body have come, its announced size must fit beside those of its token's other large bodies. One that doesn't is refused while it is small. In 32 runs, four at a time, the highest peak was 425 MiB.
+That is a thin margin: large answers make garbage too, and the heap's limit is soft.
+
+**Test.** `TestEveryKindAtOnce` is unchanged, and showed the bug in about one run of 20. `TestATokensLargeBodiesMustFitTogether` holds the rule.
+
+**Cost.** A caller that stalls in a large body keeps its own token's other large bodies out sooner. Small bodies and other tokens are not affected.

@@ -14,8 +14,8 @@ type arrivingBodies struct {
 }
 
 type tokenBodies struct {
-	bytes  int64
-	bodies list.List // of *arrivingBody, oldest first
+	bytes, expected int64
+	bodies          list.List // of *arrivingBody, oldest first
 }
 
 type arrivingBody struct {
@@ -23,9 +23,9 @@ type arrivingBody struct {
 	// interrupt makes a read of the body fail. It must not block.
 	interrupt func()
 
-	bytes   int64
-	element *list.Element
-	evicted bool
+	bytes, expected int64
+	element         *list.Element
+	evicted         bool
 }
 
 // mayFit reports whether take could give a token so many bytes.
@@ -64,6 +64,19 @@ func (a *arrivingBodies) take(b *arrivingBody, bytes int64, urgent bool) bool {
 	return true
 }
 
+// expect notes the announced size of a large body that has begun to arrive, unless it can't fit beside its token's other large ones.
+// They would otherwise be refused late, and their garbage would gather faster than it is collected.
+func (a *arrivingBodies) expect(b *arrivingBody, bytes int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	held := a.byToken[b.token]
+	if b.evicted || held.expected > 0 && held.expected+bytes > a.limit {
+		return false
+	}
+	b.expected, held.expected = bytes, held.expected+bytes
+	return true
+}
+
 // greedierThan returns the bodies of the token that holds the most, if that is more than this one would with so many more bytes.
 func (a *arrivingBodies) greedierThan(token string, bytes int64) (greediest *tokenBodies) {
 	if own := a.byToken[token]; own != nil {
@@ -90,7 +103,7 @@ func (a *arrivingBodies) leave(b *arrivingBody) (evicted bool) {
 func (a *arrivingBodies) remove(b *arrivingBody) {
 	held := a.byToken[b.token]
 	held.bodies.Remove(b.element)
-	held.bytes -= b.bytes
+	held.bytes, held.expected = held.bytes-b.bytes, held.expected-b.expected
 	if held.bodies.Len() == 0 {
 		delete(a.byToken, b.token)
 	}

@@ -23,9 +23,6 @@ const (
 	firstReadBytes  = 4096
 	// smallBytes is the largest check that may use the budget's reserve.
 	smallBytes = 256 << 10
-	// largeGrowth is how fast a buffer grows past smallBytes, up to the announced size. If it only doubled, large bodies that
-	// compete for memory would be refused late, and their garbage would gather faster than it is collected.
-	largeGrowth = 8
 	// pooledBytes is the largest body whose buffers are kept for another request.
 	pooledBytes = 512 << 10
 	// requestOverhead stands for a waiting request's goroutine, buffers and answers.
@@ -113,12 +110,12 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 			return api.Errorf(api.CodeTooLarge, "the body is over the limit of %d MiB", api.MaxRequestBytes>>20)
 		}
 		if len(x.body) == charged {
+			if charged == smallBytes && isLarge && !x.h.arriving.expect(body, x.r.ContentLength) {
+				return errOverloaded
+			}
 			mayUseReserve := urgent && len(x.body) < smallBytes
 			more := min(max(len(x.body), firstReadBytes), api.MaxRequestBytes+1-len(x.body))
 			if x.r.ContentLength > int64(len(x.body)) {
-				if len(x.body) >= smallBytes {
-					more = (largeGrowth - 1) * len(x.body)
-				}
 				more = min(more, int(x.r.ContentLength)+1-len(x.body)) // one more, to find its end
 			}
 			if err := x.hold(more, mayUseReserve); err != nil {

@@ -206,3 +206,21 @@ func await(t *testing.T, condition func() bool) {
 		}
 	}
 }
+
+func TestATokensLargeBodiesMustFitTogether(t *testing.T) {
+	a := arrivingBodies{budget: budget{limit: 25 << 20}, byToken: map[string]*tokenBodies{}}
+	begin := func(token string) (*arrivingBody, bool) {
+		b := &arrivingBody{token: token}
+		return b, a.take(b, smallBytes, false) && a.expect(b, 14<<20)
+	}
+	first, firstGoesOn := begin("a")
+	_, secondGoesOn := begin("a")
+	_, othersGoesOn := begin("b")
+	if !firstGoesOn || secondGoesOn || !othersGoesOn {
+		t.Errorf("a token's first body goes on: %v; its second: %v; another token's: %v", firstGoesOn, secondGoesOn, othersGoesOn)
+	}
+	a.leave(first)
+	if _, goesOn := begin("a"); !goesOn {
+		t.Error("a body that has left still keeps the next out")
+	}
+}
