@@ -86,8 +86,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 // Close ends all unfinished calls, whose events become Unknown, and closes the
 // connections. Wait for the callbacks of RecordAsync first.
 //
-// Before that it waits up to 10 seconds for the events of checks with SaveAfter,
-// and up to 2 more for the marks of those that it has given up. It returns an error
+// Before that it waits up to 10 seconds for the events of checks with SaveAfter to be
+// saved or marked, and up to 2 more for the marks of the rest. It returns an error
 // if it gives any event up meanwhile, or can't deliver a mark.
 func (c *Client) Close() error { return publicError(c.transport.Close()) }
 

@@ -169,7 +169,7 @@ func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
 	}
 	n := conn.node
 	switch {
-	case reason.Code == api.CodeUnauthenticated || reason.Code == api.CodeForbidden:
+	case deniesToken(reason):
 		n.down, n.owedSince, n.predial = nil, 0, false
 	case conn.connected:
 		n.predial = true
@@ -186,6 +186,10 @@ func (c *Client) Disconnected(conn *Conn, reason *api.Error, gone bool) {
 	c.drop(conn, reason, conn.connected)
 }
 
+func deniesToken(reason *api.Error) bool {
+	return reason.Code == api.CodeUnauthenticated || reason.Code == api.CodeForbidden
+}
+
 // drop closes a connection and sends its operations elsewhere, or with askAgain first to the same node.
 func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 	n := conn.node
@@ -196,7 +200,7 @@ func (c *Client) drop(conn *Conn, reason *api.Error, askAgain bool) {
 		c.stats.Connections--
 	}
 	c.detector.owed -= conn.owed
-	final := reason.Code == api.CodeUnauthenticated || reason.Code == api.CodeForbidden
+	final := deniesToken(reason)
 	for _, o := range conn.waitingOps() {
 		if w, ok := o.self.(*write); ok {
 			w.inDoubt = w.inDoubt || conn.connected

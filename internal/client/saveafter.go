@@ -264,7 +264,13 @@ func (s *eventSave) giveUp(reason *api.Error) {
 	if len(settledFor) == len(s.updates) && len(settledFor) >= len(s.writes) {
 		return
 	}
-	s.client.giveUp(GivenUp{Event: &s.event[0], Reason: reason, Codec: s.firstCodec, SettledFor: settledFor})
+	s.client.giveUp(GivenUp{Event: &s.event[0], Reason: reason, Codec: s.firstCodec, SettledFor: settledFor, Denied: s.wasDenied()})
+}
+
+// wasDenied reports whether every entity has refused the client's token before it could count the event.
+func (s *eventSave) wasDenied() bool {
+	mayCount := func(u update) bool { return u.inDoubt || u.err == nil || !deniesToken(u.err) }
+	return !s.counted && !slices.ContainsFunc(s.updates, mayCount)
 }
 
 // GivenUp is the event of a check with SaveAfter that the client has stopped trying to save.
@@ -275,6 +281,8 @@ type GivenUp struct {
 	Codec *codec.Codec
 	// SettledFor are the types of entity whose windows need no mark.
 	SettledFor []schema.EntityID
+	// Denied says that the token had no right to the event from the start, so no window needs a mark.
+	Denied bool
 }
 
 func (c *Client) giveUp(g GivenUp) {

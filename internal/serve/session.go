@@ -95,7 +95,7 @@ func mayWrite(rights wire.Rights, kind codec.Kind) bool {
 	case kind == codec.KindLive:
 		return rights.Has(wire.RightWrite)
 	case kind == codec.KindMarkMissing:
-		return rights.Has(wire.RightWrite) || rights.Has(wire.RightStream)
+		return rights&(wire.RightWrite|wire.RightStream|wire.RightMark) != 0
 	case kind.FromConsumer(), kind == codec.KindOpenStream:
 		return rights.Has(wire.RightStream)
 	}

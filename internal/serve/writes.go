@@ -73,7 +73,7 @@ func (w *Worker) write(s *Session, op *wire.Op) {
 		w.send(s, reply)
 		return
 	}
-	if kind := codec.KindOf(command); kind != codec.KindLive && kind != codec.KindMarkMissing && !kind.FromConsumer() {
+	if kind := codec.KindOf(command); kind != codec.KindLive && kind != codec.KindMarkMissing && !kind.FromConsumer() || s.rights == wire.RightMark {
 		s.audit(kind.String())
 	}
 }

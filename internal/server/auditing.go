@@ -12,9 +12,9 @@ import (
 
 // commandAuditor gives the function that logs the commands and inspections of a client's connection. The node has taken each command,
 // and doesn't know yet whether it will commit.
-func (s *server) commandAuditor(r *http.Request) func(what string) {
+func (s *server) commandAuditor(r *http.Request, token string) func(what string) {
 	act := s.actBy(r)
-	act.Outcome = "taken"
+	act.Token, act.Outcome = token, "taken"
 	return func(what string) {
 		act.What = what
 		s.audit.Record(act)

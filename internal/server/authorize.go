@@ -3,7 +3,9 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -40,7 +42,7 @@ type tokenLookUp func(found func() bool) (upToDate bool)
 type authorizer struct {
 	credentials *security.Credentials
 	firstTokens []shardmap.Token
-	grants      atomic.Pointer[security.Grants]
+	tokens      atomic.Pointer[knownTokens]
 	// lookUp is nil until the node has a map, before which its first tokens are all that there are.
 	lookUp   atomic.Pointer[tokenLookUp]
 	refusals *prometheus.CounterVec
@@ -63,7 +65,7 @@ func newAuthorizer(certsDir string, metrics prometheus.Registerer) (*authorizer,
 	if err != nil {
 		return nil, fmt.Errorf("--certs: %w", err)
 	}
-	a.setTokens(a.firstTokens)
+	a.setTokens(a.firstTokens, nil)
 	a.refusals = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "lately_access_refusals_total", Help: "Calls refused for their credentials.",
 	}, []string{"code"})
@@ -73,8 +75,20 @@ func newAuthorizer(certsDir string, metrics prometheus.Registerer) (*authorizer,
 	return a, nil
 }
 
-func (a *authorizer) setTokens(tokens []shardmap.Token) {
-	a.grants.Store(new(security.NewGrants(tokens)))
+// knownTokens holds the valid tokens, and the revocations of those that could write, by their hashes.
+type knownTokens struct {
+	grants         security.Grants
+	revokedWriters map[string]shardmap.Revocation
+}
+
+func (a *authorizer) setTokens(tokens []shardmap.Token, revoked []shardmap.Revocation) {
+	known := &knownTokens{grants: security.NewGrants(tokens), revokedWriters: map[string]shardmap.Revocation{}}
+	for _, r := range revoked {
+		if security.RightsOf(r.Token).Has(wire.RightWrite) {
+			known.revokedWriters[strings.ToLower(r.Hash)] = r
+		}
+	}
+	a.tokens.Store(known)
 }
 
 func (a *authorizer) isNode(r *http.Request) bool {
@@ -90,11 +104,31 @@ func (a *authorizer) grant(r *http.Request) func() security.Grant {
 	case security.IsNode(r.TLS):
 		return func() security.Grant { return security.Grant{Name: "(node)", Rights: wire.AllRights} }
 	}
-	var hash string
+	hash := tokenHash(r)
+	return func() security.Grant { return a.tokens.Load().grants[hash] }
+}
+
+func tokenHash(r *http.Request) string {
 	if token := security.BearerToken(r); token != "" {
-		hash = security.HashToken(token)
+		return security.HashToken(token)
 	}
-	return func() security.Grant { return (*a.grants.Load())[hash] }
+	return ""
+}
+
+// clientGrant is grant for a connection of the binary protocol. There a token that has just been revoked may still mark its
+// pending events as missing. If their primary has failed, its holder is the only process that knows them.
+func (a *authorizer) clientGrant(r *http.Request, now func() time.Time) func() security.Grant {
+	grant, hash := a.grant(r), tokenHash(r)
+	return func() security.Grant {
+		valid := grant()
+		if valid.Rights != 0 {
+			return valid
+		}
+		if revoked, found := a.tokens.Load().revokedWriters[hash]; found && revoked.IsRecent(now().UnixMilli()) {
+			return security.Grant{Name: revoked.Name, Rights: wire.RightMark}
+		}
+		return security.Grant{}
+	}
 }
 
 func (a *authorizer) rights(r *http.Request) func() wire.Rights {

@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -17,6 +18,8 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 	need, fromNode := anyToken, hello.Purpose != wire.Client && hello.Purpose != wire.Relay
 	if fromNode {
 		need = nodesOnly
+	} else if hello.Purpose == wire.Client && s.auth.clientGrant(r, time.Now)().Rights == wire.RightMark {
+		need = anyCaller
 	}
 	if err := s.admit(r, need); err != nil {
 		return err
@@ -41,10 +44,12 @@ func (s *server) acceptConnection(w http.ResponseWriter, r *http.Request) error 
 }
 
 func (m *member) serveClient(w http.ResponseWriter, r *http.Request) error {
-	ctx, leave := m.clients.enter(m.auth.callerName(r), m.maxConnections)
+	grant := m.auth.clientGrant(r, time.Now)
+	name := grant().Name
+	ctx, leave := m.clients.enter(name, m.maxConnections)
 	defer leave()
 	if conn, err := wire.Accept(w); err == nil {
-		m.node.ServeClient(ctx, conn, m.auth.rights(r), m.commandAuditor(r))
+		m.node.ServeClient(ctx, conn, func() wire.Rights { return grant().Rights }, m.commandAuditor(r, name))
 	}
 	return nil
 }

@@ -95,7 +95,8 @@ func (m *member) clientMap(r *http.Request) (*shardmap.Delta, error) {
 	}
 	current := m.latest.Load()
 	delta := current.Since(since)
-	delta.Tokens, delta.SchemaIsNewest = nil, m.node.ConfirmsSchema(current.Schema.Version)
+	delta.Tokens, delta.Revoked = nil, nil
+	delta.SchemaIsNewest = m.node.ConfirmsSchema(current.Schema.Version)
 	return delta, nil
 }
 
@@ -108,7 +109,7 @@ func (m *member) updateMap(next *shardmap.Map) {
 		return
 	}
 	if next.TokensChanged != old.TokensChanged || next.Base != old.Base {
-		m.auth.setTokens(next.Tokens)
+		m.auth.setTokens(next.Tokens, next.Revoked)
 	}
 	m.arrivals.note(old, next)
 	m.latest.Store(next)

@@ -61,7 +61,7 @@ func openMember(s *server, saved identity, fresh bool, newest func() *shardmap.M
 	}
 	m.latest.Store(saved.Map)
 	m.installed.Store(saved.Map.Version)
-	s.auth.setTokens(saved.Map.Tokens)
+	s.auth.setTokens(saved.Map.Tokens, saved.Map.Revoked)
 	dialer := &wire.Dialer{TLS: s.peerTLS, Cluster: m.cluster, From: m.id, FromAddr: s.self.Addr}
 	mayDial := make(chan struct{})
 	var err error

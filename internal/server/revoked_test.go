@@ -1,12 +1,14 @@
 package server_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -74,5 +76,33 @@ func TestALateCopyOfItsCreationRevivesNoToken(t *testing.T) {
 	}
 	if got := c.refusalOf(token, first["admin"]); got != api.CodeUnauthenticated {
 		t.Errorf("the token got %q", got)
+	}
+}
+
+// The client has no connection yet, as to a shard's new primary, and the nodes have restarted since the revocation.
+func TestATokenThatWasJustRevokedMarksItsEventsAndDoesNothingElse(t *testing.T) {
+	c, _, first := startSecure(t)
+	sender, reader, event := c.dial(first["write"]), c.dial(first["read"]), (&cluster{}).nextRound()[0]
+	c.succeeds("token", "revoke", "write")
+	c.awaitToken(first["write"], api.CodeUnauthenticated)
+	c.restart("n1", "n2", "n3")
+	c.must(c.WaitReady(c.ctx()))
+	c.awaitToken(first["write"], api.CodeUnauthenticated)
+
+	sender.GiveUp(&event, api.Errorf(api.CodeForbidden, "the token lacks the right"))
+	c.await("the event's mark", func(*admin.Status) bool {
+		answers, err := askAll(c.ctx(), reader)
+		return err == nil && !answers[0].Complete
+	})
+	if _, err := sender.Record(c.ctx(), event); codeOf(err) != api.CodeForbidden {
+		t.Errorf("a write gave %v", err)
+	}
+	if _, err := askAll(c.ctx(), sender); codeOf(err) != api.CodeForbidden {
+		t.Errorf("a check gave %v", err)
+	}
+	var clientMap json.RawMessage
+	c.must(c.Admin().Call(c.ctx(), http.MethodGet, "/v1/map", nil, &clientMap))
+	if strings.Contains(string(clientMap), security.HashToken(first["write"])) {
+		t.Error("the map shows the token's hash")
 	}
 }

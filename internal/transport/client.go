@@ -118,15 +118,15 @@ func DialCluster(ctx context.Context, config Config, binding Binding) (*Client, 
 	return c, nil
 }
 
-// closeTimeout is how long Close waits for the events of checks with SaveAfter, so that it loses none to a single failure.
-// It then waits closeMarkTimeout for shards to mark what it has given up.
+// closeTimeout is how long Close waits for the events of checks with SaveAfter to be saved or marked, so that it loses none to a
+// single failure. It then gives up the rest, and waits closeMarkTimeout for their marks.
 const closeTimeout, closeMarkTimeout = 10 * time.Second, 2 * time.Second
 
 // Close ends all unfinished calls, whose events become Unknown, and closes the
 // connections. Wait for the callbacks of RecordAsync first.
 //
-// Before that it waits up to 10 seconds for the events of checks with SaveAfter,
-// and up to 2 more for the marks of those that it has given up. It returns an error
+// Before that it waits up to 10 seconds for the events of checks with SaveAfter to be
+// saved or marked, and up to 2 more for the marks of the rest. It returns an error
 // if it gives any event up meanwhile, or can't deliver a mark.
 func (c *Client) Close() error {
 	defer fatal.OnPanic()
@@ -136,11 +136,11 @@ func (c *Client) Close() error {
 	core.BeginClose()
 	abandonedBefore := core.Stats().AbandonedEvents
 	c.unlock(thisGoroutine)
-	allSettled := func() bool { return c.core.Unsaved() == 0 }
+	allSettled := func() bool { return c.core.Unsaved() == 0 && c.missing.isEmpty() || c.lifetime.Err() != nil }
 	waitUntil(closeTimeout, allSettled)
 	c.lock(now()).AbortCalls()
 	c.unlock(thisGoroutine)
-	waitUntil(closeMarkTimeout, func() bool { return allSettled() && c.missing.isEmpty() || c.lifetime.Err() != nil })
+	waitUntil(closeMarkTimeout, allSettled)
 	marked := c.missing.isEmpty() || c.lifetime.Err() != nil // an earlier Close has reported those
 	c.lock(now()).Close()
 	c.unlock(thisGoroutine)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/flow"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/transport"
 	"github.com/latelydb/lately/internal/wire"
 	"github.com/latelydb/lately/internal/wire/api"
@@ -127,17 +126,40 @@ func TestAnEventIsMarkedThoughANewSchemaRefusesIt(t *testing.T) {
 	}
 }
 
-func TestKnownAnEventIsMarkedThoughItsSendersTokenIsRevoked(t *testing.T) {
+// revoke has the nodes refuse all but marks, as they do just after a revocation. Until a time, the shard has no primary for those.
+func revoke(f *fakeCluster, electedAt time.Time) {
+	f.setScript(func(x *exchange) bool {
+		if x.Kind == kindWrite && codec.KindOf(x.Body) == codec.KindMarkMissing {
+			return time.Now().Before(electedAt) && x.refuse(wire.NotPrimary)
+		}
+		return x.refuse(wire.Forbidden)
+	})
+}
+
+// A gateway closes the client of a token as soon as it finds that revoked.
+func TestAnEventIsMarkedThoughItsSendersTokenIsRevoked(t *testing.T) {
 	onFakeTime(t, func(t *testing.T) {
-		bug := knownbug.Open(t, "a-revocation-loses-pending-events-without-a-flag")
 		f, client := startRefusingEvents(t, transport.Config{})
 		results := checkRefused(t, client, attempt("e1", "c1"), "c1")
-		f.setScript(func(x *exchange) bool { return x.Kind == kindWrite && x.refuse(wire.Forbidden) })
+		revoke(f, time.Now().Add(9*time.Second))
 		wantResults(t, []api.Result{<-results}, "unknown forbidden")
-		time.Sleep(time.Minute)
-		if answer := ask(t, client, "c1"); answer.Value == 0 && answer.Complete {
-			bug.Errorf("the card has the answer %+v", answer)
-		}
+		_ = client.Close() // it may report the event
+		f.setScript(nil)
+		wantComplete(t, f, "c1", false)
+	})
+}
+
+func TestACheckAfterTheRevocationMarksNothing(t *testing.T) {
+	onFakeTime(t, func(t *testing.T) {
+		f, client := startRefusingEvents(t, transport.Config{})
+		revoke(f, time.Now())
+		check, results := savingAfter(attempt("e1", "c1"), "c1")
+		_, err := client.Check(t.Context(), check)
+		wantCode(t, err, api.CodeForbidden)
+		wantResults(t, []api.Result{<-results}, "unknown forbidden")
+		time.Sleep(time.Second)
+		f.setScript(nil)
+		wantComplete(t, f, "c1", true)
 	})
 }
 

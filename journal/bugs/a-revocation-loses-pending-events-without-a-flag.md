@@ -1,6 +1,6 @@
 # Revoking a token just after a primary fails loses pending events, and answers stay complete
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester, at 18b4357. It had been suspected from the code.
 
@@ -30,17 +30,37 @@ Control: with another token revoked, none of 12,627 is lost.
 The retries of a pending event, and its mark (`Client.markMissing` in `internal/transport/giveup.go`), go with the caller's token. `Server.vet` (`internal/serve/writes.go`) refuses both
 once that is revoked.
 
-## What is fixed, and what remains
+## Fix
 
 A primary that lives saves what it has admitted, and [marks what it has counted and lacks](counted-events-vanish-with-their-sender.md), so a revocation alone loses nothing unflagged.
-The steps above still lost 4 of 14,209 pending events, since they take away both processes that know an event: the primary dies, and the sender may no longer write.
-The gateway has no token of its own. Letting a revoked token send marks would let whoever stole it make any entity's answers incomplete, so that was not built.
+The steps above still lost 4 of 14,209 pending events, since they take away both processes that know an event: the primary dies, and the sender may not write.
 
-Two other ways were weighed, and neither was tried:
+Under rules 4, the map lists each revocation with the catalog's time. For 2 minutes from then, a token that could write may open a connection and send marks, and nothing else
+(`authorizer.clientGrant`). The time is in the map, so a node's restart neither ends nor renews the period. Two changes in the client belong to it:
 
-- Marking every entity of a shard that fails over near a revocation. It believes no revoked caller, but makes all of that shard's windows incomplete until a repair.
-- A receipt for each pending event, signed with a secret that only nodes have, with which a revoked sender may mark that one event. It needs a new secret, a longer answer, and a way in for revoked tokens.
+- A gateway closes a revoked token's client at its next call, and `Close` gave marks only 2 s, which an election can outlast. It now gives them the 10 s that it gives events.
+- A check that is refused for its token from the start marks nothing. Otherwise an honest service would flag every card that it asks about in those 2 minutes.
 
-## Test
+With the steps above, 17 of 16,399 pending events then counted 0, and every one of those answers was incomplete.
 
-`TestKnownAnEventIsMarkedThoughItsSendersTokenIsRevoked` in `transport`, which is expected to fail. Its shard, like a new primary, has no memory of the event.
+## Other ways
+
+- Marking every entity of a shard that fails over near a revocation believes no revoked caller, but makes all of that shard's windows incomplete until a repair.
+- A signed receipt for each pending event needs a new secret and a longer answer, and still a way in for revoked tokens.
+- Taking only marks of events from before the revocation would protect nothing. The sender chooses an event's time, and a mark of that moment flags the same windows.
+
+## Siblings
+
+Tokens don't expire, and their rights never change. Clients have no certificates. When the nodes' certificate expires, a dial fails like any other, and the client goes on trying its marks until it is
+closed. A node that takes an HTTP call sends with its own certificate. These were read from the code, and not run.
+
+## Cost
+
+Whoever has stolen a token can make answers incomplete for 2 minutes longer, until a repair. It could write anything a moment earlier, and the audit log has those marks. In that time a Go client's new connection gets
+`forbidden` instead of `unauthenticated`. `Close` takes 12 s instead of 2 if a mark can't be delivered. Until an upgrade has switched to rules 4, a revocation ends marks at once, as it does after the 2 minutes if the shard is down for so long.
+
+## Tests
+
+`TestATokenThatWasJustRevokedMarksItsEventsAndDoesNothingElse` in `internal/server`, on real processes, and `TestAnEventIsMarkedThoughItsSendersTokenIsRevoked` and `TestACheckAfterTheRevocationMarksNothing` in
+`internal/transport` failed without their parts of the fix. The second replaces a test whose scripted nodes refused marks too, which no fix could pass.
+`TestOnlyARevokedWriterMayMarkAndOnlyForTwoMinutes` and `TestTheMapHasTheRecentRevocationsFromTheFourthRulesOn` hold the bounds.

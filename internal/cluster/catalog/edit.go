@@ -225,8 +225,15 @@ func (e *edit) revokeToken(name, fingerprint string) *api.Error {
 	for _, t := range e.Tokens {
 		if t.Name == name && e.Rules >= codec.RulesV4 {
 			e.revoked = append(e.revoked[max(len(e.revoked)+1-maxRevoked, 0):], t.Fingerprint())
+			e.noteRevocation(t)
 		}
 	}
 	e.setTokens(rest)
 	return nil
+}
+
+// noteRevocation adds a token to the map's recent revocations, and drops those that are over.
+func (e *edit) noteRevocation(t shardmap.Token) {
+	recent := slices.DeleteFunc(slices.Clone(e.Revoked), func(r shardmap.Revocation) bool { return !r.IsRecent(e.stamp) })
+	e.Revoked = append(recent[max(len(recent)+1-maxTokens, 0):], shardmap.Revocation{Token: t, At: e.stamp})
 }

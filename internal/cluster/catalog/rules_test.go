@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
@@ -61,5 +62,31 @@ func TestALateCommandUndoesNoChangeOfTokens(t *testing.T) {
 	h.accept(Command{AddToken: &shardmap.Token{Name: "service", Hash: "3"}})
 	if reply := h.ignore(revoke); reply.Err != nil {
 		t.Errorf("a repeated revocation got %v", reply.Err)
+	}
+}
+
+func TestTheMapHasTheRecentRevocationsFromTheFourthRulesOn(t *testing.T) {
+	h := start(t)
+	revoke := func(name string, at int64) (listed []string) {
+		h.accept(Command{AddToken: &shardmap.Token{Name: name, Hash: name}})
+		before := h.Map()
+		h.Apply(Command{RevokeToken: name}.Encode(), at)
+		merged, err := before.Merge(h.Map().Since(before.Version))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, r := range merged.Revoked {
+			listed = append(listed, r.Name)
+		}
+		return listed
+	}
+	if got := revoke("a", stamp); got != nil {
+		t.Errorf("earlier rules list %v", got)
+	}
+	h.accept(Command{Rules: codec.RulesV4})
+	revoke("b", stamp)
+	revoke("c", stamp+60_000)
+	if got := revoke("d", stamp+120_000); !slices.Equal(got, []string{"c", "d"}) {
+		t.Errorf("the map lists %v", got)
 	}
 }

@@ -29,9 +29,10 @@ type Delta struct {
 	Nodes         []Node         `json:"nodes,omitempty"`
 	Removed       []Node         `json:"removed,omitempty"`
 	Groups        []GroupChange  `json:"groups,omitempty"`
-	// Tokens is the whole list, and is present if TokensChanged is after From.
-	Tokens        []Token `json:"tokens,omitempty"`
-	TokensChanged uint64  `json:"tokens_changed,omitempty"`
+	// Tokens and Revoked are the whole lists, and are present if TokensChanged is after From.
+	Tokens        []Token      `json:"tokens,omitempty"`
+	Revoked       []Revocation `json:"revoked,omitempty"`
+	TokensChanged uint64       `json:"tokens_changed,omitempty"`
 
 	// SchemaIsNewest is no part of the map. With it, the node that answers a client confirms that no newer schema is in force.
 	SchemaIsNewest bool `json:"schema_is_newest,omitempty"`
@@ -58,7 +59,7 @@ func (m *Map) Since(version uint64) *Delta {
 		d.Schema = m.Schema
 	}
 	if isNew(m.TokensChanged) {
-		d.Tokens = m.Tokens
+		d.Tokens, d.Revoked = m.Tokens, m.Revoked
 	}
 	for _, n := range m.Nodes {
 		if isNew(n.Changed) {
@@ -103,7 +104,8 @@ func (m *Map) Merge(d *Delta) (*Map, error) {
 		next.Schema, next.SchemaChanged = d.Schema, d.SchemaChanged
 	}
 	if d.From == 0 || d.TokensChanged > d.From {
-		next.Tokens, next.TokensChanged = d.Tokens, d.TokensChanged
+		next.Tokens, next.Revoked = d.Tokens, d.Revoked
+		next.TokensChanged = d.TokensChanged
 	}
 	for _, n := range d.Nodes {
 		next.SetNode(n)

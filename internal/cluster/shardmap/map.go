@@ -39,9 +39,11 @@ type Map struct {
 	Shards  []Shard `json:"shards"`
 	Catalog Shard   `json:"catalog"`
 
-	// Tokens is empty in the maps that clients get.
-	Tokens        []Token `json:"tokens,omitempty"`
-	TokensChanged uint64  `json:"tokens_changed,omitempty"`
+	// Tokens and Revoked are empty in the maps that clients get. TokensChanged is the version that last changed either.
+	Tokens []Token `json:"tokens,omitempty"`
+	// Revoked holds the latest revocations, oldest first, from RulesV4 on.
+	Revoked       []Revocation `json:"revoked,omitempty"`
+	TokensChanged uint64       `json:"tokens_changed,omitempty"`
 }
 
 // NodeState says whether a node should hold copies.
@@ -213,4 +215,19 @@ func (m *Map) Peers(id NodeID) []NodeID {
 
 func search(nodes []Node, id NodeID) (int, bool) {
 	return slices.BinarySearchFunc(nodes, id, func(n Node, id NodeID) int { return cmp.Compare(n.ID, id) })
+}
+
+// Revocation is a token that has been revoked, and the catalog's time of that in Unix milliseconds.
+type Revocation struct {
+	Token
+	At int64 `json:"at"`
+}
+
+// markingAfterRevocationMs covers the 30 seconds for which a sender tries a pending event and an election, with slack.
+const markingAfterRevocationMs = 120_000
+
+// IsRecent reports whether the token's holder may still have pending events to mark as missing. A time in the future is
+// bounded too, so that a catalog whose clock ran ahead doesn't extend the period.
+func (r Revocation) IsRecent(nowMs int64) bool {
+	return max(nowMs-r.At, r.At-nowMs) < markingAfterRevocationMs
 }
