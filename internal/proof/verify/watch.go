@@ -54,5 +54,6 @@ func Watch(ctx context.Context, options WatchOptions) (*history.History, error) 
 	defer cancel()
 	record := traffic.Finish(auditing)
 	record.Cluster, record.RefusalLimit = strings.Join(options.Addrs, ","), options.RefusalLimit
+	record.UnlistedFaults = true
 	return record, nil
 }

@@ -9,8 +9,9 @@ import (
 	"os"
 )
 
-// Format is the version of the record file. Version 2 lacks checks that save after and streams, and version 1 has payments alone.
-const Format = 3
+// Format is the version of the record file. Version 3 may lack timeouts and doesn't say whether it lists all faults,
+// version 2 lacks checks that save after and streams, and version 1 has payments alone.
+const Format = 4
 
 // line is one line of a record file after the header. Exactly one field is set.
 type line struct {

@@ -37,7 +37,9 @@ type Header struct {
 	HedgesWon int `json:"hedges_won,omitempty"`
 	// GuardsPending says that all nodes were of a release that stops a burst across epochs, and loses no pending event unflagged.
 	GuardsPending bool `json:"guards_pending,omitempty"`
-	// SchemaChanges are those that an operator made during the run. None touched an object.
+	// UnlistedFaults says that the cluster may have had faults that the record doesn't list, as when it was only watched.
+	UnlistedFaults bool `json:"unlisted_faults,omitempty"`
+	// SchemaChanges are those that an operator made during the run, in order. None touched an object.
 	SchemaChanges []Span `json:"schema_changes,omitempty"`
 }
 
@@ -138,7 +140,7 @@ type Call struct {
 	SaveAfter bool    `json:"save_after,omitempty"`
 	Start     Instant `json:"start"`
 	End       Instant `json:"end"`
-	// Timeout is how long its caller would wait, if that was limited.
+	// Timeout is how long its caller would wait. A stream's call has none, nor has the late result of a check's event.
 	Timeout time.Duration `json:"timeout,omitempty"`
 	Writes  []Write       `json:"writes,omitempty"`
 	Reads   []Read        `json:"reads,omitempty"` // only those that were answered
@@ -242,6 +244,8 @@ type Fault struct {
 	// Majority is set when a shard may have lost more than one copy, and so may
 	// refuse writes for as long as the fault lasts.
 	Majority bool `json:"majority,omitempty"`
+	// Restarted names the nodes that were started again before End.
+	Restarted []string `json:"restarted,omitempty"`
 	// IDFiles is set when some node had remembered IDs in files apart from its checkpoints.
 	IDFiles bool `json:"id_files,omitempty"`
 	// Whole is when every copy had caught up again.

@@ -18,6 +18,12 @@ const (
 	raceSpan = triesFor
 	// triesFor is a little less than the time for which a sender tries an event that its primaries have taken.
 	triesFor = 25 * time.Second
+	// senderTime is the most for which a sender tries the event of a check that saves after.
+	senderTime = 30 * time.Second
+	// keptFor is how long a copy goes on counting an unsaved event after it last came.
+	keptFor = 40 * time.Second
+	// schemasRemembered is how many changes of the schema a copy can count an unsaved event through.
+	schemasRemembered = 8
 	// settleTime is how long a pending event may take to be saved or flagged, once its sender and its shards are well.
 	settleTime = 2 * time.Second
 )
@@ -139,13 +145,33 @@ func (l *entityHistory) mayLackAnEvent(r reading) bool {
 	return slices.ContainsFunc(l.updates, func(u *update) bool { return u.flaggable < r.call.End && u.acked >= r.owed() })
 }
 
-// mayBeUnableToCount reports whether a reading that counts pending events may be incomplete, because an unsaved event of its
-// entity is from before a schema change. A copy that has restarted, or seen many changes since, can't read such an event.
+// mayBeUnableToCount reports whether a reading that counts pending events may be incomplete, because its copy may hold an
+// unsaved event of the entity under a schema that it doesn't know.
 func (j *judge) mayBeUnableToCount(l *entityHistory, r reading) bool {
-	return r.provisional() && slices.ContainsFunc(j.SchemaChanges, func(change history.Span) bool {
-		return change.Start < r.call.End && slices.ContainsFunc(l.updates, func(u *update) bool {
-			return u.tried < min(change.End, r.call.End) && u.acked >= r.owed() && !r.saves(u)
+	return r.provisional() && slices.ContainsFunc(l.updates, func(u *update) bool {
+		return u.acked >= r.owed() && !r.saves(u) && slices.ContainsFunc(u.tries, func(t attempt) bool {
+			return t.call.Start < r.call.End && r.call.Start < t.keptUntil() && j.mayHaveForgottenSchema(r, t)
 		})
+	})
+}
+
+// keptUntil returns when no copy counts the try's event any more for that try's sake.
+func (t attempt) keptUntil() history.Instant {
+	if t.call.SaveAfter {
+		return t.call.End + senderTime + keptFor + settleTime
+	}
+	return t.call.End + keptFor + settleTime
+}
+
+// mayHaveForgottenSchema reports whether a reading's copy may not know the schema of a try: it has restarted since that was
+// replaced, or has seen too many changes.
+func (j *judge) mayHaveForgottenSchema(r reading, t attempt) bool {
+	changes := slices.DeleteFunc(slices.Clone(j.SchemaChanges), func(change history.Span) bool {
+		return change.End < t.call.Start || change.Start > r.call.End
+	})
+	return len(changes) > schemasRemembered || len(changes) > 0 && slices.ContainsFunc(j.History.Faults, func(f history.Fault) bool {
+		mayBeItsNode := slices.Contains(f.Restarted, r.Node) || !r.labelled() && len(f.Restarted) > 0
+		return mayBeItsNode && changes[0].Start < f.End && f.Start < r.call.End
 	})
 }
 

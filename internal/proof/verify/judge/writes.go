@@ -72,25 +72,6 @@ func (j *judge) judgeRetry(t attempt) {
 	}
 }
 
-// primariesReturn is how long after a fault shards may be handed to copies that have just restarted, and remember no batch.
-const primariesReturn = 5 * time.Second
-
-// mayStayOpen reports whether a try had cause to end with no verdict: it didn't wait for one, it was turned away, it ran out
-// of time or lost its connection, or it met a fault.
-func (j *judge) mayStayOpen(t attempt) bool {
-	c := t.call
-	// A gateway keeps a part of the timeout for its reply. A call with none is a stream's, or the late result of a check.
-	timedOut := c.End-c.Start >= c.Timeout/2
-	if c.SaveAfter || c.Only != "" || t.Code == "overloaded" || timedOut || c.Failure == "transport" {
-		return true
-	}
-	if len(j.History.Faults) == 0 { // a cluster that is only watched has faults that no history lists
-		return true
-	}
-	f := j.faultBefore(c.End)
-	return f != nil && (f.Whole == 0 || c.Start <= max(f.End, f.Whole)+primariesReturn)
-}
-
 // judgeCredit checks that some try answers for having saved a duplicate. One
 // that says unknown, or rejected for some of its entities, may be that try.
 func (j *judge) judgeCredit(tries []attempt) {
@@ -162,7 +143,7 @@ func (j *judge) enter(index int, tries []attempt) {
 		if key == "" {
 			continue
 		}
-		u := &update{Event: e, restated: restated, index: index, sent: never, offered: never, produced: never, acked: never}
+		u := &update{Event: e, restated: restated, index: index, tries: tries, sent: never, offered: never, produced: never, acked: never}
 		u.pending, u.flaggable = j.pendingSince(tries), flaggableSince(tries)
 		var refusal *attempt
 		for i, t := range tries {
@@ -176,7 +157,6 @@ func (j *judge) enter(index int, tries []attempt) {
 				refusal = &tries[i]
 			}
 		}
-		u.tried = u.sent
 		if refusal == nil || j.perhapsOnTime(u) {
 			u.offered = u.sent
 		}

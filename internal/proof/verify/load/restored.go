@@ -25,13 +25,14 @@ func writesInBackup(calls []history.Call, backup history.Span) (kept []history.C
 		if call.Start > backup.End {
 			continue
 		}
-		writes := slices.Clone(call.Writes)
-		for i, w := range writes {
-			if call.End >= backup.Start || w.Status == history.Pending {
-				writes[i] = history.Write{Event: w.Event, Variant: w.Variant, Status: history.Unknown}
+		known := history.Call{Via: call.Via, Start: call.Start, End: call.End, Writes: slices.Clone(call.Writes)}
+		for i, w := range call.Writes {
+			if call.End >= backup.Start || w.Open() { // to the restored cluster, it is a write that got no reply
+				known.Writes[i] = history.Write{Event: w.Event, Variant: w.Variant, Status: history.Unknown}
+				known.Failure = "transport"
 			}
 		}
-		kept = append(kept, history.Call{Via: call.Via, Start: call.Start, End: call.End, Writes: writes})
+		kept = append(kept, known)
 	}
 	return kept
 }

@@ -85,7 +85,9 @@ func (s *subject) finish() {
 	defer cancel()
 	s.must(s.cluster.WaitReady(ctx))
 	s.awaitWrites("afterwards")
-	report := judge.Judge(s.traffic.Finish(ctx))
+	record := s.traffic.Finish(ctx)
+	record.UnlistedFaults = true
+	report := judge.Judge(record)
 	s.Logf("the longest refusal of other writes was %s", report.LongestRefusal)
 	if report.Violations() > 0 || report.Verdicts[judge.Durable].Checked == 0 {
 		s.Errorf("%v\n%s", report.Err(), report)
