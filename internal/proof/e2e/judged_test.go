@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/proof/verify"
 	"github.com/latelydb/lately/internal/proof/verify/faults"
 	"github.com/latelydb/lately/internal/proof/verify/history"
@@ -87,6 +89,12 @@ func (r *judgedRun) duringFault(step func()) {
 	r.faults = append(r.faults, <-ended)
 }
 
+func (r *judgedRun) finish(ctx context.Context) *history.History {
+	record := r.traffic.Finish(ctx)
+	record.Faults, record.SchemaChanges = r.faults, r.changes
+	return record
+}
+
 // wantErased checks that a card has no events, and that the retry of its payment brings none back.
 func (c *cluster) wantErased(card string, paid lately.Event, complete bool) {
 	c.t.Helper()
@@ -129,8 +137,7 @@ func TestAJudgedLoadThroughHandoversChangesOfFieldsErasuresAndARestore(t *testin
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*stepTimeout)
 	defer cancel()
-	record := r.traffic.Finish(ctx)
-	record.Faults, record.SchemaChanges = r.faults, r.changes
+	record := r.finish(ctx)
 	report := wantPromisesKept(t, "first", record)
 	pendingAtGateway := slices.ContainsFunc(record.Calls, func(call history.Call) bool {
 		return call.Via == "gateway" && call.SaveAfter && len(call.Reads) > 0
@@ -165,4 +172,68 @@ func TestAJudgedLoadThroughHandoversChangesOfFieldsErasuresAndARestore(t *testin
 		}
 	}
 	wantPromisesKept(t, "restored", record)
+}
+
+// awaitWrites returns once every shard has acknowledged a write that was sent after the call.
+func (r *judgedRun) awaitWrites() {
+	r.t.Helper()
+	from := r.traffic.Now()
+	eventually(r.t, "every shard to take a write", stepTimeout, func() bool { return r.traffic.WritableSince(from) })
+}
+
+// importTwice imports past events of the load's entities while the next fault begins, and again at once.
+func (r *judgedRun) importTwice(age time.Duration) {
+	export, err := r.traffic.DrawExport(2000, age)
+	must(r.t, err)
+	path := writeFile(r.t, "export.jsonl", string(export.JSON))
+	ended := make(chan history.Fault, 1)
+	go func() { ended <- r.injector.Inject(r.t.Context(), r.traffic) }()
+	for range 2 {
+		// Without a memory of the IDs, the second import is as one of hours later.
+		r.traffic.RecordImport(export, r.timed("import", "--unique-ids", path))
+	}
+	r.faults = append(r.faults, <-ended)
+}
+
+// recoverFromOneNode loses two disks, one after the other, so that the survivor has every acknowledged write. It returns the span of the recovery.
+func (r *judgedRun) recoverFromOneNode() history.Span {
+	fault := history.Fault{Kind: "two lost disks", Majority: true, Start: r.traffic.Now()}
+	must(r.t, r.Kill(0))
+	r.awaitWrites()
+	must(r.t, r.Kill(1))
+	recovery := history.Span{Start: r.traffic.Now()}
+	eventually(r.t, "a recovery", stepTimeout, func() bool { return strings.Contains(r.insist("recover", "--accept-loss"), "go on from the copy on n3") })
+	recovery.End = r.traffic.Now()
+	for node, p := range r.Processes()[:2] {
+		must(r.t, os.RemoveAll(p.Data))
+		must(r.t, r.Restart(node))
+	}
+	r.awaitWrites()
+	fault.End = r.traffic.Now()
+	eventually(r.t, "three copies of every shard", stepTimeout, func() bool {
+		status, err := r.Admin().Status(r.t.Context())
+		return err == nil && status.Balanced && status.Condition == admin.Healthy
+	})
+	fault.Whole = r.traffic.Now()
+	r.faults = append(r.faults, fault)
+	return recovery
+}
+
+// A flag excuses no value, so the judge demands every acknowledged event of the recovered cluster too.
+func TestAJudgedLoadThroughImportsAndARecovery(t *testing.T) {
+	t.Parallel()
+	r := startJudgedRun(t)
+	for _, age := range []time.Duration{20 * time.Minute, 35 * time.Minute, 50 * time.Minute} {
+		r.importTwice(age)
+	}
+	recovery := r.recoverFromOneNode()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*stepTimeout)
+	defer cancel()
+	record := r.finish(ctx)
+	record.Recovery = &recovery
+	report := wantPromisesKept(t, "recovered", record)
+	if report.Seen["writes imported"] == 0 || report.Seen["answers about the time before a recovery"] == 0 {
+		t.Errorf("the run lacked imports or answers after the recovery:\n%s", report)
+	}
 }

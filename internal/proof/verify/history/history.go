@@ -41,6 +41,8 @@ type Header struct {
 	UnlistedFaults bool `json:"unlisted_faults,omitempty"`
 	// SchemaChanges are those that an operator made during the run, in order. None touched an object.
 	SchemaChanges []Span `json:"schema_changes,omitempty"`
+	// Recovery is when an operator ran "lately recover" for every shard, from a copy that had every acknowledged write.
+	Recovery *Span `json:"recovery,omitempty"`
 }
 
 // Span is the time that a command took.
@@ -131,7 +133,7 @@ const (
 // Call is one request and its reply.
 type Call struct {
 	Purpose Purpose `json:"purpose,omitempty"`
-	Via     string  `json:"via"` // "go", "http", "gateway" or "kafka"
+	Via     string  `json:"via"` // "go", "http", "gateway", "kafka" or "import"
 	// Only names the node that was told to answer from its own copies alone.
 	Only      string `json:"only,omitempty"`
 	Named     bool   `json:"named,omitempty"` // its questions were those of a named check
@@ -174,6 +176,8 @@ const (
 	Pending   Status = "pending"
 	// Streamed is no status of the API: the event is in a topic, and every shard's lag has passed it.
 	Streamed Status = "streamed"
+	// Imported is none either: an import of the event has succeeded.
+	Imported Status = "imported"
 )
 
 // Write is one try at saving an event.
@@ -187,7 +191,7 @@ type Write struct {
 
 // Acknowledged reports whether the write is durable for all its entities.
 func (w *Write) Acknowledged() bool {
-	return w.Status == Saved || w.Status == Duplicate || w.Status == Streamed
+	return w.Status == Saved || w.Status == Duplicate || w.Status == Streamed || w.Status == Imported
 }
 
 // Open reports whether the write may yet be saved, or may have been.

@@ -42,10 +42,27 @@ func (j *judge) judgeCalls() {
 			}
 			j.judgeLabels(r, spec)
 			l := j.entity(r.Entity, r.Key)
-			j.expect(WellFormed, !r.Incomplete || l.mayLackAnEvent(r) || j.mayBeUnableToCount(l, r), func() string { return j.describe(r) + " is marked incomplete" })
+			j.judgeFlag(l, r)
 			l.readings = append(l.readings, r)
 		}
 	}
+}
+
+// recoveryGap is how long after a recovery a window may begin and still be incomplete.
+const recoveryGap = time.Minute
+
+// judgeFlag checks that an answer is incomplete only for a cause, and always if its window begins before a recovery.
+func (j *judge) judgeFlag(l *entityHistory, r reading) {
+	if recovery := j.Recovery; recovery != nil && r.call.End > recovery.Start {
+		if r.call.Start > recovery.End && r.call.End-r.Window+clockTolerance < recovery.Start {
+			j.Seen["answers about the time before a recovery"]++
+			j.expect(Durable, r.Incomplete, func() string { return j.describe(r) + " is complete, though its window begins before a recovery" })
+		}
+		if r.FromMs <= j.WallMs(recovery.End+recoveryGap+clockTolerance) { // a named check doesn't say from when
+			return
+		}
+	}
+	j.expect(WellFormed, !r.Incomplete || l.mayLackAnEvent(r) || j.mayBeUnableToCount(l, r), func() string { return j.describe(r) + " is marked incomplete" })
 }
 
 // judgeLabels checks everything about an answer but its value.

@@ -247,6 +247,14 @@ func TestViolationsAreCaught(t *testing.T) {
 		{"flag after a schema change that no unsaved event preceded", func(s *story) {
 			s.SchemaChanges, s.at("after 2").Reads[0].Incomplete = []history.Span{{End: s.at("named").End}}, true
 		}, WellFormed, "incomplete"},
+		{"flag before a recovery", func(s *story) {
+			s.Recovery, s.at("later read").Reads[0].Incomplete = &history.Span{Start: s.now, End: s.now}, true
+		}, WellFormed, "incomplete"},
+		{"no flag after a recovery", func(s *story) { s.Recovery = &history.Span{Start: s.now - time.Second, End: s.now - time.Second} }, Durable, "before a recovery"},
+		{"imported event lost", func(s *story) {
+			s.Events = append(s.Events, history.Event{TimeMs: s.WallMs(-20 * time.Minute), Card: "c", Amount: 108})
+			s.Calls = append(s.Calls, history.Call{Via: "import", Start: s.now - time.Second, End: s.now - time.Second, Writes: wrote(13, history.Imported, "")})
+		}, Durable, "is short"},
 		{"incomplete answer", func(s *story) { s.at("later read").Reads[0].Incomplete = true }, WellFormed, "incomplete"},
 		{"forwarded against orders", func(s *story) { s.at("later read").Only = "n1" }, WellFormed, "forwarded"},
 		{"valid request called invalid", func(s *story) { s.at("aimed write").Failure = "invalid" }, WellFormed, "failed as invalid"},

@@ -60,7 +60,7 @@ func (j *judge) describeTry(t attempt) string {
 // judgeRetry checks a try that left after its event had been acknowledged.
 func (j *judge) judgeRetry(t attempt) {
 	switch {
-	case t.Open() && j.mayStayOpen(t), t.Status == history.Streamed:
+	case t.Open() && j.mayStayOpen(t), t.Status == history.Streamed, t.Status == history.Imported:
 	case t.Variant == history.OtherAmount:
 		j.expect(Once, t.Status == history.Rejected && t.Code == "id_conflict", func() string {
 			return j.describeTry(t) + ", though its ID was already saved with another amount"
@@ -113,7 +113,7 @@ func (j *judge) judgeLateness(e *history.Event, tries []attempt) {
 		youngest, oldest := age(first)-clockTolerance, age(t.call.End)+clockTolerance
 		var allowed bool
 		switch {
-		case t.Open():
+		case t.Open(), t.Status == history.Imported:
 			continue
 		case t.Acknowledged():
 			allowed = youngest <= lateLimit && oldest >= -earlyLimit
