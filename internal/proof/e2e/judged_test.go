@@ -202,7 +202,9 @@ func (r *judgedRun) recoverFromOneNode() history.Span {
 	r.awaitWrites()
 	must(r.t, r.Kill(1))
 	recovery := history.Span{Start: r.traffic.Now()}
-	eventually(r.t, "a recovery", stepTimeout, func() bool { return strings.Contains(r.insist("recover", "--accept-loss"), "go on from the copy on n3") })
+	eventually(r.t, "a recovery", stepTimeout, func() bool {
+		return strings.Contains(r.insist("recover", "--accept-loss"), "go on from the copy on n3")
+	})
 	recovery.End = r.traffic.Now()
 	for node, p := range r.Processes()[:2] {
 		must(r.t, os.RemoveAll(p.Data))

@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/internal/store/mark"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -22,7 +25,8 @@ func TestNodesThatAllStopAtOnceMarkWhatTheyGiveUp(t *testing.T) {
 	stopAllBesideARefusedEvent(t, 3)
 }
 
-func stopAllBesideARefusedEvent(t *testing.T, nodes int) {
+// startWithARefusedEvent returns a cluster whose first node is trying to save the event of a check. From their next start on, the nodes have room.
+func startWithARefusedEvent(t *testing.T, nodes int) *cluster {
 	var flags []string
 	c := start(t, dev.Options{Nodes: nodes, Shards: 1, Schema: []byte(singleSchema), NodeArgs: func(int) []string { return flags }})
 	for i := range 100 {
@@ -50,18 +54,45 @@ func stopAllBesideARefusedEvent(t *testing.T, nodes int) {
 		defer response.Body.Close()
 		return json.NewDecoder(response.Body).Decode(&reply) == nil && len(reply.Answers) == 1 && reply.Answers[0].Value == 1
 	})
+	flags = nil
+	return c
+}
+
+func stopAllBesideARefusedEvent(t *testing.T, nodes int) {
+	c := startWithARefusedEvent(t, nodes)
 	for i := range nodes {
 		must(t, c.Signal(i, syscall.SIGTERM))
 	}
 	for i := range nodes {
 		must(t, c.awaitExit(i))
 	}
-	flags = nil
 	for i := range nodes {
 		must(t, c.Restart(i))
 	}
 	c.awaitReady()
-	if got := ask(t, dial(t, c.Addrs()), attemptsOfC1()); got.Value == 0 && got.Complete {
-		t.Error("the event has vanished, and the answer is complete")
+	c.wantEventOrFlag()
+}
+
+func (c *cluster) wantEventOrFlag() {
+	c.t.Helper()
+	if got := ask(c.t, dial(c.t, c.Addrs()), attemptsOfC1()); got.Value == 0 && got.Complete {
+		c.t.Error("the event has vanished, and the answer is complete")
 	}
+}
+
+// A node that has left its receipts is no part of a majority, which the event's mark needs. Without receipts, it would wait for the dead node.
+func TestANodeThatStopsBesideADeadOneMarksItsEventsAndThenLeavesReceipts(t *testing.T) {
+	t.Parallel()
+	c := startWithARefusedEvent(t, 3)
+	m, err := c.Admin().Map(t.Context())
+	must(t, err)
+	must(t, c.Kill(2))
+	must(t, c.Signal(0, syscall.SIGTERM))
+	must(t, c.awaitExit(0))
+	// A busy machine can keep the peer from taking them within the second that the node waits.
+	if !strings.Contains(c.Processes()[0].LogTail(), "a peer took no receipt") {
+		must(t, os.Remove(mark.Path(c.MarkDir(), m.Cluster, "n1"))) // as a reboot does
+	}
+	must(t, c.Restart(0))
+	c.wantEventOrFlag()
 }
