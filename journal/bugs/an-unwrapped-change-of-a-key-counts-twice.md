@@ -1,0 +1,15 @@
+# In a file of unwrapped change records, a changed key counts twice although the records show it
+
+State: open
+
+**Found by** a review of [the limits that no fix can remove](../inherent-limits.md), which took every unwrapped record to lack its place in the database's log.
+
+**How it shows.** A file has the insert of a row, and the update of its primary key as a delete and an insert with the same `__source_lsn`. With `--changes insert` it gives two events. The same records in Debezium's envelope are refused.
+The records were written by hand, and not by a connector.
+
+**Cause.** `namesPlace` in `internal/ingest/keychanges.go` knows the members of `source` and CloudEvents' attributes, and not those that `ExtractNewRecordState` adds.
+
+**A fix to weigh.** It could take members that begin with `__source_` too. But the manual has users add only `source.ts_ms`, which a delete shares with every insert of the same millisecond, so that would refuse
+many right files. Only members that name a place, such as `__source_lsn`, are safe evidence, and each connector has its own. Without them or without the deletes, the limit is inherent.
+
+**Test.** `TestKnownAChangedKeyInAFileOfUnwrappedRecordsIsRefused` in `internal/ingest`.
