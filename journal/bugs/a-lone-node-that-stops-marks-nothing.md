@@ -42,4 +42,4 @@ With receipts last, the stop took 10.4 s, the event was marked, and the node ser
 
 ## Test
 
-`TestALoneNodeMarksWhatItGivesUpAsItStops` and `TestNodesThatAllStopAtOnceMarkWhatTheyGiveUp` in `e2e`.
+`TestALoneNodeMarksWhatItGivesUpAsItStops` and `TestNodesThatAllStopAtOnceMarkWhatTheyGiveUp` in `e2e`. `TestANodeThatStopsBesideADeadOneMarksItsEventsAndThenLeavesReceipts` holds the order of the receipts.

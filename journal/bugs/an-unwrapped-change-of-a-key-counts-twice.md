@@ -5,7 +5,7 @@ State: open
 **Found by** a review of [the limits that no fix can remove](../inherent-limits.md), which took every unwrapped record to lack its place in the database's log.
 
 **How it shows.** A file has the insert of a row, and the update of its primary key as a delete and an insert with the same `__source_lsn`. With `--changes insert` it gives two events. The same records in Debezium's envelope are refused.
-The records were written by hand, and not by a connector.
+The test makes the records up, and no connector was tried.
 
 **Cause.** `namesPlace` in `internal/ingest/keychanges.go` knows the members of `source` and CloudEvents' attributes, and not those that `ExtractNewRecordState` adds.
 

@@ -15,7 +15,10 @@ and killed, it changes the fields, erases two cards and takes a backup. The same
 A copy that has restarted since, or has seen over eight changes, can't read such an event, and says so. Without that flag, 20 of 20 runs passed. The flag is true, so the judge allows it for just those checks and entities.
 It still bounds their values.
 
-**What remains.** The judge knows no erasure, so the erased cards are outside the load, and the test checks them itself. Imports, repairs and `lately recover` are in no judged run. The consumer has met only an imitation of Kafka, as
+**Imports and a recovery.** `TestAJudgedLoadThroughImportsAndARecovery` imports past events of the load's own entities, twice each, while a node is stopped, slowed or killed. It then loses two disks under load, and runs `lately recover`.
+The disks go one after the other, so the survivor has every acknowledged write, and the judge demands them all, and a flag on every window that begins before the recovery. It found no bug.
+
+**What remains.** The judge knows no erasure, so the erased cards are outside the load, and the test checks them itself. Repairs, and a recovery that really loses writes, are in no judged run. The consumer has met only an imitation of Kafka, as
 [its page](../../docs/kafka.md) says, and CI skips the long test of a restore's gap.
 
-**Cost.** The test takes about 20 s.
+**Cost.** Each test takes about 20 s.

@@ -11,3 +11,13 @@ Found by a review of the tests and the manual.
 **Fix.** Each excuse goes with its bug. `judgeRacingAfter` compares checks within 25 s, `pendingSince` holds every `pending` event to the promise, and `couldReachNewPrimaries` is gone. `judgeRetry` accepts `unknown` only from a call that didn't wait, was refused for load, used half of its timeout, lost its connection or met a fault. `judgePositions` wants equal answers at equal positions.
 
 **Test.** In `internal/proof/verify/judge`, `TestABurstIsJudgedForAsLongAsItsEventsArePending` fails with the span of 1.5 s, and the cases "retry is unknown with no cause" and "two answers at one position" cover the last two.
+
+## Two excuses that were still too wide
+
+A review found that any schema change excused a flag for ever, on every entity with an earlier event that was never saved, which a rejected one is. And an `unknown` retry passed if its call had no timeout, as
+the late result of a check's event hasn't, or if the record listed no fault, as in the stress tests and with `--addr`.
+
+The flag needs a try from before the change that a copy may still hold, and a restart of the node that answered or nine changes since. A check's event must have had its sender's time. A record says whether it lists
+all faults, and if it doesn't, another call within 5 s must have failed or shown a new epoch. That takes format 4, and in older records any retry may be `unknown`.
+
+Nine cases of `excuses_test.go` failed before for leniency. The manual lacked that cause of a flag, and has it.
