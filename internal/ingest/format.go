@@ -51,7 +51,7 @@ func openFile(source Source, p *plan, read *atomic.Int64) (*file, error) {
 
 var (
 	startOfArray   = regexp.MustCompile(`^\s*\[\s*[{\]]`)
-	startOfRequest = regexp.MustCompile(`^\s*\{\s*("timeout_ms"\s*:\s*\d+\s*,\s*)?"events"\s*:\s*\[`)
+	startOfRequest = regexp.MustCompile(`^\s*\{\s*(` + timeoutPattern + `\s*,\s*)?"events"\s*:\s*\[`)
 	startOfPretty  = regexp.MustCompile(`^\s*\{[ \t]*[\r\n]`)
 	// A CSV header can begin with ORC too, but has no control characters.
 	startOfORC    = regexp.MustCompile(`^ORC(?s:.{0,32})[\x00-\x08\x0e-\x1f]`)

@@ -28,8 +28,10 @@ type jsonSequence struct{}
 // betweenObjects is what may stand between the objects of a sequence, or at its ends.
 const betweenObjects = " \t\r\n,[]}" + byteOrderMark
 
-// timeoutMember is the only other member that the body of a request to save events can have.
-var timeoutMember = regexp.MustCompile(`,?"timeout_ms"\s*:\s*\d+`)
+// timeoutPattern matches the only other member that the body of a request to save events can have.
+const timeoutPattern = `"timeout_ms"\s*:\s*\d+`
+
+var timeoutMember = regexp.MustCompile(`,?` + timeoutPattern)
 
 func (jsonSequence) wholeRecords(text string) int {
 	for at := 0; ; {
