@@ -126,7 +126,8 @@ type Sample struct {
 	decoder  *Decoder
 	survey   *survey
 	keywords []keywords
-	spelling error // from the first record that checkSpelling refuses
+
+	unconfirmed []Unconfirmed // of the first record that has any
 }
 
 // NewSample checks the mapping against the schema.
@@ -148,7 +149,9 @@ func (s *Sample) Add(record Record) bool {
 		walker.build(new(api.Event), nil, values) != nil {
 		return false
 	}
-	s.spelling = cmp.Or(s.spelling, s.decoder.checkSpelling(record))
+	if s.unconfirmed == nil {
+		s.unconfirmed = s.decoder.Unconfirmed(record)
+	}
 	for _, ignored := range samples {
 		walker.survey.sample(walker.builder, ignored.column, ignored.value, values)
 	}
@@ -168,7 +171,12 @@ func (s *Sample) CheckFirst() error {
 }
 
 // CheckSpelling returns an error if a key, a member or an ID is a value that Parquet spells differently.
-func (s *Sample) CheckSpelling() error { return s.spelling }
+func (s *Sample) CheckSpelling() error {
+	if s.unconfirmed == nil {
+		return nil
+	}
+	return errors.New(s.unconfirmed[0].String())
+}
 
 // CheckIgnored returns an error if a member that is ignored is probably a field under another name.
 func (s *Sample) CheckIgnored() error { return s.survey.checkIgnored(s.decoder.json.plan, false) }

@@ -17,7 +17,7 @@ import (
 //
 // Clusters hold keys, members and IDs in all four spellings, so none may change. Where the two formats can meet, the
 // operator must instead confirm a spelling with --verbatim: in a Parquet file for a cluster that has a stream, and in a
-// new stream's Avro for a cluster that has earlier events.
+// stream's Avro, if the stream begins to bring such a type to a cluster that has events.
 
 // midnightOf reads a count of days since 1970, as both formats store a date.
 func midnightOf(days int64) time.Time { return time.Unix(days*int64(api.Day/time.Second), 0).UTC() }
@@ -41,16 +41,26 @@ func errUnlikeAvro(s *slot, in *input) error {
 		"If a stream brings it as Avro, export the column as text in that spelling; if none does, give --verbatim %s", api.Quote(in.text()), avro, argument(cmp.Or(s.part, s.name)))
 }
 
-// checkSpelling refuses the Avro record that was last read if it has a type which a Parquet file spells differently.
-// The type decides, even of a null, since a stream is new only until its first event.
-func (d *Decoder) checkSpelling(record Record) error {
+// Unconfirmed is a column of an Avro record that gives a key, a member or an ID in a spelling which isn't Parquet's.
+type Unconfirmed struct {
+	Column   string
+	verbatim string // what the operator would confirm
+}
+
+func (u Unconfirmed) String() string {
+	return fmt.Sprintf("%s is a date or a timestamp, which Avro spells as 2027-01-05T00:00:00Z or with all its decimals, and Parquet doesn't, so a value could count as two. "+
+		"If every other sender and file spells it as Avro does, give --verbatim %s; if not, have the producer write it as text", api.Quote(u.Column), argument(u.verbatim))
+}
+
+// Unconfirmed follows the decoding of a record. The type decides, even of a null, so that a
+// stream is judged before its first such value.
+func (d *Decoder) Unconfirmed(record Record) (columns []Unconfirmed) {
 	for _, m := range record.marks {
 		for i := range d.json.firstDropped {
 			if s := &d.json.slots[i]; m.kind == unlikeParquet && s.needsOneSpelling() && d.json.columnOf(i) == m.path {
-				return fmt.Errorf("%s is a date or a timestamp, which Avro spells as 2027-01-05T00:00:00Z or with all its decimals, and Parquet doesn't, so a value could count as two. "+
-					"If every other sender and file spells it as Avro does, give --verbatim %[1]s; if not, have the producer write it as text", s.name)
+				columns = append(columns, Unconfirmed{m.path, cmp.Or(s.part, s.name)})
 			}
 		}
 	}
-	return nil
+	return columns
 }

@@ -1,6 +1,6 @@
 # A new Avro stream passes the check of spellings if its first record has no date
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester. Release 18b4357 counts two as well: the fix (9ee6035) is incomplete.
 
@@ -19,9 +19,16 @@ The check goes by values, though the Avro schema shows the type in the first rec
 That alone left the tester's steps wrong, and so were those with a date in the first record. The consumer knew of earlier events only if their IDs were forgotten, so it missed an import of the last 10 minutes.
 It asks each shard whether it has any event (`InspectHasEvents`), once every node knows rules 4.
 
-**Still open.** The type must be in the first event. A date inside a record that is null there, or one that a later schema adds, comes when the stream is established, and gets at most the warning.
+That still judged only a new stream. A date inside a record that was null in the first event, or one that a later schema added, came when the stream was established, and got at most the warning.
+So every record is checked (`internal/tools/consume/spelling.go`), and what counts as established is the column, and not the stream. A column with such a type is admitted if the cluster has no events,
+or if one of the last 10,000 records that the stream has taken from some partition has it. Otherwise the consumer stops before the record. It passes no such record, so a restart stops there again.
 
-**Cost.** Beside earlier events, a new stream needs `--verbatim` for such a key, member or ID even if all its values are null or whole milliseconds.
+One spelling for both formats would remove the cause. That was tried earlier, and [split members at the upgrade](one-value-gets-two-keys.md), since clusters hold both. Asking every stream for `--verbatim` would stop sound consumers at the upgrade.
 
-**Test.** `TestATrialJudgesAvrosSpellingByItsTypes`, and for the rest `TestKnownATrialSeesADateInsideANullRecord`, in `internal/ingest`;
-`TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents` in `internal/proof/e2e`.
+**Limit.** A stream that has brought Avro's spelling beside Parquet's under the last release goes on, with a warning. Its cluster has both already, and can't show that.
+
+**Cost.** Beside earlier events, a stream needs `--verbatim` for such a key, member or ID even if all its values are null or whole milliseconds, and even if the earlier events are its own.
+A consumer that starts without the flag reads up to 30 s of earlier records first. It stops if the brokers have deleted those, or if none of them had the record that holds the date.
+
+**Test.** `TestATrialJudgesAvrosSpellingByItsTypes` in `internal/ingest`;
+`TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents` and `TestAStreamConfirmsAnAvroDateThatComesAfterItsFirstEvent` in `internal/proof/e2e`.

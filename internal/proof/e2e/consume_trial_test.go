@@ -63,3 +63,52 @@ func TestANewStreamConfirmsAnAvroDateOnlyBesideOtherEvents(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamConfirmsAnAvroDateThatComesAfterItsFirstEvent(t *testing.T) {
+	const (
+		start = `{"type": "record", "name": "Value", "fields": [{"name": "id", "type": "string"}, {"name": "time", "type": "long"}, {"name": "amount", "type": "long"},
+			{"name": "card_id", "type": "string"}`
+		dated            = `, {"name": "order", "type": ["null", {"type": "record", "name": "Order", "fields": [{"name": "day", "type": {"type": "int", "logicalType": "date"}}]}]}`
+		plainID, datedID = 7, 8
+	)
+	payment := func(schemaID byte, id string, order ...int64) *kgo.Record {
+		value := append([]byte{0, 0, 0, 0, schemaID, 2}, id...)
+		value = append(binary.AppendVarint(binary.AppendVarint(value, time.Now().UnixMilli()), 10), "\x04c0"...)
+		for _, n := range order {
+			value = binary.AppendVarint(value, n)
+		}
+		return &kgo.Record{Value: value}
+	}
+	for name, c := range map[string]struct {
+		schemaID byte
+		order    []int64
+		refused  bool
+	}{
+		"by a later schema":        {plainID, nil, true},
+		"in a record that is null": {datedID, []int64{0}, true},
+		"as it did before":         {datedID, []int64{1, 20_823}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, registry := startStreamed(t), srfake.New()
+			defer registry.Close()
+			registry.SeedSchema("payments", 1, plainID, sr.Schema{Schema: start + "]}"})
+			registry.SeedSchema("payments", 2, datedID, sr.Schema{Schema: start + dated + "]}"})
+			args := []string{"--schema-registry", registry.URL(), "--set", "type=payment,outcome=ok", "--id-from", "id,order.day"}
+			s.sendRecord(payment(c.schemaID, "a", c.order...))
+			consumer := s.consume(args...)
+			s.spent[0] = 10
+			s.wantAll(true)
+			s.interrupt(consumer)
+
+			s.sendRecord(payment(datedID, "b", 1, 20_823))
+			if c.refused {
+				s.refused("--verbatim order.day", s.consumeArgs(args...)...)
+				s.refused("--verbatim order.day", s.consumeArgs(args...)...)
+				args = append(args, "--verbatim", "order.day")
+			}
+			s.consume(args...)
+			s.spent[0] = 20
+			s.wantAll(true)
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -31,6 +32,8 @@ type Feed struct {
 	EpochEnds func(ctx context.Context, epochs map[int]int32) (map[int]int64, error)
 	// Rules returns the newest rules that every node knows.
 	Rules func() codec.Rules
+	// admitSpelling returns nil if the stream may bring a column in Avro's spelling. A feed of JSON needs none.
+	admitSpelling func(context.Context, ingest.Unconfirmed) error
 
 	Counts      *Counts
 	Log         *slog.Logger

@@ -56,8 +56,11 @@ type Reader struct {
 	columns []string // those of the mapping's that name a record's key, headers or timestamp
 	encoder *codec.Encoder
 
-	fields  []api.Field
-	time    int64 // of the last event
+	// Of the last event:
+	fields      []api.Field
+	time        int64
+	unconfirmed []ingest.Unconfirmed
+
 	updates []codec.Update
 	bytes   []byte
 	// The updates of the records that are being added, by shard: those to queue, and those of untimely events.
@@ -83,6 +86,7 @@ func (r *Reader) event(ctx context.Context, record *kgo.Record) (api.Event, erro
 	}
 	event, err := r.decoder.DecodeRecord(value, r.fields[:0])
 	r.fields, r.time = event.Fields, event.Time.UnixMilli()
+	r.unconfirmed = r.decoder.Unconfirmed(value)
 	if noEvent, isNoEvent := errors.AsType[ingest.NoEventError](err); isNoEvent {
 		return event, skipped{noEvent.Error()}
 	}
@@ -216,6 +220,11 @@ func (f *Feed) encodeAll(ctx context.Context, r *Reader, p *partition, records [
 		rejected, err := r.encode(ctx, e, arrivedAfter)
 		switch skip, isSkipped := errors.AsType[skipped](err); {
 		case err == nil:
+			for _, column := range r.unconfirmed {
+				if err := f.admitSpelling(ctx, column); err != nil {
+					return read, nil, err
+				}
+			}
 		case isSkipped:
 			f.skip(record, skip)
 			continue

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -41,6 +42,8 @@ type Config struct {
 	Format   Format
 	Log      *slog.Logger
 	Counts   Counts
+
+	spellings sync.Map // the ingest.Unconfirmed columns that are admitted
 }
 
 // Run consumes until ctx ends. Once it has started, it outlasts any outage of the cluster or the brokers, and returns

@@ -24,6 +24,7 @@ type session struct {
 	stampedByBrokers bool
 	readers          []*Reader
 	trial            trial
+	judgingSpelling  sync.Mutex
 
 	feed         *Feed
 	group        *kgo.Client
@@ -49,6 +50,7 @@ func (s *session) run(ctx context.Context, seenEnds map[int]seenEnd) (err error)
 	s.feed.Log = s.Log
 	s.feed.seenEnds = seenEnds
 	s.feed.EpochEnds = s.brokers.epochEnds
+	s.feed.admitSpelling = s.admitSpelling
 	s.feed.Rules = func() codec.Rules { return s.cluster.Map().Rules }
 	if s.DeadLetters != "" {
 		s.feed.DeadLetter = s.deadLetter

@@ -7,21 +7,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
-	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // trialRecords is how many events a session judges its mapping by, and for how many a stream counts as new.
 const trialRecords = 10_000
-
-// maxSearch is how long a consumer reads through a snapshot in search of events, for a trial.
-const maxSearch = 30 * time.Second
 
 // trial looks for a field that the records have under another name, since every answer from it would be short.
 type trial struct {
@@ -30,8 +25,6 @@ type trial struct {
 	warned bool // of missing fields
 	left   int
 	passed int64 // records that were no events, such as a snapshot's rows
-
-	spellingJudged bool
 }
 
 // check returns a *Stop if the records so far would refuse a new stream.
@@ -72,10 +65,6 @@ func (s *session) tryMapping(ctx context.Context, fetches kgo.Fetches) error {
 	if _, isStop := errors.AsType[*Stop](err); isStop {
 		err = s.judgeWithStart(ctx)
 	}
-	if err == nil && !t.spellingJudged && t.CheckSpelling() != nil {
-		t.spellingJudged = true
-		err = s.refuseIfMixed(ctx, t.CheckSpelling())
-	}
 	if err != nil {
 		return err
 	}
@@ -111,29 +100,6 @@ func (s *session) judgeWithStart(ctx context.Context) error {
 	return nil
 }
 
-// refuseIfMixed refuses a new stream if the cluster has earlier events, which came in other ways.
-func (s *session) refuseIfMixed(ctx context.Context, cause error) error {
-	found := make([]bool, s.shards.Codec().Shards())
-	err := s.shards.each(ctx, func(ctx context.Context, shard int) (err error) {
-		found[shard], err = s.hasEvents(ctx, shard)
-		return err
-	})
-	if err != nil || !slices.Contains(found, true) {
-		return err
-	}
-	return s.refuseIfNew(ctx, s.trial.passed, stop("%v", cause))
-}
-
-// hasEvents reports whether a shard has taken any event. Earlier nodes show a consumer only those whose IDs they have forgotten.
-func (s *session) hasEvents(ctx context.Context, shard int) (bool, error) {
-	if s.feed.Rules() < codec.RulesV4 {
-		held, err := inspect(ctx, s.shards, shard)
-		return err == nil && held.Forgotten > 0, err
-	}
-	answer, err := query(ctx, s.shards, shard, codec.Inspection{Kind: codec.InspectHasEvents})
-	return slices.Equal(answer, []byte{1}), err
-}
-
 // readStartAgain adds the first records that the stream has taken to the sample, and counts those that were no events. The
 // shards keep only offsets, by which a stream that began with a snapshot looks old before it has brought any event.
 func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
@@ -141,46 +107,24 @@ func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
 	if err != nil || held.Named(s.Name) == nil {
 		return 0, err
 	}
-	starts, ends := map[int32]kgo.Offset{}, map[int32]int64{}
+	taken := map[int32]offsetRange{}
 	for number, p := range held.Named(s.Name).Partitions {
-		if end := kafkaOffset(p.Offset); end > p.Start {
-			starts[int32(number)], ends[int32(number)] = kgo.NewOffset().At(p.Start), end
+		taken[int32(number)] = offsetRange{p.Start, kafkaOffset(p.Offset)}
+	}
+	others := 0
+	err = s.readAgain(ctx, taken, func(record *kgo.Record) (more bool) {
+		_, err := s.trial.reader.event(ctx, record)
+		if _, isSkipped := errors.AsType[skipped](err); isSkipped || record.Attrs.IsControl() {
+			count++
+		} else {
+			others++
 		}
-	}
-	if len(ends) == 0 {
-		return 0, nil
-	}
-	batches := &unpacker{one: s.unpacker.one}
-	client, err := kgo.NewClient(slices.Concat(s.Kafka, s.fetchOptions(), []kgo.Opt{
-		kgo.WithDecompressor(batches), kgo.KeepControlRecords(), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
-	})...)
-	if err != nil {
-		return 0, err
-	}
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, maxSearch)
-	defer cancel()
-	for others := 0; others <= trialRecords && len(ends) > 0 && ctx.Err() == nil; batches.startPoll() {
-		for record := range client.PollFetches(ctx).RecordsAll() {
-			end := ends[record.Partition]
-			if record.Offset+1 >= end {
-				delete(ends, record.Partition)
-			}
-			if record.Offset >= end {
-				continue
-			}
-			_, err := s.trial.reader.event(ctx, record)
-			if _, isSkipped := errors.AsType[skipped](err); isSkipped || record.Attrs.IsControl() {
-				count++
-			} else {
-				others++
-			}
-			if value, err := s.trial.reader.format.read(ctx, record, s.trial.reader.columns); err == nil && !record.Attrs.IsControl() {
-				s.trial.Add(value)
-			}
+		if value, err := s.trial.reader.format.read(ctx, record, s.trial.reader.columns); err == nil && !record.Attrs.IsControl() {
+			s.trial.Add(value)
 		}
-	}
-	return count, nil
+		return others <= trialRecords
+	})
+	return count, err
 }
 
 // describeMissing returns "" if every field that objects use has come in some record.

@@ -1,0 +1,51 @@
+package consume
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// maxSearch is how long a consumer reads records only to look at them, as through a snapshot in search of events.
+const maxSearch = 30 * time.Second
+
+// offsetRange is a partition's offsets from start up to, but without, end.
+type offsetRange struct{ start, end int64 }
+
+// readAgain shows records that the stream has taken, as far as the brokers have them, until look wants no more or
+// maxSearch has passed.
+func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, look func(*kgo.Record) (more bool)) error {
+	maps.DeleteFunc(ranges, func(_ int32, r offsetRange) bool { return r.end <= r.start })
+	if len(ranges) == 0 {
+		return nil
+	}
+	starts := map[int32]kgo.Offset{}
+	for number, r := range ranges {
+		starts[number] = kgo.NewOffset().At(r.start)
+	}
+	batches := &unpacker{one: s.unpacker.one}
+	client, err := kgo.NewClient(slices.Concat(s.Kafka, s.fetchOptions(), []kgo.Opt{
+		kgo.WithDecompressor(batches), kgo.KeepControlRecords(), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
+	})...)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, maxSearch)
+	defer cancel()
+	for ; len(ranges) > 0 && ctx.Err() == nil; batches.startPoll() {
+		for record := range client.PollFetches(ctx).RecordsAll() {
+			end := ranges[record.Partition].end
+			if record.Offset+1 >= end {
+				delete(ranges, record.Partition)
+			}
+			if record.Offset < end && !look(record) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
