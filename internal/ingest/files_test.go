@@ -84,6 +84,9 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"pretty objects":     strings.ReplaceAll(strings.Join(reference.events, "\n"), `{"`, "{\n  \""),
 		"request body":       `{"events": [` + strings.Join(reference.events, ", ") + "] }",
 		"timeout last":       `{"events": [` + strings.Join(reference.events, ", ") + `], "timeout_ms": 500 }`,
+		"timeout null":       `{"events": [` + strings.Join(reference.events, ", ") + `], "timeout_ms": null}`,
+		"timeout as a float": `{"timeout_ms": 500.0, "events": [` + strings.Join(reference.events, ", ") + "]}",
+		"timeout as text":    `{"events": [` + strings.Join(reference.events, ", ") + `], "timeout_ms": "500"}`,
 		"timeout first":      `{"timeout_ms": 500, "events": [` + strings.Join(reference.events, ", ") + "]}",
 		"JSON names":         strings.NewReplacer("card_id", "cardId", "amount", "Amount", `"id"`, `"_id"`).Replace(strings.Join(reference.events, "\n")),
 		"JSON Lines": `{"id":"e1","time":1799143200250,"type":"payment","amount":"1299","card_id":"007","merchant_id":"Caf\u00e9 Nord"}

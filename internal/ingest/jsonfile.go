@@ -28,8 +28,9 @@ type jsonSequence struct{}
 // betweenObjects is what may stand between the objects of a sequence, or at its ends.
 const betweenObjects = " \t\r\n,[]}" + byteOrderMark
 
-// timeoutPattern matches the only other member that the body of a request to save events can have.
-const timeoutPattern = `"timeout_ms"\s*:\s*\d+`
+// timeoutPattern matches the only other member that the body of a request to save events can have. JSON libraries
+// write it as null if it isn't set, and some as 500.0 or in quotes.
+const timeoutPattern = `"timeout_ms"\s*:\s*(null|"?\d[\d.eE+]*"?)`
 
 var timeoutMember = regexp.MustCompile(`,?` + timeoutPattern)
 
