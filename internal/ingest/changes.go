@@ -275,9 +275,9 @@ func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func
 	sendTimes, changeTime := e.times(headers)
 	for i := range b.slots[:b.firstDropped] {
 		switch column, s := columnOf(i), &b.slots[i]; {
-		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, column):
+		case slices.Contains(b.timeSlots, i) && slices.Contains(sendTimes, column) && !s.verbatim:
 			return fmt.Errorf("%w: %s is when the connector sent the change, so one that it sends again would count twice. "+
-				"Take the time from the row, or give --rename %s", ErrUnfitMapping, column, argument(changeTime+"=time"))
+				"Take the time from the row, or give --rename %s. If the record has no other time, --verbatim time accepts this one, and that risk", ErrUnfitMapping, column, argument(changeTime+"=time"))
 		case slices.Contains(b.idSlots, i) && e.isCanal() && column == e.prefix+"id":
 			return fmt.Errorf("%w: %s numbers Canal's batches, so different rows would count as one. Name the table's key, as --id-from %sdata.0.COLUMN",
 				ErrUnfitMapping, column, e.prefix)

@@ -35,6 +35,8 @@ func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
 		{`{"id":1,"__deleted":"true"}`, "", NoEventError{Delete}},
 		{`{"after":ROW,"op":"c","source":{"ts_ms":1799100000000},"ts_ms":1799100000001}`, "--flatten after --rename source.ts_ms=time", nil},
 		{`{"after":ROW,"op":"c","source":{"ts_ms":1799100000000},"ts_ms":1799100000001}`, "--flatten after --rename ts_ms=time", ErrUnfitMapping},
+		{`{"after":ROW,"op":"c","source":{"app":"shop"},"ts_ms":1799100000000}`, "--flatten after --rename ts_ms=time", ErrUnfitMapping},
+		{`{"after":ROW,"op":"c","source":{"app":"shop"},"ts_ms":1799100000000}`, "--flatten after --rename ts_ms=time --verbatim time", nil},
 		{maxwell + `"type":"update","data":ROW}`, "--flatten data", NoEventError{Update}},
 		{maxwell + `"type":"bootstrap-start","data":{}}`, "--flatten data", NoEventError{marker}},
 		{maxwell + `"type":"table-alter","sql":"ALTER"}`, "--flatten data", NoEventError{marker}},
@@ -106,6 +108,15 @@ func TestNoChangeIsTimedByItsSending(t *testing.T) {
 			}
 			if _, err := decoder.DecodeRecord(Record{JSON: []byte(record), Headers: Headers{Op: c.opHeader}}, nil); !errors.Is(err, want) {
 				t.Errorf("%s timed by %s: got %v, want %v", record, column, err, want)
+			} else if err != nil && !strings.Contains(err.Error(), "--verbatim time") {
+				t.Errorf("%s timed by %s: no cure for a record without another time: %v", record, column, err)
+			}
+			m.Verbatim = []string{"time"}
+			if decoder, err = NewDecoder(s, &m); err != nil {
+				t.Fatal(err)
+			}
+			if event, err := decoder.DecodeRecord(Record{JSON: []byte(record), Headers: Headers{Op: c.opHeader}}, nil); err != nil || event.Time.UnixMilli() != 1799100000000 {
+				t.Errorf("%s timed by %s, confirmed: got %v and %v", record, column, event.Time, err)
 			}
 		}
 	}

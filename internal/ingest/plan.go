@@ -121,7 +121,7 @@ func (p *plan) check() error {
 		{"--rename", slices.Sorted(maps.Values(p.Rename)), []string{"id", "time"}},
 		{"--set", slices.Sorted(maps.Keys(p.Set)), nil},
 		{"--absent", p.Absent, nil},
-		{"--verbatim", p.Verbatim, idNames},
+		{"--verbatim", p.Verbatim, append(idNames, "time")},
 		{"--numeric", p.Numeric, []string{"id"}},
 	} {
 		for _, name := range setting.fields {

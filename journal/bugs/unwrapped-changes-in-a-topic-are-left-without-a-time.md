@@ -22,4 +22,5 @@ The [fix of records' timestamps](a-records-timestamp-doubles-unwrapped-changes.m
 and names `source.ts_ms`, which in an unwrapped record is `__source_ts_ms`.
 
 **Fix.** The changelog's upgrade step gives the order: correct the connector, let the old consumer read what is in the topic, and then change the flag. The refusal stays, since such a record
-that is sent again gets a new time, and counts twice. The product is unchanged, so the steps above still end with dead letters, flagged.
+that is sent again gets a new time, and counts twice. The steps above still end with dead letters, flagged. An operator who has missed that order can read the backlog
+with [`--verbatim time`](events-shaped-like-changes-have-no-time.md), which the refusal names.
