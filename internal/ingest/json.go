@@ -43,6 +43,7 @@ type jsonNode struct {
 
 	sampledFor *survey
 	samples    int
+	value      api.Value // in the current record, if it is among the ignored
 	standIns   []standIn // by field slot
 }
 
@@ -273,7 +274,7 @@ func (j *jsonWalker) skip(node *jsonNode, value api.Value) {
 		j.sameNamed = append(j.sameNamed, node)
 		value = api.Value{} // each record answers for it, so the survey need only list it
 	} else if len(node.resembles) > 0 {
-		j.ignored = append(j.ignored, node)
+		j.ignored, node.value = append(j.ignored, node), value
 	}
 	if node.sampledFor != j.survey {
 		node.sampledFor, node.samples = j.survey, 0

@@ -3,45 +3,61 @@ package ingest
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // A stream has no end at which a survey could judge it, and its producer may rename a field at any time. So a Decoder
 // counts the events that have an ignored member in place of a field. A rare field is missing from most events anyway, so
-// the count that convinces grows with the field's rarity. An event that has both starts the count again, but doesn't
-// clear the member for good, since a producer often writes both names for a while.
+// the count that convinces grows with the field's rarity.
+//
+// Events with both come from a rename that writes both names for a while, and from an optional field beside another
+// column. If the member has always been a copy of the field, they excuse nothing. Otherwise each starts the count again.
 const (
 	// expectedArrivals is how many of those events would have had the field, at its earlier rate.
 	expectedArrivals = 30
-	// maxStandIns is enough however rare the field is.
+	// maxStandIns is enough however rare the field is, and whatever the member's values are.
 	maxStandIns = 10_000
+	// maxKnownValues bounds how many of a member's values are remembered.
+	maxKnownValues = 1024
 )
 
 // standIn is the evidence that an ignored member is a certain field.
 type standIn struct {
-	events, both  int   // that have had the member, and the field too
-	count, enough int   // of the events without the field, since the last with both
-	since         int64 // the earliest time among those of them that are not yet reported, or 0
-	first         int64 // the earliest time among all the events without the field, or 0
+	events, both int  // that have had the member, and the field too
+	differs      bool // it has been no copy of the field
+	// Of the events without the field since the count began: all, and those whose member could stand for a value of it.
+	run, count int
+	enough     int
+	since      int64                 // the earliest time among the events without the field that are not yet reported, or 0
+	values     map[uint64]knownValue // by hash
+}
+
+// knownValue is what has come with one value of a member.
+type knownValue struct {
+	field      uint64 // a hash of the field's first value, or 0
+	varies     bool   // the field has had other values too
+	bothBefore int    // the events that had both, when this value first came
 }
 
 // Renamed says that a field seems to come under another name, so that answers from it are short.
 type Renamed struct {
 	Field, Column string
-	// Since is the earliest time among the events that have lacked it since one had both, and that no earlier Renamed covered.
+	// Since is the earliest time among the events that have had only the column, and that no earlier Renamed covered.
 	Since int64
-	// First is the earliest time of any event that had only the column. Producers may have changed over one by one, or the field may be optional.
-	First int64
 }
 
 func (r Renamed) String() string {
-	return fmt.Sprintf("events lack %s and have %s. If that is the field, give --rename %s, and repair from %s, when the first lacked it; if not, --ignore %s",
-		r.Field, api.Quote(r.Column), argument(r.Column+"="+r.Field), time.UnixMilli(r.First).UTC().Format(time.RFC3339), argument(r.Column))
+	return fmt.Sprintf("events lack %s and have %s. If that is the field, give --rename %s; if not, --ignore %s. Then repair from %s, when the first lacked it",
+		r.Field, api.Quote(r.Column), argument(r.Column+"="+r.Field), argument(r.Column), time.UnixMilli(r.Since).UTC().Format(time.RFC3339))
 }
 
 // WatchForRenames follows a Decode that gave a valid event, of this time. It lists the fields that the event seems to have lost.
+// Only a similar name is evidence, since events of another kind, with numbers of their own, come in runs.
 func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 	d.events++
 	for i := range d.arrivals {
@@ -49,21 +65,25 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 		if !s.mustArrive() {
 			continue
 		}
-		hasField := !d.values[s.field.ID].IsAbsent()
-		if hasField {
+		field := d.values[s.field.ID]
+		if !field.IsAbsent() {
 			d.arrivals[i]++
 		}
 		for _, node := range d.json.ignored {
+			if !node.resembles[i] {
+				continue
+			}
 			if node.standIns == nil {
 				node.standIns = make([]standIn, len(d.arrivals))
 			}
 			evidence := &node.standIns[i]
 			evidence.events++
-			if hasField {
-				evidence.both++
-				evidence.count, evidence.since = 0, 0
-			} else if d.standsIn(i, node, at) {
-				renamed = append(renamed, Renamed{s.name, node.name, evidence.since, evidence.first})
+			switch {
+			case !field.IsAbsent():
+				evidence.noteBoth(node.value.String(), field.String())
+			case d.json.need(s.field.ID, d.values) == notNeeded:
+			case evidence.noteAlone(node.value.String(), at, enoughStandIns(d.events, d.arrivals[i])):
+				renamed = append(renamed, Renamed{s.name, node.name, evidence.since})
 				evidence.since = 0
 			}
 		}
@@ -71,25 +91,61 @@ func (d *Decoder) WatchForRenames(at int64) (renamed []Renamed) {
 	return renamed
 }
 
-// standsIn weighs a member of an event that lacks a field, and reports whether there have been enough like it. Only a
-// similar name is evidence, since events of another kind, with numbers of their own, come in runs.
-func (d *Decoder) standsIn(slot int, member *jsonNode, at int64) bool {
-	s, evidence := &d.json.slots[slot], &member.standIns[slot]
-	if !member.resembles[slot] || d.json.need(s.field.ID, d.values) == notNeeded {
-		return false
+// enoughStandIns returns the count that convinces, for a field that has come in so many of the events.
+func enoughStandIns(events, arrivals int) int {
+	const caution = 100 // keeps a few first events from making a field look common
+	if arrivals == 0 {
+		return maxStandIns
 	}
-	if evidence.count == 0 {
-		events, arrivals := d.events, d.arrivals[slot]
-		if evidence.both > 0 { // the field may be rarer beside this member than elsewhere
-			events, arrivals = evidence.events, evidence.both
-		}
-		evidence.enough = maxStandIns
-		if arrivals > 0 {
-			const caution = 100 // keeps a few first events from making a field look common
-			evidence.enough = min(expectedArrivals*(events+caution)/arrivals, maxStandIns)
-		}
+	return min(expectedArrivals*(events+caution)/arrivals, maxStandIns)
+}
+
+func (e *standIn) noteBoth(member, field string) {
+	e.both++
+	e.enough = enoughStandIns(e.events, e.both) // the field may be rarer beside this member than elsewhere
+	if e.differs = e.differs || !isCopy(member, field); e.differs {
+		e.run, e.count = 0, 0
 	}
-	evidence.count, evidence.since = evidence.count+1, min(cmp.Or(evidence.since, at), at)
-	evidence.first = min(cmp.Or(evidence.first, at), at)
-	return evidence.count >= evidence.enough
+	e.learn(member, xxh3.HashString(field))
+}
+
+// noteAlone weighs an event that lacks the field, and reports whether there have been enough like it. enough holds for a
+// member that has never come with the field.
+func (e *standIn) noteAlone(member string, at int64, enough int) bool {
+	if e.enough == 0 {
+		e.enough = enough
+	}
+	e.run, e.since = e.run+1, min(cmp.Or(e.since, at), at)
+	// A country that has come with many merchants stands for none. Nor does a category that has never had one, while others did.
+	known := e.learn(member, 0)
+	if standsForNone := known.varies || known.field == 0 && known.bothBefore < e.both; !e.differs || !standsForNone {
+		e.count++
+	}
+	return e.count >= e.enough || e.run >= maxStandIns
+}
+
+// learn notes that a value of the member has come with the field's value of this hash, or with none if that is 0.
+func (e *standIn) learn(member string, field uint64) knownValue {
+	key := xxh3.HashString(member)
+	known, found := e.values[key]
+	if !found {
+		known.bothBefore = e.both
+	}
+	known.field = cmp.Or(known.field, field)
+	known.varies = known.varies || field != 0 && field != known.field
+	if e.values == nil {
+		e.values = map[uint64]knownValue{}
+	}
+	if found || len(e.values) < maxKnownValues {
+		e.values[key] = known
+	}
+	return known
+}
+
+// isCopy reports whether two values are equal, or the same number in units that differ by a power of ten, as cents do.
+func isCopy(a, b string) bool {
+	digits := func(text string) string {
+		return strings.TrimLeft(strings.Trim(strings.Replace(text, ".", "", 1), "0"), "-0")
+	}
+	return digits(a) == digits(b)
 }

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/proof/knownbug"
@@ -74,39 +73,75 @@ func TestARenamedFieldIsNoticedAndARareOneIsNot(t *testing.T) {
 	}
 }
 
-// runWithoutAnOptionalField reads an event each second from 22:00. All have amount_kind. Each fiftieth lacks amount, and so
-// do the last 40, from 22:33:20.
-func runWithoutAnOptionalField(t *testing.T) (renamed []Renamed) {
+// firstRename reads an event each second, with these members. It returns the number of the event at which a rename is
+// noticed, and of the one from which it is marked, or -1 twice.
+func firstRename(t *testing.T, events int, members func(i int) string) (at, since int) {
+	const start = 1799100000000
 	decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), &Mapping{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for i := range int64(2040) {
-		at, amount := 1799100000000+1000*i, `,"amount":1`
-		if i%50 == 9 || i >= 2000 {
-			amount = ""
-		}
-		if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":%d,"card_id":"c","amount_kind":1%s}`, at, amount), nil); err != nil {
+	for i := range events {
+		if _, err := decoder.Decode(fmt.Sprintf(`{"id":"e","time":%d,"card_id":"c",%s}`, start+1000*i, members(i)), nil); err != nil {
 			t.Fatal(err)
 		}
-		renamed = append(renamed, decoder.WatchForRenames(at)...)
+		if renamed := decoder.WatchForRenames(int64(start + 1000*i)); len(renamed) > 0 {
+			return i, int(renamed[0].Since-start) / 1000
+		}
 	}
-	return renamed
+	return -1, -1
 }
 
-func TestARenameIsMarkedFromItsRunAndNamesEarlierEvents(t *testing.T) {
-	renamed := runWithoutAnOptionalField(t)
-	if len(renamed) == 0 {
-		t.Fatal("nothing was noticed")
-	}
-	if r := renamed[0]; r.Since != 1799102000000 || !strings.Contains(r.String(), "repair from 2027-01-04T22:00:09Z") {
-		t.Errorf("since %d: %s", r.Since, r)
+func TestARunWithoutAnOptionalFieldIsNoRename(t *testing.T) {
+	for name, c := range map[string]struct{ with, without string }{
+		"a value that never has the field": {`"amount":%d,"amount_kind":"sale"`, `"amount_kind":"none"`},
+		"a value that has had many":        {`"amount":%d,"amount_unit":"EUR"`, `"amount_unit":"EUR"`},
+	} {
+		members := func(i int) string {
+			if i%50 == 9 || i >= 2000 {
+				return c.without
+			}
+			return fmt.Sprintf(c.with, i)
+		}
+		if at, since := firstRename(t, 13_000, members); at != 2000+maxStandIns-1 || since != 9 {
+			t.Errorf("%s: noticed at %d since %d, want only the longest run, and all before it", name, at, since)
+		}
 	}
 }
 
-func TestKnownARunWithoutAnOptionalFieldIsNoRename(t *testing.T) {
+// gradually has every producer write both names. One of ten stops at event 2,000, and the rest at 4,000.
+func gradually(name string, value func(amount int) any) func(int) string {
+	return func(i int) string {
+		amount := 1 + i%700
+		member := fmt.Sprintf(`%q:%v`, name, value(amount))
+		if i >= 4000 || i >= 2000 && i%10 == 0 {
+			return member
+		}
+		return fmt.Sprintf(`"amount":%d,%s`, amount, member)
+	}
+}
+
+func converted(amount int) any { return 3*amount + 1 }
+
+func TestAGradualRenameIsMarkedFromItsFirstEvent(t *testing.T) {
+	for name, c := range map[string]struct {
+		value  func(int) any
+		latest int
+	}{
+		"amt":          {func(amount int) any { return amount }, 2400},
+		"amount_cents": {func(amount int) any { return 100 * amount }, 2400},
+		"amount_euros": {func(amount int) any { return float64(amount) / 100 }, 2400},
+		"amount_local": {converted, 4040},
+	} {
+		if at, since := firstRename(t, 5000, gradually(name, c.value)); at > c.latest || since != 2000 {
+			t.Errorf("%s: noticed at %d since %d, want by %d since 2000", name, at, since, c.latest)
+		}
+	}
+}
+
+func TestKnownAGradualRenameThatConvertsIsNoticedAtOnce(t *testing.T) {
 	bug := knownbug.Open(t, "an-optional-field-flags-a-healthy-stream")
-	if renamed := runWithoutAnOptionalField(t); len(renamed) > 0 {
-		bug.Errorf("%s", renamed[0])
+	if at, _ := firstRename(t, 4000, gradually("amount_local", converted)); at < 0 {
+		bug.Error("200 events have lacked the field, and nothing is flagged")
 	}
 }

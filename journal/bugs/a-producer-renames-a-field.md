@@ -14,10 +14,10 @@ Repeating the first trial would have flagged healthy streams, since any run of r
 
 The first version also took a number under an unrelated name for evidence, once the field had stopped. An independent tester then flagged every entity of a healthy stream with 40 logins in a row that had an `attempt`. Kinds of event come in runs, so that guess is deleted.
 
-It also cleared a member for good once one event had both names. The same tester renamed a field in the usual way, by writing both first, and 11,000 later events left a sum short and complete. An event with both only starts the count again. The rate is then that of the field beside this member, so a kind of event that seldom has both is not flagged.
+It also cleared a member for good once one event had both names. The same tester renamed a field in the usual way, by writing both first, and 11,000 later events left a sum short and complete. An event with both [at most starts the count again](an-optional-field-flags-a-healthy-stream.md). The rate is then that of the field beside this member, so a kind of event that seldom has both is not flagged.
 
 **Limits.** This is evidence, and no proof. The events before the count is reached are marked only afterwards, and a restart begins the count again. A value under an unrelated name can't be noticed; `require` in the schema covers that. That rest is [inherent](../inherent-limits.md).
 
 **Test.** `TestARenamedFieldIsNoticedAndARareOneIsNot` in `internal/ingest`; `TestAStreamTakesAnOverlongStringAndFlagsARenamedField` in `internal/proof/e2e`.
 
-**Cost.** Each event's ignored members are compared with the fields. A field that is rarer than 1 in 10,000, beside an ignored member of a similar name, flags the stream until that member is given to `--ignore`. So does a sudden run of events that have such a member without the field.
+**Cost.** Each event's ignored members are compared with the fields. A field that is rarer than 1 in 10,000, beside an ignored member of a similar name, flags the stream until that member is given to `--ignore`. So can a sudden run of events that have such a member without the field.

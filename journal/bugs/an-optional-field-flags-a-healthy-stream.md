@@ -16,14 +16,21 @@ With the 40 spread among payments, nothing is flagged.
 That cost is noted in [the rename's file](a-producer-renames-a-field.md). Its reach is not: an event with both resets `count` but not `since`, so the mark goes back to the first event without the field
 that this decoder ever read, which can be weeks. `--ignore` prevents the next mark, and doesn't end this one.
 
-**Fix.** An event with both names resets `since` too, so the mark covers only the run that convinced the decoder. The log also names the time of the first event that ever had only the other name,
-and says to repair from there if the field was renamed.
+**Failed try.** At first an event with both names reset `since` too, so that the mark covered only the run. The run still flagged the stream. Worse, if producers changed over one by one, the events that lacked the field
+before the last one with both names were never marked, and nothing was flagged for as long as one producer wrote both.
 
-**Still open.** The run itself flags the stream. Its records are the same as those of a rename that wrote both names first, and whose producers then changed over one by one. Two ways out were weighed and not built.
-Clearing a member once it has come beside the field is what left such a rename short and complete. Comparing the two values fails for `amount_cents`, or for a name that becomes an ID.
-`--ignore` prevents the flag, and a repair of the run ends it.
+**Fix.** The values tell the two apart, so the decoder looks at them.
 
-**Cost.** If producers do change over one by one, the events that lacked the field before the last one with both names are not marked. A window that ends now and reaches them also reaches the run, and is incomplete.
-One that `ago` ends before the run is short and complete, and so is any window after a repair of the run alone, against the log's advice.
+- A member that has always been a copy of the field, also in cents, is the field. Events with both then excuse nothing, and about 30 without it convince, however they are spread.
+- A value that has come with several values of the field stands for none of them, as a country doesn't for a merchant. Nor does one that has come only without the field while others came with it, as `cash` does here.
+  Events with such a value don't count, unless 10,000 in a row lack the field.
+- Whatever convinces, the mark goes back to the first event that had only the member.
 
-**Test.** `TestARenameIsMarkedFromItsRunAndNamesEarlierEvents`, and for the rest `TestKnownARunWithoutAnOptionalFieldIsNoRename`, in `internal/ingest`.
+**Still open.** A member that is no copy, and whose values each go with one of the field's or are ever new, may be a name's ID. It may as well be a second column beside an optional field, and the records are the same bytes.
+Only a run decides then. So such a rename is short and complete until its last producer has changed over, and is then marked from its start. And a run without the optional field flags such a stream from the first event that lacked it.
+`--rename` or `--ignore` settles both.
+
+**Cost.** Two hashes for each event that has a member of a similar name, and up to 1,024 remembered values for each such member. A field that gives way to a coarser column, as a merchant to its category, is noticed after 10,000 events, where it took 30.
+An optional field that always equals another column flags its stream, until that column is given to `--ignore`.
+
+**Test.** `TestARunWithoutAnOptionalFieldIsNoRename` and `TestAGradualRenameIsMarkedFromItsFirstEvent`, and for the rest `TestKnownAGradualRenameThatConvertsIsNoticedAtOnce`, in `internal/ingest`.
