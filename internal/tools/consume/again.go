@@ -2,6 +2,7 @@ package consume
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ type offsetRange struct{ start, end int64 }
 
 // readAgain shows records that the stream has taken, as far as the brokers have them, until look wants no more or
 // maxSearch has passed.
-func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, look func(*kgo.Record) (more bool)) error {
+func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, isolation kgo.IsolationLevel, look func(*kgo.Record) (more bool)) error {
 	maps.DeleteFunc(ranges, func(_ int32, r offsetRange) bool { return r.end <= r.start })
 	if len(ranges) == 0 {
 		return nil
@@ -28,7 +29,8 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, l
 	}
 	batches := &unpacker{one: s.unpacker.one}
 	client, err := kgo.NewClient(slices.Concat(s.Kafka, s.fetchOptions(), []kgo.Opt{
-		kgo.WithDecompressor(batches), kgo.KeepControlRecords(), kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
+		kgo.WithDecompressor(batches), kgo.KeepControlRecords(), kgo.FetchIsolationLevel(isolation),
+		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{s.Topic: starts}),
 	})...)
 	if err != nil {
 		return err
@@ -37,7 +39,8 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, l
 	ctx, cancel := context.WithTimeout(ctx, maxSearch)
 	defer cancel()
 	for ; len(ranges) > 0 && ctx.Err() == nil; batches.startPoll() {
-		for record := range client.PollFetches(ctx).RecordsAll() {
+		fetches := client.PollFetches(ctx)
+		for record := range fetches.RecordsAll() {
 			end := ranges[record.Partition].end
 			if record.Offset+1 >= end {
 				delete(ranges, record.Partition)
@@ -46,6 +49,11 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, l
 				return nil
 			}
 		}
+		fetches.EachError(func(_ string, partition int32, err error) {
+			if errors.Is(err, kgo.ErrMaxDecompress) { // the client fetches no more of that partition
+				delete(ranges, partition)
+			}
+		})
 	}
 	return nil
 }

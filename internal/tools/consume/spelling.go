@@ -75,7 +75,7 @@ func (s *session) hasBrought(ctx context.Context, column ingest.Unconfirmed) (br
 		return false, err
 	}
 	var unreachable error
-	err = s.readAgain(ctx, last, func(record *kgo.Record) (more bool) {
+	err = s.readAgain(ctx, last, kgo.ReadCommitted(), func(record *kgo.Record) (more bool) {
 		_, err := reader.event(ctx, record)
 		if errors.Is(err, ingest.ErrRegistry) {
 			unreachable = err

@@ -112,7 +112,7 @@ func (s *session) readStartAgain(ctx context.Context) (count int64, _ error) {
 		taken[int32(number)] = offsetRange{p.Start, kafkaOffset(p.Offset)}
 	}
 	others := 0
-	err = s.readAgain(ctx, taken, func(record *kgo.Record) (more bool) {
+	err = s.readAgain(ctx, taken, kgo.ReadUncommitted(), func(record *kgo.Record) (more bool) {
 		_, err := s.trial.reader.event(ctx, record)
 		if _, isSkipped := errors.AsType[skipped](err); isSkipped || record.Attrs.IsControl() {
 			count++
