@@ -83,16 +83,19 @@ func (c *cluster) wantEventOrFlag() {
 // A node that has left its receipts is no part of a majority, which the event's mark needs. Without receipts, it would wait for the dead node.
 func TestANodeThatStopsBesideADeadOneMarksItsEventsAndThenLeavesReceipts(t *testing.T) {
 	t.Parallel()
+	const noticed = 2 * time.Second // longer than a lease
 	c := startWithARefusedEvent(t, 3)
 	m, err := c.Admin().Map(t.Context())
 	must(t, err)
 	must(t, c.Kill(2))
+	time.Sleep(noticed) // until n1 takes n3 for dead, it leaves no receipt, however early it tries
 	must(t, c.Signal(0, syscall.SIGTERM))
 	must(t, c.awaitExit(0))
 	// A busy machine can keep the peer from taking them within the second that the node waits.
 	if !strings.Contains(c.Processes()[0].LogTail(), "a peer took no receipt") {
 		must(t, os.Remove(mark.Path(c.MarkDir(), m.Cluster, "n1"))) // as a reboot does
 	}
+	time.Sleep(noticed) // until then, n2 could answer on its lease alone
 	must(t, c.Restart(0))
 	c.wantEventOrFlag()
 }
