@@ -97,9 +97,12 @@ type ChangedRow struct {
 	IsUpdate bool
 }
 
+// CountsUpdates reports whether the updates of a table's rows are events.
+func (d *Decoder) CountsUpdates() bool { return d.json.counts(Update) }
+
 // ChangedRow follows a Decode that gave a valid event. ok says that it came from a change record, and that updates are events.
 func (d *Decoder) ChangedRow() (row ChangedRow, ok bool) {
-	if d.json.change == NoChange || !d.json.counts(Update) {
+	if d.json.change == NoChange || !d.CountsUpdates() {
 		return row, false
 	}
 	row = ChangedRow{ID: d.values[schema.EventID].Text(), IsUpdate: d.json.change == Update}

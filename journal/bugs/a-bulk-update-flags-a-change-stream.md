@@ -18,9 +18,12 @@ An update that equals the record before it in those is still a dead letter, but 
 
 Leaving out every update was weighed and not built: under a mapping whose ID lacks the outcome, each new outcome would be lost without a flag.
 
-**Still open.** The consumer must have read the earlier record. After a restart, a rebalance or a change of schema, or past 100,000 other IDs, the run is flagged. `--ignore` for the unused column prevents that.
+That table was empty after a restart, a rebalance or a change of schema. So before a consumer reads a partition that is new to it, it reads that partition's share of the last 100,000 records again.
 
-**Cost.** For such a mapping only: a hash and a lock for each record, and a table of up to 200,000 IDs. Neither was measured.
+**Still open.** Past 100,000 other IDs, or if the brokers have deleted the earlier record, the run is flagged. No answer is wrong, and `--ignore` for the unused column prevents it.
+A table without a bound would break the consumer's bound on memory. Leaving unused fields out of the event would make it conflict with the same event from a check or a file.
 
-**Test.** `TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn`, and for the rest `TestKnownABulkUpdateAfterARestartFlagsNothing`, in `internal/proof/e2e`;
-`TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered` in `internal/tools/consume`.
+**Cost.** For such a mapping only: a hash and a lock for each record, a table of up to 200,000 IDs, and up to 100,000 records read again after each assignment, for at most 30 s at a time. None was measured.
+
+**Test.** `TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn` in `internal/proof/e2e`;
+`TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered`, and for the rest `TestKnownARowRepeatsARecordFromLongBefore`, in `internal/tools/consume`.

@@ -28,5 +28,7 @@ Its own spans then fill the ledger, and `merge` (`internal/engine/ledger/ledger.
 **Considered, and not built.** A merged span's tally can't be split into the earlier events and the rows that were sent, since a note has no room for every shard's tallies. Numbering the chunks of every such import would
 let it resume, but a numbered chunk isn't checked against the ledger, so an import of the same rows beside it could count twice. That would trade a refusal for a wrong answer. A fix needs each shard to note how far a checked
 import has come, and a rerun to prove that nothing else has reached the rest since.
+That takes a new stored record, which every other import, repair, erasure and new stream would have to void. It would still not cover a file that overlaps saved events, since the merge also loses which of the unsent rows
+those were. A mistake in it counts rows twice, where the refusal loses nothing.
 
 **Test.** `TestKnownAnImportAmongSparseEventsCanBeRunAgain` in `internal/tools/history`, which also follows the repair to the right count.

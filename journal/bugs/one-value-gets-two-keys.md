@@ -11,7 +11,7 @@ Found by a code review.
 **Fix.** For bytes, the declared type decides. Plain bytes are hexadecimal, or text with `--verbatim`, and a column whose first values contradict that is refused.
 
 Dates and timestamps keep the spellings that clusters hold (`spelling.go`). Where the two formats can meet in a key, a member or an ID, the one that comes second is refused until `--verbatim`
-confirms its spelling: a Parquet file for a cluster that has a stream, and a new Avro stream for a cluster that has earlier events. A stream that has taken events goes on, with a warning.
+confirms its spelling: a Parquet file for a cluster that has a stream, and a new Avro stream for a cluster that has earlier events. A stream that [has brought that spelling before](a-first-null-date-passes-the-spelling-check.md) goes on, with a warning.
 
 **Failed tries.** The first version gave both formats one spelling. An independent tester then showed two doubled counts across the upgrade, both complete: an Avro date as a set's member
 or in `--id-from`, and the rerun of a `--disjoint` import whose `--id-from` had a Parquet timestamp with microseconds. Only hashes are stored, so nothing can be respelt, and that change is undone.

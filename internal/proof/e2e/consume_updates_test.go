@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/tools/dev"
 )
 
@@ -69,23 +68,17 @@ func TestABulkUpdateIsFlaggedOnlyIfItChangesAUsedColumn(t *testing.T) {
 		between  interlude
 		complete bool
 	}{
-		"an unused column":         {rowChange{"u", "reviewed", 1}, catchesUp, true},
-		"an unused column at once": {rowChange{"u", "reviewed", 1}, goesOn, true},
-		"a used column":            {rowChange{"u", "reviewed", 2}, catchesUp, false},
-		"inserts that reuse an ID": {rowChange{"c", "another", 1}, catchesUp, false},
+		"an unused column":                 {rowChange{"u", "reviewed", 1}, catchesUp, true},
+		"an unused column at once":         {rowChange{"u", "reviewed", 1}, goesOn, true},
+		"an unused column after a restart": {rowChange{"u", "reviewed", 1}, restarts, true},
+		"a used column after a restart":    {rowChange{"u", "reviewed", 2}, restarts, false},
+		"a used column":                    {rowChange{"u", "reviewed", 2}, catchesUp, false},
+		"inserts that reuse an ID":         {rowChange{"c", "another", 1}, catchesUp, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := completeAfter(t, c.rowChange, c.between); got != c.complete {
 				t.Errorf("complete is %v", got)
 			}
 		})
-	}
-}
-
-func TestKnownABulkUpdateAfterARestartFlagsNothing(t *testing.T) {
-	bug := knownbug.Open(t, "a-bulk-update-flags-a-change-stream")
-	t.Parallel()
-	if !completeAfter(t, rowChange{"u", "reviewed", 1}, restarts) {
-		bug.Error("the count is right, but incomplete")
 	}
 }

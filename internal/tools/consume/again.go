@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // maxSearch is how long a consumer reads records only to look at them, as through a snapshot in search of events.
@@ -56,4 +59,18 @@ func (s *session) readAgain(ctx context.Context, ranges map[int32]offsetRange, i
 		})
 	}
 	return nil
+}
+
+// readEventsAgain is readAgain for the committed records that hold valid events. It fails if the registry can't be asked.
+func (s *session) readEventsAgain(ctx context.Context, ranges map[int32]offsetRange, r *Reader, look func(*kgo.Record, *api.Event) (more bool)) error {
+	var unreachable error
+	err := s.readAgain(ctx, ranges, kgo.ReadCommitted(), func(record *kgo.Record) (more bool) {
+		event, err := r.event(ctx, record)
+		if errors.Is(err, ingest.ErrRegistry) {
+			unreachable = err
+			return false
+		}
+		return err != nil || look(record, &event)
+	})
+	return errors.Join(err, unreachable, ctx.Err())
 }

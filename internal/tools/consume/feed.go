@@ -57,6 +57,7 @@ type partition struct {
 	furthest   int64 // the highest offset of any shard, when the partition was assigned
 	clock      recordClock
 	rejected   []recentRejection // within runSpan of the last
+	recalled   bool              // the rows of the records before its assignment have been read; see repeats.go
 
 	mu         sync.Mutex
 	read       codec.Position // the queues have all that comes before it

@@ -124,6 +124,9 @@ func (s *session) read(ctx context.Context, fetches kgo.Fetches) error {
 	if err := s.tryMapping(ctx, fetches); err != nil {
 		return err
 	}
+	if err := s.recallRows(ctx, fetches); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	for i, share := range shares[:min(len(shares), len(readerOf))] {
 		group.Go(func() error {

@@ -1,10 +1,13 @@
 package consume
 
 import (
+	"context"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/zeebo/xxh3"
+
+	"github.com/latelydb/lately/internal/wire/api"
 )
 
 // If a table's updates are events, the update of a column that no object uses repeats an ID with other values. A shard
@@ -46,4 +49,41 @@ func (r *recentRows) add(record *kgo.Record, id string, used uint64) (repeats bo
 func (f *Feed) repeatsRow(r *Reader, record *kgo.Record) bool {
 	row, mayBeUpdated := r.decoder.ChangedRow()
 	return mayBeUpdated && f.rows.add(record, row.ID, row.Used) && row.IsUpdate
+}
+
+// recallRows remembers the last records that were taken before this session got its partitions, since the first updates
+// that it reads may repeat those. Each partition has an equal share of rememberedRows.
+func (s *session) recallRows(ctx context.Context, fetches kgo.Fetches) error {
+	reader := s.readers[0]
+	if !reader.decoder.CountsUpdates() {
+		return nil
+	}
+	last, share := map[int32]offsetRange{}, int64(rememberedRows/max(len(s.feed.assigned()), 1))
+	fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
+		if p := s.feed.partition(int(fetched.Partition)); p != nil && !p.recalled && len(fetched.Records) > 0 {
+			p.recalled = true
+			end := p.position().Offset
+			last[fetched.Partition] = offsetRange{end - share, end}
+		}
+	})
+	if len(last) == 0 {
+		return nil
+	}
+	held, err := inspect(ctx, s.shards, 0)
+	if err != nil {
+		return err
+	}
+	stream := held.Named(s.Name)
+	for number, r := range last {
+		if stream == nil || int(number) >= len(stream.Partitions) {
+			return ErrMoved
+		}
+		last[number] = offsetRange{max(r.start, stream.Partitions[number].Start), r.end}
+	}
+	return s.readEventsAgain(ctx, last, reader, func(record *kgo.Record, event *api.Event) (more bool) {
+		if timeliness(event, record, 0, 0) == nil {
+			s.feed.repeatsRow(reader, record)
+		}
+		return true
+	})
 }

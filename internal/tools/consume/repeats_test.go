@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
 )
 
 func TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered(t *testing.T) {
@@ -27,4 +29,15 @@ func TestARowRepeatsOnlyAnEarlierRecordThatIsRemembered(t *testing.T) {
 	want("the same values", 3, 8, true)
 	others("b", 2*rememberedRows)
 	want("a forgotten record", 4, 8, false)
+}
+
+func TestKnownARowRepeatsARecordFromLongBefore(t *testing.T) {
+	bug := knownbug.Open(t, "a-bulk-update-flags-a-change-stream")
+	var rows recentRows
+	for i := range int64(2*rememberedRows + 1) {
+		rows.add(&kgo.Record{Offset: i}, strconv.FormatInt(i, 10), 7)
+	}
+	if !rows.add(&kgo.Record{Offset: 2*rememberedRows + 1}, "0", 7) {
+		bug.Error("an update that changes no used value counts towards a run")
+	}
 }

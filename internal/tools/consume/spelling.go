@@ -2,12 +2,12 @@ package consume
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/latelydb/lately/internal/ingest"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -74,14 +74,9 @@ func (s *session) hasBrought(ctx context.Context, column ingest.Unconfirmed) (br
 	if err != nil {
 		return false, err
 	}
-	var unreachable error
-	err = s.readAgain(ctx, last, kgo.ReadCommitted(), func(record *kgo.Record) (more bool) {
-		_, err := reader.event(ctx, record)
-		if errors.Is(err, ingest.ErrRegistry) {
-			unreachable = err
-		}
-		brought = err == nil && slices.Contains(reader.unconfirmed, column)
-		return !brought && unreachable == nil
+	err = s.readEventsAgain(ctx, last, reader, func(*kgo.Record, *api.Event) (more bool) {
+		brought = slices.Contains(reader.unconfirmed, column)
+		return !brought
 	})
-	return brought, errors.Join(err, unreachable, ctx.Err())
+	return brought, err
 }
