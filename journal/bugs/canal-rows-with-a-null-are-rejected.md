@@ -16,7 +16,7 @@ Every 20th has a null `merchant`. Run `lately consume --flatten data.0 --rename 
 
 **Seen,** in 3 of 3 runs. The count is 190, and complete. Each row with a null is a dead letter: `merchant: is missing, but there is "mysqlType.merchant": to take that, give --flatten mysqlType`.
 Without `--dead-letter` the consumer stops at the first. A dry run shows nothing if the first rows have no null. Without `mysqlType` and `sqlType`, which the project's tests leave out, the count is 200.
-`--ignore type,mysqlType,sqlType` should avoid it.
+`--ignore type,mysqlType,sqlType` avoids it.
 
 **Cause.** `findDoubt` in `internal/ingest/json.go` refuses a record whose field is absent while an ignored member has that field's name. A null settles this only under a name that `--rename` gave, and not in a
 flattened object. Canal's two maps of types name every column, so this hits any null in a column that an object uses.
