@@ -1,25 +1,26 @@
 package client
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
-	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // encode plans the check's queries with a view's schema, and encodes its event.
 func (k *Check) encode(view *View) {
-	k.stale = false
+	k.stale, k.plannedFor = false, view.Schema.Version
+	// Under earlier rules no query has both kinds of question, and an event that is on its way keeps the steps that it began with.
+	joins := view.Rules >= codec.RulesV4 && (!k.sentFirst || k.asksInLog)
 	var unplanned *api.Error
 	if k.check.Name != "" {
-		unplanned = k.planNamed(view.Codec)
+		unplanned = k.planNamed(view.Codec, joins)
 	} else {
 		view.Codec.Plan(k.plan, k.check.Questions)
 	}
-	// A check that saves first can't do this, since its other answers must count only what is durable.
-	if unplanned == nil && view.Rules >= codec.RulesV4 && (k.savesAfter() || !k.check.Saves()) {
+	if unplanned == nil && joins {
 		k.plan.Join(k.isOpen)
 	}
 	if unplanned == nil && k.check.Saves() {
@@ -27,7 +28,7 @@ func (k *Check) encode(view *View) {
 	} else if unplanned == nil {
 		k.planUnsavedEvent(view)
 	}
-	if k.mustSave() {
+	if k.mustEncodeEvent() {
 		k.refusePastKeep(view)
 	}
 	// The schema that this client knows may be old, so it looks before it says "invalid".
@@ -39,11 +40,11 @@ func (k *Check) encode(view *View) {
 		k.planLookup(view)
 	default:
 		for _, refusal := range k.plan.Refused {
-			k.refuse(refusal.Question, refusal.Err, k.mustSave())
+			k.refuse(refusal.Question, refusal.Err, k.mustEncodeEvent())
 		}
 	}
 	// A check that fails for its name or a question may be the retry of one that an earlier schema answered.
-	if k.err != nil && k.lookup == nil && k.mustSave() && view.Schema.Version > 1 {
+	if k.err != nil && k.lookup == nil && k.mustEncodeEvent() && view.Schema.Version > 1 {
 		k.mayCount = mayHaveBeenAccepted(view.Schema, k.check.Event)
 	}
 }
@@ -68,8 +69,9 @@ func (k *Check) planUnsavedEvent(view *View) {
 // planEvent puts the event into the queries that need it, and prepares its write unless that has been sent.
 func (k *Check) planEvent(view *View) *api.Error {
 	k.excludes = slices.ContainsFunc(k.plan.Queries, excludesEvent)
-	if !k.savesAfter() && k.mustSave() {
-		k.askingBeforeSave = k.excludes
+	if !k.savesAfter() && k.mustEncodeEvent() {
+		k.asksInLog = k.excludes && view.Rules >= codec.RulesV4
+		k.askingBeforeSave = k.excludes && !k.asksInLog
 		k.saveFirst = &Write{events: []api.Event{*k.check.Event}, ofCheck: true, check: k}
 		k.saveFirst.begin(view, k.Options)
 	}
@@ -86,6 +88,9 @@ func (k *Check) planEvent(view *View) *api.Error {
 	switch {
 	case invalid != nil:
 		return invalid
+	case k.asksInLog:
+		view.Codec.SaveFirstAlone(k.plan, e.updates)
+		return nil
 	case !k.savesAfter():
 		view.Codec.SaveFirst(k.plan, e.updates)
 		return nil
@@ -126,9 +131,8 @@ func (k *Check) refusePastKeep(view *View) {
 }
 
 // planNamed plans a named check as a version of the schema defines it. It drops the answers of any earlier plan, so
-// that all of a result's values come from one definition. It keeps those that exclude the event and are defined as
-// before, since the event may be saved by now.
-func (k *Check) planNamed(current *codec.Codec) *api.Error {
+// that all of a result's values come from one definition. But see keepExcluding.
+func (k *Check) planNamed(current *codec.Codec, joins bool) *api.Error {
 	earlier := slices.Clone(k.result.Answers)
 	k.result = api.CheckResult{Result: k.result.Result}
 	named, err := current.Check(k.check.Name)
@@ -142,16 +146,41 @@ func (k *Check) planNamed(current *codec.Codec) *api.Error {
 	if len(k.plan.Queries) == 0 && !k.savesAfter() { // else the queries that carry the event name the version
 		named.AskVersion(k.plan)
 	}
-	for i := 0; len(earlier) > 0 && i < len(answers); i++ {
-		value := &named.Values[i]
-		same := slices.IndexFunc(k.named.Values, func(was schema.CheckValue) bool { return was.String() == value.String() })
-		if value.ExcludeEvent && same >= 0 && earlier[same].Err == nil {
-			answers[i] = earlier[same]
-		}
+	if len(earlier) > 0 {
+		k.keepExcluding(named, answers, earlier, joins)
 	}
 	k.named = named
 	k.result.Answers, k.result.Names, k.result.SchemaVersion = answers, named.Names, current.Schema().Version
 	return nil
+}
+
+// keepExcluding carries over the earlier answers that exclude the event and are defined as before, since the event may be saved
+// by now. If an entity's questions will be joined, it keeps all of that entity's answers or none, so that they have one moment.
+func (k *Check) keepExcluding(named *codec.NamedCheck, answers, earlier []api.Answer, joins bool) {
+	earlierOf := func(value int) int {
+		for i := range earlier {
+			if named.AsksAlike(value, k.named, i) && earlier[i].Served.Role != "" {
+				return i
+			}
+		}
+		return -1
+	}
+	for _, excluding := range k.plan.Queries {
+		var together []int
+		for _, query := range k.plan.Queries {
+			if excluding.ExcludesEvent && bytes.Equal(query.Key(), excluding.Key()) && (joins || query.ExcludesEvent) {
+				together = append(together, query.Questions...)
+			}
+		}
+		if joins && slices.ContainsFunc(together, func(value int) bool { return earlierOf(value) < 0 }) {
+			continue
+		}
+		for _, value := range together {
+			if i := earlierOf(value); i >= 0 {
+				answers[value] = earlier[i]
+			}
+		}
+	}
 }
 
 // stampNamed gives a named check's result its moment: the latest by the clock of a shard that answered, so that every

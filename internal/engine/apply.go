@@ -21,6 +21,8 @@ type Job struct {
 	Data  []byte // a run of commands; empty for a tick
 	// Outcomes gets those of all the commands, in order, in place of what it held.
 	Outcomes []codec.Outcome
+	// Reads are in the order of their commands, and at most one for each.
+	Reads []*ReadBefore
 }
 
 // Applier applies entries. The zero value is ready to use, by one goroutine at a time.
@@ -57,6 +59,8 @@ type Applier struct {
 
 	partialJob *Job // the one that is applied in part, if any
 	partial    partialEntry
+	// answeredBytes is the size of the answers that this call of Apply has given.
+	answeredBytes int
 }
 
 const (
@@ -111,6 +115,7 @@ type update struct {
 
 // Apply applies jobs in order. Malformed bytes give the outcome Invalid. It never reads a job after it returns.
 func (a *Applier) Apply(jobs []Job) {
+	a.answeredBytes = 0
 	for i := range jobsAhead {
 		prefetchJob(jobs, i)
 	}
@@ -124,7 +129,12 @@ func (a *Applier) Apply(jobs []Job) {
 			p.startsBatch = false
 			p.endsJob = true
 		}
-		for commands := codec.NewReader(job.Data); commands.More(); {
+		reads, commands := job.Reads, codec.NewReader(job.Data)
+		for n := 0; commands.More(); n++ {
+			if len(reads) > 0 && reads[0].Command == n {
+				a.answerBefore(job, reads[0])
+				reads = reads[1:]
+			}
 			command := commands.Bytes()
 			a.addCommand(job, command, !commands.More())
 		}

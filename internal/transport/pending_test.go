@@ -243,6 +243,34 @@ func TestNoRetryOfAnEventOvertakesAQuestionThatExcludesIt(t *testing.T) {
 	})
 }
 
+// Another attempt is saved, and the schema changes, after the check has its answers and before its event arrives.
+func TestANamedCheckKeepsAllOfAnEntitysAnswersOrNone(t *testing.T) {
+	const definition = "checks: {pay: {with: {ask: card.attempts, window: %s}, without: {ask: card.attempts, window: 1m, exclude_event: true}}}\n"
+	for window, earlier := range map[string]int64{"1m": 0, "2m": 1} {
+		runOnFakeTime(t, window, func(t *testing.T) {
+			f := startFake(t, fakeOptions{nodes: 3, shards: 1, rules: codec.NewestRules, schema: cardsOnly + fmt.Sprintf(definition, "1m")})
+			client, other := f.dial(t, transport.Config{}), f.dial(t, transport.Config{})
+			logIt := f.evolve(t, cardsOnly+fmt.Sprintf(definition, window)+"remember_ids: 11m\n")
+			f.setScript(func(x *exchange) bool {
+				if x.Kind == kindWrite {
+					f.script = nil
+					f.mu.Unlock()
+					logIt()
+					save(t, other, attempt("e0", "c1"))
+					f.mu.Lock()
+				}
+				return false
+			})
+			checked, err := client.Check(t.Context(), api.Check{Name: "pay", Event: new(attempt("e1", "c1")), Save: api.SaveAfter})
+			if err != nil || checked.SchemaVersion != 2 {
+				t.Fatalf("the check got %+v, %v", checked, err)
+			}
+			wantValue(t, checked, "with", earlier+1)
+			wantValue(t, checked, "without", earlier)
+		})
+	}
+}
+
 func TestACutOffNodeKeepsNoClientFromTheNewSchema(t *testing.T) {
 	for name, call := range map[string]func(*testing.T, *transport.Client){
 		"an event that the shard refuses": func(t *testing.T, c *transport.Client) { save(t, c, attempt("e1", "c1")) },

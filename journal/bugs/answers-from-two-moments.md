@@ -1,22 +1,35 @@
 # One check's answers come from two moments
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
-**How it shows.** A check that saved first asked about one card with and without `exclude_event`. Beside other senders it got 1204 and 1191, both complete. Its `exclude_event` also counts other checks' events that are not saved yet. Each value is right for some moment.
+**How it showed.** A check that saved first asked about one card with and without `exclude_event`. Beside other senders it got 1204 and 1191, both complete. Its `exclude_event` also counted other checks' events that were not saved yet. Each value was right for some moment.
 
-**Cause.** `Check.ask` (`internal/client/check.go`) asks the excluding questions in a round trip of their own, before the save, and a primary answers those with its pending events.
+**Cause.** `Check.ask` (`internal/client/check.go`) asked the excluding questions in a round trip of their own, before the save, and a primary answered those with its pending events.
 
 The fix that holds an event back until those questions are answered gave a check that saves after two round trips as well, and so the same bug. One that doesn't save always had two reads.
 
-**Fix.** Under rules 4, a check that saves after or not at all asks both kinds in one query. The shard answers the excluding questions, adds the event, and answers the others under the same lock.
+**Fix.** Under rules 4, an entity's two kinds of question are one query.
 
-**What remains.** A check that saves first. The same query would serve it, and was dropped before it ran: its ordinary answers would then count unsaved events too, which the first promise and the simulator's oracle forbid.
-Nor can its excluding questions count only saved events, or every attempt of a burst would find none.
-A named check whose schema changes between its two round trips also keeps its excluding values, and asks for the others again.
+- For a check that saves after or not at all, the shard answers the excluding questions, adds the event, and answers the others under the same lock.
+- A check that saves first sends that query with its write, one write for each entity. The applier answers it just before the write's command, when the entry is committed (`engine.ReadBefore`).
+  So the answer has only durable events, racing checks see one another in the order of the log, and the log's entries are what they were.
+- Such an answer can lack an event that a check which saves after has counted and not yet sent. It then has `may_miss_concurrent`.
+- If the acknowledgement is lost, the client asks the same query as a read. The event is saved by then, so the excluding answers are incomplete.
+- If the schema changes, the query is planned again with the event. A named check keeps all of an entity's earlier answers or none.
 
-**Lead for the rest,** untried. Send the query with the write. Answer it at admission, from the admitted events alone, and release the answer when the write commits, since all of those precede it in the log.
-After a lost reply the event can't be left out any more, so that answer would be incomplete.
+**Other ways,** weighed and not built. Answering at admission and holding the reply until the commit would count earlier entries that can still fail. Keeping both round trips, and flagging the answers when they differ,
+would leave every burst and every busy entity incomplete.
 
-**Tests.** `TestOneReadAnswersWithAndWithoutTheEvent` in `internal/engine`, and `TestAnswersWithAndWithoutAnEventThatIsNotSavedFirstComeFromOneMoment` in `internal/proof/e2e`. `TestKnownAChecksAnswersComeFromOneMoment` there shows what remains.
+**A wrong guess.** The simulator's new check was first put on checks that save after too, and failed in 5 of 503 seeds. In the two that were looked at, both answers had one copy and position, and differed as the manual says for an event that was sent before:
+its excluding answer also leaves out the unsaved events that were admitted after it.
+
+**Measured.** On three real nodes, through a rolling upgrade from 18b4357 and then changes of the schema, planned stops, kills and pauses, none of 14,731 checks through a new gateway had two moments once the cluster had switched.
+Those through a gateway of 18b4357 went on having them, as did all before the switch. No burst passed a limit.
+
+**Cost.** Such a check takes one round trip instead of two, but a write for each entity. Its excluding answers are incomplete if a crash or a broken connection loses the acknowledgement, or if one run of the applier
+has given 16 MiB of answers. The applier's loop builds those answers, large ones too. Clients of the last release, and a cluster that has not switched to rules 4, keep the two round trips.
+
+**Tests.** `TestAnswersWithAndWithoutAnEventComeFromOneMoment` in `internal/proof/e2e`, `TestANamedCheckKeepsAllOfAnEntitysAnswersOrNone` in `internal/transport`, and `TestRacingChecksThatSaveFirstEachSeeOneMoment` with its neighbours in
+`internal/proof/sim`, whose random seeds hold every such check to one moment (`judgeMoments`). These failed without the fix. `TestOneReadAnswersWithAndWithoutTheEvent` is in `internal/engine`.

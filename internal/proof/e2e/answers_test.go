@@ -251,19 +251,39 @@ func TestThePageAsksAboutAQuotedKeyAsTyped(t *testing.T) {
 	}
 }
 
-func TestAnswersWithAndWithoutAnEventThatIsNotSavedFirstComeFromOneMoment(t *testing.T) {
+func TestAnswersWithAndWithoutAnEventComeFromOneMoment(t *testing.T) {
 	c, with, without := startSingle(t), attemptsOfC1(), attemptsOfC1()
 	without.ExcludeEvent = true
 	c.keepPaying(1)
-	for i := range 200 {
-		event, save, own := payment(fmt.Sprint(i), "c1", 1, time.Now()), lately.SaveAfter, int64(1)
-		if i%2 == 0 {
-			save, own = lately.SaveNo, 0
+	for i := range 600 {
+		event, own := payment(fmt.Sprint(i), "c1", 1, time.Now()), int64(1)
+		save := []lately.SaveMode{lately.SaveNo, lately.SaveAfter, lately.SaveFirst}[i%3]
+		if save == lately.SaveNo {
+			own = 0
 		}
 		got, err := c.client.Check(t.Context(), lately.Check{Event: &event, Save: save, Questions: []lately.Question{with, without}})
 		must(t, err)
 		if a := got.Answers; a[0].Complete && a[1].Complete && a[0].Value != a[1].Value+own {
 			t.Fatalf("with save %v, %d attempts with the event, and %d without it", save, a[0].Value, a[1].Value)
 		}
+	}
+}
+
+func TestALargeAnswerExcludesAnEventThatIsSavedFirst(t *testing.T) {
+	t.Parallel()
+	const items = 400
+	schema := strings.Replace(singleSchema, "[amount], limit: 10}, keep: 1m", "[device_id], limit: 1000}, keep: 1h", 1)
+	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(schema)})
+	events := make([]lately.Event, items+1)
+	for i := range events {
+		events[i] = payment(fmt.Sprint(i), "c1", 1, time.Now())
+		events[i].Fields = append(events[i].Fields, lately.String("device_id", strings.Repeat(fmt.Sprintf("%04d", i), 250)))
+	}
+	c.record(events[:items]...)
+	question := lately.Question{Entity: "card", Key: "c1", Object: "recent", Window: time.Hour, ExcludeEvent: true}
+	got, err := c.client.Check(t.Context(), lately.Check{Event: &events[items], Questions: []lately.Question{question}})
+	must(t, err)
+	if answer := got.Answers[0]; !answer.Complete || answer.Items.Len() != items {
+		t.Errorf("%d of %d items: %s", answer.Items.Len(), items, answer.Reason)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
 )
 
 // payment is an event as a caller gives it to a client. The oracle has a part of it for each of its entities.
@@ -204,6 +205,7 @@ func (l *caller) check(timeout time.Duration, how checkOptions, p *payment) *cal
 
 func (k *call) startCheck(check api.Check) *call {
 	l := k.caller
+	asksInLog := l.view.Rules >= codec.RulesV4 && check.Save == api.SaveFirst
 	return k.start(client.NewCheck(l.view, l.options(k.timeout), check, nil, receiver[api.CheckResult](func(result api.CheckResult, err *api.Error) {
 		k.end(err)
 		switch {
@@ -218,7 +220,30 @@ func (k *call) startCheck(check api.Check) *call {
 				k.judge(&k.answers[i], check.Read, count, sum)
 			}
 		}
+		if asksInLog {
+			k.judgeMoments()
+		}
 	})), len(k.answers)+2*len(k.payments))
+}
+
+// judgeMoments is for a check that saves first. An answer that leaves its event out must count only what is committed, and differ
+// by just that event from the one which counts it.
+func (k *call) judgeMoments() {
+	c := k.caller.c
+	for i, without := range k.answers {
+		if without.leftOut == nil || !without.complete {
+			continue
+		}
+		own := without.leftOut.bit
+		if with := k.answers[max(i-1, 0)]; with.key == without.key && with.complete && with.shown|own != without.shown|own {
+			c.fail("fresh", "%v has %b with its event, and %b without it", k, with.shown, without.shown)
+		}
+		for _, e := range without.key.events {
+			if without.shown&e.bit != 0 && e.logged == 0 {
+				c.fail("durable", "%v counted %v, though it isn't committed", k, e)
+			}
+		}
+	}
 }
 
 // foresee judges what a check that saves after says of its event, before that is saved.

@@ -115,6 +115,21 @@ func (k *NamedCheck) subjectOf(entity schema.EntityID, key []schema.FieldID, exc
 	return &k.subjects[len(k.subjects)-1]
 }
 
+// AsksAlike reports whether a value is asked for exactly as one of another version's is. Equal definitions may name different objects,
+// or different keeps.
+func (k *NamedCheck) AsksAlike(value int, other *NamedCheck, otherValue int) bool {
+	return k.Values[value].String() == other.Values[otherValue].String() && bytes.Equal(k.asksOf(value), other.asksOf(otherValue))
+}
+
+func (k *NamedCheck) asksOf(value int) []byte {
+	for _, about := range k.subjects {
+		if i := slices.IndexFunc(about.questions, func(q encodedQuestion) bool { return q.index == value }); i >= 0 {
+			return about.questions[i].asks
+		}
+	}
+	return nil
+}
+
 // Plan fills p with the queries for an event with these fields. answers has a place for each of the check's values.
 // Those whose key or member the event lacks are set to AnswerNone, and decoding the queries sets the others.
 func (k *NamedCheck) Plan(p *Plan, fields []api.Field, answers []api.Answer) *api.Error {
