@@ -114,3 +114,30 @@ func TestAPendingEventOutlastsAFloodOfRefusedOnes(t *testing.T) {
 	}
 	h.reply(op.conn, wire.Reply{Tag: op.AckTag, Body: []byte{byte(codec.Overloaded)}})
 }
+
+// An event is charged nothing while it waits for the map, so newer calls can take its room.
+func TestAPendingEventIsEncodedAgainThoughItsClientIsFull(t *testing.T) {
+	h := newHarness(t, time.Millisecond)
+	h.client.config.MaxPendingBytes = 256 << 10
+	var got lastCheck
+	event := api.Event{ID: "pending", Time: time.Now(), Fields: []api.Field{api.String("type", "payment"), api.String("card_id", "c1")}}
+	h.start(NewCheck(h.client.view, Options{Began: h.client.now}, api.Check{Event: &event, Save: api.SaveAfter}, nil, &got))
+	op := h.takeSent()[0]
+	h.reply(op.conn, wire.Reply{Tag: op.AnswerTag, Role: wire.RolePrimary, Body: []byte{byte(codec.Verdict(codec.Saved) | codec.VerdictTaken)}})
+	if result := got.result.Result; result == nil || result.Status != api.Pending {
+		t.Fatalf("the check's event is %+v", result)
+	}
+	h.reply(op.conn, wire.Reply{Tag: op.AckTag, Status: wire.WrongSchema})
+	for i := 0; h.client.hasRoom(writeOp, 0); i++ {
+		h.checkNewCards(i, i+1)
+	}
+	h.takeSent()
+
+	h.client.config.OnGiveUp = func(g GivenUp) { t.Errorf("%s was given up: %v", g.Event.ID, g.Reason) }
+	h.client.BeginRefresh()
+	h.client.EndRefresh(true)
+	h.flush()
+	if sent := h.takeSent(); len(sent) != 1 || !sent[0].Writes() {
+		t.Errorf("the client sent %d operations, want the event again", len(sent))
+	}
+}

@@ -97,9 +97,11 @@ func (c *Client) charge(o *op, bytes int) {
 	}
 }
 
-// submit charges and routes a new operation, or fails it if there is no room.
+// submit charges and routes a new operation, or fails it if there is no room. A pending event that is encoded again has been
+// let in already, and its caller won't send it again.
 func (c *Client) submit(o *op, bytes int) {
-	if !c.hasRoom(o.kind, o.shard) {
+	w, isWrite := o.self.(*write)
+	if isPending := isWrite && w.isOfPendingEvent(); !isPending && !c.hasRoom(o.kind, o.shard) {
 		c.fail(o, errQueueFull)
 		return
 	}
