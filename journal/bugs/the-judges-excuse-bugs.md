@@ -21,3 +21,9 @@ The flag needs a try from before the change that a copy may still hold, and a re
 all faults, and if it doesn't, another call within 5 s must have failed or shown a new epoch. That takes format 4, and in older records any retry may be `unknown`.
 
 Nine cases of `excuses_test.go` failed before for leniency. The manual lacked that cause of a flag, and has it.
+
+## A limit that was too narrow
+
+The simulator's `expectNormal` once failed a call that had waited 530 ms for a map. The simulator had drawn that delay itself: one request in 64 takes up to 40 latencies, which is all that the limit allows for a call's messages together.
+That didn't recur in 60,000 seeds, but with every map of that phase so delayed, at least 9 of 8,000 failed. So the test was wrong. It leaves out the time for which the caller's own map was delayed beyond the usual during the call, and
+keeps its limit and its random draws.

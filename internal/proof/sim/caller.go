@@ -37,6 +37,8 @@ type caller struct {
 	refreshing bool
 	// refreshAt is when the next request for the map is due, or zero. A more urgent reason brings it forward.
 	refreshedAt, refreshAt time.Duration
+	// mapDelays are the periods in which a request for the map was out for longer than usual.
+	mapDelays [][2]time.Duration
 
 	// troubledUntil is when the last fault that kept it from some node ended.
 	troubledUntil time.Duration
@@ -146,10 +148,22 @@ func (l *caller) refreshIfWanted() {
 		l.refreshing, l.refreshAt = true, 0
 		l.wanted.Awaited, l.wanted.Suggested, l.refreshedAt = false, false, c.now
 		l.core.BeginRefresh()
-		c.after(c.about(4*c.latency), func() { l.step(end) })
+		takes := c.about(4 * c.latency)
+		if usualMost := 6 * c.latency; takes > usualMost {
+			l.mapDelays = append(l.mapDelays, [2]time.Duration{c.now + usualMost, c.now + takes})
+		}
+		c.after(takes, func() { l.step(end) })
 	}
 	l.refreshAt = at
 	c.after(at-c.now, func() { l.step(begin) })
+}
+
+// mapDelayWithin returns how much of a period the simulator has spent delaying the caller's map.
+func (l *caller) mapDelayWithin(from, to time.Duration) (delay time.Duration) {
+	for _, period := range l.mapDelays {
+		delay += max(min(to, period[1])-max(from, period[0]), 0)
+	}
+	return delay
 }
 
 func (l *caller) takeMap(m *shardmap.Map) {

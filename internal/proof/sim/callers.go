@@ -215,13 +215,15 @@ func (s *callers) expectNormal(at time.Duration) {
 			l.check(looseTimeout, checkOptions{save: api.SaveFirst}, s.newPayment(shard, 0, true))
 		}
 	}
-	// This allows for a dial, a redirect, a new map, two rounds and two fsyncs, each with its rare tenfold delay.
+	// This allows for a dial, a redirect, a new map, two rounds and two fsyncs, and for a rare tenfold delay among them.
+	// That of a map would take all of the messages' allowance by itself, so it doesn't count.
 	limit := 10*time.Millisecond + 2*max(c.round, flow.RoundInterval) + 40*c.latency + 25*c.syncTime
 	s.expectIdle(c.now + limit + flow.PaceFor(c.nodes, 0).AcknowledgeCheck + recoveryLimit)
 	for _, k := range s.calls {
 		acknowledge := flow.PaceFor(c.nodes, k.caller.config.Gather).Acknowledge
-		if k.err != nil || k.endedAt-k.beganAt > limit+acknowledge || k.results[0].Status != api.Saved {
-			c.fail("progress", "without any fault, %v took %v: %v, %v", k, k.endedAt-k.beganAt, k.results[0].Status, k.err)
+		took := k.endedAt - k.beganAt - k.caller.mapDelayWithin(k.beganAt, k.endedAt)
+		if k.err != nil || took > limit+acknowledge || k.results[0].Status != api.Saved {
+			c.fail("progress", "without any fault, %v took %v: %v, %v", k, took, k.results[0].Status, k.err)
 		}
 	}
 }
