@@ -22,7 +22,7 @@ func (k *Check) isOverLimit(c *Client) bool {
 	share := 1.0
 	for i := range k.plan.Queries {
 		query := &k.plan.Queries[i]
-		share = min(share, c.nodeFor(query.Shard).shareOf(c.now, query))
+		share = min(share, c.nodeFor(query.Shard).shareOf(c.now, query, k.Timeout))
 	}
 	if share == 1 {
 		return false
@@ -32,9 +32,9 @@ func (k *Check) isOverLimit(c *Client) bool {
 	return c.limitDraw >= share
 }
 
-// shareOf returns the share of the checks with this query that the node is sent.
-func (n *node) shareOf(now flow.Instant, query *codec.Query) float64 {
-	share := n.checks.Share(now)
+// shareOf returns the share of the checks with this query and timeout that the node is sent.
+func (n *node) shareOf(now flow.Instant, query *codec.Query, timeout time.Duration) float64 {
+	share := n.checks.Share(now, timeout)
 	if len(n.hotChecks) == 0 {
 		return share
 	}
@@ -50,7 +50,7 @@ func (n *node) shareOf(now flow.Instant, query *codec.Query) float64 {
 func (c *Client) lowerLimit(n *node, refused *read, concerns wire.Concern, took time.Duration) {
 	switch concerns {
 	case wire.AllReads:
-		n.checks.Refused(c.now, took)
+		n.checks.Refused(c.now, refused.call.Timeout, took)
 	case wire.HotEntityReads:
 		if refused.wanted() { // else its query is gone
 			_, key, _ := codec.EventOfQuery(refused.query.Data)

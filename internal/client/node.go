@@ -48,7 +48,7 @@ type node struct {
 	// hedgeAt is when it may be sent hedges again, after it was too busy for one.
 	hedgeAt flow.Instant
 	// checks limits all checks that need it, and hotChecks those of the entities that it has called hot, by their keys.
-	checks    flow.CheckLimit
+	checks    flow.CheckLimits
 	hotChecks map[string]*flow.CheckLimit
 }
 

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math"
+	"math/bits"
 	"time"
 )
 
@@ -37,3 +38,29 @@ func (l *CheckLimit) Refused(now Instant, took time.Duration) {
 
 // Recovered reports whether no refusal counts any longer.
 func (l *CheckLimit) Recovered(now Instant) bool { return l.Share(now) == 1+limitSlack }
+
+// CheckLimits has a CheckLimit for each class of timeouts. A node that is too slow for one check is too slow for those with less
+// time, but may well answer those with more.
+type CheckLimits [timeoutClasses]CheckLimit
+
+// Each class of timeouts ends at four times the one before. The last has those from 2 s on, which a Shedder treats alike.
+const timeoutClasses = 7
+
+func classOf(timeout time.Duration) int {
+	if timeout == 0 || timeout >= 2*MaxWait {
+		return timeoutClasses - 1
+	}
+	return min(bits.Len(uint(max(timeout, 0)/time.Millisecond))/2, timeoutClasses-2)
+}
+
+// Share is that of the checks with a timeout. Zero means none.
+func (l *CheckLimits) Share(now Instant, timeout time.Duration) float64 {
+	return l[classOf(timeout)].Share(now)
+}
+
+// Refused notes the refusal of a check with a timeout.
+func (l *CheckLimits) Refused(now Instant, timeout, took time.Duration) {
+	for class := range classOf(timeout) + 1 {
+		l[class].Refused(now, took)
+	}
+}

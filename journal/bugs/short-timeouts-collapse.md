@@ -14,5 +14,10 @@ Found by an independent tester.
 
 **What is open.** The tester's case still loses over a tenth of the checks in some seconds: 1 to 20% in those sampled from one run on a busy machine. The simulator's target is 90%, which `TestKnownChecksWithAShortTimeoutLoseOnlyTheExcess` shows. Each node sheds by itself, so its work on a check that another node refuses is wasted. `Client.patience` may wait for a frozen primary past the check's timeout, and the first calls of the Python and Java clients may take 100 ms. Those were not attempted.
 
-**A likely cost.** Late refusals now lower a client's limit, which doesn't tell timeouts apart. In one recorded upgrade on crowded cores, a gateway that also carried checks of 20 ms refused 10 of 16,444 checks of 2 s without sending them.
-Earlier runs of that upgrade had none. On a busy machine, an independent tester also saw 16 and 34 checks of 20 ms fail in two runs, against 4 and 8 with 18b4357. Neither was repeated on quiet cores.
+**A bug in that fix.** Late refusals lowered a limit that didn't tell timeouts apart. In one recorded upgrade on crowded cores, a gateway that also carried checks of 20 ms refused 10 of 16,444 checks of 2 s without sending them.
+The simulator showed the same beside a node that stalls for 60 ms at a time: 167 of 1,029 long checks were refused, and none once late refusals were ignored again.
+
+A client has a limit for each class of timeouts (`flow.CheckLimits`), and a refusal lowers only those of its own class and the shorter ones. `TestRefusalsOfShortChecksHoldBackNoLongOnes` failed without that.
+The recorded upgrade was not repeated. A hot entity's limit still has no classes.
+
+**A likely cost.** On a busy machine, an independent tester saw 16 and 34 checks of 20 ms fail in two runs, against 4 and 8 with 18b4357. Late refusals do hold back checks with such timeouts. That was not repeated on quiet cores.

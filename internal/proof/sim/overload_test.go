@@ -215,3 +215,28 @@ func TestChecksWithAShortTimeoutDoNotCollapse(t *testing.T) {
 		s.expect(share >= 0.75, "%.0f%% of capacity was answered", 100*share)
 	})
 }
+
+// The nodes have capacity to spare, but stall for longer than the short timeout.
+func TestRefusalsOfShortChecksHoldBackNoLongOnes(t *testing.T) {
+	tellOnce(t, answering, func(s *story) {
+		cards, short := s.crowdCards(), s.newCrowd(1)
+		long := &crowd{story: s, callers: short.callers}
+		short.timeout, long.timeout = 20*time.Millisecond, 2*time.Second
+		for _, w := range []*crowd{short, long} {
+			w.send = func(l *caller, done func(*api.Error)) {
+				check := api.Check{Questions: countOf(pick(s.rand, cards...)), Read: api.ReadPrimaryOnly}
+				l.start(client.NewCheck(l.view, l.options(w.timeout), check, nil, receiver[api.CheckResult](func(_ api.CheckResult, err *api.Error) { done(err) })), 1)
+			}
+			w.start(500)
+		}
+		for range 20 {
+			s.n1.process.pause()
+			s.run(60 * time.Millisecond)
+			s.n1.process.resume()
+			s.run(40 * time.Millisecond)
+		}
+		short.perSecond, long.perSecond = 0, 0
+		s.run(time.Second)
+		s.expect(short.timedOut > 0 && long.served == long.sent, "%d of %d long checks were answered, and %d short ones timed out", long.served, long.sent, short.timedOut)
+	})
+}
