@@ -155,7 +155,7 @@ func (c *Client) Connected(conn *Conn) {
 		return
 	}
 	conn.connected, conn.connectedAt = true, c.now
-	conn.node.redialGap, conn.node.predial, conn.node.relays.wasDown = 0, false, false
+	conn.node.redialGap, conn.node.predial, conn.node.relays.triedWhileIdle = 0, false, false
 	c.stats.Connections++
 	c.Heard(conn)
 	c.listToSend(conn)

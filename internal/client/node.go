@@ -154,15 +154,16 @@ func (c *Client) maintain() {
 }
 
 // reviewFailure keeps the client from acting on an old failure of a node that no operation has needed since. A client
-// in use looks at the node again, and an idle one forgets the failure.
+// in use looks at the node again. An idle one does so once, and then forgets the failure.
 func (c *Client) reviewFailure(n *node, inUse bool) {
 	switch owed, _ := n.count(); {
 	case !n.isAvoided():
 	case inUse:
 		c.probeNode(n, readOp)
 	case owed == 0 && !n.isDialing():
-		n.relays.wasDown = n.relays.wasDown || n.down != nil && !n.gone
-		n.forgetFailure()
+		if !c.seekWayRound(n) {
+			n.forgetFailure()
+		}
 	}
 }
 

@@ -18,12 +18,15 @@ The relay only copies bytes, to a node of its map, for a caller with a valid tok
 every 5 or 10 s, with a timeout of 200 ms or 1 s. None is saved in 70 s (2 of 2 runs). With two calls a second, or a timeout of 2 s, writes resume.
 `noteNamedPrimary` takes a relay only from a reply that comes after a dial has failed. Such a call has ended by then, and `reviewFailure` in `client/node.go` makes an idle client forget the failure before its next call.
 
-The client now remembers that much of a forgotten failure until it reaches the node (`TestAQuietCallerGetsPastACutFromItsPrimary`, which failed before). With a timeout of 1 s, 10 s apart, the third call then saved on real processes.
+A first fix had the client remember that much of a forgotten failure (`TestAQuietCallerGetsPastACutFromItsPrimary`). With 200 ms, still none was saved: such a call ends before the 250 ms after which it would ask another copy.
 
-**Still open.** With 200 ms, 5 or 10 s apart, none did in 70 s. The likely cause is that such a call ends before the client asks another copy, but that was not traced. And an idle client's first call needs over 2 s.
+So an idle client needs no further call. Before it forgets a failure, it dials the node once more, with a random node as its relay (`Client.seekWayRound`). That replaces the first fix.
+On real processes, 5 or 10 s apart and with 200 ms to 2 s, only the first call then failed, in one run of 70 s. `TestOneShortCallIsEnoughToFindAWayPastACut` failed before.
+
+**Still open.** A client learns of a cut only by a call, so its calls fail for about 4 s from the first, even if that comes long after the cut. Only pings on idle connections could tell it sooner, and that was not tried.
 
 **Rejected.** Letting a client force a handover would let any token move primaries. Relaying after every failed dial would make a dead zone cost the other nodes a handshake for each client and dead node, every few seconds.
 
 **Tests.** `TestWritesGoOnWhenCallersLoseThePrimary` in `internal/proof/sim`, and those of `internal/server/relay_test.go`, on real processes with TLS. The former first gave an idle client 2 s for a call long after the cut. A client learns of a cut only by a call, so that call has 5 s. `TestKnownAnIdleCallersFirstCallGetsPastACutFromItsPrimary` keeps the 2 s call.
 
-**Cost.** One more hop during the cut. The primary's audit log shows the relay's address, with the caller's token. Nodes and Go clients of the last release don't relay.
+**Cost.** One more hop during the cut. A silent node costs its peers one handshake for each client that meets it and falls idle. The primary's audit log shows the relay's address, with the caller's token. Nodes and Go clients of the last release don't relay.

@@ -461,3 +461,10 @@ func TestAQuietCallerGetsPastACutFromItsPrimary(t *testing.T) {
 		}
 	})
 }
+
+// Such a call has ended before the client would ask another copy.
+func TestOneShortCallIsEnoughToFindAWayPastACut(t *testing.T) {
+	tell(t, datacentre, func(s *story) {
+		s.expect(s.savesPastACut(200*time.Millisecond, 2), "the second call after the cut saves nothing")
+	})
+}
