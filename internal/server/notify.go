@@ -90,12 +90,11 @@ func (m *member) reportNodes(ctx context.Context) {
 func (m *member) sendSilence(ctx context.Context, report silenceReport) {
 	ctx, cancel := context.WithTimeout(ctx, placement.ReportEvery)
 	defer cancel()
-	err := m.atCatalogPrimary(ctx, func(ctx context.Context, addr string) error {
+	_, err := atCatalogPrimary(ctx, m, func(ctx context.Context, addr string) (struct{}, error) {
 		if addr == "" {
-			_, err := m.peerSilence(nil, report)
-			return err
+			return m.peerSilence(nil, report)
 		}
-		return m.peers.At(addr).Call(ctx, http.MethodPost, "/v1/peer/silence", report, nil)
+		return struct{}{}, m.peers.At(addr).Call(ctx, http.MethodPost, "/v1/peer/silence", report, nil)
 	})
 	if err != nil {
 		m.log.Debug("the planner didn't take a report", "error", err)

@@ -29,23 +29,21 @@ type proposal struct {
 
 // propose has the catalog apply a command. When it succeeds, this node's map shows the change.
 func (m *member) propose(ctx context.Context, command catalog.Command) (catalog.Reply, error) {
-	return m.proposeWithin(ctx, proposalTimeout, command)
-}
-
-func (m *member) proposeWithin(ctx context.Context, timeout time.Duration, command catalog.Command) (catalog.Reply, error) {
-	var reply catalog.Reply
-	proposeAt := func(ctx context.Context, addr string) (err error) {
+	proposeAt := func(ctx context.Context, addr string) (reply catalog.Reply, err error) {
 		if addr == "" {
-			reply, err = m.proposeHere(ctx, command)
-			return err
+			return m.proposeHere(ctx, command)
 		}
 		err = m.peers.At(addr).Call(ctx, http.MethodPost, "/v1/peer/propose", proposal{m.cluster, command}, &reply)
 		if err == nil && reply.Version > m.latest.Load().Version {
 			m.syncMap(ctx, m.peers.At(addr))
 		}
-		return err
+		return reply, err
 	}
-	err := proposalRetry.Within(ctx, timeout, func(ctx context.Context) error { return m.atCatalogPrimary(ctx, proposeAt) })
+	var reply catalog.Reply
+	err := proposalRetry.Within(ctx, proposalTimeout, func(ctx context.Context) (err error) {
+		reply, err = atCatalogPrimary(ctx, m, proposeAt)
+		return err
+	})
 	if err != nil {
 		return reply, api.Errorf(api.CodeUnavailable,
 			"the catalog has no primary that %s can reach, so the change may not have been made; see \"lately status\"", m.self.Name)
@@ -56,37 +54,56 @@ func (m *member) proposeWithin(ctx context.Context, timeout time.Duration, comma
 	return reply, nil
 }
 
-// atCatalogPrimary tries the catalog's holders, the likeliest first, until a
-// call succeeds. An empty address stands for this node.
-func (m *member) atCatalogPrimary(ctx context.Context, call func(ctx context.Context, addr string) error) error {
+// likeliestHeadStart is how long only the holder that last led the catalog is called.
+const likeliestHeadStart = 250 * time.Millisecond
+
+// atCatalogPrimary calls the likeliest of the catalog's holders, and all the others if that one fails or is slow, so silent
+// holders don't add up their timeouts. It gives the first success. An empty address stands for this node.
+func atCatalogPrimary[T any](ctx context.Context, m *member, call func(ctx context.Context, addr string) (T, error)) (T, error) {
 	current := m.latest.Load()
 	holders := current.Catalog.Holders()
-	if i := slices.Index(holders, shardmap.NodeID(m.catalogPrimary.Load())); i > 0 {
-		holders = slices.Concat(holders[i:], holders[:i])
-	}
 	if m.node.Leads(shardmap.Catalog) {
 		holders = []shardmap.NodeID{m.id}
 	}
-	var err error = errNotCatalogPrimary
+	likeliest := max(slices.Index(holders, shardmap.NodeID(m.catalogPrimary.Load())), 0)
+	ctx, cancel := context.WithTimeout(ctx, likeliestHeadStart+peerTimeout)
+	defer cancel()
+	headStart, endHeadStart := context.WithTimeout(ctx, likeliestHeadStart)
+	defer endHeadStart()
+
+	type result struct {
+		holder shardmap.NodeID
+		reply  T
+		err    error
+	}
+	results := make(chan result, len(holders))
 	for i, id := range holders {
 		holder, _ := current.Node(id)
 		addr := m.addresses.of(holder)
 		if id == m.id {
 			addr = ""
 		}
-		attempt, cancel := context.WithTimeout(ctx, peerTimeout)
-		err = call(attempt, addr)
-		cancel()
-		if err == nil {
-			m.catalogPrimary.Store(uint32(id))
-			return nil
-		}
-		m.catalogPrimary.Store(uint32(holders[(i+1)%len(holders)]))
-		if ctx.Err() != nil {
+		go func() {
+			if i != likeliest {
+				<-headStart.Done()
+			}
+			r := result{holder: id, err: ctx.Err()}
+			if r.err == nil {
+				r.reply, r.err = call(ctx, addr)
+			}
+			results <- r
+		}()
+	}
+	var r result
+	for range holders {
+		if r = <-results; r.err == nil {
+			m.catalogPrimary.Store(uint32(r.holder))
+			cancel()
 			break
 		}
+		endHeadStart()
 	}
-	return err
+	return r.reply, r.err
 }
 
 func (m *member) peerPropose(r *http.Request, p proposal) (catalog.Reply, error) {

@@ -20,8 +20,7 @@ import (
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
-// recoveryTimeout bounds the recovery of one group, whose copy may have a log to replay. It also bounds a recovery's
-// proposals, which may wait for each of the catalog's lost holders in turn.
+// recoveryTimeout bounds the recovery of one group, whose copy may have a log to replay.
 const recoveryTimeout = 30 * time.Second
 
 // recoveryOrder has one node carry out a remedy on its own copy.
@@ -85,7 +84,7 @@ func (m *member) recoverGroups(r *http.Request, approved admin.RecoveryPlan) (ad
 	for name := range givenUp.Range {
 		if n, ok := m.latest.Load().NodeNamed(name.(string)); ok {
 			change := catalog.StateChange{Node: n.ID, From: shardmap.Active, To: shardmap.Dead}
-			if _, err := m.proposeWithin(ctx, recoveryTimeout, catalog.Command{SetState: &change}); err != nil {
+			if _, err := m.propose(ctx, catalog.Command{SetState: &change}); err != nil {
 				m.log.Warn("a lost node could not be marked as dead", "target", n.Name, "error", err)
 				break
 			}
@@ -104,7 +103,7 @@ func (m *member) recoverGroup(ctx context.Context, r admin.Recovery, aboveEpoch 
 		if r.Shard == shardmap.Catalog {
 			// No catalog is left to place itself, so this one map is made without it.
 			m.updateMap(catalog.Relocate(current, want))
-		} else if _, err := m.proposeWithin(ctx, recoveryTimeout, catalog.Command{Place: []catalog.Placement{{Shard: r.Shard, Want: want, PlannedOn: current.Version}}}); err != nil {
+		} else if _, err := m.propose(ctx, catalog.Command{Place: []catalog.Placement{{Shard: r.Shard, Want: want, PlannedOn: current.Version}}}); err != nil {
 			return err
 		}
 	}
