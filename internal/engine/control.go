@@ -42,7 +42,7 @@ func (s *Shard) control(command []byte, stamp int64) codec.Outcome {
 	case c.Kind == codec.KindSetSchema:
 		return st.setSchema(c.Data)
 	case c.Kind == codec.KindAcceptLoss:
-		st.lose(codec.GapLoss, st.wroteAt)
+		st.acceptLoss()
 		return codec.Saved
 	case c.Kind == codec.KindRewind:
 		return st.rewind(stamp)

@@ -50,7 +50,7 @@ func (s *Shard) Digest() uint64 {
 		}
 	}
 	if st.rules >= codec.RulesV4 {
-		d.add(uint64(st.late.expectedFrom), uint64(st.late.firstWrite), uint64(st.schemaInForce))
+		d.add(uint64(st.late.expectedFrom), uint64(st.late.firstWrite), uint64(st.schemaInForce), st.hasher.Sum64(st.appendRecoveries(nil)))
 		for _, h := range st.histories {
 			d.add(st.hasher.Sum64(h.lateFirsts.appendTo(nil)))
 		}

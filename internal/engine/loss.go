@@ -31,6 +31,36 @@ func (st *store) lose(gap codec.Gap, since int64) {
 	st.addLoss(undone)
 }
 
+func (st *store) acceptLoss() {
+	st.lose(codec.GapLoss, st.wroteAt)
+	if st.rules >= codec.RulesV4 {
+		st.recoveries = append(st.recoveries, st.stamp)
+	}
+}
+
+// Recoveries returns the stamps at which an operator has recovered the shard under RulesV4, oldest first. Unlike the losses they
+// outlast repairs, so they show when the histories of two copies parted.
+func (s *Shard) Recoveries() []int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clone(s.store.recoveries)
+}
+
+func (st *store) appendRecoveries(dst []byte) []byte {
+	dst = appendUvarints(dst, uint64(len(st.recoveries)))
+	for _, stamp := range st.recoveries {
+		dst = appendUvarints(dst, uint64(stamp))
+	}
+	return dst
+}
+
+func readRecoveries(r *codec.Reader) (stamps []int64) {
+	for range r.Int(len(r.Rest())) {
+		stamps = append(stamps, readTime(r))
+	}
+	return stamps
+}
+
 // extendLoss is lose for a period in which another primary saved events, and perhaps revised the past.
 func (st *store) extendLoss(p codec.Period) {
 	if p = p.Intersect(codec.Period{To: st.stamp + maxEarliness + 1}); !p.Empty() {

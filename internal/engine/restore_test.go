@@ -56,3 +56,20 @@ func TestManyLossesDoNotEndTheWaitForVouch(t *testing.T) {
 		t.Errorf("the losses are %v", st.losses)
 	}
 }
+
+func TestAShardRemembersItsRecoveriesThroughARepairAndARestart(t *testing.T) {
+	r := newestTallowmere(t)
+	var want []int64
+	for range 2 {
+		r.pass(hour)
+		r.must(codec.AcceptLoss())
+		want = append(want, r.now)
+	}
+	r.pass(hour)
+	r.must(codec.Vouch(r.now))
+	r.repairNothing(codec.Period{To: r.now - 10*minute}, nil)
+	r.restart()
+	if got := r.shard.Recoveries(); !slices.Equal(got, want) || len(r.shard.store.losses) > 0 {
+		t.Errorf("the recoveries are %v, want %v; the losses are %v", got, want, r.shard.store.losses)
+	}
+}

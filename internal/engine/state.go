@@ -85,6 +85,9 @@ func (st *store) appendState(dst []byte) []byte {
 			dst = appendUvarints(dst, uint64(l.From), l.entity)
 		}
 	}
+	if st.rules >= codec.RulesV4 {
+		dst = st.appendRecoveries(dst)
+	}
 	dst = st.ids.appendTo(dst)
 	if st.parsedSchema == nil {
 		return dst
@@ -131,6 +134,10 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		if format >= codec.RulesV2 {
 			l.From, l.entity = readTime(r), r.Uvarint()
 		}
+	}
+	var recoveries []int64
+	if format >= codec.RulesV4 {
+		recoveries = readRecoveries(r)
 	}
 	ids, streamed := st.readRecentIDs(r), st.streams
 	var (
@@ -183,7 +190,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	}
 	st.newest = newest
 	st.Era = era
-	st.losses = losses
+	st.losses, st.recoveries = losses, recoveries
 	st.ids = ids
 	st.parsedSchema = parsed
 	st.histories = histories

@@ -15,6 +15,7 @@ type Placement struct {
 	Shard        shardmap.ShardID
 	Voters       []shardmap.NodeID
 	Epoch, Index uint64
+	Recoveries   []int64
 }
 
 func (n *Node) hostStatus() (s host.Status) {
@@ -39,6 +40,7 @@ func (n *Node) Status() admin.Report {
 			rate := rates.byShard[c.Group]
 			report.Bytes, report.ReadsPerSecond, report.UpdatesPerSecond = c.Machine.Shard.Bytes(), rate.reads, rate.updates
 			report.Schema = c.Machine.Shard.SchemaVersion()
+			report.Recoveries = c.Machine.Shard.Recoveries()
 			report.SchemaInForce = c.Machine.Shard.SchemaInForce()
 			r.ReadsPerSecond, r.UpdatesPerSecond = r.ReadsPerSecond+rate.reads, r.UpdatesPerSecond+rate.updates
 		}
@@ -80,9 +82,18 @@ func (n *Node) Ready() bool {
 // Settled lists the groups led here whose committed voters the map doesn't show yet.
 func (n *Node) Settled() (placements []Placement) {
 	for _, c := range n.hostStatus().Copies {
-		if r := c.Unreported; r != nil {
-			placements = append(placements, Placement{c.Group, r.Voters, uint64(r.Since.Epoch), uint64(r.Since.Index)})
+		r := c.Unreported
+		if r == nil {
+			continue
 		}
+		p := Placement{Shard: c.Group, Voters: r.Voters, Epoch: uint64(r.Since.Epoch), Index: uint64(r.Since.Index)}
+		if c.Machine.Shard != nil && r.Since.Epoch.Lineage() > 0 {
+			if c.Applied < r.Since.Index { // the shard may not list its last recovery yet
+				continue
+			}
+			p.Recoveries = c.Machine.Shard.Recoveries()
+		}
+		placements = append(placements, p)
 	}
 	return placements
 }

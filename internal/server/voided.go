@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,18 +29,36 @@ type lineage struct {
 	number uint64
 }
 
-// logEnds remembers the last stamp of each log that the node has held, since a voided one is dropped before the map says why.
-type logEnds struct {
-	mu     sync.Mutex
-	stamps map[lineage]int64
+// logEnd is the last stamp of a log, and the recoveries that the log has been through.
+type logEnd struct {
+	stamp      int64
+	recoveries []int64
+}
 
-	// reporting is held while shards are told, and guards reported, the stamps that they have been told of.
+// afterParting gives the stamps that the log has past the first recovery which only it, or only the surviving log, has been through.
+func (l logEnd) afterParting(surviving []int64) (p codec.Period, outlasted bool) {
+	unshared := slices.DeleteFunc(slices.Concat(l.recoveries, surviving), func(stamp int64) bool {
+		return slices.Contains(l.recoveries, stamp) && slices.Contains(surviving, stamp)
+	})
+	if len(unshared) == 0 {
+		return p, false
+	}
+	p = codec.Period{From: slices.Min(unshared), To: l.stamp}
+	return p, !p.Empty()
+}
+
+// logEnds remembers the end of each log that the node has held, since a voided one is dropped before the map says why.
+type logEnds struct {
+	mu   sync.Mutex
+	ends map[lineage]logEnd
+
+	// reporting is held while shards are told, and guards reported, the periods that they have been told of.
 	reporting sync.Mutex
-	reported  map[lineage]int64
+	reported  map[lineage]codec.Period
 }
 
 func newLogEnds() *logEnds {
-	return &logEnds{stamps: map[lineage]int64{}, reported: map[lineage]int64{}}
+	return &logEnds{ends: map[lineage]logEnd{}, reported: map[lineage]codec.Period{}}
 }
 
 func (e *logEnds) note(copies []admin.CopyReport) {
@@ -47,20 +66,25 @@ func (e *logEnds) note(copies []admin.CopyReport) {
 	defer e.mu.Unlock()
 	for _, c := range copies {
 		if c.Shard != shardmap.Catalog && c.EndIndex > 0 {
-			e.stamps[lineage{c.Shard, replica.Epoch(c.EndEpoch).Lineage()}] = c.Stamp
+			l := lineage{c.Shard, replica.Epoch(c.EndEpoch).Lineage()}
+			end := logEnd{c.Stamp, c.Recoveries}
+			if known := e.ends[l].recoveries; len(known) > len(end.recoveries) { // a copy that is being dropped lists none
+				end.recoveries = known
+			}
+			e.ends[l] = end
 		}
 	}
 }
 
-// outlastingRecovery gives the last stamps of the logs that went on after a recovery had voided them.
-func (e *logEnds) outlastingRecovery(current *shardmap.Map) map[lineage]int64 {
+// outlastingRecovery gives the periods in which logs went on, although a recovery has voided them.
+func (e *logEnds) outlastingRecovery(current *shardmap.Map) map[lineage]codec.Period {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	late := map[lineage]int64{}
-	for l, stamp := range e.stamps {
+	late := map[lineage]codec.Period{}
+	for l, end := range e.ends {
 		s := current.Group(l.shard)
-		if l.number < replica.Epoch(s.HaveEpoch).Lineage() && s.RecoveredAt != 0 && stamp > s.RecoveredAt {
-			late[l] = stamp
+		if p, outlasted := end.afterParting(s.Recoveries); outlasted && l.number < replica.Epoch(s.HaveEpoch).Lineage() {
+			late[l] = p
 		}
 	}
 	return late
@@ -77,7 +101,7 @@ func (m *member) reportVoidedLogs(ctx context.Context) {
 	defer m.logEnds.reporting.Unlock()
 	current := m.latest.Load()
 	late := m.logEnds.outlastingRecovery(current)
-	maps.DeleteFunc(late, func(l lineage, stamp int64) bool { return stamp <= m.logEnds.reported[l] })
+	maps.DeleteFunc(late, func(l lineage, p codec.Period) bool { return p == m.logEnds.reported[l] })
 	if len(late) == 0 {
 		return
 	}
@@ -88,7 +112,7 @@ func (m *member) reportVoidedLogs(ctx context.Context) {
 	}
 }
 
-func (m *member) extendLosses(ctx context.Context, current *shardmap.Map, late map[lineage]int64) error {
+func (m *member) extendLosses(ctx context.Context, current *shardmap.Map, late map[lineage]codec.Period) error {
 	// A node that was removed serves no map to a client of its own.
 	config := transport.Config{TLS: m.peerTLS, Logger: m.log}
 	for _, n := range current.Nodes {
@@ -98,10 +122,10 @@ func (m *member) extendLosses(ctx context.Context, current *shardmap.Map, late m
 	if err != nil {
 		return err
 	}
-	for l, stamp := range late {
+	for l, p := range late {
 		lost := codec.Period{
-			From: current.Group(l.shard).RecoveredAt - api.MaxLateness.Milliseconds(),
-			To:   stamp + (logEndSlack + api.MaxEarliness).Milliseconds() + 1,
+			From: p.From - api.MaxLateness.Milliseconds(),
+			To:   p.To + (logEndSlack + api.MaxEarliness).Milliseconds() + 1,
 		}
 		outcomes, submitErr := client.Submit(ctx, int(l.shard), codec.ExtendLoss(lost))
 		if submitErr == nil && outcomes[0] != codec.Saved {
@@ -111,9 +135,9 @@ func (m *member) extendLosses(ctx context.Context, current *shardmap.Map, late m
 			err = submitErr
 			continue
 		}
-		m.logEnds.reported[l] = stamp
+		m.logEnds.reported[l] = p
 		m.log.Warn("this node went on saving events after a recovery gave it up; they are lost, and their period is incomplete",
-			"group", l.shard.String(), "until", time.UnixMilli(stamp).UTC())
+			"group", l.shard.String(), "until", time.UnixMilli(p.To).UTC())
 	}
 	return errors.Join(err, client.Close())
 }

@@ -1,14 +1,19 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
+	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/proof/verify/faults"
 	"github.com/latelydb/lately/internal/tools/dev"
 	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // startWithFirstNodeCutOff gives a cluster whose n2 and n3 serve. The test reaches all three.
@@ -72,5 +77,44 @@ func TestEventsSavedBesideARecoveryMakeTheirPeriodIncomplete(t *testing.T) {
 		if a.Complete {
 			t.Fatalf("card %d has %d of 1 acknowledged event, and the answer is complete", i, a.Value)
 		}
+	}
+}
+
+// The catalog hears of this recovery only when the cut ends, after the lost events.
+func TestEventsSavedBesideARecoveryThatTheCatalogMissedAreMarkedAsLost(t *testing.T) {
+	c, network := startWithFirstNodeCutOff(t)
+	all, survivor := c.Addrs(), c.Admin().At(c.Addrs()[0])
+	plan, err := survivor.PlanRecovery(c.ctx())
+	c.must(err)
+	plan.Recoveries = slices.DeleteFunc(plan.Recoveries, func(r admin.Recovery) bool { return r.Shard == shardmap.Catalog })
+	_, err = survivor.Recover(c.ctx(), plan)
+	c.must(err)
+
+	// The events are stamped as far ahead as they may be, which is past the end of the recovery's own loss.
+	time.Sleep(2 * time.Second)
+	c.addrs = all[1:]
+	events, stamp := c.nextRound(), time.Now().Add(api.MaxEarliness-time.Second)
+	for i := range events {
+		events[i].Time = stamp
+	}
+	_, err = c.dial("").Record(c.ctx(), events...)
+	c.must(err)
+	c.addrs = all
+
+	network.Heal(true)
+	c.awaitSettled(3)
+	client := c.dial("")
+	for shard := range shards {
+		c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), func(ctx context.Context) error {
+			answer, err := client.Query(ctx, shard, new(codec.Inspection{Kind: codec.InspectLedger}).Query())
+			if err != nil {
+				return err
+			}
+			ledger, err := codec.ParseLedger(answer)
+			if err == nil && !slices.ContainsFunc(ledger.Losses, func(l codec.Loss) bool { return l.Gap == codec.GapLoss && l.Contains(stamp.UnixMilli()) }) {
+				err = fmt.Errorf("shard %d has lost events of %d, and its losses are %v", shard, stamp.UnixMilli(), ledger.Losses)
+			}
+			return err
+		}))
 	}
 }

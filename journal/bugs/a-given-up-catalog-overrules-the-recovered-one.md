@@ -45,8 +45,26 @@ each run once by hand: the cluster was healthy 25 s after the cut, one side's ev
 
 **Considered and dropped.** A lineage taken from the clock would let the later recovery win. But one wrong clock would then decide, and the map's versions would pass what JavaScript can hold.
 
+## A recovery that the catalog heard of late
+
+**Found by** a reading of the code, and then shown on real processes. The shards were recovered on n1, while n2 and n3 kept the catalog and saved events.
+
+**How it showed.** After the cut those events were gone, and no shard had a loss that covered them.
+
+**Cause.** A node whose log is voided marks the period from the recovery to its log's end. It took the recovery's time from the map, which had the moment at which the catalog
+first heard of it. That is the end of the cut if the catalog is on the other side, or if the other side's catalog wins. A second recovery also overwrote the time of the first.
+
+**Fix.** Under rules 4 a shard keeps the stamps of its recoveries in its own state, and its primary reports them with its voters. A voided log is lost from the first
+recovery that only one of the two histories has. That also covers a recovered side that is given up in its turn, and whose log ended before the winning recovery.
+
+**Tests.** `TestEventsSavedBesideARecoveryThatTheCatalogMissedAreMarkedAsLost` on real processes, which fails without the fix, `TestAVoidedLogIsLostFromWhereTheHistoriesParted`,
+and `TestAShardRemembersItsRecoveriesThroughARepairAndARestart` in `engine`.
+
+**Cost.** A few bytes for each recovery in a shard's checkpoints and in the map. A shard that started anew has forgotten its earlier recoveries, so a lost node that returns with one of those
+marks a period that a repair may have closed already.
+
 ## What remains
 
 - Of two recoveries in one cut, the later may be the one that loses, with its changes to tokens, nodes and schema. `TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges` shows it.
-- By a reading of the code, if one side recovers the catalog and the other a shard that the first still serves, the first's events are lost, and only the periods around the recovery and the cut's end are marked.
+- By a reading of the code, if both sides are recovered and each then changes the schema, the shards of one side have another schema than the map under the same version.
 - A node of the previous release that leads the catalog which was given up still adopts its successor's map.

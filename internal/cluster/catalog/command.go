@@ -77,6 +77,8 @@ type Membership struct {
 	Voters []shardmap.NodeID `json:"voters"`
 	Epoch  uint64            `json:"epoch"`
 	Index  uint64            `json:"index"`
+	// Recoveries is as in shardmap.Shard. It is recorded from RulesV4 on.
+	Recoveries []int64 `json:"recoveries,omitempty"`
 }
 
 // Job records an import. Its cut-off and note are written once, and Done only rises.

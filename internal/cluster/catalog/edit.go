@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/shardmap"
-	"github.com/latelydb/lately/internal/replica"
 	"github.com/latelydb/lately/internal/schema"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -158,8 +157,8 @@ func (e *edit) settle(reports []Membership) {
 		s := e.Group(r.Shard)
 		newer := cmp.Or(cmp.Compare(r.Epoch, s.HaveEpoch), cmp.Compare(r.Index, s.HaveIndex)) > 0
 		if s.Want != nil && newer && len(r.Voters) > 0 {
-			if e.Rules >= codec.RulesV4 && replica.Epoch(r.Epoch).Lineage() > replica.Epoch(s.HaveEpoch).Lineage() {
-				s.RecoveredAt = e.stamp
+			if e.Rules >= codec.RulesV4 {
+				s.Recoveries = r.Recoveries
 			}
 			s.Have, s.HaveEpoch, s.HaveIndex = r.Voters, r.Epoch, r.Index
 			e.setGroup(r.Shard, s)

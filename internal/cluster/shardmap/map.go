@@ -91,8 +91,8 @@ type Shard struct {
 	// HaveEpoch and HaveIndex are the log position of that membership. Reports only raise it.
 	HaveEpoch uint64 `json:"have_epoch,omitempty"`
 	HaveIndex uint64 `json:"have_index,omitempty"`
-	// RecoveredAt is when the catalog heard of the last recovery of the group by an operator, in Unix milliseconds.
-	RecoveredAt int64 `json:"recovered_at,omitempty"`
+	// Recoveries holds the stamps at which an operator has recovered the shard, as its primary reported them with Have.
+	Recoveries []int64 `json:"recoveries,omitempty"`
 	// Heat is how many ordinary shards' worth of extra load the primary bears.
 	Heat int `json:"heat,omitempty"`
 	// Changed is the version of the map that last changed this record.
