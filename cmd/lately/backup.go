@@ -68,6 +68,9 @@ func newRestoreCommand() *cobra.Command {
 at --addr, however many they are, and loads the backup in DIR. If it is
 interrupted, run it again.
 
+It revokes the first tokens from "lately certs", since one may have been revoked
+after the backup, and prints a new admin token. --keep-tokens spares some.
+
 It then lists what you must redo, in order: schema changes, tokens, erasures,
 imports and repairs, and the events since the backup. Windows that start before
 the restore answer "complete: false" until you have.`,
@@ -76,6 +79,8 @@ the restore answer "complete: false" until you have.`,
 	}
 	conn := addConnectionFlags(cmd)
 	onlyCheck := cmd.Flags().Bool("check", false, "only verify the backup; needs no cluster")
+	var tokens backup.FirstTokens
+	cmd.Flags().StringSliceVar(&tokens.Keep, "keep-tokens", nil, "keep the first tokens of these `NAMES`, which you know were never revoked")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, out, dir := cmd.Context(), cmd.OutOrStdout(), args[0]
 		config, err := conn.clientConfig()
@@ -94,10 +99,11 @@ the restore answer "complete: false" until you have.`,
 			return nil
 		}
 		progress, line = showShards(cmd, "loading")
-		err = backup.Restore(ctx, config, dir, m, progress, func(name, token string) {
+		tokens.OnNewAdmin = func(name, token string) {
 			conn.tokenFlag = token
-			fmt.Fprintf(out, "\nThe first admin token had been revoked, and stays so. Keep this one, named %s, which is printed this once:\n%s\n", name, token)
-		})
+			fmt.Fprintf(out, "\nUse this admin token from here on. It is named %s, and is printed this once:\n%s\n", name, token)
+		}
+		err = backup.Restore(ctx, config, dir, m, progress, tokens)
 		line.Stop()
 		if err != nil {
 			return err

@@ -66,7 +66,7 @@ func TestAdministrativeActsAreLoggedWithTheirToken(t *testing.T) {
 		c.must(c.Restart(i))
 	}
 	c.env = append(c.env, "LATELY_TOKEN="+tokens["admin"])
-	c.succeeds("restore", backup)
+	c.succeeds("restore", backup, "--keep-tokens", "admin")
 
 	logs := c.logs()
 	counts, lines := map[string]int{}, map[string]int{}

@@ -9,20 +9,20 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
-// restoreInPlace restores a backup into the same nodes, on empty disks, and gives what the command printed.
-func (c *cluster) restoreInPlace(backup, token string) string {
+// restartOnEmptyDisks readies the same nodes for a restore.
+func (c *cluster) restartOnEmptyDisks() {
 	names := []string{"n1", "n2", "n3"}
 	for _, name := range names {
 		c.wipe(name)
 	}
 	c.restart(names...)
-	return c.succeeds("restore", backup, "--token", token)
 }
+
+var printedToken = regexp.MustCompile(`lately_\w+`)
 
 // refusalOf gives the code with which a node refuses a token, once it has every change.
 func (c *cluster) refusalOf(token, adminToken string) api.Code {
@@ -41,8 +41,13 @@ func TestARestoreKeepsRevokedTokensRevoked(t *testing.T) {
 	c.succeeds("token", "revoke", "admin")
 	c.succeeds("backup", backup, "--token", second)
 
-	printed := c.restoreInPlace(backup, first["admin"])
-	newAdmin := regexp.MustCompile(`lately_\w+`).FindString(printed)
+	c.restartOnEmptyDisks()
+	restore := []string{"restore", backup, "--token", first["admin"], "--keep-tokens"}
+	c.fails("had been revoked before the backup", append(restore, "read,write")...)
+	c.fails("had been revoked before the backup", append(restore, "admin")...)
+	c.fails("no first token named", append(restore, "raed")...)
+	printed := c.succeeds(append(restore, "read")...)
+	newAdmin := printedToken.FindString(printed)
 	if newAdmin == "" || !strings.Contains(printed, "lately token create write --rights read,write") {
 		t.Fatalf("the restore printed:\n%s", printed)
 	}
@@ -54,15 +59,26 @@ func TestARestoreKeepsRevokedTokensRevoked(t *testing.T) {
 }
 
 func TestARestoreKeepsATokenRevokedAfterItsBackup(t *testing.T) {
-	bug := knownbug.Open(t, "revoked-tokens-return")
 	c, _, first := startSecure(t)
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.succeeds("backup", backup)
 	c.succeeds("token", "revoke", "write")
-	c.restoreInPlace(backup, first["admin"])
-	if got := c.refusalOf(first["write"], first["admin"]); got != api.CodeUnauthenticated {
-		bug.Errorf("the revoked token got %q", got)
+	c.succeeds("token", "create", "second", "--rights", "admin")
+	c.succeeds("token", "revoke", "admin")
+
+	c.restartOnEmptyDisks()
+	printed := c.succeeds("restore", backup, "--token", first["admin"])
+	newAdmin := printedToken.FindString(printed)
+	if newAdmin == "" || !strings.Contains(printed, "lately token create write --rights") {
+		t.Fatalf("the restore printed:\n%s", printed)
 	}
+	for _, name := range []string{"write", "admin"} {
+		if got := c.refusalOf(first[name], newAdmin); got != api.CodeUnauthenticated {
+			t.Errorf("the revoked token %s got %q", name, got)
+		}
+	}
+	successor := strings.TrimSpace(c.succeeds("token", "create", "write", "--rights", "read,write", "--token", newAdmin))
+	c.save(c.dial(successor))
 }
 
 func TestALateCopyOfItsCreationRevivesNoToken(t *testing.T) {

@@ -1,6 +1,6 @@
 # A revoked token worked again, after a restore or a late copy of its creation
 
-State: partly fixed
+State: fixed
 
 **Found by** a code review, and shown by two independent testers.
 
@@ -13,20 +13,19 @@ And a node repeats its commands to the catalog, which forgot a token when it rev
 **Fix.**
 
 - Nodes list each token's fingerprint, and those of the first tokens that the cluster doesn't accept. They ask the catalog first, so a node that is cut off gives no old list.
-- A backup records both, and a restore revokes those tokens before it opens the cluster. If the first admin token is one, the restore makes and prints another.
+- A restore revokes every first token before it opens the cluster, and prints a new admin token. `--keep-tokens` spares those that the operator names. A backup records both lists,
+  so the restore refuses to keep a token that was revoked before it.
 - The catalog remembers its last 16,384 revocations, and refuses to add such a token. A revocation names the token's fingerprint, so its own late copy spares a new
   token of the same name, and doesn't report `not_found`.
 
-**Considered and dropped.** Keeping only the first tokens that the backup lists as valid would also revoke those of new certificates, which a restore may well use.
+**The first fix fell short.** It revoked only the tokens that the backup showed as revoked. One that was revoked after the backup worked again, since nothing that survives knows of it.
+So did one that was replaced under its own name, if an earlier release or a node with other certificates made the backup.
 
-**Tests.** `TestARestoreKeepsRevokedTokensRevoked` and `TestALateCopyOfItsCreationRevivesNoToken` on real processes, and `TestALateCommandUndoesNoChangeOfTokens` in `catalog`.
+**Considered and dropped.** Sparing the admin token that runs the restore: it is the only one that empty nodes accept, so the operator must use it even if it has leaked.
 
-**Cost.** `lately token list` needs the catalog. The memory of revocations needs rules 4.
+**Tests.** `TestARestoreKeepsRevokedTokensRevoked`, `TestARestoreKeepsATokenRevokedAfterItsBackup` and `TestALateCopyOfItsCreationRevivesNoToken` on real processes, and
+`TestALateCommandUndoesNoChangeOfTokens` in `catalog`. Tests and testers' scripts that use a first token after a restore need `--keep-tokens`.
 
-**What is open.** A first token that is revoked after the backup works again after a restore with the same certificates, since nothing that survives knows of it. Only revoking
-every first token in every restore would close that, which would also lock out the services that never lost theirs. `TestARestoreKeepsATokenRevokedAfterItsBackup` shows it, and is expected to fail. A backup of an earlier release has no fingerprints, so it
-can't show a first token that was replaced under its own name. And a node on an empty disk accepts the first admin token until it has a map.
+**Cost.** `lately token list` needs the catalog. The memory of revocations needs rules 4. After a restore, services that use a first token need a new one, as all others do, unless it was kept.
 
-**Test.** `TestARestoreKeepsATokenRevokedAfterItsBackup` in `internal/server`.
-
-**Test.** `TestARestoreKeepsATokenRevokedAfterItsBackup` in `internal/server`.
+**A limit.** Empty nodes know only their certificates, so they accept the first admin token until the restore has ended, and a node on an empty disk until it has a map. New certificates avoid that.

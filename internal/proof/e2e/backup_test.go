@@ -177,7 +177,7 @@ func TestAnInterruptedRestoreServesNothingAndCanBeRunAgain(t *testing.T) {
 	must(t, err)
 	shard := filepath.Join(dir, "shard-00011.checkpoint")
 	must(t, os.Rename(shard, shard+".away"))
-	if err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, dir, manifest, new(backup.Progress), nil); !errors.Is(err, fs.ErrNotExist) {
+	if err := backup.Restore(t.Context(), transport.Config{Addrs: restored.Addrs()}, dir, manifest, new(backup.Progress), backup.FirstTokens{}); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("got error %v, want that of the missing file", err)
 	}
 	restored.client = dial(t, restored.Addrs())

@@ -47,7 +47,7 @@ func TestCommandsOnSecuredClusters(t *testing.T) {
 	}
 
 	restored, as := startSecured(t, true)
-	if out := restored.lately(as("admin", "restore", dir)...); !strings.Contains(out, "lately token create checkout --rights read,write") {
+	if out := restored.lately(as("admin", "restore", dir, "--keep-tokens", "admin,read")...); !strings.Contains(out, "lately token create checkout --rights read,write") {
 		t.Errorf("the restore printed %q", out)
 	}
 	for card, want := range map[string]string{"c0": "5", "c1": "0"} {

@@ -123,7 +123,7 @@ func TestAllOfAGatewaysTokensFollowARestore(t *testing.T) {
 	busy.ask(attempts(card)).values("1")
 	backup := cluster.backUp()
 	cluster.restartOnEmptyDisks()
-	cluster.run("restore", backup)
+	cluster.run("restore", backup, "--keep-tokens", "admin,write")
 
 	busy.eventually(func() reply { return busy.askBriefly(card, false) }, "error.code", "unauthenticated")
 	busy = newService()

@@ -39,7 +39,7 @@ func tokenStep(before, present []admin.TokenName) string {
 			commands = append(commands, "# "+t.Name+" is now the token from lately certs, and was another at the backup")
 		}
 	}
-	const step = "A backup holds no tokens, so only the first ones from lately certs work. Create the others again, including any made\n" +
-		"since the backup, and give them to your services. Revoke again any first token that you revoked after the backup."
+	const step = "A backup holds no tokens, and the first ones from lately certs work only if --keep-tokens named them. Create the\n" +
+		"others again, including any made since the backup, and give them to your services."
 	return strings.Join(append([]string{step}, commands...), "\n  ")
 }

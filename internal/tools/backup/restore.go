@@ -18,12 +18,13 @@ const loadsAtOnce = 32
 
 // Restore creates a cluster out of the empty nodes at config.Addrs, and loads a backup that has passed Check. The
 // cluster serves nobody until all of it is loaded. After a failure, Restore can be run again on the same nodes.
-//
-// First tokens that had been revoked are revoked again. If an admin's is among them, onNewAdmin is given a token to use in its place.
-func Restore(ctx context.Context, config transport.Config, dir string, m *Manifest, progress *Progress, onNewAdmin func(name, token string)) error {
+func Restore(ctx context.Context, config transport.Config, dir string, m *Manifest, progress *Progress, tokens FirstTokens) error {
 	cluster := admin.NewClient(config.Addrs, config.Token, config.TLS)
 	defer cluster.Close()
 	if err := createCluster(ctx, cluster, m); err != nil {
+		return err
+	}
+	if err := tokens.check(ctx, cluster, m); err != nil {
 		return err
 	}
 	config.Timeout = retryTimeout
@@ -54,8 +55,8 @@ func Restore(ctx context.Context, config transport.Config, dir string, m *Manife
 	}); err != nil {
 		return err
 	}
-	if cluster, err = revokeAgain(ctx, cluster, m, onNewAdmin); err != nil {
-		return fmt.Errorf("revoking the tokens that had been revoked: %w", err)
+	if cluster, err = tokens.revoke(ctx, cluster); err != nil {
+		return fmt.Errorf("revoking the first tokens: %w", err)
 	}
 	return retry.Until(ctx, cluster.FinishRestore)
 }

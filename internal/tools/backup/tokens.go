@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/latelydb/lately/internal/cluster/admin"
@@ -18,32 +19,59 @@ func (m *Manifest) wasRevoked(first admin.TokenName) bool {
 	return len(m.Tokens) > 0 && !nameWasValid || slices.Contains(m.RevokedTokens, first.Fingerprint)
 }
 
-// restoredAdmin starts the name of an admin token that a restore has made.
-const restoredAdmin = "restored-"
+// FirstTokens says what a restore does with the tokens that its cluster takes from the nodes' certificates. Any of them may have
+// been revoked after the backup, which nothing records, so the restore revokes all but those that the operator vouches for.
+type FirstTokens struct {
+	// Keep names those that stay valid.
+	Keep []string
+	// OnNewAdmin is given the token that takes the place of a revoked admin token.
+	OnNewAdmin func(name, token string)
+}
 
-// revokeAgain revokes the first tokens that had been revoked, which a new cluster takes from its nodes' certificates. It returns a
-// client that still has the admin right.
-func revokeAgain(ctx context.Context, cluster *admin.Client, m *Manifest, onNewAdmin func(name, token string)) (*admin.Client, error) {
-	var present admin.TokenList
-	if err := retry.Within(ctx, retryTimeout, func(ctx context.Context) (err error) {
-		present, err = cluster.Tokens(ctx)
+func listTokens(ctx context.Context, cluster *admin.Client) ([]admin.TokenName, error) {
+	var list admin.TokenList
+	err := retry.Within(ctx, retryTimeout, func(ctx context.Context) (err error) {
+		list, err = cluster.Tokens(ctx)
 		return err
-	}); err != nil {
+	})
+	return list.Tokens, err
+}
+
+// check refuses to keep a token that the cluster lacks, or that the backup shows to have been revoked.
+func (f FirstTokens) check(ctx context.Context, cluster *admin.Client, m *Manifest) error {
+	present, err := listTokens(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	for _, name := range f.Keep {
+		i := slices.IndexFunc(present, func(t admin.TokenName) bool { return t.Name == name })
+		switch {
+		case i < 0:
+			return fmt.Errorf("--keep-tokens: the nodes have no first token named %q; run the restore again without it", name)
+		case m.wasRevoked(present[i]):
+			return fmt.Errorf("--keep-tokens: %q had been revoked before the backup; run the restore again without it", name)
+		}
+	}
+	return nil
+}
+
+// revoke revokes every token that isn't kept. It returns a client that still has the admin right.
+func (f FirstTokens) revoke(ctx context.Context, cluster *admin.Client) (*admin.Client, error) {
+	present, err := listTokens(ctx, cluster)
+	if err != nil {
 		return nil, err
 	}
-	revoked := slices.DeleteFunc(present.Tokens, func(t admin.TokenName) bool {
-		return t.Name == restoredAdmin+t.Fingerprint || !m.wasRevoked(t)
-	})
+	revoked := slices.DeleteFunc(present, func(t admin.TokenName) bool { return slices.Contains(f.Keep, t.Name) })
 	if slices.ContainsFunc(revoked, func(t admin.TokenName) bool { return slices.Contains(t.Rights, "admin") }) {
 		token, record, err := security.NewToken("admin", "admin")
 		if err != nil {
 			return nil, err
 		}
-		record.Name = restoredAdmin + record.Fingerprint() // an interrupted restore may have made one too
+		record.Name = "restored-" + record.Fingerprint() // an interrupted restore may have made one too
 		if err := retry.Within(ctx, retryTimeout, func(ctx context.Context) error { return cluster.AddToken(ctx, record) }); err != nil {
 			return nil, err
 		}
-		onNewAdmin(record.Name, token)
+		f.OnNewAdmin(record.Name, token)
 		cluster = cluster.As(token)
 	}
 	for _, t := range revoked {
