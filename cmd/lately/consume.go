@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime/debug"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/heaplimit"
 	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -86,7 +86,7 @@ func (c *consumeCommand) run(cmd *cobra.Command) error {
 		go func() { _ = server.Serve(listener) }() // it ends with Close
 		defer server.Close()
 	}
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), consume.HeapLimit))
+	heaplimit.Set(consume.HeapLimit)
 	return consume.Run(cmd.Context(), &c.config)
 }
 

@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
+	"github.com/latelydb/lately/internal/heaplimit"
 	"github.com/latelydb/lately/internal/server/httpapi"
 	"github.com/latelydb/lately/internal/server/security"
 	"github.com/latelydb/lately/internal/transport"
@@ -74,7 +74,7 @@ The gateway keeps no data and has no credentials: it passes on each caller's tok
 				return err
 			}
 		}
-		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), gatewayMemoryLimit))
+		heaplimit.Set(gatewayMemoryLimit)
 		// A collection delays the checks of about 25 ms, which must be well under one in a hundred.
 		go keepHeadroom(cmd.Context(), collectionSpacing, 768<<20)
 		slog.SetDefault(newJSONLogger(cmd, slog.LevelInfo))

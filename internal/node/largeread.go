@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/latelydb/lately/internal/heaplimit"
 	"github.com/latelydb/lately/internal/serve"
 	"github.com/latelydb/lately/internal/wire/api"
 )
@@ -70,6 +71,7 @@ func (l *largeReader) run() {
 		r, found, othersWait := l.next(room)
 		switch {
 		case found:
+			heaplimit.AwaitRoom()
 			started := time.Now()
 			if r.needs = l.node.server.AnswerDeferred(r.DeferredRead, room); r.needs > 0 {
 				l.enqueue(r)

@@ -2,7 +2,8 @@ package node
 
 import (
 	"fmt"
-	"runtime/debug"
+
+	"github.com/latelydb/lately/internal/heaplimit"
 )
 
 // Beside its budget a node needs leastWorkingMemory and 1/workingShare of the budget, for requests,
@@ -17,7 +18,7 @@ const (
 func LimitHeap(budget int64) {
 	// Garbage gets far less than all, since what is live can pass the limit, and the program and the pool take some too.
 	const heapBytes = leastWorkingMemory / 2
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heapBytes+budget/workingShare))
+	heaplimit.Set(heapBytes + budget/workingShare)
 }
 
 // DefaultMemoryBudget leaves a quarter of the container's or machine's memory to the working memory, sockets and
