@@ -36,4 +36,4 @@ confirms that it is the only voter.
 ## Fix
 
 That part of [the earlier fix](growing-from-one-node-stops-writes.md) is undone, since the bug that it ended was the milder one. The planner keeps a dead newcomer's place, so
-`lately remove` is refused again. The test of the undone part is marked as expected to fail, and so fails if the place is given up on the map's word alone.
+`lately remove` is refused again. `TestThePlannerKeepsThePlaceOfANodeThatDiedJoiningASingleOne` fails if the place is given up on the map's word alone.

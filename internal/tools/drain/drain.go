@@ -65,7 +65,7 @@ func stayingAddrs(m *shardmap.Map, names []string) ([]string, error) {
 		}
 	}
 	if len(staying) < m.Copies() {
-		return nil, fmt.Errorf("that would leave %s for %s of each shard; add nodes first",
+		return nil, fmt.Errorf(`that would leave %s for %s of each shard; add nodes first, or use "lately give-up" for a node that is lost for good`,
 			words.Count(len(staying), "active node"), words.Count(m.Copies(), "copy"))
 	}
 	return staying, nil
