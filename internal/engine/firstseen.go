@@ -36,13 +36,13 @@ func (st *store) backdate(u *update, extend bool) (changed bool) {
 			continue
 		}
 		h, expired := st.history(o), u.time < o.horizon(st.stamp)
-		mayJoinOrphan := !h.orphans.Empty() && u.time > h.orphans.From && o.floor(u.time-o.Keep) < h.orphans.To
+		mayJoinOrphan := h.mayJoinOrphan(o, u.time)
 		if (expired && !extend) || (!expired && !mayJoinOrphan) {
 			continue
 		}
 		seen, found := st.sightingOf(u.key, o, uint64(in.value))
 		switch {
-		case found && seen.first <= u.time:
+		case found && seen.first <= u.time, expired && st.lingersAcross(u.key, o, uint64(in.value), u.time):
 			continue
 		case expired && (!found || u.time < o.floor(seen.first-o.Keep)):
 			row, lingers := st.lingeringRowFor(u.key, o, uint64(in.value), u.time)
@@ -56,11 +56,21 @@ func (st *store) backdate(u *update, extend bool) (changed bool) {
 			st.writeInput(u.key, in, u.time)
 			changed = true
 		}
+		st.noteRevivedRun(u.key, o, uint64(in.value), u.time)
 		if mayJoinOrphan {
-			st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapFirstSeen, Period: h.orphans}})
+			st.doubtOrphans(h)
 		}
 	}
 	return changed
+}
+
+// mayJoinOrphan reports whether a sighting at a time may be within keep after an orphan.
+func (h *history) mayJoinOrphan(o *object, time int64) bool {
+	return !h.orphans.Empty() && time > h.orphans.From && o.floor(time-o.Keep) < h.orphans.To
+}
+
+func (st *store) doubtOrphans(h *history) {
+	st.addLoss(loss{Loss: codec.Loss{Gap: codec.GapFirstSeen, Period: h.orphans}})
 }
 
 // firstSeenGap says whether a sighting that would have led to a first one may be missing.
@@ -74,7 +84,7 @@ func (st *store) firstSeenGap(v *view, first int64) codec.Gap {
 	if before.From < st.doubtsBefore && st.openDoubt(missedNote(st.hasher.Sum64(v.key)), before.From).Overlaps(before) {
 		return codec.GapPending
 	}
-	if st.history(v.object).lateFirsts.contains(first) {
+	if st.history(v.object).lateFirsts.contains(first) || st.doubtsRun(v, first) {
 		return codec.GapFirstSeen
 	}
 	if st.overflows && v.record != nil && st.lastRefusal(v.object, v.record) >= before.From {
@@ -100,27 +110,4 @@ func (st *store) lastRefusal(o *object, record block.Block) int64 {
 		return codec.LoadTime(record[s.Start:])
 	}
 	return -1
-}
-
-// thinning says what the repair under way does to runs of sightings.
-type thinning uint8
-
-const (
-	removesNone thinning = iota // as far as the tool can tell
-	removesEvents
-	// mayHaveBrokenRun says that a run began in the period, and was last seen over keep after its last true sighting there.
-	mayHaveBrokenRun
-)
-
-// doubtLongRuns is for a repair that removes events. A row doesn't show which sightings lie between its first and its last, so
-// any run that began before a time, and is longer than keep, may have a gap now.
-func (st *store) doubtLongRuns(beganBefore int64) {
-	for _, o := range st.objects {
-		oldest, before := st.ledgers[st.entity(o.entity).ordinal].First(), min(beganBefore, o.horizon(st.stamp))
-		if o.FirstSeen && oldest < before {
-			// A loss bears on the first sightings of the keep after it too.
-			doubted := codec.Period{From: oldest, To: max(oldest, before-o.Keep) + 1}
-			st.addLoss(loss{codec.Loss{Gap: codec.GapFirstSeen, Period: doubted}, st.repair.entity})
-		}
-	}
 }

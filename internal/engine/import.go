@@ -235,6 +235,7 @@ func (st *store) saveImportedV1(c *codec.ChunkHeader, u *update, s *keyindex.Slo
 // fillAndClaim is fill under later rules. The event may be one that the entity's other objects never had, and an
 // import for all objects must not give it to these again.
 func (st *store) fillAndClaim(c *codec.ChunkHeader, u *update) codec.Outcome {
+	st.noteFilledSightings(u)
 	st.backdate(u, !c.Backdates)
 	hadInputs := len(u.inputs) > 0
 	outcome := st.fill(c, u, st.findAgain(u))

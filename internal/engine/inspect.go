@@ -37,8 +37,8 @@ func (st *store) inspect(dst, query []byte, now int64) ([]byte, error) {
 		return st.tryUpdates(dst, q.Batch, st.tryUpdate)
 	case q.Kind == codec.InspectIDs:
 		return st.tryUpdates(dst, q.Batch, st.tryLateUpdate)
-	case q.Kind == codec.InspectContents:
-		l := &lister{store: st, period: q.Period}
+	case q.Kind == codec.InspectContents, q.Kind == codec.InspectRuns:
+		l := &lister{store: st, period: q.Period, longRuns: q.Kind == codec.InspectRuns}
 		return l.list(&q, l.listRecord).AppendTo(dst), nil
 	case q.Kind == codec.InspectRemoval:
 		preview, err := st.previewRemoval(&q, now)
@@ -86,6 +86,9 @@ func (st *store) describeLedger(now int64) *codec.Ledger {
 	}
 	for _, lost := range st.losses {
 		l.Losses = append(l.Losses, lost.Loss)
+	}
+	if until, _ := st.readNote(anyDoubtedRunNote(), runDoubtedUntil); until > 0 {
+		l.Losses = append(l.Losses, codec.Loss{Period: codec.Period{From: until - 1, To: until}, Gap: codec.GapFirstSeen})
 	}
 	marked := st.missing.unlistedIn
 	for _, mark := range st.missing.marks {
@@ -164,6 +167,7 @@ const listWork = 1024
 type lister struct {
 	*store
 	period   codec.Period
+	longRuns bool // as in codec.InspectRuns
 	mentions codec.Mentions
 	parts    []codec.Part
 	work     int
@@ -299,6 +303,9 @@ func (l *lister) listRows(key []byte, o *object, data []byte, isTree bool) (done
 
 func (l *lister) seenInPeriod(o *object, member table.Row) bool {
 	last := codec.Period{From: member.A * o.unit, To: (member.A + 1) * o.unit}
+	if first := member.A - member.B; l.longRuns && o.FirstSeen && first < min(l.period.From, o.horizon(member.A)) {
+		return member.A >= l.period.From
+	}
 	return l.period.Overlaps(last) || (o.FirstSeen && l.period.Contains(member.A-member.B))
 }
 

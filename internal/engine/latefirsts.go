@@ -99,6 +99,22 @@ func (st *store) noteLateFirsts(u *update, importer uint32, repairing bool) {
 	}
 }
 
+// noteRevivedRun is for a sighting with which a repair moves a first one back. A run that has expired since the shard's
+// first write takes its older sightings with it, and those are no orphans. One of them may have led to this one.
+func (st *store) noteRevivedRun(key []byte, o *object, member uint64, time int64) {
+	if !st.lingers(o) || !st.repair.active || !st.repair.period.Contains(time) || !st.inRepair(key) {
+		return
+	}
+	l := &st.ledgers[st.entity(o.entity).ordinal]
+	if st.storedFrom(o) <= o.horizon(st.late.firstWrite) || !l.Overlaps(codec.Period{From: o.horizon(time), To: st.repair.period.From}) {
+		return
+	}
+	if first, found := st.readNote(st.removedFirstNote(key, o, member), 0); !found || first > time {
+		h := st.history(o)
+		h.lateFirsts = h.lateFirsts.with(time)
+	}
+}
+
 // noteRemovedFirst lets the repair under way put a member's first sighting back without a doubt.
 func (r removal) noteRemovedFirst(part *codec.Part, o *object, first int64) {
 	if r.preview == nil && r.lingers(o) && !r.history(o).lateFirsts.contains(first) {

@@ -65,6 +65,12 @@ func (st *store) storedRun(v view, row uint64) (_ sighting, found bool) {
 	return st.storedSighting(&v, row)
 }
 
+// lingersAcross reports whether a member's stored run spans a time already, so that a sighting then adds nothing.
+func (st *store) lingersAcross(key []byte, o *object, member uint64, time int64) bool {
+	run, found := st.storedRun(st.viewOf(key, o), member)
+	return st.lingers(o) && found && run.first <= time && time <= run.last
+}
+
 // firstOfRun returns the first sighting of the run that a member's sighting at a time continues, or else that time.
 func (st *store) firstOfRun(v *view, member uint64, time int64) int64 {
 	for _, row := range [...]uint64{member, earlierRunOf(member)} {
@@ -129,9 +135,13 @@ func (r removal) removeLingering(part *codec.Part, o *object) {
 	switch {
 	case !found:
 	case r.period.Covers(codec.Period{From: held.first, To: held.last + 1}):
+		r.checkRun(part, o, held)
 		r.noteRemovedFirst(part, o, held.first)
 		r.rewriteMember(part, o)
-	case isTrue && seen > held.last, hasLater && later.last > held.last:
+	case isTrue && seen > held.last:
+		r.checkRun(part, o, held)
+	case hasLater && later.last > held.last: // a late event may yet join the two
+		r.doubtRun(part, o, held, r.takeUnproven(part, o, held))
 	default:
 		r.removeSightings(part, o, held)
 	}

@@ -11,16 +11,19 @@ import (
 // Notes are numbers that a shard must remember beside its entities. They are kept as records of entity type 0, each with one
 // table, so that the index, snapshots and digests need nothing more for them. A note's key holds only hashes.
 const (
-	noteErasure      = iota // of an entity: up to what event time
-	noteChunks              // of an import job: the digests of the chunks that were taken
-	noteRejection           // of an update in a chunk: its outcome, for when the chunk comes again
-	noteDoubt               // of an entity's object: what a repair has left inexact
-	noteSplit               // of a bucket or a set's member: its events by the minute, during a bucketSplit
-	noteExemption           // of an update whose time an erasure's reach covers: whether it counts
-	noteHolder              // of an entity whose key holds one that was just erased: its updates since
-	noteRemovedFirst        // of a set's member: the first sighting that the repair under way has removed
-	noteMissed              // of an entity: a doubt for its first sightings, since events that have expired were given up
-	noteChunkValues         // of an import job: the digests of those chunks' values, and the schema versions that they are of
+	noteErasure         = iota // of an entity: up to what event time
+	noteChunks                 // of an import job: the digests of the chunks that were taken
+	noteRejection              // of an update in a chunk: its outcome, for when the chunk comes again
+	noteDoubt                  // of an entity's object: what a repair has left inexact
+	noteSplit                  // of a bucket or a set's member: its events by the minute, during a bucketSplit
+	noteExemption              // of an update whose time an erasure's reach covers: whether it counts
+	noteHolder                 // of an entity whose key holds one that was just erased: its updates since
+	noteRemovedFirst           // of a set's member: the first sighting that the repair under way has removed
+	noteMissed                 // of an entity: a doubt for its first sightings, since events that have expired were given up
+	noteChunkValues            // of an import job: the digests of those chunks' values, and the schema versions that they are of
+	noteDoubtedRun             // of a set's member: the time before which a repair may have broken its run of sightings
+	noteAnyDoubtedRun          // of the shard: the latest such time
+	noteFilledSightings        // of an object: the period in which fills have given it sightings
 
 	chunksPerNote = 128
 )

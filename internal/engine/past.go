@@ -50,7 +50,7 @@ func (p *past) appendPast(dst []byte, stamp int64) []byte {
 	dst = appendUvarints(p.repaired.AppendTo(dst), p.repairedIDs, uint64(p.droppedUpTo))
 	dst = p.ahead.appendTo(dst, stamp)
 	r := &p.repair
-	dst = appendUvarints(r.period.AppendTo(dst), r.run, r.nextStep, oneIf(r.active)+uint64(r.thinning), r.entity, r.revision)
+	dst = appendUvarints(r.period.AppendTo(dst), r.run, r.nextStep, oneIf(r.active), r.entity, r.revision)
 	dst = appendUvarints(dst, r.left.CutBuckets, r.left.Displaced, uint64(len(p.repairs)))
 	for _, done := range p.repairs {
 		dst = appendUvarints(done.AppendTo(dst), done.revision)
@@ -72,10 +72,7 @@ func (p *past) readPast(r *codec.Reader) {
 	p.repairedIDs = r.Uvarint()
 	p.droppedUpTo = readTime(r)
 	p.ahead.read(r)
-	p.repair = repairState{period: r.Period(), run: r.Uvarint(), nextStep: r.Uvarint()}
-	if phase := r.Int(1 + int(mayHaveBrokenRun)); phase > 0 { // only an active repair under RulesV4 has a thinning
-		p.repair.active, p.repair.thinning = true, thinning(phase-1)
-	}
+	p.repair = repairState{period: r.Period(), run: r.Uvarint(), nextStep: r.Uvarint(), active: r.Int(1) == 1}
 	p.repair.entity, p.repair.revision = r.Uvarint(), r.Uvarint()
 	p.repair.left = codec.Inexact{CutBuckets: r.Uvarint(), Displaced: r.Uvarint()}
 	p.repairs = make([]repairRecord, r.Int(len(r.Rest())))

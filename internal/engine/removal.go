@@ -19,7 +19,8 @@ type removal struct {
 	period  codec.Period
 	inexact *codec.Inexact
 	// preview is nil in a real repair. Otherwise it has, by entity type, what beginRepair would make each ledger's alone.
-	preview []codec.Period
+	preview  []codec.Period
+	evidence codec.RunEvidence // of the part that is being removed
 }
 
 // removal returns that of the repair under way.
@@ -195,6 +196,7 @@ func (r removal) removeMember(part *codec.Part, o *object, held sighting) (repla
 // removeSightings is removeMember for a set that knows exactly when a member was first and last seen. It keeps those of
 // the two times that lie outside the period, and the true events then supply the rest.
 func (r removal) removeSightings(part *codec.Part, o *object, held sighting) (replaced bool) {
+	r.checkRun(part, o, held)
 	p := r.period
 	if !p.Contains(held.first) && !p.Contains(held.last) {
 		return false
@@ -204,9 +206,6 @@ func (r removal) removeSightings(part *codec.Part, o *object, held sighting) (re
 	switch {
 	case held.last >= p.To && isTrue:
 		times = append(times, held.last, seen)
-		if r.preview == nil && r.repair.thinning == removesEvents && held.first >= p.From && seen < o.horizon(held.last) {
-			r.repair.thinning = mayHaveBrokenRun // a removed event may have been all that joined the two
-		}
 	case held.last >= p.To:
 		times = append(times, held.last)
 		r.doubtDisplaced(part.Key, o, codec.Period{From: p.To, To: held.last})
@@ -214,6 +213,13 @@ func (r removal) removeSightings(part *codec.Part, o *object, held sighting) (re
 		times = append(times, seen)
 	case held.first < p.From:
 		r.doubtDisplaced(part.Key, o, codec.Period{From: held.first + 1, To: p.From})
+	}
+	// backdate will find this sighting in the row, and so won't see that it has moved the first one back.
+	if isTrue && seen < held.first && r.preview == nil && r.lingers(o) {
+		r.noteRevivedRun(part.Key, o, part.Row, seen)
+		if h := r.history(o); h.mayJoinOrphan(o, seen) {
+			r.doubtOrphans(h)
+		}
 	}
 	if held.first < p.From {
 		times = append(times, held.first)

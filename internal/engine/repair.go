@@ -19,7 +19,6 @@ import (
 // repairState is the last run that began.
 type repairState struct {
 	active        bool // every update looks at this, so it comes first
-	thinning      thinning
 	run, nextStep uint64
 	revision      uint64 // when it began
 	period        codec.Period
@@ -33,7 +32,7 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		return codec.Invalid
 	case step.Version != st.schema.Version:
 		return codec.WrongSchema
-	case step.Action == codec.RepairSplit && st.rules < codec.RulesV3, step.Action == codec.RepairThinned && st.rules < codec.RulesV4:
+	case step.Action == codec.RepairSplit && st.rules < codec.RulesV3, step.Action == codec.RepairRemoveRuns && st.rules < codec.RulesV4:
 		return codec.Invalid
 	case step.Action == codec.RepairSplit:
 		st.startSplit()
@@ -48,16 +47,16 @@ func (st *store) applyRepair(step *codec.RepairStep) codec.Outcome {
 		return outcome
 	}
 	st.noteRevision()
-	if step.Action == codec.RepairThinned {
-		st.repair.thinning = removesEvents
-		st.doubtLongRuns(st.repair.period.From)
-	}
 	if step.Action == codec.RepairEnd {
 		st.endRepair()
 	}
+	removal := st.removal()
 	for i := range step.Parts {
+		if step.Evidence != nil {
+			removal.evidence = step.Evidence[i]
+		}
 		if part := &step.Parts[i]; st.inRepair(part.Key) {
-			st.removal().remove(part, st.stamp)
+			removal.remove(part, st.stamp)
 		}
 	}
 	return codec.Saved
@@ -119,6 +118,7 @@ func (st *store) beginRepair(step *codec.RepairStep) codec.Outcome {
 		st.dropDoubts(e, step.Key, p)
 		return codec.Saved
 	}
+	st.settleDoubtedRuns(p)
 	for i := range st.ledgers {
 		st.ledgers[i].BeginRepair(p, true)
 		if st.rules >= codec.RulesV4 {
@@ -141,15 +141,13 @@ func (st *store) endRepair() {
 	if r.entity == 0 {
 		st.recordRepair(repairRecord{r.period, r.revision})
 		for _, o := range st.objects {
+			st.settleFilledSightings(o, r.period)
 			if st.history(o).completeFrom <= r.period.To {
 				st.completeSince(o, r.period.From)
 			}
 		}
 	}
-	if r.thinning == mayHaveBrokenRun { // recoverLosses would have ended this loss
-		st.doubtLongRuns(r.period.To)
-	}
-	r.active, r.thinning = false, removesNone
+	r.active = false
 	st.revision++
 }
 

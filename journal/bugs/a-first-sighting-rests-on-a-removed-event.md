@@ -1,6 +1,6 @@
 # A first sighting rests on an event that a repair has removed
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
@@ -27,15 +27,37 @@ Release 18b4357 has it too.
 `removeSightings` (`internal/engine/removal.go`) leaves a row alone if neither its first nor its last sighting is in the period, and keeps `held.first` whenever that is before the period.
 Nothing tests whether the run still holds together without the period's events. It can only have broken if the member's true sightings in the period leave room for a gap of `keep`.
 
+## A fix that failed
+
+The tool told a shard when its files had fewer events than a span of the ledger, and the shard then flagged all its old first sightings. Counts miss a corrected member or key, a removal beside an addition,
+and any span that has no count or crosses the period's edge. Testers showed [two of those](a-repair-rebuilds-a-run-across-a-removed-event.md). A repair of the oldest part of history also ended the flag, without finding the gap.
+
 ## Fix
 
-A repair that finds fewer events in its files than in a span of a shard's ledger tells the shard so before it removes anything. First sightings from before both the period and the last `keep` are then incomplete on that shard,
-and the command advises a repair of all history. A repair of named entities does the same for those, if one of their objects shrinks.
+A repair has to prove each run, and a member whose run it can't prove gets a doubt of its own (`internal/engine/brokenruns.go`).
 
-**What remains.** The tool goes by counts, so it misses a corrected member or key, a removal beside an addition, and one in a span that crosses the period's edge, has no count, or was dropped by an interrupted run.
-Flagging after every repair that differs at all would cover those, and would flag all old accounts after each corrected amount. The exact cure is to keep more than two sightings.
-A repair of only the oldest part of the advised period also ends the flag, and doesn't find the gap.
+1. The tool finds the period in which the shard may have events that the files lack: the spans whose checksums don't match, and those that an interrupted repair has dropped. The shard adds the period
+   of its fills, which the ledger doesn't count. If all that is empty, no run can have broken.
+2. Otherwise the tool also lists the long runs that cross the period, and sends each member's last unbroken run of true sightings.
+3. The old run had a sighting within `keep` before the changed period, and one within `keep` after it. The run is proved if the true sightings, with the row's first and last, join those two wherever they lie.
 
-**Tests.** `TestAFirstSightingThatMayRestOnARemovedEventIsIncomplete` in `internal/tools/history`. `TestKnownAFirstSightingThatRestsOnACorrectedMemberIsIncomplete` there shows what remains.
+The doubt ends only when a later repair proves the run or rebuilds it.
 
-**Cost.** In a cluster that is older than `keep`, removing one event flags all the old first sightings of its shard until all history is repaired.
+## What the model test found besides
+
+- A member's only true sighting in the period could be earlier than its old first one. The removal wrote it into the row, so nothing tested whether an orphan led to it.
+- A repair could revive a run that had expired since the shard's first write. The run's older sightings were no orphans, so the first sighting was too late, and complete. It is flagged.
+- A repeated command of expired sightings flagged a shard if one of them was of a lingering row.
+- In the first version of this fix, the doubt of a row that had gone outlasted the repair of all history.
+
+## Tests
+
+`TestNoRepairLeavesAWrongFirstSightingComplete` in `internal/tools/history` draws histories, and repairs of periods and of entities that remove, correct and add events, with kills and failovers. It passed 5,000 seeds.
+`firstseen_test.go` has the single cases.
+
+## Cost
+
+- Any difference in a span counts, even a corrected amount, since the ledger has one checksum for all fields. So does a span that crosses the period's edge, and one that late events joined after a backup.
+  Such a repair, also that after a restore, flags each member that was first seen over `keep` ago, has been seen since the period, and has too few sightings in it. Only a repair of the entity or of all history ends that.
+- Such a repair sends a part for each long run that crosses its period, and each flagged member takes a note, which stays if the member expires.
+- The advice to repair all history stays if the flagged members expire, or are repaired one by one.

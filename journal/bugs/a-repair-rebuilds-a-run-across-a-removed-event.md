@@ -1,8 +1,8 @@
 # A repair rebuilds a run of sightings across a removed event
 
-State: partly fixed
+State: fixed
 
-Found by an independent tester. Release 18b4357 has it too: [the earlier fix](a-first-sighting-rests-on-a-removed-event.md) is incomplete.
+Found by an independent tester. Release 18b4357 has it too: [the earlier fix](a-first-sighting-rests-on-a-removed-event.md) was incomplete.
 
 **Steps.** Start three nodes. `card` has `seen: {keep: 30d}`, and a set of `shop` with `first_seen: true`, `keep: 30d` and `bucket: 1d`.
 Import three events of one card at one shop: true ones of 45 and 3 days ago, and a false one of 20 days ago. Add another card's event of 20 days ago.
@@ -16,13 +16,9 @@ In random histories with older events too, 2 of 12 first repairs that only remov
 **Cause.** `doubtLongRuns` in `internal/engine/firstseen.go` doubts only the runs that began before the period. For one that began in it and ends after it, `removeSightings` in `removal.go`
 writes the held last sighting and the period's last true one into one row, however far apart they are. The removed event may have been all that joined them.
 
-**Fix.** A repair that removes events notes when it writes such a row with the two sightings over `keep` apart. At its end it then doubts the runs that began up to the period's end,
-and the command advises a repair of all history. The doubt can't be added sooner, since a repair's end clears the losses of its period. The note is in the shard's snapshot.
+**Two tries that were dropped.** Leaving the period's sighting out of the row, and doubting that entity's object, made this very case exact. But where it flagged, it flagged the set's counts too, and the command advised nothing.
+Flagging the shard when a repair that removes events wrote such a row relied on the tool's counts. A span has no count once `repair --entity` has rebuilt another card of that shard, and the wrong answer came back (2 of 2 runs).
 
-**A try that was dropped.** Leaving the period's sighting out of the row, and doubting that entity's object, made this very case exact. But where it flagged, it flagged the set's counts too, and the command advised nothing.
+**Fix.** A repair [proves each run, or flags its member](a-first-sighting-rests-on-a-removed-event.md#fix). That page has the cost.
 
-**Cost.** One such row flags the old first sightings of its whole shard, until all history is repaired.
-
-**What remains.** A period that begins after the run's start gives the same wrong answer if `repair --entity` has rebuilt another card of that shard before (2 of 2 runs). The span then has no count, so the tool doesn't see the removal.
-
-**Tests.** `TestARunThatARepairRebuildsAcrossARemovedEventIsIncomplete` in `internal/tools/history`. `TestKnownARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair` there shows what remains.
+**Tests.** `TestARunThatARepairRebuildsAcrossARemovedEventIsIncomplete` and `TestARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair` in `internal/tools/history`.

@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"slices"
-	"sort"
 
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -76,30 +75,4 @@ func (b *notebook) stillDisplaced(p codec.Period) (displaced codec.Period) {
 		}
 	}
 	return displaced
-}
-
-// thins reports whether a run is known to remove events of an entity type that keeps first sightings. For named entities only
-// their objects show that.
-func (r *run) thins(sorted []update) bool {
-	firstAt := func(time int64) int {
-		return sort.Search(len(sorted), func(i int) bool { return sorted[i].time >= time })
-	}
-	for _, entity := range r.job.codec.Layout().Entities {
-		if !slices.ContainsFunc(entity.Slots, func(slot codec.Slot) bool { return slot.FirstSeen }) {
-			continue
-		}
-		if r.key != nil {
-			if codec.EntityOf(r.key) == entity.ID && len(r.repair.preview.shrinking) > 0 {
-				return true
-			}
-			continue
-		}
-		for _, span := range r.repair.ledgers[r.number].Spans[entity.ID] {
-			p := span.Period()
-			if !span.Unverifiable && r.repair.period.Covers(p) && countIn(sorted[firstAt(p.From):firstAt(p.To)], entity.ID, p) < span.Count {
-				return true
-			}
-		}
-	}
-	return false
 }

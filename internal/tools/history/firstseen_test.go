@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -35,14 +34,13 @@ func TestAFirstSightingThatMayRestOnARemovedEventIsIncomplete(t *testing.T) {
 	c.wantOf(firstSeenOfC1, noon-3*day)
 }
 
-func TestKnownAFirstSightingThatRestsOnACorrectedMemberIsIncomplete(t *testing.T) {
-	bug := knownbug.Open(t, "a-first-sighting-rests-on-a-removed-event")
+func TestAFirstSightingThatRestsOnACorrectedMemberIsIncomplete(t *testing.T) {
 	c, _, bridge, around := startBridged(t)
 	bridge[0].shop = "s2"
 	c.repair(around, bridge)
 	got := c.ask(api.Question{Entity: "card", Key: "c1", Object: "shops", Member: api.StringValue("s1"), Seen: api.SeenFirst})
 	if got.Complete && got.Time.UnixMilli() != noon-3*day {
-		bug.Errorf("the shop was first seen at %v, complete", got.Time)
+		t.Errorf("the shop was first seen at %v, complete", got.Time)
 	}
 }
 
@@ -58,15 +56,14 @@ func TestARunThatARepairRebuildsAcrossARemovedEventIsIncomplete(t *testing.T) {
 	c.wantOf(shop, noon-3*day)
 }
 
-func TestKnownARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair(t *testing.T) {
-	bug := knownbug.Open(t, "a-repair-rebuilds-a-run-across-a-removed-event")
+func TestARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair(t *testing.T) {
 	c, truth, bridge, around := startBridged(t)
 	_, err := c.job(append(bridge, truth[0])).Repair(t.Context(), Repair{Entity: "card", Keys: [][]string{{"c1"}}, To: time.UnixMilli(around.To)})
 	c.must(err)
 	_, err = c.jobOn(csvOf(nil), Options{Force: true}).Repair(t.Context(), repairOf(around))
 	c.must(err)
 	if got := c.ask(firstSeenOfC1); got.Complete && got.Time.UnixMilli() != noon-3*day {
-		bug.Errorf("the card was first seen at %v, complete", got.Time)
+		t.Errorf("the card was first seen at %v, complete", got.Time)
 	}
 }
 

@@ -270,11 +270,6 @@ func (r *run) next(ctx context.Context, action codec.RepairAction, parts []codec
 
 // complete sends every step after RepairBegin: the removals, the true events and RepairEnd.
 func (r *run) complete(ctx context.Context, sorted []update) error {
-	if r.job.cluster.Map().Rules >= codec.RulesV4 && r.thins(sorted) {
-		if err := r.next(ctx, codec.RepairThinned, nil); err != nil {
-			return err
-		}
-	}
 	if err := r.remove(ctx, sorted); err != nil {
 		return err
 	}
@@ -317,8 +312,19 @@ func (r *repair) lastSightings(sorted []update) map[partID]int64 {
 // that the shard can tell whether the removal loses an earlier one.
 func (r *run) remove(ctx context.Context, sorted []update) error {
 	sightings := r.repair.lastSightings(sorted)
-	removals := r.job.codec.NewPartBatch(func(parts []codec.Part) error { return r.next(ctx, codec.RepairRemove, parts) })
-	err := r.list(ctx, r.contents(r.repair.period), func(part codec.Part) error {
+	action, contents := codec.RepairRemove, r.contents(r.repair.period)
+	var runs sightingRuns
+	if r.job.cluster.Map().Rules >= codec.RulesV4 && keepsFirstSeen(r.job.codec) {
+		action, runs = codec.RepairRemoveRuns, r.findRuns(sorted)
+	}
+	if len(runs.changed) > 0 {
+		contents.Kind = codec.InspectRuns
+	}
+	removals := r.job.codec.NewPartBatch(func(parts []codec.Part) error {
+		r.step.Evidence = runs.evidenceFor(parts)
+		return r.next(ctx, action, parts)
+	})
+	err := r.list(ctx, contents, func(part codec.Part) error {
 		part.Seen = sightings[idOf(part)]
 		return removals.Add(part)
 	})

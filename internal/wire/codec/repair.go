@@ -21,9 +21,8 @@ const (
 	// RepairSplit belongs to no run. It has the shard record its open buckets by the minute for an hour, so that a later
 	// repair can end inside them. It needs RulesV3.
 	RepairSplit
-	// RepairThinned is a step that says that the true events lack some which the shard had, and which may have joined two runs of
-	// sightings. It needs RulesV4.
-	RepairThinned
+	// RepairRemoveRuns is RepairRemove with a RunEvidence for each part. It needs RulesV4.
+	RepairRemoveRuns
 )
 
 // SplitUnit is the minute, in ms, by which RepairSplit divides buckets.
@@ -52,7 +51,16 @@ type RepairStep struct {
 	Revision uint64 // from the shard's Ledger, so that a step that was held up can't begin an old run again
 	Key      []byte // of the one entity to repair, or empty for all
 
-	Parts []Part // of RepairRemove
+	Parts    []Part        // of RepairRemove and RepairRemoveRuns
+	Evidence []RunEvidence // of RepairRemoveRuns
+}
+
+// RunEvidence lets a shard tell whether a member's run of sightings outlasts a repair.
+type RunEvidence struct {
+	// Changed covers the period's events of the entity type that the shard has, and that the files may lack or correct.
+	Changed Period
+	// Since is one more than the time from which the period's true sightings reach Part.Seen without a gap of keep, or 0.
+	Since int64
 }
 
 // Command encodes the step.
@@ -62,17 +70,30 @@ func (s *RepairStep) Command() []byte {
 	if s.Action == RepairBegin {
 		return AppendBytes(binary.AppendUvarint(s.Period.AppendTo(dst), s.Revision), s.Key)
 	}
+	if s.Action == RepairRemoveRuns {
+		dst = binary.AppendUvarint(dst, uint64(len(s.Evidence)))
+		for _, e := range s.Evidence {
+			dst = AppendTime(e.Changed.AppendTo(dst), e.Since)
+		}
+	}
 	return AppendParts(dst, s.Parts)
 }
 
 func (s *RepairStep) read(r *Reader) {
-	s.Action, s.Version = RepairAction(r.Int(int(RepairThinned))), uint32(r.Int(maxVersion))
+	s.Action, s.Version = RepairAction(r.Int(int(RepairRemoveRuns))), uint32(r.Int(maxVersion))
 	s.Run, s.Number = r.Uint64(), r.Uvarint()
 	switch s.Action {
 	case RepairBegin:
 		s.Period, s.Revision, s.Key = r.Period(), r.Uvarint(), r.Take(uint64(r.Int(MaxKeyBytes)))
 	case RepairRemove:
 		s.Parts = r.Parts(MaxRemovedParts)
+	case RepairRemoveRuns:
+		for range r.Int(MaxRemovedParts) {
+			s.Evidence = append(s.Evidence, RunEvidence{r.Period(), r.Time()})
+		}
+		if s.Parts = r.Parts(MaxRemovedParts); len(s.Parts) != len(s.Evidence) {
+			r.Fail()
+		}
 	}
 	if s.Run == 0 {
 		r.Fail()

@@ -34,7 +34,7 @@ func RulesOfCommand(command []byte) Rules {
 	if kind == KindRepair && len(command) > 1 && RepairAction(command[1]) == RepairSplit {
 		return RulesV3
 	}
-	if kind == KindRepair && len(command) > 1 && RepairAction(command[1]) == RepairThinned {
+	if kind == KindRepair && len(command) > 1 && RepairAction(command[1]) == RepairRemoveRuns {
 		return RulesV4
 	}
 	if kind == KindAdvanceStream && len(command) > 1 && command[1]&flagSchema != 0 {
