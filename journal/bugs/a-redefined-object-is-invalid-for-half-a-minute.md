@@ -1,0 +1,15 @@
+# Questions about a redefined object are invalid for up to half a minute
+
+State: open
+
+Found by an independent tester. Release 18b4357 has it too.
+
+**Steps.** Start three nodes, where `card.shops` is a counter, and ask one node a question over HTTP. Apply a schema without that object, and then one in which it is a distinct set.
+Once the command has returned, ask the same node whether the set has a member, and send it no events.
+
+**Expected.** An answer, since "clients take it up by themselves". A set with a new name is answered at once.
+
+**Seen,** in 2 of 2 runs. For 23 to 26 seconds the node replies 400 `invalid`, not retryable: "member: goes only with a distinct set, and shops is none".
+A type that returns with a key of another length is refused in the same way (5 of 5). No answer is wrong.
+
+**Cause.** `Codec.Plan` in `internal/wire/codec/query.go` marks a refusal as `Stale` only for an unknown name or a window past `keep`. So the client doesn't look for a newer schema until its routine refresh.

@@ -1,0 +1,23 @@
+# A type that is added again with another key inherits its erasures
+
+State: open
+
+Found by an independent tester. Release 18b4357 has it too.
+
+**Steps.** Start three nodes. `user` has the key `login` and a counter, and `dev` has a sequence of `login` and `customer`.
+
+1. Import two events of yesterday: login 17 and customer 5 on d1, and login 99 and customer 17 on d2.
+2. Run `lately erase user 17`.
+3. A change of a type's key is refused, so apply a schema without `user`, and then one in which `user` has the key `customer`.
+4. Fill `user.n` from the same file, with the `--since` that the first try asks for.
+
+**Expected.** Nobody has erased customer 17. It has one event, and the sequence of d2 stays as it was.
+
+**Seen,** in 3 of 3 runs. The fill exits with 0. Customer 17 answers 0, complete, and the fill has also removed `customer: 17` from the saved item of d2.
+With another name for the new type, both are right. It takes keys that collide, as two kinds of serial number do.
+
+The reverse was seen once: if `user` returns with the key `[login, dev]`, a fill brings the erased login back as (17, d1).
+
+**Cause.** `evolveEntity` in `internal/schema/evolve.go` gives a type that is added again its old ID, by its name alone, so that its erasures last. An erasure's note is a hash of that ID and the key's bytes,
+so it then covers the same bytes in another field, and a job's `finish` redacts that field. For the reverse, `Reference.InKeyOf` leaves out a holder with the erased type's ID.
+A type should get its ID back only with the same key.
