@@ -1,12 +1,34 @@
-# After faults, an entity can stay incomplete although it lacks no event
+# A check's event that ends rejected can flag its entity, and no log names it
 
 State: open
 
-**Found by** an independent tester's recorder, which reads every entity back after a run under faults.
+Found by an independent tester, whose recorder reads every entity back after a run under faults.
 
-**How it shows.** Seven of about 8,000 entities of two runs were incomplete at the end ("some of the entity's events are not saved"), though no sender had given up an event of theirs that is missing.
-One run had kills, cuts and power cuts on five nodes. The other had failing senders and a shortage of memory. Four other runs had none. No answer was wrong.
+**How it shows.** An entity is incomplete ("some of the entity's events are not saved"), though it lacks no accepted event and no sender has logged one as given up.
+The flag comes 40 s after a check, and lasts until a repair. No answer is wrong.
 
-**Cause.** Not traced. The tester saw the same for a mark whose sender was killed, and for a rejected event's, and those marks are due. So some of the seven may be the recorder's mistake.
+The recorder now finds the time of each flagged entity's latest mark, by halving `since`. Every one was the time of an event that a check had sent to save after, and that the entity lacks. The unlogged ones that were looked at are of two kinds.
 
-**Test.** None yet, since no steps are known that repeat it.
+- The sender was killed or stopped. Those marks are due, and the recorder's rule was too narrow.
+- The sender lived, and the event ended rejected. That is the bug, since the guarantees say that such an event is logged if a check has counted it.
+
+**Steps for a conflict.** Use three nodes and a gateway, with a counter for `card` and one for `device`.
+
+1. Save `e1` with only a device. Restart one node with `--memory 1MiB`, so that all shards refuse events.
+2. Send a check that saves after, with `e1`, that device and a new card. It is `rejected` as `id_conflict`, with `may_count`.
+3. Restart the node with its usual memory. The card is 0 and complete.
+4. Ask again 47 s later. It is 0 and incomplete, and the gateway has logged nothing. That was so for 6 cards of 6, and for none without the shortage.
+
+**Steps for a late event.** Use the same cluster.
+
+1. Cut n1 off from the other nodes for 3 s.
+2. In the first second, send checks that save after for 80 of its cards, with `primary_only`, `timeout_ms` 30, and events that are 299.95 s old.
+3. After 47 s, 11 cards are incomplete with no log line. Their checks had failed, as with "the primary's lease has run out". Without the cut, none is.
+
+**Cause.** The copy and the sender disagree on whether the event was counted.
+
+- `pendingList.read` in `internal/host/pending.go` keeps the event as soon as an answer is computed. `ReadPath.read` may then refuse that answer, or the reply may be lost.
+  The copy forgets the event only if it applies a retry as the primary. Otherwise `keptUpdates.expire` marks it after 40 s, if the copy leads by then. It logs nothing.
+- `eventSave.finish` in `internal/client/saveafter.go` logs a rejected event only if `counted` is set. That needs the copy's reply, and `checkHasEnded` clears it if another entity rejects the event.
+
+**Test.** None yet.
