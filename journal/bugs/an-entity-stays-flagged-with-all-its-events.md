@@ -7,7 +7,7 @@ Found by an independent tester, whose recorder reads every entity back after a r
 **How it shows.** An entity is incomplete ("some of the entity's events are not saved"), though it lacks no accepted event and no sender has logged one as given up.
 The flag comes 40 s after a check, and lasts until a repair. No answer is wrong.
 
-The recorder now finds the time of each flagged entity's latest mark, by halving `since`. Every one was the time of an event that a check had sent to save after, and that the entity lacks. The unlogged ones that were looked at are of two kinds.
+The recorder now finds the time of each flagged entity's latest mark, by halving `since`. Every one was the time of some try of an event that a check had sent to save after, and that the entity lacks. The unlogged ones that were looked at are of two kinds.
 
 - The sender was killed or stopped. Those marks are due, and the recorder's rule was too narrow.
 - The sender lived, and the event ended rejected. That is the bug, since the guarantees say that such an event is logged if a check has counted it.
@@ -23,7 +23,9 @@ The recorder now finds the time of each flagged entity's latest mark, by halving
 
 1. Cut n1 off from the other nodes for 3 s.
 2. In the first second, send checks that save after for 80 of its cards, with `primary_only`, `timeout_ms` 30, and events that are 299.95 s old.
-3. After 47 s, 11 cards are incomplete with no log line. Their checks had failed, as with "the primary's lease has run out". Without the cut, none is.
+3. After 47 s, 11 cards are incomplete with no log line. Their checks had failed, as with "the primary's lease has run out". A second run had 2. Without the cut, none is.
+
+The last release shows neither.
 
 **Cause.** The copy and the sender disagree on whether the event was counted.
 

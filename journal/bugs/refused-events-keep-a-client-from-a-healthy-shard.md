@@ -18,7 +18,7 @@ Each healthy shard takes writes again within 10 s of the kill, through both gate
 
 ## Seen
 
-After about one restart in ten, one or two healthy shards take no write from the first gateway for over 10 s: 15.6 s, and twice 43 to 45 s, which was the end of the test.
+After about one restart in ten, one or two healthy shards take no write from the first gateway for over 10 s: 15.6 s, and three times 43 to 45 s, which was the end of the test.
 Each write fails with "the call's timeout passed, and it has no primary; n2 said not_primary". The shard has a primary: the second gateway's longest gap is 0.7 s.
 Meanwhile the first gateway gave up as many as 13 checks' events with "no primary". Nothing was lost without a sign.
 
