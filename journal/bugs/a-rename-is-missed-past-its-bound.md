@@ -13,3 +13,7 @@ Three backlogs of 8,000 in one partition, with a restart before each, aren't fla
 
 **Cause.** Each `ingest.Decoder` counts by itself, a session has one for each core, and `session.read` in `internal/tools/consume/fetch.go` spreads a poll's partitions over them. So the bound is 10,000 times the cores of all
 consumers, and begins again with each session. The session's trial has seen the rename, but `refuseIfNew` marks nothing for an established stream.
+
+A review of [the limits that no fix can remove](../inherent-limits.md) found the case with restarts too. By a reading of the code, a later flag begins at the last restart, and so does the repair that the log names.
+
+**Test.** `TestKnownARenamedFieldIsNoticedThroughRestarts` in `internal/proof/e2e`.

@@ -11,7 +11,7 @@ import (
 
 // One consumer that reads all of these records flags the stream after about 30 of the renamed ones.
 func TestKnownARenamedFieldIsNoticedThroughRestarts(t *testing.T) {
-	bug := knownbug.Open(t, "a-restart-forgets-a-renamed-field")
+	bug := knownbug.Open(t, "a-rename-is-missed-past-its-bound")
 	s := startStreamed(t)
 	var got lately.Answer
 	sent := 0
