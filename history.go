@@ -43,13 +43,14 @@ func (c *Client) MarkFilled(ctx context.Context, objects []string, since time.Ti
 // It needs every shard, and may search them all. Config.Timeout bounds each step,
 // and ctx the whole. After an error, lately erase finishes what the call began.
 func (c *Client) Erase(ctx context.Context, entity string, key ...string) error {
-	_, err := c.EraseWithTime(ctx, entity, key...)
+	_, _, err := c.EraseWithTime(ctx, entity, key...)
 	return err
 }
 
-// EraseWithTime is Erase, and returns the erasure's time. Keep that until the next
-// backup: after a restore, lately erase --as-of needs it.
-func (c *Client) EraseWithTime(ctx context.Context, entity string, key ...string) (time.Time, error) {
-	asOf, err := c.transport.Erase(ctx, entity, key...)
-	return asOf, publicError(err)
+// EraseWithTime is Erase, and returns the erasure's time and its reach, which is
+// later if the key may have had events that were stamped ahead. Keep both until the
+// next backup: after a restore, lately erase --as-of and --reach need them.
+func (c *Client) EraseWithTime(ctx context.Context, entity string, key ...string) (asOf, reach time.Time, err error) {
+	asOf, reach, err = c.transport.Erase(ctx, entity, key...)
+	return asOf, reach, publicError(err)
 }

@@ -318,6 +318,7 @@ components:
             properties:
               status: {type: string, enum: [erased, filled]}
               as_of: {type: string, description: "An erasure's time, in RFC 3339. Repeating the erasure after a restore needs it."}
+              reach: {type: string, description: "Later than as_of if the key may have had events that were stamped ahead. A repeat needs it too."}
     Failure:
       description: >
         400 invalid, 401 unauthenticated, 403 forbidden, 404 not_found, 413 too_large, 422 overflow or a check's rejected event,

@@ -44,13 +44,17 @@ key has had events since, it keeps them and fails. --now erases those too.`,
 	cmd.Flags().StringVar(&list.Encoding, "encoding", "", "the `NAME` of the file's encoding, such as windows-1252 (default UTF-8)")
 	cmd.Flags().BoolVar(&list.Verbatim, "verbatim", false, "take the file's keys as they are, even 4021.0 or with spaces")
 	var request erasure.Request
-	var asOf time.Time
+	var asOf, reach time.Time
 	cmd.Flags().BoolVar(&request.Now, "now", false, "erase up to the present, also the events that a key has had since an earlier erasure")
 	cmd.Flags().Var(timeFlag{&asOf}, "as-of", "repeat the erasure of this time, and keep later events")
+	cmd.Flags().Var(timeFlag{&reach}, "reach", "with --as-of: the time that the erasure was reaching, if that was later")
 	log := cmd.Flags().String("repeat", "", "repeat each erasure of this type in `FILE`, the saved output of this command, as of its time")
 	cmd.MarkFlagsMutuallyExclusive("now", "as-of", "repeat")
 	cmd.MarkFlagsMutuallyExclusive("file", "repeat")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !reach.IsZero() && (asOf.IsZero() || reach.Before(asOf) || reach.Sub(asOf) > api.MaxEarliness) {
+			return errors.New("--reach needs --as-of, and lies at most a minute after it")
+		}
 		client, err := conn.dial(cmd.Context())
 		if err != nil {
 			return err
@@ -71,6 +75,9 @@ key has had events since, it keeps them and fails. --now erases those too.`,
 			key := erasure.Key{Parts: parts}
 			if !asOf.IsZero() {
 				key.AsOf = asOf.UnixMilli()
+			}
+			if !reach.IsZero() {
+				key.Reach = reach.UnixMilli()
 			}
 			request.Keys = append(request.Keys, key)
 		}
@@ -124,7 +131,7 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 		fmt.Fprintf(out, "found and erased %d of %s of %s\n", found, words.Count(len(report.Results), "key"), request.Entity)
 	}
 	if len(missing) > 0 {
-		fmt.Fprintf(out, "%d not found: %s\n", len(missing), firstKeys(missing))
+		fmt.Fprintf(out, "%d %s%s\n", len(missing), notFoundOpening, firstKeys(missing))
 	}
 	if report.Entities+report.Sequences > 0 {
 		fmt.Fprintf(out, "also erased %s that held one, and removed %s from sequences and lists\n",
@@ -141,12 +148,12 @@ func erase(cmd *cobra.Command, client *transport.Client, request erasure.Request
 		return nil // a repeat's keys may be newer than the backup, and their later events are meant to stay
 	}
 	if len(earlier) > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "only finished the earlier erasure of %s: %s. Later events that are still on their way will count. For a new request, give --now\n",
+		fmt.Fprintf(cmd.ErrOrStderr(), onlyFinishedOpening+"%s: %s. Later events that are still on their way will count. For a new request, give --now\n",
 			words.Count(len(earlier), "key"), firstKeys(earlier))
 	}
 	switch {
 	case len(later) > 0:
-		return fmt.Errorf("kept the events that %s had since an earlier erasure: %s. That erasure is finished. To erase those events too, give --now",
+		return fmt.Errorf(keptEventsOpening+"%s had since an earlier erasure: %s. That erasure is finished. To erase those events too, give --now",
 			words.Count(len(later), "key"), firstKeys(later))
 	case found == 0:
 		return fmt.Errorf("nothing matched: check that these are keys of %s, written exactly as their events had them. "+

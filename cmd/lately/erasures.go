@@ -16,12 +16,19 @@ import (
 
 // lately erase prints one line for each erasure, and --repeat reads those lines back.
 
+// These open the other messages that name keys.
+const (
+	notFoundOpening     = "not found: "
+	onlyFinishedOpening = "only finished the earlier erasure of "
+	keptEventsOpening   = "kept the events that "
+)
+
 var (
 	plainKeyPart = regexp.MustCompile(`^[\w.:@/+=-]+$`)
 	keyPart      = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^ ]+`)
 	erasureLine  = regexp.MustCompile(`^erased ([^ ]+) (.+) as of ([^ ,]+)(?:, reaching ([^ ]+))?$`)
-	// keyListLine matches the other lines that name keys, which may have any words in them.
-	keyListLine = regexp.MustCompile(`^(\d+ not found: |only finished the earlier |lately: kept the events )`)
+	// keyListLine matches those messages, whose keys may have any words in them.
+	keyListLine = regexp.MustCompile(`^(\d+ |lately: )?(` + notFoundOpening + "|" + onlyFinishedOpening + "|" + keptEventsOpening + ")")
 )
 
 func formatErasure(entity string, r erasure.Result) string {

@@ -128,6 +128,10 @@ func dropOldest(entries, added []blockedValue, settled int64) (_ []blockedValue,
 
 // holdsBlockedKey reports whether a key holds one of another entity type that was erased after a time.
 func (st *store) holdsBlockedKey(key []byte, time int64) bool {
+	return st.holdsKeyBlockedFor(codec.AllEvents, key, time)
+}
+
+func (st *store) holdsKeyBlockedFor(scope codec.BlockScope, key []byte, time int64) bool {
 	e := st.entityOf(key)
 	if e == nil {
 		return false
@@ -138,12 +142,12 @@ func (st *store) holdsBlockedKey(key []byte, time int64) bool {
 		}
 		var room, cellRoom [128]byte
 		held := reference.AppendHeldKey(room[:0], key, e.Key)
-		if st.blocked.has(i, st.hasher.Sum64(held), time) {
+		if st.blocked.has(i, scope.Of(st.hasher.Sum64(held)), time) {
 			return true
 		}
 		if st.rules >= codec.RulesV4 && len(reference.Fields) == 1 { // one entry serves for keys and for items
 			cell := codec.AppendPartAsCell(cellRoom[:0], st.schema.FieldByID(reference.Fields[0]).Type, held)
-			if st.blocked.has(i, st.hasher.Sum64(cell), time) {
+			if st.blocked.has(i, scope.Of(st.hasher.Sum64(cell)), time) {
 				return true
 			}
 		}
@@ -161,7 +165,8 @@ func (st *store) blankBlockedValues(u *update) {
 				continue
 			}
 			hash, start, end := st.mentionAt(in.object, in.cells, column)
-			if end > 0 && st.blocked.has(i, hash, u.time) {
+			blocks := func(scope codec.BlockScope) bool { return st.blocked.has(i, scope.Of(hash), u.time) }
+			if end > 0 && (blocks(codec.AllEvents) || blocks(codec.DoubtfulEvents) || blocks(codec.OneEvent(u.event))) {
 				// The cells are a part of the log entry, so they are copied.
 				in.cells = slices.Concat(in.cells[:start], st.blankFor(in.object, hash), in.cells[end:])
 			}

@@ -122,6 +122,7 @@ func (st *store) rewind(stamp int64) codec.Outcome {
 	st.wroteAt, st.erasedUpTo = min(st.wroteAt, stamp), min(st.erasedUpTo, stamp)
 	st.blocked.rewind(stamp)
 	st.ahead.assume(min(st.newest, present))
+	st.aheadEvents = aheadEvents{}
 	st.split.until = 0 // or an expired split, whose notes some copies have swept, would be active again
 	st.lastChange.recent = nil
 	st.ids.rewind(stamp)

@@ -54,7 +54,8 @@ func (st *store) applyErasure(c *codec.Erasure) codec.Outcome {
 		if c.Time <= last.Time {
 			return codec.Duplicate
 		}
-		st.eraseAsOf(e, c, c.Action == codec.EraseWholeBuckets && !st.mayHaveUndone(c.Time))
+		wasErased := c.Action == codec.EraseWholeBuckets && !st.mayHaveUndone(c.Time)
+		st.eraseAsOf(e, c, wasErased || st.hasOnlyLaterEvents(c.Key, max(c.Time, c.Reach)))
 	}
 	st.writeNote(note, erasureUnmatched, int64(oneIf(!c.Matched && !last.Matched)))
 	return codec.Saved
@@ -78,6 +79,9 @@ func (st *store) describeErasure(key []byte, now int64) *codec.ErasureState {
 	}
 	s.Count, s.Reach = uint64(row(erasureCount)), row(erasureReach)
 	s.Time = cmp.Or(row(erasureStamp), s.Reach)
+	if s.Reach > s.Time {
+		s.Repeated, s.Ahead = row(erasureRepeated), st.erasedAhead(key)
+	}
 	s.Matched, s.Finished = s.Time > 0 && row(erasureUnmatched) == 0, row(erasureFinished) == 1
 	for i := range e.objects {
 		s.Doubted = s.Doubted || !st.openDoubt(st.doubtNote(key, &e.objects[i]), s.Time+1).Empty()
@@ -118,6 +122,7 @@ func (st *store) erase(key []byte) codec.Outcome {
 			st.writeNote(note, erasureAhead, ahead)
 		}
 		st.writeNote(note, erasureNextID, int64(st.ids.Tail))
+		st.noteErasedAhead(key)
 	}
 	st.noteErased(note)
 	return codec.Saved
@@ -189,6 +194,9 @@ func (st *store) erasureAt(key []byte, time int64) (_ erasureEffect, count int64
 // have taken the update.
 func (st *store) erased(u *update, isNew bool) bool {
 	effect, count := st.erasureAt(u.key, u.time)
+	if st.holdsKeyErasedAhead(u, codec.OneEvent(u.event)) || st.holdsKeyErasedAhead(u, codec.DoubtfulEvents) {
+		return true
+	}
 	if effect != erasesEarlier {
 		return effect == erasesAll
 	}
@@ -199,12 +207,20 @@ func (st *store) erased(u *update, isNew bool) bool {
 	return !isNew && exemptFrom != count
 }
 
+// holdsKeyErasedAhead reports whether an update's key holds one whose erasure reaches the update from an earlier time.
+func (st *store) holdsKeyErasedAhead(u *update, scope codec.BlockScope) bool {
+	return st.rules >= codec.RulesV4 && u.time <= st.erasedUpTo && st.holdsKeyBlockedFor(scope, u.key, u.time) && !st.holdsBlockedKey(u.key, u.time)
+}
+
 // erasedOrExempt is erased for an update that is being applied. If the update counts only because it is new, it writes
 // a note of that, so that retries and repairs count it too. Slots that were found before may have moved afterwards.
 func (st *store) erasedOrExempt(u *update, isNew bool) bool {
 	if st.erased(u, isNew) {
 		if at, found := st.ids.Find(u.id); found && isNew && st.rules >= codec.RulesV4 {
 			st.writeNote(exemptionNote(u), rejectedAt, int64(at))
+		}
+		if st.holdsKeyErasedAhead(u, codec.DoubtfulEvents) {
+			st.doubtTimeOf(u)
 		}
 		return true
 	}
@@ -264,75 +280,4 @@ func exemptionNote(u *update) noteKey { return newNoteKey(noteExemption, u.id.Lo
 // neverTaken reports whether an imported update is new by its ID and by the ledger.
 func (st *store) neverTaken(u *update) bool {
 	return st.recognise(u, codec.Saved) == codec.Saved && !st.forgot(u.entity, u.time)
-}
-
-// aheadTable knows which entities have events that are stamped later than the present, since an erasure must keep
-// those out too. Entities that meet in a slot stand for all of that slot's, until the present has caught up with them.
-// So it gives only an upper bound, below which erased tells events apart by their IDs.
-type aheadTable struct{ slots *[aheadSlots]aheadSlot }
-
-type aheadSlot struct {
-	entity uint64 // its boundHash, or anyEntity
-	time   int64
-}
-
-const (
-	aheadSlots = 256
-	anyEntity  = 0
-)
-
-func (a *aheadTable) slot(number uint64) *aheadSlot {
-	if a.slots == nil {
-		a.slots = new([aheadSlots]aheadSlot)
-	}
-	return &a.slots[number%aheadSlots]
-}
-
-func (a *aheadTable) add(entity uint64, time, stamp int64) {
-	s := a.slot(entity)
-	if s.time > stamp && s.entity != entity {
-		entity = anyEntity
-	}
-	s.entity, s.time = entity, max(s.time, time)
-}
-
-// newest returns a time that is no earlier than any event of the entity, unless the present is later than all of them.
-func (a *aheadTable) newest(entity uint64) int64 {
-	if s := a.slot(entity); s.entity == entity || s.entity == anyEntity {
-		return s.time
-	}
-	return 0
-}
-
-// newestKnown returns the time of the entity's own latest event that was stamped ahead, or 0 if it shares its slot.
-func (a *aheadTable) newestKnown(entity uint64) int64 {
-	if s := a.slot(entity); s.entity == entity {
-		return s.time
-	}
-	return 0
-}
-
-// assume makes the table say that any entity may have an event at a time, and none later.
-func (a *aheadTable) assume(time int64) {
-	for i := range uint64(aheadSlots) {
-		*a.slot(i) = aheadSlot{anyEntity, time}
-	}
-}
-
-// appendTo leaves out the slots that the present has caught up with, which are as good as empty.
-func (a *aheadTable) appendTo(dst []byte, stamp int64) []byte {
-	if a.slots != nil {
-		for i, s := range a.slots {
-			if s.time > stamp {
-				dst = appendUvarints(dst, uint64(i+1), s.entity, uint64(s.time))
-			}
-		}
-	}
-	return append(dst, 0)
-}
-
-func (a *aheadTable) read(r *codec.Reader) {
-	for number := r.Int(aheadSlots); number > 0; number = r.Int(aheadSlots) {
-		*a.slot(uint64(number - 1)) = aheadSlot{r.Uvarint(), readTime(r)}
-	}
 }

@@ -34,8 +34,9 @@ func (st *store) eraseAsOf(e *entity, c *codec.Erasure, keepsSpanning bool) {
 	erased := codec.Period{To: c.Time + 1}
 	st.dropDoubts(e, c.Key, erased)
 	st.clearMissing(erased, st.lossKey(c.Key))
-	d := division{store: st, key: c.Key, upTo: c.Time, keepsSpanning: keepsSpanning}
-	if st.newest <= c.Time {
+	ahead := codec.Period{From: c.Time + 1, To: min(c.Reach, st.stamp+maxEarliness) + 1}
+	d := division{store: st, key: c.Key, upTo: max(c.Time, ahead.To-1), keepsSpanning: keepsSpanning}
+	if st.newest <= d.upTo {
 		st.dropSplitTotals(e, c.Key)
 		st.dropKey(c.Key)
 	} else if !d.divide(e) {
@@ -44,7 +45,7 @@ func (st *store) eraseAsOf(e *entity, c *codec.Erasure, keepsSpanning bool) {
 	note := st.erasureNote(c.Key)
 	reach, _ := st.readNote(note, erasureReach)
 	reach = max(reach, c.Time)
-	if ahead := (codec.Period{From: c.Time + 1, To: min(c.Reach, st.stamp+maxEarliness) + 1}); !ahead.Empty() {
+	if !ahead.Empty() {
 		// Nothing tells the erased events of this period from later ones, so all stay out, and the answers say so.
 		reach = max(reach, ahead.To-1)
 		st.writeNote(note, erasureRepeated, ahead.To-1)

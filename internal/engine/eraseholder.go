@@ -9,11 +9,11 @@ import (
 )
 
 // A holder is an entity whose key holds an erased one. The erasure's search finds it some time after the erasure, and its
-// buckets can't show whether events have come since. So a shard watches the holders of each key that it has just blocked,
-// and notes their updates.
+// buckets can't show whether events have come since. So a shard watches the holders of each key on its blocklist, and notes
+// their updates. That also serves an erasure that is finished much later.
 
 const (
-	// watchPeriod is how long after its erasure a key's holders are watched. The blocklist keeps the key at least that long.
+	// watchPeriod is how long after its erasure the blocklist is sure to keep a key, so that its holders are watched.
 	watchPeriod = maxLateness
 	// trustedWatchPeriod allows for the clock of the erased key's shard, by which the watch ends.
 	trustedWatchPeriod = watchPeriod - maxEarliness
@@ -30,10 +30,15 @@ func (st *store) holderNote(key []byte) noteKey {
 	return newNoteKey(noteHolder, low, high)
 }
 
-// isWatched reports whether a key holds one that was just blocked.
+// isWatched reports whether a key holds one that is on the blocklist.
 func (st *store) isWatched(key []byte) bool {
-	return st.stamp-watchPeriod <= st.erasedUpTo && st.rules >= codec.RulesV4 && len(st.blocked.entries) > 0 &&
-		st.holdsBlockedKey(key, st.stamp-watchPeriod)
+	return len(st.blocked.entries) > 0 && st.rules >= codec.RulesV4 && st.holdsBlockedKey(key, 0)
+}
+
+// hasOnlyLaterEvents reports whether a holder was watched from its first event on, and got none up to a time.
+func (st *store) hasOnlyLaterEvents(key []byte, time int64) bool {
+	earliest, _ := st.readNote(st.holderNote(key), holderEarliest)
+	return earliest > time
 }
 
 // noteHoldersUpdate records a watched holder's update, before it is written.
@@ -68,7 +73,6 @@ func (st *store) holdsEvents(key []byte) bool {
 func (st *store) eraseHolder(e *entity, c *codec.Erasure, last *codec.ErasureState) codec.Outcome {
 	note := st.holderNote(c.Key)
 	updated, _ := st.readNote(note, holderUpdated)
-	earliest, _ := st.readNote(note, holderEarliest)
 	isWatched := st.stamp <= c.WatchedSince+trustedWatchPeriod
 	switch {
 	case c.Count != last.Count || c.Time < last.Time:
@@ -83,7 +87,7 @@ func (st *store) eraseHolder(e *entity, c *codec.Erasure, last *codec.ErasureSta
 	case c.Time == last.Time:
 		return codec.Duplicate
 	default:
-		st.eraseAsOf(e, c, isWatched && earliest > c.Time)
+		st.eraseAsOf(e, c, isWatched && st.hasOnlyLaterEvents(c.Key, c.Time))
 	}
 	return codec.Saved
 }

@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/latelydb/lately/internal/engine/ledger"
+import (
+	"github.com/latelydb/lately/internal/engine/ledger"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
 
 // This file enters the updates that a shard saves in the ledgers of their entity types.
 
@@ -33,7 +36,11 @@ func (st *store) claim(u *update, writer uint32) {
 func (st *store) spanFor(u *update, writer uint32) *ledger.Span {
 	l, time := &st.ledgers[u.entity], u.time
 	if time > st.stamp {
-		st.ahead.add(u.id.Low^u.event, time, st.stamp) // what binds the ID to the key
+		entity := u.id.Low ^ u.event // what binds the ID to the key
+		st.ahead.add(entity, time, st.stamp)
+		if st.rules >= codec.RulesV4 {
+			st.aheadEvents.add(aheadEvent{aheadSlot{entity, time}, u.event}, st.stamp)
+		}
 	}
 	if st.repair.active {
 		l.Narrow(st.repair.period, time)

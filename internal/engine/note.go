@@ -24,6 +24,7 @@ const (
 	noteDoubtedRun             // of a set's member: the time before which a repair may have broken its run of sightings
 	noteAnyDoubtedRun          // of the shard: the latest such time
 	noteFilledSightings        // of an object: the period in which fills have given it sightings
+	noteErasedAhead            // of an entity: the IDs of the events that were stamped ahead when it was erased
 
 	chunksPerNote = 128
 )

@@ -111,6 +111,8 @@ type store struct {
 
 	schemaInForce uint32 // every shard has this version
 
+	aheadEvents aheadEvents
+
 	earlierSchemas []*parsedSchema // oldest first, for the pending updates that were encoded with them
 
 	// These back usage and ledgers for a small schema. They share the shard's page, which saves each entry two TLB misses.

@@ -108,6 +108,7 @@ func (st *store) appendState(dst []byte) []byte {
 	}
 	if st.rules >= codec.RulesV4 {
 		dst = appendUvarints(dst, uint64(st.late.expectedFrom), uint64(st.late.firstWrite), uint64(st.schemaInForce))
+		dst = st.aheadEvents.appendTo(dst, st.stamp)
 	}
 	for _, h := range st.histories {
 		dst = appendUvarints(dst, uint64(h.completeFrom), uint64(h.gap), uint64(h.fedFrom), uint64(h.fillUntil), oneIf(h.fill != nil), uint64(len(h.cuts)))
@@ -151,6 +152,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		blocked    blocklist
 		missing    missingEvents
 		late       lateSightings
+		ahead      aheadEvents
 		inForce    uint32
 	)
 	if r.More() {
@@ -180,6 +182,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 		if format >= codec.RulesV4 {
 			late = lateSightings{expectedFrom: readTime(r), firstWrite: readTime(r)}
 			inForce = uint32(r.Int(math.MaxUint32))
+			ahead.read(r)
 		}
 	}
 	for i := range histories {
@@ -197,6 +200,7 @@ func (st *store) readState(r *codec.Reader, format codec.Rules) {
 	st.usage = make([]objectUsage, len(histories))
 	st.upgradedAt = upgradedAt
 	st.past = earlier
+	st.aheadEvents = ahead
 	st.allCompleteFrom = earlier.doubtsBefore
 	st.streams, st.revisions = streamed, revised
 	st.blocked = blocked

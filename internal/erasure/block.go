@@ -43,6 +43,7 @@ func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ erro
 		if len(blocking.Hashes) > 0 {
 			commands = append(commands, blocking.Command())
 		}
+		commands = append(commands, r.blockingsAhead(reference, targets)...)
 	}
 	for _, command := range commands {
 		for {
@@ -61,6 +62,30 @@ func (r *run) block(ctx context.Context, targets []*target) (waited bool, _ erro
 		}
 	}
 	return waited, nil
+}
+
+// blockingsAhead returns the commands that keep erased keys out of the events which were stamped later than their erasures.
+func (r *run) blockingsAhead(reference Reference, targets []*target) (commands [][]byte) {
+	var hashes []uint64
+	var times []int64
+	for _, t := range targets {
+		hash, err := r.codec.BlockedHash(reference.Reference, t.key)
+		if err != nil {
+			continue
+		}
+		if t.repeated > t.Time {
+			hashes, times = append(hashes, codec.DoubtfulEvents.Of(hash)), append(times, t.repeated)
+		}
+		for _, id := range t.ahead {
+			hashes, times = append(hashes, codec.OneEvent(id).Of(hash)), append(times, t.Reach)
+		}
+	}
+	for start := 0; start < len(hashes); start += codec.MaxBlocked {
+		end := min(start+codec.MaxBlocked, len(hashes))
+		blocking := codec.Blocking{Version: r.codec.Schema().Version, Reference: reference.Reference, Hashes: hashes[start:end], Times: times[start:end]}
+		commands = append(commands, blocking.Command())
+	}
+	return commands
 }
 
 // BlockAgain puts encoded keys that were erased earlier back on the blocklists, as many as have room. An import calls it

@@ -5,6 +5,7 @@
 //  1. It notes the items that hold the keys and are stamped ahead, and puts the keys on every shard's blocklist, waiting for room.
 //  2. It drops the entities. From then on their shards reject their earlier events.
 //  3. It gives the blocklists the erasures' times, so that no earlier event can bring the keys into other entities.
+//     They also get the IDs of the erased events that were stamped ahead.
 //  4. It searches every shard for the keys that other entities hold already.
 //  5. It records that the erasures are finished.
 //
@@ -70,6 +71,8 @@ type target struct {
 	finished     bool
 	watchedSince []codec.ErasureState // the shards' states from just before a new erasure blocked the key
 	blockedUpTo  int64
+	repeated     int64    // as in its codec.ErasureState
+	ahead        []uint64 // likewise
 }
 
 // run is one call of Erase.
@@ -218,6 +221,7 @@ func (r *run) plan(ctx context.Context, t *target) error {
 	default:
 		t.Time, t.Earlier, t.finished = last.Time, true, last.Finished
 		t.Reach, t.HasLater = last.Reach, last.Held
+		t.repeated, t.ahead = last.Repeated, last.Ahead
 	}
 	return nil
 }
@@ -236,6 +240,7 @@ func (r *run) drop(ctx context.Context, t *target) error {
 	}
 	t.command, t.HasLater = nil, state.Held && !t.isNew
 	t.Time, t.Reach, t.blockedUpTo = state.Time, state.Reach, state.Time
+	t.repeated, t.ahead = state.Repeated, state.Ahead
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if state.Doubted && !t.isNew {

@@ -100,6 +100,8 @@ func (r *run) eraseHolder(ctx context.Context, t *target, m mention) error {
 		command.Action = codec.EraseWholeBuckets
 	} else if t.isNew {
 		command.Action, command.Count, command.WatchedSince = codec.EraseHolder, before.Count, t.watchedSince[m.shard].Now
+	} else {
+		command.Reach = t.repeated
 	}
 	if err := r.send(ctx, command); err != nil {
 		return err

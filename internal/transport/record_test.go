@@ -371,7 +371,7 @@ func TestEraseAndSubmit(t *testing.T) {
 	})
 	client := f.dial(t, transport.Config{})
 	save(t, client, attempt("e1", "c1"), attempt("e2", "c2"))
-	if _, err := client.Erase(t.Context(), "card", "c1"); err != nil {
+	if _, _, err := client.Erase(t.Context(), "card", "c1"); err != nil {
 		t.Fatal(err)
 	}
 	wantAttempts(t, client, "c1", 0)

@@ -184,7 +184,7 @@ func TestAnErasureThroughTheAPIGivesItsTime(t *testing.T) {
 	t.Parallel()
 	c := start(t, dev.Options{})
 	c.record(payment("e1", "c1", 1, time.Now().Add(-time.Minute)), payment("e2", "c2", 1, time.Now().Add(-time.Minute)))
-	fromGo, err := c.client.EraseWithTime(t.Context(), "card", "c1")
+	fromGo, _, err := c.client.EraseWithTime(t.Context(), "card", "c1")
 	must(t, err)
 	var reply struct {
 		AsOf time.Time `json:"as_of"`
@@ -195,6 +195,22 @@ func TestAnErasureThroughTheAPIGivesItsTime(t *testing.T) {
 			t.Errorf("the call gave %v, and the command says %s", asOf, out)
 		}
 	}
+}
+
+func TestAnErasureThroughTheAPICanBeRepeatedWithItsReach(t *testing.T) {
+	t.Parallel()
+	c, restored := start(t, dev.Options{}), start(t, dev.Options{})
+	ahead := payment("e1", "c1", 1, time.Now().Add(55*time.Second))
+	c.record(ahead)
+	var reply struct {
+		AsOf  string `json:"as_of"`
+		Reach string `json:"reach"`
+	}
+	must(t, post(t.Context(), c.Addrs()[0], "/v1/erase", object{"entity": "card", "key": "c1"}, &reply))
+	restored.record(ahead)
+	restored.refused("--reach needs --as-of", "erase", "card", "c1", "--reach", reply.Reach)
+	restored.lately("erase", "card", "c1", "--as-of", reply.AsOf, "--reach", reply.Reach)
+	restored.want("c1", "attempts", 0, false)
 }
 
 func TestTheClientsEraseReachesSequences(t *testing.T) {

@@ -202,8 +202,8 @@ func (x *exchange) erase() *api.Error {
 	}
 	ctx, cancel := context.WithTimeout(x.ctx, request.Timeout)
 	defer cancel()
-	asOf, failure := x.client.Erase(ctx, request.Entity, request.Key...)
-	return x.replyValue(map[string]any{"status": "erased", "as_of": asOf}, failure)
+	asOf, reach, failure := x.client.Erase(ctx, request.Entity, request.Key...)
+	return x.replyValue(map[string]any{"status": "erased", "as_of": asOf, "reach": reach}, failure)
 }
 
 func (x *exchange) filled() *api.Error {

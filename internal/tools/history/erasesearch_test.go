@@ -124,7 +124,6 @@ func TestARetryAfterARestoreCannotReviveAnEventThatWasStampedAhead(t *testing.T)
 	request, export := c.eraseAheadAndRestore()
 	c.eraseBy(request)
 	c.live(export...)
-	c.t = knownbug.Open(t, "a-repeated-erasure-revives-events-stamped-ahead")
 	c.wantNowhere("gone")
 }
 
@@ -146,10 +145,94 @@ func TestARepeatReachesLongerKeysThatTheBackupCopiedBeforeTheErasure(t *testing.
 	c.wantNowhere("gone")
 }
 
+func TestFinishingAnErasureThatHadBlockedItsKeyKeepsALongerKeysLaterEvents(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.pass(second)
+	c.live(payment{id: "earlier", time: c.now, card: "c1", shop: "gone"})
+	c.onSubmit = func() {
+		if c.ask(shopCount).Value == 0 {
+			c.onSubmit, c.lives = nil, 2
+		}
+	}
+	eraser := erasure.Eraser{Cluster: c, Serial: true}
+	if _, err := eraser.Erase(t.Context(), erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: []string{"gone"}}}}); err == nil {
+		t.Fatal("the erasure wasn't interrupted")
+	}
+	c.lives = 0
+	c.payAtGone(2)
+	c.pass(hour)
+	if report := c.eraseEverywhere("shop", "gone"); !report.Results[0].Earlier {
+		t.Fatalf("got %+v", report)
+	}
+	c.wantOf(visitCount, 1)
+	if got := c.ask(visitOf("c1")); got.Value != 0 {
+		t.Errorf("the earlier event still counts: %+v", got)
+	}
+}
+
+func TestARetryOfEventsThatWereStampedAheadLosesTheKeyAndALaterEventKeepsIt(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyShops)
+	ahead := []payment{
+		{id: "a", time: noon + 10*second, card: "c1", shop: "gone", amount: 1}, {id: "b", time: noon + 20*second, card: "c0", shop: "gone", amount: 1},
+	}
+	c.live(append(elsewhere(noon+30*second), ahead...)...) // they reach only the shops
+	c.evolve(mentions)
+	for shard := range c.copies {
+		c.failOver(shard)
+		c.failOver(shard)
+	}
+	c.eraseEverywhere("shop", "gone")
+	c.live(ahead...)
+	c.wantNowhere("gone")
+	c.live(payment{id: "later", time: ahead[1].time, card: "c0", shop: "gone", amount: 2})
+	if visits, items := c.ask(visitCount), spell(c.ask(lastItems)); visits.Value != 1 || items != "2gone 1" {
+		t.Errorf("got %d visits, and the items %q", visits.Value, items)
+	}
+}
+
+func TestTheRetryOfAnEventBehindManyThatWereStampedAheadCannotBringAKeyBack(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, onlyShops)
+	var ahead []payment
+	for i := range codec.MaxAheadEvents + 1 {
+		ahead = append(ahead, payment{id: fmt.Sprint(i), time: noon + 20*second, card: "c0", shop: "gone", amount: 1})
+	}
+	c.live(ahead...) // they reach only the shop
+	c.evolve(mentions)
+	c.eraseEverywhere("shop", "gone")
+	c.live(ahead[:codec.MaxAheadEvents]...)
+	c.wantNowhere("gone")
+	c.live(ahead[codec.MaxAheadEvents])
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
+}
+
+func TestARepeatFlagsALongerKeyWhoseEventWithinTheReachItKeepsOut(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	request, export := c.eraseAheadAndRestore()
+	c.eraseBy(request)
+	c.vouch()
+	c.pass(20 * minute)
+	c.repair(codec.Period{From: noon - hour, To: noon + 15*minute}, append(export, payment{id: "later", time: noon + 10*second, card: "c1", shop: "gone"}))
+	c.wantOf(visitOf("c1"), "0?")
+	c.wantOf(visitOf("c2"), 0)
+}
+
+func TestARepeatErasesTheBackupsEventsThatWereStampedAhead(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.pass(30 * second)
+	c.live(payment{id: "ahead", time: c.now + 40*second, card: "c0", shop: "gone", amount: 1}) // in the next bucket
+	b := c.backUp()
+	first := c.eraseEverywhere("shop", "gone").Results[0]
+	c.pass(2 * minute)
+	c.restore(b)
+	c.eraseBy(erasure.Request{Entity: "shop", Keys: []erasure.Key{{Parts: first.Parts, AsOf: first.Time, Reach: first.Reach}}})
+	c.wantNowhere("gone")
+}
+
 func TestFinishingAnErasureKeepsALongerKeyThatHasOnlyLaterEvents(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, mentions)
 	c.pass(second)
-	shard, command, _ := c.codec.Erase("shop", "gone") // as an earlier release does
+	shard, command, _ := c.codec.Erase("shop", "gone") // as an earlier release's API does, which blocks nothing
 	c.apply(shard, command)
 	later := c.payAtGone(2)
 	report, got := c.eraseEverywhere("shop", "gone"), c.ask(visitCount)

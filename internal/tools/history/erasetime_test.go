@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/latelydb/lately/internal/erasure"
-	"github.com/latelydb/lately/internal/proof/knownbug"
 	"github.com/latelydb/lately/internal/proof/slowtest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
@@ -345,7 +344,6 @@ func TestTheRetryOfAnEventThatWasStampedAheadCannotBringAKeyBack(t *testing.T) {
 	c.evolve(mentions)
 	c.eraseEverywhere("shop", "gone")
 	c.live(ahead)
-	c.t = knownbug.Open(t, "an-erased-key-comes-back")
 	c.wantNowhere("gone")
 }
 

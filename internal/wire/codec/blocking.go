@@ -60,6 +60,23 @@ func (c *Codec) BlockedHash(r Reference, key []byte) (uint64, *api.Error) {
 	return c.hasher.Sum64(joined), nil
 }
 
+// BlockScope says of which events a blocklist's entry keeps a key out, up to the entry's time.
+type BlockScope uint64
+
+const (
+	// AllEvents is for the events up to an erasure.
+	AllEvents BlockScope = 0
+	// DoubtfulEvents is for those up to the reach of a repeated erasure. They may be later ones, so a longer key that
+	// rejects one is incomplete.
+	DoubtfulEvents BlockScope = 2
+)
+
+// OneEvent is for the event with an ID hash, which was stamped ahead and has been erased.
+func OneEvent(id uint64) BlockScope { return BlockScope(id | 1) }
+
+// Of returns the hash of the entry for a key with a BlockedHash.
+func (s BlockScope) Of(hash uint64) uint64 { return hash ^ uint64(s) }
+
 // AppendTo appends the reference's encoding.
 func (r Reference) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Entity)), uint64(len(r.Fields)))

@@ -73,13 +73,24 @@ type ErasureState struct {
 	Matched  bool   // an erasure has found the key
 	Finished bool   // the last one has removed the key from all other entities
 	Doubted  bool   // a period after Time is incomplete until a repair
+
+	// Repeated is the reach of its last erasure, if that was repeated after the shard had lost the erased events' IDs.
+	Repeated int64
+	Ahead    []uint64 // the ID hashes of the events that its last erasure dropped, and that were stamped ahead
 }
+
+// MaxAheadEvents is how many events that are stamped ahead a shard lists at a time.
+const MaxAheadEvents = 1024
 
 // AppendTo appends the state's encoding.
 func (s *ErasureState) AppendTo(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Version)), s.Count)
-	for _, time := range []int64{s.Now, s.Newest, s.Time, s.Reach} {
+	for _, time := range []int64{s.Now, s.Newest, s.Time, s.Reach, s.Repeated} {
 		dst = AppendTime(dst, time)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(s.Ahead)))
+	for _, event := range s.Ahead {
+		dst = binary.LittleEndian.AppendUint64(dst, event)
 	}
 	return appendFlags(dst, s.AwaitsVouch, s.Outdated, s.Held, s.Matched, s.Finished, s.Doubted)
 }
@@ -88,6 +99,10 @@ func (s *ErasureState) AppendTo(dst []byte) []byte {
 func ParseErasureState(answer []byte) (ErasureState, error) {
 	r := NewReader(answer)
 	s := ErasureState{Version: uint32(r.Int(maxVersion)), Count: r.Uvarint(), Now: r.Time(), Newest: r.Time(), Time: r.Time(), Reach: r.Time()}
+	s.Repeated = r.Time()
+	for range r.Int(MaxAheadEvents) {
+		s.Ahead = append(s.Ahead, r.Uint64())
+	}
 	r.flags(&s.AwaitsVouch, &s.Outdated, &s.Held, &s.Matched, &s.Finished, &s.Doubted)
 	if !r.Done() {
 		return ErasureState{}, ErrMalformed
