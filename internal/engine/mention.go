@@ -74,6 +74,15 @@ func (o *object) columnOf(field schema.FieldID) int {
 // mentionAt returns the hash of the value in one of an item's cells, and where that cell lies. If the item has no such
 // value, all three are 0.
 func (st *store) mentionAt(o *object, cells []byte, column int) (hash uint64, start, end int) {
+	cell, start, end := o.cellAt(cells, column)
+	if end == 0 {
+		return 0, 0, 0
+	}
+	return st.hasher.Sum64(cell), start, end
+}
+
+// cellAt is mentionAt without the hashing. It spells a word out.
+func (o *object) cellAt(cells []byte, column int) (cell []byte, start, end int) {
 	r := codec.NewReader(cells)
 	for range column {
 		r.Cell()
@@ -83,11 +92,23 @@ func (st *store) mentionAt(o *object, cells []byte, column int) (hash uint64, st
 	end = len(cells) - len(r.Rest())
 	switch {
 	case r.Failed(), form == codec.CellNumber && number == 0:
-		return 0, 0, 0
+		return nil, 0, 0
 	case form == codec.CellWord && number < uint64(len(o.Words)):
-		return st.hasher.Sum64(codec.AppendBytesCell(nil, o.Words[number])), start, end
+		return codec.AppendBytesCell(nil, o.Words[number]), start, end
 	default:
-		return st.hasher.Sum64(cells[start:end]), start, end
+		return cells[start:end], start, end
+	}
+}
+
+// Cells calls visit with a field's cell in each item that an update gives to a sequence or a list.
+func (r *UpdateReader) Cells(key, body []byte, field schema.FieldID, visit func(cell []byte)) {
+	n := r.schema.entityOf(key).parseInputs(body, r.inputs[:])
+	for _, in := range r.inputs[:max(n, 0)] {
+		if column := in.object.columnOf(field); column >= 0 {
+			if cell, _, end := in.object.cellAt(in.cells, column); end > 0 {
+				visit(cell)
+			}
+		}
 	}
 }
 

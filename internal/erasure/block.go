@@ -88,15 +88,7 @@ func (r *run) blockingsAhead(reference Reference, targets []*target) (commands [
 	return commands
 }
 
-// BlockAgain puts encoded keys that were erased earlier back on the blocklists, as many as have room. An import calls it
-// before it sends their events.
-func (e *Eraser) BlockAgain(ctx context.Context, erased map[string]Extent) error {
-	if err := e.blockAgain(ctx, erased); !isExactly(err, errBlocklistFull) {
-		return err
-	}
-	return nil
-}
-
+// blockAgain puts encoded keys that were erased earlier back on the blocklists.
 func (e *Eraser) blockAgain(ctx context.Context, erased map[string]Extent) error {
 	if len(erased) == 0 || e.Cluster.Map().Rules < codec.RulesV4 {
 		return nil

@@ -1,6 +1,6 @@
 # After a restore, a repeated erasure lets events that were stamped ahead come back
 
-State: partly fixed
+State: fixed
 
 Found by an independent tester.
 
@@ -29,8 +29,11 @@ So a repeat keeps out every event of the key up to the reach, and flags that per
 
 The cost is that a later event within the reach, which is at most a minute, stays out too. The entity is flagged for it, and [so are its longer keys](a-file-loses-an-event-just-after-an-erasure.md).
 
-## Open
+That first fix left three ways back, which are closed too.
 
-- A stream or a retry brings the event to the other entities, whose blocklists end at the erasure's time, [as without a restore](an-erased-key-comes-back.md).
-  Test: `TestARetryAfterARestoreCannotReviveAnEventThatWasStampedAhead`.
-- `--as-of` takes no reach, and the API gives none.
+- A stream or a retry brought the event to the other entities, whose blocklists ended at the erasure's time. A repeat gives them a second entry, up to the reach. Raising the first entry would have been simpler, but a longer key
+  would then lose a later event with no flag. Tests: `TestARetryAfterARestoreCannotReviveAnEventThatWasStampedAhead` and `TestARepeatFlagsALongerKeyWhoseEventWithinTheReachItKeepsOut`.
+- If the backup had the event, a repeat kept it in any bucket that began after the erasure's time. It removes events up to the reach, from longer keys too. Test: `TestARepeatErasesTheBackupsEventsThatWereStampedAhead`.
+- `--as-of` took no reach, and the API gave none. The reply has `reach`, Go's `EraseWithTime` returns it, and the command has `--reach`. Test: `TestAnErasureThroughTheAPICanBeRepeatedWithItsReach`, on real processes.
+
+The cost is that another entity's item of a later event within the reach loses the key. Nothing flags that item.

@@ -14,12 +14,18 @@ The other entities' shards know of the erasure only by their blocklists.
 - `POST /v1/import` and Go's `Import` brought an earlier event after 65,536 later erasures, or for a key that a release without blocklists erased. They now ask each named key's own shard first, and block
   the erased ones again. If the blocklists have no room, the chunk is `unknown` with `overloaded`. Tests: `TestAnImportThroughTheAPIRevivesNoKeyThatIsOffTheBlocklists` on a real node, which failed before,
   and `TestAnImportedChunkCannotBringBackAKeyThatLeftTheBlocklists`. That costs a chunk one more round trip to its shards, and all of it waits while one of them is down.
+- An event that was stamped ahead reached only the erased entity, and was retried after the erasure. The other shards took it for a new event. Blocking up to the erasure's reach would drop new events, and so would blocking
+  exact times, if rarely. So a shard lists the IDs of its events that are stamped ahead, and an erasure blocks its key for each of the entity's.
+  Test: `TestARetryOfEventsThatWereStampedAheadLosesTheKeyAndALaterEventKeepsIt`.
+- A job was interrupted while the blocklists had no room for its erased keys, as with more than 65,536 of them. It blocks each chunk's keys on that chunk's shard, and waits for room.
+  Test: `TestAKilledImportLeavesNoErasedKeyThoughTheBlocklistsAreFull`. Having the job blank the items itself was dropped, since a list's blanked item has no encoding in an update.
 
-**Open.** Running `lately erase` on the key again removes it in the first and last case. The second needs `--now`.
+**Open.** Running `lately erase` on the key again removes it in the first case. The second needs `--now`.
 
-- A new stream brings an earlier event of such a key. Its consumer would have to ask in the same way, and lacks the right to inspect and to block. Not tried.
-- An event that was stamped ahead reaches only the erased entity, and is retried after the erasure. The other shards can't tell it from a new event. Blocking up to the erasure's reach would
-  drop those new events, so that was not done. Blocking only the exact times was considered too, but a shard knows at most the newest of them. Test: `TestTheRetryOfAnEventThatWasStampedAheadCannotBringAKeyBack`.
-- A job is interrupted while the blocklists have no room for its erased keys, as with more than 65,536 of them.
+- A new stream brings an earlier event of a key that is off the blocklists. Two designs were weighed, and neither was built. The consumer could ask and block as an import does, but the right to block would let a stream's token
+  drop other senders' events. A shard could refuse a stream's events from before the last entry that it dropped, but every new stream's backlog would then need a repair, and an earlier release's erasures would still be missed.
+- The retried event isn't on its shard's list, since 1,024 others were stamped ahead when it came, or the shard had the earlier rules. Or the retry lands in the moment between the entity's drop and the blocking of its IDs.
+  Test: `TestTheRetryOfAnEventBehindManyThatWereStampedAheadCannotBringAKeyBack`.
 
-**Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time.
+**Cost.** An erasure writes to every shard, whatever the schema. An import that has rows of erased keys reads each one's time, and logs one more command for each chunk that names one. It may wait ten minutes for room, and then stops.
+A shard's list takes 24 KiB at most, and each erased event that was stamped ahead takes a place on the blocklists.

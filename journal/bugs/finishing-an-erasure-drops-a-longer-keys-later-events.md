@@ -23,9 +23,15 @@ By the code, the rerun of an erasure that was interrupted does the same.
 
 ## Fixed
 
-The command says how many keys may have lost later events, and names the repair. The manual says so too.
+A shard watched a longer key only for five minutes after the erasure, and a rerun didn't use what it had seen. It watches for as long as the key is on the blocklist, and any erasure keeps a longer key whose first event came after its time.
+That covers an interrupted erasure, and the steps above. Test: `TestFinishingAnErasureThatHadBlockedItsKeyKeepsALongerKeysLaterEvents`.
+
+Where a bucket is dropped, the command says how many keys may have lost later events, and names the repair.
+
+**Cost.** Once a shard has a blocklist, each update of an entity type that can hold an erased key looks it up there. A longer key that holds one takes a note.
 
 ## Open
 
-The bucket is still dropped. Nothing records whether an earlier release's erasure reached this longer key, or whether its bucket has erased events, and keeping it could leave those for good.
+The bucket is still dropped if the longer key had events that nothing watched: before the upgrade, or while the key was off the blocklist, as after an earlier release's `POST /v1/erase`. It is also dropped if an interrupted erasure has left earlier events in it.
+The shard holds one total, which is the same whether an event came just before the erasure or just after, and keeping it could leave erased events for good.
 So it goes, flagged, and a repair brings the later events back. `TestFinishingAnErasureKeepsALongerKeyThatHasOnlyLaterEvents` shows the loss, the flag and the repair.

@@ -291,6 +291,10 @@ func csvOf(payments []payment) string {
 func (c *cluster) jobOn(text string, options Options) *Job {
 	j := NewJob(c, c, []ingest.Source{{Name: "file", Data: strings.NewReader(text), Size: int64(len(text))}}, options)
 	j.atOnce = 1
+	j.sleep = func(_ context.Context, pause time.Duration) bool {
+		c.pass(pause.Milliseconds())
+		return true
+	}
 	j.batchBytes = cmp.Or(c.batchBytes, j.batchBytes)
 	return j
 }

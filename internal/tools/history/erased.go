@@ -2,13 +2,18 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/latelydb/lately/internal/engine"
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/schema"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
@@ -25,8 +30,8 @@ type erasures struct {
 	mu   sync.Mutex                // guards keys until the comparison begins, from when they are only read
 	keys map[string]erasure.Extent // by encoded key
 
-	blocking sync.Once
-	blockErr error
+	indexing sync.Once
+	byHash   []map[uint64]erasure.Extent // for each reference, the keys by their hashes on a blocklist
 }
 
 func (e *erasures) add(extents map[string]erasure.Extent) {
@@ -131,12 +136,84 @@ func (j *Job) withhold(updates []update) []update {
 	return updates
 }
 
-// blockErased puts the erased keys on the blocklists before the job's first events are sent, so that no sequence holds them
-// even if the job is killed. finish removes those for which there was no room.
-func (j *Job) blockErased(ctx context.Context) error {
-	e := &j.erasures
-	e.blocking.Do(func() { e.blockErr = j.eraser().BlockAgain(ctx, e.keys) })
-	return e.blockErr
+// blockErased puts the erased keys in a chunk's items on its shard's blocklist, so that no sequence holds them even if the job
+// is killed. A job may have more such keys than a blocklist holds, but a chunk can't.
+func (s *shard) blockErased(ctx context.Context, c chunk) error {
+	if len(s.job.erasures.keys) == 0 || s.job.cluster.Map().Rules < codec.RulesV4 {
+		return nil
+	}
+	s.job.erasures.indexing.Do(s.job.indexErased)
+	for i, r := range s.job.erasures.references {
+		if blocking := s.job.blockingFor(c, r, s.job.erasures.byHash[i]); len(blocking.Hashes) > 0 {
+			if err := s.blockOnceThereIsRoom(ctx, blocking.Command()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (j *Job) indexErased() {
+	for _, r := range j.erasures.references {
+		extents := map[uint64]erasure.Extent{}
+		for key, extent := range j.erasures.keys {
+			if codec.EntityOf([]byte(key)) != r.Entity || len(r.Fields) > 1 { // an item holds only a key of one part
+				continue
+			}
+			if hash, err := j.codec.BlockedHash(r.Reference, []byte(key)); err == nil {
+				extents[hash] = extent
+			}
+		}
+		j.erasures.byHash = append(j.erasures.byHash, extents)
+	}
+}
+
+func (j *Job) blockingFor(c chunk, r erasure.Reference, erased map[uint64]erasure.Extent) codec.Blocking {
+	blocking := codec.Blocking{Version: j.codec.Schema().Version, Reference: r.Reference}
+	var batch codec.Batch
+	if len(erased) == 0 || !batch.Open(c.command) {
+		return blocking
+	}
+	reader, upTo := engine.NewUpdateReader(j.codec.Schema()), map[uint64]int64{}
+	for range batch.Count {
+		key, body, time := batch.Next()
+		reader.Cells(key, body, r.Fields[0], func(cell []byte) {
+			hash := j.codec.CellHash(cell)
+			if extent := erased[hash]; time < extent.Before {
+				upTo[hash] = extent.Before - 1
+			} else if extent.Has(time) {
+				id, _ := codec.IdentityOf(body)
+				upTo[codec.OneEvent(id).Of(hash)] = time
+			}
+		})
+	}
+	for _, hash := range slices.Sorted(maps.Keys(upTo)) {
+		blocking.Hashes, blocking.Times = append(blocking.Hashes, hash), append(blocking.Times, upTo[hash])
+	}
+	return blocking
+}
+
+// A full blocklist has room once its erasures are five minutes old, unless a stream is behind.
+const (
+	roomPause = 5 * time.Second
+	roomTries = int(2 * api.MaxLateness / roomPause)
+)
+
+func (s *shard) blockOnceThereIsRoom(ctx context.Context, command []byte) error {
+	for range roomTries {
+		outcomes, err := s.submit(ctx, command)
+		if err != nil || outcomes[0].OK() {
+			return err
+		}
+		if outcomes[0] != codec.BlocklistFull {
+			return outcomes[0].Err()
+		}
+		if !s.job.sleep(ctx, roomPause) {
+			return ctx.Err()
+		}
+	}
+	return errors.New("the files name erased keys, and the blocklists have no room to keep those out. " +
+		"Run the same command again once no erasure is under way and every stream has caught up")
 }
 
 func (j *Job) eraser() *erasure.Eraser {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/latelydb/lately/internal/erasure"
@@ -316,6 +317,18 @@ func TestAKilledImportLeavesNoErasedKey(t *testing.T) {
 	c.eraseLongAgo("shop", "gone")
 	c.pass(hour)
 	c.onSubmit = func() { c.wantNowhere("gone") } // before any command, the job may be killed
+	c.load([]payment{{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1}}, Import{})
+	c.wantOf(lastItems, "1")
+}
+
+func TestAKilledImportLeavesNoErasedKeyThoughTheBlocklistsAreFull(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	c.eraseLongAgo("shop", "gone")
+	c.onSubmit = func() {
+		if items := spell(c.ask(lastItems)); strings.Contains(items, "gone") {
+			t.Fatalf("a kill would leave the items %q", items)
+		}
+	}
 	c.load([]payment{{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1}}, Import{})
 	c.wantOf(lastItems, "1")
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/latelydb/lately/internal/ingest"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
+	"github.com/latelydb/lately/internal/wire/retry"
 )
 
 // Cluster is what a job needs of the shards. *transport.Client is one.
@@ -98,6 +99,7 @@ type Job struct {
 	window     *window
 	rows       rowTable
 	erasures   erasures
+	sleep      func(context.Context, time.Duration) bool
 	absent     map[string]string // fields for which a file has no column, and that file's name
 
 	stage       atomic.Int32
@@ -110,8 +112,9 @@ func NewJob(cluster Cluster, catalog Catalog, sources []ingest.Source, options O
 	return &Job{
 		batchBytes: batchBytes, version: cluster.Codec().Schema().Version,
 		cluster: cluster, catalog: catalog, codec: cluster.Codec(), sources: sources, options: options,
-		atOnce: shardsAtOnce, erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]erasure.Extent{}},
-		memory: semaphore.NewWeighted(loadedBytes), window: newWindow(),
+		atOnce: shardsAtOnce, sleep: retry.Sleep,
+		erasures: erasures{references: erasure.HeldReferences(cluster.Codec()), keys: map[string]erasure.Extent{}},
+		memory:   semaphore.NewWeighted(loadedBytes), window: newWindow(),
 	}
 }
 

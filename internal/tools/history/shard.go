@@ -180,7 +180,7 @@ func (s *shard) sendUnloaded(ctx context.Context, chunks []chunk) error {
 }
 
 func (s *shard) sendChunk(ctx context.Context, c chunk) error {
-	if err := s.job.blockErased(ctx); err != nil {
+	if err := s.blockErased(ctx, c); err != nil {
 		return err
 	}
 	number := s.job.window.enter()

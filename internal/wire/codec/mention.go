@@ -64,6 +64,9 @@ func (c *Codec) MentionHashes(field schema.FieldID, part string) (inKey, inCell 
 	return c.hasher.Sum64(appendKeyPart(nil, value, true)), c.hasher.Sum64(appendCell(nil, value)), nil
 }
 
+// CellHash returns the inCell of MentionHashes, given the cell.
+func (c *Codec) CellHash(cell []byte) uint64 { return c.hasher.Sum64(cell) }
+
 // AppendPartAsCell appends the cell that holds the same value as a part of an encoded key.
 func AppendPartAsCell(dst []byte, t schema.Type, part []byte) []byte {
 	if t == schema.String {
