@@ -375,7 +375,7 @@ func TestEraseAndSubmit(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantAttempts(t, client, "c1", 0)
-	_, refusal := client.Erase(t.Context(), "cart", "c1")
+	_, _, refusal := client.Erase(t.Context(), "cart", "c1")
 	wantCode(t, refusal, api.CodeInvalid)
 
 	shard, _ := f.cardShard("c2")

@@ -24,6 +24,7 @@ The other entities' shards know of the erasure only by their blocklists.
 
 - A new stream brings an earlier event of a key that is off the blocklists. Two designs were weighed, and neither was built. The consumer could ask and block as an import does, but the right to block would let a stream's token
   drop other senders' events. A shard could refuse a stream's events from before the last entry that it dropped, but every new stream's backlog would then need a repair, and an earlier release's erasures would still be missed.
+  Test: `TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists`.
 - The retried event isn't on its shard's list, since 1,024 others were stamped ahead when it came, or the shard had the earlier rules. Or the retry lands in the moment between the entity's drop and the blocking of its IDs.
   Test: `TestTheRetryOfAnEventBehindManyThatWereStampedAheadCannotBringAKeyBack`.
 

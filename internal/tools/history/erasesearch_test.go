@@ -6,6 +6,7 @@ import (
 
 	"github.com/latelydb/lately/internal/erasure"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/consume"
 	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/codec"
 )
@@ -274,4 +275,20 @@ func TestARepairKeepsALaterEventBesideOneThatWasStampedAhead(t *testing.T) {
 	c.wantOf(shopCount, 1)
 	c.wantOf(visitCount, 1)
 	c.wantOf(lastItems, "1 2gone")
+}
+
+func TestANewStreamCannotBringBackAKeyThatLeftTheBlocklists(t *testing.T) {
+	c := newCluster(t, 1, codec.NewestRules, mentions)
+	old := payment{id: "old", time: noon - hour, card: "c0", shop: "gone", amount: 1}
+	c.eraseLongAgo("shop", "gone")
+	s := &stream{world: &world{cluster: c}, topicID: 9, settings: consume.Settings{Name: "new", HeldIDs: 1000, Disjoint: true}}
+	s.appendRecord(0, jsonOf(old), old.time)
+	reader := s.start()
+	s.must(s.read(reader, 0, 1))
+	s.flushAll(reader)
+	if items := spell(c.ask(lastItems)); items == "" {
+		t.Fatal("the stream has brought nothing")
+	}
+	c.t = knownbug.Open(t, "an-erased-key-comes-back")
+	c.wantNowhere("gone")
 }
