@@ -41,6 +41,8 @@ type Overlay struct {
 	byID   map[uint64]int // the counted update of each ID
 	// unreadable says that an update is of a schema version that the shard no longer knows.
 	unreadable bool
+	// skippedOwn says that the totals have passed over a read's own event, so that they must start over to count it.
+	skippedOwn bool
 	totals     pendingTotals
 	parsed     [schema.MaxObjects + 1]input // scratch space
 }
@@ -163,18 +165,21 @@ func (o *Overlay) readFor(s *Shard, v *view, e *entity) overlayRead {
 	return overlayRead{Overlay: o, st: s.store, entity: e, bound: s.store.boundHash(v.key), key: v.key, record: v.record, now: v.now}
 }
 
-// countLeftOut follows cover, and adds to the totals what that has left out: the read's own event, and any admitted after it.
+// countLeftOut follows cover, and adds the read's own event to the totals.
 func (o *Overlay) countLeftOut(s *Shard, v *view, e *entity, own codec.OwnEvent) {
 	if len(own.Body) > 0 {
 		r := o.readFor(s, v, e)
+		if o.skippedOwn {
+			r.startOver()
+		}
 		r.countOwn(pendingUpdate{body: own.Body, time: own.Time, version: s.store.schema.Version})
 		v.lacksPending = o.Incomplete || o.unreadable
 	}
 }
 
 // cover brings the totals up to date, points the view at them, and returns what will become of the read's own event.
-// It adds that event, unless it has it already or the event would count for nothing.
-func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.Verdict {
+// It adds that event, unless it has it already or the event would count for nothing. joined says that countLeftOut will follow.
+func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent, joined bool) codec.Verdict {
 	r := o.readFor(s, v, e)
 	if o.CatchUp != nil {
 		o.CatchUp()
@@ -188,7 +193,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 	case own.Use == codec.CountEvent:
 		verdict = r.countOwn(update)
 	default:
-		verdict = r.leaveOutOwn(update)
+		verdict = r.leaveOutOwn(update, joined)
 	}
 	if verdict.Outcome() == codec.Saved && len(own.Body) > 0 && !staysOnTime(own.Time, v.now) {
 		verdict &^= codec.VerdictTaken
@@ -204,7 +209,7 @@ func (o *Overlay) cover(s *Shard, v *view, e *entity, own codec.OwnEvent) codec.
 func (r *overlayRead) follow(s *Shard) {
 	b, ids := &r.basis, &r.st.ids
 	switch age := r.now - b.judgedAt; {
-	case b.history != s.history() || max(age, -age) > verdictsLastMs:
+	case b.history != s.history() || r.skippedOwn || max(age, -age) > verdictsLastMs:
 		r.startOver()
 	case b.changes == s.changes:
 	// Looking a new ID up costs about a twentieth of judging an update.
@@ -227,7 +232,7 @@ func (r *overlayRead) startOver() {
 	r.totals.reset(r.entity)
 	r.inputs = r.inputs[:0]
 	r.judged, r.settled = 0, 0
-	r.unreadable = false
+	r.unreadable, r.skippedOwn = false, false
 	r.basis.judgedAt = r.now
 }
 
@@ -294,8 +299,9 @@ func (r *overlayRead) countOwn(own pendingUpdate) codec.Verdict {
 	return verdict
 }
 
-// leaveOutOwn counts the updates that came before the read's own event.
-func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
+// leaveOutOwn counts the updates that came before the read's own event. For a joined query it counts those after it too, as the
+// query's other questions must, so that the two kinds of answer differ by that event alone.
+func (r *overlayRead) leaveOutOwn(own pendingUpdate, joined bool) codec.Verdict {
 	if _, counted := r.byID[dedup.NewID(own.body, r.bound).Low]; counted && r.Len() > maxRejudgedForRetry {
 		r.holdsOwnEvent = true
 		return r.countOwn(own)
@@ -303,7 +309,7 @@ func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
 		r.startOver()
 	}
 	ownAt := r.judged
-	for ownAt < len(r.updates) && !bytes.Equal(r.updates[ownAt].body[:codec.IDHashBytes], own.body[:codec.IDHashBytes]) {
+	for ownAt < len(r.updates) && !r.updates[ownAt].hasIDOf(&own) {
 		ownAt++
 	}
 	r.judgeUpTo(ownAt)
@@ -316,7 +322,25 @@ func (r *overlayRead) leaveOutOwn(own pendingUpdate) codec.Verdict {
 	case r.updates[ownAt].taken:
 		verdict |= codec.VerdictTaken
 	}
+	if joined && r.judged < len(r.updates)-1 {
+		r.judgeAllBut(&own)
+	}
 	return verdict
+}
+
+func (p *pendingUpdate) hasIDOf(other *pendingUpdate) bool {
+	return bytes.Equal(p.body[:codec.IDHashBytes], other.body[:codec.IDHashBytes])
+}
+
+func (r *overlayRead) judgeAllBut(own *pendingUpdate) {
+	r.skippedOwn = true
+	for r.judged < len(r.updates) {
+		if r.updates[r.judged].hasIDOf(own) {
+			r.judged++
+		} else {
+			r.judgeUpTo(r.judged + 1)
+		}
+	}
 }
 
 // addOwn copies the event, whose bytes belong to the query.

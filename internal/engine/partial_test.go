@@ -69,11 +69,11 @@ func (w *waitingEvents) withAndWithout(own api.Event) string {
 	return show(answers[0]) + " " + show(answers[1])
 }
 
-// Only the question that excludes a resent event leaves out those that were admitted after it.
+// The two answers differ by the event alone, even if others were admitted after its first try.
 func TestOneReadAnswersWithAndWithoutTheEvent(t *testing.T) {
 	r, events := newRig(t, attemptsSchema), attemptsOn("c1", 0, 5)
 	r.must(r.live(events[0]))
-	for own, want := range []string{"4 4+", "4 1", "4 2", "4 3", "5 4"} {
+	for own, want := range []string{"4 4+", "4 3", "4 3", "4 3", "5 4"} {
 		if got := r.wait(events[1:4]...).withAndWithout(events[own]); got != want {
 			t.Errorf("with and without event %d: got %s, want %s", own, got, want)
 		}
@@ -83,15 +83,15 @@ func TestOneReadAnswersWithAndWithoutTheEvent(t *testing.T) {
 func TestAResentEventCountsThoughItsFirstTryCannot(t *testing.T) {
 	card := api.String("card", "c1")
 	r := newRig(t, attemptsSchema)
-	if got := r.wait(event("e1", noon-6*minute, card), event("e2", noon, card)).withAndWithout(event("e1", noon, card)); got != "2 0" {
-		t.Errorf("after a try that is too late: got %s, want 2 0", got)
+	if got := r.wait(event("e1", noon-6*minute, card), event("e2", noon, card)).withAndWithout(event("e1", noon, card)); got != "2 1" {
+		t.Errorf("after a try that is too late: got %s, want 2 1", got)
 	}
 
 	w := r.wait(event("e1", noon, card), event("e2", noon, card))
 	for i := range maxEarlierSchemas + 1 {
 		r.evolve(fmt.Sprint(attemptsSchema, "remember_ids: ", 11+i, "m"))
 	}
-	if got := w.withAndWithout(event("e1", noon, card)); got != "1+ 0" {
-		t.Errorf("after tries that the shard can't read: got %s, want 1+ 0", got)
+	if got := w.withAndWithout(event("e1", noon, card)); got != "1+ 0+" {
+		t.Errorf("after tries that the shard can't read: got %s, want 1+ 0+", got)
 	}
 }

@@ -93,7 +93,7 @@ func (s *Shard) read(dst, query []byte, pending *Overlay, now int64, room int) (
 	if own.Use != codec.NoEvent {
 		verdict := codec.Verdict(codec.Saved)
 		if own.Use.CountsPending() {
-			verdict = pending.cover(s, &v, e, own)
+			verdict = pending.cover(s, &v, e, own, own.Use == codec.LeaveOutEvent && r.IsJoined())
 		} else if len(own.Body) > 0 {
 			verdict = codec.Verdict(st.recognise(&update{time: own.Time, id: dedup.NewID(own.Body, st.boundHash(key))}, codec.Saved))
 		}

@@ -22,14 +22,18 @@ The fix that holds an event back until those questions are answered gave a check
 **Other ways,** weighed and not built. Answering at admission and holding the reply until the commit would count earlier entries that can still fail. Keeping both round trips, and flagging the answers when they differ,
 would leave every burst and every busy entity incomplete.
 
-**A wrong guess.** The simulator's new check was first put on checks that save after too, and failed in 5 of 503 seeds. In the two that were looked at, both answers had one copy and position, and differed as the manual says for an event that was sent before:
-its excluding answer also leaves out the unsaved events that were admitted after it.
+**A wrong guess.** The simulator's new check failed for checks that save after in 5 of 503 seeds. That looked like the documented rule for an event that was sent before, so the check was narrowed.
+But an independent tester's checker then found it in 110 of 4,877 pairs of answers on real nodes, some before any fault. The likely cause there is a large answer: it is read twice, and the second read takes the check's own event for one sent before.
+The excluding questions left out what was admitted after that event, and the others counted it. In a joined query both count it (`overlayRead.judgeAllBut`), and the simulator's check covers both ways of saving.
+
+**Tried, and not kept.** An answer from inside an entry names that entry's position, and lacks the entry's later events. So two answers with one position can differ, as those of checks that save after do.
+Ending the entry after each such check would close that. With 5,000 callers on one card it cut 53,600 checks a second to 8,600, and failed 107,787 in 4 s where none had failed.
 
 **Measured.** On three real nodes, through a rolling upgrade from 18b4357 and then changes of the schema, planned stops, kills and pauses, none of 14,731 checks through a new gateway had two moments once the cluster had switched.
 Those through a gateway of 18b4357 went on having them, as did all before the switch. No burst passed a limit.
 
 **Cost.** Such a check takes one round trip instead of two, but a write for each entity. Its excluding answers are incomplete if a crash or a broken connection loses the acknowledgement, or if one run of the applier
-has given 16 MiB of answers. The applier's loop builds those answers, large ones too. Clients of the last release, and a cluster that has not switched to rules 4, keep the two round trips.
+has given 16 MiB of answers. The applier's loop builds those answers, large ones too. Its answers don't count the unsaved events of checks that save after, and are flagged instead. Clients of the last release, and a cluster that has not switched to rules 4, keep the two round trips.
 
 **Tests.** `TestAnswersWithAndWithoutAnEventComeFromOneMoment` in `internal/proof/e2e`, `TestANamedCheckKeepsAllOfAnEntitysAnswersOrNone` in `internal/transport`, and `TestRacingChecksThatSaveFirstEachSeeOneMoment` with its neighbours in
 `internal/proof/sim`, whose random seeds hold every such check to one moment (`judgeMoments`). These failed without the fix. `TestOneReadAnswersWithAndWithoutTheEvent` is in `internal/engine`.

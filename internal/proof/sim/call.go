@@ -205,7 +205,7 @@ func (l *caller) check(timeout time.Duration, how checkOptions, p *payment) *cal
 
 func (k *call) startCheck(check api.Check) *call {
 	l := k.caller
-	asksInLog := l.view.Rules >= codec.RulesV4 && check.Save == api.SaveFirst
+	joins := l.view.Rules >= codec.RulesV4
 	return k.start(client.NewCheck(l.view, l.options(k.timeout), check, nil, receiver[api.CheckResult](func(result api.CheckResult, err *api.Error) {
 		k.end(err)
 		switch {
@@ -220,15 +220,15 @@ func (k *call) startCheck(check api.Check) *call {
 				k.judge(&k.answers[i], check.Read, count, sum)
 			}
 		}
-		if asksInLog {
-			k.judgeMoments()
+		if joins {
+			k.judgeMoments(check.Save)
 		}
 	})), len(k.answers)+2*len(k.payments))
 }
 
-// judgeMoments is for a check that saves first. An answer that leaves its event out must count only what is committed, and differ
-// by just that event from the one which counts it.
-func (k *call) judgeMoments() {
+// judgeMoments holds that an answer which leaves the event out differs by just that from the one which counts it, and counts only
+// what is committed if the check saves first.
+func (k *call) judgeMoments(save api.SaveMode) {
 	c := k.caller.c
 	for i, without := range k.answers {
 		if without.leftOut == nil || !without.complete {
@@ -239,7 +239,7 @@ func (k *call) judgeMoments() {
 			c.fail("fresh", "%v has %b with its event, and %b without it", k, with.shown, without.shown)
 		}
 		for _, e := range without.key.events {
-			if without.shown&e.bit != 0 && e.logged == 0 {
+			if save == api.SaveFirst && without.shown&e.bit != 0 && e.logged == 0 {
 				c.fail("durable", "%v counted %v, though it isn't committed", k, e)
 			}
 		}

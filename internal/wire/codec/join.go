@@ -12,6 +12,17 @@ const includeMark = 0xfd
 // IncludesEvent reads the mark after which a query's questions don't leave out the event, if that is next.
 func (r *Reader) IncludesEvent() bool { return r.mark(includeMark) }
 
+// IsJoined reports whether the questions that are left have that mark among them. It reads none.
+func (r *Reader) IsJoined() bool {
+	var ask Ask
+	for ahead := *r; ahead.More() && !ahead.Failed(); ahead.Ask(&ask) {
+		if ahead.IncludesEvent() {
+			return true
+		}
+	}
+	return false
+}
+
 // Join moves an entity's other questions into the query that excludes the event, so that one read answers both kinds from
 // one moment. It leaves the two apart if some of their questions are open and some are not. Call it before the queries get
 // their event.
