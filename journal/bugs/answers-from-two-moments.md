@@ -1,6 +1,6 @@
 # One check's answers come from two moments
 
-State: fixed
+State: partly fixed
 
 Found by an independent tester.
 
@@ -25,9 +25,11 @@ would leave every burst and every busy entity incomplete.
 **A wrong guess.** The simulator's new check failed for checks that save after in 5 of 503 seeds. That looked like the documented rule for an event that was sent before, so the check was narrowed.
 But an independent tester's checker then found it in 110 of 4,877 pairs of answers on real nodes, some before any fault. The likely cause there is a large answer: it is read twice, and the second read takes the check's own event for one sent before.
 The excluding questions left out what was admitted after that event, and the others counted it. In a joined query both count it (`overlayRead.judgeAllBut`), and the simulator's check covers both ways of saving.
+The tester's checker then found none in 4,239. Two tests in `internal/engine` had expected the difference, and expect none.
 
-**Tried, and not kept.** An answer from inside an entry names that entry's position, and lacks the entry's later events. So two answers with one position can differ, as those of checks that save after do.
-Ending the entry after each such check would close that. With 5,000 callers on one card it cut 53,600 checks a second to 8,600, and failed 107,787 in 4 s where none had failed.
+**What remains,** and came with the fix. An answer from inside an entry names that entry's position, and lacks the entry's later events. So two answers with one position can differ, as those of checks that save after do.
+Ending the entry after each such check was tried, and not kept. With 5,000 callers on one card it cut 53,600 checks a second to 8,600, and failed 107,787 in 4 s where none had failed.
+`TestKnownAnswersThatExcludeAnEventHaveOneValueAtEachPosition` in `internal/proof/sim` shows it.
 
 **Measured.** On three real nodes, through a rolling upgrade from 18b4357 and then changes of the schema, planned stops, kills and pauses, none of 14,731 checks through a new gateway had two moments once the cluster had switched.
 Those through a gateway of 18b4357 went on having them, as did all before the switch. No burst passed a limit.
