@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/latelydb/lately/internal/heaplimit"
 	"github.com/latelydb/lately/internal/wire/api"
 )
 
@@ -91,7 +92,13 @@ func (x *exchange) holdAnswer(bytes int) *api.Error {
 	return x.hold(2*bytes, x.answerBytes < smallBytes)
 }
 
+// releaseMemory follows the dropping of a request's buffers. While the heap is past its limit, large ones stay charged until they
+// are collected, or the next requests would pile their garbage on top.
 func (x *exchange) releaseMemory() {
+	const largeBytes = 2 << 20
+	if x.held >= largeBytes {
+		heaplimit.AwaitRoom()
+	}
 	x.h.budget.release(x.held)
 	x.held = 0
 	if x.oversized {

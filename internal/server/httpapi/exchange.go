@@ -79,12 +79,12 @@ func newExchange(h *Handler, w http.ResponseWriter, r *http.Request) *exchange {
 }
 
 func (x *exchange) release() {
-	x.releaseMemory()
 	if len(x.body) > pooledBytes {
 		x.body, x.buffers = nil, apijson.Buffers{}
 	}
 	x.buffers.Clear()
 	clear(x.answers) // their items may be large
+	x.releaseMemory()
 	*x = exchange{pool: x.pool, body: x.body[:0], buffers: x.buffers, answers: x.answers, out: x.out}
 	x.pool.Put(x)
 }
@@ -151,8 +151,8 @@ func (x *exchange) readBody(urgent bool) *api.Error {
 // sent everything, and would otherwise see a reset connection in place of the refusal.
 func (x *exchange) discardBody() {
 	const maxDiscarded = 4 * api.MaxRequestBytes
-	x.releaseMemory()
 	x.body, x.buffers = nil, apijson.Buffers{}
+	x.releaseMemory()
 	connection := http.NewResponseController(x.w)
 	_ = connection.SetReadDeadline(x.start.Add(x.h.transferTimeout))
 	if connection.Flush() == nil {
