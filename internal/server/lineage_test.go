@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -11,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/latelydb/lately/examples"
 	"github.com/latelydb/lately/internal/cluster/admin"
 	"github.com/latelydb/lately/internal/cluster/shardmap"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/wire/api"
 	"github.com/latelydb/lately/internal/wire/retry"
 )
 
@@ -129,5 +132,40 @@ func TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges(t *testing.T) {
 	bug := knownbug.Open(t, "a-given-up-catalog-overrules-the-recovered-one")
 	if ofN1, _ := recoverOnBothSides(t); !ofN1 {
 		bug.Error("the node that was given up last has undone the other's changes")
+	}
+}
+
+// The shards stay with n2 and n3, and the catalog that lasts is n1's. Each side adds its own object to one version of the schema.
+func TestKnownShardsTakeTheSchemaOfTheCatalogThatLasts(t *testing.T) {
+	bug := knownbug.Open(t, "a-given-up-catalog-overrules-the-recovered-one")
+	c, network := startWithFirstNodeCutOff(t)
+	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group == shardmap.Catalog })
+	counting := func(kind string) admin.SchemaRequest {
+		added := fmt.Sprintf("      %ss: {counter: {}, where: {type: %[1]s}, keep: 1h, bucket: 1s}\n  device:\n", kind)
+		return admin.SchemaRequest{YAML: strings.Replace(string(examples.Tallowmere), "  device:\n", added, 1)}
+	}
+	for node, kind := range []string{"payment", "refund"} {
+		at := c.Admin().At(c.Addrs()[node])
+		c.must(retry.Every(50*time.Millisecond, retry.NeverFinal).Until(c.ctx(), func(ctx context.Context) error {
+			_, refusal := at.ApplySchema(ctx, counting(kind)) // n1 records it, and reaches no shard
+			if applied, err := at.Schema(ctx); err != nil || applied.Version == 1 {
+				return errors.Join(errors.New("the schema is as it was"), refusal, err)
+			}
+			return nil
+		}))
+	}
+	all := c.Addrs()
+	c.addrs = all[1:]
+	refund := api.Event{ID: "r", Time: time.Now(), Fields: []api.Field{api.String("type", "refund"), api.String("card_id", "unused")}}
+	_, err := c.dial("").Record(c.ctx(), refund)
+	c.must(err)
+	c.addrs = all
+	network.Heal(true)
+	c.awaitSettled(3)
+
+	result, err := c.dial("").Check(c.ctx(), api.Check{Questions: []api.Question{{Entity: "card", Key: "unused", Object: "payments", Window: time.Hour}}})
+	c.must(err)
+	if got := result.Answers[0].Value; got != 0 {
+		bug.Errorf("a card with only a refund has %d payments", got)
 	}
 }

@@ -43,9 +43,14 @@ func TestRecoverRefusesToGiveUpNodesThatItReaches(t *testing.T) {
 
 // recoverOnFirstNode imitates an operator who can't reach n2 and n3 either, by leaving the command's check out.
 func (c *cluster) recoverOnFirstNode() {
+	c.recoverOnFirstNodeIf(func(shardmap.ShardID) bool { return true })
+}
+
+func (c *cluster) recoverOnFirstNodeIf(chosen func(shardmap.ShardID) bool) {
 	survivor := c.Admin().At(c.Addrs()[0])
 	plan, err := survivor.PlanRecovery(c.ctx())
 	c.must(err)
+	plan.Recoveries = slices.DeleteFunc(plan.Recoveries, func(r admin.Recovery) bool { return !chosen(r.Shard) })
 	_, err = survivor.Recover(c.ctx(), plan)
 	c.must(err)
 }
@@ -83,12 +88,8 @@ func TestEventsSavedBesideARecoveryMakeTheirPeriodIncomplete(t *testing.T) {
 // The catalog hears of this recovery only when the cut ends, after the lost events.
 func TestEventsSavedBesideARecoveryThatTheCatalogMissedAreMarkedAsLost(t *testing.T) {
 	c, network := startWithFirstNodeCutOff(t)
-	all, survivor := c.Addrs(), c.Admin().At(c.Addrs()[0])
-	plan, err := survivor.PlanRecovery(c.ctx())
-	c.must(err)
-	plan.Recoveries = slices.DeleteFunc(plan.Recoveries, func(r admin.Recovery) bool { return r.Shard == shardmap.Catalog })
-	_, err = survivor.Recover(c.ctx(), plan)
-	c.must(err)
+	all := c.Addrs()
+	c.recoverOnFirstNodeIf(func(group shardmap.ShardID) bool { return group != shardmap.Catalog })
 
 	// The events are stamped as far ahead as they may be, which is past the end of the recovery's own loss.
 	time.Sleep(2 * time.Second)
@@ -97,7 +98,7 @@ func TestEventsSavedBesideARecoveryThatTheCatalogMissedAreMarkedAsLost(t *testin
 	for i := range events {
 		events[i].Time = stamp
 	}
-	_, err = c.dial("").Record(c.ctx(), events...)
+	_, err := c.dial("").Record(c.ctx(), events...)
 	c.must(err)
 	c.addrs = all
 

@@ -66,5 +66,7 @@ marks a period that a repair may have closed already.
 ## What remains
 
 - Of two recoveries in one cut, the later may be the one that loses, with its changes to tokens, nodes and schema. `TestKnownTheLaterOfTwoRecoveriesInOneCutKeepsItsChanges` shows it.
-- By a reading of the code, if both sides are recovered and each then changes the schema, the shards of one side have another schema than the map under the same version.
+- If the catalog that lasts is one side's, and some shards are the other's, those shards keep a change of the schema that their side made. The map may then have another object under the
+  same ID: a card with one refund had one payment. That takes recoveries on both sides, or `recover --shard catalog`. `TestKnownShardsTakeTheSchemaOfTheCatalogThatLasts` shows it. No fix was tried.
+  A primary compares only the schema's version with the map's (`logSchema`), and would have to compare the contents, and stop answering until an operator restarts the shard.
 - A node of the previous release that leads the catalog which was given up still adopts its successor's map.

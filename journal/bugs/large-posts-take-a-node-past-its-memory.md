@@ -13,8 +13,13 @@ That made over 100 MB of garbage within one collection.
 Checking at each doubling whether the rest could still fit left one peak of 469 in 32 runs.
 
 **Fix.** Once 256 KiB of a body have come, its announced size must fit beside those of its token's other large bodies. One that doesn't is refused while it is small. In 32 runs, four at a time, the highest peak was 425 MiB.
-That is a thin margin: large answers make garbage too, and the heap's limit is soft.
 
-**Test.** `TestEveryKindAtOnce` is unchanged, and showed the bug in about one run of 20. `TestATokensLargeBodiesMustFitTogether` holds the rule.
+**The garbage of large answers** left that margin thin. While a post of tiny fields is decoded, the live heap alone is at its limit, which is soft, and a collection takes 300 ms on busy cores.
+Each answer that passes through the HTTP interface leaves two copies, and its budget went to the next request at once, so the heap grew by 75 MiB within one collection. `GOMAXPROCS=32` on four cores shows it best.
 
-**Cost.** A caller that stalls in a large body keeps its own token's other large bodies out sooner. Small bodies and other tokens are not affected.
+So while the heap is past its limit, a request that holds 2 MiB or more stays charged until a collection has ended, and a node waits for one before it builds a large answer (`heaplimit.AwaitRoom`).
+The second alone changed nothing measurable, since most of the garbage came from answers that other nodes had built. PEAKS
+
+**Test.** `TestEveryKindAtOnce` is unchanged, and showed the bug in about one run of 20. `TestATokensLargeBodiesMustFitTogether` holds the rule, and `TestOnlyAHeapPastItsLimitIsCollected` the wait.
+
+**Cost.** A caller that stalls in a large body keeps its own token's other large bodies out sooner. Small bodies and other tokens are not affected. Past the heap's limit, large requests and answers take a collection longer, so more of them are refused.
