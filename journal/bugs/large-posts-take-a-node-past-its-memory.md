@@ -18,7 +18,9 @@ Checking at each doubling whether the rest could still fit left one peak of 469 
 Each answer that passes through the HTTP interface leaves two copies, and its budget went to the next request at once, so the heap grew by 75 MiB within one collection. `GOMAXPROCS=32` on four cores shows it best.
 
 So while the heap is past its limit, a request that holds 2 MiB or more stays charged until a collection has ended, and a node waits for one before it builds a large answer (`heaplimit.AwaitRoom`).
-The second alone changed nothing measurable, since most of the garbage came from answers that other nodes had built. PEAKS
+The second alone changed nothing measurable, since most of the garbage came from answers that other nodes had built. With `GOMAXPROCS=32`, two runs at a time, the highest peak was
+387 MiB in 28 runs before, 410 in 16 with only the second, and 367 in 32 with both. The mean fell from 340 to 324. What is left is mostly live: 93 MiB for that post's fields, and 83 for connections' buffers.
+Sparing an answer's second copy with `unsafe.String` lowered the mean by 8 MiB and the highest peak not at all, so it was dropped.
 
 **Test.** `TestEveryKindAtOnce` is unchanged, and showed the bug in about one run of 20. `TestATokensLargeBodiesMustFitTogether` holds the rule, and `TestOnlyAHeapPastItsLimitIsCollected` the wait.
 

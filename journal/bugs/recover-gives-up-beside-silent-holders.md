@@ -9,8 +9,10 @@ Where the command did succeed, it could leave the lost nodes active, so that the
 
 **Failed try.** Starting the turn at the recovered holder still failed in 2 of 3 runs, probably because the node's other proposals move that starting point.
 
-**Fix.** A recovery's proposals have its own 30 s. The tester's steps then passed 6 of 6 runs.
+**First fix.** A recovery's proposals got its own 30 s, and the tester's steps then passed 6 of 6 runs. But every other change still met the silent holders in turn.
+
+**Fix.** `atCatalogPrimary` calls the likeliest holder, and all the others together once that has failed or has taken 250 ms. Only the primary takes a command, and each may be repeated safely.
 
 **Test.** `TestRecoverAfterTheCatalogsFirstHoldersFallSilent`, on real processes, failed 4 of 4 runs before. Without its pause of 5 s it passed.
 
-**Cost.** A recovery whose catalog takes no change reports that later.
+**Cost.** While the primary is slow, each proposal makes up to four more calls, which are refused.
