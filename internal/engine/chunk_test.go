@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,15 +36,52 @@ func TestAChunkThatComesAgainWithOtherValuesConflicts(t *testing.T) {
 	compare()
 }
 
-func TestKnownAChangedChunkConflictsLongAfterAChangeOfFields(t *testing.T) {
-	bug, r := knownbug.Open(t, "a-changed-event-is-a-duplicate"), newSightingsRig(t)
-	chunk := func(shop string) []byte {
-		return r.chunk(api.Import{Job: "history", Events: []api.Event{event("e1", noon, api.String("card", "c1"), api.String("shop", shop))}})
+func TestAChunkIsComparedByTheFieldsThatItWasTakenWith(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	for seed := range uint64(20) {
+		random, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, schemaWith())
+		r.must(codec.SetRules(codec.RulesV4))
+		some := func() []string {
+			return slices.DeleteFunc(slices.Clone(names), func(string) bool { return random.IntN(2) == 0 })
+		}
+		type taken struct {
+			api.Event
+			declared []string
+		}
+		var all []taken
+		chunk := func(number int, e api.Event) []byte {
+			return r.chunk(api.Import{Job: "history", Chunk: uint64(number), Disjoint: true, Events: []api.Event{e}})
+		}
+		for step := range 8 {
+			declared := some()
+			r.evolve(schemaWith(declared...))
+			e := visit(fmt.Sprint("e", step), "s1")
+			for _, name := range some() {
+				e.Fields = append(e.Fields, api.String(name, "x"))
+			}
+			r.must(chunk(step, e))
+			all = append(all, taken{e, append(declared, "shop")})
+			r.pass(day) // its ID is forgotten
+			for number, c := range all {
+				r.expect(codec.Duplicate, chunk(number, c.Event))
+				for _, name := range c.declared {
+					other := c.Event
+					other.Fields = slices.DeleteFunc(slices.Clone(c.Fields), func(f api.Field) bool { return f.Name == name })
+					other.Fields = append(other.Fields, api.String(name, "y"))
+					r.expect(codec.IDConflict, chunk(number, other))
+				}
+			}
+		}
 	}
-	r.must(chunk("s1"))
-	r.evolve(strings.Replace(sightingsSchema, "fields: {", "fields: {added: string, ", 1))
+}
+
+func TestKnownAChangedChunkConflictsAfterTheUpgrade(t *testing.T) {
+	bug, r := knownbug.Open(t, "a-changed-event-is-a-duplicate"), newRig(t, schemaWith())
+	r.must(codec.SetRules(codec.RulesV3))
+	r.must(r.chunk(api.Import{Job: "history", Events: []api.Event{visit("e1", "s1")}}))
+	r.must(codec.SetRules(codec.RulesV4))
 	r.pass(day)
-	if got := r.apply(chunk("s2"))[0]; got != codec.IDConflict {
+	if got := r.apply(r.chunk(api.Import{Job: "history", Events: []api.Event{visit("e1", "s2")}}))[0]; got != codec.IDConflict {
 		bug.Errorf("a chunk with another shop got %v", got)
 	}
 }

@@ -96,10 +96,10 @@ func (b *batchState) openImport(st *store, screened screening) codec.Outcome {
 	return codec.Saved
 }
 
-// hadOtherValues reports whether a chunk was taken with other times or values. Digests of different fields can't show that.
+// hadOtherValues reports whether a chunk was taken with other times, or other values for the fields of that time.
 func (st *store) hadOtherValues(c *codec.ChunkHeader, number uint64) bool {
 	noted, found := st.readNote(chunkValuesNote(c), number)
-	return c.HasValues && found && uint32(noted) != c.Values && !st.schema.FieldsChangedSince(uint32(noted>>32))
+	return c.HasValues && found && uint32(noted) != c.ValuesUnder(uint32(noted>>32))
 }
 
 func (b *batchState) applyImported(st *store, u *update, s *keyindex.Slot, line *dedup.Line) codec.Outcome {

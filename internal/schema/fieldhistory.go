@@ -29,12 +29,6 @@ func (s *Schema) RememberFields(old *Schema) {
 	}
 }
 
-// FieldsChangedSince reports whether a later version than this one has added a field, or is known to have dropped one.
-func (s *Schema) FieldsChangedSince(version uint32) bool {
-	return slices.ContainsFunc(s.Fields, func(f Field) bool { return f.AddedIn > version }) ||
-		slices.ContainsFunc(s.DroppedFields, func(f DroppedField) bool { return f.DroppedIn > version })
-}
-
 // BindDropped adds to a bound row the event's values for dropped fields. It leaves out a value that doesn't fit, since
 // an undeclared field never makes an event invalid.
 func (s *Schema) BindDropped(row Row, fields []api.Field) {

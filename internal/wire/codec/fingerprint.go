@@ -54,6 +54,10 @@ type fieldLife struct {
 	added, dropped uint32
 }
 
+func (f fieldLife) isDeclaredIn(version uint32) bool {
+	return f.added <= version && version < f.dropped
+}
+
 // fieldLives returns the schema's present and dropped fields, in order of ID.
 func fieldLives(s *schema.Schema) (lives []fieldLife) {
 	for _, f := range s.Fields {
@@ -124,7 +128,7 @@ func (e *Encoder) identify(eventID string) (id [IDBytes]byte) {
 func (e *Encoder) fingerprint(version uint32, idHigh uint64) uint32 {
 	e.scratch = e.scratch[:0]
 	for _, f := range e.codec.fieldLives {
-		if value := e.row[f.id]; !value.IsAbsent() && f.added <= version && version < f.dropped {
+		if value := e.row[f.id]; !value.IsAbsent() && f.isDeclaredIn(version) {
 			e.scratch = appendCell(binary.AppendUvarint(e.scratch, uint64(f.id)), value)
 		}
 	}

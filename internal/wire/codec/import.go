@@ -20,6 +20,8 @@ type Chunk struct {
 	from    [][]int64 // by entity and slot, the time of the oldest event that the object is given
 	whole   bool      // every entity of an event gets an update, even one that has no use for it
 	scratch []byte
+	// With HasValues, the digests of the events' values by field, present or dropped. That of their IDs and times is the ID's.
+	values []uint32
 }
 
 // ChunkHeader says how the updates of an import command are to be taken.
@@ -30,6 +32,8 @@ type ChunkHeader struct {
 	Digest uint32 // of the IDs of the chunk's events, in any order
 	Values uint32 // HasValues: a digest of those events' times and declared fields
 	Basis  Basis  // Checked or Fenced
+	// earlier has what Values was before each change of the schema's fields that altered it, oldest first.
+	earlier []earlierValues
 
 	Only      bool // the updates are for chosen objects
 	Unique    bool // the IDs needn't be remembered
@@ -39,6 +43,19 @@ type ChunkHeader struct {
 	HasValues bool
 	// Settled says that a checked chunk's updates are all from before its ledger's Settled, so that no stream can bring them.
 	Settled bool
+}
+
+// earlierValues is a chunk's digest of values under the fields that came before a version of the schema.
+type earlierValues struct{ before, values uint32 }
+
+// ValuesUnder returns what Values was under a version of the schema.
+func (h *ChunkHeader) ValuesUnder(version uint32) uint32 {
+	for _, e := range h.earlier {
+		if version < e.before {
+			return e.values
+		}
+	}
+	return h.Values
 }
 
 // ImportMode is the way in which an import command makes sure that it counts once.
@@ -63,6 +80,7 @@ const (
 	flagFenced      = 1 << 7 // above the mode
 	flagSettled     = 1 << 8
 	flagValues      = 1 << 9
+	flagEarlier     = 1 << 10 // only with flagValues
 )
 
 // Rules returns the earliest rules under which a shard can take the command.
@@ -169,27 +187,57 @@ func (k *Chunk) digest(event *api.Event) uint32 {
 
 // DigestValues lets shards tell whether the chunk, should it come again, has the same times and values. It needs RulesV4.
 func (k *Chunk) DigestValues(events []api.Event) {
-	k.header.HasValues = true
+	k.header.HasValues, k.values = true, make([]uint32, k.codec.schema.RowLen())
 	for i := range events {
-		k.header.Values += k.digestValues(&events[i])
+		k.digestValues(&events[i], 1)
+	}
+	k.sumValues()
+}
+
+// digestValues adds a multiple of an event's digests to k.values. They don't depend on the order of its fields, or on how
+// a value is spelled.
+func (k *Chunk) digestValues(event *api.Event, times uint32) {
+	k.scratch = binary.AppendVarint(AppendBytes(k.scratch[:0], []byte(event.ID)), event.Time.UnixMilli())
+	k.values[schema.EventID] += times * uint32(k.codec.hasher.Sum64(k.scratch))
+	s, ofEvent := k.codec.schema, len(k.scratch)
+	add := func(field *schema.Field, given api.Value) {
+		if value, err := field.Type.Convert(given); err == nil && !value.IsAbsent() {
+			k.scratch = appendCell(binary.AppendUvarint(k.scratch[:ofEvent], uint64(field.ID)), value)
+			k.values[field.ID] += times * uint32(k.codec.hasher.Sum64(k.scratch))
+		}
+	}
+	for _, given := range event.Fields {
+		if given.Value.IsAbsent() {
+			continue
+		}
+		if field := s.Field(given.Name); field != nil {
+			add(field, given.Value)
+		}
+		for i := range s.DroppedFields {
+			if dropped := &s.DroppedFields[i]; dropped.Name == given.Name {
+				add(&dropped.Field, given.Value)
+			}
+		}
 	}
 }
 
-// digestValues doesn't depend on the order of the event's fields, or on how a value is spelled.
-func (k *Chunk) digestValues(event *api.Event) (sum uint32) {
-	k.scratch = binary.AppendVarint(AppendBytes(k.scratch[:0], []byte(event.ID)), event.Time.UnixMilli())
-	sum, ofEvent := uint32(k.codec.hasher.Sum64(k.scratch)), len(k.scratch)
-	for _, given := range event.Fields {
-		field := k.codec.schema.Field(given.Name)
-		if field == nil || given.Value.IsAbsent() {
-			continue
+// sumValues sets the header's digests of values from k.values.
+func (k *Chunk) sumValues() {
+	under := func(version uint32) uint32 {
+		sum := k.values[schema.EventID]
+		for _, f := range k.codec.fieldLives {
+			if f.isDeclaredIn(version) {
+				sum += k.values[f.id]
+			}
 		}
-		if value, err := field.Type.Convert(given.Value); err == nil && !value.IsAbsent() {
-			k.scratch = appendCell(binary.AppendUvarint(k.scratch[:ofEvent], uint64(field.ID)), value)
-			sum += uint32(k.codec.hasher.Sum64(k.scratch))
+		return sum
+	}
+	k.header.Values, k.header.earlier = under(k.codec.schema.Version), nil
+	for _, change := range k.codec.fieldChanges {
+		if before := under(change.version - 1); before != under(change.version) {
+			k.header.earlier = append(k.header.earlier, earlierValues{change.version, before})
 		}
 	}
-	return sum
 }
 
 // LeaveOut takes an event that won't be sent out of the digest of the encoder's chunk, if it has one. Should the chunk
@@ -198,7 +246,10 @@ func (k *Chunk) digestValues(event *api.Event) (sum uint32) {
 func (e *Encoder) LeaveOut(event *api.Event) {
 	if e.chunk != nil {
 		e.chunk.header.Digest -= e.chunk.digest(event)
-		e.chunk.header.Values -= e.chunk.digestValues(event)
+		if e.chunk.header.HasValues {
+			e.chunk.digestValues(event, math.MaxUint32) // which subtracts
+			e.chunk.sumValues()
+		}
 	}
 }
 
@@ -231,10 +282,19 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 	if h.HasValues {
 		flags |= flagValues
 	}
+	if len(h.earlier) > 0 {
+		flags |= flagEarlier
+	}
 	dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, flags), h.Job)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Number), uint64(h.Digest))
 	if h.HasValues {
 		dst = binary.AppendUvarint(dst, uint64(h.Values))
+	}
+	if len(h.earlier) > 0 {
+		dst = binary.AppendUvarint(dst, uint64(len(h.earlier)))
+		for _, e := range h.earlier {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.before)), uint64(e.values))
+		}
 	}
 	if h.Mode == Checked || h.Fenced {
 		dst = h.Basis.appendTo(dst)
@@ -243,7 +303,7 @@ func (h *ChunkHeader) appendTo(dst []byte) []byte {
 }
 
 func (h *ChunkHeader) read(r *Reader) {
-	flags := r.Int(flagValues<<1 - 1)
+	flags := r.Int(flagEarlier<<1 - 1)
 	*h = ChunkHeader{
 		Mode: ImportMode(flags % flagFenced >> importModeShift), Fenced: flags&flagFenced != 0, Settled: flags&flagSettled != 0,
 		HasValues: flags&flagValues != 0,
@@ -253,7 +313,13 @@ func (h *ChunkHeader) read(r *Reader) {
 	if h.HasValues {
 		h.Values = uint32(r.Uvarint())
 	}
-	if h.Mode >= importModes {
+	if flags&flagEarlier != 0 {
+		h.earlier = make([]earlierValues, r.Int(len(r.Rest())/2))
+		for i := range h.earlier {
+			h.earlier[i] = earlierValues{uint32(r.Uvarint()), uint32(r.Uvarint())}
+		}
+	}
+	if h.Mode >= importModes || flags&flagEarlier != 0 && !h.HasValues {
 		r.Fail()
 	}
 	if h.Mode == Checked || h.Fenced {
