@@ -92,8 +92,8 @@ func (rp *ReadPath) refusedLately(id shardmap.ShardID, now replica.Instant) bool
 }
 
 // refusesWrites reports whether a shard is turning events away. Only its primary knows whether
-// a shortage of memory has led to that, so another copy assumes that it has.
+// a shortage of memory has led to that, so another copy assumes that it has. So does a primary that is handing over.
 func (rp *ReadPath) refusesWrites(id shardmap.ShardID, v *View, now replica.Instant) bool {
-	assumesRefusals := !v.Leads && v.Room != Room{}
+	assumesRefusals := v.Writes == NotPrimary && v.Room != Room{}
 	return v.Writes.Lasting() || rp.refusedLately(id, now) || assumesRefusals
 }

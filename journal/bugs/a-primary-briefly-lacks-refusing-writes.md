@@ -1,6 +1,6 @@
 # A primary's answer can lack `refusing_writes` while memory is short
 
-State: open
+State: fixed
 
 Found by an independent tester's recorder, on three nodes, of which one was short of memory for a minute while nodes restarted and the schema changed every few seconds.
 
@@ -25,4 +25,8 @@ Found by an independent tester's recorder, on three nodes, of which one was shor
 
 Only the second case is a bug.
 
-**Test.** None yet.
+**Fix.** A primary that is handing over assumes refusals while its shard is short of room, as the other copies do.
+
+**Test.** `TestAPrimaryThatHandsOverSaysThatItRefusesWrites` in `internal/proof/sim` holds a handover open, and failed before. The case was never repeated on real processes.
+
+**Cost.** During a handover, an answer has the flag at a milder shortage than makes its primary refuse events.

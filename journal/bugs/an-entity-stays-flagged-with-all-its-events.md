@@ -33,4 +33,4 @@ The last release shows neither.
   The copy forgets the event only if it applies a retry as the primary. Otherwise `keptUpdates.expire` marks it after 40 s, if the copy leads by then. It logs nothing.
 - `eventSave.finish` in `internal/client/saveafter.go` logs a rejected event only if `counted` is set. That needs the copy's reply, and `checkHasEnded` clears it if another entity rejects the event.
 
-**Test.** None yet.
+**Test.** `TestKnownARejectedEventThatFlagsItsCardIsLogged` in `internal/proof/e2e` has the conflict.

@@ -183,3 +183,21 @@ func TestABurstOnFullDisksDeposesNoPrimary(t *testing.T) {
 		})
 	}
 }
+
+func TestAPrimaryThatHandsOverSaysThatItRefusesWrites(t *testing.T) {
+	tell(t, threeNodes, func(s *story) {
+		s.run(time.Second)
+		s.n1.process.applyStalled = true // the handover waits for the next entry to be applied
+		s.offer(s.n1)
+		s.run(10 * time.Millisecond)
+		s.n3.memoryFull = true
+		s.until("a refusal", func() bool { return s.n1.view(0).Writes == host.MemoryFull })
+		s.expect(s.ask(s.n1, wire.Primary).reply.RefusingWrites, "an answer doesn't say that events are refused")
+		s.planner.want(0, 2, 1, 3)
+		s.until("a handover", func() bool { return s.n1.view(0).Successor != 0 })
+		read := s.ask(s.n1, wire.Primary)
+		s.expect(read.answered(), "the primary didn't answer")
+		s.expect(read.reply.RefusingWrites, "the answer of a primary that hands over doesn't say that events are refused")
+		s.n3.memoryFull = false
+	})
+}
