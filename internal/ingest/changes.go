@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -270,6 +271,9 @@ func (e envelope) times(headers Headers) (sent []string, made string) {
 	return append(sent, TimestampColumn), e.prefix + made
 }
 
+// binlogPlace matches the ID that Debezium gives a CloudEvent from MySQL or MariaDB.
+var binlogPlace = regexp.MustCompile(`^name:.*;file:.*;pos:`)
+
 // checkEnvelopeUnused refuses a mapping that takes what the connector says of its own work for a fact about the row.
 func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func(slot int) string) error {
 	sendTimes, changeTime := e.times(headers)
@@ -281,6 +285,9 @@ func (b *builder) checkEnvelopeUnused(e envelope, headers Headers, columnOf func
 		case slices.Contains(b.idSlots, i) && e.isCanal() && column == e.prefix+"id":
 			return fmt.Errorf("%w: %s numbers Canal's batches, so different rows would count as one. Name the table's key, as --id-from %sdata.0.COLUMN",
 				ErrUnfitMapping, column, e.prefix)
+		case len(b.idSlots) == 1 && b.idSlots[0] == i && (e.has("iodebeziumop") || headers.Op != "") && binlogPlace.MatchString(b.inputs[i].Text()):
+			return fmt.Errorf("%w: %s is a place in the binary log, which a statement's rows share, so they would count as one. Name the table's key with --id-from",
+				ErrUnfitMapping, column)
 		case s.field != nil && len(s.columns) == 0 && column == e.prefix+"type" && (e.isCanal() || e.has("database")):
 			return fmt.Errorf("%w: %s is the kind of change, and no column of the row. Give --ignore %[2]s, or --set %s=VALUE", ErrUnfitMapping, column, s.name)
 		}

@@ -11,6 +11,7 @@ func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
 	const (
 		row     = `{"id":"e","time":1799100000000,"card_id":"c","country":"TR"}`
 		canal   = `{"database":"d","table":"t","id":7,"es":1799100000000,"ts":1799100000000,`
+		binlog  = `{"id":"name:shop;file:bin.000003;pos:4015","time":1799100000000,"iodebeziumop":"c",`
 		maxwell = `{"database":"d","table":"t",`
 	)
 	s := parseSchema(t, []byte(shopSchema))
@@ -31,6 +32,8 @@ func TestAChangeRecordMeansTheSameInAFileAndAStream(t *testing.T) {
 		{`{"op":"m","before":{},"after":{},"row":ROW}`, "--flatten row", nil},
 		{`{"iodebeziumop":"m","data":{"message":{}}}`, "--flatten data.after", NoEventError{marker}},
 		{`{"iodebeziumop":"u","data":{"after":ROW}}`, "--flatten data.after", NoEventError{Update}},
+		{binlog + `"data":{"after":{"key":"e","card_id":"c","country":"TR"}}}`, "--flatten data.after", ErrUnfitMapping},
+		{binlog + `"data":{"after":{"key":"e","card_id":"c","country":"TR"}}}`, "--flatten data.after --id-from data.after.key", nil},
 		{`{"id":1,"__op":"u"}`, "", NoEventError{Update}},
 		{`{"id":1,"__deleted":"true"}`, "", NoEventError{Delete}},
 		{`{"after":ROW,"op":"c","source":{"ts_ms":1799100000000},"ts_ms":1799100000001}`, "--flatten after --rename source.ts_ms=time", nil},
@@ -213,5 +216,17 @@ func TestAChangedKeyIsRefusedThoughItsRecordsAreNumbered(t *testing.T) {
 		if o := loadFor(t, s, deleted+fmt.Sprintf(line, "c", "2", "27:ac0:5", 1), m); o.err != nil || len(o.events) != 2 {
 			t.Errorf("got %+v, want 2 events", o)
 		}
+	}
+}
+
+func TestCanalsTypesAreNoValuesForANull(t *testing.T) {
+	decoder, err := NewDecoder(parseSchema(t, []byte(shopSchema)), new(flags(t, strings.Fields("--flatten data.0 --rename es=time --id-from data.0.key --ignore type")...)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	event, err := decoder.Decode(`{"data":[{"key":"1","card_id":"c","amount":null}],"es":1799100000000,"isDdl":false,"type":"INSERT",`+
+		`"mysqlType":{"key":"bigint","card_id":"varchar(32)","amount":"int"},"sqlType":{"key":-5,"card_id":12,"amount":4}}`, nil)
+	if err != nil || len(event.Fields) != 1 {
+		t.Errorf("got %v and %v, want only the card", event.Fields, err)
 	}
 }

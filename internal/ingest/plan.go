@@ -229,6 +229,8 @@ func (p *plan) resolve(name string) column {
 			p.effects.ignore[i].mark()
 		}
 	}
+	// Canal's maps of types name every column of the row, and hold none of its values.
+	c.excluded = c.excluded || strings.HasPrefix(name, "mysqlType.") || strings.HasPrefix(name, "sqlType.")
 	_, renamed := p.Rename[name]
 	isOwnName := local == "id" || local == "time" || p.schema.Field(local) != nil
 	folded := fold(local)

@@ -1,6 +1,6 @@
 # Debezium's CloudEvents ID merges the rows of one MySQL statement
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -18,3 +18,10 @@ Run `lately consume --flatten data.after --dead-letter dead`.
 The form of the ID was read in Debezium's source, and no real connector was run.
 
 **Cause.** The table's key is not named `id`, so the envelope's `id` fills the event's. `checkEnvelopeUnused` in `internal/ingest/changes.go` refuses that only for Canal.
+
+**Fix.** A change record is refused if its whole ID has that form, whether it comes from the envelope or from the header `ce_id`. The refusal asks for `--id-from`.
+It goes by the value, so that other connectors' records, whose IDs have other forms, are read as before. Those forms were not checked.
+
+**Test.** `TestAChangeRecordMeansTheSameInAFileAndAStream` in `internal/ingest`, which also follows the cure.
+
+**Cost.** A consumer with such a mapping stops, with nothing skipped. What it saved before needs a repair.

@@ -1,6 +1,6 @@
 # Canal's rows with a NULL are rejected under the manual's mapping
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -20,3 +20,7 @@ Without `--dead-letter` the consumer stops at the first. A dry run shows nothing
 
 **Cause.** `findDoubt` in `internal/ingest/json.go` refuses a record whose field is absent while an ignored member has that field's name. A null settles this only under a name that `--rename` gave, and not in a
 flattened object. Canal's two maps of types name every column, so this hits any null in a column that an object uses.
+
+**Fix.** The members of `mysqlType` and `sqlType` count as ignored, as if `--ignore` named them (`plan.resolve`). Letting every null settle the doubt was weighed and not built, since a null beside a nested value of the same name has two readings.
+
+**Test.** `TestCanalsTypesAreNoValuesForANull` in `internal/ingest`.
