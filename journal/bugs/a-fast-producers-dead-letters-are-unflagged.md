@@ -1,6 +1,6 @@
 # A run of dead letters from a fast producer leaves answers complete
 
-State: open
+State: fixed
 
 Found by an independent tester. Release 18b4357 has it too.
 
@@ -13,3 +13,9 @@ record timestamp are both 90 s ahead, as from a machine with a fast clock.
 
 **Cause.** The event agrees with its own record's timestamp, so `timeliness` in `internal/tools/consume/read.go` passes it, and the shard rejects it. `Feed.settle` in `flush.go` marks a shard's late rejections and counts
 its conflicts, but lets `TooEarly` fall under `case isRejection(outcome)`, which does neither. So nothing bounds how many events go missing without a flag.
+
+**Fix.** A shard's `too_early` counts towards a run together with its conflicts (`conflicts.go`). The event's own time is wrong, so the mark begins 10 minutes before its partition's clock, as for any record that can't be read.
+
+**Test.** `TestARunFromAProducerWithAFastClockIsFlagged` in `internal/proof/e2e`.
+
+**Cost.** Such a run makes its shards' answers incomplete until a repair.

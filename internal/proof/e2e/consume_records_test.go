@@ -265,3 +265,18 @@ func (s *streamed) sendMany(count int, value func(i int) string) {
 	}
 	must(s.t, s.producer.ProduceSync(s.t.Context(), records...).FirstErr())
 }
+
+func TestARunFromAProducerWithAFastClockIsFlagged(t *testing.T) {
+	s := startStreamed(t)
+	s.sendValues(paymentJSON("first", "c0", 10, time.Now()))
+	consumer := s.consume("--dead-letter", "rejected")
+	s.spent[0] = 10
+	s.wantAll(true)
+
+	ahead := time.Now().Add(time.Hour)
+	for id := range 10 {
+		s.sendRecord(&kgo.Record{Value: []byte(paymentJSON(fmt.Sprint("e", id), "c0", 10, ahead)), Timestamp: ahead})
+	}
+	s.waitForLog(consumer, "clock is fast")
+	eventually(t, "an incomplete answer", streamTimeout, func() bool { return !s.spendOf(0).Complete })
+}

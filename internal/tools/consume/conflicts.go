@@ -7,13 +7,14 @@ import (
 	"github.com/latelydb/lately/internal/wire/codec"
 )
 
-// Only a shard can tell that a record reuses an ID for other values. The shards answer at their own pace, so these
-// rejections come in no order, and are counted towards a run apart from those of doubt.go.
+// Only a shard can tell that a record reuses an ID for other values, or that it and its timestamp are both too early.
+// The shards answer at their own pace, so these rejections come in no order, and are counted towards a run apart
+// from those of doubt.go.
 
-// conflict is an update that a shard has rejected for its ID.
+// conflict is an update that a shard has rejected for its ID, or as too early.
 type conflict struct {
-	shard int
-	time  int64
+	shard  int
+	period codec.Period // in which its event is missing
 }
 
 // noteConflict marks the rejections of every run that this one is part of, on their own shards, and returns the period
@@ -32,8 +33,8 @@ func (p *partition) noteConflict(offset int64, c conflict) (marked codec.Period)
 		}
 		for _, member := range near[:runLength] {
 			for _, c := range p.conflicts[member] {
-				moment, q := codec.Period{From: c.time, To: c.time + 1}, &p.queues[c.shard]
-				q.lost, marked = q.lost.Hull(moment), marked.Hull(moment)
+				q := &p.queues[c.shard]
+				q.lost, marked = q.lost.Hull(c.period), marked.Hull(c.period)
 			}
 			p.conflicts[member] = nil
 		}

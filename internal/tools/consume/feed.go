@@ -64,7 +64,7 @@ type partition struct {
 	queues     []queue        // by shard
 	watermarks []watermark    // not yet reached, oldest first
 	revoked    bool
-	// conflicts has the recent offsets whose records have reused an ID, and those of their updates that are not marked.
+	// conflicts has the recent offsets whose records have reused an ID or were too early, and those of their updates that are not marked.
 	conflicts      map[int64][]conflict
 	conflictLogged bool // of the present run
 }

@@ -155,7 +155,9 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 			q.lost = q.lost.Hull(codec.Period{From: time, To: time + 1})
 		case outcome == codec.IDConflict && !u.repeatsRow:
 			_, _, time := codec.SplitUpdate(u.data)
-			reused = reused.Hull(p.noteConflict(u.Offset, conflict{shard, time}))
+			reused = reused.Hull(p.noteConflict(u.Offset, conflict{shard, codec.Period{From: time, To: time + 1}}))
+		case outcome == codec.TooEarly: // its producer's clock is wrong, so it happened when its record came
+			reused = reused.Hull(p.noteConflict(u.Offset, conflict{shard, lostSince(u.before.Clock)}))
 		case isRejection(outcome):
 		case u.Offset >= q.taken:
 			kept = append(kept, u)
@@ -169,7 +171,7 @@ func (f *Feed) settle(sent sentStretch, shard int, outcomes []codec.Outcome) {
 	}
 	if !reused.Empty() && !p.conflictLogged {
 		p.conflictLogged = true
-		f.logLoss("records reuse IDs for other values", p.number, codec.Period{From: reused.From, To: api.MaxTimeMillis})
+		f.logLoss("records reuse IDs for other values, or their producer's clock is fast", p.number, codec.Period{From: reused.From, To: api.MaxTimeMillis})
 	}
 	if len(p.conflicts) > 0 {
 		p.forgetConflicts()
