@@ -81,9 +81,15 @@ func (st *store) noteLateFirsts(u *update, importer uint32, repairing bool) {
 		if !st.lingers(o) {
 			continue
 		}
-		expired := codec.Period{From: o.horizon(max(u.time, st.late.firstWrite)), To: min(u.time, st.storedFrom(o))}
-		if repairing {
+		lost := st.expiredSinceFirstWrite(o)
+		expired := codec.Period{From: o.horizon(u.time), To: min(u.time, lost.To)}
+		mayHaveLostRun := st.ledgers[u.entity].OverlapsOthers(lost, importer)
+		if repairing { // it has dropped its period's spans, and noteRevivedRun sees to its expired sightings
 			expired.To = min(expired.To, st.repair.period.From)
+			mayHaveLostRun = !lost.Empty() && u.time >= o.horizon(st.stamp)
+		}
+		if !mayHaveLostRun {
+			expired.From = max(expired.From, lost.From)
 		}
 		if !st.ledgers[u.entity].OverlapsOthers(expired, importer) {
 			continue
@@ -99,14 +105,19 @@ func (st *store) noteLateFirsts(u *update, importer uint32, repairing bool) {
 	}
 }
 
-// noteRevivedRun is for a sighting with which a repair moves a first one back. A run that has expired since the shard's
-// first write takes its older sightings with it, and those are no orphans. One of them may have led to this one.
+// expiredSinceFirstWrite returns the period of the rows that the shard may have stored and dropped. Such a row takes its run's
+// older sightings with it, and those are no orphans.
+func (st *store) expiredSinceFirstWrite(o *object) codec.Period {
+	return codec.Period{From: o.horizon(max(st.late.firstWrite-maxStreamLateness, o.horizon(st.late.firstWrite))), To: st.storedFrom(o)}
+}
+
+// noteRevivedRun is for a sighting with which a repair moves a first one back, and to which a dropped row may have led.
 func (st *store) noteRevivedRun(key []byte, o *object, member uint64, time int64) {
 	if !st.lingers(o) || !st.repair.active || !st.repair.period.Contains(time) || !st.inRepair(key) {
 		return
 	}
 	l := &st.ledgers[st.entity(o.entity).ordinal]
-	if st.storedFrom(o) <= o.horizon(st.late.firstWrite) || !l.Overlaps(codec.Period{From: o.horizon(time), To: st.repair.period.From}) {
+	if st.expiredSinceFirstWrite(o).Empty() || !l.Overlaps(codec.Period{From: o.horizon(time), To: st.repair.period.From}) {
 		return
 	}
 	if first, found := st.readNote(st.removedFirstNote(key, o, member), 0); !found || first > time {

@@ -46,13 +46,14 @@ The doubt ends only when a later repair proves the run or rebuilds it.
 ## What the model test found besides
 
 - A member's only true sighting in the period could be earlier than its old first one. The removal wrote it into the row, so nothing tested whether an orphan led to it.
-- A repair could revive a run that had expired since the shard's first write. The run's older sightings were no orphans, so the first sighting was too late, and complete. It is flagged.
+- A repair or an import could revive a run that had expired since the shard's first write. The run's older sightings were no orphans, so the first sighting was too late, and complete. It is flagged
+  (`TestAFirstSightingOfARunThatHistoryRevivesIsIncomplete`).
 - A repeated command of expired sightings flagged a shard if one of them was of a lingering row.
 - In the first version of this fix, the doubt of a row that had gone outlasted the repair of all history.
 
 ## Tests
 
-`TestNoRepairLeavesAWrongFirstSightingComplete` in `internal/tools/history` draws histories, and repairs of periods and of entities that remove, correct and add events, with kills and failovers. It passed 5,000 seeds.
+`TestNoRepairLeavesAWrongFirstSightingComplete` in `internal/tools/history` draws histories, and repairs of periods and of entities that remove, correct and add events, with imports, restores, kills and failovers. It passed 5,000 seeds.
 `firstseen_test.go` has the single cases.
 
 ## Cost

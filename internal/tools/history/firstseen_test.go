@@ -67,6 +67,27 @@ func TestARunDoesNotRestOnAnEventRemovedAfterAnEntitysRepair(t *testing.T) {
 	}
 }
 
+func TestAFirstSightingOfARunThatHistoryRevivesIsIncomplete(t *testing.T) {
+	old := slices.Concat(series("a", 1, 0, noon-160*day), series("b", 1, 0, noon-89*day))
+	added := slices.Concat(series("c", 1, 0, noon-120*day), series("d", 1, 0, noon-40*day))
+	for name, add := range map[string]func(*cluster){
+		"import": func(c *cluster) { c.load(added, Import{Disjoint: true}) },
+		"repair": func(c *cluster) {
+			c.repair(codec.Period{From: noon - 130*day - 12*hour, To: noon - 12*hour}, slices.Concat(old, added))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 90d}\n    objects:", 1))
+			c.load(old, Import{})
+			c.pass(5 * day)
+			add(c)
+			c.wantOf(firstSeenOfC1, fmt.Sprint(noon-120*day, "?"))
+			c.repair(codec.Period{From: day, To: noon - 12*hour}, slices.Concat(old, added))
+			c.wantOf(firstSeenOfC1, noon-160*day)
+		})
+	}
+}
+
 func TestTheAdvisedRepairOfFirstSightingsIsTheLast(t *testing.T) {
 	c := newCluster(t, 1, codec.NewestRules, strings.Replace(cards(shops), "    objects:", "    seen: {keep: 90d}\n    objects:", 1))
 	file := slices.Concat(series("a", 1, 0, noon-300*day), series("b", 1, 0, noon-100*day), series("c", 1, 0, noon-70*day),

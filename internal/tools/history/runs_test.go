@@ -44,7 +44,7 @@ func TestNoRepairLeavesAWrongFirstSightingComplete(t *testing.T) {
 			m.load(m.truth, Import{})
 			m.check(true)
 			for range 6 {
-				[]func(){m.repairPeriod, m.repairPeriod, m.repairPeriod, m.repairCard, m.goOn}[m.random.IntN(5)]()
+				[]func(){m.repairPeriod, m.repairPeriod, m.repairPeriod, m.repairCard, m.goOn, m.importMore, m.restoreAndRepair}[m.random.IntN(7)]()
 				m.check(false)
 			}
 			m.pass(day)
@@ -81,6 +81,24 @@ func (m *runModel) goOn() {
 		m.live(m.invent(codec.Period{From: m.now - minute, To: m.now}, m.random.IntN(6), "")...)
 	}
 	m.pass(10 * minute)
+}
+
+// importMore imports events of the past that the cluster lacks.
+func (m *runModel) importMore() {
+	from := m.now - hour - m.random.Int64N(5*runKeep)
+	added := m.invent(codec.Period{From: from, To: min(from+1+m.random.Int64N(3*runKeep), m.now-hour)}, 1+m.random.IntN(30), "")
+	m.t.Logf("%d: import of %v", m.now, periodOf(added))
+	m.load(added, Import{Disjoint: true})
+}
+
+// restoreAndRepair loses some days, and repairs them.
+func (m *runModel) restoreAndRepair() {
+	b := m.backUp()
+	m.goOn()
+	m.restore(b)
+	m.vouch()
+	m.pass(10 * minute)
+	m.repairFromTruth(repairOf(codec.Period{From: b.began - 5*minute, To: m.now - 5*minute}))
 }
 
 // change removes, corrects or adds some of a period's true events: one kind of change, or a mix.
