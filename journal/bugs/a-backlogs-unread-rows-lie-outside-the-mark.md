@@ -14,3 +14,5 @@ the runbook's search for `too_late` misses them too. With one row in each record
 
 **Cause.** `Feed.flag` in `internal/tools/consume/doubt.go` marks `lostSince` the partition's clock, which assumes that the events were on time. The record's own time has been read, and is not used. A run of other invalid records with old times should
 go the same way, which was not tried.
+
+**Test.** `TestKnownTheUnreadRowsOfABacklogAreInsideTheMark` in `internal/proof/e2e`.

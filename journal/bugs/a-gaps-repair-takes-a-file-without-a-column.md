@@ -17,3 +17,5 @@ The same file is refused if any card had a refund in the minutes before the back
 
 **Cause.** `checkColumns` in `internal/tools/history/columns.go` refuses only for an object that holds something of the period, or that is new. In a gap the cluster holds nothing, and the repair's end then calls the object complete.
 It should also refuse when the period overlaps a loss of a restore or a recovery.
+
+**Test.** `TestKnownAGapsRepairNeedsEachColumn` in `internal/tools/history`.

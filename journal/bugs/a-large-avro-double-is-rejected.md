@@ -12,3 +12,5 @@ Found by an independent tester. Release 18b4357 has it too.
 
 **Cause.** `avroReader.float` in `internal/ingest/avro.go` writes a double of under 1e21 as its shortest digits, padded with zeros and with no exponent. `toFloat` in `internal/schema/convert.go` takes that
 for an integer which must keep every digit. So many doubles between 2^53 and 2^63 are refused.
+
+**Test.** `TestKnownAFloatFieldTakesAnyAvroDouble` in `internal/ingest`.

@@ -14,3 +14,5 @@ With 2,000 bytes, which is also too long, all is as expected.
 
 **Cause.** `copyEvent` in `internal/client/saveafter.go` cuts the long strings of an event of over 4 KiB to 1,025 bytes, and that copy is encoded again when a shard has a newer schema. But `Encoder.fingerprint` in
 `internal/wire/codec/fingerprint.go` hashes the whole string. So the copy is saved with another fingerprint than the check's own second round, any retry, and the stream's record have.
+
+**Test.** `TestKnownALongStringDoesNotConflictWithItself` in `internal/proof/e2e`.

@@ -20,3 +20,5 @@ which removes the five saved events. No message, and no page of the manual, name
 
 **Cause.** A job in `internal/tools/history` binds every row under the present schema's `require`, whatever its time, and `refuseBadRows` in `advice.go` gives such rows the advice for unreadable ones.
 In a gap the cluster has no count that could show the loss. A repair could waive requirements for rows from before the last change of the schema, or refuse to skip such rows and name the cure.
+
+**Test.** `TestKnownARepairKeepsEventsFromBeforeARequirement` in `internal/tools/history`.

@@ -19,3 +19,5 @@ If step 3 applies the file of step 1, both are right. With no pause, the gateway
 **Cause.** A recovered catalog gives its map a version above all that the lost nodes can have published, but `Evolve` in `internal/schema/evolve.go` numbers the next schema from the survivor's.
 Updates and queries name only that number, and objects by their place. So a client that holds the lost version 2 is taken to hold the new one, and nothing makes it refresh first.
 A recovery of the catalog could skip versions of the schema too, or a shard could compare a hash.
+
+**Test.** `TestKnownARecoveredClusterRefusesAnEventOfALostSchema` in `internal/proof/e2e`.

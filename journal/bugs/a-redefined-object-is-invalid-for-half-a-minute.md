@@ -13,3 +13,5 @@ Once the command has returned, ask the same node whether the set has a member, a
 A type that returns with a key of another length is refused in the same way (5 of 5). No answer is wrong.
 
 **Cause.** `Codec.Plan` in `internal/wire/codec/query.go` marks a refusal as `Stale` only for an unknown name or a window past `keep`. So the client doesn't look for a newer schema until its routine refresh.
+
+**Test.** `TestKnownARedefinedObjectIsAnsweredAtOnce` in `internal/proof/e2e`.

@@ -20,3 +20,5 @@ The sequence of a2 has a1 and c1 again, and the pair (a2, a1) answers 1, complet
 **Cause.** `StepsAfterRestore` in `internal/tools/backup/redo.go`, like `docs/backup.md`, has the operator apply all schema changes before any erasure. But `references` in
 `internal/erasure/references.go` takes the places to search from the present schema, and the printed line of an erasure doesn't record them. Removing a check is called a change that discards nothing.
 The steps could have each erasure repeated under the schema of its time, or before the changes too.
+
+**Test.** `TestKnownARestoreRepeatsAnErasureAfterACheckWasRemoved` in `internal/proof/e2e`.

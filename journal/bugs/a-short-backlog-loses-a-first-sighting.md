@@ -13,3 +13,5 @@ let it catch up, and ask when the card and the member were first seen.
 
 **Cause.** `streamCommand.save` in `internal/engine/stretch.go` calls `backdate` only for an event that is over 5 minutes old. One that is younger, and older than `keep`, is dropped as expired, and nothing is marked.
 [An earlier file](late-event-loses-first-sighting.md) notes that for a live event, which is then late by its sender's fault. The manual and the README's known issues don't.
+
+**Test.** `TestKnownAShortBacklogKeepsAFirstSighting` in `internal/proof/e2e`.

@@ -21,3 +21,5 @@ The reverse was seen once: if `user` returns with the key `[login, dev]`, a fill
 **Cause.** `evolveEntity` in `internal/schema/evolve.go` gives a type that is added again its old ID, by its name alone, so that its erasures last. An erasure's note is a hash of that ID and the key's bytes,
 so it then covers the same bytes in another field, and a job's `finish` redacts that field. For the reverse, `Reference.InKeyOf` leaves out a holder with the erased type's ID.
 A type should get its ID back only with the same key.
+
+**Test.** `TestKnownATypeWithANewKeyInheritsNoErasure` in `internal/tools/history`.

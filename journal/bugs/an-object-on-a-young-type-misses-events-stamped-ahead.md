@@ -18,3 +18,5 @@ It takes a second change of the schema before the time of an event that was save
 **Cause.** `inherit` in `internal/engine/schemachange.go` allows a minute for events that were stamped ahead only if the type is new to the shard. For an object of a type that the shard has, it goes by the shard's own newest event,
 although the type's events from before it was added went to other shards. So the object is complete from too early a time, and `sendFill` leaves out the later rows as ones that it has had.
 A new object should lack at least what its type lacked when that was added.
+
+**Test.** `TestKnownAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead` in `internal/tools/history`.

@@ -34,3 +34,5 @@ News of a new epoch releases the queue. If a write enters after that news, only 
 `retryDue` in `internal/client/queue.go` sends a probe only when `RetryBudget.ProbeAt` (`internal/flow/budget.go`) allows, which needs at least half of the reserve to be unspent.
 The loop below it pays for refused events with `Spend`, which may use all of the reserve. So while refused events of any shard are due, the budget never returns to half, and no probe is sent.
 Reads that the same primary serves don't release the queue of writes.
+
+**Test.** `TestKnownRefusedEventsLeaveRoomToProbeAnotherShard` in `internal/client`.

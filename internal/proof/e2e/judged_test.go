@@ -195,6 +195,17 @@ func (r *judgedRun) importTwice(age time.Duration) {
 	r.faults = append(r.faults, <-ended)
 }
 
+// recoverFrom runs "lately recover" until it has noticed the loss, and has succeeded.
+func (c *cluster) recoverFrom(survivor string) {
+	c.t.Helper()
+	noticed := false
+	eventually(c.t, "a recovery", stepTimeout, func() bool {
+		out, err := c.command("recover", "--accept-loss").CombinedOutput()
+		noticed = noticed || strings.Contains(string(out), "go on from the copy on "+survivor)
+		return noticed && err == nil
+	})
+}
+
 // recoverFromOneNode loses two disks, one after the other, so that the survivor has every acknowledged write. It returns the span of the recovery.
 func (r *judgedRun) recoverFromOneNode() history.Span {
 	fault := history.Fault{Kind: "two lost disks", Majority: true, Start: r.traffic.Now()}
@@ -202,9 +213,7 @@ func (r *judgedRun) recoverFromOneNode() history.Span {
 	r.awaitWrites()
 	must(r.t, r.Kill(1))
 	recovery := history.Span{Start: r.traffic.Now()}
-	eventually(r.t, "a recovery", stepTimeout, func() bool {
-		return strings.Contains(r.insist("recover", "--accept-loss"), "go on from the copy on n3")
-	})
+	r.recoverFrom("n3")
 	recovery.End = r.traffic.Now()
 	for node, p := range r.Processes()[:2] {
 		must(r.t, os.RemoveAll(p.Data))

@@ -5,9 +5,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/latelydb/lately"
 	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/dev"
 )
+
+// onceCurrent returns the first answer whose lag says that it has every record so far.
+func (s *streamed) onceCurrent(q lately.Question) (got lately.Answer) {
+	s.t.Helper()
+	produced := time.Now()
+	eventually(s.t, "the stream to catch up", streamTimeout, func() bool {
+		asked := time.Now()
+		got = ask(s.t, s.client, q)
+		return got.Served.StreamLag > 0 && asked.Add(-got.Served.StreamLag).After(produced)
+	})
+	return got
+}
 
 // One consumer that reads all of these records flags the stream after about 30 of the renamed ones.
 func TestKnownARenamedFieldIsNoticedThroughRestarts(t *testing.T) {
@@ -23,15 +38,49 @@ func TestKnownARenamedFieldIsNoticedThroughRestarts(t *testing.T) {
 			return fmt.Sprintf(`{"id":"e%d","time":NOW,"type":"payment","outcome":"ok","card_id":"c0",%q:1}`, sent+i, batch.name)
 		})
 		sent += batch.records
-		consumer, produced := s.consume(), time.Now()
-		eventually(t, "the stream to catch up", streamTimeout, func() bool {
-			asked := time.Now()
-			got = s.spendOf(0)
-			return got.Served.StreamLag > 0 && asked.Add(-got.Served.StreamLag).After(produced)
-		})
+		consumer := s.consume()
+		got = s.onceCurrent(lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour})
 		s.interrupt(consumer)
 	}
 	if got.Complete && got.Value != int64(sent) {
 		bug.Errorf("after 12,000 records with amt for amount, the sum is %d of %d, and complete", got.Value, sent)
+	}
+}
+
+func TestKnownTheUnreadRowsOfABacklogAreInsideTheMark(t *testing.T) {
+	bug := knownbug.Open(t, "a-backlogs-unread-rows-lie-outside-the-mark")
+	s := startStreamed(t)
+	const row = `{"payment_id":"%d","type":"payment","outcome":"ok","card_id":"c0","amount":"1"}`
+	record := func(id int, at time.Time, rows string) string {
+		return fmt.Sprintf(`{"data":[%s],"database":"shop","table":"payments","isDdl":false,"type":"INSERT","id":%d,"es":%d,"ts":NOW}`, rows, id, at.UnixMilli())
+	}
+	s.sendValues(record(0, time.Now(), fmt.Sprintf(row, 0)))
+	s.consume("--flatten", "data.0", "--rename", "es=time", "--id-from", "data.0.payment_id", "--ignore", "type", "--dead-letter", "rejected")
+	lastHour := lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: time.Hour}
+	s.onceCurrent(lastHour)
+
+	s.sendMany(30, func(i int) string {
+		return record(1+i, time.Now().Add(-45*time.Minute), fmt.Sprintf(row+","+row, 1+2*i, 2+2*i))
+	})
+	s.onceCurrent(lastHour)
+	eventually(t, "a flag", streamTimeout, func() bool { return !ask(t, s.client, lastHour).Complete })
+	if got := ask(t, s.client, lately.Question{Entity: "card", Key: "c0", Object: "spend", Window: 40 * time.Minute, Ago: 25 * time.Minute}); got.Complete && got.Value != 60 {
+		bug.Errorf("the rows' own period has %d of 60, and is complete", got.Value)
+	}
+}
+
+// Each record bears the time of its event, as if no consumer had run since the first.
+func TestKnownAShortBacklogKeepsAFirstSighting(t *testing.T) {
+	bug := knownbug.Open(t, "a-short-backlog-loses-a-first-sighting")
+	t.Parallel()
+	s := streamTo(start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte("fields: {card: string}\nentities: {card: {key: card, seen: {keep: 2m}}}\n")}))
+	first := time.Now().Add(-3 * time.Minute).Truncate(time.Millisecond)
+	for i := range 19 {
+		at := first.Add(time.Duration(i) * 10 * time.Second)
+		s.send(s.producer, &kgo.Record{Value: fmt.Appendf(nil, `{"id":"e%d","time":%d,"card":"c1"}`, i, at.UnixMilli()), Timestamp: at})
+	}
+	s.consume()
+	if got := s.onceCurrent(lately.Question{Entity: "card", Key: "c1", Seen: lately.SeenFirst}); got.Complete && !got.Time.Equal(first) {
+		bug.Errorf("the first sighting is %v late, and complete", got.Time.Sub(first))
 	}
 }

@@ -1,0 +1,145 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately"
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/tools/dev"
+	"github.com/latelydb/lately/internal/transport"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+func (c *cluster) applyDropping(text string) {
+	c.t.Helper()
+	c.lately("schema", "apply", "--yes", "--allow-drop", writeFile(c.t, "schema.yaml", text))
+}
+
+// The client's routine refresh of its map hides this bug, and the next.
+func TestKnownALongStringDoesNotConflictWithItself(t *testing.T) {
+	bug := knownbug.Racy(t, "a-long-string-conflicts-with-itself")
+	c := startSingle(t)
+	ask(t, c.client, attemptsOfC1())
+	c.applyDropping(strings.Replace(singleSchema, "fields: {", "fields: {note: string, ", 1) + "      notes: {distinct: {of: note}, keep: 1h, bucket: 1m}\n")
+	event, results := payment("e1", "c1", 10, time.Now()), make(chan lately.Result, 1)
+	event.Fields = append(event.Fields, lately.String("device_id", strings.Repeat("d", 5000)))
+	check := lately.Check{Event: &event, Save: lately.SaveAfter, Questions: []lately.Question{attemptsOfC1()}, OnResult: func(r lately.Result) { results <- r }}
+	if _, err := c.client.Check(t.Context(), check); err != nil {
+		bug.Errorf("the only check of an event failed: %v", err)
+	}
+	<-results
+	check.Save, check.OnResult = lately.SaveFirst, nil
+	if _, err := c.client.Check(t.Context(), check); err != nil {
+		bug.Errorf("its retry failed: %v", err)
+	}
+}
+
+func TestKnownARedefinedObjectIsAnsweredAtOnce(t *testing.T) {
+	bug := knownbug.Racy(t, "a-redefined-object-is-invalid-for-half-a-minute")
+	c := startSingle(t)
+	ask(t, c.client, attemptsOfC1())
+	const counter = "      attempts: {counter: {}, keep: 1h, bucket: 1s}\n"
+	c.applyDropping(strings.Replace(singleSchema, counter, "", 1))
+	c.applyDropping(strings.Replace(singleSchema, counter, "      attempts: {distinct: {of: device_id}, keep: 1h, bucket: 1m}\n", 1))
+	q := attemptsOfC1()
+	q.Member, q.Window = lately.StringValue("d1"), time.Minute // a window as long as keep has the client look for a newer schema
+	ask(t, dial(t, c.Addrs()), q)
+	if _, err := c.client.Check(t.Context(), lately.Check{Questions: []lately.Question{q}}); err != nil {
+		bug.Errorf("a client that knew the old object got %v", err)
+	}
+}
+
+// The test follows the order of a restore's steps: the schema, and then the erasures.
+func TestKnownARestoreRepeatsAnErasureAfterACheckWasRemoved(t *testing.T) {
+	bug := knownbug.Open(t, "a-restore-cannot-repeat-an-erasure-after-a-drop")
+	t.Parallel()
+	const (
+		withoutCheck = `
+fields: {account: string, payee: string}
+entities:
+  account: {key: account, objects: {recent: {sequence: {fields: [payee], limit: 5}, keep: 30d}}}
+`
+		withCheck = withoutCheck + "checks:\n  pay: {last: {ask: account.recent, key: payee, last: 1}}\n"
+	)
+	holdsPayee := func(c *cluster) (found bool) {
+		for item := range ask(t, c.client, lately.Question{Entity: "account", Key: "a2", Object: "recent", Last: 5}).Items.All() {
+			found = found || item.Get("payee").Text() == "a1"
+		}
+		return found
+	}
+	c := start(t, dev.Options{Nodes: 1, Shards: 1, Schema: []byte(withCheck)})
+	c.lately("import", writeFile(t, "old.csv", fmt.Sprintf("id,time,account,payee\n1,%d,a2,a1\n", time.Now().Add(-48*time.Hour).UnixMilli())))
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.lately("backup", backup)
+	erasure, err := c.command("erase", "account", "a1").CombinedOutput()
+	if err != nil || holdsPayee(c) {
+		t.Fatalf("the erasure left the payee (%v):\n%s", err, erasure)
+	}
+
+	restored := start(t, dev.Options{Nodes: 1, NoInit: true})
+	restored.lately("restore", backup)
+	restored.applyDropping(withoutCheck)
+	restored.lately("erase", "account", "--repeat", writeFile(t, "erasures.log", string(erasure)))
+	restored.client = dial(t, restored.Addrs())
+	if holdsPayee(restored) {
+		bug.Error("after the erasure was repeated, another account's sequence has the erased key")
+	}
+}
+
+// The test encodes the event itself, as a client does that has not refreshed its map since the loss.
+func TestKnownARecoveredClusterRefusesAnEventOfALostSchema(t *testing.T) {
+	bug := knownbug.Open(t, "a-recovery-reuses-a-version-of-the-schema")
+	t.Parallel()
+	summing := func(fields ...string) string {
+		text := "fields: {card: string, amount: int, fee: int}\nentities:\n  card:\n    key: card\n    objects:\n      n: {counter: {}, keep: 1h, bucket: 1s}\n"
+		for _, field := range fields {
+			text += fmt.Sprintf("      %s: {counter: {sum: %[1]s}, keep: 1h, bucket: 1s}\n", field)
+		}
+		return text
+	}
+	c := start(t, dev.Options{Shards: 1, Schema: []byte(summing())})
+	must(t, c.Kill(2))
+	apply := func(text string) {
+		path := writeFile(t, "schema.yaml", text)
+		eventually(t, "a change of the schema", stepTimeout, func() bool { return c.command("schema", "apply", "--yes", path).Run() == nil })
+	}
+	apply(summing("amount"))
+	lost := dialTransport(t, c).Map()
+	for node, p := range c.Processes()[:2] {
+		must(t, c.Kill(node))
+		must(t, os.RemoveAll(p.Data))
+	}
+	must(t, c.Restart(2))
+	c.recoverFrom("n3")
+	must(t, c.Restart(0))
+	must(t, c.Restart(1))
+	apply(summing("fee", "amount"))
+
+	encoder := codec.New(lost.Schema, lost.Secret, 1).NewEncoder()
+	event := api.Event{ID: "e1", Time: time.Now(), Fields: []api.Field{api.String("card", "c1"), api.Int("amount", 100), api.Int("fee", 1)}}
+	updates, _, _, invalid := encoder.Append(nil, nil, &event)
+	if invalid != nil {
+		t.Fatal(invalid)
+	}
+	var batch codec.Builder
+	batch.Reset(encoder)
+	batch.Add(updates[0].Data)
+	outcomes, err := dialTransport(t, c).Submit(t.Context(), 0, batch.AppendTo(nil))
+	t.Log("the event of the lost schema got", outcomes, err)
+	if fee := ask(t, dial(t, c.Addrs()), lately.Question{Entity: "card", Key: "c1", Object: "fee", Window: time.Hour}); fee.Value > 1 {
+		bug.Errorf("an event with an amount of 100 and a fee of 1 made the sum of fees %d", fee.Value)
+	}
+}
+
+func dialTransport(t *testing.T, c *cluster) *transport.Client {
+	client, err := transport.Dial(t.Context(), transport.Config{Addrs: c.Addrs(), Timeout: stepTimeout})
+	must(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}

@@ -1,0 +1,89 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/latelydb/lately/internal/proof/knownbug"
+	"github.com/latelydb/lately/internal/wire/api"
+	"github.com/latelydb/lately/internal/wire/codec"
+)
+
+// wantOrFlag reports a complete answer about the last day that isn't the true one.
+func (c *cluster) wantOrFlag(bug testing.TB, entity, key, object string, want int64) {
+	bug.Helper()
+	if got := c.ask(api.Question{Entity: entity, Key: key, Object: object, Window: 24 * time.Hour}); got.Complete && got.Value != want {
+		bug.Errorf("%s.%s of %s is %d of %d, and complete", entity, object, key, got.Value, want)
+	}
+}
+
+// loseInARestore saves payments after a backup, restores that, and waits until the gap, which it returns, can be repaired.
+func (c *cluster) loseInARestore(lost []payment) Repair {
+	b := c.backUp()
+	c.live(lost...)
+	c.pass(20 * minute)
+	c.restore(b)
+	c.pass(10 * minute)
+	c.vouch()
+	return repairOf(codec.Period{From: noon - 5*minute, To: noon + 23*minute})
+}
+
+func TestKnownAGapsRepairNeedsEachColumn(t *testing.T) {
+	bug := knownbug.Open(t, "a-gaps-repair-takes-a-file-without-a-column")
+	c := start(t)
+	c.load(series("old", 1, 0, noon-hour), Import{})
+	gap := c.loseInARestore(series("lost", 1, 0, noon))
+	_, err := c.jobOn(fmt.Sprintf("id,time,card\nlost0,%d,c1\n", noon), Options{}).Repair(t.Context(), gap)
+	t.Log("the repair's error:", err)
+	c.wantOrFlag(bug, "card", "c1", "spend", 20)
+}
+
+func TestKnownARepairKeepsEventsFromBeforeARequirement(t *testing.T) {
+	bug := knownbug.Open(t, "a-new-require-drops-saved-events-from-a-repair")
+	c := start(t)
+	lost := append(series("lost", 1, 0, noon), payment{id: "without a shop", time: noon, card: "c1"})
+	gap := c.loseInARestore(lost)
+	c.evolve(cards("require: [shop]"))
+	if _, err := c.job(lost).Repair(t.Context(), gap); err != nil && strings.Contains(err.Error(), "--skip-bad-rows") {
+		_, err = c.jobOn(csvOf(lost), Options{SkipBadRows: true}).Repair(t.Context(), gap)
+		t.Log("the advised repair's error:", err)
+	}
+	c.wantOrFlag(bug, "card", "c1", "n", 2)
+}
+
+func TestKnownATypeWithANewKeyInheritsNoErasure(t *testing.T) {
+	bug := knownbug.Open(t, "a-type-with-a-new-key-inherits-erasures")
+	userBy := func(key string) string {
+		return cards("  user: {key: " + key + ", objects: {n: {counter: {}, keep: 24h, bucket: 1s}}}")
+	}
+	c := newCluster(t, 1, codec.NewestRules, userBy("device"))
+	file := []payment{{id: "1", time: noon - hour, card: "c1", device: "17", shop: "5"}, {id: "2", time: noon - hour, card: "c2", device: "99", shop: "17"}}
+	c.load(file, Import{})
+	c.erase("user", "17")
+	c.evolve(cards())
+	c.evolve(userBy("shop"))
+	c.pass(2 * minute)
+	c.must(c.fill(file, Fill{Objects: []string{"user.n"}, Since: time.UnixMilli(noon - 2*day)}))
+	c.wantOrFlag(bug, "user", "17", "n", 1)
+}
+
+func TestKnownAnObjectOnAYoungTypeLacksNoEventThatWasStampedAhead(t *testing.T) {
+	bug := knownbug.Open(t, "an-object-on-a-young-type-misses-events-stamped-ahead")
+	c := start(t)
+	var file []payment
+	for i := range 6 { // so that some device is on another shard than the card
+		file = append(file, payment{id: fmt.Sprint(i), time: noon + 50*second, card: "c1", device: fmt.Sprint("d", i), amount: 100})
+	}
+	c.live(file...)
+	c.evolve(cards(devices))
+	c.pass(5 * second)
+	c.evolve(cards(strings.Replace(devices, "objects: {", "objects: {spend: {counter: {sum: amount}, keep: 24h, bucket: 1s}, ", 1)))
+	c.pass(62 * second)
+	c.must(c.fill(file, Fill{Objects: []string{"device.uses", "device.spend"}}))
+	for _, p := range file {
+		c.wantOrFlag(t, "device", p.device, "uses", 1)
+		c.wantOrFlag(bug, "device", p.device, "spend", 100)
+	}
+}
